@@ -1,0 +1,39 @@
+package chain
+
+import "iter"
+
+// RecordPatchLimit is the patch volume in bytes after which a transaction
+// continues in another Record. A Record exceeds it by at most one patch.
+const RecordPatchLimit = 256 << 10
+
+// PagePatch turns the previous image of one page into its next image.
+type PagePatch struct {
+	Page uint32 // 1-based page number
+	Data []byte // encoded by package patch
+}
+
+// Record is one part of a transaction. Most transactions have a single part.
+//
+// The parts of a transaction are numbered from 0, and all carry its Txid and
+// PageCount. Only the Final part carries Time and Checksum. Page numbers
+// ascend strictly across the parts and never exceed PageCount. Every page
+// beyond the previous PageCount has a patch that ignores the previous image,
+// so a page's image depends only on that page's patches.
+type Record struct {
+	Position
+	Part    uint32
+	Final   bool
+	Patches []PagePatch
+}
+
+// Records yields whole transactions in txid order and ends after the first
+// error. A Record's memory is valid only until the next iteration.
+type Records = iter.Seq2[Record, error]
+
+// PageSource reads one immutable database state. It is safe for concurrent use.
+type PageSource interface {
+	Position() Position
+	PageSize() int
+	// ReadPages fills buffer, a whole number of pages, starting at the 1-based firstPage.
+	ReadPages(firstPage uint32, buffer []byte) error
+}

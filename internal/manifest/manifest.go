@@ -1,0 +1,86 @@
+// Package manifest defines a tenant's commit point: its owner, generations and pins.
+package manifest
+
+import (
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/segment"
+)
+
+// Manifest is the one mutable record of a tenant.
+type Manifest struct {
+	Tenant    chain.TenantID `json:"tenant"`
+	Name      string         `json:"name"`
+	PageSize  int            `json:"page_size"`
+	CreatedAt chain.Time     `json:"created_at"`
+	// DeletedAt is zero unless the tenant is deleted.
+	DeletedAt chain.Time `json:"deleted_at,omitempty"`
+
+	Owner Ownership `json:"owner"`
+	// FormerOwners, oldest first, are those whose streams still hold uncompacted
+	// transactions. Each one's transactions end at the next one's Start.
+	FormerOwners []Ownership `json:"former_owners,omitempty"`
+
+	// Compacted is the position after which transactions are only in streams.
+	Compacted chain.Position `json:"compacted"`
+	// Archives, oldest first, hold the generations that precede Generations.
+	Archives []Archive `json:"archives,omitempty"`
+	// Generations, oldest first, is never empty until the tenant has expired.
+	Generations []Generation `json:"generations"`
+	Pins        []Pin        `json:"pins,omitempty"`
+	Tokens      Tokens       `json:"tokens,omitzero"`
+}
+
+// Ownership names the stream that receives a tenant's transactions after Start.
+type Ownership struct {
+	Stream chain.StreamID `json:"stream"`
+	// Epoch starts at 1 and increases with every change of Stream.
+	Epoch uint64         `json:"epoch"`
+	Start chain.Position `json:"start"`
+	// ClosedTime is exceeded by the commit time of every transaction after Start.
+	ClosedTime chain.Time `json:"closed_time"`
+}
+
+// Generation is a base snapshot and the contiguous segments that follow it, up
+// to the Base of the next generation.
+type Generation struct {
+	ID        string         `json:"id"`
+	Parent    *Parent        `json:"parent"`
+	Reason    string         `json:"reason"`
+	CreatedAt chain.Time     `json:"created_at"`
+	Base      chain.Position `json:"base"`
+	// Snapshot is nil while the snapshot is pending.
+	Snapshot *Snapshot     `json:"snapshot"`
+	Segments []segment.Ref `json:"segments,omitempty"`
+}
+
+// Parent is the state from which a generation starts. For a fork it belongs to another tenant.
+type Parent struct {
+	Tenant     chain.TenantID `json:"tenant"`
+	TenantName string         `json:"tenant_name"`
+	Generation string         `json:"generation"`
+	Txid       chain.Txid     `json:"txid"`
+	Checksum   chain.Checksum `json:"checksum"`
+}
+
+// Archive references an immutable list of closed generations, stored twice.
+type Archive struct {
+	Copies [2]chain.ObjectRef `json:"copies"`
+	// Base is the first generation's base, and Last the last generation's end.
+	Base chain.Position `json:"base"`
+	Last chain.Position `json:"last"`
+}
+
+// Pin keeps Txid restorable until the tenant Fork has its own snapshot.
+type Pin struct {
+	Fork      chain.TenantID `json:"fork"`
+	Txid      chain.Txid     `json:"txid"`
+	CreatedAt chain.Time     `json:"created_at"`
+}
+
+// Tokens is the revocation state of a tenant's tokens.
+type Tokens struct {
+	// Epoch revokes every token that was issued under a lower value.
+	Epoch uint64 `json:"epoch,omitempty"`
+	// Revoked maps the id of each revoked token to its expiry, or to zero if it has none.
+	Revoked map[string]chain.Time `json:"revoked,omitempty"`
+}

@@ -1,0 +1,63 @@
+// Package objectstore is the contract with the object store, its S3
+// implementation, and the retry and hedging layers around it.
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+)
+
+var (
+	// ErrNotFound reports that no object exists at the key.
+	ErrNotFound = errors.New("object not found")
+	// ErrPreconditionFailed reports that the condition of a Put did not hold.
+	ErrPreconditionFailed = errors.New("precondition failed")
+	// ErrInvalidRange reports that the object ends before the requested range does.
+	ErrInvalidRange = errors.New("range exceeds the object size")
+)
+
+// PutOptions holds the condition and urgency of a Put.
+type PutOptions struct {
+	// IfAbsent makes the Put create-only.
+	IfAbsent bool
+	// IfMatch, if not empty, is the ETag that the current object must have.
+	IfMatch string
+	// HedgeAfter, if positive, starts a second identical request after this delay.
+	HedgeAfter time.Duration
+}
+
+// Object is the content of an object and the ETag of that content.
+type Object struct {
+	Data []byte
+	ETag string
+}
+
+// ObjectInfo describes an object without its content.
+type ObjectInfo struct {
+	Key          string
+	Size         int64
+	ETag         string
+	LastModified time.Time
+}
+
+// Store is a bucket prefix. Keys are relative to that prefix.
+type Store interface {
+	// Put returns the new ETag only once the store has confirmed the whole of data.
+	// After any other result the write may still be applied.
+	Put(ctx context.Context, key string, data []byte, options PutOptions) (etag string, err error)
+	// Get returns the whole object. The caller validates its content.
+	Get(ctx context.Context, key string) (Object, error)
+	// ReadRange fills buffer with the bytes at offset. The caller validates them.
+	ReadRange(ctx context.Context, key string, offset int64, buffer []byte) error
+	// Head returns the object's size and ETag.
+	Head(ctx context.Context, key string) (ObjectInfo, error)
+	// List yields the keys under prefix that sort after startAfter, in order.
+	// The result may be stale or incomplete.
+	List(ctx context.Context, prefix, startAfter string) iter.Seq2[ObjectInfo, error]
+	// Delete removes keys. An absent key is not an error.
+	Delete(ctx context.Context, keys ...string) error
+	// BucketKey returns key relative to the bucket, the form that users see.
+	BucketKey(key string) string
+}
