@@ -1,0 +1,23 @@
+GO ?= go
+TEST_FLAGS ?= -timeout 30m
+
+.DEFAULT_GOAL := build
+.PHONY: build test test-race lint help
+
+build: ## Build ./bilberry
+	$(GO) build -o bilberry ./cmd/bilberry
+
+test: ## Run the tests
+	$(GO) test $(TEST_FLAGS) ./...
+
+test-race: ## Run the tests of the internal packages with the race detector (needs a C compiler)
+	$(GO) test -race $(TEST_FLAGS) ./internal/...
+
+lint: ## Run go vet and golangci-lint
+	$(GO) vet ./...
+	golangci-lint run
+
+help: ## List the targets
+	@awk -F ':.*## ' '/^[a-zA-Z0-9_-]+:.*## / {printf "%-24s %s\n", $$1, $$2}' $(MAKEFILE_LIST)
+
+include $(wildcard make/*.mk)

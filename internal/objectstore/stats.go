@@ -1,0 +1,34 @@
+package objectstore
+
+import "time"
+
+// The request methods by which stores count and select requests.
+const (
+	MethodPut    = "PUT"
+	MethodGet    = "GET"
+	MethodHead   = "HEAD"
+	MethodList   = "LIST"
+	MethodDelete = "DELETE"
+)
+
+// Stats holds a store client's cumulative counters.
+type Stats struct {
+	// Requests counts the requests sent by method, retries and hedges included.
+	Requests map[string]int64
+	// Errors counts by method the requests that failed, except by an absent key or a condition.
+	Errors        map[string]int64
+	Retries       int64
+	Hedges        int64
+	ReadBacks     int64
+	BytesSent     int64
+	BytesReceived int64
+}
+
+// Health describes the store as recent requests found it. An idle client stays healthy.
+type Health struct {
+	Healthy bool
+	// FailingSince is when the current outage began; zero if Healthy.
+	FailingSince time.Time
+	// LastError describes the outage; empty if Healthy.
+	LastError string
+}
