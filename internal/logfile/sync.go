@@ -1,0 +1,91 @@
+package logfile
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Sync writes and fsyncs every frame appended so far, and returns the durable
+// end. After ErrNoSpace it may be called again; any other error is permanent.
+func (l *Log) Sync() (uint64, error) {
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	l.mutex.Lock()
+	pending, err := l.tail[l.synced-l.tailStart:], l.err
+	l.mutex.Unlock()
+	for err == nil && len(pending) > 0 {
+		var written int
+		if written, err = l.writeToLastFile(pending); err == nil && written == 0 {
+			err = l.rotate()
+		}
+		pending = pending[written:]
+		l.synced += uint64(written)
+	}
+	if err != nil && !errors.Is(err, ErrNoSpace) {
+		l.setError(err)
+	}
+	l.mutex.Lock()
+	if excess := int(l.synced-l.tailStart) - cachedTailSize; excess > 0 {
+		l.tail, l.tailStart = l.tail[excess:], l.tailStart+uint64(excess)
+	}
+	l.mutex.Unlock()
+	return l.synced, err
+}
+
+// writeToLastFile makes durable as many of frames as fit the last file.
+func (l *Log) writeToLastFile(frames []byte) (written int, err error) {
+	l.mutex.Lock()
+	files := l.files
+	l.mutex.Unlock()
+	if len(files) == 0 {
+		return 0, nil
+	}
+	last := files[len(files)-1]
+	fileOffset := last.locate(l.synced)
+	size := measureFrames(frames, int(last.capacity-fileOffset))
+	if size == 0 {
+		return 0, nil
+	}
+	if l.active == nil {
+		if l.active, err = os.OpenFile(last.path, os.O_WRONLY, 0); err != nil {
+			return 0, err
+		}
+	}
+	if l.synced == last.start {
+		if _, err := l.active.WriteAt(encodeFileHeader(last.start), 0); err != nil {
+			return 0, err
+		}
+	}
+	if _, err := l.active.WriteAt(frames[:size], fileOffset); err != nil {
+		return 0, err
+	}
+	if err := unix.Fdatasync(int(l.active.Fd())); err != nil {
+		return 0, fmt.Errorf("fdatasync %s: %w", last.path, err)
+	}
+	return size, nil
+}
+
+// rotate continues the log in the next file. The previous file is already durable.
+func (l *Log) rotate() error {
+	next, err := l.allocator.takeFile()
+	if err != nil {
+		return err
+	}
+	next.start = l.synced
+	l.mutex.Lock()
+	l.files = append(l.files, next)
+	l.mutex.Unlock()
+	return l.closeActive()
+}
+
+func (l *Log) closeActive() error {
+	if l.active == nil {
+		return nil
+	}
+	active := l.active
+	l.active = nil
+	return active.Close()
+}
