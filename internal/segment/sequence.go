@@ -16,6 +16,14 @@ type SequenceChecker struct {
 	lastTime chain.Time
 }
 
+// NewSequenceChecker returns a SequenceChecker that expects firstTxid first.
+func NewSequenceChecker(firstTxid chain.Txid) *SequenceChecker {
+	return &SequenceChecker{started: true, nextTxid: firstTxid}
+}
+
+// NextTxid returns the txid that follows the last whole transaction.
+func (c *SequenceChecker) NextTxid() chain.Txid { return c.nextTxid }
+
 // CheckRecord returns an error unless record is valid and follows the previous one.
 func (c *SequenceChecker) CheckRecord(record chain.Record) error {
 	if !c.started {
