@@ -18,12 +18,19 @@ var (
 	ErrInvalidRange = errors.New("range exceeds the object size")
 )
 
-// PutOptions holds the condition and urgency of a Put.
+// MaxObjectSize is the largest object that a Client writes or reads whole.
+const MaxObjectSize = 1 << 30
+
+// PutOptions holds the condition and urgency of a Put. The zero value suits a key
+// that has one writer: repeating such a Put is safe and replaces a torn object.
 type PutOptions struct {
 	// IfAbsent makes the Put create-only.
 	IfAbsent bool
 	// IfMatch, if not empty, is the ETag that the current object must have.
 	IfMatch string
+	// KeepTorn stops a create-only Put from replacing a truncated copy of data that it
+	// finds after a failed attempt. Set it if that could be another writer's torn write.
+	KeepTorn bool
 	// HedgeAfter, if positive, starts a second identical request after this delay.
 	HedgeAfter time.Duration
 }

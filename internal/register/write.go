@@ -82,7 +82,7 @@ func repairCopies(ctx context.Context, store objectstore.Store, key string, valu
 		if state.id == value.id {
 			continue
 		}
-		options := objectstore.PutOptions{IfAbsent: state.etag == "", IfMatch: state.etag, HedgeAfter: hedgeAfter}
+		options := objectstore.PutOptions{IfAbsent: state.etag == "", IfMatch: state.etag, KeepTorn: true, HedgeAfter: hedgeAfter}
 		etag, err := store.Put(ctx, formatCopyKey(key, index), value.repairContent, options)
 		if err != nil {
 			return Value{}, err

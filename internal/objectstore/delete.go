@@ -1,0 +1,59 @@
+package objectstore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
+	"golang.org/x/sync/errgroup"
+)
+
+// maxDeleteBatchSize is S3's limit on the keys of one DeleteObjects request.
+const maxDeleteBatchSize = 1000
+
+// Delete implements Store, with one request per endpoint and 1,000 keys.
+func (c *Client) Delete(ctx context.Context, keys ...string) error {
+	objectsByEndpoint := map[*endpoint][]types.ObjectIdentifier{}
+	for _, key := range keys {
+		bucketKey := c.BucketKey(key)
+		target := c.selectEndpoint(bucketKey)
+		objectsByEndpoint[target] = append(objectsByEndpoint[target], types.ObjectIdentifier{Key: &bucketKey})
+	}
+	var group errgroup.Group
+	for target, objects := range objectsByEndpoint {
+		group.Go(func() error {
+			for batch := range slices.Chunk(objects, maxDeleteBatchSize) {
+				if err := c.deleteBatch(ctx, target, batch); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (c *Client) deleteBatch(ctx context.Context, target *endpoint, batch []types.ObjectIdentifier) error {
+	options := callOptions{method: MethodDelete, key: fmt.Sprintf("%d keys", len(batch)), class: classWrite, stallAfter: 2 * bulkStallAfter}
+	_, err := executeCall(ctx, target, options, func(ctx context.Context) (struct{}, error) {
+		output, err := target.api.DeleteObjects(ctx, &s3.DeleteObjectsInput{
+			Bucket: &c.location.Bucket, Delete: &types.Delete{Objects: batch, Quiet: aws.Bool(true)},
+		})
+		if err != nil {
+			return struct{}{}, err
+		}
+		// A 200 response lists the keys that were not deleted.
+		for _, failed := range output.Errors {
+			if code := aws.ToString(failed.Code); code != "NoSuchKey" {
+				cause := &smithy.GenericAPIError{Code: code, Message: aws.ToString(failed.Message)}
+				return struct{}{}, fmt.Errorf("key %s: %w", aws.ToString(failed.Key), cause)
+			}
+		}
+		return struct{}{}, nil
+	})
+	return err
+}

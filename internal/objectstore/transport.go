@@ -1,0 +1,64 @@
+package objectstore
+
+import (
+	"io"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+)
+
+// maxIdleConnections per endpoint exceeds the parallelism of a restore, so connections are reused.
+const maxIdleConnections = 256
+
+func newHTTPClient() *awshttp.BuildableClient {
+	return awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
+		transport.MaxIdleConns = 0
+		transport.MaxIdleConnsPerHost = maxIdleConnections
+		transport.DisableCompression = true
+		// Bandwidth is limited per connection, and a hedge needs a connection of its own.
+		transport.Protocols = new(http.Protocols)
+		transport.Protocols.SetHTTP1(true)
+	})
+}
+
+type attemptContextKey struct{}
+
+// progressClient reports the body bytes of each request and response to its attempt.
+type progressClient struct{ base aws.HTTPClient }
+
+func (c progressClient) Do(request *http.Request) (*http.Response, error) {
+	current, ok := request.Context().Value(attemptContextKey{}).(*attempt)
+	if !ok {
+		return c.base.Do(request)
+	}
+	if request.ContentLength > 0 {
+		// The SDK closes the original body after Do, which ends all reads of the caller's buffer.
+		request = request.WithContext(request.Context())
+		request.Body = progressReader{request.Body, current, &current.counters.bytesSent}
+	}
+	response, err := c.base.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	current.responseSize.Store(response.ContentLength)
+	current.recordProgress(0)
+	response.Body = progressReader{response.Body, current, &current.counters.bytesReceived}
+	return response, nil
+}
+
+type progressReader struct {
+	io.ReadCloser
+	attempt   *attempt
+	byteTotal *atomic.Int64
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.ReadCloser.Read(buffer)
+	if byteCount > 0 {
+		r.byteTotal.Add(int64(byteCount))
+		r.attempt.recordProgress(byteCount)
+	}
+	return byteCount, err
+}
