@@ -3,7 +3,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
@@ -18,16 +17,29 @@ func registerCommand(constructor func() *cobra.Command) {
 	commandConstructors = append(commandConstructors, constructor)
 }
 
-func main() {
-	root := &cobra.Command{Use: "bilberry", SilenceUsage: true, SilenceErrors: true}
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "bilberry",
+		Short: "Host SQLite databases with continuous backup, point-in-time restore and forks",
+		Long:  "Host SQLite databases with continuous backup, point-in-time restore and forks.\n\n" + exitCodeHelp,
+		Example: `  bilberry dev
+  bilberry tenant create shop
+  bilberry sql shop "CREATE TABLE orders (id INTEGER PRIMARY KEY, total)"
+  bilberry tenant fork shop shop-before --timestamp "10m ago"`,
+		Version:       getVersion(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.PersistentFlags().Bool("json", false, "print results and errors as JSON")
 	for _, constructor := range commandConstructors {
 		root.AddCommand(constructor())
 	}
+	return root
+}
+
+func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := root.ExecuteContext(ctx)
+	exitCode := executeCommand(ctx, newRootCommand(), os.Args[1:])
 	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "bilberry:", err)
-		os.Exit(1)
-	}
+	os.Exit(exitCode)
 }

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"bilberry.dev/bilberry/internal/failure"
+)
+
+const (
+	exitFailure     = 1
+	exitInterrupted = 130
+)
+
+const exitCodeHelp = `Exit codes:
+    0  success
+    1  any other failure
+    2  invalid arguments or request
+    3  the tenant, node or operation does not exist
+    4  the point is not backed up yet, or has expired
+    5  a stored object is missing or corrupt
+    6  temporarily unavailable; the command may be repeated
+    7  the token is missing, invalid or insufficient
+    8  the tenant or file already exists, or the state conflicts
+    9  a write may or may not have taken effect
+  130  interrupted`
+
+var exitCodes = map[failure.Code]int{
+	failure.InvalidRequest: 2, failure.TooLarge: 2,
+	failure.NotFound: 3, failure.TenantNotFound: 3,
+	failure.NotBackedUp: 4, failure.PointExpired: 4,
+	failure.ObjectMissing: 5, failure.ObjectCorrupt: 5,
+	failure.Unavailable: 6, failure.RateLimited: 6, failure.BacklogFull: 6,
+	failure.Unauthorized: 7, failure.Forbidden: 7,
+	failure.TenantExists: 8, failure.Conflict: 8,
+	failure.OutcomeUnknown: 9,
+}
+
+// newUsageError returns an error with exit code 2.
+func newUsageError(format string, arguments ...any) error {
+	return failure.Errorf(failure.InvalidRequest, format, arguments...)
+}
+
+// executeCommand runs root with arguments, prints any error and returns the exit code.
+func executeCommand(ctx context.Context, root *cobra.Command, arguments []string) int {
+	argumentsValid := false
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		argumentsValid = command.ValidateRequiredFlags() == nil && command.ValidateFlagGroups() == nil
+		return nil
+	}
+	root.SetArgs(arguments)
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	if !argumentsValid {
+		err = newUsageError("%w\nUsage: %s (see --help)", err, command.UseLine())
+	}
+	// Flag parsing stops at the first error, which may precede --json.
+	if isJSONOutput(command) || slices.Contains(arguments, "--json") {
+		_ = json.NewEncoder(root.ErrOrStderr()).Encode(failure.From(err))
+	} else {
+		root.PrintErrln("bilberry:", err)
+	}
+	if ctx.Err() != nil {
+		return exitInterrupted
+	}
+	if exitCode, found := exitCodes[failure.CodeOf(err)]; found {
+		return exitCode
+	}
+	return exitFailure
+}
+
+// newGroupCommand returns a command that only holds subcommands and fails on an unknown one.
+func newGroupCommand(use, short string, subcommands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use: use, Short: short, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	group.AddCommand(subcommands...)
+	return group
+}

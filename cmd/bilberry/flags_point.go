@@ -1,0 +1,39 @@
+package main
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/timestamp"
+)
+
+// addPointFlags adds --txid and --timestamp, which parsePointFlags reads.
+func addPointFlags(command *cobra.Command) {
+	// A string flag, because pflag's integer flags read "010" as octal.
+	command.Flags().String("txid", "", "the state after transaction `N` (default: the latest)")
+	command.Flags().String("timestamp", "", "the state at `TIME`, such as \"2026-03-01 14:03:07 +01:00\" or \"10m ago\"")
+	command.MarkFlagsMutuallyExclusive("txid", "timestamp")
+}
+
+// parsePointFlags returns the point that the flags select. An empty value is an
+// error, so that an unset shell variable does not select the latest state.
+func parsePointFlags(command *cobra.Command) (chain.Point, error) {
+	if flag := command.Flag("txid"); flag.Changed {
+		txid, err := strconv.ParseUint(flag.Value.String(), 10, 64)
+		if err != nil {
+			return chain.Point{}, newUsageError("--txid is %q, expected a non-negative integer", flag.Value)
+		}
+		return chain.AtTxid(chain.Txid(txid)), nil
+	}
+	if flag := command.Flag("timestamp"); flag.Changed {
+		instant, err := timestamp.Parse(flag.Value.String(), time.Now())
+		if err != nil {
+			return chain.Point{}, newUsageError("%w", err)
+		}
+		return chain.AtTime(chain.TimeOf(instant)), nil
+	}
+	return chain.Point{}, nil
+}

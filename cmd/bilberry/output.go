@@ -1,0 +1,83 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"bilberry.dev/bilberry/internal/failure"
+)
+
+// isJSONOutput reports whether --json is set.
+func isJSONOutput(command *cobra.Command) bool {
+	enabled, _ := command.Flags().GetBool("json")
+	return enabled
+}
+
+// printJSON writes value to standard output as indented JSON.
+func printJSON(command *cobra.Command, value any) error {
+	encoder := json.NewEncoder(command.OutOrStdout())
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}
+
+// printResult writes value as JSON if --json is set, and the formatted text otherwise.
+func printResult(command *cobra.Command, value any, format string, arguments ...any) error {
+	if isJSONOutput(command) {
+		return printJSON(command, value)
+	}
+	_, err := fmt.Fprintf(command.OutOrStdout(), format, arguments...)
+	return err
+}
+
+// formatTable aligns the cells of rows in columns.
+func formatTable(rows [][]string) string {
+	var text strings.Builder
+	writer := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	for _, row := range rows {
+		_, _ = fmt.Fprintln(writer, strings.Join(row, "\t"))
+	}
+	_ = writer.Flush() // A strings.Builder never returns an error.
+	return text.String()
+}
+
+func formatBytes(byteCount int64) string { return humanize.IBytes(uint64(max(byteCount, 0))) }
+
+func formatTime(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
+
+// checkOutputPath refuses to replace an existing file unless force is set.
+func checkOutputPath(path string, force bool) error {
+	info, err := os.Lstat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular():
+		return failure.Errorf(failure.Conflict, "output %s exists and is not a regular file", path)
+	case !force:
+		return failure.Errorf(failure.Conflict, "output file %s already exists; pass --force to replace it", path)
+	}
+	return nil
+}
+
+// checkDatabaseOutputPath is checkOutputPath for a SQLite file. It also refuses a path with a
+// journal beside it, because SQLite would apply that journal to the new file.
+func checkDatabaseOutputPath(path string, force bool) error {
+	for _, suffix := range []string{"-wal", "-journal"} {
+		if info, err := os.Stat(path + suffix); err == nil && info.Size() > 0 {
+			return failure.Errorf(failure.Conflict,
+				"%s exists and SQLite would apply it to the output; remove it or choose another path", path+suffix)
+		}
+	}
+	return checkOutputPath(path, force)
+}

@@ -1,0 +1,127 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+const environmentPrefix = "BILBERRY_"
+
+// Load returns the validated settings. In increasing precedence they come from the defaults,
+// the YAML file at path (none if empty), BILBERRY_* variables and the KEY=VALUE overrides.
+func Load(path string, overrides []string) (Config, error) {
+	config := Default()
+	if path != "" {
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return Config{}, fmt.Errorf("read configuration: %w", err)
+		}
+		if err := config.applyYAML(data); err != nil {
+			return Config{}, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	if err := errors.Join(config.applyEnvironment(), config.ApplyOverrides(overrides)); err != nil {
+		return Config{}, err
+	}
+	if config.AdvertiseURL == "" {
+		config.AdvertiseURL = config.getScheme() + "://" + config.Listen
+	}
+	config.AdvertiseURL = strings.TrimSuffix(config.AdvertiseURL, "/")
+	return config, config.Validate()
+}
+
+// ApplyOverrides assigns KEY=VALUE pairs. It refuses secrets, because other
+// users of the machine can read a process's arguments.
+func (c *Config) ApplyOverrides(overrides []string) error {
+	for index, override := range overrides {
+		key, text, found := strings.Cut(override, "=")
+		if !found {
+			return fmt.Errorf("--set number %d is not of the form KEY=VALUE", index+1)
+		}
+		setting, err := c.findSetting(strings.TrimSpace(key))
+		if err != nil {
+			return fmt.Errorf("--set: %w", err)
+		}
+		if setting.secret {
+			return fmt.Errorf("--set: %s is a secret and process arguments are public; use the configuration file or %s",
+				setting.key, setting.getVariableName())
+		}
+		if err := setting.assignText(strings.TrimSpace(text)); err != nil {
+			return fmt.Errorf("--set: %w", err)
+		}
+	}
+	return nil
+}
+
+func (s setting) getVariableName() string { return environmentPrefix + strings.ToUpper(s.key) }
+
+func (c *Config) applyEnvironment() error {
+	for _, setting := range c.listSettings() {
+		text := strings.TrimSpace(os.Getenv(setting.getVariableName()))
+		if text == "" {
+			continue
+		}
+		if err := setting.assignText(text); err != nil {
+			return fmt.Errorf("%s: %w", setting.getVariableName(), err)
+		}
+	}
+	return nil
+}
+
+func (c *Config) applyYAML(data []byte) error {
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	var document yaml.Node
+	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
+		return errors.New("the file has more than one YAML document")
+	}
+	mapping := document.Content[0]
+	if mapping.Kind != yaml.MappingNode {
+		return fmt.Errorf(`line %d: expected lines of the form "key: value"`, mapping.Line)
+	}
+	var problems []error
+	firstLines := map[string]int{}
+	for index := 0; index < len(mapping.Content); index += 2 {
+		key, value := mapping.Content[index], mapping.Content[index+1]
+		if firstLine, found := firstLines[key.Value]; found {
+			problems = append(problems, fmt.Errorf("line %d: %s is already set on line %d", key.Line, key.Value, firstLine))
+		} else if err := c.assignNode(key.Value, value); err != nil {
+			problems = append(problems, fmt.Errorf("line %d: %w", key.Line, err))
+		}
+		firstLines[key.Value] = key.Line
+	}
+	return errors.Join(problems...)
+}
+
+func (c *Config) assignNode(key string, node *yaml.Node) error {
+	setting, err := c.findSetting(key)
+	if err != nil {
+		return err
+	}
+	if node.Kind == yaml.AliasNode {
+		node = node.Alias
+	}
+	list, isList := setting.value.Addr().Interface().(*[]string)
+	switch {
+	case isList && node.Kind == yaml.SequenceNode:
+		if node.Decode(list) != nil {
+			return fmt.Errorf("%s must be a list of strings", key)
+		}
+		return nil
+	case node.Kind != yaml.ScalarNode:
+		return fmt.Errorf("%s must be a single value, not a list or mapping", key)
+	case node.Tag == "!!null":
+		return fmt.Errorf("%s has no value; give one or remove the line", key)
+	}
+	return setting.assignText(strings.TrimSpace(node.Value))
+}

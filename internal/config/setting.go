@@ -1,0 +1,93 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"reflect"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/agnivade/levenshtein"
+	"github.com/dustin/go-humanize"
+)
+
+// setting is one assignable field of a Config.
+type setting struct {
+	key        string
+	secret     bool
+	allowsZero bool
+	value      reflect.Value
+}
+
+func (c *Config) listSettings() []setting {
+	var settings []setting
+	for field, value := range reflect.ValueOf(c).Elem().Fields() {
+		settings = append(settings, setting{
+			key:        field.Tag.Get("key"),
+			secret:     field.Tag.Get("secret") != "",
+			allowsZero: field.Tag.Get("zero") != "",
+			value:      value,
+		})
+	}
+	return settings
+}
+
+// findSetting returns the setting of key, or an error that suggests the most similar key.
+func (c *Config) findSetting(key string) (setting, error) {
+	suggestion, shortestDistance := "", 4
+	for _, candidate := range c.listSettings() {
+		if candidate.key == key {
+			return candidate, nil
+		}
+		if distance := levenshtein.ComputeDistance(strings.ToLower(key), candidate.key); distance < shortestDistance {
+			suggestion, shortestDistance = fmt.Sprintf("; did you mean %q?", candidate.key), distance
+		}
+	}
+	return setting{}, fmt.Errorf("unknown key %q%s", key, suggestion)
+}
+
+// assignText parses text by the setting's type. A list is separated by commas.
+func (s setting) assignText(text string) error {
+	var err error
+	var expected string
+	switch target := s.value.Addr().Interface().(type) {
+	case *string:
+		*target = text
+	case *[]string:
+		*target = strings.Split(text, ",")
+	case *bool:
+		expected = "true or false"
+		*target, err = strconv.ParseBool(text)
+	case *int:
+		expected = "an integer"
+		*target, err = strconv.Atoi(text)
+	case *int64:
+		expected = "a size such as 4GiB, 500MB or 65536"
+		*target, err = parseByteCount(text)
+	case *time.Duration:
+		expected = "a duration such as 250ms, 10s or 720h (the largest unit is h)"
+		*target, err = time.ParseDuration(text)
+	case *slog.Level:
+		expected = "debug, info, warn or error"
+		err = target.UnmarshalText([]byte(text))
+	}
+	if err != nil {
+		return fmt.Errorf("%s is %q, expected %s", s.key, text, expected)
+	}
+	return nil
+}
+
+func parseByteCount(text string) (int64, error) {
+	byteCount, err := humanize.ParseBytes(text)
+	if err != nil {
+		return 0, err
+	}
+	// ParseBytes drops commas, so it would read "1,5GB" as 15 GB.
+	if strings.Contains(text, ",") || byteCount > math.MaxInt64 {
+		return 0, errors.New("size is ambiguous or out of range")
+	}
+	return int64(byteCount), nil
+}

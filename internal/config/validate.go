@@ -1,0 +1,111 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"regexp"
+	"slices"
+)
+
+const minSecretLength = 16
+
+var nodeIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// Validate reports every invalid setting.
+func (c Config) Validate() error {
+	return errors.Join(c.validateRequired(), c.validateSecrets(), c.validateRanges(), c.validateChoices(), c.validateNetwork())
+}
+
+func (c Config) validateRequired() error {
+	var problems []error
+	if !nodeIDPattern.MatchString(c.NodeID) {
+		problems = append(problems, fmt.Errorf("node_id is %q, expected 1 to 63 letters, digits, '.', '_' or '-'", c.NodeID))
+	}
+	if c.DataDir == "" {
+		problems = append(problems, errors.New("data_dir is required"))
+	}
+	if c.StoreURL == "" {
+		problems = append(problems, errors.New("store_url is required, for example s3://bucket/prefix"))
+	} else if parsed, err := url.Parse(c.StoreURL); err != nil || parsed.User != nil {
+		problems = append(problems, errors.New("store_url must be a URL without credentials, for example s3://bucket/prefix"))
+	}
+	return errors.Join(problems...)
+}
+
+func (c Config) validateSecrets() error {
+	problems := []error{checkSecretLength("admin_token", c.AdminToken), checkSecretLength("cluster_secret", c.ClusterSecret)}
+	if len(c.TokenKeys) == 0 {
+		problems = append(problems, errors.New("token_keys needs at least one key"))
+	}
+	for index, key := range c.TokenKeys {
+		problems = append(problems, checkSecretLength(fmt.Sprintf("token_keys[%d]", index), key))
+	}
+	if (c.StoreAccessKeyID == "") != (c.StoreSecretAccessKey == "") {
+		problems = append(problems, errors.New("store_access_key_id and store_secret_access_key must be set together"))
+	}
+	return errors.Join(problems...)
+}
+
+func checkSecretLength(key, secret string) error {
+	if len(secret) < minSecretLength {
+		return fmt.Errorf("%s has %d characters, expected at least %d; generate one with `openssl rand -hex 32`", key, len(secret), minSecretLength)
+	}
+	return nil
+}
+
+func (c Config) validateRanges() error {
+	var problems []error
+	for _, setting := range c.listSettings() {
+		switch {
+		case !setting.value.CanInt() || setting.key == "log_level":
+		case setting.value.Int() < 0:
+			problems = append(problems, fmt.Errorf("%s is %v and must not be negative", setting.key, setting.value))
+		case setting.value.Int() == 0 && !setting.allowsZero:
+			problems = append(problems, fmt.Errorf("%s must be greater than zero", setting.key))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+func (c Config) validateChoices() error {
+	var problems []error
+	if c.LogReplicas != 0 && c.LogReplicas != 2 {
+		problems = append(problems, fmt.Errorf("log_replicas is %d, expected 2, or 0 for a single node", c.LogReplicas))
+	}
+	if c.Acknowledge != AcknowledgeReplica && c.Acknowledge != AcknowledgeStore {
+		problems = append(problems, fmt.Errorf("acknowledge is %q, expected replica or store", c.Acknowledge))
+	}
+	if !slices.Contains([]string{"", "AES256", "aws:kms"}, c.StoreEncryption) {
+		problems = append(problems, fmt.Errorf("store_encryption is %q, expected AES256 or aws:kms", c.StoreEncryption))
+	}
+	if c.StoreKMSKeyID != "" && c.StoreEncryption != "aws:kms" {
+		problems = append(problems, errors.New("store_kms_key_id requires store_encryption: aws:kms"))
+	}
+	return errors.Join(problems...)
+}
+
+func (c Config) validateNetwork() error {
+	listenHost, _, err := net.SplitHostPort(c.Listen)
+	if err != nil {
+		return fmt.Errorf("listen is %q, expected HOST:PORT", c.Listen)
+	}
+	if (c.TLSCertFile == "") != (c.TLSKeyFile == "") {
+		return errors.New("tls_cert_file and tls_key_file must be set together")
+	}
+	if c.TLSCertFile == "" && !c.AllowPlaintext && !IsLoopback(listenHost) {
+		return fmt.Errorf("listen is %q, which is not loopback: set tls_cert_file and tls_key_file, or allow_plaintext: true", c.Listen)
+	}
+	advertised, err := url.Parse(c.AdvertiseURL)
+	if err != nil || advertised.Scheme != c.getScheme() || advertised.Path != "" ||
+		advertised.Hostname() == "" || net.ParseIP(advertised.Hostname()).IsUnspecified() {
+		return fmt.Errorf("advertise_url is %q, expected %s://HOST:PORT with a host that other nodes can reach", c.AdvertiseURL, c.getScheme())
+	}
+	return nil
+}
+
+// IsLoopback reports whether host, a name or address without a port, denotes this machine.
+func IsLoopback(host string) bool {
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}

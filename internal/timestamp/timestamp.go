@@ -1,0 +1,124 @@
+// Package timestamp parses times as people type them, and refuses ambiguous ones.
+package timestamp
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const examples = `"2026-03-01T14:03:07Z", "2026-03-01 14:03:07 +01:00", "yesterday 14:03:07 UTC" or "10m ago"`
+
+var (
+	absolutePattern = regexp.MustCompile(`^(\d{4}[-/]\d\d[-/]\d\d|today|yesterday)(?:t| at | )(\d\d?:\d\d)(:\d\d(?:[.,]\d{1,9})?)? ?(\D.*)?$`)
+	datePattern     = regexp.MustCompile(`^(\d{4}[-/]\d\d[-/]\d\d|today|yesterday)$`)
+	yearLastPattern = regexp.MustCompile(`^\d\d?[-/.]\d\d?[-/.]\d{2,4}`)
+	offsetPattern   = regexp.MustCompile(`^(?:utc|gmt)?([+-])(0?\d|1[0-4])(?::?([0-5]\d))?(?: [a-z]{3,5})?$`)
+	termPattern     = regexp.MustCompile(`^(\d{1,5}(?:\.\d+)?) ?([a-z]+) ?`)
+)
+
+var unitDurations = map[string]time.Duration{
+	"ms": time.Millisecond,
+	"s":  time.Second, "sec": time.Second, "secs": time.Second, "second": time.Second, "seconds": time.Second,
+	"m": time.Minute, "min": time.Minute, "mins": time.Minute, "minute": time.Minute, "minutes": time.Minute,
+	"h": time.Hour, "hr": time.Hour, "hrs": time.Hour, "hour": time.Hour, "hours": time.Hour,
+	"d": 24 * time.Hour, "day": 24 * time.Hour, "days": 24 * time.Hour,
+}
+
+// Parse returns the instant that text denotes. Relative forms count from now, and
+// the zone "local" is the location of now.
+func Parse(text string, now time.Time) (time.Time, error) {
+	result, err := parseNormalized(strings.ToLower(strings.Join(strings.Fields(text), " ")), now)
+	if err != nil {
+		return time.Time{}, fmt.Errorf("timestamp %q %w", text, err)
+	}
+	return result, nil
+}
+
+func parseNormalized(text string, now time.Time) (time.Time, error) {
+	if age, found := strings.CutSuffix(text, " ago"); found {
+		return subtractAge(now, age)
+	}
+	if match := absolutePattern.FindStringSubmatch(text); match != nil {
+		if match[3] == "" {
+			match[3] = ":00"
+		}
+		return parseAbsolute(match[1], match[2]+match[3], match[4], now)
+	}
+	switch {
+	case text == "now":
+		return now, nil
+	case datePattern.MatchString(text):
+		return time.Time{}, fmt.Errorf("is ambiguous: it has no time of day; write %q", text+" 00:00:00 UTC")
+	case yearLastPattern.MatchString(text):
+		return time.Time{}, fmt.Errorf("is ambiguous: the order of day and month is unknown; use a form such as %s", examples)
+	}
+	return time.Time{}, fmt.Errorf("is not recognised; use a form such as %s", examples)
+}
+
+func subtractAge(now time.Time, age string) (time.Time, error) {
+	for age != "" {
+		match := termPattern.FindStringSubmatch(age)
+		if match == nil || unitDurations[match[2]] == 0 {
+			return time.Time{}, fmt.Errorf("has the invalid duration %q, expected up to 5 digits and one of ms, s, m, h or d", age)
+		}
+		count, _ := strconv.ParseFloat(match[1], 64) // The pattern admits only valid numbers.
+		now = now.Add(-time.Duration(count * float64(unitDurations[match[2]])))
+		age = age[len(match[0]):]
+	}
+	return now, nil
+}
+
+func parseAbsolute(date, clock, zone string, now time.Time) (time.Time, error) {
+	location, err := parseZone(zone, now.Location())
+	if err != nil {
+		return time.Time{}, err
+	}
+	switch date {
+	case "today":
+		date = now.In(location).Format(time.DateOnly)
+	case "yesterday":
+		date = now.In(location).AddDate(0, 0, -1).Format(time.DateOnly)
+	}
+	wallClock, err := time.Parse(time.DateTime, strings.ReplaceAll(date, "/", "-")+" "+clock)
+	if err != nil {
+		return time.Time{}, fmt.Errorf("is invalid: %w", err)
+	}
+	return resolveWallClock(wallClock, location)
+}
+
+func parseZone(zone string, local *time.Location) (*time.Location, error) {
+	const advice = `write UTC, an offset such as +01:00, or "local"`
+	switch zone {
+	case "z", "utc", "gmt":
+		return time.UTC, nil
+	case "local":
+		return local, nil
+	case "":
+		return nil, fmt.Errorf("is ambiguous: it has no time zone; after the time %s", advice)
+	}
+	match := offsetPattern.FindStringSubmatch(zone)
+	if match == nil {
+		return nil, fmt.Errorf("is ambiguous: %q does not identify one UTC offset; after a 24-hour time %s", strings.ToUpper(zone), advice)
+	}
+	offset, err := time.ParseDuration(match[1] + match[2] + "h0" + match[3] + "m")
+	return time.FixedZone("", int(offset.Seconds())), err
+}
+
+// resolveWallClock returns the one instant at which clocks in location show wallClock, given in UTC.
+func resolveWallClock(wallClock time.Time, location *time.Location) (time.Time, error) {
+	var instants []time.Time
+	for _, dayCount := range []int{-1, 1} {
+		_, offset := wallClock.AddDate(0, 0, dayCount).In(location).Zone()
+		instant := wallClock.Add(-time.Duration(offset) * time.Second).In(location)
+		if _, actual := instant.Zone(); actual == offset && (len(instants) == 0 || !instants[0].Equal(instant)) {
+			instants = append(instants, instant)
+		}
+	}
+	if len(instants) != 1 {
+		return time.Time{}, fmt.Errorf("is ambiguous: it occurs %d times because of daylight saving time; give a UTC offset", len(instants))
+	}
+	return instants[0], nil
+}
