@@ -148,3 +148,9 @@ type DamagedObject struct {
 type MoveRequest struct {
 	Node string `json:"node"`
 }
+
+// DeleteResult identifies a deleted tenant.
+type DeleteResult struct {
+	Name string         `json:"name"`
+	ID   chain.TenantID `json:"id"`
+}

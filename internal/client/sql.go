@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/failure"
+)
+
+// Statement is one SQL statement with positional arguments.
+type Statement struct {
+	SQL       string `json:"sql"`
+	Arguments Values `json:"args,omitempty"`
+}
+
+// Column describes one column of a Result.
+type Column struct {
+	Name string `json:"name"`
+}
+
+// Result is the outcome of a Statement. Txid is that of its commit, or else of the state it read.
+type Result struct {
+	Columns          []Column   `json:"cols"`
+	Rows             []Values   `json:"rows"`
+	AffectedRowCount int64      `json:"affected_row_count"`
+	Txid             chain.Txid `json:"replication_index,string"`
+}
+
+type pipelineRequest struct {
+	Requests [2]streamRequest `json:"requests"`
+}
+
+type streamRequest struct {
+	Type  string `json:"type"`
+	Batch *batch `json:"batch,omitempty"`
+}
+
+type batch struct {
+	Steps []batchStep `json:"steps"`
+}
+
+type batchStep struct {
+	Condition batchCondition `json:"condition,omitzero"`
+	Statement Statement      `json:"stmt"`
+}
+
+type batchCondition struct {
+	Type string `json:"type"`
+	Step int    `json:"step"`
+}
+
+type pipelineResponse struct {
+	Results []struct {
+		Error    *failure.Error `json:"error"`
+		Response struct {
+			Result batchResult `json:"result"`
+		} `json:"response"`
+	} `json:"results"`
+}
+
+type batchResult struct {
+	Results []Result         `json:"step_results"`
+	Errors  []*failure.Error `json:"step_errors"`
+}
+
+// ExecuteSQL runs one statement in its own transaction. The code of a SQL error
+// is SQLite's, such as SQLITE_CONSTRAINT.
+func (c *Client) ExecuteSQL(ctx context.Context, tenant, sql string, arguments ...any) (Result, error) {
+	results, err := c.ExecuteBatch(ctx, tenant, []Statement{{SQL: sql, Arguments: arguments}})
+	if err != nil {
+		return Result{}, err
+	}
+	return results[0], nil
+}
+
+// ExecuteBatch runs statements in order on one connection, in one round trip. It stops at the first
+// error and returns the results before it. A transaction that is left open is rolled back.
+func (c *Client) ExecuteBatch(ctx context.Context, tenant string, statements []Statement) ([]Result, error) {
+	steps := make([]batchStep, len(statements))
+	for index, statement := range statements {
+		steps[index].Statement = statement
+		if index > 0 {
+			steps[index].Condition = batchCondition{Type: "ok", Step: index - 1}
+		}
+	}
+	request := pipelineRequest{Requests: [2]streamRequest{{Type: "batch", Batch: &batch{steps}}, {Type: "close"}}}
+	response, err := Call[pipelineResponse](ctx, c, http.MethodPost, "/db/"+url.PathEscape(tenant)+"/v3/pipeline", &request)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(response.Results) == 0:
+		return nil, failure.Errorf(failure.OutcomeUnknown, "the pipeline response has no results")
+	case response.Results[0].Error != nil:
+		return nil, response.Results[0].Error
+	}
+	return response.Results[0].Response.Result.getResults(len(statements))
+}
+
+func (b batchResult) getResults(stepCount int) ([]Result, error) {
+	if len(b.Results) != stepCount || len(b.Errors) != stepCount {
+		return nil, failure.Errorf(failure.OutcomeUnknown, "the batch response has %d results, expected %d", len(b.Results), stepCount)
+	}
+	for index, stepError := range b.Errors {
+		if stepError != nil {
+			return b.Results[:index], stepError
+		}
+	}
+	return b.Results, nil
+}
