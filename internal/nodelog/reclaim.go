@@ -60,21 +60,7 @@ func (l *Log) Reclaim(ctx context.Context, maxWastedBytes int64) error {
 // removeReleasedFiles removes files strictly from the oldest on. A void record
 // therefore never outlives the later attach entry that marks it as void.
 func (l *Log) removeReleasedFiles() error {
-	l.filesMutex.Lock()
-	// shippedOffset is read before the extents: a record appended in between lies above it.
-	firstOffsets := map[*logfile.Log]uint64{l.File(): l.shippedOffset.Load()}
-	l.mutex.Lock()
-	for _, tenant := range l.tenants {
-		if len(tenant.extents) == 0 {
-			continue
-		}
-		first := tenant.extents[0]
-		if offset, found := firstOffsets[first.file]; !found || first.offset < offset {
-			firstOffsets[first.file] = first.offset
-		}
-	}
-	l.mutex.Unlock()
-	l.filesMutex.Unlock()
+	firstOffsets := l.findFirstRetainedOffsets()
 	for len(l.earlier) > 0 {
 		oldest := l.earlier[0]
 		if offset, retained := firstOffsets[oldest.file]; retained {
@@ -89,6 +75,25 @@ func (l *Log) removeReleasedFiles() error {
 		l.earlier = l.earlier[1:]
 	}
 	return l.File().TrimBefore(firstOffsets[l.File()])
+}
+
+// findFirstRetainedOffsets returns the lowest offset that is needed in each log.
+func (l *Log) findFirstRetainedOffsets() map[*logfile.Log]uint64 {
+	l.filesMutex.Lock()
+	defer l.filesMutex.Unlock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	firstOffsets := map[*logfile.Log]uint64{l.File(): l.shippedOffset.Load()}
+	for _, tenant := range l.tenants {
+		for extents := tenant.extents; len(extents) > 0; {
+			first := extents[0]
+			if offset, found := firstOffsets[first.file]; !found || first.offset < offset {
+				firstOffsets[first.file] = first.offset
+			}
+			extents = extents[sort.Search(len(extents), func(i int) bool { return extents[i].file != first.file }):]
+		}
+	}
+	return firstOffsets
 }
 
 // isRelocated reports whether this epoch wrote log, which then holds no void record.
@@ -107,10 +112,8 @@ func (l *Log) findShippedRanges(shippedOffset uint64) (ranges []txidRange, size 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, tenant := range l.tenants {
-		extents := tenant.extents[:tenant.searchLocked(tenant.lastTxid+1, 0)]
-		count := sort.Search(len(extents), func(i int) bool {
-			return extents[i].file == l.File() && extents[i].end() > shippedOffset
-		})
+		extents := tenant.extents
+		count := min(tenant.searchOffsetLocked(shippedOffset), tenant.searchLocked(tenant.lastTxid+1, 0))
 		size += sumSizes(extents[:count])
 		if count < len(extents) {
 			count = tenant.searchLocked(extents[count].txid, 0)

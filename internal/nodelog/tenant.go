@@ -142,6 +142,16 @@ func (t *TenantLog) WaitDurable(ctx context.Context, txid chain.Txid) error {
 	return t.log.WaitDurable(ctx, end)
 }
 
+// DurableTxid returns the tenant's last durable transaction.
+func (t *TenantLog) DurableTxid() chain.Txid {
+	t.log.mutex.Lock()
+	defer t.log.mutex.Unlock()
+	if index := t.searchOffsetLocked(t.log.DurableOffset()); index < len(t.extents) {
+		return t.extents[index].txid - 1
+	}
+	return t.lastTxid
+}
+
 // Release allows the log to discard the tenant's durable records through txid.
 func (t *TenantLog) Release(txid chain.Txid) {
 	t.log.mutex.Lock()
@@ -168,6 +178,14 @@ func (t *TenantLog) searchLocked(txid chain.Txid, part uint32) int {
 	return sort.Search(len(t.extents), func(i int) bool {
 		candidate := &t.extents[i]
 		return candidate.txid > txid || candidate.txid == txid && candidate.part >= part
+	})
+}
+
+// searchOffsetLocked returns the index of the first extent that ends above offset in the current epoch.
+func (t *TenantLog) searchOffsetLocked(offset uint64) int {
+	current := t.log.File()
+	return sort.Search(len(t.extents), func(i int) bool {
+		return t.extents[i].file == current && t.extents[i].end() > offset
 	})
 }
 
