@@ -1,0 +1,180 @@
+package protocol
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// replaceTicks is how long a member may lag before a learner is backfilled to replace it.
+	replaceTicks = 2 * SuspectTicks
+	// replyTicks is how long a reachable node may take to reply.
+	replyTicks = SuspectTicks / 4
+	// storeRetryTicks separates store requests of one kind.
+	storeRetryTicks = SuspectTicks / 2
+)
+
+// storeRequest allows one request in flight, and delays the next one.
+type storeRequest struct {
+	inFlight bool
+	nextTick int
+}
+
+func (r *storeRequest) tryStart(tickCount int) bool {
+	if r.inFlight || tickCount < r.nextTick {
+		return false
+	}
+	r.inFlight, r.nextTick = true, tickCount+storeRetryTicks
+	return true
+}
+
+// Tick advances the timeouts and starts a heartbeat round.
+func (l *Leader) Tick() {
+	l.tickCount++
+	l.unconfirmedTicks++
+	for _, p := range l.peers {
+		p.lagTicks++
+		p.stallTicks++
+	}
+	l.StartRound()
+}
+
+// ListPeers returns the members and the learners.
+func (l *Leader) ListPeers() []string {
+	return l.selectNodes(func(*peer) bool { return true })
+}
+
+func (l *Leader) selectNodes(matches func(*peer) bool) []string {
+	var nodes []string
+	for _, p := range l.peers {
+		if matches(p) {
+			nodes = append(nodes, p.node)
+		}
+	}
+	return nodes
+}
+
+func (l *Leader) isLearner(p *peer) bool       { return !slices.Contains(l.members, p.node) }
+func (l *Leader) isHealthyMember(p *peer) bool { return !l.isLearner(p) && p.lagTicks < replaceTicks }
+func (l *Leader) isLaggingMember(p *peer) bool { return !l.isLearner(p) && p.lagTicks >= replaceTicks }
+
+func (l *Leader) isReadyLearner(p *peer) bool {
+	return l.isLearner(p) && p.validated && p.caughtUp && p.lagTicks < SuspectTicks
+}
+
+func (l *Leader) countVacancies() int {
+	return l.options.ReplicaCount - len(l.selectNodes(l.isHealthyMember))
+}
+
+func (l *Leader) addPeer(node string) {
+	l.round++
+	l.peers = append(l.peers, &peer{node: node, firstRound: l.round, target: l.end})
+}
+
+// NeedsCandidates reports whether UpdateLearners would use its argument.
+func (l *Leader) NeedsCandidates() bool { return l.proposal == nil && l.countVacancies() > 0 }
+
+// UpdateLearners keeps one learner per missing or lagging member. candidates
+// lists preferred nodes first. A stalled learner is exchanged for a spare.
+func (l *Leader) UpdateLearners(candidates []string) {
+	if l.proposal != nil {
+		return
+	}
+	spares := slices.DeleteFunc(slices.Clone(candidates), func(node string) bool {
+		return node == l.options.Log.Stream.Node || l.findPeer(node) != nil
+	})
+	slices.SortStableFunc(spares, func(a, b string) int { return cmp.Compare(l.droppedAt[a], l.droppedAt[b]) })
+	vacancyCount, spareCount := l.countVacancies(), len(spares)
+	l.peers = slices.DeleteFunc(l.peers, func(p *peer) bool {
+		if !l.isLearner(p) {
+			return false
+		}
+		stalled := p.stallTicks >= replaceTicks || p.incarnation == 0 && p.stallTicks >= replyTicks
+		if stalled && spareCount > 0 {
+			spareCount--
+			l.droppedAt[p.node] = l.tickCount
+			return true
+		}
+		vacancyCount--
+		return vacancyCount < 0
+	})
+	for _, node := range spares {
+		if vacancyCount > 0 && l.findPeer(node) == nil {
+			l.addPeer(node)
+			vacancyCount--
+		}
+	}
+}
+
+// SelectInitialMembers returns the peers that hold an empty copy, once there are ReplicaCount
+// of them, or at least one after half a suspect timeout. The epoch must not be open in the index
+// yet: no fence exists then, so these incarnations are valid.
+func (l *Leader) SelectInitialMembers() ([]string, bool) {
+	nodes := l.selectNodes(func(p *peer) bool { return p.present })
+	if len(nodes) < l.options.ReplicaCount && (len(nodes) == 0 || l.tickCount < 2*replyTicks) {
+		return nil, false
+	}
+	l.validatePeers(l.round)
+	return nodes, true
+}
+
+// TakeProposal returns a member set to write to the index. CompleteProposal must follow.
+// Until a write succeeds, the same set is proposed again and quorums need both sets.
+func (l *Leader) TakeProposal() ([]string, bool) {
+	if !l.opened || l.stopped {
+		return nil, false
+	}
+	if l.proposal == nil {
+		l.proposal = l.buildProposal()
+	}
+	return l.proposal, l.proposal != nil && l.proposalRequest.tryStart(l.tickCount)
+}
+
+func (l *Leader) buildProposal() []string {
+	learners := l.selectNodes(l.isReadyLearner)
+	if len(learners) == 0 || l.countVacancies() <= 0 {
+		return nil
+	}
+	nodes := slices.Concat(l.selectNodes(l.isHealthyMember), learners, l.selectNodes(l.isLaggingMember))
+	nodes = nodes[:min(len(nodes), l.options.ReplicaCount)]
+	if l.findHighestValue(nodes, getSynced) < l.durable {
+		return nil // Only a departing member holds some acknowledged frames.
+	}
+	return nodes
+}
+
+// CompleteProposal records whether the index is known to hold the proposal.
+func (l *Leader) CompleteProposal(succeeded bool) {
+	l.proposalRequest.inFlight = false
+	if !succeeded {
+		return
+	}
+	l.members, l.proposal = l.proposal, nil
+	for _, node := range l.selectNodes(l.isLearner) {
+		l.droppedAt[node] = l.tickCount
+	}
+	l.peers = slices.DeleteFunc(l.peers, l.isLearner)
+	l.advance()
+}
+
+// TakeIndexRead reports whether the driver should read the index, which is the
+// case only while no member confirms rounds. CompleteIndexRead must follow.
+func (l *Leader) TakeIndexRead() (round uint64, due bool) {
+	timeoutTicks := SuspectTicks
+	if slices.ContainsFunc(l.peers, func(p *peer) bool { return p.incarnation != 0 && !p.validated }) {
+		timeoutTicks = 2
+	}
+	return l.round, l.opened && !l.stopped && l.unconfirmedTicks >= timeoutTicks && l.indexRequest.tryStart(l.tickCount)
+}
+
+// CompleteIndexRead records the result of a read that started after round. A
+// recovery changes the index before it fences, so an open epoch had no fence to lose.
+func (l *Leader) CompleteIndexRead(round uint64, state EpochState) {
+	l.indexRequest.inFlight = false
+	if state == EpochOpen {
+		l.validatePeers(round)
+		l.advance()
+	} else if state > EpochOpen {
+		l.Stop()
+	}
+}

@@ -1,0 +1,96 @@
+package protocol
+
+import "maps"
+
+const (
+	// graceTicks is how long a quorum that may hide a rollback waits for the remaining copies.
+	graceTicks = SuspectTicks
+	// recoveryTicks is the timeout of one round of fences.
+	recoveryTicks = 2 * SuspectTicks
+)
+
+// Recovery fences the copies of a log whose index state is recovering, and finds its end.
+//
+// A quorum must reply in two consecutive rounds with the same incarnations.
+// Its copies were then all fenced at one instant, after which no member can
+// confirm the round that would validate a copy that lost its fence.
+type Recovery struct {
+	epoch   Epoch
+	node    string
+	request uint64
+
+	round             uint64
+	roundTicks        int
+	previous, current map[string]Message
+	result            *Assessment
+}
+
+// NewRecovery returns a recovery run by node. request identifies it in replies. The first Tick starts it.
+func NewRecovery(epoch Epoch, node string, request uint64) *Recovery {
+	return &Recovery{epoch: epoch, node: node, request: request, current: map[string]Message{}}
+}
+
+// Result returns the final assessment, once there is one. Without
+// Assessment.HasQuorum, sealing at Assessment.End may lose acknowledged frames.
+func (r *Recovery) Result() (Assessment, bool) {
+	if r.result == nil {
+		return Assessment{}, false
+	}
+	return *r.result, true
+}
+
+// Tick returns fences for the copies that have not replied in this round.
+func (r *Recovery) Tick() []Message {
+	r.roundTicks++
+	r.evaluateRound()
+	return r.buildFences()
+}
+
+// ReceiveState handles the reply to a fence and returns the fences of the next round, if that starts.
+func (r *Recovery) ReceiveState(state Message) []Message {
+	if state.Request != r.request || state.Round != r.round || !state.Has(FlagFenced) {
+		return nil
+	}
+	r.current[state.From] = state
+	if r.evaluateRound(); r.round == state.Round {
+		return nil
+	}
+	return r.buildFences()
+}
+
+func (r *Recovery) evaluateRound() {
+	if r.result != nil {
+		return
+	}
+	stable := maps.Clone(r.current)
+	maps.DeleteFunc(stable, func(node string, state Message) bool {
+		previous, replied := r.previous[node]
+		return !replied || previous.Incarnation != state.Incarnation
+	})
+	// A copy that replied only in an earlier round still contributes its tail and its proofs.
+	known := map[string]Message{}
+	maps.Copy(known, r.previous)
+	maps.Copy(known, r.current)
+	assessment := Assess(r.epoch, known)
+	waited := assessment.IsCertain || assessment.isComplete() || r.roundTicks >= graceTicks
+	switch {
+	case assessment.HasQuorum && Assess(r.epoch, stable).HasQuorum:
+		r.result = &assessment
+	case assessment.HasQuorum && waited && len(stable) < len(r.current):
+		r.round++
+		r.roundTicks, r.previous, r.current = 0, known, map[string]Message{}
+	case r.roundTicks >= recoveryTicks || !assessment.HasQuorum && assessment.isComplete():
+		assessment.HasQuorum, assessment.IsCertain = false, false
+		r.result = &assessment
+	}
+}
+
+func (r *Recovery) buildFences() []Message {
+	var fences []Message
+	for _, node := range r.epoch.ListNodes() {
+		if _, replied := r.current[node]; !replied && r.result == nil {
+			fences = append(fences, Message{Kind: KindFence, From: r.node, To: node, Log: r.epoch.Log, Request: r.request, Round: r.round})
+		}
+	}
+	return fences
+}
