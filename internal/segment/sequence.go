@@ -21,8 +21,8 @@ func NewSequenceChecker(firstTxid chain.Txid) *SequenceChecker {
 	return &SequenceChecker{started: true, nextTxid: firstTxid}
 }
 
-// NextTxid returns the txid that follows the last whole transaction.
-func (c *SequenceChecker) NextTxid() chain.Txid { return c.nextTxid }
+// GetNextRecord returns the txid and part that the next record must have.
+func (c *SequenceChecker) GetNextRecord() (chain.Txid, uint32) { return c.nextTxid, c.nextPart }
 
 // CheckRecord returns an error unless record is valid and follows the previous one.
 func (c *SequenceChecker) CheckRecord(record chain.Record) error {

@@ -40,17 +40,17 @@ type fetchedBlock struct {
 }
 
 // ReadSpans fetches and decodes spans concurrently and yields their blocks in
-// order. A span of Size 0 yields one empty Batch. A failed read is a *SpanError.
-func ReadSpans(ctx context.Context, store objectstore.Store, tenant chain.TenantID, spans iter.Seq2[Span, error], options ReadOptions) iter.Seq2[Batch, error] {
+// order. A failed read is a *SpanError.
+func ReadSpans(ctx context.Context, store objectstore.Store, spans iter.Seq2[Span, error], options ReadOptions) iter.Seq2[Batch, error] {
 	concurrency := cmp.Or(options.Concurrency, defaultReadConcurrency)
 	fetchWindow := parallel.Window[Span]{Capacity: concurrency * maxSpanSize, Weigh: func(span Span) int { return max(int(span.Size), minSpanWeight) }}
 	fetched := parallel.Map(ctx, spans, fetchWindow, func(ctx context.Context, span Span) ([]fetchedBlock, error) {
-		return fetchSpan(ctx, store, tenant, span)
+		return fetchSpan(ctx, store, span)
 	})
 	decodeWindow := parallel.Window[fetchedBlock]{Capacity: 2 * min(concurrency, runtime.GOMAXPROCS(0))}
 	return parallel.Map(ctx, parallel.Flatten(fetched), decodeWindow, func(ctx context.Context, input fetchedBlock) (Batch, error) {
 		batch := Batch{Span: input.span}
-		if input.span.Size == 0 {
+		if input.span.Deferred {
 			return batch, nil
 		}
 		err := parallel.RunThrottled(ctx, options.Throttle, input.block.RawSize, func() (err error) {
@@ -63,13 +63,13 @@ func ReadSpans(ctx context.Context, store objectstore.Store, tenant chain.Tenant
 	})
 }
 
-func fetchSpan(ctx context.Context, store objectstore.Store, tenant chain.TenantID, span Span) ([]fetchedBlock, error) {
-	if span.Size == 0 {
+func fetchSpan(ctx context.Context, store objectstore.Store, span Span) ([]fetchedBlock, error) {
+	if span.Deferred {
 		return []fetchedBlock{{span: span}}, nil
 	}
 	var blocks []block.Block
 	err := objectstore.ReadRangeVerified(ctx, store, span.Key, span.Offset, make([]byte, span.Size), func(data []byte) (err error) {
-		if blocks, err = block.ParseAll(data, span.Kind, tenant); err != nil {
+		if blocks, err = block.ParseAll(data, span.Kind, span.Tenant); err != nil {
 			return err
 		}
 		if first, last := blocks[0].First, blocks[len(blocks)-1].Last; first > uint64(span.FirstTxid) || last < uint64(span.LastTxid) {
@@ -103,7 +103,7 @@ func visitRecords(ctx context.Context, store objectstore.Store, tenant chain.Ten
 	}
 	checker := segment.NewSequenceChecker(ref.FirstTxid)
 	var last chain.Position
-	for batch, err := range ReadSpans(ctx, store, tenant, parallel.FromSlice(CoalesceSpans(spans)), ReadOptions{}) {
+	for batch, err := range ReadSpans(ctx, store, parallel.FromSlice(CoalesceSpans(spans)), ReadOptions{}) {
 		if err != nil {
 			return err
 		}

@@ -19,8 +19,13 @@ const maxSpanSize = 2 << 20
 type Span struct {
 	segment.Entry
 	Kind   block.Kind
+	Tenant chain.TenantID
 	Key    string
 	Offset int64
+	// Deferred makes ReadSpans yield one empty Batch, in order, instead of reading the span.
+	Deferred bool
+	// Label is for the caller, to relate a Batch to its own state.
+	Label int
 }
 
 // SpanError is a failure to read Span.
@@ -40,7 +45,7 @@ func (e *SpanError) Unwrap() error { return e.Err }
 // block, read from its directory.
 func ListSpans(ctx context.Context, store objectstore.Store, tenant chain.TenantID, ref segment.Ref, kind block.Kind) ([]Span, error) {
 	section, start := ref.History, int64(0)
-	whole := Span{Kind: kind, Entry: segment.Entry{FirstTxid: ref.FirstTxid, LastTxid: ref.Last.Txid, LastTime: ref.Last.Time, MinPage: 1, MaxPage: math.MaxUint32}}
+	whole := Span{Kind: kind, Tenant: tenant, Entry: segment.Entry{FirstTxid: ref.FirstTxid, LastTxid: ref.Last.Txid, LastTime: ref.Last.Time, MinPage: 1, MaxPage: math.MaxUint32}}
 	if kind == block.Merged {
 		section, start, whole.FirstTxid = ref.Merged, ref.History.Size+ref.History.DirectorySize, ref.Last.Txid
 	}
@@ -64,7 +69,7 @@ func ListSpans(ctx context.Context, store objectstore.Store, tenant chain.Tenant
 	}
 	spans := make([]Span, len(entries))
 	for index, entry := range entries {
-		spans[index] = Span{Entry: entry, Kind: kind}
+		spans[index] = Span{Entry: entry, Kind: kind, Tenant: tenant}
 		if err := spans[index].setLocation(ref, start); err != nil {
 			return nil, err
 		}
@@ -86,13 +91,13 @@ func (s *Span) setLocation(ref segment.Ref, segmentOffset int64) error {
 	return fmt.Errorf("segment of txids %d to %d has no object with %d bytes at offset %d", ref.FirstTxid, ref.Last.Txid, s.Size, segmentOffset)
 }
 
-// CoalesceSpans joins adjacent spans so that they take fewer requests.
+// CoalesceSpans joins adjacent spans that are not Deferred, so that they take fewer requests.
 func CoalesceSpans(spans []Span) []Span {
 	var joined []Span
 	for _, span := range spans {
-		if len(joined) > 0 {
+		if len(joined) > 0 && !span.Deferred {
 			last := &joined[len(joined)-1]
-			if last.Key == span.Key && last.Kind == span.Kind && last.Offset+last.Size == span.Offset && last.Size+span.Size <= maxSpanSize {
+			if !last.Deferred && last.Key == span.Key && last.Offset+last.Size == span.Offset && last.Size+span.Size <= maxSpanSize {
 				last.Extend(span.Entry)
 				continue
 			}
