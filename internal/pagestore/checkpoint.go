@@ -1,0 +1,138 @@
+package pagestore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// checkpoint is the plan to bring the database file to one state.
+type checkpoint struct {
+	state  *viewState
+	pages  pageSet
+	header header
+}
+
+// Checkpoint waits until every transaction committed so far is durable and
+// writes it to the database file. Checkpoints also start automatically.
+func (s *Store) Checkpoint(ctx context.Context) error {
+	return s.withCheckpointLock(ctx, s.runCheckpoint)
+}
+
+// withCheckpointLock calls action under checkpointLock with a context that Close also cancels.
+func (s *Store) withCheckpointLock(ctx context.Context, action func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stop := context.AfterFunc(s.lifetime, func() { cancel(ErrClosed) })
+	defer stop()
+	if s.checkpointLock.Acquire(ctx, 1) != nil {
+		return context.Cause(ctx)
+	}
+	defer s.checkpointLock.Release(1)
+	if err := s.getFatalError(); err != nil {
+		return err
+	}
+	return action(ctx)
+}
+
+// runCheckpoint needs checkpointLock.
+func (s *Store) runCheckpoint(ctx context.Context) error {
+	// A journal that the header may name must be applied before it is replaced.
+	err := s.applyJournaled(ctx)
+	if err == nil {
+		err = s.journalCurrentState(ctx)
+	}
+	if err == nil {
+		err = s.applyJournaled(ctx)
+	}
+	if err != nil {
+		err = s.reportDamage(fmt.Errorf("checkpoint of %s: %w", s.directory.path, err))
+	}
+	s.recordCheckpointResult(err, ctx.Err() != nil)
+	return err
+}
+
+// journalCurrentState does everything that precedes the first change to the
+// database file, and sets s.journaled unless the file is already current.
+func (s *Store) journalCurrentState(ctx context.Context) error {
+	s.mutex.Lock()
+	s.scheduler.isRequested = false
+	durableTxid := s.durableTxid
+	state := s.acquireStateLocked()
+	s.mutex.Unlock()
+	defer func() {
+		if s.journaled == nil {
+			state.releaseReference()
+		}
+	}()
+
+	target := state.position
+	if target.Txid == s.checkpointed.Txid {
+		return nil
+	}
+	if target.Txid > durableTxid {
+		if err := s.options.Log.WaitDurable(ctx, target.Txid); err != nil {
+			return fmt.Errorf("wait until txid %d is durable: %w", target.Txid, err)
+		}
+	}
+	plan := &checkpoint{
+		state:  state,
+		pages:  s.listChangedPages(s.checkpointed.Txid, target.Txid),
+		header: header{pageSize: s.pageSize, position: target},
+	}
+	plan.pages.removeAbove(target.PageCount)
+	// Undo images come last, so that short views have ended and need none.
+	err := runSteps(
+		func() error { return s.database.allocatePages(s.checkpointed.PageCount, target.PageCount, s.pageSize) },
+		func() error { return writeJournal(ctx, s.directory, plan) },
+		func() error { return s.saveUndoImages(ctx, target) },
+	)
+	if err != nil {
+		// Release the disk space of the attempt, which the node log may need.
+		return errors.Join(err, s.directory.removeFile(journalFileName), s.database.truncatePages(s.checkpointed.PageCount, s.pageSize))
+	}
+	s.journaled = plan
+	return nil
+}
+
+// applyJournaled writes s.journaled, if any, to the database file. After an
+// error its versions stay in place for readers, and the next attempt writes
+// all of them again: the kernel discards the data of a failed fsync.
+func (s *Store) applyJournaled(ctx context.Context) error {
+	plan := s.journaled
+	if plan == nil {
+		return nil
+	}
+	err := applyCheckpoint(s.database, plan.header, func(write func(block) error) error {
+		return plan.state.copyPages(ctx, plan.pages, write)
+	})
+	if err != nil {
+		return err
+	}
+	s.journaled = nil
+	s.advanceCheckpointed(plan.state.position)
+	plan.state.releaseReference()
+
+	pageCount := plan.pages.countPages()
+	s.mutex.Lock()
+	s.counters.Checkpoints++
+	s.counters.CheckpointedPages += uint64(pageCount)
+	s.mutex.Unlock()
+	return s.directory.removeFile(journalFileName)
+}
+
+// applyCheckpoint writes the pages that copyPages yields to database. The
+// header durably names the journal for as long as the file mixes two states.
+// It is idempotent.
+func applyCheckpoint(database *pageFile, pending header, copyPages func(write func(block) error) error) error {
+	var pacer writebackPacer
+	writePages := func(pages block) error { return database.writeBlock(pages, &pacer) }
+	complete := header{pageSize: pending.pageSize, position: pending.position}
+	return runSteps(
+		func() error { return writeHeader(database.hashes, pending) },
+		func() error { return copyPages(writePages) },
+		func() error { return database.truncatePages(pending.position.PageCount, pending.pageSize) },
+		database.syncFiles,
+		func() error { return writeHeader(database.hashes, complete) },
+	)
+}

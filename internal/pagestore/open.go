@@ -1,0 +1,100 @@
+package pagestore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// Open opens the database installed in directoryPath at its checkpointed
+// position; Replay brings it up to the log. It finishes an interrupted
+// checkpoint and otherwise reads no page. Errors are those of ReadPosition.
+func Open(directoryPath string, options Options) (*Store, error) {
+	return openStore(directory{osFileSystem{}, directoryPath}, options, defaultLimits)
+}
+
+func openStore(location directory, options Options, limits limits) (*Store, error) {
+	database, stored, err := openDatabase(location)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{
+		directory:      location,
+		options:        options,
+		limits:         limits,
+		pageSize:       stored.pageSize,
+		database:       database,
+		writeLock:      make(chan struct{}, 1),
+		checkpointLock: semaphore.NewWeighted(1),
+		position:       stored.position,
+		checkpointed:   stored.position,
+		durableTxid:    stored.position.Txid,
+	}
+	s.lifetime, s.cancelLifetime = context.WithCancelCause(context.Background())
+	if stored.journalSize > 0 {
+		err = replayJournal(location, database, stored)
+	}
+	if err == nil {
+		err = s.loadSnapshotViews()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("recover page store %s: %w", location.path, err), s.Close())
+	}
+	return s, nil
+}
+
+func openDatabase(location directory) (*pageFile, header, error) {
+	hashes, err := location.openFile(DatabaseFileName+hashSuffix, 0)
+	if err != nil {
+		return nil, header{}, err
+	}
+	data, err := openRequiredFile(location, DatabaseFileName)
+	if err != nil {
+		return nil, header{}, errors.Join(err, hashes.Close())
+	}
+	database := &pageFile{data: data, hashes: hashes}
+	stored, err := readHeader(hashes)
+	if err == nil && stored.journalSize == 0 {
+		pageCount := stored.position.PageCount
+		err = errors.Join(checkFileSize(data, computeDataSize(pageCount, stored.pageSize)), checkFileSize(hashes, computeHashesSize(pageCount)))
+	}
+	if err != nil {
+		database.closeFiles()
+		return nil, header{}, err
+	}
+	return database, stored, nil
+}
+
+// openRequiredFile opens a file whose absence is damage.
+func openRequiredFile(location directory, name string) (file, error) {
+	opened, err := location.openFile(name, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, location.joinPath(name))
+	}
+	return opened, err
+}
+
+func checkFileSize(stored file, expectedSize int64) error {
+	size, err := stored.Size()
+	if err == nil && size != expectedSize {
+		return fmt.Errorf("%w: %s has %d bytes, expected %d", ErrDamaged, stored.Name(), size, expectedSize)
+	}
+	return err
+}
+
+// removeLeftovers removes the journal, temporary files and snapshot view files, except keptNames.
+func removeLeftovers(location directory, keptNames ...string) error {
+	names, err := location.files.ListNames(location.path)
+	for _, name := range names {
+		isOwned := name == journalFileName || strings.HasPrefix(name, temporaryPrefix) || strings.HasPrefix(name, snapshotPrefix)
+		if isOwned && !slices.Contains(keptNames, name) {
+			err = errors.Join(err, location.removeFile(name))
+		}
+	}
+	return err
+}
