@@ -18,12 +18,17 @@ const (
 
 var tokenIDPattern = regexp.MustCompile(`^[A-Z2-7]{26,64}$`)
 
-// RevokeToken adds tokenID to tokens and removes the entries of expired tokens.
-// expiresAt is nil if the token does not expire or its expiry is unknown.
-func RevokeToken(tokens *manifest.Tokens, tokenID string, expiresAt *time.Time) error {
+// ValidateTokenID refuses a mistyped id. Its error omits the value, which may be a token.
+func ValidateTokenID(tokenID string) error {
 	if !tokenIDPattern.MatchString(tokenID) {
 		return failure.Errorf(failure.InvalidRequest, "id is not a token id, expected 26 characters from A-Z and 2-7")
 	}
+	return nil
+}
+
+// RevokeToken adds tokenID to tokens and removes the entries of expired tokens.
+// expiresAt is nil if the token does not expire or its expiry is unknown.
+func RevokeToken(tokens *manifest.Tokens, tokenID string, expiresAt *time.Time) error {
 	revoked := map[string]chain.Time{tokenID: 0}
 	if expiresAt != nil {
 		revoked[tokenID] = chain.TimeOf(*expiresAt)
