@@ -15,8 +15,8 @@ type DiskWork struct {
 	Metadata *Metadata
 	// Reset replaces the log file by an empty one at Metadata.Base.
 	Reset      bool
-	Frames     [][]byte
 	TrimBefore uint64
+	Frames     [][]byte
 
 	end uint64
 }

@@ -18,10 +18,8 @@ const (
 	headerSize    = magicSize + 8
 
 	// MaxBodyBytes bounds the body of an encoded message.
-	MaxBodyBytes = 128 << 20
-	// maxPreallocatedBytes bounds what a header alone can make the decoder allocate.
-	maxPreallocatedBytes = 2 << 20
-	maxProofCount        = 4096
+	MaxBodyBytes  = 2 << 20
+	maxProofCount = 4096
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -95,13 +93,9 @@ func readEnvelope(reader io.Reader, magic string) (*chain.Decoder, error) {
 	if size > MaxBodyBytes {
 		return nil, fmt.Errorf("body of %d bytes exceeds the limit of %d: %w", size, MaxBodyBytes, chain.ErrMalformed)
 	}
-	var body []byte
-	for len(body) < size {
-		readCount := len(body)
-		body = append(body, make([]byte, min(size-readCount, maxPreallocatedBytes))...)
-		if _, err := io.ReadFull(reader, body[readCount:]); err != nil {
-			return nil, err
-		}
+	body := make([]byte, size)
+	if _, err := io.ReadFull(reader, body); err != nil {
+		return nil, err
 	}
 	if crc32.Checksum(body, checksumTable) != binary.LittleEndian.Uint32(header[magicSize+4:]) {
 		return nil, fmt.Errorf("checksum mismatch in a body of %d bytes: %w", size, chain.ErrMalformed)

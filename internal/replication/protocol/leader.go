@@ -112,24 +112,30 @@ func (l *Leader) ListProofs() Proofs {
 	return proofs
 }
 
-// PrepareAppend returns the next message for node, if one is due. If withFrames is true, the
-// driver adds whole frames from message.Offset. It calls RecordSent before sending.
-func (l *Leader) PrepareAppend(node string) (message Message, withFrames, due bool) {
+// IsAppendDue reports whether PrepareAppend would return a message for node.
+func (l *Leader) IsAppendDue(node string) bool {
 	p := l.findPeer(node)
-	if p == nil || l.stopped {
+	return p != nil && !l.stopped && (p.sentRound != l.round || l.canSendFrames(p))
+}
+
+func (l *Leader) canSendFrames(p *peer) bool {
+	return p.incarnation != 0 && max(p.next, l.released) < min(l.end, p.synced+l.options.WindowBytes)
+}
+
+// PrepareAppend returns the next message for node, if one is due. If withFrames is true, the
+// driver adds whole frames from message.Offset and calls RecordSent before sending.
+func (l *Leader) PrepareAppend(node string) (message Message, withFrames, due bool) {
+	if !l.IsAppendDue(node) {
 		return Message{}, false, false
 	}
+	p := l.findPeer(node)
 	p.next = max(p.next, l.released)
-	withFrames = p.incarnation != 0 && p.next < l.end && p.next < p.synced+l.options.WindowBytes
-	if !withFrames && p.sentRound == l.round {
-		return Message{}, false, false
-	}
 	p.sentRound = l.round
 	return Message{
 		Kind: KindAppend, From: l.options.Log.Stream.Node, To: node, Log: l.options.Log,
 		Request: l.options.Request, Round: l.round, Incarnation: p.incarnation,
 		Start: l.released, Offset: p.next, Proofs: l.ListProofs(),
-	}, withFrames, true
+	}, l.canSendFrames(p), true
 }
 
 // RecordSent advances the peer's send offset past message.Frames.

@@ -44,6 +44,11 @@ func (l *Leader) ListPeers() []string {
 	return l.selectNodes(func(*peer) bool { return true })
 }
 
+// ListMembers returns the members known to be in the index, and those of them that keep up with the log.
+func (l *Leader) ListMembers() (members, healthy []string) {
+	return slices.Clone(l.members), l.selectNodes(l.isHealthyMember)
+}
+
 func (l *Leader) selectNodes(matches func(*peer) bool) []string {
 	var nodes []string
 	for _, p := range l.peers {

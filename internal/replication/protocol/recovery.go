@@ -52,6 +52,7 @@ func (r *Recovery) ReceiveState(state Message) []Message {
 		return nil
 	}
 	r.current[state.From] = state
+	r.epoch.Proofs = r.epoch.Proofs.Merge(state.Proofs)
 	if r.evaluateRound(); r.round == state.Round {
 		return nil
 	}
@@ -67,7 +68,7 @@ func (r *Recovery) evaluateRound() {
 		previous, replied := r.previous[node]
 		return !replied || previous.Incarnation != state.Incarnation
 	})
-	// A copy that replied only in an earlier round still contributes its tail and its proofs.
+	// A copy that replied only in an earlier round still contributes its tail.
 	known := map[string]Message{}
 	maps.Copy(known, r.previous)
 	maps.Copy(known, r.current)
