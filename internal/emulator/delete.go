@@ -1,0 +1,89 @@
+package emulator
+
+import (
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	maxDeleteKeyCount        = 1000
+	maxDeletionHistoryLength = 10_000
+)
+
+type objectIdentifier struct{ Key string }
+
+func (x *exchange) readDeleteKeys() ([]string, error) {
+	var document struct {
+		Objects []objectIdentifier `xml:"Object"`
+	}
+	if err := readXMLBody(x.request, &document); err != nil {
+		return nil, err
+	}
+	if count := len(document.Objects); count == 0 || count > maxDeleteKeyCount {
+		return nil, newS3Error(http.StatusBadRequest, "MalformedXML", "the request has %d keys, expected 1 to %d", count, maxDeleteKeyCount)
+	}
+	var keys []string
+	for _, object := range document.Objects {
+		keys = append(keys, object.Key)
+	}
+	return keys, nil
+}
+
+func (x *exchange) deleteObjects() error {
+	type DeleteResult struct{ Deleted []objectIdentifier }
+	var result DeleteResult
+	var names []string
+	for _, key := range x.keys {
+		names = append(names, x.getName(key))
+		result.Deleted = append(result.Deleted, objectIdentifier{key})
+	}
+	if err := x.applyWrite(func() error { return x.server.deleteNames(names) }); err != nil {
+		return err
+	}
+	if x.request.Method == http.MethodDelete {
+		return x.writeStatus(http.StatusNoContent)
+	}
+	return x.writeXML(http.StatusOK, result)
+}
+
+func (s *Server) deleteNames(names []string) error {
+	for _, name := range names {
+		if object, err := s.objects.Get(name); err == nil {
+			s.deletions.addEntry(newListEntry(name, object))
+		}
+	}
+	return s.objects.Delete(names...)
+}
+
+type deletion struct {
+	entry     listEntry
+	deletedAt time.Time
+}
+
+// deletionHistory holds the most recently deleted objects, which a stale listing still shows.
+type deletionHistory struct {
+	mutex     sync.Mutex
+	deletions []deletion
+}
+
+func (h *deletionHistory) addEntry(entry listEntry) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.deletions = append(h.deletions, deletion{entry, time.Now()})
+	h.deletions = h.deletions[max(0, len(h.deletions)-maxDeletionHistoryLength):]
+}
+
+// listEntries returns the deleted objects under prefix, from start on, that existed at moment.
+func (h *deletionHistory) listEntries(prefix, start string, moment time.Time) (entries []listEntry) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, deleted := range h.deletions {
+		entry := deleted.entry
+		if deleted.deletedAt.After(moment) && !entry.modified.After(moment) && entry.name >= start && strings.HasPrefix(entry.name, prefix) {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
