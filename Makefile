@@ -1,5 +1,6 @@
 GO ?= go
-TEST_FLAGS ?= -timeout 30m
+# The test cache cannot see the executable that cluster tests build, hence -count=1.
+TEST_FLAGS ?= -count=1 -timeout 30m
 
 .DEFAULT_GOAL := build
 .PHONY: build test test-race lint help

@@ -6,7 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -60,21 +60,21 @@ func (c *Client) ReadRange(ctx context.Context, key string, offset int64, buffer
 	bucketKey := c.BucketKey(key)
 	target := c.selectEndpoint(bucketKey)
 	byteRange := fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(buffer))-1)
-	var bufferMutex sync.Mutex
+	var isBufferOwned atomic.Bool
 	data, err := executeCall(ctx, target, newReadOptions(MethodGet, key), func(ctx context.Context) ([]byte, error) {
 		output, err := target.api.GetObject(ctx, &s3.GetObjectInput{Bucket: &c.location.Bucket, Key: &bucketKey, Range: &byteRange})
 		if err != nil {
 			return nil, err
 		}
 		defer output.Body.Close()
-		// One attempt at a time reads directly into buffer; a concurrent one needs its own.
-		destination := buffer
-		if bufferMutex.TryLock() {
-			defer bufferMutex.Unlock()
-		} else {
-			destination = make([]byte, len(buffer))
+		// One attempt owns buffer until it fails; a concurrent one needs its own.
+		if isBufferOwned.Swap(true) {
+			private := make([]byte, len(buffer))
+			return private, readRangeBody(output, offset, private)
 		}
-		return destination, readRangeBody(output, offset, destination)
+		err = readRangeBody(output, offset, buffer)
+		isBufferOwned.Store(err == nil)
+		return buffer, err
 	})
 	if err == nil && &data[0] != &buffer[0] {
 		copy(buffer, data)
