@@ -1,0 +1,92 @@
+package restore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/manifest"
+	"bilberry.dev/bilberry/internal/objectstore"
+)
+
+// ErrChecksumMismatch reports that valid objects did not produce the recorded
+// database. It comes with failure.ObjectCorrupt and the key of the manifest.
+var ErrChecksumMismatch = errors.New("restored pages do not match the database checksum")
+
+var errStaleManifest = failure.Errorf(failure.Unavailable, "the manifest changed during the read")
+
+// inputID identifies one input of a plan: a snapshot, a pack piece or a section of a segment.
+type inputID struct {
+	// name is the generation of a snapshot, or else the key of the input's first object.
+	name      string
+	firstTxid chain.Txid
+	isMerged  bool
+}
+
+// inputError is a failure to read one input.
+type inputError struct {
+	input      inputID
+	kind       manifest.ObjectKind
+	generation string
+	err        error
+}
+
+func (e *inputError) Error() string { return fmt.Sprintf("generation %s: %v", e.generation, e.err) }
+
+func (e *inputError) Unwrap() error { return e.err }
+
+// damageSet is the damage that one call has met. Later plans avoid it.
+type damageSet struct {
+	inputs   []*inputError
+	messages []string
+	// avoidMerged is set once a plan produced a wrong database.
+	avoidMerged bool
+}
+
+// recordError adds err and reports whether it is new.
+func (d *damageSet) recordError(err error) bool {
+	d.avoidMerged = d.avoidMerged || errors.Is(err, ErrChecksumMismatch)
+	if failed, ok := errors.AsType[*inputError](err); ok {
+		if d.findError(failed.input) != nil {
+			return false
+		}
+		d.inputs = append(d.inputs, failed)
+		return true
+	}
+	if slices.Contains(d.messages, err.Error()) {
+		return false
+	}
+	d.messages = append(d.messages, err.Error())
+	return true
+}
+
+// findError returns the recorded error of input, or nil.
+func (d *damageSet) findError(input inputID) error {
+	for _, failed := range d.inputs {
+		if failed.input == input {
+			return failed
+		}
+	}
+	return nil
+}
+
+// describeDamage converts the result of findError.
+func describeDamage(err error) manifest.Damage {
+	failed, _ := errors.AsType[*inputError](err)
+	coded := failure.From(err)
+	return manifest.Damage{Key: coded.Key, Code: coded.Code, Kind: failed.kind, Generation: failed.generation}
+}
+
+// useBucketKey makes the message of err name its object as users see it. The
+// error's Key stays relative to the store's prefix.
+func useBucketKey(store objectstore.Store, err error) error {
+	coded := failure.From(err)
+	if coded.Key == "" || strings.Contains(coded.Message, store.BucketKey(coded.Key)) {
+		return err
+	}
+	coded.Message = strings.ReplaceAll(coded.Message, coded.Key, store.BucketKey(coded.Key))
+	return coded
+}
