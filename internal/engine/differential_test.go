@@ -1,0 +1,85 @@
+package engine_test
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/engine/enginetest"
+	"bilberry.dev/bilberry/internal/sqlgen"
+)
+
+// TestBytesMatchStockSQLite runs random SQL on the engine and on SQLite's
+// default VFS, and compares the two files after each transaction.
+//
+// Two things may differ. The change counter (bytes 24 to 27 and 92 to 95) does
+// because the engine discards a commit that changes nothing else. The content
+// of freelist leaf pages does because SQLite does not journal such a page when
+// it reuses it: after a spill and a rollback the stock file keeps the rolled
+// back bytes there, while the engine's state is exactly the previous one.
+func TestBytesMatchStockSQLite(t *testing.T) {
+	seedCount, err := strconv.Atoi(cmp.Or(os.Getenv("BILBERRY_SQL_SEEDS"), "8"))
+	require.NoError(t, err)
+	for seed := range seedCount {
+		options := enginetest.Options{PageSize: 512 << (seed % 8), AutoVacuum: seed % 3}
+		t.Run(fmt.Sprintf("seed=%d,page_size=%d,auto_vacuum=%d", seed, options.PageSize, options.AutoVacuum), func(t *testing.T) {
+			t.Parallel()
+			compareWithStock(t, enginetest.Open(t, options), sqlgen.New(uint64(seed)))
+		})
+	}
+}
+
+func compareWithStock(t *testing.T, fixture *enginetest.Fixture, generator *sqlgen.Generator) {
+	previous, previousTxid := fixture.ExportBytes(t), fixture.Store.Position().Txid
+	path := writeFile(t, previous)
+	stock, writer, reader := openStock(t, path), fixture.OpenSession(t), fixture.OpenSession(t)
+	require.NoError(t, stock.Exec("PRAGMA synchronous=OFF"))
+	for index := range 120 {
+		statements := generator.NextTransaction()
+		for _, sql := range statements {
+			require.NoError(t, stock.Exec(sql), sql)
+		}
+		txid := executeAll(t, writer, statements...).Txid
+		actual := fixture.ExportBytes(t)
+		requireSamePages(t, readFile(t, path), actual, fixture.Store.PageSize(), statements)
+		if bytes.Equal(previous, actual) {
+			require.Equal(t, previousTxid, txid, statements)
+		} else {
+			require.Equal(t, previousTxid+1, txid, statements)
+		}
+		if previous, previousTxid = actual, txid; index%20 == 19 {
+			requireValue(t, reader, "PRAGMA integrity_check", "ok")
+		}
+	}
+}
+
+func requireSamePages(t *testing.T, expected, actual []byte, pageSize int, statements []string) {
+	require.Equal(t, len(expected), len(actual), "file size after %q", statements)
+	copy(expected[24:28], actual[24:28])
+	copy(expected[92:96], actual[92:96])
+	leaves := listFreelistLeaves(expected, pageSize)
+	for offset := 0; offset < len(expected); offset += pageSize {
+		page := offset/pageSize + 1
+		if !bytes.Equal(expected[offset:][:pageSize], actual[offset:][:pageSize]) && !slices.Contains(leaves, page) {
+			t.Fatalf("page %d differs after %q", page, statements)
+		}
+	}
+}
+
+func listFreelistLeaves(file []byte, pageSize int) (leaves []int) {
+	readNumber := func(offset int) int { return int(binary.BigEndian.Uint32(file[offset:])) }
+	for trunk := readNumber(32); trunk != 0; trunk = readNumber((trunk - 1) * pageSize) {
+		start := (trunk - 1) * pageSize
+		for index := range readNumber(start + 4) {
+			leaves = append(leaves, readNumber(start+8+4*index))
+		}
+	}
+	return leaves
+}

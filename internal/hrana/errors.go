@@ -1,0 +1,68 @@
+package hrana
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"bilberry.dev/bilberry/internal/engine"
+	"bilberry.dev/bilberry/internal/failure"
+)
+
+const (
+	codeProtocolError    = "PROTOCOL_ERROR"
+	codeStreamExpired    = "STREAM_EXPIRED"
+	codeResponseTooLarge = "RESPONSE_TOO_LARGE"
+	codeSQLNotFound      = "SQL_NOT_FOUND"
+	codeSQLStoreFull     = "SQL_STORE_TOO_MANY"
+)
+
+// maxErrorMessageBytes bounds messages, which can quote the client's SQL or data.
+const maxErrorMessageBytes = 1024
+
+var statusByCode = map[failure.Code]int{
+	failure.InvalidRequest: http.StatusBadRequest,
+	failure.Unauthorized:   http.StatusUnauthorized,
+	failure.Forbidden:      http.StatusForbidden,
+	failure.NotFound:       http.StatusNotFound,
+	failure.TenantNotFound: http.StatusNotFound,
+	failure.Conflict:       http.StatusConflict,
+	failure.TooLarge:       http.StatusRequestEntityTooLarge,
+	failure.NotOwner:       http.StatusMisdirectedRequest,
+	failure.RateLimited:    http.StatusTooManyRequests,
+	failure.Unavailable:    http.StatusServiceUnavailable,
+	failure.OutcomeUnknown: http.StatusGatewayTimeout,
+	failure.BacklogFull:    http.StatusInsufficientStorage,
+}
+
+func newProtocolError(code, format string, arguments ...any) error {
+	return &engine.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func getErrorCode(err error) string {
+	if statementError, ok := errors.AsType[*engine.Error](err); ok {
+		return statementError.Code
+	}
+	return string(failure.CodeOf(err))
+}
+
+func getErrorMessage(err error) string {
+	message := err.Error()
+	if len(message) > maxErrorMessageBytes {
+		return message[:maxErrorMessageBytes] + "..."
+	}
+	return message
+}
+
+// WriteError sends err as the response to a whole request, in the form that
+// every libSQL driver reads: JavaScript needs message and code, and Go needs error.
+func WriteError(writer http.ResponseWriter, err error) {
+	status, found := statusByCode[failure.CodeOf(err)]
+	if _, isRequestError := errors.AsType[*engine.Error](err); isRequestError {
+		status = http.StatusBadRequest
+	} else if !found {
+		status = http.StatusInternalServerError
+	}
+	message := appendQuoted(nil, getErrorMessage(err))
+	writeResponse(writer, status, fmt.Appendf(nil, `{"code":%s,"message":%s,"error":%[2]s}`, appendQuoted(nil, getErrorCode(err)), message))
+}
