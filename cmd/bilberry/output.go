@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 	"text/tabwriter"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"bilberry.dev/bilberry/internal/failure"
@@ -52,6 +54,8 @@ func formatTable(rows [][]string) string {
 
 func formatBytes(byteCount int64) string { return humanize.IBytes(uint64(max(byteCount, 0))) }
 
+func formatCount(count int, noun string) string { return english.Plural(count, noun, "") }
+
 func formatTime(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
 
 // checkOutputPath refuses to replace an existing file unless force is set.
@@ -73,11 +77,21 @@ func checkOutputPath(path string, force bool) error {
 // checkDatabaseOutputPath is checkOutputPath for a SQLite file. It also refuses a path with a
 // journal beside it, because SQLite would apply that journal to the new file.
 func checkDatabaseOutputPath(path string, force bool) error {
-	for _, suffix := range []string{"-wal", "-journal"} {
-		if info, err := os.Stat(path + suffix); err == nil && info.Size() > 0 {
-			return failure.Errorf(failure.Conflict,
-				"%s exists and SQLite would apply it to the output; remove it or choose another path", path+suffix)
-		}
+	if journal := findJournal(path); journal != "" {
+		return failure.Errorf(failure.Conflict, "%s exists and SQLite would apply it to the output; remove it or choose another path", journal)
 	}
 	return checkOutputPath(path, force)
+}
+
+// findJournal returns the path of a database's non-empty WAL or rollback journal, or "".
+func findJournal(databasePath string) string {
+	if target, err := filepath.EvalSymlinks(databasePath); err == nil {
+		databasePath = target
+	}
+	for _, path := range []string{databasePath + "-wal", databasePath + "-journal"} {
+		if info, err := os.Stat(path); err == nil && info.Size() > 0 {
+			return path
+		}
+	}
+	return ""
 }

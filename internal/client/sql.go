@@ -29,7 +29,8 @@ type Result struct {
 }
 
 type pipelineRequest struct {
-	Requests [2]streamRequest `json:"requests"`
+	Baton    string          `json:"baton,omitempty"`
+	Requests []streamRequest `json:"requests"`
 }
 
 type streamRequest struct {
@@ -52,10 +53,12 @@ type batchCondition struct {
 }
 
 type pipelineResponse struct {
+	Baton   string `json:"baton"`
 	Results []struct {
 		Error    *failure.Error `json:"error"`
 		Response struct {
-			Result batchResult `json:"result"`
+			Result       batchResult `json:"result"`
+			IsAutocommit bool        `json:"is_autocommit"`
 		} `json:"response"`
 	} `json:"results"`
 }
@@ -78,6 +81,14 @@ func (c *Client) ExecuteSQL(ctx context.Context, tenant, sql string, arguments .
 // ExecuteBatch runs statements in order on one connection, in one round trip. It stops at the first
 // error and returns the results before it. A transaction that is left open is rolled back.
 func (c *Client) ExecuteBatch(ctx context.Context, tenant string, statements []Statement) ([]Result, error) {
+	response, err := c.sendPipeline(ctx, tenant, "", newBatchRequest(statements), streamRequest{Type: "close"})
+	if err != nil {
+		return nil, err
+	}
+	return response.Results[0].Response.Result.getResults(len(statements))
+}
+
+func newBatchRequest(statements []Statement) streamRequest {
 	steps := make([]batchStep, len(statements))
 	for index, statement := range statements {
 		steps[index].Statement = statement
@@ -85,17 +96,22 @@ func (c *Client) ExecuteBatch(ctx context.Context, tenant string, statements []S
 			steps[index].Condition = batchCondition{Type: "ok", Step: index - 1}
 		}
 	}
-	request := pipelineRequest{Requests: [2]streamRequest{{Type: "batch", Batch: &batch{steps}}, {Type: "close"}}}
-	response, err := Call[pipelineResponse](ctx, c, http.MethodPost, "/db/"+url.PathEscape(tenant)+"/v3/pipeline", &request)
+	return streamRequest{Type: "batch", Batch: &batch{steps}}
+}
+
+// sendPipeline fails if the pipeline or its first request does.
+func (c *Client) sendPipeline(ctx context.Context, tenant, baton string, requests ...streamRequest) (pipelineResponse, error) {
+	path := "/db/" + url.PathEscape(tenant) + "/v3/pipeline"
+	response, err := Call[pipelineResponse](ctx, c, http.MethodPost, path, pipelineRequest{Baton: baton, Requests: requests})
 	switch {
 	case err != nil:
-		return nil, err
-	case len(response.Results) == 0:
-		return nil, failure.Errorf(failure.OutcomeUnknown, "the pipeline response has no results")
+		return response, err
+	case len(response.Results) != len(requests):
+		return response, failure.Errorf(failure.OutcomeUnknown, "the pipeline response has %d results, expected %d", len(response.Results), len(requests))
 	case response.Results[0].Error != nil:
-		return nil, response.Results[0].Error
+		return response, response.Results[0].Error
 	}
-	return response.Results[0].Response.Result.getResults(len(statements))
+	return response, nil
 }
 
 func (b batchResult) getResults(stepCount int) ([]Result, error) {

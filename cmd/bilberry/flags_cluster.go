@@ -1,0 +1,119 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"bilberry.dev/bilberry/internal/client"
+	"bilberry.dev/bilberry/internal/config"
+	"bilberry.dev/bilberry/internal/devcluster"
+	"bilberry.dev/bilberry/internal/failure"
+)
+
+const devNodeTimeout = time.Second
+
+// addClusterFlags adds the flags that connectCluster reads. No flag takes a
+// token, because other users of the machine can read a process's arguments.
+func addClusterFlags(command *cobra.Command) {
+	command.Flags().String("url", "", "`URL` of any node (default: $BILBERRY_URL, or the dev cluster)")
+	command.Flags().String("token-file", "", "`FILE` that holds the token (default: the token in $BILBERRY_TOKEN)")
+	command.Flags().String("ca-file", "", "PEM `FILE` of trusted certificates (default: $BILBERRY_TLS_CA_FILE, or the system's)")
+	command.Flags().Bool("allow-plaintext", false, "allow an http:// URL beyond loopback")
+}
+
+// getFlagOrVariable returns the flag's value if it was given, and else the environment variable's.
+func getFlagOrVariable(command *cobra.Command, flagName, variableName string) string {
+	return cmp.Or(command.Flag(flagName).Value.String(), os.Getenv(variableName))
+}
+
+func getDevDirectory() string {
+	return cmp.Or(os.Getenv("BILBERRY_DEV_DIR"), devcluster.DefaultDirectory)
+}
+
+// readDevCluster returns the running dev cluster. Without one, its error suggests alternative.
+func readDevCluster(alternative string) (devcluster.Info, error) {
+	info, err := devcluster.ReadInfo(getDevDirectory())
+	if errors.Is(err, fs.ErrNotExist) {
+		return info, newUsageError("no dev cluster runs in %s; start one with `bilberry dev`, or %s", getDevDirectory(), alternative)
+	}
+	return info, err
+}
+
+// connectCluster returns a client for the cluster that the flags, the environment or the dev directory name.
+func connectCluster(command *cobra.Command) (*client.Client, error) {
+	nodeURLs, token, err := findCluster(command)
+	if err != nil {
+		return nil, err
+	}
+	tlsConfig, err := config.LoadClientTLS(getFlagOrVariable(command, "ca-file", "BILBERRY_TLS_CA_FILE"))
+	if err != nil {
+		return nil, err
+	}
+	options := client.Options{Transport: client.NewTransport(tlsConfig), PollOperations: true}
+	// Any node of a dev cluster may have been stopped.
+	for len(nodeURLs) > 1 && !isNodeReady(command.Context(), client.New(nodeURLs[0], token, options)) {
+		nodeURLs = nodeURLs[1:]
+	}
+	return client.New(nodeURLs[0], token, options), nil
+}
+
+func isNodeReady(ctx context.Context, node *client.Client) bool {
+	ctx, cancel := context.WithTimeout(ctx, devNodeTimeout)
+	defer cancel()
+	health, err := node.GetHealth(ctx)
+	return err == nil && health.Ready
+}
+
+func findCluster(command *cobra.Command) (nodeURLs []string, token string, err error) {
+	if token, err = readToken(command); err != nil {
+		return nil, "", err
+	}
+	dev, devError := readDevCluster("pass --url or set BILBERRY_URL")
+	for _, node := range dev.Nodes {
+		nodeURLs = append(nodeURLs, node.URL)
+	}
+	nodeURL := strings.TrimSuffix(getFlagOrVariable(command, "url", "BILBERRY_URL"), "/")
+	if nodeURL == "" || slices.Contains(nodeURLs, nodeURL) {
+		token = cmp.Or(token, dev.AdminToken)
+	}
+	if nodeURL == "" {
+		return nodeURLs, token, devError
+	}
+	if err = validateNodeURL(command, nodeURL); err == nil && token == "" {
+		err = failure.Errorf(failure.Unauthorized, "no token for %s; set BILBERRY_TOKEN or pass --token-file", nodeURL)
+	}
+	return []string{nodeURL}, token, err
+}
+
+func readToken(command *cobra.Command) (string, error) {
+	path := command.Flag("token-file").Value.String()
+	if path == "" {
+		return strings.TrimSpace(os.Getenv("BILBERRY_TOKEN")), nil
+	}
+	content, err := os.ReadFile(path)
+	token := strings.TrimSpace(string(content))
+	if err == nil && token == "" {
+		err = newUsageError("--token-file %s is empty", path)
+	}
+	return token, err
+}
+
+func validateNodeURL(command *cobra.Command, nodeURL string) error {
+	parsed, err := url.Parse(nodeURL)
+	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return newUsageError("the node URL is %q, expected https://HOST:PORT", nodeURL)
+	}
+	if allowed, _ := command.Flags().GetBool("allow-plaintext"); parsed.Scheme == "http" && !allowed && !config.IsLoopback(parsed.Hostname()) {
+		return newUsageError("the token would be sent to %s unencrypted; use https:// or pass --allow-plaintext", nodeURL)
+	}
+	return nil
+}

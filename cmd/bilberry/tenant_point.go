@@ -1,0 +1,73 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"bilberry.dev/bilberry/internal/adminapi"
+	"bilberry.dev/bilberry/internal/client"
+)
+
+func formatReceipt(receipt adminapi.Receipt) string {
+	return fmt.Sprintf("txid %d, committed %s, checksum %s", receipt.Txid, formatTime(receipt.Timestamp), receipt.Checksum)
+}
+
+func newTenantForkCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "fork TENANT NEW_NAME",
+		Short: "Create an independent tenant from any retained point",
+		Example: `  bilberry tenant fork shop shop-staging
+  bilberry tenant fork shop shop-before --timestamp "yesterday 14:03:07 +01:00"
+  bilberry tenant fork shop shop-1234 --txid 1234`,
+		Args: cobra.ExactArgs(2),
+	}
+	addPointFlags(command)
+	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
+		point, err := parsePointFlags(command)
+		if err != nil {
+			return commandOutput{}, err
+		}
+		result, err := cluster.ForkTenant(ctx, arguments[0], arguments[1], point)
+		output := newOutput(result, "Forked %s to %s on %s.\nReceipt: %s\n", arguments[0], result.Name, result.Owner, formatReceipt(result.Receipt))
+		if result.Token != "" {
+			output.text += "Owner token: " + result.Token + "\n"
+		}
+		return output, err
+	})
+}
+
+func newTenantRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore TENANT",
+		Short: "Restore a tenant in place, or undelete it",
+		Long: `Restore a tenant in place, or undelete it.
+
+The restore is one new transaction, so the replaced history stays restorable.
+To restore into a file without a cluster, use "bilberry restore".`,
+		Example: `  bilberry tenant restore shop --timestamp "10m ago" --dry-run
+  bilberry tenant restore shop --txid 1234 --force`,
+		Args: cobra.ExactArgs(1),
+	}
+	addPointFlags(command)
+	force := command.Flags().Bool("force", false, "confirm that the live database is replaced")
+	dryRun := command.Flags().Bool("dry-run", false, "only show the commit that the point selects")
+	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
+		name := arguments[0]
+		point, err := parsePointFlags(command)
+		if err != nil {
+			return commandOutput{}, err
+		}
+		if *dryRun || !*force {
+			receipt, err := cluster.ResolvePoint(ctx, name, point)
+			if err == nil && !*dryRun {
+				err = newUsageError("this replaces the live database of %s with %s; pass --force to restore it", name, formatReceipt(receipt))
+			}
+			return newOutput(receipt, "Would restore %s to %s\n", name, formatReceipt(receipt)), err
+		}
+		result, err := cluster.RestoreTenant(ctx, name, point)
+		return newOutput(result, "Restored %s.\nReceipt: %s\nUndo with: bilberry tenant restore %[1]s --txid %[3]d --force\n",
+			name, formatReceipt(result.Receipt), result.UndoTxid), err
+	})
+}

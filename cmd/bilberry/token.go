@@ -1,0 +1,66 @@
+package main
+
+import (
+	"context"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"bilberry.dev/bilberry/internal/adminapi"
+	"bilberry.dev/bilberry/internal/client"
+)
+
+func init() {
+	registerCommand(func() *cobra.Command {
+		return newGroupCommand("token", "Issue and revoke tenant tokens", newTokenCreateCommand(), newTokenRevokeCommand())
+	})
+}
+
+func newTokenCreateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "create TENANT",
+		Short:   "Issue a token for one tenant",
+		Long:    "Issue a token for one tenant. The token goes to standard output and its id to standard error.",
+		Example: "  bilberry token create shop --access read_write --expires-in 720h > shop.token",
+		Args:    cobra.ExactArgs(1),
+	}
+	access := command.Flags().String("access", string(adminapi.AccessReadOnly), "read_only, read_write, or owner (also status, fork and restore)")
+	lifetime := command.Flags().Duration("expires-in", 0, "lifetime, such as 90m or 720h (default: no expiry)")
+	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
+		request := adminapi.TokenRequest{Access: adminapi.Access(strings.ReplaceAll(*access, "-", "_"))}
+		if command.Flags().Changed("expires-in") {
+			request.ExpiresIn = lifetime.String()
+		}
+		token, err := cluster.CreateToken(ctx, arguments[0], request)
+		if err == nil && !isJSONOutput(command) {
+			command.PrintErrf("Token id %s, %s access, expires: %s\n", token.ID, token.Access, formatOptionalTime(token.ExpiresAt, "never"))
+		}
+		return newOutput(token, "%s\n", token.Token), err
+	})
+}
+
+func newTokenRevokeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "revoke TENANT (--id ID | --stdin | --all)",
+		Short: "Revoke one token of a tenant, or all of them",
+		Example: `  bilberry token revoke shop --id 4ZP7QK2M5XH3TJ6WBN7RYC2DLF
+  bilberry token revoke shop --stdin < shop.token
+  bilberry token revoke shop --all`,
+		Args: cobra.ExactArgs(1),
+	}
+	var request adminapi.RevokeRequest
+	command.Flags().StringVar(&request.ID, "id", "", "the `ID` printed when the token was issued")
+	command.Flags().BoolVar(&request.All, "all", false, "revoke every token issued so far")
+	readsInput := command.Flags().Bool("stdin", false, "read the token to revoke from standard input")
+	command.MarkFlagsOneRequired("id", "stdin", "all")
+	command.MarkFlagsMutuallyExclusive("id", "stdin", "all")
+	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (_ commandOutput, err error) {
+		if *readsInput {
+			if request.Token, err = readStandardInput(command); err != nil {
+				return commandOutput{}, err
+			}
+		}
+		result, err := cluster.RevokeTokens(ctx, arguments[0], request)
+		return newOutput(result, "Revoked: %s\n", result.Revoked), err
+	})
+}

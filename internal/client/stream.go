@@ -1,0 +1,38 @@
+package client
+
+import "context"
+
+// Stream is a SQL connection that spans requests, for interactive transactions.
+// It is not safe for concurrent use.
+type Stream struct {
+	client        *Client
+	tenant        string
+	baton         string
+	inTransaction bool
+}
+
+// OpenStream returns a Stream. It makes no request.
+func (c *Client) OpenStream(tenant string) *Stream { return &Stream{client: c, tenant: tenant} }
+
+// ExecuteBatch is Client.ExecuteBatch, except that a transaction stays open.
+func (s *Stream) ExecuteBatch(ctx context.Context, statements []Statement) ([]Result, error) {
+	response, err := s.client.sendPipeline(ctx, s.tenant, s.baton, newBatchRequest(statements), streamRequest{Type: "get_autocommit"})
+	if err != nil {
+		// The old baton stays, so that later statements fail instead of running outside the transaction.
+		return nil, err
+	}
+	s.baton, s.inTransaction = response.Baton, !response.Results[1].Response.IsAutocommit
+	return response.Results[0].Response.Result.getResults(len(statements))
+}
+
+// InTransaction reports whether the last response left a transaction open or failed.
+func (s *Stream) InTransaction() bool { return s.inTransaction }
+
+// Close rolls back an open transaction. The next ExecuteBatch opens a new connection.
+func (s *Stream) Close(ctx context.Context) (err error) {
+	if s.baton != "" {
+		_, err = s.client.sendPipeline(ctx, s.tenant, s.baton, streamRequest{Type: "close"})
+	}
+	s.baton, s.inTransaction = "", false
+	return err
+}
