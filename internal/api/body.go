@@ -1,0 +1,137 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"bilberry.dev/bilberry/internal/adminapi"
+	"bilberry.dev/bilberry/internal/failure"
+)
+
+const (
+	// smallBodyBytes is the limit of an admin call's JSON, and the size up to
+	// which a SQL request needs no reservation of buffer memory.
+	smallBodyBytes = 64 << 10
+	// transferTimeout ends a request whose body or response makes no progress.
+	transferTimeout = time.Minute
+	expectedTime    = "an RFC 3339 time such as 2026-03-01T14:03:07Z"
+	sqliteMagic     = "SQLite format 3\x00"
+)
+
+// bodyReader reads a request body of bounded size, with a timeout on each read.
+// After its first error, io.EOF included, it no longer uses the request.
+type bodyReader struct {
+	call      *call
+	limit     int64
+	byteCount int64
+	err       error
+	// ended, if not nil, is closed at that first error.
+	ended chan struct{}
+}
+
+func (r *bodyReader) Read(buffer []byte) (int, error) {
+	if r.err != nil {
+		return 0, r.err
+	}
+	controller := http.NewResponseController(r.call.writer.ResponseWriter)
+	_ = controller.SetReadDeadline(time.Now().Add(transferTimeout)) // Fails only without a connection.
+	byteCount, err := r.call.request.Body.Read(buffer)
+	_ = controller.SetReadDeadline(time.Time{})
+	r.byteCount += int64(byteCount)
+	switch {
+	case r.byteCount > r.limit:
+		err = newTooLargeError(r.limit)
+	case err != nil && !errors.Is(err, io.EOF):
+		err = failure.Errorf(failure.InvalidRequest, "read the request body after %d bytes: %w", r.byteCount, err)
+	}
+	if r.err = err; err != nil && r.ended != nil {
+		close(r.ended)
+	}
+	return byteCount, err
+}
+
+func newTooLargeError(limit int64) error {
+	return failure.Errorf(failure.TooLarge, "the request body exceeds this call's limit of %d bytes", limit)
+}
+
+// bufferBody reads the body into c.body, so that the request can be routed more than once.
+func (h *Handler) bufferBody(c *call) (err error) {
+	switch {
+	case c.request.ContentLength == 0 || c.isImport():
+		return nil
+	case c.endpoint.body == hranaBody:
+		return h.bufferSQLBody(c)
+	}
+	c.body, err = io.ReadAll(&bodyReader{call: c, limit: smallBodyBytes})
+	if bytes.HasPrefix(c.body, []byte(sqliteMagic)) {
+		return failure.Errorf(failure.InvalidRequest, "the body is a SQLite file; import it with PUT and Content-Type: %s", adminapi.SQLiteMediaType)
+	}
+	if err == nil && c.endpoint.body == noBody {
+		return c.decodeBody(&struct{}{})
+	}
+	return err
+}
+
+func (h *Handler) bufferSQLBody(c *call) error {
+	limit, length := h.options.Config.MaxRequestBytes, c.request.ContentLength
+	if length > limit {
+		return newTooLargeError(limit)
+	}
+	reader := &bodyReader{call: c, limit: limit}
+	buffer := bytes.NewBuffer(make([]byte, 0, min(length, smallBodyBytes)+bytes.MinRead))
+	_, err := buffer.ReadFrom(io.LimitReader(reader, smallBodyBytes))
+	if reader.err == nil {
+		if length < 0 {
+			length = limit
+		}
+		if err := c.reserve(h.limits.bufferedBytes, length); err != nil {
+			return err
+		}
+		buffer.Grow(int(max(c.request.ContentLength, 0)))
+		_, err = buffer.ReadFrom(reader)
+	}
+	c.body = buffer.Bytes()
+	return err
+}
+
+// decodeBody decodes the JSON body, which may be empty. It refuses unknown
+// fields, because a mistyped point would select the latest state.
+func (c *call) decodeBody(target any) error {
+	decoder := json.NewDecoder(bytes.NewReader(c.body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(target); errors.Is(err, io.EOF) {
+		return nil
+	} else if err != nil {
+		return failure.Errorf(failure.InvalidRequest, "invalid request body: %s", describeJSONError(err))
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return failure.Errorf(failure.InvalidRequest, "invalid request body: data follows the JSON object")
+	}
+	return nil
+}
+
+func describeJSONError(err error) string {
+	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		if mismatch.Field == "" {
+			return fmt.Sprintf("it is a JSON %s, expected an object", mismatch.Value)
+		}
+		field := mismatch.Field[strings.LastIndex(mismatch.Field, ".")+1:]
+		return fmt.Sprintf("field %q is a JSON %s, expected type %s", field, mismatch.Value, mismatch.Type.Kind())
+	}
+	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return fmt.Sprintf("JSON syntax error at byte %d: %s", syntax.Offset, syntax)
+	}
+	if invalidTime, ok := errors.AsType[*time.ParseError](err); ok {
+		return fmt.Sprintf("%.100q is not %s", invalidTime.Value, expectedTime)
+	}
+	if strings.HasPrefix(err.Error(), "Time.UnmarshalJSON") {
+		return "a time must be a JSON string that holds " + expectedTime
+	}
+	return strings.TrimPrefix(err.Error(), "json: ")
+}

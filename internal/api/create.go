@@ -1,0 +1,78 @@
+package api
+
+import (
+	"context"
+	"errors"
+
+	"bilberry.dev/bilberry/internal/adminapi"
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/client"
+	"bilberry.dev/bilberry/internal/failure"
+)
+
+const defaultPageSize = 4096
+
+func (h *Handler) serveCreate(c *call) error {
+	if limit := h.options.Config.MaxImportBytes; c.isImport() && c.request.ContentLength > limit {
+		return newTooLargeError(limit)
+	}
+	if !c.fromPeer {
+		nodeURL, err := h.backend.Place(c.getContext(), c.tenantName)
+		if err != nil {
+			return err
+		}
+		if nodeURL != "" {
+			if err := h.forwardCall(c, nodeURL); !errors.Is(err, client.ErrNotSent) {
+				return err
+			}
+		}
+	}
+	if c.isImport() {
+		return h.importTenant(c)
+	}
+	return h.createTenant(c)
+}
+
+func (h *Handler) createTenant(c *call) error {
+	options := adminapi.CreateRequest{PageSize: defaultPageSize}
+	if err := c.decodeBody(&options); err != nil {
+		return err
+	}
+	if !chain.IsValidPageSize(options.PageSize) {
+		return failure.Errorf(failure.InvalidRequest, "page_size is %d, expected a power of two from 512 to 65536", options.PageSize)
+	}
+	if options.AutoVacuum < 0 || options.AutoVacuum > 2 {
+		return failure.Errorf(failure.InvalidRequest, "auto_vacuum is %d, expected 0 (none), 1 (full) or 2 (incremental)", options.AutoVacuum)
+	}
+	return h.runOperation(c, nil, func(ctx context.Context) (any, error) {
+		tenant, err := h.backend.Create(ctx, c.tenantName, options)
+		if err != nil {
+			return nil, err
+		}
+		return h.getStatusAfterChange(ctx, c.tenantName, tenant)
+	})
+}
+
+func (h *Handler) importTenant(c *call) error {
+	database := &bodyReader{call: c, limit: h.options.Config.MaxImportBytes, ended: make(chan struct{})}
+	work := func(ctx context.Context) (any, error) {
+		tenant, err := h.backend.Import(ctx, c.tenantName, database)
+		if err != nil {
+			return nil, err
+		}
+		return h.getStatusAfterChange(ctx, c.tenantName, tenant)
+	}
+	if !c.prefersAsync() {
+		return h.runOperation(c, nil, work)
+	}
+	started, err := h.startOperation(c, nil, work)
+	if err != nil {
+		return err
+	}
+	// The body is readable only until this handler returns.
+	select {
+	case <-database.ended:
+	case <-started.done:
+	}
+	return c.writeAccepted(started)
+}

@@ -1,0 +1,456 @@
+openapi: 3.0.3
+info:
+  title: Bilberry backup
+  version: "1"
+  description: >-
+    Any node accepts any call. Times are RFC 3339 with nanosecond precision, and ranges are inclusive.
+    Unknown body fields and query parameters of admin calls are refused.
+security: [{bearer: []}]
+
+paths:
+  /v1/tenants:
+    get:
+      operationId: list_tenants
+      summary: List tenants in name order. Only the last page has no next_cursor; any page may be short.
+      parameters:
+        - &cursor {$ref: "#/components/parameters/cursor"}
+        - &limit {$ref: "#/components/parameters/limit"}
+        - &include_deleted {$ref: "#/components/parameters/include_deleted"}
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/TenantList"}}}}
+        default: &error {$ref: "#/components/responses/Error"}
+  /v1/tenants/{name}:
+    parameters: &tenant [{$ref: "#/components/parameters/name"}]
+    put:
+      operationId: create
+      summary: Create an empty tenant or import a SQLite file. The result is txid 0.
+      parameters: &async [{$ref: "#/components/parameters/prefer"}]
+      requestBody:
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/CreateRequest"}}
+          application/vnd.sqlite3: &file {schema: {type: string, format: binary}}
+      responses: &status_or_operation
+        "200": &status {$ref: "#/components/responses/Status"}
+        "202": &operation {$ref: "#/components/responses/Operation"}
+        default: *error
+    get:
+      operationId: get_status
+      summary: Get the status. An owner token suffices.
+      parameters: [*include_deleted]
+      responses: {"200": *status, default: *error}
+    delete:
+      operationId: delete
+      summary: Delete the tenant. Its backup stays restorable until retention ends.
+      responses:
+        "200": {description: Deleted., content: {application/json: {schema: {$ref: "#/components/schemas/DeleteResult"}}}}
+        default: *error
+  /v1/tenants/{name}/export:
+    parameters: *tenant
+    get:
+      operationId: export
+      summary: Download the live database, read from the engine.
+      responses: &database {"200": {$ref: "#/components/responses/Database"}, default: *error}
+  /v1/tenants/{name}/download:
+    parameters: *tenant
+    get:
+      operationId: download
+      summary: Download the database at a point, restored from the backup.
+      parameters: &point [{$ref: "#/components/parameters/txid"}, {$ref: "#/components/parameters/timestamp"}]
+      responses: *database
+  /v1/tenants/{name}/point:
+    parameters: *tenant
+    get:
+      operationId: resolve_point
+      summary: Resolve a point to a commit. An owner token suffices.
+      parameters: *point
+      responses:
+        "200": {description: The commit., content: {application/json: {schema: &receipt {$ref: "#/components/schemas/Receipt"}}}}
+        default: *error
+  /v1/tenants/{name}/generations:
+    parameters: *tenant
+    get:
+      operationId: list_generations
+      summary: List the generations, oldest first.
+      responses:
+        "200": {description: The chain., content: {application/json: {schema: {$ref: "#/components/schemas/GenerationList"}}}}
+        default: *error
+  /v1/tenants/{name}/sync:
+    parameters: *tenant
+    post: {operationId: sync, summary: Publish all commits so far., parameters: *async, responses: *status_or_operation}
+  /v1/tenants/{name}/snapshot:
+    parameters: *tenant
+    post: {operationId: snapshot, summary: Start a generation and upload its snapshot., parameters: *async, responses: *status_or_operation}
+  /v1/tenants/{name}/compact:
+    parameters: *tenant
+    post: {operationId: compact, summary: Compact everything published to the top level., parameters: *async, responses: *status_or_operation}
+  /v1/tenants/{name}/fork:
+    parameters: *tenant
+    post:
+      operationId: fork
+      summary: Create an independent tenant from a point. An owner token suffices.
+      parameters: *async
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ForkRequest"}}}}
+      responses:
+        "200": {description: The fork accepts writes., content: {application/json: {schema: {$ref: "#/components/schemas/ForkResult"}}}}
+        "202": *operation
+        default: *error
+  /v1/tenants/{name}/restore:
+    parameters: *tenant
+    post:
+      operationId: restore
+      summary: Restore a point in place, as one new transaction. An owner token suffices.
+      parameters: *async
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Point"}}}}
+      responses:
+        "200": {description: Restored., content: {application/json: {schema: {$ref: "#/components/schemas/RestoreResult"}}}}
+        "202": *operation
+        default: *error
+  /v1/tenants/{name}/verify:
+    parameters: *tenant
+    post:
+      operationId: verify
+      summary: Check every retained object and repair the chain.
+      parameters: *async
+      responses:
+        "200": {description: Checked., content: {application/json: {schema: {$ref: "#/components/schemas/VerifyResult"}}}}
+        "202": *operation
+        default: *error
+  /v1/tenants/{name}/move:
+    parameters: *tenant
+    post:
+      operationId: move
+      summary: Move the tenant to another node.
+      parameters: *async
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/MoveRequest"}}}}
+      responses: *status_or_operation
+  /v1/tenants/{name}/tokens:
+    parameters: *tenant
+    post:
+      operationId: create_token
+      summary: Issue a tenant token.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}}
+      responses:
+        "200": {description: Issued., content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
+        default: *error
+  /v1/tenants/{name}/tokens/revoke:
+    parameters: *tenant
+    post:
+      operationId: revoke_tokens
+      summary: Revoke one token or all of them.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RevokeRequest"}}}}
+      responses:
+        "200": {description: Revoked., content: {application/json: {schema: {$ref: "#/components/schemas/RevokeResult"}}}}
+        default: *error
+  /v1/nodes:
+    get:
+      operationId: list_nodes
+      summary: List the registered nodes in id order.
+      parameters: [*cursor, *limit]
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/NodeList"}}}}
+        default: *error
+  /v1/nodes/{node}/drain:
+    parameters: &node [{$ref: "#/components/parameters/node"}]
+    post:
+      operationId: drain
+      summary: Move every tenant off the node.
+      parameters: *async
+      responses:
+        "200": {description: Drained., content: {application/json: {schema: {$ref: "#/components/schemas/DrainResult"}}}}
+        "202": *operation
+        default: *error
+  /v1/nodes/{node}/accept-loss:
+    parameters: *node
+    post:
+      operationId: accept_loss
+      summary: Recover the node's log from fewer than two copies. Acknowledged writes may be lost.
+      parameters: *async
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/AcceptLossRequest"}}}}
+      responses:
+        "200": {description: What is at risk., content: {application/json: {schema: {$ref: "#/components/schemas/AcceptLossResult"}}}}
+        "202": *operation
+        default: *error
+  /v1/positions:
+    get:
+      operationId: get_positions
+      summary: Get the positions of this node's tenants.
+      responses:
+        "200": {description: The positions., content: {application/json: {schema: {$ref: "#/components/schemas/PositionList"}}}}
+        default: *error
+  /v1/fleet:
+    get:
+      operationId: get_fleet
+      summary: Summarise the lag, nodes, and worst and unprotected tenants.
+      parameters: [{name: local, in: query, description: Summarise only this node., schema: &boolean {type: boolean}}]
+      responses:
+        "200": {description: The summary., content: {application/json: {schema: {$ref: "#/components/schemas/Fleet"}}}}
+        default: *error
+  /v1/operations/{id}:
+    get:
+      operationId: get_operation
+      summary: Poll an operation, with the admin token or the token that started it.
+      parameters:
+        - {name: id, in: path, required: true, schema: &string {type: string}}
+        - {name: wait, in: query, description: "Wait this long for the end, such as 500ms; at most 30s.", schema: *string}
+      responses: {"200": *operation, default: *error}
+  /db/{name}/v2/pipeline:
+    parameters: *tenant
+    post:
+      operationId: pipeline_v2
+      summary: Hrana 2 pipeline.
+      requestBody: &hrana_request {required: true, content: {application/json: {schema: {type: object}}}}
+      responses: &hrana_response {default: {description: See the Hrana specification.}}
+  /db/{name}/v3/pipeline:
+    parameters: *tenant
+    post: {operationId: pipeline_v3, summary: Hrana 3 pipeline., requestBody: *hrana_request, responses: *hrana_response}
+  /db/{name}/v3/cursor:
+    parameters: *tenant
+    post: {operationId: cursor_v3, summary: Hrana 3 cursor., requestBody: *hrana_request, responses: *hrana_response}
+  /db/{name}/v2:
+    parameters: *tenant
+    get: {operationId: probe_v2, summary: Hrana version probe., security: [], responses: {"200": {description: Supported.}}}
+  /db/{name}/v3:
+    parameters: *tenant
+    get: {operationId: probe_v3, summary: Hrana version probe., security: [], responses: {"200": {description: Supported.}}}
+  /healthz:
+    get:
+      operationId: get_health
+      summary: Liveness. A store outage shows in the body.
+      security: []
+      responses: {"200": &health {$ref: "#/components/responses/Health"}}
+  /readyz:
+    get: {operationId: get_readiness, summary: Readiness., security: [], responses: {"200": *health, "503": *health}}
+  /metrics:
+    get: {operationId: get_metrics, summary: Prometheus metrics., security: [], responses: {"200": {description: Text exposition format.}}}
+  /v1/openapi.yaml:
+    get: {operationId: get_openapi, summary: This document., security: [], responses: {"200": {description: YAML.}}}
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer, description: The admin token or a tenant token.}
+  parameters:
+    name: {name: name, in: path, required: true, schema: &name {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}}
+    node: {name: node, in: path, required: true, schema: *string}
+    cursor: {name: cursor, in: query, description: The next_cursor of the previous page., schema: *string}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+    include_deleted: {name: include_deleted, in: query, schema: *boolean}
+    txid: {name: txid, in: query, schema: &integer {type: integer, format: int64, minimum: 0}}
+    timestamp: {name: timestamp, in: query, schema: &time {type: string, format: date-time}}
+    prefer: {name: Prefer, in: header, description: With respond-async the call returns 202 and an operation., schema: *string}
+  responses:
+    Error: {description: The call failed., content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
+    Status: {description: The status., content: {application/json: {schema: &tenant_status {$ref: "#/components/schemas/TenantStatus"}}}}
+    Operation: {description: The operation., content: {application/json: {schema: {$ref: "#/components/schemas/Operation"}}}}
+    Health:
+      description: The health of this node.
+      content:
+        application/json:
+          schema:
+            allOf:
+              - {$ref: "#/components/schemas/Health"}
+              - {type: object, required: [status], properties: {status: {type: string, enum: [ok, degraded, not_ready]}}}
+    Database:
+      description: A SQLite file.
+      headers:
+        Bilberry-Txid: {required: true, schema: *integer}
+        Bilberry-Timestamp: {required: true, schema: *time}
+        Bilberry-Checksum: {required: true, schema: &hex {type: string, pattern: "^[0-9a-f]{32}$"}}
+      content: {application/vnd.sqlite3: *file}
+  schemas:
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code:
+          type: string
+          enum: [invalid_request, unauthorized, forbidden, not_found, tenant_not_found, tenant_exists, conflict,
+            not_backed_up, point_expired, object_missing, object_corrupt, too_large, rate_limited, backlog_full,
+            unavailable, outcome_unknown, internal]
+        message: *string
+        key: {type: string, description: The bucket-relative key of the missing or corrupt object.}
+    Point:
+      type: object
+      description: At most one field. With neither, the latest acknowledged commit.
+      properties: {txid: *integer, timestamp: *time}
+    Receipt:
+      type: object
+      required: [txid, timestamp, checksum]
+      properties: {txid: *integer, timestamp: *time, checksum: *hex}
+    Range:
+      type: object
+      required: [from_txid, to_txid, from_time, to_time]
+      properties: {from_txid: *integer, to_txid: *integer, from_time: *time, to_time: *time}
+    CreateRequest:
+      type: object
+      properties:
+        page_size: {type: integer, enum: [512, 1024, 2048, 4096, 8192, 16384, 32768, 65536], default: 4096}
+        auto_vacuum: {type: integer, enum: [0, 1, 2], default: 0}
+    TenantStatus:
+      type: object
+      required: [name, id, owner, commit_txid, backup_txid, backup_time, lag_seconds, generation, restorable, lost, verified_at]
+      properties:
+        name: *string
+        id: *hex
+        owner: {type: string, description: A node id.}
+        commit_txid: *integer
+        backup_txid: {type: integer, format: int64, description: The published position.}
+        backup_time: {type: string, format: date-time, description: The latest restorable time.}
+        lag_seconds: {type: number, description: The age of the oldest unpublished commit.}
+        generation: *string
+        restorable: &ranges {type: array, items: {$ref: "#/components/schemas/Range"}}
+        lost: *ranges
+        verified_at: &optional_time {type: string, format: date-time, nullable: true}
+        protected: {type: boolean, description: False while the chain is broken and its repair is incomplete.}
+        snapshot_pending_since: *time
+        page_size: *integer
+        size_bytes: *integer
+        created_at: *time
+        deleted_at: *time
+    TenantEntry:
+      type: object
+      properties: {name: *string, id: *hex, owner: *string, created_at: *time, deleted_at: *time}
+    TenantList:
+      type: object
+      properties: {tenants: {type: array, items: {$ref: "#/components/schemas/TenantEntry"}}, next_cursor: *string}
+    TenantPosition:
+      type: object
+      properties: {name: *string, commit_txid: *integer, backup_txid: *integer}
+    PositionList:
+      type: object
+      properties: {tenants: {type: array, items: {$ref: "#/components/schemas/TenantPosition"}}}
+    DeleteResult:
+      type: object
+      properties: {name: *string, id: *hex}
+    Parent:
+      type: object
+      nullable: true
+      properties: {tenant: *string, tenant_id: *hex, generation: *string, txid: *integer}
+    Segment:
+      allOf:
+        - {$ref: "#/components/schemas/Range"}
+        - {type: object, properties: {level: *integer, size_bytes: *integer}}
+    Generation:
+      type: object
+      properties:
+        id: *string
+        parent: {$ref: "#/components/schemas/Parent"}
+        reason: *string
+        base_txid: *integer
+        base_time: *time
+        base_checksum: *hex
+        created_at: *time
+        snapshot_pending: *boolean
+        snapshot_bytes: *integer
+        segments: {type: array, items: {$ref: "#/components/schemas/Segment"}}
+    GenerationList:
+      type: object
+      properties: {generations: {type: array, items: {$ref: "#/components/schemas/Generation"}}}
+    ForkRequest:
+      allOf:
+        - {$ref: "#/components/schemas/Point"}
+        - {type: object, required: [name], properties: {name: *name}}
+    ForkResult:
+      allOf:
+        - *tenant_status
+        - type: object
+          required: [receipt]
+          properties:
+            receipt: *receipt
+            token: {type: string, description: An owner token for the fork if an owner token made the call.}
+    RestoreResult:
+      allOf:
+        - *tenant_status
+        - {type: object, required: [undo_txid, receipt], properties: {undo_txid: *integer, receipt: *receipt}}
+    DamagedObject:
+      type: object
+      properties: {key: *string, code: *string, message: *string}
+    VerifyResult:
+      type: object
+      properties:
+        ok: *boolean
+        damaged: {type: array, items: {$ref: "#/components/schemas/DamagedObject"}}
+        generation: *string
+        lost: *ranges
+    MoveRequest: {type: object, required: [node], properties: {node: *string}}
+    TokenRequest:
+      type: object
+      required: [access]
+      properties:
+        access: &access {type: string, enum: [read_only, read_write, owner]}
+        expires_at: *time
+        expires_in: {type: string, example: 720h}
+    Token:
+      type: object
+      properties: {token: *string, id: *string, access: *access, expires_at: *optional_time}
+    RevokeRequest:
+      type: object
+      description: Exactly one field.
+      properties: {id: *string, token: *string, all: *boolean}
+    RevokeResult: {type: object, properties: {revoked: *string}}
+    Node:
+      type: object
+      properties: {id: *string, url: *string, failure_domain: *string, draining: *boolean}
+    NodeList:
+      type: object
+      properties: {nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}, next_cursor: *string}
+    Health:
+      type: object
+      properties: {ready: *boolean, store_available: *boolean, problems: &strings {type: array, items: *string}}
+    DrainResult: {type: object, properties: {node: *string, moved_count: *integer}}
+    AcceptLossRequest:
+      type: object
+      properties: {dry_run: *boolean, confirm: {type: string, description: The node id. Required without dry_run.}}
+    TenantAtRisk:
+      type: object
+      properties: {name: *string, id: *hex, backup_txid: *integer}
+    AcceptLossResult:
+      type: object
+      properties:
+        node: *string
+        dry_run: *boolean
+        safe_until: *time
+        tenants: {type: array, items: {$ref: "#/components/schemas/TenantAtRisk"}}
+    LagBucket:
+      type: object
+      description: Counts are not cumulative.
+      properties: {max_seconds: {type: number, nullable: true}, tenant_count: *integer}
+    FleetNode:
+      allOf:
+        - {$ref: "#/components/schemas/Node"}
+        - type: object
+          properties:
+            health: {$ref: "#/components/schemas/Health"}
+            version: *string
+            started_at: *time
+            tenant_count: *integer
+            replicas: *strings
+            log_bytes: *integer
+            max_log_bytes: *integer
+            disk_free_bytes: *integer
+            time: *time
+            error: {type: string, description: Set if the node did not answer. Its tenants are then not counted.}
+    Fleet:
+      type: object
+      properties:
+        tenant_count: *integer
+        unprotected_count: *integer
+        size_bytes: *integer
+        lag: {type: array, items: {$ref: "#/components/schemas/LagBucket"}}
+        nodes: {type: array, items: {$ref: "#/components/schemas/FleetNode"}}
+        worst: {type: array, maxItems: 20, items: *tenant_status}
+        unprotected: {type: array, maxItems: 100, items: *tenant_status}
+    Operation:
+      type: object
+      required: [id, kind, state]
+      properties:
+        id: *string
+        kind: {type: string, description: The operationId of the call.}
+        tenant: *string
+        state: {type: string, enum: [running, succeeded, failed]}
+        phase: *string
+        completed_bytes: *integer
+        total_bytes: *integer
+        started_at: *time
+        finished_at: *time
+        result: {type: object, description: The body of the call's 200 response.}
+        error: {$ref: "#/components/schemas/Error"}
