@@ -1,0 +1,99 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"bilberry.dev/bilberry/internal/catalog"
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/manifest"
+	"bilberry.dev/bilberry/internal/objectstore"
+	"bilberry.dev/bilberry/internal/register"
+	"bilberry.dev/bilberry/internal/scheduler"
+	"bilberry.dev/bilberry/internal/verify"
+)
+
+func (t *Tenant) findAuditTime(_ *manifest.Manifest, lastRun chain.Time) chain.Time {
+	return scheduler.FindNextRun(t.id, t.service.options.getAuditPeriod(), lastRun)
+}
+
+// auditObjects checks that every referenced object exists. It writes nothing unless one is damaged.
+func (t *Tenant) auditObjects(ctx context.Context) error {
+	healed := verify.Findings{}
+	if err := t.healRegisters(ctx, healed); err != nil {
+		return err
+	}
+	t.countDamage(healed)
+	findings, store := verify.Findings{}, t.service.store
+	if err := findings.AuditObjects(ctx, store, t.id, verify.ListUnmarkedObjects(ctx, store, t.Manifest())); err != nil {
+		return err
+	}
+	if len(findings) > 0 {
+		t.RequestVerification()
+	}
+	return nil
+}
+
+// healRegisters rewrites the damaged copies of the manifest and of the name binding, and adds them to healed.
+func (t *Tenant) healRegisters(ctx context.Context, healed verify.Findings) error {
+	store, revision := t.service.options.Store, t.current.Load().Revision
+	stored, err := catalog.ReadManifest(ctx, store, t.id)
+	if err == nil {
+		err = t.addDegradedCopies(ctx, stored.Value, healed)
+	}
+	if err := healed.AddDamage(err); err != nil {
+		return err
+	}
+	if len(healed) > 0 || stored.Revision != revision {
+		if err := t.confirmOwnership(ctx); err != nil {
+			return err
+		}
+	}
+	return t.healName(ctx, healed)
+}
+
+// healName leaves an absent binding alone: a create may not have reached its commit point yet.
+func (t *Tenant) healName(ctx context.Context, healed verify.Findings) error {
+	store, key := t.service.options.Store, catalog.NameKey(t.Manifest().Name)
+	binding, err := register.Read(ctx, store, key)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return nil
+	}
+	if err != nil || len(binding.Degraded) == 0 {
+		return healed.AddDamage(err)
+	}
+	if err := t.addDegradedCopies(ctx, binding, healed); err != nil {
+		return err
+	}
+	_, err = register.Heal(ctx, store, key)
+	return err
+}
+
+func (t *Tenant) addDegradedCopies(ctx context.Context, value register.Value, findings verify.Findings) error {
+	for _, key := range value.Degraded {
+		switch _, err := t.service.options.Store.Head(ctx, key); {
+		case errors.Is(err, objectstore.ErrNotFound):
+			findings[key] = failure.NewMissing(key)
+		case err != nil:
+			return err
+		default:
+			findings[key] = failure.NewCorrupt(key, errors.New("the copy is invalid or outdated"))
+		}
+	}
+	return nil
+}
+
+func (t *Tenant) countDamage(findings verify.Findings) {
+	if len(findings) == 0 {
+		return
+	}
+	for key, damage := range findings {
+		slog.Error("verification found a damaged object", "tenant", t.id, "key", key, "error", damage)
+	}
+	t.service.updateStats(func(stats *Stats) {
+		stats.RepairCount++
+		stats.DamagedObjectCount += int64(len(findings))
+	})
+}

@@ -1,0 +1,96 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"bilberry.dev/bilberry/internal/catalog"
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/manifest"
+	"bilberry.dev/bilberry/internal/retention"
+	"bilberry.dev/bilberry/internal/scheduler"
+	"bilberry.dev/bilberry/internal/snapshot"
+)
+
+// CreateRequest describes a new tenant whose database is at Owner.Start.
+type CreateRequest struct {
+	Tenant   chain.TenantID
+	Name     string
+	PageSize int
+	Owner    manifest.Ownership
+	Reason   string
+	// Parent is the result of Tenant.Pin for a fork, and otherwise nil.
+	Parent *manifest.Parent
+}
+
+// Create commits a tenant's first manifest. Without a Parent it uploads the
+// snapshot first; a fork's snapshot follows in the background. After an error, call Discard.
+func (s *Service) Create(ctx context.Context, request CreateRequest, source Source) (*Tenant, error) {
+	generation := manifest.Generation{
+		ID: newGenerationID(), Parent: request.Parent, Reason: request.Reason,
+		CreatedAt: chain.Now(), Base: request.Owner.Start,
+	}
+	view, err := source.CreateSnapshotView(ctx, generation.ID)
+	if err != nil {
+		return nil, err
+	}
+	current, err := s.commitFirstManifest(scheduler.WithClass(ctx, scheduler.Explicit), request, generation, view)
+	if err = errors.Join(err, view.Close()); err != nil || request.Parent == nil {
+		removeSnapshotView(source, generation.ID)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.Adopt(current, source), nil
+}
+
+func (s *Service) commitFirstManifest(ctx context.Context, request CreateRequest, generation manifest.Generation, view View) (*catalog.Versioned, error) {
+	if err := checkPosition(view, generation.Base); err != nil {
+		return nil, err
+	}
+	if parent := request.Parent; parent == nil {
+		uploaded, err := s.uploadSnapshot(ctx, request.Tenant, generation.ID, view, "")
+		if err != nil {
+			return nil, err
+		}
+		generation.Snapshot = &uploaded
+	} else if err := checkPosition(view, chain.Position{Txid: parent.Txid, Checksum: parent.Checksum}); err != nil {
+		return nil, err
+	}
+	return catalog.CreateManifest(ctx, s.options.Store, &manifest.Manifest{
+		Tenant: request.Tenant, Name: request.Name, PageSize: request.PageSize, CreatedAt: generation.CreatedAt,
+		Owner: request.Owner, Compacted: generation.Base, Generations: []manifest.Generation{generation},
+	})
+}
+
+func (s *Service) uploadSnapshot(ctx context.Context, tenant chain.TenantID, generationID string, source chain.PageSource, progressPath string) (manifest.Snapshot, error) {
+	uploaded, err := snapshot.Upload(ctx, s.store, tenant, generationID, source, snapshot.Options{
+		ProgressPath: progressPath, Concurrency: getChunkConcurrency(ctx), Throttle: s.budget.AcquireCPU,
+	})
+	if err == nil {
+		s.updateStats(func(stats *Stats) {
+			stats.SnapshotCount++
+			stats.SnapshotBytes += uploaded.StoredBytes
+		})
+	}
+	return uploaded, err
+}
+
+func checkPosition(source chain.PageSource, expected chain.Position) error {
+	if actual := source.Position(); actual.Txid != expected.Txid || actual.Checksum != expected.Checksum {
+		return fmt.Errorf("snapshot view is at txid %d with checksum %s, expected txid %d with checksum %s",
+			actual.Txid, actual.Checksum, expected.Txid, expected.Checksum)
+	}
+	return nil
+}
+
+// Discard resolves a Create that failed or was interrupted. If its manifest was
+// committed, Discard returns it. Otherwise it fences id, deletes its uploads and returns nil.
+func (s *Service) Discard(ctx context.Context, id chain.TenantID) (*catalog.Versioned, error) {
+	current, err := catalog.FenceManifest(ctx, s.options.Store, id)
+	if err != nil || !current.Manifest.IsExpired() {
+		return current, err
+	}
+	return nil, retention.DeleteListedData(ctx, s.options.Store, id)
+}

@@ -1,0 +1,139 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"bilberry.dev/bilberry/internal/catalog"
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/compaction"
+	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/manifest"
+	"bilberry.dev/bilberry/internal/objectstore"
+	"bilberry.dev/bilberry/internal/parallel"
+	"bilberry.dev/bilberry/internal/segment"
+)
+
+const (
+	// longTailPieceCount is the number of pieces from which one segment upload is cheaper for a fork than a read of each.
+	longTailPieceCount = 128
+	maxPinCheckDelay   = time.Hour
+)
+
+// Pin keeps position, which must be published, restorable until the tenant fork
+// has its own snapshot. It returns the parent link for the fork's first generation.
+func (t *Tenant) Pin(ctx context.Context, fork chain.TenantID, position chain.Position) (parent manifest.Parent, err error) {
+	err = t.runExplicit(ctx, noLock, func(ctx context.Context) error {
+		var tailSegment *segment.Ref
+		if t.jobLocks[tailLock].TryAcquire(1) {
+			defer t.jobLocks[tailLock].Release(1)
+			tailSegment = t.writeLongTail(ctx, position.Txid)
+		}
+		return t.Update(ctx, func(m *manifest.Manifest) error {
+			generationID, err := t.findGenerationOfTxid(ctx, m, position.Txid)
+			if err != nil {
+				return err
+			}
+			parent = newParent(m, generationID, position)
+			m.Pins = slices.DeleteFunc(m.Pins, func(pin manifest.Pin) bool { return pin.Fork == fork && pin.Txid == position.Txid })
+			m.Pins = append(m.Pins, manifest.Pin{Fork: fork, Txid: position.Txid, CreatedAt: chain.Now()})
+			if tailSegment != nil && tailSegment.FirstTxid == m.Compacted.Txid+1 {
+				return compaction.AppendSegment(m, *tailSegment)
+			}
+			return nil
+		})
+	})
+	return parent, err
+}
+
+// writeLongTail uploads the tail up to through if it is long and in the local log. It returns nil otherwise.
+func (t *Tenant) writeLongTail(ctx context.Context, through chain.Txid) *segment.Ref {
+	m := t.Manifest()
+	head, _ := t.getStoredHead(m)
+	if through <= m.Compacted.Txid || through > head.Txid || len(m.FormerOwners) > 0 {
+		return nil
+	}
+	batch := compaction.PlanBatch(m, t.service.options.Stream.Tail(t.id).Pieces, through)
+	if len(batch.Pieces) < longTailPieceCount {
+		return nil
+	}
+	ref, ok, err := t.writeFromLog(ctx, 1, batch.After, batch.Through)
+	if err != nil {
+		slog.Warn("compaction before a fork failed, so the fork reads packs", "tenant", t.id, "error", err)
+	}
+	if !ok || err != nil {
+		return nil
+	}
+	return &ref
+}
+
+func (t *Tenant) findGenerationOfTxid(ctx context.Context, m *manifest.Manifest, txid chain.Txid) (string, error) {
+	generations := m.Generations
+	for index := len(m.Archives) - 1; ; index-- {
+		for _, generation := range slices.Backward(generations) {
+			if generation.Base.Txid <= txid {
+				return generation.ID, nil
+			}
+		}
+		if index < 0 {
+			return "", failure.Errorf(failure.PointExpired, "txid %d of tenant %q is no longer retained", txid, m.Name)
+		}
+		if m.Archives[index].Base.Txid <= txid {
+			var err error
+			if generations, err = catalog.ReadArchive(ctx, t.service.options.Store, m.Archives[index]); err != nil {
+				return "", err
+			}
+		}
+	}
+}
+
+// findPinCheckTime checks a pin one second after its creation, then at intervals of half its age.
+func (t *Tenant) findPinCheckTime(m *manifest.Manifest, lastRun chain.Time) chain.Time {
+	dueTime := never
+	for _, pin := range m.Pins {
+		delay := min(max(time.Duration(lastRun-pin.CreatedAt)/2, minPeriod), maxPinCheckDelay)
+		dueTime = min(dueTime, max(lastRun, pin.CreatedAt).Add(delay))
+	}
+	return dueTime
+}
+
+func (t *Tenant) releasePins(ctx context.Context) error {
+	type pinCheck struct {
+		fork     chain.TenantID
+		isNeeded bool
+		err      error
+	}
+	checks := parallel.Map(ctx, parallel.FromSlice(t.Manifest().Pins), parallel.Window[manifest.Pin]{Capacity: metadataConcurrency},
+		func(ctx context.Context, pin manifest.Pin) (pinCheck, error) {
+			isNeeded, err := t.isPinNeeded(ctx, pin)
+			return pinCheck{fork: pin.Fork, isNeeded: isNeeded, err: err}, nil
+		})
+	var released []chain.TenantID
+	for check := range checks {
+		if check.err != nil {
+			slog.Warn("a pin is kept because its fork could not be read", "tenant", t.id, "fork", check.fork, "error", check.err)
+		} else if !check.isNeeded {
+			released = append(released, check.fork)
+		}
+	}
+	return t.Update(ctx, func(m *manifest.Manifest) error {
+		m.Pins = slices.DeleteFunc(m.Pins, func(pin manifest.Pin) bool { return slices.Contains(released, pin.Fork) })
+		return nil
+	})
+}
+
+// isPinNeeded fences a fork that has no manifest after the fork timeout, so that it cannot appear later.
+func (t *Tenant) isPinNeeded(ctx context.Context, pin manifest.Pin) (bool, error) {
+	readFork := catalog.HealManifest
+	if pin.CreatedAt.Add(t.service.options.getForkTimeout()) <= chain.Now() {
+		readFork = catalog.FenceManifest
+	}
+	fork, err := readFork(ctx, t.service.options.Store, pin.Fork)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return true, nil
+	}
+	return err != nil || fork.Manifest.DependsOnSource(), err
+}
