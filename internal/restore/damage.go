@@ -80,9 +80,9 @@ func describeDamage(err error) manifest.Damage {
 	return manifest.Damage{Key: coded.Key, Code: coded.Code, Kind: failed.kind, Generation: failed.generation}
 }
 
-// useBucketKey makes the message of err name its object as users see it. The
+// UseBucketKey makes the message of err name its object as users see it. The
 // error's Key stays relative to the store's prefix.
-func useBucketKey(store objectstore.Store, err error) error {
+func UseBucketKey(store objectstore.Store, err error) error {
 	coded := failure.From(err)
 	if coded.Key == "" || strings.Contains(coded.Message, store.BucketKey(coded.Key)) {
 		return err

@@ -30,7 +30,7 @@ type Reader struct {
 func Open(ctx context.Context, store objectstore.Store, tenant chain.TenantID) (*Reader, error) {
 	current, err := catalog.ReadManifest(ctx, store, tenant)
 	if err != nil {
-		return nil, useBucketKey(store, fmt.Errorf("tenant %s: %w", tenant, err))
+		return nil, UseBucketKey(store, fmt.Errorf("tenant %s: %w", tenant, err))
 	}
 	return NewReader(store, current.Manifest, nil), nil
 }
@@ -98,5 +98,5 @@ func (r *Reader) describeError(operation string, err error) error {
 		return nil
 	}
 	m := r.Manifest()
-	return useBucketKey(r.store, fmt.Errorf("tenant %q (%s): %s: %w", m.Name, m.Tenant, operation, err))
+	return UseBucketKey(r.store, fmt.Errorf("tenant %q (%s): %s: %w", m.Name, m.Tenant, operation, err))
 }

@@ -150,8 +150,12 @@ func (v *view) searchStep(ctx context.Context, holder step, isReached func(chain
 	if err != nil {
 		return chain.Position{}, err
 	}
-	for _, span := range spans {
-		if span.LastTime == 0 || !isReached(span.LastTxid, span.LastTime) {
+	for index, span := range spans {
+		lastCommit := span.LastTxid
+		if index+1 < len(spans) {
+			lastCommit = spans[index+1].FirstTxid - 1
+		}
+		if !isReached(lastCommit, span.LastTime) {
 			continue
 		}
 		var previous chain.Position

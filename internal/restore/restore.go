@@ -110,7 +110,7 @@ func (v *view) listWarnings(ctx context.Context, point chain.Point, bypassed []m
 			return nil, err
 		}
 		if loaded.tornErr != nil {
-			warnings = append(warnings, "ignored an unfinished or damaged last pack, which may hold later transactions: "+useBucketKey(v.store, loaded.tornErr).Error())
+			warnings = append(warnings, "ignored an unfinished or damaged last pack, which may hold later transactions: "+UseBucketKey(v.store, loaded.tornErr).Error())
 		}
 	}
 	return warnings, nil

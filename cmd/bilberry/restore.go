@@ -1,0 +1,144 @@
+package main
+
+import (
+	"fmt"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"bilberry.dev/bilberry/internal/catalog"
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/objectstore"
+	"bilberry.dev/bilberry/internal/restore"
+)
+
+// restoreMemoryLimit makes the garbage collector keep the process under 1 GB.
+const restoreMemoryLimit = 800 << 20
+
+func init() { registerCommand(newRestoreCommand) }
+
+// restoreReceipt is the result of the restore command. Keys are relative to the bucket.
+type restoreReceipt struct {
+	Txid       chain.Txid       `json:"txid"`
+	Timestamp  time.Time        `json:"timestamp"`
+	Checksum   chain.Checksum   `json:"checksum"`
+	Size       int64            `json:"size"`
+	Generation string           `json:"generation"`
+	Objects    []restore.Object `json:"objects"`
+	Warnings   []string         `json:"warnings,omitempty"`
+}
+
+type restoreFlags struct {
+	output        string
+	force, dryRun bool
+}
+
+func newRestoreCommand() *cobra.Command {
+	var flags restoreFlags
+	command := &cobra.Command{
+		Use:   "restore TENANT --output FILE",
+		Short: "Restore a tenant to a SQLite file from the object store alone",
+		Long: `Restore a tenant to a SQLite file. It needs no running node, only read access to the store.
+
+The file is byte-identical to the database at the selected transaction. It appears only
+after its checksum is verified; after a failure there is no output file.`,
+		Example: `  bilberry restore shop --store s3://backups/production --output shop.db
+  bilberry restore shop --timestamp "10m ago" --output shop.db --force
+  bilberry restore shop --txid 1042 --dry-run --json`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error { return flags.runRestore(command, arguments[0]) },
+	}
+	command.Flags().StringVarP(&flags.output, "output", "o", "", "write the database to `FILE`")
+	command.Flags().BoolVar(&flags.force, "force", false, "replace an existing output file")
+	command.Flags().BoolVar(&flags.dryRun, "dry-run", false, "resolve the point and list the objects, without verifying them or writing a file")
+	addStoreFlag(command)
+	addPointFlags(command)
+	return command
+}
+
+func (f restoreFlags) checkOutput() error {
+	switch {
+	case f.dryRun:
+		return nil
+	case f.output == "" || f.output == "-":
+		return newUsageError("--output must name a file, unless --dry-run is set")
+	}
+	return checkDatabaseOutputPath(f.output, f.force)
+}
+
+func (f restoreFlags) runRestore(command *cobra.Command, name string) error {
+	point, err := parsePointFlags(command)
+	if err != nil {
+		return err
+	}
+	if err := f.checkOutput(); err != nil {
+		return err
+	}
+	store, err := openStore(command)
+	if err != nil {
+		return err
+	}
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), restoreMemoryLimit))
+	result, err := f.restoreTenant(command, store, name, point)
+	if err != nil {
+		return convertErrorKey(store, err)
+	}
+	return f.printReceipt(command, name, newRestoreReceipt(store, result))
+}
+
+func (f restoreFlags) restoreTenant(command *cobra.Command, store objectstore.Store, name string, point chain.Point) (restore.Result, error) {
+	ctx, stopProgressBar := startProgressBar(command)
+	defer stopProgressBar()
+	tenant, err := catalog.ResolveName(ctx, store, name)
+	if err != nil {
+		return restore.Result{}, err
+	}
+	reader, err := restore.Open(ctx, store, tenant)
+	if err != nil {
+		return restore.Result{}, fmt.Errorf("restore %q: %w", name, err)
+	}
+	return reader.ToFile(ctx, point, f.output, restore.Options{DryRun: f.dryRun})
+}
+
+func newRestoreReceipt(store objectstore.Store, result restore.Result) restoreReceipt {
+	for index, object := range result.Objects {
+		result.Objects[index].Key = store.BucketKey(object.Key)
+	}
+	position := result.Position
+	return restoreReceipt{
+		Txid: position.Txid, Timestamp: position.Time.AsTime(), Checksum: position.Checksum,
+		Size: int64(position.PageCount) * int64(result.PageSize), Generation: result.Generation,
+		Objects: result.Objects, Warnings: result.Warnings,
+	}
+}
+
+func (f restoreFlags) printReceipt(command *cobra.Command, name string, receipt restoreReceipt) error {
+	if isJSONOutput(command) {
+		return printJSON(command, receipt)
+	}
+	for _, warning := range receipt.Warnings {
+		command.PrintErrln("bilberry: warning:", warning)
+	}
+	rows := [][]string{
+		{"Txid", fmt.Sprint(receipt.Txid)}, {"Commit time", formatTime(receipt.Timestamp)},
+		{"Checksum", receipt.Checksum.String()}, {"Size", formatBytes(receipt.Size)}, {"Objects", fmt.Sprint(len(receipt.Objects))},
+	}
+	if !f.dryRun {
+		return printResult(command, receipt, "Restored %s to %s\n%s", name, f.output, formatTable(rows))
+	}
+	for _, object := range receipt.Objects {
+		rows = append(rows, []string{"  " + string(object.Kind), object.Key})
+	}
+	return printResult(command, receipt, "Would restore %s\n%s", name, formatTable(rows))
+}
+
+// convertErrorKey makes the object key in err relative to the bucket.
+func convertErrorKey(store objectstore.Store, err error) error {
+	converted := failure.From(restore.UseBucketKey(store, err))
+	if converted.Key != "" {
+		converted.Key = store.BucketKey(converted.Key)
+	}
+	return converted
+}

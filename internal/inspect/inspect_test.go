@@ -1,0 +1,70 @@
+package inspect
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/catalog"
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/historytest"
+	"bilberry.dev/bilberry/internal/manifest"
+	"bilberry.dev/bilberry/internal/objectstore"
+	"bilberry.dev/bilberry/internal/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/pack"
+	"bilberry.dev/bilberry/internal/segmentstore"
+	"bilberry.dev/bilberry/internal/snapshot"
+	"bilberry.dev/bilberry/internal/stream"
+)
+
+func newPopulatedStore(t *testing.T) *memstore.Store {
+	ctx, store, tenant, streamID := t.Context(), memstore.New(), chain.NewTenantID(), chain.StreamID{Node: "a", Number: 1}
+	requireSuccess := func(_ any, err error) { require.NoError(t, err) }
+	history := historytest.New(1, 512, 9)
+	history.CommitRandom(5)
+	generations := []manifest.Generation{{ID: "g", Base: history.GetState(0).Position()}}
+	requireSuccess(snapshot.Upload(ctx, store, tenant, "g", history.GetState(0), snapshot.Options{ChunkSize: 512}))
+	requireSuccess(segmentstore.Upload(ctx, store, tenant, history.ReadRecords(0, 5), segmentstore.UploadOptions{}))
+	requireSuccess(catalog.WriteArchive(ctx, store, tenant, generations))
+	requireSuccess(catalog.CreateManifest(ctx, store, &manifest.Manifest{Tenant: tenant, PageSize: 512, Generations: generations}))
+	requireSuccess(nil, catalog.BindName(ctx, store, "shop", tenant))
+	requireSuccess(stream.OpenEpoch(ctx, store, streamID, nil))
+	empty := pack.Pack{Stream: streamID, ID: pack.ID{Epoch: 1, Sequence: 1}}
+	requireSuccess(store.Put(ctx, empty.Key(streamID), empty.Encode(pack.NewBody(0)), objectstore.PutOptions{}))
+	return store
+}
+
+func TestEveryObjectIsDescribedAndItsDamageIsReported(t *testing.T) {
+	store, objectCounts := newPopulatedStore(t), map[string]int{}
+	for _, key := range store.Keys() {
+		report, err := DescribeObject(t.Context(), store, key)
+		require.NoError(t, err, key)
+		_, err = json.Marshal(report)
+		require.NoError(t, err, key)
+		objectCounts[report.Kind]++
+		if report.Kind == "segment" {
+			require.Len(t, report.Blocks[0].Commits, 5)
+		}
+
+		intact, err := store.Get(t.Context(), key)
+		require.NoError(t, err)
+		require.NoError(t, store.Damage(key, memstore.DamageFlip))
+		if damaged, err := DescribeObject(t.Context(), store, key); report.Revision > 0 {
+			require.Equal(t, []string{key}, damaged.DegradedCopies)
+		} else {
+			require.Equal(t, failure.ObjectCorrupt, failure.CodeOf(err), key)
+		}
+		_, err = store.Put(t.Context(), key, intact.Data, objectstore.PutOptions{})
+		require.NoError(t, err)
+	}
+	require.Equal(t, map[string]int{"snapshot": 10, "segment": 1, "archive": 2, "manifest": 2, "name_index": 2, "stream_index": 2, "pack": 1}, objectCounts)
+}
+
+func TestUnknownAndAbsentKeysAreRefused(t *testing.T) {
+	for key, expected := range map[string]failure.Code{"photos/1.jpg": failure.InvalidRequest, "tenants/a/segments/1-b": failure.ObjectMissing, "names/a/index.0": failure.ObjectMissing} {
+		_, err := DescribeObject(t.Context(), memstore.New(), key)
+		require.Equal(t, expected, failure.CodeOf(err), key)
+	}
+}
