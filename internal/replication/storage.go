@@ -25,6 +25,8 @@ const metadataFileName = "metadata"
 type copyStorage struct {
 	directory string
 	file      atomic.Pointer[logfile.Log]
+	// syncFailure is set until the next reset: after a failed fsync, reads may return frames that are not on disk.
+	syncFailure error
 }
 
 func (s *Service) getReplicasDirectory() string {
@@ -78,7 +80,7 @@ func (c *copyStorage) loadCopy(log protocol.LogID) *protocol.Copy {
 	c.closeFile()
 	metadata, err := readMetadata(c.directory)
 	if err == nil {
-		err = fsutil.Sync(c.directory) // A killed process may not have fsynced its rename.
+		err = errors.Join(c.syncFailure, fsutil.Sync(c.directory)) // A killed process may not have fsynced its rename.
 	}
 	if err == nil {
 		err = c.openFile(metadata.Base)
@@ -106,6 +108,11 @@ func (c *copyStorage) closeFile() {
 }
 
 func (c *copyStorage) performWork(work protocol.DiskWork) error {
+	if file := c.file.Load(); file != nil {
+		if err := file.TrimBefore(work.TrimBefore); err != nil {
+			return err
+		}
+	}
 	if work.Metadata != nil {
 		if err := c.writeMetadata(*work.Metadata); err != nil {
 			return err
@@ -117,15 +124,15 @@ func (c *copyStorage) performWork(work protocol.DiskWork) error {
 		}
 	}
 	file := c.file.Load()
-	if err := file.TrimBefore(work.TrimBefore); err != nil {
-		return err
-	}
 	for _, frames := range work.Frames {
 		if err := file.AppendFrames(frames); err != nil {
 			return err
 		}
 	}
 	_, err := file.Sync()
+	if !errors.Is(err, logfile.ErrNoSpace) {
+		c.syncFailure = err
+	}
 	return err
 }
 

@@ -11,12 +11,13 @@ type Metadata struct {
 
 // DiskWork is one batch of writes. The driver performs them in field order, then fsyncs.
 type DiskWork struct {
+	// TrimBefore comes first, so that a full disk regains space.
+	TrimBefore uint64
 	// Metadata, if not nil, atomically replaces the stored metadata.
 	Metadata *Metadata
 	// Reset replaces the log file by an empty one at Metadata.Base.
-	Reset      bool
-	TrimBefore uint64
-	Frames     [][]byte
+	Reset  bool
+	Frames [][]byte
 
 	end uint64
 }
@@ -84,7 +85,7 @@ func (c *Copy) queueFrames(request Message) bool {
 	if !c.created || c.end < request.Start {
 		c.created, c.metadataDirty = true, true
 		c.metadata.Base, c.start, c.end = request.Start, request.Start, request.Start
-		c.queued = DiskWork{Reset: true}
+		c.queued = DiskWork{TrimBefore: request.Start, Reset: true}
 	}
 	c.Release(request.Start)
 	if request.Offset > c.end {

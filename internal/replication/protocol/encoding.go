@@ -3,6 +3,7 @@ package protocol
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -65,6 +66,9 @@ func EncodeMetadata(metadata Metadata) []byte {
 // DecodeMetadata decodes the result of EncodeMetadata.
 func DecodeMetadata(data []byte) (Metadata, error) {
 	decoder, err := readEnvelope(bytes.NewReader(data), metadataMagic)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		err = fmt.Errorf("metadata of %d bytes: %w", len(data), chain.ErrMalformed)
+	}
 	if err != nil {
 		return Metadata{}, err
 	}

@@ -1,0 +1,85 @@
+package protocol
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAssessDecidesQuorum(t *testing.T) {
+	type states = map[string]Message
+	empty, behind := Message{}, Message{Flags: FlagPresent, Synced: 4}
+	restarted, verified := Message{Flags: FlagPresent, Synced: 10}, Message{Flags: FlagPresent | FlagVerified, Synced: 10}
+	withProof := Message{Flags: FlagPresent, Synced: 10, Proofs: Proofs{{"a", 11}}}
+	for name, testCase := range map[string]struct {
+		memberCount int
+		states      states
+		expected    bool
+	}{
+		"both members":                        {2, states{"a": restarted, "b": restarted}, true},
+		"owner and one member":                {2, states{"o": restarted, "b": restarted}, true},
+		"live owner alone":                    {2, states{"o": verified}, true},
+		"restarted owner alone":               {2, states{"o": restarted, "a": empty, "b": empty}, false},
+		"one of two members":                  {2, states{"a": verified, "b": empty}, false},
+		"member behind the store's proof":     {2, states{"a": behind, "b": verified}, false},
+		"member behind a peer's proof":        {2, states{"a": restarted, "b": withProof}, false},
+		"owner behind the shipped offset":     {2, states{"o": behind, "b": verified}, false},
+		"two of three members":                {3, states{"a": verified, "b": verified}, false},
+		"only member, verified":               {1, states{"a": verified}, true},
+		"only member, restarted":              {1, states{"a": restarted}, false},
+		"only member, restarted, owner empty": {1, states{"o": empty, "a": restarted}, true},
+		"no members":                          {0, states{"o": restarted}, true},
+		"no members, owner empty":             {0, states{"o": empty}, false},
+	} {
+		epoch := Epoch{Log: testLog, Members: []string{"a", "b", "c"}[:testCase.memberCount], ResumeOffset: 5, Proofs: Proofs{{"a", 5}}}
+		require.Equal(t, testCase.expected, Assess(epoch, testCase.states).HasQuorum, name)
+	}
+}
+
+func TestRecoveryRepeatsFencesUntilIncarnationsAreStable(t *testing.T) {
+	recovery := NewRecovery(Epoch{Log: testLog, Members: []string{"a", "b"}}, "a", 1)
+	answerFences := func(incarnation uint64) (Assessment, bool) {
+		for _, fence := range recovery.Tick() {
+			if fence.To != testLog.Stream.Node {
+				state := fence.NewReply(KindState, FlagPresent|FlagFenced|FlagVerified)
+				state.Incarnation, state.Synced = incarnation, 5*incarnation
+				recovery.ReceiveState(state)
+			}
+		}
+		return recovery.Result()
+	}
+	for incarnation := uint64(1); incarnation <= 4; incarnation++ {
+		_, done := answerFences(incarnation)
+		require.False(t, done)
+	}
+	answerFences(4)
+	assessment, done := answerFences(4)
+	require.True(t, done && assessment.HasQuorum)
+	require.EqualValues(t, 20, assessment.End)
+}
+
+func TestUnknownProposalOutcomeNeedsBothMemberSets(t *testing.T) {
+	leader := NewLeader(LeaderOptions{Log: testLog, Request: 1, ReplicaCount: 1, WindowBytes: 100})
+	acknowledgeOffset := func(node string, offset uint64) {
+		leader.RecordSynced(offset)
+		leader.ReceiveStatus(Message{From: node, Flags: FlagPresent, Request: 1, Round: leader.StartRound(), Incarnation: 1, Offset: offset, Synced: offset})
+		leader.CompleteIndexRead(leader.StartRound(), EpochOpen)
+	}
+	leader.Open([]string{"a"})
+	for range replaceTicks {
+		leader.Tick()
+	}
+	leader.UpdateLearners([]string{"b"})
+	acknowledgeOffset("b", 10)
+	proposal, due := leader.TakeProposal()
+	require.True(t, due)
+	require.Equal(t, []string{"b"}, proposal)
+	leader.CompleteProposal(false)
+	require.Zero(t, leader.DurableOffset())
+	acknowledgeOffset("a", 20)
+	require.EqualValues(t, 10, leader.DurableOffset())
+	acknowledgeOffset("b", 30)
+	require.EqualValues(t, 20, leader.DurableOffset())
+	leader.CompleteProposal(true)
+	require.EqualValues(t, 30, leader.DurableOffset())
+}
