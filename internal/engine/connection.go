@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"reflect"
 	"slices"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -21,6 +22,7 @@ type connection struct {
 	database   *Database
 	files      *fileSystem
 	sqlite     *sqlite3.Conn
+	heap       reflect.Value // the byte slice that holds SQLite's memory
 	statements *simplelru.LRU[string, *preparedStatement]
 
 	session    *Session           // nil while idle
@@ -49,6 +51,8 @@ func openConnection(database *Database) (opened *connection, err error) {
 	if c.sqlite, err = sqlite3.OpenContext(ctx, "file:"+mainFileName+"?vfs="+c.files.name); err != nil {
 		return nil, c.explainError(err)
 	}
+	// The binding has no accessor for the size of its heap.
+	c.heap = reflect.ValueOf(c.sqlite).Elem().FieldByName("wrp").Elem().FieldByName("Buf")
 	if err := c.configure(); err != nil {
 		return nil, c.explainError(err)
 	}

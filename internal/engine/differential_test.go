@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/ncruces/go-sqlite3"
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/engine/enginetest"
@@ -19,11 +20,13 @@ import (
 // TestBytesMatchStockSQLite runs random SQL on the engine and on SQLite's
 // default VFS, and compares the two files after each transaction.
 //
-// Two things may differ. The change counter (bytes 24 to 27 and 92 to 95) does
-// because the engine discards a commit that changes nothing else. The content
-// of freelist leaf pages does because SQLite does not journal such a page when
-// it reuses it: after a spill and a rollback the stock file keeps the rolled
-// back bytes there, while the engine's state is exactly the previous one.
+// Only these bytes may differ, and the stock file is then overwritten with the engine's:
+//   - The change counter (bytes 24 to 27 and 92 to 95) after a commit that
+//     changes nothing else, which the engine discards.
+//   - Freelist leaf pages. SQLite neither journals nor reliably writes them, so
+//     their content depends on when the cache spills. After a rollback the stock
+//     file keeps spilled bytes there; the engine's state is exactly the previous one.
+//   - Space beyond the header's page count, which the default VFS preallocates.
 func TestBytesMatchStockSQLite(t *testing.T) {
 	seedCount, err := strconv.Atoi(cmp.Or(os.Getenv("BILBERRY_SQL_SEEDS"), "8"))
 	require.NoError(t, err)
@@ -48,7 +51,16 @@ func compareWithStock(t *testing.T, fixture *enginetest.Fixture, generator *sqlg
 		}
 		txid := executeAll(t, writer, statements...).Txid
 		actual := fixture.ExportBytes(t)
-		requireSamePages(t, readFile(t, path), actual, fixture.Store.PageSize(), statements)
+		if expected := readFile(t, path); !bytes.Equal(expected, actual) {
+			if txid == previousTxid {
+				copy(expected[24:28], actual[24:28])
+				copy(expected[92:96], actual[92:96])
+			}
+			requireSamePages(t, expected, actual, fixture.Store.PageSize(), statements)
+			require.NoError(t, os.WriteFile(path, actual, 0o600))
+			_, err := stock.FileControl("", sqlite3.FCNTL_RESET_CACHE)
+			require.NoError(t, err)
+		}
 		if bytes.Equal(previous, actual) {
 			require.Equal(t, previousTxid, txid, statements)
 		} else {
@@ -61,9 +73,8 @@ func compareWithStock(t *testing.T, fixture *enginetest.Fixture, generator *sqlg
 }
 
 func requireSamePages(t *testing.T, expected, actual []byte, pageSize int, statements []string) {
+	expected = expected[:int(binary.BigEndian.Uint32(expected[28:]))*pageSize]
 	require.Equal(t, len(expected), len(actual), "file size after %q", statements)
-	copy(expected[24:28], actual[24:28])
-	copy(expected[92:96], actual[92:96])
 	leaves := listFreelistLeaves(expected, pageSize)
 	for offset := 0; offset < len(expected); offset += pageSize {
 		page := offset/pageSize + 1

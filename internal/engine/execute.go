@@ -109,6 +109,9 @@ func (e *execution) deferBegin(mode beginMode) error {
 	}
 	s.transaction = transactionState{isPending: true, isReadOnly: mode == beginReadOnly}
 	e.setTxid(s.database.store.Position().Txid)
+	if e.output != nil {
+		e.output.WriteColumns(nil)
+	}
 	return nil
 }
 

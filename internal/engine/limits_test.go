@@ -42,6 +42,12 @@ func TestMemoryLimitFailsOnlyThatSession(t *testing.T) {
 	requireValue(t, fixture.OpenSession(t), "INSERT INTO items(value) VALUES (1) RETURNING id", 1)
 }
 
+func TestConnectionWithLargeHeapIsNotPooled(t *testing.T) {
+	fixture, session := openWithTable(t, engine.Limits{})
+	executeAll(t, session, "SELECT length(zeroblob(20000000) || 'a')", "SELECT 1")
+	require.EqualValues(t, 2, fixture.Database.Stats().ConnectionsOpened)
+}
+
 func TestDeepNestingFailsOnlyThatStatement(t *testing.T) {
 	_, session := openWithTable(t, engine.Limits{})
 	for _, expression := range []string{

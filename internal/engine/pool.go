@@ -7,7 +7,11 @@ import (
 	"bilberry.dev/bilberry/internal/failure"
 )
 
-const maxIdleReaders = 16
+const (
+	maxIdleReaders = 16
+	// maxIdleHeapBytes bounds a pooled connection, whose heap never shrinks.
+	maxIdleHeapBytes = 16 << 20
+)
 
 // pool holds the idle connections of a Database.
 //
@@ -36,9 +40,9 @@ func (d *Database) acquireConnection(ctx context.Context, forWriter bool) (*conn
 	return opened, err
 }
 
-// releaseConnection pools c, or closes it if it carries state of its session.
+// releaseConnection pools c, or closes it if it carries state of its session or has grown large.
 func (d *Database) releaseConnection(c *connection, fromWriter bool) {
-	if !c.isReusable() || !d.pool.putIdle(c, fromWriter) {
+	if !c.isReusable() || c.heap.Len() > maxIdleHeapBytes || !d.pool.putIdle(c, fromWriter) {
 		c.close()
 	}
 	<-d.pool.permits

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"bilberry.dev/bilberry/internal/adminapi"
 	"bilberry.dev/bilberry/internal/engine"
 	"bilberry.dev/bilberry/internal/failure"
 )
@@ -19,21 +20,6 @@ const (
 
 // maxErrorMessageBytes bounds messages, which can quote the client's SQL or data.
 const maxErrorMessageBytes = 1024
-
-var statusByCode = map[failure.Code]int{
-	failure.InvalidRequest: http.StatusBadRequest,
-	failure.Unauthorized:   http.StatusUnauthorized,
-	failure.Forbidden:      http.StatusForbidden,
-	failure.NotFound:       http.StatusNotFound,
-	failure.TenantNotFound: http.StatusNotFound,
-	failure.Conflict:       http.StatusConflict,
-	failure.TooLarge:       http.StatusRequestEntityTooLarge,
-	failure.NotOwner:       http.StatusMisdirectedRequest,
-	failure.RateLimited:    http.StatusTooManyRequests,
-	failure.Unavailable:    http.StatusServiceUnavailable,
-	failure.OutcomeUnknown: http.StatusGatewayTimeout,
-	failure.BacklogFull:    http.StatusInsufficientStorage,
-}
 
 func newProtocolError(code, format string, arguments ...any) error {
 	return &engine.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
@@ -57,11 +43,9 @@ func getErrorMessage(err error) string {
 // WriteError sends err as the response to a whole request, in the form that
 // every libSQL driver reads: JavaScript needs message and code, and Go needs error.
 func WriteError(writer http.ResponseWriter, err error) {
-	status, found := statusByCode[failure.CodeOf(err)]
+	status := adminapi.GetStatusCode(failure.CodeOf(err))
 	if _, isRequestError := errors.AsType[*engine.Error](err); isRequestError {
 		status = http.StatusBadRequest
-	} else if !found {
-		status = http.StatusInternalServerError
 	}
 	message := appendQuoted(nil, getErrorMessage(err))
 	writeResponse(writer, status, fmt.Appendf(nil, `{"code":%s,"message":%s,"error":%[2]s}`, appendQuoted(nil, getErrorCode(err)), message))

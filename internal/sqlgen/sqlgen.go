@@ -14,7 +14,12 @@ import (
 
 const tableCount = 4
 
-// table is the generator's model of one table, which follows rollbacks.
+// schema is the generator's model of the database, which follows rollbacks.
+type schema struct {
+	tables           [tableCount]table
+	hasVirtualTables bool
+}
+
 type table struct {
 	exists           bool
 	addedColumnCount int
@@ -23,7 +28,7 @@ type table struct {
 // Generator produces one deterministic sequence of transactions.
 type Generator struct {
 	random     *rand.Rand
-	tables     [tableCount]table
+	schema     schema
 	statements []string
 }
 
@@ -61,11 +66,11 @@ func (g *Generator) emit(format string, arguments ...any) {
 func chooseOne[T any](g *Generator, options ...T) T { return options[g.random.IntN(len(options))] }
 
 func (g *Generator) emitExplicitTransaction() {
-	initialTables := g.tables
+	initialSchema := g.schema
 	g.emit("BEGIN %s", chooseOne(g, "DEFERRED", "IMMEDIATE", "EXCLUSIVE"))
 	g.emitChanges(0)
 	if g.random.IntN(5) == 0 {
-		g.tables = initialTables
+		g.schema = initialSchema
 		g.emit("ROLLBACK")
 	} else {
 		g.emit("COMMIT")
@@ -77,7 +82,9 @@ func (g *Generator) emitChanges(depth int) {
 		switch percentile := g.random.IntN(100); {
 		case percentile < 20 && depth < 2:
 			g.emitSavepoint(depth + 1)
-		case percentile >= 90:
+		case percentile >= 90 && (g.schema.hasVirtualTables || depth == 0):
+			// SQLite fails the rest of a transaction after ROLLBACK TO has undone
+			// the creation of an FTS5 table with pending rows.
 			g.emitVirtualTableChange()
 		case percentile >= 87:
 			g.emit("PRAGMA user_version=%d", g.random.IntN(3))
@@ -88,11 +95,11 @@ func (g *Generator) emitChanges(depth int) {
 }
 
 func (g *Generator) emitSavepoint(depth int) {
-	initialTables := g.tables
+	initialSchema := g.schema
 	g.emit("SAVEPOINT level_%d", depth)
 	g.emitChanges(depth)
 	if g.random.IntN(2) == 0 {
-		g.tables = initialTables
+		g.schema = initialSchema
 		g.emit("ROLLBACK TO level_%d", depth)
 	}
 	g.emit("RELEASE level_%d", depth)

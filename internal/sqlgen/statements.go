@@ -7,7 +7,7 @@ const keyCount = 1000
 // emitTableChange emits exactly one statement on an ordinary table.
 func (g *Generator) emitTableChange() {
 	index := g.random.IntN(tableCount)
-	model, name := &g.tables[index], fmt.Sprintf("gen_table_%d", index)
+	model, name := &g.schema.tables[index], fmt.Sprintf("gen_table_%d", index)
 	switch percentile := g.random.IntN(100); {
 	case !model.exists:
 		model.exists = true
@@ -57,12 +57,15 @@ func (g *Generator) emitSchemaChange(name string, model *table) {
 }
 
 func (g *Generator) emitVirtualTableChange() {
+	if !g.schema.hasVirtualTables {
+		g.schema.hasVirtualTables = true
+		g.emit("CREATE VIRTUAL TABLE gen_search USING fts5(body)")
+		g.emit("CREATE VIRTUAL TABLE gen_ranges USING rtree(id, low, high)")
+	}
 	key, value := g.random.IntN(50), g.random.IntN(10_000)
 	if g.random.IntN(2) == 0 {
-		g.emit("CREATE VIRTUAL TABLE IF NOT EXISTS gen_search USING fts5(body)")
 		g.emit("INSERT OR REPLACE INTO gen_search(rowid, body) VALUES (%d, 'word%d word%d common')", key, value, value%7)
 	} else {
-		g.emit("CREATE VIRTUAL TABLE IF NOT EXISTS gen_ranges USING rtree(id, low, high)")
 		g.emit("INSERT OR REPLACE INTO gen_ranges VALUES (%d, %d, %d)", key, value, value+key)
 	}
 }
