@@ -22,8 +22,8 @@ var ErrDataChecksum = errors.New("pack data checksum does not match")
 
 // NewBody returns the start of a pack. The caller appends inline segments,
 // records their byte ranges in events, and passes the result to Pack.Encode.
-func NewBody(capacity int) []byte {
-	return appendHeader(make([]byte, 0, headerSize+capacity), packMagic)
+func NewBody() []byte {
+	return appendHeader(nil, packMagic)
 }
 
 // Encode appends the directory and the footer to body, which NewBody started.

@@ -22,6 +22,9 @@ const (
 	reducedTenantInlineBytes = 16 << 10
 )
 
+// maxPooledEncoderBytes keeps every pooled encoder from growing to the size of the busiest tenant.
+const maxPooledEncoderBytes = 32 << 10
+
 var encoderPool = sync.Pool{New: func() any { return new(segment.InlineEncoder) }}
 
 // batcher validates log entries and turns them into the events of packs. It
@@ -120,6 +123,10 @@ func (b *batcher) addFinalPart(queue *tenantQueue, entry *nodelog.Entry) {
 	if queue.open != nil {
 		open, queue.open = *queue.open, nil
 	}
+	// Joining a waiting upload avoids alternating items, each of which would need an upload in turn.
+	if last := queue.findExtensiblePiece(); last != nil && last.needsUpload() {
+		open.isBulk = true
+	}
 	b.reservePart(queue, &open, &entry.Record)
 	// An open transaction is uploaded only from an empty queue, so it gets an item of its own.
 	piece := queue.addTransaction(open.offset, entry, !open.isBulk)
@@ -146,7 +153,7 @@ func (b *batcher) abortTransaction(queue *tenantQueue) {
 
 // fillPack moves every ready item into directory, sets its exceptions, and returns the pack's body.
 func (b *batcher) fillPack(directory *pack.Pack) []byte {
-	body := pack.NewBody(0)
+	body := pack.NewBody()
 	directory.Lagging = map[chain.TenantID]pack.Lag{}
 	for _, id := range pack.SortTenants(b.active) {
 		queue := b.active[id]
@@ -173,7 +180,9 @@ func (b *batcher) finishItem(queue *tenantQueue, ready *item, body []byte) []byt
 		offset := len(body)
 		body = ready.encoder.Finish(body)
 		ready.event.Offset, ready.event.Length = int64(offset), int64(len(body)-offset)
-		encoderPool.Put(ready.encoder)
+		if ready.inlineBytes <= maxPooledEncoderBytes {
+			encoderPool.Put(ready.encoder)
+		}
 		b.addInlineBytes(queue, -ready.inlineBytes)
 	}
 	return body

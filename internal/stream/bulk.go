@@ -121,15 +121,16 @@ func newBulkUploader(store objectstore.Store, log Log, group *errgroup.Group, fi
 	}
 }
 
-// startUploads starts the upload that each tenant's queue waits for.
+// startUploads starts the upload that each tenant's queue waits for, within the
+// limits. The random order of the map keeps any tenant from starving.
 func (u *bulkUploader) startUploads(ctx context.Context, queues map[chain.TenantID]*tenantQueue) {
 	for tenant, queue := range queues {
 		if len(queue.items) > 0 {
-			if first := queue.items[0]; first.needsUpload() && first.upload == nil {
+			if first := queue.items[0]; first.needsUpload() && first.upload == nil && u.rangeLimit.TryAcquire(1) {
 				records := first.readRecords(u.log.ReadEntries)
 				first.upload = u.startUpload(ctx, tenant, u.rangeLimit, func(context.Context) chain.Records { return records })
 			}
-		} else if open := queue.open; open != nil && open.isBulk && open.upload == nil {
+		} else if open := queue.open; open != nil && open.isBulk && open.upload == nil && u.openLimit.TryAcquire(1) {
 			open.upload = u.startUpload(ctx, tenant, u.openLimit, func(ctx context.Context) chain.Records {
 				return followTransaction(ctx, u.log, tenant, open.offset)
 			})
@@ -137,12 +138,14 @@ func (u *bulkUploader) startUploads(ctx context.Context, queues map[chain.Tenant
 	}
 }
 
+// startUpload releases one unit of limit when the upload ends.
 func (u *bulkUploader) startUpload(ctx context.Context, tenant chain.TenantID, limit *semaphore.Weighted, read func(context.Context) chain.Records) *upload {
 	ctx, cancel := context.WithCancel(ctx)
 	started := &upload{cancel: cancel}
 	u.group.Go(func() error {
 		defer cancel()
-		ref, err := u.runUpload(ctx, tenant, limit, read(ctx))
+		ref, err := u.runUpload(ctx, tenant, read(ctx))
+		limit.Release(1)
 		if errors.Is(err, errLogRead) && ctx.Err() == nil {
 			return err
 		}
@@ -154,11 +157,7 @@ func (u *bulkUploader) startUpload(ctx context.Context, tenant chain.TenantID, l
 	return started
 }
 
-func (u *bulkUploader) runUpload(ctx context.Context, tenant chain.TenantID, limit *semaphore.Weighted, records chain.Records) (*segment.Ref, error) {
-	if err := limit.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer limit.Release(1)
+func (u *bulkUploader) runUpload(ctx context.Context, tenant chain.TenantID, records chain.Records) (*segment.Ref, error) {
 	return retryForever(ctx, tenant.KeyPrefix(), func() (*segment.Ref, error) {
 		ref, err := uploadSegment(ctx, u.store, tenant, records)
 		if errors.Is(err, errTransactionAborted) || errors.Is(err, errLogRead) {

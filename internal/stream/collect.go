@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -45,10 +46,12 @@ func (c *collector) run(ctx context.Context) error {
 	}
 }
 
+func (c *collector) getInterval() time.Duration { return min(c.grace, maxCollectionInterval) }
+
 // getDeadline returns when the next pass is due, or the zero time.
 func (c *collector) getDeadline() time.Time {
 	index := c.writer.Index()
-	earliest := c.lastPassTime.Add(min(c.grace, maxCollectionInterval))
+	earliest := c.lastPassTime.Add(c.getInterval())
 	for _, tenant := range index.Tenants {
 		if !tenant.Attached {
 			return earliest
@@ -68,6 +71,9 @@ func (c *collector) getDeadline() time.Time {
 
 func (c *collector) removeDetachedTenants(ctx context.Context) error {
 	w, index := c.writer, c.writer.Index()
+	// A tenant that has just left still needs its head and closed time for the handoff.
+	cutoff := chain.Now().Add(-c.getInterval())
+	maps.DeleteFunc(index.Tenants, func(_ chain.TenantID, tenant pack.Tenant) bool { return tenant.DetachedTime > cutoff })
 	compactedTxids, err := readCompactedTxids(ctx, &index, c.getCompactedTxid)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

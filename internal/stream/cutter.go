@@ -113,8 +113,10 @@ func (c *cutter) cutPack(ctx context.Context) error {
 	c.bulk.startUploads(ctx, c.batcher.active)
 
 	// A closing pack does not count as a cut, so the next commit ships at once.
-	isClosing = isClosing && len(directory.Events) == 0 && directory.ScannedOffset == startOffset
-	if c.needsClosingPack = !isClosing; !isClosing {
+	hasProgress := len(directory.Events) > 0 || directory.ScannedOffset > startOffset
+	isClosing = isClosing && !hasProgress
+	c.needsClosingPack = hasProgress || c.needsClosingPack && !isClosing
+	if !isClosing {
 		c.lastCutTime = startTime
 	}
 	if isClosing || len(directory.Events) > 0 || c.closure.flushCount > servedFlushCount {
@@ -133,8 +135,8 @@ func (c *cutter) cutPack(ctx context.Context) error {
 // soon, the pack ships those that are and a later pack states the time.
 func (c *cutter) closeTime(ctx context.Context, flushCount uint64) {
 	closedTime, end := c.log.CloseTime()
-	oldest := c.pendingClosures[:min(1, len(c.pendingClosures))]
-	c.pendingClosures = append(oldest, timeClosure{closedTime: closedTime, end: end, flushCount: flushCount})
+	c.pendingClosures = c.pendingClosures[:min(1, len(c.pendingClosures))]
+	c.pendingClosures = append(c.pendingClosures, timeClosure{closedTime: closedTime, end: end, flushCount: flushCount})
 	if !c.hasBacklog {
 		ctx, cancel := context.WithTimeout(ctx, durabilityTimeout)
 		defer cancel()

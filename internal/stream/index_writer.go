@@ -64,6 +64,7 @@ func (w *Writer) SetReplicas(ctx context.Context, replicas []string) error {
 		w.index.Replicas = slices.Clone(replicas)
 	}
 	w.recordChange(true)
+	w.replicasVersion = w.version
 	w.mutex.Unlock()
 	return w.FlushIndex(ctx)
 }
@@ -182,7 +183,7 @@ func (w *Writer) prepareRecreation(ctx context.Context, hasCorruptCopies bool) e
 	}
 	w.mutex.Lock()
 	w.isRecreated = true
-	if !slices.Equal(w.index.Replicas, w.stored.Replicas) {
+	if w.replicasVersion > w.storedVersion {
 		w.index.State, w.index.Replicas = pack.StateRecovering, w.stored.Replicas
 	}
 	w.mutex.Unlock()

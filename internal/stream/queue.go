@@ -106,11 +106,8 @@ func (q *tenantQueue) changeAttachment(entry *nodelog.Entry) {
 // addTransaction advances the head to the transaction that starts at offset and
 // ends with final, and returns the piece that it joined.
 func (q *tenantQueue) addTransaction(offset uint64, final *nodelog.Entry, inline bool) *item {
-	var piece *item
-	if len(q.items) > 0 {
-		piece = q.items[len(q.items)-1]
-	}
-	if piece == nil || piece.event.Kind != pack.EventPiece || piece.closed || piece.upload != nil || piece.needsUpload() == inline {
+	piece := q.findExtensiblePiece()
+	if piece == nil || piece.needsUpload() == inline {
 		piece = q.addItem(pack.EventPiece, offset)
 		piece.event.FirstTxid, piece.firstTime = final.Record.Txid, final.Record.Time
 		if inline {
@@ -121,6 +118,18 @@ func (q *tenantQueue) addTransaction(offset uint64, final *nodelog.Entry, inline
 	q.head, q.hasCommits = final.Record.Position, true
 	piece.event.Head, piece.to = q.head, final.End
 	return piece
+}
+
+// findExtensiblePiece returns the last item if the next transaction may join it, or nil.
+func (q *tenantQueue) findExtensiblePiece() *item {
+	if len(q.items) == 0 {
+		return nil
+	}
+	last := q.items[len(q.items)-1]
+	if last.event.Kind != pack.EventPiece || last.closed || last.upload != nil {
+		return nil
+	}
+	return last
 }
 
 func (q *tenantQueue) closeLastItem() {

@@ -28,7 +28,9 @@ type Writer struct {
 	stored  storedIndex
 	changes indexChanges
 	// version counts the changes to index, and storedVersion those that stored includes.
-	version, storedVersion       uint64
+	version, storedVersion uint64
+	// replicasVersion is the version of the last SetReplicas.
+	replicasVersion              uint64
 	flushCount, servedFlushCount uint64
 	// isRecreated is set once the writer has begun to replace a lost index.
 	isRecreated bool
