@@ -1,0 +1,137 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/failure"
+)
+
+// These tests run in simulated time.
+
+var (
+	errRefused  = errors.New("connection refused")
+	bulkWrite   = callOptions{method: MethodPut, class: classWrite, stallAfter: bulkStallAfter}
+	urgentWrite = callOptions{method: MethodPut, class: classUrgentWrite, hedgeAfter: 150 * time.Millisecond, stallAfter: urgentStallAfter}
+)
+
+const simulatedLatency = 70 * time.Millisecond
+
+func newSimulatedEndpoint() *endpoint {
+	return &endpoint{counters: newCounters(), progressTimeout: defaultProgressTimeout}
+}
+
+// simulateCall runs a call whose attempts, numbered from 1, take the latency and result that respond returns.
+func simulateCall(t *testing.T, target *endpoint, options callOptions, respond func(number int32) (time.Duration, error)) error {
+	var attemptCount atomic.Int32
+	_, err := executeCall(t.Context(), target, options, func(ctx context.Context) (struct{}, error) {
+		latency, err := respond(attemptCount.Add(1))
+		select {
+		case <-time.After(latency):
+			return struct{}{}, err
+		case <-ctx.Done():
+			return struct{}{}, ctx.Err()
+		}
+	})
+	return err
+}
+
+func TestUploadThatAlwaysStallsTenSecondsFinishes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, options := range []callOptions{bulkWrite, urgentWrite} {
+			assert.NoError(t, simulateCall(t, newSimulatedEndpoint(), options, func(int32) (time.Duration, error) { return 10 * time.Second, nil }))
+		}
+	})
+}
+
+func TestUnansweredRequestIsSentAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for options, expectedDelay := range map[callOptions]time.Duration{bulkWrite: bulkStallAfter, urgentWrite: urgentWrite.hedgeAfter} {
+			start := time.Now()
+			require.NoError(t, simulateCall(t, newSimulatedEndpoint(), options, func(number int32) (time.Duration, error) {
+				if number == 1 {
+					return time.Hour, nil
+				}
+				return simulatedLatency, nil
+			}))
+			assert.Equal(t, expectedDelay+simulatedLatency, time.Since(start))
+		}
+	})
+}
+
+func TestProgressingTransferHasNoDeadlineAndNoDuplicate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		target := newSimulatedEndpoint()
+		_, err := executeCall(t.Context(), target, bulkWrite, func(ctx context.Context) (struct{}, error) {
+			for range 600 {
+				time.Sleep(time.Second)
+				ctx.Value(attemptContextKey{}).(*attempt).recordProgress(1)
+			}
+			return struct{}{}, ctx.Err()
+		})
+		require.NoError(t, err)
+		assert.EqualValues(t, 1, target.counters.byMethod[MethodPut].requests.Load())
+	})
+}
+
+func TestOutageShowsInHealthAndEndsCalls(t *testing.T) {
+	for name, latency := range map[string]time.Duration{"refusing": time.Millisecond, "silent": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				target, start := newSimulatedEndpoint(), time.Now()
+				time.AfterFunc(time.Second, func() { assert.True(t, target.getHealth().Healthy) })
+				time.AfterFunc(3*time.Second, func() { assert.False(t, target.getHealth().Healthy) })
+				err := simulateCall(t, target, urgentWrite, func(int32) (time.Duration, error) { return latency, errRefused })
+				assert.Equal(t, failure.Unavailable, failure.CodeOf(err))
+				assert.WithinDuration(t, start.Add(defaultProgressTimeout), time.Now(), time.Second)
+				require.NoError(t, simulateCall(t, target, urgentWrite, func(int32) (time.Duration, error) { return simulatedLatency, nil }))
+				assert.True(t, target.getHealth().Healthy)
+			})
+		})
+	}
+}
+
+func TestRetriesAreBoundedDuringAnOutageAndResumeAfterIt(t *testing.T) {
+	for _, scenario := range []struct {
+		name           string
+		callCount      int
+		failureLatency time.Duration
+		maxResumeTime  time.Duration
+	}{
+		{"refusing, 8 calls", 8, time.Millisecond, 600 * time.Millisecond},
+		{"silent, 8 calls", 8, time.Hour, 700 * time.Millisecond},
+		{"refusing, 1000 calls", 1000, time.Millisecond, time.Second},
+	} {
+		t.Run(scenario.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const outageSeconds = 10
+				target, outageEnd := newSimulatedEndpoint(), time.Now().Add(outageSeconds*time.Second)
+				var failedCount atomic.Int64
+				var calls sync.WaitGroup
+				for range scenario.callCount {
+					calls.Go(func() {
+						assert.NoError(t, simulateCall(t, target, urgentWrite, func(int32) (time.Duration, error) {
+							if time.Now().Before(outageEnd) {
+								failedCount.Add(1)
+								return scenario.failureLatency, errRefused
+							}
+							return simulatedLatency, nil
+						}))
+					})
+				}
+				calls.Wait()
+				t.Logf("%d requests during the outage; all calls ended %s after it", failedCount.Load(), time.Since(outageEnd))
+				assert.LessOrEqual(t, int(failedCount.Load()), scenario.callCount+maxRetryTokens+outageSeconds*retryTokensPerSecond)
+				assert.Less(t, time.Since(outageEnd), scenario.maxResumeTime)
+			})
+		})
+	}
+}
