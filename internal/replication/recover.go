@@ -52,7 +52,10 @@ func (s *Service) AssessLoss(ctx context.Context, id chain.StreamID) (Report, er
 }
 
 func (s *Service) assessIndex(ctx context.Context, id chain.StreamID, index pack.Index) (Report, error) {
-	epoch := protocol.Epoch{Log: protocol.LogID{Stream: id, Epoch: index.Epoch}, Members: index.Replicas, ResumeOffset: index.ShippedOffset}
+	epoch := protocol.Epoch{
+		Log: protocol.LogID{Stream: id, Epoch: index.Epoch}, Members: index.Replicas,
+		ResumeOffset: index.ShippedOffset, Proofs: convertToProofs(index.CopyOffsets),
+	}
 	states, err := s.callNodes(ctx, epoch.ListNodes(), protocol.Message{Kind: protocol.KindProbe, Log: epoch.Log}, protocol.SuspectTicks/2)
 	if err != nil {
 		return Report{}, err
@@ -93,10 +96,7 @@ func (s *Service) attemptRecovery(ctx context.Context, reader *tailReader, accep
 	if recovery.AlreadySealed {
 		return Report{Stream: log.Stream, Epoch: log.Epoch, Sealed: true, HasQuorum: true}, nil
 	}
-	epoch := protocol.Epoch{Log: log, Members: recovery.Replicas, ResumeOffset: recovery.ResumeOffset}
-	for node, offset := range recovery.ProvenOffsets {
-		epoch.Proofs = append(epoch.Proofs, protocol.Proof{Node: node, Offset: offset})
-	}
+	epoch := protocol.Epoch{Log: log, Members: recovery.Replicas, ResumeOffset: recovery.ResumeOffset, Proofs: convertToProofs(recovery.ProvenOffsets)}
 	assessment, err := s.fenceCopies(ctx, epoch, reader.excludeUnreadableFrames)
 	if err != nil {
 		return Report{}, err
@@ -175,4 +175,12 @@ func classifyEpoch(index pack.Index, epoch uint64) protocol.EpochState {
 	default:
 		return protocol.EpochSealed
 	}
+}
+
+func convertToProofs(offsets map[string]uint64) protocol.Proofs {
+	var proofs protocol.Proofs
+	for node, offset := range offsets {
+		proofs = append(proofs, protocol.Proof{Node: node, Offset: offset})
+	}
+	return proofs
 }
