@@ -88,15 +88,21 @@ func requireCreated(key string, value Value, err error) (Value, error) {
 
 // readValue is Read, with revision 0 for a register that was never created.
 // Two parallel reads are not a snapshot, so an irregular state must be seen twice.
+// Separate torn writes can leave equal bytes, so a state with no valid copy must
+// be seen in every round before it counts as damage.
 func readValue(ctx context.Context, store objectstore.Store, key string) (Value, error) {
 	var previous observation
+	repeatCount := 0
 	for range maxReadRoundCount {
 		current, err := readCopies(ctx, store, key)
 		if err != nil {
 			return Value{}, err
 		}
 		if current.isRegular() || current.getStates() == previous.getStates() {
-			return current.resolveValue(key)
+			repeatCount++
+			if value, err := current.resolveValue(key); err == nil || repeatCount == maxReadRoundCount-1 {
+				return value, err
+			}
 		}
 		previous = current
 	}

@@ -15,6 +15,14 @@ import (
 	"bilberry.dev/bilberry/internal/fsutil"
 )
 
+const (
+	stagingDirectory = "staged-extents"
+	extentDirectory  = "extents"
+	// idAlphabet is that of rand.Text. Each first character has a subdirectory,
+	// because the kernel creates only one file at a time in a directory.
+	idAlphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567"
+)
+
 // Extent is one immutable file. Its name is random, so no object name reaches a path.
 type Extent struct {
 	ID   string `json:"id"`
@@ -22,16 +30,29 @@ type Extent struct {
 }
 
 func (s *Store) getStagingPath(id string) string {
-	return filepath.Join(s.directory, "staged-extents", id)
+	return filepath.Join(s.directory, stagingDirectory, id[:1], id)
 }
 
 func (s *Store) getExtentPath(id string) string {
-	return filepath.Join(s.directory, "extents", id[:1], id)
+	return filepath.Join(s.directory, extentDirectory, id[:1], id)
 }
 
-// resetStaging removes the uploads that the previous process did not complete.
-func (s *Store) resetStaging() error {
-	return cmp.Or(os.RemoveAll(s.getStagingPath("")), os.Mkdir(s.getStagingPath(""), 0o700))
+// prepareDirectories also removes the uploads that the previous process did not complete.
+func (s *Store) prepareDirectories() error {
+	err := os.RemoveAll(filepath.Join(s.directory, stagingDirectory))
+	for _, character := range idAlphabet {
+		for _, parent := range []string{stagingDirectory, extentDirectory} {
+			err = cmp.Or(err, os.MkdirAll(filepath.Join(s.directory, parent, string(character)), 0o700))
+		}
+	}
+	return cmp.Or(err, s.syncDirectory(filepath.Join(s.directory, extentDirectory)), s.syncDirectory(s.directory))
+}
+
+func (s *Store) syncDirectory(directory string) error {
+	if !s.options.Sync {
+		return nil
+	}
+	return fsutil.Sync(directory)
 }
 
 // Stage returns an object with the content that write produces. Pass it to Put or Discard.
@@ -64,12 +85,7 @@ func (s *Store) Discard(object *Object) {
 func (s *Store) publishExtents(extents []Extent) error {
 	for _, extent := range extents {
 		path := s.getExtentPath(extent.ID)
-		directory := filepath.Dir(path)
-		err := cmp.Or(os.MkdirAll(directory, 0o700), os.Rename(s.getStagingPath(extent.ID), path))
-		if err == nil && s.options.Sync {
-			err = cmp.Or(fsutil.Sync(directory), fsutil.Sync(filepath.Dir(directory)), fsutil.Sync(s.directory))
-		}
-		if err != nil {
+		if err := cmp.Or(os.Rename(s.getStagingPath(extent.ID), path), s.syncDirectory(filepath.Dir(path))); err != nil {
 			return err
 		}
 	}

@@ -8,11 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
+
+	"bilberry.dev/bilberry/internal/fsutil"
 )
 
 var (
@@ -61,7 +62,7 @@ type Store struct {
 
 // Open opens or creates the store in directory, which one process may use at a time.
 func Open(directory string, options Options) (*Store, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := fsutil.CreateDirectory(directory); err != nil {
 		return nil, err
 	}
 	index, err := bolt.Open(filepath.Join(directory, "index.db"), 0o600,
@@ -73,7 +74,7 @@ func Open(directory string, options Options) (*Store, error) {
 	err = index.Update(func(transaction *bolt.Tx) error {
 		_, objectsErr := transaction.CreateBucketIfNotExists(objectsTable)
 		_, usageErr := transaction.CreateBucketIfNotExists(usageTable)
-		return cmp.Or(objectsErr, usageErr, store.resetStaging())
+		return cmp.Or(objectsErr, usageErr, store.prepareDirectories())
 	})
 	if err != nil {
 		return nil, errors.Join(err, index.Close())
