@@ -29,7 +29,7 @@ func (t *TenantLog) ReadRecords(after, through chain.Txid) (records chain.Record
 func (t *TenantLog) holdsRange(after, through chain.Txid) bool {
 	t.log.mutex.Lock()
 	defer t.log.mutex.Unlock()
-	if after >= through || through > t.lastTxid {
+	if after >= through || through > t.head.Txid {
 		return after == through
 	}
 	count := chain.Txid(0)

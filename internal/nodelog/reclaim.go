@@ -113,7 +113,7 @@ func (l *Log) findShippedRanges(shippedOffset uint64) (ranges []txidRange, size 
 	defer l.mutex.Unlock()
 	for _, tenant := range l.tenants {
 		extents := tenant.extents
-		count := min(tenant.searchOffsetLocked(shippedOffset), tenant.searchLocked(tenant.lastTxid+1, 0))
+		count := min(tenant.searchOffsetLocked(shippedOffset), tenant.searchLocked(tenant.head.Txid+1, 0))
 		size += sumSizes(extents[:count])
 		if count < len(extents) {
 			count = tenant.searchLocked(extents[count].txid, 0)

@@ -69,7 +69,7 @@ func (s *scanState) applyEntry(file *logfile.Log, entry *Entry) {
 		s.log.truncateLocked(0)
 	case record.Part == 0:
 		s.log.truncateLocked(record.Txid)
-		s.log.lastTxid = min(s.log.lastTxid, record.Txid-1)
+		s.log.head.Txid = min(s.log.head.Txid, record.Txid-1)
 	case record.Part != s.nextPart:
 		return // The log was trimmed in the middle of this transaction.
 	}
@@ -83,7 +83,7 @@ func (s *scanState) applyEntry(file *logfile.Log, entry *Entry) {
 // transaction at or below maxTxid.
 func (t *TenantLog) ReadLastPosition(maxTxid chain.Txid) (chain.Position, bool) {
 	t.log.mutex.Lock()
-	index := t.searchLocked(min(maxTxid, t.lastTxid)+1, 0)
+	index := t.searchLocked(min(maxTxid, t.head.Txid)+1, 0)
 	var last extent
 	if index > 0 {
 		last = t.extents[index-1]
@@ -103,7 +103,7 @@ func (t *TenantLog) TruncateAt(position chain.Position) {
 	found, ok := t.ReadLastPosition(position.Txid)
 	t.log.mutex.Lock()
 	defer t.log.mutex.Unlock()
-	t.lastTxid = position.Txid
+	t.head = position
 	if ok && found == position {
 		t.truncateLocked(position.Txid + 1)
 	} else {

@@ -34,10 +34,11 @@ type TenantLog struct {
 
 	// The remaining fields are guarded by log.mutex.
 
-	// extents is ordered by txid and part. Those above lastTxid belong to an unfinished transaction.
-	extents  []extent
-	lastTxid chain.Txid
-	attached bool
+	// extents is ordered by txid and part. Those above head belong to an unfinished transaction.
+	extents        []extent
+	head           chain.Position
+	ownershipEpoch uint64
+	attached       bool
 	// minTime is exceeded by the next commit time.
 	minTime chain.Time
 }
@@ -45,14 +46,50 @@ type TenantLog struct {
 // Size returns the number of bytes that the tenant's retained records occupy.
 func (t *TenantLog) Size() int64 { return t.size.Load() }
 
+// Head returns the position of the tenant's last transaction, which may not be durable yet.
+func (t *TenantLog) Head() chain.Position {
+	t.log.mutex.Lock()
+	defer t.log.mutex.Unlock()
+	return t.head
+}
+
+// OwnershipEpoch returns the ownership epoch of the last Attach in this stream epoch, or zero.
+func (t *TenantLog) OwnershipEpoch() uint64 {
+	t.log.mutex.Lock()
+	defer t.log.mutex.Unlock()
+	return t.ownershipEpoch
+}
+
+// HasUnfinishedParts reports whether the tenant's last record is not Final.
+func (t *TenantLog) HasUnfinishedParts() bool {
+	t.log.mutex.Lock()
+	defer t.log.mutex.Unlock()
+	return t.attached && len(t.extents) > 0 && t.extents[len(t.extents)-1].txid > t.head.Txid
+}
+
+// VoidUnfinishedParts tells the log's readers not to wait for the rest of an
+// aborted transaction. The caller holds the tenant's write lock.
+func (t *TenantLog) VoidUnfinishedParts() error {
+	t.log.mutex.Lock()
+	defer t.log.mutex.Unlock()
+	if !t.attached {
+		return nil
+	}
+	_, _, err := t.log.appendLocked(&Entry{Kind: KindAttach, Tenant: t.id, OwnershipEpoch: t.ownershipEpoch, Head: t.head})
+	if err == nil {
+		t.truncateLocked(t.head.Txid + 1)
+	}
+	return err
+}
+
 // Attach directs the tenant's transactions after head to this stream, with
 // commit times above closedTime. It returns once that is durable.
 func (t *TenantLog) Attach(ctx context.Context, ownershipEpoch uint64, head chain.Position, closedTime chain.Time) error {
 	t.log.mutex.Lock()
 	_, end, err := t.log.appendLocked(&Entry{Kind: KindAttach, Tenant: t.id, OwnershipEpoch: ownershipEpoch, Head: head})
 	if err == nil {
-		t.truncateLocked(min(t.lastTxid, head.Txid) + 1)
-		t.attached, t.lastTxid, t.minTime = true, head.Txid, max(closedTime, head.Time)
+		t.truncateLocked(min(t.head.Txid, head.Txid) + 1)
+		t.attached, t.ownershipEpoch, t.head, t.minTime = true, ownershipEpoch, head, max(closedTime, head.Time)
 	}
 	t.log.mutex.Unlock()
 	if err != nil {
@@ -93,9 +130,9 @@ func (t *TenantLog) appendEntry(entry *Entry) (end uint64, err error) {
 	t.log.mutex.Lock()
 	defer t.log.mutex.Unlock()
 	record := &entry.Record
-	if !t.attached || record.Txid != t.lastTxid+1 {
+	if !t.attached || record.Txid != t.head.Txid+1 {
 		return 0, failure.Errorf(failure.Unavailable,
-			"tenant %s cannot log txid %d: attached is %t and the last txid is %d", t.id, record.Txid, t.attached, t.lastTxid)
+			"tenant %s cannot log txid %d: attached is %t and the last txid is %d", t.id, record.Txid, t.attached, t.head.Txid)
 	}
 	if record.Part == 0 {
 		t.truncateLocked(record.Txid)
@@ -116,7 +153,7 @@ func (t *TenantLog) indexLocked(file *logfile.Log, entry *Entry) {
 	t.extents = append(t.extents, extent{record.Txid, file, entry.Offset, uint32(size), record.Part})
 	t.size.Add(int64(size))
 	if record.Final {
-		t.lastTxid, t.minTime = record.Txid, record.Time
+		t.head, t.minTime = record.Position, record.Time
 	}
 }
 
@@ -149,14 +186,14 @@ func (t *TenantLog) DurableTxid() chain.Txid {
 	if index := t.searchOffsetLocked(t.log.DurableOffset()); index < len(t.extents) {
 		return t.extents[index].txid - 1
 	}
-	return t.lastTxid
+	return t.head.Txid
 }
 
 // Release allows the log to discard the tenant's durable records through txid.
 func (t *TenantLog) Release(txid chain.Txid) {
 	t.log.mutex.Lock()
 	defer t.log.mutex.Unlock()
-	count := t.searchLocked(min(txid, t.lastTxid)+1, 0)
+	count := t.searchLocked(min(txid, t.head.Txid)+1, 0)
 	t.size.Add(-sumSizes(t.extents[:count]))
 	if t.extents = t.extents[count:]; len(t.extents) == 0 {
 		t.extents = nil

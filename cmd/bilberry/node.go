@@ -1,0 +1,38 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"bilberry.dev/bilberry/internal/config"
+	"bilberry.dev/bilberry/internal/node"
+)
+
+func init() { registerCommand(newNodeCommand) }
+
+func newNodeCommand() *cobra.Command {
+	var configPath string
+	var overrides []string
+	command := &cobra.Command{
+		Use:   "node",
+		Short: "Run a node, or manage the nodes of a cluster",
+		Long:  "Run a node. On SIGINT or SIGTERM it publishes the tail of its log and exits.",
+		Example: `  bilberry node --config /etc/bilberry/node.yaml
+  bilberry node --config node.yaml --set retention=168h`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings, err := config.Load(configPath, overrides)
+			if err != nil {
+				return err
+			}
+			handler := slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: settings.LogLevel})
+			slog.SetDefault(slog.New(handler).With("node", settings.NodeID))
+			return node.Run(command.Context(), settings, getVersion())
+		},
+	}
+	command.Flags().StringVar(&configPath, "config", "", "YAML `FILE` with the node's settings")
+	command.Flags().StringArrayVar(&overrides, "set", nil, "override one setting, as `KEY=VALUE`")
+	command.AddCommand(newNodeSubcommands()...)
+	return command
+}

@@ -1,0 +1,181 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/catalog"
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/contextutil"
+	"bilberry.dev/bilberry/internal/objectstore"
+	"bilberry.dev/bilberry/internal/pack"
+	"bilberry.dev/bilberry/internal/peer"
+	"bilberry.dev/bilberry/internal/stream"
+)
+
+// ClaimMethod asks a node to take over a tenant whose stream is abandoned. It
+// succeeds once the tenant's manifest names no abandoned stream.
+const ClaimMethod peer.Method[ClaimRequest, struct{}] = "claim"
+
+// ClaimRequest names a tenant of the abandoned Stream.
+type ClaimRequest struct {
+	Tenant chain.TenantID `json:"tenant"`
+	Stream chain.StreamID `json:"stream"`
+}
+
+const claimConcurrency = 64
+
+var errPacksRemain = errors.New("packs are still referenced")
+
+// Failover gives the tenants of failed nodes new owners, and collects the packs of their streams.
+type Failover struct {
+	Membership *Membership
+	// Recover seals the current epoch of another node's stream.
+	Recover         func(context.Context, chain.StreamID) error
+	SuspectTimeout  time.Duration
+	FailoverTimeout time.Duration
+	GCGrace         time.Duration
+
+	adopted sync.Map // chain.StreamID to struct{}
+	count   atomic.Uint64
+}
+
+// Count returns the number of streams that this node has abandoned.
+func (f *Failover) Count() uint64 { return f.count.Load() }
+
+// HandleSeal fails the stream over unless its owner reopens it within the failover timeout.
+func (f *Failover) HandleSeal(ctx context.Context, id chain.StreamID, epoch uint64) {
+	// After a store error the wait starts again: the owner needs the store to restart.
+	for wait := f.FailoverTimeout - f.SuspectTimeout; contextutil.Sleep(ctx, wait); wait = max(wait, time.Second) {
+		if f.abandonStream(ctx, id, epoch) == nil {
+			return
+		}
+	}
+}
+
+func (f *Failover) abandonStream(ctx context.Context, id chain.StreamID, epoch uint64) error {
+	attemptCtx, cancel := context.WithTimeout(ctx, 3*refreshTimeout)
+	defer cancel()
+	switch err := stream.Abandon(attemptCtx, f.Membership.store, id, epoch); {
+	case errors.Is(err, stream.ErrReopened):
+		return nil
+	case err != nil:
+		return err
+	}
+	slog.Warn("failing over the tenants of a stream", "stream", id, "epoch", epoch)
+	f.count.Add(1)
+	f.AdoptStreams(ctx, id)
+	return nil
+}
+
+// AdoptStreams starts to reassign the tenants and collect the packs of the
+// abandoned stream last and of its node's earlier streams.
+func (f *Failover) AdoptStreams(ctx context.Context, last chain.StreamID) {
+	for id := last; id.Number > 0; id.Number-- {
+		if _, adopted := f.adopted.LoadOrStore(id, struct{}{}); adopted {
+			continue
+		}
+		go func() {
+			retryUntilDone(ctx, id, f.reassignTenants)
+			retryUntilDone(ctx, id, f.collectPacks)
+		}()
+	}
+}
+
+func retryUntilDone(ctx context.Context, id chain.StreamID, step func(context.Context, chain.StreamID) error) {
+	delays := backoff.NewExponentialBackOff()
+	for err := step(ctx, id); err != nil && contextutil.Sleep(ctx, delays.NextBackOff()); err = step(ctx, id) {
+		if !errors.Is(err, errPacksRemain) {
+			slog.Warn("work on an abandoned stream failed and is retried", "stream", id, "error", err)
+		}
+	}
+}
+
+func (f *Failover) reassignTenants(ctx context.Context, id chain.StreamID) error {
+	index, err := stream.ReadIndex(ctx, f.Membership.store, id)
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(claimConcurrency)
+	for tenant := range index.Tenants {
+		group.Go(func() error { return f.Membership.reassignTenant(ctx, tenant, id) })
+	}
+	return group.Wait()
+}
+
+// reassignTenant finds an owner for tenant if its manifest names the stream abandoned.
+func (m *Membership) reassignTenant(ctx context.Context, tenant chain.TenantID, abandoned chain.StreamID) error {
+	if current, err := catalog.ReadManifest(ctx, m.store, tenant); err == nil && len(current.Degraded) == 0 &&
+		current.Manifest.Owner.Stream != abandoned {
+		return nil
+	}
+	target, err := m.placeOrphan(ctx, tenant)
+	if err == nil {
+		_, err = Call(ctx, m, target.Node, ClaimMethod, ClaimRequest{tenant, abandoned})
+	}
+	return err
+}
+
+func (f *Failover) collectPacks(ctx context.Context, id chain.StreamID) error {
+	store := f.Membership.store
+	done, err := stream.CollectAbandoned(ctx, store, id, f.GCGrace, func(ctx context.Context, tenant chain.TenantID) (chain.Txid, error) {
+		return catalog.ReadCompactedTxid(ctx, store, tenant)
+	})
+	if err == nil && !done {
+		return errPacksRemain
+	}
+	return err
+}
+
+// WatchSuccessors fails over the unreachable nodes that follow this one in the
+// ring. It covers a node whose log replicas did not finish the failover.
+func (f *Failover) WatchSuccessors(ctx context.Context) {
+	// finished has an entry for each node that was unreachable in the previous round.
+	finished := map[string]bool{}
+	for contextutil.Sleep(ctx, max(f.FailoverTimeout, probeTimeout)) {
+		previous := finished
+		finished = map[string]bool{}
+		for _, node := range f.Membership.getRing()[1:] {
+			if _, err := f.Membership.Probe(ctx, node, 0); err == nil {
+				break
+			}
+			done, wasUnreachable := previous[node]
+			if wasUnreachable && !done {
+				var err error
+				if done, err = f.superviseNode(ctx, node); err != nil && ctx.Err() == nil {
+					slog.Warn("an unreachable node cannot be failed over yet", "unreachable_node", node, "error", err)
+				}
+			}
+			finished[node] = done
+		}
+	}
+}
+
+// superviseNode advances the failover of node by one step, and reports whether its stream is abandoned.
+func (f *Failover) superviseNode(ctx context.Context, node string) (done bool, err error) {
+	record, err := f.Membership.reloadRecord(ctx, node)
+	if err != nil {
+		return false, err
+	}
+	id := record.Stream()
+	switch index, err := stream.ReadIndex(ctx, f.Membership.store, id); {
+	case errors.Is(err, objectstore.ErrNotFound):
+		id.Number-- // The node failed before it created the stream.
+	case err != nil:
+		return false, err
+	case index.State == pack.StateSealed:
+		return false, f.abandonStream(ctx, id, index.Epoch)
+	case index.State != pack.StateAbandoned:
+		return false, f.Recover(ctx, id)
+	}
+	f.AdoptStreams(ctx, id)
+	return true, nil
+}

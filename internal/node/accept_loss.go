@@ -1,0 +1,70 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/adminapi"
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/objectstore"
+	"bilberry.dev/bilberry/internal/replication"
+	"bilberry.dev/bilberry/internal/restore"
+	"bilberry.dev/bilberry/internal/stream"
+)
+
+func (b backend) AcceptLoss(ctx context.Context, nodeID string, dryRun bool) (adminapi.AcceptLossResult, error) {
+	result := adminapi.AcceptLossResult{Node: nodeID, DryRun: dryRun}
+	record, err := b.membership.FindNode(ctx, nodeID)
+	if err != nil {
+		return result, err
+	}
+	report, err := b.replication.AssessLoss(ctx, record.Stream())
+	if errors.Is(err, replication.ErrOwnerAlive) || err == nil && (report.Sealed || report.HasQuorum) {
+		return result, failure.Errorf(failure.Conflict, "no loss is at stake: the log of node %s is live, sealed, or recoverable from two copies", nodeID)
+	}
+	if err != nil && !errors.Is(err, replication.ErrNoQuorum) {
+		return result, err
+	}
+	if err := b.findTenantsAtRisk(ctx, record.Stream(), &result); err != nil || dryRun {
+		return result, err
+	}
+	_, err = b.replication.Recover(ctx, record.Stream(), true)
+	return result, err
+}
+
+// findTenantsAtRisk adds the tenants that the stream owns to result.
+func (b backend) findTenantsAtRisk(ctx context.Context, id chain.StreamID, result *adminapi.AcceptLossResult) error {
+	index, err := stream.ReadIndex(ctx, b.store, id)
+	if err != nil {
+		return err
+	}
+	result.SafeUntil = index.ClosedTime.AsTime()
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readConcurrency)
+	for tenantID := range index.Tenants {
+		group.Go(func() error {
+			reader, err := restore.Open(ctx, b.store, tenantID)
+			if errors.Is(err, objectstore.ErrNotFound) || err == nil && (reader.Manifest().Owner.Stream != id || reader.Manifest().IsExpired()) {
+				return nil
+			}
+			if err != nil {
+				return err
+			}
+			head, _, err := reader.Head(ctx)
+			mutex.Lock()
+			defer mutex.Unlock()
+			result.Tenants = append(result.Tenants, adminapi.TenantAtRisk{Name: reader.Manifest().Name, ID: tenantID, BackupTxid: head.Txid})
+			return err
+		})
+	}
+	err = group.Wait()
+	slices.SortFunc(result.Tenants, func(a, b adminapi.TenantAtRisk) int { return cmp.Compare(a.Name, b.Name) })
+	return err
+}

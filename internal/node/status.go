@@ -1,0 +1,98 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"bilberry.dev/bilberry/internal/adminapi"
+	"bilberry.dev/bilberry/internal/cluster"
+	"bilberry.dev/bilberry/internal/objectstore"
+)
+
+const (
+	storeCheckInterval = time.Second
+	storeCheckTimeout  = 1500 * time.Millisecond
+	storeCheckKey      = "health-check"
+)
+
+// storeCheck tests the store on demand, since an idle node makes no other request.
+type storeCheck struct {
+	mutex     sync.Mutex
+	checkedAt time.Time
+	reachable bool
+}
+
+func (c *storeCheck) isReachable(ctx context.Context, store objectstore.Store) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.checkedAt) > storeCheckInterval {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storeCheckTimeout)
+		defer cancel()
+		_, err := store.Head(ctx, storeCheckKey)
+		c.checkedAt, c.reachable = time.Now(), err == nil || errors.Is(err, objectstore.ErrNotFound)
+	}
+	return c.reachable
+}
+
+func (b backend) Health(ctx context.Context) adminapi.Health {
+	health := adminapi.Health{StoreAvailable: b.storeCheck.isReachable(ctx, b.store) && b.store.Health().Healthy}
+	if !health.StoreAvailable {
+		health.Problems = append(health.Problems, "the object store is unavailable")
+	}
+	current := b.current.Load()
+	if current == nil {
+		health.Problems = append(health.Problems, *b.startupProblem.Load())
+		return health
+	}
+	stats := current.tenants.Stats()
+	if health.Ready = stats.Loaded; !stats.Loaded {
+		health.Problems = append(health.Problems, "the node is loading its tenants")
+	}
+	if stats.Full {
+		health.Problems = append(health.Problems, "writes are throttled or refused for lack of log or disk space")
+	}
+	if count := len(current.leader.Stats().HealthyReplicas); count < b.config.LogReplicas {
+		health.Problems = append(health.Problems, fmt.Sprintf("%d of %d log replicas keep up", count, b.config.LogReplicas))
+	}
+	return health
+}
+
+func (b backend) NodeStatus() adminapi.NodeStatus {
+	status := adminapi.NodeStatus{
+		Node:        describeNode(b.membership.Self()),
+		Version:     b.version,
+		StartedAt:   b.startedAt.UTC(),
+		MaxLogBytes: b.config.MaxLogBytes,
+	}
+	if current := b.current.Load(); current != nil {
+		stats := current.tenants.Stats()
+		status.TenantCount, status.LogBytes, status.DiskFreeBytes = stats.TenantCount, stats.LogBytes, stats.DiskFreeBytes
+		status.Replicas = current.leader.Stats().Replicas
+	}
+	return status
+}
+
+func (b backend) LocalStatuses() (statuses []adminapi.TenantStatus) {
+	if current := b.current.Load(); current != nil {
+		for _, local := range current.tenants.ListTenants() {
+			statuses = append(statuses, local.LocalStatus())
+		}
+	}
+	return statuses
+}
+
+func describeNode(record cluster.Record) adminapi.Node {
+	return adminapi.Node{ID: record.Node, URL: record.URL, FailureDomain: record.FailureDomain, Draining: record.Draining}
+}
+
+func (n *node) getProbeStatus() cluster.Status {
+	current := n.current.Load()
+	if current == nil {
+		return cluster.Status{}
+	}
+	stats := current.tenants.Stats()
+	return cluster.Status{Ready: true, Full: stats.Full, Load: stats.Load}
+}

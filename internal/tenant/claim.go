@@ -1,0 +1,98 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"bilberry.dev/bilberry/internal/catalog"
+	"bilberry.dev/bilberry/internal/cluster"
+	"bilberry.dev/bilberry/internal/manifest"
+	"bilberry.dev/bilberry/internal/objectstore"
+	"bilberry.dev/bilberry/internal/pack"
+	"bilberry.dev/bilberry/internal/register"
+	"bilberry.dev/bilberry/internal/restore"
+	"bilberry.dev/bilberry/internal/stream"
+)
+
+// claim answers cluster.ClaimMethod. The work continues if the caller stops waiting.
+func (m *Manager) claim(ctx context.Context, request cluster.ClaimRequest) (struct{}, error) {
+	if _, err := catalog.ReadManifest(ctx, m.Store, request.Tenant); errors.Is(err, objectstore.ErrNotFound) {
+		// At txid 0 the failed node was still uploading the tenant's first snapshot.
+		tail, err := stream.ReadTail(ctx, m.Store, request.Stream, request.Tenant, firstOwnershipEpoch)
+		if err == nil && tail.Found && tail.Head.Txid == 0 {
+			_, err = m.Backups.Discard(ctx, request.Tenant)
+		}
+		if err != nil {
+			return struct{}{}, err
+		}
+	}
+	err := m.reconcile(context.WithoutCancel(ctx), request.Tenant)
+	if err != nil {
+		m.scheduleCleanup(request.Tenant)
+	}
+	return struct{}{}, err
+}
+
+// claimIfAbandoned makes this node the owner if current names an abandoned
+// stream, and returns the resulting manifest. The database is restored first:
+// a tenant whose backup is damaged thus waits for the node that has its files.
+func (m *Manager) claimIfAbandoned(ctx context.Context, current *catalog.Versioned) (*catalog.Versioned, error) {
+	previous := current.Manifest
+	if previous.Owner.Stream.Node == "" {
+		return current, nil
+	}
+	index, err := stream.ReadIndex(ctx, m.Store, previous.Owner.Stream)
+	if err != nil || index.State != pack.StateAbandoned {
+		return current, err
+	}
+	// ReadIndex may have seen a change that only one copy holds.
+	if err := stream.Abandon(ctx, m.Store, previous.Owner.Stream, index.Epoch); err != nil {
+		return nil, err
+	}
+	owner, err := m.prepareClaim(ctx, previous)
+	if err != nil {
+		return nil, fmt.Errorf("claim tenant %q from stream %s: %w", previous.Name, previous.Owner.Stream, err)
+	}
+	owner.ClosedTime = max(owner.ClosedTime, index.ClosedTime, previous.Owner.ClosedTime)
+	if err := m.Log.OpenTenant(previous.Tenant).Attach(ctx, owner.Epoch, owner.Start, owner.ClosedTime); err != nil {
+		return nil, err
+	}
+	next := previous.Clone()
+	setOwner(next, owner)
+	claimed, err := catalog.SwapManifest(ctx, m.Store, current, next)
+	if errors.Is(err, register.ErrConflict) {
+		if claimed, err = catalog.HealManifest(ctx, m.Store, previous.Tenant); err == nil {
+			return m.claimIfAbandoned(ctx, claimed)
+		}
+	}
+	if err == nil {
+		slog.Info("claimed a tenant", "tenant", previous.Name, "from_stream", previous.Owner.Stream, "txid", owner.Start.Txid)
+	}
+	return claimed, err
+}
+
+func (m *Manager) prepareClaim(ctx context.Context, previous *manifest.Manifest) (owner manifest.Ownership, err error) {
+	owner = manifest.Ownership{Stream: m.Stream.ID(), Epoch: previous.Owner.Epoch + 1, Start: previous.Compacted}
+	if previous.IsExpired() {
+		return owner, nil
+	}
+	reader := restore.NewReader(m.Store, previous, nil)
+	if owner.Start, owner.ClosedTime, err = reader.Head(ctx); err != nil {
+		return owner, err
+	}
+	if previous.IsDeleted() {
+		m.dropVoidRecords(ctx, reader, owner.Start)
+		return owner, nil
+	}
+	return owner, m.copyFromBackup(ctx, reader, owner.Start)
+}
+
+// setOwner hands next to owner, keeping the previous owner's uncompacted transactions reachable.
+func setOwner(next *manifest.Manifest, owner manifest.Ownership) {
+	if next.Compacted.Txid < owner.Start.Txid && next.Owner.Start.Txid < owner.Start.Txid {
+		next.FormerOwners = append(next.FormerOwners, next.Owner)
+	}
+	next.Owner = owner
+}

@@ -1,0 +1,166 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"bilberry.dev/bilberry/internal/backup"
+	"bilberry.dev/bilberry/internal/catalog"
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/engine"
+	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/fsutil"
+	"bilberry.dev/bilberry/internal/manifest"
+	"bilberry.dev/bilberry/internal/pagestore"
+)
+
+const (
+	firstOwnershipEpoch = 1
+	// creationMarker is a file that exists in a tenant's directory until its manifest does.
+	creationMarker = "creating"
+	importStep     = 16 << 20
+)
+
+// Create makes an empty tenant on this node.
+func (m *Manager) Create(ctx context.Context, name string, pageSize, autoVacuum int) (*Tenant, error) {
+	return m.createFromFile(ctx, name, manifest.ReasonCreate, func(_ context.Context, path string) (int, error) {
+		return pageSize, errors.Join(m.admission.checkDiskSpace(int64(pageSize)), engine.CreateFile(path, pageSize, autoVacuum))
+	})
+}
+
+// Import makes a tenant on this node from the bytes of a SQLite file.
+func (m *Manager) Import(ctx context.Context, name string, database io.Reader) (*Tenant, error) {
+	if err := m.checkNameIsFree(ctx, name); err != nil {
+		return nil, err
+	}
+	// The upload holds no lock, so a slow client cannot delay the node's recovery.
+	upload := m.newTemporaryPath()
+	defer os.Remove(upload)
+	if err := m.receiveFile(upload, database); err != nil {
+		return nil, err
+	}
+	return m.createFromFile(ctx, name, manifest.ReasonImport, func(ctx context.Context, path string) (int, error) {
+		if err := os.Rename(upload, path); err != nil {
+			return 0, err
+		}
+		return engine.ValidateFile(ctx, path)
+	})
+}
+
+func (m *Manager) receiveFile(path string, content io.Reader) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	for err == nil {
+		if err = m.admission.checkDiskSpace(importStep); err == nil {
+			_, err = io.CopyN(file, content, importStep)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return errors.Join(err, file.Close())
+}
+
+func (m *Manager) createFromFile(
+	ctx context.Context, name, reason string, writeFile func(ctx context.Context, path string) (pageSize int, err error),
+) (*Tenant, error) {
+	if err := m.checkNameIsFree(ctx, name); err != nil {
+		return nil, err
+	}
+	return m.createTenant(ctx, name, func(ctx context.Context, request *backup.CreateRequest) (err error) {
+		path := m.newTemporaryPath()
+		defer os.Remove(path)
+		request.Reason = reason
+		if request.PageSize, err = writeFile(ctx, path); err != nil {
+			return err
+		}
+		request.Owner.Start, err = pagestore.Install(ctx, m.getDirectory(request.Tenant), path, 0, chain.Now())
+		return err
+	})
+}
+
+// checkNameIsFree refuses a name early. Binding the name decides.
+func (m *Manager) checkNameIsFree(ctx context.Context, name string) error {
+	current, err := catalog.ReadManifestByName(ctx, m.Store, name)
+	if failure.CodeOf(err) == failure.TenantNotFound {
+		return nil
+	}
+	if err == nil && !current.IsDeleted() {
+		return failure.Errorf(failure.TenantExists, "tenant %q already exists", name)
+	}
+	return err
+}
+
+// createTenant makes a tenant from the files that install puts in its directory.
+// The stream learns of the tenant first and the name is bound last, so that
+// recovery finds, and finishes or removes, an interrupted creation.
+func (m *Manager) createTenant(ctx context.Context, name string, install func(context.Context, *backup.CreateRequest) error) (*Tenant, error) {
+	request := backup.CreateRequest{
+		Tenant: chain.NewTenantID(),
+		Name:   name,
+		Owner:  manifest.Ownership{Stream: m.Stream.ID(), Epoch: firstOwnershipEpoch},
+	}
+	var tenant *Tenant
+	err := m.withTenantLock(ctx, request.Tenant, func(ctx context.Context) error {
+		directory := m.getDirectory(request.Tenant)
+		err := errors.Join(fsutil.CreateDirectory(directory), os.WriteFile(filepath.Join(directory, creationMarker), nil, 0o600))
+		if err == nil {
+			err = install(ctx, &request)
+		}
+		if err != nil {
+			return errors.Join(err, os.RemoveAll(directory))
+		}
+		tenant = m.newTenant(request.Tenant, name)
+		if err := tenant.commitCreation(ctx, request); err != nil {
+			tenant.close(errStopped)
+			m.startReconciling(tenant.id)
+			return markOutcomeUnknown(err)
+		}
+		m.indexTenant(tenant, true)
+		return nil
+	})
+	return tenant, err
+}
+
+func (t *Tenant) commitCreation(ctx context.Context, request backup.CreateRequest) error {
+	owner := &request.Owner
+	owner.ClosedTime = max(chain.Now(), owner.Start.Time)
+	if err := t.log.Attach(ctx, owner.Epoch, owner.Start, owner.ClosedTime); err != nil {
+		return err
+	}
+	keeper, err := t.manager.Backups.Create(ctx, request, source{t})
+	if err != nil {
+		return err
+	}
+	t.keeper.Store(keeper)
+	return errors.Join(t.manager.removeCreationMarker(t.id), t.bindName(ctx, catalog.BindName))
+}
+
+func (m *Manager) removeCreationMarker(id chain.TenantID) error {
+	return os.RemoveAll(filepath.Join(m.getDirectory(id), creationMarker))
+}
+
+// resolveMissingManifest removes an interrupted creation. If the local files
+// show that the tenant once had a manifest, it keeps them and returns cause.
+func (m *Manager) resolveMissingManifest(ctx context.Context, id chain.TenantID, cause error) error {
+	if _, err := os.Stat(m.getDirectory(id)); errors.Is(err, fs.ErrNotExist) {
+		return m.removeLocalState(ctx, id)
+	}
+	if _, err := os.Stat(filepath.Join(m.getDirectory(id), creationMarker)); err != nil {
+		return cause
+	}
+	created, err := m.Backups.Discard(ctx, id)
+	if err != nil {
+		return err
+	}
+	if created != nil {
+		return failure.Errorf(failure.Unavailable, "the delayed manifest of tenant %s has just been stored", id)
+	}
+	return m.removeLocalState(ctx, id)
+}

@@ -1,0 +1,192 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/cluster"
+	"bilberry.dev/bilberry/internal/contextutil"
+	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/manifest"
+	"bilberry.dev/bilberry/internal/pagestore"
+	"bilberry.dev/bilberry/internal/restore"
+)
+
+const (
+	// caughtUpDuration is the length of a catch-up round below which requests are paused for the last one.
+	caughtUpDuration = 700 * time.Millisecond
+	maxCatchUpRounds = 10
+	drainConcurrency = 16
+)
+
+type attachRequest struct {
+	Tenant chain.TenantID
+	Owner  manifest.Ownership
+}
+
+// Move makes node the tenant's owner. That node catches up from the backup
+// first, so the pause of requests does not depend on the database's size.
+func (t *Tenant) Move(ctx context.Context, node string) error {
+	manager := t.manager
+	if node == manager.Config.NodeID {
+		return t.waitUntilResumed(ctx)
+	}
+	if _, err := manager.Membership.FindNode(ctx, node); err != nil {
+		return err
+	}
+	if err := t.beginChange(); err != nil {
+		return err
+	}
+	defer t.endChange()
+	target, err := t.catchUpTarget(ctx, node)
+	if err != nil {
+		return fmt.Errorf("copy tenant %q to node %s: %w", t.name, node, err)
+	}
+	if err := t.handOver(ctx, target); err != nil {
+		return err
+	}
+	// The move is committed. If this call fails, the first request opens the tenant.
+	_, _ = cluster.Call(ctx, manager.Membership, node, openMethod, t.id)
+	return nil
+}
+
+func (t *Tenant) catchUpTarget(ctx context.Context, node string) (target chain.StreamID, err error) {
+	if err := errors.Join(t.waitUntilResumed(ctx), t.publishTail(ctx)); err != nil {
+		return target, err
+	}
+	for range maxCatchUpRounds {
+		startTime := time.Now()
+		target, err = cluster.Call(ctx, t.manager.Membership, node, copyMethod, t.id)
+		if err != nil || time.Since(startTime) < caughtUpDuration {
+			break
+		}
+	}
+	return target, err
+}
+
+// handOver ends the tenant's transactions in this stream, publishes them, and commits target as the owner.
+func (t *Tenant) handOver(ctx context.Context, target chain.StreamID) (err error) {
+	manager := t.manager
+	t.pauseRequests()
+	epoch := t.getBackup().Manifest().Owner.Epoch
+	owner := manifest.Ownership{Stream: target, Epoch: epoch + 1, Start: t.log.Head()}
+	if owner.ClosedTime, err = t.log.Detach(epoch, owner.Start); err != nil {
+		t.resumeRequests()
+		return err
+	}
+	if err = t.publishTail(ctx); err == nil {
+		_, err = cluster.Call(ctx, manager.Membership, target.Node, attachMethod, attachRequest{t.id, owner})
+	}
+	if err != nil {
+		defer t.resumeRequests()
+		return errors.Join(err, t.reattach(epoch, owner))
+	}
+	err = t.commitChange(func(next *manifest.Manifest) { setOwner(next, owner) })
+	if err != nil && failure.CodeOf(err) != failure.NotOwner {
+		// The outcome is unknown, so only a fresh read of the manifest may serve the tenant again.
+		manager.indexTenant(t, false)
+		t.close(t.newNotOwnerError())
+		manager.startReconciling(t.id)
+		return err
+	}
+	manager.startTask(func(context.Context) { manager.removeTenant(t) })
+	return err
+}
+
+// reattach undoes a detach. It waits out a full disk, since the tenant cannot write until then.
+func (t *Tenant) reattach(epoch uint64, detached manifest.Ownership) error {
+	ctx := t.manager.lifetime
+	for {
+		if err := t.log.Attach(ctx, epoch, detached.Start, detached.ClosedTime); err == nil || !contextutil.Sleep(ctx, retryInterval) {
+			return err
+		}
+	}
+}
+
+// copyForMove brings the local files of id to its published position.
+func (m *Manager) copyForMove(ctx context.Context, id chain.TenantID) (chain.StreamID, error) {
+	if m.Membership.Self().Draining {
+		return chain.StreamID{}, failure.Errorf(failure.Conflict, "node %s is draining and accepts no tenant until it restarts", m.Config.NodeID)
+	}
+	return m.Stream.ID(), m.prepareArrival(ctx, id, func(ctx context.Context) error {
+		reader, err := restore.Open(ctx, m.Store, id)
+		if err != nil || reader.Manifest().IsDeleted() {
+			return err
+		}
+		head, _, err := reader.Head(ctx)
+		if err != nil {
+			return err
+		}
+		return m.copyFromBackup(ctx, reader, head)
+	})
+}
+
+// attachForMove records the tenant in this node's stream before its manifest names that stream.
+func (m *Manager) attachForMove(ctx context.Context, request attachRequest) (struct{}, error) {
+	owner := request.Owner
+	if owner.Stream != m.Stream.ID() {
+		return struct{}{}, failure.Errorf(failure.Unavailable, "node %s now writes stream %s, expected %s", m.Config.NodeID, m.Stream.ID(), owner.Stream)
+	}
+	return struct{}{}, m.prepareArrival(ctx, request.Tenant, func(ctx context.Context) error {
+		// A delayed request must not follow the attachment of a later attempt or move.
+		log := m.Log.OpenTenant(request.Tenant)
+		if tail := m.Stream.Tail(request.Tenant); max(tail.OwnershipEpoch, log.OwnershipEpoch()) > owner.Epoch ||
+			max(tail.Head.Txid, log.Head().Txid) > owner.Start.Txid {
+			return failure.Errorf(failure.Conflict, "tenant %s has advanced beyond ownership epoch %d at txid %d", request.Tenant, owner.Epoch, owner.Start.Txid)
+		}
+		return log.Attach(ctx, owner.Epoch, owner.Start, owner.ClosedTime)
+	})
+}
+
+func (m *Manager) prepareArrival(ctx context.Context, id chain.TenantID, step func(context.Context) error) error {
+	return m.withTenantLock(ctx, id, func(ctx context.Context) error {
+		if m.findByID(id) != nil {
+			return failure.Errorf(failure.Conflict, "node %s already serves tenant %s", m.Config.NodeID, id)
+		}
+		m.cleanups.Delete(id)
+		defer m.scheduleCleanup(id)
+		return step(ctx)
+	})
+}
+
+func (m *Manager) openAfterMove(ctx context.Context, id chain.TenantID) (struct{}, error) {
+	tenant, err := m.Load(ctx, id)
+	if err == nil && !tenant.Deleted() {
+		err = tenant.withPages(ctx, func(*pagestore.Store) error { return nil })
+	}
+	return struct{}{}, err
+}
+
+// Drain stops placement on this node until it restarts, and moves all its tenants to other nodes.
+func (m *Manager) Drain(ctx context.Context) (movedCount int, err error) {
+	if !m.loaded.Load() {
+		return 0, failure.Errorf(failure.Unavailable, "node %s is still loading its tenants", m.Config.NodeID)
+	}
+	if _, err := m.Membership.Register(ctx, func(record *cluster.Record) { record.Draining = true }); err != nil {
+		return 0, err
+	}
+	var moved atomic.Int64
+	var group errgroup.Group
+	group.SetLimit(drainConcurrency)
+	for _, tenant := range m.ListTenants() {
+		group.Go(func() error {
+			target, err := m.Membership.PlaceTenant(ctx)
+			if err == nil {
+				err = tenant.Move(ctx, target.Node)
+			}
+			if err != nil && failure.CodeOf(err) != failure.NotOwner {
+				return fmt.Errorf("tenant %q stays on node %s: %w", tenant.name, m.Config.NodeID, err)
+			}
+			moved.Add(1)
+			return nil
+		})
+	}
+	err = group.Wait()
+	return int(moved.Load()), err
+}

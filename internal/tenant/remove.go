@@ -1,0 +1,79 @@
+package tenant
+
+import (
+	"context"
+	"os"
+	"time"
+
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/contextutil"
+	"bilberry.dev/bilberry/internal/manifest"
+)
+
+// cleanupDelay is how long the files of an unfinished move or claim stay.
+const cleanupDelay = 5 * time.Minute
+
+// Delete marks the tenant as deleted. Its backup stays restorable until retention ends.
+func (t *Tenant) Delete(ctx context.Context) error {
+	if err := t.beginChange(); err != nil {
+		return err
+	}
+	defer t.endChange()
+	// During a store outage, fail before any request is paused.
+	if err := t.publishTail(ctx); err != nil {
+		return err
+	}
+	t.pauseRequests()
+	defer t.resumeRequests()
+	if err := t.commitChange(markDeleted); err != nil {
+		return err
+	}
+	t.manager.indexTenant(t, true)
+	return nil
+}
+
+func markDeleted(next *manifest.Manifest) {
+	if next.DeletedAt == 0 {
+		next.DeletedAt = chain.Now()
+	}
+}
+
+// removeTenant stops serving a tenant that has expired or has another owner.
+func (m *Manager) removeTenant(tenant *Tenant) {
+	err := m.withTenantLock(m.lifetime, tenant.id, func(ctx context.Context) error {
+		if m.findByID(tenant.id) != tenant {
+			return nil
+		}
+		m.indexTenant(tenant, false)
+		tenant.close(tenant.newNotOwnerError())
+		return m.removeLocalState(ctx, tenant.id)
+	})
+	if err != nil {
+		m.startReconciling(tenant.id)
+	}
+}
+
+// removeLocalState detaches id from the stream, and deletes its records and files.
+func (m *Manager) removeLocalState(ctx context.Context, id chain.TenantID) error {
+	if err := m.Stream.Flush(ctx, id); err != nil {
+		return err
+	}
+	if tail := m.Stream.Tail(id); tail.Attached {
+		if _, err := m.Log.OpenTenant(id).Detach(tail.OwnershipEpoch, tail.Head); err != nil {
+			return err
+		}
+	}
+	m.Log.RemoveTenant(id)
+	return os.RemoveAll(m.getDirectory(id))
+}
+
+// scheduleCleanup reconciles id once cleanupDelay has passed without another call for it.
+func (m *Manager) scheduleCleanup(id chain.TenantID) {
+	token := new(byte)
+	m.cleanups.Store(id, token)
+	m.startTask(func(ctx context.Context) {
+		if contextutil.Sleep(ctx, cleanupDelay) && m.cleanups.CompareAndDelete(id, token) {
+			m.startReconciling(id)
+		}
+	})
+}

@@ -1,0 +1,95 @@
+package tenant
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"bilberry.dev/bilberry/internal/backup"
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/engine"
+	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/manifest"
+	"bilberry.dev/bilberry/internal/nodelog"
+	"bilberry.dev/bilberry/internal/pagestore"
+)
+
+// Tenant is a tenant that this node owns. Its database is open only while it is in use.
+type Tenant struct {
+	manager *Manager
+	id      chain.TenantID
+	name    string
+	log     *nodelog.TenantLog
+	// keeper is set before the tenant serves a request, but backup jobs may start earlier.
+	keeper atomic.Pointer[backup.Tenant]
+
+	// releasableTxid is the last txid that the backup no longer needs from the
+	// log, and releasedTxid the last one that the log was told to discard.
+	releasableTxid, releasedTxid atomic.Uint64
+	// checkpointedTxid is at most the txid that the closed database file holds.
+	checkpointedTxid atomic.Uint64
+	maintaining      atomic.Bool
+	// changing is set during a move, deletion or in-place restore.
+	changing atomic.Bool
+
+	openings   singleflight.Group
+	filesMutex sync.Mutex // held while the page store opens or closes; taken before mutex
+
+	mutex     sync.Mutex
+	pages     *pagestore.Store
+	database  *engine.Database
+	userCount int
+	lastUsed  time.Time
+	// damaged makes the next open rebuild the database from the backup.
+	damaged bool
+	// resumed is not nil while requests are paused, and is closed to resume them.
+	resumed   chan struct{}
+	closedErr error
+}
+
+func (m *Manager) newTenant(id chain.TenantID, name string) *Tenant {
+	return &Tenant{manager: m, id: id, name: name, log: m.Log.OpenTenant(id)}
+}
+
+// ID returns the tenant's id.
+func (t *Tenant) ID() chain.TenantID { return t.id }
+
+func (t *Tenant) getBackup() *backup.Tenant { return t.keeper.Load() }
+
+// Deleted reports whether the tenant is deleted.
+func (t *Tenant) Deleted() bool { return t.getBackup().Manifest().IsDeleted() }
+
+// Tokens returns the tenant's token revocation state.
+func (t *Tenant) Tokens() manifest.Tokens { return t.getBackup().Manifest().Tokens }
+
+// UpdateTokens durably applies update to the token revocation state.
+func (t *Tenant) UpdateTokens(ctx context.Context, update func(*manifest.Tokens) error) error {
+	return markOutcomeUnknown(t.getBackup().Update(ctx, func(next *manifest.Manifest) error { return update(&next.Tokens) }))
+}
+
+// close ends the tenant's requests and jobs. Later requests fail with cause.
+func (t *Tenant) close(cause error) {
+	t.mutex.Lock()
+	t.closedErr = cause
+	t.mutex.Unlock()
+	t.resumeRequests()
+	if keeper := t.getBackup(); keeper != nil {
+		keeper.Close()
+	}
+	t.closeDatabaseIf(func() bool { return true })
+}
+
+func (t *Tenant) newNotOwnerError() error {
+	return failure.Errorf(failure.NotOwner, "node %s no longer owns tenant %q", t.manager.Config.NodeID, t.name)
+}
+
+// markOutcomeUnknown keeps the error of a step that may have had an effect from inviting a retry.
+func markOutcomeUnknown(err error) error {
+	if code := failure.CodeOf(err); code == failure.Unavailable || code == failure.Internal {
+		return failure.Errorf(failure.OutcomeUnknown, "the change may or may not have been applied: %w", err)
+	}
+	return err
+}
