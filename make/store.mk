@@ -4,5 +4,5 @@ simulate-register: ## Run 100,000 seeded fault schedules against the two-copy re
 	BILBERRY_REGISTER_SEEDS=100000 $(GO) test -count=1 -run TestSimulatedWritersAgree ./internal/register
 
 bench-store: ## Measure the store client against the emulator
-	$(GO) test -run '^$$' -bench 'Throughput/size=8388608' -benchtime 256x -count 3 ./internal/objectstore
-	$(GO) test -run '^$$' -bench 'Throughput/size=4096|HedgedPut' -benchtime 10000x -count 3 ./internal/objectstore
+	GOGC=1000 $(GO) test -run '^$$' -bench 'Throughput/size=8388608' -benchtime 256x -count 3 ./internal/objectstore
+	GOGC=1000 $(GO) test -run '^$$' -bench 'Throughput/size=4096|HedgedPut' -benchtime 10000x -count 3 ./internal/objectstore

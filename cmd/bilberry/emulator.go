@@ -4,10 +4,18 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"bilberry.dev/bilberry/internal/emulator"
+)
+
+// The emulator's live heap is so small that the default garbage collection
+// frequency limits its request rate. See journal/emulator-storage.md.
+const (
+	emulatorGCPercent       = 1000
+	emulatorSoftMemoryLimit = 2 << 30
 )
 
 func init() { registerCommand(newEmulatorCommand) }
@@ -29,6 +37,8 @@ AWS_SECRET_ACCESS_KEY. With neither it accepts any key and listens only on loopb
 			if options.Credentials, err = readEmulatorCredentials(credentialsPath); err != nil {
 				return err
 			}
+			debug.SetGCPercent(emulatorGCPercent)
+			debug.SetMemoryLimit(emulatorSoftMemoryLimit)
 			server, err := emulator.Start(options)
 			if err != nil {
 				return err

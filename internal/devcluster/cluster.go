@@ -92,6 +92,9 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err := cmp.Or(binaryErr, directoryErr); err != nil {
 		return nil, err
 	}
+	if _, err := os.Lstat(filepath.Join(options.Directory, infoFileName)); err == nil && !Exists(options.Directory) {
+		return nil, failure.Errorf(failure.Conflict, "%s holds an unrelated %s; choose another directory", options.Directory, infoFileName)
+	}
 	lock, err := lockDirectory(options.Directory)
 	if err != nil {
 		return nil, err

@@ -21,8 +21,6 @@ import (
 
 const (
 	maxPutRoundCount = 16
-	urgentStallAfter = 400 * time.Millisecond
-	bulkStallAfter   = 2 * time.Second
 	// Progress is invisible while the socket buffer drains, so an upload counts
 	// as stalled only after the time that takes at 1 MB/s.
 	maxSocketBufferSize = 4 << 20

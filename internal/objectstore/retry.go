@@ -19,6 +19,8 @@ const (
 	initialBackoff    = 10 * time.Millisecond
 	maxBackoff        = 250 * time.Millisecond
 	tokenPollInterval = 40 * time.Millisecond
+	urgentStallAfter  = 400 * time.Millisecond
+	bulkStallAfter    = 2 * time.Second
 	// maxLiveAttemptCount bounds the concurrent attempts of one call.
 	maxLiveAttemptCount = 4
 	// maxHedgedResponseSize is the largest response that is requested again while it is arriving.
@@ -175,7 +177,7 @@ func (c *call[T]) getNextAttemptTime() time.Time {
 	switch {
 	case !c.retryAt.IsZero():
 		return c.retryAt
-	case c.attemptCount == 1 && c.hedgeAfter > 0 && c.live[0].responseSize.Load() <= maxHedgedResponseSize:
+	case c.attemptCount == 1 && c.hedgeAfter > 0:
 		return c.live[0].startedAt.Add(c.hedgeAfter)
 	default:
 		return c.activeAt.Add(c.stallAfter)
@@ -191,6 +193,9 @@ func (c *call[T]) collectProgress() {
 		}
 		if byteCount > c.maxByteCount {
 			c.maxByteCount, c.progressedAt = byteCount, activeAt
+		}
+		if live.responseSize.Load() > maxHedgedResponseSize {
+			c.hedgeAfter, c.stallAfter = 0, max(c.stallAfter, bulkStallAfter)
 		}
 	}
 }
