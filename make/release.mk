@@ -1,0 +1,20 @@
+VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unknown)
+DIST_ARCHITECTURES ?= amd64 arm64
+DIST_DIRECTORY ?= dist
+
+.PHONY: demo dist
+
+demo: build ## Start a cluster, drop a table, and fork to the second before
+	@scripts/demo.sh "$(CURDIR)/bilberry"
+
+dist: $(addprefix dist-linux-,$(DIST_ARCHITECTURES)) ## Build release archives of static binaries in dist/
+	cd "$(DIST_DIRECTORY)" && sha256sum bilberry-$(VERSION)-*.tar.gz > SHA256SUMS
+
+dist-linux-%: NAME = bilberry-$(VERSION)-linux-$*
+dist-linux-%:
+	rm -rf "$(DIST_DIRECTORY)/$(NAME)"
+	CGO_ENABLED=0 GOOS=linux GOARCH=$* $(GO) build -trimpath -ldflags '-s -w -X main.version=$(VERSION)' \
+		-o "$(DIST_DIRECTORY)/$(NAME)/bilberry" ./cmd/bilberry
+	cp -R README.md CHANGELOG.md deploy docs scripts "$(DIST_DIRECTORY)/$(NAME)/"
+	tar -C "$(DIST_DIRECTORY)" --owner=0 --group=0 -czf "$(DIST_DIRECTORY)/$(NAME).tar.gz" $(NAME)
+	rm -rf "$(DIST_DIRECTORY)/$(NAME)"
