@@ -221,3 +221,17 @@ func TestOutageIsNotDamage(t *testing.T) {
 	})
 	f.requireFailure(chain.Point{}, failure.Unavailable, "")
 }
+
+func TestWrongMergedSectionWithValidChecksumsFallsBackToHistory(t *testing.T) {
+	t.Parallel()
+	f, store := newMixedFixture(t)
+	records := f.ListRecords(15, 55)
+	records[0].Patches, records[39].Patches = records[0].Patches[1:], records[39].Patches[1:]
+	wrong, err := segmentstore.Upload(t.Context(), store, f.manifest.Tenant, parallel.FromSlice(records), segmentstore.UploadOptions{Merge: true, PageSize: 512, ObjectSize: 1})
+	require.NoError(t, err)
+	ref := &f.manifest.Generations[1].Segments[1]
+	ref.Objects[0].Size = ref.History.Size + ref.History.DirectorySize
+	ref.Objects, ref.Merged = append(ref.Objects, wrong.Objects[len(wrong.Objects)-2:]...), wrong.Merged
+	f.saveManifest()
+	require.Contains(t, f.requireExact(chain.AtTxid(55), 55).Warnings[0], "without merged sections")
+}

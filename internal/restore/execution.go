@@ -19,11 +19,12 @@ import (
 	"bilberry.dev/bilberry/internal/snapshot"
 )
 
-// Memory is bounded by maxConcurrency compressed chunks and maxImageCount
-// uncompressed ones, each of at most 8 MiB, plus patchMemoryLimit.
+// Memory is bounded by chunkMemoryLimit of compressed chunks, maxImageCount
+// uncompressed ones of at most 8 MiB each, and patchMemoryLimit.
 const (
 	maxConcurrency   = 48
 	maxImageCount    = 16
+	chunkMemoryLimit = 256 << 20
 	patchMemoryLimit = 96 << 20
 )
 
@@ -115,6 +116,9 @@ func (e *execution) producePages(ctx context.Context, write writeFunc) error {
 	defer e.patches.Close()
 	rangeCount := snapshot.CountChunks(e.target.PageCount, e.rangePageCount)
 	workerCount := min(e.options.Concurrency, rangeCount)
+	for _, chunk := range e.chunks {
+		workerCount = min(workerCount, 1+chunkMemoryLimit/int(chunk.Size+1))
+	}
 	e.images = make(chan []byte, min(workerCount, maxImageCount))
 	for range cap(e.images) {
 		e.images <- nil

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"slices"
 
 	"bilberry.dev/bilberry/internal/block"
 	"bilberry.dev/bilberry/internal/chain"
@@ -19,6 +18,7 @@ const blockSize = 256 << 10
 // checksums do not dilute the entropy tables of the others.
 type BlockBuilder struct {
 	fields, checksums, patches []byte
+	payload                    []byte
 
 	entry       Entry
 	recordCount int
@@ -63,14 +63,15 @@ func (b *BlockBuilder) IsFull() bool { return b.RawSize() >= blockSize }
 
 // Reset empties b and keeps its buffers.
 func (b *BlockBuilder) Reset() {
-	*b = BlockBuilder{fields: b.fields[:0], checksums: b.checksums[:0], patches: b.patches[:0]}
+	*b = BlockBuilder{fields: b.fields[:0], checksums: b.checksums[:0], patches: b.patches[:0], payload: b.payload}
 }
 
 // AppendBlock appends the encoded block to dst and returns its directory entry.
 func (b *BlockBuilder) AppendBlock(dst []byte, kind block.Kind, tenant chain.TenantID) ([]byte, Entry) {
-	counts := appendUvarints(nil, uint64(b.recordCount), uint64(b.patchCount), uint64(len(b.fields)), uint64(len(b.checksums)))
+	b.payload = appendUvarints(b.payload[:0], uint64(b.recordCount), uint64(b.patchCount), uint64(len(b.fields)), uint64(len(b.checksums)))
+	b.payload = append(append(append(b.payload, b.fields...), b.checksums...), b.patches...)
 	header := block.Header{Kind: kind, Tenant: tenant, First: uint64(b.entry.FirstTxid), Last: uint64(b.entry.LastTxid)}
-	encoded := block.Append(dst, header, slices.Concat(counts, b.fields, b.checksums, b.patches))
+	encoded := block.Append(dst, header, b.payload)
 	entry := b.entry
 	entry.Size = int64(len(encoded) - len(dst))
 	return encoded, entry

@@ -1,12 +1,14 @@
 package segmentstore
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"iter"
 	"runtime"
 	"strconv"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -21,6 +23,16 @@ const maxEncoderCount = 16
 type pendingBlock struct {
 	builder segment.BlockBuilder
 	digest  recordDigest
+	encoded []byte
+}
+
+var pendingBlocks = sync.Pool{New: func() any { return &pendingBlock{} }}
+
+func newPendingBlock() *pendingBlock {
+	pending := pendingBlocks.Get().(*pendingBlock)
+	pending.builder.Reset()
+	pending.digest.hasher.Reset()
+	return pending
 }
 
 type encodedBlock struct {
@@ -42,9 +54,11 @@ func (b encodedBlock) addTo(section *segment.Section) {
 func encodeBlocks(ctx context.Context, tenant chain.TenantID, kind block.Kind, records chain.Records, throttle Throttle) encodedBlocks {
 	window := parallel.Window[*pendingBlock]{Capacity: min(maxEncoderCount, runtime.GOMAXPROCS(0))}
 	return parallel.Map(ctx, groupRecords(records), window, func(ctx context.Context, pending *pendingBlock) (encodedBlock, error) {
+		defer pendingBlocks.Put(pending)
 		encoded := encodedBlock{rawSize: pending.builder.RawSize(), patchCount: pending.builder.PatchCount()}
 		err := parallel.RunThrottled(ctx, throttle, encoded.rawSize, func() error {
-			encoded.data, encoded.entry = pending.builder.AppendBlock(make([]byte, 0, encoded.rawSize/2), kind, tenant)
+			pending.encoded, encoded.entry = pending.builder.AppendBlock(pending.encoded[:0], kind, tenant)
+			encoded.data = bytes.Clone(pending.encoded)
 			return checkBlock(encoded.data, pending.digest.hasher.Sum128())
 		})
 		return encoded, err
@@ -53,7 +67,7 @@ func encodeBlocks(ctx context.Context, tenant chain.TenantID, kind block.Kind, r
 
 func groupRecords(records chain.Records) iter.Seq2[*pendingBlock, error] {
 	return func(yield func(*pendingBlock, error) bool) {
-		pending := &pendingBlock{}
+		pending := newPendingBlock()
 		for record, err := range records {
 			if err != nil {
 				yield(nil, err)
@@ -63,7 +77,7 @@ func groupRecords(records chain.Records) iter.Seq2[*pendingBlock, error] {
 				if !yield(pending, nil) {
 					return
 				}
-				pending = &pendingBlock{}
+				pending = newPendingBlock()
 			}
 			pending.builder.Add(record)
 			pending.digest.addRecord(record)

@@ -136,3 +136,23 @@ func TestBlockThatLacksAnInputPatchIsRejected(t *testing.T) {
 	data, _ := pending.builder.AppendBlock(nil, block.History, testTenant)
 	require.ErrorIs(t, checkBlock(data, pending.digest.hasher.Sum128()), ErrNotEquivalent)
 }
+
+func BenchmarkUploadBulk(b *testing.B) {
+	history, store := historytest.New(1, testPageSize, 1), memstore.New()
+	history.CommitRewrite(1024)
+	parts := history.ListRecords(0, 1)
+	store.SetHook(func(context.Context, memstore.Request, func() error) error { return nil })
+	records := make([]chain.Record, 0, 128*len(parts))
+	for txid := range chain.Txid(128) {
+		for _, part := range parts {
+			part.Txid = txid + 1
+			records = append(records, part)
+		}
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		ref, err := Upload(b.Context(), store, testTenant, parallel.FromSlice(records), UploadOptions{})
+		require.NoError(b, err)
+		b.SetBytes(ref.History.RawBytes)
+	}
+}

@@ -31,7 +31,7 @@ const (
 	maxInlineChunkCount = 8
 	// maxChunkCount keeps the chunk list within one block. It limits a database to 1 TiB.
 	maxChunkCount      = 1 << 17
-	defaultConcurrency = 24
+	defaultConcurrency = 40
 )
 
 // ErrSourceDamaged reports that the source's pages do not sum to its position's checksum.
@@ -46,7 +46,7 @@ type Options struct {
 	// that a later Upload of the same snapshot skips them. The caller removes it
 	// once the snapshot is committed.
 	ProgressPath string
-	// Concurrency is the number of chunks in flight, each with up to 8 MiB of memory. The default is 24.
+	// Concurrency is the number of chunks in flight, each with up to 8 MiB of memory. The default is 40.
 	Concurrency int
 	Throttle    Throttle
 	// ChunkSize, if positive, lowers the uncompressed size of a chunk in bytes.

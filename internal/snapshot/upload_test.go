@@ -91,7 +91,7 @@ func uploadPartly(t *testing.T, store *memstore.Store, source chain.PageSource, 
 	defer cancel()
 	var putCount atomic.Int64
 	store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
-		if request.Method == "PUT" && putCount.Add(1) > confirmedCount {
+		if request.Method == objectstore.MethodPut && putCount.Add(1) > confirmedCount {
 			cancel()
 			return context.Canceled
 		}
