@@ -27,3 +27,7 @@ Each section has its own directory, with history first. With one directory at th
 ## Limits
 
 Patches are partitioned by 4 MiB page range and spill to an unlinked file beyond 64 MiB. The section is omitted if the input exceeds 1 GiB, the output exceeds 32 MiB, or the spill cannot be written: compaction frees disk space, so a full disk must not block it.
+
+## Bulk encoding
+
+`BenchmarkUploadBulk` (512 MiB, no network) allocated 5.1 GB per run, and 2.0 GB once block buffers were pooled. It ran at 334 to 373 MB/s before (load average about 23) and 254 to 287 MB/s after (about 51), so the effect on speed is not established.

@@ -32,7 +32,7 @@ func newPopulatedStore(t *testing.T) *memstore.Store {
 	requireSuccess(nil, catalog.BindName(ctx, store, "shop", tenant))
 	requireSuccess(stream.OpenEpoch(ctx, store, streamID, nil))
 	empty := pack.Pack{Stream: streamID, ID: pack.ID{Epoch: 1, Sequence: 1}}
-	requireSuccess(store.Put(ctx, empty.Key(streamID), empty.Encode(pack.NewBody(0)), objectstore.PutOptions{}))
+	requireSuccess(store.Put(ctx, empty.Key(streamID), empty.Encode(pack.NewBody()), objectstore.PutOptions{}))
 	return store
 }
 

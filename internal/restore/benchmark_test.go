@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/emulator"
 	"bilberry.dev/bilberry/internal/emulator/emulatortest"
 	"bilberry.dev/bilberry/internal/historytest"
+	"bilberry.dev/bilberry/internal/objectstore"
 )
 
 var (
@@ -21,7 +22,8 @@ var (
 
 // newEmulatedFixture returns a tenant with a snapshot on an emulator with profile s3.
 func newEmulatedFixture(b *testing.B, mebibytes int) *fixture {
-	store := emulatortest.Start(b, emulator.ProfileS3, 1).OpenClient(b, "")
+	b.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	store := emulatortest.Start(b, emulator.ProfileS3, 1).OpenClient(b, objectstore.Options{})
 	f := newFixture(b, store, historytest.New(1, 4096, mebibytes*256))
 	f.DiscardStates = true
 	f.addSnapshot()

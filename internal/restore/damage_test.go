@@ -123,7 +123,7 @@ func TestLostLastPackIsNotTheEndOfTheLog(t *testing.T) {
 		if isIndexed {
 			f.saveIndex()
 		} else {
-			f.putPack(pack.NewBody(0), f.GetHead().Time)
+			f.putPack(pack.NewBody(), f.GetHead().Time)
 		}
 		require.NoError(t, store.Delete(t.Context(), key))
 		f.requireFailure(chain.Point{}, failure.ObjectMissing, key)

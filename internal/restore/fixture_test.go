@@ -69,7 +69,7 @@ func (f *fixture) changeOwner(startTxid chain.Txid) {
 	m.Owner = manifest.Ownership{Stream: chain.StreamID{Node: m.Tenant.String(), Number: m.Owner.Epoch + 1}, Epoch: m.Owner.Epoch + 1, Start: start}
 	f.index = &pack.Index{}
 	f.index.OpenEpoch(1, nil)
-	f.putPack(pack.NewBody(0), 0, pack.Event{Kind: pack.EventAttach, Tenant: m.Tenant, OwnershipEpoch: m.Owner.Epoch, Head: start})
+	f.putPack(pack.NewBody(), 0, pack.Event{Kind: pack.EventAttach, Tenant: m.Tenant, OwnershipEpoch: m.Owner.Epoch, Head: start})
 	f.saveIndex()
 	f.saveManifest()
 }
@@ -90,7 +90,7 @@ func (f *fixture) shipPack(after, through chain.Txid) (key string) {
 	for _, record := range f.ListRecords(after, through) {
 		encoder.Add(record)
 	}
-	offset, body := len(pack.NewBody(0)), encoder.Finish(pack.NewBody(0))
+	offset, body := len(pack.NewBody()), encoder.Finish(pack.NewBody())
 	return f.putPack(body, 0, pack.Event{
 		Kind: pack.EventPiece, Tenant: f.manifest.Tenant, OwnershipEpoch: f.manifest.Owner.Epoch, Head: f.getPosition(through),
 		FirstTxid: after + 1, Location: pack.Location{Offset: int64(offset), Length: int64(len(body) - offset)},
@@ -107,7 +107,7 @@ func (f *fixture) uploadSegment(after, through chain.Txid, merge bool) segment.R
 // shipBulk stores the transaction txid as a segment that a pack references.
 func (f *fixture) shipBulk(txid chain.Txid) segment.Ref {
 	ref := f.uploadSegment(txid-1, txid, false)
-	f.putPack(pack.NewBody(0), 0, pack.Event{
+	f.putPack(pack.NewBody(), 0, pack.Event{
 		Kind: pack.EventPiece, Tenant: f.manifest.Tenant, OwnershipEpoch: f.manifest.Owner.Epoch, Head: ref.Last,
 		FirstTxid: txid, Location: pack.Location{Segment: &ref},
 	})

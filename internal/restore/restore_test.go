@@ -222,7 +222,7 @@ func TestTimestampResolvesToTheLastCommitOnlyOnceItIsProven(t *testing.T) {
 	f.requireFailure(chain.AtTime(head), failure.NotBackedUp, "")
 	f.requireFailure(chain.AtTxid(mixedHead+1), failure.NotBackedUp, "")
 
-	f.putPack(pack.NewBody(0), head+5)
+	f.putPack(pack.NewBody(), head+5)
 	f.requireExact(chain.AtTime(head+5), mixedHead)
 	f.requireFailure(chain.AtTime(head+6), failure.NotBackedUp, "")
 }
