@@ -155,6 +155,8 @@ func TestCrashAtEachRequest(t *testing.T) {
 }
 
 func (f *fixture) runUntilCrash(crashIndex int64, isApplied bool) (hasCrashed bool) {
+	f.options.GCGrace = 2 * time.Second
+	f.restartWriter()
 	var requestCount atomic.Int64
 	f.setHook(func(_ context.Context, request memstore.Request, apply func() error) error {
 		// A crash during a read leaves the same objects as one before the next write.
@@ -175,7 +177,7 @@ func (f *fixture) runUntilCrash(crashIndex int64, isApplied bool) (hasCrashed bo
 	f.appendParts(tenants[1], bulkPartCount)
 	f.commitPacks(tenants[1], 2)
 	f.writer.SetCompacted(tenants[0].id, f.checkTail(tenants[0]).Head.Txid)
-	advanceTime(gcGrace + time.Minute)
+	f.waitUntilIdle()
 	f.commitPacks(tenants[0], 2)
 	f.writer.stop()
 	f.commit(tenants[0])
@@ -187,6 +189,7 @@ func (f *fixture) runUntilCrash(crashIndex int64, isApplied bool) (hasCrashed bo
 		f.writer.SetCompacted(tenant.id, tenant.head.Txid)
 	}
 	advanceTime(2 * gcGrace)
-	require.Equal(f, []string{f.writer.Index().Seals[0].Key(streamID)}, f.listKeys("/packs/"))
+	seals := f.writer.Index().Seals
+	require.Equal(f, []string{seals[0].Key(streamID), seals[1].Key(streamID)}, f.listKeys("/packs/"))
 	return requestCount.Load() >= crashIndex
 }
