@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -78,11 +79,14 @@ func readJSONFile(path string, document any) error {
 }
 
 func writeJSONFile(path string, document any) error {
-	content, err := json.MarshalIndent(document, "", "  ")
-	if err != nil {
+	var content bytes.Buffer
+	encoder := json.NewEncoder(&content)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(document); err != nil {
 		return err
 	}
-	return writePrivateFile(path, append(content, '\n'))
+	return writePrivateFile(path, content.Bytes())
 }
 
 func writePrivateFile(path string, content []byte) error {

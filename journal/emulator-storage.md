@@ -1,0 +1,34 @@
+# Emulator storage and request rate
+
+## Problem
+
+A fleet of 400 nodes makes up to 2,400 writes a second and leaves millions of objects, and a restore reads several GB/s. The emulator must not be the bottleneck, and tests kill it and expect it back at once.
+
+## Layout
+
+| Option | Outcome |
+|-|-|
+| One file per key, in a directory tree | Not built. Keys are not valid paths, and totals need a scan at start-up. |
+| An in-memory tree with a journal | Not built. It needs its own format and compaction, and start-up time and memory grow with the object count. |
+| Content in files with random names, the index in bbolt | Chosen. With 1,000,000 empty objects on tmpfs a write took 115 µs, and reopening and listing 1,000 keys took 7 ms (`BenchmarkManyObjects`, one run). |
+
+ETags are xxh3-128 of the content, so that equal content has equal ETags as in S3. A crash between moving a file and updating the index leaves that file unreferenced; nothing collects it.
+
+Writes are not fsynced by default. In a development cluster the emulator shares a disk with the nodes, and its fsyncs would add to their commit latency, which a real store does not. That cost has not been measured. `--sync` is for tests that cut the power of the emulator's machine.
+
+## Request rate
+
+PUTs of 4 KiB a second over 16 connections, client in the same process, on a 32-core machine with a load average near 30. Each pair of rows was run alternately.
+
+| Staging directories | GOGC | Runs |
+|-|-|-|
+| 1 | 100 | 2,900, 2,700, 2,800 |
+| 32 | 100 | 2,900, 2,500, 3,300 |
+| 1 | 1000 | 6,600, 7,000, 7,900 |
+| 32 | 1000 | 7,000, 8,900, 6,400 |
+
+Wrong guess: the profile showed 14% of the CPU in file creation, which suggested contention on the one staging directory. Splitting it gained nothing measurable, and tmpfs gained little (4,200 against 3,700). The limit was the garbage collector: the live heap is small, so it ran very often. `bilberry emulator` sets GOGC to 1000. In one run, GETs went from 5,100 to 24,700 a second. The split stays because it mirrors the layout of the stored files.
+
+## Scaling out
+
+The client shards keys by hash over several endpoints. A proxy in front of the shards would carry every byte and become the bottleneck. The cost is one LIST per shard, one batch delete per shard, and prefix limits that each shard counts separately.

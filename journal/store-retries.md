@@ -1,0 +1,40 @@
+# Retries, hedging and confirmation of store requests
+
+## Problem
+
+The client has to survive a store that stalls every request for 10 s, resend a request that is never answered, resume within about 0.5 s of the end of an outage, and not overload the store during it. The SDK's retryer makes 3 attempts and has no response timeout.
+
+## Stalled requests
+
+A timeout per attempt cannot meet the first three: under 10 s it cancels every stalled upload, and over 10 s recovery takes that long. It was not built. Instead a stalled attempt keeps running and another starts beside it. The oldest is never cancelled.
+
+Retries and hedges take tokens, which accrue at 10 a second and 8 per success. In simulated time, with a 10 s outage and 70 ms latency (one run of `TestRetriesAreBoundedDuringAnOutageAndResumeAfterIt`):
+
+| Outage | Waiting calls | Requests during it | Last call ends after it |
+|-|-|-|-|
+| Refusing | 8 | 171 | 244 ms |
+| Silent | 8 | 170 | 421 ms |
+| Refusing | 1,000 | 1,163 | 545 ms |
+
+These are hedged calls. After a silent outage a bulk upload waits for its stall threshold, 2 to 6 s, because duplicating large uploads earlier would congest a slow link.
+
+## Hedge delay
+
+`BenchmarkHedgedPut`: 10,000 PUTs of 4 KiB on profile `s3`, three runs each, on a shared 32-core machine.
+
+| Hedge after | p99, ms | p99.9, ms | PUTs per call | Read-back GETs per call |
+|-|-|-|-|-|
+| Never | 216, 201, 200 | 1,071, 1,073, 812 | 1.001 | 0.000 |
+| 100 ms | 204, 209, 210 | 250, 265, 287 | 1.25 | 0.025 |
+| 150 ms | 210, 207, 203 | 297, 291, 291 | 1.05 | 0.005 |
+| 250 ms | 206, 204, 208 | 374, 388, 369 | 1.008 | 0.003 |
+
+Hedging does not improve p99. It removes the tail beyond it. Packs use 150 ms and registers 250 ms. An earlier set of 150 ms runs overlapped a 400-process trial that saturated the CPUs; it gave a p99.9 of 357, 10,491 and 293 ms and at most 1.21 PUTs per call.
+
+## Every PUT is conditional
+
+With retries and hedges, a duplicate of an unconditional PUT can arrive after the object was confirmed, and if the store tears that duplicate it destroys the object. So a `Put` without a condition is sent as create-only. On a 412 the client reads the object back and either finds its own content or replaces it with `If-Match`. An intended overwrite costs three GETs and a second PUT, but data objects are never overwritten.
+
+## Corrupt object or corrupt read
+
+Declaring damage starts a repair and can mark history as lost, so one bad read is not enough. Stored damage repeats exactly and corruption in transit does not. The same invalid bytes three times are `object_corrupt`. Twelve invalid reads without that are `unavailable`.
