@@ -2,9 +2,13 @@ package pagestore
 
 import (
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 )
+
+// patchOverhead is what the patch of an incompressible page adds to its size.
+const patchOverhead = 4
 
 // encodeBatch is about runBytes of a spilled transaction, encoded by one goroutine.
 type encodeBatch struct {
@@ -62,6 +66,8 @@ func (t *Transaction) encodeSpilledPages(ctx context.Context) error {
 }
 
 func (t *Transaction) encodeRuns(batch *encodeBatch) error {
+	// Patches reference every array that append outgrows, so size it once.
+	batch.encoder.data = slices.Grow(batch.encoder.data, batch.pageCount*(t.store.pageSize+patchOverhead))
 	for _, run := range batch.runs {
 		batch.current.resetRun(run, t.store.pageSize)
 		if err := t.work.overlay.spill.readBlock(batch.current); err != nil {

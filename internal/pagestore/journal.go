@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 
@@ -47,14 +48,23 @@ func writeJournal(ctx context.Context, location directory, plan *checkpoint) err
 	return runSteps(flushBuffer, journal.Sync, location.syncEntries)
 }
 
-// replayJournal finishes the interrupted checkpoint that stored describes. If
-// the journal is damaged, the header keeps naming it, so every Open fails.
-func replayJournal(location directory, database *pageFile, stored header) error {
+// recoverCheckpoint finishes an interrupted checkpoint, after which the journal
+// may be removed. If the journal is damaged, the header keeps naming it, so
+// every Open fails.
+func recoverCheckpoint(location directory, database *pageFile, stored header) error {
 	journal, err := openRequiredFile(location, journalFileName)
+	if stored.journalSize == 0 && errors.Is(err, ErrDamaged) {
+		return nil // no journal exists and none is needed
+	}
 	if err != nil {
 		return err
 	}
 	defer journal.Close()
+	if stored.journalSize == 0 {
+		// After a process crash this header may exist only in the kernel's cache,
+		// while the one on disk still names the journal.
+		return writeHeader(database.hashes, stored)
+	}
 	return applyCheckpoint(database, stored, func(write func(block) error) error {
 		return readJournal(journal, stored, write)
 	})

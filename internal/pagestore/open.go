@@ -36,10 +36,7 @@ func openStore(location directory, options Options, limits limits) (*Store, erro
 		durableTxid:    stored.position.Txid,
 	}
 	s.lifetime, s.cancelLifetime = context.WithCancelCause(context.Background())
-	if stored.journalSize > 0 {
-		err = replayJournal(location, database, stored)
-	}
-	if err == nil {
+	if err = recoverCheckpoint(location, database, stored); err == nil {
 		err = s.loadSnapshotViews()
 	}
 	if err != nil {

@@ -1,0 +1,117 @@
+package pagestore
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	benchmarkPageSize  = 4096
+	benchmarkPageCount = 1 << 30 / benchmarkPageSize
+)
+
+func rewriteDatabase(b *testing.B, store *Store, pageCount uint32) {
+	_, _, err := writeBulkPages(b, store, pageCount).Commit()
+	require.NoError(b, err)
+	require.NoError(b, store.Checkpoint(b.Context()))
+}
+
+func openFilledStore(b *testing.B, pageCount uint32) *Store {
+	store := openSparseStore(b, benchmarkPageSize, 1, discardingLog{})
+	rewriteDatabase(b, store, pageCount)
+	return store
+}
+
+// commitSmallTransaction changes 64 bytes in each of two hot and three random pages.
+func commitSmallTransaction(b *testing.B, store *Store, buffer []byte) {
+	transaction, err := store.BeginWrite(b.Context())
+	if err != nil {
+		b.Fatal(err)
+	}
+	count := transaction.PageCount()
+	for _, page := range []uint32{1, count, 1 + rand.N(count), 1 + rand.N(count), 1 + rand.N(count)} {
+		err = errors.Join(err, transaction.ReadPage(page, buffer))
+		for offset := 1000; offset < 1064; offset += 8 {
+			binary.LittleEndian.PutUint64(buffer[offset:], rand.Uint64())
+		}
+		err = errors.Join(err, transaction.WritePage(page, buffer))
+	}
+	if _, _, commitErr := transaction.Commit(); err != nil || commitErr != nil {
+		b.Fatal(err, commitErr)
+	}
+}
+
+func BenchmarkSmallCommitInMemory(b *testing.B) {
+	store, buffer := openFilledStore(b, 4096), make([]byte, benchmarkPageSize)
+	b.ReportAllocs()
+	for b.Loop() {
+		commitSmallTransaction(b, store, buffer)
+	}
+}
+
+func BenchmarkReadPageFromFile(b *testing.B) {
+	view, buffer := openFilledStore(b, 4096).BeginRead(), make([]byte, benchmarkPageSize)
+	b.ReportAllocs()
+	for b.Loop() {
+		if err := view.ReadPages(1+rand.Uint32N(4096), buffer); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
+func BenchmarkBulkRewriteAndCheckpoint(b *testing.B) {
+	store := openFilledStore(b, benchmarkPageCount/4)
+	b.SetBytes(benchmarkPageCount / 4 * benchmarkPageSize)
+	for b.Loop() {
+		rewriteDatabase(b, store, benchmarkPageCount/4)
+	}
+}
+
+func BenchmarkVerify(b *testing.B) {
+	store := openFilledStore(b, benchmarkPageCount/4)
+	b.SetBytes(benchmarkPageCount / 4 * benchmarkPageSize)
+	for b.Loop() {
+		require.NoError(b, store.Verify(b.Context()))
+	}
+}
+
+// BenchmarkCommitLatencyDuringCheckpoints offers 2,000 transactions a second to
+// a 1 GiB database and group-commits them to a log file on the same disk.
+// Latency runs from a transaction's scheduled time to the end of its fsync.
+func BenchmarkCommitLatencyDuringCheckpoints(b *testing.B) {
+	const interval, transactionCount = time.Second / 2000, 24_000
+	store, buffer := openFilledStore(b, benchmarkPageCount), make([]byte, benchmarkPageSize)
+	logFile, err := os.Create(filepath.Join(b.TempDir(), "log"))
+	require.NoError(b, err)
+	defer logFile.Close()
+	var latencies []time.Duration
+	for b.Loop() {
+		start := time.Now()
+		for doneCount := 0; doneCount < transactionCount; {
+			time.Sleep(time.Duration(doneCount)*interval - time.Since(start))
+			dueCount := min(transactionCount, int(time.Since(start)/interval)+1)
+			for range dueCount - doneCount {
+				commitSmallTransaction(b, store, buffer)
+			}
+			_, err := logFile.Write(buffer[:512])
+			require.NoError(b, errors.Join(err, logFile.Sync()))
+			for ; doneCount < dueCount; doneCount++ {
+				latencies = append(latencies, time.Since(start)-time.Duration(doneCount)*interval)
+			}
+		}
+	}
+	slices.Sort(latencies)
+	for unit, quantile := range map[string]float64{"p50-ms": 0.5, "p99-ms": 0.99, "p99.9-ms": 0.999} {
+		b.ReportMetric(latencies[int(quantile*float64(len(latencies)))].Seconds()*1000, unit)
+	}
+	b.ReportMetric(float64(store.Stats().Checkpoints-1), "checkpoints")
+	b.ReportMetric(float64(store.Stats().WriterWaits), "writer-waits")
+}
