@@ -1,11 +1,11 @@
-.PHONY: test-clients test-sql-differential bench-sql
+.PHONY: test-clients test-sql-long bench-sql
 
-test-sql-differential: ## Compare the engine with stock SQLite on 1,000 seeds of random SQL
-	BILBERRY_SQL_SEEDS=1000 go test ./internal/engine -count=1 -timeout 2h -run TestBytesMatchStockSQLite
+test-sql-long: ## Compare the engine with stock SQLite on 1,000 seeds of random SQL, and cross 1 GiB
+	BILBERRY_SQL_SEEDS=1000 BILBERRY_SQL_LARGE=1 $(GO) test ./internal/engine -count=1 -timeout 2h
 
 bench-sql: ## Measure the engine against stock WAL mode, and the Hrana request path
-	go test -p 1 ./internal/engine ./internal/hrana -run NONE -bench . -benchtime 50000x
+	$(GO) test -p 1 ./internal/engine ./internal/hrana -run NONE -bench . -benchtime 30000x
 
 test-clients: ## Run the Go and JavaScript libSQL drivers against a cluster (needs Node.js)
 	cd test/clients/js && npm ci
-	BILBERRY_TEST_JAVASCRIPT=1 go test ./test/clients -count=1
+	BILBERRY_TEST_JAVASCRIPT=1 $(GO) test ./test/clients -count=1

@@ -80,7 +80,10 @@ func (c *connection) authorizePragma(name, value string) sqlite3.AuthorizerRetur
 	switch {
 	case policy == pragmaRefused:
 		return c.deny("PRAGMA %s is not supported", name)
+	case name == "data_version" && c.current.keyword == keywordPragma:
+		c.hasSessionState = true // its values are comparable only within one connection
 	case value == "":
+	case name == "foreign_keys" && (value == "on" || value == "1"): // the default
 	case policy == pragmaConnection:
 		c.hasSessionState = true
 	case policy == pragmaIgnored:

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ncruces/go-sqlite3"
+
 	"bilberry.dev/bilberry/internal/chain"
 )
 
@@ -35,6 +37,10 @@ func (f *mainFile) beginWrite(ctx context.Context) (err error) {
 }
 
 func (f *mainFile) WriteAt(image []byte, offset int64) (int, error) {
+	if !f.files.watchdog.lockHeap() {
+		return 0, sqlite3.IOERR
+	}
+	defer f.files.watchdog.unlockHeap()
 	if f.transaction == nil || len(image) != f.pageSize || offset%int64(f.pageSize) != 0 {
 		return 0, f.files.recordError(fmt.Errorf("unexpected write of %d bytes at offset %d", len(image), offset))
 	}
@@ -68,6 +74,10 @@ func (f *mainFile) CommitPhaseTwo() error {
 		return f.files.recordError(errors.New("unexpected commit without the write lock"))
 	}
 	defer f.rollback()
+	// A statement that commits must not be aborted afterwards and report a failure.
+	if !f.files.watchdog.disarm() {
+		return sqlite3.IOERR
+	}
 	// SQLite ignores some I/O errors, but a page that it could not write or restore must never commit.
 	if f.files.hasFailed {
 		return f.files.recordError(errors.New("the transaction was rolled back after an earlier I/O error"))

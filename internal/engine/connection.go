@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"reflect"
+	"runtime/debug"
 	"slices"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -22,7 +22,6 @@ type connection struct {
 	database   *Database
 	files      *fileSystem
 	sqlite     *sqlite3.Conn
-	heap       reflect.Value // the byte slice that holds SQLite's memory
 	statements *simplelru.LRU[string, *preparedStatement]
 
 	session    *Session           // nil while idle
@@ -51,8 +50,7 @@ func openConnection(database *Database) (opened *connection, err error) {
 	if c.sqlite, err = sqlite3.OpenContext(ctx, "file:"+mainFileName+"?vfs="+c.files.name); err != nil {
 		return nil, c.explainError(err)
 	}
-	// The binding has no accessor for the size of its heap.
-	c.heap = reflect.ValueOf(c.sqlite).Elem().FieldByName("wrp").Elem().FieldByName("Buf")
+	c.files.watchdog.attachHeap(c.sqlite)
 	if err := c.configure(); err != nil {
 		return nil, c.explainError(err)
 	}
@@ -133,6 +131,7 @@ func (c *connection) isReusable() bool {
 // close rolls back any transaction and frees the connection's memory.
 func (c *connection) close() {
 	defer vfs.Unregister(c.files.name)
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if recovered := recover(); recovered != nil {
 			slog.Error("closing a SQLite connection panicked", "panic", recovered)
@@ -140,6 +139,7 @@ func (c *connection) close() {
 	}()
 	// Finalizing a statement can commit it, so the store is detached first.
 	_ = c.files.main.Close()
+	c.files.watchdog.restoreHeap()
 	if c.sqlite.Close() == nil {
 		return // it had no statements, or a panic left it fit only for unmapping
 	}

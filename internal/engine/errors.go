@@ -84,6 +84,9 @@ func convertError(err error) error {
 // convertPanic describes a panic of the SQLite binding. The binding panics
 // when a connection exhausts its heap or its stack.
 func convertPanic(recovered any, limits Limits) error {
+	if recovered == sqlite3.INTERRUPT { // from the watchdog
+		return sqlite3.INTERRUPT
+	}
 	if strings.Contains(fmt.Sprint(recovered), "out of memory") {
 		return newError(CodeNoMemory, "the statement exceeds the memory limit of %d bytes", limits.MemoryBytes)
 	}

@@ -23,7 +23,7 @@ func (s *Session) runGuarded(requestContext context.Context, action func(ctx, re
 	}
 	defer func() {
 		if recovered := recover(); recovered != nil {
-			err = convertPanic(recovered, s.database.options.Limits)
+			err = s.explainError(requestContext, convertPanic(recovered, s.database.options.Limits))
 			if s.connection != nil {
 				s.connection.isBroken = true
 			}

@@ -3,6 +3,7 @@ package engine_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -22,6 +23,19 @@ func TestQueryTimeoutFailsOnlyThatStatement(t *testing.T) {
 	executeAll(t, session, "BEGIN IMMEDIATE")
 	requireErrorCode(t, fixture.OpenSession(t), "DELETE FROM items", engine.CodeBusy)
 	require.EqualValues(t, 2, executeAll(t, session, "INSERT INTO items VALUES (1, 1)", "COMMIT").Txid)
+}
+
+func TestStatementStuckInOneFunctionIsAborted(t *testing.T) {
+	t.Parallel()
+	fixture, session := openWithTable(t, engine.Limits{})
+	statementCount := fixture.Database.Stats().Statements
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err := session.Query(ctx, "INSERT INTO items(value) VALUES (1), (instr(zeroblob(20000000), unhex(hex(zeroblob(2000000)) || '01')))")
+	require.ErrorContains(t, err, "interrupted")
+	require.Equal(t, statementCount+1, fixture.Database.Stats().Statements)
+	requireValue(t, session, "INSERT INTO items(value) VALUES (1) RETURNING id", 1)
+	require.EqualValues(t, 2, fixture.Database.Stats().ConnectionsOpened)
 }
 
 func TestAbandonedTransactionIsRolledBack(t *testing.T) {
@@ -50,9 +64,14 @@ func TestConnectionWithLargeHeapIsNotPooled(t *testing.T) {
 
 func TestDeepNestingFailsOnlyThatStatement(t *testing.T) {
 	_, session := openWithTable(t, engine.Limits{})
+	var chainedTables strings.Builder
+	for index := range 5000 {
+		fmt.Fprintf(&chainedTables, ", c%d AS (SELECT v FROM c%d)", index+1, index)
+	}
 	for _, expression := range []string{
 		strings.Repeat("(SELECT ", 2000) + "1" + strings.Repeat(")", 2000),
 		"1" + strings.Repeat(" + abs(1)", 5000),
+		"(WITH c0(v) AS (SELECT 1)" + chainedTables.String() + " SELECT v FROM c5000)",
 		"json('" + strings.Repeat("[", 5000) + "')",
 	} {
 		_, err := session.Query(t.Context(), "INSERT INTO items(value) SELECT "+expression)
@@ -142,4 +161,19 @@ func TestCloseInterruptsRunningAndQueuedStatements(t *testing.T) {
 	_, err := fixture.Database.OpenSession(t.Context(), true)
 	require.Equal(t, failure.Unavailable, failure.CodeOf(err))
 	require.EqualValues(t, 1, fixture.Store.Position().Txid)
+}
+
+func TestDatabaseGrowsAndShrinksAcrossTheLockBytePage(t *testing.T) {
+	if os.Getenv("BILBERRY_SQL_LARGE") == "" {
+		t.Skip("writes several GiB: run `make test-sql-long`")
+	}
+	fixture, session := openWithTable(t, engine.Limits{QueryTimeout: time.Hour})
+	const lockBytePage = uint32(1<<30/4096 + 1)
+	executeAll(t, session, "INSERT INTO items SELECT value, zeroblob(1000000) FROM generate_series(1, 1100)", "VACUUM")
+	require.Greater(t, fixture.Store.Position().PageCount, lockBytePage)
+	requireValue(t, session, "PRAGMA integrity_check", "ok")
+	executeAll(t, session, "DELETE FROM items WHERE id <= 1000", "VACUUM")
+	require.Less(t, fixture.Store.Position().PageCount, lockBytePage)
+	requireValue(t, session, "SELECT sum(length(value)) FROM items", 100_000_000)
+	require.NoError(t, fixture.Store.Verify(t.Context()))
 }

@@ -122,6 +122,10 @@ func (f *mainFile) Close() error {
 func (f *mainFile) Size() (int64, error) { return f.getByteCount(), nil }
 
 func (f *mainFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if !f.files.watchdog.lockHeap() {
+		return 0, sqlite3.IOERR
+	}
+	defer f.files.watchdog.unlockHeap()
 	if err := f.checkView(); err != nil {
 		return 0, err
 	}

@@ -17,6 +17,7 @@ var fileSystemCount atomic.Uint64
 type fileSystem struct {
 	name      string
 	main      mainFile
+	watchdog  watchdog
 	journal   tempFile // reused by every transaction, with its buffer
 	tempBytes int64    // total size of the open temporary files
 	// cause is the first error of the current statement, which SQLite reduces to a result code.
