@@ -33,9 +33,9 @@ Requests that the outage left unanswered dominate, not the backlog. The first se
 
 | Tenants | txn/s, three runs |
 |-|-|
-| 1 | 287,000, 633,000, 774,000 |
-| 50 | 1,017,000, 1,035,000, 1,396,000 |
-| 2,500 | 252,000, 256,000, 268,000 |
+| 1 | 603,000, 727,000, 732,000 |
+| 50 | 894,000, 931,000, 1,026,000 |
+| 2,500 | 297,000, 299,000, 339,000 |
 
 ## Limits
 

@@ -30,7 +30,7 @@ The seal's closed time is the maximum of the closed times of all packs seen, voi
 
 ## Evidence
 
-`TestSeededFaults` races two sealers against a writer that keeps flushing, with failed, torn, lost and late requests, clock steps and aborted bulk transactions. 300 seeds pass. `TestCrashAtEachRequest` cuts the node off at each write in turn. Three deliberate defects each fail a test: ignoring proofs, dropping a lagging tenant's closed-time exception, and collecting seals.
+`TestSeededFaults` races two sealers against a writer that keeps flushing, with failed, torn, lost and late requests, clock steps and aborted bulk transactions. 3,000 seeds pass with the bulk threshold lowered to 32 KB, and 300 passed with the real one. `TestCrashAtEachRequest` cuts the node off at each write in turn. Three deliberate defects each fail a test: ignoring proofs, dropping a lagging tenant's closed-time exception, and collecting seals.
 
 The first version of the seeded test hung on 4 of 20 seeds. It had paused the old writer's fsync and then waited for that writer to be fenced. A writer that cannot close time makes no request, so it never learns of the seal. Only the log replicas can tell an idle writer that it is fenced.
 

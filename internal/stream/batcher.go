@@ -13,14 +13,17 @@ import (
 // Limits on the uncompressed records that wait in memory for a pack. What
 // exceeds them stays in the log and is uploaded as a segment of its own.
 const (
-	// maxTenantInlineBytes bounds what one tenant adds to the upload time of a pack.
-	maxTenantInlineBytes = 4 << 20
+	// defaultTenantInlineBytes bounds what one tenant adds to the upload time of a pack.
+	defaultTenantInlineBytes = 4 << 20
 	// maxInlineBytes bounds memory, and the size of a pack or seal.
 	maxInlineBytes = 48 << 20
 	// reducedTenantInlineBytes applies above half of maxInlineBytes. It keeps
 	// the other half for small tenants, for which a segment each costs most.
 	reducedTenantInlineBytes = 16 << 10
 )
+
+// maxTenantInlineBytes is a variable so that tests reach the bulk path with little data.
+var maxTenantInlineBytes = defaultTenantInlineBytes
 
 // maxPooledEncoderBytes keeps every pooled encoder from growing to the size of the busiest tenant.
 const maxPooledEncoderBytes = 32 << 10

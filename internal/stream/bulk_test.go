@@ -43,11 +43,12 @@ func TestBulkTransactionDoesNotDelayOtherTenants(t *testing.T) {
 }
 
 func TestBulkTransactionIsUploadedBeforeItCommits(t *testing.T) {
+	stream.UseDefaultTenantInlineBytes(t)
 	runWithWriter(t, func(f *fixture) {
 		tenant := f.attachTenant()
-		for range 12 {
-			f.appendParts(tenant, bulkPartCount)
-			advanceTime(packInterval)
+		for range 200 {
+			f.appendPart(tenant, chain.RecordPatchLimit, false)
+			advanceTime(packInterval / 10)
 		}
 		uploadedKeys, flushTime := f.listKeys("/segments/"), chain.Now()
 		require.NotEmpty(f, uploadedKeys)
@@ -119,6 +120,7 @@ func (s *slowStore) Put(ctx context.Context, key string, data []byte, options ob
 }
 
 func TestLagRecoversAfterOutageWithCommitTimesIntact(t *testing.T) {
+	stream.UseDefaultTenantInlineBytes(t)
 	runWithWriter(t, func(f *fixture) {
 		tenants := make([]*tenantModel, 50)
 		for position := range tenants {
@@ -155,6 +157,7 @@ func TestLagRecoversAfterOutageWithCommitTimesIntact(t *testing.T) {
 
 // BenchmarkShipping measures the rate at which a writer ships a durable backlog of small transactions.
 func BenchmarkShipping(b *testing.B) {
+	stream.UseDefaultTenantInlineBytes(b)
 	for _, tenantCount := range []int{1, 50, 2500} {
 		b.Run(fmt.Sprintf("tenants=%d", tenantCount), func(b *testing.B) {
 			log, tenants := streamtest.NewLog(0), make([]chain.TenantID, tenantCount)

@@ -30,7 +30,9 @@ const (
 	gcGrace        = 10 * time.Minute
 	smallPatchSize = 240
 	// bulkPartCount parts exceed what a tenant may put into a pack.
-	bulkPartCount = 20
+	bulkPartCount     = 20
+	partSize          = 2 << 10
+	tenantInlineBytes = 16 * partSize
 )
 
 var (
@@ -43,6 +45,7 @@ var (
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(randomBytes)
+	stream.SetTenantInlineBytes(tenantInlineBytes)
 	os.Exit(m.Run())
 }
 
@@ -179,7 +182,7 @@ func (f *fixture) appendPart(tenant *tenantModel, patchSize int, isFinal bool) {
 
 func (f *fixture) appendParts(tenant *tenantModel, partCount int) {
 	for range partCount {
-		f.appendPart(tenant, chain.RecordPatchLimit, false)
+		f.appendPart(tenant, partSize, false)
 	}
 }
 
