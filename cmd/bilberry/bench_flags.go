@@ -1,0 +1,121 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/pflag"
+
+	"bilberry.dev/bilberry/internal/bench"
+	"bilberry.dev/bilberry/internal/devcluster"
+)
+
+// benchFlags holds the flags of one scenario.
+type benchFlags struct {
+	options     bench.Options
+	clusterPath string
+}
+
+func (f *benchFlags) register(flags *pflag.FlagSet, scenario bench.Scenario) {
+	o := &f.options
+	flags.Uint64Var(&o.Seed, "seed", 0, "seed of the data and the load (default random)")
+	flags.IntVar(&o.TenantCount, "tenants", o.TenantCount, "number of tenants")
+	flags.Float64Var(&o.RateScale, "rate-scale", o.RateScale, "factor for every tenant's transaction rate")
+	flags.Float64Var(&o.SizeScale, "size-scale", o.SizeScale, "factor for every tenant's size")
+	flags.DurationVar(&o.Duration, "duration", o.Duration, "length of the measured interval")
+	flags.DurationVar(&o.WarmUp, "warm-up", o.WarmUp, "time before the measured interval")
+	flags.IntVar(&o.VerifyCount, "verify-tenants", o.VerifyCount, "largest number of tenants to restore and check")
+	flags.StringVar(&o.Directory, "dir", o.Directory, "parent directory of the temporary data")
+	flags.StringVar(&o.OutputDirectory, "output-dir", "", "parent directory of the restored files (default --dir)")
+	flags.BoolVar(&o.KeepsData, "keep", false, "keep the temporary data and logs")
+	flags.IntVar(&o.NodeCount, "nodes", o.NodeCount, "number of nodes to start")
+	flags.StringVar(&o.StoreProfile, "store-profile", o.StoreProfile, "latency and limits of the emulator to start: s3 or none")
+	flags.Func("set", "override a node setting, as `KEY=VALUE`", f.parseSetting)
+	if scenario.SupportsLitestream {
+		flags.StringArrayVar(&o.LitestreamPaths, "litestream", nil, "also measure the Litestream executable at `PATH`; may be repeated")
+	}
+	if !scenario.NeedsOwnCluster {
+		flags.StringVar(&f.clusterPath, "cluster", "", "cluster.json `FILE` of a running cluster, in which the tenants remain afterwards")
+	}
+	if scenario.Name == "workloads" {
+		flags.BoolVar(&o.IncludesHeldOut, "held-out", false, "include the held-out workloads, which tuning must not use")
+	} else {
+		flags.StringVar(&o.Workload, "workload", o.Workload, "oltp, append, indexed, queue or large-values; held out: search or counters")
+	}
+	f.registerScenarioFlags(flags, scenario.Name)
+}
+
+func (f *benchFlags) registerScenarioFlags(flags *pflag.FlagSet, scenarioName string) {
+	o := &f.options
+	registerSize := func(name, subject string) {
+		flags.Func(name, fmt.Sprintf("`SIZE` of %s (default %s)", subject, humanize.Bytes(uint64(o.SizeBytes))), f.parseSize)
+	}
+	switch scenarioName {
+	case "one-server", "workloads":
+		flags.StringVar(&o.ProfileDirectory, "profile-dir", "", "directory in which to save the nodes' CPU profiles")
+	case "bulk":
+		registerSize("size", "the bulk transaction")
+	case "restore":
+		registerSize("size", "the database")
+	case "outage":
+		flags.DurationVar(&o.OutageDuration, "outage", o.OutageDuration, "length of the outage, which is added to --duration")
+	case "cpu-starvation":
+		flags.IntVar(&o.CoreCount, "cores", o.CoreCount, "number of cores that the node shares with two busy loops each")
+	case "throughput":
+		flags.IntVar(&o.CoreCount, "cores", 0, "number of cores of the node (default all)")
+		flags.Float64Var(&o.StartRate, "start-rate", o.StartRate, "transactions per second of the first step")
+	case "fleet":
+		registerSize("max-size", "the largest tenant")
+		flags.Float64Var(&o.ForkRate, "fork-rate", o.ForkRate, "forks per second, over all shards")
+		flags.Float64Var(&o.CreateRate, "create-rate", o.CreateRate, "created tenants per second, over all shards")
+		flags.StringVar(&o.Phase, "phase", o.Phase, "prepare creates the tenants, run applies the load, and all does both")
+		flags.Func("shard", "act as load generator `I/N`, with I from 1 to N", f.parseShard)
+		flags.TimeVar(&o.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "RFC 3339 time at which every shard starts its warm-up")
+	}
+}
+
+func (f *benchFlags) parseSetting(text string) error {
+	key, value, found := strings.Cut(text, "=")
+	if !found {
+		return errors.New("expected KEY=VALUE")
+	}
+	if f.options.Settings == nil {
+		f.options.Settings = map[string]string{}
+	}
+	f.options.Settings[key] = value
+	return nil
+}
+
+func (f *benchFlags) parseSize(text string) error {
+	sizeBytes, err := humanize.ParseBytes(text)
+	if err != nil || sizeBytes == 0 || sizeBytes > math.MaxInt64 {
+		return errors.New("expected a positive size such as 500MB")
+	}
+	f.options.SizeBytes = int64(sizeBytes)
+	return nil
+}
+
+func (f *benchFlags) parseShard(text string) error {
+	numberText, countText, _ := strings.Cut(text, "/")
+	number, numberErr := strconv.Atoi(numberText)
+	count, countErr := strconv.Atoi(countText)
+	if numberErr != nil || countErr != nil {
+		return errors.New("expected I/N, such as 1/4")
+	}
+	f.options.Shard = bench.Shard{Number: number, Count: count}
+	return nil
+}
+
+func (f *benchFlags) completeOptions() (err error) {
+	if f.options.Binary, err = os.Executable(); err != nil || f.clusterPath == "" {
+		return err
+	}
+	f.options.Cluster = new(devcluster.Info)
+	return readBenchInput(f.clusterPath, f.options.Cluster)
+}
