@@ -27,8 +27,8 @@ starts and never fires while the page store uses that memory. It covers running 
 
 | µs per request, from body to response | Point read | Four-statement write batch |
 |-|-|-|
-| Without the watchdog | 10.5, 8.7, 8.0 | 44.9, 40.2, 36.8 |
-| With it (chosen) | 11.7, 10.2, 8.9 | 46.9, 43.0, 36.9 |
+| Without the watchdog | 6.2, 5.9, 6.3 | 26.1, 25.1, 28.4 |
+| With it (chosen) | 7.3, 6.4, 7.0 | 30.3, 32.1, 32.0 |
 
 ## Encoding
 
