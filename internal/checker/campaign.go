@@ -1,0 +1,107 @@
+// Package checker tests the promises in docs/guarantees.md from outside: it records what
+// clients send and receive while a cluster fails, and then judges the record.
+package checker
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"bilberry.dev/bilberry/internal/checker/driver"
+	"bilberry.dev/bilberry/internal/checker/history"
+	"bilberry.dev/bilberry/internal/checker/judge"
+	"bilberry.dev/bilberry/internal/devcluster"
+	"bilberry.dev/bilberry/internal/failure"
+)
+
+// clusterRun is the part of a campaign that uses one cluster.
+type clusterRun struct {
+	Options
+	directory string
+	recorder  *history.Recorder
+}
+
+// RunCampaign returns a report for each cluster. An error means that a check could not be completed.
+func RunCampaign(ctx context.Context, options Options) (reports []*judge.Report, err error) {
+	var binaryErr, directoryErr error
+	options.Binary, binaryErr = filepath.Abs(options.Binary)
+	options.OutputDirectory, directoryErr = filepath.Abs(options.OutputDirectory)
+	if err := errors.Join(options.validate(), binaryErr, directoryErr); err != nil {
+		return nil, failure.Errorf(failure.InvalidRequest, "%w", err)
+	}
+	var mutex sync.Mutex
+	var runs sync.WaitGroup
+	for range options.ClusterCount {
+		run := &clusterRun{Options: options, directory: filepath.Join(options.OutputDirectory, fmt.Sprintf("seed-%d", options.Seed))}
+		options.Seed++
+		runs.Go(func() {
+			report, runErr := run.checkCluster(ctx)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if runErr != nil {
+				err = errors.Join(err, fmt.Errorf("seed %d: %w", run.Seed, runErr))
+			} else {
+				reports = append(reports, report)
+			}
+		})
+	}
+	runs.Wait()
+	return reports, err
+}
+
+func (r *clusterRun) getScratchDirectory() string { return filepath.Join(r.directory, "scratch") }
+
+func (r *clusterRun) getClusterDirectory() string { return filepath.Join(r.directory, "cluster") }
+
+// checkCluster keeps a local cluster's logs and store only if the check fails.
+func (r *clusterRun) checkCluster(ctx context.Context) (report *judge.Report, err error) {
+	if err := os.MkdirAll(r.getScratchDirectory(), 0o700); err != nil {
+		return nil, err
+	}
+	historyPath := filepath.Join(r.directory, "history.jsonl")
+	header := history.Header{Seed: r.Seed, IsExternal: r.ClusterPath != "", Minimums: r.Minimums}
+	if r.recorder, err = history.Create(historyPath, header); err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(r.getScratchDirectory())
+	recordHistory := r.recordLocalHistory
+	if header.IsExternal {
+		recordHistory = r.recordExternalHistory
+	}
+	if err = recordHistory(ctx); errors.Is(err, driver.ErrLiveness) {
+		err = nil // The judge reports it.
+	}
+	if err := errors.Join(err, r.recorder.Close()); err != nil {
+		return nil, err
+	}
+	if report, err = judge.JudgeFile(historyPath); err == nil && len(report.Violations) == 0 {
+		err = os.RemoveAll(r.getClusterDirectory())
+	}
+	return report, err
+}
+
+func (r *clusterRun) newDriver(cluster devcluster.Info) *driver.Driver {
+	return driver.New(driver.Options{
+		Cluster: cluster, Recorder: r.recorder, Binary: r.Binary, ScratchDirectory: r.getScratchDirectory(),
+		NamePrefix: "check-" + strings.ToLower(rand.Text()[:6]), Seed: r.Seed, LivenessTimeout: r.LivenessTimeout,
+	})
+}
+
+// runLoadAndAudit creates the tenants, keeps them under load during injectFaults, and audits them.
+func (r *clusterRun) runLoadAndAudit(ctx context.Context, clients *driver.Driver, injectFaults func() error) error {
+	if err := clients.CreateTenants(ctx, r.TenantCount); err != nil {
+		return err
+	}
+	stopLoad := clients.StartLoad(ctx, r.Load)
+	err := injectFaults()
+	stopLoad()
+	if err != nil {
+		return err
+	}
+	return clients.Audit(ctx)
+}

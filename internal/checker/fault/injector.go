@@ -1,0 +1,175 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/checker/driver"
+	"bilberry.dev/bilberry/internal/checker/history"
+	"bilberry.dev/bilberry/internal/contextutil"
+	"bilberry.dev/bilberry/internal/emulator"
+)
+
+// errNotApplicable reports that a fault had no effect, such as pausing a dead process. It is not recorded.
+var errNotApplicable = errors.New("the fault is not applicable")
+
+// healFunc removes a fault.
+type healFunc func() error
+
+// Injector runs a schedule against a cluster.
+type Injector struct {
+	driver   *driver.Driver
+	store    *storeFaults
+	schedule *schedule
+	// local is nil for a cluster that another program controls.
+	local *LocalCluster
+}
+
+// NewInjector returns an Injector for the cluster of clients. If local is nil, it injects only emulator rules.
+func NewInjector(clients *driver.Driver, local *LocalCluster) (*Injector, error) {
+	client, err := emulator.NewClient(clients.Cluster.Store.URL, clients.Cluster.Store.SecretAccessKey)
+	if err != nil {
+		return nil, err
+	}
+	return &Injector{
+		driver: clients, local: local, store: &storeFaults{client: client, seed: int64(clients.Seed)},
+		schedule: newSchedule(clients.Seed, len(clients.Cluster.Nodes)),
+	}, nil
+}
+
+// RunSchedule injects rounds of faults until duration has passed. It returns with all of them healed.
+func (i *Injector) RunSchedule(ctx context.Context, duration time.Duration) error {
+	var rounds []round
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); rounds = rounds[1:] {
+		if len(rounds) == 0 {
+			rounds = i.schedule.drawEpisode()
+		}
+		if err := i.runRound(ctx, rounds[0]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// StartPermanentFaults injects the faults that never heal into a local cluster, once it has recovered.
+func (i *Injector) StartPermanentFaults(ctx context.Context) error {
+	if err := i.requireRecovery(ctx); err != nil {
+		return err
+	}
+	for _, permanent := range i.schedule.permanent {
+		event := i.newEvent(permanent)
+		if _, err := i.injectFault(ctx, permanent); err != nil {
+			return err
+		}
+		i.driver.Recorder.Record(event) // It ends now, so it excuses no later failure.
+	}
+	return i.driver.RequireProgress(ctx)
+}
+
+// CheckScheduledRepair damages a snapshot and waits for the service to repair it.
+func (i *Injector) CheckScheduledRepair(ctx context.Context) error {
+	return i.driver.RequireScheduledRepair(ctx, i.newDamageFunc(ctx, emulator.DamageFlip))
+}
+
+func (i *Injector) runRound(ctx context.Context, current round) error {
+	if current.requiresRecovery && i.local != nil {
+		if err := i.requireRecovery(ctx); err != nil {
+			return err
+		}
+	}
+	var group errgroup.Group
+	for _, scheduled := range current.faults {
+		if i.local != nil || scheduled.name == nameStoreRule {
+			group.Go(func() error { return i.runFault(ctx, scheduled) })
+		}
+	}
+	err := group.Wait()
+	contextutil.Sleep(ctx, current.delay)
+	return errors.Join(err, ctx.Err())
+}
+
+// requireRecovery waits until every node is ready and every tenant publishes a write.
+func (i *Injector) requireRecovery(ctx context.Context) error {
+	if err := i.driver.WaitUntil(ctx, "", "every node is ready", func() error { return i.local.probeNodes(ctx) }); err != nil {
+		return err
+	}
+	return i.driver.RequireProgress(ctx)
+}
+
+func (i *Injector) runFault(ctx context.Context, scheduled fault) error {
+	if !contextutil.Sleep(ctx, scheduled.offset) {
+		return nil
+	}
+	if scheduled.name == nameDamage {
+		return i.driver.DamageAndRepair(ctx, scheduled.objectKind, i.newDamageFunc(ctx, scheduled.action))
+	}
+	event := i.newEvent(scheduled)
+	heal, err := i.injectFault(ctx, scheduled)
+	if errors.Is(err, errNotApplicable) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("inject %s: %w", event.Name, err)
+	}
+	defer i.driver.Recorder.Record(event)
+	contextutil.Sleep(ctx, scheduled.duration)
+	if scheduled.name == nameStoreOutage {
+		err = i.driver.RequireSQL(ctx)
+	}
+	return errors.Join(err, heal())
+}
+
+func (i *Injector) newEvent(scheduled fault) *history.Event {
+	event := &history.Event{Kind: history.KindFault, Start: i.driver.Recorder.ReadClock(), Name: scheduled.name, Node: i.getNodeID(scheduled)}
+	switch scheduled.name {
+	case nameStoreRule:
+		event.FaultClass, event.Name = history.ClassStore, "store_"+string(scheduled.rule.Fault)
+	case nameStoreOutage, nameStoreKill:
+		event.FaultClass = history.ClassStore
+	case nameFullDisk:
+		event.FaultClass = history.ClassDisk
+	case nameIsolate, nameInbound, nameOutbound, nameSplit, nameLink, nameReset, nameStoreLink:
+		event.FaultClass = history.ClassNetwork
+	default:
+		event.FaultClass = history.ClassProcess
+	}
+	return event
+}
+
+// getNodeID returns the node that scheduled affects, or "" if it affects all.
+func (i *Injector) getNodeID(scheduled fault) string {
+	switch name := scheduled.name; {
+	case name == nameKillAll, name == nameStoreOutage, name == nameStoreKill, name == nameStoreRule && !scheduled.isNodeSpecific:
+		return ""
+	}
+	return i.driver.Cluster.Nodes[scheduled.nodes[0]].ID
+}
+
+func (i *Injector) injectFault(ctx context.Context, scheduled fault) (healFunc, error) {
+	switch scheduled.name {
+	case nameStoreRule:
+		scheduled.rule.Client = i.getNodeID(scheduled)
+		return i.store.addRule(ctx, scheduled.rule)
+	case nameStoreOutage:
+		return i.store.addRule(ctx, emulator.Rule{Fault: emulator.FaultUnavailable})
+	case nameStoreLink:
+		return i.store.addRule(ctx, emulator.Rule{Fault: emulator.FaultTimeout, Client: i.getNodeID(scheduled), DelayMilliseconds: 500})
+	case nameStoreKill:
+		return i.store.killProcess(ctx, i.local.Stores[0])
+	}
+	return i.local.injectFault(scheduled.name, scheduled.nodes)
+}
+
+func (i *Injector) newDamageFunc(ctx context.Context, action string) driver.DamageFunc {
+	return func(key string) (bool, error) {
+		event := &history.Event{Kind: history.KindDamage, Start: i.driver.Recorder.ReadClock(), Name: action, Key: key}
+		isDamaged, err := i.store.damageObject(ctx, key, action)
+		if isDamaged {
+			i.driver.Recorder.Record(event)
+		}
+		return isDamaged, err
+	}
+}
