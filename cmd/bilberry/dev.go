@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"bilberry.dev/bilberry/internal/console"
 	"bilberry.dev/bilberry/internal/devcluster"
 	"bilberry.dev/bilberry/internal/emulator"
 )
@@ -94,7 +95,7 @@ func runDevCluster(command *cobra.Command, options devcluster.Options) error {
 	if err != nil {
 		return err
 	}
-	rows := [][]string{{"  store", cluster.Info.Store.URL}}
+	rows := [][]string{{"  console", cluster.Nodes[0].URL + console.Path}, {"  store", cluster.Info.Store.URL}}
 	for _, node := range cluster.Nodes[:min(len(cluster.Nodes), maxListedChildCount)] {
 		rows = append(rows, []string{"  " + node.ID, node.URL})
 	}

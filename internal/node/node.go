@@ -18,6 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/client"
 	"bilberry.dev/bilberry/internal/cluster"
 	"bilberry.dev/bilberry/internal/config"
+	"bilberry.dev/bilberry/internal/console"
 	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/metrics"
 	"bilberry.dev/bilberry/internal/objectstore"
@@ -129,12 +130,15 @@ func newNode(lifetime context.Context, settings config.Config, version string) (
 
 // serve answers requests and runs incarnations until ctx ends or either fails for good.
 func (n *node) serve(ctx context.Context, listener net.Listener) error {
-	publicHandler := api.NewHandler(api.Options{
+	var publicHandler *api.Handler
+	serveAPI := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { publicHandler.ServeHTTP(writer, request) })
+	publicHandler = api.NewHandler(api.Options{
 		Backend:       backend{n},
 		Config:        n.config,
 		PeerTransport: n.transport,
 		BucketKey:     n.store.BucketKey,
 		Metrics:       metrics.NewExporter(n.collectMetrics),
+		Console:       console.NewHandler(console.Options{API: serveAPI, AdminToken: n.config.AdminToken, ClusterSecret: n.config.ClusterSecret}),
 	})
 	defer publicHandler.Close()
 	server := &http.Server{Handler: n.addPeerRoutes(publicHandler), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout}

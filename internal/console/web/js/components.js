@@ -1,0 +1,66 @@
+// Presentation elements that the pages share.
+/** @import { Child, Column, Tone } from "./types.js" */
+import { createElement } from "./dom.js";
+import { formatError } from "./format.js";
+
+/** @type {(label: string, attributes: string | Record<string, string>, onClick: () => void) => HTMLButtonElement} */
+export function createButton(label, attributes, onClick) {
+  const button = createElement("button", attributes, label);
+  button.type = "button";
+  button.addEventListener("click", onClick);
+  return button;
+}
+
+/** @type {(title: string, controls: Child, ...children: Child[]) => HTMLElement} */
+export function createCard(title, controls, ...children) {
+  return createElement("section", "card", createElement("div", "row spread", createElement("h2", {}, title), controls), ...children);
+}
+
+/** @type {(tone: Tone, label: string) => HTMLElement} */
+export function createBadge(tone, label) {
+  return createElement("span", `badge ${tone}`, label);
+}
+
+/** @type {(tone: Tone, title: string, ...paragraphs: string[]) => HTMLElement} */
+export function createNotice(tone, title, ...paragraphs) {
+  return createElement("div", { class: `notice ${tone}`, role: tone === "bad" ? "alert" : "status" },
+    createElement("strong", {}, title), ...paragraphs.map((text) => createElement("p", {}, text)));
+}
+
+/** @type {(title: string, error: unknown) => HTMLElement} */
+export function createErrorNotice(title, error) {
+  return createNotice("bad", title, formatError(error));
+}
+
+/** @type {(label: string, value: string, detail: string, tone?: Tone | false) => HTMLElement} */
+export function createStatistic(label, value, detail, tone) {
+  return createElement("dl", `card ${tone || ""}`,
+    createElement("dt", {}, label), createElement("dd", "value", value), createElement("dd", "muted", detail));
+}
+
+/** @param {Record<string, Child>} fields values by label */
+export function createFields(fields) {
+  return createElement("dl", "fields",
+    ...Object.entries(fields).flatMap(([label, value]) => [createElement("dt", {}, label), createElement("dd", {}, value)]));
+}
+
+/** @type {<Row>(rows: Row[], emptyText: string, columns: Column<Row>[]) => HTMLElement} */
+export function createTable(rows, emptyText, columns) {
+  if (rows.length === 0) return createElement("p", "empty", emptyText);
+  const classNames = columns.map((column) => (column.numeric ? "numeric" : ""));
+  const head = createElement("tr", {}, ...columns.map((column, index) => createElement("th", classNames[index], column.title)));
+  const body = rows.map((row) =>
+    createElement("tr", {}, ...columns.map((column, index) => createElement("td", classNames[index], column.render(row)))));
+  return createElement("div", { class: "scroll", tabindex: "0" },
+    createElement("table", {}, createElement("thead", {}, head), createElement("tbody", {}, ...body)));
+}
+
+/** @param {string} name */
+export function getTenantHash(name) {
+  return `#${new URLSearchParams({ tenant: name })}`;
+}
+
+/** @param {string} name */
+export function createTenantLink(name) {
+  return createElement("a", { href: getTenantHash(name) }, name);
+}

@@ -1,0 +1,60 @@
+// The modal dialogs that precede a fork or a restore.
+/** @import { Child, Receipt } from "./types.js" */
+import { createButton, createFields, createNotice } from "./components.js";
+import { createElement } from "./dom.js";
+import { formatQuantity } from "./format.js";
+import { describeCommit } from "./receipt.js";
+
+/**
+ * @param {{title: string, content: Child[], label: string, value?: string, button: HTMLButtonElement, isValid(text: string): boolean}} options
+ * @returns {Promise<string>} the text, which is empty if the dialog was cancelled
+ */
+function promptForText({ title, content, label, value = "", button, isValid }) {
+  const input = createElement("input", { id: "answer", value, autocomplete: "off", spellcheck: "false" });
+  const dialog = createElement("dialog", { "aria-label": title });
+  const form = createElement("form", "stack", createElement("h2", {}, title), ...content,
+    createElement("div", "stack compact", createElement("label", { for: "answer" }, label), input),
+    createElement("div", "row", button, createButton("Cancel", "", () => dialog.close())));
+  const validateInput = () => (button.disabled = !isValid(input.value.trim()));
+  input.addEventListener("input", validateInput);
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    dialog.close(input.value.trim());
+  });
+  validateInput();
+  dialog.append(form);
+  document.body.append(dialog);
+  dialog.showModal();
+  input.select();
+  return new Promise((resolve) => dialog.addEventListener("close", () => {
+    dialog.remove();
+    resolve(dialog.returnValue);
+  }));
+}
+
+/** @type {(name: string, commit: Receipt) => Promise<string>} */
+export function promptForForkName(name, commit) {
+  return promptForText({
+    title: `Fork ${name}`,
+    content: [createElement("p", {}, `The new tenant starts at this commit. ${name} does not change.`), createFields(describeCommit(commit))],
+    label: "Name of the new tenant (letters, digits, . _ -)",
+    value: `${name.slice(0, 100)}-at-${commit.txid}`,
+    button: createElement("button", "primary", "Create fork"),
+    isValid: (text) => /^[A-Za-z0-9][\w.-]{0,127}$/.test(text),
+  });
+}
+
+/** @type {(name: string, commit: Receipt, laterCommitCount: number) => Promise<boolean>} */
+export async function confirmRestore(name, commit, laterCommitCount) {
+  return Boolean(await promptForText({
+    title: `Restore ${name} in place?`,
+    content: [
+      createNotice("warning", `This reverts ${formatQuantity(laterCommitCount, "later commit")} in the live database`,
+        "Commits made before the restore finishes are reverted too. All of them stay in the backup, so you can undo the restore."),
+      createFields(describeCommit(commit)),
+    ],
+    label: `Type “${name}” to confirm`,
+    button: createElement("button", "primary bad", "Restore in place"),
+    isValid: (text) => text === name,
+  }));
+}

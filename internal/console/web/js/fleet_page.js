@@ -1,0 +1,74 @@
+// The overview of all nodes and tenants.
+/** @import { Fleet, TenantStatus } from "./types.js" */
+import { callApi, getServerTime } from "./api.js";
+import { createCard, createErrorNotice, createNotice, createStatistic, createTable, createTenantLink } from "./components.js";
+import { createElement, patchChildren } from "./dom.js";
+import { formatBytes, formatCount, formatDuration, formatQuantity } from "./format.js";
+import { createLagHistogram, getLagTone, lagTargetSeconds } from "./lag.js";
+import { classifyNode, createNodeTable } from "./node_table.js";
+import { pollWhileVisible } from "./tasks.js";
+import { formatTime } from "./zone.js";
+
+const refreshPeriod = 10_000;
+
+/** @type {(title: string, caption: string, tenants: TenantStatus[], emptyText: string) => HTMLElement} */
+function createTenantCard(title, caption, tenants, emptyText) {
+  return createCard(title, tenants.length > 0 && createElement("span", "muted", caption), createTable(tenants, emptyText, [
+    { title: "Tenant", render: (tenant) => createTenantLink(tenant.name) },
+    { title: "Node", render: (tenant) => tenant.owner },
+    { title: "Size", numeric: true, render: (tenant) => formatBytes(tenant.size_bytes) },
+    { title: "Lag", numeric: true, render: (tenant) => formatDuration(tenant.lag_seconds) },
+  ]));
+}
+
+/** @param {Fleet} fleet */
+function createSummary(fleet) {
+  const unreachableCount = fleet.nodes.filter((node) => node.error).length;
+  const healthyCount = fleet.nodes.filter((node) => classifyNode(node).tone === "good").length;
+  const laggingCount = fleet.lag.reduce((sum, bucket) => sum + (getLagTone(bucket.max_seconds ?? Infinity) ? bucket.tenant_count : 0), 0);
+  return [
+    unreachableCount > 0 && createNotice("warning", `${formatQuantity(unreachableCount, "node")} did not answer`,
+      "The figures below omit the tenants of unreachable nodes."),
+    createElement("div", "statistics",
+      createStatistic("Tenants", formatCount(fleet.tenant_count), `${formatBytes(fleet.size_bytes)} in total`),
+      createStatistic("Lagging", formatCount(laggingCount), `backup more than ${lagTargetSeconds} s behind`, laggingCount > 0 && "warning"),
+      createStatistic("Unprotected", formatCount(fleet.unprotected_count), "backup under repair", fleet.unprotected_count > 0 && "bad"),
+      createStatistic("Healthy nodes", formatCount(healthyCount), `of ${formatCount(fleet.nodes.length)}`, healthyCount < fleet.nodes.length && "warning")),
+    fleet.tenant_count === 0
+      ? createCard("Backup lag", null, createElement("p", "empty", "No tenants. Create one with ", createElement("code", {}, "bilberry tenant create NAME")))
+      : createCard("Backup lag", createElement("span", "muted", "Tenants by the age of their oldest commit that is not backed up · logarithmic scale"),
+        createLagHistogram(fleet.lag)),
+    createElement("div", "columns",
+      createTenantCard("Highest lag", `Top ${fleet.worst.length}`, fleet.worst, "No tenant has a commit waiting for backup."),
+      createTenantCard("Unprotected tenants", `${fleet.unprotected.length} of ${formatCount(fleet.unprotected_count)}`,
+        fleet.unprotected, "No backup is under repair.")),
+  ];
+}
+
+/** @param {AbortSignal} signal aborts when the page is left */
+export function createFleetPage(signal) {
+  const updateTime = createElement("span", "muted", "Loading…");
+  const errorSlot = createElement("div", "stack");
+  const summary = createElement("div", "stack");
+  const nodeTable = createNodeTable();
+  nodeTable.element.hidden = true;
+
+  async function refreshFleet() {
+    try {
+      /** @type {Fleet} */
+      const fleet = await callApi("v1/fleet", { signal });
+      patchChildren(errorSlot);
+      patchChildren(summary, ...createSummary(fleet));
+      nodeTable.setNodes(fleet.nodes);
+      nodeTable.element.hidden = false;
+      updateTime.textContent = `Updated ${formatTime(getServerTime())}`;
+    } catch (error) {
+      patchChildren(errorSlot, createErrorNotice("Cannot update the fleet; retrying", error));
+    }
+  }
+
+  addEventListener("zonechange", refreshFleet, { signal });
+  pollWhileVisible(refreshPeriod, signal, refreshFleet);
+  return createElement("div", "stack",
+    createElement("div", "row spread", createElement("h1", {}, "Fleet"), updateTime), errorSlot, summary, nodeTable.element);
+}

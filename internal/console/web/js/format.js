@@ -1,0 +1,35 @@
+// Text forms of quantities and errors.
+
+const countFormat = new Intl.NumberFormat("en-US");
+
+/** @param {number} count */
+export function formatCount(count) {
+  return countFormat.format(count);
+}
+
+/** @type {(count: number, noun: string) => string} */
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** @param {number} byteCount */
+export function formatBytes(byteCount) {
+  const units = ["B", "kB", "MB", "GB", "TB", "PB", "EB"];
+  const exponent = Math.floor(Math.log10(Math.max(byteCount, 1)) / 3);
+  return `${Number((byteCount / 1000 ** exponent).toPrecision(3))} ${units[exponent]}`;
+}
+
+/** @param {number} seconds */
+export function formatDuration(seconds) {
+  if (seconds < 10) return `${Number(seconds.toFixed(2))} s`;
+  if (seconds < 120) return `${Math.round(seconds)} s`;
+  if (seconds < 2 * 3600) return `${Math.round(seconds / 60)} min`;
+  if (seconds < 2 * 86400) return `${Math.round(seconds / 3600)} h`;
+  return `${Math.round(seconds / 86400)} days`;
+}
+
+/** @param {unknown} error */
+export function formatError(error) {
+  const message = error instanceof Error ? error.message : String(error);
+  return `${message.charAt(0).toUpperCase()}${message.slice(1).replace(/\.$/, "")}.`;
+}

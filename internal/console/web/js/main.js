@@ -1,0 +1,49 @@
+// The page frame, and routing by the URL fragment.
+import { callApi, hasErrorCode } from "./api.js";
+import { createButton, createErrorNotice } from "./components.js";
+import { createElement, setChildren } from "./dom.js";
+import { createFleetPage } from "./fleet_page.js";
+import { createLoginForm } from "./login.js";
+import { createSearch } from "./search.js";
+import { createTenantPage } from "./tenant_page.js";
+import { createZoneSelect } from "./zone.js";
+
+const main = createElement("main", { tabindex: "-1" });
+const header = createElement("header", { hidden: "" },
+  createBrand(), createElement("nav", {}, createElement("a", { href: "#" }, "Fleet")),
+  createSearch(), createZoneSelect(), createButton("Sign out", { id: "sign-out" }, signOut));
+let pageController = new AbortController();
+
+function createBrand() {
+  return createElement("div", "brand", createElement("img", { src: "icon.svg", alt: "" }), "Bilberry");
+}
+
+/** @type {(title: string, isSignedIn: boolean, createPage: (signal: AbortSignal) => HTMLElement) => void} */
+function showPage(title, isSignedIn, createPage) {
+  pageController.abort();
+  pageController = new AbortController();
+  document.querySelector("dialog")?.close();
+  document.title = `${title} · Bilberry`;
+  header.hidden = !isSignedIn;
+  setChildren(main, createPage(pageController.signal));
+  scrollTo(0, 0);
+  (document.getElementById("token") ?? main).focus({ preventScroll: true });
+}
+
+function showRoute() {
+  const name = new URLSearchParams(location.hash.slice(1)).get("tenant");
+  showPage(name || "Fleet", true, (signal) => (name ? createTenantPage(name, signal) : createFleetPage(signal)));
+}
+
+function showLogin() {
+  showPage("Sign in", false, () => createLoginForm(createBrand(), showRoute));
+}
+
+function signOut() {
+  callApi("session", { method: "DELETE" }).then(showLogin, (error) => main.prepend(createErrorNotice("You are still signed in", error)));
+}
+
+document.body.append(header, main);
+addEventListener("hashchange", showRoute);
+addEventListener("sessionend", showLogin);
+callApi("session").then(showRoute, (error) => hasErrorCode(error, "unauthorized") || showRoute());

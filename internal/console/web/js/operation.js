@@ -1,0 +1,42 @@
+// Starts and follows a tenant's asynchronous operation. The tab remembers the
+// last one, so its progress, receipt and undo button survive a reload.
+/** @import { Operation } from "./types.js" */
+import { ApiError, callApi, getTenantPath, hasErrorCode } from "./api.js";
+import { sleep } from "./tasks.js";
+
+const maxFailedPollCount = 30;
+
+/** @param {Operation} operation */
+function saveOperation(operation) {
+  sessionStorage.setItem(`operation:${operation.tenant}`, JSON.stringify(operation));
+  return operation;
+}
+
+/** @type {(name: string) => Operation | null} */
+export function loadLastOperation(name) {
+  return JSON.parse(sessionStorage.getItem(`operation:${name}`) ?? "null");
+}
+
+/** @type {(name: string, kind: Operation["kind"], body?: object) => Promise<Operation>} */
+export async function startOperation(name, kind, body) {
+  return saveOperation(await callApi(`${getTenantPath(name)}/${kind}`, { method: "POST", body }));
+}
+
+/** @type {(operation: Operation, signal: AbortSignal, onProgress: (operation: Operation) => void) => Promise<Operation>} */
+export async function waitForOperation(operation, signal, onProgress) {
+  for (let failedPollCount = 0; operation.state === "running";) {
+    onProgress(operation);
+    try {
+      operation = saveOperation(await callApi(`v1/operations/${encodeURIComponent(operation.id)}`, { query: { wait: "500ms" }, signal }));
+      failedPollCount = 0;
+    } catch (error) {
+      signal.throwIfAborted();
+      if (hasErrorCode(error, "not_found") || ++failedPollCount === maxFailedPollCount) {
+        throw new ApiError({ code: "outcome_unknown", message: "the node that ran the operation has restarted or does not answer" });
+      }
+      await sleep(1000);
+    }
+  }
+  if (operation.error) throw new ApiError(operation.error);
+  return operation;
+}

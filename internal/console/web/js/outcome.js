@@ -1,0 +1,44 @@
+// The progress, result or failure of an action.
+/** @import { Operation } from "./types.js" */
+import { hasErrorCode } from "./api.js";
+import { createButton, createCard, createErrorNotice, createNotice, createTenantLink } from "./components.js";
+import { createElement } from "./dom.js";
+import { formatBytes, formatError, formatQuantity } from "./format.js";
+import { createReceipt } from "./receipt.js";
+import { formatTime } from "./zone.js";
+
+const maxListedObjectCount = 10;
+const actionLabels = { fork: "Fork", restore: "Restore", verify: "Verification", download: "Download" };
+/** @typedef {keyof typeof actionLabels} ActionKind */
+
+/** @type {(kind: ActionKind, completedBytes?: number, totalBytes?: number) => HTMLElement} */
+export function createProgress(kind, completedBytes = 0, totalBytes = 0) {
+  const title = `${actionLabels[kind]} in progress`;
+  const bar = createElement("progress", { "aria-label": title });
+  if (completedBytes < totalBytes) bar.value = completedBytes / totalBytes;
+  return createCard(title, totalBytes > 0 && `${formatBytes(completedBytes)} of ${formatBytes(totalBytes)}`, bar,
+    createElement("p", "muted", kind === "download"
+      ? "The node restores and verifies the file first. Keep this tab open until the download starts."
+      : "It continues if you leave this page."));
+}
+
+/** @type {(kind: ActionKind, error: unknown) => HTMLElement} */
+export function createFailure(kind, error) {
+  if (!hasErrorCode(error, "outcome_unknown")) return createErrorNotice(`${actionLabels[kind]} failed`, error);
+  return createNotice("warning", `${actionLabels[kind]} may or may not have completed`, formatError(error),
+    "Before you repeat it, check the generations below or search for the fork.");
+}
+
+/** @type {(operation: Operation, onUndo: (txid: number) => void) => HTMLElement} */
+export function createResult({ tenant, result, finished_at: finishedAt }, onUndo) {
+  if ("ok" in result) {
+    if (result.ok) return createNotice("good", "Verification found no new damage", `It finished at ${formatTime(finishedAt)}.`);
+    return createNotice("bad", `Verification found ${formatQuantity(result.damaged.length, "damaged object")}`,
+      ...result.damaged.slice(0, maxListedObjectCount).map((object) => formatError(object.message)));
+  }
+  const details = { Tenant: tenant, Finished: formatTime(finishedAt) };
+  const undoTxid = result.undo_txid;
+  if (undoTxid === undefined) return createReceipt("Fork created", { "New tenant": createTenantLink(result.name), ...details }, result.receipt);
+  return createReceipt("Restored in place", { ...details, "To undo": `restore txid ${undoTxid}` }, result.receipt,
+    createButton("Undo restore…", { id: "undo" }, () => onUndo(undoTxid)));
+}

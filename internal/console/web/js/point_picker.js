@@ -1,0 +1,121 @@
+// The time field, and the preview of the commit that its text resolves to.
+/** @import { Receipt, TenantStatus } from "./types.js" */
+import { containsTime } from "./activity.js";
+import { ApiError, callApi, resolvePoint } from "./api.js";
+import { createButton, createErrorNotice, createFields } from "./components.js";
+import { createElement, setChildren } from "./dom.js";
+import { describeCommit } from "./receipt.js";
+import { LatestTask } from "./tasks.js";
+import { formatPreciseTime, formatTime, getZone } from "./zone.js";
+
+const typingDelay = 300;
+/** @type {Record<string, string>} */
+const errorTitles = {
+  invalid_request: "This is not a valid point in time",
+  point_expired: "This point is older than the retained history",
+  not_backed_up: "This point is not in the backup yet",
+  point_lost: "This point is lost",
+};
+
+/**
+ * A lost point may still resolve, because its metadata can outlive its data.
+ * @type {(status: TenantStatus, point: {txid?: number, time?: number}) => void}
+ */
+function refuseLostPoint(status, { txid = NaN, time = NaN }) {
+  const lost = status.lost.find((range) => containsTime(range, time) || (range.from_txid <= txid && txid <= range.to_txid));
+  if (!lost) return;
+  const earlier = status.restorable.findLast((range) => range.to_txid < lost.from_txid);
+  const later = status.restorable.find((range) => range.from_txid > lost.to_txid);
+  const sentences = [
+    "A backup object that it needs is missing or corrupt.",
+    earlier && `The nearest earlier point is “txid ${earlier.to_txid}”, current until ${formatPreciseTime(earlier.to_time)}.`,
+    later && `The nearest later point is “txid ${later.from_txid}”, at ${formatPreciseTime(later.from_time)}.`,
+  ];
+  throw new ApiError({ code: "point_lost", message: sentences.filter(Boolean).join(" ") });
+}
+
+/**
+ * @param {string} name
+ * @param {(commit?: Receipt, time?: number) => void} onChange commit is set only while the preview shows it
+ */
+export function createPointPicker(name, onChange) {
+  const input = createElement("input", {
+    id: "point", placeholder: "yesterday 14:03:07", autocomplete: "off", spellcheck: "false", maxlength: "100", "aria-describedby": "zone-hint",
+  });
+  const zoneName = createElement("strong", {});
+  const preview = createElement("div", { class: "stack compact preview", "aria-live": "polite" });
+  const task = new LatestTask();
+  /** @type {TenantStatus} */
+  let status;
+
+  /** @type {(commit: Receipt, time?: number) => void} */
+  function showCommit(commit, time) {
+    const previous = createButton("← Previous commit", { class: "small", id: "previous-commit" }, () => selectText(`txid ${commit.txid - 1}`));
+    const next = createButton("Next commit →", { class: "small", id: "next-commit" }, () => selectText(`txid ${commit.txid + 1}`));
+    previous.disabled = commit.txid <= status.restorable[0]?.from_txid;
+    next.disabled = commit.txid >= status.commit_txid;
+    setChildren(preview,
+      createElement("h3", {}, time === undefined ? "Selected commit" : `Last commit at or before ${formatPreciseTime(time)}`),
+      createFields(describeCommit(commit)), createElement("div", "row", previous, next));
+    onChange(commit, time ?? Date.parse(commit.timestamp));
+  }
+
+  /** @type {(text: string, signal: AbortSignal) => Promise<void>} */
+  async function resolveText(text, signal) {
+    const txid = /^txid *(\d+)$/i.exec(text)?.[1];
+    /** @type {Record<string, string>} */
+    const point = txid ? { txid } : await callApi("time", { query: { text, zone: getZone() }, signal });
+    const time = txid ? undefined : Date.parse(point.timestamp);
+    onChange(undefined, time);
+    refuseLostPoint(status, { txid: Number(txid), time });
+    const commit = await resolvePoint(name, point, signal);
+    refuseLostPoint(status, commit);
+    showCommit(commit, time);
+  }
+
+  /** @type {(delay: number, cursorTime?: number) => Promise<void>} */
+  async function updatePreview(delay, cursorTime) {
+    const text = input.value.trim();
+    task.abort();
+    onChange(undefined, cursorTime);
+    setChildren(preview, createElement("p", "empty", text ? "Finding the commit…" : "Type a time or click the timeline to see its commit."));
+    if (!text) return;
+    await task.run(delay, (signal) => resolveText(text, signal), (error) =>
+      setChildren(preview, createErrorNotice((error instanceof ApiError && errorTitles[error.code]) || "Cannot find the commit", error)));
+  }
+
+  /** @param {string} text */
+  async function selectText(text) {
+    const focusedId = document.activeElement?.id ?? "";
+    input.value = text;
+    await updatePreview(0);
+    if (document.activeElement === document.body) document.getElementById(focusedId)?.focus();
+  }
+
+  function applyZone() {
+    zoneName.textContent = getZone();
+    updatePreview(0);
+  }
+
+  input.addEventListener("input", () => updatePreview(typingDelay));
+  applyZone();
+  return {
+    element: createElement("div", "columns",
+      createElement("div", "stack compact",
+        createElement("label", { for: "point" }, "The database as it was at"), input,
+        createElement("p", { id: "zone-hint" }, "A time without an offset is in ", zoneName, ", the time zone selected above."),
+        createElement("p", "muted", "Also accepted: 2026-03-01 14:03:07 +01:00 · 10m ago · now · txid 1042")),
+      preview),
+    applyZone,
+    focusInput: () => input.focus({ preventScroll: true }),
+    /** @param {TenantStatus} current */
+    setStatus(current) {
+      status = current;
+    },
+    /** @param {number} time */
+    selectTime(time) {
+      input.value = formatTime(time);
+      updatePreview(typingDelay / 2, time);
+    },
+  };
+}

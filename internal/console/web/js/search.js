@@ -1,0 +1,92 @@
+// The combobox that finds tenants by the prefix of their name.
+/** @import { TenantEntry } from "./types.js" */
+import { callApi } from "./api.js";
+import { createBadge, getTenantHash } from "./components.js";
+import { createElement, setChildren } from "./dom.js";
+import { formatError } from "./format.js";
+import { LatestTask } from "./tasks.js";
+
+const maxMatchCount = 8;
+
+/** @type {(prefix: string, signal: AbortSignal) => Promise<TenantEntry[]>} */
+async function findTenants(prefix, signal) {
+  // The cursor sorts directly before every name with prefix: "~" follows all characters of a name.
+  const cursor = `${prefix.slice(0, -1)}${String.fromCharCode(prefix.charCodeAt(prefix.length - 1) - 1)}~`;
+  /** @type {{tenants: TenantEntry[]}} */
+  const page = await callApi("v1/tenants", { query: { cursor, limit: `${maxMatchCount + 1}`, include_deleted: "true" }, signal });
+  return page.tenants.filter((tenant) => tenant.name.startsWith(prefix)).sort((first, second) => (first.name < second.name ? -1 : 1));
+}
+
+export function createSearch() {
+  const input = createElement("input", {
+    id: "search", role: "combobox", placeholder: "Find a tenant by name (press /)", autocomplete: "off", spellcheck: "false",
+    maxlength: "128", "aria-label": "Find a tenant", "aria-controls": "matches", "aria-expanded": "false",
+  });
+  const list = createElement("ul", { id: "matches", role: "listbox", hidden: "" });
+  const task = new LatestTask();
+  /** @type {TenantEntry[]} */
+  let matches = [];
+  let activeIndex = -1;
+
+  /** @type {(tenants: TenantEntry[], message?: string) => void} */
+  function showMatches(tenants, message) {
+    matches = tenants;
+    setChildren(list, ...tenants.map(createOption), message && createElement("li", { class: "muted", role: "status" }, message));
+    list.hidden = list.childElementCount === 0;
+    input.ariaExpanded = String(!list.hidden);
+    activateOption(-1);
+  }
+
+  /** @type {(tenant: TenantEntry, index: number) => HTMLElement} */
+  function createOption(tenant, index) {
+    const option = createElement("li", { id: `match-${index}`, role: "option", class: "row spread" },
+      tenant.name, tenant.deleted_at ? createBadge("neutral", "Deleted") : createElement("span", "muted", tenant.owner));
+    option.addEventListener("pointerdown", () => openTenant(tenant.name));
+    return option;
+  }
+
+  /** @param {number} index -1 selects the typed text */
+  function activateOption(index) {
+    activeIndex = index;
+    matches.forEach((_, optionIndex) => (list.children[optionIndex].ariaSelected = String(optionIndex === index)));
+    input.setAttribute("aria-activedescendant", index < 0 ? "" : `match-${index}`);
+  }
+
+  function closeList() {
+    task.abort();
+    showMatches([]);
+  }
+
+  /** @param {string} name */
+  function openTenant(name) {
+    input.value = "";
+    closeList();
+    location.hash = getTenantHash(name);
+  }
+
+  input.addEventListener("input", () => {
+    const prefix = input.value.trim();
+    if (!prefix) return closeList();
+    activateOption(-1);
+    task.run(150, async (signal) => {
+      const tenants = await findTenants(prefix, signal);
+      if (tenants.length === 0) showMatches([], `No tenant name starts with “${prefix}”. Names are case-sensitive.`);
+      else showMatches(tenants.slice(0, maxMatchCount), tenants.length > maxMatchCount ? "More tenants match. Keep typing." : "");
+    }, (error) => showMatches([], `${formatError(error)} Enter opens the name as typed.`));
+  });
+  input.addEventListener("keydown", (event) => {
+    if (event.key === "ArrowDown") activateOption(Math.min(activeIndex + 1, matches.length - 1));
+    else if (event.key === "ArrowUp") activateOption(Math.max(activeIndex - 1, -1));
+    else if (event.key === "Escape") closeList();
+    else if (event.key === "Enter" && input.value.trim()) openTenant(matches[activeIndex]?.name ?? input.value.trim());
+    else return;
+    event.preventDefault();
+  });
+  input.addEventListener("blur", closeList);
+  addEventListener("keydown", (event) => {
+    if (event.key !== "/" || document.activeElement?.matches("input, select")) return;
+    event.preventDefault();
+    input.focus();
+  });
+  return createElement("div", { class: "search", role: "search" }, input, list);
+}

@@ -1,0 +1,80 @@
+// The read-only parts of the tenant page.
+/** @import { Generation, TenantStatus, TxidRange } from "./types.js" */
+import { getServerTime } from "./api.js";
+import { createBadge, createCard, createNotice, createStatistic, createTable, createTenantLink } from "./components.js";
+import { createElement } from "./dom.js";
+import { formatBytes, formatDuration } from "./format.js";
+import { getLagTone } from "./lag.js";
+import { formatTime } from "./zone.js";
+
+/** @type {Record<string, string>} */
+const reasonLabels = {
+  create: "Created", import: "Imported", fork: "Forked", restore: "Restored in place", repair: "Repaired after damage",
+  snapshot: "Requested snapshot", replay_cost: "Automatic snapshot", retention: "Retention snapshot",
+};
+
+/** @param {Generation} generation */
+export function describeReason(generation) {
+  return reasonLabels[generation.reason] ?? generation.reason;
+}
+
+/** @param {TxidRange} range */
+function describeRange(range) {
+  return `${formatTime(range.from_time)} to ${formatTime(range.to_time)} (transactions ${range.from_txid} to ${range.to_txid})`;
+}
+
+/** @type {(label: string, time: string | null | undefined, absentText: string) => HTMLElement} */
+function createAgeStatistic(label, time, absentText) {
+  if (!time) return createStatistic(label, "None", absentText);
+  const ageSeconds = Math.max(1, Math.round((getServerTime() - Date.parse(time)) / 1000));
+  return createStatistic(label, `${formatDuration(ageSeconds)} ago`, formatTime(time));
+}
+
+/** @param {TenantStatus} status */
+function createStateBadge(status) {
+  if (status.deleted_at) return createBadge("neutral", "Deleted");
+  if (!status.protected) return createBadge("bad", "Unprotected");
+  const lagTone = getLagTone(status.lag_seconds);
+  return lagTone ? createBadge(lagTone, "Lagging") : createBadge("good", "Protected");
+}
+
+/** @param {TenantStatus} status */
+export function createTenantSummary(status) {
+  return [
+    createElement("div", "row spread",
+      createElement("div", "row", createElement("h1", {}, status.name), createStateBadge(status)),
+      createElement("span", "muted", "Tenant ID ", createElement("code", {}, status.id))),
+    createElement("div", "statistics",
+      createStatistic("Backup", status.lag_seconds > 0 ? `${formatDuration(status.lag_seconds)} behind` : "Up to date",
+        `transaction ${status.backup_txid} of ${status.commit_txid}`, getLagTone(status.lag_seconds)),
+      createAgeStatistic("Oldest restorable point", status.restorable[0]?.from_time, "nothing is restorable"),
+      createAgeStatistic("Last successful verification", status.verified_at, "not verified yet"),
+      createStatistic("Database size", formatBytes(status.size_bytes), `on ${status.owner}`)),
+    status.deleted_at && createNotice("neutral", `Deleted at ${formatTime(status.deleted_at)}`,
+      "The backup stays restorable until retention ends. A restore in place undeletes the tenant."),
+    !status.protected && createNotice("bad", "The backup is damaged and under repair",
+      `Transactions after ${status.backup_txid} may not be restorable until a new snapshot is uploaded.`),
+    status.lost.length > 0 && createNotice("warning", "Part of the history is lost and cannot be restored", ...status.lost.map(describeRange)),
+  ];
+}
+
+/** @param {Generation} generation */
+function createReasonCell(generation) {
+  const source = generation.reason === "fork" && generation.parent;
+  return createElement("span", {}, describeReason(generation),
+    ...(source ? [" from ", createTenantLink(source.tenant), ` at transaction ${source.txid}`] : []));
+}
+
+/** @param {Generation[]} generations oldest first */
+export function createGenerationCard(generations) {
+  return createCard("Generations", createElement("span", "muted", "Each is a snapshot and the commits after it"),
+    createTable(generations.toReversed(), "No generation is loaded.", [
+      { title: "Started", render: (generation) => formatTime(generation.created_at) },
+      { title: "Reason", render: createReasonCell },
+      { title: "Base transaction", numeric: true, render: (generation) => String(generation.base_txid) },
+      { title: "Snapshot", numeric: true, render: (generation) =>
+        generation.snapshot_pending ? createBadge("neutral", "Uploading") : formatBytes(generation.snapshot_bytes) },
+      { title: "Compacted log", numeric: true, render: (generation) =>
+        formatBytes(generation.segments.reduce((sum, segment) => sum + segment.size_bytes, 0)) },
+    ]));
+}

@@ -1,0 +1,164 @@
+// The interactive timeline: its visible interval, and pointer and keyboard input.
+/** @import { Bucket, Generation, Interval, TenantStatus } from "./types.js" */
+import { loadActivity } from "./activity.js";
+import { getServerTime } from "./api.js";
+import { createButton, createCard } from "./components.js";
+import { createElement, patchChildren } from "./dom.js";
+import { formatError } from "./format.js";
+import { LatestTask } from "./tasks.js";
+import { createActivityMarks, createCaption, createHistoryMarks, createLegend, createMark, createTicks, createTooltip } from "./timeline_marks.js";
+import { formatTime } from "./zone.js";
+
+const hour = 3600_000;
+const presetDurations = { "1 hour": hour, "24 hours": 24 * hour, "7 days": 168 * hour, All: Infinity };
+const minViewDuration = 2000;
+const minDragPixels = 6;
+/** @type {Record<string, number>} */
+const keySteps = { ArrowLeft: -1000, ArrowRight: 1000, PageDown: -60_000, PageUp: 60_000, Home: -Infinity, End: Infinity };
+
+export class Timeline {
+  #activityLayer = createElement("div", "layer");
+  #historyLayer = createElement("div", "layer");
+  #cursorLayer = createElement("div", "layer overlay");
+  #hoverLayer = createElement("div", "layer overlay");
+  #axis = createElement("div", "axis");
+  #plot = createElement("div", { class: "timeline", tabindex: "0", role: "slider", "aria-label": "Point in time" },
+    this.#activityLayer, this.#historyLayer, this.#cursorLayer, this.#hoverLayer);
+  #presets = Object.entries(presetDurations).map(([label, duration]) =>
+    ({ duration, button: createButton(label, "small", () => this.#showRecent(duration)) }));
+  #activityTask = new LatestTask();
+  /** @type {Interval} */
+  #view = { start: 0, end: 1 };
+  /** @type {number | undefined} the duration of the selected preset */
+  #presetDuration = Infinity;
+  /** @type {TenantStatus | undefined} */
+  #status;
+  /** @type {Generation[]} */
+  #generations = [];
+  /** @type {Bucket[]} */
+  #buckets = [];
+  /** @type {number | undefined} */
+  #cursorTime;
+  /** @type {number | undefined} */
+  #dragStartX;
+  #onSelect;
+
+  /**
+   * @param {AbortSignal} signal aborts when the page is left
+   * @param {(time: number) => void} onSelect receives a whole second
+   */
+  constructor(signal, onSelect) {
+    this.#onSelect = onSelect;
+    this.element = createCard("Timeline", createElement("div", "row", ...this.#presets.map((preset) => preset.button)),
+      createElement("div", "stack compact", this.#plot, this.#axis, createLegend()));
+    signal.addEventListener("abort", () => this.#activityTask.abort());
+    this.#plot.addEventListener("pointerdown", (event) => {
+      if (event.button !== 0) return;
+      this.#dragStartX = event.clientX;
+      this.#plot.setPointerCapture(event.pointerId);
+    });
+    this.#plot.addEventListener("pointermove", (event) => this.#showHover(event.clientX));
+    this.#plot.addEventListener("pointerup", (event) => this.#finishDrag(event.clientX));
+    this.#plot.addEventListener("pointerleave", () => this.#clearHover());
+    this.#plot.addEventListener("keydown", (event) => {
+      if (!(event.key in keySteps)) return;
+      event.preventDefault();
+      this.#selectTime((this.#cursorTime ?? this.#view.end) + keySteps[event.key]);
+    });
+  }
+
+  /**
+   * The view advances only with a new generation, so that it does not move under the pointer.
+   * @param {TenantStatus} status
+   * @param {Generation[]} generations
+   */
+  setHistory(status, generations) {
+    const isNewGeneration = status.generation !== this.#status?.generation;
+    this.#status = status;
+    this.#generations = generations;
+    if (isNewGeneration && this.#presetDuration) this.#showRecent(this.#presetDuration);
+    else this.#drawHistory(status);
+  }
+
+  /** @param {number | undefined} time */
+  setCursor(time) {
+    this.#cursorTime = time;
+    patchChildren(this.#cursorLayer, time !== undefined && createMark(this.#view, "cursor", time));
+    Object.assign(this.#plot, {
+      ariaValueMin: this.#view.start, ariaValueMax: this.#view.end, ariaValueNow: time ?? this.#view.end,
+      ariaValueText: time === undefined ? "No time selected" : formatTime(time),
+    });
+  }
+
+  /** @param {TenantStatus} status */
+  #drawHistory(status) {
+    patchChildren(this.#historyLayer, ...createHistoryMarks(this.#view, status, this.#generations));
+    patchChildren(this.#axis, ...createTicks(this.#view));
+    this.setCursor(this.#cursorTime);
+  }
+
+  /** @param {number} duration Infinity shows the whole history */
+  #showRecent(duration) {
+    if (!this.#status) return;
+    const { restorable, lost, backup_time: backupTime } = this.#status;
+    const end = Math.max(getServerTime(), Date.parse(backupTime) + 1);
+    const oldest = Math.min(end, ...[...restorable, ...lost].map((range) => Date.parse(range.from_time)));
+    this.#showInterval({ start: duration === Infinity ? oldest : end - duration, end }, duration);
+  }
+
+  /**
+   * @param {Interval} interval
+   * @param {number} [presetDuration]
+   */
+  #showInterval({ start, end }, presetDuration) {
+    const status = this.#status;
+    if (!status) return;
+    this.#view = { start: Math.min(start, end - minViewDuration), end };
+    this.#presetDuration = presetDuration;
+    this.#buckets = [];
+    this.#presets.forEach(({ button, duration }) => (button.ariaPressed = String(duration === presetDuration)));
+    this.#drawHistory(status);
+    patchChildren(this.#activityLayer, createCaption("Counting commits…"));
+    this.#activityTask.run(0, async (signal) => {
+      this.#buckets = await loadActivity(status, this.#view, signal);
+      patchChildren(this.#activityLayer, ...createActivityMarks(this.#view, this.#buckets));
+    }, (error) => patchChildren(this.#activityLayer, createCaption(`Cannot count commits. ${formatError(error)}`)));
+  }
+
+  /** @param {number} clientX */
+  #getTimeAt(clientX) {
+    const { left, width } = this.#plot.getBoundingClientRect();
+    return Math.round(this.#view.start + (this.#view.end - this.#view.start) * Math.min(1, Math.max(0, (clientX - left) / width)));
+  }
+
+  /** @param {number} clientX */
+  #getDraggedInterval(clientX) {
+    const times = [this.#getTimeAt(clientX), this.#getTimeAt(this.#dragStartX ?? clientX)];
+    return { start: Math.min(...times), end: Math.max(...times) };
+  }
+
+  /** @param {number} clientX */
+  #showHover(clientX) {
+    const { start, end } = this.#getDraggedInterval(clientX);
+    patchChildren(this.#hoverLayer, createMark(this.#view, "hover", start, end), createTooltip(this.#view, this.#getTimeAt(clientX), this.#buckets));
+  }
+
+  #clearHover() {
+    this.#dragStartX = undefined;
+    patchChildren(this.#hoverLayer);
+  }
+
+  /** @param {number} clientX */
+  #finishDrag(clientX) {
+    if (this.#dragStartX === undefined) return;
+    if (Math.abs(clientX - this.#dragStartX) < minDragPixels) this.#selectTime(this.#getTimeAt(clientX));
+    else this.#showInterval(this.#getDraggedInterval(clientX));
+    this.#clearHover();
+  }
+
+  /** @param {number} time is rounded to the nearest whole second in the view */
+  #selectTime(time) {
+    const second = Math.max(Math.ceil((this.#view.start + 1) / 1000), Math.round(time / 1000));
+    this.#onSelect(1000 * Math.min(second, Math.floor(this.#view.end / 1000)));
+  }
+}
