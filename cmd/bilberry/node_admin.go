@@ -76,7 +76,7 @@ func newNodeDrainCommand() *cobra.Command {
 	return bindClusterAction(&cobra.Command{
 		Use:     "drain NODE",
 		Short:   "Move every tenant off a node",
-		Example: "  bilberry node drain node3",
+		Example: "  bilberry node drain node-3",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
 		result, err := cluster.DrainNode(ctx, arguments[0])
@@ -92,7 +92,7 @@ func newNodeAcceptLossCommand() *cobra.Command {
 
 Acknowledged writes that reached neither the store nor the remaining copy are lost
 for good. If one of the missing disks can return, wait for it instead.`,
-		Example: "  bilberry node accept-loss node3 --dry-run\n  bilberry node accept-loss node3 --force",
+		Example: "  bilberry node accept-loss node-3 --dry-run\n  bilberry node accept-loss node-3 --force",
 		Args:    cobra.ExactArgs(1),
 	}
 	command.Flags().Bool("dry-run", false, "only show what is at risk")

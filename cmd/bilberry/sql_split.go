@@ -14,13 +14,15 @@ var (
 
 // splitStatements splits script at the semicolons that end a statement, by the rule of
 // sqlite3_complete. Invalid text is kept for SQLite to report. isComplete is false if
-// the last statement has no such semicolon.
+// the last statement has no such semicolon, or a comment is open.
 func splitStatements(script string) (statements []string, isComplete bool) {
 	var tokens []string
-	start := 0
+	start, isInsideComment := 0, false
 	for _, span := range sqlTokenPattern.FindAllStringIndex(script, -1) {
 		switch token := script[span[0]:span[1]]; {
-		case strings.HasPrefix(token, "--") || strings.HasPrefix(token, "/*") || (token == ";" && len(tokens) == 0):
+		case strings.HasPrefix(token, "/*"):
+			isInsideComment = !strings.HasSuffix(token[2:], "*/")
+		case strings.HasPrefix(token, "--") || (token == ";" && len(tokens) == 0):
 		case token == ";" && !isInsideTrigger(tokens):
 			statements, tokens = append(statements, script[start:span[0]]), tokens[:0]
 		default:
@@ -33,7 +35,7 @@ func splitStatements(script string) (statements []string, isComplete bool) {
 	if len(tokens) > 0 {
 		return append(statements, script[start:]), false
 	}
-	return statements, true
+	return statements, !isInsideComment
 }
 
 // isInsideTrigger reports whether tokens start a CREATE TRIGGER statement and lack its final "; END".

@@ -63,7 +63,7 @@ func newTenantMoveCommand() *cobra.Command {
 	return bindClusterAction(&cobra.Command{
 		Use:     "move TENANT NODE",
 		Short:   "Move a tenant to another node",
-		Example: "  bilberry tenant move shop node2",
+		Example: "  bilberry tenant move shop node-2",
 		Args:    cobra.ExactArgs(2),
 	}, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
 		status, err := cluster.MoveTenant(ctx, arguments[0], arguments[1])

@@ -35,6 +35,11 @@ type bodyReader struct {
 	ended chan struct{}
 }
 
+// bodyError marks a fault of the client's body, as opposed to the connection to a peer.
+type bodyError struct{ error }
+
+func (e bodyError) Unwrap() error { return e.error }
+
 func (r *bodyReader) Read(buffer []byte) (int, error) {
 	if r.err != nil {
 		return 0, r.err
@@ -46,9 +51,9 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	r.byteCount += int64(byteCount)
 	switch {
 	case r.byteCount > r.limit:
-		err = newTooLargeError(r.limit)
+		err = bodyError{newTooLargeError(r.limit)}
 	case err != nil && !errors.Is(err, io.EOF):
-		err = failure.Errorf(failure.InvalidRequest, "read the request body after %d bytes: %w", r.byteCount, err)
+		err = bodyError{failure.Errorf(failure.InvalidRequest, "read the request body after %d bytes: %s", r.byteCount, err.Error())}
 	}
 	if r.err = err; err != nil && r.ended != nil {
 		close(r.ended)

@@ -80,10 +80,11 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	h.mux.ServeHTTP(writer, request)
 }
 
-// Close cancels the running operations and closes the open SQL streams.
+// Close closes the open SQL streams, cancels the running operations and waits for them.
 func (h *Handler) Close() {
 	h.endLifetime()
 	h.sqlServer.Close()
+	h.operations.awaitOperations()
 }
 
 func (h *Handler) registerRoutes() {

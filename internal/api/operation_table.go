@@ -3,6 +3,8 @@ package api
 import (
 	"crypto/rand"
 	"encoding/json"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -99,5 +101,15 @@ func (t *operationTable) finishOperation(finished *operation, result json.RawMes
 	if len(t.finishedIDs) > maxFinishedOperations {
 		delete(t.operations, t.finishedIDs[0])
 		t.finishedIDs = t.finishedIDs[1:]
+	}
+}
+
+// awaitOperations returns once the operations that are now running have finished.
+func (t *operationTable) awaitOperations() {
+	t.mutex.Lock()
+	operations := slices.Collect(maps.Values(t.operations))
+	t.mutex.Unlock()
+	for _, awaited := range operations {
+		<-awaited.done
 	}
 }

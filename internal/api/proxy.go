@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"sync"
@@ -33,6 +34,9 @@ func (h *Handler) forwardCall(c *call, nodeURL string) error {
 		return err
 	}
 	response, err := client.SendRequest(h.peers, request)
+	if incomplete, ok := errors.AsType[bodyError](err); ok {
+		return incomplete // The peer received an incomplete body, so the request had no effect.
+	}
 	if err != nil {
 		return err
 	}

@@ -78,7 +78,7 @@ func Default() Config {
 		SuspectTimeout:     2 * time.Second,
 		FailoverTimeout:    10 * time.Second,
 		LogReplicas:        2,
-		MaxLogBytes:        32 << 30,
+		MaxLogBytes:        8 << 30,
 		MinFreeDiskBytes:   512 << 20,
 		Acknowledge:        AcknowledgeReplica,
 		PackInterval:       250 * time.Millisecond,

@@ -15,7 +15,7 @@ var nodeIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 // Validate reports every invalid setting.
 func (c Config) Validate() error {
-	return errors.Join(c.validateRequired(), c.validateSecrets(), c.validateRanges(), c.validateChoices(), c.validateNetwork())
+	return errors.Join(c.validateRequired(), c.validateStoreURL(), c.validateSecrets(), c.validateRanges(), c.validateChoices(), c.validateNetwork())
 }
 
 func (c Config) validateRequired() error {
@@ -26,12 +26,20 @@ func (c Config) validateRequired() error {
 	if c.DataDir == "" {
 		problems = append(problems, errors.New("data_dir is required"))
 	}
-	if c.StoreURL == "" {
-		problems = append(problems, errors.New("store_url is required, for example s3://bucket/prefix"))
-	} else if parsed, err := url.Parse(c.StoreURL); err != nil || parsed.User != nil {
-		problems = append(problems, errors.New("store_url must be a URL without credentials, for example s3://bucket/prefix"))
-	}
 	return errors.Join(problems...)
+}
+
+func (c Config) validateStoreURL() error {
+	parsed, err := url.Parse(c.StoreURL)
+	if err != nil || parsed.Host == "" || parsed.User != nil {
+		return errors.New("store_url must be a URL without credentials, for example s3://bucket/prefix")
+	}
+	for _, text := range parsed.Query()["endpoint"] {
+		if endpoint, err := url.Parse(text); err == nil && endpoint.Scheme == "http" && !c.AllowPlaintext && !IsLoopback(endpoint.Hostname()) {
+			return fmt.Errorf("the endpoint %s of store_url is not loopback: use https, or set allow_plaintext: true", endpoint.Redacted())
+		}
+	}
+	return nil
 }
 
 func (c Config) validateSecrets() error {

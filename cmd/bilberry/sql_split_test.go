@@ -1,0 +1,31 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestSplitStatements(t *testing.T) {
+	const trigger = "CREATE TEMP TRIGGER a AFTER INSERT ON t BEGIN SELECT CASE 1 WHEN 1 THEN 2 END; DELETE FROM u; -- x\nend"
+	for _, test := range []struct {
+		script     string
+		expected   []string
+		isComplete bool
+	}{
+		{"\ufeffSELECT 1;\r\n;SELECT 2; -- a;b", []string{"SELECT 1", "SELECT 2"}, true},
+		{"SELECT 'a'';', \"b;\", `c;`, [d;] /* ; */;", []string{"SELECT 'a'';', \"b;\", `c;`, [d;] /* ; */"}, true},
+		{"BEGIN; " + trigger + "; END;", []string{"BEGIN", trigger, "END"}, true},
+		{"SELECT 1; SELECT 'a;", []string{"SELECT 1", "SELECT 'a;"}, false},
+		{"CREATE TRIGGER a BEGIN SELECT 1;", []string{"CREATE TRIGGER a BEGIN SELECT 1;"}, false},
+		{"/* DELETE FROM t;\n", nil, false},
+	} {
+		statements, isComplete := splitStatements(test.script)
+		assert.Equal(t, test.expected, statements)
+		assert.Equal(t, test.isComplete, isComplete, test.script)
+	}
+}
+
+func TestStoredControlCharactersAreQuoted(t *testing.T) {
+	assert.Equal(t, `"\x1b[2J"`, formatSQLValue("\x1b[2J"))
+}

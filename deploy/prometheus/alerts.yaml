@@ -1,0 +1,87 @@
+# Prometheus alert rules. They expect every node to be scraped under the job name "bilberry".
+groups:
+  - name: bilberry
+    rules:
+      - alert: BilberryNodeDown
+        expr: up{job="bilberry"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+          runbook: docs/runbook.md#bilberrynodedown
+      - alert: BilberryNodeNotReady
+        expr: bilberry_ready == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is running but does not serve requests."
+          runbook: docs/runbook.md#bilberrynodenotready
+      - alert: BilberryStoreUnavailable
+        expr: bilberry_store_available == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach the object store."
+          runbook: docs/runbook.md#bilberrystoreunavailable
+      - alert: BilberryFleetLagHigh
+        expr: sum by (job) (bilberry_tenants_lagging{over_seconds="2"}) / sum by (job) (bilberry_tenants) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 1% of tenants have a backup lag above 2 s."
+          runbook: docs/runbook.md#bilberryfleetlaghigh
+      - alert: BilberryBackupStalled
+        expr: bilberry_backup_lag_max_seconds > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A tenant on {{ $labels.instance }} has a backup lag above 60 s."
+          runbook: docs/runbook.md#bilberrybackupstalled
+      - alert: BilberrySnapshotStalled
+        expr: bilberry_snapshot_pending_max_seconds > 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A snapshot on {{ $labels.instance }} has been pending for over an hour."
+          runbook: docs/runbook.md#bilberrysnapshotstalled
+      - alert: BilberryVerificationOverdue
+        expr: bilberry_tenants_verification_overdue > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Tenants on {{ $labels.instance }} have not been verified for twice verify_interval."
+          runbook: docs/runbook.md#bilberryverificationoverdue
+      - alert: BilberryVerificationFailed
+        expr: increase(bilberry_verification_failures_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Verification on {{ $labels.instance }} found a missing or corrupt object."
+          runbook: docs/runbook.md#bilberryverificationfailed
+      - alert: BilberryTenantUnprotected
+        expr: bilberry_tenants_unprotected > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "A tenant on {{ $labels.instance }} has a broken chain that is not repaired."
+          runbook: docs/runbook.md#bilberrytenantunprotected
+      - alert: BilberryLogSpaceLow
+        expr: bilberry_log_bytes / bilberry_log_limit_bytes > 0.6
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The log of {{ $labels.instance }} exceeds 60% of max_log_bytes."
+          runbook: docs/runbook.md#bilberrylogspacelow
+      - alert: BilberryDiskSpaceLow
+        expr: bilberry_disk_free_bytes < bilberry_log_limit_bytes - bilberry_log_bytes
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} cannot hold a log of max_log_bytes."
+          runbook: docs/runbook.md#bilberrydiskspacelow
+      - alert: BilberryReplicaMissing
+        expr: bilberry_log_replicas_connected < bilberry_log_replicas_expected
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The log of {{ $labels.instance }} has fewer replicas than log_replicas."
+          runbook: docs/runbook.md#bilberryreplicamissing

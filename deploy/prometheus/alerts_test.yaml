@@ -1,0 +1,153 @@
+# Run with `make test-alerts`. Each series is healthy for 20 minutes, then just past the threshold.
+rule_files: [alerts.yaml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="bilberry",instance="node1"}', values: 1+0x19 0+0x20}
+    alert_rule_test:
+      - {eval_time: 21m, alertname: BilberryNodeDown, exp_alerts: []}
+      - eval_time: 22m
+        alertname: BilberryNodeDown
+        exp_alerts:
+          - exp_labels: {severity: warning, job: bilberry, instance: node1}
+            exp_annotations:
+              summary: node1 does not answer scrapes.
+              runbook: docs/runbook.md#bilberrynodedown
+  - interval: 1m
+    input_series:
+      - {series: 'bilberry_ready{job="bilberry",instance="node1"}', values: 1+0x19 0+0x20}
+    alert_rule_test:
+      - {eval_time: 24m, alertname: BilberryNodeNotReady, exp_alerts: []}
+      - eval_time: 25m
+        alertname: BilberryNodeNotReady
+        exp_alerts:
+          - exp_labels: {severity: critical, job: bilberry, instance: node1}
+            exp_annotations:
+              summary: node1 is running but does not serve requests.
+              runbook: docs/runbook.md#bilberrynodenotready
+  - interval: 1m
+    input_series:
+      - {series: 'bilberry_store_available{job="bilberry",instance="node1"}', values: 1+0x19 0+0x20}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: BilberryStoreUnavailable, exp_alerts: []}
+      - eval_time: 21m
+        alertname: BilberryStoreUnavailable
+        exp_alerts:
+          - exp_labels: {severity: critical, job: bilberry, instance: node1}
+            exp_annotations:
+              summary: node1 cannot reach the object store.
+              runbook: docs/runbook.md#bilberrystoreunavailable
+  - interval: 1m
+    input_series:
+      - {series: 'bilberry_tenants{job="bilberry",instance="node1"}', values: 1000+0x19 1000+0x20}
+      - {series: 'bilberry_tenants_lagging{job="bilberry",instance="node1",over_seconds="2"}', values: 10+0x19 11+0x20}
+    alert_rule_test:
+      - {eval_time: 24m, alertname: BilberryFleetLagHigh, exp_alerts: []}
+      - eval_time: 25m
+        alertname: BilberryFleetLagHigh
+        exp_alerts:
+          - exp_labels: {severity: warning, job: bilberry}
+            exp_annotations:
+              summary: More than 1% of tenants have a backup lag above 2 s.
+              runbook: docs/runbook.md#bilberryfleetlaghigh
+  - interval: 1m
+    input_series:
+      - {series: 'bilberry_backup_lag_max_seconds{job="bilberry",instance="node1"}', values: 60+0x19 61+0x20}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: BilberryBackupStalled, exp_alerts: []}
+      - eval_time: 21m
+        alertname: BilberryBackupStalled
+        exp_alerts:
+          - exp_labels: {severity: critical, job: bilberry, instance: node1}
+            exp_annotations:
+              summary: A tenant on node1 has a backup lag above 60 s.
+              runbook: docs/runbook.md#bilberrybackupstalled
+  - interval: 1m
+    input_series:
+      - {series: 'bilberry_snapshot_pending_max_seconds{job="bilberry",instance="node1"}', values: 3600+0x19 3601+0x20}
+    alert_rule_test:
+      - {eval_time: 24m, alertname: BilberrySnapshotStalled, exp_alerts: []}
+      - eval_time: 25m
+        alertname: BilberrySnapshotStalled
+        exp_alerts:
+          - exp_labels: {severity: warning, job: bilberry, instance: node1}
+            exp_annotations:
+              summary: A snapshot on node1 has been pending for over an hour.
+              runbook: docs/runbook.md#bilberrysnapshotstalled
+  - interval: 1m
+    input_series:
+      - {series: 'bilberry_tenants_verification_overdue{job="bilberry",instance="node1"}', values: 0+0x19 1+0x20}
+    alert_rule_test:
+      - {eval_time: 34m, alertname: BilberryVerificationOverdue, exp_alerts: []}
+      - eval_time: 35m
+        alertname: BilberryVerificationOverdue
+        exp_alerts:
+          - exp_labels: {severity: warning, job: bilberry, instance: node1}
+            exp_annotations:
+              summary: Tenants on node1 have not been verified for twice verify_interval.
+              runbook: docs/runbook.md#bilberryverificationoverdue
+  - interval: 1m
+    input_series:
+      - {series: 'bilberry_verification_failures_total{job="bilberry",instance="node1"}', values: 3+0x19 4+0x20}
+    alert_rule_test:
+      - {eval_time: 19m, alertname: BilberryVerificationFailed, exp_alerts: []}
+      - eval_time: 20m
+        alertname: BilberryVerificationFailed
+        exp_alerts:
+          - exp_labels: {severity: warning, job: bilberry, instance: node1}
+            exp_annotations:
+              summary: Verification on node1 found a missing or corrupt object.
+              runbook: docs/runbook.md#bilberryverificationfailed
+  - interval: 1m
+    input_series:
+      - {series: 'bilberry_tenants_unprotected{job="bilberry",instance="node1"}', values: 0+0x19 1+0x20}
+    alert_rule_test:
+      - {eval_time: 24m, alertname: BilberryTenantUnprotected, exp_alerts: []}
+      - eval_time: 25m
+        alertname: BilberryTenantUnprotected
+        exp_alerts:
+          - exp_labels: {severity: critical, job: bilberry, instance: node1}
+            exp_annotations:
+              summary: A tenant on node1 has a broken chain that is not repaired.
+              runbook: docs/runbook.md#bilberrytenantunprotected
+  - interval: 1m
+    input_series:
+      - {series: 'bilberry_log_bytes{job="bilberry",instance="node1"}', values: 60+0x19 61+0x20}
+      - {series: 'bilberry_log_limit_bytes{job="bilberry",instance="node1"}', values: 100+0x19 100+0x20}
+    alert_rule_test:
+      - {eval_time: 21m, alertname: BilberryLogSpaceLow, exp_alerts: []}
+      - eval_time: 22m
+        alertname: BilberryLogSpaceLow
+        exp_alerts:
+          - exp_labels: {severity: critical, job: bilberry, instance: node1}
+            exp_annotations:
+              summary: The log of node1 exceeds 60% of max_log_bytes.
+              runbook: docs/runbook.md#bilberrylogspacelow
+  - interval: 1m
+    input_series:
+      - {series: 'bilberry_disk_free_bytes{job="bilberry",instance="node1"}', values: 90+0x19 89+0x20}
+      - {series: 'bilberry_log_bytes{job="bilberry",instance="node1"}', values: 10+0x19 10+0x20}
+      - {series: 'bilberry_log_limit_bytes{job="bilberry",instance="node1"}', values: 100+0x19 100+0x20}
+    alert_rule_test:
+      - {eval_time: 29m, alertname: BilberryDiskSpaceLow, exp_alerts: []}
+      - eval_time: 30m
+        alertname: BilberryDiskSpaceLow
+        exp_alerts:
+          - exp_labels: {severity: warning, job: bilberry, instance: node1}
+            exp_annotations:
+              summary: The disk of node1 cannot hold a log of max_log_bytes.
+              runbook: docs/runbook.md#bilberrydiskspacelow
+  - interval: 1m
+    input_series:
+      - {series: 'bilberry_log_replicas_connected{job="bilberry",instance="node1"}', values: 2+0x19 1+0x20}
+      - {series: 'bilberry_log_replicas_expected{job="bilberry",instance="node1"}', values: 2+0x19 2+0x20}
+    alert_rule_test:
+      - {eval_time: 21m, alertname: BilberryReplicaMissing, exp_alerts: []}
+      - eval_time: 22m
+        alertname: BilberryReplicaMissing
+        exp_alerts:
+          - exp_labels: {severity: warning, job: bilberry, instance: node1}
+            exp_annotations:
+              summary: The log of node1 has fewer replicas than log_replicas.
+              runbook: docs/runbook.md#bilberryreplicamissing

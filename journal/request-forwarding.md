@@ -1,0 +1,46 @@
+# Forwarding and authorisation
+
+## Problem
+
+Any node accepts any request, and owners move, crash and pause. A proxy must not run a write twice, and must not wait forever for a paused owner, whose kernel still accepts connections and acknowledges bytes. A legitimate call can take a millisecond or an hour.
+
+## Retries
+
+A request is sent again only with proof that it had no effect: the receiver answered `not_owner`, or the transport failed while obtaining a connection (observed with `httptrace`, which also covers TLS failures and cancellation during a dial). Three ways to repeat a write by accident shaped the code:
+
+- `http.Transport` repeats a POST on a reused connection if it carries `Idempotency-Key`. Only three client headers are forwarded.
+- A restore succeeds, and reading the status for its response fails with `not_owner`. Passed on, that code would restore a second time and report a wrong `undo_txid`.
+- A fork starts on another node, and a later poll cannot connect. "Not sent" is true of the poll only.
+
+One mistake was found by a test: a chunked import over the size limit failed inside the transport and was reported as `outcome_unknown`. Faults of the client's body are now kept apart from faults of the connection.
+
+## Paused owners
+
+| Option | Verdict |
+|-|-|
+| A fixed timeout | Not built. It would have to exceed the longest restore. |
+| TCP keep-alive | Not built. The kernel answers for a paused process. |
+| HTTP/2 pings | Not built. They close the connection, but the next write is sent on a new one and also gets an unknown outcome. |
+| Ping the peer while a request waits | Chosen. There is no traffic while requests are fast, and one ping at a time per peer otherwise. After `suspect_timeout`, new writes are not sent, so they stay retryable. |
+
+## Where tokens are checked
+
+Revocation is in the manifest, which only the owner holds in memory. Checking it on entry nodes needs a store read per request or a stale cache, so the owner checks it. A fork therefore goes to the source's owner first, and from there to the node that will host it.
+
+## Health during a store outage
+
+`/healthz` and `/readyz` stay 200 and the body says `degraded`. With a 503, supervisors would restart every node, or load balancers drop them all, although they still serve and cannot start again without the store.
+
+## Measurements
+
+`go test -run '^$' -bench . -count 3 -benchtime 500ms ./internal/api ./internal/auth`, on a 32-core AMD EPYC shared with other work (load average 11), over loopback, with a fake backend and the real SQL engine. Ranges are of three runs.
+
+| Case | Time |
+|-|-|
+| Verify a JWT | 8.2 to 9.0 µs |
+| The same with the cache of verified tokens | 0.61 to 0.64 µs |
+| `SELECT 1` on the owner, one client | 204 to 330 µs |
+| `SELECT 1` forwarded | 485 to 581 µs |
+| Fleet summary, 400 in-process nodes and 20,000 tenants | 38 to 44 ms |
+
+Forwarding costs about one more HTTP round trip. The token cache saves 8 µs on each of the two nodes, a few percent of a request.

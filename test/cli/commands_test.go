@@ -1,0 +1,167 @@
+package cli_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/adminapi"
+	"bilberry.dev/bilberry/internal/emulator"
+)
+
+const selectOrders = "SELECT item FROM orders"
+
+func TestRecoverADroppedTable(t *testing.T) {
+	s, _ := startShop(t)
+	before := runJSON[adminapi.Receipt](s, "tenant", "export", "shop", "-o", "before.db")
+	s.run("sql", "shop", "DROP TABLE orders")
+
+	typedTime := before.Timestamp.Format("2006-01-02 15:04:05.999999999 UTC")
+	assert.Equal(t, before, runJSON[adminapi.ForkResult](s, "tenant", "fork", "shop", "copy", "--timestamp", typedTime).Receipt)
+	s.run("tenant", "export", "copy", "-o", "fork.db")
+	s.run("tenant", "export", "shop", "-o", "point.db", "--txid", "2")
+	s.run("restore", "shop", "--output", "store.db", "--txid", "2")
+
+	s.requireFailure(2, "--force", "tenant", "restore", "shop", "--txid", "2")
+	assert.Equal(t, before, runJSON[adminapi.Receipt](s, "tenant", "restore", "shop", "--txid", "2", "--dry-run"))
+	assert.Contains(t, s.run("tenant", "restore", "shop", "--txid", "2", "--force"), "restore shop --txid 3 --force")
+	s.run("tenant", "export", "shop", "-o", "restored.db")
+	for _, name := range []string{"fork.db", "point.db", "store.db", "restored.db"} {
+		assert.Equal(t, s.readFile("before.db"), s.readFile(name), name)
+	}
+	s.run("tenant", "restore", "shop", "--txid", "3", "--force")
+	s.requireFailure(1, "no such table", "sql", "shop", selectOrders)
+	s.requireFailure(4, `"code":"point_expired"`, "tenant", "fork", "shop", "old", "--timestamp", "2 days ago", "--json")
+}
+
+func TestTenantLifecycle(t *testing.T) {
+	s, _ := startShop(t)
+	s.requireFailure(8, "shop", "tenant", "create", "shop")
+	assert.EqualValues(t, 2, runJSON[adminapi.TenantStatus](s, "tenant", "sync", "shop").BackupTxid)
+	s.run("tenant", "compact", "shop")
+	generation := runJSON[adminapi.TenantStatus](s, "tenant", "snapshot", "shop").Generation
+	assert.Contains(t, s.run("tenant", "chain", "shop"), "Generation "+generation)
+	assert.Contains(t, s.run("verify", "shop"), "No damage")
+	assert.Contains(t, s.run("tenant", "status", "shop"), "txid 0 to 2")
+	assert.Contains(t, s.run("__complete", "tenant", "status", ""), "shop\n")
+
+	s.requireFailure(2, "--force", "tenant", "delete", "shop")
+	s.run("tenant", "delete", "shop", "--force")
+	s.requireFailure(3, "deleted", "tenant", "status", "shop")
+	assert.NotContains(t, s.run("tenant", "list"), "shop")
+	assert.Contains(t, s.run("tenant", "list", "--deleted"), "shop")
+	s.run("tenant", "restore", "shop", "--force")
+	assert.Equal(t, "item\ntea; green\n", s.run("sql", "shop", selectOrders))
+}
+
+func TestImportAndExportProtectFiles(t *testing.T) {
+	s, _ := startShop(t)
+	s.writeFile("shop.db", []byte("existing content"))
+	s.requireFailure(8, "--force", "tenant", "export", "shop", "-o", "shop.db")
+	s.requireFailure(3, "absent", "tenant", "export", "absent", "-o", "shop.db", "--force")
+	assert.Equal(t, "existing content", string(s.readFile("shop.db")))
+	s.requireFailure(2, "SQLite", "tenant", "import", "copy", "shop.db")
+	entries, err := os.ReadDir(s.directory)
+	require.NoError(t, err)
+	assert.Len(t, entries, 2, "expected no temporary file")
+
+	s.run("tenant", "export", "shop", "-o", "shop.db", "--force")
+	s.run("tenant", "import", "copy", "shop.db")
+	assert.Contains(t, s.run("sql", "copy", selectOrders), "tea")
+	s.writeFile("shop.db-wal", []byte("frames"))
+	s.requireFailure(2, "may lack transactions", "tenant", "import", "second", "shop.db")
+	s.requireFailure(8, "shop.db-wal", "tenant", "export", "shop", "-o", "shop.db", "--force")
+}
+
+func TestSQLScripts(t *testing.T) {
+	s, _ := startShop(t)
+	assert.JSONEq(t, `[{"columns": ["a", "b", "c", "d"], "rows": [[1, null, {"base64": "AP8="}, "+Inf"]], "affected_row_count": 0, "txid": 2}]`,
+		s.withInput("SELECT 1 a, NULL b, x'00ff' c, 1e999 d;\r\n").run("sql", "shop", "--json"))
+	s.requireFailure(2, "rolled back", "sql", "shop", "BEGIN; DELETE FROM orders")
+	s.requireFailure(1, "statement 2", "sql", "shop", "SELECT 1; SELEKT 2; DELETE FROM orders")
+	assert.Contains(t, s.run("sql", "shop", selectOrders), "tea")
+}
+
+func TestTokens(t *testing.T) {
+	s, _ := startShop(t)
+	token := s.run("token", "create", "shop", "--expires-in", "1h")
+	reader := s.withEnvironment("BILBERRY_TOKEN=" + token)
+	reader.run("sql", "shop", selectOrders)
+	reader.requireFailure(1, "read", "sql", "shop", "DELETE FROM orders")
+	reader.requireFailure(7, "requires owner access", "tenant", "status", "shop")
+	s.withInput(token).run("token", "revoke", "shop", "--stdin")
+	reader.requireFailure(7, "revoked", "sql", "shop", selectOrders)
+
+	s.writeFile("owner.token", []byte(s.run("token", "create", "shop", "--access", "owner")))
+	fork := runJSON[adminapi.ForkResult](s, "tenant", "fork", "shop", "copy", "--token-file", "owner.token")
+	s.withEnvironment("BILBERRY_TOKEN="+fork.Token).run("sql", "copy", "DELETE FROM orders")
+	s.requireFailure(7, "valid only for", "sql", "copy", selectOrders, "--token-file", "owner.token")
+}
+
+func TestVerifyNamesTheDamagedObjectAndRepairs(t *testing.T) {
+	s, cluster := startShop(t)
+	s.run("tenant", "snapshot", "shop")
+	var key string
+	for _, object := range runJSON[struct{ Objects []struct{ Key, Kind string } }](s, "restore", "shop", "--output", "shop.db").Objects {
+		if object.Kind == "snapshot" {
+			key = object.Key
+		}
+	}
+	require.NoError(t, cluster.Emulator.Damage(t.Context(), emulator.Damage{Key: key, Action: "delete"}))
+	stdout, _ := s.runWithExitCode(5, "verify", "shop")
+	assert.Contains(t, stdout, "DAMAGED  "+key)
+	s.run("restore", "shop", "--output", "repaired.db")
+	assert.Equal(t, s.readFile("shop.db"), s.readFile("repaired.db"))
+}
+
+func TestNodeCommands(t *testing.T) {
+	s, cluster := startShop(t)
+	assert.Contains(t, s.run("doctor"), "store conditions")
+	first := cluster.Nodes[0]
+	s.requireFailure(3, "absent", "tenant", "move", "shop", "absent")
+	assert.Equal(t, first.ID, runJSON[adminapi.TenantStatus](s, "tenant", "move", "shop", first.ID).Owner)
+	s.requireFailure(8, first.ID, "node", "accept-loss", first.ID, "--force")
+	assert.Equal(t, 1, runJSON[adminapi.DrainResult](s, "node", "drain", first.ID).MovedCount)
+	assert.Contains(t, s.run("node", "list"), "draining")
+	require.NoError(t, first.Stop())
+	assert.Contains(t, s.run("sql", "shop", selectOrders), "tea")
+	stdout, _ := s.runWithExitCode(1, "doctor")
+	assert.Contains(t, stdout, first.ID+": unreachable")
+}
+
+func TestUsageErrors(t *testing.T) {
+	s := newShell(t)
+	assert.Contains(t, s.run("version"), "bilberry")
+	s.requireFailure(2, "bilberry dev", "tenant", "list")
+	s.requireFailure(2, `unknown command "lst"`, "tenant", "lst")
+	s.requireFailure(2, `"code":"invalid_request"`, "tenant", "list", "--unknown", "--json")
+	s.requireFailure(2, "fork TENANT NEW_NAME", "tenant", "fork", "shop")
+	s.requireFailure(2, `"output" not set`, "tenant", "export", "shop")
+	s.requireFailure(2, "force", "node", "accept-loss", "node1")
+}
+
+func TestAcceptLossAfterEveryDiskIsLost(t *testing.T) {
+	s, cluster := startShop(t)
+	owner := runJSON[adminapi.TenantStatus](s, "tenant", "sync", "shop").Owner
+	for _, node := range cluster.Nodes {
+		require.NoError(t, node.Kill())
+	}
+	for _, node := range cluster.Nodes {
+		require.NoError(t, node.EraseDisk())
+		require.NoError(t, node.Start())
+		require.Eventually(t, func() bool {
+			return s.newCommand(t.Context(), "node", "list", "--url", node.URL).Run() == nil
+		}, commandTimeout, 50*time.Millisecond)
+	}
+	assert.Regexp(t, `(?s)shop +2\n.*Nothing was changed`, s.run("node", "accept-loss", owner, "--dry-run"))
+	for _, node := range cluster.Nodes {
+		s.run("node", "accept-loss", node.ID, "--force")
+	}
+	for _, node := range cluster.Nodes {
+		require.NoError(t, node.WaitReady(t.Context()))
+	}
+	assert.Contains(t, s.run("sql", "shop", selectOrders), "tea")
+}
