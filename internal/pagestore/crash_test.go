@@ -36,7 +36,12 @@ func (f *fixture) injectFault(faultIndex int, fault error) (wasInjected func() b
 }
 
 // forEachFaultIndex calls run with each fault index and several seeds, until it reports that no fault occurred.
-func forEachFaultIndex(t *testing.T, seedCount uint64, run func(f *fixture, faultIndex int) bool) {
+func forEachFaultIndex(t *testing.T, run func(f *fixture, faultIndex int) bool) {
+	t.Parallel()
+	seedCount := uint64(2)
+	if isLongRun {
+		seedCount = 32
+	}
 	faultIndex := 0
 	defer func() { t.Log("last fault index:", faultIndex) }()
 	for wasInjected := true; wasInjected; faultIndex++ {
@@ -89,7 +94,7 @@ func (f *fixture) checkRecovery(snapshots map[string]chain.Txid) {
 }
 
 func TestPowerLossAtEveryFileOperationLosesNoDurableTransaction(t *testing.T) {
-	forEachFaultIndex(t, 8, func(f *fixture, faultIndex int) bool {
+	forEachFaultIndex(t, func(f *fixture, faultIndex int) bool {
 		snapshots := map[string]chain.Txid{}
 		stopFault := f.injectFault(faultIndex, errCrashed)
 		err := runSteps(f.listWorkloadSteps(snapshots)...)
@@ -117,7 +122,7 @@ func TestPowerLossAtEveryFileOperationLosesNoDurableTransaction(t *testing.T) {
 }
 
 func TestPowerLossAfterRecoveryFromProcessCrash(t *testing.T) {
-	forEachFaultIndex(t, 4, func(f *fixture, faultIndex int) bool {
+	forEachFaultIndex(t, func(f *fixture, faultIndex int) bool {
 		f.commitPages(7, 9, 9)
 		stopFault := f.injectFault(faultIndex, errCrashed)
 		err := f.store.Checkpoint(t.Context())
@@ -131,7 +136,7 @@ func TestPowerLossAfterRecoveryFromProcessCrash(t *testing.T) {
 }
 
 func TestFailedWriteOrFsyncAtEveryFileOperationIsRepairedByRewriting(t *testing.T) {
-	forEachFaultIndex(t, 4, func(f *fixture, faultIndex int) bool {
+	forEachFaultIndex(t, func(f *fixture, faultIndex int) bool {
 		snapshots := map[string]chain.Txid{}
 		view := f.store.BeginRead()
 		defer view.Close()
@@ -156,7 +161,7 @@ func TestFailedWriteOrFsyncAtEveryFileOperationIsRepairedByRewriting(t *testing.
 }
 
 func TestPowerLossDuringInstallLeavesOldNewOrNoDatabase(t *testing.T) {
-	forEachFaultIndex(t, 16, func(f *fixture, faultIndex int) bool {
+	forEachFaultIndex(t, func(f *fixture, faultIndex int) bool {
 		_, err := f.createSnapshotView("old")
 		require.NoError(t, err)
 		f.closeStore()

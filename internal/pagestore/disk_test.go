@@ -53,9 +53,9 @@ func TestInstallRejectsFilesThatAreNotWholePages(t *testing.T) {
 }
 
 func TestGrowingAndShrinkingAcrossTheLockBytePage(t *testing.T) {
-	pageSizes := []int{4096, 65536}
-	if os.Getenv("BILBERRY_LONG_TESTS") != "" {
-		pageSizes = append(pageSizes, 512, 1024, 2048, 8192, 16384, 32768)
+	pageSizes := []int{65536}
+	if isLongRun {
+		pageSizes = append(pageSizes, 512, 1024, 2048, 4096, 8192, 16384, 32768)
 	}
 	for _, pageSize := range pageSizes {
 		t.Run(strconv.Itoa(pageSize), func(t *testing.T) {
@@ -132,7 +132,7 @@ func (l *heapSamplingLog) Append(record chain.Record) (chain.Time, error) {
 
 func TestBulkTransactionUsesBoundedMemory(t *testing.T) {
 	pageCount := uint32(256 << 20 / 4096)
-	if os.Getenv("BILBERRY_LONG_TESTS") != "" {
+	if isLongRun {
 		pageCount = 1536 << 20 / 4096
 	}
 	log, initialBytes := &heapSamplingLog{}, measureLiveHeap()

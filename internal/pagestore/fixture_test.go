@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 
@@ -21,6 +22,8 @@ const (
 	hashesPath   = databasePath + hashSuffix
 	journalPath  = storePath + "/" + journalFileName
 )
+
+var isLongRun = os.Getenv("PAGESTORE_LONG_TESTS") != ""
 
 // memoryLog is a Log whose transactions become durable only when they are waited for.
 type memoryLog struct {

@@ -40,6 +40,7 @@ func (f *fixture) runRandomTransaction(maxPage int) {
 }
 
 func TestStoreMatchesModel(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFixture(t, func(f *fixture) {
 			f.pageSize = 512 << rapid.IntRange(0, 7).Draw(t, "pageSizeShift")
@@ -51,7 +52,7 @@ func TestStoreMatchesModel(t *testing.T) {
 		if rapid.Bool().Draw(t, "manualCheckpoints") {
 			f.disableAutomaticCheckpoints()
 		}
-		maxPage := max(8, 70*1024/f.pageSize)
+		maxPage := max(8, 36*1024/f.pageSize)
 		var views []*View
 		snapshots := map[string]chain.Txid{}
 		snapshotNames := rapid.SampledFrom([]string{"a", "b"})

@@ -116,7 +116,7 @@ func (s *Store) searchStatesLocked(txid chain.Txid) int {
 }
 
 // visitVersions calls visit under lock for each page in memory. It releases
-// lock between batches, so that it delays a commit by microseconds at most.
+// lock between batches, so that a commit waits for one batch at most.
 // Pages that a concurrent commit adds may be skipped.
 func (s *Store) visitVersions(lock sync.Locker, visit func(page uint32, newest *version)) {
 	const batchSize = 128

@@ -36,12 +36,3 @@ func Apply(dst, previous, patch []byte) error {
 	}
 	return operations.err
 }
-
-// Validate returns ErrMalformed unless patch can be applied to a page of pageSize bytes.
-func Validate(patch []byte, pageSize int) error {
-	operations := newParser(patch, pageSize)
-	for more := true; more; {
-		more = operations.readOperation()
-	}
-	return operations.err
-}

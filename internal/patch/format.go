@@ -39,10 +39,6 @@ type operation struct {
 // IgnoresPrevious reports whether patch yields the same page from any previous image.
 func IgnoresPrevious(patch []byte) bool { return len(patch) > 0 && patch[0] == headerAbsolute }
 
-// MaxSize returns an upper bound in bytes on any output of Encode or Compose.
-// Only a composition that reorders a page byte by byte approaches it.
-func MaxSize(pageSize int) int { return 1 + 4*pageSize }
-
 // parser yields operations that cover a page exactly. It never yields kindKeep.
 type parser struct {
 	operation

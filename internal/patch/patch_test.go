@@ -109,7 +109,6 @@ func TestMalformedPatchesAreRejected(t *testing.T) {
 		"keep in absolute patch": {2, 0x04},
 	} {
 		t.Run(name, func(t *testing.T) {
-			require.ErrorIs(t, Validate(patch, 512), ErrMalformed)
 			require.ErrorIs(t, Apply(make([]byte, 512), make([]byte, 512), patch), ErrMalformed)
 			_, err := Compose(nil, patch, valid, 512)
 			require.ErrorIs(t, err, ErrMalformed)
@@ -133,7 +132,7 @@ func FuzzApplyAndCompose(f *testing.F) {
 		composed, err := Compose(nil, first, second, len(base))
 		require.Equal(t, valid, err == nil)
 		if valid {
-			require.LessOrEqual(t, len(composed), MaxSize(len(base)))
+			require.LessOrEqual(t, len(composed), 1+4*len(base))
 			require.Equal(t, expected, applyPatch(t, len(base), base, composed))
 		}
 	})
