@@ -211,3 +211,17 @@ func FuzzDecodeEntry(f *testing.F) {
 		}
 	})
 }
+
+func TestDetachIncludesACommitThatRacedWithIt(t *testing.T) {
+	log := openEpoch(t, t.TempDir(), 1)
+	tenant := newTenantModel(t, log)
+	staleHead := tenant.log.Head()
+	head := tenant.commit(t, 1, 10)
+	_, err := tenant.log.Detach(1, staleHead)
+	require.NoError(t, err)
+	var last Entry
+	for last, err = range log.ReadEntries(0, log.End()) {
+		require.NoError(t, err)
+	}
+	require.Equal(t, head, last.Head)
+}

@@ -60,6 +60,13 @@ func (t *TenantLog) OwnershipEpoch() uint64 {
 	return t.ownershipEpoch
 }
 
+// IsAttached reports whether the tenant is attached under ownershipEpoch in this stream epoch.
+func (t *TenantLog) IsAttached(ownershipEpoch uint64) bool {
+	t.log.mutex.Lock()
+	defer t.log.mutex.Unlock()
+	return t.attached && t.ownershipEpoch == ownershipEpoch
+}
+
 // HasUnfinishedParts reports whether the tenant's last record is not Final.
 func (t *TenantLog) HasUnfinishedParts() bool {
 	t.log.mutex.Lock()
@@ -99,10 +106,14 @@ func (t *TenantLog) Attach(ctx context.Context, ownershipEpoch uint64, head chai
 }
 
 // Detach ends the tenant's transactions in this stream at head, and returns the
-// closed time that the next owner's commit times must exceed.
+// closed time that the next owner's commit times must exceed. If Attach was
+// called in this stream epoch, the tenant's last transaction replaces head.
 func (t *TenantLog) Detach(ownershipEpoch uint64, head chain.Position) (chain.Time, error) {
 	t.log.mutex.Lock()
 	defer t.log.mutex.Unlock()
+	if t.attached {
+		head = t.head
+	}
 	closedTime := max(t.log.closedTime, t.minTime, head.Time, chain.Now())
 	entry := Entry{Kind: KindDetach, Tenant: t.id, OwnershipEpoch: ownershipEpoch, Head: head, ClosedTime: closedTime}
 	if _, _, err := t.log.appendLocked(&entry); err != nil {

@@ -108,6 +108,9 @@ func (m *Manager) reconcile(ctx context.Context, id chain.TenantID) error {
 		if current.Manifest.Owner.Stream != m.Stream.ID() {
 			return m.removeLocalState(ctx, id)
 		}
+		if current, err = m.fenceIfDetached(ctx, current); err != nil {
+			return err
+		}
 		return m.serveTenant(ctx, current)
 	})
 }

@@ -11,7 +11,6 @@ import (
 
 	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/cluster"
-	"bilberry.dev/bilberry/internal/contextutil"
 	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/manifest"
 	"bilberry.dev/bilberry/internal/pagestore"
@@ -71,42 +70,18 @@ func (t *Tenant) catchUpTarget(ctx context.Context, node string) (target chain.S
 }
 
 // handOver ends the tenant's transactions in this stream, publishes them, and commits target as the owner.
-func (t *Tenant) handOver(ctx context.Context, target chain.StreamID) (err error) {
-	manager := t.manager
-	t.pauseRequests()
-	epoch := t.getBackup().Manifest().Owner.Epoch
-	owner := manifest.Ownership{Stream: target, Epoch: epoch + 1, Start: t.log.Head()}
-	if owner.ClosedTime, err = t.log.Detach(epoch, owner.Start); err != nil {
-		t.resumeRequests()
+func (t *Tenant) handOver(ctx context.Context, target chain.StreamID) error {
+	detached, err := t.detach(ctx)
+	if err != nil {
 		return err
 	}
-	if err = t.publishTail(ctx); err == nil {
-		_, err = cluster.Call(ctx, manager.Membership, target.Node, attachMethod, attachRequest{t.id, owner})
-	}
-	if err != nil {
-		defer t.resumeRequests()
-		return errors.Join(err, t.reattach(epoch, owner))
+	owner := manifest.Ownership{Stream: target, Epoch: detached.Epoch + 1, Start: detached.Start, ClosedTime: detached.ClosedTime}
+	if _, err := cluster.Call(ctx, t.manager.Membership, target.Node, attachMethod, attachRequest{t.id, owner}); err != nil {
+		return errors.Join(err, t.reattach(detached))
 	}
 	err = t.commitChange(func(next *manifest.Manifest) { setOwner(next, owner) })
-	if err != nil && failure.CodeOf(err) != failure.NotOwner {
-		// The outcome is unknown, so only a fresh read of the manifest may serve the tenant again.
-		manager.indexTenant(t, false)
-		t.close(t.newNotOwnerError())
-		manager.startReconciling(t.id)
-		return err
-	}
-	manager.startTask(func(context.Context) { manager.removeTenant(t) })
+	t.unload(err)
 	return err
-}
-
-// reattach undoes a detach. It waits out a full disk, since the tenant cannot write until then.
-func (t *Tenant) reattach(epoch uint64, detached manifest.Ownership) error {
-	ctx := t.manager.lifetime
-	for {
-		if err := t.log.Attach(ctx, epoch, detached.Start, detached.ClosedTime); err == nil || !contextutil.Sleep(ctx, retryInterval) {
-			return err
-		}
-	}
 }
 
 // copyForMove brings the local files of id to its published position.

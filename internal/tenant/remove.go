@@ -23,13 +23,7 @@ func (t *Tenant) Delete(ctx context.Context) error {
 	if err := t.publishTail(ctx); err != nil {
 		return err
 	}
-	t.pauseRequests()
-	defer t.resumeRequests()
-	if err := t.commitChange(markDeleted); err != nil {
-		return err
-	}
-	t.manager.indexTenant(t, true)
-	return nil
+	return t.changeDeletion(ctx, func() error { return t.commitChange(markDeleted) })
 }
 
 func markDeleted(next *manifest.Manifest) {

@@ -111,7 +111,7 @@ func (t *Tenant) Restore(ctx context.Context, point chain.Point) (restored chain
 	}
 	defer os.Remove(path)
 	if undoTxid, err = t.replaceDatabase(ctx, path); err == nil && t.Deleted() {
-		err = t.undelete()
+		err = t.undelete(ctx)
 	}
 	if err != nil {
 		return restored, 0, err
@@ -140,25 +140,26 @@ func (t *Tenant) replaceDatabase(ctx context.Context, path string) (undoTxid cha
 	return undoTxid, err
 }
 
-func (t *Tenant) undelete() error {
-	t.pauseRequests() // No request may run until the name is known to be this tenant's.
-	defer t.resumeRequests()
+func (t *Tenant) undelete(ctx context.Context) error {
+	switch err := t.changeDeletion(ctx, t.commitUndeletion); {
+	case failure.CodeOf(err) == failure.NotOwner:
+		return failure.Errorf(failure.OutcomeUnknown, "tenant %q changed owner during its restore: %w", t.name, err)
+	case err != nil:
+		return markOutcomeUnknown(err)
+	case t.Deleted():
+		return failure.Errorf(failure.PointExpired, "the backup of the deleted tenant %q has expired", t.name)
+	}
+	return nil
+}
+
+func (t *Tenant) commitUndeletion() error {
 	err := t.commitChange(func(next *manifest.Manifest) {
 		if !next.IsExpired() {
 			next.DeletedAt = 0
 		}
 	})
-	if err == nil {
-		err = t.manager.retryStoreErrors(func(ctx context.Context) error { return t.bindName(ctx, catalog.RebindName) })
-	}
-	switch {
-	case failure.CodeOf(err) == failure.NotOwner:
-		return failure.Errorf(failure.OutcomeUnknown, "tenant %q changed owner during its restore: %w", t.name, err)
-	case err != nil:
+	if err != nil {
 		return err
-	case t.Deleted():
-		return failure.Errorf(failure.PointExpired, "the backup of the deleted tenant %q has expired", t.name)
 	}
-	t.manager.indexTenant(t, true)
-	return nil
+	return t.manager.retryStoreErrors(func(ctx context.Context) error { return t.bindName(ctx, catalog.RebindName) })
 }
