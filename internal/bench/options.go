@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"runtime"
 	"time"
 
+	"bilberry.dev/bilberry/internal/bench/process"
 	"bilberry.dev/bilberry/internal/devcluster"
 	"bilberry.dev/bilberry/internal/workload"
 )
@@ -85,13 +85,13 @@ func (o Options) validate() error {
 		return errors.New("--rate-scale, --size-scale and --duration must be positive")
 	case o.WarmUp < 0 || o.OutageDuration < 0 || o.ForkRate < 0 || o.CreateRate < 0:
 		return errors.New("--warm-up, --outage, --fork-rate and --create-rate must not be negative")
-	case o.CoreCount < 0 || o.CoreCount > runtime.NumCPU():
-		return fmt.Errorf("--cores is %d, expected 0 to %d", o.CoreCount, runtime.NumCPU())
+	case o.CoreCount < 0:
+		return fmt.Errorf("--cores is %d, expected at least 0", o.CoreCount)
 	case o.Cluster != nil && (len(o.Settings) > 0 || o.CoreCount > 0):
 		return errors.New("--set and --cores do not apply to a running cluster")
 	}
 	_, err := workload.Find(o.Workload)
-	return errors.Join(err, o.validateSharding())
+	return errors.Join(err, process.ValidateCoreCount(o.CoreCount), o.validateSharding())
 }
 
 func (o Options) validateSharding() error {

@@ -25,12 +25,12 @@ func (t *trial) runOutage(ctx context.Context) error {
 	t.Duration += t.OutageDuration
 	histories, err := t.runServerLoad(ctx, func(ctx context.Context, run *load.Run) error {
 		run.SleepUntil(ctx, start)
-		if err := t.system.GetStore().SetFaults(ctx, int64(t.Seed), emulator.Rule{Fault: emulator.FaultUnavailable}); err != nil {
+		if err := t.system.SetStoreFaults(ctx, emulator.Rule{Fault: emulator.FaultUnavailable}); err != nil {
 			return err
 		}
 		run.SleepUntil(ctx, start+t.OutageDuration)
 		end = run.GetElapsed()
-		return t.system.GetStore().ClearFaults(ctx)
+		return t.system.SetStoreFaults(ctx)
 	})
 	if err != nil {
 		return err
@@ -42,18 +42,23 @@ func (t *trial) runOutage(ctx context.Context) error {
 // runRestart restarts the process when the load has ended, so that no new commit adds to the upload.
 func (t *trial) runRestart(ctx context.Context) error {
 	downtime := min(maxRestartDowntime, t.Duration/4)
+	killTime := t.Duration
+	if t.service == nil {
+		killTime -= downtime // An application continues to write while Litestream is down.
+	}
+	restartTime := killTime + downtime
 	_, err := t.runServerLoad(ctx, func(ctx context.Context, run *load.Run) error {
-		run.SleepUntil(ctx, t.Duration-downtime)
+		run.SleepUntil(ctx, killTime)
 		if err := t.system.Kill(); err != nil {
 			return err
 		}
-		run.SleepUntil(ctx, t.Duration)
+		run.SleepUntil(ctx, restartTime)
 		traffic, err := t.measureTraffic(ctx, func() error {
 			if err := t.system.Restart(ctx); err != nil {
 				return err
 			}
 			run.WaitPublished(ctx)
-			t.result.Metrics.add("restart_to_published_s", (run.GetElapsed() - t.Duration).Seconds())
+			t.result.Metrics.add("restart_to_published_s", (run.GetElapsed() - restartTime).Seconds())
 			contextutil.Sleep(ctx, downtime)
 			return nil
 		})

@@ -24,13 +24,13 @@ type storeTraffic struct{ before, after emulator.Stats }
 
 // measureTraffic returns the traffic of the store while work runs.
 func (t *trial) measureTraffic(ctx context.Context, work func() error) (traffic storeTraffic, err error) {
-	if traffic.before, err = t.system.GetStore().ReadStats(ctx); err != nil {
+	if traffic.before, err = t.system.ReadStoreStats(ctx); err != nil {
 		return traffic, err
 	}
 	if err := work(); err != nil {
 		return traffic, err
 	}
-	traffic.after, err = t.system.GetStore().ReadStats(ctx)
+	traffic.after, err = t.system.ReadStoreStats(ctx)
 	return traffic, err
 }
 

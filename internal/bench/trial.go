@@ -33,7 +33,8 @@ type system interface {
 	MeasureSnapshot(ctx context.Context, tenant string) (process.Usage, error)
 	MeasureRetainedBytes(ctx context.Context, tenant string) (int64, error)
 	ReadCPUSeconds(ctx context.Context) (float64, error)
-	GetStore() *emulator.Client
+	ReadStoreStats(ctx context.Context) (emulator.Stats, error)
+	SetStoreFaults(ctx context.Context, rules ...emulator.Rule) error
 	Kill() error
 	Restart(ctx context.Context) error
 	Close() error

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"regexp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bilberry.dev/bilberry/internal/client"
@@ -49,6 +50,8 @@ type uploadProxy struct {
 	server     *http.Server
 	transport  http.RoundTripper
 	onComplete func(upload)
+	// fullCopyBytes counts the uploads of files that start at Litestream's first txid.
+	fullCopyBytes atomic.Int64
 
 	mutex sync.Mutex
 	// incomplete holds the multipart uploads in progress, by path.
@@ -69,7 +72,7 @@ func startUploadProxy(emulatorURL string, onComplete func(upload)) (*uploadProxy
 		endpoint: "http://" + listener.Addr().String(), server: &http.Server{Handler: forwarder},
 		transport: client.NewTransport(nil), onComplete: onComplete, incomplete: map[string]upload{},
 	}
-	forwarder.Transport, forwarder.ErrorLog = p, slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug)
+	forwarder.Transport, forwarder.ErrorLog = p, slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn)
 	go func() { _ = p.server.Serve(listener) }() // It returns when the server is closed.
 	return p, nil
 }
@@ -108,6 +111,9 @@ func (p *uploadProxy) recordRequest(request *http.Request, current upload) {
 	}
 	if request.Method == http.MethodPut {
 		current.sizeBytes += request.ContentLength
+		if current.isFullCopy {
+			p.fullCopyBytes.Add(request.ContentLength)
+		}
 	}
 	if query.Has("partNumber") {
 		p.incomplete[path] = current

@@ -76,8 +76,18 @@ func (s *Server) Close() error {
 	return errors.Join(err, s.cluster.Stop())
 }
 
-// GetStore returns the control client of the emulator.
-func (s *Server) GetStore() *emulator.Client { return s.cluster.Emulator }
+// SetStoreFaults replaces the emulator's fault rules.
+func (s *Server) SetStoreFaults(ctx context.Context, rules ...emulator.Rule) error {
+	return s.cluster.Emulator.SetFaults(ctx, 0, rules...)
+}
+
+// ReadStoreStats returns the emulator's statistics without the bytes of full copies. Each level makes
+// one at its first compaction, at a wall-clock boundary, which would dominate a run that spans it.
+func (s *Server) ReadStoreStats(ctx context.Context) (emulator.Stats, error) {
+	stats, err := s.cluster.Emulator.ReadStats(ctx)
+	stats.BytesReceived -= s.proxy.fullCopyBytes.Load()
+	return stats, err
+}
 
 // GetOwner implements load.Target.
 func (s *Server) GetOwner(string) string { return ownerName }

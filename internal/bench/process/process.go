@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -39,6 +40,17 @@ func RestrictToCores(coreCount int, arguments ...string) []string {
 		return arguments
 	}
 	return append([]string{"taskset", "--cpu-list", fmt.Sprintf("0-%d", coreCount-1)}, arguments...)
+}
+
+// ValidateCoreCount fails unless the machine has coreCount cores. taskset ignores the missing cores of a range.
+func ValidateCoreCount(coreCount int) error {
+	if coreCount <= 0 {
+		return nil
+	}
+	if output, err := exec.Command("taskset", "--cpu-list", strconv.Itoa(coreCount-1), "true").CombinedOutput(); err != nil {
+		return fmt.Errorf("cannot run on %d cores: %w: %s", coreCount, err, bytes.TrimSpace(output))
+	}
+	return nil
 }
 
 // MeasureCommand runs command to its end. It polls the peak memory, because

@@ -94,8 +94,15 @@ func (s *Service) Close() (err error) {
 	return errors.Join(err, s.Cluster.Stop())
 }
 
-// GetStore returns the control client of the emulator.
-func (s *Service) GetStore() *emulator.Client { return s.store }
+// SetStoreFaults replaces the emulator's fault rules.
+func (s *Service) SetStoreFaults(ctx context.Context, rules ...emulator.Rule) error {
+	return s.store.SetFaults(ctx, 0, rules...)
+}
+
+// ReadStoreStats returns the emulator's statistics.
+func (s *Service) ReadStoreStats(ctx context.Context) (emulator.Stats, error) {
+	return s.store.ReadStats(ctx)
+}
 
 // ChooseNode returns a random node.
 func (s *Service) ChooseNode() *Node { return s.Nodes[rand.IntN(len(s.Nodes))] }
