@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
 	"bilberry.dev/bilberry/internal/catalog"
 	"bilberry.dev/bilberry/internal/chain"
@@ -14,6 +15,9 @@ import (
 	"bilberry.dev/bilberry/internal/scheduler"
 	"bilberry.dev/bilberry/internal/verify"
 )
+
+// bindTimeout is longer than any create takes from its manifest to its name binding.
+const bindTimeout = 10 * time.Minute
 
 func (t *Tenant) findAuditTime(_ *manifest.Manifest, lastRun chain.Time) chain.Time {
 	return scheduler.FindNextRun(t.id, t.service.options.getAuditPeriod(), lastRun)
@@ -54,21 +58,51 @@ func (t *Tenant) healRegisters(ctx context.Context, healed verify.Findings) erro
 	return t.healName(ctx, healed)
 }
 
-// healName leaves an absent binding alone: a create may not have reached its commit point yet.
 func (t *Tenant) healName(ctx context.Context, healed verify.Findings) error {
-	store, key := t.service.options.Store, catalog.NameKey(t.Manifest().Name)
+	store, m := t.service.options.Store, t.Manifest()
+	key := catalog.NameKey(m.Name)
 	binding, err := register.Read(ctx, store, key)
-	if errors.Is(err, objectstore.ErrNotFound) {
-		return nil
-	}
-	if err != nil || len(binding.Degraded) == 0 {
-		return healed.AddDamage(err)
+	switch {
+	case errors.Is(err, objectstore.ErrNotFound):
+		return t.rebindName(ctx, m, failure.NewMissing(register.CopyKeys(key)[0]), healed)
+	case failure.IsDamage(err):
+		return t.rebindName(ctx, m, failure.From(err), healed)
+	case err != nil || len(binding.Degraded) == 0:
+		return err
 	}
 	if err := t.addDegradedCopies(ctx, binding, healed); err != nil {
 		return err
 	}
 	_, err = register.Heal(ctx, store, key)
 	return err
+}
+
+// rebindName recreates a binding that lost both copies. Only a live tenant is
+// certain to be the newest of its name, and a recent one may not be bound yet.
+func (t *Tenant) rebindName(ctx context.Context, m *manifest.Manifest, damage *failure.Error, healed verify.Findings) error {
+	if m.IsDeleted() || chain.Now() < m.CreatedAt.Add(bindTimeout) {
+		return nil
+	}
+	store := t.service.options.Store
+	if healed[damage.Key] = damage; damage.Code == failure.ObjectCorrupt {
+		if err := store.Delete(ctx, register.CopyKeys(catalog.NameKey(m.Name))...); err != nil {
+			return err
+		}
+	}
+	return catalog.BindName(ctx, store, m.Name, t.id)
+}
+
+// healIndex rewrites the damaged copies of the stream index and adds them to healed.
+func (t *Tenant) healIndex(ctx context.Context, healed verify.Findings) error {
+	previousCount := len(healed)
+	index, err := register.Read(ctx, t.service.options.Store, t.stream.KeyPrefix()+"index")
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return t.service.options.Stream.HealIndex(ctx)
+	}
+	if err := errors.Join(healed.AddDamage(err), t.addDegradedCopies(ctx, index, healed)); err != nil || len(healed) == previousCount {
+		return err
+	}
+	return t.service.options.Stream.HealIndex(ctx)
 }
 
 func (t *Tenant) addDegradedCopies(ctx context.Context, value register.Value, findings verify.Findings) error {

@@ -91,7 +91,7 @@ func (t *Tenant) scrubAndRepair(ctx context.Context) error {
 // checkEveryObject finds all damage and commits its repair. The caller holds verificationLock.
 func (t *Tenant) checkEveryObject(ctx context.Context) (verify.Findings, error) {
 	healed := verify.Findings{}
-	if err := errors.Join(t.healRegisters(ctx, healed), t.service.options.Stream.HealIndex(ctx)); err != nil {
+	if err := errors.Join(t.healRegisters(ctx, healed), t.healIndex(ctx, healed)); err != nil {
 		return nil, err
 	}
 	found, err := t.findDataDamage(ctx)
@@ -217,6 +217,9 @@ func (t *Tenant) restoreSamplePoints(ctx context.Context, findings verify.Findin
 
 // recordVerification also advances a dormant tenant's horizon, which saves it a manifest write.
 func (t *Tenant) recordVerification(ctx context.Context, result manifest.Verification) error {
+	if result.VerifiedAt != 0 {
+		t.service.updateStats(func(stats *Stats) { stats.VerificationCount++ })
+	}
 	return t.Update(ctx, func(m *manifest.Manifest) error {
 		m.Verification.VerifiedAt = max(m.Verification.VerifiedAt, result.VerifiedAt)
 		m.Verification.ScrubbedAt = max(m.Verification.ScrubbedAt, result.ScrubbedAt)

@@ -1,0 +1,180 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/parallel"
+	"bilberry.dev/bilberry/internal/patch"
+)
+
+const testPageSize = 512
+
+// databaseState is an immutable database, and a View of it.
+type databaseState struct {
+	position chain.Position
+	pages    [][]byte
+}
+
+func newDatabaseState(txid chain.Txid, pages [][]byte) databaseState {
+	state := databaseState{position: chain.Position{Txid: txid, Time: chain.Now(), PageCount: uint32(len(pages))}, pages: pages}
+	for index, page := range pages {
+		state.position.Checksum = state.position.Checksum.Add(chain.HashPage(uint32(index+1), page))
+	}
+	return state
+}
+
+func (s databaseState) Position() chain.Position { return s.position }
+func (s databaseState) PageSize() int            { return testPageSize }
+func (s databaseState) Close() error             { return nil }
+
+func (s databaseState) ReadPages(firstPage uint32, buffer []byte) error {
+	copy(buffer, bytes.Join(s.pages[firstPage-1:], nil))
+	return nil
+}
+
+func fillRandomBytes(random *rand.Rand, buffer []byte) []byte {
+	for index := range buffer {
+		buffer[index] = byte(random.Uint32())
+	}
+	return buffer
+}
+
+// buildTransaction resizes the database to pageCount and changes a few bytes of one page.
+func (s databaseState) buildTransaction(random *rand.Rand, pageCount int) (databaseState, []chain.PagePatch) {
+	pages := slices.Clone(s.pages[:min(pageCount, len(s.pages))])
+	var encoder patch.Encoder
+	changed := random.IntN(len(pages))
+	pages[changed] = slices.Clone(pages[changed])
+	fillRandomBytes(random, pages[changed][random.IntN(testPageSize-24):][:24])
+	patches := []chain.PagePatch{{Page: uint32(changed + 1), Data: encoder.Encode(nil, s.pages[changed], pages[changed])}}
+	for len(pages) < pageCount {
+		pages = append(pages, fillRandomBytes(random, make([]byte, testPageSize)))
+		patches = append(patches, chain.PagePatch{Page: uint32(len(pages)), Data: encoder.Encode(nil, nil, pages[len(pages)-1])})
+	}
+	return newDatabaseState(s.position.Txid+1, pages), patches
+}
+
+// database is a model Source that remembers every state. It survives node restarts.
+type database struct {
+	id        chain.TenantID
+	name      string
+	directory string
+	// tenant is the database's backup in the running incarnation.
+	tenant *Tenant
+
+	isOwnershipLost, isExpired atomic.Bool
+
+	mutex        sync.Mutex
+	states       []databaseState
+	records      map[chain.Txid][]chain.Record
+	views        map[string]databaseState
+	releasedTxid chain.Txid
+	isDamaged    bool
+}
+
+func (d *database) getStates() []databaseState {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.states
+}
+
+func (d *database) getHead() databaseState {
+	states := d.getStates()
+	return states[len(states)-1]
+}
+
+func (d *database) getState(txid chain.Txid) databaseState {
+	states := d.getStates()
+	return states[txid-states[0].position.Txid]
+}
+
+// eraseLocalState models a change of owner or disk: the log and the views are gone.
+func (d *database) eraseLocalState() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	clear(d.records)
+	clear(d.views)
+}
+
+func (d *database) swapDamaged(isDamaged bool) (wasDamaged bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	wasDamaged, d.isDamaged = d.isDamaged, isDamaged
+	return wasDamaged
+}
+
+func (d *database) getReleasedTxid() chain.Txid {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.releasedTxid
+}
+
+func (d *database) countViews() int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return len(d.views)
+}
+
+func (d *database) CreateSnapshotView(_ context.Context, generationID string) (View, error) {
+	view := d.getHead()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isDamaged {
+		view.pages = append([][]byte{make([]byte, testPageSize)}, view.pages[1:]...)
+	}
+	d.views[generationID] = view
+	return view, nil
+}
+
+func (d *database) OpenSnapshotView(_ context.Context, generationID string) (View, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if view, ok := d.views[generationID]; ok {
+		return view, nil
+	}
+	return nil, fs.ErrNotExist
+}
+
+func (d *database) RemoveSnapshotView(generationID string) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.views, generationID)
+	return nil
+}
+
+func (d *database) ReadRecords(after, through chain.Txid) (chain.Records, bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	var records []chain.Record
+	for txid := after + 1; txid <= through; txid++ {
+		if d.records[txid] == nil {
+			return nil, false
+		}
+		records = append(records, d.records[txid]...)
+	}
+	return parallel.FromSlice(records), true
+}
+
+func (d *database) ReleaseLog(through chain.Txid) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for ; d.releasedTxid < through; d.releasedTxid++ {
+		delete(d.records, d.releasedTxid+1)
+	}
+}
+
+func (d *database) VerifyLocal(context.Context) error {
+	d.swapDamaged(false)
+	return nil
+}
+
+func (d *database) Directory() string { return d.directory }
+func (d *database) OnOwnershipLost()  { d.isOwnershipLost.Store(true) }
+func (d *database) OnExpired()        { d.isExpired.Store(true) }

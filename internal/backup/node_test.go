@@ -1,0 +1,255 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/catalog"
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/manifest"
+	"bilberry.dev/bilberry/internal/nodelog"
+	"bilberry.dev/bilberry/internal/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/restore"
+	"bilberry.dev/bilberry/internal/stream"
+)
+
+const day = 24 * time.Hour
+
+var errUnavailable = failure.Errorf(failure.Unavailable, "injected store failure")
+
+func TestMain(m *testing.M) {
+	if os.Getenv("BILBERRY_TEST_LOG") == "" {
+		slog.SetDefault(slog.New(slog.DiscardHandler))
+	}
+	os.Exit(m.Run())
+}
+
+// node runs a Service and a real stream writer over model databases.
+type node struct {
+	t         *testing.T
+	store     *memstore.Store
+	options   Options
+	streamID  chain.StreamID
+	random    *rand.Rand
+	directory string
+	databases []*database
+	// keepsHook makes the store hook outlive a restart or failover.
+	keepsHook bool
+
+	// The remaining fields belong to the running incarnation.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+	log     *memoryLog
+	writer  *stream.Writer
+	service *Service
+}
+
+// runNode runs test on a started node under a fake clock.
+func runNode(t *testing.T, options Options, test func(*testing.T, *node)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		n := &node{
+			t: t, store: memstore.New(), options: options, streamID: chain.StreamID{Node: "node", Number: 1},
+			random: rand.New(rand.NewPCG(1, 2)), directory: t.TempDir(),
+		}
+		n.startIncarnation()
+		defer n.stopIncarnation()
+		test(t, n)
+	})
+}
+
+func (n *node) startIncarnation() {
+	ctx, cancel := context.WithCancel(n.t.Context())
+	writer, err := stream.OpenEpoch(ctx, n.store, n.streamID, nil)
+	require.NoError(n.t, err)
+	n.options.Store, n.options.Stream = n.store, writer
+	service, log := NewService(n.options), &memoryLog{appended: make(chan struct{}), lastTime: chain.Now()}
+	n.ctx, n.cancel, n.log, n.writer, n.service = ctx, cancel, log, writer, service
+	n.running.Go(func() { _ = service.Run(ctx) })
+	n.running.Go(func() {
+		_ = writer.Run(ctx, log, stream.Options{GCGrace: n.options.GCGrace, OnPublished: service.NotifyPublished})
+	})
+}
+
+func (n *node) stopIncarnation() {
+	n.cancel()
+	n.running.Wait()
+}
+
+func (n *node) stopAndSeal() {
+	n.stopIncarnation()
+	if !n.keepsHook {
+		n.store.SetHook(nil)
+	}
+	ctx, epoch := n.t.Context(), n.writer.Epoch()
+	advanceClock(time.Millisecond)
+	_, err := stream.BeginRecovery(ctx, n.store, n.streamID, epoch)
+	require.NoError(n.t, err)
+	require.NoError(n.t, stream.Seal(ctx, n.store, n.streamID, epoch, n.log.End(), n.log.ReadEntries))
+}
+
+// restartProcess stops the node and adopts every database in a new epoch.
+func (n *node) restartProcess() {
+	n.stopAndSeal()
+	n.startIncarnation()
+	n.databases = slices.DeleteFunc(n.databases, func(d *database) bool {
+		current, err := n.service.Discard(n.ctx, d.id)
+		require.NoError(n.t, err)
+		if current != nil {
+			d.tenant = n.service.Adopt(current, d)
+		}
+		return current == nil
+	})
+}
+
+// failOver moves every database to a new stream, without its local log and views.
+func (n *node) failOver() {
+	n.stopAndSeal()
+	require.NoError(n.t, stream.Abandon(n.t.Context(), n.store, n.streamID, n.writer.Epoch()))
+	n.streamID.Number++
+	n.startIncarnation()
+	for _, d := range n.databases {
+		d.eraseLocalState()
+		current, err := catalog.HealManifest(n.ctx, n.store, d.id)
+		require.NoError(n.t, err)
+		next := current.Manifest.Clone()
+		next.FormerOwners = append(next.FormerOwners, next.Owner)
+		next.Owner, err = n.attachDatabase(d, next.Owner.Epoch+1)
+		require.NoError(n.t, err)
+		current, err = catalog.SwapManifest(n.ctx, n.store, current, next)
+		require.NoError(n.t, err)
+		d.tenant = n.service.Adopt(current, d)
+	}
+}
+
+func (n *node) attachDatabase(d *database, epoch uint64) (manifest.Ownership, error) {
+	head := d.getHead().position
+	closed, _ := n.log.CloseTime()
+	n.log.appendEntry(nodelog.Entry{Kind: nodelog.KindAttach, Tenant: d.id, OwnershipEpoch: epoch, Head: head})
+	return manifest.Ownership{Stream: n.streamID, Epoch: epoch, Start: head, ClosedTime: closed}, n.writer.Flush(n.ctx, d.id)
+}
+
+func (n *node) addDatabase(id chain.TenantID, base databaseState, parent *manifest.Parent) (*database, error) {
+	d := &database{
+		id: id, name: "tenant-" + id.String(), directory: filepath.Join(n.directory, id.String()), states: []databaseState{base},
+		records: map[chain.Txid][]chain.Record{}, views: map[string]databaseState{},
+	}
+	n.databases = append(n.databases, d)
+	owner, err := n.attachDatabase(d, 1)
+	if err != nil {
+		return nil, err
+	}
+	request := CreateRequest{Tenant: id, Name: d.name, PageSize: testPageSize, Owner: owner, Reason: manifest.ReasonCreate, Parent: parent}
+	if d.tenant, err = n.service.Create(n.ctx, request, d); err != nil {
+		return nil, err
+	}
+	return d, catalog.BindName(n.ctx, n.store, d.name, id)
+}
+
+func (n *node) createDatabase() *database {
+	base := newDatabaseState(0, [][]byte{fillRandomBytes(n.random, make([]byte, testPageSize))})
+	d, err := n.addDatabase(chain.NewTenantID(), base, nil)
+	require.NoError(n.t, err)
+	return d
+}
+
+func (n *node) forkDatabase(source *database, txid chain.Txid) (*database, error) {
+	id, base := chain.NewTenantID(), source.getState(txid)
+	parent, err := source.tenant.Pin(n.ctx, id, base.position)
+	if err != nil {
+		return nil, err
+	}
+	return n.addDatabase(id, base, &parent)
+}
+
+// commitResize commits one transaction after which d has pageCount pages.
+func (n *node) commitResize(d *database, pageCount int) {
+	state, patches := d.getHead().buildTransaction(n.random, pageCount)
+	parts := slices.Collect(slices.Chunk(patches, chain.RecordPatchLimit/testPageSize/2))
+	var records []chain.Record
+	// The lock keeps a view from missing a transaction that is already published.
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for index, part := range parts {
+		record := chain.Record{Position: chain.Position{Txid: state.position.Txid, PageCount: state.position.PageCount}, Part: uint32(index), Patches: part}
+		if index == len(parts)-1 {
+			record.Final, record.Checksum = true, state.position.Checksum
+		}
+		record.Time = n.log.appendEntry(nodelog.Entry{Kind: nodelog.KindRecord, Tenant: d.id, Record: record})
+		records, state.position.Time = append(records, record), record.Time
+	}
+	d.states, d.records[state.position.Txid] = append(d.states, state), records
+}
+
+// commitTransactions commits small transactions that shrink and grow d, and lets one pack publish them.
+func (n *node) commitTransactions(d *database, count int) {
+	for range count {
+		n.commitResize(d, min(max(len(d.getHead().pages)+n.random.IntN(21)/20-n.random.IntN(21)/20, 4), 12))
+	}
+	advanceClock(time.Second)
+}
+
+func advanceClock(duration time.Duration) {
+	time.Sleep(duration)
+	synctest.Wait()
+}
+
+// failRequests makes the requests with method whose key contains substring fail.
+func (n *node) failRequests(method, substring string) {
+	n.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
+		if request.Method == method && strings.Contains(request.Key, substring) {
+			return errUnavailable
+		}
+		return apply()
+	})
+}
+
+func (n *node) listKeys(substring string) []string {
+	return slices.DeleteFunc(n.store.Keys(), func(key string) bool { return !strings.Contains(key, substring) })
+}
+
+// restorePoint restores from the store alone. A successful restore must equal the model's bytes.
+func (n *node) restorePoint(d *database, point chain.Point) (chain.Txid, error) {
+	n.t.Helper()
+	reader, err := restore.Open(n.t.Context(), n.store, d.id)
+	if err != nil {
+		return 0, err
+	}
+	path := filepath.Join(n.directory, "restored")
+	result, err := reader.ToFile(n.t.Context(), point, path, restore.Options{})
+	if err != nil {
+		return 0, err
+	}
+	content, err := os.ReadFile(path)
+	require.NoError(n.t, err)
+	require.True(n.t, bytes.Equal(bytes.Join(d.getState(result.Position.Txid).pages, nil), content), "content at %s", point)
+	return result.Position.Txid, nil
+}
+
+func (n *node) requireExactRange(d *database, from, to chain.Txid) {
+	n.t.Helper()
+	for txid := from; txid <= to; txid++ {
+		restoredTxid, err := n.restorePoint(d, chain.AtTxid(txid))
+		require.NoError(n.t, err, "txid %d", txid)
+		require.Equal(n.t, txid, restoredTxid)
+	}
+}
+
+func (n *node) requireExactHistory(d *database) {
+	n.t.Helper()
+	n.requireExactRange(d, d.getStates()[0].position.Txid, d.getHead().position.Txid)
+}
