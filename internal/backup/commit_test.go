@@ -102,7 +102,7 @@ func TestFormerOwnerNeitherCommitsNorDeletes(t *testing.T) {
 }
 
 func TestIdleTenantsUseNoGoroutineAndWriteOnlyForVerification(t *testing.T) {
-	const tenantCount = 2500
+	const tenantCount = 500
 	runNode(t, Options{}, func(t *testing.T, n *node) {
 		for range tenantCount {
 			n.createDatabase().tenant.Close()

@@ -169,7 +169,8 @@ func (t *Tenant) writeFromLog(ctx context.Context, level int, after, through cha
 func (t *Tenant) writeSegment(write func(compaction.Writer) (segment.Ref, error)) (segment.Ref, error) {
 	directory, err := t.createScratchDirectory()
 	if err != nil {
-		return segment.Ref{}, err
+		// Compaction is what frees a full disk, and only a large merge spills.
+		slog.Warn("compaction continues without a scratch directory", "tenant", t.id, "error", err)
 	}
 	ref, err := write(compaction.Writer{Store: t.service.store, Tenant: t.id, Options: segmentstore.UploadOptions{
 		PageSize: t.Manifest().PageSize, Throttle: t.service.budget.AcquireCPU, TempDirectory: directory, Compose: t.service.composePatches,

@@ -160,6 +160,7 @@ func TestReaderSurvivesCollectionOfItsPlannedObjects(t *testing.T) {
 }
 
 func TestSweepDeletesOrphansButNoUnfinishedUpload(t *testing.T) {
+	t.Parallel()
 	runNode(t, Options{VerifyInterval: time.Minute, GCGrace: time.Second}, func(t *testing.T, n *node) {
 		d := n.createDatabase()
 		n.writeSegments(d, 7, 1)

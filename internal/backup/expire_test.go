@@ -20,28 +20,32 @@ func (n *node) requireExactTime(d *database, at chain.Time) {
 	require.Equal(n.t, expected.position.Txid, txid)
 }
 
-type storageUsage struct{ storedBytes, objectCount, manifestBytes int64 }
+// cycleHours is the period of a busy tenant's generations, and so of its storage.
+const cycleHours = 30 * 24 / 4
 
-func (u *storageUsage) raiseToCurrent(n *node) {
-	var current storageUsage
-	for info, err := range n.store.List(n.ctx, "", "") {
-		require.NoError(n.t, err)
-		current.storedBytes += info.Size
-		current.objectCount++
-	}
-	for _, d := range n.databases {
-		u.manifestBytes = max(u.manifestBytes, int64(len(d.tenant.current.Load().Data)))
-	}
-	u.storedBytes, u.objectCount = max(u.storedBytes, current.storedBytes), max(u.objectCount, current.objectCount)
+type storageUsage struct {
+	meanBytes, meanObjectCount float64
+	maxManifestBytes           int
 }
 
-// The test runs on to day 60, so that two full generation cycles after retention starts can be compared.
+func (u *storageUsage) addHourlySample(n *node) {
+	for info, err := range n.store.List(n.ctx, "", "") {
+		require.NoError(n.t, err)
+		u.meanBytes += float64(info.Size) / cycleHours
+		u.meanObjectCount += 1.0 / cycleHours
+	}
+	for _, d := range n.databases {
+		u.maxManifestBytes = max(u.maxManifestBytes, len(d.tenant.current.Load().Data))
+	}
+}
+
+// The test checks restores on day 45, and runs on to day 60 to compare storage.
 func TestThirtyDaysStayRestorableAndStorageLevelsOff(t *testing.T) {
 	t.Parallel()
 	runNode(t, Options{}, func(t *testing.T, n *node) {
 		busy, intermittent, dormant := n.createDatabase(), n.createDatabase(), n.createDatabase()
 		n.commitTransactions(dormant, 5)
-		var peaks [4]storageUsage
+		var cycles [8]storageUsage
 		for dayIndex := range 60 {
 			for hour := range 24 {
 				n.commitTransactions(busy, 10)
@@ -50,18 +54,20 @@ func TestThirtyDaysStayRestorableAndStorageLevelsOff(t *testing.T) {
 					require.NoError(t, intermittent.tenant.Snapshot(n.ctx))
 				}
 				advanceClock(time.Hour)
-				peaks[dayIndex/15].raiseToCurrent(n)
+				cycles[(24*dayIndex+hour)/cycleHours].addHourlySample(n)
 			}
 			if dayIndex == 44 || dayIndex == 59 {
 				n.requireRetentionWindow()
 			}
 		}
-		t.Logf("peak usage in each 15 days: %+v", peaks)
+		t.Logf("usage in each 7.5 days: %.6v", cycles)
 		require.NotEmpty(t, intermittent.tenant.Manifest().Archives)
 		require.Len(t, n.listKeys(dormant.id.KeyPrefix()), 3, "a dormant tenant keeps its manifest and one snapshot")
-		require.Less(t, peaks[3].storedBytes, peaks[2].storedBytes*110/100)
-		require.Less(t, peaks[3].objectCount, peaks[2].objectCount*110/100)
-		require.Less(t, peaks[3].manifestBytes, peaks[2].manifestBytes*125/100)
+		require.InEpsilon(t, cycles[5].meanBytes, cycles[7].meanBytes, 0.05)
+		require.InEpsilon(t, cycles[5].meanObjectCount, cycles[7].meanObjectCount, 0.05)
+		for _, cycle := range cycles {
+			require.Less(t, cycle.maxManifestBytes, 16<<10)
+		}
 		require.Zero(t, n.service.Stats().DamagedObjectCount)
 	})
 }

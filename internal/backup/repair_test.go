@@ -211,3 +211,18 @@ func TestStoreTimeoutIsNotDamageAndTheScheduleSurvivesRestarts(t *testing.T) {
 		require.NotZero(t, m.Verification.ScrubbedAt)
 	})
 }
+
+func TestRepairOfTheLatestChainDoesNotWaitForOlderHistory(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d := n.createDatabase()
+		oldestSnapshot := n.listKeys("/snapshots/")[0]
+		require.NoError(t, d.tenant.Snapshot(n.ctx))
+		n.writeSegments(d, 1, 2)
+		require.NoError(t, n.store.Damage(n.listKeys("/segments/")[0], memstore.DamageDelete))
+		n.failRequests("GET", oldestSnapshot)
+		d.tenant.RequestVerification()
+		advanceClock(time.Second)
+		require.True(t, d.tenant.Status().Protected)
+		n.requireExactRange(d, 2, 2)
+	})
+}

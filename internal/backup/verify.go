@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
 
 	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/manifest"
-	"bilberry.dev/bilberry/internal/restore"
 	"bilberry.dev/bilberry/internal/retention"
 	"bilberry.dev/bilberry/internal/scheduler"
 	"bilberry.dev/bilberry/internal/verify"
@@ -108,7 +106,9 @@ func (t *Tenant) checkEveryObject(ctx context.Context) (verify.Findings, error) 
 	} else if err = t.verifyLocal(ctx); t.Manifest().Hold == nil {
 		result.VerifiedAt = chain.Now()
 	}
-	if err == nil {
+	if found.isPartial {
+		t.RequestVerification()
+	} else if err == nil {
 		err = t.recordVerification(ctx, result)
 	}
 	if err == nil {
@@ -122,97 +122,6 @@ func (t *Tenant) verifyLocal(ctx context.Context) error {
 		return nil
 	}
 	return t.source.VerifyLocal(ctx)
-}
-
-// dataDamage is the damage to a tenant's immutable objects.
-type dataDamage struct {
-	findings verify.Findings
-	// objects are those of findings that the manifest references.
-	objects []verify.Object
-	// isLogical is set if every object matches its checksum and a restore failed nevertheless.
-	isLogical bool
-}
-
-func (t *Tenant) findDataDamage(ctx context.Context) (dataDamage, error) {
-	m, store := t.Manifest(), t.service.store
-	scrubbed, found := verify.Findings{}, dataDamage{findings: verify.Findings{}}
-	if err := scrubbed.ScrubObjects(ctx, store, verify.ListUnmarkedObjects(ctx, store, m)); err != nil {
-		return found, err
-	}
-	// An object that was collected during the scrub is not damage.
-	objects, err := t.locateObjects(ctx, scrubbed)
-	if err != nil {
-		return found, err
-	}
-	for _, object := range objects {
-		found.findings[object.Key] = scrubbed[object.Key]
-	}
-	found.objects = objects
-	if err := t.scrubTail(ctx, found.findings); err != nil || len(found.findings) > 0 || t.Manifest().Hold != nil {
-		return found, err
-	}
-	if err := t.restoreSamplePoints(ctx, found.findings); err != nil {
-		return found, err
-	}
-	found.isLogical = true
-	found.objects, err = t.locateObjects(ctx, found.findings)
-	return found, err
-}
-
-// scrubTail holds tailLock, so no piece is compacted and collected while it reads.
-func (t *Tenant) scrubTail(ctx context.Context, findings verify.Findings) error {
-	return t.runLocked(ctx, tailLock, func() error {
-		m := t.Manifest()
-		pieces, err := t.listPieces(ctx, m)
-		if err != nil {
-			return findings.AddDamage(err)
-		}
-		return findings.ScrubPieces(ctx, t.NewReader(), pieces, m.Compacted.Txid)
-	})
-}
-
-// locateObjects returns the objects of findings that the current manifest references.
-func (t *Tenant) locateObjects(ctx context.Context, findings verify.Findings) ([]verify.Object, error) {
-	if len(findings) == 0 {
-		return nil, nil
-	}
-	var objects []verify.Object
-	for object, err := range verify.ListObjects(ctx, t.service.store, t.Manifest()) {
-		if err != nil {
-			return nil, err
-		}
-		if findings[object.Key] != nil {
-			objects = append(objects, object)
-		}
-	}
-	return objects, nil
-}
-
-// restoreSamplePoints restores the latest and one random restorable txid from the store alone.
-func (t *Tenant) restoreSamplePoints(ctx context.Context, findings verify.Findings) error {
-	ranges := t.Status().Restorable
-	options, err := t.buildRestoreOptions(ctx)
-	if err != nil || len(ranges) == 0 {
-		return err
-	}
-	reader, err := restore.Open(ctx, t.service.store, t.id)
-	if err != nil {
-		return findings.AddDamage(err)
-	}
-	sampled := ranges[rand.N(len(ranges))]
-	txids := []chain.Txid{ranges[len(ranges)-1].ToTxid, sampled.FromTxid + rand.N(sampled.ToTxid-sampled.FromTxid+1)}
-	for _, txid := range slices.Compact(txids) {
-		result, err := reader.Verify(ctx, chain.AtTxid(txid), options)
-		if err := findings.AddDamage(err); err != nil && failure.CodeOf(err) != failure.PointExpired {
-			return err
-		}
-		for _, damage := range result.Damaged {
-			if m := t.Manifest(); !m.IsKeyDamaged(damage.Key) && (damage.Kind != manifest.KindSnapshot || !m.IsSnapshotDamaged(damage.Generation)) {
-				findings[damage.Key] = &failure.Error{Code: damage.Code, Key: damage.Key, Message: "a restore had to bypass object " + damage.Key}
-			}
-		}
-	}
-	return nil
 }
 
 // recordVerification also advances a dormant tenant's horizon, which saves it a manifest write.

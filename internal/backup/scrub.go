@@ -1,0 +1,133 @@
+package backup
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/manifest"
+	"bilberry.dev/bilberry/internal/restore"
+	"bilberry.dev/bilberry/internal/scheduler"
+	"bilberry.dev/bilberry/internal/verify"
+)
+
+// dataDamage is the damage to a tenant's immutable objects.
+type dataDamage struct {
+	findings verify.Findings
+	// objects are those of findings that the manifest references.
+	objects []verify.Object
+	// isLogical is set if every object matches its checksum and a restore failed nevertheless.
+	isLogical bool
+	// isPartial is set if the older generations were not read.
+	isPartial bool
+}
+
+// findDataDamage reads the chain of the latest point first. In the background
+// it stops if that is damaged, so the repair does not wait for the whole history.
+func (t *Tenant) findDataDamage(ctx context.Context) (dataDamage, error) {
+	found := dataDamage{findings: verify.Findings{}}
+	if err := t.scrubTail(ctx, found.findings); err != nil {
+		return found, err
+	}
+	older, latest := splitAtLatestSnapshot(t.Manifest())
+	if err := t.scrubGenerations(ctx, &latest, &found); err != nil {
+		return found, err
+	}
+	hasOlder := len(older.Archives)+len(older.Generations) > 0
+	if found.isPartial = hasOlder && len(found.findings) > 0 && scheduler.GetClass(ctx) != scheduler.Explicit; found.isPartial {
+		return found, nil
+	}
+	if err := t.scrubGenerations(ctx, &older, &found); err != nil || len(found.findings) > 0 || t.Manifest().Hold != nil {
+		return found, err
+	}
+	err := t.restoreSamplePoints(ctx, found.findings)
+	if err != nil {
+		return found, err
+	}
+	found.isLogical = true
+	found.objects, err = t.locateObjects(ctx, found.findings)
+	return found, err
+}
+
+// splitAtLatestSnapshot divides the references of m before its newest usable snapshot.
+func splitAtLatestSnapshot(m *manifest.Manifest) (older, latest manifest.Manifest) {
+	index := max(len(m.Generations)-1, 0)
+	for index > 0 && !m.HasUsableSnapshot(m.Generations[index]) {
+		index--
+	}
+	older, latest = *m, *m
+	older.Generations, latest.Archives, latest.Generations = m.Generations[:index], nil, m.Generations[index:]
+	return older, latest
+}
+
+// scrubGenerations adds the damaged objects of m to found. An object that was collected meanwhile is not damage.
+func (t *Tenant) scrubGenerations(ctx context.Context, m *manifest.Manifest, found *dataDamage) error {
+	scrubbed, store := verify.Findings{}, t.service.store
+	if err := scrubbed.ScrubObjects(ctx, store, verify.ListUnmarkedObjects(ctx, store, m)); err != nil {
+		return err
+	}
+	objects, err := t.locateObjects(ctx, scrubbed)
+	for _, object := range objects {
+		found.findings[object.Key] = scrubbed[object.Key]
+	}
+	found.objects = append(found.objects, objects...)
+	return err
+}
+
+// scrubTail holds tailLock, so no piece is compacted and collected while it reads.
+func (t *Tenant) scrubTail(ctx context.Context, findings verify.Findings) error {
+	return t.runLocked(ctx, tailLock, func() error {
+		m := t.Manifest()
+		pieces, err := t.listPieces(ctx, m)
+		if err != nil {
+			return findings.AddDamage(err)
+		}
+		return findings.ScrubPieces(ctx, t.NewReader(), pieces, m.Compacted.Txid)
+	})
+}
+
+// locateObjects returns the objects of findings that the current manifest references.
+func (t *Tenant) locateObjects(ctx context.Context, findings verify.Findings) ([]verify.Object, error) {
+	if len(findings) == 0 {
+		return nil, nil
+	}
+	var objects []verify.Object
+	for object, err := range verify.ListObjects(ctx, t.service.store, t.Manifest()) {
+		if err != nil {
+			return nil, err
+		}
+		if findings[object.Key] != nil {
+			objects = append(objects, object)
+		}
+	}
+	return objects, nil
+}
+
+// restoreSamplePoints restores the latest and one random restorable txid from the store alone.
+func (t *Tenant) restoreSamplePoints(ctx context.Context, findings verify.Findings) error {
+	ranges := t.Status().Restorable
+	options, err := t.buildRestoreOptions(ctx)
+	if err != nil || len(ranges) == 0 {
+		return err
+	}
+	reader, err := restore.Open(ctx, t.service.store, t.id)
+	if err != nil {
+		return findings.AddDamage(err)
+	}
+	sampled := ranges[rand.N(len(ranges))]
+	txids := []chain.Txid{ranges[len(ranges)-1].ToTxid, sampled.FromTxid + rand.N(sampled.ToTxid-sampled.FromTxid+1)}
+	for _, txid := range slices.Compact(txids) {
+		result, err := reader.Verify(ctx, chain.AtTxid(txid), options)
+		if err := findings.AddDamage(err); err != nil && failure.CodeOf(err) != failure.PointExpired {
+			return err
+		}
+		for _, damage := range result.Damaged {
+			if m := t.Manifest(); !m.IsKeyDamaged(damage.Key) && (damage.Kind != manifest.KindSnapshot || !m.IsSnapshotDamaged(damage.Generation)) {
+				findings[damage.Key] = &failure.Error{Code: damage.Code, Key: damage.Key, Message: "a restore had to bypass object " + damage.Key}
+			}
+		}
+	}
+	return nil
+}
