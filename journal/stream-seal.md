@@ -12,9 +12,9 @@ These were decided by counterexample, not by measurement.
 |-|-|
 | Ship the tail as ordinary packs, then write an empty seal | Two sealers with different ends interleave their packs, and readers see a tail before its end is decided. |
 | One seal that carries the tail, applied like a pack | A sealer that finds the seal of a crashed one must derive the same index from the packs before it. If one of them was damaged meanwhile, it derives another. |
-| One seal that carries the tail and the resulting index | Chosen. Recording a seal is copying its index. It costs one index for each restart, kept for ever. |
+| One seal that carries the tail and the resulting index | Chosen. Recording a seal is copying its index. It costs one index for each restart. |
 
-A seal holds at most 48 MB of records. The rest goes to segments, by the writer's rules. Seals are never deleted, because a free slot would let a paused writer publish again. So the few transactions in a seal outlive retention.
+A seal holds at most 48 MB of records. The rest goes to segments, by the writer's rules. Seals are never deleted, because a free slot would let a paused writer publish again. They are emptied instead ([safety review](safety-review.md)).
 
 ## Damage above the mark
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/snapshot"
 )
 
-// CreateRequest describes a new tenant whose database is at Owner.Start.
+// CreateRequest describes a new tenant whose database is at Owner.Start. Owner.ClosedTime is its creation time.
 type CreateRequest struct {
 	Tenant   chain.TenantID
 	Name     string
@@ -49,6 +50,11 @@ func (s *Service) commitFirstManifest(ctx context.Context, request CreateRequest
 	if err := checkPosition(view, generation.Base); err != nil {
 		return nil, err
 	}
+	var horizon manifest.Horizon
+	if request.Parent != nil {
+		// A fork's base keeps the source's commit time, at which the fork did not exist.
+		horizon.Time = max(request.Owner.ClosedTime, generation.Base.Time)
+	}
 	if parent := request.Parent; parent == nil {
 		uploaded, err := s.uploadSnapshot(ctx, request.Tenant, generation.ID, view, "")
 		if err != nil {
@@ -59,8 +65,8 @@ func (s *Service) commitFirstManifest(ctx context.Context, request CreateRequest
 		return nil, err
 	}
 	return catalog.CreateManifest(ctx, s.options.Store, &manifest.Manifest{
-		Tenant: request.Tenant, Name: request.Name, PageSize: request.PageSize, CreatedAt: generation.CreatedAt,
-		Owner: request.Owner, Compacted: generation.Base, Generations: []manifest.Generation{generation},
+		Tenant: request.Tenant, Name: request.Name, PageSize: request.PageSize, CreatedAt: cmp.Or(request.Owner.ClosedTime, generation.CreatedAt),
+		Owner: request.Owner, Compacted: generation.Base, Horizon: horizon, Generations: []manifest.Generation{generation},
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"sync"
 
@@ -50,21 +51,34 @@ func (b backend) findTenantsAtRisk(ctx context.Context, id chain.StreamID, resul
 	group.SetLimit(readConcurrency)
 	for tenantID := range index.Tenants {
 		group.Go(func() error {
-			reader, err := restore.Open(ctx, b.store, tenantID)
-			if errors.Is(err, objectstore.ErrNotFound) || err == nil && (reader.Manifest().Owner.Stream != id || reader.Manifest().IsExpired()) {
+			tenant, isAtRisk, err := b.assessTenant(ctx, id, tenantID)
+			if isAtRisk {
+				mutex.Lock()
+				defer mutex.Unlock()
+				result.Tenants = append(result.Tenants, tenant)
+			}
+			if failure.IsDamage(err) {
+				// One damaged backup must not keep the stream's other tenants unavailable.
+				slog.Error("the backup position of a tenant at risk is unknown", "tenant_id", tenantID, "error", err)
 				return nil
 			}
-			if err != nil {
-				return err
-			}
-			head, _, err := reader.Head(ctx)
-			mutex.Lock()
-			defer mutex.Unlock()
-			result.Tenants = append(result.Tenants, adminapi.TenantAtRisk{Name: reader.Manifest().Name, ID: tenantID, BackupTxid: head.Txid})
 			return err
 		})
 	}
 	err = group.Wait()
 	slices.SortFunc(result.Tenants, func(a, b adminapi.TenantAtRisk) int { return cmp.Compare(a.Name, b.Name) })
 	return err
+}
+
+// assessTenant reports whether the stream id may own tenantID. With an error, tenant has the fields that are known.
+func (b backend) assessTenant(ctx context.Context, id chain.StreamID, tenantID chain.TenantID) (tenant adminapi.TenantAtRisk, isAtRisk bool, err error) {
+	reader, err := restore.Open(ctx, b.store, tenantID)
+	if errors.Is(err, objectstore.ErrNotFound) || err == nil && (reader.Manifest().Owner.Stream != id || reader.Manifest().IsExpired()) {
+		return tenant, false, nil
+	}
+	if err != nil {
+		return adminapi.TenantAtRisk{ID: tenantID}, true, err
+	}
+	head, _, err := reader.Head(ctx)
+	return adminapi.TenantAtRisk{Name: reader.Manifest().Name, ID: tenantID, BackupTxid: head.Txid}, true, err
 }

@@ -48,6 +48,12 @@ func (b backend) Route(ctx context.Context, name string, refresh bool) (api.Rout
 		return api.Route{}, err
 	}
 	local, err := manager.Load(ctx, location.Tenant)
+	if err == nil && local.Deleted() {
+		// The lookup may have been shared with a request from before the name was reused. The next one cannot be.
+		if location, err = b.router.Locate(ctx, name, true); err == nil && location.Tenant != local.ID() {
+			return b.Route(ctx, name, true)
+		}
+	}
 	return api.Route{Local: apiTenant{local}}, err
 }
 
@@ -113,6 +119,9 @@ func (b backend) readTenantEntry(ctx context.Context, name string) (adminapi.Ten
 	current, err := catalog.ReadManifestByName(ctx, b.store, name)
 	if failure.CodeOf(err) == failure.TenantNotFound {
 		return adminapi.TenantEntry{}, nil
+	}
+	if failure.IsDamage(err) {
+		return adminapi.TenantEntry{Name: name}, nil // The tenant's status names the damaged object.
 	}
 	if err != nil {
 		return adminapi.TenantEntry{}, err

@@ -43,6 +43,8 @@ type Log struct {
 type earlierLog struct {
 	directory string
 	file      *logfile.Log
+	// unattached lists what this epoch relocated into file for tenants that were not attached.
+	unattached []txidRange
 }
 
 // Open indexes the logs of earlier epochs, which are the siblings of

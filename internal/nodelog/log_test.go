@@ -225,3 +225,37 @@ func TestDetachIncludesACommitThatRacedWithIt(t *testing.T) {
 	}
 	require.Equal(t, head, last.Head)
 }
+
+func TestTenantThatCannotBeLoadedDoesNotHoldTheSpaceOfOthers(t *testing.T) {
+	root := t.TempDir()
+	log := openEpoch(t, root, 1)
+	unloaded := newTenantModel(t, log)
+	for range 3 {
+		unloaded.commit(t, 2, 100)
+	}
+	closeEpoch(t, log)
+	log = openEpoch(t, root, 2)
+	busy := newTenantModel(t, log)
+	writeAndReclaim := func(roundCount int, maxWastedBytes int64) {
+		for range roundCount {
+			busy.log.Release(busy.commit(t, 10, 250_000).Txid)
+			shipAll(t, log)
+			require.NoError(t, log.Reclaim(t.Context(), maxWastedBytes))
+		}
+	}
+	writeAndReclaim(60, 16<<20)
+	require.Less(t, log.File().Size(), int64(100<<20), "150 MB were logged")
+
+	// Txid 3 turns out to be void. Its relocated copy must not outlive the entries that say so.
+	unloaded.attach(t, log, 2)
+	unloaded.requireRecords(t, 0)
+	attachOffset := log.End()
+	writeAndReclaim(30, 1<<30)
+	require.Less(t, log.File().Start(), attachOffset)
+	unloaded.commit(t, 1, 100)
+	writeAndReclaim(1, 16<<20)
+	require.Greater(t, log.File().Start(), attachOffset)
+	closeEpoch(t, log)
+	unloaded.attach(t, openEpoch(t, root, 3), 3)
+	unloaded.requireRecords(t, 0)
+}

@@ -64,7 +64,7 @@ func (l *Log) removeReleasedFiles() error {
 	for len(l.earlier) > 0 {
 		oldest := l.earlier[0]
 		if offset, retained := firstOffsets[oldest.file]; retained {
-			if err := oldest.file.TrimBefore(offset); err != nil || !l.isRelocated(oldest) {
+			if err := oldest.file.TrimBefore(offset); err != nil || slices.ContainsFunc(l.earlier, l.needsCurrentLog) {
 				return err
 			}
 			break
@@ -96,18 +96,30 @@ func (l *Log) findFirstRetainedOffsets() map[*logfile.Log]uint64 {
 	return firstOffsets
 }
 
-// isRelocated reports whether this epoch wrote log, which then holds no void record.
-func (l *Log) isRelocated(log earlierLog) bool {
-	return strings.HasPrefix(log.directory, l.directory+relocatedInfix)
+// needsCurrentLog reports whether an entry of the current log may mark a record
+// of log as void. Of relocated records, only those of a tenant that was not
+// attached can be void, and no entry says so until that tenant is attached.
+func (l *Log) needsCurrentLog(log earlierLog) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return !strings.HasPrefix(log.directory, l.directory+relocatedInfix) || slices.ContainsFunc(log.unattached, txidRange.isSupersededLocked)
 }
 
 // txidRange selects a tenant's transactions above after and up to through.
 type txidRange struct {
 	tenant         *TenantLog
 	after, through chain.Txid
+	// wasAttached and attachCount are the tenant's state when the range was selected.
+	wasAttached bool
+	attachCount int
 }
 
-// findShippedRanges returns the attached tenants' transactions that lie wholly below shippedOffset.
+// isSupersededLocked reports whether the range's txids may have been used again.
+func (r txidRange) isSupersededLocked() bool {
+	return !r.wasAttached && (r.tenant.attachCount != r.attachCount || r.tenant.log.tenants[r.tenant.id] != r.tenant)
+}
+
+// findShippedRanges returns the transactions that lie wholly below shippedOffset.
 func (l *Log) findShippedRanges(shippedOffset uint64) (ranges []txidRange, size int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -118,8 +130,8 @@ func (l *Log) findShippedRanges(shippedOffset uint64) (ranges []txidRange, size 
 		if count < len(extents) {
 			count = tenant.searchLocked(extents[count].txid, 0)
 		}
-		if count > 0 && tenant.attached {
-			ranges = append(ranges, txidRange{tenant, extents[0].txid - 1, extents[count-1].txid})
+		if count > 0 {
+			ranges = append(ranges, txidRange{tenant, extents[0].txid - 1, extents[count-1].txid, tenant.attached, tenant.attachCount})
 		}
 	}
 	return ranges, size
@@ -143,9 +155,9 @@ func (l *Log) relocate(ctx context.Context, ranges []txidRange) error {
 	if err != nil {
 		return err
 	}
-	l.earlier = append(l.earlier, earlierLog{directory, file})
+	l.earlier = append(l.earlier, earlierLog{directory, file, slices.DeleteFunc(slices.Clone(ranges), func(r txidRange) bool { return r.wasAttached })})
 	for index, moved := range ranges {
-		moved.tenant.replaceExtents(file, copies[index])
+		moved.replaceExtents(file, copies[index])
 	}
 	return nil
 }
@@ -189,12 +201,20 @@ func copyRange(ctx context.Context, file *logfile.Log, moved txidRange) (extents
 }
 
 // replaceExtents points the records that are still retained at their copies in file.
-func (t *TenantLog) replaceExtents(file *logfile.Log, copies []extent) {
+func (r txidRange) replaceExtents(file *logfile.Log, copies []extent) {
+	t := r.tenant
 	t.log.mutex.Lock()
 	defer t.log.mutex.Unlock()
-	count := t.searchLocked(copies[len(copies)-1].txid+1, 0)
-	for index, replacement := range copies[len(copies)-count:] {
-		replacement.file = file
-		t.extents[index] = replacement
+	if r.isSupersededLocked() {
+		return
+	}
+	// Records may have been released from the start of the range, or truncated from its end.
+	index := 0
+	for _, replacement := range copies {
+		if index < len(t.extents) && t.extents[index].txid == replacement.txid && t.extents[index].part == replacement.part {
+			replacement.file = file
+			t.extents[index] = replacement
+			index++
+		}
 	}
 }

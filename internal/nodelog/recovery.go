@@ -33,7 +33,7 @@ func (l *Log) scanEarlierLogs() error {
 		if err != nil {
 			return err
 		}
-		l.earlier = append(l.earlier, earlierLog{directory, file})
+		l.earlier = append(l.earlier, earlierLog{directory: directory, file: file})
 		if err := l.scanLog(file, states); errors.Is(err, logfile.ErrCorruptFrame) {
 			slog.Warn("a sealed epoch's local log is damaged; its remainder is read from the store", "directory", directory, "error", err)
 		} else if err != nil {

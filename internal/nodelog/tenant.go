@@ -39,6 +39,7 @@ type TenantLog struct {
 	head           chain.Position
 	ownershipEpoch uint64
 	attached       bool
+	attachCount    int
 	// minTime is exceeded by the next commit time.
 	minTime chain.Time
 }
@@ -97,6 +98,7 @@ func (t *TenantLog) Attach(ctx context.Context, ownershipEpoch uint64, head chai
 	if err == nil {
 		t.truncateLocked(min(t.head.Txid, head.Txid) + 1)
 		t.attached, t.ownershipEpoch, t.head, t.minTime = true, ownershipEpoch, head, max(closedTime, head.Time)
+		t.attachCount++
 	}
 	t.log.mutex.Unlock()
 	if err != nil {

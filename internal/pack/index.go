@@ -123,8 +123,7 @@ func (x *Index) Apply(next *Pack) {
 // ApplySeal ends the epoch with seal. The voidCount slots after it may receive
 // packs of the fenced writer.
 func (x *Index) ApplySeal(seal *Pack, voidCount uint64) {
-	x.addRun(x.Mark+1, seal.Sequence-1)
-	x.addRun(seal.Sequence+1, seal.Sequence+voidCount)
+	x.addRun(x.Mark+1, seal.Sequence+voidCount)
 	x.applyContent(seal)
 	x.State, x.Seals = StateSealed, append(x.Seals, seal.ID)
 }

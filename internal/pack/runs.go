@@ -6,7 +6,7 @@ import (
 	"bilberry.dev/bilberry/internal/chain"
 )
 
-// Run is the consecutive slots First to Last of one epoch. It never contains a seal.
+// Run is the consecutive slots First to Last of one epoch. A seal among them is emptied, not deleted.
 type Run struct {
 	Epoch, First, Last uint64
 	// ReleasedAt is when an index without references to these packs was written. Zero means not yet.

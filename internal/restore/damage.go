@@ -1,8 +1,10 @@
 package restore
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 
@@ -10,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/manifest"
 	"bilberry.dev/bilberry/internal/objectstore"
+	"bilberry.dev/bilberry/internal/segmentstore"
 )
 
 // ErrChecksumMismatch reports that valid objects did not produce the recorded
@@ -78,6 +81,23 @@ func describeDamage(err error) manifest.Damage {
 	failed, _ := errors.AsType[*inputError](err)
 	coded := failure.From(err)
 	return manifest.Damage{Key: coded.Key, Code: coded.Code, Kind: failed.kind, Generation: failed.generation}
+}
+
+// findWrongMergedSections compares each merged section that the plan avoided with its history.
+func (e *execution) findWrongMergedSections(ctx context.Context) (found []manifest.Damage) {
+	options := segmentstore.UploadOptions{PageSize: e.pageSize, Throttle: e.options.Throttle, TempDirectory: e.options.TempDirectory}
+	for _, current := range e.steps {
+		if !current.canUseMerged() {
+			continue
+		}
+		if err := segmentstore.CheckMerged(ctx, e.store, current.tenant, *current.segment, options); failure.IsDamage(err) {
+			found = append(found, describeDamage(current.wrapError(err)))
+		} else if err != nil {
+			// The restore itself has succeeded, and the next verification repeats the comparison.
+			slog.WarnContext(ctx, "a merged section could not be compared with its history", "tenant", current.tenant, "error", err)
+		}
+	}
+	return found
 }
 
 // UseBucketKey makes the message of err name its object as users see it. The

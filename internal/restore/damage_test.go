@@ -233,5 +233,8 @@ func TestWrongMergedSectionWithValidChecksumsFallsBackToHistory(t *testing.T) {
 	ref.Objects[0].Size = ref.History.Size + ref.History.DirectorySize
 	ref.Objects, ref.Merged = append(ref.Objects, wrong.Objects[len(wrong.Objects)-2:]...), wrong.Merged
 	f.saveManifest()
-	require.Contains(t, f.requireExact(chain.AtTxid(55), 55).Warnings[0], "without merged sections")
+	result := f.requireExact(chain.AtTxid(55), 55)
+	require.Len(t, result.Damaged, 1)
+	require.Equal(t, ref.Objects[1].Key, result.Damaged[0].Key)
+	require.Contains(t, result.Warnings[1], "without merged sections")
 }

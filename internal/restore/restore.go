@@ -88,6 +88,9 @@ func (r *Reader) restorePoint(ctx context.Context, point chain.Point, options Op
 			return err
 		}
 		result = Result{Position: target, PageSize: run.pageSize, Generation: path.generation.ID, Objects: run.getObjects(), Damaged: pathPlanner.avoided}
+		if damage.avoidMerged {
+			result.Damaged = append(result.Damaged, run.findWrongMergedSections(ctx)...)
+		}
 		result.Warnings, err = current.listWarnings(ctx, point, result.Damaged, damage.avoidMerged)
 		return err
 	})

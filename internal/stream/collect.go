@@ -89,8 +89,8 @@ func (c *collector) deleteReleasedPacks(ctx context.Context) error {
 	if len(expired) == 0 {
 		return nil
 	}
-	keys := w.listRunKeys(expired)
-	if err := w.deleteKeys(ctx, keys); err != nil {
+	deletedCount, err := w.collectRuns(ctx, expired, index.Seals)
+	if err != nil {
 		return err
 	}
 	if stored := w.getStoredIndex(); time.Since(c.lastSweepTime) >= sweepInterval {
@@ -103,7 +103,7 @@ func (c *collector) deleteReleasedPacks(ctx context.Context) error {
 	defer w.mutex.Unlock()
 	// This needs no index write of its own: a successor would only repeat the deletes.
 	w.index.RemoveRuns(expired)
-	w.stats.DeletedPackCount += int64(len(keys))
+	w.stats.DeletedPackCount += int64(deletedCount)
 	return nil
 }
 
@@ -146,7 +146,7 @@ func removeCompacted(index *pack.Index, compactedTxids map[chain.TenantID]chain.
 }
 
 // CollectAbandoned makes one collection pass over an abandoned stream. It
-// reports done once only the index and the seals remain. Any node may call it at any time.
+// reports done once only the index and empty seals remain. Any node may call it at any time.
 func CollectAbandoned(ctx context.Context, store objectstore.Store, id chain.StreamID, grace time.Duration, getCompactedTxid CompactedTxidFunc) (done bool, err error) {
 	objects := storage{store, id}
 	stored, err := objects.healIndex(ctx)
@@ -157,7 +157,7 @@ func CollectAbandoned(ctx context.Context, store objectstore.Store, id chain.Str
 		return false, objects.newStateError(errors.New("only an abandoned stream is collected by other nodes"), &stored.Index)
 	}
 	expired := stored.FindReleased(chain.Now().Add(-max(grace, minGrace)))
-	if err := objects.deleteKeys(ctx, objects.listRunKeys(expired)); err != nil {
+	if _, err := objects.collectRuns(ctx, expired, stored.Seals); err != nil {
 		return false, err
 	}
 	compactedTxids, tenantErr := readCompactedTxids(ctx, &stored.Index, getCompactedTxid)
@@ -175,14 +175,27 @@ func CollectAbandoned(ctx context.Context, store objectstore.Store, id chain.Str
 	return err == nil, err
 }
 
-func (s storage) listRunKeys(runs []pack.Run) []string {
+// collectRuns deletes the packs of runs and empties the seals among them.
+func (s storage) collectRuns(ctx context.Context, runs []pack.Run, seals []pack.ID) (deletedCount int, err error) {
 	var keys []string
 	for _, run := range runs {
 		for sequence := run.First; sequence <= run.Last; sequence++ {
-			keys = append(keys, pack.ID{Epoch: run.Epoch, Sequence: sequence}.Key(s.id))
+			if id := (pack.ID{Epoch: run.Epoch, Sequence: sequence}); !slices.Contains(seals, id) {
+				keys = append(keys, id.Key(s.id))
+			} else if err := s.emptySeal(ctx, id); err != nil {
+				return 0, err
+			}
 		}
 	}
-	return keys
+	return len(keys), s.deleteKeys(ctx, keys)
+}
+
+// emptySeal overwrites a recorded seal with one that has no transactions and no
+// tenants. The slot is never free, so it still fences the epoch's writer.
+func (s storage) emptySeal(ctx context.Context, id pack.ID) error {
+	seal := pack.Pack{Stream: s.id, ID: id, SealedIndex: &pack.Index{State: pack.StateSealed, Epoch: id.Epoch, Mark: id.Sequence}}
+	_, err := s.store.Put(ctx, id.Key(s.id), seal.Encode(pack.NewBody()), objectstore.PutOptions{})
+	return err
 }
 
 // deleteVoidPacks deletes the listed packs that the stored index does not account for.

@@ -1,6 +1,7 @@
 package stream_test
 
 import (
+	"bytes"
 	"context"
 	"sync/atomic"
 	"testing"
@@ -107,4 +108,44 @@ func TestAbandonedStreamIsCollectedExceptForItsSeal(t *testing.T) {
 		require.Equal(f, []string{f.getPackKey(mark + 1)}, f.listKeys("/packs/"))
 		f.checkComplete(tenant)
 	})
+}
+
+func TestCollectedSealKeepsItsFenceAndLosesItsData(t *testing.T) {
+	for _, isAbandoned := range []bool{false, true} {
+		runWithWriter(t, func(f *fixture) {
+			tenant, fenced := f.attachTenant(), f.writer
+			sealKey := f.getPackKey(f.waitUntilIdle() + 1)
+			fenced.log.SetSyncPaused(true)
+			f.commit(tenant)
+			f.sealEpoch()
+			holdsData := func() bool {
+				seal, err := f.store.Get(f.Context(), sealKey)
+				require.NoError(f, err)
+				return bytes.Contains(seal.Data, tenant.transactions[1][0].Patches[0].Data)
+			}
+			collect := func(compactedTxid chain.Txid) { f.writer.SetCompacted(tenant.id, compactedTxid) }
+			if isAbandoned {
+				require.NoError(f, stream.Abandon(f.Context(), f.store, streamID, 1))
+				collect = func(compactedTxid chain.Txid) {
+					_, err := stream.CollectAbandoned(f.Context(), f.store, streamID, gcGrace,
+						func(context.Context, chain.TenantID) (chain.Txid, error) { return compactedTxid, nil })
+					require.NoError(f, err)
+				}
+			} else {
+				f.openEpoch()
+			}
+			for _, compactedTxid := range []chain.Txid{0, 0, 1} {
+				require.True(f, holdsData())
+				collect(compactedTxid)
+				advanceTime(2 * gcGrace)
+			}
+			collect(1)
+			require.False(f, holdsData())
+
+			fenced.log.SetSyncPaused(false)
+			require.ErrorIs(f, fenced.waitForExit(), stream.ErrFenced)
+			head, _, _ := fenced.Published(tenant.id)
+			require.Zero(f, head.Txid)
+		})
+	}
 }

@@ -92,6 +92,11 @@ func (a *admission) admit(ctx context.Context, tenantBytes int64) error {
 	return nil
 }
 
+// isDiskSpaceLow reports whether free space alone gives a fill of at least reduceFill.
+func (a *admission) isDiskSpaceLow() bool {
+	return a.latest.Load().diskFreeBytes <= 3*a.config.MinFreeDiskBytes
+}
+
 // checkDiskSpace refuses to store a database of sizeBytes that would use the disk's reserve.
 func (a *admission) checkDiskSpace(sizeBytes int64) error {
 	if free := a.latest.Load().diskFreeBytes; free-sizeBytes < a.config.MinFreeDiskBytes {

@@ -65,6 +65,7 @@ func (t *Tenant) openPages(ctx context.Context) error {
 	if skip {
 		return nil
 	}
+	t.filesRemoved.Store(false)
 	files := localFiles{manager: t.manager, id: t.id, openReader: t.openCompleteReader, onDamage: t.rebuildDatabase}
 	pages, err := files.open(ctx, t.log.Head(), !damaged)
 	if err != nil {

@@ -108,11 +108,35 @@ func (m *Manager) reconcile(ctx context.Context, id chain.TenantID) error {
 		if current.Manifest.Owner.Stream != m.Stream.ID() {
 			return m.removeLocalState(ctx, id)
 		}
-		if current, err = m.fenceIfDetached(ctx, current); err != nil {
+		if current, err = m.fenceIfDetached(ctx, current); err == nil {
+			current, err = m.renewOwnershipIfAhead(ctx, current)
+		}
+		if err != nil {
 			return err
 		}
 		return m.serveTenant(ctx, current)
 	})
+}
+
+// renewOwnershipIfAhead starts an ownership epoch if the tenant's segments or
+// snapshots end after its stream does, which lost packs and an accepted loss can
+// cause. Within one ownership epoch that gap would make the whole node's log invalid.
+func (m *Manager) renewOwnershipIfAhead(ctx context.Context, current *catalog.Versioned) (*catalog.Versioned, error) {
+	owner, head, tail := current.Manifest.Owner, current.Manifest.Compacted, m.Stream.Tail(current.Manifest.Tenant)
+	for _, generation := range current.Manifest.Generations {
+		if generation.Snapshot != nil && generation.Base.Txid > head.Txid {
+			head = generation.Base
+		}
+	}
+	if tail.OwnershipEpoch != owner.Epoch {
+		tail = stream.Tail{}
+	}
+	if head.Txid <= max(tail.Head.Txid, owner.Start.Txid) {
+		return current, nil
+	}
+	next := current.Manifest.Clone()
+	setOwner(next, manifest.Ownership{Stream: owner.Stream, Epoch: owner.Epoch + 1, Start: head, ClosedTime: max(owner.ClosedTime, tail.ClosedTime)})
+	return catalog.SwapManifest(ctx, m.Store, current, next)
 }
 
 // serveTenant starts to serve a tenant whose manifest names this node's stream.

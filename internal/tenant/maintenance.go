@@ -47,7 +47,7 @@ func (m *Manager) runLogReclamation(ctx context.Context) {
 }
 
 func (t *Tenant) needsMaintenance() bool {
-	if t.releasableTxid.Load() > t.releasedTxid.Load() && t.log.Size() > 0 {
+	if t.releasableTxid.Load() > t.releasedTxid.Load() && t.log.Size() > 0 || t.hasDisposableFiles() {
 		return true
 	}
 	t.mutex.Lock()
@@ -65,7 +65,7 @@ func (t *Tenant) runMaintenance(ctx context.Context) {
 	if t.manager.checkpoints.Acquire(ctx, 1) != nil {
 		return
 	}
-	err := errors.Join(t.releaseLog(ctx), t.closeIfIdle(ctx))
+	err := errors.Join(t.releaseLog(ctx), t.closeIfIdle(ctx), t.removeDisposableFiles())
 	t.manager.checkpoints.Release(1)
 	if err = errors.Join(err, t.voidAbortedParts(ctx)); err != nil && contextutil.Sleep(ctx, reduceInterval) {
 		slog.Warn("tenant maintenance failed and is retried", "tenant", t.name, "error", err)

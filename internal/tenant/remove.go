@@ -2,11 +2,13 @@ package tenant
 
 import (
 	"context"
+	"errors"
 	"os"
 	"time"
 
 	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/contextutil"
+	"bilberry.dev/bilberry/internal/fsutil"
 	"bilberry.dev/bilberry/internal/manifest"
 )
 
@@ -30,6 +32,32 @@ func markDeleted(next *manifest.Manifest) {
 	if next.DeletedAt == 0 {
 		next.DeletedAt = chain.Now()
 	}
+}
+
+// hasDisposableFiles reports whether disk space is low and the tenant is deleted
+// and wholly backed up. Until space is low, its files stay as the source of a repair.
+func (t *Tenant) hasDisposableFiles() bool {
+	if !t.Deleted() || t.filesRemoved.Load() || t.changing.Load() || !t.manager.admission.isDiskSpaceLow() || t.log.Size() > 0 {
+		return false
+	}
+	status := t.getBackup().Status()
+	return status.Protected && status.SnapshotPendingSince == 0 && !t.IsOpen()
+}
+
+func (t *Tenant) removeDisposableFiles() error {
+	if !t.hasDisposableFiles() {
+		return nil
+	}
+	t.filesMutex.Lock()
+	defer t.filesMutex.Unlock()
+	if _, closedErr := t.getPauseState(); closedErr == nil && t.hasDisposableFiles() {
+		directory := t.manager.getDirectory(t.id)
+		if err := errors.Join(os.RemoveAll(directory), fsutil.CreateDirectory(directory)); err != nil {
+			return err
+		}
+		t.filesRemoved.Store(true)
+	}
+	return nil
 }
 
 // removeTenant stops serving a tenant that has expired or has another owner.

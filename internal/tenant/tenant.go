@@ -32,6 +32,8 @@ type Tenant struct {
 	// checkpointedTxid is at most the txid that the closed database file holds.
 	checkpointedTxid atomic.Uint64
 	maintaining      atomic.Bool
+	// filesRemoved is set from removeDisposableFiles until the database is next opened.
+	filesRemoved atomic.Bool
 	// changing is set during a move, deletion or in-place restore.
 	changing atomic.Bool
 

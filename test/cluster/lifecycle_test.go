@@ -119,3 +119,20 @@ func TestIdleTenantReopensAtItsLastCommit(t *testing.T) {
 	}
 	load.finish()
 }
+
+func TestForkRefusesATimestampBeforeItsCreation(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	f.createTenant("shop")
+	fork, err := f.admin.ForkTenant(t.Context(), "shop", "copy", chain.Point{})
+	require.NoError(t, err)
+	createdAt := chain.TimeOf(fork.CreatedAt)
+	_, err = f.admin.ResolvePoint(t.Context(), "copy", chain.AtTime(createdAt-1))
+	requireCode(t, failure.PointExpired, err)
+	_, restoreErr := f.restore("copy", "--timestamp", (createdAt - 1).String())
+	requireCode(t, failure.PointExpired, restoreErr)
+
+	require.Equal(t, fork.CreatedAt, fork.Restorable[0].FromTime)
+	output, restoreErr := f.restore("copy", "--timestamp", createdAt.String())
+	require.Nil(t, restoreErr)
+	require.Equal(t, f.export("shop").hash, output.hash)
+}
