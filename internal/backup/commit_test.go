@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"net/http"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -31,7 +32,7 @@ func TestDelayedSwapCannotTakeEffectAfterItIsResolved(t *testing.T) {
 		d := n.createDatabase()
 		var delayed atomic.Pointer[func() error]
 		n.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
-			if request.Method == "PUT" && strings.Contains(request.Key, "/manifest") && delayed.CompareAndSwap(nil, &apply) {
+			if request.Method == http.MethodPut && strings.Contains(request.Key, "/manifest") && delayed.CompareAndSwap(nil, &apply) {
 				return errUnavailable
 			}
 			return apply()
@@ -48,7 +49,7 @@ func TestSwapWithLostResponseIsSeenByTheNextUpdate(t *testing.T) {
 		d := n.createDatabase()
 		var hasFailed atomic.Bool
 		n.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
-			if err := apply(); err != nil || request.Method != "PUT" || !strings.Contains(request.Key, "/manifest") || hasFailed.Swap(true) {
+			if err := apply(); err != nil || request.Method != http.MethodPut || !strings.Contains(request.Key, "/manifest") || hasFailed.Swap(true) {
 				return err
 			}
 			return errUnavailable
@@ -129,7 +130,7 @@ func TestIdleTenantsUseNoGoroutineAndWriteOnlyForVerification(t *testing.T) {
 
 		var putCount atomic.Int64
 		n.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
-			if request.Method == "PUT" {
+			if request.Method == http.MethodPut {
 				putCount.Add(1)
 			}
 			return apply()

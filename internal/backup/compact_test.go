@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -173,7 +174,7 @@ func TestSweepDeletesOrphansButNoUnfinishedUpload(t *testing.T) {
 		// Every upload is visible for several sweep periods before its job continues.
 		n.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
 			err := apply()
-			if request.Method == "PUT" && (strings.Contains(request.Key, "/segments/") || strings.Contains(request.Key, "/snapshots/")) {
+			if request.Method == http.MethodPut && (strings.Contains(request.Key, "/segments/") || strings.Contains(request.Key, "/snapshots/")) {
 				time.Sleep(30 * time.Minute)
 			}
 			return err

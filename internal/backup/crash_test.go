@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"strconv"
 	"strings"
@@ -32,7 +33,8 @@ func TestEveryPointStaysExactAfterACrashAtEachStoreRequest(t *testing.T) {
 		t.Run(fmt.Sprintf("seed %d shard %d", seed, shard), func(t *testing.T) {
 			t.Parallel()
 			crashCount := 0
-			for ; !t.Failed() && runCrashScenario(t, seed, 1+shard+int64(crashCount)*shardCount); crashCount++ {
+			for !t.Failed() && runCrashScenario(t, seed, 1+shard+int64(crashCount)*shardCount) {
+				crashCount++
 			}
 			t.Logf("crash points: %d", crashCount)
 			require.Greater(t, crashCount, 10)
@@ -55,7 +57,7 @@ func (c *crashInjector) interceptRequest(_ context.Context, request memstore.Req
 	random := rand.New(rand.NewPCG(c.seed, uint64(index)))
 	if index < c.crashIndex {
 		time.Sleep(time.Duration(random.IntN(100_000)) * time.Microsecond)
-		if request.Method == "PUT" && strings.Contains(request.Key, "/snapshots/") && random.IntN(2) == 0 {
+		if request.Method == http.MethodPut && strings.Contains(request.Key, "/snapshots/") && random.IntN(2) == 0 {
 			return errUnavailable
 		}
 		return apply()
@@ -64,7 +66,7 @@ func (c *crashInjector) interceptRequest(_ context.Context, request memstore.Req
 		c.killNode()
 		if outcome := random.IntN(3); outcome == 0 {
 			_ = apply()
-		} else if outcome == 1 && (request.Method == "PUT" || request.Method == "DELETE") {
+		} else if outcome == 1 && (request.Method == http.MethodPut || request.Method == http.MethodDelete) {
 			c.delayedWrite.Store(&apply)
 		}
 	}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -162,7 +163,7 @@ func TestStalledSnapshotsDelayNeitherCompactionNorExplicitRequests(t *testing.T)
 		}
 		d := n.createDatabase()
 		n.store.SetHook(func(ctx context.Context, request memstore.Request, apply func() error) error {
-			if request.Method == "PUT" && strings.Contains(request.Key, "/snapshots/") && !strings.HasPrefix(request.Key, d.id.KeyPrefix()) {
+			if request.Method == http.MethodPut && strings.Contains(request.Key, "/snapshots/") && !strings.HasPrefix(request.Key, d.id.KeyPrefix()) {
 				<-ctx.Done()
 				return ctx.Err()
 			}
