@@ -23,6 +23,8 @@ One mistake was found by a test: a chunked import over the size limit failed ins
 | HTTP/2 pings | Not built. They close the connection, but the next write is sent on a new one and also gets an unknown outcome. |
 | Ping the peer while a request waits | Chosen. There is no traffic while requests are fast, and one ping at a time per peer otherwise. After `suspect_timeout`, new writes are not sent, so they stay retryable. |
 
+Concurrent requests share one route refresh. At first they shared its timeout too: with an owner paused by SIGSTOP, a request sent after 8 s failed after 1 s instead of waiting 5 s, and missed a failover that ended at 11.5 s. The first fix, in the API's own sharing, changed nothing: the router shared lookups as well. The API no longer shares them, and repeats a lookup that fails before the request's own timeout.
+
 ## Where tokens are checked
 
 Revocation is in the manifest, which only the owner holds in memory. Checking it on entry nodes needs a store read per request or a stale cache, so the owner checks it. A fork therefore goes to the source's owner first, and from there to the node that will host it.

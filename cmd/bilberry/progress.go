@@ -39,15 +39,15 @@ type progressDisplay struct {
 func (d *progressDisplay) update(phase string, completedBytes, totalBytes int64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	description := phase + " " + formatBytes(totalBytes)
 	if totalBytes <= 0 {
-		totalBytes = -1 // The library draws a spinner for this length.
+		description, totalBytes = phase, -1 // The library draws a spinner for this length.
 	}
 	if d.bar == nil || phase != d.phase || totalBytes != d.totalBytes {
 		d.eraseBar()
 		d.phase, d.totalBytes = phase, totalBytes
 		d.bar = progressbar.NewOptions64(totalBytes,
-			progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetDescription(phase),
-			progressbar.OptionShowBytes(totalBytes > 0), progressbar.OptionUseIECUnits(true),
+			progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetDescription(description),
 			progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())
 	}
 	_ = d.bar.Set64(completedBytes)

@@ -76,6 +76,10 @@ func formatSQLValue(value any) string {
 		return "NULL"
 	case []byte:
 		return fmt.Sprintf("x'%x'", value)
+	case float64:
+		if text := fmt.Sprint(value); !strings.ContainsAny(text, ".eI") {
+			return text + ".0"
+		}
 	case string:
 		if strings.ContainsFunc(value, unicode.IsControl) {
 			return strconv.Quote(value)

@@ -16,7 +16,7 @@ import (
 
 const (
 	fleetConcurrency      = 64
-	fleetNodeTimeout      = 2 * time.Second
+	fleetNodeTimeout      = 3 * time.Second
 	maxWorstTenants       = 20
 	maxUnprotectedTenants = 100
 )

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"bilberry.dev/bilberry/internal/auth"
 	"bilberry.dev/bilberry/internal/catalog"
 	"bilberry.dev/bilberry/internal/config"
@@ -39,17 +37,16 @@ type Metrics interface {
 
 // Handler serves every route of a node except those under /internal/.
 type Handler struct {
-	options        Options
-	backend        Backend
-	mux            *http.ServeMux
-	authenticator  *auth.Authenticator
-	sqlServer      *hrana.Server
-	peers          *peerTransport
-	limits         *limits
-	operations     *operationTable
-	auditLog       auditLog
-	routeRefreshes singleflight.Group
-	routeTimeout   time.Duration
+	options       Options
+	backend       Backend
+	mux           *http.ServeMux
+	authenticator *auth.Authenticator
+	sqlServer     *hrana.Server
+	peers         *peerTransport
+	limits        *limits
+	operations    *operationTable
+	auditLog      auditLog
+	routeTimeout  time.Duration
 	// lifetime ends when the Handler is closed.
 	lifetime    context.Context
 	endLifetime context.CancelFunc

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -129,4 +130,27 @@ func BenchmarkSelect(b *testing.B) {
 			}
 		})
 	}
+}
+
+// failoverBackend has a shared lookup that fails at timeoutTime. A later lookup finds the owner.
+type failoverBackend struct {
+	Backend
+	timeoutTime time.Time
+}
+
+func (b failoverBackend) Route(context.Context, string, bool) (Route, error) {
+	if remaining := time.Until(b.timeoutTime); remaining > 0 {
+		time.Sleep(remaining)
+		return Route{}, failure.Errorf(failure.Unavailable, "no owner")
+	}
+	return Route{URL: "new owner"}, nil
+}
+
+func TestRequestThatJoinsALookupKeepsItsOwnTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for remaining, expected := range map[time.Duration]failure.Code{time.Second: "", defaultRouteTimeout: failure.Unavailable} {
+			handler := &Handler{backend: failoverBackend{timeoutTime: time.Now().Add(remaining)}, routeTimeout: defaultRouteTimeout}
+			requireCode(t, expected, getError(handler.findRoute(t.Context(), "shop", false)))
+		}
+	})
 }

@@ -84,22 +84,20 @@ func (h *Handler) tryRoute(ctx context.Context, name string, refresh bool, attem
 	return attempt(route)
 }
 
-// findRoute shares each refresh, which reads the store, among the concurrent requests for name.
+// findRoute looks up a second time if the first lookup fails early: the backend shares
+// a lookup among concurrent requests, and this one may have joined just before its timeout.
 func (h *Handler) findRoute(ctx context.Context, name string, refresh bool) (Route, error) {
-	if !refresh {
-		return h.backend.Route(ctx, name, false)
-	}
-	result, err, _ := h.routeRefreshes.Do(name, func() (any, error) {
-		sharedContext, cancel := context.WithTimeout(h.lifetime, h.routeTimeout)
-		defer cancel()
-		route, err := h.backend.Route(sharedContext, name, true)
-		if err != nil && sharedContext.Err() != nil {
-			err = failure.Errorf(failure.Unavailable, "the owner of tenant %q is unknown after %s: %w", name, h.routeTimeout, err)
-		}
+	deadline := time.Now().Add(h.routeTimeout)
+	route, err := h.backend.Route(ctx, name, refresh)
+	if failure.CodeOf(err) != failure.Unavailable || !time.Now().Before(deadline) {
 		return route, err
-	})
-	route, _ := result.(Route)
-	return route, err
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	if route, secondError := h.backend.Route(ctx, name, true); secondError == nil {
+		return route, nil
+	}
+	return Route{}, err
 }
 
 // getStatusAfterChange returns the status from whichever node now owns the tenant.
