@@ -40,6 +40,7 @@ type Config struct {
 	MaxLogBytes        int64         `key:"max_log_bytes"`
 	MinFreeDiskBytes   int64         `key:"min_free_disk_bytes" zero:"allowed"`
 	Acknowledge        string        `key:"acknowledge"`
+	CommitInterval     time.Duration `key:"commit_interval" zero:"allowed"`
 	PackInterval       time.Duration `key:"pack_interval"`
 	HedgeAfter         time.Duration `key:"hedge_after" zero:"allowed"`
 	CompactionInterval time.Duration `key:"compaction_interval"`
@@ -81,6 +82,7 @@ func Default() Config {
 		MaxLogBytes:        8 << 30,
 		MinFreeDiskBytes:   512 << 20,
 		Acknowledge:        AcknowledgeReplica,
+		CommitInterval:     5 * time.Millisecond,
 		PackInterval:       250 * time.Millisecond,
 		HedgeAfter:         150 * time.Millisecond,
 		CompactionInterval: 5 * time.Minute,

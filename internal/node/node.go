@@ -121,6 +121,7 @@ func newNode(lifetime context.Context, settings config.Config, version string) (
 		Store:          n.store,
 		ReplicaCount:   settings.LogReplicas,
 		SuspectTimeout: settings.SuspectTimeout,
+		CommitInterval: settings.CommitInterval,
 		Dial:           n.membership.Dial,
 		Candidates:     func() []string { return n.membership.ListReplicaCandidates(lifetime) },
 		OnSealed:       func(id chain.StreamID, epoch uint64) { n.failover.HandleSeal(lifetime, id, epoch) },

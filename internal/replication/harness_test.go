@@ -90,8 +90,9 @@ func newCluster(t testing.TB, nodeCount, replicaCount int) *testCluster {
 		n := &testNode{Store: c.store, cluster: c}
 		n.options = Options{
 			NodeID: name, Directory: t.TempDir(), Store: n, ReplicaCount: replicaCount, SuspectTimeout: testSuspectTimeout,
-			Candidates: func() []string { return names },
-			OnSealed:   func(chain.StreamID, uint64) { c.sealedCount.Add(1) },
+			CommitInterval: time.Millisecond,
+			Candidates:     func() []string { return names },
+			OnSealed:       func(chain.StreamID, uint64) { c.sealedCount.Add(1) },
 			Dial: func(ctx context.Context, remote string) (net.Conn, error) {
 				address, _ := c.nodes[slices.Index(names, remote)].address.Load().(string)
 				if address == "" {

@@ -29,12 +29,16 @@ type Leader struct {
 	workers   sync.WaitGroup
 	closeFile func() error
 	syncReady signal
-	started   atomic.Bool
+	// syncUrgent ends the delay of the next group commit.
+	syncUrgent signal
+	started    atomic.Bool
 
 	mutex       sync.Mutex // Never held during I/O.
 	machine     *protocol.Leader
 	setReplicas func(context.Context, []string) error
 	senders     map[string]sender
+	// lastAppendTime is the input of the pacer.
+	lastAppendTime time.Time
 
 	stateChanged, durableChanged, roundChanged broadcast
 
@@ -56,7 +60,8 @@ type LeaderStats struct {
 func newLeader(s *Service, log protocol.LogID, file *logfile.Log) *Leader {
 	request := generateNonce()
 	l := &Leader{
-		service: s, log: log, file: file, closeFile: sync.OnceValue(file.Close), syncReady: newSignal(), senders: map[string]sender{},
+		service: s, log: log, file: file, closeFile: sync.OnceValue(file.Close), senders: map[string]sender{},
+		syncReady: newSignal(), syncUrgent: newSignal(),
 		machine: protocol.NewLeader(protocol.LeaderOptions{Log: log, Request: request, ReplicaCount: s.options.ReplicaCount, WindowBytes: windowBytes}),
 	}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
@@ -80,10 +85,19 @@ func (l *Leader) Append(payload []byte) (offset, end uint64, err error) {
 	if offset, end, err = l.file.Append(payload); err != nil {
 		return 0, 0, err
 	}
+	l.mutex.Lock()
+	l.lastAppendTime = time.Now()
+	isGroupFull := end >= l.machine.End()+fullGroupBytes
+	l.mutex.Unlock()
 	l.syncReady.notify()
-	l.updateMachine(func() { l.machine.RecordAppended(end) })
+	if isGroupFull {
+		l.SkipCommitDelay()
+	}
 	return offset, end, nil
 }
+
+// SkipCommitDelay starts the group commit of the frames appended so far without waiting for more.
+func (l *Leader) SkipCommitDelay() { l.syncUrgent.notify() }
 
 // DurableOffset returns the end of the frames that are fsynced on the owner and on one member replica.
 func (l *Leader) DurableOffset() uint64 {

@@ -20,10 +20,17 @@ type sender struct {
 	cancel context.CancelFunc
 }
 
-// syncAppendedFrames is the group commit: one fsync covers all frames appended during the previous one.
+// syncAppendedFrames is the group commit: one fsync, and one message to
+// each replica, covers all frames appended since the previous one started.
 func (l *Leader) syncAppendedFrames() {
+	groupPacer := &pacer{interval: l.service.options.CommitInterval}
 	for waitForEvent(l.ctx, l.syncReady) {
+		l.delayGroup(groupPacer)
 		startTime := time.Now()
+		groupPacer.recordGroup(startTime)
+		l.syncReady.reset()
+		l.syncUrgent.reset()
+		l.updateMachine(func() { l.machine.RecordAppended(l.file.End()) })
 		end, err := l.file.Sync()
 		if err != nil && !errors.Is(err, logfile.ErrNoSpace) {
 			l.stopWithError(fmt.Errorf("fsync the log of %s: %w", l.log, err))
@@ -35,6 +42,22 @@ func (l *Leader) syncAppendedFrames() {
 		if err != nil && waitForEvent(l.ctx, time.After(diskRetryDelay)) {
 			l.syncReady.notify()
 		}
+	}
+}
+
+func (l *Leader) delayGroup(groupPacer *pacer) {
+	startTime := time.Now()
+	delay := groupPacer.computeDelay(startTime)
+	if delay == 0 {
+		return
+	}
+	select {
+	case <-time.After(delay):
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		groupPacer.recordDelay(startTime, delay, l.lastAppendTime)
+	case <-l.syncUrgent:
+	case <-l.ctx.Done():
 	}
 }
 
@@ -64,13 +87,14 @@ func (l *Leader) reconcileSenders() {
 func (l *Leader) sendNextAppend(ctx context.Context, node string) {
 	l.mutex.Lock()
 	message, withFrames, due := l.machine.PrepareAppend(node)
+	end := l.machine.End()
 	l.mutex.Unlock()
 	if !due {
 		return
 	}
 	var err error
 	if withFrames {
-		message.Frames, err = l.file.ReadFrames(message.Offset, batchBytes)
+		message.Frames, err = l.file.ReadFrames(message.Offset, int(min(end-message.Offset, batchBytes)))
 		l.sentBytes.Add(uint64(len(message.Frames)))
 		l.updateMachine(func() { l.machine.RecordSent(message) })
 	}

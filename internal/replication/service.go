@@ -34,6 +34,8 @@ type Options struct {
 	// ReplicaCount is the number of other nodes that hold this node's log.
 	ReplicaCount   int
 	SuspectTimeout time.Duration
+	// CommitInterval is the time between group commits under concurrent load. Zero adds no delay.
+	CommitInterval time.Duration
 	// Dial returns an authenticated connection that node passes to ServeConn.
 	Dial func(ctx context.Context, node string) (net.Conn, error)
 	// Candidates lists the nodes that may become replicas, preferred first. It must not block.
@@ -195,6 +197,13 @@ func newSignal() signal { return make(signal, 1) }
 func (s signal) notify() {
 	select {
 	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (s signal) reset() {
+	select {
+	case <-s:
 	default:
 	}
 }

@@ -86,6 +86,10 @@ func (g gate) AdmitWrite(ctx context.Context) error {
 func (g gate) Confirm(ctx context.Context, txid chain.Txid, committed bool) error {
 	replicaCtx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
+	if !committed && g.log.DurableTxid() < txid {
+		// An interactive transaction holds the write lock during this wait.
+		g.manager.Leader.SkipCommitDelay()
+	}
 	err := g.log.WaitDurable(replicaCtx, txid)
 	if err == nil && !committed {
 		err = g.manager.Leader.ConfirmOwnership(replicaCtx)

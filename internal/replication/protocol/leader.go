@@ -77,6 +77,9 @@ func (l *Leader) Stop() { l.stopped = true }
 // IsStopped reports whether the leader was stopped or found itself fenced.
 func (l *Leader) IsStopped() bool { return l.stopped }
 
+// End returns the end of the frames that may be sent to peers.
+func (l *Leader) End() uint64 { return l.end }
+
 // DurableOffset returns the end of the frames fsynced on the owner and on one member.
 func (l *Leader) DurableOffset() uint64 { return l.durable }
 
