@@ -46,6 +46,10 @@ func NewReader(store objectstore.Store, m *manifest.Manifest, tail *stream.Tail)
 // Manifest returns the manifest in use. Callers must not modify it.
 func (r *Reader) Manifest() *manifest.Manifest { return r.view.Load().manifest }
 
+// AddPositions states published positions of the tenant's chain, which saves the
+// reads that would resolve them. Pages are still checked against their checksums.
+func (r *Reader) AddPositions(positions ...chain.Position) { r.view.Load().addPositions(positions...) }
+
 // Head returns the latest position that the metadata proves, even if its data is
 // damaged, and a time at or before which every commit is in the store.
 func (r *Reader) Head(ctx context.Context) (head chain.Position, closed chain.Time, err error) {

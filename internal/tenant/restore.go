@@ -39,7 +39,10 @@ func (t *Tenant) ResolvePoint(ctx context.Context, point chain.Point) (chain.Pos
 	if err := t.waitUntilPublished(ctx, point); err != nil {
 		return chain.Position{}, err
 	}
-	position, err := t.getBackup().NewReader().Resolve(ctx, point)
+	published, _, _ := t.manager.Stream.Published(t.id)
+	reader := t.getBackup().NewReader()
+	reader.AddPositions(t.log.ReadPositionsAround(point, published.Txid)...)
+	position, err := reader.Resolve(ctx, point)
 	if failure.IsDamage(err) {
 		t.getBackup().RequestVerification()
 	}
