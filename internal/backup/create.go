@@ -21,7 +21,7 @@ type CreateRequest struct {
 	PageSize int
 	Owner    manifest.Ownership
 	Reason   string
-	// Parent is the result of Tenant.Pin for a fork, and otherwise nil.
+	// Parent is nil except for a fork, whose name may be bound only after Tenant.Pin of that point.
 	Parent *manifest.Parent
 }
 

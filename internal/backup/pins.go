@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// longTailPieceCount is the number of pieces from which one segment upload is cheaper for a fork than a read of each.
+	// longTailPieceCount is the number of pieces from which one segment upload is cheaper for later forks than a read of each.
 	longTailPieceCount = 128
 	maxPinCheckDelay   = time.Hour
 )
@@ -32,12 +32,10 @@ func (t *Tenant) Pin(ctx context.Context, fork chain.TenantID, position chain.Po
 			defer t.jobLocks[tailLock].Release(1)
 			tailSegment = t.writeLongTail(ctx, position.Txid)
 		}
-		return t.Update(ctx, func(m *manifest.Manifest) error {
-			generationID, err := t.findGenerationOfTxid(ctx, m, position.Txid)
-			if err != nil {
+		return t.Update(ctx, func(m *manifest.Manifest) (err error) {
+			if parent, err = t.findParent(ctx, m, position); err != nil {
 				return err
 			}
-			parent = newParent(m, generationID, position)
 			m.Pins = slices.DeleteFunc(m.Pins, func(pin manifest.Pin) bool { return pin.Fork == fork && pin.Txid == position.Txid })
 			m.Pins = append(m.Pins, manifest.Pin{Fork: fork, Txid: position.Txid, CreatedAt: chain.Now()})
 			if tailSegment != nil && tailSegment.FirstTxid == m.Compacted.Txid+1 {
@@ -70,21 +68,26 @@ func (t *Tenant) writeLongTail(ctx context.Context, through chain.Txid) *segment
 	return &ref
 }
 
-func (t *Tenant) findGenerationOfTxid(ctx context.Context, m *manifest.Manifest, txid chain.Txid) (string, error) {
-	generations := m.Generations
+// FindParent returns the parent link of a fork at position, without pinning it.
+func (t *Tenant) FindParent(ctx context.Context, position chain.Position) (manifest.Parent, error) {
+	return t.findParent(ctx, t.Manifest(), position)
+}
+
+func (t *Tenant) findParent(ctx context.Context, m *manifest.Manifest, position chain.Position) (manifest.Parent, error) {
+	generations, txid := m.Generations, position.Txid
 	for index := len(m.Archives) - 1; ; index-- {
 		for _, generation := range slices.Backward(generations) {
 			if generation.Base.Txid <= txid {
-				return generation.ID, nil
+				return newParent(m, generation.ID, position), nil
 			}
 		}
 		if index < 0 {
-			return "", failure.Errorf(failure.PointExpired, "txid %d of tenant %q is no longer retained", txid, m.Name)
+			return manifest.Parent{}, failure.Errorf(failure.PointExpired, "txid %d of tenant %q is no longer retained", txid, m.Name)
 		}
 		if m.Archives[index].Base.Txid <= txid {
 			var err error
 			if generations, err = catalog.ReadArchive(ctx, t.service.options.Store, m.Archives[index]); err != nil {
-				return "", err
+				return manifest.Parent{}, err
 			}
 		}
 	}

@@ -84,3 +84,17 @@ func TestFencedTenantCannotBeCreatedAndNeedsNoPack(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, chain.Txid(math.MaxUint64), txid)
 }
+
+func TestBindNewNameKeepsAnExistingBindingWithOneLostCopy(t *testing.T) {
+	for _, lostKey := range append(register.CopyKeys(catalog.NameKey("orders")), "unrelated") {
+		ctx, store := t.Context(), memstore.New()
+		existing, err := catalog.CreateManifest(ctx, store, buildManifest())
+		require.NoError(t, err)
+		require.NoError(t, catalog.BindNewName(ctx, store, "orders", existing.Manifest.Tenant))
+		require.NoError(t, store.Delete(ctx, lostKey))
+		require.Equal(t, failure.TenantExists, failure.CodeOf(catalog.BindNewName(ctx, store, "orders", chain.NewTenantID())))
+		id, err := catalog.ResolveName(ctx, store, "orders")
+		require.NoError(t, err)
+		require.Equal(t, existing.Manifest.Tenant, id)
+	}
+}

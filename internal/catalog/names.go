@@ -74,6 +74,17 @@ func BindName(ctx context.Context, store objectstore.Store, name string, id chai
 	return failure.Errorf(failure.Conflict, "bind tenant name %q: %w", name, err)
 }
 
+// BindNewName is BindName for a name that is expected never to have been bound. It then saves a read.
+func BindNewName(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
+	if err := ValidateName(name); err != nil {
+		return err
+	}
+	if err := swapBinding(ctx, store, name, register.Value{}, id); !errors.Is(err, register.ErrConflict) {
+		return err
+	}
+	return BindName(ctx, store, name, id)
+}
+
 func tryBindName(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
 	previous, err := register.Heal(ctx, store, NameKey(name))
 	switch {
@@ -94,7 +105,11 @@ func tryBindName(ctx context.Context, store objectstore.Store, name string, id c
 			return failure.Errorf(failure.TenantExists, "tenant %q already exists", name)
 		}
 	}
-	_, err = register.Swap(ctx, store, NameKey(name), previous, manifest.EncodeBinding(manifest.Binding{Name: name, Tenant: id}))
+	return swapBinding(ctx, store, name, previous, id)
+}
+
+func swapBinding(ctx context.Context, store objectstore.Store, name string, previous register.Value, id chain.TenantID) error {
+	_, err := register.Swap(ctx, store, NameKey(name), previous, manifest.EncodeBinding(manifest.Binding{Name: name, Tenant: id}))
 	return err
 }
 

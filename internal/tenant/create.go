@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sync/errgroup"
+
 	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/catalog"
 	"bilberry.dev/bilberry/internal/chain"
@@ -70,10 +72,7 @@ func (m *Manager) receiveFile(path string, content io.Reader) error {
 func (m *Manager) createFromFile(
 	ctx context.Context, name, reason string, writeFile func(ctx context.Context, path string) (pageSize int, err error),
 ) (*Tenant, error) {
-	if err := m.checkNameIsFree(ctx, name); err != nil {
-		return nil, err
-	}
-	return m.createTenant(ctx, name, func(ctx context.Context, request *backup.CreateRequest) (err error) {
+	return m.createTenant(ctx, name, nil, func(ctx context.Context, request *backup.CreateRequest) (err error) {
 		path := m.newTemporaryPath()
 		defer os.Remove(path)
 		request.Reason = reason
@@ -99,25 +98,40 @@ func (m *Manager) checkNameIsFree(ctx context.Context, name string) error {
 
 // createTenant makes a tenant from the files that install puts in its directory.
 // The stream learns of the tenant first and the name is bound last, so that
-// recovery finds, and finishes or removes, an interrupted creation.
-func (m *Manager) createTenant(ctx context.Context, name string, install func(context.Context, *backup.CreateRequest) error) (*Tenant, error) {
+// recovery finds, and finishes or removes, an interrupted creation. A fork's
+// parent is pinned concurrently with every step but the last.
+func (m *Manager) createTenant(
+	ctx context.Context, name string, parent *manifest.Parent, install func(context.Context, *backup.CreateRequest) error,
+) (*Tenant, error) {
 	request := backup.CreateRequest{
 		Tenant: chain.NewTenantID(),
 		Name:   name,
+		Parent: parent,
 		Owner:  manifest.Ownership{Stream: m.Stream.ID(), Epoch: firstOwnershipEpoch},
 	}
 	var tenant *Tenant
 	err := m.withTenantLock(ctx, request.Tenant, func(ctx context.Context) error {
+		var pinning errgroup.Group
+		preparation, preparationCtx := errgroup.WithContext(ctx)
+		preparation.Go(func() error {
+			err := m.checkNameIsFree(preparationCtx, name)
+			if err == nil && parent != nil {
+				pinning.Go(func() error { return m.pinParent(ctx, request.Tenant, parent) })
+			}
+			return err
+		})
 		directory := m.getDirectory(request.Tenant)
-		err := errors.Join(fsutil.CreateDirectory(directory), os.WriteFile(filepath.Join(directory, creationMarker), nil, 0o600))
-		if err == nil {
-			err = install(ctx, &request)
-		}
-		if err != nil {
+		preparation.Go(func() error {
+			if err := errors.Join(fsutil.CreateDirectory(directory), os.WriteFile(filepath.Join(directory, creationMarker), nil, 0o600)); err != nil {
+				return err
+			}
+			return install(preparationCtx, &request)
+		})
+		if err := preparation.Wait(); err != nil {
 			return errors.Join(err, os.RemoveAll(directory))
 		}
 		tenant = m.newTenant(request.Tenant, name)
-		if err := tenant.commitCreation(ctx, request); err != nil {
+		if err := tenant.commitCreation(ctx, request, pinning.Wait); err != nil {
 			tenant.close(errStopped)
 			m.startReconciling(tenant.id)
 			return markOutcomeUnknown(err)
@@ -128,7 +142,7 @@ func (m *Manager) createTenant(ctx context.Context, name string, install func(co
 	return tenant, err
 }
 
-func (t *Tenant) commitCreation(ctx context.Context, request backup.CreateRequest) error {
+func (t *Tenant) commitCreation(ctx context.Context, request backup.CreateRequest, waitForPin func() error) error {
 	owner := &request.Owner
 	owner.ClosedTime = max(chain.Now(), owner.Start.Time)
 	if err := t.log.Attach(ctx, owner.Epoch, owner.Start, owner.ClosedTime); err != nil {
@@ -139,7 +153,10 @@ func (t *Tenant) commitCreation(ctx context.Context, request backup.CreateReques
 		return err
 	}
 	t.keeper.Store(keeper)
-	return errors.Join(t.manager.removeCreationMarker(t.id), t.bindName(ctx, catalog.BindName))
+	if err := errors.Join(t.manager.removeCreationMarker(t.id), t.deleteIfPinRefused(waitForPin())); err != nil {
+		return err
+	}
+	return t.bindName(ctx, catalog.BindNewName)
 }
 
 func (m *Manager) removeCreationMarker(id chain.TenantID) error {

@@ -5,9 +5,8 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"bilberry.dev/bilberry/internal/backup"
+	"bilberry.dev/bilberry/internal/catalog"
 	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/cluster"
 	"bilberry.dev/bilberry/internal/contextutil"
@@ -34,6 +33,7 @@ type resolveRequest struct {
 // resolveResponse carries the owner's metadata, which saves the fork from reading it.
 type resolveResponse struct {
 	Position chain.Position
+	Parent   manifest.Parent
 	Manifest *manifest.Manifest
 	Tail     stream.Tail
 }
@@ -45,34 +45,54 @@ type pinRequest struct {
 
 // Fork makes a tenant on this node from a point of original, which any node may own.
 func (m *Manager) Fork(ctx context.Context, original ForkSource, name string, point chain.Point) (*Tenant, chain.Position, error) {
-	var resolved resolveResponse
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() error { return m.checkNameIsFree(groupCtx, name) })
-	group.Go(func() (err error) {
-		resolved, err = callOwner(groupCtx, m, original, resolveMethod, resolveRequest{original.ID, point})
-		return err
-	})
-	if err := group.Wait(); err != nil {
+	resolved, err := callOwner(ctx, m, original, resolveMethod, resolveRequest{original.ID, point})
+	if err != nil {
 		return nil, chain.Position{}, err
 	}
-	fork, err := m.createTenant(ctx, name, func(ctx context.Context, request *backup.CreateRequest) error {
+	fork, err := m.createTenant(ctx, name, &resolved.Parent, func(ctx context.Context, request *backup.CreateRequest) error {
 		request.Reason, request.PageSize, request.Owner.Start = manifest.ReasonFork, resolved.Manifest.PageSize, resolved.Position
-		group, ctx := errgroup.WithContext(ctx)
-		group.Go(func() error {
-			parent, err := callOwner(ctx, m, original, pinMethod, pinRequest{original.ID, request.Tenant, resolved.Position})
-			request.Parent = &parent
-			return err
-		})
-		group.Go(func() error {
-			return m.installFromBackup(ctx, request.Tenant, restore.NewReader(m.Store, resolved.Manifest, &resolved.Tail), resolved.Position)
-		})
-		return group.Wait()
+		reader := restore.NewReader(m.Store, resolved.Manifest, &resolved.Tail)
+		reader.AddPositions(resolved.Position)
+		return m.installFromBackup(ctx, request.Tenant, reader, resolved.Position)
 	})
 	if failure.IsDamage(err) {
 		// If this call fails, the scheduled audit still finds the damage.
 		_, _ = callOwner(ctx, m, original, reportDamageMethod, original.ID)
 	}
 	return fork, resolved.Position, err
+}
+
+// pinParent pins the point of fork in its source.
+func (m *Manager) pinParent(ctx context.Context, fork chain.TenantID, parent *manifest.Parent) error {
+	request := pinRequest{parent.Tenant, fork, chain.Position{Txid: parent.Txid, Checksum: parent.Checksum}}
+	_, err := callOwner(ctx, m, ForkSource{parent.TenantName, parent.Tenant}, pinMethod, request)
+	return err
+}
+
+// pinInterruptedFork repeats the pin of a fork that has a manifest and no name yet.
+func (t *Tenant) pinInterruptedFork(ctx context.Context) error {
+	current := t.getBackup().Manifest()
+	if current.IsDeleted() || !current.DependsOnSource() || t.log.Head().Txid > current.OldestBase().Txid {
+		return nil
+	}
+	if bound, err := catalog.ResolveName(ctx, t.manager.Store, t.name); bound == t.id || failure.IsDamage(err) {
+		return nil
+	} else if err != nil && failure.CodeOf(err) != failure.TenantNotFound {
+		return err
+	}
+	return t.deleteIfPinRefused(t.manager.pinParent(ctx, t.id, current.Generations[0].Parent))
+}
+
+// deleteIfPinRefused deletes an unnamed fork if pinErr is final. After any other error, recovery may still finish the fork.
+func (t *Tenant) deleteIfPinRefused(pinErr error) error {
+	switch failure.CodeOf(pinErr) {
+	case "":
+		return nil
+	case failure.PointExpired, failure.TenantNotFound, failure.Conflict:
+		return cmp.Or(t.commitChange(markDeleted), pinErr)
+	default:
+		return failure.Errorf(failure.OutcomeUnknown, "fork %q is completed once its source is pinned: %w", t.name, pinErr)
+	}
 }
 
 func callOwner[Request, Response any](
@@ -101,7 +121,10 @@ func (m *Manager) resolveForFork(ctx context.Context, request resolveRequest) (r
 	if err != nil {
 		return response, err
 	}
-	response.Position, err = tenant.ResolvePoint(ctx, request.Point)
+	if response.Position, err = tenant.ResolvePoint(ctx, request.Point); err != nil {
+		return response, err
+	}
+	response.Parent, err = tenant.getBackup().FindParent(ctx, response.Position)
 	// The tail is read first: a compaction in between then leaves an overlap and not a gap.
 	response.Tail = m.Stream.Tail(tenant.id)
 	response.Manifest = tenant.getBackup().Manifest()

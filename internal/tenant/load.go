@@ -150,6 +150,10 @@ func (m *Manager) serveTenant(ctx context.Context, current *catalog.Versioned) e
 	}
 	upToDate := m.inspectFiles(current.Manifest, tenant.log.Head())
 	tenant.keeper.Store(m.Backups.Adopt(current, source{tenant}))
+	if err := tenant.pinInterruptedFork(ctx); err != nil {
+		tenant.close(errStopped)
+		return err
+	}
 	if err := tenant.bindName(ctx, catalog.BindName); failure.IsDamage(err) || failure.CodeOf(err) == failure.TenantExists {
 		slog.Warn("the name of a loaded tenant is not bound to it", "tenant_id", tenant.id, "error", err)
 	} else if err != nil {

@@ -1,0 +1,58 @@
+package cluster_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/devcluster"
+	"bilberry.dev/bilberry/internal/emulator"
+	"bilberry.dev/bilberry/internal/failure"
+)
+
+func (f *fixture) readStoreStats() emulator.Stats {
+	stats, err := f.Emulator.ReadStats(f.t.Context())
+	require.NoError(f.t, err)
+	return stats
+}
+
+func TestInterruptedForkGetsItsNameOnlyAfterItsPin(t *testing.T) {
+	f, ctx := startFixture(t, 1, nil), t.Context()
+	f.createTenant("shop")
+	state := f.insertRow("shop", 100)
+	f.syncTenant("shop")
+	refuseSnapshots := emulator.Rule{Fault: emulator.FaultUnavailable, Method: "PUT", KeyContains: "/snapshots/"}
+	refusePin := emulator.Rule{Fault: emulator.FaultAbort, Method: "PUT", KeyContains: f.waitForStatus("shop").ID.KeyPrefix() + "manifest"}
+	require.NoError(t, f.Emulator.SetFaults(ctx, 1, refuseSnapshots, refusePin))
+	requireNoNameWhilePinFails := func() {
+		previousCount := f.readStoreStats().Faults[emulator.FaultAbort]
+		f.waitUntil(func() error {
+			if faults := f.readStoreStats().Faults; faults[emulator.FaultUnavailable] == 0 || faults[emulator.FaultAbort] < previousCount+8 {
+				return errors.New("the fork has not retried its snapshot and pin yet")
+			}
+			return nil
+		})
+		_, err := f.restore("copy")
+		require.NotNil(t, err)
+		require.Equal(t, failure.TenantNotFound, err.Code)
+	}
+
+	result := make(chan error, 1)
+	go func() {
+		_, err := f.admin.ForkTenant(ctx, "shop", "copy", chain.AtTxid(state.Txid))
+		result <- err
+	}()
+	requireNoNameWhilePinFails()
+	require.NoError(t, f.Nodes[0].Kill())
+	requireCode(t, failure.OutcomeUnknown, <-result)
+	require.NoError(t, f.Nodes[0].Start())
+	requireNoNameWhilePinFails()
+
+	require.NoError(t, f.Emulator.SetFaults(ctx, 1, refuseSnapshots))
+	require.NoError(t, devcluster.StartAll(ctx, f.Nodes))
+	f.waitForStatus("copy")
+	require.Equal(t, state, f.export("copy"))
+	f.requireExactRestore("copy", state)
+}
