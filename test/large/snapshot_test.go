@@ -94,11 +94,11 @@ func buildFaultRules() (random, targeted []emulator.Rule) {
 }
 
 func (f *fixture) setFaults(rules []emulator.Rule) {
-	require.NoError(f.t, f.GetStore().SetFaults(f.t.Context(), int64(f.large.Seed>>1), rules...))
+	require.NoError(f.t, f.Cluster.Emulator.SetFaults(f.t.Context(), int64(f.large.Seed>>1), rules...))
 }
 
 func (f *fixture) readStoreStats() emulator.Stats {
-	stats, err := f.GetStore().ReadStats(f.t.Context())
+	stats, err := f.Cluster.Emulator.ReadStats(f.t.Context())
 	require.NoError(f.t, err)
 	return stats
 }
