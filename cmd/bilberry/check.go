@@ -87,7 +87,7 @@ func runCheck(command *cobra.Command, options checker.Options) (err error) {
 func judgeHistories(command *cobra.Command, paths []string) (err error) {
 	reports := make([]*judge.Report, len(paths))
 	for index, path := range paths {
-		if reports[index], err = judge.JudgeFile(path); err != nil {
+		if reports[index], err = judge.CheckFile(path); err != nil {
 			return err
 		}
 	}

@@ -79,7 +79,7 @@ func (r *clusterRun) checkCluster(ctx context.Context) (report *judge.Report, er
 	if err := errors.Join(err, r.recorder.Close()); err != nil {
 		return nil, err
 	}
-	if report, err = judge.JudgeFile(historyPath); err == nil && len(report.Violations) == 0 {
+	if report, err = judge.CheckFile(historyPath); err == nil && len(report.Violations) == 0 {
 		err = os.RemoveAll(r.getClusterDirectory())
 	}
 	return report, err

@@ -60,8 +60,8 @@ func NewDefaultOptions() Options {
 
 func (o Options) validate() error {
 	switch isExternal := o.ClusterPath != ""; {
-	case o.ClusterCount < 1 || o.TenantCount < 1:
-		return fmt.Errorf("cluster count is %d and tenant count is %d, expected at least 1 each", o.ClusterCount, o.TenantCount)
+	case o.ClusterCount < 1 || o.TenantCount < 2:
+		return fmt.Errorf("cluster count is %d and tenant count is %d, expected at least 1 and 2", o.ClusterCount, o.TenantCount)
 	case o.Duration <= 0 || o.LivenessTimeout <= 0:
 		return fmt.Errorf("duration is %s and liveness timeout is %s, expected positive values", o.Duration, o.LivenessTimeout)
 	case o.Load.WriteRate < 1 || o.Load.RestoreRate < 1:

@@ -97,6 +97,14 @@ func (d *Driver) addTenant(name string, baseTxid int64) *tenant {
 	return added
 }
 
+// FindBusiestOwner returns the index of the node that was last seen to own the busiest tenant, or -1.
+func (d *Driver) FindBusiestOwner() int {
+	busiest := d.listTenants()[0]
+	busiest.mutex.Lock()
+	defer busiest.mutex.Unlock()
+	return slices.IndexFunc(d.Cluster.Nodes, func(node devcluster.NodeInfo) bool { return node.ID == busiest.owner })
+}
+
 func (d *Driver) listTenants() []*tenant {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -13,7 +13,10 @@ import (
 	"bilberry.dev/bilberry/internal/devcluster"
 )
 
-const positionPollRate = 10
+const (
+	positionPollRate = 10
+	skewExponent     = 3
+)
 
 // Load holds the request rates, per second. They are upper bounds, because the number of clients is limited.
 type Load struct {
@@ -35,6 +38,8 @@ func (d *Driver) listClientGroups(load Load) []clientGroup {
 	writerCount, restorerCount := 8+int(load.WriteRate/3), 2+int(load.RestoreRate/2)
 	drawAnyTenant := func() *tenant { return drawElement(d.newRandom(), d.listTenants()) }
 	drawLiveTenant := func() *tenant { return drawElement(d.newRandom(), d.listLiveTenants()) }
+	// The first tenant's generations grow long enough for the higher compaction levels.
+	drawOtherThanFirst := func() *tenant { return d.drawSkewedFrom(d.listLiveTenants()[1:]) }
 	return []clientGroup{
 		{d.sendWrite, load.WriteRate, writerCount, d.drawSkewedTenant},
 		{d.sendRead, load.WriteRate / 2, writerCount, d.drawSkewedTenant},
@@ -45,11 +50,11 @@ func (d *Driver) listClientGroups(load Load) []clientGroup {
 		{d.bindRandomPoint(d.downloadPoint), load.RestoreRate * 0.2, restorerCount, d.drawSkewedTenant},
 		{d.bindRandomPoint(d.resolvePoint), load.RestoreRate / 4, 8, d.drawSkewedTenant},
 		{d.sendVacuum, 0.5, 2, d.drawSkewedTenant},
-		{d.snapshotTenant, 0.7, 3, d.drawSkewedTenant},
-		{d.compactTenant, 0.7, 3, d.drawSkewedTenant},
+		{d.appendRestore(d.snapshotTenant), 0.7, 3, drawOtherThanFirst},
+		{d.appendRestore(d.compactTenant), 0.7, 3, d.drawSkewedTenant},
 		{d.verifyTenant, 0.3, 2, d.drawSkewedTenant},
-		{d.moveTenant, 1, 3, d.drawSkewedTenant},
-		{d.restoreInPlace, 0.5, 3, d.drawSkewedTenant},
+		{d.appendRestore(d.moveTenant), 1, 3, d.drawSkewedTenant},
+		{d.restoreInPlace, 0.5, 3, drawOtherThanFirst},
 		{d.forkTenant, 0.4, 3, drawLiveTenant},
 		{d.listGenerations, 1, 2, d.drawSkewedTenant},
 	}
@@ -59,10 +64,22 @@ func (d *Driver) bindRandomPoint(send func(context.Context, *tenant, history.Poi
 	return func(ctx context.Context, t *tenant) *history.Event { return send(ctx, t, t.drawPoint(d.newRandom())) }
 }
 
-// drawSkewedTenant gives the oldest eighth of the live tenants half of the requests.
-func (d *Driver) drawSkewedTenant() *tenant {
-	live := d.listLiveTenants()
-	return live[int(math.Pow(d.newRandom().Float64(), 3)*float64(len(live)))]
+// appendRestore follows an acknowledged request with a restore, before background work can conceal an early reply.
+func (d *Driver) appendRestore(send tenantRequest) tenantRequest {
+	return func(ctx context.Context, t *tenant) *history.Event {
+		event := send(ctx, t)
+		if event.IsAcknowledged() {
+			d.restorePoint(ctx, t, history.Point{})
+		}
+		return event
+	}
+}
+
+func (d *Driver) drawSkewedTenant() *tenant { return d.drawSkewedFrom(d.listLiveTenants()) }
+
+// drawSkewedFrom gives the first eighth of tenants half of the requests.
+func (d *Driver) drawSkewedFrom(tenants []*tenant) *tenant {
+	return tenants[int(math.Pow(d.newRandom().Float64(), skewExponent)*float64(len(tenants)))]
 }
 
 // StartLoad starts the clients. stop returns once their last requests have ended.

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,7 @@ type tenant struct {
 	isDeleted atomic.Bool
 
 	mutex                  sync.Mutex
+	owner                  string
 	commitTxid, backupTxid int64
 	acknowledged           map[int64]bool
 	// comparableTxids are those whose bytes were exported, or must equal another txid's.
@@ -53,6 +55,7 @@ func (t *tenant) observeEvent(event *history.Event) {
 	}
 	if status := reply.Status; status != nil && status.Name == t.name {
 		t.commitTxid, t.backupTxid = max(t.commitTxid, status.CommitTxid), max(t.backupTxid, status.BackupTxid)
+		t.owner = cmp.Or(status.Owner, event.Node)
 		if !status.BackupTime.IsZero() {
 			t.timestamps, t.clockOffset = append(t.timestamps, status.BackupTime), time.Until(status.BackupTime)
 		}

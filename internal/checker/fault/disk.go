@@ -38,7 +38,7 @@ func (d *disk) removeMount() error {
 	if !d.isMounted {
 		return nil
 	}
-	return syscall.Unmount(d.directory, 0)
+	return unmountTmpfs(d.directory)
 }
 
 // exhaustSpace takes all free space, and whatever the node frees, until the fault is healed.

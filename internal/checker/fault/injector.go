@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -60,7 +61,7 @@ func (i *Injector) StartPermanentFaults(ctx context.Context) error {
 	if err := i.requireRecovery(ctx); err != nil {
 		return err
 	}
-	for _, permanent := range i.schedule.permanent {
+	for _, permanent := range i.resolveTargets(i.schedule.permanent) {
 		event := i.newEvent(permanent)
 		if _, err := i.injectFault(ctx, permanent); err != nil {
 			return err
@@ -82,14 +83,25 @@ func (i *Injector) runRound(ctx context.Context, current round) error {
 		}
 	}
 	var group errgroup.Group
-	for _, scheduled := range current.faults {
-		if i.local != nil || scheduled.name == nameStoreRule {
+	for _, scheduled := range i.resolveTargets(current.faults) {
+		if i.local != nil || scheduled.rule.Fault != "" {
 			group.Go(func() error { return i.runFault(ctx, scheduled) })
 		}
 	}
 	err := group.Wait()
 	contextutil.Sleep(ctx, current.delay)
 	return errors.Join(err, ctx.Err())
+}
+
+// resolveTargets applies targetsOwner to faults.
+func (i *Injector) resolveTargets(faults []fault) []fault {
+	ownerIndex := i.driver.FindBusiestOwner()
+	for _, scheduled := range faults {
+		if index := slices.Index(scheduled.nodes, ownerIndex); scheduled.targetsOwner && index > 0 {
+			scheduled.nodes[0], scheduled.nodes[index] = ownerIndex, scheduled.nodes[0]
+		}
+	}
+	return faults
 }
 
 // requireRecovery waits until every node is ready and every tenant publishes a write.
@@ -127,7 +139,7 @@ func (i *Injector) newEvent(scheduled fault) *history.Event {
 	switch scheduled.name {
 	case nameStoreRule:
 		event.FaultClass, event.Name = history.ClassStore, "store_"+string(scheduled.rule.Fault)
-	case nameStoreOutage, nameStoreKill:
+	case nameStoreOutage, nameStoreKill, nameStoreRefusal:
 		event.FaultClass = history.ClassStore
 	case nameFullDisk:
 		event.FaultClass = history.ClassDisk
@@ -142,7 +154,7 @@ func (i *Injector) newEvent(scheduled fault) *history.Event {
 // getNodeID returns the node that scheduled affects, or "" if it affects all.
 func (i *Injector) getNodeID(scheduled fault) string {
 	switch name := scheduled.name; {
-	case name == nameKillAll, name == nameStoreOutage, name == nameStoreKill, name == nameStoreRule && !scheduled.isNodeSpecific:
+	case name == nameKillAll, name == nameStoreOutage, name == nameStoreKill, scheduled.rule.Fault != "" && !scheduled.isNodeSpecific:
 		return ""
 	}
 	return i.driver.Cluster.Nodes[scheduled.nodes[0]].ID
@@ -150,7 +162,7 @@ func (i *Injector) getNodeID(scheduled fault) string {
 
 func (i *Injector) injectFault(ctx context.Context, scheduled fault) (healFunc, error) {
 	switch scheduled.name {
-	case nameStoreRule:
+	case nameStoreRule, nameStoreRefusal:
 		scheduled.rule.Client = i.getNodeID(scheduled)
 		return i.store.addRule(ctx, scheduled.rule)
 	case nameStoreOutage:

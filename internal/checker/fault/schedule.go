@@ -30,10 +30,14 @@ const (
 	nameReset     = "connection_reset"
 	nameStoreLink = "partition_store"
 
-	nameStoreRule   = "store_rule"
-	nameStoreOutage = "store_outage"
-	nameStoreKill   = "store_kill"
-	nameDamage      = "damage"
+	// nameStaleOwner stands for two faults; see drawStaleOwner.
+	nameStaleOwner = "stale_owner"
+
+	nameStoreRefusal = history.FaultRefusedUploads
+	nameStoreRule    = "store_rule"
+	nameStoreOutage  = "store_outage"
+	nameStoreKill    = "store_kill"
+	nameDamage       = "damage"
 )
 
 const (
@@ -49,6 +53,8 @@ type fault struct {
 	offset, duration time.Duration
 	// nodes is a permutation of the node indexes. A fault of one node affects the first.
 	nodes []int
+	// targetsOwner moves the owner of the busiest tenant to the front of nodes when the round starts.
+	targetsOwner bool
 	// rule is for nameStoreRule. If isNodeSpecific is set, it applies to one node.
 	rule           emulator.Rule
 	isNodeSpecific bool
@@ -80,10 +86,10 @@ func (c *shuffledCycle[T]) drawElement(random *rand.Rand) (element T) {
 
 // schedule is an endless sequence of rounds that depends only on the seed and the node count.
 type schedule struct {
-	random                                *rand.Rand
-	nodeCount                             int
-	names, episodes, objectKinds, actions shuffledCycle[string]
-	storeFaults                           shuffledCycle[emulator.Fault]
+	random                                            *rand.Rand
+	nodeCount                                         int
+	names, episodes, objectKinds, actions, keyMarkers shuffledCycle[string]
+	storeFaults                                       shuffledCycle[emulator.Fault]
 	// permanent holds the faults that start after the last round and never end.
 	permanent []fault
 }
@@ -91,12 +97,13 @@ type schedule struct {
 func newSchedule(seed uint64, nodeCount int) *schedule {
 	s := &schedule{random: rand.New(rand.NewPCG(seed, 0)), nodeCount: nodeCount}
 	s.names.elements = []string{
-		nameKill, nameKill, nameKill, nameKillAll, nameRestart, namePause, namePause, namePause, nameFullDisk,
-		nameIsolate, nameInbound, nameOutbound, nameSplit, nameLink, nameLink, nameReset, nameStoreLink, nameStoreLink,
+		nameKill, nameKill, nameKill, nameKillAll, nameRestart, namePause, namePause, nameFullDisk,
+		nameIsolate, nameInbound, nameOutbound, nameSplit, nameLink, nameLink, nameReset, nameStoreLink, nameStaleOwner, nameStaleOwner,
 	}
 	s.episodes.elements = []string{nameEmptyDisk, nameOldDisk, nameDamage, nameDamage, nameStoreOutage, nameStoreKill}
 	s.objectKinds.elements = []string{driver.ObjectSnapshot, driver.ObjectSegment, driver.ObjectPack, driver.ObjectManifest}
 	s.actions.elements = []string{emulator.DamageDelete, emulator.DamageTruncate, emulator.DamageFlip}
+	s.keyMarkers.elements = []string{"/snapshots/", "/snapshots/", "/segments/", "/packs/", "/index", "/manifest"}
 	s.storeFaults.elements = emulator.ListFaults()
 	permanentNames := []string{nameKill, namePause, nameIsolate, nameEmptyDisk}
 	s.permanent = []fault{
@@ -117,7 +124,11 @@ func (s *schedule) drawFault(name string) fault {
 	if s.random.IntN(3) == 0 || name == nameKillAll || name == nameStoreKill {
 		drawn.duration /= 8 // Shorter than suspect_timeout.
 	}
+	drawn.targetsOwner = name == nameEmptyDisk || s.random.IntN(3) == 0 && name != nameCopyDisk && name != nameOldDisk
 	switch name {
+	case nameStoreRefusal:
+		drawn.duration = maxDuration
+		drawn.rule = emulator.Rule{Fault: emulator.FaultUnavailable, Method: "PUT", KeyContains: s.keyMarkers.drawElement(s.random)}
 	case nameStoreRule:
 		drawn.isNodeSpecific = s.random.IntN(3) == 0
 		drawn.rule = emulator.Rule{Fault: s.storeFaults.drawElement(s.random), Probability: new(0.05 + 0.35*s.random.Float64())}
@@ -140,10 +151,28 @@ func (s *schedule) drawRound(requiresRecovery bool, firstNames ...string) round 
 		names = append(names, s.names.drawElement(s.random))
 	}
 	drawn := round{requiresRecovery: requiresRecovery, delay: s.drawDuration(maxRoundDelay)}
+	// A refused index or manifest would prevent the failover that makes an owner stale.
+	if !slices.Contains(names, nameStaleOwner) {
+		names = append(names, nameStoreRefusal)
+	}
 	for _, name := range names {
-		drawn.faults = append(drawn.faults, s.drawFault(name))
+		if name == nameStaleOwner {
+			drawn.faults = append(drawn.faults, s.drawStaleOwner()...)
+		} else {
+			drawn.faults = append(drawn.faults, s.drawFault(name))
+		}
 	}
 	return drawn
+}
+
+// drawStaleOwner silences an owner past its failover, and keeps it from the
+// store for longer, so that only its replicas can tell it that it is fenced.
+func (s *schedule) drawStaleOwner() []fault {
+	silence := s.drawFault([]string{namePause, nameIsolate}[s.random.IntN(2)])
+	silence.offset, silence.duration, silence.targetsOwner = silence.offset/2, maxDuration+time.Second, true
+	partition := silence
+	partition.name, partition.duration = nameStoreLink, silence.duration+time.Second
+	return []fault{silence, partition}
 }
 
 // drawEpisode returns the next few rounds.

@@ -15,6 +15,9 @@ func mountTmpfs(directory string, size int) error {
 	return unix.Mount("tmpfs", directory, "tmpfs", 0, fmt.Sprintf("size=%d,mode=700", size))
 }
 
+// unmountTmpfs succeeds even while a child between fork and exec holds a file open.
+func unmountTmpfs(directory string) error { return unix.Unmount(directory, unix.MNT_DETACH) }
+
 // The sizes and offsets of sock_diag(7), including the netlink header.
 const (
 	diagRequestSize     = unix.SizeofNlMsghdr + 56

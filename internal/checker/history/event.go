@@ -68,8 +68,13 @@ const (
 	ClassExternal FaultClass = "external"
 )
 
-// FaultFullDisk is the Name of the only fault during which a node may refuse to start.
-const FaultFullDisk = "full_disk"
+// The fault names that the judge interprets.
+const (
+	// FaultFullDisk is the only fault during which a node may refuse to start.
+	FaultFullDisk = "full_disk"
+	// FaultRefusedUploads affects no read, so it excuses no failed restore.
+	FaultRefusedUploads = "store_refused_uploads"
+)
 
 // Event is one line of a history. Start and End are on the checker's monotonic clock.
 type Event struct {
@@ -93,6 +98,9 @@ type Event struct {
 
 // IsAcknowledged reports whether the request succeeded.
 func (e *Event) IsAcknowledged() bool { return e.Outcome == Acknowledged }
+
+// Overlaps reports whether the two events have an instant in common.
+func (e *Event) Overlaps(other *Event) bool { return e.Start <= other.End && other.Start <= e.End }
 
 // GetErrorCode returns the code of Error, or "".
 func (e *Event) GetErrorCode() string {

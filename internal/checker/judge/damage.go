@@ -32,11 +32,15 @@ func (a *analysis) findNamedDamage(event *history.Event, text string) *history.E
 
 // mayBeDamaged reports whether the checker damaged a pack, or an object of t or of an ancestor.
 func (t *tenant) mayBeDamaged(event *history.Event) bool {
-	status := t.creation.Reply.Status
+	return t.hasDamagedObject(event) || t.findDamage(event, func(key string) bool { return strings.Contains(key, "/packs/") }) != nil
+}
+
+// hasDamagedObject reports whether the checker damaged a snapshot or segment of t or of an ancestor.
+func (t *tenant) hasDamagedObject(event *history.Event) bool {
 	damage := t.findDamage(event, func(key string) bool {
-		return strings.Contains(key, "/packs/") || status != nil && strings.Contains(key, "/"+status.ID+"/")
+		return strings.Contains(key, "/"+t.id+"/") && !strings.Contains(key, "/manifest")
 	})
-	return damage != nil || t.source != nil && t.source.mayBeDamaged(event)
+	return damage != nil || t.source != nil && t.source.hasDamagedObject(event)
 }
 
 // checkDamageReports requires that reported damage is real, and that real loss is reported.
@@ -44,7 +48,9 @@ func (t *tenant) checkDamageReports() {
 	for _, event := range t.events {
 		reports := slices.DeleteFunc(slices.Clone(event.Reply.Warnings), func(warning string) bool { return strings.HasPrefix(warning, tornPackWarning) })
 		for _, object := range event.Reply.Damaged {
-			reports = append(reports, object.Key+": "+object.Error())
+			if !t.mayBeInterruptedCopy(event, object.Key) {
+				reports = append(reports, object.Key+": "+object.Error())
+			}
 		}
 		if isDamageFailure(event) {
 			reports = append(reports, event.Error.Key+": "+event.Error.Error())
@@ -62,6 +68,34 @@ func (t *tenant) checkDamageReports() {
 	t.checkFinalRanges()
 }
 
+// mayBeInterruptedCopy reports whether key is a copy of a mutable record whose update
+// a fault may have torn or interrupted since the previous successful verification.
+func (t *tenant) mayBeInterruptedCopy(verification *history.Event, key string) bool {
+	interval := &history.Event{End: verification.End}
+	for _, event := range t.events {
+		if isAcknowledgedKind(event, history.KindVerify) && event.End < verification.Start {
+			interval.Start = event.Start
+		}
+	}
+	return (strings.Contains(key, "/manifest.") || strings.Contains(key, "/index.")) &&
+		(t.header.IsExternal || slices.ContainsFunc(t.byKind[history.KindFault], interval.Overlaps))
+}
+
+// checkRepairCount allows a tenant without damaged data one repair for each
+// requested verification that may have found a bad copy of a mutable record.
+func (t *tenant) checkRepairCount(listing *history.Event) {
+	repairs := slices.DeleteFunc(slices.Clone(listing.Reply.Generations), func(generation history.Generation) bool { return generation.Reason != "repair" })
+	if len(repairs) == 0 || t.mayBeDamaged(listing) {
+		return
+	}
+	causes := t.selectEvents(func(event *history.Event) bool {
+		return event.Kind == history.KindVerify && event.Start < listing.End && (!event.IsAcknowledged() || len(event.Reply.Damaged) > 0)
+	})
+	if len(repairs) > len(causes) {
+		t.addViolation(CheckDamageReport, "%s lists %d repairs, expected at most %d, because the checker damaged no data", listing, len(repairs), len(causes))
+	}
+}
+
 func (t *tenant) checkDamageFailure(event *history.Event) {
 	if t.findNamedDamage(event, event.Error.Key) == nil {
 		return
@@ -74,13 +108,21 @@ func (t *tenant) checkDamageFailure(event *history.Event) {
 	}
 }
 
-// checkFinalRanges compares the audit's last status, which follows a verification, with the later restores.
-func (t *tenant) checkFinalRanges() {
+// findFinalStatus returns the audit's last status, which follows a verification, or nil.
+func (t *tenant) findFinalStatus() *history.Event {
 	audits, statuses := t.byKind[history.KindAudit], t.selectEvents(hasStatus)
 	if len(audits) == 0 || len(statuses) == 0 || statuses[len(statuses)-1].Start < audits[0].Start {
+		return nil
+	}
+	return statuses[len(statuses)-1]
+}
+
+// checkFinalRanges compares the final status with the later restores.
+func (t *tenant) checkFinalRanges() {
+	last := t.findFinalStatus()
+	if last == nil {
 		return
 	}
-	last := statuses[len(statuses)-1]
 	status := last.Reply.Status
 	for txid := range t.transactions {
 		if txid <= status.BackupTxid && status.Lost.Contains(txid) == status.Restorable.Contains(txid) {

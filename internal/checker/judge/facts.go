@@ -22,6 +22,7 @@ func (t *tenant) collectFacts() {
 			t.findCommitter(row.Txid).collectLedgerRow(row, event)
 		}
 		if hasStatus(event) {
+			t.id = cmp.Or(t.id, event.Reply.Status.ID)
 			t.getTransaction(event.Reply.Status.CommitTxid)
 		}
 		if hasLedger(event) || hasReceipt(event) {

@@ -10,6 +10,7 @@ func (t *tenant) listGenerationEvents() []*history.Event {
 func (t *tenant) checkGenerations() {
 	parents := map[string]history.Parent{}
 	for _, event := range t.listGenerationEvents() {
+		t.checkRepairCount(event)
 		for index, generation := range event.Reply.Generations {
 			expected := t.deriveParent(event, index)
 			if _, isKnown := parents[generation.ID]; !isKnown {
@@ -61,8 +62,5 @@ func (t *tenant) checkGenerationBase(event *history.Event, generation history.Ge
 	base := history.Receipt{Txid: generation.BaseTxid, Timestamp: generation.BaseTime, Checksum: generation.BaseChecksum}
 	if known := t.getTransaction(base.Txid).receiptEvent; known != nil && !isSameReceipt(known.Reply.Receipt, base) {
 		t.addViolation(CheckParentLink, "%s: generation %s has base %v, but %s returned %v", event, generation.ID, base, known, known.Reply.Receipt)
-	}
-	if generation.Reason == "repair" && !t.mayBeDamaged(event) {
-		t.addViolation(CheckDamageReport, "%s: generation %s is a repair, but the checker damaged none of the tenant's objects", event, generation.ID)
 	}
 }

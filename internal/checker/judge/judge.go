@@ -22,8 +22,8 @@ type analysis struct {
 	root    model.State
 }
 
-// JudgeFile judges the history at path.
-func JudgeFile(path string) (*Report, error) { //nolint:revive // A function's name starts with its verb.
+// CheckFile judges the history at path.
+func CheckFile(path string) (*Report, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -52,7 +52,7 @@ func judgeEvents(header history.Header, events []*history.Event) (*Report, error
 		return a.report, err
 	}
 	a.runPasses((*tenant).checkContents, (*tenant).checkRealTimeOrder, (*tenant).checkLinearizability, (*tenant).checkPositions,
-		(*tenant).checkTimestamps, (*tenant).checkRestores, (*tenant).checkDamageReports, (*tenant).checkGenerations)
+		(*tenant).checkTimestamps, (*tenant).checkRestores, (*tenant).checkDamageReports, (*tenant).checkLogRetention, (*tenant).checkGenerations)
 	a.checkLiveness()
 	a.checkCoverage()
 	return a.report, nil
@@ -83,7 +83,7 @@ func (a *analysis) checkLiveness() {
 
 func (a *analysis) overlapsFault(event *history.Event, matches func(*history.Event) bool) bool {
 	return slices.ContainsFunc(a.byKind[history.KindFault], func(fault *history.Event) bool {
-		return fault.Start <= event.End && event.Start <= fault.End && matches(fault)
+		return fault.Overlaps(event) && matches(fault)
 	})
 }
 

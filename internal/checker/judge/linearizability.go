@@ -33,19 +33,34 @@ func (t *tenant) checkLinearizability() {
 		partitions[firstTxid] = append(partitions[firstTxid], operation)
 	}
 	for _, firstTxid := range slices.Sorted(maps.Keys(partitions)) {
-		specification := porcupine.Model{Init: func() any { return max(t.baseTxid, firstTxid-1) }, Step: applyAccess}
+		specification := newSpecification(max(t.baseTxid, firstTxid-1), partitions[firstTxid])
 		if result := porcupine.CheckOperationsTimeout(specification, partitions[firstTxid], linearizabilityTimeout); result != porcupine.Ok {
 			t.addViolation(CheckLinearizability, "porcupine's result for txids %d to %d is %s", firstTxid, firstTxid+partitionTxidCount-1, result)
 		}
 	}
 }
 
-func applyAccess(state, input, _ any) (bool, any) {
-	current, next := state.(int64), input.(access)
-	if next.isCommit {
-		current++
+// newSpecification accepts a commit only after all reads of the previous txid. That excludes
+// no valid order, because txids never repeat, and it keeps the search from backtracking.
+func newSpecification(initialTxid int64, operations []porcupine.Operation) porcupine.Model {
+	type state struct {
+		txid      int64
+		readCount int
 	}
-	return next.txid == current, current
+	accessCounts := map[access]int{}
+	for _, operation := range operations {
+		accessCounts[operation.Input.(access)]++
+	}
+	return porcupine.Model{
+		Init: func() any { return state{txid: initialTxid} },
+		Step: func(previous, input, _ any) (bool, any) {
+			current, next := previous.(state), input.(access)
+			if next.isCommit {
+				return next.txid == current.txid+1 && current.readCount == accessCounts[access{txid: current.txid}], state{txid: next.txid}
+			}
+			return next.txid == current.txid, state{current.txid, current.readCount + 1}
+		},
+	}
 }
 
 // listCommits lets a commit that was not acknowledged take effect at any time after its request.

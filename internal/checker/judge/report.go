@@ -20,6 +20,7 @@ const (
 	CheckTimestamp       Check = "timestamp"
 	CheckRestorable      Check = "restorable"
 	CheckDamageReport    Check = "damage_report"
+	CheckLogRetention    Check = "log_retention"
 	CheckParentLink      Check = "parent_link"
 	CheckLiveness        Check = "liveness"
 	CheckProcessExit     Check = "process_exit"

@@ -66,7 +66,7 @@ func (t *tenant) isFailureAllowed(event *history.Event, isPublished bool) bool {
 		return true // Any node may be unavailable.
 	default:
 		return code == history.CodeUnavailable && (t.header.IsExternal || t.overlapsFault(event, func(fault *history.Event) bool {
-			return fault.FaultClass == history.ClassStore && fault.Node == ""
+			return fault.FaultClass == history.ClassStore && fault.Node == "" && fault.Name != history.FaultRefusedUploads
 		}))
 	}
 }

@@ -63,7 +63,9 @@ func (t *tenant) inferState(txid int64, candidates []*history.Event) *model.Stat
 		}
 		isUndetermined = isUndetermined || state == nil
 	}
-	if !isUndetermined && (observed != nil || !t.hasFailedOnDamage(txid)) {
+	// The audit restores each such txid. A history without an audit fails CheckCoverage.
+	isUnobservable := observed == nil && (len(t.byKind[history.KindAudit]) == 0 || t.hasFailedOnDamage(txid))
+	if !isUndetermined && !isUnobservable {
 		t.addViolation(CheckTxidMeaning, "no acknowledged or unanswered request explains txid %d", txid)
 	}
 	return nil

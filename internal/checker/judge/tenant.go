@@ -10,8 +10,8 @@ import (
 // tenant holds one tenant's events in order of Start, and what they reveal about each txid.
 type tenant struct {
 	*analysis
-	name   string
-	events []*history.Event
+	name, id string
+	events   []*history.Event
 	// creation is the create or fork request. A fork shares the txids through baseTxid with source.
 	creation     *history.Event
 	source       *tenant

@@ -1,0 +1,44 @@
+package fault
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"bilberry.dev/bilberry/internal/emulator"
+)
+
+func drawRounds(seed uint64) (rounds []round) {
+	drawn := newSchedule(seed, 5)
+	for range drawn.episodes.elements {
+		rounds = append(rounds, drawn.drawEpisode()...)
+	}
+	return rounds
+}
+
+func TestScheduleDependsOnlyOnTheSeed(t *testing.T) {
+	first := drawRounds(1)
+	assert.Equal(t, first, drawRounds(1))
+	assert.NotEqual(t, first, drawRounds(2))
+}
+
+func TestOneCycleHasEveryFaultWithinTheLimitsOfThePromises(t *testing.T) {
+	for seed := range uint64(50) {
+		var names []string
+		var storeFaults []emulator.Fault
+		for _, current := range drawRounds(seed) {
+			lossCount := 0
+			for _, scheduled := range current.faults {
+				names, storeFaults = append(names, scheduled.name), append(storeFaults, scheduled.rule.Fault)
+				if scheduled.name == nameEmptyDisk || scheduled.name == nameOldDisk || scheduled.name == nameDamage {
+					lossCount++
+				}
+			}
+			assert.True(t, lossCount == 0 || lossCount == 1 && current.requiresRecovery, "seed %d has the round %+v", seed, current)
+		}
+		expected := newSchedule(seed, 5)
+		assert.Subset(t, append(names, nameStaleOwner), expected.names.elements)
+		assert.Subset(t, names, expected.episodes.elements)
+		assert.Subset(t, storeFaults, emulator.ListFaults())
+	}
+}

@@ -1,0 +1,215 @@
+package judge
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/checker/history"
+)
+
+var rootGeneration = history.Generation{ID: "g1"}
+
+var invalidHistories = map[Check]map[string]func(*fixture){
+	CheckTxidMeaning: {
+		"an acknowledged txid is reused": func(f *fixture) {
+			f.states = f.states[:3]
+			f.addWrite()
+		},
+		"a write is applied twice": func(f *fixture) {
+			f.states = append(f.states, f.states[3].AddWrite(history.LedgerRow{Txid: 4, OperationID: f.events[3].OperationID}))
+			f.addView(history.KindRead, 4)
+		},
+		"a write was never sent": func(f *fixture) {
+			f.states = append(f.states, f.states[3].AddWrite(history.LedgerRow{Txid: 4, OperationID: 9}))
+			f.addView(history.KindRead, 4)
+		},
+		"a txid has no request":   func(f *fixture) { f.addStatus(history.KindStatus, 3).CommitTxid = 4 },
+		"a txid is out of bounds": func(f *fixture) { f.addStatus(history.KindStatus, 3).CommitTxid = 1 << 60 },
+		"a checksum changes": func(f *fixture) {
+			f.addReceipt(history.KindResolve, 2)
+			f.addReceipt(history.KindResolve, 2).Reply.Checksum = "other"
+		},
+		"a refused in-place restore is applied": func(f *fixture) {
+			setFailure(f.addRestoreInPlace(1), history.Refused, history.CodeUnavailable)
+			f.addView(history.KindRead, 4)
+		},
+	},
+	CheckRefusedRequest: {
+		"a write is applied": func(f *fixture) {
+			setFailure(f.addWrite(), history.Refused, history.CodeUnavailable)
+			f.addWrite()
+		},
+		"a fork exists": func(f *fixture) {
+			setFailure(f.addFork(2), history.Refused, history.CodeUnavailable)
+			f.addGenerations("fork", history.Generation{BaseTxid: 2, Parent: history.Parent{Tenant: "shop", Txid: 2}})
+		},
+	},
+	CheckLinearizability: {
+		"a read is stale": func(f *fixture) { f.addView(history.KindRead, 2) },
+		"a read sees a later write": func(f *fixture) {
+			read := f.addEvent(history.KindRead)
+			read.Reply = f.addWrite().Reply
+		},
+		"a fork of the latest commit is stale": func(f *fixture) { f.addFork(2).Point = history.Point{} },
+	},
+	CheckContent: {
+		"a restore has wrong rows":   func(f *fixture) { f.addFile(history.KindRestore, 2).Reply.File.ContentHash = "other" },
+		"a restore is malformed":     func(f *fixture) { f.addFile(history.KindRestore, 2).Reply.File.Problem = "malformed" },
+		"a restore has another txid": func(f *fixture) { f.addFile(history.KindRestore, 2).Point.Txid = new(int64(3)) },
+		"a read lacks a write":       func(f *fixture) { f.addView(history.KindRead, 2).Reply.Txid = 3 },
+		"an in-place restore misses its point": func(f *fixture) {
+			f.addRestoreInPlace(1)
+			f.states[4] = f.states[2]
+			f.addWrite()
+		},
+		"a fork has a later write of its source": func(f *fixture) {
+			f.addFork(2)
+			read := f.addView(history.KindRead, 3)
+			read.Tenant, read.Reply.Txid = "fork", 2
+		},
+	},
+	CheckBytes: {
+		"a restore differs from the export": func(f *fixture) {
+			f.addFile(history.KindExport, 3)
+			f.addFile(history.KindRestore, 3).Reply.File.ByteHash = "other"
+		},
+		"a fork differs from its source": func(f *fixture) {
+			f.addFile(history.KindExport, 3)
+			f.addFork(3)
+			export := f.addFile(history.KindExport, 3)
+			export.Tenant, export.Reply.File.ByteHash = "fork", "other"
+		},
+		"an in-place restore differs from its point": func(f *fixture) {
+			f.addFile(history.KindRestore, 1)
+			f.addRestoreInPlace(1)
+			f.addFile(history.KindExport, 4).Reply.File.ByteHash = "other"
+		},
+	},
+	CheckPosition: {
+		"it decreases":          func(f *fixture) { f.addStatus(history.KindPosition, 2) },
+		"it exceeds the commit": func(f *fixture) { f.addStatus(history.KindStatus, 4) },
+		"a sync returns early": func(f *fixture) {
+			f.addWrite()
+			f.addStatus(history.KindSync, 3)
+		},
+	},
+	CheckTimestamp: {
+		"an answer is too late": func(f *fixture) { f.addTimestampAnswer(getCommitTime(2).Add(-1), 2) },
+		"an answer is rounded down": func(f *fixture) {
+			f.addTimestampAnswer(getCommitTime(3), 2)
+			f.addReceipt(history.KindResolve, 3)
+		},
+		"an answer changes": func(f *fixture) {
+			f.addTimestampAnswer(getCommitTime(9), 3)
+			f.addWrite()
+			f.addTimestampAnswer(getCommitTime(9), 4)
+		},
+		"commit time decreases": func(f *fixture) {
+			f.addReceipt(history.KindResolve, 2)
+			f.addReceipt(history.KindResolve, 3).Reply.Timestamp = getCommitTime(1)
+		},
+	},
+	CheckRestorable: {
+		"a published txid is not backed up": func(f *fixture) {
+			setFailure(f.addReceipt(history.KindRestore, 3), history.Refused, history.CodeNotBackedUp)
+		},
+		"a published time is not backed up": func(f *fixture) {
+			f.addStatus(history.KindStatus, 3).BackupTime = getCommitTime(5)
+			setFailure(f.addTimestampAnswer(getCommitTime(5), 3), history.Refused, history.CodeNotBackedUp)
+		},
+		"a retained txid has expired": func(f *fixture) {
+			setFailure(f.addReceipt(history.KindDownload, 1), history.Refused, history.CodePointExpired)
+		},
+		"a restore needs a node": func(f *fixture) {
+			f.addFault(history.ClassProcess, "kill_all")
+			setFailure(f.addReceipt(history.KindRestore, 3), history.Refused, history.CodeUnavailable)
+		},
+		"the latest point is old": func(f *fixture) { f.addFile(history.KindRestore, 2).Point = history.Point{} },
+		"a tenant disappears": func(f *fixture) {
+			setFailure(f.addEvent(history.KindRead), history.Refused, history.CodeTenantNotFound)
+		},
+		"a partial file remains": func(f *fixture) {
+			setFailure(f.addReceipt(history.KindRestore, 4), history.Refused, history.CodeNotBackedUp).Reply.LeftoverFiles = []string{"restored.db"}
+		},
+	},
+	CheckDamageReport: {
+		"an intact object is missing": func(f *fixture) { f.addDamageFailure(segmentKey) },
+		"an intact object is bypassed": func(f *fixture) {
+			f.addFile(history.KindRestore, 2).Reply.Warnings = []string{"bypassed " + segmentKey}
+		},
+		"a manifest copy is bad without a fault": func(f *fixture) {
+			f.addEvent(history.KindVerify).Reply.Damaged = []history.Error{{Key: "dev/tenants/shop-id/manifest.0"}}
+		},
+		"a range is lost without damage": (*fixture).addFinalLoss,
+		"a repair has no cause": func(f *fixture) {
+			f.addGenerations("shop", rootGeneration, history.Generation{ID: "g2", Reason: "repair", Parent: history.Parent{Tenant: "shop", Generation: "g1"}})
+		},
+		"an error names only the key": func(f *fixture) {
+			f.addClusterEvent(history.KindDamage).Key = segmentKey
+			f.addDamageFailure(segmentKey).Error.Message = segmentKey
+		},
+		"a lost range is not listed": func(f *fixture) {
+			f.addClusterEvent(history.KindDamage).Key = segmentKey
+			f.addClusterEvent(history.KindAudit)
+			f.addStatus(history.KindStatus, 3)
+			f.addDamageFailure(segmentKey)
+		},
+	},
+	CheckLogRetention: {
+		"a pack is not uploaded again": func(f *fixture) {
+			f.addClusterEvent(history.KindDamage).Key = packKey
+			f.addFinalLoss()
+		},
+	},
+	CheckParentLink: {
+		"a generation has no parent": func(f *fixture) { f.addGenerations("shop", rootGeneration, history.Generation{ID: "g2", BaseTxid: 2}) },
+		"a fork names an absent generation": func(f *fixture) {
+			f.addFork(2)
+			f.addGenerations("shop", rootGeneration)
+			f.addGenerations("fork", history.Generation{
+				BaseTxid: 2, BaseTime: getCommitTime(2), BaseChecksum: "checksum-2", Parent: history.Parent{Tenant: "shop", Generation: "g9", Txid: 2},
+			})
+		},
+		"a base has a wrong checksum": func(f *fixture) {
+			f.addReceipt(history.KindResolve, 0)
+			f.addGenerations("shop", rootGeneration)
+		},
+	},
+	CheckLiveness: {"a wait times out": func(f *fixture) { f.addClusterEvent(history.KindLiveness) }},
+	CheckProcessExit: {
+		"a node panics on a full disk": func(f *fixture) {
+			f.addFault(history.ClassDisk, history.FaultFullDisk)
+			f.addClusterEvent(history.KindExit).Name = "exit status 2"
+		},
+	},
+	CheckCoverage: {
+		"too few writes":   func(f *fixture) { f.header.Minimums.WriteCount = 4 },
+		"too few restores": func(f *fixture) { f.header.Minimums.RestoreCount = 1 },
+		"too few tenants":  func(f *fixture) { f.header.Minimums.TenantCount = 1 },
+		"too few faults":   func(f *fixture) { f.header.Minimums.FaultCount = 1 },
+		"no fork":          func(f *fixture) { f.header.Minimums.RequestKinds = []history.Kind{history.KindFork} },
+	},
+}
+
+func TestInvalidHistoriesFailTheirCheck(t *testing.T) {
+	for check, histories := range invalidHistories {
+		for name, falsify := range histories {
+			t.Run(string(check)+"/"+name, func(t *testing.T) {
+				f := newFixture(t)
+				falsify(f)
+				assert.Contains(t, slices.Collect(maps.Keys(f.buildReport().ViolationCounts)), check)
+			})
+		}
+	}
+}
+
+func TestHistoryWithoutAnAuditFails(t *testing.T) {
+	f := newFixture(t)
+	report, err := judgeEvents(f.header, f.events)
+	require.NoError(t, err)
+	assert.Equal(t, map[Check]int{CheckCoverage: 1}, report.ViolationCounts)
+}

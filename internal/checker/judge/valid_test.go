@@ -1,0 +1,89 @@
+package judge
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"bilberry.dev/bilberry/internal/checker/history"
+)
+
+var validHistories = map[string]func(*fixture){
+	"an unanswered write was applied": func(f *fixture) {
+		setFailure(f.addWrite(), history.Unknown, history.CodeTransport)
+		f.addView(history.KindRead, 3)
+		f.addWrite()
+	},
+	"an unanswered write was not applied": func(f *fixture) {
+		setFailure(f.addWrite(), history.Unknown, history.CodeTransport)
+		f.states = f.states[:4]
+		f.addWrite()
+	},
+	"an unanswered in-place restore was applied": func(f *fixture) {
+		setFailure(f.addRestoreInPlace(1), history.Unknown, history.CodeOutcomeUnknown)
+		f.addWrite()
+		f.addFile(history.KindRestore, 4)
+		f.addFile(history.KindRestore, 5)
+	},
+	"a vacuum takes a txid": func(f *fixture) {
+		f.addEvent(history.KindVacuum).Reply.Txid = 4
+		f.states = append(f.states, f.states[3])
+		f.addFile(history.KindRestore, 4)
+	},
+	"hundreds of reads overlap all writes": func(f *fixture) {
+		for range partitionTxidCount + 100 {
+			f.addView(history.KindRead, f.addWrite().Reply.Txid).End += time.Hour
+		}
+	},
+	"an unpublished point is refused": func(f *fixture) {
+		f.addWrite()
+		setFailure(f.addReceipt(history.KindRestore, 4), history.Refused, history.CodeNotBackedUp)
+	},
+	"a restore fails during a store fault": func(f *fixture) {
+		f.addFault(history.ClassStore, "store_outage")
+		setFailure(f.addReceipt(history.KindRestore, 2), history.Refused, history.CodeUnavailable)
+	},
+	"a damaged segment is named and its range is listed": func(f *fixture) {
+		f.addClusterEvent(history.KindDamage).Key = segmentKey
+		f.addFinalLoss()
+		f.addDamageFailure(segmentKey)
+	},
+	"a pack is lost after a move": func(f *fixture) {
+		f.addEvent(history.KindMove)
+		f.addClusterEvent(history.KindDamage).Key = packKey
+		f.addFinalLoss()
+	},
+	"a store fault tears a manifest copy": func(f *fixture) {
+		f.addFault(history.ClassStore, "store_partial")
+		f.addEvent(history.KindVerify).Reply.Damaged = []history.Error{{Key: "dev/tenants/shop-id/manifest.0"}}
+	},
+	"a node refuses to start on a full disk": func(f *fixture) {
+		f.addFault(history.ClassDisk, history.FaultFullDisk)
+		f.addClusterEvent(history.KindExit).Name = "exit status 1"
+	},
+}
+
+func TestValidHistoriesPass(t *testing.T) {
+	for name, extend := range validHistories {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			extend(f)
+			assert.Empty(t, f.buildReport().Violations)
+		})
+	}
+}
+
+func TestReportCountsOnlyWhatWasCompared(t *testing.T) {
+	f := newFixture(t)
+	f.addFile(history.KindExport, 3)
+	f.addFile(history.KindRestore, 3)
+	f.addFile(history.KindDownload, 2)
+	f.addTimestampAnswer(getCommitTime(3).Add(-1), 2)
+	f.addTimestampAnswer(getCommitTime(0), 0) // The time of txid 1 is unknown.
+	f.addFault(history.ClassNetwork, "partition_node")
+	f.addFault(history.ClassStore, "store_abort")
+	report := f.buildReport()
+	assert.Empty(t, report.Violations)
+	assert.Equal(t, []int{1, 2, 1, 1, 1}, []int{report.TenantCount, report.RestoreCount, report.ExportComparisonCount, report.TimestampCount, report.FaultCount})
+}
