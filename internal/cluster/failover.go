@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/catalog"
 	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/contextutil"
+	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/objectstore"
 	"bilberry.dev/bilberry/internal/pack"
 	"bilberry.dev/bilberry/internal/peer"
@@ -117,11 +119,21 @@ func (m *Membership) reassignTenant(ctx context.Context, tenant chain.TenantID, 
 		current.Manifest.Owner.Stream != abandoned {
 		return nil
 	}
-	target, err := m.placeOrphan(ctx, tenant)
-	if err == nil {
-		_, err = Call(ctx, m, target.Node, ClaimMethod, ClaimRequest{tenant, abandoned})
+	// A node can accept tenants and still fail to store this one, so a failed claim tries another node.
+	var failedNodes []string
+	var claimErr error
+	for range placementSampleSize {
+		target, err := m.placeOrphan(ctx, tenant, failedNodes)
+		if err != nil {
+			return cmp.Or(claimErr, err)
+		}
+		_, claimErr = Call(ctx, m, target.Node, ClaimMethod, ClaimRequest{tenant, abandoned})
+		if claimErr == nil || failure.IsDamage(claimErr) || ctx.Err() != nil {
+			break
+		}
+		failedNodes = append(failedNodes, target.Node)
 	}
-	return err
+	return claimErr
 }
 
 func (f *Failover) collectPacks(ctx context.Context, id chain.StreamID) error {

@@ -171,6 +171,9 @@ func (m *Membership) ListRecords(ctx context.Context) ([]Record, error) {
 	for index, node := range nodes {
 		group.Go(func() (err error) {
 			records[index], err = m.GetRecord(ctx, node)
+			if failure.IsDamage(err) || failure.CodeOf(err) == failure.NotFound {
+				records[index].Node, err = node, nil // The node rewrites its record when it starts.
+			}
 			return err
 		})
 	}

@@ -31,11 +31,12 @@ func (m *Membership) PlaceTenant(ctx context.Context) (Record, error) {
 
 // placeOrphan chooses the next owner of a failed node's tenant. The candidates
 // are in rendezvous order, so nodes that decide independently tend to agree.
-func (m *Membership) placeOrphan(ctx context.Context, tenant chain.TenantID) (Record, error) {
+func (m *Membership) placeOrphan(ctx context.Context, tenant chain.TenantID, excluded []string) (Record, error) {
 	seed := xxh3.Hash(tenant[:])
-	return m.chooseNode(ctx, slices.SortedFunc(slices.Values(m.loadRing(ctx, listingLifetime)), func(a, b string) int {
+	candidates := slices.SortedFunc(slices.Values(m.loadRing(ctx, listingLifetime)), func(a, b string) int {
 		return cmp.Compare(xxh3.HashStringSeed(a, seed), xxh3.HashStringSeed(b, seed))
-	}))
+	})
+	return m.chooseNode(ctx, slices.DeleteFunc(candidates, func(node string) bool { return slices.Contains(excluded, node) }))
 }
 
 // chooseNode returns the least loaded of the first few candidates that accept tenants.

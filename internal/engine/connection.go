@@ -51,6 +51,7 @@ func openConnection(database *Database) (opened *connection, err error) {
 		return nil, c.explainError(err)
 	}
 	c.files.watchdog.attachHeap(c.sqlite)
+	c.files.watchdog.meter.budgets = database.heapBudgets
 	if err := c.configure(); err != nil {
 		return nil, c.explainError(err)
 	}
@@ -131,6 +132,7 @@ func (c *connection) isReusable() bool {
 // close rolls back any transaction and frees the connection's memory.
 func (c *connection) close() {
 	defer vfs.Unregister(c.files.name)
+	defer c.files.watchdog.releaseBudget()
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if recovered := recover(); recovered != nil {

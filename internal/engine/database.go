@@ -70,6 +70,8 @@ type Options struct {
 	Limits Limits
 	// TempDirectory receives the journals and temporary files that exceed their memory buffer.
 	TempDirectory string
+	// HeapBudget, if not nil, is shared with other Databases.
+	HeapBudget *HeapBudget
 }
 
 // Stats holds a Database's counters.
@@ -85,6 +87,8 @@ type Database struct {
 	options Options
 	pool    pool
 	commits commitTracker
+
+	heapBudgets []*HeapBudget
 
 	// writerSlot is a FIFO semaphore in front of the store's write lock. It is
 	// held until the writer's connection is back in the pool, so that the next
@@ -107,6 +111,10 @@ func Open(store *pagestore.Store, options Options) *Database {
 		pool:       pool{permits: make(chan struct{}, options.Limits.MaxConnections)},
 		writerSlot: make(chan struct{}, 1),
 		sessions:   map[*Session]struct{}{},
+		heapBudgets: []*HeapBudget{
+			{limitBytes: databaseHeapFactor * options.Limits.MemoryBytes},
+			cmp.Or(options.HeapBudget, NewHeapBudget(options.Limits)),
+		},
 	}
 }
 

@@ -87,6 +87,9 @@ func convertPanic(recovered any, limits Limits) error {
 	if recovered == sqlite3.INTERRUPT { // from the watchdog
 		return sqlite3.INTERRUPT
 	}
+	if budgetError, ok := recovered.(*Error); ok {
+		return budgetError
+	}
 	if strings.Contains(fmt.Sprint(recovered), "out of memory") {
 		return newError(CodeNoMemory, "the statement exceeds the memory limit of %d bytes", limits.MemoryBytes)
 	}

@@ -42,7 +42,7 @@ func (d *Database) acquireConnection(ctx context.Context, forWriter bool) (*conn
 
 // releaseConnection pools c, or closes it if it carries state of its session or has grown large.
 func (d *Database) releaseConnection(c *connection, fromWriter bool) {
-	if !c.isReusable() || c.files.watchdog.heap.Len() > maxIdleHeapBytes || !d.pool.putIdle(c, fromWriter) {
+	if !c.isReusable() || c.files.watchdog.measureHeap() > maxIdleHeapBytes || !d.pool.putIdle(c, fromWriter) {
 		c.close()
 	}
 	<-d.pool.permits

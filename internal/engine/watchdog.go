@@ -22,30 +22,37 @@ const abortGracePeriod = time.Second
 // revokes access to the connection's heap, so that SQLite's next memory access
 // panics and the connection is discarded.
 type watchdog struct {
-	heap    reflect.Value // the growing byte slice that holds SQLite's memory
-	mapping []byte        // the fixed address range reserved for heap
+	heap    *[]byte // the growing byte slice that holds SQLite's memory
+	mapping []byte  // the fixed address range reserved for heap
 
 	mutex      sync.Mutex
 	generation uint64 // a pending abort applies only to the generation that scheduled it
-	hasFired   bool
+	abortCause error  // not nil once the heap is revoked
+
+	meter       heapMeter
+	isSampling  bool
+	sampleTimer *time.Timer // not nil while a sample is scheduled
 }
 
 // attachHeap uses reflection because the binding has no accessor for its memory.
 func (w *watchdog) attachHeap(sqlite *sqlite3.Conn) {
-	w.heap = reflect.ValueOf(sqlite).Elem().FieldByName("wrp").Elem().FieldByName("Buf")
-	w.mapping = w.heap.Bytes()[:w.heap.Cap()]
+	w.heap = (*[]byte)(reflect.ValueOf(sqlite).Elem().FieldByName("wrp").Elem().FieldByName("Buf").Addr().UnsafePointer())
+	w.mapping = (*w.heap)[:cap(*w.heap)]
 }
 
-// runWatched runs action, and makes it panic if it outlasts ctx by abortGracePeriod.
+// runWatched runs action, and makes it panic if it outlasts ctx by abortGracePeriod or exceeds a HeapBudget.
 func (w *watchdog) runWatched(ctx context.Context, action func() error) error {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	if err := w.startSampling(); err != nil {
+		panic(err) // Only discarding the connection frees its heap.
+	}
 	generation := w.generation
 	defer context.AfterFunc(ctx, func() {
 		time.AfterFunc(abortGracePeriod, func() { w.revokeHeap(generation) })
 	})()
 	defer func() {
 		if !w.disarm() {
-			panic(sqlite3.INTERRUPT) // replaces the fault, or precedes it if action has just returned
+			panic(w.abortCause) // replaces the fault, or precedes it if action has just returned
 		}
 	}()
 	return action()
@@ -56,13 +63,14 @@ func (w *watchdog) disarm() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.generation++
-	return !w.hasFired
+	w.isSampling = false
+	return w.abortCause == nil
 }
 
 // lockHeap delays an abort while the page store, which must not panic, uses a
 // buffer in the heap. It returns false, and holds no lock, after an abort.
 func (w *watchdog) lockHeap() bool {
-	if w.mutex.Lock(); w.hasFired {
+	if w.mutex.Lock(); w.abortCause != nil {
 		w.mutex.Unlock()
 		return false
 	}
@@ -74,10 +82,13 @@ func (w *watchdog) unlockHeap() { w.mutex.Unlock() }
 func (w *watchdog) revokeHeap(generation uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if generation != w.generation {
-		return
+	if generation == w.generation {
+		w.revokeHeapLocked(sqlite3.INTERRUPT)
 	}
-	w.hasFired = true
+}
+
+func (w *watchdog) revokeHeapLocked(cause error) {
+	w.abortCause = cause
 	if err := unix.Mprotect(w.mapping, unix.PROT_NONE); err != nil {
 		slog.Error("aborting a SQL statement failed", "error", err)
 	}

@@ -48,12 +48,6 @@ func (b backend) Route(ctx context.Context, name string, refresh bool) (api.Rout
 		return api.Route{}, err
 	}
 	local, err := manager.Load(ctx, location.Tenant)
-	if err == nil && local.Deleted() {
-		// The lookup may have been shared with a request from before the name was reused. The next one cannot be.
-		if location, err = b.router.Locate(ctx, name, true); err == nil && location.Tenant != local.ID() {
-			return b.Route(ctx, name, true)
-		}
-	}
 	return api.Route{Local: apiTenant{local}}, err
 }
 

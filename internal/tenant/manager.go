@@ -17,6 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/cluster"
 	"bilberry.dev/bilberry/internal/config"
+	"bilberry.dev/bilberry/internal/engine"
 	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/nodelog"
 	"bilberry.dev/bilberry/internal/objectstore"
@@ -58,6 +59,7 @@ type Manager struct {
 	cancel      context.CancelFunc
 	tasks       sync.WaitGroup
 	budget      *pagestore.Budget
+	heapBudget  *engine.HeapBudget
 	checkpoints *semaphore.Weighted
 	recoveries  *semaphore.Weighted
 	admission   admission
@@ -76,6 +78,7 @@ func Start(ctx context.Context, options Options) *Manager {
 	manager := &Manager{
 		Options:     options,
 		budget:      pagestore.NewBudget(dirtyMemoryLimit),
+		heapBudget:  engine.NewHeapBudget(engine.Limits{MemoryBytes: options.Config.SQLMemoryLimit}),
 		checkpoints: semaphore.NewWeighted(checkpointConcurrency),
 		recoveries:  semaphore.NewWeighted(recoveryConcurrency),
 		admission:   admission{config: options.Config, log: options.Log},

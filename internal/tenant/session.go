@@ -51,6 +51,7 @@ func newEngineOptions(tenant *Tenant) engine.Options {
 	return engine.Options{
 		Gate:          gate{tenant},
 		TempDirectory: filepath.Join(settings.DataDir, TemporaryDirectory),
+		HeapBudget:    tenant.manager.heapBudget,
 		Limits: engine.Limits{
 			QueryTimeout:       settings.QueryTimeout,
 			TransactionTimeout: settings.TransactionTimeout,

@@ -30,8 +30,7 @@ func TestDamageToAnyObjectGivesAnExactRestoreOrNamesIt(t *testing.T) {
 	}
 	require.NoError(t, f.Nodes[0].Kill()) // A running node would repair the damage.
 
-	store, err := objectstore.Open(ctx, f.Info.Store.URL, objectstore.Options{AccessKeyID: f.Info.Store.AccessKeyID, SecretAccessKey: f.Info.Store.SecretAccessKey})
-	require.NoError(t, err)
+	store := f.openStore()
 	failedKinds := map[string]bool{}
 	for info, err := range store.List(ctx, "", "") {
 		require.NoError(t, err)

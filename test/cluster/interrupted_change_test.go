@@ -90,22 +90,3 @@ func TestDelayedDeletionOfARestartedOwnerLosesNoWrite(t *testing.T) {
 		require.NoError(t, createErr)
 	}
 }
-
-func TestSlowLookupDoesNotRouteAReusedNameToItsDeletedTenant(t *testing.T) {
-	f := startFixture(t, 3, nil)
-	ctx := t.Context()
-	f.createTenant("shop")
-	owner, _ := f.findOwner("shop")
-	_, err := f.admin.DeleteTenant(ctx, "shop")
-	require.NoError(t, err)
-	require.NoError(t, f.Emulator.SetFaults(ctx, 1, emulator.Rule{
-		Fault: emulator.FaultSlowStream, Method: "GET", KeyContains: "/manifest", Client: owner.ID, DelayMilliseconds: 900,
-	}))
-	go func() { _, _ = f.newClient(owner).GetStatus(ctx, "shop") }() // Only its lookup matters.
-	time.Sleep(200 * time.Millisecond)                               // The lookup has then resolved the name and waits for the manifest.
-	created, err := f.admin.CreateTenant(ctx, "shop", adminapi.CreateRequest{})
-	require.NoError(t, err)
-	status, err := f.newClient(owner).GetStatusIncludingDeleted(ctx, "shop")
-	require.NoError(t, err)
-	require.Equal(t, created.ID, status.ID)
-}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -20,11 +21,16 @@ import (
 	"bilberry.dev/bilberry/internal/register"
 )
 
-func (f *fixture) corruptBothCopies(registerKey string) {
-	location, err := objectstore.ParseURL(f.Info.Store.URL)
+func (f *fixture) openStore() *objectstore.Client {
+	store, err := objectstore.Open(f.t.Context(), f.Info.Store.URL, objectstore.Options{AccessKeyID: f.Info.Store.AccessKeyID, SecretAccessKey: f.Info.Store.SecretAccessKey})
 	require.NoError(f.t, err)
+	return store
+}
+
+func (f *fixture) corruptBothCopies(registerKey string) {
+	store := f.openStore()
 	for _, key := range register.CopyKeys(registerKey) {
-		require.NoError(f.t, f.Emulator.Damage(f.t.Context(), emulator.Damage{Key: location.Prefix + key, Action: emulator.DamageFlip}))
+		require.NoError(f.t, f.Emulator.Damage(f.t.Context(), emulator.Damage{Key: store.BucketKey(key), Action: emulator.DamageFlip}))
 	}
 }
 
@@ -101,11 +107,10 @@ func checkBackupAheadOfStream(t *testing.T, advanceManifest func(*client.Client,
 	ctx, node := t.Context(), f.Nodes[0]
 	f.createTenant("shop")
 	f.syncTenant("shop")
-	store, err := objectstore.Open(ctx, f.Info.Store.URL, objectstore.Options{AccessKeyID: f.Info.Store.AccessKeyID, SecretAccessKey: f.Info.Store.SecretAccessKey})
-	require.NoError(t, err)
+	store := f.openStore()
 	require.NoError(t, f.Emulator.SetFaults(ctx, 1, emulator.Rule{Fault: emulator.FaultUnavailable, Method: "PUT", KeyContains: "/index"}))
 	state := f.insertRow("shop", 100)
-	_, err = f.admin.ResolvePoint(ctx, "shop", chain.Point{})
+	_, err := f.admin.ResolvePoint(ctx, "shop", chain.Point{})
 	require.NoError(t, err)
 	_, err = advanceManifest(f.admin, ctx, "shop")
 	require.NoError(t, err)
@@ -128,4 +133,33 @@ func checkBackupAheadOfStream(t *testing.T, advanceManifest func(*client.Client,
 	f.syncTenant("shop")
 	f.requireExactRestore("shop", state)
 	f.requireExactRestore("shop", later)
+}
+
+func TestFailoverBypassesANodeThatCannotStoreTheTenant(t *testing.T) {
+	f := startFixture(t, 3, fastFailover)
+	names := f.createTenants(4)
+	owner, others := f.findOwner(names[0])
+	for _, name := range names[1:] { // Placement now prefers others[1].
+		_, err := f.admin.MoveTenant(t.Context(), name, others[0].ID)
+		require.NoError(t, err)
+	}
+	temporaryDirectory := filepath.Join(others[1].DataDir, "tmp")
+	require.NoError(t, os.RemoveAll(temporaryDirectory))
+	require.NoError(t, os.WriteFile(temporaryDirectory, nil, 0o600))
+	states := f.fillAndExport(names)
+	require.NoError(t, owner.Kill())
+	f.requireLiveStates(states)
+}
+
+func TestUnreadableNodeRecordDoesNotHideTheOtherNodes(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	for _, key := range []string{"nodes/torn/index.0", "nodes/corrupt/index.1"} {
+		_, err := f.openStore().Put(t.Context(), key, []byte("BBRG"), objectstore.PutOptions{})
+		require.NoError(t, err)
+	}
+	require.NoError(t, f.Nodes[0].Restart(t.Context()))
+	nodes, err := f.admin.ListNodes(t.Context())
+	require.NoError(t, err)
+	require.Len(t, nodes, 3)
+	require.Equal(t, f.Nodes[0].URL, nodes[1].URL)
 }

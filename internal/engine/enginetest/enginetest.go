@@ -21,6 +21,7 @@ type Options struct {
 	AutoVacuum int
 	ImportPath string // a database file that is moved into the store, instead of an empty one
 	Limits     engine.Limits
+	HeapBudget *engine.HeapBudget
 }
 
 // Hooks replace the node log and the gate. A nil hook succeeds.
@@ -53,7 +54,7 @@ func Open(t testing.TB, options Options) *Fixture {
 	fixture.SetHooks(Hooks{})
 	fixture.Store, err = pagestore.Open(directory, pagestore.Options{Log: fixture})
 	require.NoError(t, err)
-	fixture.Database = engine.Open(fixture.Store, engine.Options{Gate: fixture, Limits: options.Limits, TempDirectory: fixture.TempDirectory})
+	fixture.Database = engine.Open(fixture.Store, engine.Options{Gate: fixture, Limits: options.Limits, HeapBudget: options.HeapBudget, TempDirectory: fixture.TempDirectory})
 	t.Cleanup(func() {
 		fixture.Database.Close()
 		require.NoError(t, fixture.Store.Close())
