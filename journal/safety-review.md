@@ -32,6 +32,15 @@ Tests: `TestDelayedHandoffOfARestartedOwnerLosesNoWrite`, `TestDelayedDeletionOf
 | Restore bypassed a wrong merged section without naming it, so verification passed. | After a mismatch, each merged section is compared with its history and the wrong ones are reported as damaged. | `TestWrongMergedSectionWithValidChecksumsFallsBackToHistory` |
 | A fork's base has the source's commit time, so timestamps before the fork existed resolved. | Its retention horizon starts at its creation. | `TestForkRefusesATimestampBeforeItsCreation` |
 
+## Against the specifications
+
+- Hrana 3 requires an error for an argument that the statement does not expect. Unknown named arguments were ignored. Test: `TestNamedArgumentWithoutAParameterIsRefused`.
+- The client handles 412 and 409 as the SDK's `PutObject` reference describes. `DeleteObjects` carries the SDK's default checksum and no `Content-MD5`, which that reference still calls required. This was not run against S3.
+
+## Check after the fixes
+
+Five clusters ran for 60 s each under the race detector, with write load, kills, pauses, torn and delayed PUTs, and randomly cancelled moves, forks, deletions, restores and snapshots. No acknowledged write was lost, every node agreed on which tenants were deleted, and every backup verified. That test was not kept.
+
 ## Wrong guesses
 
 - A shared route lookup seemed able to return the deleted tenant of a reused name. A test with a slow lookup passed, because a local result is looked up again.

@@ -31,6 +31,15 @@ func (p *preparedStatement) bindArguments(statement *Statement) error {
 			return err
 		}
 	}
+	for _, name := range p.parameterNames {
+		if name != "" {
+			delete(named, name)
+			delete(named, name[1:])
+		}
+	}
+	for name := range named {
+		return newError(CodeInvalidArguments, "the statement has no parameter named %.100q", name)
+	}
 	return nil
 }
 
