@@ -19,7 +19,7 @@ func MergeReports(reports []*Report) (*Report, error) {
 		part := report.Results[0].Load
 		switch shard := getShard(report); {
 		case shard != Shard{Number: index + 1, Count: len(reports)}:
-			return nil, fmt.Errorf("found shard %d/%d, expected %d/%d: pass each shard's report once", shard.Number, shard.Count, index+1, len(reports))
+			return nil, fmt.Errorf("the %d given reports are not shards 1 to %d, each once", len(reports), shard.Count)
 		case report.Scenario != merged.Scenario || report.Parameters != merged.Parameters || !part.Start.Equal(sum.Start):
 			return nil, fmt.Errorf("shard %d differs from shard 1 in its scenario, parameters or start time", shard.Number)
 		case index > 0:

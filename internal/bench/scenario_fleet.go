@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/bench/load"
+	"bilberry.dev/bilberry/internal/bench/service"
 	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/workload"
@@ -122,9 +123,11 @@ func (t *trial) forkOrCreateTenant(ctx context.Context, sources []workload.Tenan
 	}
 	source := sources[rand.IntN(len(sources))]
 	tenant.SizeBytes = source.SizeBytes
-	status, err := t.service.ChooseNode().ForkTenant(ctx, source.Name, tenant.Name, chain.Point{})
-	t.service.SetOwner(tenant.Name, status.Owner)
-	return tenant, "fork", err
+	return tenant, "fork", t.service.CallReachableNode(t.service.ChooseNode(), func(node *service.Node) error {
+		status, err := node.ForkTenant(ctx, source.Name, tenant.Name, chain.Point{})
+		t.service.SetOwner(tenant.Name, status.Owner)
+		return err
+	})
 }
 
 // measureFleet adds the figures of the whole cluster. A fault that prevents this does not end the run.

@@ -73,6 +73,7 @@ func (t *trial) measureIdleNode(ctx context.Context, empty service.Resources) er
 	}
 	metrics, tenantCount := &t.result.Metrics, float64(t.TenantCount)
 	metrics.addRequestRates(traffic, t.Duration)
+	metrics.addUploads(traffic, "kb_per_s", 1e3*t.Duration.Seconds())
 	metrics.add("live_memory_kb_per_tenant", (idle.HeapBytes+idle.StackBytes-empty.HeapBytes-empty.StackBytes)/1e3/tenantCount)
 	metrics.add("resident_memory_kb_per_tenant", (idle.ResidentBytes-empty.ResidentBytes)/1e3/tenantCount)
 	metrics.add("resident_memory_mb", idle.ResidentBytes/1e6)

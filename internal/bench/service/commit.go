@@ -3,9 +3,7 @@ package service
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
-	"net"
 	"strconv"
 	"sync"
 
@@ -35,11 +33,7 @@ func (s *Service) Commit(ctx context.Context, tenant string, statements []worklo
 		buffers.request = append(buffers.request, buffers.body...)
 		return target.pool.sendRequest(ctx, buffers.request, &buffers.response)
 	}
-	err := sendTo(s.FindOwner(tenant))
-	if dialErr, isNetworkError := errors.AsType[*net.OpError](err); isNetworkError && dialErr.Op == "dial" {
-		err = sendTo(s.ChooseNode())
-	}
-	if err != nil {
+	if err := s.CallReachableNode(s.FindOwner(tenant), sendTo); err != nil {
 		return 0, err
 	}
 	return parseCommitResponse(buffers.response.Bytes())

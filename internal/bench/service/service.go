@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/url"
 	"sync"
@@ -15,6 +16,8 @@ import (
 	"bilberry.dev/bilberry/internal/devcluster"
 	"bilberry.dev/bilberry/internal/emulator"
 )
+
+const maxFallbackCount = 3
 
 // Node is a client of one node.
 type Node struct {
@@ -106,6 +109,26 @@ func (s *Service) ReadStoreStats(ctx context.Context) (emulator.Stats, error) {
 
 // ChooseNode returns a random node.
 func (s *Service) ChooseNode() *Node { return s.Nodes[rand.IntN(len(s.Nodes))] }
+
+// CallReachableNode runs call on preferred and, for as long as no connection can be established,
+// on up to maxFallbackCount other nodes, as a load balancer would.
+func (s *Service) CallReachableNode(preferred *Node, call func(*Node) error) error {
+	err := call(preferred)
+	if !isDialError(err) {
+		return err
+	}
+	for _, index := range rand.Perm(len(s.Nodes))[:min(len(s.Nodes), maxFallbackCount)] {
+		if node := s.Nodes[index]; node != preferred && isDialError(err) {
+			err = call(node)
+		}
+	}
+	return err
+}
+
+func isDialError(err error) bool {
+	networkErr, isNetworkError := errors.AsType[*net.OpError](err)
+	return isNetworkError && networkErr.Op == "dial"
+}
 
 // FindOwner returns the last known owner of tenant, or else the first node.
 func (s *Service) FindOwner(tenant string) *Node {

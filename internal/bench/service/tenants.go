@@ -15,6 +15,13 @@ import (
 
 // AddTenant imports the database at path and returns once it has a snapshot.
 func (s *Service) AddTenant(ctx context.Context, tenant, path string) error {
+	if !s.SpreadsTenants {
+		return s.importTenant(ctx, s.Nodes[0], tenant, path)
+	}
+	return s.CallReachableNode(s.ChooseNode(), func(node *Node) error { return s.importTenant(ctx, node, tenant, path) })
+}
+
+func (s *Service) importTenant(ctx context.Context, node *Node, tenant, path string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -23,10 +30,6 @@ func (s *Service) AddTenant(ctx context.Context, tenant, path string) error {
 	info, err := file.Stat()
 	if err != nil {
 		return err
-	}
-	node := s.Nodes[0]
-	if s.SpreadsTenants {
-		node = s.ChooseNode()
 	}
 	status, err := node.ImportTenant(ctx, tenant, file, info.Size())
 	if err == nil && !s.SpreadsTenants && status.Owner != node.ID {
