@@ -19,16 +19,7 @@ import (
 	"bilberry.dev/bilberry/internal/snapshot"
 )
 
-// Memory is bounded by chunkMemoryLimit of compressed chunks, maxImageCount
-// uncompressed ones of at most 8 MiB each, and patchMemoryLimit.
-const (
-	maxConcurrency   = 48
-	maxImageCount    = 16
-	chunkMemoryLimit = 256 << 20
-	patchMemoryLimit = 96 << 20
-)
-
-// writeFunc receives finished pages and their byte offset. Calls are concurrent.
+// writeFunc receives finished pages and their byte offset. Calls are concurrent, and must not retain pages.
 type writeFunc func(pages []byte, offset int64) error
 
 // execution carries out one plan. It partitions the steps' patches by the page
@@ -115,21 +106,16 @@ func (e *execution) producePages(ctx context.Context, write writeFunc) error {
 	e.patches, e.patchesLoaded = patchlog.New(e.rangePageCount, patchMemoryLimit, e.options.TempDirectory), make(chan struct{})
 	defer e.patches.Close()
 	rangeCount := snapshot.CountChunks(e.target.PageCount, e.rangePageCount)
-	workerCount := min(e.options.Concurrency, rangeCount)
-	for _, chunk := range e.chunks {
-		workerCount = min(workerCount, 1+chunkMemoryLimit/int(chunk.Size+1))
-	}
-	e.images = make(chan []byte, min(workerCount, maxImageCount))
-	for range cap(e.images) {
-		e.images <- nil
-	}
-
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return e.loadPatches(ctx) })
-	for range workerCount {
-		group.Go(func() error { return e.runWorker(ctx, rangeCount, write) })
-	}
-	if err := group.Wait(); err != nil {
+	err := e.withBuffers(ctx, rangeCount, func(allocated buffers) error {
+		e.images = allocated.images
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return e.loadPatches(ctx) })
+		for _, chunk := range allocated.chunks {
+			group.Go(func() error { return e.runWorker(ctx, rangeCount, chunk, write) })
+		}
+		return group.Wait()
+	})
+	if err != nil {
 		return err
 	}
 	if e.pageSum != e.target.Checksum {
@@ -146,8 +132,7 @@ func (e *execution) describeMismatch(cause error) error {
 }
 
 // runWorker produces ranges until none is left. Its first download overlaps loadPatches.
-func (e *execution) runWorker(ctx context.Context, rangeCount int, write writeFunc) (err error) {
-	var chunk []byte
+func (e *execution) runWorker(ctx context.Context, rangeCount int, chunk []byte, write writeFunc) (err error) {
 	for {
 		rangeIndex := int(e.nextRange.Add(1) - 1)
 		if rangeIndex >= rangeCount {
@@ -180,9 +165,6 @@ func (e *execution) produceRange(ctx context.Context, rangeIndex int, chunk []by
 	image := <-e.images
 	defer func() { e.images <- image }()
 	baseSize, targetSize := e.getRangeSize(rangeIndex, e.generation.Base.PageCount), e.getRangeSize(rangeIndex, e.target.PageCount)
-	if len(image) < max(baseSize, targetSize) {
-		image = make([]byte, max(baseSize, targetSize))
-	}
 	firstPage, pages := uint32(rangeIndex)*e.rangePageCount+1, image[:targetSize]
 	if baseSize > 0 {
 		err := parallel.RunThrottled(ctx, e.options.Throttle, baseSize, func() error {

@@ -19,9 +19,11 @@ type Throttle = parallel.Throttle
 type Options struct {
 	// DryRun resolves the point and lists the objects without reading their pages or writing a file.
 	DryRun bool
-	// Concurrency is the number of snapshot chunks in flight. The default and maximum is 48.
+	// Concurrency is the number of snapshot chunks in flight. The default and maximum is 32.
 	Concurrency int
 	Throttle    Throttle
+	// Budget, if not nil, delays the restore until its memory is available.
+	Budget *Budget
 	// IgnoreRetention accepts a point before the retention horizon while its objects are referenced.
 	IgnoreRetention bool
 	// TempDirectory receives the unlinked spill file of a long history. The default

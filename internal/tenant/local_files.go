@@ -123,7 +123,7 @@ func (m *Manager) restoreToTemporaryFile(ctx context.Context, reader *restore.Re
 		return "", restore.Result{}, err
 	}
 	path := m.newTemporaryPath()
-	result, err := reader.ToFile(ctx, chain.AtTxid(position.Txid), path, restore.Options{IgnoreRetention: true})
+	result, err := reader.ToFile(ctx, chain.AtTxid(position.Txid), path, restore.Options{IgnoreRetention: true, Budget: m.restoreBudget})
 	return path, result, err
 }
 

@@ -23,6 +23,7 @@ import (
 	"bilberry.dev/bilberry/internal/objectstore"
 	"bilberry.dev/bilberry/internal/pagestore"
 	"bilberry.dev/bilberry/internal/replication"
+	"bilberry.dev/bilberry/internal/restore"
 	"bilberry.dev/bilberry/internal/stream"
 )
 
@@ -55,16 +56,17 @@ type Options struct {
 // Manager holds the tenants of one stream epoch.
 type Manager struct {
 	Options
-	lifetime    context.Context
-	cancel      context.CancelFunc
-	tasks       sync.WaitGroup
-	budget      *pagestore.Budget
-	heapBudget  *engine.HeapBudget
-	checkpoints *semaphore.Weighted
-	recoveries  *semaphore.Weighted
-	admission   admission
-	loaded      atomic.Bool
-	cleanups    sync.Map // chain.TenantID to the token of its latest scheduleCleanup
+	lifetime      context.Context
+	cancel        context.CancelFunc
+	tasks         sync.WaitGroup
+	budget        *pagestore.Budget
+	heapBudget    *engine.HeapBudget
+	restoreBudget *restore.Budget
+	checkpoints   *semaphore.Weighted
+	recoveries    *semaphore.Weighted
+	admission     admission
+	loaded        atomic.Bool
+	cleanups      sync.Map // chain.TenantID to the token of its latest scheduleCleanup
 
 	mutex  sync.RWMutex
 	byID   map[chain.TenantID]*Tenant
@@ -76,15 +78,16 @@ type Manager struct {
 // Start returns a Manager that loads the stream's tenants in the background.
 func Start(ctx context.Context, options Options) *Manager {
 	manager := &Manager{
-		Options:     options,
-		budget:      pagestore.NewBudget(dirtyMemoryLimit),
-		heapBudget:  engine.NewHeapBudget(engine.Limits{MemoryBytes: options.Config.SQLMemoryLimit}),
-		checkpoints: semaphore.NewWeighted(checkpointConcurrency),
-		recoveries:  semaphore.NewWeighted(recoveryConcurrency),
-		admission:   admission{config: options.Config, log: options.Log},
-		byID:        map[chain.TenantID]*Tenant{},
-		byName:      map[string]*Tenant{},
-		locks:       map[chain.TenantID]chan struct{}{},
+		Options:       options,
+		budget:        pagestore.NewBudget(dirtyMemoryLimit),
+		heapBudget:    engine.NewHeapBudget(engine.Limits{MemoryBytes: options.Config.SQLMemoryLimit}),
+		restoreBudget: restore.NewBudget(),
+		checkpoints:   semaphore.NewWeighted(checkpointConcurrency),
+		recoveries:    semaphore.NewWeighted(recoveryConcurrency),
+		admission:     admission{config: options.Config, log: options.Log},
+		byID:          map[chain.TenantID]*Tenant{},
+		byName:        map[string]*Tenant{},
+		locks:         map[chain.TenantID]chan struct{}{},
 	}
 	manager.lifetime, manager.cancel = context.WithCancel(ctx)
 	manager.admission.measure()
