@@ -29,7 +29,8 @@ type UploadOptions struct {
 	Throttle Throttle
 	// TempDirectory receives the spill file of a large merge. The default is os.TempDir.
 	TempDirectory string
-	// ObjectSize is the size in bytes at which the segment continues in another object. The default is 32 MiB.
+	// ObjectSize is the size in bytes at which the segment continues in another object. The default
+	// is 32 MiB, and 4 MiB for the first 64 objects of level 0.
 	ObjectSize int
 	// Compose replaces patch.Compose, so that a test can inject a wrong merge.
 	Compose func(dst, first, second []byte, pageSize int) ([]byte, error)
@@ -46,7 +47,7 @@ func Upload(ctx context.Context, store objectstore.Store, tenant chain.TenantID,
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	current := &upload{tenant: tenant, options: options, ref: segment.Ref{Level: options.Level}}
-	current.objects = newObjectWriter(store, options.ObjectSize, cancel, func() string { return segment.NewKey(tenant, current.ref.FirstTxid) })
+	current.objects = newObjectWriter(store, options, cancel, func() string { return segment.NewKey(tenant, current.ref.FirstTxid) })
 	current.merger = newMerger(options)
 	defer current.merger.discardPatches()
 
