@@ -14,7 +14,7 @@ const exitLogTailSize = 1 << 10
 func (r *clusterRun) recordLocalHistory(ctx context.Context) (err error) {
 	cluster, err := fault.StartLocalCluster(ctx, devcluster.Options{
 		Binary: r.Binary, Directory: r.getClusterDirectory(), NodeCount: r.NodeCount, StoreProfile: r.StoreProfile,
-		Settings: r.buildSettings(), Environment: []string{"AWS_EC2_METADATA_DISABLED=true", "GOMAXPROCS=4"}, OnExit: r.recordExit,
+		Settings: r.buildSettings(), Environment: []string{"AWS_EC2_METADATA_DISABLED=true", "GOMAXPROCS=2"}, OnExit: r.recordExit,
 	})
 	if err != nil {
 		return err

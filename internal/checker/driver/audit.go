@@ -7,6 +7,8 @@ import (
 	"bilberry.dev/bilberry/internal/checker/history"
 )
 
+const auditConcurrency = 8
+
 // Audit makes the requests that let the judge explain every txid and timestamp
 // answer. The load must have stopped.
 func (d *Driver) Audit(ctx context.Context) error {
@@ -44,21 +46,15 @@ func (d *Driver) auditTenant(ctx context.Context, t *tenant) error {
 		}
 		resolve = d.resolvePoint
 	}
-	// The first restore raises commitTxid to a deleted tenant's last txid.
+	// Restoring the latest point raises commitTxid to a deleted tenant's last txid.
 	points := []history.Point{{}, newTxidPoint(t.commitTxid)}
 	if err := d.requireAnswers(ctx, t, d.restorePoint, points...); err != nil {
 		return err
 	}
-	for _, txid := range t.listUnacknowledgedTxids() {
-		if err := d.requireAnswers(ctx, t, d.restorePoint, newTxidPoint(txid)); err != nil {
-			return err
-		}
+	if err := d.requireAnswers(ctx, t, d.restorePoint, t.listUnacknowledgedPoints()...); err != nil {
+		return err
 	}
-	var successors []history.Point
-	for txid := range t.listAnswerSuccessors() {
-		successors = append(successors, newTxidPoint(txid))
-	}
-	return d.requireAnswers(ctx, t, resolve, successors...)
+	return d.requireAnswers(ctx, t, resolve, t.listAnswerSuccessors()...)
 }
 
 func (d *Driver) auditLiveTenant(ctx context.Context, t *tenant) error {
@@ -78,17 +74,15 @@ func (d *Driver) auditLiveTenant(ctx context.Context, t *tenant) error {
 
 // requireAnswers repeats the request for each point until it succeeds or names a damaged object.
 func (d *Driver) requireAnswers(ctx context.Context, t *tenant, send func(context.Context, *tenant, history.Point) *history.Event, points ...history.Point) error {
-	for _, point := range points {
-		err := d.WaitUntil(ctx, t.name, "a committed point is restored or reported as damaged", func() error {
+	return visitConcurrently(points, func(point history.Point) error {
+		d.auditSlots <- struct{}{}
+		defer func() { <-d.auditSlots }()
+		return d.WaitUntil(ctx, t.name, "a committed point is restored or reported as damaged", func() error {
 			event := send(ctx, t, point)
 			if code := event.GetErrorCode(); code == history.CodeObjectMissing || code == history.CodeObjectCorrupt {
 				return nil
 			}
 			return getError(event)
 		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	})
 }

@@ -35,8 +35,9 @@ type Options struct {
 // Driver is the set of clients of one cluster. It is safe for concurrent use.
 type Driver struct {
 	Options
-	client   *http.Client
-	sequence atomic.Int64
+	client     *http.Client
+	sequence   atomic.Int64
+	auditSlots chan struct{}
 
 	mutex        sync.Mutex
 	nodes        []devcluster.NodeInfo
@@ -52,7 +53,7 @@ func New(options Options) *Driver {
 		MaxIdleConnsPerHost: 256,
 		IdleConnTimeout:     10 * time.Second,
 	}
-	return &Driver{Options: options, client: &http.Client{Transport: transport}, nodes: options.Cluster.Nodes}
+	return &Driver{Options: options, client: &http.Client{Transport: transport}, nodes: options.Cluster.Nodes, auditSlots: make(chan struct{}, auditConcurrency)}
 }
 
 // newOperationID returns a positive number that is unique in the run and depends on the seed.

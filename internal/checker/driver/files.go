@@ -106,7 +106,7 @@ func (d *Driver) runRestoreCommand(ctx context.Context, directory, name string, 
 		arguments = append(arguments, "--"+flag, values[0])
 	}
 	command := exec.CommandContext(ctx, d.Binary, arguments...)
-	command.Dir, command.Env = directory, append(os.Environ(), "GOMAXPROCS=2")
+	command.Dir, command.Env = directory, append(os.Environ(), "GOMAXPROCS=1")
 	if store.AccessKeyID != "" {
 		command.Env = append(command.Env, "AWS_EC2_METADATA_DISABLED=true", "AWS_SESSION_TOKEN=",
 			"AWS_ACCESS_KEY_ID="+store.AccessKeyID, "AWS_SECRET_ACCESS_KEY="+store.SecretAccessKey)

@@ -3,6 +3,7 @@ package driver
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -99,27 +100,26 @@ func (t *tenant) drawPoint(random *rand.Rand) history.Point {
 	return published
 }
 
-// listUnacknowledgedTxids returns the txids that no reply to a write has explained.
-func (t *tenant) listUnacknowledgedTxids() (txids []int64) {
+// listUnacknowledgedPoints returns the txids that no reply to a write has explained.
+func (t *tenant) listUnacknowledgedPoints() (points []history.Point) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for txid := t.baseTxid; txid <= t.commitTxid; txid++ {
 		if !t.acknowledged[txid] {
-			txids = append(txids, txid)
+			points = append(points, newTxidPoint(txid))
 		}
 	}
-	return txids
+	return points
 }
 
 // listAnswerSuccessors returns the txids whose commit times prove the timestamp answers exact.
-func (t *tenant) listAnswerSuccessors() map[int64]bool {
+func (t *tenant) listAnswerSuccessors() (points []history.Point) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	successors := map[int64]bool{}
-	for _, txid := range t.answerTxids {
+	for _, txid := range slices.Compact(slices.Sorted(slices.Values(t.answerTxids))) {
 		if txid < t.commitTxid {
-			successors[txid+1] = true
+			points = append(points, newTxidPoint(txid+1))
 		}
 	}
-	return successors
+	return points
 }

@@ -15,6 +15,8 @@ import (
 	"bilberry.dev/bilberry/internal/emulator"
 )
 
+const maxDurationFactor = 3
+
 // errNotApplicable reports that a fault had no effect, such as pausing a dead process. It is not recorded.
 var errNotApplicable = errors.New("the fault is not applicable")
 
@@ -42,10 +44,14 @@ func NewInjector(clients *driver.Driver, local *LocalCluster) (*Injector, error)
 	}, nil
 }
 
-// RunSchedule injects rounds of faults until duration has passed. It returns with all of them healed.
+// RunSchedule injects rounds of faults for duration, and on a slow machine for up to
+// maxDurationFactor times as long to reach the minimums. It returns with all faults healed.
 func (i *Injector) RunSchedule(ctx context.Context, duration time.Duration) error {
 	var rounds []round
-	for deadline := time.Now().Add(duration); time.Now().Before(deadline); rounds = rounds[1:] {
+	for startTime := time.Now(); time.Since(startTime) < maxDurationFactor*duration; rounds = rounds[1:] {
+		if time.Since(startTime) >= duration && (i.local == nil || i.driver.Recorder.HasMinimums()) {
+			break
+		}
 		if len(rounds) == 0 {
 			rounds = i.schedule.drawEpisode()
 		}

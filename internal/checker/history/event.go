@@ -99,6 +99,11 @@ type Event struct {
 // IsAcknowledged reports whether the request succeeded.
 func (e *Event) IsAcknowledged() bool { return e.Outcome == Acknowledged }
 
+// IsCountedFault reports whether the event counts towards Minimums.FaultCount.
+func (e *Event) IsCountedFault() bool {
+	return e.Kind == KindFault && e.FaultClass != ClassStore && e.FaultClass != ClassDisk
+}
+
 // Overlaps reports whether the two events have an instant in common.
 func (e *Event) Overlaps(other *Event) bool { return e.Start <= other.End && other.Start <= e.End }
 

@@ -43,6 +43,8 @@ type Recorder struct {
 	mutex     sync.Mutex
 	file      *os.File
 	err       error
+	// remaining counts down from the header's minimums.
+	remaining Minimums
 }
 
 // Create starts a history at path, which must not exist.
@@ -52,7 +54,7 @@ func Create(path string, header Header) (*Recorder, error) {
 		return nil, err
 	}
 	header.Format = format
-	return &Recorder{startTime: time.Now(), file: file, err: json.NewEncoder(file).Encode(header)}, nil
+	return &Recorder{startTime: time.Now(), file: file, remaining: header.Minimums, err: json.NewEncoder(file).Encode(header)}, nil
 }
 
 // ReadClock returns the time for Event.Start.
@@ -66,6 +68,21 @@ func (r *Recorder) Record(event *Event) {
 	defer r.mutex.Unlock()
 	_, writeErr := r.file.Write(append(line, '\n'))
 	r.err = cmp.Or(r.err, encodeErr, writeErr)
+	switch {
+	case event.IsCountedFault():
+		r.remaining.FaultCount--
+	case event.IsAcknowledged() && event.Kind == KindWrite:
+		r.remaining.WriteCount--
+	case event.IsAcknowledged() && (event.Kind == KindRestore || event.Kind == KindDownload):
+		r.remaining.RestoreCount--
+	}
+}
+
+// HasMinimums reports whether the minimum numbers of faults, writes and restores were recorded.
+func (r *Recorder) HasMinimums() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return max(r.remaining.FaultCount, r.remaining.WriteCount, r.remaining.RestoreCount) <= 0
 }
 
 // Close closes the file and returns the first error of any write.

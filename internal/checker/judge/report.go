@@ -76,7 +76,7 @@ func (r *Report) countEvent(event *history.Event) {
 	switch {
 	case event.Kind == history.KindFault:
 		r.Faults[event.Name]++
-		if event.FaultClass != history.ClassStore && event.FaultClass != history.ClassDisk {
+		if event.IsCountedFault() {
 			r.FaultCount++
 		}
 	case event.Kind == history.KindDamage:
