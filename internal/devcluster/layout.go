@@ -33,7 +33,7 @@ func (d *definition) prepareShard(options Options, index int) (*Process, error) 
 	credentialsPath := filepath.Join(options.Directory, process.ID, "credentials.json")
 	process.Command = []string{
 		options.Binary, "emulator", "--dir", process.DataDir, "--listen", formatAddress(d.ShardPorts[index]),
-		"--profile", d.StoreProfile, "--credentials-file", credentialsPath,
+		"--profile", d.StoreProfile, "--shard-count", fmt.Sprint(len(d.ShardPorts)), "--credentials-file", credentialsPath,
 	}
 	return process, writeJSONFile(credentialsPath, d.Credentials)
 }

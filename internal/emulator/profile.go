@@ -147,6 +147,9 @@ func (x *exchange) getPartition() partition {
 
 // partitionLimiter counts the requests of each partition in the current second.
 type partitionLimiter struct {
+	// shardCount emulators each receive an equal share of a partition's keys.
+	shardCount int
+
 	mutex  sync.Mutex
 	second int64
 	counts map[partition]int
@@ -158,7 +161,7 @@ func (l *partitionLimiter) allowRequest(target partition, now time.Time) bool {
 	if now.Unix() != l.second {
 		l.second, l.counts = now.Unix(), map[partition]int{}
 	}
-	l.counts[target]++
+	l.counts[target] += max(1, l.shardCount)
 	if target.isWrite {
 		return l.counts[target] <= partitionWritesPerSecond
 	}

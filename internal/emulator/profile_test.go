@@ -61,4 +61,7 @@ func TestRequestLimitsApplyPerPrefixAndSecond(t *testing.T) {
 	assert.Equal(t, 3500, countAllowed("PUT", "a/b/1"))
 	server.options.PartitionDepth = 1
 	assert.Equal(t, 3500, countAllowed("PUT", "a/b/1")+countAllowed("PUT", "a/c/1"))
+	server.limiter.shardCount = 10
+	assert.Equal(t, 350, countAllowed("PUT", "b/1"))
+	assert.Equal(t, 550, countAllowed("GET", "b/1"))
 }

@@ -31,6 +31,8 @@ type Options struct {
 	// PartitionDepth is the number of leading key elements that share ProfileS3's
 	// request limits. Zero, as in a fully partitioned bucket, uses all but the last.
 	PartitionDepth int
+	// ShardCount is the number of emulators that share those limits. Zero means one.
+	ShardCount int
 	// Sync makes objects survive power loss. It is off by default because the fsyncs
 	// compete with those of nodes on the same disk; turn it on when a test cuts the
 	// power of the emulator's machine. See journal/emulator-storage.md.
@@ -73,7 +75,7 @@ func Start(options Options) (*Server, error) {
 		return nil, errors.Join(err, listener.Close())
 	}
 	server := &Server{
-		options: options, listener: listener, objects: objects,
+		options: options, listener: listener, objects: objects, limiter: partitionLimiter{shardCount: options.ShardCount},
 		profile: profiles[options.Profile], verifier: newSignatureVerifier(options.Credentials),
 	}
 	server.lifetime, server.stop = context.WithCancel(context.Background())
