@@ -16,42 +16,34 @@ const (
 	minFleetSize = 3
 )
 
-// Join lists the fleet and exchanges records with this node's ring neighbors.
+// Join lists the fleet and exchanges records with this node's ring neighbors,
+// and with further successors until it knows two other failure domains.
 func (m *Membership) Join(ctx context.Context) error {
 	if err := m.refreshRing(ctx, 0); err != nil {
 		return err
 	}
 	others := m.getRing()[1:]
-	var group sync.WaitGroup
-	for index, node := range others {
-		if index < neighborCount || index >= len(others)-neighborCount {
-			group.Go(func() { _, _ = m.Probe(ctx, node, 0) }) // A neighbor may be down.
-		}
+	if len(others) <= 2*neighborCount {
+		m.probeNodes(ctx, others)
+		return nil
 	}
-	group.Wait()
+	lastIndex := len(others) - neighborCount
+	m.probeNodes(ctx, slices.Concat(others[:neighborCount], others[lastIndex:]))
+	for nodes := range slices.Chunk(others[neighborCount:min(lastIndex, maxCandidateCount)], neighborCount) {
+		if m.Self().FailureDomain == "" || m.rankCandidates()[1].rank == rankNewDomain {
+			break
+		}
+		m.probeNodes(ctx, nodes)
+	}
 	return nil
 }
 
-// ListReplicaCandidates returns ring successors without blocking. Nodes in
-// distinct failure domains come first, and draining nodes last.
-func (m *Membership) ListReplicaCandidates(ctx context.Context) []string {
-	others := m.getRing()[1:]
-	if len(others)+1 < minFleetSize && m.refreshing.CompareAndSwap(false, true) {
-		go m.discoverNodes(ctx)
+func (m *Membership) probeNodes(ctx context.Context, nodes []string) {
+	var group sync.WaitGroup
+	for _, node := range nodes {
+		group.Go(func() { _, _ = m.Probe(ctx, node, 0) }) // A neighbor may be down.
 	}
-	domains := map[string]bool{m.Self().FailureDomain: true}
-	var distinct, remaining, draining []string
-	for _, node := range others[:min(len(others), 2*neighborCount)] {
-		switch record := m.getMember(node).record; {
-		case record.Draining:
-			draining = append(draining, node)
-		case record.Node == "" || record.FailureDomain != "" && domains[record.FailureDomain]:
-			remaining = append(remaining, node)
-		default:
-			distinct, domains[record.FailureDomain] = append(distinct, node), true
-		}
-	}
-	return slices.Concat(distinct, remaining, draining)
+	group.Wait()
 }
 
 // discoverNodes repeats Join, whose listing may have been stale.

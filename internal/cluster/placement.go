@@ -24,7 +24,9 @@ const (
 
 // PlaceTenant chooses the owner of a new or moving tenant.
 func (m *Membership) PlaceTenant(ctx context.Context) (Record, error) {
-	ring := m.loadRing(ctx, listingLifetime)
+	// A new node announces itself to its neighbors, so the listing need not delay this placement.
+	go m.loadRing(context.WithoutCancel(ctx), listingLifetime)
+	ring := m.getRing()
 	first := (m.placementCursor.Add(1) - 1) % uint64(len(ring))
 	return m.chooseNode(ctx, slices.Concat(ring[first:], ring[:first]))
 }

@@ -25,6 +25,8 @@ type Status struct {
 	Full bool `json:"full"`
 	// Load is the node's tenant count, with busy tenants weighted higher.
 	Load int `json:"load"`
+	// CopyCount is the number of other nodes' logs that the node replicates.
+	CopyCount int `json:"copy_count"`
 }
 
 const probeMethod peer.Method[Record, Status] = "probe"
@@ -94,8 +96,11 @@ func (m *Membership) Dial(ctx context.Context, node string) (net.Conn, error) {
 		return nil, err
 	}
 	connection, err := m.client.Dial(ctx, record.Address)
-	if err != nil {
-		m.updateMember(node, func(known *member) { known.probeErr = err })
-	}
+	m.updateMember(node, func(known *member) {
+		if err == nil && known.probeErr != nil {
+			known.probedAt = time.Time{} // The failed probe left no status to reuse.
+		}
+		known.probeErr = err
+	})
 	return connection, err
 }

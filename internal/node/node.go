@@ -116,15 +116,16 @@ func newNode(lifetime context.Context, settings config.Config, version string) (
 		},
 	}
 	n.replication, err = replication.NewService(replication.Options{
-		NodeID:         settings.NodeID,
-		Directory:      settings.DataDir,
-		Store:          n.store,
-		ReplicaCount:   settings.LogReplicas,
-		SuspectTimeout: settings.SuspectTimeout,
-		CommitInterval: settings.CommitInterval,
-		Dial:           n.membership.Dial,
-		Candidates:     func() []string { return n.membership.ListReplicaCandidates(lifetime) },
-		OnSealed:       func(id chain.StreamID, epoch uint64) { n.failover.HandleSeal(lifetime, id, epoch) },
+		NodeID:               settings.NodeID,
+		Directory:            settings.DataDir,
+		Store:                n.store,
+		ReplicaCount:         settings.LogReplicas,
+		SuspectTimeout:       settings.SuspectTimeout,
+		CommitInterval:       settings.CommitInterval,
+		Dial:                 n.membership.Dial,
+		Candidates:           func() []string { return n.membership.ListReplicaCandidates(lifetime) },
+		FindMisplacedReplica: n.membership.FindMisplacedReplica,
+		OnSealed:             func(id chain.StreamID, epoch uint64) { n.failover.HandleSeal(lifetime, id, epoch) },
 	})
 	return n, err
 }

@@ -89,10 +89,10 @@ func describeNode(record cluster.Record) adminapi.Node {
 }
 
 func (n *node) getProbeStatus() cluster.Status {
-	current := n.current.Load()
-	if current == nil {
-		return cluster.Status{}
+	status := cluster.Status{CopyCount: n.replication.Stats().CopyCount}
+	if current := n.current.Load(); current != nil {
+		stats := current.tenants.Stats()
+		status.Ready, status.Full, status.Load = true, stats.Full, stats.Load
 	}
-	stats := current.tenants.Stats()
-	return cluster.Status{Ready: true, Full: stats.Full, Load: stats.Load}
+	return status
 }

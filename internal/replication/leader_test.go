@@ -59,6 +59,29 @@ func TestDeadReplicaIsReplacedByASpare(t *testing.T) {
 	c.requireSealWithoutLoss()
 }
 
+func TestMisplacedReplicaIsReplacedWithoutLoss(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 2)
+	c.nodes[0].stopService()
+	c.nodes[0].options.FindMisplacedReplica = func(replicas []string) string {
+		if slices.Contains(replicas, "n1") {
+			return "n1"
+		}
+		return ""
+	}
+	c.nodes[0].startService()
+	c.openEpoch()
+	c.commitEntries(5)
+	c.waitUntil("the replacement", func() bool {
+		return slices.Equal(slices.Sorted(slices.Values(c.leader.Stats().Replicas)), []string{"n2", "n3"})
+	})
+	c.commitEntries(5)
+	c.waitForCopies("n2", "n3")
+	c.nodes[0].stopService()
+	c.nodes[1].stopService()
+	c.requireSealWithoutLoss()
+}
+
 func TestUndersizedReplicaSetGrows(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 2)

@@ -109,9 +109,14 @@ func (l *Leader) runTicks() {
 	ticker := l.service.newTicker()
 	defer ticker.Stop()
 	for running := true; running; running = waitForEvent(l.ctx, ticker.C) {
+		var misplaced string
+		if findMisplaced := l.service.options.FindMisplacedReplica; findMisplaced != nil {
+			misplaced = findMisplaced(l.Stats().Replicas)
+		}
 		var needsCandidates bool
 		l.updateMachine(func() {
 			l.machine.Tick()
+			l.machine.SetMisplacedMember(misplaced)
 			needsCandidates = l.machine.NeedsCandidates()
 		})
 		var candidates []string

@@ -40,6 +40,8 @@ type Options struct {
 	Dial func(ctx context.Context, node string) (net.Conn, error)
 	// Candidates lists the nodes that may become replicas, preferred first. It must not block.
 	Candidates func() []string
+	// FindMisplacedReplica, if set, returns one of replicas to replace although it keeps up, or "". It must not block.
+	FindMisplacedReplica func(replicas []string) string
 	// OnSealed runs in its own goroutine once an epoch of which this node holds a replica copy is sealed.
 	OnSealed func(id chain.StreamID, epoch uint64)
 }

@@ -53,6 +53,7 @@ type Leader struct {
 	droppedAt        map[string]int
 	proposalRequest  storeRequest
 	indexRequest     storeRequest
+	misplacedMember  string
 }
 
 // NewLeader returns the leader of an empty log. It acknowledges nothing before Open.

@@ -63,12 +63,23 @@ func (l *Leader) isLearner(p *peer) bool       { return !slices.Contains(l.membe
 func (l *Leader) isHealthyMember(p *peer) bool { return !l.isLearner(p) && p.lagTicks < replaceTicks }
 func (l *Leader) isLaggingMember(p *peer) bool { return !l.isLearner(p) && p.lagTicks >= replaceTicks }
 
+// SetMisplacedMember makes node, unless it is "", the subject of a replacement, as if it lagged.
+func (l *Leader) SetMisplacedMember(node string) { l.misplacedMember = node }
+
+func (l *Leader) isRetainedMember(p *peer) bool {
+	return l.isHealthyMember(p) && p.node != l.misplacedMember
+}
+
+func (l *Leader) isMisplacedMember(p *peer) bool {
+	return l.isHealthyMember(p) && p.node == l.misplacedMember
+}
+
 func (l *Leader) isReadyLearner(p *peer) bool {
 	return l.isLearner(p) && p.validated && p.caughtUp && p.lagTicks < SuspectTicks
 }
 
 func (l *Leader) countVacancies() int {
-	return l.options.ReplicaCount - len(l.selectNodes(l.isHealthyMember))
+	return l.options.ReplicaCount - len(l.selectNodes(l.isRetainedMember))
 }
 
 func (l *Leader) addPeer(node string) {
@@ -140,7 +151,7 @@ func (l *Leader) buildProposal() []string {
 	if len(learners) == 0 || l.countVacancies() <= 0 {
 		return nil
 	}
-	nodes := slices.Concat(l.selectNodes(l.isHealthyMember), learners, l.selectNodes(l.isLaggingMember))
+	nodes := slices.Concat(l.selectNodes(l.isRetainedMember), learners, l.selectNodes(l.isMisplacedMember), l.selectNodes(l.isLaggingMember))
 	nodes = nodes[:min(len(nodes), l.options.ReplicaCount)]
 	if l.findHighestValue(nodes, getSynced) < l.durable {
 		return nil // Only a departing member holds some acknowledged frames.
