@@ -169,8 +169,13 @@ func (p *Process) ReadLogTail(maxSize int64) string {
 	return string(tail)
 }
 
-// Pause sends SIGSTOP.
-func (p *Process) Pause() error { return p.Signal(syscall.SIGSTOP) }
+// Pause sends SIGSTOP. On Linux it waits until every thread has stopped, which takes time on a loaded machine.
+func (p *Process) Pause() error {
+	if err := p.Signal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	return waitUntilStopped(p.PID())
+}
 
 // Resume sends SIGCONT.
 func (p *Process) Resume() error { return p.Signal(syscall.SIGCONT) }
