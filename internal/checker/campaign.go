@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -44,6 +45,7 @@ func RunCampaign(ctx context.Context, options Options) (reports []*judge.Report,
 			mutex.Lock()
 			defer mutex.Unlock()
 			if runErr != nil {
+				slog.Error("the check of a cluster was not completed", "seed", run.Seed, "error", runErr)
 				err = errors.Join(err, fmt.Errorf("seed %d: %w", run.Seed, runErr))
 			} else {
 				reports = append(reports, report)

@@ -3,11 +3,17 @@ package campaign
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/checker"
+	"bilberry.dev/bilberry/internal/checker/history"
+	"bilberry.dev/bilberry/internal/checker/judge"
+	"bilberry.dev/bilberry/internal/devcluster"
 	"bilberry.dev/bilberry/internal/devcluster/clustertest"
 )
 
@@ -28,4 +34,20 @@ func TestShortCampaignFindsNoViolation(t *testing.T) {
 	t.Logf("checked %d restores under the faults %v", reports[0].RestoreCount, reports[0].Faults)
 	require.Empty(t, reports[0].Violations)
 	require.NoError(t, os.RemoveAll(outputDirectory))
+}
+
+func TestRunningClusterIsCheckedWithAnExternalFault(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Options{NodeCount: 4, Settings: map[string]string{"failover_timeout": "2s"}})
+	options := checker.NewDefaultOptions()
+	options.Binary, options.OutputDirectory = clustertest.BuildBinary(t), t.TempDir()
+	options.ClusterPath, options.FaultLogPath = filepath.Join(cluster.Directory, "cluster.json"), filepath.Join(options.OutputDirectory, "faults.txt")
+	options.TenantCount, options.Duration, options.InjectsStoreFaults = 4, 3*time.Second, true
+	options.Minimums = history.Minimums{TenantCount: 4, WriteCount: 4, RestoreCount: 4, FaultCount: 2}
+	require.NoError(t, os.WriteFile(options.FaultLogPath, []byte("kill node-1\n"), 0o600))
+	defer time.AfterFunc(2*time.Second, func() { assert.NoError(t, cluster.Nodes[0].Kill()) }).Stop()
+	reports, err := checker.RunCampaign(t.Context(), options)
+	require.NoError(t, err)
+	assert.Equal(t, []judge.Violation{{
+		Check: judge.CheckCoverage, Message: "the number of process, network and external faults is 1, expected at least 2",
+	}}, reports[0].Violations)
 }

@@ -175,13 +175,24 @@ func (s *schedule) drawStaleOwner() []fault {
 	return []fault{silence, partition}
 }
 
+func (s *schedule) drawOldDiskEpisode() []round {
+	copying, restoring := s.drawRound(false, nameCopyDisk), s.drawRound(true, nameOldDisk)
+	nodes := copying.faults[0].nodes
+	restoring.faults[0].nodes = nodes
+	for index := range restoring.faults {
+		// The image cannot be copied to a full disk.
+		if other := &restoring.faults[index]; other.name == nameFullDisk {
+			other.nodes, other.targetsOwner = slices.Concat(nodes[1:], nodes[:1]), false
+		}
+	}
+	return []round{copying, restoring}
+}
+
 // drawEpisode returns the next few rounds.
 func (s *schedule) drawEpisode() []round {
 	switch name := s.episodes.drawElement(s.random); name {
 	case nameOldDisk:
-		copying, restoring := s.drawRound(false, nameCopyDisk), s.drawRound(true, name)
-		restoring.faults[0].nodes = copying.faults[0].nodes
-		return []round{copying, restoring}
+		return s.drawOldDiskEpisode()
 	case nameEmptyDisk:
 		return []round{s.drawRound(false), s.drawRound(true, name)}
 	case nameStoreKill:
