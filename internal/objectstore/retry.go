@@ -35,6 +35,7 @@ type callOptions struct {
 	key    string
 	class  requestClass
 	// hedgeAfter, if positive, is when the second attempt starts even if the first is progressing.
+	// An urgent write starts a third attempt after 1.5 times that.
 	hedgeAfter time.Duration
 	// stallAfter is how long all live attempts must be idle before another starts.
 	stallAfter time.Duration
@@ -170,7 +171,7 @@ func (c *call[T]) scheduleAttempt(ctx context.Context) (time.Duration, error) {
 		c.endpoint.recordFailure(c.class, errStalled)
 	}
 	c.startAttempt(ctx)
-	return c.stallAfter, nil
+	return time.Until(c.getNextAttemptTime()), nil
 }
 
 func (c *call[T]) getNextAttemptTime() time.Time {
@@ -179,6 +180,8 @@ func (c *call[T]) getNextAttemptTime() time.Time {
 		return c.retryAt
 	case c.attemptCount == 1 && c.hedgeAfter > 0:
 		return c.live[0].startedAt.Add(c.hedgeAfter)
+	case c.attemptCount == 2 && c.hedgeAfter > 0 && c.class == classUrgentWrite:
+		return c.live[0].startedAt.Add(c.hedgeAfter * 3 / 2)
 	default:
 		return c.activeAt.Add(c.stallAfter)
 	}

@@ -67,6 +67,19 @@ func TestUnansweredRequestIsSentAgain(t *testing.T) {
 	})
 }
 
+func TestUrgentWriteWithSlowHedgeGetsThirdAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		require.NoError(t, simulateCall(t, newSimulatedEndpoint(), urgentWrite, func(number int32) (time.Duration, error) {
+			if number <= 2 {
+				return time.Hour, nil
+			}
+			return simulatedLatency, nil
+		}))
+		assert.Equal(t, 225*time.Millisecond+simulatedLatency, time.Since(start))
+	})
+}
+
 func TestProgressingTransferHasNoDeadlineAndNoDuplicate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		target := newSimulatedEndpoint()

@@ -31,7 +31,7 @@ type PutOptions struct {
 	// KeepTorn stops a create-only Put from replacing a truncated copy of data that it
 	// finds after a failed attempt. Set it if that could be another writer's torn write.
 	KeepTorn bool
-	// HedgeAfter, if positive, starts a second identical request after this delay.
+	// HedgeAfter, if positive, starts a second identical request after this delay, and a third after 1.5 times it.
 	HedgeAfter time.Duration
 }
 
