@@ -14,8 +14,13 @@ import (
 // TopLevel is the highest segment level.
 const TopLevel = 3
 
-// maxMergeBytes is the largest total stored size of the inputs of a merge.
-const maxMergeBytes = 64 << 20
+const (
+	// maxMergeBytes is the largest total stored size of the inputs of a merge.
+	maxMergeBytes = 64 << 20
+	// A segment of largeSegmentBytes moves to TopLevel by reference. That
+	// includes a level-1 segment that was cut by size rather than by age.
+	largeSegmentBytes = 12 << 20
+)
 
 // mergeInputCounts holds, by level, the number of small segments that starts a merge.
 var mergeInputCounts = [TopLevel + 1]int{1: 8, 2: 8, 3: 32}
@@ -57,7 +62,8 @@ func selectInputs(m *manifest.Manifest, segments []segment.Ref, isForced bool) (
 		}
 		storedBytes += ref.StoredBytes()
 		historyCost += ref.History.ReplayCost()
-		if storedBytes > maxMergeBytes || historyCost > computeReplayBudget(m)/2 || isSegmentDamaged(m, ref) {
+		isTooLarge := storedBytes > maxMergeBytes || ref.StoredBytes() >= largeSegmentBytes
+		if isTooLarge || historyCost > computeReplayBudget(m)/2 || isSegmentDamaged(m, ref) {
 			return segments[:max(index, 1)], true
 		}
 	}

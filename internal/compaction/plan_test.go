@@ -50,14 +50,25 @@ func TestMergeInputsAreBoundedAndLargeSegmentsMoveAlone(t *testing.T) {
 	}{
 		{[]int64{1, 1, 1}, 0, 0},
 		{[]int64{1, 1, 1, 1, 1, 1, 1, 1}, 8, 2},
-		{[]int64{16, 16, 16, 16, 16, 16}, 4, TopLevel},
-		{[]int64{5000, 1}, 1, TopLevel},
+		{[]int64{11, 11, 11, 11, 11, 11}, 5, TopLevel},
+		{[]int64{16, 16, 16, 16, 16, 16}, 0, 0},
 		{[]int64{1, 1, 5000}, 2, TopLevel},
 	} {
 		merge, _ := PlanMerge(buildManifest(t, testCase.sizes...), 0)
 		require.Len(t, merge.Inputs, testCase.expectedCount, "%v", testCase.sizes)
 		require.Equal(t, testCase.expectedLevel, merge.Level, "%v", testCase.sizes)
 	}
+}
+
+func TestLargeSegmentReachesTopLevelWithoutRewrite(t *testing.T) {
+	m := buildManifest(t, 16, 16, 1)
+	segments := m.Generations[0].Segments
+	require.Equal(t, TopLevel, segments[0].Level)
+	require.Equal(t, 1, segments[2].Level)
+
+	segments[0].Level, segments[1].Level = 2, 2
+	merge, _ := PlanMerge(m, 0)
+	require.Equal(t, Merge{Generation: "root", Inputs: segments[:1], Level: TopLevel}, merge)
 }
 
 func TestChangesWithOutdatedInputsAreRefused(t *testing.T) {

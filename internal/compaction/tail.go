@@ -70,6 +70,9 @@ func AppendSegment(m *manifest.Manifest, ref segment.Ref) error {
 	if index < 0 || ref.FirstTxid != m.Compacted.Txid+1 {
 		return fmt.Errorf("%w: segment starts at txid %d, compacted txid is %d", ErrStale, ref.FirstTxid, m.Compacted.Txid)
 	}
+	if ref.StoredBytes() >= largeSegmentBytes {
+		ref.Level = TopLevel // PlanMerge would need another manifest change for this.
+	}
 	m.Generations[index].Segments = append(m.Generations[index].Segments, ref)
 	setCompacted(m, ref.Last)
 	return nil
