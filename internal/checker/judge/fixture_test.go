@@ -120,6 +120,11 @@ func (f *fixture) addFault(class history.FaultClass, name string) {
 	event.FaultClass, event.Name, event.End = class, name, event.End+time.Second
 }
 
+func (f *fixture) addFullDiskExit(status string) {
+	event := f.addClusterEvent(history.KindExit)
+	event.Name, event.Error = status, &history.Error{Message: "no space left on device\n"}
+}
+
 func (f *fixture) addDamageFailure(key string) *history.Event {
 	event := setFailure(f.addReceipt(history.KindRestore, 2), history.Refused, history.CodeObjectMissing)
 	event.Error.Key, event.Error.Message = key, "tenant shop: generation g1: txids 1 to 2: "+key

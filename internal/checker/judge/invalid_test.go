@@ -183,8 +183,9 @@ var invalidHistories = map[Check]map[string]func(*fixture){
 	CheckProcessExit: {
 		"a node panics on a full disk": func(f *fixture) {
 			f.addFault(history.ClassDisk, history.FaultFullDisk)
-			f.addClusterEvent(history.KindExit).Name = "exit status 2"
+			f.addFullDiskExit("exit status 2")
 		},
+		"a node fills its own disk": func(f *fixture) { f.addFullDiskExit("exit status 1") },
 	},
 	CheckCoverage: {
 		"too few writes":   func(f *fixture) { f.header.Minimums.WriteCount = 4 },

@@ -7,10 +7,14 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"bilberry.dev/bilberry/internal/checker/history"
 	"bilberry.dev/bilberry/internal/checker/model"
 )
+
+// maxExitDelay bounds the time from a fatal error to the observed exit.
+const maxExitDelay = 5 * time.Second
 
 // analysis is the judgement of one history.
 type analysis struct {
@@ -71,14 +75,18 @@ func (a *analysis) checkLiveness() {
 		a.report.addViolation(CheckLiveness, event.Tenant, "%s: timed out waiting until %s: %v", event, event.Name, event.Error)
 	}
 	for _, event := range a.byKind[history.KindExit] {
-		isDiskFull := a.overlapsFault(event, func(fault *history.Event) bool {
-			return fault.Name == history.FaultFullDisk && fault.Node == event.Node
-		})
-		// A Go panic exits with status 2.
-		if !isDiskFull || !strings.HasSuffix(event.Name, "exit status 1") {
+		if !a.isFullDiskExit(event) {
 			a.report.addViolation(CheckProcessExit, "", "%s: %s: %v", event, event.Name, event.Error)
 		}
 	}
+}
+
+// isFullDiskExit reports whether a node exited cleanly because the checker had filled its disk. A panic has status 2.
+func (a *analysis) isFullDiskExit(exit *history.Event) bool {
+	interval := &history.Event{Start: exit.Start - maxExitDelay, End: exit.End}
+	return strings.HasSuffix(exit.Name, "exit status 1") &&
+		exit.Error != nil && strings.HasSuffix(exit.Error.Message, "no space left on device\n") &&
+		a.overlapsFault(interval, func(fault *history.Event) bool { return fault.Name == history.FaultFullDisk && fault.Node == exit.Node })
 }
 
 func (a *analysis) overlapsFault(event *history.Event, matches func(*history.Event) bool) bool {

@@ -60,7 +60,7 @@ var validHistories = map[string]func(*fixture){
 	},
 	"a node refuses to start on a full disk": func(f *fixture) {
 		f.addFault(history.ClassDisk, history.FaultFullDisk)
-		f.addClusterEvent(history.KindExit).Name = "exit status 1"
+		f.addFullDiskExit("exit status 1")
 	},
 }
 
