@@ -77,6 +77,8 @@ type database struct {
 	views        map[string]databaseState
 	releasedTxid chain.Txid
 	isDamaged    bool
+	// viewErr models local files that are gone and cannot be rebuilt.
+	viewErr error
 }
 
 func (d *database) getStates() []databaseState {
@@ -126,6 +128,9 @@ func (d *database) CreateSnapshotView(_ context.Context, generationID string) (V
 	view := d.getHead()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if d.viewErr != nil {
+		return nil, d.viewErr
+	}
 	if d.isDamaged {
 		view.pages = append([][]byte{make([]byte, testPageSize)}, view.pages[1:]...)
 	}

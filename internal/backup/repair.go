@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"bilberry.dev/bilberry/internal/catalog"
@@ -29,6 +30,10 @@ func (t *Tenant) repairChain(ctx context.Context, found dataDamage) error {
 			base, m.Hold = generation.Base, &manifest.Hold{Txid: position.txid, Time: position.time, Generation: generation.ID}
 			return t.recordDamage(ctx, m, marks)
 		})
+		if failure.IsDamage(err) && t.Manifest().IsDeleted() {
+			// The local files are gone and the backup cannot rebuild them, so only the loss is recorded.
+			return t.Update(ctx, func(m *manifest.Manifest) error { return t.recordDamage(ctx, m, marks) })
+		}
 		if err != nil {
 			return err
 		}
@@ -56,7 +61,9 @@ func (t *Tenant) replaceObjects(ctx context.Context, found dataDamage) ([]manife
 		case object.Kind == manifest.KindSnapshot:
 			template = &manifest.Damage{}
 		case object.Segment != nil && object.Segment != previous.Segment:
-			template, err = t.replaceSegment(ctx, object.Generation, *object.Segment, found.isLogical)
+			// A restore that bypassed a wrong merged section has verified the history.
+			isHistorySuspect := found.isLogical && !errors.Is(found.findings[object.Key], errBypassed)
+			template, err = t.replaceSegment(ctx, object.Generation, *object.Segment, isHistorySuspect)
 		case object.Archive != nil && object.Archive != previous.Archive:
 			template, err = t.replaceArchive(ctx, *object.Archive)
 		}
@@ -74,7 +81,7 @@ func (t *Tenant) replaceObjects(ctx context.Context, found dataDamage) ([]manife
 
 // replaceSegment rewrites ref from the local log or from its own history section.
 // If neither is possible, it returns the extent of the damage.
-func (t *Tenant) replaceSegment(ctx context.Context, generationID string, ref segment.Ref, isLogical bool) (*manifest.Damage, error) {
+func (t *Tenant) replaceSegment(ctx context.Context, generationID string, ref segment.Ref, isHistorySuspect bool) (*manifest.Damage, error) {
 	unreadable, isSkippable, err := verify.MeasureSegment(ctx, t.service.store, t.id, ref)
 	if err != nil {
 		return nil, err
@@ -86,7 +93,7 @@ func (t *Tenant) replaceSegment(ctx context.Context, generationID string, ref se
 	merge := compaction.Merge{Generation: generationID, Inputs: []segment.Ref{ref}, Level: ref.Level}
 	replacement, isInLog, err := t.writeFromLog(ctx, ref.Level, ref.FirstTxid-1, ref.Last.Txid)
 	if !isInLog {
-		if unreadable != (chain.Range{}) || isLogical {
+		if unreadable != (chain.Range{}) || isHistorySuspect {
 			return damage, nil
 		}
 		replacement, err = t.writeSegment(func(writer compaction.Writer) (segment.Ref, error) { return writer.WriteMerge(ctx, merge) })
@@ -137,7 +144,8 @@ func (t *Tenant) recordDamage(ctx context.Context, m *manifest.Manifest, marks [
 	}
 	generations, err := catalog.ReadGenerations(ctx, t.service.options.Store, m)
 	if err == nil {
-		m.Lost = verify.ComputeLostRanges(m, generations)
+		head, _ := t.getStoredHead(m)
+		m.Lost = verify.ComputeLostRanges(m, generations, head)
 	}
 	return err
 }

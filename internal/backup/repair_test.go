@@ -13,7 +13,10 @@ import (
 	"bilberry.dev/bilberry/internal/manifest"
 	"bilberry.dev/bilberry/internal/objectstore"
 	"bilberry.dev/bilberry/internal/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/parallel"
 	"bilberry.dev/bilberry/internal/register"
+	"bilberry.dev/bilberry/internal/segment"
+	"bilberry.dev/bilberry/internal/segmentstore"
 )
 
 // requireAccurateStatus checks that every listed restorable txid restores, and that every lost one gives an object error.
@@ -224,5 +227,61 @@ func TestRepairOfTheLatestChainDoesNotWaitForOlderHistory(t *testing.T) {
 		advanceClock(time.Second)
 		require.True(t, d.tenant.Status().Protected)
 		n.requireExactRange(d, 2, 2)
+	})
+}
+
+func TestDeletedTenantWithoutLocalFilesRecordsItsLoss(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d := n.createDatabase()
+		n.writeSegments(d, 2, 2)
+		key := n.listKeys("/segments/")[1]
+		require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
+		d.viewErr = failure.NewMissing(key)
+		require.NoError(t, d.tenant.Update(n.ctx, markDeleted))
+		advanceClock(2 * day)
+		status := d.tenant.Status()
+		require.False(t, status.Protected)
+		require.Equal(t, []chain.Txid{3, 4}, []chain.Txid{status.Lost[0].FromTxid, status.Lost[0].ToTxid})
+		require.Equal(t, int64(1), n.service.Stats().RepairCount)
+		n.requireExactRange(d, 0, 2)
+	})
+}
+
+func TestWrongMergedSectionWithValidChecksumsIsRewrittenFromHistory(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d, other := n.createDatabase(), n.createDatabase()
+		for range 2000 {
+			n.commitResize(d, 4)
+			n.commitResize(other, 4)
+		}
+		var records []chain.Record
+		for txid := range chain.Txid(2000) {
+			record := other.records[txid+1][0]
+			record.Position = d.getState(txid + 1).position
+			records = append(records, record)
+		}
+		advanceClock(7 * time.Minute)
+		wrong, err := segmentstore.Upload(n.ctx, n.store, d.id, parallel.FromSlice(records),
+			segmentstore.UploadOptions{Merge: true, PageSize: testPageSize, ObjectSize: 1})
+		require.NoError(t, err)
+		ref := d.tenant.Manifest().Generations[0].Segments[0]
+		object, err := n.store.Get(n.ctx, ref.Objects[0].Key)
+		require.NoError(t, err)
+		key, history := segment.NewKey(d.id, 1), object.Data[:ref.History.Size+ref.History.DirectorySize]
+		_, err = n.store.Put(n.ctx, key, history, objectstore.PutOptions{})
+		require.NoError(t, err)
+		ref.Objects, ref.Merged = append([]chain.ObjectRef{chain.NewObjectRef(key, history)}, wrong.Objects[len(wrong.Objects)-2:]...), wrong.Merged
+		require.NoError(t, d.tenant.Update(n.ctx, func(m *manifest.Manifest) error {
+			m.Generations[0].Segments[0] = ref
+			return nil
+		}))
+
+		for _, expectedOK := range []bool{false, true} {
+			report, err := d.tenant.Verify(n.ctx)
+			require.NoError(t, err)
+			require.Equal(t, expectedOK, report.OK)
+		}
+		require.Empty(t, d.tenant.Manifest().Damaged)
+		require.NotEqual(t, ref.Objects, d.tenant.Manifest().Generations[0].Segments[0].Objects)
 	})
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 
@@ -12,6 +13,8 @@ import (
 	"bilberry.dev/bilberry/internal/scheduler"
 	"bilberry.dev/bilberry/internal/verify"
 )
+
+var errBypassed = errors.New("an exact restore had to bypass it")
 
 // dataDamage is the damage to a tenant's immutable objects.
 type dataDamage struct {
@@ -125,7 +128,8 @@ func (t *Tenant) restoreSamplePoints(ctx context.Context, findings verify.Findin
 		}
 		for _, damage := range result.Damaged {
 			if m := t.Manifest(); !m.IsKeyDamaged(damage.Key) && (damage.Kind != manifest.KindSnapshot || !m.IsSnapshotDamaged(damage.Generation)) {
-				findings[damage.Key] = &failure.Error{Code: damage.Code, Key: damage.Key, Message: "a restore had to bypass object " + damage.Key}
+				findings[damage.Key] = failure.Errorf(damage.Code, "object %s: %w", damage.Key, errBypassed)
+				findings[damage.Key].Key = damage.Key
 			}
 		}
 	}

@@ -44,6 +44,9 @@ func (t *Tenant) Status() Status {
 		Restorable: verify.ListRestorableRanges(m, position.txid, position.time),
 		VerifiedAt: m.Verification.VerifiedAt,
 	}
+	if _, isLost := m.FindLostRange(position.txid); isLost {
+		status.Protected = false
+	}
 	for _, lost := range m.Lost {
 		if lost.ToTxid >= m.Horizon.Txid {
 			status.Lost = append(status.Lost, lost.Range)

@@ -49,8 +49,8 @@ func readMergedSection(ctx context.Context, store objectstore.Store, tenant chai
 }
 
 // ComputeLostRanges derives the lost ranges from m.Damaged. generations holds all of
-// m's generations, archived ones included. A loss ends before the next usable or pending snapshot.
-func ComputeLostRanges(m *manifest.Manifest, generations []manifest.Generation) []manifest.LostRange {
+// m's generations, archived ones included. A loss ends before the next usable or pending snapshot, or at head.
+func ComputeLostRanges(m *manifest.Manifest, generations []manifest.Generation, head chain.Position) []manifest.LostRange {
 	var ranges []manifest.LostRange
 	for _, damage := range m.Damaged {
 		lost := manifest.LostRange{Range: damage.Range, Generation: damage.Generation, Key: damage.Key, Code: damage.Code}
@@ -60,7 +60,7 @@ func ComputeLostRanges(m *manifest.Manifest, generations []manifest.Generation) 
 		} else if damage.Range == (chain.Range{}) {
 			continue
 		}
-		next := findNextSnapshotBase(m, generations, lost.FromTxid)
+		next := findNextSnapshotBase(m, generations, lost.FromTxid, head)
 		if damage.Skippable {
 			next = chain.Position{Txid: damage.Range.ToTxid, Time: damage.Range.ToTime}
 		}
@@ -72,13 +72,13 @@ func ComputeLostRanges(m *manifest.Manifest, generations []manifest.Generation) 
 	return mergeOverlaps(ranges)
 }
 
-func findNextSnapshotBase(m *manifest.Manifest, generations []manifest.Generation, txid chain.Txid) chain.Position {
+func findNextSnapshotBase(m *manifest.Manifest, generations []manifest.Generation, txid chain.Txid, head chain.Position) chain.Position {
 	for _, generation := range generations {
 		if generation.Base.Txid >= txid && (generation.IsPending() || m.HasUsableSnapshot(generation)) {
 			return generation.Base
 		}
 	}
-	return m.CurrentGeneration().Base
+	return chain.Position{Txid: head.Txid + 1, Time: head.Time + 1}
 }
 
 func mergeOverlaps(ranges []manifest.LostRange) []manifest.LostRange {
