@@ -48,7 +48,7 @@ func TestInvalidSettingsAreRefused(t *testing.T) {
 	for expected, overrides := range map[string][]string{
 		"not loopback":                        {"listen=:8080"},
 		"that other nodes can reach":          {"listen=0.0.0.0:8080", "allow_plaintext=true"},
-		"expected https://":                   {"tls_cert_file=a", "tls_key_file=b", "advertise_url=http://node1:8080"},
+		"expected https://":                   {"tls_cert_file=a", "tls_key_file=b", "advertise_url=http://db.example.com:8080"},
 		"must be set together":                {"tls_cert_file=a"},
 		"retention must be greater than zero": {"retention=0"},
 		"gc_grace is -1s":                     {"gc_grace=-1s"},
@@ -62,7 +62,7 @@ func TestInvalidSettingsAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 		assert.NotContains(t, err.Error(), "secret-")
 	}
-	_, err := Load(samplePath, []string{"listen=:8080", "allow_plaintext=true", "advertise_url=http://node1:8080/"})
+	_, err := Load(samplePath, []string{"listen=:8080", "allow_plaintext=true", "advertise_url=http://db.example.com:8080/"})
 	assert.NoError(t, err)
 }
 

@@ -163,13 +163,14 @@ func (m *Manager) removeCreationMarker(id chain.TenantID) error {
 	return os.RemoveAll(filepath.Join(m.getDirectory(id), creationMarker))
 }
 
-// resolveMissingManifest removes an interrupted creation. If the local files
-// show that the tenant once had a manifest, it keeps them and returns cause.
+// resolveMissingManifest removes an interrupted creation. If there is a database
+// that once had a manifest, it keeps it and returns cause.
 func (m *Manager) resolveMissingManifest(ctx context.Context, id chain.TenantID, cause error) error {
-	if _, err := os.Stat(m.getDirectory(id)); errors.Is(err, fs.ErrNotExist) {
-		return m.removeLocalState(ctx, id)
-	}
 	if _, err := os.Stat(filepath.Join(m.getDirectory(id), creationMarker)); err != nil {
+		// A power loss can leave the directory without its marker, but not the database.
+		if _, err := os.Stat(filepath.Join(m.getDirectory(id), pagestore.DatabaseFileName)); errors.Is(err, fs.ErrNotExist) {
+			return m.removeLocalState(ctx, id)
+		}
 		return cause
 	}
 	created, err := m.Backups.Discard(ctx, id)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/emulator"
 	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/objectstore"
@@ -137,4 +138,12 @@ func TestTenantWithADamagedBackupWaitsForTheNodeThatHasItsFiles(t *testing.T) {
 	require.NoError(t, owner.Restart(t.Context()))
 	require.Equal(t, owner.ID, f.waitForStatus("damaged").Owner)
 	require.Equal(t, expected, f.export("damaged"))
+}
+
+func TestEmptyDirectoryOfAnInterruptedCreationIsRemoved(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	directory := filepath.Join(f.Nodes[0].DataDir, "tenants", chain.NewTenantID().String())
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	require.NoError(t, f.Nodes[0].Restart(t.Context()))
+	require.NoDirExists(t, directory)
 }
