@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"time"
 
 	"bilberry.dev/bilberry/internal/catalog"
@@ -50,7 +51,7 @@ func (t *Tenant) healRegisters(ctx context.Context, healed verify.Findings) erro
 	if err := healed.AddDamage(err); err != nil {
 		return err
 	}
-	if len(healed) > 0 || stored.Revision != revision {
+	if len(healed) > 0 || len(stored.Degraded) > 0 || stored.Revision != revision {
 		if err := t.confirmOwnership(ctx); err != nil {
 			return err
 		}
@@ -107,6 +108,10 @@ func (t *Tenant) healIndex(ctx context.Context, healed verify.Findings) error {
 
 func (t *Tenant) addDegradedCopies(ctx context.Context, value register.Value, findings verify.Findings) error {
 	for _, key := range value.Degraded {
+		if value.Revision == 1 && strings.HasSuffix(key, ".1") {
+			// An unfinished creation leaves the same state, so it is healed without a report.
+			continue
+		}
 		switch _, err := t.service.options.Store.Head(ctx, key); {
 		case errors.Is(err, objectstore.ErrNotFound):
 			findings[key] = failure.NewMissing(key)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 
@@ -17,6 +18,7 @@ import (
 )
 
 // Compact returns once everything that was published before the call is in top-level segments.
+// It plans again if an earlier unresolved swap has replaced its inputs.
 func (t *Tenant) Compact(ctx context.Context) error {
 	return t.runExplicit(ctx, rewriteLock, func(ctx context.Context) error {
 		head, _ := t.getStoredHead(t.Manifest())
@@ -28,7 +30,7 @@ func (t *Tenant) Compact(ctx context.Context) error {
 			if !ok {
 				return nil
 			}
-			if err := t.mergeSegments(ctx, merge); err != nil {
+			if err := t.mergeSegments(ctx, merge); err != nil && !errors.Is(err, compaction.ErrStale) {
 				return err
 			}
 		}
@@ -65,7 +67,7 @@ func (t *Tenant) compactNextBatch(ctx context.Context) error {
 // compactTail compacts through a published txid.
 func (t *Tenant) compactTail(ctx context.Context, through chain.Txid, onDamage damageHandler) error {
 	for t.Manifest().Compacted.Txid < through {
-		if err := t.compactBatch(ctx, through, onDamage); err != nil {
+		if err := t.compactBatch(ctx, through, onDamage); err != nil && !errors.Is(err, compaction.ErrStale) {
 			return err
 		}
 	}

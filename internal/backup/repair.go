@@ -30,7 +30,7 @@ func (t *Tenant) repairChain(ctx context.Context, found dataDamage) error {
 			base, m.Hold = generation.Base, &manifest.Hold{Txid: position.txid, Time: position.time, Generation: generation.ID}
 			return t.recordDamage(ctx, m, marks)
 		})
-		if failure.IsDamage(err) && t.Manifest().IsDeleted() {
+		if isCausedByDamage(err) && t.Manifest().IsDeleted() {
 			// The local files are gone and the backup cannot rebuild them, so only the loss is recorded.
 			return t.Update(ctx, func(m *manifest.Manifest) error { return t.recordDamage(ctx, m, marks) })
 		}
@@ -45,6 +45,14 @@ func (t *Tenant) repairChain(ctx context.Context, found dataDamage) error {
 		t.RequestVerification()
 	}
 	return err
+}
+
+// isCausedByDamage also finds damage that a Source wrapped in another code.
+func isCausedByDamage(err error) bool {
+	for err != nil && !failure.IsDamage(err) {
+		err = errors.Unwrap(err)
+	}
+	return err != nil
 }
 
 // replaceObjects returns the marks for the objects that it could not replace.

@@ -236,7 +236,7 @@ func TestDeletedTenantWithoutLocalFilesRecordsItsLoss(t *testing.T) {
 		n.writeSegments(d, 2, 2)
 		key := n.listKeys("/segments/")[1]
 		require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
-		d.viewErr = failure.NewMissing(key)
+		d.viewErr = failure.Errorf(failure.Unavailable, "open the database: %w", failure.NewMissing(key))
 		require.NoError(t, d.tenant.Update(n.ctx, markDeleted))
 		advanceClock(2 * day)
 		status := d.tenant.Status()
