@@ -59,7 +59,7 @@ func (t *Tenant) explainInterruption(err error) error {
 	if _, closedErr := t.getPauseState(); err != nil && closedErr != nil {
 		return closedErr
 	}
-	return err
+	return markTransient(err)
 }
 
 // Generations returns the retained generations, oldest first.

@@ -150,7 +150,7 @@ func (m *Manager) withTenantLock(ctx context.Context, id chain.TenantID, change 
 		}
 	}
 	defer m.unlock(id)
-	return change(ctx)
+	return markTransient(change(ctx))
 }
 
 // tryLock returns nil if it took the lock of id, or else a channel that its holder closes.

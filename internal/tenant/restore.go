@@ -87,7 +87,7 @@ func (t *Tenant) restorePoint(ctx context.Context, point chain.Point) (string, c
 	if failure.IsDamage(err) || len(result.Damaged) > 0 {
 		t.getBackup().RequestVerification()
 	}
-	return path, position, err
+	return path, position, markTransient(err)
 }
 
 // RestoreToFile restores point into an unlinked file, which the caller closes.
@@ -140,7 +140,7 @@ func (t *Tenant) replaceDatabase(ctx context.Context, path string) (undoTxid cha
 		undoTxid = before.Txid
 		return gate{t}.Confirm(ctx, after.Txid, true)
 	})
-	return undoTxid, err
+	return undoTxid, markTransient(err)
 }
 
 func (t *Tenant) undelete(ctx context.Context) error {

@@ -11,7 +11,6 @@ import (
 	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/engine"
-	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/manifest"
 	"bilberry.dev/bilberry/internal/nodelog"
 	"bilberry.dev/bilberry/internal/pagestore"
@@ -82,16 +81,4 @@ func (t *Tenant) close(cause error) {
 		keeper.Close()
 	}
 	t.closeDatabaseIf(func() bool { return true })
-}
-
-func (t *Tenant) newNotOwnerError() error {
-	return failure.Errorf(failure.NotOwner, "node %s no longer owns tenant %q", t.manager.Config.NodeID, t.name)
-}
-
-// markOutcomeUnknown keeps the error of a step that may have had an effect from inviting a retry.
-func markOutcomeUnknown(err error) error {
-	if code := failure.CodeOf(err); code == failure.Unavailable || code == failure.Internal {
-		return failure.Errorf(failure.OutcomeUnknown, "the change may or may not have been applied: %w", err)
-	}
-	return err
 }

@@ -1,0 +1,37 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/replication"
+	"bilberry.dev/bilberry/internal/stream"
+)
+
+func (t *Tenant) newNotOwnerError() error {
+	return failure.Errorf(failure.NotOwner, "node %s no longer owns tenant %q", t.manager.Config.NodeID, t.name)
+}
+
+// markOutcomeUnknown keeps the error of a step that may have had an effect from inviting a retry.
+func markOutcomeUnknown(err error) error {
+	if code := failure.CodeOf(err); code == failure.Unavailable || code == failure.Internal {
+		return failure.Errorf(failure.OutcomeUnknown, "the change may or may not have been applied: %w", err)
+	}
+	return err
+}
+
+// markTransient gives a code to an uncoded error of repeatable work that a full
+// disk or the end of the incarnation interrupted.
+func markTransient(err error) error {
+	switch {
+	case failure.CodeOf(err) != failure.Internal:
+		return err
+	case errors.Is(err, syscall.ENOSPC):
+		return failure.Errorf(failure.BacklogFull, "the node's disk is full: %w", err)
+	case errors.Is(err, context.Canceled), errors.Is(err, stream.ErrFenced), errors.Is(err, stream.ErrStopped), errors.Is(err, replication.ErrClosed):
+		return failure.Errorf(failure.Unavailable, "the work was interrupted: %w", err)
+	}
+	return err
+}

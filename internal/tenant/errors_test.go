@@ -1,0 +1,25 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/stream"
+)
+
+func TestOnlyUncodedInterruptionsBecomeRetryable(t *testing.T) {
+	for cause, expected := range map[error]failure.Code{
+		syscall.ENOSPC:                       failure.BacklogFull,
+		stream.ErrFenced:                     failure.Unavailable,
+		markOutcomeUnknown(context.Canceled): failure.OutcomeUnknown,
+		errors.New("defect"):                 failure.Internal,
+	} {
+		require.Equal(t, expected, failure.CodeOf(markTransient(fmt.Errorf("step: %w", cause))), cause)
+	}
+}
