@@ -34,6 +34,9 @@ type incarnation struct {
 }
 
 func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
+	if err := adjustBallast(n.config.DataDir); err != nil {
+		return nil, err
+	}
 	writer, err := n.openNextEpoch(ctx)
 	if err != nil {
 		return nil, err

@@ -1,9 +1,13 @@
 package cluster_test
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"bilberry.dev/bilberry/internal/emulator"
 	"bilberry.dev/bilberry/internal/failure"
@@ -36,4 +40,30 @@ func TestFullLogRefusesTheHeaviestWriterUntilTheStoreReturns(t *testing.T) {
 	f.syncTenant("heavy")
 	f.requireExactRestore("heavy", f.export("heavy"))
 	f.requireExactRestore("light", light)
+}
+
+func TestFullDiskRefusesWritesAndServesReadsAcrossARestart(t *testing.T) {
+	f := startFixture(t, 1, map[string]string{"min_free_disk_bytes": "16MiB"})
+	node := f.Nodes[0]
+	require.NoError(t, node.Stop())
+	if err := unix.Mount("tmpfs", node.DataDir, "tmpfs", 0, "size=128m"); err != nil {
+		t.Skipf("mounting a tmpfs needs root: %v", err)
+	}
+	defer func() { require.NoError(t, errors.Join(node.Kill(), unix.Unmount(node.DataDir, unix.MNT_DETACH))) }()
+	require.NoError(t, node.Restart(t.Context()))
+	f.createTenant("shop")
+	expected := f.insertRow("shop", 100_000)
+	filler := filepath.Join(node.DataDir, "filler")
+	require.NoError(t, node.Kill())
+	require.ErrorIs(t, os.WriteFile(filler, make([]byte, 128<<20), 0o600), unix.ENOSPC)
+
+	require.NoError(t, node.Restart(t.Context()))
+	require.Equal(t, expected, f.export("shop"))
+	insertRow := func() error {
+		_, err := f.admin.ExecuteSQL(t.Context(), "shop", "INSERT INTO items(payload) VALUES (1)")
+		return err
+	}
+	requireCode(t, failure.BacklogFull, insertRow())
+	require.NoError(t, os.Remove(filler))
+	f.waitUntil(insertRow)
 }
