@@ -1,8 +1,10 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -43,7 +45,9 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Restore a tenant to a SQLite file. It needs no running node, only read access to the store.
 
 The file is byte-identical to the database at the selected transaction. It appears only
-after its checksum is verified; after a failure there is no output file.`,
+after its checksum is verified; after a failure there is no output file.
+
+TENANT is a name, or id:ID for a deleted tenant whose name has been reused.`,
 		Example: `  bilberry restore shop --store s3://backups/production --output shop.db
   bilberry restore shop --timestamp "10m ago" --output shop.db --force
   bilberry restore shop --txid 1042 --dry-run --json`,
@@ -91,7 +95,7 @@ func (f restoreFlags) runRestore(command *cobra.Command, name string) error {
 func (f restoreFlags) restoreTenant(command *cobra.Command, store objectstore.Store, name string, point chain.Point) (restore.Result, error) {
 	ctx, stopProgressBar := startProgressBar(command)
 	defer stopProgressBar()
-	tenant, err := catalog.ResolveName(ctx, store, name)
+	tenant, err := resolveTenant(ctx, store, name)
 	if err != nil {
 		return restore.Result{}, err
 	}
@@ -141,4 +145,16 @@ func convertErrorKey(store objectstore.Store, err error) error {
 		converted.Key = store.BucketKey(converted.Key)
 	}
 	return converted
+}
+
+// resolveTenant accepts a name or "id:ID". No name contains a colon.
+func resolveTenant(ctx context.Context, store objectstore.Store, argument string) (id chain.TenantID, err error) {
+	text, isID := strings.CutPrefix(argument, "id:")
+	if !isID {
+		return catalog.ResolveName(ctx, store, argument)
+	}
+	if err := id.UnmarshalText([]byte(text)); err != nil {
+		return id, failure.Errorf(failure.InvalidRequest, "%w", err)
+	}
+	return id, nil
 }

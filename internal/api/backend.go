@@ -63,6 +63,8 @@ type ForkRequest struct {
 	SourceID   chain.TenantID `json:"source_id"`
 	Name       string         `json:"name"`
 	Point      chain.Point    `json:"point"`
+	// MayReuseName allows Name to be that of a deleted tenant, which may be another customer's.
+	MayReuseName bool `json:"may_reuse_name"`
 }
 
 // Tenant is a tenant that this node owns. Any method may fail with

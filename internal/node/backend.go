@@ -82,6 +82,13 @@ func (b backend) Fork(ctx context.Context, request api.ForkRequest) (api.Tenant,
 	if err != nil {
 		return nil, chain.Position{}, err
 	}
+	if !request.MayReuseName {
+		if _, err := catalog.ReadManifestByName(ctx, b.store, request.Name); err == nil {
+			return nil, chain.Position{}, failure.Errorf(failure.TenantExists, "tenant %q already exists", request.Name)
+		} else if failure.CodeOf(err) != failure.TenantNotFound {
+			return nil, chain.Position{}, err
+		}
+	}
 	fork, position, err := manager.Fork(ctx, tenant.ForkSource{Name: request.SourceName, ID: request.SourceID}, request.Name, request.Point)
 	return apiTenant{fork}, position, err
 }

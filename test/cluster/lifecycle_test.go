@@ -11,6 +11,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/adminapi"
 	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/client"
 	"bilberry.dev/bilberry/internal/emulator"
 	"bilberry.dev/bilberry/internal/failure"
 )
@@ -135,4 +136,23 @@ func TestForkRefusesATimestampBeforeItsCreation(t *testing.T) {
 	output, restoreErr := f.restore("copy", "--timestamp", createdAt.String())
 	require.Nil(t, restoreErr)
 	require.Equal(t, f.export("shop").hash, output.hash)
+}
+
+func TestOwnerTokenCannotTakeTheNameOfADeletedTenant(t *testing.T) {
+	f := startFixture(t, 3, nil)
+	ctx := t.Context()
+	f.createTenant("mine")
+	f.createTenant("theirs")
+	deletedState := f.insertRow("theirs", 100)
+	deleted, err := f.admin.DeleteTenant(ctx, "theirs")
+	require.NoError(t, err)
+	token, err := f.admin.CreateToken(ctx, "mine", adminapi.TokenRequest{Access: adminapi.AccessOwner})
+	require.NoError(t, err)
+	_, err = client.New(f.Nodes[0].URL, token.Token, client.Options{}).ForkTenant(ctx, "mine", "theirs", chain.Point{})
+	requireCode(t, failure.TenantExists, err)
+
+	_, err = f.admin.ForkTenant(ctx, "mine", "theirs", chain.Point{})
+	require.NoError(t, err)
+	f.requireExactRestore("theirs", f.export("mine"))
+	f.requireExactRestore("id:"+deleted.ID.String(), deletedState)
 }
