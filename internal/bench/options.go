@@ -41,6 +41,8 @@ type Parameters struct {
 	// CoreCount restricts the first node or Litestream. Zero is unrestricted.
 	CoreCount      int           `json:"core_count,omitempty"`
 	OutageDuration time.Duration `json:"outage_nanoseconds,omitempty"`
+	// PollInterval replaces load.PollInterval if it is longer.
+	PollInterval time.Duration `json:"poll_interval_nanoseconds,omitempty"`
 	// StartRate, ForkRate and CreateRate are per second, over all shards.
 	StartRate       float64 `json:"start_rate,omitempty"`
 	ForkRate        float64 `json:"fork_rate,omitempty"`

@@ -25,7 +25,7 @@ const (
 )
 
 func (t *trial) runFleet(ctx context.Context) error {
-	t.service.SpreadsTenants = true
+	t.service.SpreadsTenants, t.service.PollInterval = true, t.PollInterval
 	fleet := t.getPopulation().BuildFleet()
 	var assigned []workload.Tenant
 	var totalBytes int64

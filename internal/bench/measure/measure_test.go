@@ -79,6 +79,7 @@ func TestLatencyStartsAtScheduledTime(t *testing.T) {
 	assert.Equal(t, Group{
 		OfferedCount: 2, AcknowledgedCount: 1, ErrorCounts: map[string]int64{"backlog_full": 1},
 		MaxLatencySeconds: 3, MaxLags: []Number{Number(math.Inf(1))},
+		LagRecoveredAt: Number(math.Inf(1)), Interruptions: []Interruption{{0, 4}},
 	}, summary.ComputeTotal())
 }
 
@@ -118,4 +119,19 @@ func TestEventCheckRejectsEachKindOfWrongRestore(t *testing.T) {
 	} {
 		assert.Error(t, history.CheckEvents(counts, 1), name)
 	}
+}
+
+func TestSummaryRecordsInterruptionsAndLagRecovery(t *testing.T) {
+	total := Summarize([]History{{
+		Attempts: []Attempt{
+			{Scheduled: second, Finished: second, Txid: 1},
+			{Scheduled: 4 * second, Finished: 7 * second, Txid: 2},
+			{Scheduled: 2 * second, Finished: 60 * second, ErrorCode: "outcome_unknown"},
+			{Scheduled: 8 * second, Finished: 8 * second, Txid: 3},
+			{Scheduled: 9 * second, Finished: 9 * second, ErrorCode: CodeNotSent},
+		},
+		Observations: []Observation{{5 * second, 1, ""}, {8 * second, 3, ""}},
+	}}, WindowDuration).ComputeTotal()
+	assert.Equal(t, []Interruption{{2, 7}, {9, Number(math.Inf(1))}}, total.Interruptions)
+	assert.Equal(t, Number(5), total.LagRecoveredAt)
 }

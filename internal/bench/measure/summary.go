@@ -12,6 +12,8 @@ import (
 // WindowDuration is the interval over which each tenant's maximum lag is taken.
 const WindowDuration = 10 * time.Second
 
+const promisedLag = 2 * time.Second
+
 // GroupKey identifies the tenants of one class that had one owner at the start of one window.
 type GroupKey struct {
 	Window int            `json:"window"`
@@ -28,6 +30,10 @@ type Group struct {
 	MaxLatencySeconds float64          `json:"max_latency_seconds"`
 	// MaxLags has one value, in seconds, for each tenant and window with a commit.
 	MaxLags []Number `json:"max_lags_seconds,omitempty"`
+	// LagRecoveredAt is the last time, in seconds, at which a commit had been unpublished for over promisedLag, or zero.
+	LagRecoveredAt Number `json:"lag_recovered_at_seconds,omitempty"`
+	// Interruptions start in the window.
+	Interruptions []Interruption `json:"interruptions,omitempty"`
 }
 
 type groupSet map[GroupKey]*Group
@@ -57,7 +63,11 @@ func (s groupSet) addHistory(history History, duration time.Duration) {
 	for _, attempt := range history.Attempts {
 		if attempt.IsAcknowledged() && attempt.Finished >= 0 {
 			group := getGroup(attempt.Finished)
-			maxLags[group] = max(maxLags[group], history.ComputeLag(attempt))
+			lag := history.ComputeLag(attempt)
+			maxLags[group] = max(maxLags[group], lag)
+			if lag > Number(promisedLag.Seconds()) {
+				group.LagRecoveredAt = max(group.LagRecoveredAt, Number(attempt.Finished.Seconds())+lag)
+			}
 		}
 		if attempt.Scheduled < 0 {
 			continue
@@ -70,6 +80,10 @@ func (s groupSet) addHistory(history History, duration time.Duration) {
 		} else {
 			group.ErrorCounts[attempt.ErrorCode]++
 		}
+	}
+	for _, interruption := range history.ListInterruptions() {
+		group := getGroup(time.Duration(interruption.StartSeconds * float64(time.Second)))
+		group.Interruptions = append(group.Interruptions, interruption)
 	}
 	for group, lag := range maxLags {
 		group.MaxLags = append(group.MaxLags, lag)
@@ -128,6 +142,8 @@ func (s *Summary) GroupBy(project func(GroupKey) GroupKey) []Group {
 		sum.AcknowledgedCount += group.AcknowledgedCount
 		sum.MaxLatencySeconds = max(sum.MaxLatencySeconds, group.MaxLatencySeconds)
 		sum.MaxLags = append(sum.MaxLags, group.MaxLags...)
+		sum.LagRecoveredAt = max(sum.LagRecoveredAt, group.LagRecoveredAt)
+		sum.Interruptions = append(sum.Interruptions, group.Interruptions...)
 		for code, count := range group.ErrorCounts {
 			sum.ErrorCounts[code] += count
 		}

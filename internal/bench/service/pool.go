@@ -40,6 +40,8 @@ type connectionPool struct {
 	idle    []*connection
 	// activeCount is the number of requests in progress.
 	activeCount int
+	// exchanging holds each *connection that waits for a response.
+	exchanging sync.Map
 }
 
 // sendRequest writes the serialized request and reads the response body into body. It never repeats a request.
@@ -49,7 +51,9 @@ func (p *connectionPool) sendRequest(ctx context.Context, request []byte, body *
 		p.releaseConnection(nil)
 		return failure.Errorf(measure.CodeNotSent, "connect to %s: %w", p.address.Host, err)
 	}
+	p.exchanging.Store(current, nil)
 	isReusable, err := current.exchangeMessages(request, body)
+	p.exchanging.Delete(current)
 	if !isReusable {
 		current.Close()
 		current = nil
@@ -127,4 +131,12 @@ func (p *connectionPool) closeIdleConnections() {
 		idle.Close()
 	}
 	p.idle = nil
+}
+
+// abortRequests fails the requests in progress. A lost machine sends no reset, so they would wait for responseTimeout.
+func (p *connectionPool) abortRequests() {
+	p.closeIdleConnections()
+	for current := range p.exchanging.Range {
+		_ = current.(*connection).SetDeadline(time.Now()) // It fails only if the connection is closed.
+	}
 }

@@ -26,12 +26,15 @@ type positionWatcher struct {
 func (s *Service) WatchPositions(ctx context.Context, run *load.Run) {
 	watcher := &positionWatcher{service: s}
 	defer watcher.tasks.Wait()
-	for contextutil.Sleep(ctx, load.PollInterval) {
+	for contextutil.Sleep(ctx, max(s.PollInterval, load.PollInterval)) {
 		activeTenants := map[*Node][]*load.Tenant{}
 		for _, tenant := range run.ListTenants() {
 			if tenant.IsActive() {
 				owner := s.FindOwner(tenant.Name)
 				activeTenants[owner] = append(activeTenants[owner], tenant)
+				if owner.lastPollFailed.Load() {
+					watcher.startUnlessRunning(tenant, func() { watcher.lookUpOwner(ctx, tenant) })
+				}
 			}
 		}
 		for owner, tenants := range activeTenants {
@@ -52,7 +55,8 @@ func (w *positionWatcher) startUnlessRunning(key any, task func()) {
 func (w *positionWatcher) pollNode(ctx context.Context, owner *Node, tenants []*load.Tenant) {
 	pollCtx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	positions, _ := owner.GetPositions(pollCtx) // After an error every tenant is looked up.
+	positions, err := owner.GetPositions(pollCtx) // After an error every tenant is looked up.
+	owner.lastPollFailed.Store(err != nil)
 	backupTxids := make(map[string]uint64, len(positions))
 	for _, position := range positions {
 		backupTxids[position.Name] = uint64(position.BackupTxid)
@@ -71,7 +75,11 @@ func (w *positionWatcher) lookUpOwner(ctx context.Context, tenant *load.Tenant) 
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	if status, err := w.service.ChooseNode().GetStatus(ctx, tenant.Name); err == nil {
+		previous := w.service.FindOwner(tenant.Name)
 		w.service.SetOwner(tenant.Name, status.Owner)
+		if previous.ID != status.Owner && previous.lastPollFailed.Load() {
+			previous.pool.abortRequests()
+		}
 		tenant.ObservePosition(uint64(status.BackupTxid), status.Owner)
 	}
 	contextutil.Sleep(ctx, lookupInterval)

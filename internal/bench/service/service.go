@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"bilberry.dev/bilberry/internal/bench/process"
 	"bilberry.dev/bilberry/internal/client"
@@ -24,6 +26,8 @@ type Node struct {
 	*client.Client
 	ID   string
 	pool connectionPool
+	// lastPollFailed makes the watcher look for new owners without waiting for the next poll.
+	lastPollFailed atomic.Bool
 }
 
 // Service is a cluster under test. It is safe for concurrent use.
@@ -33,6 +37,8 @@ type Service struct {
 	Cluster *devcluster.Cluster
 	// SpreadsTenants leaves the placement to the cluster. Otherwise AddTenant moves each tenant to the first node.
 	SpreadsTenants bool
+	// PollInterval replaces load.PollInterval if it is longer.
+	PollInterval time.Duration
 
 	binary    string
 	info      devcluster.Info
