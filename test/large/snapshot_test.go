@@ -63,8 +63,7 @@ func TestSnapshotCompletesThroughFaultsAndKills(t *testing.T) {
 		f.recordFinishedChunks(finishedChunkTimes)
 		f.setFaults(nextRules)
 		f.restartOwner()
-		// A commit shortly before a kill is published by the next process.
-		uptimes[killIndex].to = killOffset - maxLag
+		uptimes[killIndex].to = killOffset
 		uptimes = append(uptimes, interval{from: running.GetElapsed()})
 	}
 	f.waitForSecondGeneration()
@@ -194,8 +193,12 @@ func (f *fixture) watchJournalSize() (stopWatching func() int64) {
 }
 
 func (f *fixture) checkLoadDuringUptimes(histories []measure.History, uptimes []interval) {
+	// A commit shortly before a kill may fail, or be published by the next process.
 	isUp := func(offset time.Duration) bool {
-		return slices.ContainsFunc(uptimes, func(uptime interval) bool { return uptime.containsOffset(offset) })
+		return offset >= uptimes[len(uptimes)-1].from ||
+			slices.ContainsFunc(uptimes, func(uptime interval) bool {
+				return uptime.containsOffset(offset) && uptime.containsOffset(offset+maxLag)
+			})
 	}
 	f.checkLimit("lag of the neighbors in seconds", findMaxLag(histories[1:], isUp), maxLag.Seconds())
 	f.checkLimit("lag of the large tenant in seconds", findMaxLag(histories[:1], isUp), maxLag.Seconds())
