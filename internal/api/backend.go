@@ -59,10 +59,11 @@ type Route struct {
 // ForkRequest describes a fork. SourceID is the tenant on which the caller was
 // authorised; the fork must fail if SourceName now means another tenant.
 type ForkRequest struct {
-	SourceName string         `json:"source_name"`
-	SourceID   chain.TenantID `json:"source_id"`
-	Name       string         `json:"name"`
-	Point      chain.Point    `json:"point"`
+	SourceName  string         `json:"source_name"`
+	SourceID    chain.TenantID `json:"source_id"`
+	SourceOwner string         `json:"source_owner"`
+	Name        string         `json:"name"`
+	Point       chain.Point    `json:"point"`
 	// MayReuseName allows Name to be that of a deleted tenant, which may be another customer's.
 	MayReuseName bool `json:"may_reuse_name"`
 }

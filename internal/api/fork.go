@@ -24,7 +24,10 @@ func (h *Handler) serveFork(c *call, source Tenant) error {
 	if err = errors.Join(err, catalog.ValidateName(body.Name)); err != nil {
 		return err
 	}
-	request := ForkRequest{SourceName: c.tenantName, SourceID: source.ID(), Name: body.Name, Point: point, MayReuseName: c.identity.Admin}
+	request := ForkRequest{
+		SourceName: c.tenantName, SourceID: source.ID(), SourceOwner: h.options.Config.NodeID,
+		Name: body.Name, Point: point, MayReuseName: c.identity.Admin,
+	}
 	reportsProgress := c.prefersAsync()
 	return h.runOperation(c, source, func(ctx context.Context) (any, error) {
 		var result adminapi.ForkResult

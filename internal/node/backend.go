@@ -89,7 +89,7 @@ func (b backend) Fork(ctx context.Context, request api.ForkRequest) (api.Tenant,
 			return nil, chain.Position{}, err
 		}
 	}
-	fork, position, err := manager.Fork(ctx, tenant.ForkSource{Name: request.SourceName, ID: request.SourceID}, request.Name, request.Point)
+	fork, position, err := manager.Fork(ctx, tenant.ForkSource{Name: request.SourceName, ID: request.SourceID, Owner: request.SourceOwner}, request.Name, request.Point)
 	return apiTenant{fork}, position, err
 }
 

@@ -98,15 +98,15 @@ func (m *Manager) checkNameIsFree(ctx context.Context, name string) error {
 
 // createTenant makes a tenant from the files that install puts in its directory.
 // The stream learns of the tenant first and the name is bound last, so that
-// recovery finds, and finishes or removes, an interrupted creation. A fork's
-// parent is pinned concurrently with every step but the last.
+// recovery finds, and finishes or removes, an interrupted creation. pinParent,
+// if not nil, runs concurrently with every step but the last.
 func (m *Manager) createTenant(
-	ctx context.Context, name string, parent *manifest.Parent, install func(context.Context, *backup.CreateRequest) error,
+	ctx context.Context, name string,
+	pinParent func(context.Context, chain.TenantID) error, install func(context.Context, *backup.CreateRequest) error,
 ) (*Tenant, error) {
 	request := backup.CreateRequest{
 		Tenant: chain.NewTenantID(),
 		Name:   name,
-		Parent: parent,
 		Owner:  manifest.Ownership{Stream: m.Stream.ID(), Epoch: firstOwnershipEpoch},
 	}
 	var tenant *Tenant
@@ -115,8 +115,8 @@ func (m *Manager) createTenant(
 		preparation, preparationCtx := errgroup.WithContext(ctx)
 		preparation.Go(func() error {
 			err := m.checkNameIsFree(preparationCtx, name)
-			if err == nil && parent != nil {
-				pinning.Go(func() error { return m.pinParent(ctx, request.Tenant, parent) })
+			if err == nil && pinParent != nil {
+				pinning.Go(func() error { return pinParent(ctx, request.Tenant) })
 			}
 			return err
 		})

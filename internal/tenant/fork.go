@@ -23,6 +23,8 @@ const maxOwnerAttempts = 4
 type ForkSource struct {
 	Name string
 	ID   chain.TenantID
+	// Owner, if not empty, is the node to try first, which saves two reads of the store.
+	Owner string
 }
 
 type resolveRequest struct {
@@ -49,8 +51,12 @@ func (m *Manager) Fork(ctx context.Context, original ForkSource, name string, po
 	if err != nil {
 		return nil, chain.Position{}, err
 	}
-	fork, err := m.createTenant(ctx, name, &resolved.Parent, func(ctx context.Context, request *backup.CreateRequest) error {
-		request.Reason, request.PageSize, request.Owner.Start = manifest.ReasonFork, resolved.Manifest.PageSize, resolved.Position
+	pin := func(ctx context.Context, fork chain.TenantID) error {
+		return m.pinParent(ctx, fork, resolved.Parent, original.Owner)
+	}
+	fork, err := m.createTenant(ctx, name, pin, func(ctx context.Context, request *backup.CreateRequest) error {
+		request.Reason, request.Parent = manifest.ReasonFork, &resolved.Parent
+		request.PageSize, request.Owner.Start = resolved.Manifest.PageSize, resolved.Position
 		reader := restore.NewReader(m.Store, resolved.Manifest, &resolved.Tail)
 		reader.AddPositions(resolved.Position)
 		return m.installFromBackup(ctx, request.Tenant, reader, resolved.Position)
@@ -62,10 +68,10 @@ func (m *Manager) Fork(ctx context.Context, original ForkSource, name string, po
 	return fork, resolved.Position, err
 }
 
-// pinParent pins the point of fork in its source.
-func (m *Manager) pinParent(ctx context.Context, fork chain.TenantID, parent *manifest.Parent) error {
+// pinParent pins the point of fork in its source. owner is ForkSource.Owner.
+func (m *Manager) pinParent(ctx context.Context, fork chain.TenantID, parent manifest.Parent, owner string) error {
 	request := pinRequest{parent.Tenant, fork, chain.Position{Txid: parent.Txid, Checksum: parent.Checksum}}
-	_, err := callOwner(ctx, m, ForkSource{parent.TenantName, parent.Tenant}, pinMethod, request)
+	_, err := callOwner(ctx, m, ForkSource{parent.TenantName, parent.Tenant, owner}, pinMethod, request)
 	return err
 }
 
@@ -80,7 +86,7 @@ func (t *Tenant) pinInterruptedFork(ctx context.Context) error {
 	} else if err != nil && failure.CodeOf(err) != failure.TenantNotFound {
 		return err
 	}
-	return t.deleteIfPinRefused(t.manager.pinParent(ctx, t.id, current.Generations[0].Parent))
+	return t.deleteIfPinRefused(t.manager.pinParent(ctx, t.id, *current.Generations[0].Parent, ""))
 }
 
 // deleteIfPinRefused deletes an unnamed fork if pinErr is final. After any other error, recovery may still finish the fork.
@@ -99,9 +105,12 @@ func callOwner[Request, Response any](
 	ctx context.Context, m *Manager, original ForkSource, method peer.Method[Request, Response], request Request,
 ) (response Response, err error) {
 	for attempt := 0; attempt < maxOwnerAttempts && contextutil.Sleep(ctx, time.Duration(attempt)*50*time.Millisecond); attempt++ {
-		var location cluster.Location
-		if location, err = m.Router.Locate(ctx, original.Name, attempt > 0); err != nil {
-			return response, err
+		location := cluster.Location{Tenant: original.ID}
+		location.Node = original.Owner
+		if attempt > 0 || original.Owner == "" {
+			if location, err = m.Router.Locate(ctx, original.Name, attempt > 0); err != nil {
+				return response, err
+			}
 		}
 		if location.Tenant != original.ID {
 			err = failure.Errorf(failure.Conflict, "the name %q now refers to tenant %s, expected %s", original.Name, location.Tenant, original.ID)
