@@ -131,7 +131,7 @@ func (e *execution) describeMismatch(cause error) error {
 	return err
 }
 
-// runWorker produces ranges until none is left. Its first download overlaps loadPatches.
+// runWorker produces ranges until none is left. Its first chunk is read during loadPatches.
 func (e *execution) runWorker(ctx context.Context, rangeCount int, chunk []byte, write writeFunc) (err error) {
 	for {
 		rangeIndex := int(e.nextRange.Add(1) - 1)
@@ -142,13 +142,6 @@ func (e *execution) runWorker(ctx context.Context, rangeCount int, chunk []byte,
 			if chunk, err = snapshot.FetchChunk(ctx, e.store, e.chunks[rangeIndex], chunk); err != nil {
 				return e.wrapSnapshotError(err)
 			}
-		}
-		select {
-		case <-e.patchesLoaded:
-		case <-ctx.Done():
-		}
-		if err := ctx.Err(); err != nil {
-			return err
 		}
 		if err := e.produceRange(ctx, rangeIndex, chunk, write); err != nil {
 			return err
@@ -178,6 +171,13 @@ func (e *execution) produceRange(ctx context.Context, rangeIndex int, chunk []by
 		}
 	}
 	clear(pages[min(baseSize, targetSize):])
+	select {
+	case <-e.patchesLoaded:
+	case <-ctx.Done():
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	if err := e.applyPatches(ctx, rangeIndex, pageRange{firstPage: firstPage, pages: pages}); err != nil {
 		return err
 	}
