@@ -18,7 +18,8 @@ const (
 	Background Class = iota
 	// LogCompaction is level-1 compaction, which frees the node log.
 	LogCompaction
-	// Explicit is work for which a client waits. It may use every core and has no bandwidth limit.
+	// Explicit is work for which a client waits. It has no bandwidth limit, and may use three
+	// quarters of the cores: with all of them, each step of a commit would wait for a preemption.
 	Explicit
 	classCount
 )
@@ -56,7 +57,7 @@ func NewBudget(workerCount int, bytesPerSecond int64) *Budget {
 		slots: [classCount]*semaphore.Weighted{
 			Background:    semaphore.NewWeighted(int64(workerCount)),
 			LogCompaction: semaphore.NewWeighted(int64(workerCount+1) / 2),
-			Explicit:      semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
+			Explicit:      semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4))),
 		},
 	}
 }
