@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"syscall"
 )
 
 // Free ports are chosen below the kernel's ephemeral range, so that no outgoing
@@ -57,6 +58,9 @@ func findFreePort(assigned []int) (int, error) {
 }
 
 func checkPortFree(port int) error {
+	// A child that is forked meanwhile would hold the port until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	listener, err := net.Listen("tcp", formatAddress(port))
 	if err != nil {
 		return err
