@@ -3,6 +3,7 @@
 package checker
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -12,6 +13,8 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"bilberry.dev/bilberry/internal/checker/driver"
 	"bilberry.dev/bilberry/internal/checker/history"
@@ -37,10 +40,15 @@ func RunCampaign(ctx context.Context, options Options) (reports []*judge.Report,
 	}
 	var mutex sync.Mutex
 	var runs sync.WaitGroup
+	slots := semaphore.NewWeighted(int64(options.Concurrency))
 	for range options.ClusterCount {
+		if slots.Acquire(ctx, 1) != nil {
+			break
+		}
 		run := &clusterRun{Options: options, directory: filepath.Join(options.OutputDirectory, fmt.Sprintf("seed-%d", options.Seed))}
 		options.Seed++
 		runs.Go(func() {
+			defer slots.Release(1)
 			report, runErr := run.checkCluster(ctx)
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -53,7 +61,7 @@ func RunCampaign(ctx context.Context, options Options) (reports []*judge.Report,
 		})
 	}
 	runs.Wait()
-	return reports, err
+	return reports, cmp.Or(ctx.Err(), err)
 }
 
 func (r *clusterRun) getScratchDirectory() string { return filepath.Join(r.directory, "scratch") }

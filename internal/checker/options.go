@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"runtime"
 	"time"
 
 	"bilberry.dev/bilberry/internal/checker/driver"
@@ -14,6 +15,8 @@ import (
 // minNodeCount leaves a log its three copies after one node is lost permanently.
 const minNodeCount = 4
 
+const coresPerCluster = 4
+
 // Options configures a campaign. Counts, rates and minimums are for each cluster.
 type Options struct {
 	// Binary is the bilberry executable under test.
@@ -21,8 +24,10 @@ type Options struct {
 	// OutputDirectory gets one subdirectory for each cluster.
 	OutputDirectory string
 	// Seed is the first cluster's. The other clusters' follow it.
-	Seed            uint64
-	ClusterCount    int
+	Seed         uint64
+	ClusterCount int
+	// Concurrency limits the number of clusters that run at once.
+	Concurrency     int
 	TenantCount     int
 	Duration        time.Duration
 	LivenessTimeout time.Duration
@@ -45,7 +50,8 @@ type Options struct {
 // NewDefaultOptions returns the options of the short campaign, without Binary and OutputDirectory.
 func NewDefaultOptions() Options {
 	return Options{
-		Seed: 1, ClusterCount: 1, TenantCount: 12, Duration: 70 * time.Second, LivenessTimeout: time.Minute,
+		Seed: 1, ClusterCount: 1, Concurrency: max(1, runtime.GOMAXPROCS(0)/coresPerCluster),
+		TenantCount: 12, Duration: 70 * time.Second, LivenessTimeout: time.Minute,
 		NodeCount: 5, StoreProfile: emulator.ProfileNone,
 		Load: driver.Load{WriteRate: 100, RestoreRate: 10},
 		Minimums: history.Minimums{
@@ -62,6 +68,8 @@ func (o Options) validate() error {
 	switch isExternal := o.ClusterPath != ""; {
 	case o.ClusterCount < 1 || o.TenantCount < 2:
 		return fmt.Errorf("cluster count is %d and tenant count is %d, expected at least 1 and 2", o.ClusterCount, o.TenantCount)
+	case o.Concurrency < 1:
+		return fmt.Errorf("concurrency is %d, expected at least 1", o.Concurrency)
 	case o.Duration <= 0 || o.LivenessTimeout <= 0:
 		return fmt.Errorf("duration is %s and liveness timeout is %s, expected positive values", o.Duration, o.LivenessTimeout)
 	case o.Load.WriteRate < 1 || o.Load.RestoreRate < 1:
