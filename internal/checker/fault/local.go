@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"bilberry.dev/bilberry/internal/devcluster"
@@ -111,7 +112,8 @@ func (c *LocalCluster) injectFault(name string, nodes []int) (healFunc, error) {
 	case nameRestart:
 		return start, node.Stop()
 	case namePause:
-		return func() error { return ignoreProcessDone(node.Resume()) }, ignoreProcessDone(node.Pause())
+		// Process.Pause waits for the stop, which an overlapping fault may undo first.
+		return func() error { return ignoreProcessDone(node.Resume()) }, ignoreProcessDone(node.Signal(syscall.SIGSTOP))
 	case nameEmptyDisk:
 		return start, c.runWhileKilled(index, node.EraseDisk)
 	case nameCopyDisk:
