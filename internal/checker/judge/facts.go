@@ -23,7 +23,9 @@ func (t *tenant) collectFacts() {
 		}
 		if hasStatus(event) {
 			t.id = cmp.Or(t.id, event.Reply.Status.ID)
-			t.getTransaction(event.Reply.Status.CommitTxid)
+		}
+		if txid, ok := getLiveTxid(event); ok {
+			t.getTransaction(txid)
 		}
 		if hasLedger(event) || hasReceipt(event) {
 			t.collectView(event)

@@ -210,6 +210,7 @@ func TestInvalidHistoriesFailTheirCheck(t *testing.T) {
 
 func TestHistoryWithoutAnAuditFails(t *testing.T) {
 	f := newFixture(t)
+	f.addEvent(history.KindVacuum).Reply.Txid = 4 // Only the audit would show this txid again.
 	report, err := judgeEvents(f.header, f.events)
 	require.NoError(t, err)
 	assert.Equal(t, map[Check]int{CheckCoverage: 1}, report.ViolationCounts)
