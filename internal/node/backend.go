@@ -82,14 +82,8 @@ func (b backend) Fork(ctx context.Context, request api.ForkRequest) (api.Tenant,
 	if err != nil {
 		return nil, chain.Position{}, err
 	}
-	if !request.MayReuseName {
-		if _, err := catalog.ReadManifestByName(ctx, b.store, request.Name); err == nil {
-			return nil, chain.Position{}, failure.Errorf(failure.TenantExists, "tenant %q already exists", request.Name)
-		} else if failure.CodeOf(err) != failure.TenantNotFound {
-			return nil, chain.Position{}, err
-		}
-	}
-	fork, position, err := manager.Fork(ctx, tenant.ForkSource{Name: request.SourceName, ID: request.SourceID, Owner: request.SourceOwner}, request.Name, request.Point)
+	original := tenant.ForkSource{Name: request.SourceName, ID: request.SourceID, Owner: request.SourceOwner}
+	fork, position, err := manager.Fork(ctx, original, tenant.NameRequest{Name: request.Name, MayReuse: request.MayReuseName}, request.Point)
 	return apiTenant{fork}, position, err
 }
 

@@ -27,6 +27,13 @@ const (
 	importStep     = 16 << 20
 )
 
+// NameRequest is the name of a new tenant.
+type NameRequest struct {
+	Name string
+	// MayReuse allows Name to be that of a deleted tenant.
+	MayReuse bool
+}
+
 // Create makes an empty tenant on this node.
 func (m *Manager) Create(ctx context.Context, name string, pageSize, autoVacuum int) (*Tenant, error) {
 	return m.createFromFile(ctx, name, manifest.ReasonCreate, func(_ context.Context, path string) (int, error) {
@@ -36,7 +43,7 @@ func (m *Manager) Create(ctx context.Context, name string, pageSize, autoVacuum 
 
 // Import makes a tenant on this node from the bytes of a SQLite file.
 func (m *Manager) Import(ctx context.Context, name string, database io.Reader) (*Tenant, error) {
-	if err := m.checkNameIsFree(ctx, name); err != nil {
+	if err := m.checkNameIsFree(ctx, NameRequest{Name: name, MayReuse: true}); err != nil {
 		return nil, err
 	}
 	// The upload holds no lock, so a slow client cannot delay the node's recovery.
@@ -72,7 +79,7 @@ func (m *Manager) receiveFile(path string, content io.Reader) error {
 func (m *Manager) createFromFile(
 	ctx context.Context, name, reason string, writeFile func(ctx context.Context, path string) (pageSize int, err error),
 ) (*Tenant, error) {
-	return m.createTenant(ctx, name, nil, func(ctx context.Context, request *backup.CreateRequest) (err error) {
+	return m.createTenant(ctx, NameRequest{Name: name, MayReuse: true}, nil, func(ctx context.Context, request *backup.CreateRequest) (err error) {
 		path := m.newTemporaryPath()
 		defer os.Remove(path)
 		request.Reason = reason
@@ -85,13 +92,13 @@ func (m *Manager) createFromFile(
 }
 
 // checkNameIsFree refuses a name early. Binding the name decides.
-func (m *Manager) checkNameIsFree(ctx context.Context, name string) error {
-	current, err := catalog.ReadManifestByName(ctx, m.Store, name)
+func (m *Manager) checkNameIsFree(ctx context.Context, request NameRequest) error {
+	current, err := catalog.ReadManifestByName(ctx, m.Store, request.Name)
 	if failure.CodeOf(err) == failure.TenantNotFound {
 		return nil
 	}
-	if err == nil && !current.IsDeleted() {
-		return failure.Errorf(failure.TenantExists, "tenant %q already exists", name)
+	if err == nil && (!current.IsDeleted() || !request.MayReuse) {
+		return failure.Errorf(failure.TenantExists, "tenant %q already exists", request.Name)
 	}
 	return err
 }
@@ -101,12 +108,12 @@ func (m *Manager) checkNameIsFree(ctx context.Context, name string) error {
 // recovery finds, and finishes or removes, an interrupted creation. pinParent,
 // if not nil, runs concurrently with every step but the last.
 func (m *Manager) createTenant(
-	ctx context.Context, name string,
+	ctx context.Context, name NameRequest,
 	pinParent func(context.Context, chain.TenantID) error, install func(context.Context, *backup.CreateRequest) error,
 ) (*Tenant, error) {
 	request := backup.CreateRequest{
 		Tenant: chain.NewTenantID(),
-		Name:   name,
+		Name:   name.Name,
 		Owner:  manifest.Ownership{Stream: m.Stream.ID(), Epoch: firstOwnershipEpoch},
 	}
 	var tenant *Tenant
@@ -130,7 +137,7 @@ func (m *Manager) createTenant(
 		if err := preparation.Wait(); err != nil {
 			return errors.Join(err, os.RemoveAll(directory))
 		}
-		tenant = m.newTenant(request.Tenant, name)
+		tenant = m.newTenant(request.Tenant, request.Name)
 		if err := tenant.commitCreation(ctx, request, pinning.Wait); err != nil {
 			tenant.close(errStopped)
 			m.startReconciling(tenant.id)

@@ -46,7 +46,7 @@ type pinRequest struct {
 }
 
 // Fork makes a tenant on this node from a point of original, which any node may own.
-func (m *Manager) Fork(ctx context.Context, original ForkSource, name string, point chain.Point) (*Tenant, chain.Position, error) {
+func (m *Manager) Fork(ctx context.Context, original ForkSource, name NameRequest, point chain.Point) (*Tenant, chain.Position, error) {
 	resolved, err := callOwner(ctx, m, original, resolveMethod, resolveRequest{original.ID, point})
 	if err != nil {
 		return nil, chain.Position{}, err
