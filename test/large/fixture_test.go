@@ -78,8 +78,8 @@ func startFixture(t *testing.T, gigabytes float64) *fixture {
 func (f *fixture) startCluster(storeProfile string) {
 	options := devcluster.Options{
 		Binary: clustertest.BuildBinary(f.t), Directory: f.t.TempDir(), StoreProfile: storeProfile,
-		// A failover would need space for a second copy, and a large VACUUM outlasts the default query_timeout.
-		Settings: map[string]string{"failover_timeout": "1h", "query_timeout": "1h"},
+		// A failover would need space for a second copy.
+		Settings: map[string]string{"failover_timeout": "1h"},
 	}
 	for index := range devcluster.DefaultNodeCount {
 		dataDirectory := filepath.Join(options.Directory, fmt.Sprintf("node-%d", index+1), "data")
