@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/adminapi"
+	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/failure"
 )
 
@@ -21,7 +22,6 @@ const (
 	// transferTimeout ends a request whose body or response makes no progress.
 	transferTimeout = time.Minute
 	expectedTime    = "an RFC 3339 time such as 2026-03-01T14:03:07Z"
-	sqliteMagic     = "SQLite format 3\x00"
 )
 
 // bodyReader reads a request body of bounded size, with a timeout on each read.
@@ -74,7 +74,7 @@ func (h *Handler) bufferBody(c *call) (err error) {
 		return h.bufferSQLBody(c)
 	}
 	c.body, err = io.ReadAll(&bodyReader{call: c, limit: smallBodyBytes})
-	if bytes.HasPrefix(c.body, []byte(sqliteMagic)) {
+	if bytes.HasPrefix(c.body, []byte(chain.SQLiteMagic)) {
 		return failure.Errorf(failure.InvalidRequest, "the body is a SQLite file; import it with PUT and Content-Type: %s", adminapi.SQLiteMediaType)
 	}
 	if err == nil && c.endpoint.body == noBody {

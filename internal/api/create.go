@@ -5,9 +5,8 @@ import (
 	"errors"
 
 	"bilberry.dev/bilberry/internal/adminapi"
-	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/client"
-	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/engine"
 )
 
 const defaultPageSize = 4096
@@ -38,11 +37,8 @@ func (h *Handler) createTenant(c *call) error {
 	if err := c.decodeBody(&options); err != nil {
 		return err
 	}
-	if !chain.IsValidPageSize(options.PageSize) {
-		return failure.Errorf(failure.InvalidRequest, "page_size is %d, expected a power of two from 512 to 65536", options.PageSize)
-	}
-	if options.AutoVacuum < 0 || options.AutoVacuum > 2 {
-		return failure.Errorf(failure.InvalidRequest, "auto_vacuum is %d, expected 0 (none), 1 (full) or 2 (incremental)", options.AutoVacuum)
+	if err := engine.ValidateFileOptions(options.PageSize, options.AutoVacuum); err != nil {
+		return err
 	}
 	return h.runOperation(c, nil, func(ctx context.Context) (any, error) {
 		tenant, err := h.backend.Create(ctx, c.tenantName, options)

@@ -39,9 +39,8 @@ func (c *call) writePages(source chain.PageSource) error {
 		if err := source.ReadPages(pageNumber, chunk); err != nil {
 			return err
 		}
-		for offset := 0; offset < len(chunk); offset, pageNumber = offset+pageSize, pageNumber+1 {
-			checksum = checksum.Add(chain.HashPage(pageNumber, chunk[offset:offset+pageSize]))
-		}
+		checksum = checksum.Add(chain.SumPages(pageNumber, chunk, pageSize))
+		pageNumber += uint32(len(chunk) / pageSize)
 		if remaining -= int64(len(chunk)); remaining == 0 && checksum != position.Checksum {
 			return fmt.Errorf("the pages of txid %d have checksum %s, expected %s", position.Txid, checksum, position.Checksum)
 		}

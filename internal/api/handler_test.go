@@ -43,7 +43,7 @@ func TestInvalidRequestsNameTheCauseAndHaveNoEffect(t *testing.T) {
 		{"PUT /v1/tenants/a%20b", "", "is invalid"},
 		{"PUT /v1/tenants/new", `{"page_size": 1000}`, "page_size is 1000"},
 		{"PUT /v1/tenants/new", `{"auto_vacuum": 3}`, "auto_vacuum is 3"},
-		{"PUT /v1/tenants/new", sqliteMagic, adminapi.SQLiteMediaType},
+		{"PUT /v1/tenants/new", chain.SQLiteMagic, adminapi.SQLiteMediaType},
 		{tokens, `{"access": "admin"}`, "expected read_only"},
 		{tokens, `{"access": "owner", "expires_in": "30d"}`, "720h"},
 		{tokens, `{"access": "owner", "expires_at": "2001-01-01T00:00:00Z"}`, "in the past"},

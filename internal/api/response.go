@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"strings"
 	"time"
 
 	"bilberry.dev/bilberry/internal/adminapi"
@@ -103,8 +102,5 @@ func (h *Handler) toPublicError(err error) *failure.Error {
 
 func (h *Handler) convertKey(key, message string) (bucketKey, convertedMessage string) {
 	bucketKey = h.options.BucketKey(key)
-	if strings.Contains(message, bucketKey) {
-		return bucketKey, message
-	}
-	return bucketKey, strings.ReplaceAll(message, key, bucketKey)
+	return bucketKey, failure.ReplaceKey(message, key, bucketKey)
 }

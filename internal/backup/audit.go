@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/manifest"
 	"bilberry.dev/bilberry/internal/objectstore"
+	"bilberry.dev/bilberry/internal/pack"
 	"bilberry.dev/bilberry/internal/register"
 	"bilberry.dev/bilberry/internal/scheduler"
 	"bilberry.dev/bilberry/internal/verify"
@@ -96,7 +97,7 @@ func (t *Tenant) rebindName(ctx context.Context, m *manifest.Manifest, damage *f
 // healIndex rewrites the damaged copies of the stream index and adds them to healed.
 func (t *Tenant) healIndex(ctx context.Context, healed verify.Findings) error {
 	previousCount := len(healed)
-	index, err := register.Read(ctx, t.service.options.Store, t.stream.KeyPrefix()+"index")
+	index, err := register.Read(ctx, t.service.options.Store, pack.IndexKey(t.stream))
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return t.service.options.Stream.HealIndex(ctx)
 	}

@@ -128,8 +128,7 @@ func (t *Tenant) restoreSamplePoints(ctx context.Context, findings verify.Findin
 		}
 		for _, damage := range result.Damaged {
 			if m := t.Manifest(); !m.IsKeyDamaged(damage.Key) && (damage.Kind != manifest.KindSnapshot || !m.IsSnapshotDamaged(damage.Generation)) {
-				findings[damage.Key] = failure.Errorf(damage.Code, "object %s: %w", damage.Key, errBypassed)
-				findings[damage.Key].Key = damage.Key
+				findings[damage.Key] = failure.Errorf(damage.Code, "object %s: %w", damage.Key, errBypassed).WithKey(damage.Key)
 			}
 		}
 	}

@@ -38,11 +38,9 @@ func HealManifest(ctx context.Context, store objectstore.Store, id chain.TenantI
 }
 
 func decodeManifest(id chain.TenantID, value register.Value, readErr error) (*Versioned, error) {
-	key := ManifestKey(id) + ".0"
+	key := register.CopyKeys(ManifestKey(id))[0]
 	if errors.Is(readErr, objectstore.ErrNotFound) {
-		missing := failure.Errorf(failure.ObjectMissing, "manifest %s is missing: %w", key, readErr)
-		missing.Key = key
-		return nil, missing
+		return nil, failure.Errorf(failure.ObjectMissing, "manifest %s is missing: %w", key, readErr).WithKey(key)
 	}
 	if readErr != nil {
 		return nil, fmt.Errorf("read manifest of tenant %s: %w", id, readErr)

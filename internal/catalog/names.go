@@ -54,7 +54,7 @@ func decodeBinding(name string, value register.Value) (chain.TenantID, error) {
 		err = fmt.Errorf("name is %q, expected %q", binding.Name, name)
 	}
 	if err != nil {
-		return chain.TenantID{}, failure.NewCorrupt(NameKey(name)+".0", err)
+		return chain.TenantID{}, failure.NewCorrupt(register.CopyKeys(NameKey(name))[0], err)
 	}
 	return binding.Tenant, nil
 }
@@ -118,7 +118,7 @@ func swapBinding(ctx context.Context, store objectstore.Store, name string, prev
 func ListNames(ctx context.Context, store objectstore.Store, after string, limit int) ([]string, error) {
 	startAfter := ""
 	if after != "" {
-		startAfter = NameKey(after) + ".1"
+		startAfter = register.CopyKeys(NameKey(after))[1]
 	}
 	var names []string
 	for object, err := range store.List(ctx, namePrefix, startAfter) {

@@ -3,6 +3,7 @@ package chain
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"math/bits"
 
 	"github.com/zeebo/xxh3"
@@ -18,6 +19,15 @@ type Checksum struct{ Hi, Lo uint64 }
 // HashPage returns xxh3-128 of page, seeded with its 1-based pageNumber.
 func HashPage(pageNumber uint32, page []byte) Checksum {
 	return Checksum(xxh3.Hash128Seed(page, uint64(pageNumber)))
+}
+
+// SumPages returns the sum of HashPage over consecutive pages from firstPage.
+func SumPages(firstPage uint32, pages []byte, pageSize int) Checksum {
+	var sum Checksum
+	for offset := 0; offset < len(pages); offset += pageSize {
+		sum = sum.Add(HashPage(firstPage+uint32(offset/pageSize), pages[offset:offset+pageSize]))
+	}
+	return sum
 }
 
 // HashBytes returns xxh3-128 of data.
@@ -71,4 +81,15 @@ type ObjectRef struct {
 // NewObjectRef returns the reference to content stored at key.
 func NewObjectRef(key string, content []byte) ObjectRef {
 	return ObjectRef{Key: key, Size: int64(len(content)), Checksum: HashBytes(content)}
+}
+
+// CheckContent returns an error unless content has the size and checksum of r.
+func (r ObjectRef) CheckContent(content []byte) error {
+	if int64(len(content)) != r.Size {
+		return fmt.Errorf("size is %d bytes, expected %d", len(content), r.Size)
+	}
+	if checksum := HashBytes(content); checksum != r.Checksum {
+		return fmt.Errorf("checksum is %s, expected %s", checksum, r.Checksum)
+	}
+	return nil
 }

@@ -33,6 +33,9 @@ func (d *Decoder) Fail() { d.data, d.failed = nil, true }
 // Len returns the number of unread bytes.
 func (d *Decoder) Len() int { return len(d.data) }
 
+// IsComplete reports whether every read succeeded and no input remains.
+func (d *Decoder) IsComplete() bool { return !d.failed && len(d.data) == 0 }
+
 // ReadUvarint reads an unsigned varint.
 func (d *Decoder) ReadUvarint() uint64 {
 	value, size := binary.Uvarint(d.data)
@@ -76,6 +79,18 @@ func (d *Decoder) ReadBytes(size int) []byte {
 	return value
 }
 
+// ReadString reads what AppendString wrote.
+func (d *Decoder) ReadString() string { return string(d.ReadBytes(d.ReadCount(1))) }
+
+// ReadTime reads a Time that is stored as an unsigned varint.
+func (d *Decoder) ReadTime() Time { return Time(d.ReadUvarint()) }
+
+// ReadTenantID reads the bytes of a TenantID.
+func (d *Decoder) ReadTenantID() (id TenantID) {
+	copy(id[:], d.ReadBytes(len(id)))
+	return id
+}
+
 // ReadChecksum reads a Checksum.
 func (d *Decoder) ReadChecksum() Checksum {
 	raw := d.ReadBytes(ChecksumSize)
@@ -89,16 +104,8 @@ func (d *Decoder) ReadChecksum() Checksum {
 func (d *Decoder) ReadPosition() Position {
 	return Position{
 		Txid:      Txid(d.ReadUvarint()),
-		Time:      Time(d.ReadUvarint()),
+		Time:      d.ReadTime(),
 		PageCount: d.ReadUvarint32(),
 		Checksum:  d.ReadChecksum(),
 	}
-}
-
-// AppendPosition appends txid, time and page count as varints, then the checksum.
-func AppendPosition(buffer []byte, position Position) []byte {
-	buffer = binary.AppendUvarint(buffer, uint64(position.Txid))
-	buffer = binary.AppendUvarint(buffer, uint64(position.Time))
-	buffer = binary.AppendUvarint(buffer, uint64(position.PageCount))
-	return position.Checksum.Append(buffer)
 }

@@ -73,8 +73,3 @@ type Range struct {
 	FromTime Time `json:"from_time"`
 	ToTime   Time `json:"to_time"`
 }
-
-// IsValidPageSize reports whether pageSize is a power of two from 512 to 65536.
-func IsValidPageSize(pageSize int) bool {
-	return pageSize >= 512 && pageSize <= 65536 && pageSize&(pageSize-1) == 0
-}

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -17,16 +16,21 @@ import (
 	"bilberry.dev/bilberry/internal/failure"
 )
 
-const headerMagic = "SQLite format 3\x00"
-
-// CreateFile writes an empty database to path, which must be absent or empty.
-// It does not fsync. autoVacuum is 0 (none), 1 (full) or 2 (incremental).
-func CreateFile(path string, pageSize, autoVacuum int) error {
+// ValidateFileOptions returns failure.InvalidRequest unless CreateFile accepts pageSize and autoVacuum.
+func ValidateFileOptions(pageSize, autoVacuum int) error {
 	if !chain.IsValidPageSize(pageSize) {
-		return failure.Errorf(failure.InvalidRequest, "page_size is %d; it must be a power of two from 512 to 65536", pageSize)
+		return failure.Errorf(failure.InvalidRequest, "page_size is %d, expected a power of two from 512 to 65536", pageSize)
 	}
 	if autoVacuum < 0 || autoVacuum > 2 {
-		return failure.Errorf(failure.InvalidRequest, "auto_vacuum is %d; it must be 0, 1 or 2", autoVacuum)
+		return failure.Errorf(failure.InvalidRequest, "auto_vacuum is %d, expected 0 (none), 1 (full) or 2 (incremental)", autoVacuum)
+	}
+	return nil
+}
+
+// CreateFile writes an empty database to path, which must be absent or empty. It does not fsync.
+func CreateFile(path string, pageSize, autoVacuum int) error {
+	if err := ValidateFileOptions(pageSize, autoVacuum); err != nil {
+		return err
 	}
 	if info, err := os.Stat(path); err == nil && info.Size() > 0 {
 		return fmt.Errorf("create database %s: %w", path, os.ErrExist)
@@ -68,13 +72,10 @@ func ValidateFile(ctx context.Context, path string) (pageSize int, err error) {
 
 func validateHeader(file io.ReaderAt, size int64) (pageSize int, err error) {
 	var header [headerSize]byte
-	if _, err := file.ReadAt(header[:], 0); err != nil || string(header[:len(headerMagic)]) != headerMagic {
+	if _, err := file.ReadAt(header[:], 0); err != nil || string(header[:len(chain.SQLiteMagic)]) != chain.SQLiteMagic {
 		return 0, errors.New("it does not start with a SQLite header")
 	}
-	if pageSize = int(binary.BigEndian.Uint16(header[pageSizeOffset:])); pageSize == 1 {
-		pageSize = 65536
-	}
-	if !chain.IsValidPageSize(pageSize) {
+	if pageSize = chain.DecodePageSize(header[:]); !chain.IsValidPageSize(pageSize) {
 		return 0, fmt.Errorf("its page size is %d", pageSize)
 	}
 	if size%int64(pageSize) != 0 {

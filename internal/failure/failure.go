@@ -4,6 +4,7 @@ package failure
 import (
 	"errors"
 	"fmt"
+	"strings"
 )
 
 // Code is the machine-readable cause of an Error.
@@ -56,9 +57,22 @@ func NewMissing(key string) *Error {
 
 // NewCorrupt reports that the object at key failed validation with cause.
 func NewCorrupt(key string, cause error) *Error {
-	err := Errorf(ObjectCorrupt, "object %s is corrupt: %w", key, cause)
-	err.Key = key
-	return err
+	return Errorf(ObjectCorrupt, "object %s is corrupt: %w", key, cause).WithKey(key)
+}
+
+// WithKey returns a copy of e that names the object at key.
+func (e *Error) WithKey(key string) *Error {
+	keyed := *e
+	keyed.Key = key
+	return &keyed
+}
+
+// ReplaceKey returns message with key replaced by bucketKey, unless it already contains bucketKey.
+func ReplaceKey(message, key, bucketKey string) string {
+	if strings.Contains(message, bucketKey) {
+		return message
+	}
+	return strings.ReplaceAll(message, key, bucketKey)
 }
 
 func (e *Error) Error() string { return e.Message }

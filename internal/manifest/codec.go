@@ -2,22 +2,15 @@ package manifest
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 
 	"bilberry.dev/bilberry/internal/chain"
 )
 
-// The magic numbers of a manifest, an archive and a name binding.
-const (
-	Magic        = "BBMF"
-	ArchiveMagic = "BBMA"
-	BindingMagic = "BBNM"
-)
-
-const (
-	formatVersion = 1
-	headerSize    = len(Magic) + 1
+var (
+	manifestFormat = chain.Format{Name: "manifest", Magic: "BBMF", Version: 1}
+	archiveFormat  = chain.Format{Name: "manifest archive", Magic: "BBMA", Version: 1}
+	bindingFormat  = chain.Format{Name: "name binding", Magic: "BBNM", Version: 1}
 )
 
 // Binding maps a name to its newest tenant.
@@ -31,13 +24,13 @@ func Encode(m *Manifest) ([]byte, error) {
 	if err := m.Validate(); err != nil {
 		return nil, err
 	}
-	return encodeEnvelope(Magic, m), nil
+	return encodeEnvelope(manifestFormat, m), nil
 }
 
 // Decode parses and validates the output of Encode.
 func Decode(data []byte) (*Manifest, error) {
 	m := new(Manifest)
-	if err := decodeEnvelope(Magic, data, m); err != nil {
+	if err := decodeEnvelope(manifestFormat, data, m); err != nil {
 		return nil, err
 	}
 	if err := m.Validate(); err != nil {
@@ -51,13 +44,13 @@ func EncodeArchive(generations []Generation) ([]byte, error) {
 	if err := validateGenerations(generations); err != nil {
 		return nil, err
 	}
-	return encodeEnvelope(ArchiveMagic, generations), nil
+	return encodeEnvelope(archiveFormat, generations), nil
 }
 
 // DecodeArchive parses and validates the output of EncodeArchive.
 func DecodeArchive(data []byte) ([]Generation, error) {
 	var generations []Generation
-	if err := decodeEnvelope(ArchiveMagic, data, &generations); err != nil {
+	if err := decodeEnvelope(archiveFormat, data, &generations); err != nil {
 		return nil, err
 	}
 	if err := validateGenerations(generations); err != nil {
@@ -67,12 +60,12 @@ func DecodeArchive(data []byte) ([]Generation, error) {
 }
 
 // EncodeBinding returns the stored form of binding.
-func EncodeBinding(binding Binding) []byte { return encodeEnvelope(BindingMagic, binding) }
+func EncodeBinding(binding Binding) []byte { return encodeEnvelope(bindingFormat, binding) }
 
 // DecodeBinding parses the output of EncodeBinding.
 func DecodeBinding(data []byte) (Binding, error) {
 	var binding Binding
-	err := decodeEnvelope(BindingMagic, data, &binding)
+	err := decodeEnvelope(bindingFormat, data, &binding)
 	return binding, err
 }
 
@@ -94,23 +87,14 @@ func mustMarshal(value any) []byte {
 	return body
 }
 
-func encodeEnvelope(magic string, value any) []byte {
-	data := append([]byte(magic), formatVersion)
-	data = append(data, mustMarshal(value)...)
-	return chain.HashBytes(data).Append(data)
+func encodeEnvelope(format chain.Format, value any) []byte {
+	return chain.AppendChecksum(append(format.EncodeHeader(), mustMarshal(value)...))
 }
 
-func decodeEnvelope(magic string, data []byte, value any) error {
-	bodyEnd := len(data) - chain.ChecksumSize
-	switch {
-	case bodyEnd < headerSize:
-		return chain.ErrMalformed
-	case string(data[:len(magic)]) != magic:
-		return fmt.Errorf("magic number is %q, expected %q", data[:len(magic)], magic)
-	case chain.DecodeChecksum(data[bodyEnd:]) != chain.HashBytes(data[:bodyEnd]):
-		return errors.New("checksum mismatch")
-	case data[len(magic)] != formatVersion:
-		return fmt.Errorf("format version is %d, expected %d", data[len(magic)], formatVersion)
+func decodeEnvelope(format chain.Format, data []byte, value any) error {
+	body, err := format.DecodeEnvelope(data)
+	if err != nil {
+		return err
 	}
-	return json.Unmarshal(data[headerSize:bodyEnd], value)
+	return json.Unmarshal(body, value)
 }

@@ -42,10 +42,8 @@ type LostRange struct {
 
 // Err returns the object error that a restore of the range reports.
 func (r LostRange) Err() error {
-	err := failure.Errorf(r.Code, "txids %d to %d of generation %s are lost: %s: %s",
-		r.FromTxid, r.ToTxid, r.Generation, r.Code, r.Key)
-	err.Key = r.Key
-	return err
+	return failure.Errorf(r.Code, "txids %d to %d of generation %s are lost: %s: %s",
+		r.FromTxid, r.ToTxid, r.Generation, r.Code, r.Key).WithKey(r.Key)
 }
 
 // FindLostRange returns the lost range that contains txid.

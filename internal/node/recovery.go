@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/objectstore"
 	"bilberry.dev/bilberry/internal/pack"
+	"bilberry.dev/bilberry/internal/register"
 	"bilberry.dev/bilberry/internal/stream"
 )
 
@@ -99,11 +100,11 @@ func (n *node) openNextEpoch(ctx context.Context) (*stream.Writer, error) {
 
 // checkStreamIsUnused keeps a stream whose index was destroyed from starting again without its history.
 func (n *node) checkStreamIsUnused(ctx context.Context, id chain.StreamID) error {
-	for object, err := range n.store.List(ctx, id.KeyPrefix()+"packs/", "") {
+	for object, err := range n.store.List(ctx, pack.KeyPrefix(id), "") {
 		if err != nil {
 			return err
 		}
-		return fmt.Errorf("pack %s exists, but %w", object.Key, failure.NewMissing(id.KeyPrefix()+"index.0"))
+		return fmt.Errorf("pack %s exists, but %w", object.Key, failure.NewMissing(register.CopyKeys(pack.IndexKey(id))[0]))
 	}
 	return nil
 }

@@ -75,14 +75,14 @@ func DecodeEntry(payload []byte, entry *Entry) error {
 	*entry = Entry{Record: chain.Record{Patches: entry.Record.Patches[:0]}}
 	kind := decoder.ReadUvarint()
 	entry.Kind = Kind(kind)
-	copy(entry.Tenant[:], decoder.ReadBytes(len(entry.Tenant)))
+	entry.Tenant = decoder.ReadTenantID()
 	switch kind {
 	case uint64(KindRecord):
 		decodeRecord(decoder, &entry.Record)
 	case uint64(KindAttach), uint64(KindDetach):
 		entry.OwnershipEpoch = decoder.ReadUvarint()
 		entry.Head = decoder.ReadPosition()
-		entry.ClosedTime = chain.Time(decoder.ReadUvarint())
+		entry.ClosedTime = decoder.ReadTime()
 	default:
 		decoder.Fail()
 	}

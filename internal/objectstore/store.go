@@ -63,7 +63,7 @@ type Store interface {
 	// List yields the keys under prefix that sort after startAfter, in order.
 	// The result may be stale or incomplete.
 	List(ctx context.Context, prefix, startAfter string) iter.Seq2[ObjectInfo, error]
-	// Delete removes keys. An absent key is not an error.
+	// Delete removes any number of keys. An absent key is not an error.
 	Delete(ctx context.Context, keys ...string) error
 	// BucketKey returns key relative to the bucket, the form that users see.
 	BucketKey(key string) string

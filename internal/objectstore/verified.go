@@ -3,7 +3,6 @@ package objectstore
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/failure"
@@ -19,15 +18,7 @@ const (
 // GetVerified returns the content that ref identifies. A damaged object gives
 // failure.ObjectMissing or failure.ObjectCorrupt.
 func GetVerified(ctx context.Context, store Store, ref chain.ObjectRef) ([]byte, error) {
-	object, err := GetValidated(ctx, store, ref.Key, func(data []byte) error {
-		if int64(len(data)) != ref.Size {
-			return fmt.Errorf("size is %d bytes, expected %d", len(data), ref.Size)
-		}
-		if checksum := chain.HashBytes(data); checksum != ref.Checksum {
-			return fmt.Errorf("checksum is %s, expected %s", checksum, ref.Checksum)
-		}
-		return nil
-	})
+	object, err := GetValidated(ctx, store, ref.Key, ref.CheckContent)
 	if err != nil {
 		return nil, err
 	}
@@ -77,8 +68,6 @@ func readUntilValid(key string, validate func([]byte) error, read func() ([]byte
 			return failure.NewCorrupt(key, validationErr)
 		}
 	}
-	err := failure.Errorf(failure.Unavailable, "object %s was corrupted in transit in %d consecutive reads: %s",
-		key, maxValidatedReadCount, validationErr.Error())
-	err.Key = key
-	return err
+	return failure.Errorf(failure.Unavailable, "object %s was corrupted in transit in %d consecutive reads: %s",
+		key, maxValidatedReadCount, validationErr.Error()).WithKey(key)
 }

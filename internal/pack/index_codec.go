@@ -1,14 +1,14 @@
 package pack
 
 import (
-	"errors"
 	"fmt"
 
 	"bilberry.dev/bilberry/internal/chain"
 )
 
+var indexFormat = chain.Format{Name: "stream index", Magic: "BBIX", Version: 1}
+
 const (
-	indexMagic        = "BBIX"
 	minPieceSize      = 4
 	minAttachmentSize = chain.ChecksumSize
 )
@@ -25,9 +25,9 @@ const (
 
 // Encode returns the stored form of the index.
 func (x *Index) Encode() []byte {
-	buffer := appendUvarints(appendHeader(nil, indexMagic), uint64(x.State), x.Epoch, x.WriterID)
-	buffer = appendList(buffer, x.Replicas, appendString)
-	buffer = appendProgress(appendUvarints(buffer, x.Mark), &x.Progress)
+	buffer := chain.AppendUvarints(indexFormat.EncodeHeader(), uint64(x.State), x.Epoch, x.WriterID)
+	buffer = appendList(buffer, x.Replicas, chain.AppendString)
+	buffer = appendProgress(chain.AppendUvarints(buffer, x.Mark), &x.Progress)
 	ends := pieceEnds{}
 	buffer = appendList(buffer, SortTenants(x.Tenants), func(buffer []byte, id chain.TenantID) []byte {
 		buffer = appendList(append(buffer, id[:]...), x.Tenants[id].Former, ends.appendAttachment)
@@ -35,31 +35,28 @@ func (x *Index) Encode() []byte {
 	})
 	buffer = appendList(buffer, x.Seals, appendID)
 	buffer = appendList(buffer, x.Runs, appendRun)
-	return chain.HashBytes(buffer).Append(buffer)
+	return chain.AppendChecksum(buffer)
 }
 
 // DecodeIndex validates and decodes what Index.Encode returned.
 func DecodeIndex(encoded []byte) (Index, error) {
-	checksumOffset := len(encoded) - chain.ChecksumSize
-	if checksumOffset < headerSize || chain.HashBytes(encoded[:checksumOffset]) != chain.DecodeChecksum(encoded[checksumOffset:]) {
-		return Index{}, errors.New("stream index is truncated or its checksum does not match")
-	}
-	if err := checkHeader(encoded, indexMagic); err != nil {
+	body, err := indexFormat.DecodeEnvelope(encoded)
+	if err != nil {
 		return Index{}, err
 	}
-	decoder := chain.NewDecoder(encoded[headerSize:checksumOffset])
+	decoder := chain.NewDecoder(body)
 	index := Index{
 		State:    State(readBounded(decoder, uint64(StateOpen), uint64(StateAbandoned))),
 		Epoch:    decoder.ReadUvarint(),
 		WriterID: decoder.ReadUvarint(),
-		Replicas: readList(decoder, 1, readString),
+		Replicas: readList(decoder, 1, (*chain.Decoder).ReadString),
 		Mark:     decoder.ReadUvarint(),
 		Progress: readProgress(decoder),
-		Tenants:  readMap(decoder, tenantIDSize+minAttachmentSize, readTenantID, pieceEnds{}.readTenant),
+		Tenants:  readMap(decoder, tenantIDSize+minAttachmentSize, (*chain.Decoder).ReadTenantID, pieceEnds{}.readTenant),
 		Seals:    readList(decoder, 2, readID),
 		Runs:     readList(decoder, 4, readRun),
 	}
-	if decoder.Len() != 0 || decoder.Err() != nil {
+	if !decoder.IsComplete() {
 		return Index{}, fmt.Errorf("stream index of %d bytes: %w", len(encoded), chain.ErrMalformed)
 	}
 	index.ShippedOffset = index.computeShippedOffset()
@@ -67,12 +64,12 @@ func DecodeIndex(encoded []byte) (Index, error) {
 }
 
 func appendRun(buffer []byte, run Run) []byte {
-	return appendUvarints(buffer, run.Epoch, run.First, run.Last-run.First, uint64(run.ReleasedAt))
+	return chain.AppendUvarints(buffer, run.Epoch, run.First, run.Last-run.First, uint64(run.ReleasedAt))
 }
 
 func readRun(decoder *chain.Decoder) Run {
 	run := Run{Epoch: decoder.ReadUvarint(), First: decoder.ReadUvarint()}
-	run.Last, run.ReleasedAt = run.First+uint64(decoder.ReadUvarint32()), readTime(decoder)
+	run.Last, run.ReleasedAt = run.First+uint64(decoder.ReadUvarint32()), decoder.ReadTime()
 	return run
 }
 
@@ -93,8 +90,8 @@ func (e pieceEnds) appendAttachment(buffer []byte, attachment Attachment) []byte
 	if len(attachment.Pieces) > 0 {
 		previous.LastTxid = attachment.Pieces[0].FirstTxid - 1
 	}
-	buffer = chain.AppendPosition(appendUvarints(buffer, attachment.OwnershipEpoch, attached), attachment.Head)
-	buffer = appendUvarints(buffer, uint64(attachment.DetachedTime), uint64(attachment.Head.Txid-previous.LastTxid))
+	buffer = chain.AppendPosition(chain.AppendUvarints(buffer, attachment.OwnershipEpoch, attached), attachment.Head)
+	buffer = chain.AppendUvarints(buffer, uint64(attachment.DetachedTime), uint64(attachment.Head.Txid-previous.LastTxid))
 	return appendList(buffer, attachment.Pieces, func(buffer []byte, piece Piece) []byte {
 		buffer = e.appendPiece(buffer, previous, piece)
 		previous = piece
@@ -107,7 +104,7 @@ func (e pieceEnds) readAttachment(decoder *chain.Decoder) Attachment {
 		OwnershipEpoch: decoder.ReadUvarint(),
 		Attached:       readBounded(decoder, 0, 1) == 1,
 		Head:           decoder.ReadPosition(),
-		DetachedTime:   readTime(decoder),
+		DetachedTime:   decoder.ReadTime(),
 	}
 	headTxid := attachment.Head.Txid
 	previous := Piece{LastTxid: headTxid - chain.Txid(readBounded(decoder, 0, uint64(headTxid)))}
@@ -123,27 +120,27 @@ func (e pieceEnds) readAttachment(decoder *chain.Decoder) Attachment {
 }
 
 func (e pieceEnds) appendPiece(buffer []byte, previous, piece Piece) []byte {
-	buffer = appendUvarints(buffer, uint64(piece.LastTxid-previous.LastTxid), uint64(piece.LastTime-previous.LastTime))
+	buffer = chain.AppendUvarints(buffer, uint64(piece.LastTxid-previous.LastTxid), uint64(piece.LastTime-previous.LastTime))
 	sequenceDelta := piece.Pack.Sequence - previous.Pack.Sequence
 	switch {
 	case piece.Segment != nil:
 		return appendSegment(append(buffer, pieceSegment), piece.Segment)
 	case piece.Pack.Epoch != previous.Pack.Epoch || piece.Pack.Sequence < previous.Pack.Sequence:
-		buffer = appendUvarints(buffer, piece.Pack.Sequence*pieceFormCount+pieceWithEpoch, piece.Pack.Epoch, uint64(piece.Offset))
+		buffer = chain.AppendUvarints(buffer, piece.Pack.Sequence*pieceFormCount+pieceWithEpoch, piece.Pack.Epoch, uint64(piece.Offset))
 	case piece.Offset != e[piece.Pack]:
-		buffer = appendUvarints(buffer, sequenceDelta*pieceFormCount+pieceWithOffset, uint64(piece.Offset))
+		buffer = chain.AppendUvarints(buffer, sequenceDelta*pieceFormCount+pieceWithOffset, uint64(piece.Offset))
 	default:
-		buffer = appendUvarints(buffer, sequenceDelta*pieceFormCount+pieceAdjacent)
+		buffer = chain.AppendUvarints(buffer, sequenceDelta*pieceFormCount+pieceAdjacent)
 	}
 	e[piece.Pack] = piece.Offset + piece.Length
-	return appendUvarints(buffer, uint64(piece.Length))
+	return chain.AppendUvarints(buffer, uint64(piece.Length))
 }
 
 func (e pieceEnds) readPiece(decoder *chain.Decoder, previous Piece, headTxid chain.Txid) Piece {
 	piece := Piece{
 		FirstTxid: previous.LastTxid + 1,
 		LastTxid:  previous.LastTxid + chain.Txid(readBounded(decoder, 1, uint64(headTxid-previous.LastTxid))),
-		LastTime:  previous.LastTime + readTime(decoder),
+		LastTime:  previous.LastTime + decoder.ReadTime(),
 	}
 	tag := decoder.ReadUvarint()
 	form, sequence := tag%pieceFormCount, tag/pieceFormCount

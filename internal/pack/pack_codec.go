@@ -9,8 +9,9 @@ import (
 	"bilberry.dev/bilberry/internal/chain"
 )
 
+var packFormat = chain.Format{Name: "pack", Magic: "BBPK", Version: 1}
+
 const (
-	packMagic = "BBPK"
 	// footerSize covers the data checksum, the directory length and the directory checksum.
 	footerSize = chain.ChecksumSize + 4 + chain.ChecksumSize
 	// minEventSize is the tenant id and the head's checksum.
@@ -23,14 +24,14 @@ var ErrDataChecksum = errors.New("pack data checksum does not match")
 // NewBody returns the start of a pack. The caller appends inline segments,
 // records their byte ranges in events, and passes the result to Pack.Encode.
 func NewBody() []byte {
-	return appendHeader(nil, packMagic)
+	return packFormat.EncodeHeader()
 }
 
 // Encode appends the directory and the footer to body, which NewBody started.
 func (p *Pack) Encode(body []byte) []byte {
-	directoryOffset, dataChecksum := len(body), chain.HashBytes(body[headerSize:])
-	buffer := appendString(body, p.Stream.Node)
-	buffer = appendUvarints(buffer, p.Stream.Number, p.Epoch, p.Sequence, p.ConfirmedSequence)
+	directoryOffset, dataChecksum := len(body), chain.HashBytes(body[chain.FormatHeaderSize:])
+	buffer := chain.AppendString(body, p.Stream.Node)
+	buffer = chain.AppendUvarints(buffer, p.Stream.Number, p.Epoch, p.Sequence, p.ConfirmedSequence)
 	buffer = appendProgress(buffer, &p.Progress)
 	buffer = appendList(buffer, p.Events, appendEvent)
 	if p.SealedIndex != nil {
@@ -42,30 +43,30 @@ func (p *Pack) Encode(body []byte) []byte {
 }
 
 func hashDirectory(content []byte, directoryOffset int) chain.Checksum {
-	return chain.HashBytes(slices.Concat(content[:headerSize], content[directoryOffset:]))
+	return chain.HashBytes(slices.Concat(content[:chain.FormatHeaderSize], content[directoryOffset:]))
 }
 
 // Decode validates a whole pack or seal and returns its directory, which does
 // not alias encoded. With ErrDataChecksum it returns the directory too.
 func Decode(encoded []byte) (*Pack, error) {
 	footerOffset := len(encoded) - footerSize
-	if footerOffset < headerSize {
+	if footerOffset < chain.FormatHeaderSize {
 		return nil, fmt.Errorf("pack of %d bytes: %w", len(encoded), chain.ErrMalformed)
 	}
 	checksumOffset := len(encoded) - chain.ChecksumSize
 	directoryOffset := footerOffset - int(binary.LittleEndian.Uint32(encoded[footerOffset+chain.ChecksumSize:]))
-	if directoryOffset < headerSize ||
+	if directoryOffset < chain.FormatHeaderSize ||
 		hashDirectory(encoded[:checksumOffset], directoryOffset) != chain.DecodeChecksum(encoded[checksumOffset:]) {
 		return nil, fmt.Errorf("pack of %d bytes is truncated or its directory checksum does not match", len(encoded))
 	}
-	if err := checkHeader(encoded, packMagic); err != nil {
+	if err := packFormat.CheckHeader(encoded); err != nil {
 		return nil, err
 	}
 	directory, err := decodeDirectory(encoded[directoryOffset:footerOffset], int64(directoryOffset))
 	if err != nil {
 		return nil, fmt.Errorf("pack directory: %w", err)
 	}
-	if chain.HashBytes(encoded[headerSize:directoryOffset]) != chain.DecodeChecksum(encoded[footerOffset:]) {
+	if chain.HashBytes(encoded[chain.FormatHeaderSize:directoryOffset]) != chain.DecodeChecksum(encoded[footerOffset:]) {
 		return directory, ErrDataChecksum
 	}
 	return directory, nil
@@ -74,7 +75,7 @@ func Decode(encoded []byte) (*Pack, error) {
 func decodeDirectory(encoded []byte, dataEnd int64) (*Pack, error) {
 	decoder := chain.NewDecoder(encoded)
 	directory := &Pack{
-		Stream:            chain.StreamID{Node: readString(decoder), Number: decoder.ReadUvarint()},
+		Stream:            chain.StreamID{Node: decoder.ReadString(), Number: decoder.ReadUvarint()},
 		ID:                readID(decoder),
 		ConfirmedSequence: decoder.ReadUvarint(),
 		Progress:          readProgress(decoder),
@@ -94,17 +95,17 @@ func decodeDirectory(encoded []byte, dataEnd int64) (*Pack, error) {
 
 func appendEvent(buffer []byte, event Event) []byte {
 	buffer = append(append(buffer, byte(event.Kind)), event.Tenant[:]...)
-	buffer = chain.AppendPosition(appendUvarints(buffer, event.OwnershipEpoch), event.Head)
+	buffer = chain.AppendPosition(chain.AppendUvarints(buffer, event.OwnershipEpoch), event.Head)
 	switch event.Kind {
 	case EventAttach:
 	case EventDetach:
-		buffer = appendUvarints(buffer, uint64(event.ClosedTime))
+		buffer = chain.AppendUvarints(buffer, uint64(event.ClosedTime))
 	case EventPiece:
-		buffer = appendUvarints(buffer, uint64(event.Head.Txid-event.FirstTxid), uint64(event.Length))
+		buffer = chain.AppendUvarints(buffer, uint64(event.Head.Txid-event.FirstTxid), uint64(event.Length))
 		if event.Segment != nil {
 			return appendSegment(buffer, event.Segment)
 		}
-		buffer = appendUvarints(buffer, uint64(event.Offset))
+		buffer = chain.AppendUvarints(buffer, uint64(event.Offset))
 	}
 	return buffer
 }
@@ -112,14 +113,14 @@ func appendEvent(buffer []byte, event Event) []byte {
 func readEvent(decoder *chain.Decoder) Event {
 	event := Event{
 		Kind:           EventKind(readBounded(decoder, uint64(EventPiece), uint64(EventDetach))),
-		Tenant:         readTenantID(decoder),
+		Tenant:         decoder.ReadTenantID(),
 		OwnershipEpoch: decoder.ReadUvarint(),
 		Head:           decoder.ReadPosition(),
 	}
 	switch event.Kind {
 	case EventAttach:
 	case EventDetach:
-		event.ClosedTime = readTime(decoder)
+		event.ClosedTime = decoder.ReadTime()
 	case EventPiece:
 		event.FirstTxid = event.Head.Txid - chain.Txid(readBounded(decoder, 0, uint64(event.Head.Txid)))
 		if event.Length = int64(decoder.ReadUvarint32()); event.Length == 0 {

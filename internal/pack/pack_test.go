@@ -33,7 +33,7 @@ func newSamplePack() *Pack {
 		},
 		Events: []Event{
 			{Kind: EventAttach, Tenant: tenantA, OwnershipEpoch: 1, Head: newPosition(4)},
-			{Kind: EventPiece, Tenant: tenantA, OwnershipEpoch: 1, Head: newPosition(7), FirstTxid: 5, Location: Location{Offset: headerSize, Length: 4}},
+			{Kind: EventPiece, Tenant: tenantA, OwnershipEpoch: 1, Head: newPosition(7), FirstTxid: 5, Location: Location{Offset: chain.FormatHeaderSize, Length: 4}},
 			{Kind: EventDetach, Tenant: tenantB, OwnershipEpoch: 2, Head: newPosition(1), ClosedTime: 60},
 		},
 	}
@@ -44,8 +44,8 @@ func newSampleSeal() *Pack {
 	index := newSampleIndex()
 	ref := &segment.Ref{FirstTxid: 9, Last: newPosition(9), Objects: []chain.ObjectRef{{Key: "key", Size: 100}}}
 	seal := &Pack{Stream: testStream, ID: ID{Epoch: 1, Sequence: 2}, ConfirmedSequence: 1, SealedIndex: &index, Events: []Event{
-		{Kind: EventPiece, Tenant: tenantA, OwnershipEpoch: 1, Head: newPosition(8), FirstTxid: 8, Location: Location{Offset: headerSize, Length: 2}},
-		{Kind: EventPiece, Tenant: tenantA, OwnershipEpoch: 1, Head: newPosition(9), FirstTxid: 9, Location: Location{Offset: headerSize + 2, Length: 2}},
+		{Kind: EventPiece, Tenant: tenantA, OwnershipEpoch: 1, Head: newPosition(8), FirstTxid: 8, Location: Location{Offset: chain.FormatHeaderSize, Length: 2}},
+		{Kind: EventPiece, Tenant: tenantA, OwnershipEpoch: 1, Head: newPosition(9), FirstTxid: 9, Location: Location{Offset: chain.FormatHeaderSize + 2, Length: 2}},
 		{Kind: EventPiece, Tenant: tenantA, OwnershipEpoch: 1, Head: newPosition(10), FirstTxid: 10, Location: Location{Segment: ref}},
 		{Kind: EventAttach, Tenant: tenantA, OwnershipEpoch: 3, Head: newPosition(20)},
 	}}
@@ -86,7 +86,7 @@ func TestEveryTruncationAndBitFlipIsDetected(t *testing.T) {
 			flipped := slices.Clone(encoded)
 			flipped[offset] ^= 1 << (offset % 8)
 			require.Error(t, decode(flipped))
-			require.NotErrorIs(t, decode(flipped), ErrUnsupportedVersion)
+			require.NotErrorIs(t, decode(flipped), chain.ErrUnsupportedVersion)
 		}
 	}
 	checkDetection(encodeSample(seal), func(encoded []byte) error { _, err := Decode(encoded); return err })
@@ -119,7 +119,7 @@ func TestIndexIsCompact(t *testing.T) {
 		index.OpenEpoch(1, nil)
 		random := rand.New(rand.NewPCG(1, 1))
 		for count := range packCount + 1 {
-			directory, offset := &Pack{ID: ID{Epoch: 1, Sequence: uint64(count + 1)}}, int64(headerSize)
+			directory, offset := &Pack{ID: ID{Epoch: 1, Sequence: uint64(count + 1)}}, int64(chain.FormatHeaderSize)
 			for number := range tenantCount {
 				event := Event{Kind: EventAttach, Tenant: chain.TenantID{byte(number >> 8), byte(number)}, OwnershipEpoch: 1, Head: newPosition(100_000)}
 				event.Head.Time = 1.8e18 + chain.Time(count*250e6+random.IntN(250e6))
@@ -153,11 +153,11 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, content []byte, dataLength uint8) {
 		_, _ = Decode(content)
-		directoryOffset := headerSize + int(dataLength)
+		directoryOffset := chain.FormatHeaderSize + int(dataLength)
 		if directoryOffset > len(content) {
 			return
 		}
-		encoded := chain.HashBytes(content[headerSize:directoryOffset]).Append(slices.Clone(content))
+		encoded := chain.HashBytes(content[chain.FormatHeaderSize:directoryOffset]).Append(slices.Clone(content))
 		encoded = binary.LittleEndian.AppendUint32(encoded, uint32(len(content)-directoryOffset))
 		if decoded, err := Decode(hashDirectory(encoded, directoryOffset).Append(encoded)); err == nil {
 			_, err := Decode(decoded.Encode(slices.Clone(content[:directoryOffset])))

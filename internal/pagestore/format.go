@@ -1,23 +1,22 @@
 package pagestore
 
 import (
-	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"bilberry.dev/bilberry/internal/chain"
 )
 
 // docs/format/page-store.md describes these formats.
-const (
-	headerMagic   = "BBPH"
-	journalMagic  = "BBPJ"
-	snapshotMagic = "BBPV"
-	formatVersion = 1
-
-	// headerSize is one disk sector, so power loss cannot tear the header.
-	headerSize = 512
+var (
+	headerFormat   = chain.Format{Name: "page store", Magic: "BBPH", Version: 1}
+	journalFormat  = chain.Format{Name: "checkpoint journal", Magic: "BBPJ", Version: 1}
+	snapshotFormat = chain.Format{Name: "snapshot view", Magic: "BBPV", Version: 1}
 )
+
+// headerSize is one disk sector, so power loss cannot tear the header.
+const headerSize = 512
 
 // header states what the database file holds.
 type header struct {
@@ -29,32 +28,24 @@ type header struct {
 	journalSum  chain.Checksum
 }
 
-func encodePrefix(magic string) []byte { return append([]byte(magic), formatVersion) }
-
-func appendChecksum(data []byte) []byte { return chain.HashBytes(data).Append(data) }
-
-// openEnvelope checks the magic number, trailing checksum and version of data,
-// and returns a decoder of the bytes between them.
-func openEnvelope(magic string, data []byte) (*chain.Decoder, error) {
-	end := len(data) - chain.ChecksumSize
-	if end <= len(magic) || !bytes.HasPrefix(data, []byte(magic)) || chain.HashBytes(data[:end]) != chain.DecodeChecksum(data[end:]) {
-		return nil, fmt.Errorf("%w: wrong magic number or checksum", ErrDamaged)
+// openEnvelope returns a decoder of the body of data. Any error but an unsupported version is ErrDamaged.
+func openEnvelope(format chain.Format, data []byte) (*chain.Decoder, error) {
+	body, err := format.DecodeEnvelope(data)
+	if err != nil && !errors.Is(err, chain.ErrUnsupportedVersion) {
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	if version := data[len(magic)]; version != formatVersion {
-		return nil, fmt.Errorf("unsupported page store format version %d, expected %d", version, formatVersion)
-	}
-	return chain.NewDecoder(data[len(magic)+1 : end]), nil
+	return chain.NewDecoder(body), err
 }
 
 func encodeHeader(value header) []byte {
-	data := binary.AppendUvarint(encodePrefix(headerMagic), uint64(value.pageSize))
+	data := binary.AppendUvarint(headerFormat.EncodeHeader(), uint64(value.pageSize))
 	data = chain.AppendPosition(data, value.position)
 	data = value.journalSum.Append(binary.AppendUvarint(data, uint64(value.journalSize)))
-	return appendChecksum(append(data, make([]byte, headerSize-chain.ChecksumSize-len(data))...))
+	return chain.AppendChecksum(append(data, make([]byte, headerSize-chain.ChecksumSize-len(data))...))
 }
 
 func decodeHeader(data []byte) (header, error) {
-	decoder, err := openEnvelope(headerMagic, data)
+	decoder, err := openEnvelope(headerFormat, data)
 	if err != nil {
 		return header{}, err
 	}
@@ -100,17 +91,13 @@ type snapshotState struct {
 }
 
 func encodeSnapshotState(value snapshotState) []byte {
-	data := chain.AppendPosition(encodePrefix(snapshotMagic), value.position)
-	data = binary.AppendUvarint(data, uint64(value.coveredTxid))
-	data = binary.AppendUvarint(data, uint64(len(value.undoPages)))
-	for _, word := range value.undoPages {
-		data = binary.AppendUvarint(data, word)
-	}
-	return appendChecksum(data)
+	data := chain.AppendPosition(snapshotFormat.EncodeHeader(), value.position)
+	data = chain.AppendUvarints(data, uint64(value.coveredTxid), uint64(len(value.undoPages)))
+	return chain.AppendChecksum(chain.AppendUvarints(data, value.undoPages...))
 }
 
 func decodeSnapshotState(data []byte) (snapshotState, error) {
-	decoder, err := openEnvelope(snapshotMagic, data)
+	decoder, err := openEnvelope(snapshotFormat, data)
 	if err != nil {
 		return snapshotState{}, err
 	}
@@ -119,7 +106,7 @@ func decodeSnapshotState(data []byte) (snapshotState, error) {
 	for index := range value.undoPages {
 		value.undoPages[index] = decoder.ReadUvarint()
 	}
-	if decoder.Err() != nil || decoder.Len() > 0 {
+	if !decoder.IsComplete() {
 		return snapshotState{}, fmt.Errorf("%w: %w", ErrDamaged, chain.ErrMalformed)
 	}
 	return value, nil

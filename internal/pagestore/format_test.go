@@ -37,8 +37,8 @@ func removeChecksum(data []byte) []byte { return data[:len(data)-chain.ChecksumS
 
 func TestLaterFormatVersionIsNotMistakenForDamage(t *testing.T) {
 	data := removeChecksum(encodeHeader(sampleHeader))
-	data[len(headerMagic)]++
-	_, err := decodeHeader(appendChecksum(data))
+	data[len(headerFormat.Magic)]++
+	_, err := decodeHeader(chain.AppendChecksum(data))
 	require.ErrorContains(t, err, "unsupported page store format version 2")
 	require.NotErrorIs(t, err, ErrDamaged)
 }
@@ -47,7 +47,7 @@ func TestLaterFormatVersionIsNotMistakenForDamage(t *testing.T) {
 func fuzzRoundTrip[T any](f *testing.F, sample T, encode func(T) []byte, decode func([]byte) (T, error)) {
 	f.Add(removeChecksum(encode(sample)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, input := range [][]byte{data, appendChecksum(bytes.Clone(data))} {
+		for _, input := range [][]byte{data, chain.AppendChecksum(bytes.Clone(data))} {
 			if value, err := decode(input); err == nil {
 				decoded, err := decode(encode(value))
 				require.NoError(t, err)

@@ -2,7 +2,6 @@ package pagestore
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -108,15 +107,11 @@ func openSourceFile(files fileSystem, path string) (*sourceFile, error) {
 }
 
 func (f *sourceFile) readGeometry() error {
-	const pageSizeOffset = 16
-	field := make([]byte, 2)
-	if _, err := f.ReadAt(field, pageSizeOffset); err != nil {
+	header := make([]byte, chain.PageSizeFieldEnd)
+	if _, err := f.ReadAt(header, 0); err != nil {
 		return fmt.Errorf("read the SQLite header: %w", err)
 	}
-	if f.pageSize = int(binary.BigEndian.Uint16(field)); f.pageSize == 1 {
-		f.pageSize = 65536
-	}
-	if !chain.IsValidPageSize(f.pageSize) {
+	if f.pageSize = chain.DecodePageSize(header); !chain.IsValidPageSize(f.pageSize) {
 		return fmt.Errorf("the SQLite header has invalid page size %d", f.pageSize)
 	}
 	size, err := f.Size()

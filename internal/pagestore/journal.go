@@ -23,7 +23,7 @@ func writeJournal(ctx context.Context, location directory, plan *checkpoint) err
 	defer journal.Close()
 
 	var pacer writebackPacer
-	buffer := encodePrefix(journalMagic)
+	buffer := journalFormat.EncodeHeader()
 	flushBuffer := func() error {
 		byteCount, err := journal.WriteAt(buffer, plan.header.journalSize)
 		if err != nil {
@@ -74,7 +74,7 @@ func recoverCheckpoint(location directory, database *pageFile, stored header) er
 // only once it returns nil.
 func readJournal(journal file, stored header, visit func(block) error) error {
 	errMismatch := fmt.Errorf("%w: %s is not the journal of txid %d", ErrDamaged, journal.Name(), stored.position.Txid)
-	expectedPrefix := encodePrefix(journalMagic)
+	expectedPrefix := journalFormat.EncodeHeader()
 	prefix := make([]byte, len(expectedPrefix))
 	if err := readStored(journal, prefix, 0); err != nil {
 		return err

@@ -14,7 +14,7 @@ const (
 	magic         = "BBRG"
 	formatVersion = 1
 	headerSize    = 40
-	checksumSize  = 16
+	checksumSize  = chain.ChecksumSize
 )
 
 var (
@@ -48,7 +48,7 @@ func (r record) encode() []byte {
 	buffer = append(buffer, r.nonce[:]...)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(len(r.data)))
 	buffer = append(buffer, r.data...)
-	return chain.HashBytes(buffer).Append(buffer)
+	return chain.AppendChecksum(buffer)
 }
 
 func decodeRecord(encoded []byte) (record, error) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 
 	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/failure"
@@ -104,9 +103,9 @@ func (e *execution) findWrongMergedSections(ctx context.Context) (found []manife
 // error's Key stays relative to the store's prefix.
 func UseBucketKey(store objectstore.Store, err error) error {
 	coded := failure.From(err)
-	if coded.Key == "" || strings.Contains(coded.Message, store.BucketKey(coded.Key)) {
+	if coded.Key == "" {
 		return err
 	}
-	coded.Message = strings.ReplaceAll(coded.Message, coded.Key, store.BucketKey(coded.Key))
+	coded.Message = failure.ReplaceKey(coded.Message, coded.Key, store.BucketKey(coded.Key))
 	return coded
 }

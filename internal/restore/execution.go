@@ -125,10 +125,8 @@ func (e *execution) producePages(ctx context.Context, write writeFunc) error {
 }
 
 func (e *execution) describeMismatch(cause error) error {
-	err := failure.Errorf(failure.ObjectCorrupt, "generation %s: txids %d to %d, referenced by %s: %w: %w",
-		e.generation.ID, e.generation.Base.Txid, e.target.Txid, e.manifestKey, ErrChecksumMismatch, cause)
-	err.Key = e.manifestKey
-	return err
+	return failure.Errorf(failure.ObjectCorrupt, "generation %s: txids %d to %d, referenced by %s: %w: %w",
+		e.generation.ID, e.generation.Base.Txid, e.target.Txid, e.manifestKey, ErrChecksumMismatch, cause).WithKey(e.manifestKey)
 }
 
 // runWorker produces ranges until none is left. Its first chunk is read during loadPatches.
@@ -181,7 +179,7 @@ func (e *execution) produceRange(ctx context.Context, rangeIndex int, chunk []by
 	if err := e.applyPatches(ctx, rangeIndex, pageRange{firstPage: firstPage, pages: pages}); err != nil {
 		return err
 	}
-	pageSum := snapshot.SumPages(firstPage, pages, e.pageSize)
+	pageSum := chain.SumPages(firstPage, pages, e.pageSize)
 	if err := write(pages, int64(firstPage-1)*int64(e.pageSize)); err != nil {
 		return err
 	}

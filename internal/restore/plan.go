@@ -97,9 +97,7 @@ func (p *planner) planPath(ctx context.Context, v *view, target chain.Txid) (*pl
 
 func describeMissingSnapshot(v *view, target chain.Txid) error {
 	key := getManifestKey(v.manifest.Tenant)
-	err := failure.Errorf(failure.ObjectMissing, "%s references no generation with a snapshot at or before txid %d", key, target)
-	err.Key = key
-	return err
+	return failure.Errorf(failure.ObjectMissing, "%s references no generation with a snapshot at or before txid %d", key, target).WithKey(key)
 }
 
 // prependSteps returns the cheapest undamaged steps from after to through, followed by later.

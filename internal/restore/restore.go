@@ -12,16 +12,13 @@ import (
 	"bilberry.dev/bilberry/internal/parallel"
 )
 
-// Throttle admits one unit of background work.
-type Throttle = parallel.Throttle
-
 // Options configures ToFile and Verify.
 type Options struct {
 	// DryRun resolves the point and lists the objects without reading their pages or writing a file.
 	DryRun bool
 	// Concurrency is the number of snapshot chunks in flight. The default and maximum is 32.
 	Concurrency int
-	Throttle    Throttle
+	Throttle    parallel.Throttle
 	// Budget, if not nil, delays the restore until its memory is available.
 	Budget *Budget
 	// IgnoreRetention accepts a point before the retention horizon while its objects are referenced.

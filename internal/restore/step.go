@@ -169,8 +169,7 @@ func (v *view) describeGap(ctx context.Context, first, last chain.Txid) error {
 		}
 		key = getIndexKey(m.Owner)
 	}
-	err := failure.Errorf(failure.ObjectMissing, "%s references no object for txids %d to %d", key, first, last)
-	err.Key = key
+	err := failure.Errorf(failure.ObjectMissing, "%s references no object for txids %d to %d", key, first, last).WithKey(key)
 	return fmt.Errorf("generation %s: %w", v.findGenerationID(first), err)
 }
 

@@ -75,13 +75,9 @@ func (b *deleteBatch) addObjects(objects []chain.ObjectRef) {
 }
 
 func (b *deleteBatch) flushKeys(ctx context.Context) error {
-	for keys := range slices.Chunk(b.keys, deleteBatchSize) {
-		if err := b.store.Delete(ctx, keys...); err != nil {
-			return err
-		}
-	}
+	keys := b.keys
 	b.keys = nil
-	return nil
+	return b.store.Delete(ctx, keys...)
 }
 
 // ListDataKeys lists the keys of tenant, except its manifest. The result may be incomplete.
@@ -106,7 +102,7 @@ func DeleteListedData(ctx context.Context, store objectstore.Store, tenant chain
 	if err != nil {
 		return err
 	}
-	return (&deleteBatch{store: store, keys: keys}).flushKeys(ctx)
+	return store.Delete(ctx, keys...)
 }
 
 // MayGainReference reports whether a stream writer, a sealer, level-1 compaction
@@ -116,7 +112,7 @@ func MayGainReference(m *manifest.Manifest, compactedTxid chain.Txid, key string
 	if firstTxid, ok := segment.ParseKey(key); ok {
 		return firstTxid > compactedTxid
 	}
-	if name, ok := strings.CutPrefix(key, m.Tenant.KeyPrefix()+"snapshots/"); ok {
+	if name, ok := strings.CutPrefix(key, snapshot.KeyPrefix(m.Tenant)); ok {
 		generationID, _, _ := strings.Cut(name, "/")
 		return m.IsSnapshotPending(generationID)
 	}

@@ -36,9 +36,9 @@ func (e *Entry) includePages(minPage, maxPage uint32) {
 
 // EncodeDirectory returns the directory block for entries, which must not be empty.
 func EncodeDirectory(tenant chain.TenantID, entries []Entry) []byte {
-	raw := appendUvarints(nil, uint64(len(entries)))
+	raw := chain.AppendUvarints(nil, uint64(len(entries)))
 	for _, entry := range entries {
-		raw = appendUvarints(raw, uint64(entry.Size), uint64(entry.FirstTxid), uint64(entry.LastTxid),
+		raw = chain.AppendUvarints(raw, uint64(entry.Size), uint64(entry.FirstTxid), uint64(entry.LastTxid),
 			uint64(entry.LastTime), uint64(entry.MinPage), uint64(entry.MaxPage))
 	}
 	first, last := entries[0].FirstTxid, entries[len(entries)-1].LastTxid
@@ -63,13 +63,13 @@ func DecodeDirectory(tenant chain.TenantID, data []byte, sectionSize int64) ([]E
 			Size:      int64(decoder.ReadUvarint32()),
 			FirstTxid: chain.Txid(decoder.ReadUvarint()),
 			LastTxid:  chain.Txid(decoder.ReadUvarint()),
-			LastTime:  chain.Time(decoder.ReadUvarint()),
+			LastTime:  decoder.ReadTime(),
 			MinPage:   decoder.ReadUvarint32(),
 			MaxPage:   decoder.ReadUvarint32(),
 		}
 		totalSize += entries[index].Size
 	}
-	if len(blocks) != 1 || len(entries) == 0 || !isConsumed(decoder) {
+	if len(blocks) != 1 || len(entries) == 0 || !decoder.IsComplete() {
 		return nil, fmt.Errorf("segment directory: %w", chain.ErrMalformed)
 	}
 	if totalSize != sectionSize {

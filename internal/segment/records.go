@@ -34,7 +34,7 @@ func (b *BlockBuilder) Add(record chain.Record) {
 	if record.Final {
 		flags |= 1
 	}
-	b.fields = appendUvarints(b.fields, flags, uint64(record.Txid-b.entry.LastTxid), uint64(record.PageCount), uint64(len(record.Patches)))
+	b.fields = chain.AppendUvarints(b.fields, flags, uint64(record.Txid-b.entry.LastTxid), uint64(record.PageCount), uint64(len(record.Patches)))
 	if record.Final {
 		b.fields = binary.AppendUvarint(b.fields, uint64(record.Time-b.entry.LastTime))
 		b.checksums = record.Checksum.Append(b.checksums)
@@ -42,7 +42,7 @@ func (b *BlockBuilder) Add(record chain.Record) {
 	}
 	previousPage := uint32(0)
 	for _, patch := range record.Patches {
-		b.fields = appendUvarints(b.fields, uint64(patch.Page-previousPage), uint64(len(patch.Data)))
+		b.fields = chain.AppendUvarints(b.fields, uint64(patch.Page-previousPage), uint64(len(patch.Data)))
 		b.patches = append(b.patches, patch.Data...)
 		b.entry.includePages(patch.Page, patch.Page)
 		previousPage = patch.Page
@@ -68,7 +68,7 @@ func (b *BlockBuilder) Reset() {
 
 // AppendBlock appends the encoded block to dst and returns its directory entry.
 func (b *BlockBuilder) AppendBlock(dst []byte, kind block.Kind, tenant chain.TenantID) ([]byte, Entry) {
-	b.payload = appendUvarints(b.payload[:0], uint64(b.recordCount), uint64(b.patchCount), uint64(len(b.fields)), uint64(len(b.checksums)))
+	b.payload = chain.AppendUvarints(b.payload[:0], uint64(b.recordCount), uint64(b.patchCount), uint64(len(b.fields)), uint64(len(b.checksums)))
 	b.payload = append(append(append(b.payload, b.fields...), b.checksums...), b.patches...)
 	header := block.Header{Kind: kind, Tenant: tenant, First: uint64(b.entry.FirstTxid), Last: uint64(b.entry.LastTxid)}
 	encoded := block.Append(dst, header, b.payload)
@@ -108,7 +108,7 @@ func decodeRecords(raw []byte, txid chain.Txid) (records []chain.Record, ok bool
 			return nil, false
 		}
 		if record.Final {
-			commitTime += chain.Time(fields.ReadUvarint())
+			commitTime += fields.ReadTime()
 			record.Time, record.Checksum = commitTime, checksums.ReadChecksum()
 		}
 		if patchCount > 0 {
@@ -120,14 +120,5 @@ func decodeRecords(raw []byte, txid chain.Txid) (records []chain.Record, ok bool
 			record.Patches[patchIndex] = chain.PagePatch{Page: page, Data: data.ReadBytes(int(fields.ReadUvarint32()))}
 		}
 	}
-	return records, len(patches) == 0 && isConsumed(data) && isConsumed(fields) && isConsumed(checksums)
-}
-
-func isConsumed(decoder *chain.Decoder) bool { return decoder.Err() == nil && decoder.Len() == 0 }
-
-func appendUvarints(dst []byte, values ...uint64) []byte {
-	for _, value := range values {
-		dst = binary.AppendUvarint(dst, value)
-	}
-	return dst
+	return records, len(patches) == 0 && data.IsComplete() && fields.IsComplete() && checksums.IsComplete()
 }

@@ -51,7 +51,7 @@ func (b encodedBlock) addTo(section *segment.Section) {
 
 // encodeBlocks compresses records concurrently. It yields a block only after
 // the restore decoder has returned the same records from it.
-func encodeBlocks(ctx context.Context, tenant chain.TenantID, kind block.Kind, records chain.Records, throttle Throttle) encodedBlocks {
+func encodeBlocks(ctx context.Context, tenant chain.TenantID, kind block.Kind, records chain.Records, throttle parallel.Throttle) encodedBlocks {
 	window := parallel.Window[*pendingBlock]{Capacity: min(maxEncoderCount, runtime.GOMAXPROCS(0))}
 	return parallel.Map(ctx, groupRecords(records), window, func(ctx context.Context, pending *pendingBlock) (encodedBlock, error) {
 		defer pendingBlocks.Put(pending)

@@ -25,7 +25,7 @@ const (
 type ReadOptions struct {
 	// Concurrency is the number of 2 MiB requests in flight. The default is 8.
 	Concurrency int
-	Throttle    Throttle
+	Throttle    parallel.Throttle
 }
 
 // Batch is the records of one block of Span. They stay valid after the iteration.

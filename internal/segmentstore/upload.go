@@ -16,9 +16,6 @@ import (
 // ErrNotEquivalent reports that the output of Upload differed from its input.
 var ErrNotEquivalent = errors.New("encoded segment is not equivalent to its input")
 
-// Throttle admits one unit of background work.
-type Throttle = parallel.Throttle
-
 // UploadOptions configures Upload.
 type UploadOptions struct {
 	Level int
@@ -26,7 +23,7 @@ type UploadOptions struct {
 	PageSize int
 	// Merge adds a merged section if it at least halves the cost of replay.
 	Merge    bool
-	Throttle Throttle
+	Throttle parallel.Throttle
 	// TempDirectory receives the spill file of a large merge. The default is os.TempDir.
 	TempDirectory string
 	// ObjectSize is the size in bytes at which the segment continues in another object. The default

@@ -39,7 +39,7 @@ func (e *chunkEncoder) encodeChunk(ctx context.Context, u *upload, firstPage, pa
 		if err != nil {
 			return nil, checksum, err
 		}
-		checksum = checksum.Add(SumPages(page, e.decoded, pageSize))
+		checksum = checksum.Add(chain.SumPages(page, e.decoded, pageSize))
 		if offset == 0 {
 			e.chunk = slices.Grow(e.chunk, len(e.chunk)*(chunkSize/blockSize))
 		}
@@ -58,27 +58,13 @@ func (e *chunkEncoder) appendBlock(header block.Header, pages []byte) error {
 	return err
 }
 
-// SumPages returns the sum of chain.HashPage over consecutive pages from firstPage.
-func SumPages(firstPage uint32, pages []byte, pageSize int) chain.Checksum {
-	var sum chain.Checksum
-	for offset := 0; offset < len(pages); offset += pageSize {
-		sum = sum.Add(chain.HashPage(firstPage+uint32(offset/pageSize), pages[offset:offset+pageSize]))
-	}
-	return sum
-}
-
 // FetchChunk returns the verified content of chunk, in buffer if it fits.
 func FetchChunk(ctx context.Context, store objectstore.Store, chunk chain.ObjectRef, buffer []byte) ([]byte, error) {
 	if int64(cap(buffer)) < chunk.Size {
 		buffer = make([]byte, chunk.Size+chunk.Size/16)
 	}
 	buffer = buffer[:chunk.Size]
-	return buffer, objectstore.ReadRangeVerified(ctx, store, chunk.Key, 0, buffer, func(data []byte) error {
-		if checksum := chain.HashBytes(data); checksum != chunk.Checksum {
-			return fmt.Errorf("checksum is %s, expected %s", checksum, chunk.Checksum)
-		}
-		return nil
-	})
+	return buffer, objectstore.ReadRangeVerified(ctx, store, chunk.Key, 0, buffer, chunk.CheckContent)
 }
 
 // DecodeChunk fills pages from chunk, which must hold exactly those pages, starting at firstPage.

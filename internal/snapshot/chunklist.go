@@ -64,20 +64,20 @@ func DecodeChunkList(data []byte) ([]chain.ObjectRef, error) {
 	for index := range chunks {
 		chunks[index] = readObjectRef(decoder)
 	}
-	if encoded.Kind != block.ChunkList || decoder.Err() != nil || decoder.Len() != 0 {
+	if encoded.Kind != block.ChunkList || !decoder.IsComplete() {
 		return nil, fmt.Errorf("chunk list: %w", chain.ErrMalformed)
 	}
 	return chunks, nil
 }
 
 func appendObjectRef(dst []byte, ref chain.ObjectRef) []byte {
-	dst = append(binary.AppendUvarint(dst, uint64(len(ref.Key))), ref.Key...)
+	dst = chain.AppendString(dst, ref.Key)
 	return ref.Checksum.Append(binary.AppendUvarint(dst, uint64(ref.Size)))
 }
 
 func readObjectRef(decoder *chain.Decoder) chain.ObjectRef {
 	return chain.ObjectRef{
-		Key:      string(decoder.ReadBytes(decoder.ReadCount(1))),
+		Key:      decoder.ReadString(),
 		Size:     int64(decoder.ReadUvarint32()),
 		Checksum: decoder.ReadChecksum(),
 	}

@@ -37,9 +37,6 @@ const (
 // ErrSourceDamaged reports that the source's pages do not sum to its position's checksum.
 var ErrSourceDamaged = errors.New("snapshot source does not match its database checksum")
 
-// Throttle admits one unit of background work.
-type Throttle = parallel.Throttle
-
 // Options configures Upload.
 type Options struct {
 	// ProgressPath, if not empty, is a local file that records confirmed chunks, so
@@ -48,7 +45,7 @@ type Options struct {
 	ProgressPath string
 	// Concurrency is the number of chunks in flight, each with up to 8 MiB of memory. The default is 40.
 	Concurrency int
-	Throttle    Throttle
+	Throttle    parallel.Throttle
 	// ChunkSize, if positive, lowers the uncompressed size of a chunk in bytes.
 	ChunkSize int
 }
@@ -73,7 +70,7 @@ func Upload(ctx context.Context, store objectstore.Store, tenant chain.TenantID,
 	if !chain.IsValidPageSize(pageSize) {
 		return manifest.Snapshot{}, fmt.Errorf("snapshot source has invalid page size %d", pageSize)
 	}
-	u := &upload{store: store, tenant: tenant, keyPrefix: tenant.KeyPrefix() + "snapshots/" + generationID + "/", source: source, options: options}
+	u := &upload{store: store, tenant: tenant, keyPrefix: KeyPrefix(tenant) + generationID + "/", source: source, options: options}
 	u.chunkPageCount = chooseChunkPageCount(position.PageCount, pageSize, options.ChunkSize)
 	chunkCount := CountChunks(position.PageCount, u.chunkPageCount)
 	if chunkCount > maxChunkCount {
@@ -92,6 +89,9 @@ func Upload(ctx context.Context, store objectstore.Store, tenant chain.TenantID,
 	}
 	return u.finishSnapshot(ctx)
 }
+
+// KeyPrefix returns the prefix of the keys of all snapshots of tenant. The generation id follows it.
+func KeyPrefix(tenant chain.TenantID) string { return tenant.KeyPrefix() + "snapshots/" }
 
 // CountChunks returns the number of chunks of chunkPageCount pages that hold pageCount pages.
 func CountChunks(pageCount, chunkPageCount uint32) int {

@@ -21,8 +21,7 @@ const (
 	// maxCollectionInterval is the time between passes, which batches deletes.
 	maxCollectionInterval = time.Minute
 	// sweepInterval is the time between listings that look for void packs.
-	sweepInterval   = time.Hour
-	deleteBatchSize = 1000
+	sweepInterval = time.Hour
 )
 
 // collector deletes a live stream's released packs and removes its detached tenants.
@@ -187,7 +186,7 @@ func (s storage) collectRuns(ctx context.Context, runs []pack.Run, seals []pack.
 			}
 		}
 	}
-	return len(keys), s.deleteKeys(ctx, keys)
+	return len(keys), s.store.Delete(ctx, keys...)
 }
 
 // emptySeal overwrites a recorded seal with one that has no transactions and no
@@ -209,14 +208,5 @@ func (s storage) deleteVoidPacks(ctx context.Context, stored *pack.Index) error 
 			keys = append(keys, object.Key)
 		}
 	}
-	return s.deleteKeys(ctx, keys)
-}
-
-func (s storage) deleteKeys(ctx context.Context, keys []string) error {
-	for batch := range slices.Chunk(keys, deleteBatchSize) {
-		if err := s.store.Delete(ctx, batch...); err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.store.Delete(ctx, keys...)
 }

@@ -44,7 +44,7 @@ func (s storage) decodeIndex(value register.Value, err error) (storedIndex, erro
 		return storedIndex{}, fmt.Errorf("index of stream %s: %w", s.id, err)
 	}
 	index, err := pack.DecodeIndex(value.Data)
-	if err != nil && !errors.Is(err, pack.ErrUnsupportedVersion) {
+	if err != nil && !errors.Is(err, chain.ErrUnsupportedVersion) {
 		err = failure.NewCorrupt(s.getIndexKeys()[0], err)
 	}
 	return storedIndex{Index: index, value: value}, err
@@ -85,7 +85,7 @@ func OpenEpoch(ctx context.Context, store objectstore.Store, id chain.StreamID, 
 	objects, writerID := storage{store, id}, rand.Uint64()
 	stored, err := retryForever(ctx, pack.IndexKey(id), func() (storedIndex, error) {
 		stored, err := objects.openEpoch(ctx, writerID, replicas)
-		if failure.IsDamage(err) || errors.Is(err, ErrAbandoned) || errors.Is(err, ErrNotSealed) || errors.Is(err, pack.ErrUnsupportedVersion) {
+		if failure.IsDamage(err) || errors.Is(err, ErrAbandoned) || errors.Is(err, ErrNotSealed) || errors.Is(err, chain.ErrUnsupportedVersion) {
 			return stored, backoff.Permanent(err)
 		}
 		return stored, err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/objectstore"
 	"bilberry.dev/bilberry/internal/pack"
@@ -46,7 +47,7 @@ func (s storage) readSlot(ctx context.Context, id pack.ID) (slot, objectstore.Ob
 	switch {
 	case err == nil || errors.Is(err, pack.ErrDataChecksum):
 		return slot{directory: directory, damage: err}, object, nil
-	case failure.IsDamage(err) && !errors.Is(err, pack.ErrUnsupportedVersion):
+	case failure.IsDamage(err) && !errors.Is(err, chain.ErrUnsupportedVersion):
 		return slot{damage: err}, object, nil
 	}
 	return slot{}, object, err

@@ -28,9 +28,9 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 // AppendMessage appends the encoding of message to buffer.
 func AppendMessage(buffer []byte, message Message) []byte {
 	return appendEnvelope(buffer, messageMagic, func(body []byte) []byte {
-		body = appendIntegers(body, uint64(message.Kind), uint64(message.Flags), message.Request, message.Round,
+		body = chain.AppendUvarints(body, uint64(message.Kind), uint64(message.Flags), message.Request, message.Round,
 			message.Incarnation, message.Start, message.Offset, message.Synced)
-		body = appendString(appendString(body, message.From), message.To)
+		body = chain.AppendString(chain.AppendString(body, message.From), message.To)
 		body = appendProofs(appendLogID(body, message.Log), message.Proofs)
 		return append(body, message.Frames...)
 	})
@@ -49,7 +49,7 @@ func ReadMessage(reader io.Reader) (Message, error) {
 	message := Message{
 		Kind: Kind(kind), Flags: Flags(decoder.ReadUvarint32()), Request: decoder.ReadUvarint(), Round: decoder.ReadUvarint(),
 		Incarnation: decoder.ReadUvarint(), Start: decoder.ReadUvarint(), Offset: decoder.ReadUvarint(), Synced: decoder.ReadUvarint(),
-		From: readString(decoder), To: readString(decoder), Log: readLogID(decoder), Proofs: readProofs(decoder),
+		From: decoder.ReadString(), To: decoder.ReadString(), Log: readLogID(decoder), Proofs: readProofs(decoder),
 		Frames: decoder.ReadBytes(decoder.Len()),
 	}
 	return message, decoder.Err()
@@ -58,7 +58,7 @@ func ReadMessage(reader io.Reader) (Message, error) {
 // EncodeMetadata returns the stored form of metadata.
 func EncodeMetadata(metadata Metadata) []byte {
 	return appendEnvelope(nil, metadataMagic, func(body []byte) []byte {
-		body = appendIntegers(appendLogID(body, metadata.Log), metadata.Base, uint64(FlagFenced.When(metadata.Fenced)))
+		body = chain.AppendUvarints(appendLogID(body, metadata.Log), metadata.Base, uint64(FlagFenced.When(metadata.Fenced)))
 		return appendProofs(body, metadata.Proofs)
 	})
 }
@@ -107,33 +107,18 @@ func readEnvelope(reader io.Reader, magic string) (*chain.Decoder, error) {
 	return chain.NewDecoder(body), nil
 }
 
-func appendIntegers(buffer []byte, values ...uint64) []byte {
-	for _, value := range values {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
-	return buffer
-}
-
-func appendString(buffer []byte, text string) []byte {
-	return append(appendIntegers(buffer, uint64(len(text))), text...)
-}
-
-func readString(decoder *chain.Decoder) string {
-	return string(decoder.ReadBytes(decoder.ReadCount(1)))
-}
-
 func appendLogID(buffer []byte, id LogID) []byte {
-	return appendIntegers(appendString(buffer, id.Stream.Node), id.Stream.Number, id.Epoch)
+	return chain.AppendUvarints(chain.AppendString(buffer, id.Stream.Node), id.Stream.Number, id.Epoch)
 }
 
 func readLogID(decoder *chain.Decoder) LogID {
-	return LogID{Stream: chain.StreamID{Node: readString(decoder), Number: decoder.ReadUvarint()}, Epoch: decoder.ReadUvarint()}
+	return LogID{Stream: chain.StreamID{Node: decoder.ReadString(), Number: decoder.ReadUvarint()}, Epoch: decoder.ReadUvarint()}
 }
 
 func appendProofs(buffer []byte, proofs Proofs) []byte {
-	buffer = appendIntegers(buffer, uint64(len(proofs)))
+	buffer = chain.AppendUvarints(buffer, uint64(len(proofs)))
 	for _, proof := range proofs {
-		buffer = appendIntegers(appendString(buffer, proof.Node), proof.Offset)
+		buffer = chain.AppendUvarints(chain.AppendString(buffer, proof.Node), proof.Offset)
 	}
 	return buffer
 }
@@ -146,7 +131,7 @@ func readProofs(decoder *chain.Decoder) Proofs {
 	}
 	proofs := make(Proofs, count)
 	for index := range proofs {
-		proofs[index] = Proof{Node: readString(decoder), Offset: decoder.ReadUvarint()}
+		proofs[index] = Proof{Node: decoder.ReadString(), Offset: decoder.ReadUvarint()}
 	}
 	return proofs
 }
