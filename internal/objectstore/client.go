@@ -58,10 +58,11 @@ func (o Options) validate() error {
 // Client is a Store on an S3-compatible service. It retries transient errors and
 // hedges slow requests. It does not use a caller's buffer after a call returns.
 type Client struct {
-	location  Location
-	options   Options
-	endpoints []*endpoint
-	counters  *counters
+	location     Location
+	options      Options
+	endpoints    []*endpoint
+	counters     *counters
+	retryBudgets [classCount]retryBudget
 }
 
 var _ Store = (*Client)(nil)
@@ -91,7 +92,8 @@ func Open(ctx context.Context, storeURL string, options Options) (*Client, error
 			}
 		})
 		client.endpoints = append(client.endpoints, &endpoint{
-			api: api, counters: client.counters, progressTimeout: cmp.Or(options.ProgressTimeout, defaultProgressTimeout),
+			api: api, counters: client.counters, retryBudgets: &client.retryBudgets,
+			progressTimeout: cmp.Or(options.ProgressTimeout, defaultProgressTimeout),
 		})
 	}
 	return client, nil

@@ -7,15 +7,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
-// Each retry or hedge takes a token. During an outage tokens accrue only with time,
-// which bounds the load on the store. After it every success adds several, so the
-// waiting calls resume at an exponentially increasing rate.
-const (
-	maxRetryTokens        = 64
-	retryTokensPerSecond  = 10
-	retryTokensPerSuccess = 8
-)
-
 const (
 	// outageThreshold is how long a class of requests must fail to count as an outage.
 	outageThreshold = 1500 * time.Millisecond
@@ -37,18 +28,17 @@ const (
 )
 
 type classState struct {
-	tokens      float64
-	refilledAt  time.Time
 	firstFailed time.Time
 	lastFailed  time.Time
 	// lastErr is nil if the latest result was a success.
 	lastErr error
 }
 
-// endpoint is one server, with its retry budgets and health.
+// endpoint is one server, with its health. A client's endpoints share counters and retryBudgets.
 type endpoint struct {
 	api             *s3.Client
 	counters        *counters
+	retryBudgets    *[classCount]retryBudget
 	progressTimeout time.Duration
 
 	mutex         sync.Mutex
@@ -56,23 +46,10 @@ type endpoint struct {
 	lastSucceeded time.Time
 }
 
-func (e *endpoint) takeRetryToken(class requestClass) bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	state, now := &e.classes[class], time.Now()
-	state.tokens = min(maxRetryTokens, state.tokens+now.Sub(state.refilledAt).Seconds()*retryTokensPerSecond)
-	state.refilledAt = now
-	if state.tokens < 1 {
-		return false
-	}
-	state.tokens--
-	return true
-}
-
 func (e *endpoint) recordSuccess(class requestClass) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.classes[class].tokens += retryTokensPerSuccess
+	e.retryBudgets[class].recordSuccess()
 	e.classes[class].lastErr = nil
 	e.lastSucceeded = time.Now()
 }

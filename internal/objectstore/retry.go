@@ -159,7 +159,7 @@ func (c *call[T]) scheduleAttempt(ctx context.Context) (time.Duration, error) {
 	if delay := time.Until(c.getNextAttemptTime()); delay > 0 {
 		return delay, nil
 	}
-	if !c.endpoint.takeRetryToken(c.class) {
+	if !c.endpoint.retryBudgets[c.class].takeTokens(c.maxByteCount) {
 		return tokenPollInterval/2 + rand.N(tokenPollInterval), nil
 	}
 	if c.retryAt.IsZero() {
