@@ -2,11 +2,13 @@ package cluster
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/expirable"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"bilberry.dev/bilberry/internal/catalog"
 	"bilberry.dev/bilberry/internal/chain"
@@ -25,6 +27,12 @@ const (
 	// routeTimeout is how long a request waits for a tenant to have a reachable owner.
 	routeTimeout       = 5 * time.Second
 	routeRetryInterval = 250 * time.Millisecond
+	// Every node may wait for the tenants of one failed node, so these bound what a waiting node
+	// sends, per second and in a burst. See journal/fleet.md.
+	manifestRereadInterval = time.Second
+	maxManifestRereadRate  = 25
+	maxLocateCallRate      = 200
+	unservedStreamCapacity = 4096
 )
 
 // Location is a tenant and its owner. It is a hint: the owner checks every request.
@@ -38,11 +46,28 @@ type Router struct {
 	membership *Membership
 	cache      *expirable.LRU[string, Location]
 	lookups    singleflight.Group
+
+	manifestRereads, locateCalls *rate.Limiter
+	indexReadInterval            time.Duration
+	unservedStreams              *expirable.LRU[chain.StreamID, *unservedStream]
+}
+
+// unservedStream is a stream that a manifest names, but that its node did not serve when last probed.
+type unservedStream struct {
+	indexReads  *rate.Limiter
+	isAbandoned atomic.Bool
 }
 
 // NewRouter returns a Router with an empty cache.
-func NewRouter(membership *Membership) *Router {
-	return &Router{membership: membership, cache: expirable.NewLRU[string, Location](routeCacheSize, nil, 0)}
+func NewRouter(membership *Membership, failoverTimeout time.Duration) *Router {
+	return &Router{
+		membership:        membership,
+		cache:             expirable.NewLRU[string, Location](routeCacheSize, nil, 0),
+		manifestRereads:   rate.NewLimiter(maxManifestRereadRate, maxManifestRereadRate),
+		locateCalls:       rate.NewLimiter(maxLocateCallRate, maxLocateCallRate),
+		indexReadInterval: 2 * failoverTimeout,
+		unservedStreams:   expirable.NewLRU[chain.StreamID, *unservedStream](unservedStreamCapacity, nil, 0),
+	}
 }
 
 // Locate returns the owner of the newest tenant of name. With refresh it bypasses the cache.
@@ -98,7 +123,7 @@ func (r *Router) findOwner(ctx context.Context, name string) (Location, error) {
 	case err != nil:
 		return Location{}, err
 	}
-	return r.checkOwner(ctx, current.Tenant, current.Owner.Stream)
+	return r.waitUntilServed(ctx, current.Tenant, current.Owner.Stream)
 }
 
 func (r *Router) askNodes(ctx context.Context, name string, answers chan<- Location, onAnswer func()) {
@@ -108,6 +133,9 @@ func (r *Router) askNodes(ctx context.Context, name string, answers chan<- Locat
 		address := r.membership.getMember(node).record.Address
 		if address.URL == "" {
 			continue
+		}
+		if r.locateCalls.Wait(ctx) != nil {
+			break
 		}
 		group.Go(func() error {
 			tenant, err := LocateMethod.Call(ctx, r.membership.client, address, name)
@@ -125,16 +153,57 @@ func (r *Router) askNodes(ctx context.Context, name string, answers chan<- Locat
 	_ = group.Wait() // Every node but the owner answers with an error.
 }
 
-// checkOwner returns the location of tenant if its owner serves the stream id.
-func (r *Router) checkOwner(ctx context.Context, tenant chain.TenantID, id chain.StreamID) (Location, error) {
-	status, err := r.membership.Probe(ctx, id.Node, routeRetryInterval)
-	if err == nil && status.Ready && status.Record.Stream() == id {
-		return Location{tenant, status.Record.Address}, nil
-	}
-	if index, err := stream.ReadIndex(ctx, r.membership.store, id); err == nil && index.State == pack.StateAbandoned {
-		if err := r.membership.reassignTenant(ctx, tenant, id); err != nil {
+// waitUntilServed probes the node of the stream id until it serves that stream,
+// and follows tenant to another stream if its manifest changes meanwhile.
+func (r *Router) waitUntilServed(ctx context.Context, tenant chain.TenantID, id chain.StreamID) (Location, error) {
+	for readAt := time.Now(); ctx.Err() == nil; {
+		status, err := r.membership.Probe(ctx, id.Node, routeRetryInterval)
+		if err == nil && status.Ready && status.Record.Stream() == id {
+			r.unservedStreams.Remove(id)
+			return Location{tenant, status.Record.Address}, nil
+		}
+		if time.Since(readAt) < manifestRereadInterval || !r.manifestRereads.Allow() {
+			contextutil.Sleep(ctx, routeRetryInterval)
+			continue
+		}
+		readAt = time.Now()
+		next, err := r.rereadOwner(ctx, tenant, id)
+		if err == nil {
+			id = next
+		} else if ctx.Err() == nil {
 			return Location{}, err
 		}
 	}
 	return Location{}, failure.Errorf(failure.Unavailable, "its owner, node %s, is unreachable or recovering", id.Node)
+}
+
+// rereadOwner returns the stream in the manifest of tenant, after finishing an overdue failover of previous.
+func (r *Router) rereadOwner(ctx context.Context, tenant chain.TenantID, previous chain.StreamID) (chain.StreamID, error) {
+	if r.isFailoverOverdue(ctx, previous) {
+		if err := r.membership.reassignTenant(ctx, tenant, previous); err != nil {
+			return chain.StreamID{}, err
+		}
+	}
+	current, err := catalog.ReadManifest(ctx, r.membership.store, tenant)
+	if err != nil {
+		return chain.StreamID{}, err
+	}
+	return current.Manifest.Owner.Stream, nil
+}
+
+// isFailoverOverdue reports whether id is abandoned and has been unserved for indexReadInterval.
+// An index is large, so all lookups share one read for each such interval.
+func (r *Router) isFailoverOverdue(ctx context.Context, id chain.StreamID) bool {
+	unserved, found := r.unservedStreams.Get(id)
+	if !found {
+		unserved = &unservedStream{indexReads: rate.NewLimiter(rate.Every(r.indexReadInterval), 1)}
+		unserved.indexReads.Allow() // The first read is due after one interval.
+		r.unservedStreams.Add(id, unserved)
+	}
+	if !unserved.isAbandoned.Load() && unserved.indexReads.Allow() {
+		if index, err := stream.ReadIndex(ctx, r.membership.store, id); err == nil && index.State == pack.StateAbandoned {
+			unserved.isAbandoned.Store(true)
+		}
+	}
+	return unserved.isAbandoned.Load()
 }

@@ -104,7 +104,7 @@ func newNode(lifetime context.Context, settings config.Config, version string) (
 	}
 	self := cluster.Record{Address: peer.Address{Node: settings.NodeID, URL: settings.AdvertiseURL}, FailureDomain: settings.FailureDomain}
 	n.membership = cluster.NewMembership(n.store, &peer.Client{Transport: n.transport, TLS: peerTLS, Secret: settings.ClusterSecret}, self)
-	n.router = cluster.NewRouter(n.membership)
+	n.router = cluster.NewRouter(n.membership, settings.FailoverTimeout)
 	n.failover = &cluster.Failover{
 		Membership:      n.membership,
 		SuspectTimeout:  settings.SuspectTimeout,
