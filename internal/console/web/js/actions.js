@@ -8,7 +8,7 @@ import { createElement, patchChildren, setChildren } from "./dom.js";
 import { startDownload } from "./download.js";
 import { loadLastOperation, startOperation, waitForOperation } from "./operation.js";
 import { createFailure, createProgress, createResult } from "./outcome.js";
-import { createReceipt } from "./receipt.js";
+import { createReceipt, describeCommitExactly } from "./receipt.js";
 
 /**
  * @param {string} name
@@ -19,7 +19,7 @@ export function createActions(name, signal, onFinished) {
   const outcome = createElement("div", { id: "outcome", class: "stack", tabindex: "-1", "aria-live": "polite" });
   const verifyButton = createButton("Verify backup now", { id: "verify", class: "small" }, () => runExclusively(() => runOperation("verify")));
   const choices = [
-    { id: "fork", label: "Fork to a new tenant…", run: forkCommit, help: "An independent copy to query. The live database does not change." },
+    { id: "fork", label: "Fork to a new tenant…", run: forkCommit, help: "A separate copy. The live database does not change." },
     { id: "download", label: "Download SQLite file", run: downloadCommit, help: "A verified file to send to the customer." },
     { id: "restore", label: "Restore in place…", run: restoreCommit, help: "Replaces the live database. It can be undone." },
   ];
@@ -40,7 +40,11 @@ export function createActions(name, signal, onFinished) {
     const trigger = document.activeElement;
     isBusy = true;
     updateButtons();
-    await action().catch((error) => outcome.prepend(createErrorNotice("Nothing was changed", error)));
+    await action().catch((error) => {
+      // The previous receipt stays, because it may hold the undo button.
+      setChildren(outcome, createErrorNotice("The action was not started", error), outcome.querySelector(".receipt"));
+      revealOutcome();
+    });
     isBusy = false;
     updateButtons();
     if (document.activeElement === document.body && trigger instanceof HTMLElement) trigger.focus();
@@ -72,24 +76,37 @@ export function createActions(name, signal, onFinished) {
     return showOutcome(kind, async () => followOperation(await startOperation(name, kind, body)));
   }
 
+  /** @param {Receipt} commit was previewed, possibly before the name was deleted and used again */
+  async function checkCommit(commit) {
+    const current = await resolvePoint(name, { txid: String(commit.txid) }, signal);
+    if (current.checksum !== commit.checksum || current.timestamp !== commit.timestamp) {
+      throw new Error(`the name “${name}” now belongs to another tenant; pick the point again`);
+    }
+  }
+
   /** @param {Receipt} commit */
   async function forkCommit(commit) {
     const forkName = await promptForForkName(name, commit);
-    if (forkName) await runOperation("fork", { name: forkName, txid: commit.txid });
+    if (!forkName) return;
+    await checkCommit(commit);
+    await runOperation("fork", { name: forkName, txid: commit.txid });
   }
 
   /** @param {Receipt} commit */
   async function restoreCommit(commit) {
     /** @type {TenantStatus} */
     const status = await callApi(getTenantPath(name), { query: { include_deleted: "true" }, signal });
-    if (await confirmRestore(name, commit, status.commit_txid - commit.txid)) await runOperation("restore", { txid: commit.txid });
+    if (!(await confirmRestore(name, commit, status.commit_txid - commit.txid))) return;
+    await checkCommit(commit);
+    await runOperation("restore", { txid: commit.txid });
   }
 
   /** @param {Receipt} commit */
-  function downloadCommit(commit) {
-    return showOutcome("download", async () => {
+  async function downloadCommit(commit) {
+    await checkCommit(commit);
+    await showOutcome("download", async () => {
       await startDownload(name, commit.txid);
-      return createReceipt("Download started", { Tenant: name, File: `${name}-${commit.txid}.db` }, commit,
+      return createReceipt("Download started", { Tenant: name, File: `${name}-${commit.txid}.db`, ...describeCommitExactly(commit) },
         createElement("span", "muted", "The browser’s download list shows its progress."));
     });
   }

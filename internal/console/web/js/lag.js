@@ -17,7 +17,8 @@ export function createLagHistogram(buckets) {
   return createElement("ol", "histogram", ...buckets.map(({ max_seconds: bound, tenant_count: count }, index) => {
     const bar = createElement("div", `bar ${count === 0 ? "neutral" : getLagTone(bound ?? Infinity) || ""}`);
     bar.style.height = `${1 + (100 * Math.log1p(count)) / Math.log1p(maxCount)}px`;
-    const label = bound === null ? `> ${formatDuration(buckets[index - 1].max_seconds ?? 0)}` : `≤ ${formatDuration(bound)}`;
+    const lowerBound = formatDuration(buckets[index - 1]?.max_seconds ?? 0);
+    const label = bound === null ? `Over ${lowerBound}` : `${lowerBound} – ${formatDuration(bound)}`;
     return createElement("li", {},
       createElement("strong", count === 0 ? "muted" : "", formatCount(count)), bar,
       createElement("span", "muted", bound === 0 ? "Up to date" : label));

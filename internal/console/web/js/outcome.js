@@ -4,7 +4,7 @@ import { hasErrorCode } from "./api.js";
 import { createButton, createCard, createErrorNotice, createNotice, createTenantLink } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatBytes, formatError, formatQuantity } from "./format.js";
-import { createReceipt } from "./receipt.js";
+import { createReceipt, describeCommitExactly } from "./receipt.js";
 import { formatTime } from "./zone.js";
 
 const maxListedObjectCount = 10;
@@ -36,9 +36,9 @@ export function createResult({ tenant, result, finished_at: finishedAt }, onUndo
     return createNotice("bad", `Verification found ${formatQuantity(result.damaged.length, "damaged object")}`,
       ...result.damaged.slice(0, maxListedObjectCount).map((object) => formatError(object.message)));
   }
-  const details = { Tenant: tenant, Finished: formatTime(finishedAt) };
+  const details = { ...describeCommitExactly(result.receipt), Finished: formatTime(finishedAt) };
   const undoTxid = result.undo_txid;
-  if (undoTxid === undefined) return createReceipt("Fork created", { "New tenant": createTenantLink(result.name), ...details }, result.receipt);
-  return createReceipt("Restored in place", { ...details, "To undo": `restore txid ${undoTxid}` }, result.receipt,
+  if (undoTxid === undefined) return createReceipt("Fork created", { "New tenant": createTenantLink(result.name), Source: tenant, ...details });
+  return createReceipt("Restored in place", { Tenant: tenant, ...details, "To undo": `restore txid ${undoTxid}` },
     createButton("Undo restore…", { id: "undo" }, () => onUndo(undoTxid)));
 }

@@ -1,9 +1,9 @@
 // The time field, and the preview of the commit that its text resolves to.
 /** @import { Receipt, TenantStatus } from "./types.js" */
-import { containsTime } from "./activity.js";
 import { ApiError, callApi, resolvePoint } from "./api.js";
 import { createButton, createErrorNotice, createFields } from "./components.js";
 import { createElement, setChildren } from "./dom.js";
+import { createLostNotice } from "./lost_point.js";
 import { describeCommit } from "./receipt.js";
 import { LatestTask } from "./tasks.js";
 import { formatPreciseTime, formatTime, getZone } from "./zone.js";
@@ -14,25 +14,7 @@ const errorTitles = {
   invalid_request: "This is not a valid point in time",
   point_expired: "This point is older than the retained history",
   not_backed_up: "This point is not in the backup yet",
-  point_lost: "This point is lost",
 };
-
-/**
- * A lost point may still resolve, because its metadata can outlive its data.
- * @type {(status: TenantStatus, point: {txid?: number, time?: number}) => void}
- */
-function refuseLostPoint(status, { txid = NaN, time = NaN }) {
-  const lost = status.lost.find((range) => containsTime(range, time) || (range.from_txid <= txid && txid <= range.to_txid));
-  if (!lost) return;
-  const earlier = status.restorable.findLast((range) => range.to_txid < lost.from_txid);
-  const later = status.restorable.find((range) => range.from_txid > lost.to_txid);
-  const sentences = [
-    "A backup object that it needs is missing or corrupt.",
-    earlier && `The nearest earlier point is “txid ${earlier.to_txid}”, current until ${formatPreciseTime(earlier.to_time)}.`,
-    later && `The nearest later point is “txid ${later.from_txid}”, at ${formatPreciseTime(later.from_time)}.`,
-  ];
-  throw new ApiError({ code: "point_lost", message: sentences.filter(Boolean).join(" ") });
-}
 
 /**
  * @param {string} name
@@ -50,8 +32,8 @@ export function createPointPicker(name, onChange) {
 
   /** @type {(commit: Receipt, time?: number) => void} */
   function showCommit(commit, time) {
-    const previous = createButton("← Previous commit", { class: "small", id: "previous-commit" }, () => selectText(`txid ${commit.txid - 1}`));
-    const next = createButton("Next commit →", { class: "small", id: "next-commit" }, () => selectText(`txid ${commit.txid + 1}`));
+    const previous = createButton("← Previous commit", { class: "small", id: "previous-commit" }, () => selectTxid(commit.txid - 1));
+    const next = createButton("Next commit →", { class: "small", id: "next-commit" }, () => selectTxid(commit.txid + 1));
     previous.disabled = commit.txid <= status.restorable[0]?.from_txid;
     next.disabled = commit.txid >= status.commit_txid;
     setChildren(preview,
@@ -67,10 +49,9 @@ export function createPointPicker(name, onChange) {
     const point = txid ? { txid } : await callApi("time", { query: { text, zone: getZone() }, signal });
     const time = txid ? undefined : Date.parse(point.timestamp);
     onChange(undefined, time);
-    refuseLostPoint(status, { txid: Number(txid), time });
-    const commit = await resolvePoint(name, point, signal);
-    refuseLostPoint(status, commit);
-    showCommit(commit, time);
+    const lostNotice = createLostNotice(status, { txid: Number(txid), time }, selectTxid);
+    if (lostNotice) setChildren(preview, lostNotice);
+    else showCommit(await resolvePoint(name, point, signal), time);
   }
 
   /** @type {(delay: number, cursorTime?: number) => Promise<void>} */
@@ -84,10 +65,10 @@ export function createPointPicker(name, onChange) {
       setChildren(preview, createErrorNotice((error instanceof ApiError && errorTitles[error.code]) || "Cannot find the commit", error)));
   }
 
-  /** @param {string} text */
-  async function selectText(text) {
+  /** @param {number} txid */
+  async function selectTxid(txid) {
     const focusedId = document.activeElement?.id ?? "";
-    input.value = text;
+    input.value = `txid ${txid}`;
     await updatePreview(0);
     if (document.activeElement === document.body) document.getElementById(focusedId)?.focus();
   }

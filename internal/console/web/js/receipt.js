@@ -13,10 +13,14 @@ export function describeCommit(commit) {
   };
 }
 
-/** @type {(title: string, details: Record<string, string | HTMLElement>, commit: Receipt, control?: Child) => HTMLElement} */
-export function createReceipt(title, details, commit, control) {
-  const fields = { ...details, ...describeCommit(commit) };
-  fields.Committed += ` (${commit.timestamp})`;
+/** @param {Receipt} commit */
+export function describeCommitExactly(commit) {
+  const fields = describeCommit(commit);
+  return { ...fields, Committed: `${fields.Committed} (${commit.timestamp})` };
+}
+
+/** @type {(title: string, fields: Record<string, string | HTMLElement>, control?: Child) => HTMLElement} */
+export function createReceipt(title, fields, control) {
   const list = createFields(fields);
   const lines = Object.entries(fields).map(([label, value]) => `${label}: ${typeof value === "string" ? value : value.textContent}`);
   const copyButton = createButton("Copy receipt", { id: "copy", "aria-live": "polite" }, async () => {

@@ -6,7 +6,7 @@ import { createCard, createErrorNotice } from "./components.js";
 import { createElement, patchChildren } from "./dom.js";
 import { createPointPicker } from "./point_picker.js";
 import { LatestTask, pollWhileVisible } from "./tasks.js";
-import { createGenerationCard, createTenantSummary } from "./tenant_summary.js";
+import { createGenerationTable, createTenantSummary } from "./tenant_summary.js";
 import { Timeline } from "./timeline.js";
 
 const refreshPeriod = 5000;
@@ -23,7 +23,8 @@ export function createTenantPage(name, pageSignal) {
     timeline.setCursor(time);
   });
   const body = createElement("div", { class: "stack", hidden: "" },
-    timeline.element, createCard("Recover a point in time", actions.verifyButton, picker.element, actions.element), actions.outcome, generationSlot);
+    timeline.element, createCard("Recover a point in time", null, picker.element, actions.element), actions.outcome,
+    createCard("Backup generations", actions.verifyButton, generationSlot));
   const task = new LatestTask();
   /** @type {Generation[]} */
   let generations = [];
@@ -42,7 +43,7 @@ export function createTenantPage(name, pageSignal) {
     }
     ({ generations } = await callApi(`${getTenantPath(name)}/generations`, { signal }));
     timeline.setHistory(status, generations);
-    patchChildren(generationSlot, createGenerationCard(generations));
+    patchChildren(generationSlot, createGenerationTable(generations));
     patchChildren(errorSlot);
   }
 

@@ -1,11 +1,11 @@
 // The read-only parts of the tenant page.
 /** @import { Generation, TenantStatus, TxidRange } from "./types.js" */
 import { getServerTime } from "./api.js";
-import { createBadge, createCard, createNotice, createStatistic, createTable, createTenantLink } from "./components.js";
+import { createBadge, createNotice, createStatistic, createTable, createTenantLink } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatBytes, formatDuration } from "./format.js";
 import { getLagTone } from "./lag.js";
-import { formatTime } from "./zone.js";
+import { formatPreciseTime, formatTime } from "./zone.js";
 
 /** @type {Record<string, string>} */
 const reasonLabels = {
@@ -27,7 +27,7 @@ function describeRange(range) {
 function createAgeStatistic(label, time, absentText) {
   if (!time) return createStatistic(label, "None", absentText);
   const ageSeconds = Math.max(1, Math.round((getServerTime() - Date.parse(time)) / 1000));
-  return createStatistic(label, `${formatDuration(ageSeconds)} ago`, formatTime(time));
+  return createStatistic(label, `${formatDuration(ageSeconds)} ago`, formatPreciseTime(time));
 }
 
 /** @param {TenantStatus} status */
@@ -66,15 +66,14 @@ function createReasonCell(generation) {
 }
 
 /** @param {Generation[]} generations oldest first */
-export function createGenerationCard(generations) {
-  return createCard("Generations", createElement("span", "muted", "Each is a snapshot and the commits after it"),
-    createTable(generations.toReversed(), "No generation is loaded.", [
-      { title: "Started", render: (generation) => formatTime(generation.created_at) },
-      { title: "Reason", render: createReasonCell },
-      { title: "Base transaction", numeric: true, render: (generation) => String(generation.base_txid) },
-      { title: "Snapshot", numeric: true, render: (generation) =>
-        generation.snapshot_pending ? createBadge("neutral", "Uploading") : formatBytes(generation.snapshot_bytes) },
-      { title: "Compacted log", numeric: true, render: (generation) =>
-        formatBytes(generation.segments.reduce((sum, segment) => sum + segment.size_bytes, 0)) },
-    ]));
+export function createGenerationTable(generations) {
+  return createTable(generations.toReversed(), "The tenant has no generation.", [
+    { title: "Started", render: (generation) => formatTime(generation.created_at) },
+    { title: "Reason", render: createReasonCell },
+    { title: "Base transaction", numeric: true, render: (generation) => String(generation.base_txid) },
+    { title: "Snapshot", numeric: true, render: (generation) =>
+      generation.snapshot_pending ? createBadge("neutral", "Uploading") : formatBytes(generation.snapshot_bytes) },
+    { title: "Compacted log", numeric: true, render: (generation) =>
+      formatBytes(generation.segments.reduce((sum, segment) => sum + segment.size_bytes, 0)) },
+  ]);
 }

@@ -37,11 +37,13 @@ export function createTooltip(view, time, buckets) {
 export function createHistoryMarks(view, status, generations) {
   // backup_time stops on an idle node, although every later time is restorable.
   const getEnd = (/** @type {TxidRange} */ range) => (status.protected && range.to_txid >= status.commit_txid ? Infinity : Date.parse(range.to_time));
+  // view.end can be one second behind the node's clock.
+  const getMarkTime = (/** @type {number} */ time) => (time - view.end < 1000 ? Math.min(time, view.end) : time);
   return [
     ...status.restorable.map((range) => createMark(view, "restorable", Date.parse(range.from_time), getEnd(range))),
     ...status.lost.map((range) => createMark(view, "lost", Date.parse(range.from_time), Date.parse(range.to_time))),
     ...generations.map((generation) =>
-      Object.assign(createMark(view, "generation", Date.parse(generation.created_at)), { title: describeReason(generation) })),
+      Object.assign(createMark(view, "generation", getMarkTime(Date.parse(generation.created_at))), { title: describeReason(generation) })),
   ];
 }
 
