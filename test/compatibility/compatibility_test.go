@@ -1,0 +1,180 @@
+package compatibility_test
+
+import (
+	"archive/zip"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/catalog"
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/devcluster"
+	"bilberry.dev/bilberry/internal/devcluster/clustertest"
+	"bilberry.dev/bilberry/internal/emulator"
+	"bilberry.dev/bilberry/internal/inspect"
+	"bilberry.dev/bilberry/internal/objectstore"
+	"bilberry.dev/bilberry/internal/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/register"
+	"bilberry.dev/bilberry/internal/restore"
+)
+
+type storedFixture struct {
+	directory string
+	tenants   map[string]*expectedTenant
+}
+
+func runOnEachFixture(t *testing.T, test func(*testing.T, storedFixture)) {
+	entries, err := os.ReadDir("testdata")
+	require.NoError(t, err)
+	require.NotEmpty(t, entries)
+	for _, entry := range entries {
+		fixture := storedFixture{directory: filepath.Join("testdata", entry.Name())}
+		content, err := os.ReadFile(filepath.Join(fixture.directory, expectedFileName))
+		require.NoError(t, err)
+		require.NoError(t, json.Unmarshal(content, &fixture.tenants))
+		require.NotEmpty(t, fixture.tenants)
+		t.Run(entry.Name(), func(t *testing.T) { test(t, fixture) })
+	}
+}
+
+func (f storedFixture) openArchive(t *testing.T, name string) *zip.ReadCloser {
+	archive, err := zip.OpenReader(filepath.Join(f.directory, name))
+	require.NoError(t, err)
+	t.Cleanup(func() { archive.Close() })
+	return archive
+}
+
+func (f storedFixture) uploadObjects(t *testing.T, store objectstore.Store) {
+	archive := f.openArchive(t, storeArchiveName)
+	for _, file := range archive.File {
+		content, err := fs.ReadFile(archive, file.Name)
+		require.NoError(t, err)
+		_, err = store.Put(t.Context(), file.Name, content, objectstore.PutOptions{})
+		require.NoError(t, err)
+	}
+}
+
+// restartCluster starts nodes on the fixture's store and data directories, but emptyNode on an empty disk.
+func (f storedFixture) restartCluster(t *testing.T, emptyNode string, faults ...emulator.Rule) (testCluster, objectstore.Store) {
+	cluster := startCluster(t, t.TempDir(), "")
+	cluster.killNodes()
+	require.NoError(t, cluster.Stores[0].Kill())
+	require.NoError(t, cluster.Stores[0].EraseDisk())
+	require.NoError(t, cluster.Stores[0].Restart(t.Context()))
+	store := clustertest.OpenStore(t, cluster.Info.Store)
+	f.uploadObjects(t, store)
+	for _, node := range cluster.Nodes {
+		replaceNodeURL(t, store, node)
+		require.NoError(t, node.EraseDisk())
+		if node.ID != emptyNode {
+			require.NoError(t, os.CopyFS(node.DataDir, f.openArchive(t, node.ID+".zip")))
+		}
+	}
+	require.NoError(t, cluster.Emulator.SetFaults(t.Context(), 1, faults...))
+	require.NoError(t, devcluster.StartAll(t.Context(), cluster.Nodes))
+	return cluster, store
+}
+
+// replaceNodeURL keeps the nodes from connecting to the recorded port, which may now be another program's.
+func replaceNodeURL(t *testing.T, store objectstore.Store, node *devcluster.Process) {
+	key := "nodes/" + node.ID + "/index"
+	record, err := register.Read(t.Context(), store, key)
+	require.NoError(t, err)
+	_, err = register.Swap(t.Context(), store, key, record, regexp.MustCompile(`http://[\d.:]+`).ReplaceAll(record.Data, []byte(node.URL)))
+	require.NoError(t, err)
+}
+
+func requireExactRestores(t *testing.T, store objectstore.Store, name string, states []expectedState, lastTxid chain.Txid) {
+	id, err := catalog.ResolveName(t.Context(), store, name)
+	require.NoError(t, err)
+	reader, err := restore.Open(t.Context(), store, id)
+	require.NoError(t, err)
+	head, _, err := reader.Head(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, lastTxid, head.Txid, name)
+	path := filepath.Join(t.TempDir(), "restored.db")
+	for _, expected := range states[:lastTxid-states[0].Txid+1] {
+		// The first state of a fork was committed before the fork existed.
+		timestamp := max(chain.TimeOf(expected.Timestamp), reader.Manifest().CreatedAt)
+		for _, point := range []chain.Point{chain.AtTxid(expected.Txid), chain.AtTime(timestamp)} {
+			result, err := reader.ToFile(t.Context(), point, path, restore.Options{})
+			require.NoError(t, err, "%s of %s", point, name)
+			require.Empty(t, result.Damaged)
+			require.Equal(t, expected.Checksum, result.Position.Checksum)
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.Equal(t, expected.SHA256, fmt.Sprintf("%x", sha256.Sum256(content)), "%s of %s", point, name)
+		}
+	}
+}
+
+func TestStoredBackupRestoresEveryPublishedState(t *testing.T) {
+	runOnEachFixture(t, func(t *testing.T, fixture storedFixture) {
+		store := memstore.New()
+		fixture.uploadObjects(t, store)
+		for _, key := range store.Keys() {
+			_, err := inspect.DescribeObject(t.Context(), store, key)
+			require.NoError(t, err)
+		}
+		for name, expected := range fixture.tenants {
+			requireExactRestores(t, store, name, expected.States, expected.PublishedTxid)
+		}
+	})
+}
+
+func TestKilledClusterRecoversFromItsDataDirectories(t *testing.T) {
+	runOnEachFixture(t, func(t *testing.T, fixture storedFixture) {
+		// Without snapshots, a node cannot hide an unreadable local file by rebuilding it.
+		cluster, store := fixture.restartCluster(t, "", emulator.Rule{Fault: emulator.FaultUnavailable, Method: "GET", KeyContains: "/snapshots/"})
+		fixture.requireLastStates(cluster)
+		require.NoError(t, cluster.Emulator.ClearFaults(t.Context()))
+		fixture.requireContinuedHistory(cluster, store)
+	})
+}
+
+func TestKilledClusterRecoversFromReplicaLogs(t *testing.T) {
+	runOnEachFixture(t, func(t *testing.T, fixture storedFixture) {
+		cluster, store := fixture.restartCluster(t, "node-1")
+		fixture.requireLastStates(cluster)
+		fixture.requireContinuedHistory(cluster, store)
+	})
+}
+
+func (f storedFixture) requireLastStates(cluster testCluster) {
+	for name, expected := range f.tenants {
+		status, err := cluster.admin.GetStatusIncludingDeleted(cluster.t.Context(), name)
+		require.NoError(cluster.t, err)
+		require.Equal(cluster.t, expected.Deleted, status.DeletedAt != nil, name)
+		if !expected.Deleted {
+			require.Equal(cluster.t, expected.getLastState(), cluster.exportState(name), name)
+		}
+	}
+}
+
+// requireContinuedHistory commits to each tenant, and compacts old and new transactions together.
+func (f storedFixture) requireContinuedHistory(cluster testCluster, store objectstore.Store) {
+	t, ctx := cluster.t, cluster.t.Context()
+	for name, expected := range f.tenants {
+		states := expected.States
+		if expected.Deleted {
+			cluster.requireSuccess(cluster.admin.RestoreTenant(ctx, name, chain.Point{}))
+			states = append(states, cluster.exportState(name))
+			require.Equal(t, expected.getLastState().SHA256, states[len(states)-1].SHA256)
+		}
+		result, err := cluster.admin.ExecuteSQL(ctx, name, "CREATE TABLE after_upgrade(value)")
+		require.NoError(t, err)
+		cluster.requireSuccess(cluster.admin.SyncTenant(ctx, name))
+		cluster.requireSuccess(cluster.admin.CompactTenant(ctx, name))
+		report, err := cluster.admin.VerifyTenant(ctx, name)
+		require.NoError(t, err)
+		require.True(t, report.OK, "%s: %+v", name, report)
+		requireExactRestores(t, store, name, append(states, cluster.exportState(name)), result.Txid)
+	}
+}

@@ -1,0 +1,74 @@
+// Package compatibility_test opens what earlier versions wrote. Each directory in
+// testdata holds the store and the data directories of a cluster that was killed
+// with an unshipped log, and the hash of every state of its tenants.
+package compatibility_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/adminapi"
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/client"
+	"bilberry.dev/bilberry/internal/devcluster"
+	"bilberry.dev/bilberry/internal/devcluster/clustertest"
+)
+
+const (
+	storeArchiveName = "store.zip"
+	expectedFileName = "expected.json"
+	// century is the retention that keeps every point of a fixture from expiring.
+	century = "876000h"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+type expectedTenant struct {
+	Deleted bool `json:"deleted,omitempty"`
+	// PublishedTxid is the last txid in the store. Later ones are only in the nodes' logs.
+	PublishedTxid chain.Txid      `json:"published_txid"`
+	States        []expectedState `json:"states"`
+}
+
+// expectedState describes an export of the live database, which no backup format has touched.
+type expectedState struct {
+	adminapi.Receipt
+	SHA256 string `json:"sha256"`
+}
+
+func (e *expectedTenant) getLastState() expectedState { return e.States[len(e.States)-1] }
+
+type testCluster struct {
+	*devcluster.Cluster
+	t     *testing.T
+	admin *client.Client
+}
+
+func startCluster(t *testing.T, directory, compactionInterval string) testCluster {
+	cluster := clustertest.Start(t, devcluster.Options{Directory: directory, Settings: map[string]string{
+		"retention": century, "failover_timeout": "1h", "compaction_interval": compactionInterval,
+	}})
+	return testCluster{cluster, t, client.New(cluster.Nodes[0].URL, cluster.Info.AdminToken, client.Options{})}
+}
+
+func (c testCluster) requireSuccess(_ any, err error) {
+	c.t.Helper()
+	require.NoError(c.t, err)
+}
+
+func (c testCluster) killNodes() {
+	for _, node := range c.Nodes {
+		require.NoError(c.t, node.Kill())
+	}
+}
+
+func (c testCluster) exportState(name string) expectedState {
+	c.t.Helper()
+	hasher := sha256.New()
+	receipt, err := c.admin.ExportTenant(c.t.Context(), name, hasher)
+	require.NoError(c.t, err)
+	return expectedState{receipt, fmt.Sprintf("%x", hasher.Sum(nil))}
+}

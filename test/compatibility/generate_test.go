@@ -1,0 +1,217 @@
+package compatibility_test
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/adminapi"
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/devcluster/clustertest"
+	"bilberry.dev/bilberry/internal/emulator"
+	"bilberry.dev/bilberry/internal/inspect"
+	"bilberry.dev/bilberry/internal/manifest"
+	"bilberry.dev/bilberry/internal/pack"
+)
+
+var generatedName = flag.String("generate", "", "name of the directory in testdata to write")
+
+// requiredFeatures are the results of listFeatures that a new fixture must have.
+var requiredFeatures = []string{
+	"segment", "snapshot", "archive", "pack", "manifest", "stream_index", "name_index", "node_index",
+	"seal with a tail", "bulk segment", "level 1", "level 2", "level 3", "merged section", "fork", "restore", "deleted tenant", "revoked token",
+}
+
+type generator struct {
+	testCluster
+	tenants map[string]*expectedTenant
+}
+
+func TestGenerateFixture(t *testing.T) {
+	if *generatedName == "" {
+		t.Skip("run make compatibility-fixture")
+	}
+	g := &generator{startCluster(t, t.TempDir(), "100ms"), map[string]*expectedTenant{}}
+	g.writeCompactedHistory()
+	g.killWithUnshippedLog()
+	require.NoError(t, g.Stop())
+
+	// The restart puts the unshipped log in seals. Later commits stay in packs.
+	g.testCluster = startCluster(t, g.Directory, "24h")
+	g.writeUncompactedHistory()
+	g.killWithUnshippedLog()
+	g.saveFixture(filepath.Join("testdata", *generatedName))
+}
+
+func (g *generator) recordState(name string) {
+	if g.tenants[name] == nil {
+		g.tenants[name] = new(expectedTenant)
+	}
+	g.tenants[name].States = append(g.tenants[name].States, g.exportState(name))
+}
+
+func (g *generator) commitSQL(name, sql string) {
+	g.requireSuccess(g.admin.ExecuteSQL(g.t.Context(), name, sql))
+	g.recordState(name)
+}
+
+func (g *generator) createTenant(name, owner string, options adminapi.CreateRequest) {
+	g.requireSuccess(g.admin.CreateTenant(g.t.Context(), name, options))
+	g.recordState(name)
+	g.requireSuccess(g.admin.MoveTenant(g.t.Context(), name, owner))
+	g.commitSQL(name, "CREATE TABLE items(id INTEGER PRIMARY KEY, payload)")
+}
+
+func (g *generator) insertRows(name string, rowCount int) {
+	for range rowCount {
+		g.commitSQL(name, "INSERT INTO items(payload) VALUES (hex(randomblob(8)))")
+	}
+}
+
+func (g *generator) waitForCompaction(name string) {
+	require.Eventually(g.t, func() bool {
+		generations, err := g.admin.ListGenerations(g.t.Context(), name)
+		if err != nil {
+			return false
+		}
+		segments := generations[len(generations)-1].Segments
+		return len(segments) > 0 && segments[len(segments)-1].ToTxid == g.tenants[name].getLastState().Txid
+	}, time.Minute, 20*time.Millisecond)
+}
+
+func (g *generator) writeCompactedHistory() {
+	ctx := g.t.Context()
+	g.createTenant("archived", "node-2", adminapi.CreateRequest{PageSize: 512})
+	for range 9 {
+		g.insertRows("archived", 1)
+		g.waitForCompaction("archived")
+		g.requireSuccess(g.admin.SnapshotTenant(ctx, "archived"))
+	}
+	g.createTenant("levels", "node-1", adminapi.CreateRequest{})
+	for range 8 { // Rewriting the same pages gives the segment a merged section.
+		g.commitSQL("levels", "REPLACE INTO items VALUES (1, replace(hex(zeroblob(5000)), '0', hex(randomblob(4))))")
+	}
+	g.waitForCompaction("levels")
+	g.requireSuccess(g.admin.CompactTenant(ctx, "levels"))
+	for range 10 {
+		g.insertRows("levels", 1)
+		g.waitForCompaction("levels")
+	}
+}
+
+func (g *generator) writeUncompactedHistory() {
+	ctx := g.t.Context()
+	g.insertRows("levels", 2)
+	token, err := g.admin.CreateToken(ctx, "levels", adminapi.TokenRequest{Access: adminapi.AccessReadOnly})
+	require.NoError(g.t, err)
+	g.requireSuccess(g.admin.RevokeTokens(ctx, "levels", adminapi.RevokeRequest{ID: token.ID}))
+
+	g.requireSuccess(g.admin.ForkTenant(ctx, "archived", "forked", chain.AtTxid(4)))
+	g.recordState("forked")
+	g.insertRows("forked", 2)
+	g.requireSuccess(g.admin.RestoreTenant(ctx, "forked", chain.AtTxid(g.tenants["forked"].States[1].Txid)))
+	g.recordState("forked")
+
+	// A transaction of this size is uploaded as a level-0 segment instead of in a pack.
+	g.createTenant("bulk", "node-3", adminapi.CreateRequest{PageSize: 65536, AutoVacuum: 1})
+	g.commitSQL("bulk", "INSERT INTO items(payload) VALUES (hex(zeroblob(2500000)))")
+	g.commitSQL("bulk", "DELETE FROM items")
+
+	g.createTenant("deleted", "node-2", adminapi.CreateRequest{})
+	g.insertRows("deleted", 1)
+	g.requireSuccess(g.admin.DeleteTenant(ctx, "deleted"))
+	g.tenants["deleted"].Deleted = true
+}
+
+func (g *generator) killWithUnshippedLog() {
+	var liveNames []string
+	for name, tenant := range g.tenants {
+		if tenant.PublishedTxid = tenant.getLastState().Txid; !tenant.Deleted {
+			g.requireSuccess(g.admin.SyncTenant(g.t.Context(), name))
+			liveNames = append(liveNames, name)
+		}
+	}
+	require.NoError(g.t, g.Emulator.SetFaults(g.t.Context(), 1, emulator.Rule{Fault: emulator.FaultUnavailable}))
+	for _, name := range liveNames {
+		g.insertRows(name, 2)
+	}
+	g.killNodes()
+	require.NoError(g.t, g.Stores[0].Restart(g.t.Context())) // Ends the fault and the requests in flight.
+}
+
+func listFeatures(report inspect.Report) []string {
+	features := []string{report.Kind}
+	addIf := func(condition bool, feature string) {
+		if condition {
+			features = append(features, feature)
+		}
+	}
+	switch content := report.Content.(type) {
+	case *pack.Pack:
+		addIf(content.SealedIndex != nil && len(content.Events) > 0, "seal with a tail")
+		for _, event := range content.Events {
+			addIf(event.Segment != nil, "bulk segment")
+		}
+	case *manifest.Manifest:
+		addIf(content.IsDeleted(), "deleted tenant")
+		addIf(len(content.Tokens.Revoked) > 0, "revoked token")
+		for _, generation := range content.Generations {
+			features = append(features, generation.Reason)
+			for _, ref := range generation.Segments {
+				features = append(features, fmt.Sprint("level ", ref.Level))
+				addIf(ref.HasMerged(), "merged section")
+			}
+		}
+	}
+	return features
+}
+
+func (g *generator) addObjects(archive *zip.Writer) error {
+	store := clustertest.OpenStore(g.t, g.Info.Store)
+	var features []string
+	for info, err := range store.List(g.t.Context(), "", "") {
+		require.NoError(g.t, err)
+		report, inspectErr := inspect.DescribeObject(g.t.Context(), store, info.Key)
+		object, getErr := store.Get(g.t.Context(), info.Key)
+		file, createErr := archive.Create(info.Key)
+		require.NoError(g.t, errors.Join(inspectErr, getErr, createErr))
+		g.requireSuccess(file.Write(object.Data))
+		features = append(features, listFeatures(report)...)
+	}
+	for _, feature := range requiredFeatures {
+		if !slices.Contains(features, feature) {
+			return fmt.Errorf("the generated store has no %s", feature)
+		}
+	}
+	return nil
+}
+
+func (g *generator) buildArchive(addFiles func(*zip.Writer) error) []byte {
+	var content bytes.Buffer
+	archive := zip.NewWriter(&content)
+	require.NoError(g.t, errors.Join(addFiles(archive), archive.Close()))
+	return content.Bytes()
+}
+
+func (g *generator) saveFixture(directory string) {
+	expected, err := json.MarshalIndent(g.tenants, "", " ")
+	require.NoError(g.t, err)
+	files := map[string][]byte{expectedFileName: append(expected, '\n'), storeArchiveName: g.buildArchive(g.addObjects)}
+	for _, node := range g.Nodes {
+		files[node.ID+".zip"] = g.buildArchive(func(archive *zip.Writer) error { return archive.AddFS(os.DirFS(node.DataDir)) })
+	}
+	require.NoError(g.t, os.MkdirAll(directory, 0o755))
+	for name, content := range files {
+		require.NoError(g.t, os.WriteFile(filepath.Join(directory, name), content, 0o644))
+	}
+}
