@@ -2,7 +2,7 @@ VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null
 DIST_ARCHITECTURES ?= amd64 arm64
 DIST_DIRECTORY ?= dist
 
-.PHONY: demo dist
+.PHONY: demo dist test-install
 
 demo: build ## Start a cluster, drop a table, and fork to the second before
 	@scripts/demo.sh "$(CURDIR)/bilberry"
@@ -18,3 +18,6 @@ dist-linux-%:
 	cp -R README.md CHANGELOG.md deploy docs scripts "$(DIST_DIRECTORY)/$(NAME)/"
 	tar -C "$(DIST_DIRECTORY)" --owner=0 --group=0 -czf "$(DIST_DIRECTORY)/$(NAME).tar.gz" $(NAME)
 	rm -rf "$(DIST_DIRECTORY)/$(NAME)"
+
+test-install: ## Run a TLS cluster from the release archive and from a clone, on the emulator and on BILBERRY_TEST_S3_URL
+	$(GO) test $(TEST_FLAGS) -v ./test/install -install
