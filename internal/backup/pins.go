@@ -26,6 +26,9 @@ const (
 // Pin keeps position, which must be published, restorable until the tenant fork
 // has its own snapshot. It returns the parent link for the fork's first generation.
 func (t *Tenant) Pin(ctx context.Context, fork chain.TenantID, position chain.Position) (parent manifest.Parent, err error) {
+	pin := manifest.Pin{Fork: fork, Txid: position.Txid, CreatedAt: chain.Now()}
+	t.requestedPins.Store(&pin, nil)
+	defer t.requestedPins.Delete(&pin)
 	err = t.runExplicit(ctx, noLock, func(ctx context.Context) error {
 		var tailSegment *segment.Ref
 		if t.jobLocks[tailLock].TryAcquire(1) {
@@ -36,8 +39,9 @@ func (t *Tenant) Pin(ctx context.Context, fork chain.TenantID, position chain.Po
 			if parent, err = t.findParent(ctx, m, position); err != nil {
 				return err
 			}
-			m.Pins = slices.DeleteFunc(m.Pins, func(pin manifest.Pin) bool { return pin.Fork == fork && pin.Txid == position.Txid })
-			m.Pins = append(m.Pins, manifest.Pin{Fork: fork, Txid: position.Txid, CreatedAt: chain.Now()})
+			if addPin(m, pin) {
+				t.addRequestedPins(m)
+			}
 			if tailSegment != nil && tailSegment.FirstTxid == m.Compacted.Txid+1 {
 				return compaction.AppendSegment(m, *tailSegment)
 			}
@@ -45,6 +49,24 @@ func (t *Tenant) Pin(ctx context.Context, fork chain.TenantID, position chain.Po
 		})
 	})
 	return parent, err
+}
+
+// addPin reports whether m lacked pin.
+func addPin(m *manifest.Manifest, pin manifest.Pin) bool {
+	if slices.ContainsFunc(m.Pins, func(other manifest.Pin) bool { return other.Fork == pin.Fork && other.Txid == pin.Txid }) {
+		return false
+	}
+	m.Pins = append(m.Pins, pin)
+	return true
+}
+
+// addRequestedPins lets one manifest write serve every waiting call of Pin.
+func (t *Tenant) addRequestedPins(m *manifest.Manifest) {
+	for key := range t.requestedPins.Range {
+		if pin := key.(*manifest.Pin); pin.Txid >= m.OldestBase().Txid {
+			addPin(m, *pin)
+		}
+	}
 }
 
 // writeLongTail uploads the tail up to through if it is long and in the local log. It returns nil otherwise.

@@ -36,6 +36,8 @@ type Tenant struct {
 	unresolved atomic.Pointer[manifest.Manifest]
 	commitLock *semaphore.Weighted
 	jobLocks   [lockCount]*semaphore.Weighted
+	// requestedPins has a *manifest.Pin key for each running call of Pin.
+	requestedPins sync.Map
 
 	mutex     sync.Mutex
 	jobStates [jobKindCount]jobState

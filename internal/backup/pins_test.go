@@ -1,0 +1,40 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/manifest"
+	"bilberry.dev/bilberry/internal/objectstore/memstore"
+)
+
+func TestConcurrentPinsShareAManifestWrite(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		const forkCount = 20
+		d := n.createDatabase()
+		n.store.SetHook(func(_ context.Context, _ memstore.Request, apply func() error) error {
+			time.Sleep(70 * time.Millisecond)
+			return apply()
+		})
+		writeCount := n.service.Stats().ManifestWriteCount
+		var pinning sync.WaitGroup
+		for range forkCount {
+			pinning.Go(func() {
+				fork := chain.NewTenantID()
+				_, err := d.tenant.Pin(n.ctx, fork, d.getHead().position)
+				assert.NoError(t, err)
+				assert.True(t, slices.ContainsFunc(d.tenant.Manifest().Pins, func(pin manifest.Pin) bool { return pin.Fork == fork }))
+			})
+		}
+		pinning.Wait()
+		require.Len(t, d.tenant.Manifest().Pins, forkCount)
+		require.LessOrEqual(t, n.service.Stats().ManifestWriteCount, writeCount+2)
+	})
+}
