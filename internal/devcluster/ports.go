@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sync"
 	"syscall"
 )
 
@@ -17,6 +18,9 @@ const (
 )
 
 const maxPortAttemptCount = 200
+
+// chosenPorts keeps concurrent clusters of this process from choosing one port before either listens on it.
+var chosenPorts sync.Map
 
 func formatAddress(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
@@ -50,7 +54,7 @@ func assignPorts(firstPort int, nodePorts, shardPorts []int) (err error) {
 func findFreePort(assigned []int) (int, error) {
 	for range maxPortAttemptCount {
 		port := minFreePort + rand.IntN(maxFreePort-minFreePort)
-		if !slices.Contains(assigned, port) && checkPortFree(port) == nil {
+		if _, wasChosen := chosenPorts.LoadOrStore(port, nil); !wasChosen && !slices.Contains(assigned, port) && checkPortFree(port) == nil {
 			return port, nil
 		}
 	}
