@@ -29,3 +29,15 @@ func TestSplitStatements(t *testing.T) {
 func TestStoredControlCharactersAreQuoted(t *testing.T) {
 	assert.Equal(t, `"\x1b[2J"`, formatSQLValue("\x1b[2J"))
 }
+
+func FuzzSplitStatements(f *testing.F) {
+	f.Add("SELECT ';' /* ; */; CREATE TRIGGER a AFTER INSERT ON b BEGIN SELECT 1; END; SELECT [")
+	f.Fuzz(func(t *testing.T, script string) {
+		statements, _ := splitStatements(script)
+		for _, statement := range statements {
+			assert.Contains(t, script, statement)
+			parts, _ := splitStatements(statement)
+			assert.Equal(t, []string{statement}, parts)
+		}
+	})
+}

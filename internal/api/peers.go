@@ -10,6 +10,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/client"
 	"bilberry.dev/bilberry/internal/config"
+	"bilberry.dev/bilberry/internal/contextutil"
 )
 
 const (
@@ -92,10 +93,8 @@ func (t *peerTransport) watchRequest(ctx context.Context, cancel context.CancelC
 		if duration := t.getUnansweredDuration(peer, true); duration > t.abandonTimeout {
 			cancel(newUnansweredError(duration))
 		}
-		select {
-		case <-ctx.Done():
+		if !contextutil.Sleep(ctx, t.checkInterval) {
 			return
-		case <-time.After(t.checkInterval):
 		}
 	}
 }

@@ -101,7 +101,7 @@ func (h *Handler) findRoute(ctx context.Context, name string, refresh bool) (Rou
 }
 
 // getStatusAfterChange returns the status from whichever node now owns the tenant.
-// Its error never invites the caller to repeat the change.
+// Its error is failure.OutcomeUnknown, so that the caller does not repeat the change.
 func (h *Handler) getStatusAfterChange(ctx context.Context, name string, tenant Tenant) (adminapi.TenantStatus, error) {
 	if status, err := tenant.Status(ctx); err == nil {
 		return status, nil

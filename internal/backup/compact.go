@@ -191,12 +191,12 @@ func (t *Tenant) findMergeTime(m *manifest.Manifest, _ chain.Time) chain.Time {
 		return immediately
 	}
 	_, ok := compaction.PlanMerge(m, m.Compacted.Txid)
-	return scheduleIf(ok, m.Compacted.Time.Add(t.service.options.getQuietPeriod()))
+	return scheduleIf(ok, m.Compacted.Time.Add(t.service.options.getIdlePeriod()))
 }
 
 func (t *Tenant) mergeNextSegments(ctx context.Context) error {
 	m, forcedTxid := t.Manifest(), chain.Txid(0)
-	if m.Compacted.Time.Add(t.service.options.getQuietPeriod()) <= chain.Now() {
+	if m.Compacted.Time.Add(t.service.options.getIdlePeriod()) <= chain.Now() {
 		forcedTxid = m.Compacted.Txid
 	}
 	if merge, ok := compaction.PlanMerge(m, forcedTxid); ok {

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"os"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,6 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/manifest"
 	"bilberry.dev/bilberry/internal/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/restore"
+	"bilberry.dev/bilberry/internal/testenv"
 	"bilberry.dev/bilberry/internal/verify"
 )
 
@@ -27,9 +26,8 @@ import (
 func TestEveryPointStaysExactAfterACrashAtEachStoreRequest(t *testing.T) {
 	t.Parallel()
 	const shardCount = 8
-	seedCount, _ := strconv.Atoi(os.Getenv("BILBERRY_CRASH_SEEDS"))
-	for index := range max(seedCount, 1) * shardCount {
-		seed, shard := uint64(index/shardCount), int64(index%shardCount)
+	for index := range testenv.ReadUint(t, "BILBERRY_CRASH_SEEDS", 1) * shardCount {
+		seed, shard := index/shardCount, int64(index%shardCount)
 		t.Run(fmt.Sprintf("seed %d shard %d", seed, shard), func(t *testing.T) {
 			t.Parallel()
 			crashCount := 0

@@ -75,10 +75,7 @@ func (s *Service) uploadSnapshot(ctx context.Context, tenant chain.TenantID, gen
 		ProgressPath: progressPath, Concurrency: getChunkConcurrency(ctx), Throttle: s.budget.AcquireCPU,
 	})
 	if err == nil {
-		s.updateStats(func(stats *Stats) {
-			stats.SnapshotCount++
-			stats.SnapshotBytes += uploaded.StoredBytes
-		})
+		s.updateStats(func(stats *Stats) { stats.SnapshotCount++ })
 	}
 	return uploaded, err
 }

@@ -26,6 +26,8 @@ const cycleHours = 30 * 24 / 4
 type storageUsage struct {
 	meanBytes, meanObjectCount float64
 	maxManifestBytes           int
+	// meanManifestBytes has an element for each of node.databases.
+	meanManifestBytes [3]float64
 }
 
 func (u *storageUsage) addHourlySample(n *node) {
@@ -34,19 +36,32 @@ func (u *storageUsage) addHourlySample(n *node) {
 		u.meanBytes += float64(info.Size) / cycleHours
 		u.meanObjectCount += 1.0 / cycleHours
 	}
-	for _, d := range n.databases {
-		u.maxManifestBytes = max(u.maxManifestBytes, len(d.tenant.current.Load().Data))
+	for index, d := range n.databases {
+		manifestBytes := len(d.tenant.current.Load().Data)
+		u.maxManifestBytes = max(u.maxManifestBytes, manifestBytes)
+		u.meanManifestBytes[index] += float64(manifestBytes) / cycleHours
 	}
 }
 
-// The test checks restores on day 45, and runs on to day 60 to compare storage.
+// computeManifestGrowth divides a manifest's mean size in days 60 to 90 by that in days 30 to 60.
+// Shorter windows are not comparable: a busy tenant's manifest grows for 30 days between archives.
+func computeManifestGrowth(cycles [12]storageUsage, databaseIndex int) float64 {
+	var earlier, later float64
+	for index := 4; index < 8; index++ {
+		earlier += cycles[index].meanManifestBytes[databaseIndex]
+		later += cycles[index+4].meanManifestBytes[databaseIndex]
+	}
+	return later / earlier
+}
+
+// The test checks restores on days 45 and 60, and runs on to day 90 to compare storage.
 func TestThirtyDaysStayRestorableAndStorageLevelsOff(t *testing.T) {
 	t.Parallel()
 	runNode(t, Options{}, func(t *testing.T, n *node) {
 		busy, intermittent, dormant := n.createDatabase(), n.createDatabase(), n.createDatabase()
 		n.commitTransactions(dormant, 5)
-		var cycles [8]storageUsage
-		for dayIndex := range 60 {
+		var cycles [12]storageUsage
+		for dayIndex := range 90 {
 			for hour := range 24 {
 				n.commitTransactions(busy, 10)
 				if dayIndex%3 == 0 && hour < 3 {
@@ -65,6 +80,13 @@ func TestThirtyDaysStayRestorableAndStorageLevelsOff(t *testing.T) {
 		require.Len(t, n.listKeys(dormant.id.KeyPrefix()), 3, "a dormant tenant keeps its manifest and one snapshot")
 		require.InEpsilon(t, cycles[5].meanBytes, cycles[7].meanBytes, 0.05)
 		require.InEpsilon(t, cycles[5].meanObjectCount, cycles[7].meanObjectCount, 0.05)
+		// Random transactions grow and shrink the databases, and so their snapshots.
+		require.InEpsilon(t, cycles[7].meanBytes, cycles[11].meanBytes, 0.1)
+		require.InEpsilon(t, cycles[7].meanObjectCount, cycles[11].meanObjectCount, 0.05)
+		// The intermittent tenant's archive period does not divide 30 days, so its mean varies more.
+		for index, maxGrowth := range []float64{1.02, 1.12, 1.02} {
+			require.Less(t, computeManifestGrowth(cycles, index), maxGrowth, "manifest of database %d", index)
+		}
 		for _, cycle := range cycles {
 			require.Less(t, cycle.maxManifestBytes, 16<<10)
 		}

@@ -20,10 +20,10 @@ import (
 	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/manifest"
-	"bilberry.dev/bilberry/internal/nodelog"
 	"bilberry.dev/bilberry/internal/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/restore"
 	"bilberry.dev/bilberry/internal/stream"
+	"bilberry.dev/bilberry/internal/stream/streamtest"
 )
 
 const day = 24 * time.Hour
@@ -53,7 +53,7 @@ type node struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
-	log     *memoryLog
+	log     *streamtest.Log
 	writer  *stream.Writer
 	service *Service
 }
@@ -77,7 +77,7 @@ func (n *node) startIncarnation() {
 	writer, err := stream.OpenEpoch(ctx, n.store, n.streamID, nil)
 	require.NoError(n.t, err)
 	n.options.Store, n.options.Stream = n.store, writer
-	service, log := NewService(n.options), &memoryLog{appended: make(chan struct{}), lastTime: chain.Now()}
+	service, log := NewService(n.options), streamtest.NewLog(chain.Now())
 	n.ctx, n.cancel, n.log, n.writer, n.service = ctx, cancel, log, writer, service
 	n.running.Go(func() { _ = service.Run(ctx) })
 	n.running.Go(func() {
@@ -139,7 +139,7 @@ func (n *node) failOver() {
 func (n *node) attachDatabase(d *database, epoch uint64) (manifest.Ownership, error) {
 	head := d.getHead().position
 	closed, _ := n.log.CloseTime()
-	n.log.appendEntry(nodelog.Entry{Kind: nodelog.KindAttach, Tenant: d.id, OwnershipEpoch: epoch, Head: head})
+	n.log.Attach(d.id, epoch, head)
 	return manifest.Ownership{Stream: n.streamID, Epoch: epoch, Start: head, ClosedTime: closed}, n.writer.Flush(n.ctx, d.id)
 }
 
@@ -189,7 +189,7 @@ func (n *node) commitResize(d *database, pageCount int) {
 		if index == len(parts)-1 {
 			record.Final, record.Checksum = true, state.position.Checksum
 		}
-		record.Time = n.log.appendEntry(nodelog.Entry{Kind: nodelog.KindRecord, Tenant: d.id, Record: record})
+		record.Time = n.log.Append(d.id, record)
 		records, state.position.Time = append(records, record), record.Time
 	}
 	d.states, d.records[state.position.Txid] = append(d.states, state), records

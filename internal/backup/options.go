@@ -69,11 +69,11 @@ type Options struct {
 }
 
 const (
-	minPeriod          = time.Second
-	auditsPerInterval  = 24
-	intervalsPerScrub  = 7
-	horizonStepCount   = 120
-	quietPeriodDivisor = 30
+	minPeriod         = time.Second
+	auditsPerInterval = 24
+	intervalsPerScrub = 7
+	horizonStepCount  = 120
+	idlePeriodDivisor = 30
 )
 
 func (o Options) applyDefaults() Options {
@@ -95,9 +95,9 @@ func (o Options) getScrubPeriod() time.Duration { return o.VerifyInterval * inte
 // getHorizonStep returns the longest that a point outlives Retention.
 func (o Options) getHorizonStep() time.Duration { return max(o.Retention/horizonStepCount, minPeriod) }
 
-// getQuietPeriod returns the time without commits after which all segments go to the top level.
-func (o Options) getQuietPeriod() time.Duration {
-	return max(o.Retention/quietPeriodDivisor, 2*o.CompactionInterval)
+// getIdlePeriod returns the time without commits after which all segments go to the top level.
+func (o Options) getIdlePeriod() time.Duration {
+	return max(o.Retention/idlePeriodDivisor, 2*o.CompactionInterval)
 }
 
 func (o Options) getSweepPeriod() time.Duration {

@@ -11,9 +11,9 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/contextutil"
 	"bilberry.dev/bilberry/internal/objectstore"
 	"bilberry.dev/bilberry/internal/scheduler"
 )
@@ -37,14 +37,13 @@ type Service struct {
 
 // Stats holds the counters and gauges of a Service.
 type Stats struct {
-	SnapshotCount, SnapshotBytes     int64
+	SnapshotCount                    int64
 	CompactionCount, CompactionBytes int64
 	ManifestWriteCount               int64
 	// VerificationCount counts completed restore verifications, and RepairCount the checks that found damage.
 	VerificationCount, RepairCount int64
 	DamagedObjectCount             int64
 	FailedJobCount                 int64
-	RunningJobCount                int
 	WaitingJobCount                int
 }
 
@@ -68,22 +67,18 @@ func (s *Service) Run(ctx context.Context) error {
 	for _, tenant := range s.listTenants() {
 		tenant.wakePlanner(0)
 	}
-	for {
-		select {
-		case <-time.After(s.options.getAuditPeriod()):
-			if err := s.options.Stream.HealIndex(ctx); err != nil && ctx.Err() == nil {
-				slog.Warn("stream index audit failed", "error", err)
-			}
-		case <-ctx.Done():
-			s.setRunning(false)
-			var closing sync.WaitGroup
-			for _, tenant := range s.listTenants() {
-				closing.Go(tenant.Close)
-			}
-			closing.Wait()
-			return nil
+	for contextutil.Sleep(ctx, s.options.getAuditPeriod()) {
+		if err := s.options.Stream.HealIndex(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("stream index audit failed", "error", err)
 		}
 	}
+	s.setRunning(false)
+	var closing sync.WaitGroup
+	for _, tenant := range s.listTenants() {
+		closing.Go(tenant.Close)
+	}
+	closing.Wait()
+	return nil
 }
 
 // NotifyPublished is the stream writer's OnPublished callback. It does not block.
@@ -112,8 +107,7 @@ func (s *Service) Stats() Stats {
 	s.mutex.Unlock()
 	for _, pair := range s.queues {
 		for _, queue := range []*scheduler.Queue{pair.small, pair.large} {
-			running, waiting := queue.CountJobs()
-			stats.RunningJobCount += running
+			_, waiting := queue.CountJobs()
 			stats.WaitingJobCount += waiting
 		}
 	}

@@ -152,8 +152,8 @@ func (t *Tenant) commitSnapshot(ctx context.Context, generationID string, upload
 	})
 }
 
-// supersedeGeneration gives up a pending snapshot and starts a generation in its
-// place. The superseded generation's points restore through its parent.
+// supersedeGeneration cancels a pending snapshot and starts a replacement
+// generation. The superseded generation's points restore through its parent.
 func (t *Tenant) supersedeGeneration(ctx context.Context, generationID string, marks []manifest.Damage) (successorID string, err error) {
 	reason := manifest.ReasonSnapshot
 	if len(marks) > 0 || t.Manifest().Hold != nil {

@@ -110,7 +110,7 @@ func (t *trial) startSystem(ctx context.Context) (err error) {
 	return err
 }
 
-// createTenants builds the initial databases and hands them to the system.
+// createTenants builds the initial databases and imports them into the system.
 func (t *trial) createTenants(ctx context.Context, tenants []workload.Tenant) error {
 	slog.Info("creating tenants", "count", len(tenants))
 	if err := runConcurrently(ctx, tenants, setupConcurrency, t.createTenant); err != nil {

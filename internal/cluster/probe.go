@@ -12,7 +12,7 @@ import (
 
 const (
 	probeTimeout = time.Second
-	// maxFailedProbes is the number of consecutive failed probes after which a call is given up.
+	// maxFailedProbes is the number of consecutive failed probes after which a call is cancelled.
 	maxFailedProbes = 5
 )
 

@@ -35,10 +35,10 @@ type Record struct {
 // Stream returns the node's newest stream.
 func (r Record) Stream() chain.StreamID { return chain.StreamID{Node: r.Node, Number: r.StreamNumber} }
 
-func recordKey(node string) string { return recordPrefix + node + "/index" }
+func getRecordKey(node string) string { return recordPrefix + node + "/index" }
 
 func readRecord(ctx context.Context, store objectstore.Store, node string) (Record, error) {
-	value, err := register.Read(ctx, store, recordKey(node))
+	value, err := register.Read(ctx, store, getRecordKey(node))
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return Record{}, failure.Errorf(failure.NotFound, "node %q is not registered", node)
 	}
@@ -53,14 +53,14 @@ func decodeRecord(node string, data []byte) (record Record, err error) {
 		err = fmt.Errorf("found version %d of node %q, expected version %d", record.Version, record.Node, recordVersion)
 	}
 	if err != nil {
-		return Record{}, failure.NewCorrupt(register.CopyKeys(recordKey(node))[0], err)
+		return Record{}, failure.NewCorrupt(register.CopyKeys(getRecordKey(node))[0], err)
 	}
 	return record, nil
 }
 
 // writeRecord stores record, never lowering the stored StreamNumber, and returns what it stored.
 func writeRecord(ctx context.Context, store objectstore.Store, record Record) (Record, error) {
-	key := recordKey(record.Node)
+	key := getRecordKey(record.Node)
 	record.Version = recordVersion
 	previous, err := register.Heal(ctx, store, key)
 	if failure.IsDamage(err) {

@@ -89,7 +89,7 @@ func (w Writer) WriteMerge(ctx context.Context, merge Merge) (segment.Ref, error
 	return w.WriteSegment(ctx, merge.Level, records, last.Last.Txid)
 }
 
-// ReplaceSegments puts output in the place of the inputs of merge, whose other objects become garbage.
+// ReplaceSegments replaces the inputs of merge with output. Their other objects become garbage.
 func ReplaceSegments(m *manifest.Manifest, merge Merge, output segment.Ref) error {
 	generation := m.FindGeneration(merge.Generation)
 	if generation == nil {

@@ -164,7 +164,7 @@ func (x *exchange) admitRequest() error {
 	latency := profile.sampleLatency(x.method)
 	x.responseDelay = latency/2 + x.fault.getResponseDelay()
 	// A request that the client abandons can still take effect, as in S3.
-	if err := sleepContext(x.server.lifetime, latency/2); err != nil {
+	if err := delayExchange(x.server.lifetime, latency/2); err != nil {
 		return err
 	}
 	hasPayload := x.request.Method == http.MethodPut || x.method == objectstore.MethodGet
@@ -182,7 +182,7 @@ func (x *exchange) admitRequest() error {
 
 // waitForResponseTime waits for the remaining latency. It returns errDisconnect if a fault suppresses the response.
 func (x *exchange) waitForResponseTime() error {
-	if err := sleepContext(x.request.Context(), x.responseDelay); err != nil {
+	if err := delayExchange(x.request.Context(), x.responseDelay); err != nil {
 		return err
 	}
 	if x.fault.name == FaultLostResponse || x.fault.name == FaultTimeout {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"bilberry.dev/bilberry/internal/contextutil"
 	"bilberry.dev/bilberry/internal/objectstore"
 )
 
@@ -86,17 +87,12 @@ func (p profile) sampleLatency(method string) time.Duration {
 	return p.readLatency.computeLatency(rand.NormFloat64())
 }
 
-// sleepContext returns errDisconnect if ctx ends first.
-func sleepContext(ctx context.Context, duration time.Duration) error {
-	if duration <= 0 {
-		return nil
-	}
-	select {
-	case <-ctx.Done():
+// delayExchange waits for duration, or returns errDisconnect if ctx ends first.
+func delayExchange(ctx context.Context, duration time.Duration) error {
+	if duration > 0 && !contextutil.Sleep(ctx, duration) {
 		return errDisconnect
-	case <-time.After(duration):
-		return nil
 	}
+	return nil
 }
 
 // takeTransferDuration returns how long a body of size bytes must take. It moves
@@ -118,7 +114,7 @@ func paceTransfer(ctx context.Context, size int64, duration time.Duration, copyS
 	deadline, offset := time.Now(), int64(0)
 	for remainingCount := sliceCount; remainingCount > 0; remainingCount-- {
 		deadline = deadline.Add(duration / time.Duration(sliceCount))
-		if err := sleepContext(ctx, time.Until(deadline)); err != nil {
+		if err := delayExchange(ctx, time.Until(deadline)); err != nil {
 			return err
 		}
 		length := (size - offset) / remainingCount

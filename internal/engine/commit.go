@@ -96,7 +96,6 @@ func (f *mainFile) CommitPhaseTwo() error {
 	f.closeView()
 	f.committedTxid, f.cacheTxid, f.isCacheValid = txid, txid, true
 	f.txid = txid
-	f.database.commitCount.Add(1)
 	return nil
 }
 

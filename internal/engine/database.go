@@ -77,7 +77,6 @@ type Options struct {
 // Stats holds a Database's counters.
 type Stats struct {
 	Statements        uint64
-	Commits           uint64
 	ConnectionsOpened uint64
 }
 
@@ -95,7 +94,7 @@ type Database struct {
 	// writer takes that connection and its page cache.
 	writerSlot chan struct{}
 
-	statementCount, commitCount, connectionCount atomic.Uint64
+	statementCount, connectionCount atomic.Uint64
 
 	isClosed atomic.Bool
 	mutex    sync.Mutex
@@ -146,17 +145,10 @@ func (d *Database) SessionCount() int {
 	return len(d.sessions)
 }
 
-// Invalidate closes the idle connections, whose caches Store.Replace makes
-// useless. Correctness does not depend on when it is called: every connection
-// detects a transaction that the engine did not commit and drops its cached
-// pages and schema before it reads the new state.
-func (d *Database) Invalidate() { d.pool.closeIdle() }
-
 // Stats returns the counters since Open.
 func (d *Database) Stats() Stats {
 	return Stats{
 		Statements:        d.statementCount.Load(),
-		Commits:           d.commitCount.Load(),
 		ConnectionsOpened: d.connectionCount.Load(),
 	}
 }

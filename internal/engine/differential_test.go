@@ -2,12 +2,10 @@ package engine_test
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"os"
 	"slices"
-	"strconv"
 	"testing"
 
 	"github.com/ncruces/go-sqlite3"
@@ -15,6 +13,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/engine/enginetest"
 	"bilberry.dev/bilberry/internal/sqlgen"
+	"bilberry.dev/bilberry/internal/testenv"
 )
 
 // TestBytesMatchStockSQLite runs random SQL on the engine and on SQLite's
@@ -28,9 +27,7 @@ import (
 //     file keeps spilled bytes there; the engine's state is exactly the previous one.
 //   - Space beyond the header's page count, which the default VFS preallocates.
 func TestBytesMatchStockSQLite(t *testing.T) {
-	seedCount, err := strconv.Atoi(cmp.Or(os.Getenv("BILBERRY_SQL_SEEDS"), "8"))
-	require.NoError(t, err)
-	for seed := range seedCount {
+	for seed := range int(testenv.ReadUint(t, "BILBERRY_SQL_SEEDS", 8)) {
 		options := enginetest.Options{PageSize: 512 << (seed % 8), AutoVacuum: seed % 3}
 		t.Run(fmt.Sprintf("seed=%d,page_size=%d,auto_vacuum=%d", seed, options.PageSize, options.AutoVacuum), func(t *testing.T) {
 			t.Parallel()

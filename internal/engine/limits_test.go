@@ -108,10 +108,10 @@ func (c rowCallback) WriteRow([]engine.Value) error { return c() }
 func TestWriteThatStopsBetweenRowsIsRolledBack(t *testing.T) {
 	_, session := openWithTable(t, engine.Limits{})
 	insert := &engine.Statement{SQL: "INSERT INTO items VALUES (1, 1), (2, 2) RETURNING id"}
-	for _, prelude := range []string{"SELECT 1", "BEGIN"} {
+	for _, firstStatement := range []string{"SELECT 1", "BEGIN"} {
 		ctx, cancel := context.WithCancel(t.Context())
 		for _, output := range []rowCallback{func() error { return errors.New("too large") }, func() error { cancel(); return nil }} {
-			executeAll(t, session, prelude)
+			executeAll(t, session, firstStatement)
 			_, err := session.Execute(ctx, insert, output)
 			require.Error(t, err)
 			require.True(t, session.IsAutocommit())

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/block"
 	"bilberry.dev/bilberry/internal/catalog"
 	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/failure"
@@ -67,4 +68,19 @@ func TestUnknownAndAbsentKeysAreRefused(t *testing.T) {
 		_, err := DescribeObject(t.Context(), memstore.New(), key)
 		require.Equal(t, expected, failure.CodeOf(err), key)
 	}
+}
+
+// FuzzDecodeBlocks wraps payload in a valid block, so that mutations reach the decoder of each kind.
+func FuzzDecodeBlocks(f *testing.F) {
+	for kind := block.History; kind <= block.ChunkList; kind++ {
+		f.Add(uint8(kind), []byte{0}, []byte{})
+	}
+	f.Fuzz(func(t *testing.T, kind uint8, payload, suffix []byte) {
+		data := append(block.Append(nil, block.Header{Kind: block.Kind(kind)}, payload), suffix...)
+		var report Report
+		if decodeBlocks(&report, data) == nil {
+			last := report.Blocks[len(report.Blocks)-1]
+			require.Len(t, data, last.Offset+last.Size)
+		}
+	})
 }

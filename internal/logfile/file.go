@@ -104,14 +104,14 @@ func (f file) readAt(from uint64, size int) ([]byte, error) {
 	}
 	defer handle.Close()
 	data := make([]byte, size)
-	if _, err := handle.ReadAt(data, f.locate(from)); err != nil {
+	if _, err := handle.ReadAt(data, f.getFileOffset(from)); err != nil {
 		return nil, fmt.Errorf("read %d bytes at log offset %d from %s: %w", size, from, f.path, err)
 	}
 	return data, nil
 }
 
-// locate converts a log offset to a file offset.
-func (f file) locate(offset uint64) int64 { return fileHeaderSize + int64(offset-f.start) }
+// getFileOffset converts a log offset to a file offset.
+func (f file) getFileOffset(offset uint64) int64 { return fileHeaderSize + int64(offset-f.start) }
 
 // recoverEnd returns the end of the file's valid frames, and makes them durable.
 func (f file) recoverEnd() (uint64, error) {

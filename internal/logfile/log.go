@@ -169,7 +169,7 @@ func (l *Log) ReadFrames(from uint64, maxBytes int) ([]byte, error) {
 		return cutFrames(tail[from-tailStart:], from, maxBytes)
 	}
 	index := sort.Search(len(files), func(i int) bool { return files[i].start > from }) - 1
-	available := min(int(end-from), int(files[index].capacity-files[index].locate(from)))
+	available := min(int(end-from), int(files[index].capacity-files[index].getFileOffset(from)))
 	if available <= 0 {
 		return nil, fmt.Errorf("%w at offset %d: no file holds it", ErrCorruptFrame, from)
 	}

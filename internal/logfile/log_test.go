@@ -113,8 +113,8 @@ func TestOpenDropsTornTail(t *testing.T) {
 func TestFailedAllocationRefusesAppendsUntilItSucceeds(t *testing.T) {
 	directory := t.TempDir()
 	log := openLog(t, directory, 0)
-	obstacle := filepath.Join(directory, "000000000000.log")
-	require.NoError(t, os.Mkdir(obstacle, 0o700))
+	conflictingPath := filepath.Join(directory, "000000000000.log")
+	require.NoError(t, os.Mkdir(conflictingPath, 0o700))
 	_, _, err := log.Append([]byte("accepted"))
 	require.NoError(t, err)
 	_, err = log.Sync()
@@ -122,7 +122,7 @@ func TestFailedAllocationRefusesAppendsUntilItSucceeds(t *testing.T) {
 	_, _, err = log.Append([]byte("refused"))
 	require.ErrorIs(t, err, ErrNoSpace)
 
-	require.NoError(t, os.Remove(obstacle))
+	require.NoError(t, os.Remove(conflictingPath))
 	require.Eventually(t, func() bool { return log.allocator.checkSpace() == nil }, time.Minute, 10*time.Millisecond)
 	syncLog(t, log)
 	requireFrames(t, log, map[uint64][]byte{0: []byte("accepted")}, 100)

@@ -44,7 +44,7 @@ func (l *Log) writeToLastFile(frames []byte) (written int, err error) {
 		return 0, nil
 	}
 	last := files[len(files)-1]
-	fileOffset := last.locate(l.synced)
+	fileOffset := last.getFileOffset(l.synced)
 	size := measureFrames(frames, int(last.capacity-fileOffset))
 	if size == 0 {
 		return 0, nil

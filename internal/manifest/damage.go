@@ -15,9 +15,7 @@ const (
 	KindSnapshot ObjectKind = "snapshot"
 	KindSegment  ObjectKind = "segment"
 	KindPack     ObjectKind = "pack"
-	KindManifest ObjectKind = "manifest"
 	KindArchive  ObjectKind = "archive"
-	KindIndex    ObjectKind = "index"
 )
 
 // Damage describes a missing or corrupt object.

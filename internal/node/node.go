@@ -130,7 +130,7 @@ func newNode(lifetime context.Context, settings config.Config, version string) (
 	return n, err
 }
 
-// serve answers requests and runs incarnations until ctx ends or either fails for good.
+// serve answers requests and runs incarnations until ctx ends or either fails permanently.
 func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	var publicHandler *api.Handler
 	serveAPI := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { publicHandler.ServeHTTP(writer, request) })

@@ -38,7 +38,7 @@ func (c *storeCheck) isReachable(ctx context.Context, store objectstore.Store) b
 }
 
 func (b backend) Health(ctx context.Context) adminapi.Health {
-	health := adminapi.Health{StoreAvailable: b.storeCheck.isReachable(ctx, b.store) && b.store.Health().Healthy}
+	health := adminapi.Health{StoreAvailable: b.storeCheck.isReachable(ctx, b.store) && b.store.IsHealthy()}
 	if !health.StoreAvailable {
 		health.Problems = append(health.Problems, "the object store is unavailable")
 	}

@@ -2,7 +2,9 @@ package nodelog
 
 import (
 	"context"
+	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -81,11 +83,7 @@ func (l *Log) RemoveTenant(tenant chain.TenantID) {
 func (l *Log) ListTenants() []chain.TenantID {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	tenants := make([]chain.TenantID, 0, len(l.tenants))
-	for tenant := range l.tenants {
-		tenants = append(tenants, tenant)
-	}
-	return tenants
+	return slices.Collect(maps.Keys(l.tenants))
 }
 
 // CloseTime advances the closed time to the present. Every commit at or before

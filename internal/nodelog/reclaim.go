@@ -51,7 +51,7 @@ func (l *Log) Reclaim(ctx context.Context, maxWastedBytes int64) error {
 	if wastedBytes -= retainedBytes; wastedBytes <= maxWastedBytes || wastedBytes < retainedBytes/4 {
 		return nil
 	}
-	if err := l.relocate(ctx, ranges); err != nil {
+	if err := l.relocateRanges(ctx, ranges); err != nil {
 		return fmt.Errorf("relocate %d bytes of retained log records: %w", retainedBytes, err)
 	}
 	return l.removeReleasedFiles()
@@ -137,8 +137,8 @@ func (l *Log) findShippedRanges(shippedOffset uint64) (ranges []txidRange, size 
 	return ranges, size
 }
 
-// relocate copies ranges to a new log and points their extents at it.
-func (l *Log) relocate(ctx context.Context, ranges []txidRange) error {
+// relocateRanges copies ranges to a new log and points their extents at it.
+func (l *Log) relocateRanges(ctx context.Context, ranges []txidRange) error {
 	l.relocationCount++
 	directory := fmt.Sprintf("%s%s%010d", l.directory, relocatedInfix, l.relocationCount)
 	// A scan must never see an incomplete copy, so it is built outside the scanned directory.

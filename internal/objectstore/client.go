@@ -130,16 +130,9 @@ func (c *Client) selectEndpoint(bucketKey string) *endpoint {
 	return c.endpoints[SelectShard(bucketKey, len(c.endpoints))]
 }
 
-// Health reports an outage once reads or writes to any endpoint have failed or
-// stalled for 1.5 s without a success. It sends no request.
-func (c *Client) Health() Health {
-	for _, target := range c.endpoints {
-		if health := target.getHealth(); !health.Healthy {
-			return health
-		}
-	}
-	return Health{Healthy: true}
-}
+// IsHealthy is false once reads or writes to any endpoint have failed or stalled
+// for 1.5 s without a success. It sends no request, so an idle client stays healthy.
+func (c *Client) IsHealthy() bool { return !slices.ContainsFunc(c.endpoints, (*endpoint).hasOutage) }
 
 type methodCounters struct{ requests, errors atomic.Int64 }
 

@@ -72,13 +72,13 @@ func (e *endpoint) isFailing(state *classState) bool {
 	return state.lastErr != nil && time.Since(state.lastFailed) < expiry
 }
 
-func (e *endpoint) getHealth() Health {
+func (e *endpoint) hasOutage() bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, state := range e.classes {
 		if e.isFailing(&state) && state.lastFailed.Sub(state.firstFailed) >= outageThreshold {
-			return Health{FailingSince: state.firstFailed, LastError: state.lastErr.Error()}
+			return true
 		}
 	}
-	return Health{Healthy: true}
+	return false
 }

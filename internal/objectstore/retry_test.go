@@ -100,13 +100,13 @@ func TestOutageShowsInHealthAndEndsCalls(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				target, start := newSimulatedEndpoint(), time.Now()
-				time.AfterFunc(time.Second, func() { assert.True(t, target.getHealth().Healthy) })
-				time.AfterFunc(3*time.Second, func() { assert.False(t, target.getHealth().Healthy) })
+				time.AfterFunc(time.Second, func() { assert.False(t, target.hasOutage()) })
+				time.AfterFunc(3*time.Second, func() { assert.True(t, target.hasOutage()) })
 				err := simulateCall(t, target, urgentWrite, func(int32) (time.Duration, error) { return latency, errRefused })
 				assert.Equal(t, failure.Unavailable, failure.CodeOf(err))
 				assert.WithinDuration(t, start.Add(defaultProgressTimeout), time.Now(), time.Second)
 				require.NoError(t, simulateCall(t, target, urgentWrite, func(int32) (time.Duration, error) { return simulatedLatency, nil }))
-				assert.True(t, target.getHealth().Healthy)
+				assert.False(t, target.hasOutage())
 			})
 		})
 	}

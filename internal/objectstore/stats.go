@@ -1,7 +1,5 @@
 package objectstore
 
-import "time"
-
 // The request methods by which stores count and select requests.
 const (
 	MethodPut    = "PUT"
@@ -22,13 +20,4 @@ type Stats struct {
 	ReadBacks     int64
 	BytesSent     int64
 	BytesReceived int64
-}
-
-// Health describes the store as recent requests found it. An idle client stays healthy.
-type Health struct {
-	Healthy bool
-	// FailingSince is when the current outage began; zero if Healthy.
-	FailingSince time.Time
-	// LastError describes the outage; empty if Healthy.
-	LastError string
 }

@@ -10,7 +10,7 @@ import (
 type State byte
 
 // An epoch passes through the first three states in order. A sealed stream is
-// then either opened in the next epoch or abandoned for good.
+// then either opened in the next epoch or abandoned permanently.
 const (
 	StateOpen State = iota + 1
 	StateRecovering

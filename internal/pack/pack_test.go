@@ -177,3 +177,13 @@ func FuzzDecodeIndex(f *testing.F) {
 		}
 	})
 }
+
+func FuzzParseKey(f *testing.F) {
+	stream := chain.StreamID{Node: "n1", Number: 1}
+	f.Add(ID{Epoch: 2, Sequence: 30}.Key(stream))
+	f.Fuzz(func(t *testing.T, key string) {
+		if id, ok := ParseKey(stream, key); ok {
+			require.Equal(t, key, id.Key(stream))
+		}
+	})
+}

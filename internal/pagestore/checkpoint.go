@@ -113,10 +113,8 @@ func (s *Store) applyJournaled(ctx context.Context) error {
 	s.advanceCheckpointed(plan.state.position)
 	plan.state.releaseReference()
 
-	pageCount := plan.pages.countPages()
 	s.mutex.Lock()
 	s.counters.Checkpoints++
-	s.counters.CheckpointedPages += uint64(pageCount)
 	s.mutex.Unlock()
 	return s.directory.removeFile(journalFileName)
 }

@@ -40,9 +40,6 @@ func (t *Transaction) commitChanges(ctx context.Context, allowEmpty bool) (chain
 	// The Final part is in the log, so nothing below may fail.
 	t.endTransaction(func() {
 		s.publishLocked(position, &t.work.overlay)
-		s.counters.Commits++
-		s.counters.CommittedPages += records.patchCount
-		s.counters.PatchBytes += records.patchBytes
 	})
 	return position, true, nil
 }

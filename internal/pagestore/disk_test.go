@@ -47,7 +47,7 @@ func TestInstallRejectsFilesThatAreNotWholePages(t *testing.T) {
 		require.NoError(t, os.WriteFile(source, content, 0o600))
 		_, err := Install(t.Context(), directoryPath, source, 0, 0)
 		require.ErrorContains(t, err, expectedMessage)
-		_, err = ReadPosition(directoryPath)
+		_, err = readCheckpointedPosition(directoryPath)
 		require.ErrorIs(t, err, fs.ErrNotExist)
 	}
 }
@@ -78,7 +78,7 @@ func TestGrowingAndShrinkingAcrossTheLockBytePage(t *testing.T) {
 			view, err := store.CreateSnapshotView(t.Context(), "grown")
 			require.NoError(t, err)
 			require.NoError(t, store.Verify(t.Context()))
-			checkpointed, err := ReadPosition(store.directory.path)
+			checkpointed, err := readCheckpointedPosition(store.directory.path)
 			require.NoError(t, err)
 			require.Equal(t, grown, checkpointed)
 
@@ -142,4 +142,10 @@ func TestBulkTransactionUsesBoundedMemory(t *testing.T) {
 	require.NoError(t, store.Verify(t.Context()))
 	t.Logf("live heap grew by %d MiB for %d pages", (log.peakBytes-initialBytes)>>20, pageCount)
 	require.Less(t, log.peakBytes-initialBytes, int64(96<<20))
+}
+
+func readCheckpointedPosition(directoryPath string) (chain.Position, error) {
+	database, stored, err := openDatabase(directory{osFileSystem{}, directoryPath})
+	database.closeFiles()
+	return stored.position, err
 }

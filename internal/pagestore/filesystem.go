@@ -134,7 +134,7 @@ const (
 	writebackWrites = 64
 )
 
-// writebackPacer hands a file's writes to the disk in small batches. Otherwise
+// writebackPacer submits a file's writes to the disk in small batches. Otherwise
 // one fsync queues them all, and the node log's fsync waits behind them.
 type writebackPacer struct {
 	byteCount, writeCount int

@@ -23,7 +23,7 @@ const (
 	journalPath  = storePath + "/" + journalFileName
 )
 
-var isLongRun = os.Getenv("PAGESTORE_LONG_TESTS") != ""
+var isLongRun = os.Getenv("BILBERRY_PAGESTORE_LONG") != ""
 
 // memoryLog is a Log whose transactions become durable only when they are waited for.
 type memoryLog struct {

@@ -57,7 +57,7 @@ func installDatabase(ctx context.Context, location directory, databasePath strin
 			func() error { return writeHeader(hashes, header{pageSize: source.pageSize, position: position}) },
 			func() error { return location.removeFile(DatabaseFileName + hashSuffix) },
 			location.syncEntries,
-			func() error { return removeLeftovers(location, hashesName) },
+			func() error { return removeStaleFiles(location, hashesName) },
 			func() error { return location.moveFile(databasePath, DatabaseFileName) },
 			func() error { return location.moveFile(hashes.Name(), DatabaseFileName+hashSuffix) },
 		)
@@ -76,15 +76,6 @@ func runSteps(steps ...func() error) error {
 		}
 	}
 	return nil
-}
-
-// ReadPosition returns the checkpointed position, at which Open starts. The
-// error matches fs.ErrNotExist if directoryPath has no installed database, and
-// ErrDamaged if its files are inconsistent. It reads no page.
-func ReadPosition(directoryPath string) (chain.Position, error) {
-	database, stored, err := openDatabase(directory{osFileSystem{}, directoryPath})
-	database.closeFiles()
-	return stored.position, err
 }
 
 // sourceFile is a plain SQLite file without stored hashes.

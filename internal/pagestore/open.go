@@ -84,8 +84,8 @@ func checkFileSize(stored file, expectedSize int64) error {
 	return err
 }
 
-// removeLeftovers removes the journal, temporary files and snapshot view files, except keptNames.
-func removeLeftovers(location directory, keptNames ...string) error {
+// removeStaleFiles removes the journal, temporary files and snapshot view files, except keptNames.
+func removeStaleFiles(location directory, keptNames ...string) error {
 	names, err := location.files.ListNames(location.path)
 	for _, name := range names {
 		isOwned := name == journalFileName || strings.HasPrefix(name, temporaryPrefix) || strings.HasPrefix(name, snapshotPrefix)

@@ -62,7 +62,6 @@ type recordWriter struct {
 	// Totals over all parts.
 	checksumDelta chain.Checksum
 	patchCount    uint64
-	patchBytes    uint64
 }
 
 func (w *recordWriter) startTransaction(log Log, position chain.Position) {
@@ -83,7 +82,6 @@ func (w *recordWriter) addPatches(encoder *pageEncoder) error {
 		w.data = append(w.data, pagePatch.Data...)
 		w.record.Patches = append(w.record.Patches, chain.PagePatch{Page: pagePatch.Page, Data: w.data[start:]})
 		w.patchCount++
-		w.patchBytes += uint64(len(pagePatch.Data))
 	}
 	w.checksumDelta = w.checksumDelta.Add(encoder.checksumDelta)
 	return nil

@@ -5,7 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"time"
+
+	"bilberry.dev/bilberry/internal/contextutil"
 )
 
 // checkpointScheduler is the state of automatic checkpoints, guarded by Store.mutex.
@@ -44,10 +45,7 @@ func (s *Store) runDueCheckpoints() {
 	for isDue := true; isDue; {
 		if err := s.Checkpoint(s.lifetime); err != nil && s.lifetime.Err() == nil {
 			slog.Warn("background checkpoint failed", "error", err)
-			select {
-			case <-time.After(s.limits.retryInterval):
-			case <-s.lifetime.Done():
-			}
+			contextutil.Sleep(s.lifetime, s.limits.retryInterval)
 		}
 		s.mutex.Lock()
 		isDue = s.isCheckpointDueLocked()
@@ -65,9 +63,6 @@ func (s *Store) recordCheckpointResult(err error, isCancelled bool) {
 	hasFailed := err != nil && !isCancelled
 	if err == nil || hasFailed {
 		s.scheduler.lastErr = err
-	}
-	if hasFailed {
-		s.counters.CheckpointFailures++
 	}
 	if hasFailed || s.journaled != nil {
 		s.scheduler.isRequested = true

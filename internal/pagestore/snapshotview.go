@@ -156,7 +156,7 @@ func (s *Store) loadSnapshotViews() error {
 			return err
 		}
 	}
-	return removeLeftovers(s.directory, keptNames...)
+	return removeStaleFiles(s.directory, keptNames...)
 }
 
 func (s *Store) loadSnapshotView(name string) error {

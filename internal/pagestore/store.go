@@ -106,17 +106,11 @@ type Store struct {
 
 // Stats holds a Store's gauges and its counters since Open.
 type Stats struct {
-	DirtyBytes         int64 // memory of page versions that await a checkpoint
-	OpenViews          int   // distinct states held by readers, snapshot views, the writer and a checkpoint
-	Commits            uint64
-	SpilledCommits     uint64
-	CommittedPages     uint64
-	PatchBytes         uint64
-	Checkpoints        uint64
-	CheckpointedPages  uint64
-	CheckpointFailures uint64
-	UndoPages          uint64
-	WriterWaits        uint64 // times that BeginWrite waited for a checkpoint
+	DirtyBytes     int64 // memory of page versions that await a checkpoint
+	SpilledCommits uint64
+	Checkpoints    uint64
+	UndoPages      uint64
+	WriterWaits    uint64 // times that BeginWrite waited for a checkpoint
 }
 
 // Stats returns the current gauges and counters.
@@ -124,7 +118,7 @@ func (s *Store) Stats() Stats {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	stats := s.counters
-	stats.DirtyBytes, stats.OpenViews = s.dirtyBytes.Load(), len(s.states)
+	stats.DirtyBytes = s.dirtyBytes.Load()
 	return stats
 }
 

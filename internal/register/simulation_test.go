@@ -1,13 +1,10 @@
 package register_test
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -23,6 +20,7 @@ import (
 	"bilberry.dev/bilberry/internal/objectstore"
 	"bilberry.dev/bilberry/internal/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/register"
+	"bilberry.dev/bilberry/internal/testenv"
 )
 
 // appendHistory checks a workload in which each change appends a unique element.
@@ -151,9 +149,7 @@ func simulateWriters(t *testing.T, seed uint64) {
 
 // TestSimulatedWritersAgree runs 500 seeds, or BILBERRY_REGISTER_SEEDS. Replay one with -run 'Agree/^SEED$'.
 func TestSimulatedWritersAgree(t *testing.T) {
-	seedCount, err := strconv.ParseUint(cmp.Or(os.Getenv("BILBERRY_REGISTER_SEEDS"), "500"), 10, 64)
-	require.NoError(t, err)
-	for seed := range seedCount {
+	for seed := range testenv.ReadUint(t, "BILBERRY_REGISTER_SEEDS", 500) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) { simulateWriters(t, seed) })

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bilberry.dev/bilberry/internal/contextutil"
 	"bilberry.dev/bilberry/internal/logfile"
 	"bilberry.dev/bilberry/internal/replication/protocol"
 	"bilberry.dev/bilberry/internal/stream"
@@ -28,9 +29,9 @@ type Leader struct {
 	cancel    context.CancelCauseFunc
 	workers   sync.WaitGroup
 	closeFile func() error
-	syncReady signal
+	syncReady contextutil.Signal
 	// syncUrgent ends the delay of the next group commit.
-	syncUrgent signal
+	syncUrgent contextutil.Signal
 	started    atomic.Bool
 
 	mutex       sync.Mutex // Never held during I/O.
@@ -61,7 +62,7 @@ func newLeader(s *Service, log protocol.LogID, file *logfile.Log) *Leader {
 	request := generateNonce()
 	l := &Leader{
 		service: s, log: log, file: file, closeFile: sync.OnceValue(file.Close), senders: map[string]sender{},
-		syncReady: newSignal(), syncUrgent: newSignal(),
+		syncReady: contextutil.NewSignal(), syncUrgent: contextutil.NewSignal(),
 		machine: protocol.NewLeader(protocol.LeaderOptions{Log: log, Request: request, ReplicaCount: s.options.ReplicaCount, WindowBytes: windowBytes}),
 	}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
@@ -89,7 +90,7 @@ func (l *Leader) Append(payload []byte) (offset, end uint64, err error) {
 	l.lastAppendTime = time.Now()
 	isGroupFull := end >= l.machine.End()+fullGroupBytes
 	l.mutex.Unlock()
-	l.syncReady.notify()
+	l.syncReady.Notify()
 	if isGroupFull {
 		l.SkipCommitDelay()
 	}
@@ -97,7 +98,7 @@ func (l *Leader) Append(payload []byte) (offset, end uint64, err error) {
 }
 
 // SkipCommitDelay starts the group commit of the frames appended so far without waiting for more.
-func (l *Leader) SkipCommitDelay() { l.syncUrgent.notify() }
+func (l *Leader) SkipCommitDelay() { l.syncUrgent.Notify() }
 
 // DurableOffset returns the end of the frames that are fsynced on the owner and on one member replica.
 func (l *Leader) DurableOffset() uint64 {
@@ -184,7 +185,7 @@ func (l *Leader) updateMachine(update func()) {
 	}
 	for node, sender := range l.senders {
 		if l.machine.IsAppendDue(node) {
-			sender.ready.notify()
+			sender.ready.Notify()
 		}
 	}
 }

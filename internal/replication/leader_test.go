@@ -168,7 +168,7 @@ func TestFailedWriteStopsTheLeaderAndFailsWaiters(t *testing.T) {
 	c := startCluster(t, 3, 2)
 	c.commitEntries(1)
 	require.NoError(t, c.leader.File().Close())
-	c.leader.syncReady.notify()
+	c.leader.syncReady.Notify()
 	require.ErrorIs(t, c.leader.WaitDurable(t.Context(), c.leader.DurableOffset()+1), os.ErrClosed)
 	<-c.leader.Done()
 	require.ErrorIs(t, c.leader.ConfirmOwnership(t.Context()), os.ErrClosed)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"bilberry.dev/bilberry/internal/contextutil"
 	"bilberry.dev/bilberry/internal/logfile"
 )
 
@@ -16,7 +17,7 @@ const diskRetryDelay = 100 * time.Millisecond
 
 // sender is the goroutine of one peer, so that reading the file for a slow peer delays no other.
 type sender struct {
-	ready  signal
+	ready  contextutil.Signal
 	cancel context.CancelFunc
 }
 
@@ -24,12 +25,12 @@ type sender struct {
 // each replica, covers all frames appended since the previous one started.
 func (l *Leader) syncAppendedFrames() {
 	groupPacer := &pacer{interval: l.service.options.CommitInterval}
-	for waitForEvent(l.ctx, l.syncReady) {
+	for contextutil.WaitForEvent(l.ctx, l.syncReady) {
 		l.delayGroup(groupPacer)
 		startTime := time.Now()
 		groupPacer.recordGroup(startTime)
-		l.syncReady.reset()
-		l.syncUrgent.reset()
+		l.syncReady.Reset()
+		l.syncUrgent.Reset()
 		l.updateMachine(func() { l.machine.RecordAppended(l.file.End()) })
 		end, err := l.file.Sync()
 		if err != nil && !errors.Is(err, logfile.ErrNoSpace) {
@@ -39,8 +40,8 @@ func (l *Leader) syncAppendedFrames() {
 		l.updateMachine(func() { l.machine.RecordSynced(end) })
 		l.syncCount.Add(1)
 		l.syncDuration.Add(int64(time.Since(startTime)))
-		if err != nil && waitForEvent(l.ctx, time.After(diskRetryDelay)) {
-			l.syncReady.notify()
+		if err != nil && contextutil.Sleep(l.ctx, diskRetryDelay) {
+			l.syncReady.Notify()
 		}
 	}
 }
@@ -73,10 +74,10 @@ func (l *Leader) reconcileSenders() {
 	for _, node := range peers {
 		if _, found := l.senders[node]; !found && !l.machine.IsStopped() {
 			ctx, cancel := context.WithCancel(l.ctx)
-			ready := newSignal()
+			ready := contextutil.NewSignal()
 			l.senders[node] = sender{ready, cancel}
 			l.workers.Go(func() {
-				for waitForEvent(ctx, ready) {
+				for contextutil.WaitForEvent(ctx, ready) {
 					l.sendNextAppend(ctx, node)
 				}
 			})
@@ -101,14 +102,14 @@ func (l *Leader) sendNextAppend(ctx context.Context, node string) {
 	l.service.transport.sendMessages(message)
 	if err != nil {
 		slog.Warn("reading the log for a replica failed", "log", l.log, "replica", node, "error", err)
-		waitForEvent(ctx, time.After(diskRetryDelay))
+		contextutil.Sleep(ctx, diskRetryDelay)
 	}
 }
 
 func (l *Leader) runTicks() {
 	ticker := l.service.newTicker()
 	defer ticker.Stop()
-	for running := true; running; running = waitForEvent(l.ctx, ticker.C) {
+	for running := true; running; running = contextutil.WaitForEvent(l.ctx, ticker.C) {
 		var misplaced string
 		if findMisplaced := l.service.options.FindMisplacedReplica; findMisplaced != nil {
 			misplaced = findMisplaced(l.Stats().Replicas)

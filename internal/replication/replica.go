@@ -6,8 +6,8 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
-	"time"
 
+	"bilberry.dev/bilberry/internal/contextutil"
 	"bilberry.dev/bilberry/internal/replication/protocol"
 )
 
@@ -20,7 +20,7 @@ type replica struct {
 	log       protocol.LogID
 	storage   copyStorage
 	cancel    context.CancelCauseFunc
-	workReady signal
+	workReady contextutil.Signal
 
 	mutex   sync.Mutex // Held during disk I/O only while the copy is loaded.
 	copy    *protocol.Copy
@@ -34,7 +34,7 @@ func (s *Service) openReplica(log protocol.LogID) *replica {
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	request := generateNonce()
 	r := &replica{
-		service: s, log: log, cancel: cancel, workReady: newSignal(), replyRoutes: map[string]sendFunc{},
+		service: s, log: log, cancel: cancel, workReady: contextutil.NewSignal(), replyRoutes: map[string]sendFunc{},
 		storage: copyStorage{directory: filepath.Join(s.getReplicasDirectory(), formatCopyName(log))},
 		watcher: protocol.NewWatcher(log, s.options.NodeID, request),
 	}
@@ -86,7 +86,7 @@ func (r *replica) answerRequest(request protocol.Message, reply sendFunc) {
 	default:
 		reply(r.copy.ReceiveProbe(request, r.watcher.IsOwnerAlive()))
 	}
-	r.workReady.notify()
+	r.workReady.Notify()
 }
 
 // sendReplies requires r.mutex.
@@ -100,12 +100,12 @@ func (r *replica) receiveState(state protocol.Message) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.copy.Release(r.watcher.ReceiveState(state))
-	r.workReady.notify()
+	r.workReady.Notify()
 }
 
 // writeQueuedWork is the group commit: one fsync covers all frames received during the previous one.
 func (r *replica) writeQueuedWork(ctx context.Context) {
-	for waitForEvent(ctx, r.workReady) {
+	for contextutil.WaitForEvent(ctx, r.workReady) {
 		r.mutex.Lock()
 		if r.copy.NeedsReload() {
 			r.copy = r.storage.loadCopy(r.log)
@@ -122,7 +122,7 @@ func (r *replica) writeQueuedWork(ctx context.Context) {
 		if err != nil {
 			r.service.writeFailureCount.Add(1)
 			slog.Warn("replica copy lags after a failed write", "log", r.log, "error", err)
-			waitForEvent(ctx, time.After(r.service.options.SuspectTimeout/2))
+			contextutil.Sleep(ctx, r.service.options.SuspectTimeout/2)
 		}
 	}
 }
@@ -131,7 +131,7 @@ func (r *replica) writeQueuedWork(ctx context.Context) {
 func (r *replica) watchOwner(ctx context.Context) {
 	ticker := r.service.newTicker()
 	defer ticker.Stop()
-	for waitForEvent(ctx, ticker.C) {
+	for contextutil.WaitForEvent(ctx, ticker.C) {
 		r.mutex.Lock()
 		probes := r.watcher.Tick()
 		round, due := r.watcher.TakeIndexRead()

@@ -190,32 +190,3 @@ func (s *Service) newTicker() *time.Ticker {
 
 // generateNonce returns a nonzero random number.
 func generateNonce() uint64 { return rand.Uint64() | 1 }
-
-// signal wakes one goroutine. Notifications coalesce.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-func (s signal) reset() {
-	select {
-	case <-s:
-	default:
-	}
-}
-
-// waitForEvent returns false if ctx ends first.
-func waitForEvent[T any](ctx context.Context, events <-chan T) bool {
-	select {
-	case <-events:
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}

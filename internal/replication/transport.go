@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/contextutil"
 	"bilberry.dev/bilberry/internal/replication/protocol"
 )
 
@@ -75,7 +76,7 @@ func (t *transport) runConnection(node string, queue *sendQueue) {
 		t.serveConn(conn, queue)
 	} else {
 		slog.Debug("replication dial failed", "peer", node, "error", err)
-		waitForEvent(t.ctx, time.After(t.options.SuspectTimeout/16))
+		contextutil.Sleep(t.ctx, t.options.SuspectTimeout/16)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -112,10 +113,10 @@ func (t *transport) serveConn(conn net.Conn, queue *sendQueue) {
 type sendQueue struct {
 	mutex   sync.Mutex
 	encoded []byte
-	ready   signal
+	ready   contextutil.Signal
 }
 
-func newSendQueue() *sendQueue { return &sendQueue{ready: newSignal()} }
+func newSendQueue() *sendQueue { return &sendQueue{ready: contextutil.NewSignal()} }
 
 func (q *sendQueue) addMessages(messages ...protocol.Message) {
 	q.mutex.Lock()
@@ -123,14 +124,14 @@ func (q *sendQueue) addMessages(messages ...protocol.Message) {
 	for _, message := range messages {
 		if len(q.encoded) < maxQueuedBytes {
 			q.encoded = protocol.AppendMessage(q.encoded, message)
-			q.ready.notify()
+			q.ready.Notify()
 		}
 	}
 }
 
 func (q *sendQueue) writeMessages(ctx context.Context, conn net.Conn) {
 	var batch []byte
-	for waitForEvent(ctx, q.ready) {
+	for contextutil.WaitForEvent(ctx, q.ready) {
 		q.mutex.Lock()
 		batch, q.encoded = q.encoded, batch[:0]
 		q.mutex.Unlock()

@@ -65,7 +65,7 @@ func ArchiveGenerations(ctx context.Context, store objectstore.Store, m *manifes
 	}, nil
 }
 
-// ReplaceArchive puts replacement in the place of previous, whose two copies become garbage.
+// ReplaceArchive replaces previous with replacement. The two copies of previous become garbage.
 func ReplaceArchive(m *manifest.Manifest, previous, replacement manifest.Archive) error {
 	index := slices.Index(m.Archives, previous)
 	if index < 0 {

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"encoding/hex"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -94,6 +95,15 @@ func FuzzDecodeDirectory(f *testing.F) {
 			again, err := DecodeDirectory(testTenant, EncodeDirectory(testTenant, entries), 100)
 			require.NoError(t, err)
 			require.Equal(t, entries, again)
+		}
+	})
+}
+
+func FuzzParseKey(f *testing.F) {
+	f.Add(NewKey(testTenant, 42))
+	f.Fuzz(func(t *testing.T, key string) {
+		if firstTxid, ok := ParseKey(key); ok {
+			require.Regexp(t, fmt.Sprintf(`/segments/0*%d-[^/]*$`, firstTxid), key)
 		}
 	})
 }

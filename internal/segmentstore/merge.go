@@ -26,7 +26,7 @@ const (
 )
 
 // merger builds a merged section. That section is derived data, so the merger
-// gives it up whenever it would exceed a resource limit.
+// omits it whenever it would exceed a resource limit.
 type merger struct {
 	options   UploadOptions
 	patches   *patchlog.Log // nil if there will be no merged section

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/contextutil"
 	"bilberry.dev/bilberry/internal/nodelog"
 	"bilberry.dev/bilberry/internal/objectstore"
 	"bilberry.dev/bilberry/internal/segment"
@@ -110,11 +111,11 @@ type bulkUploader struct {
 	store                 objectstore.Store
 	log                   Log
 	group                 *errgroup.Group
-	finished              signal
+	finished              contextutil.Signal
 	rangeLimit, openLimit *semaphore.Weighted
 }
 
-func newBulkUploader(store objectstore.Store, log Log, group *errgroup.Group, finished signal) *bulkUploader {
+func newBulkUploader(store objectstore.Store, log Log, group *errgroup.Group, finished contextutil.Signal) *bulkUploader {
 	return &bulkUploader{
 		store: retryingStore{store}, log: log, group: group, finished: finished,
 		rangeLimit: semaphore.NewWeighted(maxRangeUploads), openLimit: semaphore.NewWeighted(maxOpenUploads),
@@ -151,7 +152,7 @@ func (u *bulkUploader) startUpload(ctx context.Context, tenant chain.TenantID, l
 		}
 		// Any other error means that the transaction was aborted or the writer is stopping.
 		started.result.Store(ref)
-		u.finished.notify()
+		u.finished.Notify()
 		return nil
 	})
 	return started

@@ -36,7 +36,7 @@ type collector struct {
 func (c *collector) run(ctx context.Context) error {
 	for {
 		c.lastPassTime = time.Now()
-		if err := c.writer.collectorSignal.waitUntilDue(ctx, c.getDeadline); err != nil {
+		if err := waitUntilDue(ctx, c.writer.collectorSignal, c.getDeadline); err != nil {
 			return err
 		}
 		if err := errors.Join(c.removeDetachedTenants(ctx), c.deleteReleasedPacks(ctx)); err != nil && ctx.Err() == nil {
@@ -88,8 +88,7 @@ func (c *collector) deleteReleasedPacks(ctx context.Context) error {
 	if len(expired) == 0 {
 		return nil
 	}
-	deletedCount, err := w.collectRuns(ctx, expired, index.Seals)
-	if err != nil {
+	if err := w.collectRuns(ctx, expired, index.Seals); err != nil {
 		return err
 	}
 	if stored := w.getStoredIndex(); time.Since(c.lastSweepTime) >= sweepInterval {
@@ -102,7 +101,6 @@ func (c *collector) deleteReleasedPacks(ctx context.Context) error {
 	defer w.mutex.Unlock()
 	// This needs no index write of its own: a successor would only repeat the deletes.
 	w.index.RemoveRuns(expired)
-	w.stats.DeletedPackCount += int64(deletedCount)
 	return nil
 }
 
@@ -156,7 +154,7 @@ func CollectAbandoned(ctx context.Context, store objectstore.Store, id chain.Str
 		return false, objects.newStateError(errors.New("only an abandoned stream is collected by other nodes"), &stored.Index)
 	}
 	expired := stored.FindReleased(chain.Now().Add(-max(grace, minGrace)))
-	if _, err := objects.collectRuns(ctx, expired, stored.Seals); err != nil {
+	if err := objects.collectRuns(ctx, expired, stored.Seals); err != nil {
 		return false, err
 	}
 	compactedTxids, tenantErr := readCompactedTxids(ctx, &stored.Index, getCompactedTxid)
@@ -175,18 +173,18 @@ func CollectAbandoned(ctx context.Context, store objectstore.Store, id chain.Str
 }
 
 // collectRuns deletes the packs of runs and empties the seals among them.
-func (s storage) collectRuns(ctx context.Context, runs []pack.Run, seals []pack.ID) (deletedCount int, err error) {
+func (s storage) collectRuns(ctx context.Context, runs []pack.Run, seals []pack.ID) error {
 	var keys []string
 	for _, run := range runs {
 		for sequence := run.First; sequence <= run.Last; sequence++ {
 			if id := (pack.ID{Epoch: run.Epoch, Sequence: sequence}); !slices.Contains(seals, id) {
 				keys = append(keys, id.Key(s.id))
 			} else if err := s.emptySeal(ctx, id); err != nil {
-				return 0, err
+				return err
 			}
 		}
 	}
-	return len(keys), s.store.Delete(ctx, keys...)
+	return s.store.Delete(ctx, keys...)
 }
 
 // emptySeal overwrites a recorded seal with one that has no transactions and no

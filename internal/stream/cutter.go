@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/contextutil"
 	"bilberry.dev/bilberry/internal/nodelog"
 	"bilberry.dev/bilberry/internal/pack"
 )
@@ -41,7 +42,7 @@ type cutter struct {
 
 	sequence      uint64
 	scannedOffset atomic.Uint64
-	scanFinished  signal
+	scanFinished  contextutil.Signal
 	closure       timeClosure
 	// pendingClosures wait for the scan: at most the oldest and the newest.
 	pendingClosures []timeClosure
@@ -53,7 +54,7 @@ type cutter struct {
 
 func (c *cutter) run(ctx context.Context) error {
 	for {
-		if err := c.writer.cutterSignal.waitUntilDue(ctx, c.getDeadline); err != nil {
+		if err := waitUntilDue(ctx, c.writer.cutterSignal, c.getDeadline); err != nil {
 			return err
 		}
 		if err := c.cutPack(ctx); err != nil {
@@ -68,7 +69,7 @@ func (c *cutter) watchLog(ctx context.Context) error {
 		if err := c.log.WaitDurable(ctx, c.scannedOffset.Load()+1); err != nil {
 			return err
 		}
-		c.writer.cutterSignal.notify()
+		c.writer.cutterSignal.Notify()
 		select {
 		case <-c.scanFinished:
 		case <-ctx.Done():
@@ -164,7 +165,7 @@ func (c *cutter) scanLog() error {
 	}
 	c.hasBacklog = offset < durableOffset
 	c.scannedOffset.Store(offset)
-	c.scanFinished.notify()
+	c.scanFinished.Notify()
 	for len(c.pendingClosures) > 0 && c.pendingClosures[0].end <= offset {
 		next := c.pendingClosures[0]
 		next.closedTime = max(next.closedTime, c.closure.closedTime)

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"os"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,6 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/objectstore"
 	"bilberry.dev/bilberry/internal/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/testenv"
 )
 
 // seedCountVariable overrides the number of seeds of TestSeededFaults.
@@ -115,13 +114,7 @@ func (f *fixture) resumeSyncAndFlush(tenant *tenantModel) error {
 }
 
 func TestSeededFaults(t *testing.T) {
-	seedCount := uint64(20)
-	if text := os.Getenv(seedCountVariable); text != "" {
-		var err error
-		seedCount, err = strconv.ParseUint(text, 10, 64)
-		require.NoError(t, err, seedCountVariable)
-	}
-	for seed := range seedCount {
+	for seed := range testenv.ReadUint(t, seedCountVariable, 20) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			runWithWriter(t, func(f *fixture) {

@@ -124,7 +124,7 @@ func (s storage) openEpoch(ctx context.Context, writerID uint64, replicas []stri
 	return s.swapIndex(ctx, register.Value{}, index)
 }
 
-// Abandon ends the stream for good after its sealed epoch, so that other nodes
+// Abandon ends the stream permanently after its sealed epoch, so that other nodes
 // may claim its tenants. It returns ErrReopened if the owner was first.
 func Abandon(ctx context.Context, store objectstore.Store, id chain.StreamID, epoch uint64) error {
 	objects := storage{store, id}

@@ -38,7 +38,7 @@ func (w *Writer) recordChange(isUrgent bool) {
 		w.changes.firstTime = time.Now()
 	}
 	w.changes.isUrgent = w.changes.isUrgent || isUrgent
-	w.indexSignal.notify()
+	w.indexSignal.Notify()
 }
 
 // FlushIndex waits until the stored index covers everything published so far.
@@ -107,7 +107,7 @@ func (w *Writer) maintainIndex(ctx context.Context, log Log, interval time.Durat
 		return w.changes.firstTime.Add(interval)
 	}
 	for {
-		if err := w.indexSignal.waitUntilDue(ctx, getDeadline); err != nil {
+		if err := waitUntilDue(ctx, w.indexSignal, getDeadline); err != nil {
 			return err
 		}
 		isRetry := false
@@ -122,7 +122,7 @@ func (w *Writer) maintainIndex(ctx context.Context, log Log, interval time.Durat
 			return err
 		}
 		log.ReleaseReplicas(stored.ShippedOffset)
-		w.collectorSignal.notify()
+		w.collectorSignal.Notify()
 	}
 }
 
@@ -153,7 +153,6 @@ func (w *Writer) writeIndex(ctx context.Context, isRetry bool) (stored storedInd
 	w.index.Release(unreferenced, max(now, chain.Now()))
 	w.stored, w.storedVersion = stored, version
 	w.stats.IndexWriteCount++
-	w.stats.IndexBytes = int64(len(stored.value.Data))
 	w.notifyWaiters()
 	return stored, nil
 }

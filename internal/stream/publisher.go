@@ -9,6 +9,7 @@ import (
 	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
 
+	"bilberry.dev/bilberry/internal/contextutil"
 	"bilberry.dev/bilberry/internal/pack"
 )
 
@@ -26,7 +27,7 @@ type pendingPack struct {
 	// flushCount is the number of flush requests that its publication serves.
 	flushCount uint64
 	isClosing  bool
-	confirmed  signal
+	confirmed  contextutil.Signal
 }
 
 // publisher uploads packs concurrently and publishes them in order.
@@ -42,7 +43,7 @@ type publisher struct {
 // timeout, so a slow upload finishes; the second replaces requests that an
 // outage left unanswered.
 func (p *publisher) submitPack(ctx context.Context, next *pendingPack) {
-	next.confirmed = newSignal()
+	next.confirmed = contextutil.NewSignal()
 	p.pending <- next
 	ctx, cancel := context.WithCancel(ctx)
 	write := func(ctx context.Context) error {
@@ -55,10 +56,8 @@ func (p *publisher) submitPack(ctx context.Context, next *pendingPack) {
 	p.group.Go(func() error {
 		defer cancel()
 		timeout := stallTimeout + time.Duration(len(next.encoded))*stallTimePerByte
-		select {
-		case <-ctx.Done():
+		if !contextutil.Sleep(ctx, timeout) {
 			return nil
-		case <-time.After(timeout):
 		}
 		return p.uploadPack(ctx, next, func(ctx context.Context) error {
 			ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -82,7 +81,7 @@ func (p *publisher) uploadPack(ctx context.Context, next *pendingPack, write fun
 		return fmt.Errorf("%w: a recovery has taken the slot %s", ErrFenced, key)
 	}
 	if err == nil {
-		next.confirmed.notify()
+		next.confirmed.Notify()
 	}
 	return nil
 }
@@ -119,20 +118,18 @@ func (w *Writer) publishPack(confirmed *pendingPack) {
 	w.changes.packCount++
 	w.changes.packBytes += len(confirmed.encoded)
 	w.recordChange(confirmed.isClosing || w.changes.packCount >= maxUnindexedPacks || w.changes.packBytes >= maxUnindexedBytes)
-	w.cutterSignal.notify()
+	w.cutterSignal.Notify()
 	w.notifyWaiters()
 }
 
 func (s *Stats) addPack(published *pendingPack) {
 	s.PackCount++
-	s.PackBytes += int64(len(published.encoded))
 	for _, event := range published.directory.Events {
 		if event.Kind == pack.EventPiece {
 			s.TransactionCount += int64(event.Head.Txid-event.FirstTxid) + 1
 		}
 		if event.Segment != nil {
 			s.SegmentCount++
-			s.SegmentBytes += event.Size()
 		}
 	}
 }

@@ -81,18 +81,9 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
-// Stats holds a Writer's counters and gauges.
+// Stats holds a Writer's counters.
 type Stats struct {
-	// PackCount and PackBytes cover published packs.
-	PackCount, PackBytes int64
-	// SegmentCount and SegmentBytes cover published bulk transactions and backlogs.
-	SegmentCount, SegmentBytes int64
-	// TransactionCount is the number of published transactions.
-	TransactionCount int64
-	// IndexWriteCount is the number of index changes, and IndexBytes the size of the last one.
-	IndexWriteCount, IndexBytes int64
-	DeletedPackCount            int64
-	LaggingTenantCount          int
-	ShippedOffset               uint64
-	ClosedTime                  chain.Time
+	// PackCount, SegmentCount and TransactionCount cover what is published.
+	PackCount, SegmentCount, TransactionCount int64
+	IndexWriteCount                           int64
 }

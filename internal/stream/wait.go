@@ -7,23 +7,13 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/time/rate"
+
+	"bilberry.dev/bilberry/internal/contextutil"
 )
 
-// signal wakes one goroutine. Notifications that arrive before it waits are merged.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 // waitUntilDue returns once the time from getDeadline has passed. It calls
-// getDeadline again after each notification. The zero time means never.
-func (s signal) waitUntilDue(ctx context.Context, getDeadline func() time.Time) error {
+// getDeadline again whenever changed is notified. The zero time means never.
+func waitUntilDue(ctx context.Context, changed contextutil.Signal, getDeadline func() time.Time) error {
 	for ctx.Err() == nil {
 		var expired <-chan time.Time
 		if deadline := getDeadline(); !deadline.IsZero() {
@@ -33,7 +23,7 @@ func (s signal) waitUntilDue(ctx context.Context, getDeadline func() time.Time) 
 			expired = time.After(time.Until(deadline))
 		}
 		select {
-		case <-s:
+		case <-changed:
 		case <-expired:
 		case <-ctx.Done():
 		}

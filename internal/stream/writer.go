@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/contextutil"
 	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/pack"
 )
@@ -19,7 +20,7 @@ type Writer struct {
 	storage
 	epoch uint64
 
-	cutterSignal, indexSignal, collectorSignal signal
+	cutterSignal, indexSignal, collectorSignal contextutil.Signal
 
 	mutex sync.Mutex
 	// index is the published state: stored, the confirmed prefix of packs, and local changes.
@@ -43,7 +44,7 @@ type Writer struct {
 func newWriter(objects storage, stored storedIndex) *Writer {
 	return &Writer{
 		storage: objects, epoch: stored.Epoch, index: stored.Clone(), stored: stored, changed: make(chan struct{}),
-		cutterSignal: newSignal(), indexSignal: newSignal(), collectorSignal: newSignal(),
+		cutterSignal: contextutil.NewSignal(), indexSignal: contextutil.NewSignal(), collectorSignal: contextutil.NewSignal(),
 	}
 }
 
@@ -58,7 +59,7 @@ func (w *Writer) Run(ctx context.Context, log Log, options Options) error {
 	packCutter := &cutter{
 		writer: w, log: log, interval: options.PackInterval, publisher: packPublisher,
 		batcher: newBatcher(&index), bulk: newBulkUploader(w.store, log, group, w.cutterSignal),
-		scanFinished: newSignal(), closure: timeClosure{closedTime: index.ClosedTime},
+		scanFinished: contextutil.NewSignal(), closure: timeClosure{closedTime: index.ClosedTime},
 		lastCutTime: time.Now().Add(-options.PackInterval),
 	}
 	packCollector := &collector{writer: w, grace: max(options.GCGrace, minGrace), getCompactedTxid: options.CompactedTxid}
@@ -177,7 +178,7 @@ func (w *Writer) flushPack(ctx context.Context) (scannedOffset uint64, err error
 	w.flushCount++
 	flushCount := w.flushCount
 	w.mutex.Unlock()
-	w.cutterSignal.notify()
+	w.cutterSignal.Notify()
 	err = w.waitUntil(ctx, func() bool {
 		scannedOffset = w.index.ScannedOffset
 		return w.servedFlushCount >= flushCount
@@ -198,8 +199,5 @@ func (w *Writer) SetCompacted(tenant chain.TenantID, txid chain.Txid) {
 func (w *Writer) Stats() Stats {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	stats := w.stats
-	stats.LaggingTenantCount = len(w.index.Lagging)
-	stats.ShippedOffset, stats.ClosedTime = w.index.ShippedOffset, w.index.ClosedTime
-	return stats
+	return w.stats
 }

@@ -13,12 +13,12 @@ import (
 	"bilberry.dev/bilberry/internal/nodelog"
 )
 
-// The fill is the used fraction of the scarcer of log space and disk space.
+// The utilization is the used fraction of the scarcer of log space and disk space.
 // Every writer is refused at 1.
 const (
-	reduceFill      = 0.5  // compaction and checkpoints start early
-	throttleFill    = 0.75 // heavy writers are delayed
-	refuseHeavyFill = 0.9  // heavy writers are refused
+	reduceThreshold      = 0.5  // compaction and checkpoints start early
+	throttleThreshold    = 0.75 // heavy writers are delayed
+	refuseHeavyThreshold = 0.9  // heavy writers are refused
 
 	maxThrottleDelay = 100 * time.Millisecond
 	rateWindow       = 5 * time.Second
@@ -47,7 +47,7 @@ type admission struct {
 func (a *admission) measure() *spaceSample {
 	sample := &spaceSample{time: time.Now(), logEnd: a.log.End()}
 	// One transaction may exceed the limit. The cap keeps that from refusing the other tenants.
-	sample.Usage = a.log.MeasureUsage(int64(refuseHeavyFill * float64(a.config.MaxLogBytes)))
+	sample.Usage = a.log.MeasureUsage(int64(refuseHeavyThreshold * float64(a.config.MaxLogBytes)))
 	var err error
 	if sample.diskFreeBytes, err = fsutil.ReadFreeBytes(a.config.DataDir); err != nil {
 		slog.Error("free disk space is unknown, so writes are refused", "error", err)
@@ -60,39 +60,39 @@ func (a *admission) measure() *spaceSample {
 	return sample
 }
 
-func (a *admission) computeFill(sample *spaceSample) float64 {
+func (a *admission) computeUtilization(sample *spaceSample) float64 {
 	logBytes := sample.CappedBytes
 	if sample.CappedBytes == sample.Bytes {
-		logBytes += min(int64(a.log.End()-sample.logEnd), max(0, int64(refuseHeavyFill*float64(a.config.MaxLogBytes))-logBytes))
+		logBytes += min(int64(a.log.End()-sample.logEnd), max(0, int64(refuseHeavyThreshold*float64(a.config.MaxLogBytes))-logBytes))
 	}
-	fill := float64(logBytes+1) / float64(a.config.MaxLogBytes)
+	utilization := float64(logBytes+1) / float64(a.config.MaxLogBytes)
 	if reserve := a.config.MinFreeDiskBytes; reserve > 0 {
 		// Throttling starts at twice the reserve.
-		fill = max(fill, 1-(1-throttleFill)*float64(sample.diskFreeBytes-reserve)/float64(reserve))
+		utilization = max(utilization, 1-(1-throttleThreshold)*float64(sample.diskFreeBytes-reserve)/float64(reserve))
 	}
-	return fill
+	return utilization
 }
 
 // admit delays or refuses a write of a tenant that holds tenantBytes of the log.
 // A tenant is heavy if it holds at least the mean.
 func (a *admission) admit(ctx context.Context, tenantBytes int64) error {
 	sample := a.latest.Load()
-	fill := a.computeFill(sample)
+	utilization := a.computeUtilization(sample)
 	heavy := tenantBytes > 0 && tenantBytes*int64(sample.TenantCount) >= sample.Bytes
 	switch {
-	case fill >= 1 || heavy && fill >= refuseHeavyFill:
+	case utilization >= 1 || heavy && utilization >= refuseHeavyThreshold:
 		a.refusedCount.Add(1)
 		return failure.Errorf(failure.BacklogFull,
 			"the write is refused until space is freed: the node log holds %d bytes (this tenant %d, max_log_bytes %d) and the disk has %d bytes free (min_free_disk_bytes %d)",
 			sample.Bytes, tenantBytes, a.config.MaxLogBytes, sample.diskFreeBytes, a.config.MinFreeDiskBytes)
-	case heavy && fill >= throttleFill:
+	case heavy && utilization >= throttleThreshold:
 		a.throttledCount.Add(1)
-		contextutil.Sleep(ctx, time.Duration(float64(maxThrottleDelay)*(fill-throttleFill)/(refuseHeavyFill-throttleFill)))
+		contextutil.Sleep(ctx, time.Duration(float64(maxThrottleDelay)*(utilization-throttleThreshold)/(refuseHeavyThreshold-throttleThreshold)))
 	}
 	return nil
 }
 
-// isDiskSpaceLow reports whether free space alone gives a fill of at least reduceFill.
+// isDiskSpaceLow reports whether free space alone gives a utilization of at least reduceThreshold.
 func (a *admission) isDiskSpaceLow() bool {
 	return a.latest.Load().diskFreeBytes <= 3*a.config.MinFreeDiskBytes
 }

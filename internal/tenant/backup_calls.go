@@ -36,12 +36,12 @@ func (t *Tenant) Sync(ctx context.Context) error {
 
 // Snapshot starts a generation and returns once its snapshot is committed.
 func (t *Tenant) Snapshot(ctx context.Context) error {
-	return t.explainInterruption(t.getBackup().Snapshot(ctx))
+	return t.preferClosedError(t.getBackup().Snapshot(ctx))
 }
 
 // Compact returns once every published transaction is in top-level segments.
 func (t *Tenant) Compact(ctx context.Context) error {
-	return t.explainInterruption(t.getBackup().Compact(ctx))
+	return t.preferClosedError(t.getBackup().Compact(ctx))
 }
 
 // Verify checks every retained object, and repairs the chain if one is damaged.
@@ -51,11 +51,11 @@ func (t *Tenant) Verify(ctx context.Context) (adminapi.VerifyResult, error) {
 	for _, damage := range report.Damaged {
 		result.Damaged = append(result.Damaged, adminapi.DamagedObject{Key: damage.Key, Code: string(damage.Code), Message: damage.Message})
 	}
-	return result, t.explainInterruption(err)
+	return result, t.preferClosedError(err)
 }
 
-// explainInterruption replaces the error of repeatable work with the reason why the tenant was closed.
-func (t *Tenant) explainInterruption(err error) error {
+// preferClosedError replaces the error of repeatable work with the reason why the tenant was closed.
+func (t *Tenant) preferClosedError(err error) error {
 	if _, closedErr := t.getPauseState(); err != nil && closedErr != nil {
 		return closedErr
 	}

@@ -89,7 +89,7 @@ func (m *Manager) prepareClaim(ctx context.Context, previous *manifest.Manifest)
 	return owner, m.copyFromBackup(ctx, reader, owner.Start)
 }
 
-// setOwner hands next to owner, keeping the previous owner's uncompacted transactions reachable.
+// setOwner sets next.Owner, keeping the previous owner's uncompacted transactions reachable.
 func setOwner(next *manifest.Manifest, owner manifest.Ownership) {
 	if next.Compacted.Txid < owner.Start.Txid && next.Owner.Start.Txid < owner.Start.Txid {
 		next.FormerOwners = append(next.FormerOwners, next.Owner)

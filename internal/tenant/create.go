@@ -155,11 +155,11 @@ func (t *Tenant) commitCreation(ctx context.Context, request backup.CreateReques
 	if err := t.log.Attach(ctx, owner.Epoch, owner.Start, owner.ClosedTime); err != nil {
 		return err
 	}
-	keeper, err := t.manager.Backups.Create(ctx, request, source{t})
+	tenantBackup, err := t.manager.Backups.Create(ctx, request, source{t})
 	if err != nil {
 		return err
 	}
-	t.keeper.Store(keeper)
+	t.backup.Store(tenantBackup)
 	if err := errors.Join(t.manager.removeCreationMarker(t.id), t.deleteIfPinRefused(waitForPin())); err != nil {
 		return err
 	}

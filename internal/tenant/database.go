@@ -26,7 +26,7 @@ func (t *Tenant) acquirePages(ctx context.Context) (*pagestore.Store, error) {
 		}
 		// A rebuild may take longer than the request that starts it.
 		select {
-		case result := <-t.openings.DoChan("", func() (any, error) { return nil, t.openPages(t.manager.lifetime) }):
+		case result := <-t.openGroup.DoChan("", func() (any, error) { return nil, t.openPages(t.manager.lifetime) }):
 			err = result.Err
 		case <-ctx.Done():
 			err = ctx.Err()
@@ -54,6 +54,11 @@ func (t *Tenant) withPages(ctx context.Context, use func(*pagestore.Store) error
 	}
 	defer t.releasePages()
 	return use(pages)
+}
+
+// openDatabase opens the page store, after a replay or restore if it needs one.
+func (t *Tenant) openDatabase(ctx context.Context) error {
+	return t.withPages(ctx, func(*pagestore.Store) error { return nil })
 }
 
 func (t *Tenant) openPages(ctx context.Context) error {
@@ -84,8 +89,8 @@ func (t *Tenant) openCompleteReader(ctx context.Context) (*restore.Reader, error
 			return nil, err
 		}
 	}
-	if keeper := t.getBackup(); keeper != nil {
-		return keeper.NewReader(), nil
+	if tenantBackup := t.getBackup(); tenantBackup != nil {
+		return tenantBackup.NewReader(), nil
 	}
 	return restore.Open(ctx, t.manager.Store, t.id)
 }
@@ -100,7 +105,7 @@ func (t *Tenant) rebuildDatabase(ctx context.Context, damaged *pagestore.Store, 
 		t.damaged = true
 		return true
 	})
-	return t.withPages(ctx, func(*pagestore.Store) error { return nil })
+	return t.openDatabase(ctx)
 }
 
 // closeDatabaseIf closes the engine and the page store if condition, called with t.mutex held, is true.

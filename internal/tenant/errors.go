@@ -14,7 +14,7 @@ func (t *Tenant) newNotOwnerError() error {
 	return failure.Errorf(failure.NotOwner, "node %s no longer owns tenant %q", t.manager.Config.NodeID, t.name)
 }
 
-// markOutcomeUnknown keeps the error of a step that may have had an effect from inviting a retry.
+// markOutcomeUnknown makes the error of a step that may have had an effect non-retryable.
 func markOutcomeUnknown(err error) error {
 	if code := failure.CodeOf(err); code == failure.Unavailable || code == failure.Internal {
 		return failure.Errorf(failure.OutcomeUnknown, "the change may or may not have been applied: %w", err)

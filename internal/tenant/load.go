@@ -149,7 +149,7 @@ func (m *Manager) serveTenant(ctx context.Context, current *catalog.Versioned) e
 		return err
 	}
 	upToDate := m.inspectFiles(current.Manifest, tenant.log.Head())
-	tenant.keeper.Store(m.Backups.Adopt(current, source{tenant}))
+	tenant.backup.Store(m.Backups.Adopt(current, source{tenant}))
 	if err := tenant.pinInterruptedFork(ctx); err != nil {
 		tenant.close(errStopped)
 		return err

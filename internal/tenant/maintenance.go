@@ -23,7 +23,7 @@ func (m *Manager) runMaintenance(ctx context.Context) {
 	for contextutil.Sleep(ctx, maintenanceInterval) {
 		sample := m.admission.measure()
 		hasGrown := int64(sample.logEnd-lastReduction.logEnd) > m.Config.MaxLogBytes/10
-		if m.admission.computeFill(sample) >= reduceFill && sample.Bytes > min(m.Config.MaxLogBytes, sample.diskFreeBytes)/10 &&
+		if m.admission.computeUtilization(sample) >= reduceThreshold && sample.Bytes > min(m.Config.MaxLogBytes, sample.diskFreeBytes)/10 &&
 			(hasGrown || sample.time.Sub(lastReduction.time) > reduceInterval) {
 			m.Backups.ReduceLog()
 			lastReduction = sample
@@ -130,7 +130,7 @@ func (t *Tenant) openInBackground(ctx context.Context) {
 		return
 	}
 	defer t.manager.recoveries.Release(1)
-	if err := t.withPages(ctx, func(*pagestore.Store) error { return nil }); err != nil && ctx.Err() == nil {
+	if err := t.openDatabase(ctx); err != nil && ctx.Err() == nil {
 		slog.Error("the database cannot be opened", "tenant", t.name, "error", err)
 	}
 }

@@ -235,7 +235,7 @@ func (m *Manager) Stats() Stats {
 	defer m.mutex.RUnlock()
 	return Stats{
 		Loaded:          m.loaded.Load(),
-		Full:            m.admission.computeFill(space) >= throttleFill,
+		Full:            m.admission.computeUtilization(space) >= throttleThreshold,
 		Load:            len(m.byID) + len(m.locks) + int(space.logBytesPerSecond)>>16,
 		TenantCount:     len(m.byName),
 		LogBytes:        space.Bytes,

@@ -13,7 +13,6 @@ import (
 	"bilberry.dev/bilberry/internal/cluster"
 	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/manifest"
-	"bilberry.dev/bilberry/internal/pagestore"
 	"bilberry.dev/bilberry/internal/restore"
 )
 
@@ -47,7 +46,7 @@ func (t *Tenant) Move(ctx context.Context, node string) error {
 	if err != nil {
 		return fmt.Errorf("copy tenant %q to node %s: %w", t.name, node, err)
 	}
-	if err := t.handOver(ctx, target); err != nil {
+	if err := t.transferOwnership(ctx, target); err != nil {
 		return err
 	}
 	// The move is committed. If this call fails, the first request opens the tenant.
@@ -69,8 +68,8 @@ func (t *Tenant) catchUpTarget(ctx context.Context, node string) (target chain.S
 	return target, err
 }
 
-// handOver ends the tenant's transactions in this stream, publishes them, and commits target as the owner.
-func (t *Tenant) handOver(ctx context.Context, target chain.StreamID) error {
+// transferOwnership ends the tenant's transactions in this stream, publishes them, and commits target as the owner.
+func (t *Tenant) transferOwnership(ctx context.Context, target chain.StreamID) error {
 	detached, err := t.detach(ctx)
 	if err != nil {
 		return err
@@ -89,7 +88,7 @@ func (m *Manager) copyForMove(ctx context.Context, id chain.TenantID) (chain.Str
 	if m.Membership.Self().Draining {
 		return chain.StreamID{}, failure.Errorf(failure.Conflict, "node %s is draining and accepts no tenant until it restarts", m.Config.NodeID)
 	}
-	return m.Stream.ID(), m.prepareArrival(ctx, id, func(ctx context.Context) error {
+	return m.Stream.ID(), m.runIncomingMoveStep(ctx, id, func(ctx context.Context) error {
 		reader, err := restore.Open(ctx, m.Store, id)
 		if err != nil || reader.Manifest().IsDeleted() {
 			return err
@@ -108,7 +107,7 @@ func (m *Manager) attachForMove(ctx context.Context, request attachRequest) (str
 	if owner.Stream != m.Stream.ID() {
 		return struct{}{}, failure.Errorf(failure.Unavailable, "node %s now writes stream %s, expected %s", m.Config.NodeID, m.Stream.ID(), owner.Stream)
 	}
-	return struct{}{}, m.prepareArrival(ctx, request.Tenant, func(ctx context.Context) error {
+	return struct{}{}, m.runIncomingMoveStep(ctx, request.Tenant, func(ctx context.Context) error {
 		// A delayed request must not follow the attachment of a later attempt or move.
 		log := m.Log.OpenTenant(request.Tenant)
 		if tail := m.Stream.Tail(request.Tenant); max(tail.OwnershipEpoch, log.OwnershipEpoch()) > owner.Epoch ||
@@ -119,7 +118,7 @@ func (m *Manager) attachForMove(ctx context.Context, request attachRequest) (str
 	})
 }
 
-func (m *Manager) prepareArrival(ctx context.Context, id chain.TenantID, step func(context.Context) error) error {
+func (m *Manager) runIncomingMoveStep(ctx context.Context, id chain.TenantID, step func(context.Context) error) error {
 	return m.withTenantLock(ctx, id, func(ctx context.Context) error {
 		if m.findByID(id) != nil {
 			return failure.Errorf(failure.Conflict, "node %s already serves tenant %s", m.Config.NodeID, id)
@@ -133,7 +132,7 @@ func (m *Manager) prepareArrival(ctx context.Context, id chain.TenantID, step fu
 func (m *Manager) openAfterMove(ctx context.Context, id chain.TenantID) (struct{}, error) {
 	tenant, err := m.Load(ctx, id)
 	if err == nil && !tenant.Deleted() {
-		err = tenant.withPages(ctx, func(*pagestore.Store) error { return nil })
+		err = tenant.openDatabase(ctx)
 	}
 	return struct{}{}, err
 }

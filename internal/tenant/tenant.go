@@ -22,8 +22,8 @@ type Tenant struct {
 	id      chain.TenantID
 	name    string
 	log     *nodelog.TenantLog
-	// keeper is set before the tenant serves a request, but backup jobs may start earlier.
-	keeper atomic.Pointer[backup.Tenant]
+	// backup is set before the tenant serves a request, but its jobs may start earlier.
+	backup atomic.Pointer[backup.Tenant]
 
 	// releasableTxid is the last txid that the backup no longer needs from the
 	// log, and releasedTxid the last one that the log was told to discard.
@@ -36,7 +36,7 @@ type Tenant struct {
 	// changing is set during a move, deletion or in-place restore.
 	changing atomic.Bool
 
-	openings   singleflight.Group
+	openGroup  singleflight.Group
 	filesMutex sync.Mutex // held while the page store opens or closes; taken before mutex
 
 	mutex     sync.Mutex
@@ -58,7 +58,7 @@ func (m *Manager) newTenant(id chain.TenantID, name string) *Tenant {
 // ID returns the tenant's id.
 func (t *Tenant) ID() chain.TenantID { return t.id }
 
-func (t *Tenant) getBackup() *backup.Tenant { return t.keeper.Load() }
+func (t *Tenant) getBackup() *backup.Tenant { return t.backup.Load() }
 
 // Deleted reports whether the tenant is deleted.
 func (t *Tenant) Deleted() bool { return t.getBackup().Manifest().IsDeleted() }
@@ -77,8 +77,8 @@ func (t *Tenant) close(cause error) {
 	t.closedErr = cause
 	t.mutex.Unlock()
 	t.resumeRequests()
-	if keeper := t.getBackup(); keeper != nil {
-		keeper.Close()
+	if tenantBackup := t.getBackup(); tenantBackup != nil {
+		tenantBackup.Close()
 	}
 	t.closeDatabaseIf(func() bool { return true })
 }

@@ -2,29 +2,18 @@ package simulation
 
 import (
 	"errors"
-	"os"
 	"runtime"
-	"strconv"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/testenv"
 )
 
-func readSetting(t *testing.T, name string, defaultValue uint64) uint64 {
-	t.Helper()
-	text := os.Getenv(name)
-	if text == "" {
-		return defaultValue
-	}
-	value, err := strconv.ParseUint(text, 10, 64)
-	require.NoError(t, err, name)
-	return value
-}
-
 func TestSeedsPreserveSafetyAndLiveness(t *testing.T) {
-	firstSeed, seedCount := readSetting(t, "SIMULATION_FIRST_SEED", 0), readSetting(t, "SIMULATION_SEED_COUNT", 300)
+	firstSeed, seedCount := testenv.ReadUint(t, "BILBERRY_SIMULATION_FIRST_SEED", 0), testenv.ReadUint(t, "BILBERRY_SIMULATION_SEEDS", 300)
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	var mutex sync.Mutex

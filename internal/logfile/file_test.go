@@ -1,0 +1,21 @@
+package logfile
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func FuzzReadFileHeader(f *testing.F) {
+	f.Add(encodeFileHeader(4096))
+	path := filepath.Join(f.TempDir(), "log")
+	f.Fuzz(func(t *testing.T, data []byte) {
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+		if decoded, ok, _ := readFileHeader(path); ok {
+			require.True(t, bytes.HasPrefix(data, encodeFileHeader(decoded.start)))
+		}
+	})
+}
