@@ -11,6 +11,7 @@ linters:
     - durationcheck
     - errname
     - errorlint
+    - funlen
     - gocognit
     - gocritic
     - makezero
@@ -21,6 +22,9 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    funlen:
+      lines: 60
+      statements: 50
     gocognit:
       min-complexity: 30
     nolintlint:
@@ -33,7 +37,7 @@ linters:
       - node_modules
     rules:
       - path: _test\.go
-        linters: [bodyclose, gocognit]
+        linters: [bodyclose, funlen, gocognit]
 
 formatters:
   enable:

@@ -10,8 +10,6 @@ import (
 	"bilberry.dev/bilberry/internal/bench"
 )
 
-func init() { registerCommand(newBenchCommand) }
-
 func newBenchCommand() *cobra.Command {
 	scenarios := bench.ListScenarios()
 	command := newScenarioCommand(scenarios[0])

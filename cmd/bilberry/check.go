@@ -10,8 +10,6 @@ import (
 	"bilberry.dev/bilberry/internal/checker/judge"
 )
 
-func init() { registerCommand(newCheckCommand) }
-
 func newCheckCommand() *cobra.Command {
 	options := checker.NewDefaultOptions()
 	command := &cobra.Command{

@@ -18,8 +18,6 @@ const (
 	maxListedChildCount = 8
 )
 
-func init() { registerCommand(newDevCommand) }
-
 func newDevCommand() *cobra.Command {
 	var options devcluster.Options
 	var overrides []string

@@ -17,8 +17,6 @@ import (
 // maxHealthyLagSeconds is the threshold of the BilberryBackupStalled alert.
 const maxHealthyLagSeconds = 60
 
-func init() { registerCommand(newDoctorCommand) }
-
 func newDoctorCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "doctor",

@@ -18,8 +18,6 @@ const (
 	emulatorSoftMemoryLimit = 2 << 30
 )
 
-func init() { registerCommand(newEmulatorCommand) }
-
 func newEmulatorCommand() *cobra.Command {
 	var options emulator.Options
 	var credentialsPath string

@@ -8,8 +8,6 @@ import (
 	"bilberry.dev/bilberry/internal/inspect"
 )
 
-func init() { registerCommand(newInspectCommand) }
-
 func newInspectCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "inspect KEY",

@@ -10,13 +10,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// commandConstructors holds the top-level commands. Each command's file registers it in init.
-var commandConstructors []func() *cobra.Command
-
-func registerCommand(constructor func() *cobra.Command) {
-	commandConstructors = append(commandConstructors, constructor)
-}
-
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "bilberry",
@@ -31,9 +24,11 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.PersistentFlags().Bool("json", false, "print results and errors as JSON")
-	for _, constructor := range commandConstructors {
-		root.AddCommand(constructor())
-	}
+	root.AddCommand(
+		newBenchCommand(), newCheckCommand(), newDevCommand(), newDoctorCommand(), newEmulatorCommand(),
+		newInspectCommand(), newNodeCommand(), newRestoreCommand(), newSQLCommand(), newTenantCommand(),
+		newTokenCommand(), newVerifyCommand(), newVersionCommand(),
+	)
 	return root
 }
 

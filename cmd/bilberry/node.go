@@ -9,8 +9,6 @@ import (
 	"bilberry.dev/bilberry/internal/node"
 )
 
-func init() { registerCommand(newNodeCommand) }
-
 func newNodeCommand() *cobra.Command {
 	var configPath string
 	var overrides []string

@@ -19,8 +19,6 @@ import (
 // restoreMemoryLimit makes the garbage collector keep the process under 1 GB.
 const restoreMemoryLimit = 800 << 20
 
-func init() { registerCommand(newRestoreCommand) }
-
 // restoreReceipt is the result of the restore command. Keys are relative to the bucket.
 type restoreReceipt struct {
 	Txid       chain.Txid       `json:"txid"`

@@ -11,8 +11,6 @@ import (
 	"bilberry.dev/bilberry/internal/client"
 )
 
-func init() { registerCommand(newSQLCommand) }
-
 func newSQLCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "sql TENANT [SQL]",

@@ -11,8 +11,6 @@ import (
 	"bilberry.dev/bilberry/internal/client"
 )
 
-func init() { registerCommand(newTenantCommand) }
-
 func newTenantCommand() *cobra.Command {
 	return newGroupCommand("tenant", "Create, inspect, fork and restore tenants",
 		newTenantCreateCommand(), newTenantImportCommand(), newTenantExportCommand(), newTenantDeleteCommand(),

@@ -10,10 +10,8 @@ import (
 	"bilberry.dev/bilberry/internal/client"
 )
 
-func init() {
-	registerCommand(func() *cobra.Command {
-		return newGroupCommand("token", "Issue and revoke tenant tokens", newTokenCreateCommand(), newTokenRevokeCommand())
-	})
+func newTokenCommand() *cobra.Command {
+	return newGroupCommand("token", "Issue and revoke tenant tokens", newTokenCreateCommand(), newTokenRevokeCommand())
 }
 
 func newTokenCreateCommand() *cobra.Command {

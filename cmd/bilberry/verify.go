@@ -9,8 +9,6 @@ import (
 	"bilberry.dev/bilberry/internal/failure"
 )
 
-func init() { registerCommand(newVerifyCommand) }
-
 func newVerifyCommand() *cobra.Command {
 	return bindClusterAction(&cobra.Command{
 		Use:   "verify TENANT",

@@ -10,8 +10,6 @@ import (
 // version is set by release builds with -ldflags "-X main.version=...".
 var version string
 
-func init() { registerCommand(newVersionCommand) }
-
 func getVersion() string {
 	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
 		return info.Main.Version

@@ -19,9 +19,9 @@ type Backend interface {
 	// Route locates the newest tenant of name, deleted or not. It waits briefly during
 	// a move or failover. With refresh it bypasses cached routes.
 	Route(ctx context.Context, name string, refresh bool) (Route, error)
-	// Place returns the URL of the node that should own a new tenant, or "" for this
+	// PlaceTenant returns the URL of the node that should own a new tenant, or "" for this
 	// node. If that node cannot be reached, the API creates the tenant here.
-	Place(ctx context.Context, name string) (url string, err error)
+	PlaceTenant(ctx context.Context) (url string, err error)
 	// Create makes an empty tenant on this node. The options are valid and PageSize is set.
 	Create(ctx context.Context, name string, options adminapi.CreateRequest) (Tenant, error)
 	// Import makes a tenant on this node from the bytes of a SQLite file.

@@ -16,7 +16,7 @@ func (h *Handler) serveCreate(c *call) error {
 		return newTooLargeError(limit)
 	}
 	if !c.fromPeer {
-		nodeURL, err := h.backend.Place(c.getContext(), c.tenantName)
+		nodeURL, err := h.backend.PlaceTenant(c.getContext())
 		if err != nil {
 			return err
 		}

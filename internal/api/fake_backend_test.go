@@ -31,8 +31,8 @@ func (n *fakeNode) Route(_ context.Context, name string, refresh bool) (Route, e
 	return Route{URL: n.routes[name]}, nil
 }
 
-// Place selects the last node.
-func (n *fakeNode) Place(context.Context, string) (string, error) {
+// PlaceTenant selects the last node.
+func (n *fakeNode) PlaceTenant(context.Context) (string, error) {
 	if last := n.cluster.nodes[len(n.cluster.nodes)-1]; last != n {
 		return last.server.URL, nil
 	}

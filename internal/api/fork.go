@@ -51,7 +51,7 @@ func (h *Handler) serveFork(c *call, source Tenant) error {
 }
 
 func (h *Handler) forkOnPlacedNode(ctx context.Context, request ForkRequest, reportsProgress bool) (adminapi.ForkResult, error) {
-	nodeURL, err := h.backend.Place(ctx, request.Name)
+	nodeURL, err := h.backend.PlaceTenant(ctx)
 	if err != nil {
 		return adminapi.ForkResult{}, err
 	}

@@ -18,6 +18,11 @@ type Credentials struct {
 	SecretAccessKey string `json:"secret_access_key"`
 }
 
+// ListEnvironment returns the variables that make a child process use c, and never the instance metadata service.
+func (c Credentials) ListEnvironment() []string {
+	return []string{"AWS_EC2_METADATA_DISABLED=true", "AWS_ACCESS_KEY_ID=" + c.AccessKeyID, "AWS_SECRET_ACCESS_KEY=" + c.SecretAccessKey}
+}
+
 func (c Credentials) validate() error {
 	if (c.AccessKeyID == "") != (c.SecretAccessKey == "") {
 		return errors.New("the emulator's access key id and secret access key must be set together")

@@ -48,12 +48,12 @@ func openConnection(database *Database) (opened *connection, err error) {
 	c.schemaTxid = c.files.main.pinView()
 	ctx := sqlite3.WithMaxMemory(context.Background(), database.options.Limits.MemoryBytes)
 	if c.sqlite, err = sqlite3.OpenContext(ctx, "file:"+mainFileName+"?vfs="+c.files.name); err != nil {
-		return nil, c.explainError(err)
+		return nil, c.translateError(err)
 	}
 	c.files.watchdog.attachHeap(c.sqlite)
 	c.files.watchdog.meter.budgets = database.heapBudgets
 	if err := c.configure(); err != nil {
-		return nil, c.explainError(err)
+		return nil, c.translateError(err)
 	}
 	c.files.main.unpinView()
 	database.connectionCount.Add(1)
@@ -117,8 +117,8 @@ func (c *connection) executeInternal(sql string) error {
 	return err
 }
 
-// explainError prefers the cause recorded by the VFS or the authorizer to SQLite's summary of it.
-func (c *connection) explainError(err error) error {
+// translateError prefers the cause recorded by the VFS or the authorizer to SQLite's summary of it.
+func (c *connection) translateError(err error) error {
 	if c.files.cause != nil {
 		err = c.files.cause
 	}

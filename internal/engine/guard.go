@@ -23,7 +23,7 @@ func (s *Session) runGuarded(requestContext context.Context, action func(ctx, re
 	}
 	defer func() {
 		if recovered := recover(); recovered != nil {
-			err = s.explainError(requestContext, convertPanic(recovered, s.database.options.Limits))
+			err = s.translateError(requestContext, convertPanic(recovered, s.database.options.Limits))
 			if s.connection != nil {
 				s.connection.isBroken = true
 			}
@@ -31,7 +31,7 @@ func (s *Session) runGuarded(requestContext context.Context, action func(ctx, re
 		s.updateState(err)
 	}()
 	if err = action(ctx, requestContext); err != nil {
-		err = s.explainError(requestContext, err)
+		err = s.translateError(requestContext, err)
 	}
 	if s.connection != nil {
 		s.connection.finishStatement()
@@ -39,7 +39,7 @@ func (s *Session) runGuarded(requestContext context.Context, action func(ctx, re
 	return err
 }
 
-func (s *Session) explainError(requestContext context.Context, err error) error {
+func (s *Session) translateError(requestContext context.Context, err error) error {
 	isContextError := errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
 	if errors.Is(err, sqlite3.INTERRUPT) || isContextError && failure.CodeOf(err) == failure.Internal {
 		err = newError(CodeInterrupt, "the statement exceeded the query timeout of %s", s.database.options.Limits.QueryTimeout)
@@ -51,7 +51,7 @@ func (s *Session) explainError(requestContext context.Context, err error) error 
 	case s.database.isClosed.Load():
 		return errDatabaseClosed
 	case s.connection != nil:
-		return s.connection.explainError(err)
+		return s.connection.translateError(err)
 	}
 	return err
 }

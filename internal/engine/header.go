@@ -4,7 +4,6 @@ import "bytes"
 
 // Offsets in the database header (https://sqlite.org/fileformat2.html).
 const (
-	pageSizeOffset        = 16
 	formatVersionsOffset  = 18 // write and read version: 1 for a rollback journal, 2 for WAL
 	changeCounterOffset   = 24
 	pageCountOffset       = 28

@@ -7,6 +7,8 @@ import (
 	"os"
 
 	"github.com/ncruces/go-sqlite3/vfs"
+
+	"bilberry.dev/bilberry/internal/fsutil"
 )
 
 const (
@@ -80,14 +82,11 @@ func (f *tempFile) spill(directory string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	disk, err := os.CreateTemp(directory, "sqlite-*")
+	disk, err := fsutil.CreateUnlinkedFile(directory, "sqlite-*")
 	if err != nil {
 		return err
 	}
-	if err = os.Remove(disk.Name()); err == nil {
-		_, err = disk.Write(f.memory)
-	}
-	if err != nil {
+	if _, err := disk.Write(f.memory); err != nil {
 		return errors.Join(err, disk.Close())
 	}
 	f.disk, f.memory = disk, nil

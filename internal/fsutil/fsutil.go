@@ -43,3 +43,15 @@ func ReadFreeBytes(path string) (int64, error) {
 	}
 	return int64(status.Bavail) * status.Bsize, nil
 }
+
+// CreateUnlinkedFile is os.CreateTemp for a file that has no name, so that closing it or a crash frees its space.
+func CreateUnlinkedFile(directory, pattern string) (*os.File, error) {
+	file, err := os.CreateTemp(directory, pattern)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}

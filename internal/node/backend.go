@@ -51,7 +51,7 @@ func (b backend) Route(ctx context.Context, name string, refresh bool) (api.Rout
 	return api.Route{Local: apiTenant{local}}, err
 }
 
-func (b backend) Place(ctx context.Context, _ string) (string, error) {
+func (b backend) PlaceTenant(ctx context.Context) (string, error) {
 	record, err := b.membership.PlaceTenant(ctx)
 	if record.Node == b.config.NodeID {
 		return "", err

@@ -4,8 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"net/url"
-	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -15,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"bilberry.dev/bilberry/internal/devcluster/clustertest"
 	"bilberry.dev/bilberry/internal/emulator"
 	"bilberry.dev/bilberry/internal/emulator/emulatortest"
 	"bilberry.dev/bilberry/internal/objectstore"
@@ -55,20 +54,10 @@ func TestConformance(t *testing.T) {
 
 // openExternalStore returns a new prefix of the store that BILBERRY_TEST_S3_URL names.
 func openExternalStore(t *testing.T) objectstore.Store {
-	if os.Getenv("BILBERRY_TEST_S3_URL") == "" {
-		t.Skip("BILBERRY_TEST_S3_URL is not set")
-	}
-	storeURL, err := url.Parse(os.Getenv("BILBERRY_TEST_S3_URL"))
+	info := clustertest.ReserveExternalStore(t)
+	store, err := objectstore.Open(t.Context(), info.URL,
+		objectstore.Options{ClientID: "conformance", AccessKeyID: info.AccessKeyID, SecretAccessKey: info.SecretAccessKey})
 	require.NoError(t, err)
-	options := objectstore.Options{
-		ClientID:        "conformance",
-		AccessKeyID:     os.Getenv("BILBERRY_TEST_S3_ACCESS_KEY_ID"),
-		SecretAccessKey: os.Getenv("BILBERRY_TEST_S3_SECRET_ACCESS_KEY"),
-	}
-	require.NotEmpty(t, options.AccessKeyID, "BILBERRY_TEST_S3_ACCESS_KEY_ID")
-	store, err := objectstore.Open(t.Context(), storeURL.JoinPath(rand.Text()).String(), options)
-	require.NoError(t, err)
-	t.Cleanup(func() { assert.NoError(t, store.Delete(context.Background(), listKeys(t, store, "", "")...)) })
 	return store
 }
 

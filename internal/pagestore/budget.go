@@ -6,7 +6,7 @@ import (
 )
 
 // budgetExemptBytes of dirty memory are allowed to every Store, so that busy
-// stores cannot make a quiet one wait for a checkpoint after each commit.
+// stores cannot make a mostly idle one wait for a checkpoint after each commit.
 const budgetExemptBytes = 128 << 10
 
 // Budget bounds the dirty memory of all stores of a node. Above half of its

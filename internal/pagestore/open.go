@@ -13,7 +13,8 @@ import (
 
 // Open opens the database installed in directoryPath at its checkpointed
 // position; Replay brings it up to the log. It finishes an interrupted
-// checkpoint and otherwise reads no page. Errors are those of ReadPosition.
+// checkpoint and otherwise reads no page. The error matches fs.ErrNotExist if
+// directoryPath has no installed database, and ErrDamaged if its files are inconsistent.
 func Open(directoryPath string, options Options) (*Store, error) {
 	return openStore(directory{osFileSystem{}, directoryPath}, options, defaultLimits)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/fsutil"
 )
 
 // extentSize is the size in bytes at which a range starts another extent. It
@@ -78,14 +79,11 @@ func (l *Log) Add(rangeIndex int, patch chain.PagePatch) error {
 
 func (l *Log) spillExtents() error {
 	if l.file == nil {
-		file, err := os.CreateTemp(l.directory, ".bilberry-patches-*")
+		file, err := fsutil.CreateUnlinkedFile(l.directory, ".bilberry-patches-*")
 		if err != nil {
 			return err
 		}
 		l.file = file
-		if err := os.Remove(file.Name()); err != nil {
-			return err
-		}
 	}
 	writer := bufio.NewWriterSize(l.file, extentSize)
 	for _, extents := range l.ranges {

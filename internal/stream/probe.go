@@ -41,9 +41,9 @@ func (s storage) probeSlots(ctx context.Context, index *pack.Index) (probe, erro
 	if err := s.fillSlots(ctx, index.Epoch, index.Mark+1, slots[:count]); err != nil {
 		return probe{}, err
 	}
-	for position, proven := range slots[:count] {
+	for slotIndex, proven := range slots[:count] {
 		if proven.isSeal() {
-			slots[position] = slot{damage: failure.NewCorrupt(proven.directory.Key(s.id), errors.New("a seal has replaced a lost pack"))}
+			slots[slotIndex] = slot{damage: failure.NewCorrupt(proven.directory.Key(s.id), errors.New("a seal has replaced a lost pack"))}
 		}
 	}
 	for slots[count].directory != nil && !slots[count].isSeal() {
@@ -51,9 +51,9 @@ func (s storage) probeSlots(ctx context.Context, index *pack.Index) (probe, erro
 	}
 	result := probe{slots: slots[:count], end: slots[count], copyOffsets: map[string]uint64{}}
 	result.addProgress(&index.Progress, true)
-	for position, current := range slots {
+	for slotIndex, current := range slots {
 		if current.directory != nil {
-			result.addProgress(&current.directory.Progress, position < count)
+			result.addProgress(&current.directory.Progress, slotIndex < count)
 		}
 	}
 	return result, nil
@@ -96,10 +96,10 @@ func (p *probe) addProgress(progress *pack.Progress, published bool) {
 func (s storage) fillSlots(ctx context.Context, epoch, firstSequence uint64, slots []slot) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(probeWidth)
-	for position := range slots {
-		if slots[position].directory == nil {
+	for slotIndex := range slots {
+		if slots[slotIndex].directory == nil {
 			group.Go(func() (err error) {
-				slots[position], _, err = s.readSlot(ctx, pack.ID{Epoch: epoch, Sequence: firstSequence + uint64(position)})
+				slots[slotIndex], _, err = s.readSlot(ctx, pack.ID{Epoch: epoch, Sequence: firstSequence + uint64(slotIndex)})
 				return err
 			})
 		}

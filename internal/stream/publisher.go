@@ -101,8 +101,8 @@ func (p *publisher) run(ctx context.Context) error {
 		}
 		p.writer.publishPack(next)
 		events := next.directory.Events
-		for position, event := range events {
-			if p.options.OnPublished != nil && (position == 0 || event.Tenant != events[position-1].Tenant) {
+		for eventIndex, event := range events {
+			if p.options.OnPublished != nil && (eventIndex == 0 || event.Tenant != events[eventIndex-1].Tenant) {
 				p.options.OnPublished(event.Tenant)
 			}
 		}

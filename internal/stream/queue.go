@@ -161,8 +161,8 @@ func estimateSize(record *chain.Record) int {
 
 func cloneRecord(record chain.Record) chain.Record {
 	record.Patches = slices.Clone(record.Patches)
-	for position := range record.Patches {
-		record.Patches[position].Data = slices.Clone(record.Patches[position].Data)
+	for patchIndex := range record.Patches {
+		record.Patches[patchIndex].Data = slices.Clone(record.Patches[patchIndex].Data)
 	}
 	return record
 }

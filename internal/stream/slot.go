@@ -62,15 +62,15 @@ func (s storage) writeSlot(ctx context.Context, id pack.ID, encoded []byte, stat
 	if !errors.Is(err, objectstore.ErrPreconditionFailed) {
 		return err
 	}
-	occupant, object, err := s.readSlot(ctx, id)
+	stored, object, err := s.readSlot(ctx, id)
 	switch {
 	case err != nil:
 		return err
-	case !occupant.exists():
+	case !stored.exists():
 		return failure.Errorf(failure.Unavailable, "%s was deleted after it failed a create-only PUT", id.Key(s.id))
-	case occupant.damage == nil && bytes.Equal(object.Data, encoded):
+	case stored.damage == nil && bytes.Equal(object.Data, encoded):
 		return nil
-	case occupant.damage == nil:
+	case stored.damage == nil:
 		return errSlotTaken
 	}
 	index, err := ReadIndex(ctx, s.store, s.id)

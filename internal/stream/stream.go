@@ -73,7 +73,7 @@ type Options struct {
 	CompactedTxid CompactedTxidFunc
 }
 
-func (o Options) withDefaults() Options {
+func (o Options) applyDefaults() Options {
 	o.PackInterval = cmp.Or(o.PackInterval, 250*time.Millisecond)
 	o.HedgeAfter = cmp.Or(o.HedgeAfter, defaultHedgeAfter)
 	o.IndexInterval = cmp.Or(o.IndexInterval, 5*time.Second)

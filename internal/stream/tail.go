@@ -52,10 +52,10 @@ func ReadTail(ctx context.Context, store objectstore.Store, id chain.StreamID, t
 		return Tail{}, err
 	}
 	var damage error
-	for position, current := range found.slots {
+	for slotIndex, current := range found.slots {
 		if current.directory != nil {
 			index.Apply(current.directory)
-		} else if !isContinued(found.slots[position:], tenant, index.Tenants[tenant].Attachment) {
+		} else if !isContinued(found.slots[slotIndex:], tenant, index.Tenants[tenant].Attachment) {
 			damage = current.damage
 			break
 		}
@@ -138,13 +138,13 @@ func (s storage) buildTail(attachment *pack.Attachment, closedTime chain.Time) T
 		Found: true, OwnershipEpoch: attachment.OwnershipEpoch, Attached: attachment.Attached,
 		Head: attachment.Head, ClosedTime: closedTime, Pieces: make([]Piece, len(attachment.Pieces)),
 	}
-	for position, piece := range attachment.Pieces {
-		tail.Pieces[position] = Piece{
+	for pieceIndex, piece := range attachment.Pieces {
+		tail.Pieces[pieceIndex] = Piece{
 			FirstTxid: piece.FirstTxid, LastTxid: piece.LastTxid, LastTime: piece.LastTime,
 			Offset: piece.Offset, Length: piece.Length, Segment: piece.Segment,
 		}
 		if piece.Segment == nil {
-			tail.Pieces[position].Key = piece.Pack.Key(s.id)
+			tail.Pieces[pieceIndex].Key = piece.Pack.Key(s.id)
 		}
 	}
 	return tail

@@ -52,7 +52,7 @@ func newWriter(objects storage, stored storedIndex) *Writer {
 // epoch is fenced (ErrFenced), or the log fails or is invalid (ErrInvalidLog).
 // Store errors never end it. It may be called once.
 func (w *Writer) Run(ctx context.Context, log Log, options Options) error {
-	options = options.withDefaults()
+	options = options.applyDefaults()
 	index := w.Index()
 	group, ctx := errgroup.WithContext(ctx)
 	packPublisher := &publisher{writer: w, options: options, group: group, pending: make(chan *pendingPack, maxInFlight)}

@@ -30,7 +30,7 @@ type Usage struct {
 func NewCommand(ctx context.Context, credentials emulator.Credentials, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Env = append(slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "AWS_") }),
-		"AWS_EC2_METADATA_DISABLED=true", "AWS_ACCESS_KEY_ID="+credentials.AccessKeyID, "AWS_SECRET_ACCESS_KEY="+credentials.SecretAccessKey)
+		credentials.ListEnvironment()...)
 	return command
 }
 

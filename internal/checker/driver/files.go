@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -108,8 +109,7 @@ func (d *Driver) runRestoreCommand(ctx context.Context, directory, name string, 
 	command := exec.CommandContext(ctx, d.Binary, arguments...)
 	command.Dir, command.Env = directory, append(os.Environ(), "GOMAXPROCS=1")
 	if store.AccessKeyID != "" {
-		command.Env = append(command.Env, "AWS_EC2_METADATA_DISABLED=true", "AWS_SESSION_TOKEN=",
-			"AWS_ACCESS_KEY_ID="+store.AccessKeyID, "AWS_SECRET_ACCESS_KEY="+store.SecretAccessKey)
+		command.Env = slices.Concat(command.Env, store.ListEnvironment(), []string{"AWS_SESSION_TOKEN="})
 	}
 	output, err := command.Output()
 	if exitErr, ok := errors.AsType[*exec.ExitError](err); ok {

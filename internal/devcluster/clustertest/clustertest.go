@@ -84,7 +84,6 @@ func Start(t testing.TB, options devcluster.Options) *devcluster.Cluster {
 // NewCommand returns a bilberry command that has the credentials of cluster's store.
 func NewCommand(t testing.TB, cluster *devcluster.Cluster, arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(t.Context(), cluster.Nodes[0].Command[0], arguments...)
-	command.Env = append(os.Environ(), "AWS_EC2_METADATA_DISABLED=true",
-		"AWS_ACCESS_KEY_ID="+cluster.Info.Store.AccessKeyID, "AWS_SECRET_ACCESS_KEY="+cluster.Info.Store.SecretAccessKey)
+	command.Env = append(os.Environ(), cluster.Info.Store.ListEnvironment()...)
 	return command
 }

@@ -168,10 +168,10 @@ func (l *Log) ReadEntries(from, to uint64) nodelog.Entries {
 }
 
 func (l *Log) findFrame(offset uint64) int {
-	position, _ := slices.BinarySearchFunc(l.frames, offset, func(candidate frame, offset uint64) int {
+	index, _ := slices.BinarySearchFunc(l.frames, offset, func(candidate frame, offset uint64) int {
 		return cmp.Compare(candidate.offset, offset)
 	})
-	return position
+	return index
 }
 
 // CopyOffsets implements stream.Log.
