@@ -42,6 +42,7 @@ func assignPorts(firstPort int, nodePorts, shardPorts []int) (err error) {
 			if ports[index], err = findFreePort(ports); err != nil {
 				return err
 			}
+			continue // A second check would fail while a concurrently forked child holds the first one's socket.
 		}
 		if err := checkPortFree(ports[index]); err != nil {
 			return fmt.Errorf("port %d is not available; stop the process that uses it or choose another --port: %w", ports[index], err)
