@@ -26,6 +26,7 @@ type limits struct {
 	adminRequests *limiter
 	operations    *limiter
 	bufferedBytes *limiter
+	scheduling    schedulingProbe
 	requestRate   int
 	rateLimiters  *lru.Cache[chain.TenantID, *rate.Limiter]
 }
@@ -44,10 +45,13 @@ func newLimits(settings config.Config) *limits {
 }
 
 func (l *limits) admitCall(c *call) error {
-	if c.endpoint.body == hranaBody {
-		return c.reserve(l.sqlRequests, 1)
+	if c.endpoint.body != hranaBody {
+		return c.reserve(l.adminRequests, 1)
 	}
-	return c.reserve(l.adminRequests, 1)
+	if l.sqlRequests.getNodeUsage() > overloadRequestCount && l.scheduling.isDelayed() {
+		return errOverloaded
+	}
+	return c.reserve(l.sqlRequests, 1)
 }
 
 // checkRate applies tenant_request_rate, with a burst of one second. Only the owner calls it.
@@ -79,6 +83,12 @@ type limiter struct {
 
 func newLimiter(resource string, nodeLimit, tenantLimit int64) *limiter {
 	return &limiter{resource: resource, nodeLimit: nodeLimit, tenantLimit: tenantLimit, tenantUsage: map[string]int64{}}
+}
+
+func (l *limiter) getNodeUsage() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.nodeUsage
 }
 
 // reserve takes amount for tenant, which is "" for work that belongs to no tenant.
