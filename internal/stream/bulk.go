@@ -20,7 +20,7 @@ import (
 
 const (
 	// maxRangeUploads bounds the concurrent uploads of committed transactions.
-	maxRangeUploads = 6
+	maxRangeUploads = 4096
 	// maxOpenUploads bounds those of transactions that may never commit.
 	maxOpenUploads = 2
 )
