@@ -14,7 +14,7 @@ import (
 // exceeds them stays in the log and is uploaded as a segment of its own.
 const (
 	// defaultTenantInlineBytes bounds what one tenant adds to the upload time of a pack.
-	defaultTenantInlineBytes = 0
+	defaultTenantInlineBytes = 4 << 20
 	// maxInlineBytes bounds memory, and the size of a pack or seal.
 	maxInlineBytes = 48 << 20
 	// reducedTenantInlineBytes applies above half of maxInlineBytes. It keeps

@@ -20,7 +20,7 @@ import (
 
 const (
 	// maxRangeUploads bounds the concurrent uploads of committed transactions.
-	maxRangeUploads = 4096
+	maxRangeUploads = 6
 	// maxOpenUploads bounds those of transactions that may never commit.
 	maxOpenUploads = 2
 )
