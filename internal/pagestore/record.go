@@ -42,7 +42,7 @@ func (e *pageEncoder) encodePage(page uint32, previous, current pageImage) (bool
 		return false, nil
 	}
 	start := len(e.data)
-	e.data = e.encoder.Encode(e.data, nil, current.data)
+	e.data = e.encoder.Encode(e.data, previous.data, current.data)
 	encoded := e.data[start:]
 	e.decoded = resizeBuffer(e.decoded, len(current.data))
 	if patch.Apply(e.decoded, previous.data, encoded) != nil || !bytes.Equal(e.decoded, current.data) {
