@@ -48,7 +48,7 @@ func (l *limits) admitCall(c *call) error {
 	if c.endpoint.body != hranaBody {
 		return c.reserve(l.adminRequests, 1)
 	}
-	if l.sqlRequests.getNodeUsage() > overloadRequestCount && l.scheduling.isDelayed() {
+	if l.sqlRequests.exceedsFairShare(c.getScope(), overloadRequestCount) && l.scheduling.isDelayed() {
 		return errOverloaded
 	}
 	return c.reserve(l.sqlRequests, 1)
@@ -85,10 +85,11 @@ func newLimiter(resource string, nodeLimit, tenantLimit int64) *limiter {
 	return &limiter{resource: resource, nodeLimit: nodeLimit, tenantLimit: tenantLimit, tenantUsage: map[string]int64{}}
 }
 
-func (l *limiter) getNodeUsage() int64 {
+// exceedsFairShare reports whether the node uses more than total, and tenant at least an equal share of total.
+func (l *limiter) exceedsFairShare(tenant string, total int64) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.nodeUsage
+	return l.nodeUsage > total && l.tenantUsage[tenant] >= total/int64(len(l.tenantUsage))
 }
 
 // reserve takes amount for tenant, which is "" for work that belongs to no tenant.

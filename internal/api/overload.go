@@ -10,7 +10,7 @@ import (
 
 const (
 	// overloadRequestCount is the number of concurrent SQL requests above which
-	// a CPU backlog causes refusals. Shorter bursts are queued.
+	// a CPU backlog causes refusals of the busiest tenants. Shorter bursts are queued.
 	overloadRequestCount = 1024
 	maxSchedulingDelay   = 25 * time.Millisecond
 )

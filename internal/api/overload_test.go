@@ -20,6 +20,7 @@ func TestSQLIsRefusedOnlyWithManyRequestsAndACPUBacklog(t *testing.T) {
 		}
 		require.ErrorIs(t, admitSQL(), errOverloaded)
 		require.NoError(t, nodeLimits.admitCall(&call{endpoint: &endpoint{body: jsonBody}}))
+		require.NoError(t, nodeLimits.admitCall(&call{endpoint: &endpoint{body: hranaBody}, tenantName: "quiet"}))
 
 		nodeLimits.scheduling.runProbe()
 		require.ErrorIs(t, admitSQL(), errOverloaded)
