@@ -1,0 +1,56 @@
+# The fault campaign
+
+Problem: show from outside that the guarantees hold, with a checker that cannot share a bug with the product, and show that the checker would notice if they did not.
+
+## Design
+
+- **Writes without a reply.** Every write inserts `(bilberry_txid() + 1, operation id)` into a ledger, and every reply and file returns the last six rows. A row stays true across forks and in-place restores, so any later observation decides an unknown outcome. The audit restores the txids that remain.
+- **Expected content.** Forks and in-place restores make the states a tree. One depth-first replay with savepoints computes all of them, with no database copy.
+- **Timestamps.** An answer is compared with the commit times of its txid and the next. That needs no clock, so it also works with skewed nodes.
+- **Partitions.** A node advertises one URL, so one proxy serves all its peers. Network namespaces need root. The proxy finds the dialing process by `sock_diag` instead.
+
+## Deliberate bugs
+
+Each was compiled with `go build -overlay` from files outside the repository, and run as `bilberry check --binary BUILD` with the default seed.
+
+| Bug | Change | First checker | Caught by |
+|-|-|-|-|
+| Publishing before upload | A pack counts as confirmed when submitted | caught | `restorable`: "txid 17 is not backed up" |
+| Snapshot done early | Chunk uploads are not awaited | **missed** | 39 `damage_report`: a restore bypassed a missing chunk |
+| Page dropped in a merge | The last composed patch is omitted | caught | 29 `damage_report`: the restore's checksum failed and it fell back to history |
+| Early log trimming | Copies discard frames once durable, before shipping | **missed** | `liveness`: no copy could supply the tail, so recovery never ended |
+| No fencing | Replicas and the owner ignore fences and seal notices | **missed** | 551 `txid_meaning`, 38 `linearizability` and others |
+| Timestamp rounded down | The closed time is not checked | caught | 9 `timestamp` |
+
+- The early snapshot was wrong for milliseconds. Now a restore follows every acknowledged snapshot, compaction and move, and a fault refuses the uploads of one kind of object for 4 s.
+- The first trimming change removed only whole log files, which a short run rarely fills. The second also moved the log's start.
+- The first fencing change left the seal notice, which stops an owner by itself; it passed even after the schedule gained an owner that is silenced past failover and kept from the store. The second removed the notice too. The second versions of these two bugs were not run against the first checker.
+
+## Checks that were wrong
+
+| Symptom | Cause | Replacement |
+|-|-|-|
+| Porcupine timed out after 60 s on 512 txids | It tried each subset of slow reads | A commit needs all reads of the previous txid, which excludes no valid order. Five histories now take 15 s of CPU together. |
+| `verify` named a manifest copy that the checker had not damaged | `false_success` was active; it tears objects | A record copy may be reported only if a fault occurred since the previous verification, with at most one repair for each such request. |
+| A node exited 44 ms after its full disk healed | The exit is observed after its cause | The exit must state `ENOSPC`, have status 1 and follow that node's fault within 5 s. |
+| Unexplained txids and an illegal order in runs that ended before their audit | Only the audit observes some txids, and a vacuum's reply did not declare its txid | Such a run fails `coverage`; the reply now declares the txid. |
+
+## The long campaign
+
+The 32-core machine was shared with builds and benchmarks throughout.
+
+| Attempt | Load average | Result |
+|-|-|-|
+| 8 clusters for 150 s | 140 to 180 | 18,106 restores. One `liveness` failure: a `verify` took over 10 s, and moves and false failovers kept interrupting it. |
+| 8 clusters for 10 min | 130 to 290 | Wrong guess: the cost would stay flat. The median restore went from 1.2 s to over 5 s as forks and generations accumulated. Four clusters failed `liveness` after 640 s, with nodes fencing each other under the 0.7 s `suspect_timeout`. Interrupted. |
+| 32 clusters for 2 min, 8 at a time | 260 to 400 | The emulators did not answer for 15 s, so five clusters failed `liveness` and three of them `restorable`. Interrupted. |
+| 12 clusters for 2 min, 4 at a time | 140 to 250 | Seeds 1 to 8 passed, with 536 process and network faults, 83,845 acknowledged writes, 35,493 checked restores of 576 tenants (13,013 also compared with an export's bytes) and 7,897 timestamp answers. The other four were interrupted for lack of time. |
+
+No judged history of an unmodified build had a lost write, a stale read or a wrong restore. CPU starvation is the likely cause of the `liveness` failures, but that is not proved. One guess to test: up to four parallel attempts of each slow request keep a saturated store saturated.
+
+## Product findings
+
+None breaks a promise.
+
+- Some transient failures reach clients as `internal` instead of a retryable code: a move, fork or snapshot whose node is fenced meanwhile, and `ENOSPC` during a download, snapshot or in-place restore.
+- `compact` twice returned `internal` because its inputs were no longer current, instead of planning again.
