@@ -96,8 +96,10 @@ func (b *requestBody) copyTo(destination io.Writer, length int64) (int64, error)
 // verifyChecksums must follow the last copyTo. It adds the checksums that S3 echoes to echo.
 func (b *requestBody) verifyChecksums(echo http.Header) error {
 	if b.framed != nil {
+		if excessCount, _ := io.CopyN(io.Discard, b.reader, 1); excessCount > 0 {
+			return newS3Error(http.StatusBadRequest, "IncompleteBody", "the body is longer than its declared %d bytes", b.size)
+		}
 		// A malformed trailer leaves its checksum unset, which fails the comparison below.
-		_, _ = io.CopyN(io.Discard, b.reader, 1)
 		trailer, _ := textproto.NewReader(bufio.NewReader(io.LimitReader(b.framed, maxDocumentSize))).ReadMIMEHeader()
 		maps.Copy(b.header, trailer)
 	}

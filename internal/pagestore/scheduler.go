@@ -11,10 +11,10 @@ import (
 
 // checkpointScheduler is the state of automatic checkpoints, guarded by Store.mutex.
 type checkpointScheduler struct {
-	isRunning   bool          // the background goroutine exists
-	isRequested bool          // a checkpoint is due regardless of the limits
-	lastErr     error         // result of the last attempt that was not cancelled
-	finished    chan struct{} // if not nil, closed when an attempt ends
+	isRunning   bool                  // the background goroutine exists
+	isRequested bool                  // a checkpoint is due regardless of the limits
+	lastErr     error                 // result of the last attempt that was not cancelled
+	finished    contextutil.Broadcast // notified when an attempt ends
 }
 
 func (s *Store) isCheckpointDueLocked() bool {
@@ -50,7 +50,7 @@ func (s *Store) runDueCheckpoints() {
 		s.mutex.Lock()
 		isDue = s.isCheckpointDueLocked()
 		s.scheduler.isRunning = isDue
-		s.wakeWritersLocked()
+		s.scheduler.finished.NotifyAll()
 		s.mutex.Unlock()
 	}
 }
@@ -68,14 +68,7 @@ func (s *Store) recordCheckpointResult(err error, isCancelled bool) {
 		s.scheduler.isRequested = true
 		s.startCheckpointIfDueLocked()
 	}
-	s.wakeWritersLocked()
-}
-
-func (s *Store) wakeWritersLocked() {
-	if s.scheduler.finished != nil {
-		close(s.scheduler.finished)
-		s.scheduler.finished = nil
-	}
+	s.scheduler.finished.NotifyAll()
 }
 
 // waitForCapacity delays a writer while checkpoints lag, and refuses it while they fail.
@@ -108,11 +101,8 @@ func (s *Store) checkCapacity() (<-chan struct{}, error) {
 	if err := s.scheduler.lastErr; err != nil {
 		return nil, fmt.Errorf("writes are refused until a checkpoint succeeds: %w", err)
 	}
-	if s.scheduler.finished == nil {
-		s.scheduler.finished = make(chan struct{})
-	}
 	s.counters.WriterWaits++
-	return s.scheduler.finished, nil
+	return s.scheduler.finished.GetChannel(), nil
 }
 
 func (s *Store) addDirtyBytesLocked(delta int64) {

@@ -41,21 +41,16 @@ type Leader struct {
 	// lastAppendTime is the input of the pacer.
 	lastAppendTime time.Time
 
-	stateChanged, durableChanged, roundChanged broadcast
+	stateChanged, durableChanged, roundChanged contextutil.Broadcast
 
-	syncCount, sentBytes, replicaChangeCount atomic.Uint64
-	syncDuration                             atomic.Int64
+	sentBytes atomic.Uint64
 }
 
 // LeaderStats holds the counters and gauges of a Leader.
 type LeaderStats struct {
-	End, DurableOffset uint64
 	// Replicas are the members in the index, of which HealthyReplicas keep up with the log.
 	Replicas, HealthyReplicas []string
-	Syncs                     uint64
-	SyncDuration              time.Duration // Total of Syncs.
 	SentBytes                 uint64
-	ReplicaChanges            uint64
 }
 
 func newLeader(s *Service, log protocol.LogID, file *logfile.Log) *Leader {
@@ -153,11 +148,7 @@ func (l *Leader) Stats() LeaderStats {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	members, healthy := l.machine.ListMembers()
-	return LeaderStats{
-		End: l.file.End(), DurableOffset: l.machine.DurableOffset(), Replicas: members, HealthyReplicas: healthy,
-		Syncs: l.syncCount.Load(), SyncDuration: time.Duration(l.syncDuration.Load()),
-		SentBytes: l.sentBytes.Load(), ReplicaChanges: l.replicaChangeCount.Load(),
-	}
+	return LeaderStats{Replicas: members, HealthyReplicas: healthy, SentBytes: l.sentBytes.Load()}
 }
 
 func (l *Leader) stopWithError(err error) {
@@ -176,12 +167,12 @@ func (l *Leader) updateMachine(update func()) {
 	if l.machine.IsStopped() {
 		l.cancel(ErrFenced)
 	}
-	l.stateChanged.notifyAll()
+	l.stateChanged.NotifyAll()
 	if l.machine.DurableOffset() != durable {
-		l.durableChanged.notifyAll()
+		l.durableChanged.NotifyAll()
 	}
 	if l.machine.ConfirmedRound() != round {
-		l.roundChanged.notifyAll()
+		l.roundChanged.NotifyAll()
 	}
 	for node, sender := range l.senders {
 		if l.machine.IsAppendDue(node) {
@@ -191,14 +182,14 @@ func (l *Leader) updateMachine(update func()) {
 }
 
 // waitUntil evaluates condition under the mutex after each notification of changed.
-func (l *Leader) waitUntil(ctx context.Context, changed *broadcast, condition func() bool) error {
+func (l *Leader) waitUntil(ctx context.Context, changed *contextutil.Broadcast, condition func() bool) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for !condition() {
 		if err := errors.Join(l.Err(), ctx.Err()); err != nil {
 			return err
 		}
-		notified := changed.getChannel()
+		notified := changed.GetChannel()
 		l.mutex.Unlock()
 		select {
 		case <-notified:
@@ -208,21 +199,4 @@ func (l *Leader) waitUntil(ctx context.Context, changed *broadcast, condition fu
 		l.mutex.Lock()
 	}
 	return nil
-}
-
-// broadcast is a condition variable for use in select. The caller provides the mutex.
-type broadcast struct{ channel chan struct{} }
-
-func (b *broadcast) getChannel() <-chan struct{} {
-	if b.channel == nil {
-		b.channel = make(chan struct{})
-	}
-	return b.channel
-}
-
-func (b *broadcast) notifyAll() {
-	if b.channel != nil {
-		close(b.channel)
-		b.channel = nil
-	}
 }

@@ -38,8 +38,6 @@ func (l *Leader) syncAppendedFrames() {
 			return
 		}
 		l.updateMachine(func() { l.machine.RecordSynced(end) })
-		l.syncCount.Add(1)
-		l.syncDuration.Add(int64(time.Since(startTime)))
 		if err != nil && contextutil.Sleep(l.ctx, diskRetryDelay) {
 			l.syncReady.Notify()
 		}
@@ -150,7 +148,6 @@ func (l *Leader) writeProposal(replicas []string) {
 	l.updateMachine(func() { l.machine.CompleteProposal(err == nil) })
 	switch {
 	case err == nil:
-		l.replicaChangeCount.Add(1)
 		slog.Info("log replicas changed", "log", l.log, "replicas", replicas)
 	case errors.Is(err, ErrFenced):
 		l.stopWithError(ErrFenced)

@@ -112,7 +112,6 @@ func (s *Service) attemptRecovery(ctx context.Context, reader *tailReader, accep
 		return report, fmt.Errorf("seal %s at offset %d: %w", log, report.End, err)
 	}
 	report.Sealed = true
-	s.recoveryCount.Add(1)
 	slog.Info("log sealed", "report", report.String())
 	return report, nil
 }

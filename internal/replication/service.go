@@ -63,7 +63,7 @@ type Service struct {
 
 	replyHandlers sync.Map // Message.Request to func(protocol.Message).
 
-	suspicionCount, recoveryCount, writeFailureCount atomic.Uint64
+	suspicionCount, writeFailureCount atomic.Uint64
 }
 
 // Stats holds the counters and gauges of a Service.
@@ -72,7 +72,6 @@ type Stats struct {
 	CopyBytes       int64 // Frame bytes in those copies.
 	ConnectionCount int   // Outgoing connections.
 	Suspicions      uint64
-	Recoveries      uint64
 	WriteFailures   uint64
 }
 
@@ -116,7 +115,7 @@ func (s *Service) ServeConn(conn net.Conn) { s.transport.serveConn(conn, newSend
 func (s *Service) Stats() Stats {
 	stats := Stats{
 		ConnectionCount: s.transport.countConnections(), Suspicions: s.suspicionCount.Load(),
-		Recoveries: s.recoveryCount.Load(), WriteFailures: s.writeFailureCount.Load(),
+		WriteFailures: s.writeFailureCount.Load(),
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -153,7 +153,7 @@ func (w *Writer) writeIndex(ctx context.Context, isRetry bool) (stored storedInd
 	w.index.Release(unreferenced, max(now, chain.Now()))
 	w.stored, w.storedVersion = stored, version
 	w.stats.IndexWriteCount++
-	w.notifyWaiters()
+	w.changed.NotifyAll()
 	return stored, nil
 }
 

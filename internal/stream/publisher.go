@@ -119,7 +119,7 @@ func (w *Writer) publishPack(confirmed *pendingPack) {
 	w.changes.packBytes += len(confirmed.encoded)
 	w.recordChange(confirmed.isClosing || w.changes.packCount >= maxUnindexedPacks || w.changes.packBytes >= maxUnindexedBytes)
 	w.cutterSignal.Notify()
-	w.notifyWaiters()
+	w.changed.NotifyAll()
 }
 
 func (s *Stats) addPack(published *pendingPack) {

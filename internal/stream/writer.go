@@ -37,13 +37,13 @@ type Writer struct {
 	isRecreated bool
 	stats       Stats
 	stopErr     error
-	// changed is closed and replaced when a waiter's condition may have changed.
-	changed chan struct{}
+	// changed is notified when a waiter's condition may have changed.
+	changed contextutil.Broadcast
 }
 
 func newWriter(objects storage, stored storedIndex) *Writer {
 	return &Writer{
-		storage: objects, epoch: stored.Epoch, index: stored.Clone(), stored: stored, changed: make(chan struct{}),
+		storage: objects, epoch: stored.Epoch, index: stored.Clone(), stored: stored,
 		cutterSignal: contextutil.NewSignal(), indexSignal: contextutil.NewSignal(), collectorSignal: contextutil.NewSignal(),
 	}
 }
@@ -73,21 +73,15 @@ func (w *Writer) Run(ctx context.Context, log Log, options Options) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.stopErr = failure.Errorf(failure.Unavailable, "%w: %w", ErrStopped, err)
-	w.notifyWaiters()
+	w.changed.NotifyAll()
 	return err
-}
-
-// notifyWaiters requires the mutex.
-func (w *Writer) notifyWaiters() {
-	close(w.changed)
-	w.changed = make(chan struct{})
 }
 
 // waitUntil waits for condition, which it calls under the mutex.
 func (w *Writer) waitUntil(ctx context.Context, condition func() bool) error {
 	for {
 		w.mutex.Lock()
-		satisfied, stopErr, changed := condition(), w.stopErr, w.changed
+		satisfied, stopErr, changed := condition(), w.stopErr, w.changed.GetChannel()
 		w.mutex.Unlock()
 		if satisfied {
 			return nil

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/contextutil"
 	"bilberry.dev/bilberry/internal/nodelog"
 )
 
@@ -30,12 +31,12 @@ type Log struct {
 	lastTime                           chain.Time
 	clockOffset                        time.Duration
 	isSyncPaused                       bool
-	synced                             chan struct{}
+	synced                             contextutil.Broadcast
 }
 
 // NewLog returns an empty Log whose commit times exceed closedTime.
 func NewLog(closedTime chain.Time) *Log {
-	return &Log{lastTime: closedTime, synced: make(chan struct{})}
+	return &Log{lastTime: closedTime}
 }
 
 // Attach appends an attach entry.
@@ -86,8 +87,7 @@ func (l *Log) appendEntry(entry *nodelog.Entry) {
 func (l *Log) syncEntries() {
 	if !l.isSyncPaused {
 		l.durableOffset = l.end
-		close(l.synced)
-		l.synced = make(chan struct{})
+		l.synced.NotifyAll()
 	}
 }
 
@@ -131,7 +131,7 @@ func (l *Log) DurableOffset() uint64 {
 func (l *Log) WaitDurable(ctx context.Context, offset uint64) error {
 	for {
 		l.mutex.Lock()
-		durableOffset, synced := l.durableOffset, l.synced
+		durableOffset, synced := l.durableOffset, l.synced.GetChannel()
 		l.mutex.Unlock()
 		if durableOffset >= offset {
 			return nil
