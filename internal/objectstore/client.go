@@ -92,7 +92,7 @@ func Open(ctx context.Context, storeURL string, options Options) (*Client, error
 			}
 		})
 		client.endpoints = append(client.endpoints, &endpoint{
-			api: api, counters: client.counters, retryBudgets: &client.retryBudgets,
+			api: api, counters: client.counters, retryBudgets: &client.retryBudgets, rangeReads: newRangeReadLimit(len(location.Endpoints)),
 			progressTimeout: cmp.Or(options.ProgressTimeout, defaultProgressTimeout),
 		})
 	}

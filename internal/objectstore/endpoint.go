@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -40,10 +41,12 @@ type endpoint struct {
 	counters        *counters
 	retryBudgets    *[classCount]retryBudget
 	progressTimeout time.Duration
+	rangeReads      *semaphore.Weighted
 
-	mutex         sync.Mutex
-	classes       [classCount]classState
-	lastSucceeded time.Time
+	mutex           sync.Mutex
+	classes         [classCount]classState
+	lastSucceeded   time.Time
+	meanReadLatency time.Duration
 }
 
 func (e *endpoint) recordSuccess(class requestClass) {

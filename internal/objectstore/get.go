@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -15,18 +14,11 @@ import (
 	"bilberry.dev/bilberry/internal/failure"
 )
 
-// readHedgeAfter is above S3's 99th percentile GET latency.
-const readHedgeAfter = 150 * time.Millisecond
-
-func newReadOptions(method, key string) callOptions {
-	return callOptions{method: method, key: key, class: classRead, hedgeAfter: readHedgeAfter, stallAfter: urgentStallAfter}
-}
-
 // Get implements Store.
 func (c *Client) Get(ctx context.Context, key string) (Object, error) {
 	bucketKey := c.BucketKey(key)
 	target := c.selectEndpoint(bucketKey)
-	return executeCall(ctx, target, newReadOptions(MethodGet, key), func(ctx context.Context) (Object, error) {
+	return executeCall(ctx, target, target.newReadOptions(MethodGet, key), func(ctx context.Context) (Object, error) {
 		output, err := target.api.GetObject(ctx, &s3.GetObjectInput{Bucket: &c.location.Bucket, Key: &bucketKey})
 		if err != nil {
 			return Object{}, err
@@ -60,8 +52,12 @@ func (c *Client) ReadRange(ctx context.Context, key string, offset int64, buffer
 	bucketKey := c.BucketKey(key)
 	target := c.selectEndpoint(bucketKey)
 	byteRange := fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(buffer))-1)
+	if err := target.rangeReads.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer target.rangeReads.Release(1)
 	var isBufferOwned atomic.Bool
-	data, err := executeCall(ctx, target, newReadOptions(MethodGet, key), func(ctx context.Context) ([]byte, error) {
+	data, err := executeCall(ctx, target, target.newReadOptions(MethodGet, key), func(ctx context.Context) ([]byte, error) {
 		output, err := target.api.GetObject(ctx, &s3.GetObjectInput{Bucket: &c.location.Bucket, Key: &bucketKey, Range: &byteRange})
 		if err != nil {
 			return nil, err
@@ -106,7 +102,7 @@ func (c *Client) checkOffset(ctx context.Context, key string, offset int64) erro
 func (c *Client) Head(ctx context.Context, key string) (ObjectInfo, error) {
 	bucketKey := c.BucketKey(key)
 	target := c.selectEndpoint(bucketKey)
-	return executeCall(ctx, target, newReadOptions(MethodHead, key), func(ctx context.Context) (ObjectInfo, error) {
+	return executeCall(ctx, target, target.newReadOptions(MethodHead, key), func(ctx context.Context) (ObjectInfo, error) {
 		output, err := target.api.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &c.location.Bucket, Key: &bucketKey})
 		if err != nil {
 			return ObjectInfo{}, err

@@ -135,6 +135,9 @@ func (c *call[T]) recordResult(result attemptResult[T]) bool {
 	c.removeAttempt(index)
 	if isDefiniteResult(result.err) {
 		c.endpoint.recordSuccess(c.class)
+		if c.class == classRead && result.attempt.responseSize.Load() <= maxHedgedResponseSize {
+			c.endpoint.recordReadLatency(time.Since(result.attempt.startedAt))
+		}
 		return true
 	}
 	c.lastErr = result.err
