@@ -32,7 +32,12 @@ type ClaimRequest struct {
 	Stream chain.StreamID `json:"stream"`
 }
 
-const claimConcurrency = 64
+const (
+	claimConcurrency = 64
+	// maxRestartWaitCount bounds how often a failover waits for an owner that answers but is not ready.
+	// Failing over the slow nodes of a cold start would add to the load that slows them.
+	maxRestartWaitCount = 4
+)
 
 var errPacksRemain = errors.New("packs are still referenced")
 
@@ -55,11 +60,24 @@ func (f *Failover) Count() uint64 { return f.count.Load() }
 // HandleSeal fails the stream over unless its owner reopens it within the failover timeout.
 func (f *Failover) HandleSeal(ctx context.Context, id chain.StreamID, epoch uint64) {
 	// After a store error the wait starts again: the owner needs the store to restart.
-	for wait := f.FailoverTimeout - f.SuspectTimeout; contextutil.Sleep(ctx, wait); wait = max(wait, time.Second) {
+	wait := f.FailoverTimeout - f.SuspectTimeout
+	for waitCount := 1; ctx.Err() == nil; waitCount, wait = waitCount+1, max(wait, time.Second) {
+		if f.waitAndProbeOwner(ctx, id, wait) && waitCount < maxRestartWaitCount {
+			continue
+		}
 		if f.abandonStream(ctx, id, epoch) == nil {
 			return
 		}
 	}
+}
+
+// waitAndProbeOwner returns after wait, and reports whether the owner of id was starting shortly before.
+func (f *Failover) waitAndProbeOwner(ctx context.Context, id chain.StreamID, wait time.Duration) (isStarting bool) {
+	deadline := time.Now().Add(wait)
+	contextutil.Sleep(ctx, wait-probeTimeout)
+	status, err := f.Membership.Probe(ctx, id.Node, 0)
+	contextutil.Sleep(ctx, time.Until(deadline))
+	return err == nil && !status.Ready && status.Record.StreamNumber <= id.Number
 }
 
 func (f *Failover) abandonStream(ctx context.Context, id chain.StreamID, epoch uint64) error {

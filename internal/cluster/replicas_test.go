@@ -22,6 +22,7 @@ type memoryFleet struct {
 	servers    map[string]*peer.Server
 	copyCounts map[string]int
 	callCount  atomic.Int64
+	isStarting bool
 }
 
 func newMemoryFleet() *memoryFleet {
@@ -40,7 +41,7 @@ func (f *memoryFleet) addNode(t *testing.T, domain string) *Membership {
 	record := Record{Address: peer.Address{Node: node, URL: "http://" + node}, FailureDomain: domain}
 	membership := NewMembership(f.store, &peer.Client{Transport: f, Secret: "secret"}, record)
 	f.servers[node] = peer.NewServer(node, "secret")
-	membership.HandleProbes(f.servers[node], func() Status { return Status{Ready: true, CopyCount: f.copyCounts[node]} })
+	membership.HandleProbes(f.servers[node], func() Status { return Status{Ready: !f.isStarting, CopyCount: f.copyCounts[node]} })
 	_, err := membership.Register(t.Context(), func(*Record) {})
 	require.NoError(t, err)
 	require.NoError(t, membership.Join(t.Context()))

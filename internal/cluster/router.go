@@ -30,7 +30,7 @@ const (
 	// Every node may wait for the tenants of one failed node, so these bound what a waiting node
 	// sends, per second and in a burst. See journal/fleet.md.
 	manifestRereadInterval = time.Second
-	maxManifestRereadRate  = 25
+	maxManifestRereadRate  = 10
 	maxLocateCallRate      = 200
 	unservedStreamCapacity = 4096
 )
@@ -46,6 +46,7 @@ type Router struct {
 	membership *Membership
 	cache      *expirable.LRU[string, Location]
 	lookups    singleflight.Group
+	closed     chan struct{}
 
 	manifestRereads, locateCalls *rate.Limiter
 	indexReadInterval            time.Duration
@@ -61,6 +62,7 @@ type unservedStream struct {
 // NewRouter returns a Router with an empty cache.
 func NewRouter(membership *Membership, failoverTimeout time.Duration) *Router {
 	return &Router{
+		closed:            make(chan struct{}),
 		membership:        membership,
 		cache:             expirable.NewLRU[string, Location](routeCacheSize, nil, 0),
 		manifestRereads:   rate.NewLimiter(maxManifestRereadRate, maxManifestRereadRate),
@@ -69,6 +71,9 @@ func NewRouter(membership *Membership, failoverTimeout time.Duration) *Router {
 		unservedStreams:   expirable.NewLRU[chain.StreamID, *unservedStream](unservedStreamCapacity, nil, 0),
 	}
 }
+
+// Close fails the lookups that are waiting, so that they do not delay a shutdown.
+func (r *Router) Close() { close(r.closed) }
 
 // Locate returns the owner of the newest tenant of name. With refresh it bypasses the cache.
 func (r *Router) Locate(ctx context.Context, name string, refresh bool) (Location, error) {
@@ -81,6 +86,8 @@ func (r *Router) Locate(ctx context.Context, name string, refresh bool) (Locatio
 	select {
 	case <-ctx.Done():
 		return Location{}, failure.Errorf(failure.Unavailable, "locate tenant %q: %w", name, ctx.Err())
+	case <-r.closed:
+		return Location{}, failure.Errorf(failure.Unavailable, "locate tenant %q: node %s is stopping", name, r.membership.nodeID)
 	case result := <-lookup:
 		if result.Shared && failure.CodeOf(result.Err) == failure.TenantNotFound {
 			// The shared lookup may have started before the tenant was created.

@@ -74,3 +74,15 @@ func TestWaitingLookupFollowsAChangeOfOwner(t *testing.T) {
 		assert.Equal(t, claimer.nodeID, location.Node)
 	})
 }
+
+func TestCloseEndsAWaitingLookup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := newMemoryFleet()
+		createTenant(t, fleet, "orders", chain.StreamID{Node: fleet.addNode(t, "").nodeID, Number: 2})
+		router := NewRouter(fleet.addNode(t, ""), 10*time.Second)
+		time.AfterFunc(time.Second, router.Close)
+		_, err := router.Locate(t.Context(), "orders", false)
+		require.ErrorContains(t, err, "is stopping")
+		time.Sleep(routeTimeout) // The shared lookup ends by its timeout.
+	})
+}

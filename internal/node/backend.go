@@ -39,16 +39,20 @@ func (b backend) Route(ctx context.Context, name string, refresh bool) (api.Rout
 	if err != nil || location.Node != b.config.NodeID {
 		return api.Route{URL: location.URL}, err
 	}
-	if !refresh {
-		// The cached tenant may be deleted, and its name reused.
+	local, err := b.loadTenant(ctx, location.Tenant)
+	if !refresh && ctx.Err() == nil && (err != nil || local.Deleted()) {
+		// The cached tenant may have moved, or be deleted and its name reused.
 		return b.Route(ctx, name, true)
 	}
+	return api.Route{Local: apiTenant{local}}, err
+}
+
+func (b backend) loadTenant(ctx context.Context, id chain.TenantID) (*tenant.Tenant, error) {
 	manager, err := b.getManager()
 	if err != nil {
-		return api.Route{}, err
+		return nil, err
 	}
-	local, err := manager.Load(ctx, location.Tenant)
-	return api.Route{Local: apiTenant{local}}, err
+	return manager.Load(ctx, id)
 }
 
 func (b backend) PlaceTenant(ctx context.Context) (string, error) {

@@ -145,6 +145,8 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	defer publicHandler.Close()
 	server := &http.Server{Handler: n.addPeerRoutes(publicHandler), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout}
 	defer server.Close()
+	server.RegisterOnShutdown(n.router.Close)
+	closeUnusedConnectionsOnShutdown(server)
 
 	serving, stopServing := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stopServing(nil)
@@ -164,6 +166,23 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	return context.Cause(serving)
+}
+
+// closeUnusedConnectionsOnShutdown closes the connections that have sent no request, for which Shutdown would wait.
+func closeUnusedConnectionsOnShutdown(server *http.Server) {
+	var unused sync.Map
+	server.ConnState = func(connection net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			unused.Store(connection, nil)
+		} else {
+			unused.Delete(connection)
+		}
+	}
+	server.RegisterOnShutdown(func() {
+		for connection := range unused.Range {
+			_ = connection.(net.Conn).Close()
+		}
+	})
 }
 
 func (n *node) addPeerRoutes(publicHandler http.Handler) http.Handler {
