@@ -10,7 +10,7 @@ nothing used, and imports across layers. Stored bytes did not change: the golden
 | Magic number, version and trailing checksum | 3 | `chain.Format` |
 | Varint lists and length-prefixed strings | 3 | `chain.AppendUvarints`, `AppendString`, `Decoder` |
 | SQLite magic and page size field, page sums, object checksum, create options | 2 each | `chain`, `engine.ValidateFileOptions` |
-| Coalescing signal; broadcast channel; cancellable sleep | 2; 4; 8 | `contextutil` |
+| Coalescing signal; broadcast channel; cancellable sleep | 2; 4; 9 | `contextutil` |
 | Error that names an object; key replacement in messages | 7; 2 | `failure` |
 | Key prefixes spelled outside their package | 7 | `pack`, `snapshot`, `register` |
 | Delete batching above a store that already batches | 2 | `objectstore.Client.Delete` |
@@ -50,7 +50,7 @@ the databases: the 30-day means up to day 210 range from 762 to 828 kB without a
 - The checker and the load generator have their own HTTP and Hrana clients: for independence, and for cost per request.
 - `segment.DecodeInline` and several `Stats` methods serve only tests, which assert on them.
 - `node.checkStreamIsUnused` repeats a check in `stream.OpenEpoch`, but runs before replica copies are created.
-- `tenant`, `node` and `peer` have no unit tests; the process tests under `test/` cover them.
+- `node` and `peer` have no unit tests and `tenant` almost none; the process tests under `test/` cover them.
 - `engine`'s watchdog reaches private fields of the SQLite binding by reflection. Check it on each upgrade of the binding.
 - An intact manifest, name binding or node record of a newer version is reported as `object_corrupt`. Packs, indexes and
   registers report an unsupported version. Align them before any of the first three gets a version 2.
