@@ -38,10 +38,14 @@ type Leader struct {
 	machine     *protocol.Leader
 	setReplicas func(context.Context, []string) error
 	senders     map[string]sender
-	// lastAppendTime is the input of the pacer.
-	lastAppendTime time.Time
 
-	stateChanged, durableChanged, roundChanged contextutil.Broadcast
+	stateChanged contextutil.Broadcast
+
+	// These copy the machine's state, so that a commit never takes mutex.
+	durableOffset, confirmedRound *watermark
+	groupEnd                      atomic.Uint64
+	// lastAppendTime is the input of the pacer, in Unix nanoseconds.
+	lastAppendTime atomic.Int64
 
 	sentBytes atomic.Uint64
 }
@@ -58,6 +62,7 @@ func newLeader(s *Service, log protocol.LogID, file *logfile.Log) *Leader {
 	l := &Leader{
 		service: s, log: log, file: file, closeFile: sync.OnceValue(file.Close), senders: map[string]sender{},
 		syncReady: contextutil.NewSignal(), syncUrgent: contextutil.NewSignal(),
+		durableOffset: newWatermark(), confirmedRound: newWatermark(),
 		machine: protocol.NewLeader(protocol.LeaderOptions{Log: log, Request: request, ReplicaCount: s.options.ReplicaCount, WindowBytes: windowBytes}),
 	}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
@@ -81,12 +86,9 @@ func (l *Leader) Append(payload []byte) (offset, end uint64, err error) {
 	if offset, end, err = l.file.Append(payload); err != nil {
 		return 0, 0, err
 	}
-	l.mutex.Lock()
-	l.lastAppendTime = time.Now()
-	isGroupFull := end >= l.machine.End()+fullGroupBytes
-	l.mutex.Unlock()
+	l.lastAppendTime.Store(time.Now().UnixNano())
 	l.syncReady.Notify()
-	if isGroupFull {
+	if end >= l.groupEnd.Load()+fullGroupBytes {
 		l.SkipCommitDelay()
 	}
 	return offset, end, nil
@@ -96,22 +98,18 @@ func (l *Leader) Append(payload []byte) (offset, end uint64, err error) {
 func (l *Leader) SkipCommitDelay() { l.syncUrgent.Notify() }
 
 // DurableOffset returns the end of the frames that are fsynced on the owner and on one member replica.
-func (l *Leader) DurableOffset() uint64 {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.machine.DurableOffset()
-}
+func (l *Leader) DurableOffset() uint64 { return l.durableOffset.Load().value }
 
 // WaitDurable waits until DurableOffset reaches offset. After an error, the seal may still include the frames.
 func (l *Leader) WaitDurable(ctx context.Context, offset uint64) error {
-	return l.waitUntil(ctx, &l.durableChanged, func() bool { return l.machine.DurableOffset() >= offset })
+	return l.waitForWatermark(ctx, l.durableOffset, offset)
 }
 
 // ConfirmOwnership returns nil only if the epoch was not sealed when the call started.
 func (l *Leader) ConfirmOwnership(ctx context.Context) error {
 	var round uint64
 	l.updateMachine(func() { round = l.machine.StartRound() })
-	return l.waitUntil(ctx, &l.roundChanged, func() bool { return l.machine.ConfirmedRound() >= round })
+	return l.waitForWatermark(ctx, l.confirmedRound, round)
 }
 
 // CopyOffsets returns the highest fsynced offset of each copy, the owner's included.
@@ -162,18 +160,14 @@ func (l *Leader) stopWithError(err error) {
 func (l *Leader) updateMachine(update func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	durable, round := l.machine.DurableOffset(), l.machine.ConfirmedRound()
 	update()
 	if l.machine.IsStopped() {
 		l.cancel(ErrFenced)
 	}
 	l.stateChanged.NotifyAll()
-	if l.machine.DurableOffset() != durable {
-		l.durableChanged.NotifyAll()
-	}
-	if l.machine.ConfirmedRound() != round {
-		l.roundChanged.NotifyAll()
-	}
+	l.durableOffset.advanceTo(l.machine.DurableOffset())
+	l.confirmedRound.advanceTo(l.machine.ConfirmedRound())
+	l.groupEnd.Store(l.machine.End())
 	for node, sender := range l.senders {
 		if l.machine.IsAppendDue(node) {
 			sender.ready.Notify()
@@ -181,15 +175,29 @@ func (l *Leader) updateMachine(update func()) {
 	}
 }
 
-// waitUntil evaluates condition under the mutex after each notification of changed.
-func (l *Leader) waitUntil(ctx context.Context, changed *contextutil.Broadcast, condition func() bool) error {
+func (l *Leader) waitForWatermark(ctx context.Context, mark *watermark, value uint64) error {
+	for state := mark.Load(); state.value < value; state = mark.Load() {
+		if err := errors.Join(l.Err(), ctx.Err()); err != nil {
+			return err
+		}
+		select {
+		case <-state.exceeded:
+		case <-l.ctx.Done():
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// waitUntil evaluates condition under the mutex after each change of the machine.
+func (l *Leader) waitUntil(ctx context.Context, condition func() bool) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for !condition() {
 		if err := errors.Join(l.Err(), ctx.Err()); err != nil {
 			return err
 		}
-		notified := changed.GetChannel()
+		notified := l.stateChanged.GetChannel()
 		l.mutex.Unlock()
 		select {
 		case <-notified:

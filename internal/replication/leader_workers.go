@@ -52,9 +52,7 @@ func (l *Leader) delayGroup(groupPacer *pacer) {
 	}
 	select {
 	case <-time.After(delay):
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		groupPacer.recordDelay(startTime, delay, l.lastAppendTime)
+		groupPacer.recordDelay(startTime, delay, time.Unix(0, l.lastAppendTime.Load()))
 	case <-l.syncUrgent:
 	case <-l.ctx.Done():
 	}

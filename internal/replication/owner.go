@@ -36,7 +36,7 @@ func (s *Service) ChooseReplicas(ctx context.Context, id chain.StreamID, epoch u
 		return nil, err
 	}
 	var replicas []string
-	err = leader.waitUntil(ctx, &leader.stateChanged, func() (ready bool) {
+	err = leader.waitUntil(ctx, func() (ready bool) {
 		replicas, ready = leader.machine.SelectInitialMembers()
 		return ready
 	})
