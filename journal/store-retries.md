@@ -18,6 +18,17 @@ Retries and hedges take tokens, which accrue at 10 a second and 8 per success. I
 
 These are hedged calls. After a silent outage a bulk upload waits for its stall threshold, 2 to 6 s, because duplicating large uploads earlier would congest a slow link.
 
+## A saturated store
+
+Wrong guess: the budget bounds the load. It does only while requests fail. A saturated store answers every request late, and each of those successes paid for 8 more hedges. `TestSaturatedStoreDrainsItsBacklog` simulates a FIFO store at 40% utilization that starts 2 s behind and also serves cancelled requests:
+
+| Tokens for a success that came after its hedge was due | Requests for 3,000 calls | Failed calls | Backlog after 30 s |
+|-|-|-|-|
+| 8 | 14,998 | 1,433 | 30 s |
+| 0.25 (chosen) | 3,184 | 0 | under 70 ms |
+
+Hedges leave 8 tokens for retries, so a slow store that also returns errors still gets them. The cost: if most requests exceed their hedge delay, few are hedged. The tables above and below precede this change.
+
 ## Hedge delay
 
 `BenchmarkHedgedPut`: 10,000 PUTs of 4 KiB on profile `s3`, three runs each, on a shared 32-core machine.

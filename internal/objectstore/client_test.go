@@ -2,7 +2,10 @@ package objectstore_test
 
 import (
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -64,6 +67,17 @@ func TestDeleteReportsAKeyThatFailedInASuccessfulResponse(t *testing.T) {
 		fmt.Fprint(writer, "<DeleteResult><Error><Key>locked</Key><Code>AccessDenied</Code></Error></DeleteResult>")
 	})
 	assert.ErrorContains(t, client.Delete(t.Context(), "other", "locked"), "key locked")
+}
+
+func TestDeleteSendsContentMD5(t *testing.T) {
+	client := openMockStore(t, objectstore.Options{}, func(writer http.ResponseWriter, request *http.Request) {
+		body, err := io.ReadAll(request.Body)
+		assert.NoError(t, err)
+		digest := md5.Sum(body)
+		assert.Equal(t, base64.StdEncoding.EncodeToString(digest[:]), request.Header.Get("Content-MD5"))
+		fmt.Fprint(writer, "<DeleteResult/>")
+	})
+	assert.NoError(t, client.Delete(t.Context(), "key"))
 }
 
 func TestReadRangeRefusesAResponseThatIgnoresTheRange(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -40,9 +41,10 @@ func (c *Client) Delete(ctx context.Context, keys ...string) error {
 func (c *Client) deleteBatch(ctx context.Context, target *endpoint, batch []types.ObjectIdentifier) error {
 	options := callOptions{method: MethodDelete, key: fmt.Sprintf("%d keys", len(batch)), class: classWrite, stallAfter: 2 * bulkStallAfter}
 	_, err := executeCall(ctx, target, options, func(ctx context.Context) (struct{}, error) {
+		// The S3 reference requires Content-MD5, and the SDK sends only a CRC32.
 		output, err := target.api.DeleteObjects(ctx, &s3.DeleteObjectsInput{
 			Bucket: &c.location.Bucket, Delete: &types.Delete{Objects: batch, Quiet: aws.Bool(true)},
-		})
+		}, s3.WithAPIOptions(smithyhttp.AddContentChecksumMiddleware))
 		if err != nil {
 			return struct{}{}, err
 		}

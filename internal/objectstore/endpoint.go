@@ -49,10 +49,10 @@ type endpoint struct {
 	meanReadLatency time.Duration
 }
 
-func (e *endpoint) recordSuccess(class requestClass) {
+func (e *endpoint) recordSuccess(class requestClass, isLate bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.retryBudgets[class].recordSuccess()
+	e.retryBudgets[class].recordSuccess(isLate)
 	e.classes[class].lastErr = nil
 	e.lastSucceeded = time.Now()
 }

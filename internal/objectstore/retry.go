@@ -49,6 +49,8 @@ type attempt struct {
 	activeAfter  atomic.Int64 // Nanoseconds from startedAt to the latest progress.
 	byteCount    atomic.Int64
 	responseSize atomic.Int64
+	// isLate is set once a hedge of this attempt is due. Only the call's goroutine uses it.
+	isLate bool
 }
 
 func (a *attempt) recordProgress(byteCount int) {
@@ -134,7 +136,7 @@ func (c *call[T]) recordResult(result attemptResult[T]) bool {
 	}
 	c.removeAttempt(index)
 	if isDefiniteResult(result.err) {
-		c.endpoint.recordSuccess(c.class)
+		c.endpoint.recordSuccess(c.class, result.attempt.isLate)
 		if c.class == classRead && result.attempt.responseSize.Load() <= maxHedgedResponseSize {
 			c.endpoint.recordReadLatency(time.Since(result.attempt.startedAt))
 		}
@@ -162,10 +164,14 @@ func (c *call[T]) scheduleAttempt(ctx context.Context) (time.Duration, error) {
 	if delay := time.Until(c.getNextAttemptTime()); delay > 0 {
 		return delay, nil
 	}
-	if !c.endpoint.retryBudgets[c.class].takeTokens(c.maxByteCount) {
+	isHedge := c.retryAt.IsZero()
+	for _, live := range c.live {
+		live.isLate = live.isLate || isHedge
+	}
+	if !c.endpoint.retryBudgets[c.class].takeTokens(c.maxByteCount, isHedge) {
 		return tokenPollInterval/2 + rand.N(tokenPollInterval), nil
 	}
-	if c.retryAt.IsZero() {
+	if isHedge {
 		c.endpoint.counters.hedges.Add(1)
 	} else {
 		c.endpoint.counters.retries.Add(1)

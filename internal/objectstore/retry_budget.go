@@ -14,6 +14,11 @@ const (
 	retryTokensPerSuccess = 8
 	bytesPerRetryToken    = 1 << 20
 	maxTokensPerRetry     = retryTokensPerSuccess / 2
+	// A saturated store answers every request late. Such a success adds so little
+	// that hedges increase the load by at most a quarter, and the backlog drains.
+	retryTokensPerLateSuccess = 0.25
+	// reservedRetryTokens are not spent on hedges, so that failed attempts are still replaced then.
+	reservedRetryTokens = 8
 )
 
 // retryBudget is a token bucket that starts full.
@@ -25,21 +30,25 @@ type retryBudget struct {
 
 // takeTokens reports whether an attempt that transfers byteCount bytes again may start.
 // It may leave a deficit, so that small requests cannot starve a large one.
-func (b *retryBudget) takeTokens(byteCount int64) bool {
+func (b *retryBudget) takeTokens(byteCount int64, isHedge bool) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now := time.Now()
 	b.tokens = min(maxRetryTokens, b.tokens+now.Sub(b.refilledAt).Seconds()*retryTokensPerSecond)
 	b.refilledAt = now
-	if b.tokens < 1 {
+	if b.tokens < 1 || isHedge && b.tokens < 1+reservedRetryTokens {
 		return false
 	}
 	b.tokens -= float64(min(1+byteCount/bytesPerRetryToken, maxTokensPerRetry))
 	return true
 }
 
-func (b *retryBudget) recordSuccess() {
+func (b *retryBudget) recordSuccess(isLate bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.tokens += retryTokensPerSuccess
+	if isLate {
+		b.tokens += retryTokensPerLateSuccess
+	} else {
+		b.tokens += retryTokensPerSuccess
+	}
 }

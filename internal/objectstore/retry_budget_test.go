@@ -10,7 +10,7 @@ import (
 func TestRetryOfALargeBodyTakesMoreTokens(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		countRetries := func(byteCount int64) (count int) {
-			for budget := new(retryBudget); budget.takeTokens(byteCount); {
+			for budget := new(retryBudget); budget.takeTokens(byteCount, false); {
 				count++
 			}
 			return count

@@ -148,3 +148,61 @@ func TestRetriesAreBoundedDuringAnOutageAndResumeAfterIt(t *testing.T) {
 		})
 	}
 }
+
+// The simulated store is a FIFO queue that also serves cancelled requests.
+func TestSaturatedStoreDrainsItsBacklog(t *testing.T) {
+	const (
+		serviceTime  = 4 * time.Millisecond
+		callInterval = 10 * time.Millisecond
+		backlog      = 2 * time.Second
+	)
+	synctest.Test(t, func(t *testing.T) {
+		var mutex sync.Mutex
+		var calls sync.WaitGroup
+		var failedCount atomic.Int64
+		target, idleAt := newSimulatedEndpoint(), time.Now().Add(backlog)
+		enqueueRequest := func(int32) (time.Duration, error) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			latency := max(0, time.Until(idleAt)) + serviceTime
+			idleAt = time.Now().Add(latency)
+			return latency, nil
+		}
+		for range 30 * time.Second / callInterval {
+			calls.Go(func() {
+				if simulateCall(t, target, urgentWrite, enqueueRequest) != nil {
+					failedCount.Add(1)
+				}
+			})
+			time.Sleep(callInterval)
+		}
+		latency, _ := enqueueRequest(1)
+		calls.Wait()
+		t.Logf("%d requests", target.counters.byMethod[MethodPut].requests.Load())
+		assert.Less(t, latency, simulatedLatency)
+		assert.Zero(t, failedCount.Load())
+	})
+}
+
+func TestSlowStoreWithFailingAndUnansweredRequestsCompletesEveryCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		target := newSimulatedEndpoint()
+		var calls sync.WaitGroup
+		for worker := range 8 {
+			calls.Go(func() {
+				for index := range 40 {
+					assert.NoError(t, simulateCall(t, target, urgentWrite, func(number int32) (time.Duration, error) {
+						switch phase := (worker + index) % 10; {
+						case number == 1 && phase == 0:
+							return time.Second, errRefused
+						case number == 1 && phase == 5:
+							return time.Hour, nil
+						}
+						return time.Second, nil
+					}))
+				}
+			})
+		}
+		calls.Wait()
+	})
+}
