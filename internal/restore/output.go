@@ -22,14 +22,7 @@ func writeFile(ctx context.Context, path string, size int64, produce func(writeF
 	if err := file.Truncate(size); err != nil {
 		return err
 	}
-	err = produce(func(pages []byte, offset int64) error {
-		if _, err := file.WriteAt(pages, offset); err != nil {
-			return err
-		}
-		startWriteback(file.File, offset, int64(len(pages)))
-		return nil
-	})
-	if err != nil {
+	if err := fillFile(file.File, size, produce); err != nil {
 		return err
 	}
 	if err := ctx.Err(); err != nil {
