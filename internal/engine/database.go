@@ -40,6 +40,8 @@ type Limits struct {
 	// MaxTempBytes bounds one connection's temporary files, beyond the space
 	// that VACUUM needs. Default 1 GiB.
 	MaxTempBytes int64
+	// MinFreeDiskBytes is the free space that temporary files must leave on their disk. Default none.
+	MinFreeDiskBytes int64
 	// MaxSessions bounds the open sessions. Default 4096.
 	MaxSessions int
 	// MaxConnections bounds the sessions that are running a statement, are
@@ -59,6 +61,7 @@ func (l Limits) applyDefaults() Limits {
 		TransactionTimeout: cmp.Or(l.TransactionTimeout, 5*time.Second),
 		MemoryBytes:        min(max(cmp.Or(l.MemoryBytes, 256<<20), minMemoryBytes), maxMemoryBytes),
 		MaxTempBytes:       cmp.Or(l.MaxTempBytes, 1<<30),
+		MinFreeDiskBytes:   l.MinFreeDiskBytes,
 		MaxSessions:        cmp.Or(l.MaxSessions, 4096),
 		MaxConnections:     cmp.Or(l.MaxConnections, 128),
 	}

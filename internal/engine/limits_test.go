@@ -100,6 +100,18 @@ func TestTemporaryFilesAreBounded(t *testing.T) {
 	require.EqualValues(t, 2, executeAll(t, session, "INSERT INTO items VALUES (1, 1)").Txid)
 }
 
+func TestTemporaryFilesLeaveTheDiskReserve(t *testing.T) {
+	_, session := openWithTable(t, engine.Limits{MinFreeDiskBytes: 1 << 60})
+	const rows = "SELECT zeroblob(100000) AS content FROM generate_series(1, 100)"
+	requireErrorCode(t, session, "CREATE TEMP TABLE big AS "+rows, engine.CodeFull)
+	requireErrorCode(t, session, "WITH big AS MATERIALIZED ("+rows+") SELECT sum(length(content)) FROM big", engine.CodeFull)
+	require.EqualValues(t, 2, executeAll(t, session, "INSERT INTO items(value) "+rows).Txid)
+	// This statement's rollback journal exceeds its memory buffer.
+	requireErrorCode(t, session, "UPDATE items SET value = randomblob(100000)", engine.CodeFull)
+	requireValue(t, session, "SELECT count(*) FROM items WHERE value = zeroblob(100000)", 100)
+	requireValue(t, session, "PRAGMA integrity_check", "ok")
+}
+
 type rowCallback func() error
 
 func (rowCallback) WriteColumns([]engine.Column)    {}

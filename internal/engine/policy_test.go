@@ -19,11 +19,14 @@ func TestStatementsThatDefeatCaptureAreRefused(t *testing.T) {
 		"PRAGMA journal_mode=OFF", "PRAGMA main.JOURNAL_MODE('memory')", "PRAGMA temp.journal_mode=''", "PRAGMA locking_mode=EXCLUSIVE",
 		"EXPLAIN PRAGMA locking_mode=EXCLUSIVE", "PRAGMA page_size=512", "PRAGMA writable_schema=ON", "PRAGMA schema_version=7",
 		"PRAGMA hard_heap_limit=1", "PRAGMA temp_store_directory='.'", "PRAGMA foreign_keys=''", "PRAGMA no_such_pragma",
+		"/*/ vacuum */ ATTACH '' AS other", "PRAGMA \"locking_mode\"=[exclusive]", "PRAGMA writable_schema=-1", "PRAGMA writable_schema=RESET",
 	} {
 		requireErrorCode(t, session, sql, engine.CodeAuth)
 	}
 	requireErrorCode(t, session, "DELETE FROM sqlite_schema", "SQLITE_ERROR")
 	requireErrorCode(t, session, "SELECT load_extension('x')", "SQLITE_ERROR")
+	requireErrorCode(t, session, "SELECT * FROM pragma_journal_mode('off')", "SQLITE_ERROR")
+	requireErrorCode(t, session, "UPDATE sqlite_dbpage SET data = zeroblob(4096)", "SQLITE_ERROR")
 	require.NoFileExists(t, path)
 	require.EqualValues(t, 1, fixture.Store.Position().Txid)
 }

@@ -62,7 +62,7 @@ func (f *tempFile) WriteAt(data []byte, offset int64) (int, error) {
 func (f *tempFile) grow(size int64) error {
 	main := &f.files.main
 	limit := main.database.options.Limits.MaxTempBytes + tempBytesPerDatabaseByte*main.getByteCount()
-	// The size of the database bounds the rollback journal, so it is never refused.
+	// The size of the database bounds the rollback journal, so limit does not apply to it.
 	if f != &f.files.journal && f.files.tempBytes+size-f.size > limit {
 		return newError(CodeFull, "temporary files exceed the limit of %d bytes", limit)
 	}
@@ -73,9 +73,25 @@ func (f *tempFile) grow(size int64) error {
 	}
 	if f.disk == nil {
 		f.memory = append(f.memory, make([]byte, size-f.size)...)
+	} else if err := f.checkFreeSpace(size); err != nil {
+		return err
 	}
 	f.setSize(size)
 	return nil
+}
+
+// checkFreeSpace measures the disk once for each tempMemoryBytes by which the file grows.
+func (f *tempFile) checkFreeSpace(size int64) error {
+	options := &f.files.main.database.options
+	reserve := options.Limits.MinFreeDiskBytes
+	if reserve == 0 || (size-1)/tempMemoryBytes == (f.size-1)/tempMemoryBytes {
+		return nil
+	}
+	freeBytes, err := fsutil.ReadFreeBytes(options.TempDirectory)
+	if err == nil && freeBytes-tempMemoryBytes < reserve {
+		return newError(CodeFull, "a temporary file cannot grow: the node's disk has %d bytes free (min_free_disk_bytes %d)", freeBytes, reserve)
+	}
+	return err
 }
 
 func (f *tempFile) spill(directory string) error {

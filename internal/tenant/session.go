@@ -56,6 +56,7 @@ func newEngineOptions(tenant *Tenant) engine.Options {
 			QueryTimeout:       settings.QueryTimeout,
 			TransactionTimeout: settings.TransactionTimeout,
 			MemoryBytes:        settings.SQLMemoryLimit,
+			MinFreeDiskBytes:   settings.MinFreeDiskBytes,
 		},
 	}
 }
