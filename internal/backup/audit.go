@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"strings"
 	"time"
 
 	"bilberry.dev/bilberry/internal/catalog"
@@ -71,9 +70,10 @@ func (t *Tenant) healName(ctx context.Context, healed verify.Findings) error {
 		return t.rebindName(ctx, m, failure.From(err), healed)
 	case err != nil || len(binding.Degraded) == 0:
 		return err
-	}
-	if err := t.addDegradedCopies(ctx, binding, healed); err != nil {
-		return err
+	case !binding.MayBeUnfinishedCreation(): // Unlike its manifest, a tenant's name is bound after Adopt.
+		if err := t.addDegradedCopies(ctx, binding, healed); err != nil {
+			return err
+		}
 	}
 	_, err = register.Heal(ctx, store, key)
 	return err
@@ -109,10 +109,6 @@ func (t *Tenant) healIndex(ctx context.Context, healed verify.Findings) error {
 
 func (t *Tenant) addDegradedCopies(ctx context.Context, value register.Value, findings verify.Findings) error {
 	for _, key := range value.Degraded {
-		if value.Revision == 1 && strings.HasSuffix(key, ".1") {
-			// An unfinished creation leaves the same state, so it is healed without a report.
-			continue
-		}
 		switch _, err := t.service.options.Store.Head(ctx, key); {
 		case errors.Is(err, objectstore.ErrNotFound):
 			findings[key] = failure.NewMissing(key)

@@ -42,6 +42,8 @@ func (t *Tenant) findCompactionTime(m *manifest.Manifest, _ chain.Time) chain.Ti
 	byteCount, oldest := options.Stream.Uncompacted(t.id)
 	head, _ := t.getStoredHead(m)
 	switch {
+	case isTailLost(m):
+		return never
 	case len(m.FormerOwners) > 0:
 		return immediately
 	case head.Txid == m.Compacted.Txid:

@@ -193,3 +193,28 @@ func TestSweepDeletesOrphansButNoUnfinishedUpload(t *testing.T) {
 		n.requireExactHistory(d)
 	})
 }
+
+func TestCompactPlansAgainAfterASwapWithALostResponse(t *testing.T) {
+	for name, tailCount := range map[string]int{"merge": 0, "tail": 2} {
+		t.Run(name, func(t *testing.T) {
+			runNode(t, Options{}, func(t *testing.T, n *node) {
+				d := n.createDatabase()
+				n.writeSegments(d, 3, 2)
+				n.commitTransactions(d, tailCount)
+				// Reads fail too, so the swap is still unresolved when the second call plans.
+				n.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
+					if err := apply(); !strings.Contains(request.Key, "/manifest.") {
+						return err
+					}
+					return errUnavailable
+				})
+				require.ErrorIs(t, d.tenant.Compact(n.ctx), errUnavailable)
+				advanceClock(time.Millisecond)
+				n.store.SetHook(nil)
+				require.NoError(t, d.tenant.Compact(n.ctx))
+				require.Equal(t, []int{compaction.TopLevel}, listLevels(d))
+				n.requireExactHistory(d)
+			})
+		})
+	}
+}

@@ -30,9 +30,8 @@ func (t *Tenant) repairChain(ctx context.Context, found dataDamage) error {
 			base, m.Hold = generation.Base, &manifest.Hold{Txid: position.txid, Time: position.time, Generation: generation.ID}
 			return t.recordDamage(ctx, m, marks)
 		})
-		if isCausedByDamage(err) && t.Manifest().IsDeleted() {
-			// The local files are gone and the backup cannot rebuild them, so only the loss is recorded.
-			return t.Update(ctx, func(m *manifest.Manifest) error { return t.recordDamage(ctx, m, marks) })
+		if t.isUnrepairable(err) {
+			return t.recordLoss(ctx, marks)
 		}
 		if err != nil {
 			return err
@@ -47,12 +46,39 @@ func (t *Tenant) repairChain(ctx context.Context, found dataDamage) error {
 	return err
 }
 
-// isCausedByDamage also finds damage that a Source wrapped in another code.
-func isCausedByDamage(err error) bool {
+// isUnrepairable reports whether err, from commitGeneration, shows that a deleted
+// tenant's local files are gone and that its backup cannot rebuild them.
+func (t *Tenant) isUnrepairable(err error) bool {
+	// A Source may have wrapped the damage in another code.
 	for err != nil && !failure.IsDamage(err) {
 		err = errors.Unwrap(err)
 	}
-	return err != nil
+	return err != nil && t.Manifest().IsDeleted()
+}
+
+// recordLoss records marks and the damaged packs without starting a generation. The pieces
+// after the last snapshot's first gap stay uncompacted, since they have no other copy.
+func (t *Tenant) recordLoss(ctx context.Context, marks []manifest.Damage) error {
+	_, latest := splitAtLatestSnapshot(t.Manifest())
+	if err := t.compactTail(ctx, latest.Generations[0].Base.Txid, t.recordGap); err != nil {
+		return err
+	}
+	head, _ := t.getStoredHead(t.Manifest())
+	if err := t.compactTail(ctx, head.Txid, returnDamage); failure.IsDamage(err) {
+		m, cause := t.Manifest(), failure.From(err)
+		marks = append(marks, manifest.Damage{
+			Key: cause.Key, Code: cause.Code, Kind: manifest.KindPack, Generation: m.CurrentGeneration().ID,
+			Range: chain.Range{FromTxid: m.Compacted.Txid + 1, FromTime: m.Compacted.Time + 1, ToTxid: head.Txid, ToTime: head.Time},
+		})
+	} else if err != nil {
+		return err
+	}
+	return t.Update(ctx, func(m *manifest.Manifest) error { return t.recordDamage(ctx, m, marks) })
+}
+
+// isTailLost reports whether recordLoss has marked the transaction after m.Compacted.
+func isTailLost(m *manifest.Manifest) bool {
+	return m.IsDeleted() && slices.ContainsFunc(m.Damaged, func(damage manifest.Damage) bool { return damage.Range.FromTxid == m.Compacted.Txid+1 })
 }
 
 // replaceObjects returns the marks for the objects that it could not replace.
@@ -145,7 +171,10 @@ func (t *Tenant) recordGap(ctx context.Context, txid chain.Txid, damage error) e
 // recordDamage adds marks to m, replacing earlier marks of the same objects, and recomputes its lost ranges.
 func (t *Tenant) recordDamage(ctx context.Context, m *manifest.Manifest, marks []manifest.Damage) error {
 	m.Damaged = slices.DeleteFunc(m.Damaged, func(damage manifest.Damage) bool {
-		return slices.ContainsFunc(marks, func(mark manifest.Damage) bool { return mark.Key == damage.Key })
+		return slices.ContainsFunc(marks, func(mark manifest.Damage) bool {
+			// One pack can leave a gap in each of several generations.
+			return mark.Key == damage.Key && (mark.Kind != manifest.KindPack || mark.Range.FromTxid == damage.Range.FromTxid)
+		})
 	})
 	if m.Damaged = append(m.Damaged, marks...); len(m.Damaged) == 0 {
 		return nil

@@ -230,23 +230,6 @@ func TestRepairOfTheLatestChainDoesNotWaitForOlderHistory(t *testing.T) {
 	})
 }
 
-func TestDeletedTenantWithoutLocalFilesRecordsItsLoss(t *testing.T) {
-	runNode(t, Options{}, func(t *testing.T, n *node) {
-		d := n.createDatabase()
-		n.writeSegments(d, 2, 2)
-		key := n.listKeys("/segments/")[1]
-		require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
-		d.viewErr = failure.Errorf(failure.Unavailable, "open the database: %w", failure.NewMissing(key))
-		require.NoError(t, d.tenant.Update(n.ctx, markDeleted))
-		advanceClock(2 * day)
-		status := d.tenant.Status()
-		require.False(t, status.Protected)
-		require.Equal(t, []chain.Txid{3, 4}, []chain.Txid{status.Lost[0].FromTxid, status.Lost[0].ToTxid})
-		require.Equal(t, int64(1), n.service.Stats().RepairCount)
-		n.requireExactRange(d, 0, 2)
-	})
-}
-
 func TestWrongMergedSectionWithValidChecksumsIsRewrittenFromHistory(t *testing.T) {
 	runNode(t, Options{}, func(t *testing.T, n *node) {
 		d, other := n.createDatabase(), n.createDatabase()
@@ -283,5 +266,33 @@ func TestWrongMergedSectionWithValidChecksumsIsRewrittenFromHistory(t *testing.T
 		}
 		require.Empty(t, d.tenant.Manifest().Damaged)
 		require.NotEqual(t, ref.Objects, d.tenant.Manifest().Generations[0].Segments[0].Objects)
+	})
+}
+
+func TestUnfinishedNameBindingIsHealedWithoutADamageReport(t *testing.T) {
+	// Only a missing second copy can be an unfinished creation.
+	for copyIndex, expectedOK := range []bool{false, true} {
+		runNode(t, Options{}, func(t *testing.T, n *node) {
+			d := n.createDatabase()
+			key := register.CopyKeys(catalog.NameKey(d.name))[copyIndex]
+			require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
+			report, err := d.tenant.Verify(n.ctx)
+			require.NoError(t, err)
+			require.Equal(t, expectedOK, report.OK)
+			require.Equal(t, expectedOK, len(d.tenant.Manifest().Generations) == 1)
+			require.Contains(t, n.store.Keys(), key)
+		})
+	}
+}
+
+func TestDamagedSecondCopyOfANewRecordIsReported(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d := n.createDatabase()
+		for key, action := range map[string]string{catalog.ManifestKey(d.id): memstore.DamageDelete, catalog.NameKey(d.name): memstore.DamageFlip} {
+			require.NoError(t, n.store.Damage(register.CopyKeys(key)[1], action))
+		}
+		report, err := d.tenant.Verify(n.ctx)
+		require.NoError(t, err)
+		require.Len(t, report.Damaged, 2)
 	})
 }

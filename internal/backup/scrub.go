@@ -83,6 +83,9 @@ func (t *Tenant) scrubGenerations(ctx context.Context, m *manifest.Manifest, fou
 func (t *Tenant) scrubTail(ctx context.Context, findings verify.Findings) error {
 	return t.runLocked(ctx, tailLock, func() error {
 		m := t.Manifest()
+		if isTailLost(m) {
+			return nil
+		}
 		pieces, err := t.listPieces(ctx, m)
 		if err != nil {
 			return findings.AddDamage(err)

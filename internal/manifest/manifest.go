@@ -103,7 +103,7 @@ type Generation struct {
 	Base      chain.Position `json:"base"`
 	// Snapshot is nil while the snapshot is pending, or if it was superseded.
 	Snapshot *Snapshot `json:"snapshot"`
-	// Superseded is set if the snapshot was cancelled in favour of a later generation's.
+	// Superseded is set if the snapshot was cancelled, in favour of a later generation's unless the database is lost.
 	Superseded bool          `json:"superseded,omitempty"`
 	Segments   []segment.Ref `json:"segments,omitempty"`
 }

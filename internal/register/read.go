@@ -46,6 +46,9 @@ type Value struct {
 	repairContent []byte
 }
 
+// MayBeUnfinishedCreation reports whether only copy 1 of the first revision is absent.
+func (v Value) MayBeUnfinishedCreation() bool { return v.Revision == 1 && v.copies[1].etag == "" }
+
 // copyState is a copy as last seen. etag is empty if it is absent, and id is zero unless it is valid.
 type copyState struct {
 	etag string
@@ -107,6 +110,7 @@ func readValue(ctx context.Context, store objectstore.Store, key string) (Value,
 		previous = current
 	}
 	if value, err := previous.resolveValue(key); err == nil && value.Revision > 0 {
+		value.Degraded = nil // Concurrent changes explain a state that was seen once.
 		return value, nil
 	}
 	return Value{}, failure.Errorf(failure.Unavailable, "register %s changed during each of %d reads", key, maxReadRoundCount)

@@ -144,3 +144,32 @@ func TestCommittedCopyWinsATie(t *testing.T) {
 	require.NoError(t, delayedCreation())
 	assert.Equal(t, []string{key + ".0"}, requireData(t, store, "committed").Degraded)
 }
+
+// changingStore completes a change between the reads of copy 0 and copy 1.
+type changingStore struct {
+	objectstore.Store
+	change  func()
+	changed chan struct{}
+}
+
+func (s changingStore) Get(ctx context.Context, copyKey string) (objectstore.Object, error) {
+	if copyKey == register.CopyKeys(key)[1] {
+		<-s.changed
+		return s.Store.Get(ctx, copyKey)
+	}
+	object, err := s.Store.Get(ctx, copyKey)
+	s.change()
+	s.changed <- struct{}{}
+	return object, err
+}
+
+func TestContinuousChangesAreNotTakenForADegradedCopy(t *testing.T) {
+	store := memstore.New()
+	current := swapValue(t, store, register.Value{}, "data")
+	change := func() {
+		var err error
+		current, err = register.Swap(t.Context(), store, key, current, current.Data)
+		assert.NoError(t, err)
+	}
+	assert.Empty(t, requireData(t, changingStore{store, change, make(chan struct{})}, "data").Degraded)
+}

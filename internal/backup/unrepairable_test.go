@@ -1,0 +1,78 @@
+package backup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/manifest"
+	"bilberry.dev/bilberry/internal/objectstore"
+	"bilberry.dev/bilberry/internal/objectstore/memstore"
+)
+
+func TestDeletedTenantWithoutLocalFilesRecordsItsLoss(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d := n.createDatabase()
+		n.writeSegments(d, 2, 2)
+		key := n.listKeys("/segments/")[1]
+		require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
+		d.viewErr = failure.Errorf(failure.Unavailable, "open the database: %w", failure.NewMissing(key))
+		require.NoError(t, d.tenant.Update(n.ctx, markDeleted))
+		advanceClock(2 * day)
+		status := d.tenant.Status()
+		require.False(t, status.Protected)
+		require.Equal(t, []chain.Txid{3, 4}, []chain.Txid{status.Lost[0].FromTxid, status.Lost[0].ToTxid})
+		require.Equal(t, int64(1), n.service.Stats().RepairCount)
+		n.requireExactRange(d, 0, 2)
+	})
+}
+
+func TestDeletedTenantWithoutLocalFilesRecordsALostPack(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d := n.createDatabase()
+		for range 3 {
+			n.commitTransactions(d, 2)
+		}
+		key := n.writer.Tail(d.id).Pieces[1].Key
+		require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
+		d.eraseLocalState()
+		d.viewErr = failure.NewMissing(key)
+		require.NoError(t, d.tenant.Update(n.ctx, markDeleted))
+		n.requireFinalLoss(d, 3, 6)
+	})
+}
+
+func TestDeletedTenantWithoutLocalFilesCancelsItsPendingSnapshot(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d := n.createDatabase()
+		n.writeSegments(d, 2, 2)
+		n.failRequests(objectstore.MethodPut, "/snapshots/")
+		require.NoError(t, d.tenant.StartGeneration(n.ctx, manifest.ReasonRestore))
+		n.writeSegments(d, 1, 2)
+		key := d.tenant.Manifest().Generations[0].Segments[0].Objects[0].Key
+		require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
+		d.viewErr = failure.NewMissing(key)
+		n.failOver()
+		require.NoError(t, d.tenant.Update(n.ctx, markDeleted))
+		n.requireFinalLoss(d, 1, 6)
+	})
+}
+
+// requireFinalLoss checks that the deleted tenant d lists fromTxid to toTxid as lost, stops repairing, and expires.
+func (n *node) requireFinalLoss(d *database, fromTxid, toTxid chain.Txid) {
+	n.t.Helper()
+	advanceClock(2 * time.Hour)
+	status, stats := d.tenant.Status(), n.service.Stats()
+	require.False(n.t, status.Protected)
+	require.Len(n.t, status.Lost, 1)
+	require.Equal(n.t, []chain.Txid{fromTxid, toTxid}, []chain.Txid{status.Lost[0].FromTxid, status.Lost[0].ToTxid})
+	n.requireExactRange(d, 0, fromTxid-1)
+	advanceClock(2 * time.Hour)
+	require.Equal(n.t, stats.FailedJobCount, n.service.Stats().FailedJobCount)
+	advanceClock(32 * day)
+	require.Equal(n.t, stats.RepairCount, n.service.Stats().RepairCount)
+	require.True(n.t, d.isExpired.Load())
+}
