@@ -74,6 +74,9 @@ const (
 	FaultFullDisk = "full_disk"
 	// FaultRefusedUploads affects no read, so it excuses no failed restore.
 	FaultRefusedUploads = "store_refused_uploads"
+	// FaultPartialUpload and FaultFalseSuccess are the only faults that store a truncated object.
+	FaultPartialUpload = "store_partial"
+	FaultFalseSuccess  = "store_false_success"
 )
 
 // Event is one line of a history. Start and End are on the checker's monotonic clock.

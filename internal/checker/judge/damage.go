@@ -48,7 +48,7 @@ func (t *tenant) checkDamageReports() {
 	for _, event := range t.events {
 		reports := slices.DeleteFunc(slices.Clone(event.Reply.Warnings), func(warning string) bool { return strings.HasPrefix(warning, tornPackWarning) })
 		for _, object := range event.Reply.Damaged {
-			if !t.mayBeInterruptedCopy(event, object.Key) {
+			if !t.mayBeTornCopy(event, object) {
 				reports = append(reports, object.Key+": "+object.Error())
 			}
 		}
@@ -68,17 +68,26 @@ func (t *tenant) checkDamageReports() {
 	t.checkFinalRanges()
 }
 
-// mayBeInterruptedCopy reports whether key is a copy of a mutable record whose update
-// a fault may have torn or interrupted since the previous successful verification.
-func (t *tenant) mayBeInterruptedCopy(verification *history.Event, key string) bool {
+// mayBeTornCopy reports whether object is a copy of one of t's mutable records that a fault may have truncated.
+func (t *tenant) mayBeTornCopy(verification *history.Event, object history.Error) bool {
+	isRecordCopy := t.isManifestKey(object.Key) || strings.Contains(object.Key, "names/"+t.name+"/index.") ||
+		strings.Contains(object.Key, "streams/") && strings.Contains(object.Key, "/index.")
+	return isRecordCopy && object.Code == history.CodeObjectCorrupt && t.followsTornUpload(verification)
+}
+
+func (t *tenant) isManifestKey(key string) bool { return strings.Contains(key, "/"+t.id+"/manifest.") }
+
+// followsTornUpload reports whether the store may have truncated an upload since the previous successful verification.
+func (t *tenant) followsTornUpload(verification *history.Event) bool {
 	interval := &history.Event{End: verification.End}
 	for _, event := range t.events {
 		if isAcknowledgedKind(event, history.KindVerify) && event.End < verification.Start {
 			interval.Start = event.Start
 		}
 	}
-	return (strings.Contains(key, "/manifest.") || strings.Contains(key, "/index.")) &&
-		(t.header.IsExternal || slices.ContainsFunc(t.byKind[history.KindFault], interval.Overlaps))
+	return t.header.IsExternal || t.overlapsFault(interval, func(fault *history.Event) bool {
+		return fault.Name == history.FaultPartialUpload || fault.Name == history.FaultFalseSuccess
+	})
 }
 
 // checkRepairCount allows a tenant without damaged data one repair for each
@@ -89,7 +98,11 @@ func (t *tenant) checkRepairCount(listing *history.Event) {
 		return
 	}
 	causes := t.selectEvents(func(event *history.Event) bool {
-		return event.Kind == history.KindVerify && event.Start < listing.End && (!event.IsAcknowledged() || len(event.Reply.Damaged) > 0)
+		if event.Kind != history.KindVerify || event.Start >= listing.End {
+			return false
+		}
+		return len(event.Reply.Damaged) > 0 ||
+			!event.IsAcknowledged() && (t.followsTornUpload(event) || t.findDamage(event, t.isManifestKey) != nil)
 	})
 	if len(repairs) > len(causes) {
 		t.addViolation(CheckDamageReport, "%s lists %d repairs, expected at most %d, because the checker damaged no data", listing, len(repairs), len(causes))

@@ -125,6 +125,10 @@ func (f *fixture) addFullDiskExit(status string) {
 	event.Name, event.Error = status, &history.Error{Message: "no space left on device\n"}
 }
 
+func (f *fixture) addCopyReport(key, code string) {
+	f.addEvent(history.KindVerify).Reply.Damaged = []history.Error{{Key: key, Code: code}}
+}
+
 func (f *fixture) addDamageFailure(key string) *history.Event {
 	event := setFailure(f.addReceipt(history.KindRestore, 2), history.Refused, history.CodeObjectMissing)
 	event.Error.Key, event.Error.Message = key, "tenant shop: generation g1: txids 1 to 2: "+key

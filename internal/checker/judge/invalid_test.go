@@ -142,7 +142,23 @@ var invalidHistories = map[Check]map[string]func(*fixture){
 			f.addFile(history.KindRestore, 2).Reply.Warnings = []string{"bypassed " + segmentKey}
 		},
 		"a manifest copy is bad without a fault": func(f *fixture) {
-			f.addEvent(history.KindVerify).Reply.Damaged = []history.Error{{Key: "dev/tenants/shop-id/manifest.0"}}
+			f.addCopyReport("dev/tenants/shop-id/manifest.0", history.CodeObjectCorrupt)
+		},
+		"a corrupt read is taken for a bad manifest copy": func(f *fixture) {
+			f.addFault(history.ClassStore, "store_corrupt_read")
+			f.addCopyReport("dev/tenants/shop-id/manifest.0", history.CodeObjectCorrupt)
+		},
+		"a torn upload is taken for a missing copy": func(f *fixture) {
+			f.addFault(history.ClassStore, history.FaultPartialUpload)
+			f.addCopyReport("dev/tenants/shop-id/manifest.0", history.CodeObjectMissing)
+		},
+		"another tenant's manifest is named": func(f *fixture) {
+			f.addFault(history.ClassStore, history.FaultPartialUpload)
+			f.addCopyReport("dev/tenants/other-id/manifest.0", history.CodeObjectCorrupt)
+		},
+		"an unanswered verification repairs without a cause": func(f *fixture) {
+			setFailure(f.addEvent(history.KindVerify), history.Unknown, history.CodeTransport)
+			f.addGenerations("shop", rootGeneration, history.Generation{ID: "g2", Reason: "repair", Parent: history.Parent{Tenant: "shop", Generation: "g1"}})
 		},
 		"a range is lost without damage": (*fixture).addFinalLoss,
 		"a repair has no cause": func(f *fixture) {

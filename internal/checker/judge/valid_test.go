@@ -56,7 +56,7 @@ var validHistories = map[string]func(*fixture){
 	},
 	"a store fault tears a manifest copy": func(f *fixture) {
 		f.addFault(history.ClassStore, "store_partial")
-		f.addEvent(history.KindVerify).Reply.Damaged = []history.Error{{Key: "dev/tenants/shop-id/manifest.0"}}
+		f.addCopyReport("dev/tenants/shop-id/manifest.0", history.CodeObjectCorrupt)
 	},
 	"a node refuses to start on a full disk": func(f *fixture) {
 		f.addFault(history.ClassDisk, history.FaultFullDisk)
