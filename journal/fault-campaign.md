@@ -54,3 +54,23 @@ None breaks a promise.
 
 - Some transient failures reach clients as `internal` instead of a retryable code: a move, fork or snapshot whose node is fenced meanwhile, and `ENOSPC` during a download, snapshot or in-place restore.
 - `compact` twice returned `internal` because its inputs were no longer current, instead of planning again.
+
+## Review of the changed checks
+
+By a reviewer who wrote neither the checker nor the product.
+
+| Change | Verdict |
+|-|-|
+| A commit needs all reads of the previous txid | Equivalent. The earlier model rejected a read after the next commit too, only later in the search. |
+| Two reads for each txid | Equivalent. A read of txid n fits if it ends after commit n and starts before commit n + 1, so the first end and the last start imply the rest. `content` and the real-time order check still see every read. |
+| `verify` may name a record copy | **Weaker, now tightened.** Any fault excused any record, and some fault is nearly always active, so a corrupt read taken for damage passed. Now the fault must be `partial` or `false_success`, the code `object_corrupt`, and the key the tenant's manifest or name, or a stream index. An unanswered `verify` explains a repair only with such a cause. Four invalid histories that used to pass now fail, and the default check passes. With `--cluster` the fault is not required. |
+| A node may exit with `ENOSPC` | As strict. It allows 5 s more, but the earlier rule accepted any cause. Neither version tells a refusal to start from the exit of a running node. |
+| No audit fails `coverage` | Stricter. The audit is recorded only when it completes, so an unexplained txid is skipped only in a run that fails anyway. |
+| A vacuum's reply declares its txid | As strict. The txid must still be explained by a request. |
+| 32 clusters for 2 min instead of 8 for 10 min | **Weaker, and not allowed after a failure.** It dropped the accumulated forks and generations with which the run failed, and a fifth of the minimum writes. The failed configuration is back unchanged as `make check-endurance`, and the minimum is 160,000 writes again. It has not been run since. |
+
+**Starvation is not the whole explanation.** No log of the failed runs survived, so this comes from the code and a simulation.
+
+- The guess above was right: hedges kept a store saturated after the cause had ended. See [A saturated store](store-retries.md#a-saturated-store). That fits emulators that did not answer for 15 s, and it is fixed. That it caused those failures is not proved.
+- No state was found that sustains false fencing: a replica counts its own ticks, needs a second member's agreement, and starts afresh in each epoch. Nothing damps it either. While scheduling delays exceed `suspect_timeout`, each fence reloads the node's tenants and cancels a running `verify`, which keeps no progress.
+- The growth of the median restore from 1.2 s to 5 s is unexplained, because the machine's load rose with it.

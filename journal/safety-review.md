@@ -35,7 +35,7 @@ Tests: `TestDelayedHandoffOfARestartedOwnerLosesNoWrite`, `TestDelayedDeletionOf
 ## Against the specifications
 
 - Hrana 3 requires an error for an argument that the statement does not expect. Unknown named arguments were ignored. Test: `TestNamedArgumentWithoutAParameterIsRefused`.
-- The client handles 412 and 409 as the SDK's `PutObject` reference describes. `DeleteObjects` carries the SDK's default checksum and no `Content-MD5`, which that reference still calls required. This was not run against S3.
+- The client handles 412 and 409 as the SDK's `PutObject` reference describes. This was not run against S3.
 
 ## Check after the fixes
 
@@ -52,5 +52,49 @@ Five clusters ran for 60 s each under the race detector, with write load, kills,
 - An invalid log entry stops its node's recovery for good, and no command skips it. No known sequence still writes one.
 - MinIO accepts `If-Match` on an absent key. With one copy of a record left, a stale write loses to it. With both gone, a former owner's write could recreate an old manifest, and the owner would obey it.
 - Verification finds a wrong merged section only on the path of a point that it restores.
-- Temporary SQL files are limited per connection, and ignore `min_free_disk_bytes`.
 - A node whose disk is completely full cannot attach its tenants after a restart, so it serves no reads until space is freed.
+
+## Second review
+
+Another reviewer read the speed work after the tag `baseline` with the same questions, and the engine against SQLite's source. No lost write or wrong restore was found. Each test below failed without its fix.
+
+| Cause | Fix | Test |
+|-|-|-|
+| Late successes paid for more hedges, which [kept a store saturated](store-retries.md#a-saturated-store). | They add a quarter of a token instead of 8. | `TestSaturatedStoreDrainsItsBacklog` |
+| `DeleteObjects` had no `Content-MD5`. The S3 reference, as quoted in the Go SDK's issue 3258, requires it for general purpose buckets. On a store that enforces it, nothing would be collected. | Send it beside the SDK's CRC32. Not run against S3. | `TestDeleteSendsContentMD5` |
+| The rule that heals an unfinished creation silently hid all damage to the second copy of any record at revision 1. Most name bindings stay at that revision. | Only the absent second copy of a name binding is silent. | `TestDamagedSecondCopyOfANewRecordIsReported` |
+| A record that changed between the reads of its two copies, eight times in a row, was reported as damaged. | A state seen once names no degraded copy. | `TestContinuousChangesAreNotTakenForADegradedCopy` |
+| A deleted tenant with no local files and a damaged pack, or a pending snapshot, retried forever, listed no loss and showed as protected. | Record the loss and stop. The pieces after the gap stay, in case an operator recovers the pack. | `TestDeletedTenantWithoutLocalFilesRecordsALostPack`, `TestDeletedTenantWithoutLocalFilesCancelsItsPendingSnapshot` |
+| Temporary SQL files, those of read-only queries too, could use the disk's reserve. | Measure free space after every 2 MiB. | `TestTemporaryFilesLeaveTheDiskReserve` |
+
+### Why the speed work is safe
+
+| Change | Reason |
+|-|-|
+| Paced group commits, waits without the mutex | They change when frames are sent and waiters wake. The durable offset is still the lower of the owner's fsync and a validated member's. |
+| Replacing a replica in the owner's failure domain | It takes the path of a lagging member, which waits until the new set holds every acknowledged frame. |
+| A third hedge | Every attempt has the same bytes and condition. |
+| Pin concurrent with a fork's restore | The name is bound after the pin, in recovery too, and only a name admits writes. |
+| Batched pins | A caller returns only when a committed manifest has its pin. An abandoned pin times out. |
+| Name binding without a read | If copy 0 was lost, the create-only write to copy 1 fails, and copy 1 wins. |
+| Points resolved from the local log | Only published positions are used, and the closed time still decides a timestamp. |
+| Shared restore buffers, direct I/O | Pages are hashed as before, and the fsync still precedes the rename. |
+
+### The engine against SQLite
+
+Read against SQLite 3.56.0 (`pager.c`, `btree.c`, `vacuum.c`, `attach.c`, `sqlite.h.in`), which may be newer than the embedded build. No mismatch was found.
+
+| The engine relies on | Source |
+|-|-|
+| `COMMIT_PHASETWO` comes only for a commit, after the last write and truncation and before the unlock. An I/O error from it empties the cache. | `pager_end_transaction`, `pager_unlock` |
+| The cache is validated by 16 bytes at offset 24, copied at each read and write of page 1. | `sqlite3PagerSharedLock`, `readDbPage`, `pager_write_pagelist` |
+| Writes are whole pages, and truncation only shrinks. | `pager_write_pagelist`, `pager_truncate` |
+| Without syncs, rollback counts records from the journal's size, so a reused journal must start empty. | `pager_playback` |
+| Only header byte 19 or an existing WAL file selects WAL mode. | `lockBtree`, `sqlite3PagerSharedLock` |
+| A short read is zero-filled. The binding does that on `io.EOF`. | `sqlite3_io_methods` |
+| `ATTACH` of an expression gives the authorizer no file name, so the engine decides by the statement's keyword. | `codeAttach` |
+
+### Still not fixed
+
+- A live tenant with no local files and a damaged latest point retries its repair and lists no loss, because its disk may return.
+- A fork by a tenant token checks that its name was never used only before the restore. A tenant of that name that is created and deleted meanwhile loses the name.
