@@ -38,3 +38,22 @@ Emulator profile `s3`; a 32-core guest whose CPUs (load average 23 to 35) and ex
 | With those and a rewrite of every page | 777 and 780 MiB, near the command's 800 MiB garbage collector limit |
 
 The network roofline of 48 requests in flight is about 6 GB/s (8 MiB per 30 ms plus 35 ms of transfer). We reach half of it without a file; with one, the disk is the limit.
+
+## Direct I/O after all
+
+The choice above was wrong for a busy guest. `bilberry bench restore` gave 160 MB/s, 27% of the disk's rate in that run. The time was in the kernel. Our explanation is that buffered writes to one file take its inode lock, so one core at a time fills the page cache. Seconds for 1.53 GB through the CLI, alternating, at a load average of about 170:
+
+| Output method | Wall time | System time |
+|-|-|-|
+| Buffered, 48 workers | 8.12, 8.51, 4.68 | 8.0, 6.2, 3.6 |
+| Buffered, 32 workers | 8.33, 5.96, 6.26 | 8.9, 5.2, 4.7 |
+| **`fallocate` and `O_DIRECT`, 32 workers** | 1.42, 1.47, 1.87 | 0.7, 0.8, 1.0 |
+| `dd oflag=direct conv=fsync` | 1.40, 1.70, 1.28 | 0.3, 0.3, 0.2 |
+
+Files under 64 MiB stay buffered, because a node reads a small fork again at once.
+
+## A node's restores share a budget
+
+Each restore was bounded, but their number was not: 40 simultaneous forks of 50 MB took a node to 3,620 MB. A restore for a fork, move, failover or download now reserves its estimated memory first. Its chunk and page buffers are outside the Go heap, where the collector would double them. The same forks peak at 467 and 483 MB, and their median time fell from 7.2 s to 4.4 s (busy machine; the two changes were not timed separately).
+
+Restores of up to 256 MiB share 160 MiB and larger ones 400 MiB, so a small tenant never waits for a 60 GB one. A medium one can. Scheduled verification is outside this budget and is bounded by its job queues.
