@@ -18,6 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/bench/service"
 	"bilberry.dev/bilberry/internal/devcluster"
 	"bilberry.dev/bilberry/internal/emulator"
+	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/workload"
 )
 
@@ -125,7 +126,9 @@ func (t *trial) createTenant(ctx context.Context, tenant workload.Tenant) error 
 	if err := workload.BuildFile(ctx, tenant, path); err != nil {
 		return err
 	}
-	if err := t.system.AddTenant(ctx, tenant.Name, path); err != nil {
+	err := t.system.AddTenant(ctx, tenant.Name, path)
+	// An interrupted prepare phase can be repeated.
+	if err != nil && (t.Phase != PhasePrepare || failure.CodeOf(err) != failure.TenantExists) {
 		return fmt.Errorf("create %s: %w", tenant.Name, err)
 	}
 	return nil
