@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"bilberry.dev/bilberry/internal/devcluster"
 	"bilberry.dev/bilberry/internal/emulator"
 	"bilberry.dev/bilberry/internal/failure"
 )
@@ -45,12 +46,7 @@ func TestFullLogRefusesTheHeaviestWriterUntilTheStoreReturns(t *testing.T) {
 func TestFullDiskRefusesWritesAndServesReadsAcrossARestart(t *testing.T) {
 	f := startFixture(t, 1, map[string]string{"min_free_disk_bytes": "16MiB"})
 	node := f.Nodes[0]
-	require.NoError(t, node.Stop())
-	if err := unix.Mount("tmpfs", node.DataDir, "tmpfs", 0, "size=128m"); err != nil {
-		t.Skipf("mounting a tmpfs needs root: %v", err)
-	}
-	defer func() { require.NoError(t, errors.Join(node.Kill(), unix.Unmount(node.DataDir, unix.MNT_DETACH))) }()
-	require.NoError(t, node.Restart(t.Context()))
+	f.mountSmallDisk(node)
 	f.createTenant("shop")
 	expected := f.insertRow("shop", 100_000)
 	filler := filepath.Join(node.DataDir, "filler")
@@ -66,4 +62,14 @@ func TestFullDiskRefusesWritesAndServesReadsAcrossARestart(t *testing.T) {
 	requireCode(t, failure.BacklogFull, insertRow())
 	require.NoError(t, os.Remove(filler))
 	f.waitUntil(insertRow)
+}
+
+// mountSmallDisk restarts node on an empty file system of 128 MiB, whose free space no other process changes.
+func (f *fixture) mountSmallDisk(node *devcluster.Process) {
+	require.NoError(f.t, node.Stop())
+	if err := unix.Mount("tmpfs", node.DataDir, "tmpfs", 0, "size=128m"); err != nil {
+		f.t.Skipf("mounting a tmpfs needs root: %v", err)
+	}
+	f.t.Cleanup(func() { require.NoError(f.t, errors.Join(node.Kill(), unix.Unmount(node.DataDir, unix.MNT_DETACH))) })
+	require.NoError(f.t, node.Restart(f.t.Context()))
 }

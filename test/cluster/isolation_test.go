@@ -15,7 +15,6 @@ import (
 	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/client"
 	"bilberry.dev/bilberry/internal/emulator"
-	"bilberry.dev/bilberry/internal/fsutil"
 	"bilberry.dev/bilberry/internal/objectstore"
 	"bilberry.dev/bilberry/internal/pack"
 	"bilberry.dev/bilberry/internal/register"
@@ -72,10 +71,9 @@ func measureDirectory(directory string) (size int64, err error) {
 }
 
 func TestDeletedTenantGivesUpItsFilesWhenDiskSpaceIsLow(t *testing.T) {
-	freeBytes, err := fsutil.ReadFreeBytes(t.TempDir())
-	require.NoError(t, err)
 	// Space is low below three times the reserve, and writes are throttled below twice.
-	f := startFixture(t, 1, map[string]string{"min_free_disk_bytes": fmt.Sprint(freeBytes * 2 / 5), "compaction_interval": "200ms", "idle_timeout": "100ms"})
+	f := startFixture(t, 1, map[string]string{"min_free_disk_bytes": "45MiB", "compaction_interval": "200ms", "idle_timeout": "100ms"})
+	f.mountSmallDisk(f.Nodes[0])
 	f.createTenant("shop")
 	state := f.insertRow("shop", 1<<20)
 	directory := filepath.Join(f.Nodes[0].DataDir, "tenants", f.waitForStatus("shop").ID.String())
@@ -89,7 +87,7 @@ func TestDeletedTenantGivesUpItsFilesWhenDiskSpaceIsLow(t *testing.T) {
 		})
 	}
 	waitForFiles(true)
-	_, err = f.admin.DeleteTenant(t.Context(), "shop")
+	_, err := f.admin.DeleteTenant(t.Context(), "shop")
 	require.NoError(t, err)
 	waitForFiles(false)
 	_, err = f.admin.RestoreTenant(t.Context(), "shop", chain.Point{})
