@@ -94,3 +94,4 @@ Not built: sending each group to one replica, in turn. It would halve the replic
 
 - Lag looked like head-of-line blocking behind a slow PUT. The model showed that 0.835 s is very rare with one hedge, and unchanged shipping code gave 0.45 to 0.55 s in six runs on a machine of its own. The baseline's machine was overloaded.
 - Two runs gave a p99 of 61 and 100 ms with pacing against 15 ms without. Run simultaneously, under the same contention, pacing was better each time: 42, 782 and 325 ms against 70, 1,361 and 1,009.
+- Three 40 s runs reported 756 to 858 B a transaction, less than one pack and one segment. The benchmark had left out uploads between the end of the load and its final compaction. Corrected, a 40 s run gave 959 B and a 30 s run 991 B, which agrees with the total above.

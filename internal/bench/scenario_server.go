@@ -38,6 +38,7 @@ func (t *trial) runOneServer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	meter.finalCompaction.before = meter.traffic.after // Compaction also runs while the restores are checked.
 	commitCount := t.result.Load.ComputeTotal().AcknowledgedCount
 	if commitCount == 0 {
 		return errors.New("no commit was acknowledged")
