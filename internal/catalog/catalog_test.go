@@ -98,3 +98,16 @@ func TestBindNewNameKeepsAnExistingBindingWithOneLostCopy(t *testing.T) {
 		require.Equal(t, existing.Manifest.Tenant, id)
 	}
 }
+
+func TestManifestOfALaterReleaseIsNotDamage(t *testing.T) {
+	store, id := memstore.New(), chain.NewTenantID()
+	encoded, err := manifest.Encode(buildManifest())
+	require.NoError(t, err)
+	encoded = encoded[:len(encoded)-chain.ChecksumSize]
+	encoded[chain.FormatHeaderSize-1]++
+	_, err = register.Swap(t.Context(), store, catalog.ManifestKey(id), register.Value{}, chain.HashBytes(encoded).Append(encoded))
+	require.NoError(t, err)
+	_, err = catalog.ReadManifest(t.Context(), store, id)
+	require.ErrorIs(t, err, chain.ErrUnsupportedVersion)
+	require.False(t, failure.IsDamage(err))
+}
