@@ -39,6 +39,7 @@ func (f *benchFlags) register(flags *pflag.FlagSet, scenario bench.Scenario) {
 	flags.Func("set", "override a node setting, as `KEY=VALUE`", f.parseSetting)
 	if scenario.SupportsLitestream {
 		flags.StringArrayVar(&o.LitestreamPaths, "litestream", nil, "also measure the Litestream executable at `PATH`; may be repeated")
+		flags.StringSliceVar(&o.SystemNames, "systems", nil, "measure only the systems with these `NAMES`, such as bilberry,litestream@250ms (default all)")
 	}
 	if !scenario.NeedsOwnCluster {
 		flags.StringVar(&f.clusterPath, "cluster", "", "cluster.json `FILE` of a running cluster, in which the tenants remain afterwards")

@@ -57,6 +57,20 @@ func TestMismatchWithRecordVoidsRun(t *testing.T) {
 	assert.Contains(t, report.FormatText(false), "VOID")
 }
 
+func TestSelectTrialsFiltersBySystemName(t *testing.T) {
+	scenario := ListScenarios()[0]
+	options := scenario.GetDefaults()
+	options.LitestreamPaths = []string{"bin/litestream"}
+	trials := scenario.listTrials(options)
+
+	selected, err := selectTrials(trials, []string{"litestream@250ms"})
+	require.NoError(t, err)
+	require.Len(t, selected, 1)
+	assert.Equal(t, litestreamFastSyncInterval, selected[0].syncInterval)
+	_, err = selectTrials(trials, []string{"litestream@1s"})
+	assert.ErrorContains(t, err, `expected one of ["bilberry" "litestream" "litestream@250ms"]`)
+}
+
 func newShardReport(number, tenantCount int, lag time.Duration) *Report {
 	history := measure.History{Attempts: []measure.Attempt{{Txid: 1}}, Observations: []measure.Observation{{Time: lag, Txid: 1}}}
 	return &Report{Parameters: Parameters{TenantCount: tenantCount, Duration: time.Second}, Results: []*Result{{Load: &LoadReport{

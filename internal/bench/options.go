@@ -69,6 +69,8 @@ type Options struct {
 	Settings     map[string]string
 	// LitestreamPaths are the Litestream executables to compare.
 	LitestreamPaths []string
+	// SystemNames selects systems by their names in the report. Empty selects all.
+	SystemNames []string
 	// VerifyCount is the largest number of tenants that are restored after each period of load.
 	VerifyCount int
 

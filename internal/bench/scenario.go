@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"slices"
 	"time"
 
 	"bilberry.dev/bilberry/internal/devcluster"
@@ -91,11 +92,15 @@ func (s Scenario) Run(ctx context.Context, options Options) (*Report, error) {
 		}
 	}
 	options.Seed = cmp.Or(options.Seed, 1+uint64(rand.Uint32()))
+	trials, err := selectTrials(s.listTrials(options), options.SystemNames)
+	if err != nil {
+		return nil, err
+	}
 	report := &Report{Scenario: s.Name, Parameters: options.Parameters, Settings: options.Settings}
 	if options.Cluster == nil {
 		report.StoreProfile = options.StoreProfile
 	}
-	for _, current := range s.listTrials(options) {
+	for _, current := range trials {
 		err := current.execute(ctx, s.runTrial)
 		report.Results = append(report.Results, current.results...)
 		if err != nil {
@@ -127,4 +132,24 @@ func (s Scenario) listTrials(options Options) (trials []*trial) {
 		}
 	}
 	return trials
+}
+
+// selectTrials returns the trials of systemNames, or all trials if systemNames is empty.
+func selectTrials(trials []*trial, systemNames []string) (selected []*trial, err error) {
+	var knownNames []string
+	for _, current := range trials {
+		name := current.getSystemName()
+		if !slices.Contains(knownNames, name) {
+			knownNames = append(knownNames, name)
+		}
+		if len(systemNames) == 0 || slices.Contains(systemNames, name) {
+			selected = append(selected, current)
+		}
+	}
+	for _, name := range systemNames {
+		if !slices.Contains(knownNames, name) {
+			return nil, failure.Errorf(failure.InvalidRequest, "--systems has %q, expected one of %q", name, knownNames)
+		}
+	}
+	return selected, nil
 }
