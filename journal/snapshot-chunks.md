@@ -33,4 +33,4 @@ The first guess, 24 workers, gave 520 to 598 MB/s in an earlier run, which left 
 
 A 10 MiB database restored without a file in a median of 118 ms with 1 MiB chunks, 72 ms with 2 MiB and 76 ms with 4 MiB (21 runs each, not alternated). We expected smaller chunks to be faster; the slowest of more requests probably cancels the shorter transfer. Small databases use 4 MiB, so 10 MB costs three PUTs.
 
-`make bench-restore` runs the chosen settings. 60 GB was not run here.
+`make bench-restore` runs the chosen settings. [Large tenants](large-tenants.md) has the 60 GB run.

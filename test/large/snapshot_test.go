@@ -205,6 +205,8 @@ func (f *fixture) checkLoadDuringUptimes(histories []measure.History, uptimes []
 	f.t.Logf("lag in seconds, kills included: %.2f", findMaxLag(histories, func(time.Duration) bool { return true }))
 	for index, uptime := range uptimes {
 		f.logLatencies(fmt.Sprintf("in process %d (%.0f s)", index+1, (uptime.to-uptime.from).Seconds()), histories, workload.ClassBusy, uptime)
+		// The first half includes the requests that queued during the restart.
+		f.logLatencies("in the second half of that", histories, workload.ClassBusy, interval{(uptime.from + uptime.to) / 2, uptime.to})
 	}
 	var offeredCount, failedCount float64
 	for _, attempt := range histories[0].Attempts {

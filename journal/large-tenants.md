@@ -1,0 +1,43 @@
+# Large tenants: 60 GB, VACUUM, moves and bulk segments
+
+## Problem
+
+Nothing over 3 GB had been run. `make test-large` now runs one large tenant beside 49 neighbours on real processes, with profile `s3`. To fit 60 GB on one machine, it frees the source file while importing it, hashes the export, and deletes the live database before the restore.
+
+All runs shared a 32-core guest with other work. Databases and restored files were on tmpfs, and the logs on ext4, so checkpoints cost less than they would on a disk.
+
+## Snapshot through faults and two kills, at 2,000 txn/s
+
+One run of each size. Each restored exactly and sent no finished chunk again. Lag and failures exclude the 2 s before each kill and the restart.
+
+| | 60.4 GB | 10.1 GB | 6.0 GB | Limit |
+|-|-|-|-|-|
+| Load average of the machine | 170 before, 50 after | 15 to 20 | about 300 | |
+| Snapshot, restarts included | 280 s | 50 s | 34 s | |
+| Checkpoint journal | 61 MB | 58 MB | 63 MB | 256 MB |
+| Node memory | 1,307 MB | 846 MB | 891 MB | 2,000 MB |
+| Neighbours' maximum lag | 0.60 s | 0.46 s | 0.58 s | 2 s |
+| Maximum lag across a kill | 4.6 s | 2.9 s | 3.2 s | |
+| Transactions refused or not sent | **5.5%** | 0 | 0 | 0.1% |
+| Restore | 794 MB/s, 486 MB | 1,088 MB/s, 375 MB | 528 MB/s, 331 MB | 1,000 MB |
+
+**The 60 GB run fails the test on refused transactions**, as did a 5 GB run at a load average of 370 (37%). The tenant fell more than 10 s behind its load. We attribute that to the oversubscribed CPUs, but have not repeated 60 GB on an idle machine.
+
+In the 10 GB run, commit p99 was 111 ms in the 4 s of the requested snapshot, and 27 ms in their second half. During the resumed background snapshot it was 13 and 19 ms, once the restart's queue had drained. The target is 15 ms. A requested snapshot now leaves a quarter of the cores free; the comparison that should have measured that change timed out, so its gain is unknown. Compression is 69% of the node's CPU time then, and decoding the result again 12%.
+
+## Move and VACUUM
+
+Moving 10 GB at 2,000 txn/s took 29, 16 and 12 s. Writes paused for 0.69, 0.65 and 0.68 s, none failed, and the target used at most 492 MB.
+
+A 3 GB VACUUM took 83 s and was published 0.3 s after its commit. The node used 968 MB, the neighbours' lag stayed at 0.61 s, and the restore was exact.
+
+## Bulk segments
+
+Encoding is not the limit. zstd takes 70% of its CPU time and the check of each block 16%, and both run on up to 16 cores. A run at 106 MB/s had received only 1.9 cores. Publication instead waited for the last 32 MiB object, which needs up to 0.8 s at 45 MB/s per connection.
+
+| Level-0 objects | Lag of a 256 MB transaction in seconds (`bilberry bench bulk --size-scale 0.2 --duration 20s`, alternating) |
+|-|-|
+| 32 MiB | 0.99, 0.90, 1.23 |
+| **4 MiB for the first 64, then 32 MiB** | 0.52, 0.27, 0.47 |
+
+That costs at most 56 more PUTs a segment. Small objects throughout would put thousands of references in the manifest for a 60 GB VACUUM. The neighbours' lag was 0.46 to 0.59 s in all six runs.
