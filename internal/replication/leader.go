@@ -163,6 +163,8 @@ func (l *Leader) updateMachine(update func()) {
 	update()
 	if l.machine.IsStopped() {
 		l.cancel(ErrFenced)
+		l.durableOffset.wakeWaiters()
+		l.confirmedRound.wakeWaiters()
 	}
 	l.stateChanged.NotifyAll()
 	l.durableOffset.advanceTo(l.machine.DurableOffset())
@@ -181,8 +183,7 @@ func (l *Leader) waitForWatermark(ctx context.Context, mark *watermark, value ui
 			return err
 		}
 		select {
-		case <-state.exceeded:
-		case <-l.ctx.Done():
+		case <-state.selectChannel(): // updateMachine also closes it after cancelling l.ctx.
 		case <-ctx.Done():
 		}
 	}

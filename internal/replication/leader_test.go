@@ -238,3 +238,18 @@ func BenchmarkLeader(b *testing.B) {
 		})
 	}
 }
+
+func TestCloseWakesEveryBlockedWaiter(t *testing.T) {
+	c := startCluster(t, 3, 2)
+	errs := make(chan error, 4*watermarkShardCount)
+	ctx := c.newTimeout(time.Minute)
+	for range cap(errs) {
+		go func() { errs <- c.leader.WaitDurable(ctx, 1<<40) }()
+	}
+	c.commitEntries(3)
+	require.NoError(t, c.leader.Close())
+	for range cap(errs) {
+		require.ErrorIs(t, <-errs, ErrClosed)
+	}
+	require.NoError(t, ctx.Err(), "the timeout woke a waiter, expected Close to wake it")
+}
