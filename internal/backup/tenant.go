@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/manifest"
 	"bilberry.dev/bilberry/internal/restore"
 	"bilberry.dev/bilberry/internal/scheduler"
+	"bilberry.dev/bilberry/internal/verify"
 )
 
 // backgroundChunkConcurrency bounds a background snapshot or restore to 8 chunks of 8 MiB.
@@ -45,6 +46,8 @@ type Tenant struct {
 	// timerDeadline is zero while the timer is not armed.
 	timerDeadline time.Time
 	position      publishedPosition
+	// unreportedDamage collects findings from ReportRestoreDamage until the next Verify, and is otherwise nil.
+	unreportedDamage verify.Findings
 }
 
 // Adopt takes over a tenant whose healed manifest names this node's stream. It does no I/O.

@@ -16,7 +16,7 @@ import (
 
 // Report is the result of Verify.
 type Report struct {
-	// OK is false if this verification found damage. Damage that an earlier repair recorded is not reported again.
+	// OK is false if this verification, or one since ReportRestoreDamage, found damage. No damage is reported twice.
 	OK bool
 	// Damaged holds the key, code and message of each damaged object, in key order.
 	Damaged []*failure.Error
@@ -27,6 +27,33 @@ type Report struct {
 
 // RequestVerification checks every retained object in the background, and repairs what is damaged.
 func (t *Tenant) RequestVerification() { t.requestJob(jobScrub) }
+
+// ReportRestoreDamage is RequestVerification for a client's restore that met damage. The next
+// Verify reports the findings too, so that its result does not depend on which of the two runs first.
+func (t *Tenant) ReportRestoreDamage() {
+	t.mutex.Lock()
+	if t.unreportedDamage == nil {
+		t.unreportedDamage = verify.Findings{}
+	}
+	t.mutex.Unlock()
+	t.RequestVerification()
+}
+
+func (t *Tenant) addUnreportedDamage(findings verify.Findings) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.unreportedDamage != nil {
+		maps.Copy(t.unreportedDamage, findings)
+	}
+}
+
+func (t *Tenant) takeUnreportedDamage() verify.Findings {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	findings := t.unreportedDamage
+	t.unreportedDamage = nil
+	return findings
+}
 
 // Verify checks every retained object. On damage it returns once a new generation has its snapshot.
 func (t *Tenant) Verify(ctx context.Context) (Report, error) {
@@ -46,6 +73,7 @@ func (t *Tenant) Verify(ctx context.Context) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
+	maps.Copy(findings, t.takeUnreportedDamage())
 	status := t.Status()
 	report := Report{OK: len(findings) == 0, Generation: status.Generation, Lost: status.Lost}
 	for _, key := range slices.Sorted(maps.Keys(findings)) {
@@ -98,6 +126,7 @@ func (t *Tenant) checkEveryObject(ctx context.Context) (verify.Findings, error) 
 	}
 	// An explicit request starts a generation after any damage; a healed copy alone needs none.
 	needsRepair := len(found.findings) > 0 || len(healed) > 0 && scheduler.GetClass(ctx) == scheduler.Explicit
+	t.addUnreportedDamage(found.findings)
 	maps.Copy(healed, found.findings)
 	t.countDamage(healed)
 	result := manifest.Verification{ScrubbedAt: chain.Now()}

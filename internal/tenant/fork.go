@@ -151,7 +151,7 @@ func (m *Manager) pinForFork(ctx context.Context, request pinRequest) (manifest.
 func (m *Manager) reportDamage(ctx context.Context, id chain.TenantID) (struct{}, error) {
 	tenant, err := m.Load(ctx, id)
 	if err == nil {
-		tenant.getBackup().RequestVerification()
+		tenant.getBackup().ReportRestoreDamage()
 	}
 	return struct{}{}, err
 }

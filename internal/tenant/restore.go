@@ -44,7 +44,7 @@ func (t *Tenant) ResolvePoint(ctx context.Context, point chain.Point) (chain.Pos
 	reader.AddPositions(t.log.ReadPositionsAround(point, published.Txid)...)
 	position, err := reader.Resolve(ctx, point)
 	if failure.IsDamage(err) {
-		t.getBackup().RequestVerification()
+		t.getBackup().ReportRestoreDamage()
 	}
 	return position, err
 }
@@ -85,7 +85,7 @@ func (t *Tenant) restorePoint(ctx context.Context, point chain.Point) (string, c
 	}
 	path, result, err := t.manager.restoreToTemporaryFile(ctx, t.getBackup().NewReader(), position)
 	if failure.IsDamage(err) || len(result.Damaged) > 0 {
-		t.getBackup().RequestVerification()
+		t.getBackup().ReportRestoreDamage()
 	}
 	return path, position, markTransient(err)
 }
