@@ -14,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/objectstore"
 	"bilberry.dev/bilberry/internal/pack"
 	"bilberry.dev/bilberry/internal/register"
+	"bilberry.dev/bilberry/internal/replication"
 	"bilberry.dev/bilberry/internal/stream"
 )
 
@@ -91,6 +92,9 @@ func (n *node) openNextEpoch(ctx context.Context) (*stream.Writer, error) {
 			_, err = n.membership.Register(ctx, func(record *cluster.Record) { record.StreamNumber = id.Number + 1 })
 		default:
 			_, err = n.replication.Recover(ctx, id, false)
+		}
+		if errors.Is(err, replication.ErrNoQuorum) {
+			err = fmt.Errorf("%w; if those copies cannot return, run: bilberry node accept-loss %s --dry-run", err, id.Node)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("recover stream %s: %w", id, err)

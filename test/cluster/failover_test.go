@@ -1,7 +1,9 @@
 package cluster_test
 
 import (
+	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -148,6 +150,13 @@ func TestLossOfEveryDiskNeedsTheOperatorsConsent(t *testing.T) {
 	})
 	_, err = f.admin.GetStatus(t.Context(), names[0])
 	requireCode(t, failure.Unavailable, err)
+	f.waitUntil(func() error {
+		health, err := f.admin.GetHealth(t.Context())
+		if problems := strings.Join(health.Problems, "; "); err == nil && !strings.Contains(problems, "bilberry node accept-loss node-") {
+			return fmt.Errorf("problems are %q, expected the accept-loss command", problems)
+		}
+		return err
+	})
 
 	var atRisk []string
 	for _, node := range f.Nodes {
