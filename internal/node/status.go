@@ -15,7 +15,8 @@ import (
 const (
 	storeCheckInterval = time.Second
 	storeCheckTimeout  = 1500 * time.Millisecond
-	storeCheckKey      = "health-check"
+	// storeCheckPrefix precedes the node id, so that a fleet summary does not send every node to one key.
+	storeCheckPrefix = "health-check/"
 )
 
 // storeCheck tests the store on demand, since an idle node makes no other request.
@@ -25,20 +26,20 @@ type storeCheck struct {
 	reachable bool
 }
 
-func (c *storeCheck) isReachable(ctx context.Context, store objectstore.Store) bool {
+func (c *storeCheck) isReachable(ctx context.Context, store objectstore.Store, nodeID string) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if time.Since(c.checkedAt) > storeCheckInterval {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storeCheckTimeout)
 		defer cancel()
-		_, err := store.Head(ctx, storeCheckKey)
+		_, err := store.Head(ctx, storeCheckPrefix+nodeID)
 		c.checkedAt, c.reachable = time.Now(), err == nil || errors.Is(err, objectstore.ErrNotFound)
 	}
 	return c.reachable
 }
 
 func (b backend) Health(ctx context.Context) adminapi.Health {
-	health := adminapi.Health{StoreAvailable: b.storeCheck.isReachable(ctx, b.store) && b.store.IsHealthy()}
+	health := adminapi.Health{StoreAvailable: b.storeCheck.isReachable(ctx, b.store, b.config.NodeID) && b.store.IsHealthy()}
 	if !health.StoreAvailable {
 		health.Problems = append(health.Problems, "the object store is unavailable")
 	}
