@@ -1,6 +1,6 @@
 # What broke on the way to 400 nodes
 
-[docs/fleet.md](../docs/fleet.md) has the final figures. Steady load worked at every size at the first attempt. Everything that broke was in a fault path, and had one cause: work that is harmless with three nodes was done by every node, or for every tenant, at once. Each run below was made once, and several changes went into each, so their separate gains are not known unless stated.
+[docs/fleet.md](../docs/fleet.md) has the final figures. On separate machines, steady load worked at every size at the first attempt. Everything that broke was in a fault path, and had one cause: work that is harmless with three nodes was done by every node, or for every tenant, at once. Each run below was made once, and several changes went into each, so their separate gains are not known unless stated.
 
 ## Replica choice (found by reading; measured in `cluster/replicas_test.go`)
 
@@ -39,6 +39,7 @@ In the outage at 12 nodes, retries uploaded about 86 MB/s and made 20 PUT/s for 
 - N emulators allowed N times S3's rate per prefix. `--shard-count` divides it.
 - The generator would have waited a minute for a lost machine's responses, with all senders of a busy tenant blocked. It now gives them up when the tenant has a new owner.
 - SIGTERM to 400 local processes took over 20 s, and we suspected replica replacement. On separate machines it took 1.2 s, so the shared machine's CPU is the likely cause.
+- Three attempts with 400 processes on one shared machine gave no report. In two, at load averages of 600 to 2,400, store requests timed out; the third was stopped for lack of time.
 - Every health check read one key. In a fleet summary, 25 of 400 nodes reported the store as unavailable while the emulator throttled. Each node now reads its own key; that was not measured again.
 
 ## What would break first at 1,000 servers
