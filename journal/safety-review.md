@@ -61,7 +61,7 @@ Another reviewer read the speed work after the tag `baseline` with the same ques
 | Cause | Fix | Test |
 |-|-|-|
 | Late successes paid for more hedges, which [kept a store saturated](store-retries.md#a-saturated-store). | They add a quarter of a token instead of 8. | `TestSaturatedStoreDrainsItsBacklog` |
-| `DeleteObjects` had no `Content-MD5`. The S3 reference, as quoted in the Go SDK's issue 3258, requires it for general purpose buckets. On a store that enforces it, nothing would be collected. | Send it beside the SDK's CRC32. Not run against S3. | `TestDeleteSendsContentMD5` |
+| `DeleteObjects` had no `Content-MD5`. The S3 reference, as quoted in the Go SDK's issue 3258, requires it for general purpose buckets. On a store that enforces it, nothing would be collected. | Send it beside the SDK's CRC32. MinIO accepts both; not run against S3. | `TestDeleteSendsContentMD5` |
 | The rule that heals an unfinished creation silently hid all damage to the second copy of any record at revision 1. Most name bindings stay at that revision. | Only the absent second copy of a name binding is silent. | `TestDamagedSecondCopyOfANewRecordIsReported` |
 | A record that changed between the reads of its two copies, eight times in a row, was reported as damaged. | A state seen once names no degraded copy. | `TestContinuousChangesAreNotTakenForADegradedCopy` |
 | A deleted tenant with no local files and a damaged pack, or a pending snapshot, retried forever, listed no loss and showed as protected. | Record the loss and stop. The pieces after the gap stay, in case an operator recovers the pack. | `TestDeletedTenantWithoutLocalFilesRecordsALostPack`, `TestDeletedTenantWithoutLocalFilesCancelsItsPendingSnapshot` |
@@ -72,6 +72,7 @@ Another reviewer read the speed work after the tag `baseline` with the same ques
 | Change | Reason |
 |-|-|
 | Paced group commits, waits without the mutex | They change when frames are sent and waiters wake. The durable offset is still the lower of the owner's fsync and a validated member's. |
+| Waiters spread over 32 channels | A waiter loads the state before it checks the leader's error, and every cancellation then replaces that state, so no wake-up is lost. |
 | Replacing a replica in the owner's failure domain | It takes the path of a lagging member, which waits until the new set holds every acknowledged frame. |
 | A third hedge | Every attempt has the same bytes and condition. |
 | Pin concurrent with a fork's restore | The name is bound after the pin, in recovery too, and only a name admits writes. |
@@ -93,6 +94,10 @@ Read against SQLite 3.56.0 (`pager.c`, `btree.c`, `vacuum.c`, `attach.c`, `sqlit
 | Only header byte 19 or an existing WAL file selects WAL mode. | `lockBtree`, `sqlite3PagerSharedLock` |
 | A short read is zero-filled. The binding does that on `io.EOF`. | `sqlite3_io_methods` |
 | `ATTACH` of an expression gives the authorizer no file name, so the engine decides by the statement's keyword. | `codeAttach` |
+
+### A changed test
+
+`TestDeletedTenantGivesUpItsFilesWhenDiskSpaceIsLow` derived its reserve from a shared disk, and failed when that disk's free space grew. It now mounts a 128 MiB tmpfs. Where it runs it is as strict: the assertions are unchanged, and free space is still between two and three times the reserve. Without the right to mount it is now skipped.
 
 ### Still not fixed
 
