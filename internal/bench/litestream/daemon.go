@@ -18,6 +18,8 @@ import (
 const (
 	initialUploadTimeout = 30 * time.Minute
 	errorLogTailBytes    = 2 << 10
+	// initialCompactionTimeout exceeds the 30 s interval of level 1. Some versions do not compact an unchanged database.
+	initialCompactionTimeout = 45 * time.Second
 )
 
 func (s *Server) getConfigPath() string { return filepath.Join(s.cluster.Directory, "litestream.yml") }
@@ -57,8 +59,17 @@ func (s *Server) StartBackup(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, initialUploadTimeout)
 	defer cancel()
+	if err := s.waitForUploads(ctx, func(state backupState) bool { return state.hasLevel[0] }); err != nil {
+		return err
+	}
+	deadline := time.Now().Add(initialCompactionTimeout)
+	return s.waitForUploads(ctx, func(state backupState) bool { return state.hasInitialCopies() || time.Now().After(deadline) })
+}
+
+// waitForUploads returns once isComplete holds for every database.
+func (s *Server) waitForUploads(ctx context.Context, isComplete func(backupState) bool) error {
 	for tenant, current := range s.databases {
-		for !current.positions.getState().hasInitialCopies() {
+		for !isComplete(current.positions.getState()) {
 			select {
 			case <-time.After(load.PollInterval):
 			case <-s.daemonExited:
