@@ -18,8 +18,8 @@ import (
 const (
 	initialUploadTimeout = 30 * time.Minute
 	errorLogTailBytes    = 2 << 10
-	// initialCompactionTimeout exceeds the 30 s interval of level 1. Some versions do not compact an unchanged database.
-	initialCompactionTimeout = 45 * time.Second
+	// levelZeroTimeout bounds the wait for a level-0 copy after the snapshots. Later versions upload only the snapshot.
+	levelZeroTimeout = 10 * time.Second
 )
 
 func (s *Server) getConfigPath() string { return filepath.Join(s.cluster.Directory, "litestream.yml") }
@@ -59,11 +59,13 @@ func (s *Server) StartBackup(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, initialUploadTimeout)
 	defer cancel()
-	if err := s.waitForUploads(ctx, func(state backupState) bool { return state.hasLevel[0] }); err != nil {
+	if err := s.waitForUploads(ctx, func(state backupState) bool { return state.hasLevel[snapshotLevel] }); err != nil {
 		return err
 	}
-	deadline := time.Now().Add(initialCompactionTimeout)
-	return s.waitForUploads(ctx, func(state backupState) bool { return state.hasInitialCopies() || time.Now().After(deadline) })
+	deadline := time.Now().Add(levelZeroTimeout)
+	return s.waitForUploads(ctx, func(state backupState) bool {
+		return state.hasInitialCopies() || !state.hasLevel[0] && time.Now().After(deadline)
+	})
 }
 
 // waitForUploads returns once isComplete holds for every database.
