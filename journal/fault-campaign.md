@@ -67,10 +67,31 @@ By a reviewer who wrote neither the checker nor the product.
 | A node may exit with `ENOSPC` | As strict. It allows 5 s more, but the earlier rule accepted any cause. Neither version tells a refusal to start from the exit of a running node. |
 | No audit fails `coverage` | Stricter. The audit is recorded only when it completes, so an unexplained txid is skipped only in a run that fails anyway. |
 | A vacuum's reply declares its txid | As strict. The txid must still be explained by a request. |
-| 32 clusters for 2 min instead of 8 for 10 min | **Weaker, and not allowed after a failure.** It dropped the accumulated forks and generations with which the run failed, and a fifth of the minimum writes. The failed configuration is back unchanged as `make check-endurance`, and the minimum is 160,000 writes again. It has not been run since. |
+| 32 clusters for 2 min instead of 8 for 10 min | **Weaker, and not allowed after a failure.** It dropped the accumulated forks and generations with which the run failed, and a fifth of the minimum writes. The failed configuration is back unchanged as `make check-endurance`, and the minimum is 160,000 writes again. See [the final check](#the-final-check). |
 
 **Starvation is not the whole explanation.** No log of the failed runs survived, so this comes from the code and a simulation.
 
 - The guess above was right: hedges kept a store saturated after the cause had ended. See [A saturated store](store-retries.md#a-saturated-store). That fits emulators that did not answer for 15 s, and it is fixed. That it caused those failures is not proved.
 - No state was found that sustains false fencing: a replica counts its own ticks, needs a second member's agreement, and starts afresh in each epoch. Nothing damps it either. While scheduling delays exceed `suspect_timeout`, each fence reloads the node's tenants and cancels a running `verify`, which keeps no progress.
 - The growth of the median restore from 1.2 s to 5 s is unexplained, because the machine's load rose with it.
+
+## Power loss
+
+The first run on separate virtual machines, with six servers and lost unsynced writes, passed at commit cc1e717: 20 faults, 93,783 writes and 9,756 restores. It showed two minor faults, both fixed:
+
+- An empty tenant directory left by power loss was retried forever.
+- An unfinished name binding was reported as damage.
+
+## An acceptance test from the interface alone
+
+- After a fork failed with `object_corrupt`, `verify` answered `ok`, because the failure had already started the repair. Now the next `verify` reports that damage once.
+- A single node that was killed and lost its disk waited, as designed, but did not name `accept-loss`. Now it does.
+
+## The final check
+
+At commit 0efb934, with the flags and seeds of `make/check.mk` and the clusters spread over virtual machines that ran nothing else. [Guarantees](../docs/guarantees.md#results) has the counts.
+
+- **`check-long` and `check-endurance` passed at the first attempt.** Endurance had 8 cores for each cluster, twice what the target asks for. The hedge fix and the idle machines came together, so this does not show which one ended the earlier failures.
+- **Restores slow down a little as history accumulates.** A cluster's median went from 44 to 67 ms in the first minute to 64 to 115 ms in the tenth. The earlier 1.2 s and 5 s were therefore mostly load.
+- **The power-loss run failed `restorable` 13 times.** Downloads, a fork and a point query got `not_backed_up` for a time at or before a `backup_time` that a client had seen. A tenant inherits its closed time from its former owner, whose clock was up to 135 s ahead of the new one's. Status and restore used the inherited time, but the API's wait for publication used only the new stream's. It now uses the same maximum (acedc47). The regression test fails without that change. No local campaign could find this, because its nodes share a clock.
+- **A mistake in the test script** left all nodes down for 170 s after that run's last power loss, so its last 80 s of load met no node. They recovered once started.
