@@ -40,6 +40,7 @@ In the outage at 12 nodes, retries uploaded about 86 MB/s and made 20 PUT/s for 
 - The generator would have waited a minute for a lost machine's responses, with all senders of a busy tenant blocked. It now gives them up when the tenant has a new owner.
 - SIGTERM to 400 local processes took over 20 s, and we suspected replica replacement. On separate machines it took 1.2 s, so the shared machine's CPU is the likely cause.
 - Three attempts with 400 processes on one shared machine gave no report. In two, at load averages of 600 to 2,400, store requests timed out; the third was stopped for lack of time.
+- On the idle machine, 400 processes carried 5,005 and 10,024 txn/s. At 20,026 txn/s they collapsed: the eight emulators got 0.1 cores each among 400 competing nodes, the generator ran out of descriptors, and the run is void. The logs held 30,427 failed backup jobs and 23,502 repeated stream writes, but no new epoch. The load average was still over 3,000 when we ended it eight minutes later, during an attempt at a higher rate. We did not profile it. Nodes that share their CPUs with the store are not a production layout, but retries that cost CPU and complete nothing are the first suspect.
 - Every health check read one key. In a fleet summary, 25 of 400 nodes reported the store as unavailable while the emulator throttled. Each node now reads its own key; that was not measured again.
 
 ## What would break first at 1,000 servers
