@@ -95,3 +95,4 @@ At commit 0efb934, with the flags and seeds of `make/check.mk` and the clusters 
 - **Restores slow down a little as history accumulates.** A cluster's median went from 44 to 67 ms in the first minute to 64 to 115 ms in the tenth. The earlier 1.2 s and 5 s were therefore mostly load.
 - **The power-loss run failed `restorable` 13 times.** Downloads, a fork and a point query got `not_backed_up` for a time at or before a `backup_time` that a client had seen. A tenant inherits its closed time from its former owner, whose clock was up to 135 s ahead of the new one's. Status and restore used the inherited time, but the API's wait for publication used only the new stream's. It now uses the same maximum (acedc47). The regression test fails without that change. No local campaign could find this, because its nodes share a clock.
 - **A mistake in the test script** left all nodes down for 170 s after that run's last power loss, so its last 80 s of load met no node. They recovered once started.
+- **The power-loss run passed at acedc47**, repeated once with the same seed, flags and faults. The two long campaigns were not repeated.
