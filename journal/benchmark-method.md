@@ -35,3 +35,8 @@ so both are reported.
 SQL and backup share a process, so a CPU profile divides the process's time. Whatever is not recognized as SQL or
 its HTTP counts as backup, the Go scheduler and collector included (190 of 699 µs per transaction in one run).
 That overstates backup CPU, and renaming a background function cannot improve it.
+
+## Litestream's initial copies
+
+The load starts after the initial copies at levels 0, 1 and 9. Commit f5caac0 sometimes uploads only the one at
+level 9, and the benchmark then waited until its timeout. It now waits at most 10 s for level 0 after the snapshots.

@@ -32,3 +32,13 @@ Wrong guess: the profile showed 14% of the CPU in file creation, which suggested
 ## Scaling out
 
 The client shards keys by hash over several endpoints. A proxy in front of the shards would carry every byte and become the bottleneck. The cost is one LIST per shard, one batch delete per shard, and prefix limits that each shard counts separately.
+
+## Capacity
+
+One emulator with profile `none`, client in the same process, on a 32-core AMD EPYC virtual machine with other load. Writes end in the page cache. Run `make bench-store`.
+
+| Workload | 1 connection | 16 connections |
+|-|-|-|
+| PUT of 8 MiB | 0.65 to 0.87 GB/s | 4.0 to 6.1 GB/s |
+| GET of 8 MiB | 0.95 to 1.04 GB/s | 5.9 to 11.1 GB/s |
+| PUT of 4 KiB | | 6,400 to 10,400 a second |

@@ -15,9 +15,23 @@ Beyond its capacity a node queued up to `max_requests` (8,192) requests, and bac
 | 32 | 20,000 | 7.9 | 396 µs | Not CPU; see below |
 | 32, commits without the leader's mutex | 22,500 | 8.1 | 361 µs | The same |
 
-32 cores are slower than 8. An execution trace at 24,000 txn/s, on a shared machine, showed 75% of channel waits at the tenants' write locks. Of the mutex waits, 43% were requests that a group commit had woken and that retook the log leader's mutex, which each append also needed while it held a write lock. Appends and durability waits now use atomic values instead. That lowered p99 at 22,500 txn/s from 512 to 63 ms, but a run at 40,000 offered acknowledged 22,100 txn/s against 27,600 before, so a gain in throughput is not shown. The remaining limit is not identified; the node log's mutex was next in the trace, at 32%.
+32 cores were slower than 8. An execution trace at 24,000 txn/s, on a shared machine, showed 75% of channel waits at the tenants' write locks. Of the mutex waits, 43% were requests that a group commit had woken and that retook the log leader's mutex, which each append also needed while it held a write lock. Appends and durability waits now use atomic values instead. That lowered p99 at 22,500 txn/s from 512 to 63 ms, but a run at 40,000 offered acknowledged 22,100 txn/s against 27,600 before, so a gain in throughput is not shown. The node log's mutex was next in the trace, at 32%, but it was not the limit.
 
 `runtime.Gosched` after releasing the write lock, to keep the next writer on the same core, was worse: in three simultaneous pairs of one-server runs on a contended machine, SQL took 364, 286 and 302 µs against 321, 271 and 283 µs.
+
+## Channel locks
+
+A mutex profile at 32,000 txn/s put 87% of the delay in runtime locks, nearly all in the `select` that waits for a group commit. Every waiter locked the same two channels before it slept and again after it woke. Waiters now share 32 channels, and a stopping leader wakes them through those.
+
+Acknowledged txn/s in steps of 6 s with `--size-scale 0.05`, on 32 cores at a load average of 14 to 30:
+
+| Offered txn/s | Before | **32 channels** | Also `GOGC=400` | Also the log's end offset without its mutex |
+|-|-|-|-|-|
+| 32,000 | 25,082; 23,857 | 26,465; 31,780 | 31,982 | |
+| 44,000 | 24,741 | 43,991; 43,967 | | 43,744; 41,406 |
+| 60,000 | | 54,153 | | 18,869 |
+
+Neither further change showed a gain, so neither was kept. In the run with 18,869 the generator was itself 167 ms late at p99. [Performance](../docs/performance.md#maximum-throughput) has the current capacity.
 
 ## Options
 

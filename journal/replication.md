@@ -53,3 +53,7 @@ It found no bug in the state machines. It found two in itself:
 100,000 seeds pass in 99 s on 12 cores: 597 million events, 167,873 seals and 84,810 attempted member changes. 30 seals lost frames to the undetectable rollback in `docs/replication.md`, which the checker counts separately. The liveness check excuses two cases that need an operator: several erased disks, and a permanently lost node that held one of only two copies.
 
 The simulation models the index and the drivers. It does not run package `stream` or the service's goroutines; the loopback tests do.
+
+## Rate
+
+With 64 clients and one virtual disk, `go test -run '^$' -bench . -count 3 ./internal/replication` gave 62,000 to 75,000 commits a second without replicas, 29,000 to 30,000 with two, and 70,000 to 74,000 ownership rounds. That was before group commits were paced, at a load average of 25 to 35.
