@@ -79,7 +79,7 @@ func (d *Driver) compactTenant(ctx context.Context, t *tenant) *history.Event {
 }
 
 func (d *Driver) moveTenant(ctx context.Context, t *tenant) *history.Event {
-	node := d.drawNode().ID
+	node := d.drawNode(ctx).ID
 	return d.callForStatus(ctx, t, history.Event{Kind: history.KindMove, Name: node}, http.MethodPost, "/move", jsonObject{"node": node})
 }
 

@@ -69,10 +69,19 @@ func drawElement[T any](random *rand.Rand, elements []T) T {
 	return elements[random.IntN(len(elements))]
 }
 
-func (d *Driver) drawNode() devcluster.NodeInfo {
+// failedNodeKey holds, in a context, the id of the node on which the previous attempt failed.
+type failedNodeKey struct{}
+
+// drawNode avoids the previous attempt's node, because a few draws of a paused one would use up LivenessTimeout.
+func (d *Driver) drawNode(ctx context.Context) devcluster.NodeInfo {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return drawElement(d.newRandom(), d.nodes)
+	random := d.newRandom()
+	for {
+		if node := drawElement(random, d.nodes); len(d.nodes) == 1 || node.ID != ctx.Value(failedNodeKey{}) {
+			return node
+		}
+	}
 }
 
 // excludeUnreadyNodes spares later requests the timeouts of nodes that never return.

@@ -46,7 +46,7 @@ func (d *Driver) downloadPoint(ctx context.Context, t *tenant, point history.Poi
 }
 
 func (d *Driver) fetchFile(ctx context.Context, t *tenant, event history.Event, suffix string) *history.Event {
-	node := d.drawNode()
+	node := d.drawNode(ctx)
 	event.Node = node.ID
 	return d.recordCall(t, event, func(event *history.Event) error {
 		content, header, err := d.sendRequest(ctx, node, http.MethodGet, t.getPath()+suffix, nil)

@@ -68,7 +68,7 @@ func decodeError(status string, content []byte) error {
 
 // callJSON sends a request to a random node and decodes the response into each of results.
 func (d *Driver) callJSON(ctx context.Context, event *history.Event, method, path string, body any, results ...any) error {
-	node := d.drawNode()
+	node := d.drawNode(ctx)
 	event.Node = node.ID
 	content, _, err := d.sendRequest(ctx, node, method, path, body)
 	for _, result := range results {

@@ -51,11 +51,14 @@ func getError(event *history.Event) error {
 // requireRequests repeats each request until it is acknowledged or t is deleted.
 func (d *Driver) requireRequests(ctx context.Context, t *tenant, requests ...tenantRequest) error {
 	for _, send := range requests {
+		failedNode := ""
 		err := d.WaitUntil(ctx, t.name, "a request is acknowledged", func() error {
 			if t.isDeleted.Load() {
 				return nil
 			}
-			return getError(send(ctx, t))
+			event := send(context.WithValue(ctx, failedNodeKey{}, failedNode), t)
+			failedNode = event.Node
+			return getError(event)
 		})
 		if err != nil {
 			return err
