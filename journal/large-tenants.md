@@ -21,7 +21,9 @@ One run of each size. Each restored exactly and sent no finished chunk again. La
 | Transactions refused or not sent | **5.5%** | 0 | 0 | 0.1% |
 | Restore | 794 MB/s, 486 MB | 1,088 MB/s, 375 MB | 528 MB/s, 331 MB | 1,000 MB |
 
-**The 60 GB run fails the test on refused transactions**, as did a 5 GB run at a load average of 370 (37%). The tenant fell more than 10 s behind its load. We attribute that to the oversubscribed CPUs, but have not repeated 60 GB on an idle machine.
+**The first 60 GB run failed the test on refused transactions**, as did a 5 GB run at a load average of 370 (37%). The tenant fell more than 10 s behind its load. We attribute that to the oversubscribed CPUs.
+
+The unchanged test passed at commit `4d2f5d8`, at a load average of 16 to 25: none of 453,861 transactions failed, the snapshot took 235 s through 515 upload faults and two kills, the journal peaked at 66 MB and the node at 1,228 MB. The neighbours' lag was 0.58 s, or 3.7 s with the kills. The restore was exact, at 1,000 MB/s in 557 MB. The busy tenant's commit p99 was 294 to 503 ms in the three processes, far over the 15 ms target; benchmarks ran beside it, and most of the store shared the log's disk.
 
 In the 10 GB run, commit p99 was 111 ms in the 4 s of the requested snapshot, and 27 ms in their second half. During the resumed background snapshot it was 13 and 19 ms, once the restart's queue had drained. The target is 15 ms. A requested snapshot now leaves a quarter of the cores free; the comparison that should have measured that change timed out, so its gain is unknown. Compression is 69% of the node's CPU time then, and decoding the result again 12%.
 
