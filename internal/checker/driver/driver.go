@@ -76,12 +76,11 @@ type failedNodeKey struct{}
 func (d *Driver) drawNode(ctx context.Context) devcluster.NodeInfo {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	random := d.newRandom()
-	for {
-		if node := drawElement(random, d.nodes); len(d.nodes) == 1 || node.ID != ctx.Value(failedNodeKey{}) {
-			return node
-		}
+	others := slices.DeleteFunc(slices.Clone(d.nodes), func(node devcluster.NodeInfo) bool { return node.ID == ctx.Value(failedNodeKey{}) })
+	if len(others) == 0 {
+		others = d.nodes
 	}
+	return drawElement(d.newRandom(), others)
 }
 
 // excludeUnreadyNodes spares later requests the timeouts of nodes that never return.
