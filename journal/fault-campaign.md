@@ -96,3 +96,11 @@ At commit 0efb934, with the flags and seeds of `make/check.mk` and the clusters 
 - **The power-loss run failed `restorable` 13 times.** Downloads, a fork and a point query got `not_backed_up` for a time at or before a `backup_time` that a client had seen. A tenant inherits its closed time from its former owner, whose clock was up to 135 s ahead of the new one's. Status and restore used the inherited time, but the API's wait for publication used only the new stream's. It now uses the same maximum (acedc47). The regression test fails without that change. No local campaign could find this, because its nodes share a clock.
 - **A mistake in the test script** left all nodes down for 170 s after that run's last power loss, so its last 80 s of load met no node. They recovered once started.
 - **The power-loss run passed at acedc47**, repeated once with the same seed, flags and faults. The two long campaigns were not repeated.
+
+## Repeating the long campaign on the final service code
+
+Each of the 32 seeds had its own 4-core machine.
+
+At `e56a520`, 29 seeds passed. Seed 19 did not start: a port was taken, on a machine whose ephemeral range overlaps the ports that `dev` chooses. A 330 s limit of ours ended seed 16 in its last check. Seed 25 failed `liveness` through a fault of the checker: four attempts in a row went to the permanently paused node, while the tenant committed and published through the others. A retry now avoids the previous node. An independent review of the history and the change agreed on the cause, and found the check as strict.
+
+At `dc77b30`, with that change, 30 seeds passed, those three included. Seed 13 was still running after six minutes and was stopped without a verdict. **Seed 26 failed `damage_report`, and that is open.** A tenant listed two repair generations at 24.6 s, where the judge allowed none. The checker had deleted an object at 16.9 s, and corrupt reads, store timeouts and partitions followed from 18.4 s. The history and logs were not saved, so we do not know whether that object held the tenant's data, which would be a fault of the judge, or whether the service took a transient error for damage. Repeat seed 26 with `--dir` and read the nodes' `verification found a damaged object` lines.
