@@ -83,6 +83,8 @@ type Generation struct {
 	BaseTxid     int64     `json:"base_txid"`
 	BaseTime     time.Time `json:"base_time"`
 	BaseChecksum string    `json:"base_checksum"`
+	// Superseded means that the generation's snapshot was cancelled in favour of a later generation's.
+	Superseded bool `json:"superseded,omitempty"`
 }
 
 // Parent is a generation's parent link, or zero if it has none.

@@ -90,25 +90,6 @@ func (t *tenant) followsTornUpload(verification *history.Event) bool {
 	})
 }
 
-// checkRepairCount allows a tenant without damaged data one repair for each
-// requested verification that may have found a bad copy of a mutable record.
-func (t *tenant) checkRepairCount(listing *history.Event) {
-	repairs := slices.DeleteFunc(slices.Clone(listing.Reply.Generations), func(generation history.Generation) bool { return generation.Reason != "repair" })
-	if len(repairs) == 0 || t.mayBeDamaged(listing) {
-		return
-	}
-	causes := t.selectEvents(func(event *history.Event) bool {
-		if event.Kind != history.KindVerify || event.Start >= listing.End {
-			return false
-		}
-		return len(event.Reply.Damaged) > 0 ||
-			!event.IsAcknowledged() && (t.followsTornUpload(event) || t.findDamage(event, t.isManifestKey) != nil)
-	})
-	if len(repairs) > len(causes) {
-		t.addViolation(CheckDamageReport, "%s lists %d repairs, expected at most %d, because the checker damaged no data", listing, len(repairs), len(causes))
-	}
-}
-
 func (t *tenant) checkDamageFailure(event *history.Event) {
 	if t.findNamedDamage(event, event.Error.Key) == nil {
 		return

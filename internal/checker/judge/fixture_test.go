@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	packKey    = "dev/streams/node-1/1/packs/7"
-	segmentKey = "dev/tenants/shop-id/segments/1"
+	packKey     = "dev/streams/node-1/1/packs/7"
+	segmentKey  = "dev/tenants/shop-id/segments/1"
+	manifestKey = "dev/tenants/shop-id/manifest.0"
 )
 
 // fixture builds the history of a correct service, one request after another, for tests to falsify.
@@ -108,6 +109,31 @@ func (f *fixture) addGenerations(tenant string, generations ...history.Generatio
 	event.Tenant, event.Reply.Generations = tenant, generations
 }
 
+// addRepairListing lists the root generation g1 and one repair generation for each element of isSuperseded.
+func (f *fixture) addRepairListing(isSuperseded ...bool) {
+	generations := []history.Generation{rootGeneration}
+	for index := range isSuperseded {
+		generations = append(generations, history.Generation{
+			ID: fmt.Sprint("g", index+2), Reason: reasonRepair, Superseded: isSuperseded[index],
+			Parent: history.Parent{Tenant: "shop", Generation: generations[index].ID},
+		})
+	}
+	f.addGenerations("shop", generations...)
+}
+
+// addReportedDamage deletes the object at key and adds a verification that reports it.
+func (f *fixture) addReportedDamage(key string) {
+	f.addClusterEvent(history.KindDamage).Key = key
+	f.addCopyReport(key, history.CodeObjectMissing)
+}
+
+// addUnansweredMove adds a move to node whose outcome is unknown.
+func (f *fixture) addUnansweredMove(node string) *history.Event {
+	event := setFailure(f.addEvent(history.KindMove), history.Unknown, history.CodeTransport)
+	event.Name = node
+	return event
+}
+
 func (f *fixture) addClusterEvent(kind history.Kind) *history.Event {
 	event := f.addEvent(kind)
 	event.Tenant, event.Outcome = "", ""
@@ -115,9 +141,10 @@ func (f *fixture) addClusterEvent(kind history.Kind) *history.Event {
 }
 
 // addFault adds a fault that lasts through the next event.
-func (f *fixture) addFault(class history.FaultClass, name string) {
+func (f *fixture) addFault(class history.FaultClass, name string) *history.Event {
 	event := f.addClusterEvent(history.KindFault)
 	event.FaultClass, event.Name, event.End = class, name, event.End+time.Second
+	return event
 }
 
 func (f *fixture) addFullDiskExit(status string) {

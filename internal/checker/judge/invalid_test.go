@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -142,15 +143,15 @@ var invalidHistories = map[Check]map[string]func(*fixture){
 			f.addFile(history.KindRestore, 2).Reply.Warnings = []string{"bypassed " + segmentKey}
 		},
 		"a manifest copy is bad without a fault": func(f *fixture) {
-			f.addCopyReport("dev/tenants/shop-id/manifest.0", history.CodeObjectCorrupt)
+			f.addCopyReport(manifestKey, history.CodeObjectCorrupt)
 		},
 		"a corrupt read is taken for a bad manifest copy": func(f *fixture) {
 			f.addFault(history.ClassStore, "store_corrupt_read")
-			f.addCopyReport("dev/tenants/shop-id/manifest.0", history.CodeObjectCorrupt)
+			f.addCopyReport(manifestKey, history.CodeObjectCorrupt)
 		},
 		"a torn upload is taken for a missing copy": func(f *fixture) {
 			f.addFault(history.ClassStore, history.FaultPartialUpload)
-			f.addCopyReport("dev/tenants/shop-id/manifest.0", history.CodeObjectMissing)
+			f.addCopyReport(manifestKey, history.CodeObjectMissing)
 		},
 		"another tenant's manifest is named": func(f *fixture) {
 			f.addFault(history.ClassStore, history.FaultPartialUpload)
@@ -158,11 +159,47 @@ var invalidHistories = map[Check]map[string]func(*fixture){
 		},
 		"an unanswered verification repairs without a cause": func(f *fixture) {
 			setFailure(f.addEvent(history.KindVerify), history.Unknown, history.CodeTransport)
-			f.addGenerations("shop", rootGeneration, history.Generation{ID: "g2", Reason: "repair", Parent: history.Parent{Tenant: "shop", Generation: "g1"}})
+			f.addRepairListing(false)
 		},
 		"a range is lost without damage": (*fixture).addFinalLoss,
 		"a repair has no cause": func(f *fixture) {
-			f.addGenerations("shop", rootGeneration, history.Generation{ID: "g2", Reason: "repair", Parent: history.Parent{Tenant: "shop", Generation: "g1"}})
+			f.addRepairListing(false)
+		},
+		"a repeated verification omits the damage that it repaired": func(f *fixture) {
+			f.addClusterEvent(history.KindDamage).Key = manifestKey
+			f.addEvent(history.KindVerify).End += time.Second
+			f.addUnansweredMove("node-2")
+			f.addRepairListing(true, false)
+		},
+		"a completed repair is repeated after a move": func(f *fixture) {
+			f.addReportedDamage(manifestKey)
+			f.addUnansweredMove("node-2")
+			f.addRepairListing(false, false)
+		},
+		"a superseded repair has two replacements": func(f *fixture) {
+			f.addReportedDamage(manifestKey)
+			f.addUnansweredMove("node-2")
+			f.addRepairListing(true, false, false)
+		},
+		"a repair is superseded although nothing affects its owner": func(f *fixture) {
+			f.addReportedDamage(manifestKey)
+			f.addFault(history.ClassStore, "store_timeout")
+			f.addFault(history.ClassProcess, "kill").Node = "node-2"
+			f.addUnansweredMove("node-1")
+			f.addUnansweredMove("node-2").Outcome = history.Refused
+			f.addRepairListing(true, false)
+		},
+		"the only move precedes the superseded repair": func(f *fixture) {
+			f.addUnansweredMove("node-2")
+			f.addStatus(history.KindStatus, 3).Generation = "g1"
+			f.addReportedDamage(manifestKey)
+			f.addRepairListing(true, false)
+		},
+		"the only move follows the replacement": func(f *fixture) {
+			f.addReportedDamage(manifestKey)
+			f.addStatus(history.KindStatus, 3).Generation = "g3"
+			f.addUnansweredMove("node-2")
+			f.addRepairListing(true, false)
 		},
 		"an error names only the key": func(f *fixture) {
 			f.addClusterEvent(history.KindDamage).Key = segmentKey

@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -25,16 +24,9 @@ func (t *tenant) checkLogRetention() {
 
 // mustHoldLog reports whether, during interval, the tenant had one owner and no fault but damage to that owner's packs.
 func (t *tenant) mustHoldLog(interval *history.Event) bool {
-	var owners []string
-	for _, event := range t.selectEvents(interval.Overlaps) {
-		if event.Kind == history.KindMove {
-			return false
-		}
-		if hasStatus(event) {
-			owners = append(owners, cmp.Or(event.Reply.Status.Owner, event.Node))
-		}
-	}
-	if len(slices.Compact(owners)) != 1 || t.hasDamagedObject(interval) || slices.ContainsFunc(t.byKind[history.KindFault], interval.Overlaps) {
+	owners := t.listOwners(interval)
+	hasMove := slices.ContainsFunc(t.events, func(event *history.Event) bool { return event.Kind == history.KindMove && event.Overlaps(interval) })
+	if hasMove || len(owners) != 1 || t.hasDamagedObject(interval) || slices.ContainsFunc(t.byKind[history.KindFault], interval.Overlaps) {
 		return false
 	}
 	return !slices.ContainsFunc(t.byKind[history.KindDamage], func(damage *history.Event) bool {

@@ -56,7 +56,29 @@ var validHistories = map[string]func(*fixture){
 	},
 	"a store fault tears a manifest copy": func(f *fixture) {
 		f.addFault(history.ClassStore, "store_partial")
-		f.addCopyReport("dev/tenants/shop-id/manifest.0", history.CodeObjectCorrupt)
+		f.addCopyReport(manifestKey, history.CodeObjectCorrupt)
+	},
+	"a move supersedes a repair": func(f *fixture) {
+		f.addReportedDamage(manifestKey)
+		f.addUnansweredMove("node-2")
+		f.addRepairListing(true, false)
+	},
+	"two changes of owner supersede a repair and its replacement": func(f *fixture) {
+		f.addReportedDamage(manifestKey)
+		f.addStatus(history.KindStatus, 3).Owner = "node-2"
+		f.addStatus(history.KindStatus, 3).Owner = "node-3"
+		f.addRepairListing(true, true, false)
+	},
+	"a failure of the owner supersedes a repair": func(f *fixture) {
+		f.addReportedDamage(manifestKey)
+		f.addFault(history.ClassProcess, "kill").Node = "node-1"
+		f.addRepairListing(true, false)
+	},
+	"a concurrent verification reports the findings of a repeated one": func(f *fixture) {
+		f.addClusterEvent(history.KindDamage).Key = manifestKey
+		f.addEvent(history.KindVerify).End += time.Minute
+		f.addRepairListing(false)
+		f.addCopyReport(manifestKey, history.CodeObjectMissing)
 	},
 	"a node refuses to start on a full disk": func(f *fixture) {
 		f.addFault(history.ClassDisk, history.FaultFullDisk)
