@@ -78,6 +78,7 @@ type Cluster struct {
 	Emulator *emulator.Client
 
 	lock     *os.File
+	ports    portReservations
 	stopOnce func() error
 }
 
@@ -131,7 +132,7 @@ func (c *Cluster) startProcesses(ctx context.Context, options Options) error {
 	if err := os.RemoveAll(c.getInfoPath()); err != nil {
 		return err
 	}
-	saved, err := loadDefinition(options)
+	saved, err := loadDefinition(options, &c.ports)
 	if err != nil {
 		return err
 	}
@@ -188,5 +189,5 @@ func (c *Cluster) stopProcesses() error {
 		err = errors.Join(err, group.Wait())
 	}
 	// Closing alone would leave the lock held by any child that is between fork and exec.
-	return errors.Join(err, syscall.Flock(int(c.lock.Fd()), syscall.LOCK_UN), c.lock.Close())
+	return errors.Join(err, c.ports.releasePorts(), syscall.Flock(int(c.lock.Fd()), syscall.LOCK_UN), c.lock.Close())
 }

@@ -1,9 +1,11 @@
 package devcluster_test
 
 import (
+	"context"
 	"fmt"
 	"io/fs"
 	"net"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -153,4 +155,18 @@ func TestInvalidOptionsCreateNoCluster(t *testing.T) {
 		assert.ErrorContains(t, err, expected)
 		assert.False(t, devcluster.Exists(options.Directory))
 	}
+}
+
+func TestAnotherProcessCannotTakeThePortOfAKilledNode(t *testing.T) {
+	node := clustertest.Start(t, devcluster.Options{NodeCount: 1}).Nodes[0]
+	require.NoError(t, node.Kill())
+	nodeURL, err := url.Parse(node.URL)
+	require.NoError(t, err)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, node.Command[0], "dev", "--nodes", "1", "--dir", t.TempDir(), "--port", nodeURL.Port()).CombinedOutput()
+	require.Error(t, err)
+	assert.Contains(t, string(output), "port "+nodeURL.Port()+" is not available")
+	require.NoError(t, node.Restart(t.Context()))
 }

@@ -45,8 +45,8 @@ func Exists(directory string) bool {
 	return err == nil
 }
 
-// loadDefinition returns the saved or a new definition with options applied.
-func loadDefinition(options Options) (*definition, error) {
+// loadDefinition returns the saved or a new definition with options applied, and adds its ports to reservations.
+func loadDefinition(options Options, reservations *portReservations) (*definition, error) {
 	result := &definition{Settings: map[string]string{}}
 	err := readJSONFile(filepath.Join(options.Directory, definitionFileName), result)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -57,7 +57,7 @@ func loadDefinition(options Options) (*definition, error) {
 	if err := result.applyOptions(options); err != nil {
 		return nil, failure.Errorf(failure.InvalidRequest, "%w", err)
 	}
-	if err := assignPorts(options.Port, result.NodePorts, result.ShardPorts); err != nil {
+	if err := reservations.assignPorts(options.Port, result.NodePorts, result.ShardPorts); err != nil {
 		return nil, err
 	}
 	if err := result.validate(); err != nil {
