@@ -1,4 +1,6 @@
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unknown)
+# Expanded once, so that a change of the work tree during the build cannot give the archives different names.
+VERSION := $(VERSION)
 DIST_ARCHITECTURES ?= amd64 arm64
 DIST_DIRECTORY ?= dist
 
