@@ -80,6 +80,9 @@ func (c *connection) authorizePragma(name, value string) sqlite3.AuthorizerRetur
 	switch {
 	case policy == pragmaRefused:
 		return c.deny("PRAGMA %s is not supported", name)
+	case name == "optimize" && c.current.keyword != keywordPragma:
+		// It commits in the middle of a query, and a commit ends the statement's timeout.
+		return c.deny("the function pragma_optimize is not allowed: use PRAGMA optimize")
 	case name == "data_version" && c.current.keyword == keywordPragma:
 		c.hasSessionState = true // its values are comparable only within one connection
 	case value == "":

@@ -92,6 +92,8 @@ func (f *mainFile) CommitPhaseTwo() error {
 	if err != nil {
 		return f.files.recordError(err)
 	}
+	// SQLite can poll for an interruption once more after the commit, and would then fail the statement.
+	f.ignoreInterruption()
 	f.transaction = nil
 	f.closeView()
 	f.committedTxid, f.cacheTxid, f.isCacheValid = txid, txid, true

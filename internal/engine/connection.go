@@ -15,6 +15,7 @@ import (
 	"github.com/ncruces/go-sqlite3/vfs"
 
 	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/failure"
 )
 
 // connection is one SQLite connection, with its own heap and VFS.
@@ -41,6 +42,7 @@ func openConnection(database *Database) (opened *connection, err error) {
 		}
 	}()
 	c.files.main.lockForWrite = func() error { return c.session.lockForWrite(c.sqlite.GetInterrupt()) }
+	c.files.main.ignoreInterruption = func() { c.sqlite.SetInterrupt(context.Background()) }
 	c.statements, err = simplelru.NewLRU(statementCacheSize, func(_ string, evicted *preparedStatement) { finalizeStatement(evicted.sqlite) })
 	if err != nil {
 		return nil, err
@@ -123,6 +125,16 @@ func (c *connection) translateError(err error) error {
 		err = c.files.cause
 	}
 	return convertError(err)
+}
+
+// translateErrorAfterCommit never returns a code that promises no effect. The
+// only error that SQLite itself defines after a commit is a constraint with ON CONFLICT FAIL.
+func (c *connection) translateErrorAfterCommit(err error) error {
+	if errors.Is(err, sqlite3.CONSTRAINT) {
+		return convertError(err)
+	}
+	return failure.Errorf(failure.OutcomeUnknown, "the statement failed after it committed txid %d: %s",
+		c.files.main.committedTxid, c.translateError(err).Error())
 }
 
 func (c *connection) isReusable() bool {

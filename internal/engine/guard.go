@@ -48,6 +48,8 @@ func (s *Session) translateError(requestContext context.Context, err error) erro
 		}
 	}
 	switch {
+	case s.connection != nil && s.connection.files.main.committedTxid != 0:
+		return s.connection.translateErrorAfterCommit(err)
 	case s.database.isClosed.Load():
 		return errDatabaseClosed
 	case s.connection != nil:

@@ -22,6 +22,8 @@ type mainFile struct {
 	pageSize int
 	// lockForWrite calls beginWrite on behalf of the connection's session.
 	lockForWrite func() error
+	// ignoreInterruption lets the current statement finish although its context has ended.
+	ignoreInterruption func()
 
 	level       vfs.LockLevel
 	isClosed    bool

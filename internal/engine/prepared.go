@@ -163,9 +163,9 @@ func (c *connection) run(output RowWriter) error {
 	if err == nil {
 		return statement.sqlite.Reset()
 	}
-	// Resetting a write that stopped between its RETURNING rows would keep its
-	// changes. Roll the transaction back, as SQLite does for an interrupted write.
-	c.isAborting = statement.isWrite() && statement.sqlite.Busy()
+	// A write that stopped between its RETURNING rows, or was interrupted after its last instruction,
+	// would keep its changes. Roll the transaction back, as SQLite does for any other interrupted write.
+	c.isAborting = statement.isWrite() && (statement.sqlite.Busy() || errors.Is(err, sqlite3.INTERRUPT))
 	_ = statement.sqlite.Reset() // repeats err, or reports the rollback
 	if c.isAborting && !c.sqlite.GetAutocommit() {
 		_ = c.executeInternal("ROLLBACK") // a failure discards the connection, which rolls back too

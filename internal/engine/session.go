@@ -66,8 +66,15 @@ func (s *Session) Confirm(ctx context.Context) error {
 	if !seen.hasRead {
 		return nil
 	}
-	hasCommitted := seen.committedTxid != 0
-	err := s.database.options.Gate.Confirm(ctx, seen.highestTxid, hasCommitted && seen.committedTxid == seen.highestTxid)
+	gate, hasCommitted := s.database.options.Gate, seen.committedTxid != 0
+	var err error
+	if !hasCommitted || seen.highestTxid > seen.committedTxid {
+		err = gate.Confirm(ctx, seen.highestTxid, false)
+	}
+	// A gate may require more of a commit than of a later read, such as its publication.
+	if hasCommitted && err == nil {
+		err = gate.Confirm(ctx, seen.committedTxid, true)
+	}
 	if err != nil && hasCommitted && failure.CodeOf(err) != failure.OutcomeUnknown {
 		return failure.Errorf(failure.OutcomeUnknown, "the transaction may or may not have been committed: %w", err)
 	}
