@@ -92,3 +92,17 @@ func TestCommitIsConfirmedAfterReadingALaterTxid(t *testing.T) {
 	requireValue(t, session, "SELECT count(*) FROM items", 2)
 	require.Equal(t, map[chain.Txid]bool{2: true, 3: false}, committedByTxid)
 }
+
+func TestScriptIsRefusedOnlyBeforeItsFirstCommit(t *testing.T) {
+	fixture, session := openWithTable(t, engine.Limits{})
+	fixture.SetHooks(enginetest.Hooks{AdmitWrite: func() error {
+		if fixture.Store.Position().Txid > 1 {
+			return failure.Errorf(failure.BacklogFull, "the log is full")
+		}
+		return nil
+	}})
+	const script = "SELECT 1; INSERT INTO items(value) VALUES (1); SELECT 2; INSERT INTO items(value) VALUES (2)"
+	require.Equal(t, failure.OutcomeUnknown, failure.CodeOf(session.ExecuteScript(t.Context(), script)))
+	require.Equal(t, failure.BacklogFull, failure.CodeOf(session.ExecuteScript(t.Context(), script)))
+	requireValue(t, session, "SELECT count(*) FROM items", 1)
+}

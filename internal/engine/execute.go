@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/failure"
 )
 
 var errManyStatements = newError(CodeManyStatements, "the SQL text contains more than one statement")
@@ -24,12 +25,17 @@ func (s *Session) ExecuteScript(ctx context.Context, sql string) error {
 	if err := checkText(sql); err != nil {
 		return err
 	}
+	hasCommitted := false
 	for sql = skipSeparators(sql); sql != ""; {
 		call := execution{session: s, statement: &Statement{SQL: sql}, allowsTail: true}
 		if err := s.runGuarded(ctx, call.execute); err != nil {
+			if hasCommitted && failure.CodeOf(err) != failure.Internal {
+				// The code of a refusal would tell the client to repeat the whole script.
+				return failure.Errorf(failure.OutcomeUnknown, "the script stopped after earlier statements had committed: %w", err)
+			}
 			return err
 		}
-		sql = call.tail
+		sql, hasCommitted = call.tail, hasCommitted || call.hasCommitted
 	}
 	return nil
 }
@@ -61,8 +67,9 @@ type execution struct {
 	output     RowWriter
 	allowsTail bool
 
-	tail   string
-	result Result
+	tail         string
+	result       Result
+	hasCommitted bool
 }
 
 // execute runs the statement under ctx, which is requestContext with the query timeout.
@@ -210,5 +217,6 @@ func (e *execution) run() error {
 	}
 	e.result.LastInsertRowID = s.counters.lastInsertRowID
 	e.result.Txid = max(e.result.Txid, c.files.main.committedTxid)
+	e.hasCommitted = c.files.main.committedTxid != 0
 	return err
 }
