@@ -1,8 +1,10 @@
 package nodelog
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"bilberry.dev/bilberry/internal/chain"
 )
@@ -11,8 +13,8 @@ import (
 const maxReadGap = 32 << 10
 
 // ReadRecords returns the tenant's transactions above after and up to through.
-// ok is false if the log lacks any of them. A read error drops the unreadable
-// records, so that the next call reports them as absent.
+// ok is false if the log lacks any of them. A permanent read error drops the
+// unreadable records, so that the next call reports them as absent.
 func (t *TenantLog) ReadRecords(after, through chain.Txid) (records chain.Records, ok bool) {
 	if !t.holdsRange(after, through) {
 		return nil, false
@@ -46,7 +48,9 @@ func (t *TenantLog) readEntries(after, through chain.Txid) Entries {
 		cursor := recordCursor{tenant: t, txid: after + 1, through: through}
 		for cursor.txid <= through {
 			if err := cursor.readNext(); err != nil {
-				t.Release(cursor.txid)
+				if !isResourceShortage(err) {
+					t.Release(cursor.txid)
+				}
 				yield(Entry{}, fmt.Errorf("read txid %d of tenant %s from the local log: %w", cursor.txid, t.id, err))
 				return
 			}
@@ -55,6 +59,11 @@ func (t *TenantLog) readEntries(after, through chain.Txid) Entries {
 			}
 		}
 	}
+}
+
+// isResourceShortage reports whether err concerns the process and not the log's files.
+func isResourceShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
 // recordCursor reads a tenant's records in order, several with each read.
