@@ -90,8 +90,8 @@ func Parse(data []byte) (Block, error) {
 	if len(data) < Overhead {
 		return Block{}, fmt.Errorf("block has %d bytes, expected at least %d", len(data), Overhead)
 	}
-	if string(data[:4]) != Magic || data[4] != version {
-		return Block{}, fmt.Errorf("block has magic %q and version %d, expected %q and %d", data[:4], data[4], Magic, version)
+	if string(data[:4]) != Magic {
+		return Block{}, fmt.Errorf("block has magic %q, expected %q", data[:4], Magic)
 	}
 	end := headerSize + int(binary.BigEndian.Uint32(data[43:]))
 	if end+checksumSize > len(data) {
@@ -99,6 +99,9 @@ func Parse(data []byte) (Block, error) {
 	}
 	if actual, expected := xxh3.Hash(data[:end]), binary.BigEndian.Uint64(data[end:]); actual != expected {
 		return Block{}, fmt.Errorf("block has checksum %016x, expected %016x", actual, expected)
+	}
+	if data[4] != version {
+		return Block{}, fmt.Errorf("unsupported block format version %d, expected %d: %w", data[4], version, chain.ErrUnsupportedVersion)
 	}
 	parsed := Block{
 		Header: Header{

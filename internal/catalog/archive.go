@@ -55,7 +55,7 @@ func ReadArchive(ctx context.Context, store objectstore.Store, archive manifest.
 		}
 		generations, err := manifest.DecodeArchive(data)
 		if err != nil {
-			return nil, describeDecodeError(ref.Key, err)
+			return nil, failure.NewCorrupt(ref.Key, err)
 		}
 		return generations, nil
 	}

@@ -46,11 +46,11 @@ func decodeManifest(id chain.TenantID, value register.Value, readErr error) (*Ve
 		return nil, fmt.Errorf("read manifest of tenant %s: %w", id, readErr)
 	}
 	decoded, err := manifest.Decode(value.Data)
-	if err != nil {
-		return nil, describeDecodeError(key, err)
+	if err == nil && decoded.Tenant != id {
+		err = fmt.Errorf("tenant is %s, expected %s", decoded.Tenant, id)
 	}
-	if decoded.Tenant != id {
-		return nil, failure.NewCorrupt(key, fmt.Errorf("tenant is %s, expected %s", decoded.Tenant, id))
+	if err != nil {
+		return nil, failure.NewCorrupt(key, err)
 	}
 	return &Versioned{Manifest: decoded, Value: value}, nil
 }
@@ -99,12 +99,4 @@ func ReadCompactedTxid(ctx context.Context, store objectstore.Store, id chain.Te
 		return math.MaxUint64, nil
 	}
 	return current.Manifest.Compacted.Txid, nil
-}
-
-// describeDecodeError does not report a record of another release as damage, which repair would overwrite.
-func describeDecodeError(key string, err error) error {
-	if errors.Is(err, chain.ErrUnsupportedVersion) {
-		return fmt.Errorf("object %s: %w", key, err)
-	}
-	return failure.NewCorrupt(key, err)
 }

@@ -54,7 +54,7 @@ func decodeBinding(name string, value register.Value) (chain.TenantID, error) {
 		err = fmt.Errorf("name is %q, expected %q", binding.Name, name)
 	}
 	if err != nil {
-		return chain.TenantID{}, describeDecodeError(register.CopyKeys(NameKey(name))[0], err)
+		return chain.TenantID{}, failure.NewCorrupt(register.CopyKeys(NameKey(name))[0], err)
 	}
 	return binding.Tenant, nil
 }

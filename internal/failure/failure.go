@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"bilberry.dev/bilberry/internal/chain"
 )
 
 // Code is the machine-readable cause of an Error.
@@ -55,8 +57,12 @@ func NewMissing(key string) *Error {
 	return &Error{Code: ObjectMissing, Message: "object " + key + " is missing", Key: key}
 }
 
-// NewCorrupt reports that the object at key failed validation with cause.
+// NewCorrupt reports that the object at key failed validation with cause. An intact object
+// of another release gives Internal, because repair overwrites or abandons what is corrupt.
 func NewCorrupt(key string, cause error) *Error {
+	if errors.Is(cause, chain.ErrUnsupportedVersion) {
+		return Errorf(Internal, "object %s: %w", key, cause).WithKey(key)
+	}
 	return Errorf(ObjectCorrupt, "object %s is corrupt: %w", key, cause).WithKey(key)
 }
 

@@ -1,10 +1,12 @@
 package inspect
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"bilberry.dev/bilberry/internal/block"
 	"bilberry.dev/bilberry/internal/catalog"
@@ -61,6 +63,34 @@ func TestEveryObjectIsDescribedAndItsDamageIsReported(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Equal(t, map[string]int{"snapshot": 10, "segment": 1, "archive": 2, "manifest": 2, "name_index": 2, "stream_index": 2, "pack": 1}, objectCounts)
+}
+
+func TestIntactObjectOfALaterReleaseIsNotDamage(t *testing.T) {
+	laterBlock := block.Append(nil, block.Header{Kind: block.Pages}, nil)
+	laterBlock = laterBlock[:len(laterBlock)-8]
+	laterBlock[len(block.Magic)]++
+	laterArchive := chain.Format{Magic: "BBMA", Version: 2}.EncodeHeader()
+	// An empty pack is its header, a data checksum, a directory length and the checksum of those.
+	laterPack := append(chain.Format{Magic: "BBPK", Version: 2}.EncodeHeader(), make([]byte, chain.ChecksumSize+4)...)
+	for key, content := range map[string][]byte{
+		"tenants/a/segments/1-b":          binary.BigEndian.AppendUint64(laterBlock, xxh3.Hash(laterBlock)),
+		"tenants/a/manifest-archives/1.0": chain.AppendChecksum(laterArchive),
+		"streams/a/1/packs/1-1":           chain.AppendChecksum(laterPack),
+	} {
+		t.Run(key, func(t *testing.T) {
+			store := memstore.New()
+			describeContent := func() error {
+				_, err := store.Put(t.Context(), key, content, objectstore.PutOptions{})
+				require.NoError(t, err)
+				_, err = DescribeObject(t.Context(), store, key)
+				return err
+			}
+			require.False(t, failure.IsDamage(describeContent()))
+			require.ErrorIs(t, describeContent(), chain.ErrUnsupportedVersion)
+			content[chain.FormatHeaderSize-1]++
+			require.Equal(t, failure.ObjectCorrupt, failure.CodeOf(describeContent()), "a version that the checksum does not cover is damage")
+		})
+	}
 }
 
 func TestUnknownAndAbsentKeysAreRefused(t *testing.T) {

@@ -137,9 +137,6 @@ func readCopy(ctx context.Context, store objectstore.Store, copyKey string) (obs
 		return decodeErr
 	})
 	switch {
-	case errors.Is(decodeErr, errUnsupportedVersion):
-		// A newer release's copy is not damage and must not be overwritten.
-		return observedCopy{}, fmt.Errorf("read %s: %w", copyKey, decodeErr)
 	case failure.CodeOf(err) == failure.ObjectMissing:
 		return observedCopy{}, nil
 	case err != nil && !failure.IsDamage(err):

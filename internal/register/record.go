@@ -17,10 +17,7 @@ const (
 	checksumSize  = chain.ChecksumSize
 )
 
-var (
-	errTruncated          = errors.New("register copy is truncated")
-	errUnsupportedVersion = errors.New("unsupported register format version")
-)
+var errTruncated = errors.New("register copy is truncated")
 
 // changeID identifies one Swap. The nonce distinguishes racing writers that
 // propose equal data. The zero value stands for a register that does not exist.
@@ -68,7 +65,7 @@ func decodeRecord(encoded []byte) (record, error) {
 	case !intact:
 		return record{}, errors.New("register checksum does not match")
 	case version != formatVersion:
-		return record{}, fmt.Errorf("%w %d, expected %d", errUnsupportedVersion, version, formatVersion)
+		return record{}, fmt.Errorf("unsupported register format version %d, expected %d: %w", version, formatVersion, chain.ErrUnsupportedVersion)
 	case uint64(len(data)) != declaredSize || revision == 0:
 		return record{}, fmt.Errorf("invalid register header: revision %d, size %d for %d data bytes", revision, declaredSize, len(data))
 	}

@@ -30,7 +30,7 @@ func TestDecodeRejectsEveryTruncationAndFlip(t *testing.T) {
 		flipped[offset] ^= 1
 		_, err = decodeRecord(flipped)
 		require.Error(t, err)
-		assert.NotErrorIs(t, err, errUnsupportedVersion)
+		assert.NotErrorIs(t, err, chain.ErrUnsupportedVersion)
 	}
 }
 
@@ -43,7 +43,7 @@ func TestNewerFormatVersionIsNotOverwritten(t *testing.T) {
 	_, err = store.Put(t.Context(), "key.0", chain.HashBytes(newer).Append(newer), objectstore.PutOptions{})
 	require.NoError(t, err)
 	_, err = Heal(t.Context(), store, "key")
-	assert.ErrorIs(t, err, errUnsupportedVersion)
+	assert.ErrorIs(t, err, chain.ErrUnsupportedVersion)
 }
 
 func FuzzDecodeRecord(f *testing.F) {
