@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	promisedLag = 2 * time.Second
 	// maxRestartDowntime is how long the process stays down, and how long uploads count once all is published.
 	maxRestartDowntime = 5 * time.Second
 	probeInterval      = 100 * time.Millisecond
@@ -35,7 +34,7 @@ func (t *trial) runOutage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	t.result.Metrics.add("outage_recovery_s", float64(measure.ComputeRecoveryTime(histories, end, promisedLag)))
+	t.result.Metrics.add("outage_recovery_s", float64(measure.ComputeRecoveryTime(histories, end, measure.PromisedLag)))
 	return nil
 }
 

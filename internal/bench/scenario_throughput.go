@@ -81,7 +81,7 @@ func (t *trial) runStep(ctx context.Context, label string, rate float64) (isSust
 		return false, err
 	}
 	summary := t.result.Load.Summary
-	isSustained = float64(summary.ComputeHeadlineLag()) < promisedLag.Seconds() &&
+	isSustained = float64(summary.ComputeHeadlineLag()) < measure.PromisedLag.Seconds() &&
 		computeAcknowledgedPercent(summary.ComputeTotal()) >= minAcknowledgedPercent &&
 		summary.Latencies[workload.ClassSteady].GetMilliseconds(99) < maxSustainedLatencyMilliseconds
 	slog.Info("step finished", "rate", rate, "sustained", isSustained)

@@ -1,12 +1,12 @@
 package emulator
 
 import (
-	"cmp"
 	"crypto/hmac"
 	"encoding/json"
 	"net/http"
 	"net/netip"
 
+	"bilberry.dev/bilberry/internal/adminapi"
 	"bilberry.dev/bilberry/internal/failure"
 )
 
@@ -16,12 +16,6 @@ const (
 	damagePath    = controlPrefix + "damage"
 	statsPath     = controlPrefix + "stats"
 )
-
-var controlStatuses = map[failure.Code]int{
-	failure.InvalidRequest: http.StatusBadRequest,
-	failure.Unauthorized:   http.StatusUnauthorized,
-	failure.NotFound:       http.StatusNotFound,
-}
 
 func (s *Server) newControlHandler() http.Handler {
 	mux := http.NewServeMux()
@@ -40,7 +34,7 @@ func (s *Server) wrapControlCall(call func(*http.Request) (any, error)) http.Han
 		}
 		writer.Header().Set("Content-Type", "application/json")
 		if err != nil {
-			writer.WriteHeader(cmp.Or(controlStatuses[failure.CodeOf(err)], http.StatusInternalServerError))
+			writer.WriteHeader(adminapi.GetStatusCode(failure.CodeOf(err)))
 			result = failure.From(err)
 		}
 		_ = json.NewEncoder(writer).Encode(result) // An error means that the client disconnected.

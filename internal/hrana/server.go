@@ -20,9 +20,6 @@ import (
 	"bilberry.dev/bilberry/internal/failure"
 )
 
-// DefaultMaxRequestBytes is the default of Options.MaxRequestBytes.
-const DefaultMaxRequestBytes = 16 << 20
-
 // maxPreallocatedBodyBytes bounds what is allocated on the word of a Content-Length header.
 const maxPreallocatedBodyBytes = 64 << 10
 
@@ -61,7 +58,7 @@ type Server struct {
 
 // NewServer returns a Server.
 func NewServer(options Options) *Server {
-	options.MaxRequestBytes = cmp.Or(options.MaxRequestBytes, DefaultMaxRequestBytes)
+	options.MaxRequestBytes = cmp.Or(options.MaxRequestBytes, 16<<20)
 	options.MaxResponseBytes = cmp.Or(options.MaxResponseBytes, 32<<20)
 	return &Server{options: options, streams: newStreamTable(cmp.Or(options.StreamTimeout, 30*time.Second))}
 }

@@ -124,11 +124,8 @@ type Location struct {
 
 // Size returns the number of stored bytes.
 func (l Location) Size() int64 {
-	size := l.Length
 	if l.Segment != nil {
-		for _, object := range l.Segment.Objects {
-			size += object.Size
-		}
+		return l.Segment.StoredBytes()
 	}
-	return size
+	return l.Length
 }

@@ -12,7 +12,8 @@ import (
 // WindowDuration is the interval over which each tenant's maximum lag is taken.
 const WindowDuration = 10 * time.Second
 
-const promisedLag = 2 * time.Second
+// PromisedLag is the bound on backup lag while the store is healthy.
+const PromisedLag = 2 * time.Second
 
 // GroupKey identifies the tenants of one class that had one owner at the start of one window.
 type GroupKey struct {
@@ -30,7 +31,7 @@ type Group struct {
 	MaxLatencySeconds float64          `json:"max_latency_seconds"`
 	// MaxLags has one value, in seconds, for each tenant and window with a commit.
 	MaxLags []Number `json:"max_lags_seconds,omitempty"`
-	// LagRecoveredAt is the last time, in seconds, at which a commit had been unpublished for over promisedLag, or zero.
+	// LagRecoveredAt is the last time, in seconds, at which a commit had been unpublished for over PromisedLag, or zero.
 	LagRecoveredAt Number `json:"lag_recovered_at_seconds,omitempty"`
 	// Interruptions start in the window.
 	Interruptions []Interruption `json:"interruptions,omitempty"`
@@ -65,7 +66,7 @@ func (s groupSet) addHistory(history History, duration time.Duration) {
 			group := getGroup(attempt.Finished)
 			lag := history.ComputeLag(attempt)
 			maxLags[group] = max(maxLags[group], lag)
-			if lag > Number(promisedLag.Seconds()) {
+			if lag > Number(PromisedLag.Seconds()) {
 				group.LagRecoveredAt = max(group.LagRecoveredAt, Number(attempt.Finished.Seconds())+lag)
 			}
 		}
