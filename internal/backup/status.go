@@ -67,8 +67,12 @@ func (t *Tenant) ListGenerations(ctx context.Context) ([]manifest.Generation, er
 	return generations, err
 }
 
-// getStoredHead returns the last position that is in the store, whether or not
-// the chain to it is intact, and the time through which that is every commit.
+// StoredHead returns the last position that is in the store, whether or not the chain to it is
+// intact, and the time through which that is every commit. The published position never exceeds it.
+func (t *Tenant) StoredHead() (head chain.Position, closed chain.Time) {
+	return t.getStoredHead(t.Manifest())
+}
+
 func (t *Tenant) getStoredHead(m *manifest.Manifest) (head chain.Position, closed chain.Time) {
 	head, closed = m.Owner.Start, m.Owner.ClosedTime
 	if published, publishedClosed, ok := t.service.options.Stream.Published(t.id); ok && published.Txid >= head.Txid {
@@ -77,7 +81,7 @@ func (t *Tenant) getStoredHead(m *manifest.Manifest) (head chain.Position, close
 	if m.Compacted.Txid > head.Txid {
 		head = m.Compacted
 	}
-	return head, closed
+	return head, max(closed, head.Time-1)
 }
 
 func (t *Tenant) advancePosition() publishedPosition {
@@ -88,7 +92,7 @@ func (t *Tenant) advancePosition() publishedPosition {
 	if hold != nil {
 		position.txid, position.time = max(position.txid, hold.Txid), max(position.time, hold.Time)
 	} else if !position.isHeld {
-		position.txid, position.time = max(position.txid, head.Txid), max(position.time, closed, t.Manifest().Owner.Start.Time)
+		position.txid, position.time = max(position.txid, head.Txid), max(position.time, closed)
 	}
 	return publishedPosition{txid: position.txid, time: position.time, isHeld: position.isHeld || hold != nil}
 }

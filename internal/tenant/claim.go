@@ -55,7 +55,7 @@ func (m *Manager) claimIfAbandoned(ctx context.Context, current *catalog.Version
 	if err != nil {
 		return nil, fmt.Errorf("claim tenant %q from stream %s: %w", previous.Name, previous.Owner.Stream, err)
 	}
-	owner.ClosedTime = max(owner.ClosedTime, index.ClosedTime, previous.Owner.ClosedTime)
+	owner.ClosedTime = max(owner.ClosedTime, owner.Start.Time, index.ClosedTime, previous.Owner.ClosedTime)
 	if err := m.Log.OpenTenant(previous.Tenant).Attach(ctx, owner.Epoch, owner.Start, owner.ClosedTime); err != nil {
 		return nil, err
 	}

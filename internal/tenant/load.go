@@ -135,7 +135,7 @@ func (m *Manager) renewOwnershipIfAhead(ctx context.Context, current *catalog.Ve
 		return current, nil
 	}
 	next := current.Manifest.Clone()
-	setOwner(next, manifest.Ownership{Stream: owner.Stream, Epoch: owner.Epoch + 1, Start: head, ClosedTime: max(owner.ClosedTime, tail.ClosedTime)})
+	setOwner(next, manifest.Ownership{Stream: owner.Stream, Epoch: owner.Epoch + 1, Start: head, ClosedTime: max(owner.ClosedTime, tail.ClosedTime, head.Time)})
 	return catalog.SwapManifest(ctx, m.Store, current, next)
 }
 

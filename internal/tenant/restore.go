@@ -53,10 +53,8 @@ func (t *Tenant) waitUntilPublished(ctx context.Context, point chain.Point) erro
 	ctx, cancel := context.WithTimeout(ctx, publicationTimeout)
 	defer cancel()
 	for {
-		head, closed, attached := t.manager.Stream.Published(t.id)
-		// After an owner whose clock was ahead, the tenant's closed time exceeds this stream's.
-		closed = max(closed, t.getBackup().Manifest().Owner.ClosedTime, head.Time-1)
-		if attached && isAtOrBefore(point, head.Txid, closed) {
+		head, closed := t.getBackup().StoredHead()
+		if isAtOrBefore(point, head.Txid, closed) {
 			return nil
 		}
 		if _, err := t.getPauseState(); err != nil {
