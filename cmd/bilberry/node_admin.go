@@ -87,11 +87,16 @@ func newNodeDrainCommand() *cobra.Command {
 func newNodeAcceptLossCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "accept-loss NODE (--dry-run | --force)",
-		Short: "Recover a node's tenants although two copies of its log are gone",
+		Short: "Recover the tenants that wait for a node's lost disk",
 		Long: `Recover a node's tenants although two of the three copies of its log are gone.
 
 Acknowledged writes that reached neither the store nor the remaining copy are lost
-for good. If one of the missing disks can return, wait for it instead.`,
+for good.
+
+It also reassigns the node's tenants whose latest point is damaged in the store. Their
+intact points can then be forked, and the node's copies of their databases are given up.
+
+If one of the missing disks can return, wait for it instead.`,
 		Example: "  bilberry node accept-loss node-3 --dry-run\n  bilberry node accept-loss node-3 --force",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -101,14 +106,25 @@ for good. If one of the missing disks can return, wait for it instead.`,
 	command.MarkFlagsMutuallyExclusive("dry-run", "force")
 	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
 		result, err := cluster.AcceptLoss(ctx, arguments[0], adminapi.AcceptLossRequest{DryRun: !*force, Confirm: arguments[0]})
-		rows := [][]string{{"TENANT", "SAFE THROUGH TXID"}}
-		for _, tenant := range result.Tenants {
-			rows = append(rows, []string{cmp.Or(tenant.Name, tenant.ID.String()), fmt.Sprint(tenant.BackupTxid)})
-		}
 		outcome := "Nothing was changed."
 		if *force {
 			outcome = "The loss is accepted."
 		}
-		return newOutput(result, "Commits on %s after %s are at risk.\n%s%s\n", result.Node, formatTime(result.SafeUntil), formatTable(rows), outcome), err
+		return newOutput(result, "%s%s\n", formatRisks(result), outcome), err
 	})
+}
+
+func formatRisks(result adminapi.AcceptLossResult) string {
+	var text strings.Builder
+	if !result.SafeUntil.IsZero() {
+		rows := [][]string{{"TENANT", "SAFE THROUGH TXID"}}
+		for _, tenant := range result.Tenants {
+			rows = append(rows, []string{cmp.Or(tenant.Name, tenant.ID.String()), fmt.Sprint(tenant.BackupTxid)})
+		}
+		fmt.Fprintf(&text, "Commits on %s after %s are at risk.\n%s", result.Node, formatTime(result.SafeUntil), formatTable(rows))
+	}
+	for _, tenant := range result.DamagedTenants {
+		fmt.Fprintf(&text, "Only %s may have the latest state of %s: %s\n", result.Node, tenant.Name, tenant.Message)
+	}
+	return text.String()
 }

@@ -113,6 +113,8 @@ func formatGeneration(generation adminapi.Generation) string {
 	}
 	if generation.SnapshotPending {
 		snapshot = "pending"
+	} else if generation.Superseded {
+		snapshot = "cancelled; restores use the parent"
 	}
 	rows := [][]string{
 		{"  Parent", parent},

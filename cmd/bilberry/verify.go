@@ -34,5 +34,8 @@ func verifyTenant(ctx context.Context, cluster *client.Client, arguments []strin
 		return newOutput(result, "No damage found in the backup of %s.\n%s", arguments[0], formatTable(rows)), err
 	}
 	finding := failure.Errorf(failure.ObjectCorrupt, "the backup of %s was damaged; it continues in generation %s", arguments[0], result.Generation)
+	if !result.Protected {
+		finding = failure.Errorf(failure.ObjectCorrupt, "the backup of %s is damaged and is not repaired; `bilberry tenant status` lists the points that can be forked", arguments[0])
+	}
 	return commandOutput{value: result, text: formatTable(rows), finding: finding}, err
 }

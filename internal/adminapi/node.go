@@ -54,13 +54,23 @@ type AcceptLossRequest struct {
 	Confirm string `json:"confirm,omitempty"`
 }
 
-// AcceptLossResult states what is at risk when a log is recovered from fewer than two copies.
+// AcceptLossResult states what is at risk when the disk of Node is given up.
 type AcceptLossResult struct {
 	Node   string `json:"node"`
 	DryRun bool   `json:"dry_run"`
 	// SafeUntil is the time at or before which every commit is in the store.
-	SafeUntil time.Time          `json:"safe_until"`
-	Tenants   List[TenantAtRisk] `json:"tenants"`
+	// It and Tenants are set if the node's log has fewer than two copies.
+	SafeUntil      time.Time           `json:"safe_until,omitzero"`
+	Tenants        List[TenantAtRisk]  `json:"tenants"`
+	DamagedTenants List[DamagedTenant] `json:"damaged_tenants"`
+}
+
+// DamagedTenant is a tenant without an owner, because its latest point cannot be restored.
+type DamagedTenant struct {
+	Name string         `json:"name"`
+	ID   chain.TenantID `json:"id"`
+	// Message is the error of that restore.
+	Message string `json:"message"`
 }
 
 // TenantAtRisk is a tenant whose transactions after BackupTxid may be lost.

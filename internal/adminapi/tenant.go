@@ -88,8 +88,10 @@ type Generation struct {
 	BaseChecksum    chain.Checksum `json:"base_checksum"`
 	CreatedAt       time.Time      `json:"created_at"`
 	SnapshotPending bool           `json:"snapshot_pending"`
-	SnapshotBytes   int64          `json:"snapshot_bytes"`
-	Segments        List[Segment]  `json:"segments"`
+	// Superseded is set if the snapshot was cancelled. The generation's points restore through its parent.
+	Superseded    bool          `json:"superseded"`
+	SnapshotBytes int64         `json:"snapshot_bytes"`
+	Segments      List[Segment] `json:"segments"`
 }
 
 // Parent is the state from which a generation starts. Tenant is a tenant name.
@@ -135,6 +137,8 @@ type VerifyResult struct {
 	Damaged    List[DamagedObject] `json:"damaged"`
 	Generation string              `json:"generation"`
 	Lost       List[Range]         `json:"lost"`
+	// Protected is false if the chain could not be repaired.
+	Protected bool `json:"protected"`
 }
 
 // DamagedObject is a missing or corrupt object. Code is object_missing or object_corrupt.

@@ -163,7 +163,7 @@ paths:
     parameters: *node
     post:
       operationId: accept_loss
-      summary: Recover the node's log from fewer than two copies. Acknowledged writes may be lost.
+      summary: Recover the node's log from fewer than two copies, and reassign its tenants whose backups are damaged. Acknowledged writes may be lost.
       parameters: *async
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/AcceptLossRequest"}}}}
       responses:
@@ -340,6 +340,7 @@ components:
         base_checksum: *hex
         created_at: *time
         snapshot_pending: *boolean
+        superseded: {type: boolean, description: The snapshot was cancelled. The points restore through the parent.}
         snapshot_bytes: *integer
         segments: {type: array, items: {$ref: "#/components/schemas/Segment"}}
     GenerationList:
@@ -371,6 +372,7 @@ components:
         damaged: {type: array, items: {$ref: "#/components/schemas/DamagedObject"}}
         generation: *string
         lost: *ranges
+        protected: {type: boolean, description: False if the chain could not be repaired.}
     MoveRequest: {type: object, required: [node], properties: {node: *string}}
     TokenRequest:
       type: object
@@ -410,6 +412,10 @@ components:
         dry_run: *boolean
         safe_until: *time
         tenants: {type: array, items: {$ref: "#/components/schemas/TenantAtRisk"}}
+        damaged_tenants:
+          type: array
+          description: Tenants without an owner, because their latest point cannot be restored.
+          items: {type: object, properties: {name: *string, id: *hex, message: *string}}
     LagBucket:
       type: object
       description: Counts are not cumulative.

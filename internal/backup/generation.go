@@ -77,7 +77,7 @@ func removeSnapshotView(source Source, generationID string) {
 }
 
 func (t *Tenant) findRolloverTime(m *manifest.Manifest, _ chain.Time) chain.Time {
-	if m.IsDeleted() || m.CurrentGeneration().IsPending() {
+	if m.IsDeleted() || m.IsUnrepairable() || m.CurrentGeneration().IsPending() {
 		return never
 	}
 	if compaction.ExceedsReplayBudget(m) {

@@ -168,6 +168,9 @@ func (t *Tenant) runLocked(ctx context.Context, lock lockIndex, work func() erro
 	return work()
 }
 
+// isExplicit reports whether ctx comes from runExplicit.
+func isExplicit(ctx context.Context) bool { return scheduler.GetClass(ctx) == scheduler.Explicit }
+
 // runExplicit runs a client's request on the caller's goroutine, outside the
 // queues. It cancels the background jobs that use lock; they are retried later.
 func (t *Tenant) runExplicit(ctx context.Context, lock lockIndex, work func(context.Context) error) error {
@@ -187,6 +190,9 @@ func (t *Tenant) runExplicit(ctx context.Context, lock lockIndex, work func(cont
 		}
 	}
 	err := t.runLocked(ctx, lock, func() error { return work(ctx) })
+	if err != nil && !t.ownsManifest(t.Manifest()) {
+		return t.newNotOwnerError() // The new owner repeats the work.
+	}
 	if err != nil && t.lifetime.Err() != nil {
 		return failure.Errorf(failure.Unavailable, "tenant %s left this node during the request: %w", t.id, err)
 	}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -16,10 +17,16 @@ import (
 )
 
 // repairChain holds the position, replaces the objects that have another copy,
-// marks the rest, and starts a generation from the live database.
+// marks the rest, and starts a generation from the live database. If that cannot be
+// opened, it adds the cause to found.findings and records the loss.
 func (t *Tenant) repairChain(ctx context.Context, found dataDamage) error {
 	t.setPositionHeld(true)
 	err := t.runLocked(ctx, rewriteLock, func() error {
+		if isExplicit(ctx) || t.hasRestoreDamage.Load() {
+			if err := t.recordUnreported(ctx, found.findings); err != nil {
+				return err
+			}
+		}
 		marks, err := t.replaceObjects(ctx, found)
 		if err != nil {
 			return err
@@ -30,7 +37,8 @@ func (t *Tenant) repairChain(ctx context.Context, found dataDamage) error {
 			base, m.Hold = generation.Base, &manifest.Hold{Txid: position.txid, Time: position.time, Generation: generation.ID}
 			return t.recordDamage(ctx, m, marks)
 		})
-		if t.isUnrepairable(err) {
+		if damage := findOpenDamage(err); damage != nil {
+			found.findings[damage.Key] = cmp.Or(found.findings[damage.Key], damage)
 			return t.recordLoss(ctx, marks)
 		}
 		if err != nil {
@@ -44,41 +52,6 @@ func (t *Tenant) repairChain(ctx context.Context, found dataDamage) error {
 		t.RequestVerification()
 	}
 	return err
-}
-
-// isUnrepairable reports whether err, from commitGeneration, shows that a deleted
-// tenant's local files are gone and that its backup cannot rebuild them.
-func (t *Tenant) isUnrepairable(err error) bool {
-	// A Source may have wrapped the damage in another code.
-	for err != nil && !failure.IsDamage(err) {
-		err = errors.Unwrap(err)
-	}
-	return err != nil && t.Manifest().IsDeleted()
-}
-
-// recordLoss records marks and the damaged packs without starting a generation. The pieces
-// after the last snapshot's first gap stay uncompacted, since they have no other copy.
-func (t *Tenant) recordLoss(ctx context.Context, marks []manifest.Damage) error {
-	_, latest := splitAtLatestSnapshot(t.Manifest())
-	if err := t.compactTail(ctx, latest.Generations[0].Base.Txid, t.recordGap); err != nil {
-		return err
-	}
-	head, _ := t.getStoredHead(t.Manifest())
-	if err := t.compactTail(ctx, head.Txid, returnDamage); failure.IsDamage(err) {
-		m, cause := t.Manifest(), failure.From(err)
-		marks = append(marks, manifest.Damage{
-			Key: cause.Key, Code: cause.Code, Kind: manifest.KindPack, Generation: m.CurrentGeneration().ID,
-			Range: chain.Range{FromTxid: m.Compacted.Txid + 1, FromTime: m.Compacted.Time + 1, ToTxid: head.Txid, ToTime: head.Time},
-		})
-	} else if err != nil {
-		return err
-	}
-	return t.Update(ctx, func(m *manifest.Manifest) error { return t.recordDamage(ctx, m, marks) })
-}
-
-// isTailLost reports whether recordLoss has marked the transaction after m.Compacted.
-func isTailLost(m *manifest.Manifest) bool {
-	return m.IsDeleted() && slices.ContainsFunc(m.Damaged, func(damage manifest.Damage) bool { return damage.Range.FromTxid == m.Compacted.Txid+1 })
 }
 
 // replaceObjects returns the marks for the objects that it could not replace.

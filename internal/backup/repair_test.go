@@ -119,30 +119,6 @@ func TestVerifyReportsDamageAndReturnsAfterTheNewSnapshot(t *testing.T) {
 	}
 }
 
-func TestVerifyReportsDamageThatAFailedRestoreHadRepaired(t *testing.T) {
-	runNode(t, Options{}, func(t *testing.T, n *node) {
-		d := n.createDatabase()
-		n.writeSegments(d, 2, 2)
-		key, parentID := n.listKeys("/segments/")[0], d.tenant.Status().Generation
-		require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
-		d.tenant.ReportRestoreDamage()
-		advanceClock(time.Minute)
-		repairID := d.tenant.Status().Generation
-		require.NotEqual(t, parentID, repairID)
-
-		report, err := d.tenant.Verify(n.ctx)
-		require.NoError(t, err)
-		require.False(t, report.OK)
-		require.Len(t, report.Damaged, 1)
-		require.Equal(t, key, report.Damaged[0].Key)
-		require.Equal(t, repairID, report.Generation, "the repair is not repeated")
-
-		report, err = d.tenant.Verify(n.ctx)
-		require.NoError(t, err)
-		require.True(t, report.OK)
-	})
-}
-
 func TestDamagedPackIsUploadedAgainFromTheLogOrRecordedAsLost(t *testing.T) {
 	for _, hasLog := range []bool{true, false} {
 		runNode(t, Options{}, func(t *testing.T, n *node) {

@@ -10,7 +10,6 @@ import (
 	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/manifest"
 	"bilberry.dev/bilberry/internal/restore"
-	"bilberry.dev/bilberry/internal/scheduler"
 	"bilberry.dev/bilberry/internal/verify"
 )
 
@@ -39,7 +38,7 @@ func (t *Tenant) findDataDamage(ctx context.Context) (dataDamage, error) {
 		return found, err
 	}
 	hasOlder := len(older.Archives)+len(older.Generations) > 0
-	if found.isPartial = hasOlder && len(found.findings) > 0 && scheduler.GetClass(ctx) != scheduler.Explicit; found.isPartial {
+	if found.isPartial = hasOlder && len(found.findings) > 0 && !isExplicit(ctx); found.isPartial {
 		return found, nil
 	}
 	if err := t.scrubGenerations(ctx, &older, &found); err != nil || len(found.findings) > 0 || t.Manifest().Hold != nil {

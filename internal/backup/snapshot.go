@@ -38,7 +38,7 @@ func (t *Tenant) findSnapshotTime(m *manifest.Manifest, _ chain.Time) chain.Time
 // completeNextSnapshot uploads the snapshot of a repair, or else the oldest pending one.
 func (t *Tenant) completeNextSnapshot(ctx context.Context) error {
 	m := t.Manifest()
-	if m.Hold != nil {
+	if m.Hold != nil && !m.IsUnrepairable() {
 		return t.completeSnapshot(ctx, m.Hold.Generation)
 	}
 	if index := slices.IndexFunc(m.Generations, manifest.Generation.IsPending); index >= 0 {
@@ -66,7 +66,7 @@ func (t *Tenant) completeSnapshot(ctx context.Context, generationID string) erro
 		marks = append(marks, manifest.Damage{Key: damage.Key, Code: damage.Code, Kind: manifest.KindSnapshot, Generation: generationID})
 	}
 	successorID, err := t.supersedeGeneration(ctx, generationID, marks)
-	if t.isUnrepairable(err) {
+	if findOpenDamage(err) != nil {
 		return t.cancelSnapshot(ctx, generationID, marks)
 	}
 	if err != nil {
@@ -169,22 +169,6 @@ func (t *Tenant) supersedeGeneration(ctx context.Context, generationID string, m
 		m.FindGeneration(generationID).Superseded = true
 		if m.Hold != nil && m.Hold.Generation == generationID {
 			m.Hold.Generation = m.CurrentGeneration().ID
-		}
-		return t.recordDamage(ctx, m, marks)
-	})
-}
-
-// cancelSnapshot ends a pending snapshot that has no source, and lets verification find the damage.
-func (t *Tenant) cancelSnapshot(ctx context.Context, generationID string, marks []manifest.Damage) error {
-	t.setPositionHeld(true)
-	defer t.RequestVerification()
-	return t.Update(ctx, func(m *manifest.Manifest) error {
-		if !m.IsDeleted() || !m.IsSnapshotPending(generationID) {
-			return nil
-		}
-		m.FindGeneration(generationID).Superseded = true
-		if m.Hold != nil && m.Hold.Generation == generationID {
-			m.Hold = nil
 		}
 		return t.recordDamage(ctx, m, marks)
 	})

@@ -14,8 +14,6 @@ import (
 	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/manifest"
 	"bilberry.dev/bilberry/internal/restore"
-	"bilberry.dev/bilberry/internal/scheduler"
-	"bilberry.dev/bilberry/internal/verify"
 )
 
 // backgroundChunkConcurrency bounds a background snapshot or restore to 8 chunks of 8 MiB.
@@ -39,6 +37,8 @@ type Tenant struct {
 	jobLocks   [lockCount]*semaphore.Weighted
 	// requestedPins has a *manifest.Pin key for each running call of Pin.
 	requestedPins sync.Map
+	// hasRestoreDamage is set from ReportRestoreDamage until the next Verify completes.
+	hasRestoreDamage atomic.Bool
 
 	mutex     sync.Mutex
 	jobStates [jobKindCount]jobState
@@ -46,8 +46,6 @@ type Tenant struct {
 	// timerDeadline is zero while the timer is not armed.
 	timerDeadline time.Time
 	position      publishedPosition
-	// unreportedDamage collects findings from ReportRestoreDamage until the next Verify, and is otherwise nil.
-	unreportedDamage verify.Findings
 }
 
 // Adopt takes over a tenant whose healed manifest names this node's stream. It does no I/O.
@@ -115,7 +113,7 @@ func (t *Tenant) buildRestoreOptions(ctx context.Context) (restore.Options, erro
 
 // getChunkConcurrency returns zero, which selects the higher default, for explicit requests.
 func getChunkConcurrency(ctx context.Context) int {
-	if scheduler.GetClass(ctx) == scheduler.Explicit {
+	if isExplicit(ctx) {
 		return 0
 	}
 	return backgroundChunkConcurrency

@@ -76,3 +76,41 @@ func (n *node) requireFinalLoss(d *database, fromTxid, toTxid chain.Txid) {
 	require.Equal(n.t, stats.RepairCount, n.service.Stats().RepairCount)
 	require.True(n.t, d.isExpired.Load())
 }
+
+func TestLiveTenantWithoutLocalFilesListsItsLossAndIsRepairedIfTheyReturn(t *testing.T) {
+	for _, substring := range []string{"/snapshots/", "/segments/", "/packs/"} {
+		runNode(t, Options{}, func(t *testing.T, n *node) {
+			d := n.createDatabase()
+			n.writeSegments(d, 1, 2)
+			n.commitTransactions(d, 2)
+			key := n.listKeys(substring)[0]
+			if substring == "/packs/" {
+				key = n.writer.Tail(d.id).Pieces[0].Key
+			}
+			require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
+			d.eraseLocalState()
+			d.viewErr = failure.NewMissing(key)
+			d.tenant.ReportOpenDamage()
+			advanceClock(time.Minute)
+			status, stats := d.tenant.Status(), n.service.Stats()
+			require.False(t, status.Protected)
+			require.Equal(t, chain.Txid(4), status.Lost[0].ToTxid)
+			advanceClock(40 * day)
+			require.Equal(t, stats.FailedJobCount, n.service.Stats().FailedJobCount)
+			require.Equal(t, status.Restorable, d.tenant.Status().Restorable, "the last intact points do not expire")
+
+			d.viewErr, n.keepsHook = nil, true
+			n.failRequests(objectstore.MethodPut, "/snapshots/")
+			n.restartProcess()
+			n.commitTransactions(d, 2)
+			require.Equal(t, chain.Txid(4), d.tenant.BackupTxid(), "the new commits have no path yet")
+			n.store.SetHook(nil)
+			advanceClock(time.Minute)
+			require.True(t, d.tenant.Status().Protected)
+			require.Equal(t, chain.Txid(5), d.tenant.Status().Lost[0].ToTxid)
+			n.writeSegments(d, 1, 2)
+			n.requireExactRange(d, 6, 8)
+			require.Equal(t, chain.Txid(8), d.getReleasedTxid())
+		})
+	}
+}

@@ -1,10 +1,10 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
-	"slices"
 
 	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/failure"
@@ -14,46 +14,8 @@ import (
 	"bilberry.dev/bilberry/internal/verify"
 )
 
-// Report is the result of Verify.
-type Report struct {
-	// OK is false if this verification, or one since ReportRestoreDamage, found damage. No damage is reported twice.
-	OK bool
-	// Damaged holds the key, code and message of each damaged object, in key order.
-	Damaged []*failure.Error
-	// Generation is the current generation, after any repair.
-	Generation string
-	Lost       []chain.Range
-}
-
 // RequestVerification checks every retained object in the background, and repairs what is damaged.
 func (t *Tenant) RequestVerification() { t.requestJob(jobScrub) }
-
-// ReportRestoreDamage is RequestVerification for a client's restore that met damage. The next
-// Verify reports the findings too, so that its result does not depend on which of the two runs first.
-func (t *Tenant) ReportRestoreDamage() {
-	t.mutex.Lock()
-	if t.unreportedDamage == nil {
-		t.unreportedDamage = verify.Findings{}
-	}
-	t.mutex.Unlock()
-	t.RequestVerification()
-}
-
-func (t *Tenant) addUnreportedDamage(findings verify.Findings) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.unreportedDamage != nil {
-		maps.Copy(t.unreportedDamage, findings)
-	}
-}
-
-func (t *Tenant) takeUnreportedDamage() verify.Findings {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	findings := t.unreportedDamage
-	t.unreportedDamage = nil
-	return findings
-}
 
 // Verify checks every retained object. On damage it returns once a new generation has its snapshot.
 func (t *Tenant) Verify(ctx context.Context) (Report, error) {
@@ -62,24 +24,19 @@ func (t *Tenant) Verify(ctx context.Context) (Report, error) {
 		findings, err = t.checkEveryObject(ctx)
 		return err
 	})
-	if hold := t.Manifest().Hold; err == nil && hold != nil {
+	if err == nil && t.Manifest().Hold != nil {
 		err = t.runExplicit(ctx, snapshotLock, func(ctx context.Context) error {
-			if hold := t.Manifest().Hold; hold != nil {
-				return t.completeSnapshot(ctx, hold.Generation)
+			if t.Manifest().Hold == nil {
+				return nil
 			}
-			return nil
+			return t.completeNextSnapshot(ctx)
 		})
 	}
 	if err != nil {
 		return Report{}, err
 	}
-	maps.Copy(findings, t.takeUnreportedDamage())
-	status := t.Status()
-	report := Report{OK: len(findings) == 0, Generation: status.Generation, Lost: status.Lost}
-	for _, key := range slices.Sorted(maps.Keys(findings)) {
-		report.Damaged = append(report.Damaged, findings[key])
-	}
-	return report, nil
+	t.hasRestoreDamage.Store(false)
+	return t.completeReport(ctx, findings)
 }
 
 // findVerificationTime skips the runs that coincide with a scrub, which includes them.
@@ -89,6 +46,9 @@ func (t *Tenant) findVerificationTime(m *manifest.Manifest, lastRun chain.Time) 
 }
 
 func (t *Tenant) findScrubTime(m *manifest.Manifest, _ chain.Time) chain.Time {
+	if t.hasRegainedDatabase(m) {
+		return immediately
+	}
 	return scheduler.FindNextRun(t.id, t.service.options.getScrubPeriod(), max(m.Verification.ScrubbedAt, m.CreatedAt))
 }
 
@@ -117,7 +77,11 @@ func (t *Tenant) scrubAndRepair(ctx context.Context) error {
 // checkEveryObject finds all damage and commits its repair. The caller holds verificationLock.
 func (t *Tenant) checkEveryObject(ctx context.Context) (verify.Findings, error) {
 	healed := verify.Findings{}
-	if err := errors.Join(t.healRegisters(ctx, healed), t.healIndex(ctx, healed)); err != nil {
+	err := errors.Join(t.healRegisters(ctx, healed), t.healIndex(ctx, healed))
+	if isExplicit(ctx) {
+		err = cmp.Or(err, t.recordUnreported(ctx, healed))
+	}
+	if err != nil {
 		return nil, err
 	}
 	found, err := t.findDataDamage(ctx)
@@ -125,13 +89,13 @@ func (t *Tenant) checkEveryObject(ctx context.Context) (verify.Findings, error) 
 		return nil, err
 	}
 	// An explicit request starts a generation after any damage; a healed copy alone needs none.
-	needsRepair := len(found.findings) > 0 || len(healed) > 0 && scheduler.GetClass(ctx) == scheduler.Explicit
-	t.addUnreportedDamage(found.findings)
+	needsRepair := len(found.findings) > 0 || len(healed) > 0 && isExplicit(ctx) || t.Manifest().IsUnrepairable()
 	maps.Copy(healed, found.findings)
 	t.countDamage(healed)
 	result := manifest.Verification{ScrubbedAt: chain.Now()}
 	if needsRepair {
 		err = t.repairChain(ctx, found)
+		maps.Copy(healed, found.findings)
 	} else if err = t.verifyLocal(ctx); t.Manifest().Hold == nil {
 		result.VerifiedAt = chain.Now()
 	}

@@ -30,6 +30,8 @@ const ClaimMethod peer.Method[ClaimRequest, struct{}] = "claim"
 type ClaimRequest struct {
 	Tenant chain.TenantID `json:"tenant"`
 	Stream chain.StreamID `json:"stream"`
+	// AcceptsLoss claims the tenant even if its backup is too damaged to restore its database.
+	AcceptsLoss bool `json:"accepts_loss,omitempty"`
 }
 
 const (
@@ -126,26 +128,26 @@ func (f *Failover) reassignTenants(ctx context.Context, id chain.StreamID) error
 	var group errgroup.Group
 	group.SetLimit(claimConcurrency)
 	for tenant := range index.Tenants {
-		group.Go(func() error { return f.Membership.reassignTenant(ctx, tenant, id) })
+		group.Go(func() error { return f.Membership.reassignTenant(ctx, ClaimRequest{Tenant: tenant, Stream: id}) })
 	}
 	return group.Wait()
 }
 
-// reassignTenant finds an owner for tenant if its manifest names the stream abandoned.
-func (m *Membership) reassignTenant(ctx context.Context, tenant chain.TenantID, abandoned chain.StreamID) error {
-	if current, err := catalog.ReadManifest(ctx, m.store, tenant); err == nil && len(current.Degraded) == 0 &&
-		current.Manifest.Owner.Stream != abandoned {
+// reassignTenant finds an owner for the tenant of request if its manifest names the request's stream.
+func (m *Membership) reassignTenant(ctx context.Context, request ClaimRequest) error {
+	if current, err := catalog.ReadManifest(ctx, m.store, request.Tenant); err == nil && len(current.Degraded) == 0 &&
+		current.Manifest.Owner.Stream != request.Stream {
 		return nil
 	}
 	// A node can accept tenants and still fail to store this one, so a failed claim tries another node.
 	var failedNodes []string
 	var claimErr error
 	for range placementSampleSize {
-		target, err := m.placeOrphan(ctx, tenant, failedNodes)
+		target, err := m.placeOrphan(ctx, request.Tenant, failedNodes)
 		if err != nil {
 			return cmp.Or(claimErr, err)
 		}
-		_, claimErr = Call(ctx, m, target.Node, ClaimMethod, ClaimRequest{tenant, abandoned})
+		_, claimErr = Call(ctx, m, target.Node, ClaimMethod, request)
 		if claimErr == nil || failure.IsDamage(claimErr) || ctx.Err() != nil {
 			break
 		}

@@ -187,7 +187,7 @@ func (r *Router) waitUntilServed(ctx context.Context, tenant chain.TenantID, id 
 // rereadOwner returns the stream in the manifest of tenant, after finishing an overdue failover of previous.
 func (r *Router) rereadOwner(ctx context.Context, tenant chain.TenantID, previous chain.StreamID) (chain.StreamID, error) {
 	if r.isFailoverOverdue(ctx, previous) {
-		if err := r.membership.reassignTenant(ctx, tenant, previous); err != nil {
+		if err := r.membership.reassignTenant(ctx, ClaimRequest{Tenant: tenant, Stream: previous}); err != nil {
 			return chain.StreamID{}, err
 		}
 	}

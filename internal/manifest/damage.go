@@ -30,6 +30,13 @@ type Damage struct {
 	Skippable bool `json:"skippable,omitempty"`
 }
 
+// Finding is a damaged object as a verification reports it.
+type Finding struct {
+	Key     string       `json:"key"`
+	Code    failure.Code `json:"code"`
+	Message string       `json:"message"`
+}
+
 // LostRange is a range of unrestorable transactions and the object that caused the loss.
 type LostRange struct {
 	chain.Range
@@ -53,6 +60,9 @@ func (m *Manifest) FindLostRange(txid chain.Txid) (LostRange, bool) {
 	}
 	return LostRange{}, false
 }
+
+// IsUnrepairable reports whether the last repair could neither open nor rebuild the database.
+func (m *Manifest) IsUnrepairable() bool { return m.Hold != nil && m.Hold.Generation == "" }
 
 // IsSnapshotDamaged reports whether the snapshot of generationID is marked as damaged.
 func (m *Manifest) IsSnapshotDamaged(generationID string) bool {

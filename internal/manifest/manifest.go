@@ -39,7 +39,9 @@ type Manifest struct {
 	Damaged []Damage `json:"damaged,omitempty"`
 	// Lost, ascending and disjoint, lists the transactions that Damaged makes unrestorable.
 	Lost []LostRange `json:"lost,omitempty"`
-	// Hold is set while a repair waits for its snapshot.
+	// Unreported lists damage that the next completed verify request must report.
+	Unreported []Finding `json:"unreported,omitempty"`
+	// Hold is set while a repair waits for its snapshot, or has no database to take one from.
 	Hold         *Hold        `json:"hold,omitempty"`
 	Garbage      []Garbage    `json:"garbage,omitempty"`
 	Verification Verification `json:"verification,omitzero"`
@@ -59,6 +61,7 @@ type Horizon struct {
 }
 
 // Hold freezes the published position until Generation has its snapshot.
+// Generation is empty while no repair is possible.
 type Hold struct {
 	Txid       chain.Txid `json:"txid"`
 	Time       chain.Time `json:"time"`

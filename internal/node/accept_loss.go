@@ -12,12 +12,17 @@ import (
 
 	"bilberry.dev/bilberry/internal/adminapi"
 	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/cluster"
 	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/manifest"
 	"bilberry.dev/bilberry/internal/objectstore"
 	"bilberry.dev/bilberry/internal/replication"
 	"bilberry.dev/bilberry/internal/restore"
 	"bilberry.dev/bilberry/internal/stream"
 )
+
+// verifyConcurrency bounds the restores that look for damaged tenants.
+const verifyConcurrency = 4
 
 func (b backend) AcceptLoss(ctx context.Context, nodeID string, dryRun bool) (adminapi.AcceptLossResult, error) {
 	result := adminapi.AcceptLossResult{Node: nodeID, DryRun: dryRun}
@@ -25,11 +30,17 @@ func (b backend) AcceptLoss(ctx context.Context, nodeID string, dryRun bool) (ad
 	if err != nil {
 		return result, err
 	}
-	report, err := b.replication.AssessLoss(ctx, record.Stream())
-	if errors.Is(err, replication.ErrOwnerAlive) || err == nil && (report.Sealed || report.HasQuorum) {
-		return result, failure.Errorf(failure.Conflict, "no loss is at stake: the log of node %s is live, sealed, or recoverable from two copies", nodeID)
+	if err := b.acceptDamagedTenants(ctx, record, &result); err != nil {
+		return result, err
 	}
-	if err != nil && !errors.Is(err, replication.ErrNoQuorum) {
+	report, err := b.replication.AssessLoss(ctx, record.Stream())
+	switch isLogSafe := errors.Is(err, replication.ErrOwnerAlive) || err == nil && (report.Sealed || report.HasQuorum); {
+	case isLogSafe && len(result.DamagedTenants) > 0:
+		return result, nil
+	case isLogSafe:
+		return result, failure.Errorf(failure.Conflict,
+			"no loss is at stake: the log of node %s is live, sealed, or recoverable from two copies, and no damaged tenant waits for it", nodeID)
+	case err != nil && !errors.Is(err, replication.ErrNoQuorum):
 		return result, err
 	}
 	if err := b.findTenantsAtRisk(ctx, record.Stream(), &result); err != nil || dryRun {
@@ -37,6 +48,36 @@ func (b backend) AcceptLoss(ctx context.Context, nodeID string, dryRun bool) (ad
 	}
 	_, err = b.replication.Recover(ctx, record.Stream(), true)
 	return result, err
+}
+
+// acceptDamagedTenants adds the tenants that wait for the files on the node of record
+// to result, and gives them other owners unless result.DryRun is set.
+func (b backend) acceptDamagedTenants(ctx context.Context, record cluster.Record, result *adminapi.AcceptLossResult) error {
+	manifests, err := b.membership.ListUnclaimedTenants(ctx, record)
+	if err != nil {
+		return err
+	}
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(verifyConcurrency)
+	for _, unclaimed := range slices.DeleteFunc(manifests, (*manifest.Manifest).IsDeleted) {
+		group.Go(func() error {
+			_, err := restore.NewReader(b.store, unclaimed, nil).Verify(ctx, chain.Point{}, restore.Options{})
+			if !failure.IsDamage(err) {
+				return err
+			}
+			mutex.Lock()
+			result.DamagedTenants = append(result.DamagedTenants, adminapi.DamagedTenant{Name: unclaimed.Name, ID: unclaimed.Tenant, Message: err.Error()})
+			mutex.Unlock()
+			if result.DryRun {
+				return nil
+			}
+			return b.membership.ClaimDamagedTenant(ctx, unclaimed)
+		})
+	}
+	err = group.Wait()
+	slices.SortFunc(result.DamagedTenants, func(a, b adminapi.DamagedTenant) int { return cmp.Compare(a.Name, b.Name) })
+	return err
 }
 
 // findTenantsAtRisk adds the tenants that the stream owns to result.

@@ -47,7 +47,7 @@ func (t *Tenant) Compact(ctx context.Context) error {
 // Verify checks every retained object, and repairs the chain if one is damaged.
 func (t *Tenant) Verify(ctx context.Context) (adminapi.VerifyResult, error) {
 	report, err := t.getBackup().Verify(ctx)
-	result := adminapi.VerifyResult{OK: report.OK, Generation: report.Generation, Lost: adminapi.NewRanges(report.Lost)}
+	result := adminapi.VerifyResult{OK: report.OK, Protected: report.Protected, Generation: report.Generation, Lost: adminapi.NewRanges(report.Lost)}
 	for _, damage := range report.Damaged {
 		result.Damaged = append(result.Damaged, adminapi.DamagedObject{Key: damage.Key, Code: string(damage.Code), Message: damage.Message})
 	}
@@ -56,7 +56,7 @@ func (t *Tenant) Verify(ctx context.Context) (adminapi.VerifyResult, error) {
 
 // preferClosedError replaces the error of repeatable work with the reason why the tenant was closed.
 func (t *Tenant) preferClosedError(err error) error {
-	if _, closedErr := t.getPauseState(); err != nil && closedErr != nil {
+	if _, closedErr := t.getPauseState(); err != nil && closedErr != nil && failure.CodeOf(err) != failure.OutcomeUnknown {
 		return closedErr
 	}
 	return markTransient(err)
@@ -84,6 +84,7 @@ func describeGeneration(generation manifest.Generation) adminapi.Generation {
 		BaseChecksum:    generation.Base.Checksum,
 		CreatedAt:       generation.CreatedAt.AsTime(),
 		SnapshotPending: generation.IsPending(),
+		Superseded:      generation.Superseded,
 	}
 	if parent := generation.Parent; parent != nil {
 		result.Parent = &adminapi.Parent{Tenant: parent.TenantName, TenantID: parent.Tenant, Generation: parent.Generation, Txid: parent.Txid}

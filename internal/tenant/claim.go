@@ -8,6 +8,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/catalog"
 	"bilberry.dev/bilberry/internal/cluster"
+	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/manifest"
 	"bilberry.dev/bilberry/internal/objectstore"
 	"bilberry.dev/bilberry/internal/pack"
@@ -28,7 +29,7 @@ func (m *Manager) claim(ctx context.Context, request cluster.ClaimRequest) (stru
 			return struct{}{}, err
 		}
 	}
-	err := m.reconcile(context.WithoutCancel(ctx), request.Tenant)
+	err := m.reconcileWithConsent(context.WithoutCancel(ctx), request.Tenant, request.AcceptsLoss)
 	if err != nil {
 		m.scheduleCleanup(request.Tenant)
 	}
@@ -36,9 +37,9 @@ func (m *Manager) claim(ctx context.Context, request cluster.ClaimRequest) (stru
 }
 
 // claimIfAbandoned makes this node the owner if current names an abandoned
-// stream, and returns the resulting manifest. The database is restored first:
-// a tenant whose backup is damaged thus waits for the node that has its files.
-func (m *Manager) claimIfAbandoned(ctx context.Context, current *catalog.Versioned) (*catalog.Versioned, error) {
+// stream, and returns the resulting manifest. The database is restored first: without
+// acceptsLoss, a tenant whose backup is damaged thus waits for the node that has its files.
+func (m *Manager) claimIfAbandoned(ctx context.Context, current *catalog.Versioned, acceptsLoss bool) (*catalog.Versioned, error) {
 	previous := current.Manifest
 	if previous.Owner.Stream.Node == "" {
 		return current, nil
@@ -51,7 +52,7 @@ func (m *Manager) claimIfAbandoned(ctx context.Context, current *catalog.Version
 	if err := stream.Abandon(ctx, m.Store, previous.Owner.Stream, index.Epoch); err != nil {
 		return nil, err
 	}
-	owner, err := m.prepareClaim(ctx, previous)
+	owner, err := m.prepareClaim(ctx, previous, acceptsLoss)
 	if err != nil {
 		return nil, fmt.Errorf("claim tenant %q from stream %s: %w", previous.Name, previous.Owner.Stream, err)
 	}
@@ -64,7 +65,7 @@ func (m *Manager) claimIfAbandoned(ctx context.Context, current *catalog.Version
 	claimed, err := catalog.SwapManifest(ctx, m.Store, current, next)
 	if errors.Is(err, register.ErrConflict) {
 		if claimed, err = catalog.HealManifest(ctx, m.Store, previous.Tenant); err == nil {
-			return m.claimIfAbandoned(ctx, claimed)
+			return m.claimIfAbandoned(ctx, claimed, false)
 		}
 	}
 	if err == nil {
@@ -73,7 +74,7 @@ func (m *Manager) claimIfAbandoned(ctx context.Context, current *catalog.Version
 	return claimed, err
 }
 
-func (m *Manager) prepareClaim(ctx context.Context, previous *manifest.Manifest) (owner manifest.Ownership, err error) {
+func (m *Manager) prepareClaim(ctx context.Context, previous *manifest.Manifest, acceptsLoss bool) (owner manifest.Ownership, err error) {
 	owner = manifest.Ownership{Stream: m.Stream.ID(), Epoch: previous.Owner.Epoch + 1, Start: previous.Compacted}
 	if previous.IsExpired() {
 		return owner, nil
@@ -86,7 +87,14 @@ func (m *Manager) prepareClaim(ctx context.Context, previous *manifest.Manifest)
 		m.dropVoidRecords(ctx, reader, owner.Start)
 		return owner, nil
 	}
-	return owner, m.copyFromBackup(ctx, reader, owner.Start)
+	if err = m.copyFromBackup(ctx, reader, owner.Start); !failure.IsDamage(err) {
+		return owner, err
+	}
+	if acceptsLoss {
+		return owner, nil
+	}
+	return owner, fmt.Errorf("%w; only node %[2]s may have the database: start it, or if its disk is lost run `bilberry node accept-loss %[2]s --dry-run`",
+		err, previous.Owner.Stream.Node)
 }
 
 // setOwner sets next.Owner, keeping the previous owner's uncompacted transactions reachable.

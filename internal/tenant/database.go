@@ -73,6 +73,9 @@ func (t *Tenant) openPages(ctx context.Context) error {
 	t.filesRemoved.Store(false)
 	files := localFiles{manager: t.manager, id: t.id, openReader: t.openCompleteReader, onDamage: t.rebuildDatabase}
 	pages, err := files.open(ctx, t.log.Head(), !damaged)
+	if tenantBackup := t.getBackup(); tenantBackup != nil && failure.IsDamage(err) {
+		tenantBackup.ReportOpenDamage()
+	}
 	if err != nil {
 		return err
 	}

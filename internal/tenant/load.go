@@ -91,6 +91,11 @@ func (m *Manager) Load(ctx context.Context, id chain.TenantID) (*Tenant, error) 
 // reconcile makes this node agree with the manifest of id: it serves the tenant,
 // claims it from an abandoned stream, or removes what it holds of it.
 func (m *Manager) reconcile(ctx context.Context, id chain.TenantID) error {
+	return m.reconcileWithConsent(ctx, id, false)
+}
+
+// reconcileWithConsent is reconcile with cluster.ClaimRequest.AcceptsLoss.
+func (m *Manager) reconcileWithConsent(ctx context.Context, id chain.TenantID, acceptsLoss bool) error {
 	return m.withTenantLock(ctx, id, func(ctx context.Context) error {
 		if m.findByID(id) != nil {
 			return nil
@@ -100,7 +105,7 @@ func (m *Manager) reconcile(ctx context.Context, id chain.TenantID) error {
 			return m.resolveMissingManifest(ctx, id, err)
 		}
 		if err == nil && current.Manifest.Owner.Stream != m.Stream.ID() {
-			current, err = m.claimIfAbandoned(ctx, current)
+			current, err = m.claimIfAbandoned(ctx, current, acceptsLoss)
 		}
 		if err != nil {
 			return err
