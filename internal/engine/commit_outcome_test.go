@@ -106,3 +106,14 @@ func TestScriptIsRefusedOnlyBeforeItsFirstCommit(t *testing.T) {
 	require.Equal(t, failure.BacklogFull, failure.CodeOf(session.ExecuteScript(t.Context(), script)))
 	requireValue(t, session, "SELECT count(*) FROM items", 1)
 }
+
+// PRAGMA optimize asks for the write lock through the VFS, after it has started.
+func TestInterruptedWaitForTheWriteLockHasACode(t *testing.T) {
+	fixture, session := openWithTable(t, engine.Limits{})
+	executeAll(t, session, "CREATE INDEX by_value ON items(value)", "INSERT INTO items VALUES (1, 1)")
+	ctx, cancel := context.WithCancel(t.Context())
+	fixture.SetHooks(enginetest.Hooks{AdmitWrite: func() error { cancel(); return nil }})
+	var statementError *engine.Error
+	require.ErrorAs(t, session.ExecuteScript(ctx, "PRAGMA optimize(0x10002)"), &statementError)
+	require.Equal(t, engine.CodeInterrupt, statementError.Code)
+}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,12 @@ func (s *Session) runGuarded(requestContext context.Context, action func(ctx, re
 }
 
 func (s *Session) translateError(requestContext context.Context, err error) error {
+	if c := s.connection; c != nil {
+		if c.files.main.committedTxid != 0 {
+			return c.translateErrorAfterCommit(err)
+		}
+		err = cmp.Or(c.files.cause, err)
+	}
 	isContextError := errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
 	if errors.Is(err, sqlite3.INTERRUPT) || isContextError && failure.CodeOf(err) == failure.Internal {
 		err = newError(CodeInterrupt, "the statement exceeded the query timeout of %s", s.database.options.Limits.QueryTimeout)
@@ -47,15 +54,10 @@ func (s *Session) translateError(requestContext context.Context, err error) erro
 			err = newError(CodeInterrupt, "the statement was interrupted: %v", cause)
 		}
 	}
-	switch {
-	case s.connection != nil && s.connection.files.main.committedTxid != 0:
-		return s.connection.translateErrorAfterCommit(err)
-	case s.database.isClosed.Load():
+	if s.database.isClosed.Load() {
 		return errDatabaseClosed
-	case s.connection != nil:
-		return s.connection.translateError(err)
 	}
-	return err
+	return convertError(err)
 }
 
 // updateState brings the session in line with its connection after a statement that ended with err.
