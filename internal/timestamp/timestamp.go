@@ -2,22 +2,32 @@
 package timestamp
 
 import (
+	"errors"
 	"fmt"
+	"math"
+	"os"
 	"regexp"
 	"strconv"
 	"strings"
 	"time"
+	_ "time/tzdata" // A server may have no time zone database.
 )
 
 const examples = `"2026-03-01T14:03:07Z", "2026-03-01 14:03:07 +01:00", "yesterday 14:03:07 UTC" or "10m ago"`
 
 var (
-	absolutePattern = regexp.MustCompile(`^(\d{4}[-/]\d\d[-/]\d\d|today|yesterday)(?:t| at | )(\d\d?:\d\d)(:\d\d(?:[.,]\d{1,9})?)? ?(\D.*)?$`)
-	datePattern     = regexp.MustCompile(`^(\d{4}[-/]\d\d[-/]\d\d|today|yesterday)$`)
-	yearLastPattern = regexp.MustCompile(`^\d\d?[-/.]\d\d?[-/.]\d{2,4}`)
-	offsetPattern   = regexp.MustCompile(`^(?:utc|gmt)?([+-])(0?\d|1[0-4])(?::?([0-5]\d))?(?: [a-z]{3,5})?$`)
+	absolutePattern   = regexp.MustCompile(`^(\d{4}[-/]\d\d[-/]\d\d|today|yesterday)(?:t| at | )(\d\d?:\d\d)(:\d\d(?:[.,]\d{1,9})?)? ?(\D.*)?$`)
+	datePattern       = regexp.MustCompile(`^(\d{4}[-/]\d\d[-/]\d\d|today|yesterday)$`)
+	yearLastPattern   = regexp.MustCompile(`^\d\d?[-/.]\d\d?[-/.]\d{2,4}`)
+	offsetPattern     = regexp.MustCompile(`^(?:utc|gmt)?([+-])(0?\d|1[0-4])(?::?([0-5]\d))?(?: [a-z]{3,5})?$`)
+	dayLastPattern    = regexp.MustCompile(`^(\d\d?:\S+(?: \S+)?) (today|yesterday)\b`)
+	upperCaseMPattern = regexp.MustCompile(`\d ?M[ \d]`)
+	// It admits no digits, because the sign in a name such as Etc/GMT+1 is inverted.
+	zoneNamePattern = regexp.MustCompile(`^[A-Za-z]+(/[A-Za-z_-]+)+$`)
 	termPattern     = regexp.MustCompile(`^(\d{1,5}(?:\.\d+)?) ?([a-z]+) ?`)
 )
+
+const week = 7 * 24 * time.Hour
 
 var unitDurations = map[string]time.Duration{
 	"ms": time.Millisecond,
@@ -25,27 +35,32 @@ var unitDurations = map[string]time.Duration{
 	"m": time.Minute, "min": time.Minute, "mins": time.Minute, "minute": time.Minute, "minutes": time.Minute,
 	"h": time.Hour, "hr": time.Hour, "hrs": time.Hour, "hour": time.Hour, "hours": time.Hour,
 	"d": 24 * time.Hour, "day": 24 * time.Hour, "days": 24 * time.Hour,
+	"w": week, "week": week, "weeks": week,
 }
 
 // Parse returns the instant that text denotes. Relative forms count from now, and
 // the zone "local" is the location of now.
 func Parse(text string, now time.Time) (time.Time, error) {
-	result, err := parseNormalized(strings.ToLower(strings.Join(strings.Fields(text), " ")), now)
+	result, err := parseNormalized(strings.Join(strings.Fields(text), " "), now)
 	if err != nil {
 		return time.Time{}, fmt.Errorf("timestamp %q %w", text, err)
 	}
 	return result, nil
 }
 
-func parseNormalized(text string, now time.Time) (time.Time, error) {
+func parseNormalized(original string, now time.Time) (time.Time, error) {
+	text := dayLastPattern.ReplaceAllString(strings.ToLower(original), "$2 $1")
 	if age, found := strings.CutSuffix(text, " ago"); found {
+		if upperCaseMPattern.MatchString(original) {
+			return time.Time{}, errors.New("is ambiguous: M could mean minutes or months; write m for minutes, or d for days")
+		}
 		return subtractAge(now, age)
 	}
 	if match := absolutePattern.FindStringSubmatch(text); match != nil {
 		if match[3] == "" {
 			match[3] = ":00"
 		}
-		return parseAbsolute(match[1], match[2]+match[3], match[4], now)
+		return parseAbsolute(match[1], match[2]+match[3], restoreCase(match[4], original), now)
 	}
 	switch {
 	case text == "now":
@@ -58,14 +73,28 @@ func parseNormalized(text string, now time.Time) (time.Time, error) {
 	return time.Time{}, fmt.Errorf("is not recognised; use a form such as %s", examples)
 }
 
+// restoreCase returns word as original spells it, or unchanged if it is not one word of original.
+func restoreCase(word, original string) string {
+	for candidate := range strings.FieldsSeq(original) {
+		if strings.EqualFold(candidate, word) {
+			return candidate
+		}
+	}
+	return word
+}
+
 func subtractAge(now time.Time, age string) (time.Time, error) {
 	for age != "" {
 		match := termPattern.FindStringSubmatch(age)
 		if match == nil || unitDurations[match[2]] == 0 {
-			return time.Time{}, fmt.Errorf("has the invalid duration %q, expected up to 5 digits and one of ms, s, m, h or d", age)
+			return time.Time{}, fmt.Errorf("has the invalid duration %q, expected up to 5 digits and one of ms, s, m, h, d or w", age)
 		}
 		count, _ := strconv.ParseFloat(match[1], 64) // The pattern admits only valid numbers.
-		now = now.Add(-time.Duration(count * float64(unitDurations[match[2]])))
+		nanoseconds := count * float64(unitDurations[match[2]])
+		if nanoseconds >= math.MaxInt64 {
+			return time.Time{}, fmt.Errorf("has the duration %q, which is out of range", age)
+		}
+		now = now.Add(-time.Duration(nanoseconds))
 		age = age[len(match[0]):]
 	}
 	return now, nil
@@ -90,21 +119,37 @@ func parseAbsolute(date, clock, zone string, now time.Time) (time.Time, error) {
 }
 
 func parseZone(zone string, local *time.Location) (*time.Location, error) {
-	const advice = `write UTC, an offset such as +01:00, or "local"`
-	switch zone {
+	const advice = `write UTC, an offset such as +01:00, a name such as Europe/Berlin, or "local"`
+	switch strings.ToLower(zone) {
 	case "z", "utc", "gmt":
 		return time.UTC, nil
 	case "local":
-		return local, nil
+		return local, checkLocalZone(local)
 	case "":
 		return nil, fmt.Errorf("is ambiguous: it has no time zone; after the time %s", advice)
 	}
-	match := offsetPattern.FindStringSubmatch(zone)
+	if zoneNamePattern.MatchString(zone) {
+		location, err := time.LoadLocation(zone)
+		if err != nil {
+			return nil, fmt.Errorf("has the unknown time zone %q (names are case-sensitive); %s", zone, advice)
+		}
+		return location, nil
+	}
+	match := offsetPattern.FindStringSubmatch(strings.ToLower(zone))
 	if match == nil {
 		return nil, fmt.Errorf("is ambiguous: %q does not identify one UTC offset; after a 24-hour time %s", strings.ToUpper(zone), advice)
 	}
 	offset, err := time.ParseDuration(match[1] + match[2] + "h0" + match[3] + "m")
 	return time.FixedZone("", int(offset.Seconds())), err
+}
+
+// checkLocalZone detects the silent fallback of time.Local to UTC when the zone that TZ names does not load.
+func checkLocalZone(local *time.Location) error {
+	name := strings.TrimPrefix(os.Getenv("TZ"), ":")
+	if local != time.UTC && local.String() == "UTC" && name != "" && name != "UTC" {
+		return fmt.Errorf("uses the local time zone, but TZ is %q, which is not a known time zone", name)
+	}
+	return nil
 }
 
 // resolveWallClock returns the one instant at which clocks in location show wallClock, given in UTC.
