@@ -28,6 +28,18 @@ func TestPrecedenceIsFileThenEnvironmentThenOverride(t *testing.T) {
 	assert.Len(t, settings.TokenKeys, 2)
 }
 
+func TestListElementsAreTrimmed(t *testing.T) {
+	t.Setenv("BILBERRY_TOKEN_KEYS", "secret-that-is-new, secret-that-is-old")
+	settings, err := Load(samplePath, nil)
+	require.NoError(t, err)
+	assert.Equal(t, []string{"secret-that-is-new", "secret-that-is-old"}, settings.TokenKeys)
+}
+
+func TestMisspelledVariablesAreFound(t *testing.T) {
+	environment := []string{"BILBERRY_RETENSION=1h", "BILBERRY_RETENTION=1h", "BILBERRY_TLS_CA_FILE=a", "BILBERRY_URL=a", "BILBERRY_TOKEN=a"}
+	assert.Equal(t, map[string]string{"BILBERRY_RETENSION": "BILBERRY_RETENTION"}, new(Config).findMisspelledVariables(environment))
+}
+
 func TestFileErrorsNameTheLine(t *testing.T) {
 	for content, expected := range map[string]string{
 		"node_id: a\n\nretension: 1h": `line 3: unknown key "retension"; did you mean "retention"?`,
@@ -46,16 +58,19 @@ func TestFileErrorsNameTheLine(t *testing.T) {
 
 func TestInvalidSettingsAreRefused(t *testing.T) {
 	for expected, overrides := range map[string][]string{
-		"not loopback":                        {"listen=:8080"},
-		"that other nodes can reach":          {"listen=0.0.0.0:8080", "allow_plaintext=true"},
-		"expected https://":                   {"tls_cert_file=a", "tls_key_file=b", "advertise_url=http://db.example.com:8080"},
-		"must be set together":                {"tls_cert_file=a"},
-		"retention must be greater than zero": {"retention=0"},
-		"gc_grace is -1s":                     {"gc_grace=-1s"},
-		"log_replicas is 1":                   {"log_replicas=1"},
-		`node_id is "../a"`:                   {"node_id=../a"},
-		"without credentials":                 {"store_url=s3://key:secret-value@bucket"},
-		"use https":                           {"store_url=s3://bucket?endpoint=http://store.invalid:9000"},
+		"not loopback":                                       {"listen=:8080"},
+		"that other nodes can reach":                         {"listen=0.0.0.0:8080", "allow_plaintext=true"},
+		"expected https://":                                  {"tls_cert_file=a", "tls_key_file=b", "advertise_url=http://db.example.com:8080"},
+		"must be set together":                               {"tls_cert_file=a"},
+		"retention must be greater than zero":                {"retention=0"},
+		"gc_grace is -1s":                                    {"gc_grace=-1s"},
+		"sql_memory_limit is 1.0 MiB":                        {"sql_memory_limit=1MiB"},
+		"sql_memory_limit is 4.0 GiB":                        {"sql_memory_limit=4GiB"},
+		"max_log_bytes is 8 B":                               {"max_log_bytes=8"},
+		"log_replicas is 1":                                  {"log_replicas=1"},
+		`node_id is "../a"`:                                  {"node_id=../a"},
+		"without credentials":                                {"store_url=s3://key:secret-value@bucket"},
+		"use https":                                          {"store_url=s3://bucket?endpoint=http://store.invalid:9000"},
 		"use the configuration file or BILBERRY_ADMIN_TOKEN": {"admin_token=secret-of-sufficient-length"},
 	} {
 		_, err := Load(samplePath, overrides)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"strings"
 
@@ -61,7 +62,25 @@ func (c *Config) ApplyOverrides(overrides []string) error {
 
 func (s setting) getVariableName() string { return environmentPrefix + strings.ToUpper(s.key) }
 
+// findMisspelledVariables maps each variable of environment that resembles a setting's variable to that variable.
+func (c *Config) findMisspelledVariables(environment []string) map[string]string {
+	suggestions := map[string]string{}
+	for _, entry := range environment {
+		name, _, _ := strings.Cut(entry, "=")
+		if key, found := strings.CutPrefix(name, environmentPrefix); found {
+			if nearest, distance := c.findNearestSetting(key); distance <= 2 && name != nearest.getVariableName() {
+				suggestions[name] = nearest.getVariableName()
+			}
+		}
+	}
+	return suggestions
+}
+
 func (c *Config) applyEnvironment() error {
+	// An unknown variable is not an error, because clients and orchestrators use the same prefix.
+	for name, suggestion := range c.findMisspelledVariables(os.Environ()) {
+		slog.Warn("ignoring an unknown environment variable", "name", name, "suggestion", suggestion)
+	}
 	for _, setting := range c.listSettings() {
 		text := strings.TrimSpace(os.Getenv(setting.getVariableName()))
 		if text == "" {

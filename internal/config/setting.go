@@ -37,16 +37,25 @@ func (c *Config) listSettings() []setting {
 
 // findSetting returns the setting of key, or an error that suggests the most similar key.
 func (c *Config) findSetting(key string) (setting, error) {
-	suggestion, shortestDistance := "", 4
+	nearest, distance := c.findNearestSetting(key)
+	switch {
+	case nearest.key == key:
+		return nearest, nil
+	case distance <= 3:
+		return setting{}, fmt.Errorf("unknown key %q; did you mean %q?", key, nearest.key)
+	}
+	return setting{}, fmt.Errorf("unknown key %q", key)
+}
+
+// findNearestSetting returns the setting with the shortest edit distance from key, ignoring case.
+func (c *Config) findNearestSetting(key string) (nearest setting, shortestDistance int) {
+	shortestDistance = math.MaxInt
 	for _, candidate := range c.listSettings() {
-		if candidate.key == key {
-			return candidate, nil
-		}
 		if distance := levenshtein.ComputeDistance(strings.ToLower(key), candidate.key); distance < shortestDistance {
-			suggestion, shortestDistance = fmt.Sprintf("; did you mean %q?", candidate.key), distance
+			nearest, shortestDistance = candidate, distance
 		}
 	}
-	return setting{}, fmt.Errorf("unknown key %q%s", key, suggestion)
+	return nearest, shortestDistance
 }
 
 // assignText parses text by the setting's type. A list is separated by commas.
@@ -58,6 +67,9 @@ func (s setting) assignText(text string) error {
 		*target = text
 	case *[]string:
 		*target = strings.Split(text, ",")
+		for index, element := range *target {
+			(*target)[index] = strings.TrimSpace(element)
+		}
 	case *bool:
 		expected = "true or false"
 		*target, err = strconv.ParseBool(text)

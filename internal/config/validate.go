@@ -7,15 +7,24 @@ import (
 	"net/url"
 	"regexp"
 	"slices"
+
+	"github.com/dustin/go-humanize"
 )
 
-const minSecretLength = 16
+const (
+	minSecretLength = 16
+	minLogBytes     = 1 << 20
+	// The range of heap sizes that package engine supports.
+	minSQLMemoryBytes = 8 << 20
+	maxSQLMemoryBytes = 2 << 30
+)
 
 var nodeIDPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 // Validate reports every invalid setting.
 func (c Config) Validate() error {
-	return errors.Join(c.validateRequired(), c.validateStoreURL(), c.validateSecrets(), c.validateRanges(), c.validateChoices(), c.validateNetwork())
+	return errors.Join(c.validateRequired(), c.validateStoreURL(), c.validateSecrets(), c.validateRanges(), c.validateSizes(),
+		c.validateChoices(), c.validateNetwork())
 }
 
 func (c Config) validateRequired() error {
@@ -73,6 +82,19 @@ func (c Config) validateRanges() error {
 		case setting.value.Int() == 0 && !setting.allowsZero:
 			problems = append(problems, fmt.Errorf("%s must be greater than zero", setting.key))
 		}
+	}
+	return errors.Join(problems...)
+}
+
+// validateSizes leaves sizes that are not positive to validateRanges.
+func (c Config) validateSizes() error {
+	var problems []error
+	if size := c.SQLMemoryLimit; size > 0 && size < minSQLMemoryBytes || size > maxSQLMemoryBytes {
+		problems = append(problems, fmt.Errorf("sql_memory_limit is %s, expected %s to %s",
+			humanize.IBytes(uint64(size)), humanize.IBytes(minSQLMemoryBytes), humanize.IBytes(maxSQLMemoryBytes)))
+	}
+	if size := c.MaxLogBytes; size > 0 && size < minLogBytes {
+		problems = append(problems, fmt.Errorf("max_log_bytes is %s, expected at least %s", humanize.IBytes(uint64(size)), humanize.IBytes(minLogBytes)))
 	}
 	return errors.Join(problems...)
 }
