@@ -121,7 +121,7 @@ func formatRisks(result adminapi.AcceptLossResult) string {
 		for _, tenant := range result.Tenants {
 			rows = append(rows, []string{cmp.Or(tenant.Name, tenant.ID.String()), fmt.Sprint(tenant.BackupTxid)})
 		}
-		fmt.Fprintf(&text, "Commits on %s after %s are at risk.\n%s", result.Node, formatTime(result.SafeUntil), formatTable(rows))
+		fmt.Fprintf(&text, "Commits on %s after %s are at risk, also those of unlisted tenants that were created since.\n%s", result.Node, formatTime(result.SafeUntil), formatTable(rows))
 	}
 	for _, tenant := range result.DamagedTenants {
 		fmt.Fprintf(&text, "Only %s may have the latest state of %s: %s\n", result.Node, tenant.Name, tenant.Message)

@@ -82,7 +82,7 @@ func (b backend) acceptDamagedTenants(ctx context.Context, record cluster.Record
 
 // findTenantsAtRisk adds the tenants that the stream owns to result.
 func (b backend) findTenantsAtRisk(ctx context.Context, id chain.StreamID, result *adminapi.AcceptLossResult) error {
-	index, err := stream.ReadIndex(ctx, b.store, id)
+	index, err := stream.ReadPublishedIndex(ctx, b.store, id)
 	if err != nil {
 		return err
 	}

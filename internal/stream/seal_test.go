@@ -108,7 +108,7 @@ func TestFencedWriterPublishesNothingAfterCollection(t *testing.T) {
 		runWithWriter(t, func(f *fixture) {
 			tenant := f.attachTenant()
 			f.commit(tenant)
-			sealKey, zombie := f.getPackKey(f.waitUntilIdle()+1), f.writer
+			sealKey, fencedWriter := f.getPackKey(f.waitUntilIdle()+1), f.writer
 			f.sealEpoch()
 			f.openEpoch()
 			f.writer.SetCompacted(tenant.id, 1)
@@ -118,9 +118,9 @@ func TestFencedWriterPublishesNothingAfterCollection(t *testing.T) {
 				require.NoError(f, f.store.Damage(sealKey, memstore.DamageFlip))
 			}
 
-			expected := zombie.Tail(tenant.id)
-			require.ErrorIs(f, zombie.Flush(f.Context(), tenant.id), stream.ErrFenced)
-			require.Equal(f, expected, zombie.Tail(tenant.id))
+			expected := fencedWriter.Tail(tenant.id)
+			require.ErrorIs(f, fencedWriter.Flush(f.Context(), tenant.id), stream.ErrFenced)
+			require.Equal(f, expected, fencedWriter.Tail(tenant.id))
 			require.Equal(f, expected.ClosedTime, f.readTail(tenant).ClosedTime)
 		})
 	}

@@ -71,6 +71,16 @@ func ReadTail(ctx context.Context, store objectstore.Store, id chain.StreamID, t
 	return tail, nil
 }
 
+// ReadPublishedIndex is ReadIndex, with the readable packs above the index's mark applied.
+// Its CopyOffsets are those that BeginRecovery would return.
+func ReadPublishedIndex(ctx context.Context, store objectstore.Store, id chain.StreamID) (pack.Index, error) {
+	index, found, err := storage{store, id}.readState(ctx)
+	if found.applyIntactPrefix(&index); found.copyOffsets != nil {
+		index.CopyOffsets = found.copyOffsets
+	}
+	return index, err
+}
+
 // readState returns the index and the packs above its mark.
 func (s storage) readState(ctx context.Context) (pack.Index, probe, error) {
 	startTime := time.Now()

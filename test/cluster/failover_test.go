@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/adminapi"
+	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/devcluster"
 	"bilberry.dev/bilberry/internal/emulator"
 	"bilberry.dev/bilberry/internal/failure"
@@ -169,6 +171,27 @@ func TestLossOfEveryDiskNeedsTheOperatorsConsent(t *testing.T) {
 	}
 	require.ElementsMatch(t, names, atRisk)
 	f.requireLiveStates(states)
+}
+
+func TestTenantsAtRiskIncludeThoseThatOnlyPacksName(t *testing.T) {
+	f := startFixture(t, 1, nil)
+	f.refuseUploads("streams/node-1/1/index")
+	f.createTenant("shop")
+	f.waitUntil(func() error {
+		_, err := f.admin.ResolvePoint(t.Context(), "shop", chain.AtTxid(1))
+		return err
+	})
+	commitTime := f.export("shop").Timestamp
+	require.NoError(t, errors.Join(f.Nodes[0].Kill(), f.Nodes[0].EraseDisk(), f.Emulator.ClearFaults(t.Context()), f.Nodes[0].Start()))
+
+	var result adminapi.AcceptLossResult
+	f.waitUntil(func() (err error) {
+		result, err = f.admin.AcceptLoss(t.Context(), f.Nodes[0].ID, adminapi.AcceptLossRequest{DryRun: true})
+		return err
+	})
+	require.Len(t, result.Tenants, 1)
+	require.Equal(t, chain.Txid(1), result.Tenants[0].BackupTxid)
+	require.False(t, result.SafeUntil.Before(commitTime))
 }
 
 func TestMoveAndDrainUnderLoad(t *testing.T) {
