@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"bilberry.dev/bilberry/internal/client"
+	"bilberry.dev/bilberry/internal/failure"
 )
 
 func newSQLCommand() *cobra.Command {
@@ -66,6 +67,9 @@ func runScript(command *cobra.Command, stream *client.Stream, script string) err
 	}
 	if err != nil && len(statements) > 1 {
 		err = fmt.Errorf("statement %d (%.60q): %w", len(results)+1, texts[len(results)], err)
+	}
+	if len(results) > 0 && exitCodes[failure.CodeOf(err)] == exitCodes[failure.Unavailable] {
+		err = failure.Errorf(failure.OutcomeUnknown, "earlier statements may have committed: %w", err)
 	}
 	return errors.Join(err, printSQLResults(command, results))
 }

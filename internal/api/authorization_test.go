@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -122,6 +123,26 @@ func TestRevocationAppliesOnEveryNodeAtOnce(t *testing.T) {
 	}
 	later := entry.newClient(entry.createToken("shop", adminapi.AccessReadOnly).Token)
 	require.NoError(t, getError(later.ExecuteSQL(t.Context(), "shop", "SELECT 1")))
+}
+
+func TestFencedOwnerNeitherAuthorizesAForkNorIssuesAToken(t *testing.T) {
+	node := startCluster(t, 1).nodes[0]
+	tenant := node.createTenant("shop")
+	token := node.createToken("shop", adminapi.AccessOwner).Token
+	tenant.statusError, node.handler.routeTimeout = failure.Errorf(failure.NotOwner, "fenced"), 50*time.Millisecond
+
+	requireCode(t, failure.Unavailable, getError(node.newClient(token).ForkTenant(t.Context(), "shop", "copy", chain.AtTxid(1))))
+	response, _ := node.sendRequest(adminToken, "POST /v1/tenants/shop/tokens", `{"access": "owner"}`)
+	assert.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+}
+
+func TestStatusAfterAChangeIsNeverThatOfANewerTenantOfTheName(t *testing.T) {
+	node := startCluster(t, 1).nodes[0]
+	node.createTenant("copy")
+	replaced := node.createTenant("replaced")
+	replaced.statusError = failure.Errorf(failure.NotOwner, "moved")
+
+	requireCode(t, failure.OutcomeUnknown, getError(node.handler.getStatusAfterChange(t.Context(), "copy", replaced)))
 }
 
 func TestOwnerTokenThatForksGetsATokenForTheForkOnly(t *testing.T) {

@@ -24,6 +24,11 @@ func (h *Handler) serveFork(c *call, source Tenant) error {
 	if err = errors.Join(err, catalog.ValidateName(body.Name)); err != nil {
 		return err
 	}
+	if !c.identity.Admin {
+		if err := c.confirmOwnership(source); err != nil {
+			return err
+		}
+	}
 	request := ForkRequest{
 		SourceName: c.tenantName, SourceID: source.ID(), SourceOwner: h.options.Config.NodeID,
 		Name: body.Name, Point: point, MayReuseName: c.identity.Admin,

@@ -53,6 +53,13 @@ func (c *call) authorizeTenant(tenant Tenant) error {
 	return nil
 }
 
+// confirmOwnership fails on a fenced owner, whose token revocations may be outdated.
+// A call needs it unless it reads or changes tenant in another way.
+func (c *call) confirmOwnership(tenant Tenant) error {
+	_, err := tenant.Status(c.getContext())
+	return err
+}
+
 func newDeletedError(name string) error {
 	return failure.Errorf(failure.TenantNotFound, "tenant %q is deleted; an administrator can restore or fork it until retention ends", name)
 }
@@ -106,7 +113,11 @@ func (h *Handler) getStatusAfterChange(ctx context.Context, name string, tenant 
 	if status, err := tenant.Status(ctx); err == nil {
 		return status, nil
 	}
-	return h.fetchStatusAfterChange(ctx, name)
+	status, err := h.fetchStatusAfterChange(ctx, name)
+	if err == nil && status.ID != tenant.ID() {
+		return adminapi.TenantStatus{}, failure.Errorf(failure.OutcomeUnknown, "the call succeeded, but the name %q now refers to another tenant", name)
+	}
+	return status, err
 }
 
 func (h *Handler) fetchStatusAfterChange(ctx context.Context, name string) (status adminapi.TenantStatus, err error) {

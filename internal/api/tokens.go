@@ -22,6 +22,9 @@ func (h *Handler) serveCreateToken(c *call, tenant Tenant) error {
 	if err != nil {
 		return err
 	}
+	if err := c.confirmOwnership(tenant); err != nil {
+		return err
+	}
 	token, err := h.authenticator.IssueToken(auth.Grant{
 		Tenant: tenant.ID(), TenantName: c.tenantName, Access: body.Access, Epoch: tenant.Tokens().Epoch, ExpiresAt: expiresAt,
 	})

@@ -49,7 +49,9 @@ func readRecord(ctx context.Context, store objectstore.Store, node string) (Reco
 }
 
 func decodeRecord(node string, data []byte) (record Record, err error) {
-	if err = json.Unmarshal(data, &record); err == nil && (record.Version != recordVersion || record.Node != node) {
+	if err = json.Unmarshal(data, &record); record.Version > recordVersion {
+		err = fmt.Errorf("%w %d, expected %d", chain.ErrUnsupportedVersion, record.Version, recordVersion)
+	} else if err == nil && (record.Version != recordVersion || record.Node != node) {
 		err = fmt.Errorf("found version %d of node %q, expected version %d", record.Version, record.Node, recordVersion)
 	}
 	if err != nil {
@@ -70,7 +72,10 @@ func writeRecord(ctx context.Context, store objectstore.Store, record Record) (R
 	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 		return Record{}, err
 	}
-	stored, _ := decodeRecord(record.Node, previous.Data) // An absent record is the zero Record.
+	stored, err := decodeRecord(record.Node, previous.Data) // An absent record is the zero Record.
+	if errors.Is(err, chain.ErrUnsupportedVersion) {
+		return Record{}, err
+	}
 	if record.StreamNumber = max(record.StreamNumber, stored.StreamNumber, 1); record == stored {
 		return record, nil
 	}

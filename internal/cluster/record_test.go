@@ -1,11 +1,16 @@
 package cluster
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/peer"
+	"bilberry.dev/bilberry/internal/register"
 )
 
 func FuzzDecodeRecord(f *testing.F) {
@@ -14,8 +19,20 @@ func FuzzDecodeRecord(f *testing.F) {
 		if record, err := decodeRecord("n1", data); err == nil {
 			require.Equal(t, "n1", record.Node)
 		} else {
-			require.Equal(t, failure.ObjectCorrupt, failure.CodeOf(err))
+			require.Equal(t, !errors.Is(err, chain.ErrUnsupportedVersion), failure.CodeOf(err) == failure.ObjectCorrupt)
 			require.Zero(t, record)
 		}
 	})
+}
+
+func TestRecordOfANewerVersionIsNotOverwritten(t *testing.T) {
+	store, key := memstore.New(), getRecordKey("n1")
+	created, err := register.Swap(t.Context(), store, key, register.Value{}, []byte(`{"version":2,"node":"n1"}`))
+	require.NoError(t, err)
+
+	_, err = writeRecord(t.Context(), store, Record{Address: peer.Address{Node: "n1"}})
+	require.ErrorIs(t, err, chain.ErrUnsupportedVersion)
+	stored, err := register.Read(t.Context(), store, key)
+	require.NoError(t, err)
+	require.Equal(t, created.Data, stored.Data)
 }

@@ -19,6 +19,7 @@ import (
 const (
 	readConcurrency  = 64
 	positionsTimeout = time.Second
+	bindingTimeout   = 5 * time.Second
 )
 
 // backend implements api.Backend.
@@ -40,11 +41,28 @@ func (b backend) Route(ctx context.Context, name string, refresh bool) (api.Rout
 		return api.Route{URL: location.URL}, err
 	}
 	local, err := b.loadTenant(ctx, location.Tenant)
-	if !refresh && ctx.Err() == nil && (err != nil || local.Deleted()) {
-		// The cached tenant may have moved, or be deleted and its name reused.
+	if err == nil && local.Deleted() {
+		err = b.checkNameBinding(ctx, name, local.ID())
+	}
+	if err != nil && !refresh && ctx.Err() == nil {
 		return b.Route(ctx, name, true)
 	}
 	return api.Route{Local: apiTenant{local}}, err
+}
+
+// checkNameBinding returns failure.NotOwner if name has been reused. A location
+// cannot show that: it may be cached, or come from a lookup that began before the request.
+func (b backend) checkNameBinding(ctx context.Context, name string, id chain.TenantID) error {
+	ctx, cancel := context.WithTimeout(ctx, bindingTimeout)
+	defer cancel()
+	switch bound, err := catalog.ResolveName(ctx, b.store, name); {
+	case failure.CodeOf(err) == failure.Internal:
+		return failure.Errorf(failure.Unavailable, "resolve the name %q: %w", name, err)
+	case err == nil && bound != id:
+		return failure.Errorf(failure.NotOwner, "the name %q now refers to tenant %s, expected %s", name, bound, id)
+	default:
+		return err
+	}
 }
 
 func (b backend) loadTenant(ctx context.Context, id chain.TenantID) (*tenant.Tenant, error) {

@@ -59,7 +59,7 @@ func Run(ctx context.Context, settings config.Config, version string) error {
 		return err
 	}
 	defer dataDirectoryLock.Close()
-	listener, err := listen(ctx, settings)
+	listener, err := openListener(ctx, settings)
 	if err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func Run(ctx context.Context, settings config.Config, version string) error {
 	return n.serve(ctx, listener)
 }
 
-func listen(ctx context.Context, settings config.Config) (net.Listener, error) {
+func openListener(ctx context.Context, settings config.Config) (net.Listener, error) {
 	serverTLS, err := settings.LoadServerTLS()
 	if err != nil {
 		return nil, err

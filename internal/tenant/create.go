@@ -141,6 +141,9 @@ func (m *Manager) createTenant(
 		if err := tenant.commitCreation(ctx, request, pinning.Wait); err != nil {
 			tenant.close(errStopped)
 			m.startReconciling(tenant.id)
+			if tenant.getBackup() != nil {
+				return markPartialEffect(err)
+			}
 			return markOutcomeUnknown(err)
 		}
 		m.indexTenant(tenant, true)

@@ -51,7 +51,7 @@ func (t *Tenant) changeDeletion(ctx context.Context, commit func() error) error 
 	}
 	if err = commit(); err != nil && failure.CodeOf(err) != failure.TenantExists {
 		t.unload(err)
-		return err
+		return markPartialEffect(err)
 	}
 	t.manager.indexTenant(t, true)
 	_ = t.reattach(detached) // It fails only if the node stops, and the next incarnation then attaches the tenant.

@@ -22,6 +22,15 @@ func markOutcomeUnknown(err error) error {
 	return err
 }
 
+// markPartialEffect is markOutcomeUnknown for the result of a whole request. It also replaces
+// the codes after which the entry node or the client would repeat that request.
+func markPartialEffect(err error) error {
+	if code := failure.CodeOf(err); code == failure.NotOwner || code == failure.BacklogFull {
+		err = failure.Errorf(failure.Unavailable, "%w", err)
+	}
+	return markOutcomeUnknown(err)
+}
+
 // markTransient gives a code to an uncoded error of repeatable work that a full
 // disk or the end of the incarnation interrupted.
 func markTransient(err error) error {

@@ -23,3 +23,11 @@ func TestOnlyUncodedInterruptionsBecomeRetryable(t *testing.T) {
 		require.Equal(t, expected, failure.CodeOf(markTransient(fmt.Errorf("step: %w", cause))), cause)
 	}
 }
+
+func TestRequestWithAPartialEffectIsNeverRetryable(t *testing.T) {
+	for _, code := range []failure.Code{failure.NotOwner, failure.BacklogFull, failure.Unavailable, failure.Internal} {
+		require.Equal(t, failure.OutcomeUnknown, failure.CodeOf(markPartialEffect(failure.Errorf(code, "cause"))), code)
+	}
+	require.Equal(t, failure.TenantExists, failure.CodeOf(markPartialEffect(failure.Errorf(failure.TenantExists, "cause"))))
+	require.NoError(t, markPartialEffect(nil))
+}

@@ -33,7 +33,7 @@ type attachRequest struct {
 func (t *Tenant) Move(ctx context.Context, node string) error {
 	manager := t.manager
 	if node == manager.Config.NodeID {
-		return t.waitUntilResumed(ctx)
+		return t.confirmOwnership(ctx)
 	}
 	if _, err := manager.Membership.FindNode(ctx, node); err != nil {
 		return err
@@ -79,8 +79,11 @@ func (t *Tenant) transferOwnership(ctx context.Context, target chain.StreamID) e
 		return errors.Join(err, t.reattach(detached))
 	}
 	err = t.commitChange(func(next *manifest.Manifest) { setOwner(next, owner) })
+	if t.getBackup().Manifest().Owner == owner {
+		err = nil // An attempt without a response took effect.
+	}
 	t.unload(err)
-	return err
+	return markPartialEffect(err)
 }
 
 // copyForMove brings the local files of id to its published position.

@@ -145,10 +145,8 @@ func (t *Tenant) replaceDatabase(ctx context.Context, path string) (undoTxid cha
 
 func (t *Tenant) undelete(ctx context.Context) error {
 	switch err := t.changeDeletion(ctx, t.commitUndeletion); {
-	case failure.CodeOf(err) == failure.NotOwner:
-		return failure.Errorf(failure.OutcomeUnknown, "tenant %q changed owner during its restore: %w", t.name, err)
 	case err != nil:
-		return markOutcomeUnknown(err)
+		return markPartialEffect(err)
 	case t.Deleted():
 		return failure.Errorf(failure.PointExpired, "the backup of the deleted tenant %q has expired", t.name)
 	}
