@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"time"
 
 	"bilberry.dev/bilberry/internal/catalog"
@@ -126,7 +125,7 @@ func (t *Tenant) countDamage(findings verify.Findings) {
 		return
 	}
 	for key, damage := range findings {
-		slog.Error("verification found a damaged object", "tenant", t.id, "key", key, "error", damage)
+		t.newLogger().Error("verification found a damaged object", "key", t.service.options.Store.BucketKey(key), "error", damage)
 	}
 	t.service.updateStats(func(stats *Stats) {
 		stats.RepairCount++

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 
 	"bilberry.dev/bilberry/internal/catalog"
 	"bilberry.dev/bilberry/internal/chain"
@@ -121,7 +120,7 @@ func (t *Tenant) recreateManifest(ctx context.Context, damage error) (*catalog.V
 	if index.State != pack.StateOpen || index.Epoch != t.incarnation.StreamEpoch || unresolved != nil && !t.ownsManifest(unresolved) {
 		return nil, damage
 	}
-	slog.Error("both manifest copies are damaged and are rewritten from memory", "tenant", t.id, "error", damage)
+	t.newLogger().Error("both manifest copies are damaged and are rewritten from memory", "error", damage)
 	if failure.CodeOf(damage) == failure.ObjectCorrupt {
 		if err := store.Delete(ctx, register.CopyKeys(catalog.ManifestKey(t.id))...); err != nil {
 			return nil, err

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"slices"
 
 	"bilberry.dev/bilberry/internal/chain"
@@ -165,7 +164,7 @@ func (t *Tenant) writeFromLog(ctx context.Context, level int, after, through cha
 		return writer.WriteSegment(ctx, level, observed, through)
 	})
 	if readErr != nil {
-		slog.Warn("the local log is unreadable, so compaction reads the store", "tenant", t.id, "error", readErr)
+		t.newLogger().Warn("the local log is unreadable, so compaction reads the store", "error", readErr)
 	}
 	return ref, readErr == nil, err
 }
@@ -174,7 +173,7 @@ func (t *Tenant) writeSegment(write func(compaction.Writer) (segment.Ref, error)
 	directory, err := t.createScratchDirectory()
 	if err != nil {
 		// Compaction is what frees a full disk, and only a large merge spills.
-		slog.Warn("compaction continues without a scratch directory", "tenant", t.id, "error", err)
+		t.newLogger().Warn("compaction continues without a scratch directory", "error", err)
 	}
 	ref, err := write(compaction.Writer{Store: t.service.store, Tenant: t.id, Options: segmentstore.UploadOptions{
 		PageSize: t.Manifest().PageSize, Throttle: t.service.budget.AcquireCPU, TempDirectory: directory, Compose: t.service.composePatches,

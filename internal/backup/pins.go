@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -82,7 +81,7 @@ func (t *Tenant) writeLongTail(ctx context.Context, through chain.Txid) *segment
 	}
 	ref, ok, err := t.writeFromLog(ctx, 1, batch.After, batch.Through)
 	if err != nil {
-		slog.Warn("compaction before a fork failed, so the fork reads packs", "tenant", t.id, "error", err)
+		t.newLogger().Warn("compaction before a fork failed, so the fork reads packs", "error", err)
 	}
 	if !ok || err != nil {
 		return nil
@@ -139,7 +138,7 @@ func (t *Tenant) releasePins(ctx context.Context) error {
 	var released []chain.TenantID
 	for check := range checks {
 		if check.err != nil {
-			slog.Warn("a pin is kept because its fork could not be read", "tenant", t.id, "fork", check.fork, "error", check.err)
+			t.newLogger().Warn("a pin is kept because its fork could not be read", "fork", check.fork, "error", check.err)
 		} else if !check.isNeeded {
 			released = append(released, check.fork)
 		}

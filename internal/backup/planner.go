@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -146,7 +145,7 @@ func (t *Tenant) runJob(kind jobKind) {
 		state.failureCount++
 	})
 	if err != nil && ctx.Err() == nil {
-		slog.Warn("backup job failed and will be retried", "job", definition.name, "tenant", t.id, "error", err)
+		t.newLogger().Warn("backup job failed and will be retried", "job", definition.name, "error", err)
 		t.service.updateStats(func(stats *Stats) { stats.FailedJobCount++ })
 		t.reportIfDamage(err)
 	}

@@ -55,7 +55,7 @@ func (t *Tenant) completeSnapshot(ctx context.Context, generationID string) erro
 	if !errors.Is(err, errViewLost) {
 		return err
 	}
-	slog.Warn("a pending snapshot is rebuilt or superseded", "tenant", t.id, "generation", generationID, "error", err)
+	t.newLogger().Warn("a pending snapshot is rebuilt or superseded", "generation", generationID, "error", err)
 	var marks []manifest.Damage
 	if generation.Parent.Tenant != t.id {
 		// A fork needs exactly this base to become independent of its source.
@@ -136,7 +136,7 @@ func (t *Tenant) uploadPages(ctx context.Context, generation manifest.Generation
 func (t *Tenant) getProgressPath(generationID string) string {
 	directory, err := t.createScratchDirectory()
 	if err != nil {
-		slog.Warn("snapshot progress is not recorded", "tenant", t.id, "error", err)
+		t.newLogger().Warn("snapshot progress is not recorded", "error", err)
 		return ""
 	}
 	return filepath.Join(directory, generationID+".progress")

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -70,6 +71,10 @@ func (s *Service) Adopt(current *catalog.Versioned, source Source) *Tenant {
 
 // Manifest returns the last committed manifest. Callers must not modify it.
 func (t *Tenant) Manifest() *manifest.Manifest { return t.current.Load().Manifest }
+
+func (t *Tenant) newLogger() *slog.Logger {
+	return slog.With("tenant", t.Manifest().Name, "tenant_id", t.id)
+}
 
 // NewReader returns a reader of everything published so far, without a store request.
 func (t *Tenant) NewReader() *restore.Reader {

@@ -54,7 +54,7 @@ func (m *Membership) chooseNode(ctx context.Context, candidates []string) (Recor
 			return best.Record, nil
 		}
 	}
-	return Record{}, failure.Errorf(failure.Unavailable, "none of %d nodes accepts a tenant: each is down, starting, draining or out of space", len(candidates))
+	return Record{}, failure.Errorf(failure.Unavailable, "none of %d nodes accepts a tenant: each is down, starting, draining or out of space; see `bilberry node list`", len(candidates))
 }
 
 // probeSample returns the zero Status for each unreachable node.

@@ -114,7 +114,8 @@ func (n *node) checkStreamIsUnused(ctx context.Context, id chain.StreamID) error
 }
 
 func (n *node) openEpoch(ctx context.Context, id chain.StreamID, epoch uint64) (*stream.Writer, error) {
-	n.startupProblem.Store(new("the node waits for a log replica and the store"))
+	n.startupProblem.Store(new(fmt.Sprintf(
+		"the node waits for the store, and for another node to hold a log replica (log_replicas is %d; a single node needs 0)", n.config.LogReplicas)))
 	replicas, err := n.replication.ChooseReplicas(ctx, id, epoch)
 	if err != nil {
 		return nil, fmt.Errorf("choose the replicas of stream %s: %w", id, err)
