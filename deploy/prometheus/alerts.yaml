@@ -71,15 +71,18 @@ groups:
         annotations:
           summary: "The log of {{ $labels.instance }} exceeds 60% of max_log_bytes."
           runbook: docs/runbook.md#bilberrylogspacelow
+      # A starting node reports no free space and no replicas, so the next two rules require bilberry_ready.
       - alert: BilberryDiskSpaceLow
-        expr: bilberry_disk_free_bytes < bilberry_log_limit_bytes - bilberry_log_bytes
+        expr: >-
+          bilberry_disk_free_bytes - bilberry_disk_min_free_bytes < bilberry_log_limit_bytes - bilberry_log_bytes
+          and bilberry_ready == 1
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} cannot hold a log of max_log_bytes."
           runbook: docs/runbook.md#bilberrydiskspacelow
       - alert: BilberryReplicaMissing
-        expr: bilberry_log_replicas_connected < bilberry_log_replicas_expected
+        expr: bilberry_log_replicas_connected < bilberry_log_replicas_expected and bilberry_ready == 1
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -126,7 +126,14 @@ tests:
               runbook: docs/runbook.md#bilberrylogspacelow
   - interval: 1m
     input_series:
-      - {series: 'bilberry_disk_free_bytes{job="bilberry",instance="node1"}', values: 90+0x19 89+0x20}
+      - {series: 'bilberry_ready{job="bilberry",instance="starting"}', values: 0+0x40}
+      - {series: 'bilberry_disk_free_bytes{job="bilberry",instance="starting"}', values: 0+0x40}
+      - {series: 'bilberry_disk_min_free_bytes{job="bilberry",instance="starting"}', values: 5+0x40}
+      - {series: 'bilberry_log_bytes{job="bilberry",instance="starting"}', values: 0+0x40}
+      - {series: 'bilberry_log_limit_bytes{job="bilberry",instance="starting"}', values: 100+0x40}
+      - {series: 'bilberry_ready{job="bilberry",instance="node1"}', values: 1+0x40}
+      - {series: 'bilberry_disk_free_bytes{job="bilberry",instance="node1"}', values: 95+0x19 94+0x20}
+      - {series: 'bilberry_disk_min_free_bytes{job="bilberry",instance="node1"}', values: 5+0x40}
       - {series: 'bilberry_log_bytes{job="bilberry",instance="node1"}', values: 10+0x19 10+0x20}
       - {series: 'bilberry_log_limit_bytes{job="bilberry",instance="node1"}', values: 100+0x19 100+0x20}
     alert_rule_test:
@@ -140,6 +147,10 @@ tests:
               runbook: docs/runbook.md#bilberrydiskspacelow
   - interval: 1m
     input_series:
+      - {series: 'bilberry_ready{job="bilberry",instance="starting"}', values: 0+0x40}
+      - {series: 'bilberry_log_replicas_connected{job="bilberry",instance="starting"}', values: 0+0x40}
+      - {series: 'bilberry_log_replicas_expected{job="bilberry",instance="starting"}', values: 2+0x40}
+      - {series: 'bilberry_ready{job="bilberry",instance="node1"}', values: 1+0x40}
       - {series: 'bilberry_log_replicas_connected{job="bilberry",instance="node1"}', values: 2+0x19 1+0x20}
       - {series: 'bilberry_log_replicas_expected{job="bilberry",instance="node1"}', values: 2+0x19 2+0x20}
     alert_rule_test:

@@ -52,13 +52,14 @@ func (w metricWriter) writeNodeGauges(snapshot Snapshot) {
 	w.writeGauge("log_bytes", "Size of the node log.", float64(node.LogBytes))
 	w.writeGauge("log_limit_bytes", "The max_log_bytes setting.", float64(node.MaxLogBytes))
 	w.writeGauge("disk_free_bytes", "Free space in data_dir.", float64(node.DiskFreeBytes))
+	w.writeGauge("disk_min_free_bytes", "The min_free_disk_bytes setting.", float64(snapshot.MinFreeDiskBytes))
 	w.writeGauge("log_replicas_expected", "The log_replicas setting.", float64(snapshot.ReplicasExpected))
 	w.writeGauge("log_replicas_connected", "Replicas that receive the node log.", float64(snapshot.ReplicasConnected))
 	w.writeGauge("tenants_open", "Tenants whose database is open.", float64(snapshot.OpenTenants))
 }
 
 func (w metricWriter) writeCounters(snapshot Snapshot) {
-	w.writeCounter("commits_total", "Committed transactions.", snapshot.Commits)
+	w.writeCounter("published_transactions_total", "Transactions published to the object store.", snapshot.Commits)
 	w.writeCounter("writes_throttled_total", "Writes delayed by backpressure.", snapshot.WritesThrottled)
 	w.writeCounter("writes_refused_total", "Writes refused with backlog_full.", snapshot.WritesRefused)
 	w.writeCounter("packs_total", "Published packs.", snapshot.Packs)
@@ -67,7 +68,7 @@ func (w metricWriter) writeCounters(snapshot Snapshot) {
 	w.writeCounter("verifications_total", "Completed verifications.", snapshot.Verifications)
 	w.writeCounter("verification_failures_total", "Verifications that found damage.", snapshot.VerificationFailures)
 	w.writeCounter("job_failures_total", "Failed attempts of background jobs.", snapshot.JobFailures)
-	w.writeCounter("failovers_total", "Failovers to this node.", snapshot.Failovers)
+	w.writeCounter("failovers_total", "Streams of failed nodes that this node abandoned.", snapshot.Failovers)
 	w.writeCounter("store_errors_total", "Failed requests to the object store.", snapshot.StoreErrors)
 	w.writeCounter("store_sent_bytes_total", "Bytes sent to the object store.", snapshot.StoreBytesSent)
 	w.writeCounter("store_received_bytes_total", "Bytes received from the object store.", snapshot.StoreBytesReceived)

@@ -16,6 +16,7 @@ type Snapshot struct {
 	Tenants        []adminapi.TenantStatus
 	VerifyInterval time.Duration
 
+	MinFreeDiskBytes  int64
 	OpenTenants       int
 	ReplicasExpected  int
 	ReplicasConnected int
