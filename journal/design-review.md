@@ -53,13 +53,14 @@ These defects were reproduced by a test before their fix:
 
 | Defect | Cause | Now |
 |-|-|-|
-| A committed statement returned `SQLITE_INTERRUPT` or `unavailable` | SQLite polls the progress handler every 1,000 instructions, summed over a statement's runs, also after the last one. The 100th run of one cached `INSERT` met it | A commit clears the interrupt; any other error after it that promises no effect becomes `outcome_unknown` |
+| A committed statement returned `SQLITE_INTERRUPT` or `unavailable` | SQLite polls the progress handler every 1,000 instructions, summed over a statement's runs, also after the last one. The 100th run of one cached `INSERT` met it | A commit clears the interrupt; any later error except a constraint violation becomes `outcome_unknown` |
 | An interrupted write kept its row in an open transaction | The same poll | The transaction is rolled back |
 | `acknowledge: store` answered before publication | The request read a later txid after its own commit | The commit is awaited |
 | `SELECT * FROM pragma_optimize` committed inside a query, which disarmed the watchdog | The function runs `ANALYZE` | It is refused |
 | A script was refused with `backlog_full` after one of its statements had committed | The last statement's code was returned | `outcome_unknown` |
 | `EMFILE` released records of the local log | Every read error counted as damage | Exhausted descriptors or memory do not |
 | An intact pack or block of a newer version was `object_corrupt`, so repair would list it as lost | Each decoder decided separately | `failure.NewCorrupt` decides for all |
+| The dry run behind `accept-loss` found a quorum that recovery lacked, so the command would refuse indefinitely | It ignored the proofs in packs above the index's mark | It reads them |
 
 Random cancellation of 137,080 statements then gave 9,604 errors, none with a changed txid. Ten had no code; after a fix,
 none of 5,127 lacked one. In five alternating runs of `BenchmarkPageStore` on a busy machine, the median transaction took
@@ -84,7 +85,7 @@ A test now fails if the private fields of the SQLite binding that the watchdog r
 - The checker and the load generator have their own HTTP and Hrana clients: for independence, and for cost per request.
 - `segment.DecodeInline` and several `Stats` methods serve only tests, which assert on them.
 - `node.checkStreamIsUnused` repeats a check in `stream.OpenEpoch`, but runs before replica copies are created.
-- `node` and `peer` have no unit tests and `tenant` almost none; the process tests under `test/` cover them.
+- `node` has no unit tests and `tenant` almost none; the process tests under `test/` cover them.
 - A snapshot, a compaction or a token revocation may be repeated after `not_owner`. The result is one more generation,
   or, for a revocation of all tokens, that tokens issued during the request are revoked too.
 - The checksum of a replica copy's metadata omits its version byte, so a copy of a newer version counts as empty, like a

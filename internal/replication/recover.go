@@ -41,7 +41,7 @@ func (s *Service) Recover(ctx context.Context, id chain.StreamID, acceptLoss boo
 
 // AssessLoss is the dry run of Recover. It changes neither the index nor a copy.
 func (s *Service) AssessLoss(ctx context.Context, id chain.StreamID) (Report, error) {
-	index, err := stream.ReadIndex(ctx, s.options.Store, id)
+	index, err := stream.ReadPublishedIndex(ctx, s.options.Store, id)
 	if err != nil {
 		return Report{}, err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/objectstore"
 	"bilberry.dev/bilberry/internal/pack"
 	"bilberry.dev/bilberry/internal/replication/protocol"
 )
@@ -136,6 +137,29 @@ func TestTwoLostCopiesNeedAcceptLoss(t *testing.T) {
 	require.True(t, report.Sealed)
 	require.False(t, report.HasQuorum)
 	c.requireSealWithoutLoss()
+}
+
+func TestAssessLossUsesTheProofsInPacksAboveTheMark(t *testing.T) {
+	c := startCluster(t, 3, 2)
+	c.commitEntries(5)
+	c.waitForCopies("n1", "n2")
+	c.stopAllServices()
+	index := c.readIndex()
+	// The pack shows that the copy on n1 was rolled back.
+	published := pack.Pack{Stream: c.id, ID: pack.ID{Epoch: index.Epoch, Sequence: index.Mark + 1}}
+	published.CopyOffsets = map[string]uint64{"n1": c.leader.DurableOffset() + 1}
+	_, err := c.store.Put(t.Context(), published.Key(c.id), published.Encode(pack.NewBody()), objectstore.PutOptions{IfAbsent: true})
+	require.NoError(t, err)
+	c.nodes[1].startService()
+	c.nodes[2].startService()
+
+	var report Report
+	c.waitUntil("a reply from n1", func() bool {
+		report, err = c.nodes[2].service.AssessLoss(t.Context(), c.id)
+		return err == nil && findCondition(report, "n1") != protocol.ConditionUnreachable
+	})
+	require.False(t, report.HasQuorum)
+	require.Equal(t, protocol.ConditionBehind, findCondition(report, "n1"))
 }
 
 func TestFormerOwnerCannotAcknowledgeThroughReplicasThatLostTheirFence(t *testing.T) {
