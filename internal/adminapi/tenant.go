@@ -46,7 +46,7 @@ type TenantStatus struct {
 	DeletedAt            *time.Time `json:"deleted_at,omitempty"`
 }
 
-// TenantList is one page of tenants, in name order.
+// TenantList is one page of tenants, ordered by name + "/".
 type TenantList struct {
 	Tenants    List[TenantEntry] `json:"tenants"`
 	NextCursor string            `json:"next_cursor,omitempty"`

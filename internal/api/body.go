@@ -2,12 +2,9 @@ package api
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
-	"strings"
 	"time"
 
 	"bilberry.dev/bilberry/internal/adminapi"
@@ -21,7 +18,6 @@ const (
 	smallBodyBytes = 64 << 10
 	// transferTimeout ends a request whose body or response makes no progress.
 	transferTimeout = time.Minute
-	expectedTime    = "an RFC 3339 time such as 2026-03-01T14:03:07Z"
 )
 
 // bodyReader reads a request body of bounded size, with a timeout on each read.
@@ -77,6 +73,9 @@ func (h *Handler) bufferBody(c *call) (err error) {
 	if bytes.HasPrefix(c.body, []byte(chain.SQLiteMagic)) {
 		return failure.Errorf(failure.InvalidRequest, "the body is a SQLite file; import it with PUT and Content-Type: %s", adminapi.SQLiteMediaType)
 	}
+	if c.endpoint.body != jsonBody && string(bytes.TrimSpace(c.body)) == "null" {
+		c.body = nil // Some clients encode an absent body as null.
+	}
 	if err == nil && c.endpoint.body == noBody {
 		return c.decodeBody(&struct{}{})
 	}
@@ -103,40 +102,4 @@ func (h *Handler) bufferSQLBody(c *call) error {
 	}
 	c.body = buffer.Bytes()
 	return err
-}
-
-// decodeBody decodes the JSON body, which may be empty. It refuses unknown
-// fields, because a mistyped point would select the latest state.
-func (c *call) decodeBody(target any) error {
-	decoder := json.NewDecoder(bytes.NewReader(c.body))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(target); errors.Is(err, io.EOF) {
-		return nil
-	} else if err != nil {
-		return failure.Errorf(failure.InvalidRequest, "invalid request body: %s", describeJSONError(err))
-	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return failure.Errorf(failure.InvalidRequest, "invalid request body: data follows the JSON object")
-	}
-	return nil
-}
-
-func describeJSONError(err error) string {
-	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
-		if mismatch.Field == "" {
-			return fmt.Sprintf("it is a JSON %s, expected an object", mismatch.Value)
-		}
-		field := mismatch.Field[strings.LastIndex(mismatch.Field, ".")+1:]
-		return fmt.Sprintf("field %q is a JSON %s, expected type %s", field, mismatch.Value, mismatch.Type.Kind())
-	}
-	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return fmt.Sprintf("JSON syntax error at byte %d: %s", syntax.Offset, syntax)
-	}
-	if invalidTime, ok := errors.AsType[*time.ParseError](err); ok {
-		return fmt.Sprintf("%.100q is not %s", invalidTime.Value, expectedTime)
-	}
-	if strings.HasPrefix(err.Error(), "Time.UnmarshalJSON") {
-		return "a time must be a JSON string that holds " + expectedTime
-	}
-	return strings.TrimPrefix(err.Error(), "json: ")
 }

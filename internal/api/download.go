@@ -13,12 +13,20 @@ import (
 // exportChunkBytes is a multiple of every page size.
 const exportChunkBytes = 1 << 20
 
-func (h *Handler) serveExport(c *call, tenant Tenant) error {
-	reserved, err := h.limits.operations.reserve(c.tenantName, 1)
-	if err != nil {
-		return err
+// limitOperations counts serve as an operation. With call.reserve, each attempt
+// that ends in failure.NotOwner would keep its reservation until the call ends.
+func (h *Handler) limitOperations(serve tenantHandler) tenantHandler {
+	return func(c *call, tenant Tenant) error {
+		reserved, err := h.limits.operations.reserve(c.tenantName, 1)
+		if err != nil {
+			return err
+		}
+		defer reserved.release()
+		return serve(c, tenant)
 	}
-	defer reserved.release()
+}
+
+func serveExport(c *call, tenant Tenant) error {
 	view, err := tenant.Export(c.getContext())
 	if err != nil {
 		return err
@@ -54,16 +62,11 @@ func (c *call) writePages(source chain.PageSource) error {
 	return nil
 }
 
-func (h *Handler) serveDownload(c *call, tenant Tenant) error {
+func serveDownload(c *call, tenant Tenant) error {
 	point, err := c.getPointParameter()
 	if err != nil {
 		return err
 	}
-	reserved, err := h.limits.operations.reserve(c.tenantName, 1)
-	if err != nil {
-		return err
-	}
-	defer reserved.release()
 	file, position, err := tenant.RestoreToFile(c.getContext(), point)
 	if err != nil {
 		return err

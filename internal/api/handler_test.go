@@ -29,11 +29,24 @@ func TestInvalidRequestsNameTheCauseAndHaveNoEffect(t *testing.T) {
 		{restore, `{"txid": 1, "timestamp": "2026-03-01T14:03:07Z"}`, "mutually exclusive"},
 		{restore, `{"timestamp": "2026-03-01 14:03"}`, "RFC 3339"},
 		{restore, `{"timestamp": 1772373787}`, "RFC 3339"},
-		{restore, `{} {"txid": 1}`, "data follows"},
+		{restore, `{} {"txid": 1}`, "after top-level value"},
+		{restore, `{"txid": null}`, `field "txid" is null`},
+		{restore, `{"timestamp": null}`, `field "timestamp" is null`},
+		{restore, `{"timestamp": ""}`, "RFC 3339"},
+		{restore, `null`, "expected an object"},
+		{restore, `{"txid": 1, "txid": 0}`, `field "txid" is repeated`},
+		{restore, `{"txid": 1, "\u0074xid": 0}`, `field "txid" is repeated`},
+		{restore, `{"txid": 1, "TXID": 0}`, `unknown field "TXID"`},
+		{"POST /v1/tenants/shop/fork", `{"name": "copy", "timestamp": null}`, `field "timestamp" is null`},
+		{"POST /v1/tenants/shop/move", "{\"node\": \"caf\xe9\"}", "invalid UTF-8"},
+		{"POST /v1/nodes/node-1/accept-loss", `{"dry_run": null, "confirm": "node-1"}`, `field "dry_run" is null`},
+		{"POST /v1/nodes/node-1/accept-loss", `{"dry_run": true, "dry_run": false, "confirm": "node-1"}`, "repeated"},
+		{tokens, `{"access": "owner", "expires_at": null}`, `field "expires_at" is null`},
+		{tokens, `{"access": "owner", "expires_in": ""}`, `field "expires_in" is an empty string`},
 		{restore, `{"txid": 1`, "unexpected EOF"},
 		{restore, `txid=1`, "syntax error at byte 2"},
 		{restore, `[1]`, "expected an object"},
-		{restore + "?txid=1", "", `unknown query parameter "txid"`},
+		{restore + "?txid=1", "", `unknown query parameter "txid"; this call accepts none`},
 		{"GET /v1/tenants/shop/export?txid=1", "", `unknown query parameter "txid"`},
 		{"GET /v1/tenants/shop/download", `{"txid": 1}`, `unknown field "txid"`},
 		{"GET /v1/tenants/shop/point?txid=", "", "non-negative integer"},
@@ -60,6 +73,14 @@ func TestInvalidRequestsNameTheCauseAndHaveNoEffect(t *testing.T) {
 		assert.Contains(t, decoded.Message, test.expected)
 	}
 	assert.Zero(t, cluster.jobCount.Load())
+}
+
+func TestNullBodyIsAcceptedWhereNoBodyIsNeeded(t *testing.T) {
+	node := startCluster(t, 1).nodes[0]
+	for _, target := range []string{"PUT /v1/tenants/shop", "POST /v1/tenants/shop/sync"} {
+		response, body := node.sendRequest(adminToken, target, "null\n")
+		assert.Equal(t, http.StatusOK, response.StatusCode, body)
+	}
 }
 
 func FuzzDecodeBody(f *testing.F) {

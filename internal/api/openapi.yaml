@@ -4,14 +4,15 @@ info:
   version: "1"
   description: >-
     Any node accepts any call. Times are RFC 3339 with nanosecond precision, and ranges are inclusive.
-    Unknown body fields and query parameters of admin calls are refused.
+    Admin calls refuse unknown or repeated body fields and query parameters, and body fields that
+    are null or an empty string. Names are case-sensitive.
 security: [{bearer: []}]
 
 paths:
   /v1/tenants:
     get:
       operationId: list_tenants
-      summary: List tenants in name order. Only the last page has no next_cursor; any page may be short.
+      summary: List tenants in the byte order of NAME/, so shop-2 precedes shop. Only the last page has no next_cursor; any page may be short.
       parameters:
         - &cursor {$ref: "#/components/parameters/cursor"}
         - &limit {$ref: "#/components/parameters/limit"}

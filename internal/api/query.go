@@ -1,9 +1,11 @@
 package api
 
 import (
+	"cmp"
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"bilberry.dev/bilberry/internal/adminapi"
@@ -26,7 +28,8 @@ func (c *call) parseQuery() (err error) {
 	}
 	for name, values := range c.query {
 		if !slices.Contains(c.endpoint.query, name) {
-			return failure.Errorf(failure.InvalidRequest, "unknown query parameter %.100q; this call accepts %q", name, c.endpoint.query)
+			accepted := cmp.Or(strings.Join(c.endpoint.query, ", "), "none")
+			return failure.Errorf(failure.InvalidRequest, "unknown query parameter %.100q; this call accepts %s", name, accepted)
 		}
 		if len(values) > 1 {
 			return failure.Errorf(failure.InvalidRequest, "query parameter %s is given %d times", name, len(values))
