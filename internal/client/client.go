@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"unicode"
 
 	"bilberry.dev/bilberry/internal/failure"
 )
@@ -53,6 +54,9 @@ func Call[Result any](ctx context.Context, c *Client, method, path string, body 
 }
 
 func (c *Client) newRequest(ctx context.Context, method, path string, body any) (*http.Request, error) {
+	if strings.ContainsFunc(c.authorization, unicode.IsControl) {
+		return nil, failure.Errorf(failure.InvalidRequest, "the token contains a line break or another control character, expected one line of text")
+	}
 	var encoded bytes.Buffer
 	if body != nil {
 		if err := json.NewEncoder(&encoded).Encode(body); err != nil {
@@ -101,8 +105,13 @@ func (c *Client) openResponse(request *http.Request) (*http.Response, error) {
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // A partial body fails to decode below.
 	_ = response.Body.Close()
 	var decoded failure.Error
-	if json.Unmarshal(body, &decoded) != nil || decoded.Code == "" {
-		return nil, NewLostResponseError(request, fmt.Errorf("unexpected status %s with body %.200q", response.Status, body))
+	if json.Unmarshal(body, &decoded) == nil && decoded.Code != "" {
+		return nil, &decoded
 	}
-	return nil, &decoded
+	err = fmt.Errorf("unexpected status %s with body %.200q", response.Status, body)
+	// Statuses up to 405 are redirects and refusals. A proxy may send a higher one after it forwarded the request.
+	if response.StatusCode <= http.StatusMethodNotAllowed {
+		return nil, failure.Errorf(failure.InvalidRequest, "%s does not answer as a Bilberry node; check the URL: %w", c.baseURL, err)
+	}
+	return nil, NewLostResponseError(request, err)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"math"
@@ -34,6 +35,34 @@ func TestWriteWithoutAValidResponseHasUnknownOutcome(t *testing.T) {
 		server.Close()
 		assert.Equal(t, failure.OutcomeUnknown, failure.CodeOf(err), name)
 		assert.NotErrorIs(t, err, ErrNotSent, name)
+	}
+}
+
+func TestUnsentRequestHasAKnownOutcome(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("a request was sent") }))
+	defer server.Close()
+	node := New(server.URL, "token", Options{})
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := node.ExecuteSQL(cancelled, "shop", "DELETE FROM t")
+	assert.ErrorIs(t, err, ErrNotSent)
+	_, err = New(server.URL, "two\nlines", Options{}).ExecuteSQL(t.Context(), "shop", "DELETE FROM t")
+	assert.Equal(t, failure.InvalidRequest, failure.CodeOf(err))
+	_, err = node.ExecuteSQL(t.Context(), "shop", "SELECT ?, ?, ?", []byte{0xe9}, "\ufffd", "caf\xe9")
+	assert.ErrorContains(t, err, "argument 3: byte 0xe9 at offset 3")
+	_, err = node.OpenStream("shop").ExecuteBatch(t.Context(), []Statement{{SQL: "BEGIN"}, {SQL: "SELECT '\xe9'"}})
+	assert.ErrorContains(t, err, "statement 2: byte 0xe9 at offset 8")
+}
+
+func TestRefusalByAnotherServerIsAnInvalidRequest(t *testing.T) {
+	for statusCode, expected := range map[int]failure.Code{
+		http.StatusTemporaryRedirect: failure.InvalidRequest, http.StatusMethodNotAllowed: failure.InvalidRequest,
+		http.StatusRequestTimeout: failure.OutcomeUnknown,
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(statusCode) }))
+		_, err := New(server.URL, "token", Options{}).SyncTenant(t.Context(), "shop")
+		server.Close()
+		assert.Equal(t, expected, failure.CodeOf(err), statusCode)
 	}
 }
 

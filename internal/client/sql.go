@@ -81,6 +81,9 @@ func (c *Client) ExecuteSQL(ctx context.Context, tenant, sql string, arguments .
 // ExecuteBatch runs statements in order on one connection, in one round trip. It stops at the first
 // error and returns the results before it. A transaction that is left open is rolled back.
 func (c *Client) ExecuteBatch(ctx context.Context, tenant string, statements []Statement) ([]Result, error) {
+	if err := validateStatements(statements); err != nil {
+		return nil, err
+	}
 	response, err := c.sendPipeline(ctx, tenant, "", newBatchRequest(statements), streamRequest{Type: "close"})
 	if err != nil {
 		return nil, err

@@ -16,6 +16,9 @@ func (c *Client) OpenStream(tenant string) *Stream { return &Stream{client: c, t
 
 // ExecuteBatch is Client.ExecuteBatch, except that a transaction stays open.
 func (s *Stream) ExecuteBatch(ctx context.Context, statements []Statement) ([]Result, error) {
+	if err := validateStatements(statements); err != nil {
+		return nil, err
+	}
 	response, err := s.client.sendPipeline(ctx, s.tenant, s.baton, newBatchRequest(statements), streamRequest{Type: "get_autocommit"})
 	if err != nil {
 		// The old baton stays, so that later statements fail instead of running outside the transaction.

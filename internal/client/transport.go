@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -34,6 +35,9 @@ func NewTransport(tlsConfig *tls.Config) *http.Transport {
 // SendRequest makes one round trip. Its error is failure.Unavailable if the request provably
 // had no effect, because it was not sent or is a GET, and failure.OutcomeUnknown otherwise.
 func SendRequest(transport http.RoundTripper, request *http.Request) (*http.Response, error) {
+	if cause := context.Cause(request.Context()); cause != nil {
+		return nil, failure.Errorf(failure.Unavailable, "%w: %w", ErrNotSent, cause)
+	}
 	// http.Transport asks for a second connection for a write only if it wrote nothing to the first.
 	var connecting atomic.Bool
 	trace := &httptrace.ClientTrace{
