@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"bilberry.dev/bilberry/internal/bench"
+	"bilberry.dev/bilberry/internal/emulator"
 )
 
 func newBenchCommand() *cobra.Command {
@@ -49,6 +50,7 @@ func newScenarioCommand(scenario bench.Scenario) *cobra.Command {
 		},
 	}
 	flags.register(command.Flags(), scenario)
+	setFlagCompletions(command, "store-profile", emulator.ProfileS3, emulator.ProfileNone)
 	return command
 }
 
@@ -57,7 +59,7 @@ func newBenchMergeCommand() *cobra.Command {
 		Use:     "merge REPORT...",
 		Short:   "Combine the JSON reports of all shards of a fleet run",
 		Example: "  bilberry bench merge --details shard-*.json",
-		Args:    cobra.MinimumNArgs(1),
+		Args:    checkArgumentCount,
 		RunE: func(command *cobra.Command, paths []string) error {
 			reports := make([]*bench.Report, len(paths))
 			for index, path := range paths {
@@ -68,7 +70,7 @@ func newBenchMergeCommand() *cobra.Command {
 			}
 			merged, err := bench.MergeReports(reports)
 			if err != nil {
-				return newUsageError("%w", err)
+				return markUsageError(err)
 			}
 			return printBenchReport(command, merged)
 		},

@@ -36,7 +36,7 @@ func (f *benchFlags) register(flags *pflag.FlagSet, scenario bench.Scenario) {
 	flags.BoolVar(&o.KeepsData, "keep", false, "keep the temporary data and logs")
 	flags.IntVar(&o.NodeCount, "nodes", o.NodeCount, "number of nodes to start")
 	flags.StringVar(&o.StoreProfile, "store-profile", o.StoreProfile, "latency and limits of the emulator to start: s3 or none")
-	flags.Func("set", "override a node setting, as `KEY=VALUE`", f.parseSetting)
+	addSettingsFlag(flags, &o.Settings)
 	if scenario.SupportsLitestream {
 		flags.StringArrayVar(&o.LitestreamPaths, "litestream", nil, "also measure the Litestream executable at `PATH`; may be repeated")
 		flags.StringSliceVar(&o.SystemNames, "systems", nil, "measure only the systems with these `NAMES`, such as bilberry,litestream@250ms (default all)")
@@ -80,18 +80,6 @@ func (f *benchFlags) registerScenarioFlags(flags *pflag.FlagSet, scenarioName st
 		flags.Func("shard", "act as load generator `I/N`, with I from 1 to N", f.parseShard)
 		flags.TimeVar(&o.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "RFC 3339 time at which every shard starts its warm-up")
 	}
-}
-
-func (f *benchFlags) parseSetting(text string) error {
-	key, value, found := strings.Cut(text, "=")
-	if !found {
-		return errors.New("expected KEY=VALUE")
-	}
-	if f.options.Settings == nil {
-		f.options.Settings = map[string]string{}
-	}
-	f.options.Settings[key] = value
-	return nil
 }
 
 func (f *benchFlags) parseSize(text string) error {

@@ -8,6 +8,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/checker"
 	"bilberry.dev/bilberry/internal/checker/judge"
+	"bilberry.dev/bilberry/internal/emulator"
 )
 
 func newCheckCommand() *cobra.Command {
@@ -30,7 +31,7 @@ That leaves tenants named check-* in the cluster.`,
 	}
 	addCheckFlags(command, &options)
 	command.AddCommand(&cobra.Command{
-		Use: "judge FILE...", Short: "Judge recorded histories again", Args: cobra.MinimumNArgs(1), RunE: judgeHistories,
+		Use: "judge FILE...", Short: "Judge recorded histories again", Args: checkArgumentCount, RunE: judgeHistories,
 		Example: "  bilberry check judge results/seed-1/history.jsonl",
 	})
 	return command
@@ -50,7 +51,8 @@ func addCheckFlags(command *cobra.Command, options *checker.Options) {
 	flags.Float64Var(&load.WriteRate, "write-rate", load.WriteRate, "writes per second and cluster")
 	flags.Float64Var(&load.RestoreRate, "restore-rate", load.RestoreRate, "restores per second and cluster")
 	flags.StringVar(&options.StoreProfile, "store-profile", options.StoreProfile, "latency and limits of the emulator: s3 or none")
-	flags.StringToStringVar(&options.Settings, "set", nil, "override a node setting, as `KEY=VALUE`")
+	addSettingsFlag(flags, &options.Settings)
+	setFlagCompletions(command, "store-profile", emulator.ProfileS3, emulator.ProfileNone)
 	flags.StringVar(&options.ClusterPath, "cluster", "", "cluster.json `FILE` of a running cluster to check")
 	flags.StringVar(&options.FaultLogPath, "fault-log", "", "with --cluster: `FILE` with a line for each injected fault, read after the run")
 	flags.BoolVar(&options.InjectsStoreFaults, "store-faults", false, "with --cluster: also send fault rules to its emulator")
@@ -64,6 +66,11 @@ func addCheckFlags(command *cobra.Command, options *checker.Options) {
 }
 
 func runCheck(command *cobra.Command, options checker.Options) (err error) {
+	for _, path := range []string{options.Binary, options.ClusterPath} {
+		if _, err := os.Stat(path); path != "" && err != nil {
+			return markUsageError(err)
+		}
+	}
 	if options.Binary == "" {
 		options.Binary, err = os.Executable()
 	}
@@ -73,9 +80,7 @@ func runCheck(command *cobra.Command, options checker.Options) (err error) {
 	if err != nil {
 		return err
 	}
-	if !isJSONOutput(command) {
-		command.PrintErrf("Recording %s of load and a final audit in %s\n", options.Duration, options.OutputDirectory)
-	}
+	printNotice(command, "Recording %s of load and a final audit in %s", options.Duration, options.OutputDirectory)
 	reports, err := checker.RunCampaign(command.Context(), options)
 	if len(reports) == 0 {
 		return err
@@ -86,7 +91,9 @@ func runCheck(command *cobra.Command, options checker.Options) (err error) {
 func judgeHistories(command *cobra.Command, paths []string) (err error) {
 	reports := make([]*judge.Report, len(paths))
 	for index, path := range paths {
-		if reports[index], err = judge.CheckFile(path); err != nil {
+		if reports[index], err = judge.CheckFile(path); reports[index] == nil {
+			return markUsageError(err) // The file is not a readable history.
+		} else if err != nil {
 			return err
 		}
 	}

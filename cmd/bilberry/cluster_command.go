@@ -5,15 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"bilberry.dev/bilberry/internal/client"
 )
-
-const completionTimeout = 2 * time.Second
 
 // commandOutput is the result of a command, as a value for --json and as text.
 type commandOutput struct {
@@ -33,7 +29,7 @@ type clusterAction func(ctx context.Context, cluster *client.Client, arguments [
 // bindClusterAction gives command the connection flags, a progress bar and completion, and makes it run action.
 func bindClusterAction(command *cobra.Command, action clusterAction) *cobra.Command {
 	addClusterFlags(command)
-	command.ValidArgsFunction = completeArgument
+	command.ValidArgsFunction, command.PreRunE = completeArgument, validateNames
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		cluster, err := connectCluster(command)
 		if err != nil {
@@ -50,46 +46,10 @@ func bindClusterAction(command *cobra.Command, action clusterAction) *cobra.Comm
 	return command
 }
 
-// completeArgument completes the TENANT, NODE and FILE placeholders of the command's usage line.
-func completeArgument(command *cobra.Command, arguments []string, _ string) ([]string, cobra.ShellCompDirective) {
-	placeholders := strings.Fields(command.Use)[1:]
-	if len(arguments) >= len(placeholders) {
-		return nil, cobra.ShellCompDirectiveNoFileComp
-	}
-	if placeholders[len(arguments)] == "FILE" {
-		return nil, cobra.ShellCompDirectiveDefault
-	}
-	return listCompletions(command, placeholders[len(arguments)]), cobra.ShellCompDirectiveNoFileComp
-}
-
-// listCompletions returns the names that it obtains before an error or the timeout.
-func listCompletions(command *cobra.Command, placeholder string) (names []string) {
-	cluster, err := connectCluster(command)
-	if err != nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(command.Context(), completionTimeout)
-	defer cancel()
-	switch placeholder {
-	case "TENANT":
-		tenants, _ := cluster.ListTenants(ctx, false)
-		for _, tenant := range tenants {
-			names = append(names, tenant.Name)
-		}
-	case "NODE":
-		nodes, _ := cluster.ListNodes(ctx)
-		for _, node := range nodes {
-			names = append(names, node.ID)
-		}
-	}
-	return names
-}
-
-// readStandardInput returns all of standard input without surrounding white space.
 func readStandardInput(command *cobra.Command) (string, error) {
 	return readInterruptibly(command.Context(), func() (string, error) {
 		data, err := io.ReadAll(command.InOrStdin())
-		return strings.TrimSpace(string(data)), err
+		return string(data), err
 	})
 }
 
@@ -106,6 +66,6 @@ func readInterruptibly(ctx context.Context, read func() (string, error)) (string
 	case err := <-done:
 		return text, err
 	case <-ctx.Done():
-		return "", ctx.Err()
+		return "", context.Cause(ctx)
 	}
 }

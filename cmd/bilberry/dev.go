@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -20,7 +19,6 @@ const (
 
 func newDevCommand() *cobra.Command {
 	var options devcluster.Options
-	var overrides []string
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a local cluster and its object store in the foreground",
@@ -31,9 +29,9 @@ directory reopens the cluster with its data and earlier flags; --set KEY= remove
 A child that exits is not restarted.`,
 		Example: `  bilberry dev
   bilberry dev --nodes 1 --port 0 --store-profile none --set retention=1h`,
-		Args: cobra.NoArgs,
+		Args: checkArgumentCount,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := completeDevOptions(command, &options, overrides); err != nil {
+			if err := completeDevOptions(command, &options); err != nil {
 				return err
 			}
 			return runDevCluster(command, options)
@@ -46,22 +44,15 @@ A child that exits is not restarted.`,
 	flags.StringVar(&options.StoreProfile, "store-profile", emulator.ProfileS3, "latency and limits of the emulator: s3 or none")
 	flags.IntVar(&options.StoreShardCount, "store-shards", 1, "number of emulator processes")
 	flags.StringVar(&options.StoreURL, "store", "", "URL of an external store to use instead of the emulator, with standard AWS credentials")
-	flags.StringArrayVar(&overrides, "set", nil, "override a node setting, as KEY=VALUE")
+	addSettingsFlag(flags, &options.Settings)
+	setFlagCompletions(command, "store-profile", emulator.ProfileS3, emulator.ProfileNone)
 	command.MarkFlagsMutuallyExclusive("store", "store-profile")
 	return command
 }
 
-func completeDevOptions(command *cobra.Command, options *devcluster.Options, overrides []string) (err error) {
+func completeDevOptions(command *cobra.Command, options *devcluster.Options) (err error) {
 	if options.NodeCount < 1 || options.StoreShardCount < 1 {
 		return newUsageError("--nodes and --store-shards must be at least 1")
-	}
-	options.Settings = map[string]string{}
-	for index, override := range overrides {
-		key, value, found := strings.Cut(override, "=")
-		if !found {
-			return newUsageError("--set number %d is not of the form KEY=VALUE", index+1)
-		}
-		options.Settings[strings.TrimSpace(key)] = value
 	}
 	// Zero values make a reopened cluster keep its configuration.
 	clearUnlessSet(command, "nodes", &options.NodeCount)

@@ -29,7 +29,7 @@ The store checks write and delete small objects under probes/.`,
 		Example: `  bilberry doctor --config /etc/bilberry/node.yaml
   bilberry doctor --store s3://backups/production
   bilberry doctor --url https://node1.example.com:8443`,
-		Args: cobra.NoArgs,
+		Args: checkArgumentCount,
 		RunE: func(command *cobra.Command, _ []string) error { return printChecks(command, runDoctorChecks(command)) },
 	}
 	command.Flags().String("config", "", "a node's configuration `FILE`")
@@ -82,7 +82,7 @@ func checkRunningCluster(command *cobra.Command) []doctor.Check {
 		fleet, err = cluster.GetFleet(command.Context())
 	}
 	if err != nil {
-		return []doctor.Check{{Name: "nodes", Detail: err.Error()}}
+		return []doctor.Check{{Name: "nodes", Detail: explainTLSError(err).Error()}}
 	}
 	var nodeError, clockError, backupError error
 	for _, node := range fleet.Nodes {

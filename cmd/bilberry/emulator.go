@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"runtime/debug"
@@ -30,10 +31,11 @@ It accepts the access key in --credentials-file, or else the one in AWS_ACCESS_K
 AWS_SECRET_ACCESS_KEY. With neither it accepts any key and listens only on loopback.`,
 		Example: `  bilberry emulator --dir /tmp/store --profile none
   curl -X PUT 127.0.0.1:9000/_emulator/faults -d '{"rules": [{"fault": "unavailable"}]}'`,
-		Args: cobra.NoArgs,
+		Args: checkArgumentCount,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Credentials, err = readEmulatorCredentials(credentialsPath); err != nil {
-				return err
+			options.Credentials, err = readEmulatorCredentials(credentialsPath)
+			if err = errors.Join(err, emulator.ValidateProfile(options.Profile)); err != nil {
+				return markUsageError(err)
 			}
 			debug.SetGCPercent(emulatorGCPercent)
 			debug.SetMemoryLimit(emulatorSoftMemoryLimit)
@@ -54,6 +56,7 @@ AWS_SECRET_ACCESS_KEY. With neither it accepts any key and listens only on loopb
 	flags.IntVar(&options.PartitionDepth, "partition-depth", 0, "leading key elements that share S3's request limits (0: all but the last)")
 	flags.IntVar(&options.ShardCount, "shard-count", 1, "number of emulators in the store URL, each of which enforces its share of the request limits")
 	flags.BoolVar(&options.Sync, "sync", false, "fsync each write, so that objects survive power loss")
+	setFlagCompletions(command, "profile", emulator.ProfileS3, emulator.ProfileNone)
 	return command
 }
 

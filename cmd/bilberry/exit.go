@@ -2,11 +2,14 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"slices"
 
 	"github.com/spf13/cobra"
 
+	"bilberry.dev/bilberry/internal/client"
 	"bilberry.dev/bilberry/internal/failure"
 )
 
@@ -44,19 +47,40 @@ func newUsageError(format string, arguments ...any) error {
 	return failure.Errorf(failure.InvalidRequest, format, arguments...)
 }
 
+// markUsageError gives err, which may be nil, exit code 2.
+func markUsageError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return newUsageError("%w", err)
+}
+
+// explainTLSError makes a usage error of a handshake with a node that would fail again if repeated.
+func explainTLSError(err error) error {
+	switch {
+	case !errors.Is(err, client.ErrNotSent):
+	case errors.As(err, new(*tls.CertificateVerificationError)):
+		return newUsageError("%w; check the URL's host, or name the certificate authority with --ca-file or BILBERRY_TLS_CA_FILE", err)
+	case errors.As(err, new(tls.RecordHeaderError)):
+		return newUsageError("%w; the URL has https://, but that port does not serve TLS", err)
+	}
+	return err
+}
+
 // executeCommand runs root with arguments, prints any error and returns the exit code.
 func executeCommand(ctx context.Context, root *cobra.Command, arguments []string) int {
 	argumentsValid := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
 		argumentsValid = command.ValidateRequiredFlags() == nil && command.ValidateFlagGroups() == nil
-		return nil
+		return rejectEmptyFlags(command)
 	}
+	addBuiltInCommands(root)
 	root.SetArgs(arguments)
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0
 	}
-	if !argumentsValid {
+	if err = explainTLSError(err); !argumentsValid {
 		err = newUsageError("%w\nUsage: %s (see --help)", err, command.UseLine())
 	}
 	// Flag parsing stops at the first error, which may precede --json.
@@ -76,10 +100,26 @@ func executeCommand(ctx context.Context, root *cobra.Command, arguments []string
 
 // newGroupCommand returns a command that only holds subcommands and fails on an unknown one.
 func newGroupCommand(use, short string, subcommands ...*cobra.Command) *cobra.Command {
-	group := &cobra.Command{
-		Use: use, Short: short, Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
+	group := &cobra.Command{Use: use, Short: short, Args: cobra.NoArgs, RunE: printHelp}
 	group.AddCommand(subcommands...)
 	return group
+}
+
+func printHelp(command *cobra.Command, _ []string) error { return command.Help() }
+
+// addBuiltInCommands adds cobra's completion and help commands, and makes them fail on an unknown argument.
+func addBuiltInCommands(root *cobra.Command) {
+	root.InitDefaultCompletionCmd()
+	root.InitDefaultHelpCmd()
+	for _, command := range root.Commands() {
+		switch command.Name() {
+		case "completion":
+			command.RunE = printHelp
+		case "help":
+			command.Args = func(_ *cobra.Command, arguments []string) error {
+				topic, remaining, _ := root.Find(arguments)
+				return cobra.NoArgs(topic, remaining)
+			}
+		}
+	}
 }

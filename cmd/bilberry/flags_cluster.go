@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net/url"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -21,6 +22,9 @@ import (
 
 const devNodeTimeout = time.Second
 
+// nodeRoutePattern matches a node's own routes. Any other path may be the prefix of a reverse proxy.
+var nodeRoutePattern = regexp.MustCompile(`^/(console|db|v1)(/|$)`)
+
 // addClusterFlags adds the flags that connectCluster reads. No flag takes a
 // token, because other users of the machine can read a process's arguments.
 func addClusterFlags(command *cobra.Command) {
@@ -28,6 +32,7 @@ func addClusterFlags(command *cobra.Command) {
 	command.Flags().String("token-file", "", "`FILE` that holds the token (default: the token in $BILBERRY_TOKEN)")
 	command.Flags().String("ca-file", "", "PEM `FILE` of trusted certificates (default: $BILBERRY_TLS_CA_FILE, or the system's)")
 	command.Flags().Bool("allow-plaintext", false, "allow an http:// URL beyond loopback")
+	setFlagCompletions(command, "url")
 }
 
 // getFlagOrVariable returns the flag's value if it was given, and else the environment variable's.
@@ -56,7 +61,7 @@ func connectCluster(command *cobra.Command) (*client.Client, error) {
 	}
 	tlsConfig, err := config.LoadClientTLS(getFlagOrVariable(command, "ca-file", "BILBERRY_TLS_CA_FILE"))
 	if err != nil {
-		return nil, err
+		return nil, markUsageError(err)
 	}
 	options := client.Options{Transport: client.NewTransport(tlsConfig), PollOperations: true}
 	// Any node of a dev cluster may have been stopped.
@@ -97,20 +102,26 @@ func findCluster(command *cobra.Command) (nodeURLs []string, token string, err e
 func readToken(command *cobra.Command) (string, error) {
 	path := command.Flag("token-file").Value.String()
 	if path == "" {
-		return strings.TrimSpace(os.Getenv("BILBERRY_TOKEN")), nil
+		return trimToken(os.Getenv("BILBERRY_TOKEN")), nil
 	}
 	content, err := os.ReadFile(path)
-	token := strings.TrimSpace(string(content))
+	token := trimToken(string(content))
 	if err == nil && token == "" {
 		err = newUsageError("--token-file %s is empty", path)
 	}
-	return token, err
+	return token, markUsageError(err)
 }
+
+// trimToken removes a byte order mark and surrounding white space.
+func trimToken(text string) string { return strings.TrimSpace(strings.TrimPrefix(text, "\ufeff")) }
 
 func validateNodeURL(command *cobra.Command, nodeURL string) error {
 	parsed, err := url.Parse(nodeURL)
 	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
 		return newUsageError("the node URL is %q, expected https://HOST:PORT", nodeURL)
+	}
+	if strings.ContainsAny(nodeURL, "?#") || nodeRoutePattern.MatchString(parsed.Path) {
+		return newUsageError("the node URL is %q, expected %s://%s", nodeURL, parsed.Scheme, parsed.Host)
 	}
 	if allowed, _ := command.Flags().GetBool("allow-plaintext"); parsed.Scheme == "http" && !allowed && !config.IsLoopback(parsed.Hostname()) {
 		return newUsageError("the token would be sent to %s unencrypted; use https:// or pass --allow-plaintext", nodeURL)

@@ -16,6 +16,8 @@ func addPointFlags(command *cobra.Command) {
 	command.Flags().String("txid", "", "the state after transaction `N` (default: the latest)")
 	command.Flags().String("timestamp", "", "the state at `TIME`, such as \"2026-03-01 14:03:07 +01:00\" or \"10m ago\"")
 	command.MarkFlagsMutuallyExclusive("txid", "timestamp")
+	setFlagCompletions(command, "txid")
+	setFlagCompletions(command, "timestamp")
 }
 
 // parsePointFlags returns the point that the flags select. An empty value is an
@@ -31,8 +33,9 @@ func parsePointFlags(command *cobra.Command) (chain.Point, error) {
 	if flag := command.Flag("timestamp"); flag.Changed {
 		instant, err := timestamp.Parse(flag.Value.String(), time.Now())
 		if err != nil {
-			return chain.Point{}, newUsageError("%w", err)
+			return chain.Point{}, markUsageError(err)
 		}
+		printNotice(command, "--timestamp %q is %s", flag.Value, formatTime(instant))
 		return chain.AtTime(chain.TimeOf(instant)), nil
 	}
 	return chain.Point{}, nil

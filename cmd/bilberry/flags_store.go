@@ -9,6 +9,7 @@ import (
 // addStoreFlag adds --store, which openStore reads.
 func addStoreFlag(command *cobra.Command) {
 	command.Flags().String("store", "", "store `URL`, such as s3://bucket/prefix (default: $BILBERRY_STORE_URL, or the dev cluster's)")
+	setFlagCompletions(command, "store")
 }
 
 // openStore opens the selected store: the dev cluster's with its own
@@ -17,6 +18,9 @@ func openStore(command *cobra.Command) (*objectstore.Client, error) {
 	storeURL := getFlagOrVariable(command, "store", "BILBERRY_STORE_URL")
 	dev, err := readDevCluster("pass --store or set BILBERRY_STORE_URL")
 	if storeURL != "" && storeURL != dev.Store.URL {
+		if _, err := objectstore.ParseURL(storeURL); err != nil {
+			return nil, markUsageError(err)
+		}
 		return objectstore.Open(command.Context(), storeURL, objectstore.Options{})
 	}
 	if err != nil {

@@ -12,14 +12,16 @@ func newInspectCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "inspect KEY",
 		Short: "Validate and describe one stored object",
-		Long: `Validate and describe a segment, snapshot chunk, pack, manifest, archive or index.
+		Long: `Validate and describe a segment, snapshot chunk, pack, manifest, archive, stream index,
+name record or node record.
+
 KEY is relative to the bucket, as restore and verify print it. No page content is shown.
 
 FIRST and LAST are page numbers in a snapshot and txids in a segment. With --json, a
 segment also lists each commit. Times are nanoseconds since the Unix epoch.`,
 		Example: `  bilberry inspect production/names/shop/index.0 --store s3://backups/production
   bilberry inspect "$(bilberry restore shop --dry-run --json | jq -r '.objects[-1].key')"`,
-		Args: cobra.ExactArgs(1),
+		Args: checkArgumentCount,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			store, err := openStore(command)
 			if err != nil {

@@ -22,7 +22,7 @@ func newNodeCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings, err := config.Load(configPath, overrides)
 			if err != nil {
-				return err
+				return markUsageError(err)
 			}
 			handler := slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: settings.LogLevel})
 			slog.SetDefault(slog.New(handler).With("node", settings.NodeID))

@@ -22,7 +22,7 @@ func newNodeListCommand() *cobra.Command {
 		Use:     "list",
 		Short:   "List the nodes with their health, and summarise the backups",
 		Example: "  bilberry node list",
-		Args:    cobra.NoArgs,
+		Args:    checkArgumentCount,
 	}, func(ctx context.Context, cluster *client.Client, _ []string) (commandOutput, error) {
 		fleet, err := cluster.GetFleet(ctx)
 		return newOutput(fleet, "%s\n%s\n", formatNodes(fleet.Nodes), formatFleetSummary(fleet)), err
@@ -77,7 +77,7 @@ func newNodeDrainCommand() *cobra.Command {
 		Use:     "drain NODE",
 		Short:   "Move every tenant off a node",
 		Example: "  bilberry node drain node-3",
-		Args:    cobra.ExactArgs(1),
+		Args:    checkArgumentCount,
 	}, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
 		result, err := cluster.DrainNode(ctx, arguments[0])
 		return newOutput(result, "Moved %s off %s.\n", formatCount(result.MovedCount, "tenant"), result.Node), err
@@ -98,7 +98,7 @@ intact points can then be forked, and the node's copies of their databases are g
 
 If one of the missing disks can return, wait for it instead.`,
 		Example: "  bilberry node accept-loss node-3 --dry-run\n  bilberry node accept-loss node-3 --force",
-		Args:    cobra.ExactArgs(1),
+		Args:    checkArgumentCount,
 	}
 	command.Flags().Bool("dry-run", false, "only show what is at risk")
 	force := command.Flags().Bool("force", false, "accept the loss")

@@ -41,6 +41,13 @@ func printResult(command *cobra.Command, value any, format string, arguments ...
 	return err
 }
 
+// printNotice writes a line to standard error, unless --json reserves that for a JSON error.
+func printNotice(command *cobra.Command, format string, arguments ...any) {
+	if !isJSONOutput(command) {
+		command.PrintErrln(fmt.Sprintf(format, arguments...))
+	}
+}
+
 // formatTable aligns the cells of rows in columns.
 func formatTable(rows [][]string) string {
 	var text strings.Builder
@@ -58,8 +65,14 @@ func formatCount(count int, noun string) string { return english.Plural(count, n
 
 func formatTime(t time.Time) string { return t.UTC().Format(time.RFC3339Nano) }
 
-// checkOutputPath refuses to replace an existing file unless force is set.
+// checkOutputPath requires a file name in an existing directory. It refuses to replace an existing file unless force is set.
 func checkOutputPath(path string, force bool) error {
+	if path == "" || path == "-" {
+		return newUsageError("--output must name a file; a database is not written to standard output")
+	}
+	if _, err := os.Stat(filepath.Dir(path) + "/"); err != nil {
+		return newUsageError("cannot create the output file %s: %w", path, err)
+	}
 	info, err := os.Lstat(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):

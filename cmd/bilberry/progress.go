@@ -23,6 +23,15 @@ func startProgressBar(command *cobra.Command) (ctx context.Context, stop func())
 	return progress.WithFunc(command.Context(), display.update), display.stop
 }
 
+// printProgressNotice is printNotice for a command whose progress bar may occupy the current line.
+func printProgressNotice(command *cobra.Command, format string, arguments ...any) {
+	const eraseLine = "\r\x1b[K"
+	if isTerminal(command.ErrOrStderr()) {
+		format = eraseLine + format
+	}
+	printNotice(command, format, arguments...)
+}
+
 func isTerminal(stream any) bool {
 	file, ok := stream.(*os.File)
 	return ok && term.IsTerminal(int(file.Fd()))

@@ -49,8 +49,9 @@ TENANT is a name, or id:ID for a deleted tenant whose name has been reused.`,
 		Example: `  bilberry restore shop --store s3://backups/production --output shop.db
   bilberry restore shop --timestamp "10m ago" --output shop.db --force
   bilberry restore shop --txid 1042 --dry-run --json`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error { return flags.runRestore(command, arguments[0]) },
+		Args:              checkArgumentCount,
+		ValidArgsFunction: completeStoredTenant,
+		RunE:              func(command *cobra.Command, arguments []string) error { return flags.runRestore(command, arguments[0]) },
 	}
 	command.Flags().StringVarP(&flags.output, "output", "o", "", "write the database to `FILE`")
 	command.Flags().BoolVar(&flags.force, "force", false, "replace an existing output file")
@@ -64,7 +65,7 @@ func (f restoreFlags) checkOutput() error {
 	switch {
 	case f.dryRun:
 		return nil
-	case f.output == "" || f.output == "-":
+	case f.output == "":
 		return newUsageError("--output must name a file, unless --dry-run is set")
 	}
 	return checkDatabaseOutputPath(f.output, f.force)
@@ -151,8 +152,6 @@ func resolveTenant(ctx context.Context, store objectstore.Store, argument string
 	if !isID {
 		return catalog.ResolveName(ctx, store, argument)
 	}
-	if err := id.UnmarshalText([]byte(text)); err != nil {
-		return id, failure.Errorf(failure.InvalidRequest, "%w", err)
-	}
-	return id, nil
+	err = id.UnmarshalText([]byte(text))
+	return id, markUsageError(err)
 }

@@ -1,10 +1,10 @@
 package main
 
 import (
-	"bufio"
+	"context"
 	"errors"
 	"fmt"
-	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,19 +12,22 @@ import (
 	"bilberry.dev/bilberry/internal/failure"
 )
 
+const streamCloseTimeout = 2 * time.Second
+
 func newSQLCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "sql TENANT [SQL]",
 		Short: "Run SQL on a tenant",
 		Long: `Run SQL on a tenant: from the argument, from standard input, or at a prompt.
 
-A script stops at its first error. With --json the output is a list with one result
-per statement, in which a blob is {"base64": "..."}.`,
+A script must be UTF-8, and stops at its first error. With --json the output is a list
+with one result per statement, in which a blob is {"base64": "..."}.`,
 		Example: `  bilberry sql shop "SELECT count(*), bilberry_txid() FROM orders"
   bilberry sql shop < migration.sql
   bilberry sql shop`,
-		Args:              cobra.RangeArgs(1, 2),
+		Args:              checkArgumentCount,
 		ValidArgsFunction: completeArgument,
+		PreRunE:           validateNames,
 		RunE:              runSQL,
 	}
 	addClusterFlags(command)
@@ -37,7 +40,7 @@ func runSQL(command *cobra.Command, arguments []string) error {
 		return err
 	}
 	stream := cluster.OpenStream(arguments[0])
-	defer func() { _ = stream.Close(command.Context()) }() // Otherwise the stream expires.
+	defer closeStream(command.Context(), stream)
 	switch {
 	case len(arguments) == 2:
 		err = runScript(command, stream, arguments[1])
@@ -55,7 +58,17 @@ func runSQL(command *cobra.Command, arguments []string) error {
 	return err
 }
 
+// closeStream releases the write lock of an open transaction, also after Ctrl-C.
+func closeStream(ctx context.Context, stream *client.Stream) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), streamCloseTimeout)
+	defer cancel()
+	_ = stream.Close(ctx) // After a failure the stream expires.
+}
+
 func runScript(command *cobra.Command, stream *client.Stream, script string) error {
+	if err := client.ValidateText(script); err != nil {
+		return fmt.Errorf("no statement was run: %w", err)
+	}
 	texts, _ := splitStatements(script)
 	statements := make([]client.Statement, len(texts))
 	for index, text := range texts {
@@ -72,38 +85,4 @@ func runScript(command *cobra.Command, stream *client.Stream, script string) err
 		err = failure.Errorf(failure.OutcomeUnknown, "earlier statements may have committed: %w", err)
 	}
 	return errors.Join(err, printSQLResults(command, results))
-}
-
-// runPrompt runs each complete entry until the input ends.
-func runPrompt(command *cobra.Command, stream *client.Stream, tenant string) error {
-	input := bufio.NewReader(command.InOrStdin())
-	for {
-		script, err := readEntry(command, input, tenant+"> ")
-		if errors.Is(err, io.EOF) {
-			command.PrintErrln()
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if err := runScript(command, stream, script); err != nil {
-			command.PrintErrln("Error:", err)
-		}
-		if !stream.InTransaction() {
-			_ = stream.Close(command.Context()) // An open stream would expire while the prompt waits.
-		}
-	}
-}
-
-func readEntry(command *cobra.Command, input *bufio.Reader, prompt string) (string, error) {
-	for script := ""; ; prompt = "...> " {
-		command.PrintErr(prompt)
-		line, err := readInterruptibly(command.Context(), func() (string, error) { return input.ReadString('\n') })
-		if err != nil {
-			return "", err
-		}
-		script += line
-		if _, isComplete := splitStatements(script); isComplete {
-			return script, nil
-		}
-	}
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -20,7 +21,7 @@ func newTenantImportCommand() *cobra.Command {
 		Use:     "import NAME FILE",
 		Short:   "Create a tenant from a SQLite file that no process is writing",
 		Example: "  bilberry tenant import shop shop.db",
-		Args:    cobra.ExactArgs(2),
+		Args:    checkArgumentCount,
 	}, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
 		status, err := importFile(ctx, cluster, arguments[0], arguments[1])
 		return newOutput(status, "Imported %s (%s) on %s.\n", status.Name, formatBytes(status.SizeBytes), status.Owner), err
@@ -34,7 +35,7 @@ func importFile(ctx context.Context, cluster *client.Client, name, path string) 
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return adminapi.TenantStatus{}, err
+		return adminapi.TenantStatus{}, markUsageError(err)
 	}
 	defer func() { _ = file.Close() }()
 	info, err := file.Stat()
@@ -55,7 +56,7 @@ func newTenantExportCommand() *cobra.Command {
 		Short: "Download the live database, or any retained point, as a SQLite file",
 		Example: `  bilberry tenant export shop --output shop.db
   bilberry tenant export shop --output before.db --timestamp "2h ago"`,
-		Args: cobra.ExactArgs(1),
+		Args: checkArgumentCount,
 	}
 	addPointFlags(command)
 	path := command.Flags().StringP("output", "o", "", "the `FILE` to write")
@@ -86,7 +87,7 @@ func writeDatabaseFile(path string, force bool, write func(io.Writer) error) err
 	}
 	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
 	if err != nil {
-		return err
+		return fmt.Errorf("create output file %s: %w", path, err)
 	}
 	defer func() { _ = pending.Cleanup() }()
 	// The second check covers a file that appeared during a long download.

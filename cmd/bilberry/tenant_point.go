@@ -21,7 +21,7 @@ func newTenantForkCommand() *cobra.Command {
 		Example: `  bilberry tenant fork shop shop-staging
   bilberry tenant fork shop shop-before --timestamp "yesterday 14:03:07 +01:00"
   bilberry tenant fork shop shop-1234 --txid 1234`,
-		Args: cobra.ExactArgs(2),
+		Args: checkArgumentCount,
 	}
 	addPointFlags(command)
 	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
@@ -48,7 +48,7 @@ The restore is one new transaction, so the replaced history stays restorable.
 To restore into a file without a cluster, use "bilberry restore".`,
 		Example: `  bilberry tenant restore shop --timestamp "10m ago" --dry-run
   bilberry tenant restore shop --txid 1234 --force`,
-		Args: cobra.ExactArgs(1),
+		Args: checkArgumentCount,
 	}
 	addPointFlags(command)
 	force := command.Flags().Bool("force", false, "confirm that the live database is replaced")

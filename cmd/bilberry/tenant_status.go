@@ -19,11 +19,12 @@ func newTenantListCommand() *cobra.Command {
 		Use:     "list",
 		Short:   "List the tenants",
 		Example: "  bilberry tenant list\n  bilberry tenant list --deleted --json",
-		Args:    cobra.NoArgs,
+		Args:    checkArgumentCount,
 	}
-	includeDeleted := command.Flags().Bool("deleted", false, "include deleted tenants that are still restorable")
+	includeDeleted := command.Flags().Bool("deleted", false, "include deleted tenants that are still restorable, unless their name is reused")
 	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, _ []string) (commandOutput, error) {
 		tenants, err := cluster.ListTenants(ctx, *includeDeleted)
+		slices.SortFunc(tenants, func(first, second adminapi.TenantEntry) int { return strings.Compare(first.Name, second.Name) })
 		rows := [][]string{{"NAME", "OWNER", "CREATED", "DELETED"}}
 		for _, tenant := range tenants {
 			rows = append(rows, []string{tenant.Name, tenant.Owner, formatOptionalTime(&tenant.CreatedAt, ""), formatOptionalTime(tenant.DeletedAt, "-")})
@@ -45,7 +46,7 @@ func newTenantStatusCommand() *cobra.Command {
 		Use:     "status TENANT",
 		Short:   "Show a tenant's positions, lag and restorable ranges",
 		Example: "  bilberry tenant status shop",
-		Args:    cobra.ExactArgs(1),
+		Args:    checkArgumentCount,
 	}
 	includeDeleted := command.Flags().Bool("deleted", false, "show the tenant even if it is deleted")
 	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
@@ -95,7 +96,7 @@ func newTenantChainCommand() *cobra.Command {
 		Use:     "chain TENANT",
 		Short:   "Show a tenant's generations, their parents, snapshots and segments",
 		Example: "  bilberry tenant chain shop",
-		Args:    cobra.ExactArgs(1),
+		Args:    checkArgumentCount,
 	}, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
 		generations, err := cluster.ListGenerations(ctx, arguments[0])
 		sections := make([]string, len(generations))

@@ -20,9 +20,10 @@ func newTokenCreateCommand() *cobra.Command {
 		Short:   "Issue a token for one tenant",
 		Long:    "Issue a token for one tenant. The token goes to standard output and its id to standard error.",
 		Example: "  bilberry token create shop --access read_write --expires-in 720h > shop.token",
-		Args:    cobra.ExactArgs(1),
+		Args:    checkArgumentCount,
 	}
 	access := command.Flags().String("access", string(adminapi.AccessReadOnly), "read_only, read_write, or owner (also status, fork and restore)")
+	setFlagCompletions(command, "access", string(adminapi.AccessReadOnly), string(adminapi.AccessReadWrite), string(adminapi.AccessOwner))
 	lifetime := command.Flags().Duration("expires-in", 0, "lifetime, such as 90m or 720h (default: no expiry)")
 	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
 		request := adminapi.TokenRequest{Access: adminapi.Access(strings.ReplaceAll(*access, "-", "_"))}
@@ -41,10 +42,14 @@ func newTokenRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "revoke TENANT (--id ID | --stdin | --all)",
 		Short: "Revoke one token of a tenant, or all of them",
+		Long: `Revoke one token of a tenant, or all of them.
+
+Issued ids are not stored, so --id also succeeds for a mistyped id or another tenant's, and
+the intended token then stays valid. --stdin checks that the token belongs to the tenant.`,
 		Example: `  bilberry token revoke shop --id 4ZP7QK2M5XH3TJ6WBN7RYC2DLF
   bilberry token revoke shop --stdin < shop.token
   bilberry token revoke shop --all`,
-		Args: cobra.ExactArgs(1),
+		Args: checkArgumentCount,
 	}
 	var request adminapi.RevokeRequest
 	command.Flags().StringVar(&request.ID, "id", "", "the `ID` printed when the token was issued")
@@ -57,8 +62,13 @@ func newTokenRevokeCommand() *cobra.Command {
 			if request.Token, err = readStandardInput(command); err != nil {
 				return commandOutput{}, err
 			}
+			request.Token = trimToken(request.Token)
 		}
 		result, err := cluster.RevokeTokens(ctx, arguments[0], request)
+		if request.ID != "" {
+			return newOutput(result, "Token id %s is now refused for tenant %s.\nThe id is not checked against issued tokens; --stdin checks the token itself.\n",
+				result.Revoked, arguments[0]), err
+		}
 		return newOutput(result, "Revoked: %s\n", result.Revoked), err
 	})
 }

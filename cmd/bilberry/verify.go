@@ -17,7 +17,7 @@ func newVerifyCommand() *cobra.Command {
 
 The exit code is 5 if damage was found, even though it was repaired.`,
 		Example: "  bilberry verify shop",
-		Args:    cobra.ExactArgs(1),
+		Args:    checkArgumentCount,
 	}, verifyTenant)
 }
 

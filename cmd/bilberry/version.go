@@ -22,7 +22,7 @@ func newVersionCommand() *cobra.Command {
 		Use:     "version",
 		Short:   "Print the version",
 		Example: "  bilberry version --json",
-		Args:    cobra.NoArgs,
+		Args:    checkArgumentCount,
 		RunE: func(command *cobra.Command, _ []string) error {
 			platform := runtime.GOOS + "/" + runtime.GOARCH
 			result := map[string]string{"version": getVersion(), "go_version": runtime.Version(), "platform": platform}

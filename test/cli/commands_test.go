@@ -1,7 +1,9 @@
 package cli_test
 
 import (
+	"encoding/json"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,6 +59,58 @@ func TestTenantLifecycle(t *testing.T) {
 	assert.Equal(t, "item\ntea; green\n", s.run("sql", "shop", selectOrders))
 }
 
+func TestDeleteOutputFindsTheBackupAfterTheNameIsReused(t *testing.T) {
+	s, _ := startShop(t)
+	s.run("tenant", "export", "shop", "-o", "expected.db")
+	_, arguments, found := strings.Cut(s.run("tenant", "delete", "shop", "--force"), "bilberry restore")
+	require.True(t, found)
+	s.run("tenant", "create", "shop")
+	s.run(strings.Fields("restore" + arguments)...)
+	assert.Equal(t, s.readFile("expected.db"), s.readFile("shop.db"))
+}
+
+func TestTimestampIsShownAsParsed(t *testing.T) {
+	s, _ := startShop(t)
+	arguments := []string{"restore", "shop", "--dry-run", "--timestamp", "2020-03-01 14:03 +01:00"}
+	s.requireFailure(4, `--timestamp "2020-03-01 14:03 +01:00" is 2020-03-01T13:03:00Z`, arguments...)
+	_, stderr := s.runWithExitCode(4, append(arguments, "--json")...)
+	assert.True(t, json.Valid([]byte(stderr)))
+}
+
+func TestTenantListIsInNameOrder(t *testing.T) {
+	s, _ := startShop(t)
+	s.run("tenant", "create", "shop-before")
+	assert.Regexp(t, `\nshop .*\nshop-before `, s.run("tenant", "list"))
+}
+
+func TestCompletion(t *testing.T) {
+	s, _ := startShop(t)
+	s.run("tenant", "delete", "shop", "--force")
+	for line, expected := range map[string]string{
+		"tenant restore":                  "shop\n",
+		"tenant status --deleted":         "shop\n",
+		"tenant sync":                     "",
+		"restore":                         "shop\n",
+		"restore shop --txid":             "",
+		"token create shop --access":      "read_only\nread_write\nowner\n",
+		"tenant create new --auto-vacuum": "none\nfull\nincremental\n",
+	} {
+		const noFileDirective = ":4\n"
+		assert.Equal(t, expected+noFileDirective, s.run(strings.Split("__complete "+line+" ", " ")...), line)
+	}
+}
+
+func TestSyncStatesWhatItWaitsForDuringAStoreOutage(t *testing.T) {
+	s, cluster := startShop(t)
+	require.NoError(t, cluster.Emulator.SetFaults(t.Context(), 1, emulator.Rule{Fault: emulator.FaultUnavailable}))
+	s.run("sql", "shop", "DELETE FROM orders")
+	running := s.startCommand(nil, "tenant", "sync", "shop")
+	running.readUntil("Waiting for the commits of shop to reach the object store")
+	require.NoError(t, cluster.Emulator.ClearFaults(t.Context()))
+	running.readUntil("backed up through txid 3")
+	running.requireExitCode(0)
+}
+
 func TestImportAndExportProtectFiles(t *testing.T) {
 	s, _ := startShop(t)
 	s.writeFile("shop.db", []byte("existing content"))
@@ -82,6 +136,9 @@ func TestSQLScripts(t *testing.T) {
 		s.withInput("SELECT 1 a, NULL b, x'00ff' c, 1e999 d;\r\n").run("sql", "shop", "--json"))
 	s.requireFailure(2, "rolled back", "sql", "shop", "BEGIN; DELETE FROM orders")
 	s.requireFailure(1, "statement 2", "sql", "shop", "SELECT 1; SELEKT 2; DELETE FROM orders")
+	s.withInput("\nDELETE FROM orders;\nSELECT 'caf\xe9'").requireFailure(2, "byte 0xe9 at offset 32 (line 3)", "sql", "shop")
+	s.requireFailure(2, "not valid UTF-8", "sql", "shop", "DELETE FROM orders; SELECT 'caf\xe9'")
+	assert.Contains(t, s.run("sql", "shop", "SELECT hex('\ufffd')"), "EFBFBD")
 	assert.Contains(t, s.run("sql", "shop", selectOrders), "tea")
 }
 
@@ -92,7 +149,10 @@ func TestTokens(t *testing.T) {
 	reader.run("sql", "shop", selectOrders)
 	reader.requireFailure(1, "read", "sql", "shop", "DELETE FROM orders")
 	reader.requireFailure(7, "requires owner access", "tenant", "status", "shop")
-	s.withInput(token).run("token", "revoke", "shop", "--stdin")
+	assert.Contains(t, s.run("token", "revoke", "shop", "--id", "4ZP7QK2M5XH3TJ6WBN7RYC2DLF"), "not checked against issued tokens")
+	s.writeFile("reader.token", []byte("\ufeff"+token))
+	s.run("sql", "shop", selectOrders, "--token-file", "reader.token")
+	s.withInput("\ufeff"+token).run("token", "revoke", "shop", "--stdin")
 	reader.requireFailure(7, "revoked", "sql", "shop", selectOrders)
 
 	s.writeFile("owner.token", []byte(s.run("token", "create", "shop", "--access", "owner")))
@@ -130,17 +190,6 @@ func TestNodeCommands(t *testing.T) {
 	assert.Contains(t, s.run("sql", "shop", selectOrders), "tea")
 	stdout, _ := s.runWithExitCode(1, "doctor")
 	assert.Contains(t, stdout, first.ID+": unreachable")
-}
-
-func TestUsageErrors(t *testing.T) {
-	s := newShell(t)
-	assert.Contains(t, s.run("version"), "bilberry")
-	s.requireFailure(2, "bilberry dev", "tenant", "list")
-	s.requireFailure(2, `unknown command "lst"`, "tenant", "lst")
-	s.requireFailure(2, `"code":"invalid_request"`, "tenant", "list", "--unknown", "--json")
-	s.requireFailure(2, "fork TENANT NEW_NAME", "tenant", "fork", "shop")
-	s.requireFailure(2, `"output" not set`, "tenant", "export", "shop")
-	s.requireFailure(2, "force", "node", "accept-loss", "node1")
 }
 
 func TestAcceptLossAfterEveryDiskIsLost(t *testing.T) {

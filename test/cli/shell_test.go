@@ -34,10 +34,12 @@ func newShell(t *testing.T) shell {
 }
 
 // startShop starts a dev cluster in the default directory, with the tenant shop at txid 2.
-func startShop(t *testing.T) (shell, *devcluster.Cluster) {
+func startShop(t *testing.T) (shell, *devcluster.Cluster) { return startShopWithSettings(t, nil) }
+
+func startShopWithSettings(t *testing.T, settings map[string]string) (shell, *devcluster.Cluster) {
 	t.Parallel()
 	s := newShell(t)
-	cluster := clustertest.Start(t, devcluster.Options{Directory: s.getPath(devcluster.DefaultDirectory)})
+	cluster := clustertest.Start(t, devcluster.Options{Directory: s.getPath(devcluster.DefaultDirectory), Settings: settings})
 	s.run("tenant", "create", "shop")
 	s.run("sql", "shop", "CREATE TABLE orders (item); INSERT INTO orders VALUES ('tea; green')")
 	return s, cluster

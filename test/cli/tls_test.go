@@ -51,7 +51,7 @@ func TestClusterRestartedWithTLSForwardsReplicatesAndMoves(t *testing.T) {
 
 	s.requireFailure(7, "no token", "tenant", "list", "--url", nodeURLs[0])
 	s = s.withEnvironment("BILBERRY_TOKEN="+cluster.Info.AdminToken, "BILBERRY_URL="+nodeURLs[0])
-	s.requireFailure(6, "certificate", "tenant", "list")
+	s.requireFailure(2, "--ca-file", "tenant", "list")
 	s = s.withEnvironment("BILBERRY_TLS_CA_FILE=cert.pem")
 	for index, node := range cluster.Nodes {
 		s.run("sql", "shop", "INSERT INTO orders VALUES (1)", "--url", nodeURLs[index])

@@ -1,0 +1,70 @@
+package cli_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// prompt is `bilberry sql` with a pseudoterminal as its standard input.
+type prompt struct {
+	runningCommand
+	controller *os.File
+}
+
+func (s shell) startPrompt(tenant string) prompt {
+	openDevice := func(path string) *os.File {
+		device, err := os.OpenFile(path, os.O_RDWR|unix.O_NOCTTY, 0)
+		require.NoError(s.t, err)
+		s.t.Cleanup(func() { _ = device.Close() })
+		return device
+	}
+	controller := openDevice("/dev/ptmx")
+	require.NoError(s.t, unix.IoctlSetPointerInt(int(controller.Fd()), unix.TIOCSPTLCK, 0))
+	number, err := unix.IoctlGetUint32(int(controller.Fd()), unix.TIOCGPTN)
+	require.NoError(s.t, err)
+	return prompt{s.startCommand(openDevice(fmt.Sprintf("/dev/pts/%d", number)), "sql", tenant), controller}
+}
+
+// enterLine returns the output between line and the next prompt.
+func (p prompt) enterLine(line string) string {
+	_, err := fmt.Fprintln(p.controller, line)
+	require.NoError(p.t, err)
+	return p.readUntil("> ")
+}
+
+func TestRollbackEndsATimedOutTransactionAtThePrompt(t *testing.T) {
+	s, _ := startShopWithSettings(t, map[string]string{"transaction_timeout": "1s"})
+	p := s.startPrompt("shop")
+	assert.Contains(t, p.readUntil("shop> "), ".quit")
+	p.enterLine("BEGIN; DELETE FROM orders;")
+	s.run("sql", "shop", "CREATE TABLE other (x)") // It gets the write lock when the transaction times out.
+	for _, statement := range []string{"DELETE FROM orders;", "ROLLBACK TO first;", "COMMIT;", "DELETE FROM orders;"} {
+		assert.Regexp(t, `rolled back.*\nEnter ROLLBACK;`, p.enterLine(statement))
+	}
+	assert.NotContains(t, p.enterLine("rollback;"), "Error")
+	assert.Contains(t, p.enterLine(selectOrders+";"), "tea")
+	_, err := fmt.Fprintln(p.controller, ".quit")
+	require.NoError(t, err)
+	p.requireExitCode(0)
+}
+
+func TestInterruptAtThePromptReleasesTheWriteLock(t *testing.T) {
+	s, _ := startShopWithSettings(t, map[string]string{"transaction_timeout": "1h", "query_timeout": "10s"})
+	p := s.startPrompt("shop")
+	p.readUntil("shop> ")
+	p.enterLine("BEGIN; DELETE FROM orders;")
+	require.NoError(t, p.command.Process.Signal(os.Interrupt))
+	p.readUntil("bilberry: interrupt")
+	p.requireExitCode(130)
+	assert.Contains(t, s.run("sql", "shop", "DELETE FROM orders"), "1 row changed")
+}
+
+func TestPromptDoesNotOpenForAnAbsentTenant(t *testing.T) {
+	s, _ := startShop(t)
+	s.startPrompt("absent").requireExitCode(3)
+}
