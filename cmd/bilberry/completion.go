@@ -7,13 +7,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"bilberry.dev/bilberry/internal/adminapi"
 	"bilberry.dev/bilberry/internal/catalog"
 )
 
 const completionTimeout = 2 * time.Second
 
 // completeArgument completes the TENANT, NODE and FILE placeholders of the command's usage line.
-func completeArgument(command *cobra.Command, arguments []string, _ string) ([]string, cobra.ShellCompDirective) {
+func completeArgument(command *cobra.Command, arguments []string, prefix string) ([]string, cobra.ShellCompDirective) {
 	placeholders := listPlaceholders(command)
 	if len(arguments) >= len(placeholders) {
 		return nil, cobra.ShellCompDirectiveNoFileComp
@@ -21,11 +22,12 @@ func completeArgument(command *cobra.Command, arguments []string, _ string) ([]s
 	if placeholders[len(arguments)] == "FILE" {
 		return nil, cobra.ShellCompDirectiveDefault
 	}
-	return listCompletions(command, placeholders[len(arguments)]), cobra.ShellCompDirectiveNoFileComp
+	return listCompletions(command, placeholders[len(arguments)], prefix), cobra.ShellCompDirectiveNoFileComp
 }
 
-// listCompletions returns the names that it obtains before an error or the timeout.
-func listCompletions(command *cobra.Command, placeholder string) (names []string) {
+// listCompletions returns no name after an error or the timeout, because
+// the shell would insert the common prefix of a partial list.
+func listCompletions(command *cobra.Command, placeholder, prefix string) []string {
 	cluster, err := connectCluster(command)
 	if err != nil {
 		return nil
@@ -35,17 +37,15 @@ func listCompletions(command *cobra.Command, placeholder string) (names []string
 	switch placeholder {
 	case "TENANT":
 		// A command that selects a point also works on a deleted tenant.
-		tenants, _ := cluster.ListTenants(ctx, command.Flag("txid") != nil || command.Flags().Changed("deleted"))
-		for _, tenant := range tenants {
-			names = append(names, tenant.Name)
+		if tenants, err := cluster.FindTenants(ctx, prefix, command.Flag("txid") != nil || command.Flags().Changed("deleted")); err == nil {
+			return convertEach(tenants, func(tenant adminapi.TenantEntry) string { return tenant.Name })
 		}
 	case "NODE":
-		nodes, _ := cluster.ListNodes(ctx)
-		for _, node := range nodes {
-			names = append(names, node.ID)
+		if nodes, err := cluster.ListNodes(ctx); err == nil {
+			return convertEach(nodes, func(node adminapi.Node) string { return node.ID })
 		}
 	}
-	return names
+	return nil
 }
 
 // completeStoredTenant completes the first argument from the store, without a running node.

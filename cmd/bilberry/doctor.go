@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -84,11 +85,8 @@ func checkRunningCluster(command *cobra.Command) []doctor.Check {
 	if err != nil {
 		return []doctor.Check{{Name: "nodes", Detail: explainTLSError(err).Error()}}
 	}
-	var nodeError, clockError, backupError error
+	var clockError, backupError error
 	for _, node := range fleet.Nodes {
-		if problems := describeNodeProblems(node); problems != "" {
-			nodeError = errors.Join(nodeError, fmt.Errorf("%s: %s", node.ID, problems))
-		}
 		if node.Error == "" {
 			clockError = errors.Join(clockError, doctor.CompareClock(node.ID, node.Time, startTime, time.Now()))
 		}
@@ -97,10 +95,25 @@ func checkRunningCluster(command *cobra.Command) []doctor.Check {
 		backupError = errors.New(formatFleetSummary(fleet))
 	}
 	return []doctor.Check{
-		doctor.NewCheck("nodes", nodeError, "%d healthy", len(fleet.Nodes)),
+		checkNodeHealth(fleet.Nodes),
 		doctor.NewCheck("node clocks", clockError, "agree with this machine's"),
 		doctor.NewCheck("backups", backupError, "%s", formatFleetSummary(fleet)),
 	}
+}
+
+// checkNodeHealth ignores a node that was drained and then stopped, which is how a node is removed.
+func checkNodeHealth(nodes []adminapi.FleetNode) doctor.Check {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node adminapi.FleetNode) bool { return node.Draining && node.Error != "" })
+	var err error
+	for _, node := range nodes {
+		if problems := describeNodeProblems(node); problems != "" {
+			err = errors.Join(err, fmt.Errorf("%s: %s", node.ID, problems))
+		}
+	}
+	if !slices.ContainsFunc(nodes, func(node adminapi.FleetNode) bool { return !node.Draining }) {
+		err = errors.Join(err, errors.New("every node is draining, so no tenant can be created"))
+	}
+	return doctor.NewCheck("nodes", err, "%d healthy", len(nodes))
 }
 
 func printChecks(command *cobra.Command, checks []doctor.Check) error {

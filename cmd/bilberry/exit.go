@@ -89,7 +89,8 @@ func executeCommand(ctx context.Context, root *cobra.Command, arguments []string
 	} else {
 		root.PrintErrln("bilberry:", err)
 	}
-	if ctx.Err() != nil {
+	// A signal is the normal end of a node, so an error of its shutdown keeps its own exit code.
+	if ctx.Err() != nil && command.Name() != "node" {
 		return exitInterrupted
 	}
 	if exitCode, found := exitCodes[failure.CodeOf(err)]; found {

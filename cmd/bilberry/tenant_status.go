@@ -18,12 +18,15 @@ func newTenantListCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "list",
 		Short:   "List the tenants",
+		Long:    "List the tenants. A full listing reads every tenant's manifest, so use --prefix in a large cluster.",
 		Example: "  bilberry tenant list\n  bilberry tenant list --deleted --json",
 		Args:    checkArgumentCount,
 	}
+	prefix := command.Flags().String("prefix", "", "list only the names that start with `TEXT`")
+	setFlagCompletions(command, "prefix")
 	includeDeleted := command.Flags().Bool("deleted", false, "include deleted tenants that are still restorable, unless their name is reused")
 	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, _ []string) (commandOutput, error) {
-		tenants, err := cluster.ListTenants(ctx, *includeDeleted)
+		tenants, err := cluster.FindTenants(ctx, *prefix, *includeDeleted)
 		slices.SortFunc(tenants, func(first, second adminapi.TenantEntry) int { return strings.Compare(first.Name, second.Name) })
 		rows := [][]string{{"NAME", "OWNER", "CREATED", "DELETED"}}
 		for _, tenant := range tenants {

@@ -71,7 +71,7 @@ func (h *Handler) listEndpoints() []endpoint {
 		{pattern: "POST " + tenant + "/tokens", name: "create_token", body: jsonBody, serve: onOwner(h.serveCreateToken)},
 		{pattern: "POST " + tenant + "/tokens/revoke", name: "revoke_tokens", body: jsonBody, allowsDeleted: true, serve: onOwner(h.serveRevokeTokens)},
 
-		{pattern: "GET /v1/tenants", name: "list_tenants", query: []string{"cursor", "limit", "include_deleted"}, serve: h.serveTenantList},
+		{pattern: "GET /v1/tenants", name: "list_tenants", query: []string{"cursor", "limit", "include_deleted", "prefix"}, serve: h.serveTenantList},
 		{pattern: "GET /v1/nodes", name: "list_nodes", query: []string{"cursor", "limit"}, serve: h.serveNodeList},
 		{pattern: "POST /v1/nodes/{node}/drain", name: "drain", serve: h.serveDrain},
 		{pattern: "POST /v1/nodes/{node}/accept-loss", name: "accept_loss", body: jsonBody, serve: h.serveAcceptLoss},

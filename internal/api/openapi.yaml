@@ -17,6 +17,7 @@ paths:
         - &cursor {$ref: "#/components/parameters/cursor"}
         - &limit {$ref: "#/components/parameters/limit"}
         - &include_deleted {$ref: "#/components/parameters/include_deleted"}
+        - {name: prefix, in: query, description: Only names that start with it., schema: {type: string}}
       responses:
         "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/TenantList"}}}}
         default: &error {$ref: "#/components/responses/Error"}

@@ -2,19 +2,29 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
 
 	"bilberry.dev/bilberry/internal/adminapi"
 )
 
 // ListTenants returns the tenants of every page.
 func (c *Client) ListTenants(ctx context.Context, includeDeleted bool) ([]adminapi.TenantEntry, error) {
+	return c.FindTenants(ctx, "", includeDeleted)
+}
+
+// FindTenants is ListTenants for the names that start with prefix.
+func (c *Client) FindTenants(ctx context.Context, prefix string, includeDeleted bool) ([]adminapi.TenantEntry, error) {
 	var tenants []adminapi.TenantEntry
+	query := url.Values{"limit": {"1000"}, "include_deleted": {strconv.FormatBool(includeDeleted)}}
+	if prefix != "" {
+		query.Set("prefix", prefix)
+		query.Set("limit", "100") // The node reads this many manifests for a page, however few names match.
+	}
 	for cursor := ""; ; {
-		path := fmt.Sprintf("/v1/tenants?limit=1000&include_deleted=%t&cursor=%s", includeDeleted, url.QueryEscape(cursor))
-		page, err := Call[adminapi.TenantList](ctx, c, http.MethodGet, path, nil)
+		query.Set("cursor", cursor)
+		page, err := Call[adminapi.TenantList](ctx, c, http.MethodGet, "/v1/tenants?"+query.Encode(), nil)
 		tenants, cursor = append(tenants, page.Tenants...), page.NextCursor
 		if err != nil || cursor == "" {
 			return tenants, err

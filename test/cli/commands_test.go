@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"encoding/json"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/adminapi"
+	"bilberry.dev/bilberry/internal/client"
 	"bilberry.dev/bilberry/internal/emulator"
 )
 
@@ -81,6 +83,32 @@ func TestTenantListIsInNameOrder(t *testing.T) {
 	s, _ := startShop(t)
 	s.run("tenant", "create", "shop-before")
 	assert.Regexp(t, `\nshop .*\nshop-before `, s.run("tenant", "list"))
+}
+
+func TestTenantListByPrefix(t *testing.T) {
+	s, cluster := startShop(t)
+	for _, name := range []string{"a", "sho", "shoo", "shop-1", "shop.2", "shop0", "shopz", "shoq", "z"} {
+		s.run("tenant", "create", name)
+	}
+	admin := client.New(cluster.Nodes[0].URL, cluster.Info.AdminToken, client.Options{})
+	for prefix, expected := range map[string][]string{
+		"shop": {"shop-1", "shop.2", "shop", "shop0", "shopz"}, "shop-": {"shop-1"}, "shop0": {"shop0"}, "z": {"z"}, "t": nil, "../": nil,
+	} {
+		for _, cursor := range []string{"", "a"} {
+			var names []string
+			for isLastPage := false; !isLastPage; isLastPage = cursor == "" {
+				page, err := client.Call[adminapi.TenantList](t.Context(), admin, http.MethodGet, "/v1/tenants?limit=2&prefix="+prefix+"&cursor="+cursor, nil)
+				require.NoError(t, err)
+				for _, tenant := range page.Tenants {
+					names = append(names, tenant.Name)
+				}
+				cursor = page.NextCursor
+			}
+			assert.Equal(t, expected, names, prefix)
+		}
+	}
+	assert.Len(t, runJSON[adminapi.TenantList](s, "tenant", "list", "--prefix", "shop").Tenants, 5)
+	assert.Equal(t, "shop-1\n:4\n", s.run("__complete", "tenant", "status", "shop-"))
 }
 
 func TestCompletion(t *testing.T) {
@@ -188,8 +216,11 @@ func TestNodeCommands(t *testing.T) {
 	assert.Contains(t, s.run("node", "list"), "draining")
 	require.NoError(t, first.Stop())
 	assert.Contains(t, s.run("sql", "shop", selectOrders), "tea")
+	assert.Contains(t, s.run("doctor"), "2 healthy", "a drained node may be stopped")
+	require.NoError(t, cluster.Nodes[1].Kill())
 	stdout, _ := s.runWithExitCode(1, "doctor")
-	assert.Contains(t, stdout, first.ID+": unreachable")
+	assert.Contains(t, stdout, cluster.Nodes[1].ID+": unreachable")
+	require.NoError(t, cluster.Nodes[2].Kill()) // Without a replica it could not shut down cleanly.
 }
 
 func TestAcceptLossAfterEveryDiskIsLost(t *testing.T) {
