@@ -1,11 +1,13 @@
 package hrana
 
 import (
+	"bytes"
 	"encoding/base64"
 	"fmt"
 	"strconv"
 	"strings"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/mailru/easyjson/jlexer"
 
 	"bilberry.dev/bilberry/internal/engine"
@@ -45,6 +47,11 @@ func decodeBody(data []byte, isCursor bool) (requestBody, error) {
 	d.requireField(found, "body", required)
 	if err := d.Error(); err != nil {
 		return requestBody{}, newProtocolError(codeProtocolError, "invalid request body: %v", err)
+	}
+	// The lexer replaces an unpaired surrogate with U+FFFD, which would change the stored text.
+	mayHaveSurrogate := bytes.Contains(data, []byte(`\ud`)) || bytes.Contains(data, []byte(`\uD`))
+	if mayHaveSurrogate && !jsontext.Value(data).IsValid(jsontext.AllowDuplicateNames(true)) {
+		return requestBody{}, newProtocolError(codeProtocolError, "invalid request body: it is not valid JSON, or a string has an unpaired surrogate escape")
 	}
 	return body, nil
 }

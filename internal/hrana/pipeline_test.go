@@ -134,6 +134,8 @@ func TestMalformedBodyRunsNothing(t *testing.T) {
 		`{"type":"execute","stmt":{"sql":"SELECT ?","args":[{"type":"integer","value":"9223372036854775808"}]}}`,
 		`{"type":"execute","stmt":{"sql":"SELECT ?","args":[{"type":"text","value":1}]}}`,
 		`{"type":"execute","stmt":{"sql":"SELECT ?","args":[{"type":"blob","base64":"*"}]}}`,
+		`{"type":"execute","stmt":{"sql":"SELECT ?","args":[{"type":"text","value":"a\ud83d"}]}}`,
+		`{"type":"execute","stmt":{"sql":"SELECT '\uDE00'"}}`,
 		buildStep(`{"type":"ok","step":0}`), buildStep(`{"type":"not"}`),
 		buildStep(strings.Repeat(`{"type":"not","cond":`, 100) + `{"type":"is_autocommit"}` + strings.Repeat("}", 100)),
 	} {
