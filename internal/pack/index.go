@@ -24,24 +24,27 @@ var stateNames = map[State]string{
 
 func (s State) String() string { return stateNames[s] }
 
+// MarshalText is for display. No stored format uses the JSON form of this package's types.
+func (s State) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
 // Index is the result of applying all of a stream's packs up to Mark, less
 // the pieces that are compacted.
 type Index struct {
-	State State
-	Epoch uint64
+	State State  `json:"state"`
+	Epoch uint64 `json:"epoch"`
 	// WriterID is a random number that identifies the writer of Epoch.
-	WriterID uint64
-	Replicas []string
+	WriterID uint64   `json:"writer_id"`
+	Replicas []string `json:"replicas,omitempty"`
 	// Mark is the sequence of the last applied pack of Epoch.
-	Mark uint64
+	Mark uint64 `json:"mark"`
 	Progress
 	// ShippedOffset has no unshipped entry of any tenant below it. It derives from Progress.
-	ShippedOffset uint64
-	Tenants       map[chain.TenantID]Tenant
+	ShippedOffset uint64                    `json:"shipped_offset"`
+	Tenants       map[chain.TenantID]Tenant `json:"tenants,omitempty"`
 	// Seals holds the slot of each sealed epoch's seal, in order.
-	Seals []ID
+	Seals []ID `json:"seals,omitempty"`
 	// Runs holds, in order, every slot that may contain a pack that is not deleted yet.
-	Runs []Run
+	Runs []Run `json:"runs,omitempty"`
 
 	// skippedPack is the last slot that Apply passed over.
 	skippedPack ID
@@ -51,28 +54,29 @@ type Index struct {
 type Tenant struct {
 	Attachment
 	// Former is ordered oldest first. It is never modified, only replaced.
-	Former []Attachment
+	Former []Attachment `json:"former,omitempty"`
 }
 
 // Attachment holds a tenant's transactions under one ownership epoch.
 type Attachment struct {
-	OwnershipEpoch uint64
-	Attached       bool
-	Head           chain.Position
+	OwnershipEpoch uint64         `json:"ownership_epoch"`
+	Attached       bool           `json:"attached"`
+	Head           chain.Position `json:"head"`
 	// DetachedTime is the closed time unless Attached.
-	DetachedTime chain.Time
+	DetachedTime chain.Time `json:"detached_time,omitzero"`
 	// Pieces are contiguous and end at Head.
-	Pieces []Piece
+	Pieces []Piece `json:"pieces,omitempty"`
 	// PieceBytes is the total size of Pieces.
-	PieceBytes int64
+	PieceBytes int64 `json:"piece_bytes"`
 }
 
 // Piece is a run of whole transactions of one tenant.
 type Piece struct {
-	FirstTxid, LastTxid chain.Txid
-	LastTime            chain.Time
+	FirstTxid chain.Txid `json:"first_txid"`
+	LastTxid  chain.Txid `json:"last_txid"`
+	LastTime  chain.Time `json:"last_time"`
 	// Pack holds the bytes. It is zero if Segment does.
-	Pack ID
+	Pack ID `json:"pack,omitzero"`
 	Location
 }
 

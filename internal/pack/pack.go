@@ -16,7 +16,10 @@ import (
 const idFormat = "%010d-%012d"
 
 // ID is a pack's slot in its stream. Epochs, and sequences within one, start at 1.
-type ID struct{ Epoch, Sequence uint64 }
+type ID struct {
+	Epoch    uint64 `json:"epoch"`
+	Sequence uint64 `json:"sequence"`
+}
 
 // Compare orders slots by epoch and then by sequence.
 func (id ID) Compare(other ID) int {
@@ -42,27 +45,27 @@ func ParseKey(stream chain.StreamID, key string) (id ID, ok bool) {
 
 // Pack is the directory of one pack or seal.
 type Pack struct {
-	Stream chain.StreamID
+	Stream chain.StreamID `json:"stream"`
 	ID
 	// ConfirmedSequence proves that the epoch's packs up to it were stored intact.
-	ConfirmedSequence uint64
+	ConfirmedSequence uint64 `json:"confirmed_sequence"`
 	Progress
 	// Events are in log order for each tenant.
-	Events []Event
+	Events []Event `json:"events,omitempty"`
 	// SealedIndex is set only in a seal. It is the index at the end of the epoch.
-	SealedIndex *Index
+	SealedIndex *Index `json:"sealed_index,omitzero"`
 }
 
 // Progress states how much of the epoch's log is shipped by a pack and its predecessors.
 // Its maps are never modified, only replaced.
 type Progress struct {
 	// ClosedTime has no unshipped commit of an attached tenant at or before it, except as Lagging says.
-	ClosedTime chain.Time
+	ClosedTime chain.Time `json:"closed_time"`
 	// ScannedOffset has no unshipped log entry below it, except as Lagging says.
-	ScannedOffset uint64
-	Lagging       map[chain.TenantID]Lag
+	ScannedOffset uint64                 `json:"scanned_offset"`
+	Lagging       map[chain.TenantID]Lag `json:"lagging,omitempty"`
 	// CopyOffsets is the log offset that each node is known to have fsynced.
-	CopyOffsets map[string]uint64
+	CopyOffsets map[string]uint64 `json:"copy_offsets,omitempty"`
 }
 
 // NoException is the Lag.ClosedTime of a tenant whose only unshipped entries
@@ -72,9 +75,9 @@ const NoException chain.Time = math.MaxInt64
 // Lag is one tenant's exception from a Progress.
 type Lag struct {
 	// Offset is that of the tenant's first unshipped log entry.
-	Offset uint64
+	Offset uint64 `json:"offset"`
 	// ClosedTime is the upper bound of the tenant's closed time.
-	ClosedTime chain.Time
+	ClosedTime chain.Time `json:"closed_time"`
 }
 
 // IsShipped reports whether the log entry of tenant at offset is shipped.
@@ -103,23 +106,29 @@ const (
 	EventDetach
 )
 
+var eventKindNames = map[EventKind]string{EventPiece: "piece", EventAttach: "attach", EventDetach: "detach"}
+
+// MarshalText is for display.
+func (k EventKind) MarshalText() ([]byte, error) { return []byte(eventKindNames[k]), nil }
+
 // Event is one change to a tenant.
 type Event struct {
-	Kind           EventKind
-	Tenant         chain.TenantID
-	OwnershipEpoch uint64
+	Kind           EventKind      `json:"kind"`
+	Tenant         chain.TenantID `json:"tenant"`
+	OwnershipEpoch uint64         `json:"ownership_epoch"`
 	// Head is the tenant's position after the event.
-	Head chain.Position
+	Head chain.Position `json:"head"`
 
-	ClosedTime chain.Time // EventDetach
-	FirstTxid  chain.Txid // EventPiece
+	ClosedTime chain.Time `json:"closed_time,omitzero"` // EventDetach
+	FirstTxid  chain.Txid `json:"first_txid,omitzero"`  // EventPiece
 	Location              // EventPiece
 }
 
 // Location is a byte range of a pack, or else a segment with objects of its own.
 type Location struct {
-	Offset, Length int64
-	Segment        *segment.Ref
+	Offset  int64        `json:"offset"`
+	Length  int64        `json:"length"`
+	Segment *segment.Ref `json:"segment,omitzero"`
 }
 
 // Size returns the number of stored bytes.

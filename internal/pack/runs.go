@@ -8,9 +8,11 @@ import (
 
 // Run is the consecutive slots First to Last of one epoch. A seal among them is emptied, not deleted.
 type Run struct {
-	Epoch, First, Last uint64
+	Epoch uint64 `json:"epoch"`
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
 	// ReleasedAt is when an index without references to these packs was written. Zero means not yet.
-	ReleasedAt chain.Time
+	ReleasedAt chain.Time `json:"released_at,omitzero"`
 }
 
 func (x *Index) addRun(first, last uint64) {
