@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -16,6 +15,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/emulator/diskstore"
+	"bilberry.dev/bilberry/internal/failure"
 )
 
 // Options configures a Server.
@@ -64,7 +64,7 @@ type Server struct {
 func Start(options Options) (*Server, error) {
 	options.Profile = cmp.Or(options.Profile, ProfileS3)
 	if err := cmp.Or(ValidateProfile(options.Profile), options.Credentials.validate()); err != nil {
-		return nil, err
+		return nil, failure.Errorf(failure.InvalidRequest, "%w", err)
 	}
 	listener, err := openListener(options)
 	if err != nil {
@@ -96,10 +96,10 @@ func Start(options Options) (*Server, error) {
 func openListener(options Options) (net.Listener, error) {
 	address, err := net.ResolveTCPAddr("tcp", cmp.Or(options.Listen, "127.0.0.1:0"))
 	if err != nil {
-		return nil, err
+		return nil, failure.Errorf(failure.InvalidRequest, "listen address %q is invalid: %w", options.Listen, err)
 	}
 	if options.Credentials == (Credentials{}) && !address.IP.IsLoopback() {
-		return nil, fmt.Errorf("listen address %s is not loopback, so the emulator needs credentials", options.Listen)
+		return nil, failure.Errorf(failure.InvalidRequest, "listen address %s is not loopback, so the emulator needs credentials", options.Listen)
 	}
 	return net.Listen("tcp", address.String())
 }
