@@ -101,7 +101,11 @@ func (f localFiles) replay(ctx context.Context, pages *pagestore.Store, head cha
 	if err != nil {
 		return err
 	}
-	return pages.Replay(ctx, reader.ReadRecords(ctx, after, head.Txid))
+	if err := pages.Replay(ctx, reader.ReadRecords(ctx, after, head.Txid)); err != nil {
+		return err
+	}
+	// The log lacks these transactions, so without a checkpoint the disk would depend on the backup.
+	return pages.Checkpoint(ctx)
 }
 
 // installFromBackup replaces the files of id only after position is restored and verified.

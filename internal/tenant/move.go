@@ -30,7 +30,7 @@ type attachRequest struct {
 
 // Move makes node the tenant's owner. That node catches up from the backup
 // first, so the pause of requests does not depend on the database's size.
-func (t *Tenant) Move(ctx context.Context, node string) error {
+func (t *Tenant) Move(ctx context.Context, node string) (err error) {
 	manager := t.manager
 	if node == manager.Config.NodeID {
 		return t.confirmOwnership(ctx)
@@ -42,6 +42,11 @@ func (t *Tenant) Move(ctx context.Context, node string) error {
 		return err
 	}
 	defer t.endChange()
+	defer func() {
+		if failure.IsDamage(err) {
+			t.getBackup().ReportRestoreDamage()
+		}
+	}()
 	target, err := t.catchUpTarget(ctx, node)
 	if err != nil {
 		return fmt.Errorf("copy tenant %q to node %s: %w", t.name, node, err)
@@ -75,7 +80,9 @@ func (t *Tenant) transferOwnership(ctx context.Context, target chain.StreamID) e
 		return err
 	}
 	owner := manifest.Ownership{Stream: target, Epoch: detached.Epoch + 1, Start: detached.Start, ClosedTime: detached.ClosedTime}
-	if _, err := cluster.Call(ctx, t.manager.Membership, target.Node, attachMethod, attachRequest{t.id, owner}); err != nil {
+	attachCtx, cancel := context.WithTimeout(ctx, resumeTimeout)
+	defer cancel()
+	if _, err := cluster.Call(attachCtx, t.manager.Membership, target.Node, attachMethod, attachRequest{t.id, owner}); err != nil {
 		return errors.Join(err, t.reattach(detached))
 	}
 	err = t.commitChange(func(next *manifest.Manifest) { setOwner(next, owner) })
@@ -105,6 +112,7 @@ func (m *Manager) copyForMove(ctx context.Context, id chain.TenantID) (chain.Str
 }
 
 // attachForMove records the tenant in this node's stream before its manifest names that stream.
+// It completes the local files first, because the former owner deletes its own after the handoff.
 func (m *Manager) attachForMove(ctx context.Context, request attachRequest) (struct{}, error) {
 	owner := request.Owner
 	if owner.Stream != m.Stream.ID() {
@@ -116,6 +124,13 @@ func (m *Manager) attachForMove(ctx context.Context, request attachRequest) (str
 		if tail := m.Stream.Tail(request.Tenant); max(tail.OwnershipEpoch, log.OwnershipEpoch()) > owner.Epoch ||
 			max(tail.Head.Txid, log.Head().Txid) > owner.Start.Txid {
 			return failure.Errorf(failure.Conflict, "tenant %s has advanced beyond ownership epoch %d at txid %d", request.Tenant, owner.Epoch, owner.Start.Txid)
+		}
+		reader, err := restore.Open(ctx, m.Store, request.Tenant)
+		if err == nil && !reader.Manifest().IsDeleted() {
+			err = m.copyFromBackup(ctx, reader, owner.Start)
+		}
+		if err != nil {
+			return err
 		}
 		return log.Attach(ctx, owner.Epoch, owner.Start, owner.ClosedTime)
 	})
