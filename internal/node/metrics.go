@@ -13,6 +13,7 @@ func (n *node) collectMetrics() metrics.Snapshot {
 		Node:               backend{n}.NodeStatus(),
 		Tenants:            backend{n}.LocalStatuses(),
 		VerifyInterval:     n.config.VerifyInterval,
+		MinFreeDiskBytes:   n.config.MinFreeDiskBytes,
 		ReplicasExpected:   n.config.LogReplicas,
 		Failovers:          n.failover.Count(),
 		StoreRequests:      map[string]uint64{},

@@ -14,7 +14,8 @@ import (
 
 const (
 	storeCheckInterval = time.Second
-	storeCheckTimeout  = 1500 * time.Millisecond
+	// storeCheckTimeout keeps the health routes within the usual probe timeout of 1 s during an outage.
+	storeCheckTimeout = 700 * time.Millisecond
 	// storeCheckPrefix precedes the node id, so that a fleet summary does not send every node to one key.
 	storeCheckPrefix = "health-check/"
 )
