@@ -2,7 +2,6 @@ package main
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"runtime/debug"
@@ -33,8 +32,7 @@ AWS_SECRET_ACCESS_KEY. With neither it accepts any key and listens only on loopb
   curl -X PUT 127.0.0.1:9000/_emulator/faults -d '{"rules": [{"fault": "unavailable"}]}'`,
 		Args: checkArgumentCount,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			options.Credentials, err = readEmulatorCredentials(credentialsPath)
-			if err = errors.Join(err, emulator.ValidateProfile(options.Profile)); err != nil {
+			if options.Credentials, err = readEmulatorCredentials(credentialsPath); err != nil {
 				return markUsageError(err)
 			}
 			debug.SetGCPercent(emulatorGCPercent)

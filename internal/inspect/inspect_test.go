@@ -44,8 +44,9 @@ func TestEveryObjectIsDescribedAndItsDamageIsReported(t *testing.T) {
 	for _, key := range store.Keys() {
 		report, err := DescribeObject(t.Context(), store, key)
 		require.NoError(t, err, key)
-		_, err = json.Marshal(report)
+		encoded, err := json.Marshal(report)
 		require.NoError(t, err, key)
+		require.NotRegexp(t, `"[A-Z]\w*":|"(state|kind)":\d`, string(encoded), "expected snake_case names and named states")
 		objectCounts[report.Kind]++
 		if report.Kind == "segment" {
 			require.Len(t, report.Blocks[0].Commits, 5)
