@@ -17,8 +17,9 @@ groups:
           summary: "{{ $labels.instance }} is running but does not serve requests."
           runbook: docs/runbook.md#bilberrynodenotready
       - alert: BilberryStoreUnavailable
-        expr: bilberry_store_available == 0
-        for: 1m
+        # The average keeps the alert firing when a store that refuses only some requests answers one.
+        expr: avg_over_time(bilberry_store_available[2m]) <= 0.5
+        for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot reach the object store."

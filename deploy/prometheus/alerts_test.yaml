@@ -26,12 +26,13 @@ tests:
             exp_annotations:
               summary: node1 is running but does not serve requests.
               runbook: docs/runbook.md#bilberrynodenotready
-  - interval: 1m
+  - interval: 15s
     input_series:
-      - {series: 'bilberry_store_available{job="bilberry",instance="node1"}', values: 1+0x19 0+0x20}
+      # The store answers once, at 22m.
+      - {series: 'bilberry_store_available{job="bilberry",instance="node1"}', values: 1+0x79 0+0x7 1 0+0x20}
     alert_rule_test:
-      - {eval_time: 20m, alertname: BilberryStoreUnavailable, exp_alerts: []}
-      - eval_time: 21m
+      - {eval_time: 21m, alertname: BilberryStoreUnavailable, exp_alerts: []}
+      - eval_time: 22m
         alertname: BilberryStoreUnavailable
         exp_alerts:
           - exp_labels: {severity: critical, job: bilberry, instance: node1}
