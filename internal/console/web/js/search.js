@@ -10,11 +10,9 @@ const maxMatchCount = 8;
 
 /** @type {(prefix: string, signal: AbortSignal) => Promise<TenantEntry[]>} */
 async function findTenants(prefix, signal) {
-  // The cursor sorts directly before every name with prefix: "~" follows all characters of a name.
-  const cursor = `${prefix.slice(0, -1)}${String.fromCharCode(prefix.charCodeAt(prefix.length - 1) - 1)}~`;
   /** @type {{tenants: TenantEntry[]}} */
-  const page = await callApi("v1/tenants", { query: { cursor, limit: `${maxMatchCount + 1}`, include_deleted: "true" }, signal });
-  return page.tenants.filter((tenant) => tenant.name.startsWith(prefix)).sort((first, second) => (first.name < second.name ? -1 : 1));
+  const page = await callApi("v1/tenants", { query: { prefix, limit: `${maxMatchCount + 1}`, include_deleted: "true" }, signal });
+  return page.tenants.sort((first, second) => (first.name < second.name ? -1 : 1));
 }
 
 export function createSearch() {
