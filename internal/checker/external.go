@@ -26,6 +26,16 @@ func readClusterFile(path string) (cluster devcluster.Info, err error) {
 	if len(cluster.Nodes) == 0 || cluster.AdminToken == "" || cluster.Store.URL == "" {
 		return cluster, fmt.Errorf("%s must set nodes, admin_token and store.url", path)
 	}
+	indexes := map[string]int{}
+	for index, node := range cluster.Nodes {
+		if node.ID == "" {
+			return cluster, fmt.Errorf("%s: nodes[%d].id is empty, expected a unique id for each node", path, index)
+		}
+		if firstIndex, isDuplicate := indexes[node.ID]; isDuplicate {
+			return cluster, fmt.Errorf("%s: nodes[%d] and nodes[%d] both have id %q, expected a unique id for each node", path, firstIndex, index, node.ID)
+		}
+		indexes[node.ID] = index
+	}
 	return cluster, nil
 }
 
