@@ -60,7 +60,9 @@ func addCheckFlags(command *cobra.Command, options *checker.Options) {
 	flags.IntVar(&minimums.RestoreCount, "min-restores", minimums.RestoreCount, "minimum checked restores per cluster")
 	flags.IntVar(&minimums.WriteCount, "min-writes", minimums.WriteCount, "minimum acknowledged writes per cluster")
 	flags.IntVar(&minimums.TenantCount, "min-tenants", minimums.TenantCount, "minimum restored tenants per cluster")
-	for _, localFlag := range []string{"clusters", "nodes", "store-profile", "set"} {
+	flags.IntVar(&minimums.OverlappingDamageCount, "min-overlapping-damage", minimums.OverlappingDamageCount,
+		"minimum objects damaged during a process or network fault, per cluster")
+	for _, localFlag := range []string{"clusters", "nodes", "store-profile", "set", "min-overlapping-damage"} {
 		command.MarkFlagsMutuallyExclusive("cluster", localFlag)
 	}
 }

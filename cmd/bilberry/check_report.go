@@ -60,6 +60,7 @@ func formatCheckTotals(reports []*judge.Report) string {
 		{"  also compared with an export's bytes", sumCounts(func(r *judge.Report) int { return r.ExportComparisonCount })},
 		{"Timestamp answers proved exact", sumCounts(func(r *judge.Report) int { return r.TimestampCount })},
 		{"Failures that named a damaged object", sumCounts(func(r *judge.Report) int { return r.DamageFailureCount })},
+		{"Objects damaged during other faults", sumCounts(func(r *judge.Report) int { return r.OverlappingDamageCount })},
 		{"Process and network faults", sumCounts(func(r *judge.Report) int { return r.FaultCount })},
 	}) + "All faults: " + formatNamedCounts(faults) + "\n"
 }

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -75,6 +76,9 @@ func (r *clusterRun) checkCluster(ctx context.Context) (report *judge.Report, er
 	}
 	historyPath := filepath.Join(r.directory, "history.jsonl")
 	header := history.Header{Seed: r.Seed, IsExternal: r.ClusterPath != "", Minimums: r.Minimums}
+	if header.IsExternal {
+		header.Minimums.OverlappingDamageCount = 0 // The checker damages no object of a running cluster.
+	}
 	if r.recorder, err = history.Create(historyPath, header); err != nil {
 		return nil, err
 	}
@@ -89,10 +93,15 @@ func (r *clusterRun) checkCluster(ctx context.Context) (report *judge.Report, er
 	if err := errors.Join(err, r.recorder.Close()); err != nil {
 		return nil, err
 	}
+	r.logPhase("judging the history")
 	if report, err = judge.CheckFile(historyPath); err == nil && len(report.Violations) == 0 {
 		err = os.RemoveAll(r.getClusterDirectory())
 	}
 	return report, err
+}
+
+func (r *clusterRun) logPhase(phase string) {
+	slog.Info(phase, "seed", r.Seed, "elapsed", r.recorder.ReadClock().Round(time.Second))
 }
 
 func (r *clusterRun) newDriver(cluster devcluster.Info) *driver.Driver {
@@ -104,14 +113,17 @@ func (r *clusterRun) newDriver(cluster devcluster.Info) *driver.Driver {
 
 // runLoadAndAudit creates the tenants, keeps them under load during injectFaults, and audits them.
 func (r *clusterRun) runLoadAndAudit(ctx context.Context, clients *driver.Driver, injectFaults func() error) error {
+	r.logPhase("creating the tenants")
 	if err := clients.CreateTenants(ctx, r.TenantCount); err != nil {
 		return err
 	}
+	r.logPhase("running the load and the faults")
 	stopLoad := clients.StartLoad(ctx, r.Load)
 	err := injectFaults()
 	stopLoad()
 	if err != nil {
 		return err
 	}
+	r.logPhase("auditing the tenants")
 	return clients.Audit(ctx)
 }

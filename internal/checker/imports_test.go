@@ -26,5 +26,5 @@ func TestCheckerImportsNoFormatCaptureOrRestoreCode(t *testing.T) {
 	direct := []string{"contextutil", "devcluster", "emulator", "failure"}
 	assert.Subset(t, direct, listProductPackages(t, "-f", `{{join .Imports " "}}`, "./..."))
 	// These come with devcluster and emulator.
-	assert.Subset(t, append(direct, "chain", "config", "emulator/diskstore", "fsutil", "objectstore"), listProductPackages(t, "-deps", "./..."))
+	assert.Subset(t, append(direct, "adminapi", "chain", "config", "emulator/diskstore", "fsutil", "objectstore"), listProductPackages(t, "-deps", "./..."))
 }

@@ -12,6 +12,7 @@ import (
 const exitLogTailSize = 1 << 10
 
 func (r *clusterRun) recordLocalHistory(ctx context.Context) (err error) {
+	r.logPhase("starting the cluster")
 	cluster, err := fault.StartLocalCluster(ctx, devcluster.Options{
 		Binary: r.Binary, Directory: r.getClusterDirectory(), NodeCount: r.NodeCount, StoreProfile: r.StoreProfile,
 		Settings: r.buildSettings(), Environment: []string{"AWS_EC2_METADATA_DISABLED=true", "GOMAXPROCS=2"}, OnExit: r.recordExit,
@@ -29,11 +30,13 @@ func (r *clusterRun) recordLocalHistory(ctx context.Context) (err error) {
 		if err := injector.RunSchedule(ctx, r.Duration); err != nil {
 			return err
 		}
+		r.logPhase("starting the permanent faults")
 		return injector.StartPermanentFaults(ctx)
 	})
 	if err != nil {
 		return err
 	}
+	r.logPhase("waiting for a scheduled repair")
 	return injector.CheckScheduledRepair(ctx)
 }
 

@@ -48,6 +48,11 @@ func (d *Driver) auditTenant(ctx context.Context, t *tenant) error {
 	}
 	// Restoring the latest point raises commitTxid to a deleted tenant's last txid.
 	points := []history.Point{{}, newTxidPoint(t.commitTxid)}
+	for _, target := range d.damagedTargets {
+		if target.tenant == t {
+			points = append(points, target.point)
+		}
+	}
 	if err := d.requireAnswers(ctx, t, d.restorePoint, points...); err != nil {
 		return err
 	}

@@ -4,68 +4,59 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
+	"sync"
 
 	"bilberry.dev/bilberry/internal/checker/history"
 )
 
-// The kinds of object that DamageAndRepair selects.
-const (
-	ObjectSnapshot = "snapshot"
-	ObjectSegment  = "segment"
-	ObjectPack     = "pack"
-	ObjectManifest = "manifest"
-)
-
-const maxSelectionAttempts = 30
-
 // DamageFunc damages the object at key, and reports whether it still existed.
 type DamageFunc func(key string) (bool, error)
 
-// DamageAndRepair damages an object of objectKind that a restore has just read, repeats
-// that restore, and has every tenant that may depend on the object verified.
-func (d *Driver) DamageAndRepair(ctx context.Context, objectKind string, damage DamageFunc) error {
-	for range maxSelectionAttempts {
-		t := d.drawSkewedTenant()
-		key, point := d.selectObject(ctx, t, objectKind)
-		if key == "" {
-			continue
-		}
-		isDamaged, err := damage(key)
-		if err != nil {
-			return err
-		}
-		if isDamaged {
-			d.restorePoint(ctx, t, point)
-			defer d.restorePoint(ctx, t, point)
-			return visitConcurrently(d.listLiveTenants(), func(t *tenant) error { return d.requireRequests(ctx, t, d.verifyTenant, d.syncTenant) })
-		}
+// DamageTarget damages target and restores the point that needs it. With requestsVerification
+// it also sends one verify request, whatever its outcome. It reports whether the object still existed.
+func (d *Driver) DamageTarget(ctx context.Context, target *Target, damage DamageFunc, requestsVerification bool) (bool, error) {
+	if isDamaged, err := damage(target.object.Key); err != nil || !isDamaged {
+		return false, err
 	}
-	return ctx.Err()
+	d.mutex.Lock()
+	d.damagedTargets = append(d.damagedTargets, target)
+	d.mutex.Unlock()
+	var requests sync.WaitGroup
+	if requestsVerification {
+		requests.Go(func() { d.verifyTenant(ctx, target.tenant) })
+	}
+	d.restorePoint(ctx, target.tenant, target.point)
+	requests.Wait()
+	return true, nil
 }
 
-// selectObject returns a key of objectKind that point needs, or "".
-func (d *Driver) selectObject(ctx context.Context, t *tenant, objectKind string) (key string, point history.Point) {
-	restored, objects := d.restoreWithObjects(ctx, t, history.Point{})
-	// A lost pack is distinguishable from the end of its stream only once a sync has put it in the owner's index.
-	synced := d.syncTenant(ctx, t)
-	if !restored.IsAcknowledged() || !synced.IsAcknowledged() {
-		return "", point
+// RequireScheduledHealing waits until the service has rewritten a damaged copy of a mutable
+// record without a further request. For any other target it returns at once.
+func (d *Driver) RequireScheduledHealing(ctx context.Context, target *Target) error {
+	if target.object.Kind == ObjectArchive { // Only a scrub finds its flipped byte.
+		return nil
 	}
-	random, status := d.newRandom(), synced.Reply.Status
-	for _, object := range objects {
-		if prefix, _, found := strings.Cut(object.Key, status.ID+"/snapshots/"); found {
-			objects = append(objects, storedObject{fmt.Sprintf("%s%s/manifest.%d", prefix, status.ID, random.IntN(2)), ObjectManifest})
-		}
+	return d.requireIntactRecord(ctx, target)
+}
+
+// RequireRepair has every tenant that may depend on target verified, and repeats the restore that needed it.
+func (d *Driver) RequireRepair(ctx context.Context, target *Target) error {
+	defer d.restorePoint(ctx, target.tenant, target.point)
+	tenants := d.listLiveTenants()
+	if kind := target.object.Kind; kind == ObjectNameBinding || kind == ObjectStreamIndex || kind == ObjectArchive {
+		tenants = []*tenant{target.tenant} // One verification repairs the record for all its readers.
 	}
-	objects = slices.DeleteFunc(objects, func(object storedObject) bool {
-		return object.Kind != objectKind || objectKind == ObjectPack && !strings.Contains(object.Key, "/"+status.Owner+"/")
-	})
-	if len(objects) == 0 {
-		return "", point
+	if err := visitConcurrently(tenants, func(t *tenant) error { return d.requireRequests(ctx, t, d.verifyTenant, d.syncTenant) }); err != nil {
+		return err
 	}
-	return drawElement(random, objects).Key, newTxidPoint(restored.Reply.Txid)
+	return d.requireIntactRecord(ctx, target)
+}
+
+func (d *Driver) requireIntactRecord(ctx context.Context, target *Target) error {
+	if !IsRecordKind(target.object.Kind) {
+		return nil
+	}
+	return d.WaitUntil(ctx, target.tenant.name, "a damaged record has two intact copies again", func() error { return d.probeRecord(ctx, target) })
 }
 
 // RequireScheduledRepair damages an idle tenant's current snapshot, and waits until the
@@ -75,7 +66,7 @@ func (d *Driver) RequireScheduledRepair(ctx context.Context, damage DamageFunc) 
 	var generation string
 	err := d.WaitUntil(ctx, t.name, "a snapshot is taken and damaged", func() error {
 		snapshot := d.snapshotTenant(ctx, t)
-		key, _ := d.selectObject(ctx, t, ObjectSnapshot)
+		key, _ := d.selectDataObject(ctx, t, ObjectSnapshot)
 		if key == "" || !snapshot.IsAcknowledged() {
 			return errors.Join(errors.New("no snapshot was selected"), getError(snapshot))
 		}

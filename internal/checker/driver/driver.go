@@ -39,11 +39,12 @@ type Driver struct {
 	sequence   atomic.Int64
 	auditSlots chan struct{}
 
-	mutex        sync.Mutex
-	nodes        []devcluster.NodeInfo
-	tenants      []*tenant
-	failedForks  []string
-	initialCount int
+	mutex          sync.Mutex
+	nodes          []devcluster.NodeInfo
+	tenants        []*tenant
+	failedForks    []string
+	initialCount   int
+	damagedTargets []*Target
 }
 
 // New returns a Driver without tenants.
@@ -107,11 +108,12 @@ func (d *Driver) addTenant(name string, baseTxid int64) *tenant {
 }
 
 // FindBusiestOwner returns the index of the node that was last seen to own the busiest tenant, or -1.
-func (d *Driver) FindBusiestOwner() int {
-	busiest := d.listTenants()[0]
-	busiest.mutex.Lock()
-	defer busiest.mutex.Unlock()
-	return slices.IndexFunc(d.Cluster.Nodes, func(node devcluster.NodeInfo) bool { return node.ID == busiest.owner })
+func (d *Driver) FindBusiestOwner() int { return d.findOwner(d.listTenants()[0]) }
+
+func (d *Driver) findOwner(t *tenant) int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.IndexFunc(d.Cluster.Nodes, func(node devcluster.NodeInfo) bool { return node.ID == t.owner })
 }
 
 func (d *Driver) listTenants() []*tenant {

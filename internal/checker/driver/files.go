@@ -99,14 +99,19 @@ func (d *Driver) restoreWithObjects(ctx context.Context, t *tenant, point histor
 }
 
 func (d *Driver) runRestoreCommand(ctx context.Context, directory, name string, point history.Point) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, d.LivenessTimeout)
-	defer cancel()
-	store := d.Cluster.Store
-	arguments := []string{"restore", name, "--json", "--store", store.URL, "--output", outputFileName}
+	arguments := []string{"restore", name, "--output", outputFileName}
 	for flag, values := range encodePoint(point) {
 		arguments = append(arguments, "--"+flag, values[0])
 	}
-	command := exec.CommandContext(ctx, d.Binary, arguments...)
+	return d.runStoreCommand(ctx, directory, arguments...)
+}
+
+// runStoreCommand runs a subcommand that has access only to the store, and returns its JSON output.
+func (d *Driver) runStoreCommand(ctx context.Context, directory string, arguments ...string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, d.LivenessTimeout)
+	defer cancel()
+	store := d.Cluster.Store
+	command := exec.CommandContext(ctx, d.Binary, append(arguments, "--json", "--store", store.URL)...)
 	command.Dir, command.Env = directory, append(os.Environ(), "GOMAXPROCS=1")
 	if store.AccessKeyID != "" {
 		command.Env = slices.Concat(command.Env, store.ListEnvironment(), []string{"AWS_SESSION_TOKEN="})

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,8 +51,13 @@ func NewInjector(clients *driver.Driver, local *LocalCluster) (*Injector, error)
 func (i *Injector) RunSchedule(ctx context.Context, duration time.Duration) error {
 	var rounds []round
 	for startTime := time.Now(); time.Since(startTime) < maxDurationFactor*duration; rounds = rounds[1:] {
-		if time.Since(startTime) >= duration && (i.local == nil || i.driver.Recorder.HasMinimums()) {
-			break
+		if elapsed := time.Since(startTime); elapsed >= duration {
+			unmet := i.driver.Recorder.ListUnmetMinimums()
+			if i.local == nil || len(unmet) == 0 {
+				break
+			}
+			slog.Info("extending the schedule by one round", "seed", i.driver.Seed, "elapsed", elapsed.Round(time.Second),
+				"limit", maxDurationFactor*duration, "unmet_minimums", strings.Join(unmet, ", "))
 		}
 		if len(rounds) == 0 {
 			rounds = i.schedule.drawEpisode()
@@ -67,7 +74,7 @@ func (i *Injector) StartPermanentFaults(ctx context.Context) error {
 	if err := i.requireRecovery(ctx); err != nil {
 		return err
 	}
-	for _, permanent := range i.resolveTargets(i.schedule.permanent) {
+	for _, permanent := range resolveTargets(i.schedule.permanent, i.driver.FindBusiestOwner()) {
 		event := i.newEvent(permanent)
 		if _, err := i.injectFault(ctx, permanent); err != nil {
 			return err
@@ -77,31 +84,39 @@ func (i *Injector) StartPermanentFaults(ctx context.Context) error {
 	return i.driver.RequireProgress(ctx)
 }
 
-// CheckScheduledRepair damages a snapshot and waits for the service to repair it.
-func (i *Injector) CheckScheduledRepair(ctx context.Context) error {
-	return i.driver.RequireScheduledRepair(ctx, i.newDamageFunc(ctx, emulator.DamageFlip))
-}
-
 func (i *Injector) runRound(ctx context.Context, current round) error {
 	if current.requiresRecovery && i.local != nil {
 		if err := i.requireRecovery(ctx); err != nil {
 			return err
 		}
 	}
-	var group errgroup.Group
-	for _, scheduled := range i.resolveTargets(current.faults) {
-		if i.local != nil || scheduled.rule.Fault != "" {
-			group.Go(func() error { return i.runFault(ctx, scheduled) })
+	if first, others := current.faults[0], current.faults[1:]; first.name == nameDamage {
+		switch {
+		case i.local == nil:
+			return nil
+		case len(others) == 0:
+			return i.runQuietDamage(ctx, first)
 		}
+		return i.runOverlappingDamage(ctx, first, others)
 	}
-	err := group.Wait()
+	err := i.runFaults(ctx, resolveTargets(current.faults, i.driver.FindBusiestOwner()))
 	contextutil.Sleep(ctx, current.delay)
 	return errors.Join(err, ctx.Err())
 }
 
+// runFaults returns once all faults have been injected and healed.
+func (i *Injector) runFaults(ctx context.Context, faults []fault) error {
+	var group errgroup.Group
+	for _, scheduled := range faults {
+		if i.local != nil || scheduled.rule.Fault != "" {
+			group.Go(func() error { return i.runFault(ctx, scheduled) })
+		}
+	}
+	return group.Wait()
+}
+
 // resolveTargets applies targetsOwner to faults.
-func (i *Injector) resolveTargets(faults []fault) []fault {
-	ownerIndex := i.driver.FindBusiestOwner()
+func resolveTargets(faults []fault, ownerIndex int) []fault {
 	for _, scheduled := range faults {
 		if index := slices.Index(scheduled.nodes, ownerIndex); scheduled.targetsOwner && index > 0 {
 			scheduled.nodes[0], scheduled.nodes[index] = ownerIndex, scheduled.nodes[0]
@@ -112,18 +127,19 @@ func (i *Injector) resolveTargets(faults []fault) []fault {
 
 // requireRecovery waits until every node is ready and every tenant publishes a write.
 func (i *Injector) requireRecovery(ctx context.Context) error {
-	if err := i.driver.WaitUntil(ctx, "", "every node is ready", func() error { return i.local.probeNodes(ctx) }); err != nil {
+	if err := i.requireReadyNodes(ctx); err != nil {
 		return err
 	}
 	return i.driver.RequireProgress(ctx)
 }
 
+func (i *Injector) requireReadyNodes(ctx context.Context) error {
+	return i.driver.WaitUntil(ctx, "", "every node is ready", func() error { return i.local.probeNodes(ctx) })
+}
+
 func (i *Injector) runFault(ctx context.Context, scheduled fault) error {
 	if !contextutil.Sleep(ctx, scheduled.offset) {
 		return nil
-	}
-	if scheduled.name == nameDamage {
-		return i.driver.DamageAndRepair(ctx, scheduled.objectKind, i.newDamageFunc(ctx, scheduled.action))
 	}
 	event := i.newEvent(scheduled)
 	heal, err := i.injectFault(ctx, scheduled)
@@ -141,20 +157,25 @@ func (i *Injector) runFault(ctx context.Context, scheduled fault) error {
 }
 
 func (i *Injector) newEvent(scheduled fault) *history.Event {
-	event := &history.Event{Kind: history.KindFault, Start: i.driver.Recorder.ReadClock(), Name: scheduled.name, Node: i.getNodeID(scheduled)}
-	switch scheduled.name {
-	case nameStoreRule:
-		event.FaultClass, event.Name = history.ClassStore, "store_"+string(scheduled.rule.Fault)
-	case nameStoreOutage, nameStoreKill, nameStoreRefusal:
-		event.FaultClass = history.ClassStore
-	case nameFullDisk:
-		event.FaultClass = history.ClassDisk
-	case nameIsolate, nameInbound, nameOutbound, nameSplit, nameLink, nameReset, nameStoreLink:
-		event.FaultClass = history.ClassNetwork
-	default:
-		event.FaultClass = history.ClassProcess
+	event := &history.Event{
+		Kind: history.KindFault, Start: i.driver.Recorder.ReadClock(), Name: scheduled.name, Node: i.getNodeID(scheduled), FaultClass: scheduled.getClass(),
+	}
+	if scheduled.name == nameStoreRule {
+		event.Name = "store_" + string(scheduled.rule.Fault)
 	}
 	return event
+}
+
+func (f fault) getClass() history.FaultClass {
+	switch f.name {
+	case nameStoreRule, nameStoreOutage, nameStoreKill, nameStoreRefusal:
+		return history.ClassStore
+	case nameFullDisk:
+		return history.ClassDisk
+	case nameIsolate, nameInbound, nameOutbound, nameSplit, nameLink, nameReset, nameStoreLink:
+		return history.ClassNetwork
+	}
+	return history.ClassProcess
 }
 
 // getNodeID returns the node that scheduled affects, or "" if it affects all.
@@ -179,15 +200,4 @@ func (i *Injector) injectFault(ctx context.Context, scheduled fault) (healFunc, 
 		return i.store.killProcess(ctx, i.local.Stores[0])
 	}
 	return i.local.injectFault(scheduled.name, scheduled.nodes)
-}
-
-func (i *Injector) newDamageFunc(ctx context.Context, action string) driver.DamageFunc {
-	return func(key string) (bool, error) {
-		event := &history.Event{Kind: history.KindDamage, Start: i.driver.Recorder.ReadClock(), Name: action, Key: key}
-		isDamaged, err := i.store.damageObject(ctx, key, action)
-		if isDamaged {
-			i.driver.Recorder.Record(event)
-		}
-		return isDamaged, err
-	}
 }

@@ -53,13 +53,15 @@ type fault struct {
 	offset, duration time.Duration
 	// nodes is a permutation of the node indexes. A fault of one node affects the first.
 	nodes []int
-	// targetsOwner moves the owner of the busiest tenant to the front of nodes when the round starts.
+	// targetsOwner moves the owner of the busiest or damaged tenant to the front of nodes when the round starts.
 	targetsOwner bool
 	// rule is for nameStoreRule. If isNodeSpecific is set, it applies to one node.
 	rule           emulator.Rule
 	isNodeSpecific bool
 	// objectKind and action are for nameDamage.
 	objectKind, action string
+	// requestsVerification makes a verify request follow the damage at once.
+	requestsVerification bool
 }
 
 // round is a set of overlapping faults. The next round starts delay after they end, recovered or not.
@@ -67,8 +69,9 @@ type round struct {
 	// requiresRecovery makes the round wait for a fully recovered cluster. That
 	// keeps disk loss and damage within the limits of the promises.
 	requiresRecovery bool
-	faults           []fault
-	delay            time.Duration
+	// faults has damage only as its first element. Such a round ends once the damage is repaired.
+	faults []fault
+	delay  time.Duration
 }
 
 // shuffledCycle yields every element once before any repeats, so that a short run covers them.
@@ -92,10 +95,21 @@ type schedule struct {
 	storeFaults                                       shuffledCycle[emulator.Fault]
 	// permanent holds the faults that start after the last round and never end.
 	permanent []fault
+	// recordDamage and overlappingDamage draw the two rounds that end a damage episode. Each has
+	// its own random stream and cycles, so that they take no fault away from the other rounds.
+	recordDamage, overlappingDamage *schedule
 }
 
 func newSchedule(seed uint64, nodeCount int) *schedule {
-	s := &schedule{random: rand.New(rand.NewPCG(seed, 0)), nodeCount: nodeCount}
+	s := newScheduleStream(seed, 0, nodeCount)
+	s.recordDamage, s.overlappingDamage = newScheduleStream(seed, 1, nodeCount), newScheduleStream(seed, 2, nodeCount)
+	s.recordDamage.objectKinds.elements = []string{driver.ObjectNameBinding, driver.ObjectStreamIndex, driver.ObjectArchive}
+	s.overlappingDamage.objectKinds.elements = slices.Concat(s.objectKinds.elements, s.recordDamage.objectKinds.elements)
+	return s
+}
+
+func newScheduleStream(seed, streamIndex uint64, nodeCount int) *schedule {
+	s := &schedule{random: rand.New(rand.NewPCG(seed, streamIndex)), nodeCount: nodeCount}
 	s.names.elements = []string{
 		nameKill, nameKill, nameKill, nameKillAll, nameRestart, namePause, namePause, nameFullDisk,
 		nameIsolate, nameInbound, nameOutbound, nameSplit, nameLink, nameLink, nameReset, nameStoreLink, nameStaleOwner, nameStaleOwner,
@@ -197,7 +211,14 @@ func (s *schedule) drawEpisode() []round {
 		return []round{s.drawRound(false), s.drawRound(true, name)}
 	case nameStoreKill:
 		return []round{s.drawRound(false), s.drawRound(false, name)}
+	case nameDamage:
+		return []round{s.drawRound(false), s.drawQuietRound(name), s.recordDamage.drawQuietRound(name), s.overlappingDamage.drawOverlappingDamageRound()}
 	default:
-		return []round{s.drawRound(false), {requiresRecovery: true, faults: []fault{s.drawFault(name)}}}
+		return []round{s.drawRound(false), s.drawQuietRound(name)}
 	}
+}
+
+// drawQuietRound returns a round with one fault, on a recovered cluster.
+func (s *schedule) drawQuietRound(name string) round {
+	return round{requiresRecovery: true, faults: []fault{s.drawFault(name)}}
 }

@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"bilberry.dev/bilberry/internal/checker/driver"
+	"bilberry.dev/bilberry/internal/checker/history"
 	"bilberry.dev/bilberry/internal/emulator"
 )
 
@@ -40,5 +42,36 @@ func TestOneCycleHasEveryFaultWithinTheLimitsOfThePromises(t *testing.T) {
 		assert.Subset(t, append(names, nameStaleOwner), expected.names.elements)
 		assert.Subset(t, names, expected.episodes.elements)
 		assert.Subset(t, storeFaults, emulator.ListFaults())
+	}
+}
+
+func TestEveryObjectKindIsDamagedDuringEveryFaultClass(t *testing.T) {
+	for seed := range uint64(50) {
+		drawn := newSchedule(seed, 5)
+		var objectKinds []string
+		for range 4 * len(drawn.episodes.elements) {
+			rounds := drawn.drawEpisode()
+			faults := rounds[len(rounds)-1].faults
+			if faults[0].name != nameDamage {
+				continue
+			}
+			damage := faults[0]
+			var activeClasses []history.FaultClass
+			for _, other := range faults[1:] {
+				if other.offset < damage.offset && damage.offset < other.offset+other.duration {
+					activeClasses = append(activeClasses, other.getClass())
+				}
+				assert.NotContains(t, []string{nameEmptyDisk, nameOldDisk}, other.name, "seed %d", seed)
+				if driver.IsRecordKind(damage.objectKind) {
+					assert.NotContains(t, []emulator.Fault{emulator.FaultPartial, emulator.FaultFalseSuccess}, other.rule.Fault, "seed %d", seed)
+				}
+			}
+			assert.Subset(t, activeClasses, []history.FaultClass{history.ClassProcess, history.ClassNetwork, history.ClassStore, history.ClassDisk})
+			objectKinds = append(objectKinds, damage.objectKind)
+		}
+		assert.Subset(t, objectKinds, []string{
+			driver.ObjectSnapshot, driver.ObjectSegment, driver.ObjectPack,
+			driver.ObjectManifest, driver.ObjectNameBinding, driver.ObjectStreamIndex, driver.ObjectArchive,
+		})
 	}
 }

@@ -3,6 +3,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -105,6 +106,16 @@ func (e *Event) IsAcknowledged() bool { return e.Outcome == Acknowledged }
 // IsCountedFault reports whether the event counts towards Minimums.FaultCount.
 func (e *Event) IsCountedFault() bool {
 	return e.Kind == KindFault && e.FaultClass != ClassStore && e.FaultClass != ClassDisk
+}
+
+// CountOverlappingDamage returns the count that Minimums.OverlappingDamageCount applies to.
+func CountOverlappingDamage(events []*Event) (count int) {
+	for _, event := range events {
+		if event.Kind == KindDamage && slices.ContainsFunc(events, func(other *Event) bool { return other.IsCountedFault() && other.Overlaps(event) }) {
+			count++
+		}
+	}
+	return count
 }
 
 // Overlaps reports whether the two events have an instant in common.

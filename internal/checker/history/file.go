@@ -33,6 +33,8 @@ type Minimums struct {
 	RestoreCount int `json:"restore_count"`
 	// FaultCount applies to process, network and external faults.
 	FaultCount int `json:"fault_count"`
+	// OverlappingDamageCount applies to objects damaged during a process or network fault.
+	OverlappingDamageCount int `json:"overlapping_damage_count,omitempty"`
 	// RequestKinds must each have been acknowledged at least once.
 	RequestKinds []Kind `json:"request_kinds"`
 }
@@ -43,8 +45,11 @@ type Recorder struct {
 	mutex     sync.Mutex
 	file      *os.File
 	err       error
-	// remaining counts down from the header's minimums.
-	remaining Minimums
+	minimums  Minimums
+	// faultEvents holds the faults and the damage.
+	faultEvents []*Event
+
+	faultCount, writeCount, restoreCount int
 }
 
 // Create starts a history at path, which must not exist.
@@ -54,7 +59,7 @@ func Create(path string, header Header) (*Recorder, error) {
 		return nil, err
 	}
 	header.Format = format
-	return &Recorder{startTime: time.Now(), file: file, remaining: header.Minimums, err: json.NewEncoder(file).Encode(header)}, nil
+	return &Recorder{startTime: time.Now(), file: file, minimums: header.Minimums, err: json.NewEncoder(file).Encode(header)}, nil
 }
 
 // ReadClock returns the time for Event.Start.
@@ -68,21 +73,33 @@ func (r *Recorder) Record(event *Event) {
 	defer r.mutex.Unlock()
 	_, writeErr := r.file.Write(append(line, '\n'))
 	r.err = cmp.Or(r.err, encodeErr, writeErr)
+	if event.Kind == KindFault || event.Kind == KindDamage {
+		r.faultEvents = append(r.faultEvents, event)
+	}
 	switch {
 	case event.IsCountedFault():
-		r.remaining.FaultCount--
+		r.faultCount++
 	case event.IsAcknowledged() && event.Kind == KindWrite:
-		r.remaining.WriteCount--
+		r.writeCount++
 	case event.IsAcknowledged() && (event.Kind == KindRestore || event.Kind == KindDownload):
-		r.remaining.RestoreCount--
+		r.restoreCount++
 	}
 }
 
-// HasMinimums reports whether the minimum numbers of faults, writes and restores were recorded.
-func (r *Recorder) HasMinimums() bool {
+// ListUnmetMinimums describes each count that a longer schedule can still raise to its minimum.
+func (r *Recorder) ListUnmetMinimums() (unmet []string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return max(r.remaining.FaultCount, r.remaining.WriteCount, r.remaining.RestoreCount) <= 0
+	addIfUnmet := func(name string, count, minimum int) {
+		if count < minimum {
+			unmet = append(unmet, fmt.Sprintf("%d of %d %s", count, minimum, name))
+		}
+	}
+	addIfUnmet("faults", r.faultCount, r.minimums.FaultCount)
+	addIfUnmet("writes", r.writeCount, r.minimums.WriteCount)
+	addIfUnmet("restores", r.restoreCount, r.minimums.RestoreCount)
+	addIfUnmet("objects damaged during a fault", CountOverlappingDamage(r.faultEvents), r.minimums.OverlappingDamageCount)
+	return unmet
 }
 
 // Close closes the file and returns the first error of any write.

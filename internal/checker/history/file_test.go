@@ -55,3 +55,16 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestRecorderNamesTheUnmetMinimums(t *testing.T) {
+	recorder, err := Create(filepath.Join(t.TempDir(), "history.jsonl"), Header{Minimums: Minimums{WriteCount: 2, FaultCount: 1, OverlappingDamageCount: 1}})
+	require.NoError(t, err)
+	recorder.Record(&Event{Kind: KindWrite, Outcome: Acknowledged})
+	recorder.Record(&Event{Kind: KindWrite, Outcome: Refused})
+	recorder.Record(&Event{Kind: KindDamage, Start: recorder.ReadClock()})
+	assert.Equal(t, []string{"0 of 1 faults", "1 of 2 writes", "0 of 1 objects damaged during a fault"}, recorder.ListUnmetMinimums())
+	recorder.Record(&Event{Kind: KindFault, FaultClass: ClassProcess})
+	recorder.Record(&Event{Kind: KindWrite, Outcome: Acknowledged})
+	assert.Empty(t, recorder.ListUnmetMinimums())
+	require.NoError(t, recorder.Close())
+}

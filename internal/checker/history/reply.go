@@ -75,6 +75,16 @@ func (r Ranges) Contains(txid int64) bool {
 	return slices.ContainsFunc(r, func(item Range) bool { return item.FromTxid <= txid && txid <= item.ToTxid })
 }
 
+// Covers reports whether each range of other lies within one range of r.
+func (r Ranges) Covers(other Ranges) bool {
+	for _, inner := range other {
+		if !slices.ContainsFunc(r, func(outer Range) bool { return outer.FromTxid <= inner.FromTxid && inner.ToTxid <= outer.ToTxid }) {
+			return false
+		}
+	}
+	return true
+}
+
 // Generation is an element of a tenant's generation list.
 type Generation struct {
 	ID           string    `json:"id"`

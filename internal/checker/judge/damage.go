@@ -3,6 +3,7 @@ package judge
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"bilberry.dev/bilberry/internal/checker/history"
 )
@@ -15,9 +16,9 @@ func isDamageFailure(event *history.Event) bool {
 	return code == history.CodeObjectMissing || code == history.CodeObjectCorrupt
 }
 
-// findDamage returns the first damage that started before the end of event and whose key matches.
+// findDamage returns the last damage that started before the end of event and whose key matches.
 func (a *analysis) findDamage(event *history.Event, matches func(key string) bool) *history.Event {
-	for _, damage := range a.byKind[history.KindDamage] {
+	for _, damage := range slices.Backward(a.byKind[history.KindDamage]) {
 		if damage.Start <= event.End && matches(damage.Key) {
 			return damage
 		}
@@ -25,22 +26,48 @@ func (a *analysis) findDamage(event *history.Event, matches func(key string) boo
 	return nil
 }
 
+// overlapsDamage reports whether the checker damaged an object whose key matches during interval.
+func (a *analysis) overlapsDamage(interval *history.Event, matches func(key string) bool) bool {
+	damage := a.findDamage(interval, matches)
+	return damage != nil && damage.Overlaps(interval)
+}
+
 // findNamedDamage returns the damage whose key occurs in text.
 func (a *analysis) findNamedDamage(event *history.Event, text string) *history.Event {
 	return a.findDamage(event, func(key string) bool { return strings.Contains(text, key) })
 }
 
-// mayBeDamaged reports whether the checker damaged a pack, or an object of t or of an ancestor.
-func (t *tenant) mayBeDamaged(event *history.Event) bool {
-	return t.hasDamagedObject(event) || t.findDamage(event, func(key string) bool { return strings.Contains(key, "/packs/") }) != nil
-}
-
 // hasDamagedObject reports whether the checker damaged a snapshot or segment of t or of an ancestor.
 func (t *tenant) hasDamagedObject(event *history.Event) bool {
-	damage := t.findDamage(event, func(key string) bool {
-		return strings.Contains(key, "/"+t.id+"/") && !strings.Contains(key, "/manifest")
-	})
-	return damage != nil || t.source != nil && t.source.hasDamagedObject(event)
+	return t.findDamage(event, t.isChainKey) != nil
+}
+
+// baseline is a tenant's status after a verification that followed all damage to its data.
+// The zero value stands for a tenant whose data was never damaged.
+type baseline struct {
+	verificationStart time.Duration
+	status            history.Status
+}
+
+// findBaseline returns the baseline for event, or nil if t may have damaged data that no verification has covered.
+func (t *tenant) findBaseline(event *history.Event) *baseline {
+	damage := t.findDamage(event, func(key string) bool { return isPackKey(key) || t.isChainKey(key) })
+	if damage == nil {
+		return &baseline{}
+	}
+	var verification *history.Event
+	for _, other := range t.events {
+		switch {
+		case other.End >= event.Start:
+		case verification == nil:
+			if isAcknowledgedKind(other, history.KindVerify) && other.Start > damage.End {
+				verification = other
+			}
+		case hasStatus(other) && other.Kind != history.KindPosition && other.Start > verification.End:
+			return &baseline{verification.Start, *other.Reply.Status}
+		}
+	}
+	return nil
 }
 
 // checkDamageReports requires that reported damage is real, and that real loss is reported.
@@ -50,6 +77,7 @@ func (t *tenant) checkDamageReports() {
 		for _, object := range event.Reply.Damaged {
 			if !t.mayBeTornCopy(event, object) {
 				reports = append(reports, object.Key+": "+object.Error())
+				t.checkReportIsNew(event, object.Key)
 			}
 		}
 		if isDamageFailure(event) {
@@ -61,31 +89,57 @@ func (t *tenant) checkDamageReports() {
 				t.addViolation(CheckDamageReport, "%s reports damage that the checker did not cause: %s", event, report)
 			}
 		}
-		if hasStatus(event) && len(event.Reply.Status.Lost) > 0 && !t.mayBeDamaged(event) {
-			t.addViolation(CheckDamageReport, "%s lists %v as lost, but the checker damaged none of its objects", event, event.Reply.Status.Lost)
+		if hasStatus(event) && len(event.Reply.Status.Lost) > 0 {
+			t.checkLostRanges(event)
 		}
 	}
 	t.checkFinalRanges()
 }
 
-// mayBeTornCopy reports whether object is a copy of one of t's mutable records that a fault may have truncated.
-func (t *tenant) mayBeTornCopy(verification *history.Event, object history.Error) bool {
-	isRecordCopy := t.isManifestKey(object.Key) || strings.Contains(object.Key, "names/"+t.name+"/index.") ||
-		strings.Contains(object.Key, "streams/") && strings.Contains(object.Key, "/index.")
-	return isRecordCopy && object.Code == history.CodeObjectCorrupt && t.followsTornUpload(verification)
+// checkLostRanges requires that only damage to data adds lost txids, and only until the next verification.
+func (t *tenant) checkLostRanges(event *history.Event) {
+	known, lost := t.findBaseline(event), event.Reply.Status.Lost
+	if known != nil && !known.status.Lost.Covers(lost) {
+		t.addViolation(CheckDamageReport, "%s lists %v as lost, expected at most %v, because the checker damaged none of its data after %.3fs",
+			event, lost, known.status.Lost, known.verificationStart.Seconds())
+	}
 }
 
-func (t *tenant) isManifestKey(key string) bool { return strings.Contains(key, "/"+t.id+"/manifest.") }
+// checkReportIsNew requires that the previous verification neither missed nor reported the damage to key.
+func (t *tenant) checkReportIsNew(verification *history.Event, key string) {
+	damage, previous := t.findNamedDamage(verification, key), t.findPreviousVerification(verification)
+	if damage == nil || damage.End >= previous.Start {
+		return
+	}
+	// A tenant may have moved to the stream since then.
+	if !isStreamIndexKey(key) || slices.ContainsFunc(previous.Reply.Damaged, func(object history.Error) bool { return object.Key == key }) {
+		t.addViolation(CheckDamageReport, "%s reports %s, but %s followed that damage and should have repaired it", verification, key, previous)
+	}
+}
+
+// mayBeTornCopy reports whether object is a copy of one of t's mutable records that a fault may have truncated.
+func (t *tenant) mayBeTornCopy(verification *history.Event, object history.Error) bool {
+	return t.isRegisterKey(object.Key) && object.Code == history.CodeObjectCorrupt && t.followsTornUpload(verification)
+}
+
+// findPreviousVerification returns the last acknowledged verification that ended before verification, or an empty event.
+func (t *tenant) findPreviousVerification(verification *history.Event) *history.Event {
+	for _, event := range slices.Backward(t.events) {
+		if isAcknowledgedKind(event, history.KindVerify) && event.End < verification.Start {
+			return event
+		}
+	}
+	return &history.Event{}
+}
+
+// findUnverifiedInterval returns the time in which the damage that verification finds must have occurred.
+func (t *tenant) findUnverifiedInterval(verification *history.Event) *history.Event {
+	return &history.Event{Start: t.findPreviousVerification(verification).Start, End: verification.End}
+}
 
 // followsTornUpload reports whether the store may have truncated an upload since the previous successful verification.
 func (t *tenant) followsTornUpload(verification *history.Event) bool {
-	interval := &history.Event{End: verification.End}
-	for _, event := range t.events {
-		if isAcknowledgedKind(event, history.KindVerify) && event.End < verification.Start {
-			interval.Start = event.Start
-		}
-	}
-	return t.header.IsExternal || t.overlapsFault(interval, func(fault *history.Event) bool {
+	return t.header.IsExternal || t.overlapsFault(t.findUnverifiedInterval(verification), func(fault *history.Event) bool {
 		return fault.Name == history.FaultPartialUpload || fault.Name == history.FaultFalseSuccess
 	})
 }
@@ -93,6 +147,9 @@ func (t *tenant) followsTornUpload(verification *history.Event) bool {
 func (t *tenant) checkDamageFailure(event *history.Event) {
 	if t.findNamedDamage(event, event.Error.Key) == nil {
 		return
+	}
+	if isRecordCopy(event.Error.Key) {
+		t.addViolation(CheckRestorable, "%s failed although the checker damaged only one copy of the record: %v", event, event.Error)
 	}
 	t.report.DamageFailureCount++
 	for _, expected := range []string{t.name, "generation", "txid", event.Error.Key} {

@@ -12,9 +12,12 @@ import (
 )
 
 const (
-	packKey     = "dev/streams/node-1/1/packs/7"
-	segmentKey  = "dev/tenants/shop-id/segments/1"
-	manifestKey = "dev/tenants/shop-id/manifest.0"
+	packKey        = "dev/streams/node-1/1/packs/7"
+	segmentKey     = "dev/tenants/shop-id/segments/1"
+	manifestKey    = "dev/tenants/shop-id/manifest.0"
+	archiveKey     = "dev/tenants/shop-id/manifest-archives/0-a.1"
+	nameKey        = "dev/names/shop/index.0"
+	streamIndexKey = "dev/streams/node-2/1/index.1"
 )
 
 // fixture builds the history of a correct service, one request after another, for tests to falsify.
@@ -125,6 +128,15 @@ func (f *fixture) addRepairListing(isSuperseded ...bool) {
 func (f *fixture) addReportedDamage(key string) {
 	f.addClusterEvent(history.KindDamage).Key = key
 	f.addCopyReport(key, history.CodeObjectMissing)
+}
+
+// addRepairedPack deletes a pack, and adds the verification and the status that show its repair by generation g2.
+func (f *fixture) addRepairedPack() *history.Status {
+	f.addEvent(history.KindMove) // The new owner's log lacks the pack's transactions.
+	f.addReportedDamage(packKey)
+	status := f.addStatus(history.KindSync, 3)
+	status.Generation = "g2"
+	return status
 }
 
 // addUnansweredMove adds a move to node whose outcome is unknown.

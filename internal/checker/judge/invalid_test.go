@@ -133,6 +133,10 @@ var invalidHistories = map[Check]map[string]func(*fixture){
 		"a tenant disappears": func(f *fixture) {
 			setFailure(f.addEvent(history.KindRead), history.Refused, history.CodeTenantNotFound)
 		},
+		"one damaged copy fails a restore": func(f *fixture) {
+			f.addClusterEvent(history.KindDamage).Key = archiveKey
+			f.addDamageFailure(archiveKey)
+		},
 		"a partial file remains": func(f *fixture) {
 			setFailure(f.addReceipt(history.KindRestore, 4), history.Refused, history.CodeNotBackedUp).Reply.LeftoverFiles = []string{"restored.db"}
 		},
@@ -201,6 +205,44 @@ var invalidHistories = map[Check]map[string]func(*fixture){
 			f.addUnansweredMove("node-2")
 			f.addRepairListing(true, false)
 		},
+		"a damaged archive copy loses a range": func(f *fixture) {
+			f.addClusterEvent(history.KindDamage).Key = archiveKey
+			f.addFinalLoss()
+		},
+		"a damaged stream index copy loses a range": func(f *fixture) {
+			f.addClusterEvent(history.KindDamage).Key = streamIndexKey
+			f.addFinalLoss()
+		},
+		"a reported archive copy has two repairs": func(f *fixture) {
+			f.addReportedDamage(archiveKey)
+			f.addRepairListing(false, false)
+		},
+		"a scheduled check starts a generation for a name binding": func(f *fixture) {
+			f.addClusterEvent(history.KindDamage).Key = nameKey
+			f.addRepairListing(false)
+		},
+		"an unanswered verification repairs a copy that was repaired before": func(f *fixture) {
+			f.addReportedDamage(manifestKey)
+			setFailure(f.addEvent(history.KindVerify), history.Unknown, history.CodeTransport)
+			f.addRepairListing(false, false)
+		},
+		"a verified pack is repaired again": func(f *fixture) {
+			f.addRepairedPack()
+			f.addRepairListing(false, false)
+		},
+		"a range is lost after the verification": func(f *fixture) {
+			f.addRepairedPack()
+			f.addFinalLoss()
+		},
+		"a stream index copy is reported twice": func(f *fixture) {
+			f.addReportedDamage(streamIndexKey)
+			f.addCopyReport(streamIndexKey, history.CodeObjectMissing)
+		},
+		"a verification misses a damaged segment": func(f *fixture) {
+			f.addClusterEvent(history.KindDamage).Key = segmentKey
+			f.addEvent(history.KindVerify)
+			f.addCopyReport(segmentKey, history.CodeObjectMissing)
+		},
 		"an error names only the key": func(f *fixture) {
 			f.addClusterEvent(history.KindDamage).Key = segmentKey
 			f.addDamageFailure(segmentKey).Error.Message = segmentKey
@@ -213,6 +255,11 @@ var invalidHistories = map[Check]map[string]func(*fixture){
 		},
 	},
 	CheckLogRetention: {
+		"a pack is lost after damage to a record copy": func(f *fixture) {
+			f.addClusterEvent(history.KindDamage).Key = nameKey
+			f.addClusterEvent(history.KindDamage).Key = packKey
+			f.addFinalLoss()
+		},
 		"a pack is not uploaded again": func(f *fixture) {
 			f.addClusterEvent(history.KindDamage).Key = packKey
 			f.addFinalLoss()
@@ -246,6 +293,12 @@ var invalidHistories = map[Check]map[string]func(*fixture){
 		"too few tenants":  func(f *fixture) { f.header.Minimums.TenantCount = 1 },
 		"too few faults":   func(f *fixture) { f.header.Minimums.FaultCount = 1 },
 		"no fork":          func(f *fixture) { f.header.Minimums.RequestKinds = []history.Kind{history.KindFork} },
+		"damage overlaps only a store fault": func(f *fixture) {
+			f.header.Minimums.OverlappingDamageCount = 1
+			f.addFault(history.ClassProcess, "kill")
+			f.addFault(history.ClassStore, "store_abort")
+			f.addReportedDamage(nameKey)
+		},
 	},
 }
 

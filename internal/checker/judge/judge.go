@@ -49,6 +49,7 @@ func judgeEvents(header history.Header, events []*history.Event) (*Report, error
 		a.byKind[event.Kind] = append(a.byKind[event.Kind], event)
 		a.report.countEvent(event)
 	}
+	a.report.OverlappingDamageCount = history.CountOverlappingDamage(events)
 	a.buildTenants(events)
 	// A fork's events also describe its source's txids, so each pass covers all tenants.
 	a.runPasses((*tenant).collectFacts, (*tenant).buildStates, (*tenant).requireHashes)
@@ -107,6 +108,7 @@ func (a *analysis) checkCoverage() {
 	requireCount("acknowledged writes", report.Requests[history.KindWrite][history.Acknowledged], minimums.WriteCount)
 	requireCount("checked restores", report.RestoreCount, minimums.RestoreCount)
 	requireCount("process, network and external faults", report.FaultCount, minimums.FaultCount)
+	requireCount("objects damaged during a process or network fault", report.OverlappingDamageCount, minimums.OverlappingDamageCount)
 	for _, kind := range minimums.RequestKinds {
 		requireCount(fmt.Sprintf("acknowledged %s requests", kind), report.Requests[kind][history.Acknowledged], 1)
 	}

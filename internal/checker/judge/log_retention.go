@@ -30,6 +30,6 @@ func (t *tenant) mustHoldLog(interval *history.Event) bool {
 		return false
 	}
 	return !slices.ContainsFunc(t.byKind[history.KindDamage], func(damage *history.Event) bool {
-		return interval.Overlaps(damage) && !strings.Contains(damage.Key, "/"+owners[0]+"/")
+		return interval.Overlaps(damage) && !isRecordCopy(damage.Key) && !strings.Contains(damage.Key, "/"+owners[0]+"/")
 	})
 }

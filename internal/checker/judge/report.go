@@ -50,6 +50,8 @@ type Report struct {
 	TimestampCount int `json:"timestamp_count"`
 	// DamageFailureCount counts the requests that failed and named an object that the checker damaged.
 	DamageFailureCount int `json:"damage_failure_count"`
+	// OverlappingDamageCount counts the objects that the checker damaged during a process or network fault.
+	OverlappingDamageCount int `json:"overlapping_damage_count"`
 	// FaultCount counts the process, network and external faults.
 	FaultCount int                                      `json:"fault_count"`
 	Faults     map[string]int                           `json:"faults"`

@@ -80,6 +80,43 @@ var validHistories = map[string]func(*fixture){
 		f.addRepairListing(false)
 		f.addCopyReport(manifestKey, history.CodeObjectMissing)
 	},
+	"each reported copy has a repair": func(f *fixture) {
+		f.addReportedDamage(nameKey)
+		f.addReportedDamage(streamIndexKey)
+		f.addReportedDamage(nameKey)
+		f.addRepairListing(false, false, false)
+	},
+	"an unanswered verification repairs a name binding": func(f *fixture) {
+		f.addClusterEvent(history.KindDamage).Key = nameKey
+		setFailure(f.addEvent(history.KindVerify), history.Unknown, history.CodeTransport)
+		f.addRepairListing(false)
+	},
+	"a scheduled check repairs an archive": func(f *fixture) {
+		f.addClusterEvent(history.KindDamage).Key = archiveKey
+		f.addRepairListing(false)
+	},
+	"a verified tenant moves to a stream with a damaged index": func(f *fixture) {
+		f.addClusterEvent(history.KindDamage).Key = streamIndexKey
+		f.addEvent(history.KindVerify)
+		f.addEvent(history.KindMove)
+		f.addCopyReport(streamIndexKey, history.CodeObjectMissing)
+	},
+	"a repair of data and its lost range stay listed": func(f *fixture) {
+		f.addRepairedPack().Lost = history.Ranges{{FromTxid: 2, ToTxid: 2}}
+		f.addRepairListing(false)
+		f.addFinalLoss()
+	},
+	"further damage to data has a further repair": func(f *fixture) {
+		f.addRepairedPack()
+		f.addClusterEvent(history.KindDamage).Key = segmentKey
+		f.addRepairListing(false, false)
+		f.addFinalLoss()
+	},
+	"damage overlaps a network fault": func(f *fixture) {
+		f.header.Minimums.OverlappingDamageCount = 1
+		f.addFault(history.ClassNetwork, "partition_node")
+		f.addReportedDamage(nameKey)
+	},
 	"a node refuses to start on a full disk": func(f *fixture) {
 		f.addFault(history.ClassDisk, history.FaultFullDisk)
 		f.addFullDiskExit("exit status 1")
