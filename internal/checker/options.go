@@ -51,7 +51,7 @@ type Options struct {
 func NewDefaultOptions() Options {
 	return Options{
 		Seed: 1, ClusterCount: 1, Concurrency: max(1, runtime.GOMAXPROCS(0)/coresPerCluster),
-		TenantCount: 12, Duration: 70 * time.Second, LivenessTimeout: time.Minute,
+		TenantCount: 12, Duration: 85 * time.Second, LivenessTimeout: time.Minute,
 		NodeCount: 5, StoreProfile: emulator.ProfileNone,
 		Load: driver.Load{WriteRate: 100, RestoreRate: 10},
 		Minimums: history.Minimums{

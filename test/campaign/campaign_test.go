@@ -21,7 +21,7 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 
 func TestShortCampaignFindsNoViolation(t *testing.T) {
 	if testing.Short() {
-		t.Skip("the campaign takes about 90 s")
+		t.Skip("the campaign takes about 2 min")
 	}
 	outputDirectory, err := os.MkdirTemp("", "bilberry-check-")
 	require.NoError(t, err)
@@ -33,6 +33,7 @@ func TestShortCampaignFindsNoViolation(t *testing.T) {
 	require.Len(t, reports, 1)
 	t.Logf("checked %d restores under the faults %v", reports[0].RestoreCount, reports[0].Faults)
 	require.Empty(t, reports[0].Violations)
+	require.Positive(t, reports[0].OverlappingDamageCount)
 	require.NoError(t, os.RemoveAll(outputDirectory))
 }
 
