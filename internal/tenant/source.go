@@ -3,9 +3,11 @@ package tenant
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/chain"
+	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/pagestore"
 )
 
@@ -19,7 +21,39 @@ func (s source) CreateSnapshotView(ctx context.Context, generationID string) (ba
 }
 
 func (s source) OpenSnapshotView(ctx context.Context, generationID string) (backup.View, error) {
-	return s.openView(ctx, func(pages *pagestore.Store) (*pagestore.View, error) { return pages.OpenSnapshotView(generationID) })
+	view, err := s.openView(ctx, func(pages *pagestore.Store) (*pagestore.View, error) { return pages.OpenSnapshotView(generationID) })
+	if failure.IsDamage(err) {
+		if view, err := s.openViewOfDamagedFiles(generationID); err == nil {
+			return view, nil
+		}
+	}
+	return view, err
+}
+
+// openViewOfDamagedFiles opens a snapshot view although the database does not open: the
+// view may not contain the damaged pages. No rebuild starts until the view is closed.
+func (s source) openViewOfDamagedFiles(generationID string) (_ backup.View, err error) {
+	s.filesMutex.Lock()
+	defer func() {
+		if err != nil {
+			s.filesMutex.Unlock()
+		}
+	}()
+	if s.IsOpen() {
+		return nil, errors.New("the database has been rebuilt")
+	}
+	pages, err := pagestore.Open(s.Directory(), pagestore.Options{})
+	if err != nil {
+		return nil, err
+	}
+	view, err := pages.OpenSnapshotView(generationID)
+	if err != nil {
+		return nil, errors.Join(err, pages.Close())
+	}
+	return View{view, sync.OnceFunc(func() {
+		_ = pages.Close() // Nothing was written.
+		s.filesMutex.Unlock()
+	})}, nil
 }
 
 func (s source) RemoveSnapshotView(generationID string) error {
