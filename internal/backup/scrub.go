@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"bilberry.dev/bilberry/internal/catalog"
 	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/manifest"
@@ -39,7 +40,11 @@ func (t *Tenant) findDataDamage(ctx context.Context) (dataDamage, error) {
 	}
 	hasOlder := len(older.Archives)+len(older.Generations) > 0
 	if found.isPartial = hasOlder && len(found.findings) > 0 && !isExplicit(ctx); found.isPartial {
-		return found, nil
+		// A repair reads every archive to compute the lost ranges, so it must mark a lost one too.
+		_, err := catalog.ReadGenerations(ctx, t.service.store, &older)
+		if found.isPartial = !failure.IsDamage(err); found.isPartial {
+			return found, err
+		}
 	}
 	if err := t.scrubGenerations(ctx, &older, &found); err != nil || len(found.findings) > 0 || t.Manifest().Hold != nil {
 		return found, err
