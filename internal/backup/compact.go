@@ -163,10 +163,14 @@ func (t *Tenant) writeFromLog(ctx context.Context, level int, after, through cha
 	ref, err = t.writeSegment(func(writer compaction.Writer) (segment.Ref, error) {
 		return writer.WriteSegment(ctx, level, observed, through)
 	})
-	if readErr != nil {
+	if readErr == nil {
+		return ref, true, err
+	}
+	// The log keeps its records after a transient error. The store's copy may be damaged, so the job is retried.
+	if _, ok = t.source.ReadRecords(after, through); !ok {
 		t.newLogger().Warn("the local log is unreadable, so compaction reads the store", "error", readErr)
 	}
-	return ref, readErr == nil, err
+	return ref, ok, err
 }
 
 func (t *Tenant) writeSegment(write func(compaction.Writer) (segment.Ref, error)) (segment.Ref, error) {
