@@ -66,6 +66,7 @@ func (s *Service) Adopt(current *catalog.Versioned, source Source) *Tenant {
 	}
 	s.addTenant(tenant)
 	tenant.installManifest(current)
+	tenant.RetryRepair()
 	return tenant
 }
 

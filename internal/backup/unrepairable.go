@@ -21,6 +21,13 @@ func (t *Tenant) ReportOpenDamage() {
 	}
 }
 
+// RetryRepair verifies an unrepairable tenant, whose database may have returned or whose loss may not be listed yet.
+func (t *Tenant) RetryRepair() {
+	if t.Manifest().IsUnrepairable() {
+		t.RequestVerification()
+	}
+}
+
 // findOpenDamage returns the damage that kept commitGeneration from opening the database, or nil.
 func findOpenDamage(err error) *failure.Error {
 	// A Source may have wrapped the damage in another code.

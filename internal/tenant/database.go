@@ -75,6 +75,8 @@ func (t *Tenant) openPages(ctx context.Context) error {
 	pages, err := files.open(ctx, t.log.Head(), !damaged)
 	if tenantBackup := t.getBackup(); tenantBackup != nil && failure.IsDamage(err) {
 		tenantBackup.ReportOpenDamage()
+	} else if tenantBackup != nil && err == nil {
+		tenantBackup.RetryRepair()
 	}
 	if err != nil {
 		return err
