@@ -69,10 +69,11 @@ func (m *Manifest) OldestBase() chain.Position {
 	return m.Compacted
 }
 
-// DependsOnSource reports whether the tenant is a fork whose own snapshot is pending.
+// DependsOnSource reports whether the tenant is a fork whose own snapshot is pending,
+// or was cancelled and has no replacement yet.
 func (m *Manifest) DependsOnSource() bool {
 	return slices.ContainsFunc(m.Generations, func(g Generation) bool {
-		return g.IsPending() && g.Parent != nil && g.Parent.Tenant != m.Tenant
+		return (g.IsPending() || g.Superseded && m.Hold != nil) && g.Parent != nil && g.Parent.Tenant != m.Tenant
 	})
 }
 
