@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,7 +53,8 @@ func (m *Manager) claimIfAbandoned(ctx context.Context, current *catalog.Version
 	if err := stream.Abandon(ctx, m.Store, previous.Owner.Stream, index.Epoch); err != nil {
 		return nil, err
 	}
-	owner, err := m.prepareClaim(ctx, previous, acceptsLoss)
+	next := previous.Clone()
+	owner, err := m.prepareClaim(ctx, next, acceptsLoss)
 	if err != nil {
 		return nil, fmt.Errorf("claim tenant %q from stream %s: %w", previous.Name, previous.Owner.Stream, err)
 	}
@@ -60,7 +62,6 @@ func (m *Manager) claimIfAbandoned(ctx context.Context, current *catalog.Version
 	if err := m.Log.OpenTenant(previous.Tenant).Attach(ctx, owner.Epoch, owner.Start, owner.ClosedTime); err != nil {
 		return nil, err
 	}
-	next := previous.Clone()
 	setOwner(next, owner)
 	claimed, err := catalog.SwapManifest(ctx, m.Store, current, next)
 	if errors.Is(err, register.ErrConflict) {
@@ -74,6 +75,7 @@ func (m *Manager) claimIfAbandoned(ctx context.Context, current *catalog.Version
 	return claimed, err
 }
 
+// prepareClaim sets previous.Hold if it accepts a loss, which keeps a returning node from deleting its files.
 func (m *Manager) prepareClaim(ctx context.Context, previous *manifest.Manifest, acceptsLoss bool) (owner manifest.Ownership, err error) {
 	owner = manifest.Ownership{Stream: m.Stream.ID(), Epoch: previous.Owner.Epoch + 1, Start: previous.Compacted}
 	if previous.IsExpired() {
@@ -91,6 +93,7 @@ func (m *Manager) prepareClaim(ctx context.Context, previous *manifest.Manifest,
 		return owner, err
 	}
 	if acceptsLoss {
+		previous.Hold = cmp.Or(previous.Hold, &manifest.Hold{Txid: owner.Start.Txid, Time: owner.ClosedTime})
 		return owner, nil
 	}
 	return owner, fmt.Errorf("%w; only node %[2]s may have the database: start it, or if its disk is lost run `bilberry node accept-loss %[2]s --dry-run`",

@@ -111,7 +111,7 @@ func (m *Manager) reconcileWithConsent(ctx context.Context, id chain.TenantID, a
 			return err
 		}
 		if current.Manifest.Owner.Stream != m.Stream.ID() {
-			return m.removeLocalState(ctx, id)
+			return m.removeUnlessOnlyCopy(ctx, current.Manifest)
 		}
 		if current, err = m.fenceIfDetached(ctx, current); err == nil {
 			current, err = m.renewOwnershipIfAhead(ctx, current)

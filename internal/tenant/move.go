@@ -42,6 +42,10 @@ func (t *Tenant) Move(ctx context.Context, node string) (err error) {
 		return err
 	}
 	defer t.endChange()
+	// The target restores no database for a deleted tenant, so it would not notice the damage.
+	if current := t.getBackup().Manifest(); current.IsDeleted() && current.Hold != nil && !current.IsUnrepairable() {
+		return failure.Errorf(failure.Conflict, "the repair of the deleted tenant %q needs the files on node %s until its snapshot is committed", t.name, manager.Config.NodeID)
+	}
 	defer func() {
 		if failure.IsDamage(err) {
 			t.getBackup().ReportRestoreDamage()

@@ -3,13 +3,17 @@ package tenant
 import (
 	"context"
 	"errors"
+	"io/fs"
+	"log/slog"
 	"os"
+	"path/filepath"
 	"time"
 
 	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/contextutil"
 	"bilberry.dev/bilberry/internal/fsutil"
 	"bilberry.dev/bilberry/internal/manifest"
+	"bilberry.dev/bilberry/internal/pagestore"
 )
 
 // cleanupDelay is how long the files of an unfinished move or claim stay.
@@ -75,8 +79,28 @@ func (m *Manager) removeTenant(tenant *Tenant) {
 	}
 }
 
+// removeUnlessOnlyCopy is removeLocalState for another node's tenant. While its chain is
+// broken, the files and records stay, so that a move to this node can repair it.
+func (m *Manager) removeUnlessOnlyCopy(ctx context.Context, current *manifest.Manifest) error {
+	id := current.Tenant
+	if _, err := os.Stat(filepath.Join(m.getDirectory(id), pagestore.DatabaseFileName)); current.Hold == nil || errors.Is(err, fs.ErrNotExist) {
+		return m.removeLocalState(ctx, id)
+	}
+	slog.Warn("the files of an unprotected tenant are kept; if its owner cannot repair it, move it to this node", "tenant", current.Name)
+	m.scheduleCleanup(id)
+	return m.detachFromStream(ctx, id)
+}
+
 // removeLocalState detaches id from the stream, and deletes its records and files.
 func (m *Manager) removeLocalState(ctx context.Context, id chain.TenantID) error {
+	if err := m.detachFromStream(ctx, id); err != nil {
+		return err
+	}
+	m.Log.RemoveTenant(id)
+	return os.RemoveAll(m.getDirectory(id))
+}
+
+func (m *Manager) detachFromStream(ctx context.Context, id chain.TenantID) error {
 	if err := m.Stream.Flush(ctx, id); err != nil {
 		return err
 	}
@@ -85,8 +109,7 @@ func (m *Manager) removeLocalState(ctx context.Context, id chain.TenantID) error
 			return err
 		}
 	}
-	m.Log.RemoveTenant(id)
-	return os.RemoveAll(m.getDirectory(id))
+	return nil
 }
 
 // scheduleCleanup reconciles id once cleanupDelay has passed without another call for it.
