@@ -1,0 +1,134 @@
+package cluster_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/adminapi"
+	"bilberry.dev/bilberry/internal/devcluster"
+	"bilberry.dev/bilberry/internal/emulator"
+	"bilberry.dev/bilberry/internal/failure"
+)
+
+// destroyOnlySnapshot creates the tenant shop and leaves its owner with the only copy of the database, at path.
+func (f *fixture) destroyOnlySnapshot() (owner *devcluster.Process, state exportedState, path string) {
+	f.createTenant("shop")
+	state = f.insertRow("shop", 10_000)
+	f.syncTenant("shop")
+	owner = f.FindNode(f.waitForStatus("shop").Owner)
+	key := f.requireExactRestore("shop", state).Objects[0].Key
+	require.NoError(f.t, f.Emulator.Damage(f.t.Context(), emulator.Damage{Key: key, Action: emulator.DamageDelete}))
+	return owner, state, filepath.Join(owner.DataDir, "tenants", f.waitForStatus("shop").ID.String(), "database.sqlite")
+}
+
+// startBlockedRepair returns once shop has a repair generation whose snapshot the store refuses.
+func (f *fixture) startBlockedRepair() {
+	f.refuseUploads("/snapshots/")
+	ctx, cancel := context.WithCancel(f.t.Context())
+	defer cancel()
+	admin := f.admin
+	go func() { _, _ = admin.VerifyTenant(ctx, "shop") }()
+	f.waitUntil(func() error {
+		if f.waitForStatus("shop").SnapshotPendingSince == nil {
+			return errors.New("the repair generation is not committed yet")
+		}
+		return nil
+	})
+}
+
+func TestDiskThatReturnsAfterAnAcceptedLossKeepsTheOnlyCopy(t *testing.T) {
+	f, ctx := startFixture(t, 4, fastFailover), t.Context()
+	owner, state, path := f.destroyOnlySnapshot()
+	f.findOwner("shop")
+	require.NoError(t, owner.Kill())
+	f.waitUntil(func() error {
+		_, err := f.admin.AcceptLoss(ctx, owner.ID, adminapi.AcceptLossRequest{Confirm: owner.ID})
+		return err
+	})
+	f.requireRepairFromReturningDisk(owner, state, path)
+}
+
+func (f *fixture) requireRepairFromReturningDisk(owner *devcluster.Process, state exportedState, path string) {
+	t, ctx := f.t, f.t.Context()
+	require.NoError(t, owner.Restart(ctx))
+	require.FileExists(t, path)
+
+	_, err := f.admin.MoveTenant(ctx, "shop", owner.ID)
+	require.NoError(t, err)
+	report, err := f.admin.VerifyTenant(ctx, "shop")
+	require.NoError(t, err)
+	require.True(t, report.Protected)
+	f.requireExactRestore("shop", state)
+}
+
+func TestDrainKeepsTheOnlyCopyOfADeletedTenant(t *testing.T) {
+	f, ctx := startFixture(t, 3, nil), t.Context()
+	owner, state, _ := f.destroyOnlySnapshot()
+	f.startBlockedRepair()
+	_, err := f.admin.DeleteTenant(ctx, "shop")
+	require.NoError(t, err)
+	_, drainErr := f.admin.DrainNode(ctx, owner.ID)
+	require.NoError(t, f.Emulator.ClearFaults(ctx))
+
+	f.waitUntil(func() error {
+		_, err := f.admin.VerifyTenant(ctx, "shop")
+		return err
+	})
+	f.requireExactRestore("shop", state)
+	requireCode(t, failure.Conflict, drainErr)
+}
+
+func TestFailoverKeepsTheOnlyCopyOfADeletedTenant(t *testing.T) {
+	f, ctx := startFixture(t, 4, fastFailover), t.Context()
+	owner, state, path := f.destroyOnlySnapshot()
+	f.startBlockedRepair()
+	f.findOwner("shop")
+	_, err := f.admin.DeleteTenant(ctx, "shop")
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(owner.Kill(), f.Emulator.ClearFaults(ctx)))
+	f.waitUntil(func() error {
+		status, err := f.admin.GetStatusIncludingDeleted(ctx, "shop")
+		if status.SnapshotPendingSince != nil {
+			return errors.New("the new owner has not cancelled the repair yet")
+		}
+		return err
+	})
+	f.requireRepairFromReturningDisk(owner, state, path)
+}
+
+func TestDamagedLocalPageDoesNotCancelARepairWhoseViewIsIntact(t *testing.T) {
+	f, ctx := startFixture(t, 1, nil), t.Context()
+	owner, _, path := f.destroyOnlySnapshot()
+	f.startBlockedRepair()
+	latest := f.insertRow("shop", 1<<20)
+	// A second generation checkpoints the new pages, which the repair's view does not contain.
+	snapshotCtx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	_, _ = f.admin.SnapshotTenant(snapshotCtx, "shop")
+	require.NoError(t, owner.Kill())
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Greater(t, len(content), 1<<20)
+	content[500_000] ^= 1
+	require.NoError(t, errors.Join(os.WriteFile(path, content, 0o600), owner.Restart(ctx)))
+	_, err = f.admin.ExecuteSQL(ctx, "shop", "SELECT length(hex(payload)) FROM items")
+	require.Error(t, err)
+	_, err = f.admin.SnapshotTenant(ctx, "shop") // This interrupts the upload, which has read its only chunk already.
+	require.Error(t, err)
+
+	require.NoError(t, f.Emulator.ClearFaults(ctx))
+	f.waitUntil(func() error {
+		if f.waitForStatus("shop").SnapshotPendingSince != nil {
+			return errors.New("a snapshot is still pending")
+		}
+		return nil
+	})
+	f.requireExactRestore("shop", latest)
+	require.Equal(t, latest, f.export("shop"))
+}
