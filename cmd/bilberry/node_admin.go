@@ -94,7 +94,7 @@ Acknowledged writes that reached neither the store nor the remaining copy are lo
 for good.
 
 It also reassigns the node's tenants whose latest point is damaged in the store. Their
-intact points can then be forked, and the node's copies of their databases are given up.
+intact points can then be forked.
 
 If one of the missing disks can return, wait for it instead.`,
 		Example: "  bilberry node accept-loss node-3 --dry-run\n  bilberry node accept-loss node-3 --force",
