@@ -30,7 +30,7 @@ func verifyTenant(ctx context.Context, cluster *client.Client, arguments []strin
 	for _, lost := range result.Lost {
 		rows = append(rows, []string{"LOST", formatRange(lost)})
 	}
-	if result.OK {
+	if result.OK && result.Protected {
 		return newOutput(result, "No damage found in the backup of %s.\n%s", arguments[0], formatTable(rows)), err
 	}
 	finding := failure.Errorf(failure.ObjectCorrupt, "the backup of %s was damaged; it continues in generation %s", arguments[0], result.Generation)

@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/catalog"
 	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/manifest"
 	"bilberry.dev/bilberry/internal/objectstore"
 	"bilberry.dev/bilberry/internal/objectstore/memstore"
 )
@@ -85,4 +87,22 @@ func TestVerifyInterruptedAtAnyUploadLosesNoFinding(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestVerifyThatAHandoffInterruptsIsLeftToTheNewOwner(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d := n.createDatabase()
+		require.NoError(t, n.store.Damage(n.listKeys("/snapshots/")[0], memstore.DamageDelete))
+		n.failRequests(objectstore.MethodPut, "/snapshots/")
+		time.AfterFunc(time.Second, func() {
+			assert.NoError(t, d.tenant.Update(n.ctx, func(m *manifest.Manifest) error {
+				m.Owner.Epoch++
+				return nil
+			}))
+		})
+
+		_, err := d.tenant.Verify(n.ctx)
+		require.Equal(t, failure.NotOwner, failure.CodeOf(err))
+		require.Len(t, d.tenant.Manifest().Unreported, 1)
+	})
 }

@@ -6,30 +6,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/catalog"
 	"bilberry.dev/bilberry/internal/chain"
-	"bilberry.dev/bilberry/internal/devcluster/clustertest"
+	"bilberry.dev/bilberry/internal/manifest"
 )
-
-// setClosedTime writes the manifest that a former owner leaves if its clock reads closedTime.
-func (f *fixture) setClosedTime(name string, closedTime chain.Time) {
-	ctx, store := f.t.Context(), clustertest.OpenStore(f.t, f.Info.Store)
-	id, err := catalog.ResolveName(ctx, store, name)
-	require.NoError(f.t, err)
-	current, err := catalog.ReadManifest(ctx, store, id)
-	require.NoError(f.t, err)
-	next := current.Manifest.Clone()
-	next.Owner.ClosedTime = closedTime
-	_, err = catalog.SwapManifest(ctx, store, current, next)
-	require.NoError(f.t, err)
-}
 
 func TestBackupTimeResolvesAfterAnOwnerWhoseClockWasAhead(t *testing.T) {
 	f := startFixture(t, 1, nil)
 	name := f.createTenants(1)[0]
 	expected, closedTime := f.insertRow(name, 100), chain.Now().Add(time.Hour)
 	require.NoError(t, f.Nodes[0].Stop())
-	f.setClosedTime(name, closedTime)
+	// A former owner leaves this manifest if its clock reads closedTime.
+	f.changeManifest(name, func(next *manifest.Manifest) { next.Owner.ClosedTime = closedTime })
 	require.NoError(t, f.Nodes[0].Restart(t.Context()))
 	require.Equal(t, closedTime, chain.TimeOf(f.waitForStatus(name).BackupTime))
 

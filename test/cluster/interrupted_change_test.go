@@ -9,9 +9,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/adminapi"
+	"bilberry.dev/bilberry/internal/catalog"
 	"bilberry.dev/bilberry/internal/devcluster"
 	"bilberry.dev/bilberry/internal/emulator"
 	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/manifest"
 )
 
 // applyDelay is longer than the restart of a node.
@@ -88,5 +90,36 @@ func TestDelayedDeletionOfARestartedOwnerLosesNoWrite(t *testing.T) {
 	} else {
 		requireCode(t, failure.TenantNotFound, writeErr)
 		require.NoError(t, createErr)
+	}
+}
+
+// changeManifest commits change to the manifest of name, as another process would.
+func (f *fixture) changeManifest(name string, change func(*manifest.Manifest)) {
+	ctx, store := f.t.Context(), f.openStore()
+	id, err := catalog.ResolveName(ctx, store, name)
+	require.NoError(f.t, err)
+	current, err := catalog.ReadManifest(ctx, store, id)
+	require.NoError(f.t, err)
+	next := current.Manifest.Clone()
+	change(next)
+	_, err = catalog.SwapManifest(ctx, store, current, next)
+	require.NoError(f.t, err)
+}
+
+func TestChangeThatMeetsALaterOwnerAfterItsWriteIsNotRepeated(t *testing.T) {
+	f := startFixture(t, 3, nil)
+	for name, change := range map[string]func(name, otherNode string) (any, error){
+		"deleted": func(name, _ string) (any, error) { return f.admin.DeleteTenant(t.Context(), name) },
+		"moved": func(name, node string) (any, error) {
+			return f.admin.MoveTenant(t.Context(), name, node)
+		},
+	} {
+		f.createTenant(name)
+		_, others := f.findOwner(name)
+		f.changeManifest(name, func(next *manifest.Manifest) {
+			next.Writer = manifest.Incarnation{OwnershipEpoch: next.Owner.Epoch, StreamEpoch: 100}
+		})
+		_, err := change(name, others[0].ID)
+		requireCode(t, failure.OutcomeUnknown, err)
 	}
 }
