@@ -49,6 +49,10 @@ func (d *Driver) RequireRepair(ctx context.Context, target *Target) error {
 	if err := visitConcurrently(tenants, func(t *tenant) error { return d.requireRequests(ctx, t, d.verifyTenant, d.syncTenant) }); err != nil {
 		return err
 	}
+	// These show the judge whether the repair was complete, before a move or a later write can complete it.
+	if err := d.requireRequests(ctx, target.tenant, d.verifyTenant, d.listGenerations); err != nil {
+		return err
+	}
 	return d.requireIntactRecord(ctx, target)
 }
 
