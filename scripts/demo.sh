@@ -6,7 +6,7 @@ set -eu
 binary=$1
 work_directory=$(mktemp -d)
 cd "$work_directory"
-unset BILBERRY_URL BILBERRY_TOKEN BILBERRY_STORE_URL
+unset BILBERRY_URL BILBERRY_TOKEN BILBERRY_STORE_URL BILBERRY_DEV_DIR
 
 run_bilberry() {
   printf '\n$ bilberry'

@@ -44,6 +44,7 @@ func runProgram(t *testing.T, directory string, environment []string, program st
 func checkInstallation(t *testing.T, directory string) {
 	binary := filepath.Join(directory, "bilberry")
 	t.Run("demo", func(t *testing.T) {
+		t.Setenv("BILBERRY_DEV_DIR", t.TempDir()) // The demo must use only its own cluster.
 		require.Contains(t, runProgram(t, directory, nil, "scripts/demo.sh", binary), "byte-identical")
 	})
 	t.Run("emulator", func(t *testing.T) {
