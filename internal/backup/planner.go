@@ -167,6 +167,16 @@ func (t *Tenant) runLocked(ctx context.Context, lock lockIndex, work func() erro
 	return work()
 }
 
+// bindToLifetime returns a context that also ends when the tenant is closed.
+func (t *Tenant) bindToLifetime(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(t.lifetime, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
 // isExplicit reports whether ctx comes from runExplicit.
 func isExplicit(ctx context.Context) bool { return scheduler.GetClass(ctx) == scheduler.Explicit }
 
@@ -180,9 +190,8 @@ func (t *Tenant) runExplicit(ctx context.Context, lock lockIndex, work func(cont
 	if err := checkNotExpired(t.Manifest()); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(scheduler.WithClass(ctx, scheduler.Explicit))
+	ctx, cancel := t.bindToLifetime(scheduler.WithClass(ctx, scheduler.Explicit))
 	defer cancel()
-	defer context.AfterFunc(t.lifetime, cancel)()
 	for kind := range jobKindCount {
 		if state := t.getJobState(kind); state.cancel != nil && lock != noLock && t.service.jobs[kind].lock == lock {
 			state.cancel()

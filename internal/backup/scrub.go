@@ -5,12 +5,14 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"bilberry.dev/bilberry/internal/catalog"
 	"bilberry.dev/bilberry/internal/chain"
 	"bilberry.dev/bilberry/internal/failure"
 	"bilberry.dev/bilberry/internal/manifest"
 	"bilberry.dev/bilberry/internal/restore"
+	"bilberry.dev/bilberry/internal/segment"
 	"bilberry.dev/bilberry/internal/verify"
 )
 
@@ -27,15 +29,36 @@ type dataDamage struct {
 	isPartial bool
 }
 
-// findDataDamage reads the chain of the latest point first. In the background
-// it stops if that is damaged, so the repair does not wait for the whole history.
-func (t *Tenant) findDataDamage(ctx context.Context) (dataDamage, error) {
-	found := dataDamage{findings: verify.Findings{}}
-	if err := t.scrubTail(ctx, found.findings); err != nil {
-		return found, err
+// check returns the result of one part of a scrub. It is called at most once.
+type check func() (verify.Findings, error)
+
+// findDataDamage reads the chain of the latest point first. In the background it stops if that is
+// damaged, so the repair does not wait for the whole history. For a client, all parts run concurrently.
+func (t *Tenant) findDataDamage(ctx context.Context) (found dataDamage, err error) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	prepareCheck := func(run func(context.Context, verify.Findings) error) check {
+		findings, result := verify.Findings{}, make(chan error, 1)
+		if !isExplicit(ctx) {
+			return func() (verify.Findings, error) { return findings, run(ctx, findings) }
+		}
+		running.Go(func() { result <- run(ctx, findings) })
+		return func() (verify.Findings, error) { return findings, <-result }
 	}
 	older, latest := splitAtLatestSnapshot(t.Manifest())
-	if err := t.scrubGenerations(ctx, &latest, &found); err != nil {
+	checkTail, checkRestores := prepareCheck(t.scrubTail), prepareCheck(t.restoreSamplePoints)
+	checkLatest, checkOlder := prepareCheck(t.bindScrub(&latest)), prepareCheck(t.bindScrub(&older))
+
+	if found.findings, err = checkTail(); err != nil {
+		return found, err
+	}
+	if err := t.addReferencedDamage(ctx, checkLatest, &found); err != nil {
+		return found, err
+	}
+	// Compaction may have moved pieces into segments between the read of the manifest and that of the tail.
+	if err := t.addReferencedDamage(ctx, prepareCheck(t.bindScrub(selectSegmentsAfter(t.Manifest(), latest.Compacted.Txid))), &found); err != nil {
 		return found, err
 	}
 	hasOlder := len(older.Archives)+len(older.Generations) > 0
@@ -46,11 +69,10 @@ func (t *Tenant) findDataDamage(ctx context.Context) (dataDamage, error) {
 			return found, err
 		}
 	}
-	if err := t.scrubGenerations(ctx, &older, &found); err != nil || len(found.findings) > 0 || t.Manifest().Hold != nil {
+	if err := t.addReferencedDamage(ctx, checkOlder, &found); err != nil || len(found.findings) > 0 || latest.Hold != nil || t.Manifest().Hold != nil {
 		return found, err
 	}
-	err := t.restoreSamplePoints(ctx, found.findings)
-	if err != nil {
+	if found.findings, err = checkRestores(); err != nil {
 		return found, err
 	}
 	found.isLogical = true
@@ -69,10 +91,27 @@ func splitAtLatestSnapshot(m *manifest.Manifest) (older, latest manifest.Manifes
 	return older, latest
 }
 
-// scrubGenerations adds the damaged objects of m to found. An object that was collected meanwhile is not damage.
-func (t *Tenant) scrubGenerations(ctx context.Context, m *manifest.Manifest, found *dataDamage) error {
-	scrubbed, store := verify.Findings{}, t.service.store
-	if err := scrubbed.ScrubObjects(ctx, store, verify.ListUnmarkedObjects(ctx, store, m)); err != nil {
+// selectSegmentsAfter returns a manifest that references only the unarchived segments of m that end after txid.
+func selectSegmentsAfter(m *manifest.Manifest, txid chain.Txid) *manifest.Manifest {
+	selected := &manifest.Manifest{Damaged: m.Damaged}
+	for _, generation := range m.Generations {
+		segments := slices.DeleteFunc(slices.Clone(generation.Segments), func(ref segment.Ref) bool { return ref.Last.Txid <= txid })
+		selected.Generations = append(selected.Generations, manifest.Generation{ID: generation.ID, Segments: segments})
+	}
+	return selected
+}
+
+// bindScrub returns a function that reads every unmarked object of m.
+func (t *Tenant) bindScrub(m *manifest.Manifest) func(context.Context, verify.Findings) error {
+	return func(ctx context.Context, findings verify.Findings) error {
+		return findings.ScrubObjects(ctx, t.service.store, verify.ListUnmarkedObjects(ctx, t.service.store, m))
+	}
+}
+
+// addReferencedDamage adds the result of scrub to found. An object that was collected meanwhile is not damage.
+func (t *Tenant) addReferencedDamage(ctx context.Context, scrub check, found *dataDamage) error {
+	scrubbed, err := scrub()
+	if err != nil {
 		return err
 	}
 	objects, err := t.locateObjects(ctx, scrubbed)

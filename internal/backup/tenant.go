@@ -40,6 +40,9 @@ type Tenant struct {
 	requestedPins sync.Map
 	// hasRestoreDamage is set from ReportRestoreDamage until the next Verify completes.
 	hasRestoreDamage atomic.Bool
+	// startedCheckCount counts the checks that Verify has started. verificationLock guards lastCheck.
+	startedCheckCount atomic.Uint64
+	lastCheck         completedCheck
 
 	mutex     sync.Mutex
 	jobStates [jobKindCount]jobState

@@ -17,12 +17,27 @@ import (
 // RequestVerification checks every retained object in the background, and repairs what is damaged.
 func (t *Tenant) RequestVerification() { t.requestJob(jobScrub) }
 
+// completedCheck is the result of the check that a Verify started as the number sequence.
+type completedCheck struct {
+	sequence uint64
+	findings verify.Findings
+}
+
 // Verify checks every retained object. On damage it returns once a new generation has its snapshot.
+// Calls that wait for the same running check share the next one, since that starts after each of them.
 func (t *Tenant) Verify(ctx context.Context) (Report, error) {
 	var findings verify.Findings
+	earlierCount := t.startedCheckCount.Load()
 	err := t.runExplicit(ctx, verificationLock, func(ctx context.Context) (err error) {
-		findings, err = t.checkEveryObject(ctx)
-		return err
+		if t.lastCheck.sequence <= earlierCount {
+			next := completedCheck{sequence: t.startedCheckCount.Add(1)}
+			if next.findings, err = t.checkEveryObject(ctx); err != nil {
+				return err
+			}
+			t.lastCheck = next
+		}
+		findings = maps.Clone(t.lastCheck.findings)
+		return nil
 	})
 	if err == nil && t.Manifest().Hold != nil {
 		err = t.runExplicit(ctx, snapshotLock, func(ctx context.Context) error {
@@ -80,6 +95,11 @@ func (t *Tenant) checkEveryObject(ctx context.Context) (verify.Findings, error) 
 	err := errors.Join(t.healRegisters(ctx, healed), t.healIndex(ctx, healed))
 	if isExplicit(ctx) {
 		err = cmp.Or(err, t.recordUnreported(ctx, healed))
+		// The request has cancelled the background check. If it ended with its client, a
+		// client that retries after a timeout would keep every check from completing.
+		var cancel context.CancelFunc
+		ctx, cancel = t.bindToLifetime(context.WithoutCancel(ctx))
+		defer cancel()
 	}
 	if err != nil {
 		return nil, err

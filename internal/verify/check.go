@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	scrubWindowBytes   = 64 << 20
-	requestConcurrency = 16
+	scrubWindowBytes    = 64 << 20
+	maxScrubConcurrency = 64
+	auditConcurrency    = 16
 	// headCountBeforeListing is about the number of HEAD requests that cost as much as one LIST.
 	headCountBeforeListing = 12
 )
@@ -39,7 +40,7 @@ func (f Findings) AddDamage(err error) error {
 // ScrubObjects reads every byte of objects and records those that differ from their references.
 func (f Findings) ScrubObjects(ctx context.Context, store objectstore.Store, objects iter.Seq2[Object, error]) error {
 	window := parallel.Window[Object]{Capacity: scrubWindowBytes, Weigh: func(object Object) int {
-		return max(int(object.Size), scrubWindowBytes/requestConcurrency)
+		return max(int(object.Size), scrubWindowBytes/maxScrubConcurrency)
 	}}
 	return f.checkObjects(ctx, objects, window, func(ctx context.Context, ref chain.ObjectRef) error {
 		_, err := objectstore.GetVerified(ctx, store, ref)
@@ -62,7 +63,7 @@ func (f Findings) AuditObjects(ctx context.Context, store objectstore.Store, ten
 			}
 		}
 	}
-	return f.checkObjects(ctx, unlisted, parallel.Window[Object]{Capacity: requestConcurrency}, func(ctx context.Context, ref chain.ObjectRef) error {
+	return f.checkObjects(ctx, unlisted, parallel.Window[Object]{Capacity: auditConcurrency}, func(ctx context.Context, ref chain.ObjectRef) error {
 		return checkSize(ctx, store, ref)
 	})
 }
