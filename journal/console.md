@@ -12,7 +12,7 @@ No stored object counts commits per period.
 
 With 1,001 commits on the emulator's `s3` profile, three page loads made 57, 52 and 48 such requests. The page appeared after 1.8, 1.0 and 1.0 s and the bars after 3.9, 2.4 and 2.4 s. The machine was heavily loaded by other work. A long history was not measured. A bar with one end in a lost range is omitted.
 
-The fleet page, with a stubbed reply for 20,000 tenants and 400 nodes, reloaded in 0.43 s (one run, same machine), so its table has no pagination.
+The fleet page, with a stubbed reply for 20,000 tenants and 400 nodes, reloaded in 0.43 s (one run, same machine), so its table has no pagination. The [operations trial](operations-trial.md) repeats that with real tenants.
 
 ## Downloads and sessions
 
