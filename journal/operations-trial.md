@@ -45,7 +45,7 @@ The runbook's `doctor`, `node list`, `node accept-loss`, `verify`, `tenant list`
 | The damage log had only the tenant's id, which no command accepts. | It has the name. |
 | The runbook expected refused snapshot uploads in `job_failures_total`, which stayed 0, and omitted the profile's token. | Text corrected. |
 
-During the outage `/readyz` answered 200 after 1.5 s, because it waited for the store check, while SQL took 3 ms. A probe with a 1 s timeout would have failed on every node at once.
+During the outage `/readyz` answered 200 after 1.5 s, because it waited for the store check, while SQL took 3 ms. A probe with a 1 s timeout would have failed on every node at once. The store check now times out after 0.7 s.
 
 ## Dashboard
 
