@@ -26,7 +26,7 @@ func (t *Tenant) findAuditTime(_ *manifest.Manifest, lastRun chain.Time) chain.T
 // auditObjects checks that every referenced object exists. It writes nothing unless one is damaged.
 func (t *Tenant) auditObjects(ctx context.Context) error {
 	healed := verify.Findings{}
-	if err := t.healRegisters(ctx, healed); err != nil {
+	if err := runChecks(ctx, healed, t.healManifest, t.healName); err != nil {
 		return err
 	}
 	t.countDamage(healed)
@@ -40,8 +40,8 @@ func (t *Tenant) auditObjects(ctx context.Context) error {
 	return nil
 }
 
-// healRegisters rewrites the damaged copies of the manifest and of the name binding, and adds them to healed.
-func (t *Tenant) healRegisters(ctx context.Context, healed verify.Findings) error {
+// healManifest rewrites the damaged copies of the manifest and adds them to healed.
+func (t *Tenant) healManifest(ctx context.Context, healed verify.Findings) error {
 	store, revision := t.service.options.Store, t.current.Load().Revision
 	stored, err := catalog.ReadManifest(ctx, store, t.id)
 	if err == nil {
@@ -51,11 +51,9 @@ func (t *Tenant) healRegisters(ctx context.Context, healed verify.Findings) erro
 		return err
 	}
 	if len(healed) > 0 || len(stored.Degraded) > 0 || stored.Revision != revision {
-		if err := t.confirmOwnership(ctx); err != nil {
-			return err
-		}
+		return t.confirmOwnership(ctx)
 	}
-	return t.healName(ctx, healed)
+	return nil
 }
 
 func (t *Tenant) healName(ctx context.Context, healed verify.Findings) error {
@@ -84,6 +82,10 @@ func (t *Tenant) rebindName(ctx context.Context, m *manifest.Manifest, damage *f
 	if m.IsDeleted() || chain.Now() < m.CreatedAt.Add(bindTimeout) {
 		return nil
 	}
+	// A former owner may not know that the tenant was deleted.
+	if err := t.confirmOwnership(ctx); err != nil {
+		return err
+	}
 	store := t.service.options.Store
 	if healed[damage.Key] = damage; damage.Code == failure.ObjectCorrupt {
 		if err := store.Delete(ctx, register.CopyKeys(catalog.NameKey(m.Name))...); err != nil {
@@ -95,12 +97,11 @@ func (t *Tenant) rebindName(ctx context.Context, m *manifest.Manifest, damage *f
 
 // healIndex rewrites the damaged copies of the stream index and adds them to healed.
 func (t *Tenant) healIndex(ctx context.Context, healed verify.Findings) error {
-	previousCount := len(healed)
 	index, err := register.Read(ctx, t.service.options.Store, pack.IndexKey(t.stream))
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return t.service.options.Stream.HealIndex(ctx)
 	}
-	if err := errors.Join(healed.AddDamage(err), t.addDegradedCopies(ctx, index, healed)); err != nil || len(healed) == previousCount {
+	if err := errors.Join(healed.AddDamage(err), t.addDegradedCopies(ctx, index, healed)); err != nil || len(healed) == 0 {
 		return err
 	}
 	return t.service.options.Stream.HealIndex(ctx)

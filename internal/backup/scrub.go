@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"sync"
 
 	"bilberry.dev/bilberry/internal/catalog"
 	"bilberry.dev/bilberry/internal/chain"
@@ -29,27 +28,14 @@ type dataDamage struct {
 	isPartial bool
 }
 
-// check returns the result of one part of a scrub. It is called at most once.
-type check func() (verify.Findings, error)
-
 // findDataDamage reads the chain of the latest point first. In the background it stops if that is
 // damaged, so the repair does not wait for the whole history. For a client, all parts run concurrently.
 func (t *Tenant) findDataDamage(ctx context.Context) (found dataDamage, err error) {
-	var running sync.WaitGroup
-	defer running.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	prepareCheck := func(run func(context.Context, verify.Findings) error) check {
-		findings, result := verify.Findings{}, make(chan error, 1)
-		if !isExplicit(ctx) {
-			return func() (verify.Findings, error) { return findings, run(ctx, findings) }
-		}
-		running.Go(func() { result <- run(ctx, findings) })
-		return func() (verify.Findings, error) { return findings, <-result }
-	}
+	group := newCheckGroup(ctx)
+	defer group.close()
 	older, latest := splitAtLatestSnapshot(t.Manifest())
-	checkTail, checkRestores := prepareCheck(t.scrubTail), prepareCheck(t.restoreSamplePoints)
-	checkLatest, checkOlder := prepareCheck(t.bindScrub(&latest)), prepareCheck(t.bindScrub(&older))
+	checkTail, checkRestores := group.addCheck(t.scrubTail), group.addCheck(t.restoreSamplePoints)
+	checkLatest, checkOlder := group.addCheck(t.bindScrub(&latest)), group.addCheck(t.bindScrub(&older))
 
 	if found.findings, err = checkTail(); err != nil {
 		return found, err
@@ -58,7 +44,7 @@ func (t *Tenant) findDataDamage(ctx context.Context) (found dataDamage, err erro
 		return found, err
 	}
 	// Compaction may have moved pieces into segments between the read of the manifest and that of the tail.
-	if err := t.addReferencedDamage(ctx, prepareCheck(t.bindScrub(selectSegmentsAfter(t.Manifest(), latest.Compacted.Txid))), &found); err != nil {
+	if err := t.addReferencedDamage(ctx, group.addCheck(t.bindScrub(selectSegmentsAfter(t.Manifest(), latest.Compacted.Txid))), &found); err != nil {
 		return found, err
 	}
 	hasOlder := len(older.Archives)+len(older.Generations) > 0
@@ -101,15 +87,15 @@ func selectSegmentsAfter(m *manifest.Manifest, txid chain.Txid) *manifest.Manife
 	return selected
 }
 
-// bindScrub returns a function that reads every unmarked object of m.
-func (t *Tenant) bindScrub(m *manifest.Manifest) func(context.Context, verify.Findings) error {
+// bindScrub returns a check that reads every unmarked object of m.
+func (t *Tenant) bindScrub(m *manifest.Manifest) check {
 	return func(ctx context.Context, findings verify.Findings) error {
 		return findings.ScrubObjects(ctx, t.service.store, verify.ListUnmarkedObjects(ctx, t.service.store, m))
 	}
 }
 
 // addReferencedDamage adds the result of scrub to found. An object that was collected meanwhile is not damage.
-func (t *Tenant) addReferencedDamage(ctx context.Context, scrub check, found *dataDamage) error {
+func (t *Tenant) addReferencedDamage(ctx context.Context, scrub checkResult, found *dataDamage) error {
 	scrubbed, err := scrub()
 	if err != nil {
 		return err
@@ -167,7 +153,16 @@ func (t *Tenant) restoreSamplePoints(ctx context.Context, findings verify.Findin
 	}
 	sampled := ranges[rand.N(len(ranges))]
 	txids := []chain.Txid{ranges[len(ranges)-1].ToTxid, sampled.FromTxid + rand.N(sampled.ToTxid-sampled.FromTxid+1)}
+	var checks []check
 	for _, txid := range slices.Compact(txids) {
+		checks = append(checks, t.bindRestore(reader, txid, options))
+	}
+	return runChecks(ctx, findings, checks...)
+}
+
+// bindRestore returns a check that restores txid. Damage that the manifest already marks is no finding if it is bypassed.
+func (t *Tenant) bindRestore(reader *restore.Reader, txid chain.Txid, options restore.Options) check {
+	return func(ctx context.Context, findings verify.Findings) error {
 		result, err := reader.Verify(ctx, chain.AtTxid(txid), options)
 		if err := findings.AddDamage(err); err != nil && failure.CodeOf(err) != failure.PointExpired {
 			return err
@@ -177,6 +172,6 @@ func (t *Tenant) restoreSamplePoints(ctx context.Context, findings verify.Findin
 				findings[damage.Key] = failure.Errorf(damage.Code, "object %s: %w", damage.Key, errBypassed).WithKey(damage.Key)
 			}
 		}
+		return nil
 	}
-	return nil
 }

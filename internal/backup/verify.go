@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 
 	"bilberry.dev/bilberry/internal/chain"
@@ -92,7 +91,7 @@ func (t *Tenant) scrubAndRepair(ctx context.Context) error {
 // checkEveryObject finds all damage and commits its repair. The caller holds verificationLock.
 func (t *Tenant) checkEveryObject(ctx context.Context) (verify.Findings, error) {
 	healed := verify.Findings{}
-	err := errors.Join(t.healRegisters(ctx, healed), t.healIndex(ctx, healed))
+	err := runChecks(ctx, healed, t.healManifest, t.healName, t.healIndex)
 	if isExplicit(ctx) {
 		err = cmp.Or(err, t.recordUnreported(ctx, healed))
 		// The request has cancelled the background check. If it ended with its client, a

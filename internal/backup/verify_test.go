@@ -88,6 +88,6 @@ func TestVerifyOfALongHistoryTakesFewRoundTrips(t *testing.T) {
 		startTime := time.Now()
 		_, err := d.tenant.Verify(n.ctx)
 		require.NoError(t, err)
-		require.LessOrEqual(t, int(time.Since(startTime)/time.Second), 16)
+		require.LessOrEqual(t, int(time.Since(startTime)/time.Second), 10)
 	})
 }
