@@ -54,10 +54,20 @@ type Failover struct {
 
 	adopted sync.Map // chain.StreamID to struct{}
 	count   atomic.Uint64
+	// damaged has a chain.TenantID key for each tenant whose claim met damage and has not succeeded since.
+	damaged sync.Map
 }
 
 // Count returns the number of streams that this node has abandoned.
 func (f *Failover) Count() uint64 { return f.count.Load() }
+
+// CountDamagedTenants returns the number of tenants of adopted streams that have no owner because their backup is damaged.
+func (f *Failover) CountDamagedTenants() (count int) {
+	for range f.damaged.Range {
+		count++
+	}
+	return count
+}
 
 // HandleSeal fails the stream over unless its owner reopens it within the failover timeout.
 func (f *Failover) HandleSeal(ctx context.Context, id chain.StreamID, epoch uint64) {
@@ -128,7 +138,15 @@ func (f *Failover) reassignTenants(ctx context.Context, id chain.StreamID) error
 	var group errgroup.Group
 	group.SetLimit(claimConcurrency)
 	for tenant := range index.Tenants {
-		group.Go(func() error { return f.Membership.reassignTenant(ctx, ClaimRequest{Tenant: tenant, Stream: id}) })
+		group.Go(func() error {
+			err := f.Membership.reassignTenant(ctx, ClaimRequest{Tenant: tenant, Stream: id})
+			if failure.IsDamage(err) {
+				f.damaged.Store(tenant, struct{}{})
+			} else if err == nil {
+				f.damaged.Delete(tenant)
+			}
+			return err
+		})
 	}
 	return group.Wait()
 }

@@ -16,6 +16,9 @@ type Snapshot struct {
 	Tenants        []adminapi.TenantStatus
 	VerifyInterval time.Duration
 
+	// OwnerlessTenants is the number of tenants of failed nodes that this node could not reassign because of damage.
+	OwnerlessTenants int
+
 	MinFreeDiskBytes  int64
 	OpenTenants       int
 	ReplicasExpected  int

@@ -24,7 +24,7 @@ type tenantSummary struct {
 }
 
 func summarizeTenants(snapshot Snapshot, now time.Time) tenantSummary {
-	var summary tenantSummary
+	summary := tenantSummary{unprotectedCount: float64(snapshot.OwnerlessTenants)}
 	for _, status := range snapshot.Tenants {
 		if status.DeletedAt == nil {
 			summary.addTenant(status, snapshot.VerifyInterval, now)

@@ -15,6 +15,7 @@ func (n *node) collectMetrics() metrics.Snapshot {
 		VerifyInterval:     n.config.VerifyInterval,
 		MinFreeDiskBytes:   n.config.MinFreeDiskBytes,
 		ReplicasExpected:   n.config.LogReplicas,
+		OwnerlessTenants:   n.failover.CountDamagedTenants(),
 		Failovers:          n.failover.Count(),
 		StoreRequests:      map[string]uint64{},
 		StoreBytesSent:     uint64(storeStats.BytesSent),

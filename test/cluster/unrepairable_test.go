@@ -3,6 +3,9 @@ package cluster_test
 import (
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -77,6 +80,7 @@ func TestDamagedTenantOfALostMachineNeedsTheOperatorsConsent(t *testing.T) {
 		require.ErrorContains(t, err, "accept-loss "+owner.ID)
 		return nil
 	}
+	f.waitUntil(func() error { return f.checkUnprotectedGauge(true) })
 	for _, request := range []adminapi.AcceptLossRequest{{DryRun: true}, {Confirm: owner.ID}} {
 		f.waitUntil(requireWaiting)
 		result, err := f.admin.AcceptLoss(t.Context(), owner.ID, request)
@@ -87,4 +91,28 @@ func TestDamagedTenantOfALostMachineNeedsTheOperatorsConsent(t *testing.T) {
 	f.requireListedLoss(intact, key)
 	_, err := f.admin.AcceptLoss(t.Context(), owner.ID, adminapi.AcceptLossRequest{DryRun: true})
 	requireCode(t, failure.Conflict, err)
+	f.waitUntil(func() error { return f.checkUnprotectedGauge(false) })
+}
+
+// checkUnprotectedGauge compares expected with whether any running node exports an unprotected tenant.
+func (f *fixture) checkUnprotectedGauge(expected bool) error {
+	isRaised := false
+	for _, node := range f.Nodes {
+		if !node.IsRunning() {
+			continue
+		}
+		response, err := http.Get(node.URL + "/metrics")
+		if err != nil {
+			return err
+		}
+		exposition, err := io.ReadAll(response.Body)
+		if err := errors.Join(err, response.Body.Close()); err != nil {
+			return err
+		}
+		isRaised = isRaised || strings.Contains(string(exposition), "\nbilberry_tenants_unprotected 1\n")
+	}
+	if isRaised != expected {
+		return fmt.Errorf("an unprotected tenant is exported: %t, expected %t", isRaised, expected)
+	}
+	return nil
 }
