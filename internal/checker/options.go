@@ -55,7 +55,7 @@ func NewDefaultOptions() Options {
 		NodeCount: 5, StoreProfile: emulator.ProfileNone,
 		Load: driver.Load{WriteRate: 100, RestoreRate: 10},
 		Minimums: history.Minimums{
-			TenantCount: 8, WriteCount: 500, RestoreCount: 200, FaultCount: 15, OverlappingDamageCount: 1,
+			TenantCount: 8, WriteCount: 610, RestoreCount: 245, FaultCount: 19, OverlappingDamageCount: 1,
 			RequestKinds: []history.Kind{
 				history.KindRead, history.KindExport, history.KindPosition, history.KindDownload, history.KindResolve, history.KindFork,
 				history.KindRestoreInPlace, history.KindSnapshot, history.KindCompact, history.KindVerify, history.KindMove,
