@@ -27,8 +27,8 @@ One damaged pack used to excuse every repair and every lost range of every tenan
 | A request fails and names a damaged record copy | Accepted | `restorable` |
 | `verify` reports damage older than the previous `verify` | Accepted | `damage_report`, except for the first report of a stream index, because the tenant may have moved to that stream |
 | Damage to a record copy excuses `log_retention` | Yes | No |
-| A repair generation replaces a superseded one | Needed its own cause, which was wrong: a new owner lacks the snapshot's view | Needs a move, a change of owner, a network fault or a fault of the owner between the two generations. The first still needs a cause. |
-| A `verify` that starts after a listing explains a repair in it | No | Only if it overlaps an earlier `verify` that reported nothing, whose stored findings it may have taken |
+| A repair generation replaces a superseded one | Needed its own cause, which was wrong: a new owner lacks the snapshot's view | Needs its own move, change of owner, network fault between nodes or fault of the owner between the two generations. The first still needs a cause. |
+| A `verify` that starts after a listing explains a repair in it | No | Only if it overlaps an earlier `verify` that reported nothing, whose stored findings it may have taken, and the damage precedes the listing. Each earlier `verify` explains one. |
 
 The fixture histories cover each row. One that must fail is a `verify` that repairs a manifest copy, is repeated after a move, and answers `ok`.
 
@@ -68,6 +68,24 @@ Four clusters at a time had 16 cores of a shared machine. Dense runs lowered the
 | Dense, data objects only, 201 to 208 | 473 | 165 | 65,764 | 12,588 | Passed |
 | `check-long`, 1 to 16, service at 2b7fcea | 1,205 | 60 | 175,861 | 68,001 | Passed |
 | `check-long`, 17 to 32, at 5e4969d | 1,051 | 49 | 203,138 | 78,638 | Passed |
+
+## Independent review
+
+A reviewer who wrote neither the service nor the checker compared 5e4969d with bf06ae5.
+
+| Change | Verdict | Reason and action |
+|-|-|-|
+| A repair replaces a superseded one | **Weaker**; tightened | The exemption is right, since a new owner must start another generation. But three invalid histories passed: one move excused any number of replacements; another node's store partition excused one; `--cluster` needed no fault. Each replacement now consumes one cause. |
+| A later `verify` explains a listed repair | **Weaker**; tightened | Two invalid histories passed: the repair preceded the damage; one repeated `verify` explained two repairs. |
+| Durations grew by a fifth, and the minimums did not | **Weaker** | The added rounds count towards the minimums, and a slow service has longer to reach them. In `check-long`, 308 of 2,256 faults started within 1 s of overlapping damage; without those, 22 of 32 seeds had fewer than the required 63. The default minimums grew in proportion, to 19 faults, 610 writes and 245 restores. Those in `make/check.mk` need the same factor. |
+| The import test allows `adminapi` | As strict | Only indirectly, for the emulator's HTTP status codes. It imports only `chain` and `failure`, which were allowed, and has no format, capture or restore code. |
+| The other rows of the judge's table | Stricter | Each ends an exemption or covers a new kind of damage. |
+| Two more rounds, a second `verify`, two intact copies, the minimum of overlapping damage, errors for absent objects and duplicate node ids | Stricter | The earlier rounds keep their random stream. The two copies are read by the service's own `inspect`, which no earlier rule depends on. |
+| Only its own tenant is verified after damage to a binding, index or archive | As strict | The four earlier kinds still have every tenant verified. |
+
+The five invalid histories are fixtures now. Of 82 recorded histories, 61 pass the tightened judge, and the other 21 have the same violations as before.
+
+Still lenient: a fault and the change of owner that it causes count as two causes; a fault on any link between nodes counts, because the history lacks the replica sets; and, as before, two concurrent reports of one damaged copy explain two repairs.
 
 ## Not covered
 

@@ -28,7 +28,7 @@ const (
 	nameSplit     = "partition_halves"
 	nameLink      = "partition_link"
 	nameReset     = "connection_reset"
-	nameStoreLink = "partition_store"
+	nameStoreLink = history.FaultStorePartition
 
 	// nameStaleOwner stands for two faults; see drawStaleOwner.
 	nameStaleOwner = "stale_owner"

@@ -75,6 +75,8 @@ const (
 	FaultFullDisk = "full_disk"
 	// FaultRefusedUploads affects no read, so it excuses no failed restore.
 	FaultRefusedUploads = "store_refused_uploads"
+	// FaultStorePartition is the only network fault that affects no link between nodes.
+	FaultStorePartition = "partition_store"
 	// FaultPartialUpload and FaultFalseSuccess are the only faults that store a truncated object.
 	FaultPartialUpload = "store_partial"
 	FaultFalseSuccess  = "store_false_success"

@@ -193,6 +193,34 @@ var invalidHistories = map[Check]map[string]func(*fixture){
 			f.addUnansweredMove("node-2").Outcome = history.Refused
 			f.addRepairListing(true, false)
 		},
+		"one move supersedes three repairs": func(f *fixture) {
+			f.addReportedDamage(manifestKey)
+			f.addUnansweredMove("node-2")
+			f.addRepairListing(true, true, true, false)
+		},
+		"a repair is superseded while another node cannot reach the store": func(f *fixture) {
+			f.addReportedDamage(manifestKey)
+			f.addFault(history.ClassNetwork, history.FaultStorePartition).Node = "node-2"
+			f.addRepairListing(true, false)
+		},
+		"a running cluster supersedes a repair without a fault": func(f *fixture) {
+			f.header.IsExternal = true
+			f.addCopyReport(manifestKey, history.CodeObjectCorrupt)
+			f.addRepairListing(true, false)
+		},
+		"a repair precedes the damage that a concurrent verification reports": func(f *fixture) {
+			f.addEvent(history.KindVerify).End += time.Minute
+			f.addRepairListing(false)
+			f.addReportedDamage(manifestKey)
+		},
+		"a repeated verification repairs twice what two concurrent ones report": func(f *fixture) {
+			f.addClusterEvent(history.KindDamage).Key = manifestKey
+			f.addEvent(history.KindVerify).End += time.Minute
+			f.addRepairListing(false, false)
+			f.addCopyReport(manifestKey, history.CodeObjectMissing)
+			f.events[len(f.events)-1].End += time.Minute
+			f.addCopyReport(manifestKey, history.CodeObjectMissing)
+		},
 		"the only move precedes the superseded repair": func(f *fixture) {
 			f.addUnansweredMove("node-2")
 			f.addStatus(history.KindStatus, 3).Generation = "g1"

@@ -24,7 +24,7 @@ func (t *tenant) checkLogRetention() {
 
 // mustHoldLog reports whether, during interval, the tenant had one owner and no fault but damage to that owner's packs.
 func (t *tenant) mustHoldLog(interval *history.Event) bool {
-	owners := t.listOwners(interval)
+	owners, _ := t.listOwners(interval)
 	hasMove := slices.ContainsFunc(t.events, func(event *history.Event) bool { return event.Kind == history.KindMove && event.Overlaps(interval) })
 	if hasMove || len(owners) != 1 || t.hasDamagedObject(interval) || slices.ContainsFunc(t.byKind[history.KindFault], interval.Overlaps) {
 		return false

@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"bilberry.dev/bilberry/internal/checker/history"
 )
@@ -31,12 +32,13 @@ func findGenerationIndex(listing *history.Event, id string) int {
 func (t *tenant) countRepairs(listing *history.Event, baselineID string) (count int) {
 	baselineIndex := findGenerationIndex(listing, baselineID)
 	var supersededIndexes []int
+	usedCauses := map[*history.Event]bool{}
 	for index, generation := range listing.Reply.Generations {
 		if generation.Reason != reasonRepair {
 			continue
 		}
 		match := slices.IndexFunc(supersededIndexes, func(supersededIndex int) bool {
-			return t.mayLoseView(t.findCreationInterval(listing, supersededIndex, index))
+			return claimCause(usedCauses, t.listViewLossCauses(t.findCreationInterval(listing, supersededIndex, index)))
 		})
 		if match >= 0 {
 			supersededIndexes = slices.Delete(supersededIndexes, match, match+1)
@@ -48,6 +50,15 @@ func (t *tenant) countRepairs(listing *history.Event, baselineID string) (count 
 		}
 	}
 	return count
+}
+
+// claimCause adds the first unused element of causes to usedCauses, and reports whether there was one.
+func claimCause(usedCauses map[*history.Event]bool, causes []*history.Event) bool {
+	index := slices.IndexFunc(causes, func(cause *history.Event) bool { return !usedCauses[cause] })
+	if index >= 0 {
+		usedCauses[causes[index]] = true
+	}
+	return index >= 0
 }
 
 // findCreationInterval bounds the time in which the generations firstIndex to lastIndex of listing were started.
@@ -64,28 +75,38 @@ func (t *tenant) findCreationInterval(listing *history.Event, firstIndex, lastIn
 	return interval
 }
 
-// listOwners returns the owners that replies named during interval, without consecutive repetitions.
-func (t *tenant) listOwners(interval *history.Event) (owners []string) {
-	for _, event := range t.selectEvents(interval.Overlaps) {
-		if hasStatus(event) {
-			owners = append(owners, cmp.Or(event.Reply.Status.Owner, event.Node))
+// listOwners returns the owners that replies named during interval, without consecutive repetitions, and the first reply for each.
+func (t *tenant) listOwners(interval *history.Event) (owners []string, replies []*history.Event) {
+	for _, event := range t.selectEvents(func(event *history.Event) bool { return hasStatus(event) && event.Overlaps(interval) }) {
+		if owner := cmp.Or(event.Reply.Status.Owner, event.Node); len(owners) == 0 || owner != owners[len(owners)-1] {
+			owners, replies = append(owners, owner), append(replies, event)
 		}
 	}
-	return slices.Compact(owners)
+	return owners, replies
 }
 
-// mayLoseView reports whether t may have lost its owner's local files during interval.
-func (t *tenant) mayLoseView(interval *history.Event) bool {
-	owners := t.listOwners(interval)
-	isMove := func(event *history.Event) bool {
-		return event.Kind == history.KindMove && event.Outcome != history.Refused && event.Overlaps(interval) && !slices.Contains(owners, event.Name)
+// listViewLossCauses returns the changes of owner, moves and faults by which t may have lost its owner's local files during interval.
+func (t *tenant) listViewLossCauses(interval *history.Event) []*history.Event {
+	owners, replies := t.listOwners(interval)
+	causes := replies[min(1, len(replies)):]
+	moves := t.selectEvents(func(event *history.Event) bool {
+		return event.Kind == history.KindMove && event.Outcome != history.Refused && event.Overlaps(interval)
+	})
+	// Moves whose destinations all replied are already counted as changes of owner.
+	if slices.ContainsFunc(moves, func(move *history.Event) bool { return !slices.Contains(owners, move.Name) }) {
+		causes = append(causes, moves...)
 	}
-	// A network fault also affects the peers of its node.
-	affectsOwner := func(fault *history.Event) bool {
-		return fault.FaultClass == history.ClassNetwork ||
-			fault.FaultClass != history.ClassStore && (fault.Node == "" || len(owners) == 0 || fault.Node == owners[0])
+	for _, fault := range t.byKind[history.KindFault] {
+		affectsPeers := fault.FaultClass == history.ClassNetwork && fault.Name != history.FaultStorePartition
+		affectsOwner := fault.FaultClass != history.ClassStore && (fault.Node == "" || len(owners) == 0 || slices.Contains(owners, fault.Node))
+		// The time of an external fault is unknown.
+		if fault.FaultClass == history.ClassExternal || fault.Overlaps(interval) && (affectsPeers || affectsOwner) {
+			causes = append(causes, fault)
+		}
 	}
-	return t.header.IsExternal || len(owners) > 1 || slices.ContainsFunc(t.events, isMove) || t.overlapsFault(interval, affectsOwner)
+	// A cause that ends later may also overlap the interval of the next replacement.
+	slices.SortStableFunc(causes, func(x, y *history.Event) int { return cmp.Compare(x.End, y.End) })
+	return causes
 }
 
 // countRepairCauses counts the events that may have started a repair of intact data during interval.
@@ -99,17 +120,31 @@ func (t *tenant) countRepairCauses(interval *history.Event) (count int) {
 	verifications := t.selectEvents(func(event *history.Event) bool {
 		return event.Kind == history.KindVerify && event.End >= interval.Start
 	})
+	usedCauses := map[*history.Event]bool{}
 	for _, event := range verifications {
-		// While the entry node repeats an interrupted verification, a concurrent one may report its findings.
-		mayBeRepeated := func(other *history.Event) bool {
-			return other.Start < interval.End && other.Overlaps(event) && other.IsAcknowledged() && len(other.Reply.Damaged) == 0
-		}
 		reportsCopy := slices.ContainsFunc(event.Reply.Damaged, func(object history.Error) bool { return t.isRegisterKey(object.Key) })
 		switch isStarted := event.Start < interval.End; {
-		case reportsCopy && (isStarted || slices.ContainsFunc(verifications, mayBeRepeated)),
-			isStarted && !event.IsAcknowledged() && (t.followsTornUpload(event) || t.overlapsDamage(t.findUnverifiedInterval(event), t.isRegisterKey)):
+		case reportsCopy && (isStarted || claimCause(usedCauses, t.listRepeatedVerifications(event, interval.End))),
+			isStarted && !event.IsAcknowledged() && t.mayFindBadCopy(event, t.isRegisterKey):
 			count++
 		}
 	}
 	return count
+}
+
+// mayFindBadCopy reports whether an upload was torn, or a key that matches was damaged, since the verification before verification.
+func (t *tenant) mayFindBadCopy(verification *history.Event, matches func(key string) bool) bool {
+	return t.followsTornUpload(verification) || t.overlapsDamage(t.findUnverifiedInterval(verification), matches)
+}
+
+// listRepeatedVerifications returns the verifications without findings that may have found the findings of report by endTime.
+// While the entry node repeats an interrupted verification, a concurrent one may report its findings.
+func (t *tenant) listRepeatedVerifications(report *history.Event, endTime time.Duration) []*history.Event {
+	isReported := func(key string) bool {
+		return slices.ContainsFunc(report.Reply.Damaged, func(object history.Error) bool { return object.Key == key })
+	}
+	return t.selectEvents(func(event *history.Event) bool {
+		return isAcknowledgedKind(event, history.KindVerify) && len(event.Reply.Damaged) == 0 && event.Start < endTime && event.Overlaps(report) &&
+			t.mayFindBadCopy(&history.Event{Start: event.Start, End: endTime}, isReported)
+	})
 }

@@ -69,6 +69,18 @@ var validHistories = map[string]func(*fixture){
 		f.addStatus(history.KindStatus, 3).Owner = "node-3"
 		f.addRepairListing(true, true, false)
 	},
+	"a move and its reversal supersede a repair and its replacement": func(f *fixture) {
+		f.addReportedDamage(manifestKey)
+		f.addUnansweredMove("node-2")
+		f.addUnansweredMove("node-1")
+		f.addRepairListing(true, true, false)
+	},
+	"an external fault supersedes a repair": func(f *fixture) {
+		f.header.IsExternal = true
+		f.addCopyReport(manifestKey, history.CodeObjectCorrupt)
+		f.addRepairListing(true, false)
+		f.addFault(history.ClassExternal, "power_loss")
+	},
 	"a failure of the owner supersedes a repair": func(f *fixture) {
 		f.addReportedDamage(manifestKey)
 		f.addFault(history.ClassProcess, "kill").Node = "node-1"
