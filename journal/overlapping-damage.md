@@ -77,7 +77,7 @@ A reviewer who wrote neither the service nor the checker compared 5e4969d with b
 |-|-|-|
 | A repair replaces a superseded one | **Weaker**; tightened | The exemption is right, since a new owner must start another generation. But three invalid histories passed: one move excused any number of replacements; another node's store partition excused one; `--cluster` needed no fault. Each replacement now consumes one cause. |
 | A later `verify` explains a listed repair | **Weaker**; tightened | Two invalid histories passed: the repair preceded the damage; one repeated `verify` explained two repairs. |
-| Durations grew by a fifth, and the minimums did not | **Weaker** | The added rounds count towards the minimums, and a slow service has longer to reach them. In `check-long`, 308 of 2,256 faults started within 1 s of overlapping damage; without those, 22 of 32 seeds had fewer than the required 63. The default minimums grew in proportion, to 19 faults, 610 writes and 245 restores. Those in `make/check.mk` need the same factor. |
+| Durations grew by a fifth, and the minimums did not | **Weaker** | The added rounds count towards the minimums, and a slow service has longer to reach them. In `check-long`, 308 of 2,256 faults started within 1 s of overlapping damage; without those, 22 of 32 seeds had fewer than the required 63. The default minimums grew in proportion, to 19 faults, 610 writes and 245 restores. Those in `make/check.mk` grew by the same factor. |
 | The import test allows `adminapi` | As strict | Only indirectly, for the emulator's HTTP status codes. It imports only `chain` and `failure`, which were allowed, and has no format, capture or restore code. |
 | The other rows of the judge's table | Stricter | Each ends an exemption or covers a new kind of damage. |
 | Two more rounds, a second `verify`, two intact copies, the minimum of overlapping damage, errors for absent objects and duplicate node ids | Stricter | The earlier rounds keep their random stream. The two copies are read by the service's own `inspect`, which no earlier rule depends on. |
