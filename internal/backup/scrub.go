@@ -90,7 +90,18 @@ func selectSegmentsAfter(m *manifest.Manifest, txid chain.Txid) *manifest.Manife
 // bindScrub returns a check that reads every unmarked object of m.
 func (t *Tenant) bindScrub(m *manifest.Manifest) check {
 	return func(ctx context.Context, findings verify.Findings) error {
-		return findings.ScrubObjects(ctx, t.service.store, verify.ListUnmarkedObjects(ctx, t.service.store, m))
+		if err := findings.ScrubObjects(ctx, t.service.store, verify.ListUnmarkedObjects(ctx, t.service.store, m)); err != nil {
+			return err
+		}
+		// An archive that was replaced and collected meanwhile could not list its generations.
+		current := t.Manifest()
+		if !slices.ContainsFunc(m.Archives, func(archive manifest.Archive) bool {
+			return findings[archive.Copies[0].Key] != nil && !slices.Contains(current.Archives, archive)
+		}) {
+			return nil
+		}
+		replacements := slices.DeleteFunc(slices.Clone(current.Archives), func(archive manifest.Archive) bool { return slices.Contains(m.Archives, archive) })
+		return t.bindScrub(&manifest.Manifest{Archives: replacements, Damaged: current.Damaged})(ctx, findings)
 	}
 }
 

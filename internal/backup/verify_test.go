@@ -91,3 +91,35 @@ func TestVerifyOfALongHistoryTakesFewRoundTrips(t *testing.T) {
 		require.LessOrEqual(t, int(time.Since(startTime)/time.Second), 10)
 	})
 }
+
+func TestVerifyReadsTheGenerationsOfAnArchiveThatIsReplacedMeanwhile(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d := n.createArchivedDatabase()
+		archiveKey := d.tenant.Manifest().Archives[0].Copies[0].Key
+		generations, err := d.tenant.ListGenerations(n.ctx)
+		require.NoError(t, err)
+		require.NoError(t, n.store.Damage(generations[0].Snapshot.Chunks[0].Key, memstore.DamageFlip))
+		resume := make(chan struct{})
+		n.store.SetHook(func(ctx context.Context, request memstore.Request, apply func() error) error {
+			if request.Key == archiveKey && isExplicit(ctx) {
+				<-resume
+			}
+			return apply()
+		})
+		var call sync.WaitGroup
+		call.Go(func() {
+			report, err := d.tenant.Verify(n.ctx)
+			assert.NoError(t, err)
+			assert.False(t, report.OK, "Verify missed the damaged chunk")
+		})
+		advanceClock(time.Second)
+		for range 12 {
+			n.writeSegments(d, 1, 1)
+			require.NoError(t, d.tenant.Snapshot(n.ctx))
+		}
+		advanceClock(3 * time.Hour)
+		assert.Empty(t, n.listKeys(archiveKey))
+		close(resume)
+		call.Wait()
+	})
+}
