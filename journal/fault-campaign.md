@@ -103,4 +103,55 @@ Each of the 32 seeds had its own 4-core machine.
 
 At `e56a520`, 29 seeds passed. Seed 19 did not start: a port was taken, on a machine whose ephemeral range overlaps the ports that `dev` chooses. A 330 s limit of ours ended seed 16 in its last check. Seed 25 failed `liveness` through a fault of the checker: four attempts in a row went to the permanently paused node, while the tenant committed and published through the others. A retry now avoids the previous node. An independent review of the history and the change agreed on the cause, and found the check as strict.
 
-At `dc77b30`, with that change, 30 seeds passed, those three included. Seed 13 was still running after six minutes and was stopped without a verdict. **Seed 26 failed `damage_report`, and that is open.** A tenant listed two repair generations at 24.6 s, where the judge allowed none. The checker had deleted an object at 16.9 s, and corrupt reads, store timeouts and partitions followed from 18.4 s. The history and logs were not saved, so we do not know whether that object held the tenant's data, which would be a fault of the judge, or whether the service took a transient error for damage. Repeat seed 26 with `--dir` and read the nodes' `verification found a damaged object` lines.
+At `dc77b30`, with that change, 30 seeds passed, those three included. Seed 13 was still running after six minutes and was stopped without a verdict. **Seed 26 failed `damage_report`.** A tenant listed two repair generations at 24.6 s, where the judge allowed none. The history and logs were not saved.
+
+## Seed 26
+
+The object that this seed deletes at 17 s is always a manifest copy. That ruled out the first guess, a shared pack. The second, a transient error taken for damage, has no path in the code that we could find.
+
+This sequence gives the same symptom:
+
+1. `verify` heals the copy and commits a repair generation.
+2. A move closes the tenant while the repair's snapshot is pending. The call returns `not_owner`, and the entry node repeats it.
+3. The new owner has no snapshot view, so it supersedes the generation with a second repair.
+4. The repeated call finds nothing and answers `ok: true`.
+
+Step 2 is a race. A test that holds the snapshot back during a move got two repairs and `ok: true` in 30 of 159 runs, and `unavailable` in the others. Without the original history, that match is the evidence: ten repeats of the seed, four of them shortened and with 25 times the move rate, did not hit the race.
+
+Both sides were wrong. The service kept findings only in memory, so any interruption lost them; they are now in the manifest from before their repair until a call reports them. The judge counted a superseded repair and its replacement as two; see [Overlapping damage](overlapping-damage.md).
+
+**Three of those ten repeats failed for another reason.** A download of a new tenant's txid 0 got `not_backed_up` while its node could not upload packs. The manifest publishes that txid, but the API also waited for a pack that names the tenant. The clock-skew failure above had the same cause, a second computation of the published position, and its fix had only aligned the two. Now there is one function.
+
+## Liveness of verify
+
+Seeds 301 to 364 ran at bbfebc2 on 4-core machines. 57 passed, and one was stopped without a verdict in its last phase. **Six failed `liveness`**, all on machines that used about twice the CPU time of the others for the same load. The logs were kept. No node was stuck: for a minute, each required `verify` of one or two tenants exceeded the client's timeout of 15 s. That resembles the early failures on the overloaded machine.
+
+A profile was flat: restore processes 30%, nodes 35%, the checker 16%, the emulator 12%. But three properties of `verify` turned slowness into no progress:
+
+| Cause | Change | Effect |
+|-|-|-|
+| A call cancelled the background check, and then ended with its client | The check outlives the client | A client that always times out no longer prevents the repair |
+| Concurrent calls each ran a whole check, in turn | Calls that wait share the next check. Joining the running one could miss damage from before the call | 11 calls take 2 checks |
+| The parts of a check ran in sequence | Tail, snapshots, segments and restores run concurrently for a client | 27 round trips to 12, for 90 generations |
+| | So do the three records and the two restores | 12 to 8 |
+
+The timeout and the workload were not changed. No slow machine was available again, so fewer cores stood in for one. They are slower: the median write took 0.3 s on three cores, against 0.05 to 0.3 s in the failed runs.
+
+| Cores | Before | After |
+|-|-|-|
+| 3 | 2 of 2 runs failed `liveness` | 0 of 3 did. One passed; two failed `coverage` with 53 and 58 of 63 faults |
+| 2 | 20 of 20 | 20 of 20 at 12 round trips, and 4 of 4 at 8 |
+
+On two cores the busiest node is also fenced repeatedly under the checker's `suspect_timeout` of 0.7 s, and each fence ends the check. Nothing damps that yet.
+
+## A tenant whose database is lost too
+
+With a damaged latest point and no local files, a live tenant retried forever and listed no loss. After a failover it had no owner, so even its intact points could not be forked.
+
+| Option | Verdict |
+|-|-|
+| Claim it at once, without files | Rejected: the failed node may return with the only copy |
+| Make the loss final | Rejected: an object or a disk can return |
+| Hold the position, list the loss, and claim only after `accept-loss` | Chosen; see [Maintenance](../docs/maintenance.md#when-the-database-is-lost-too) |
+
+An independent review of that change reproduced eight faults, all fixed with tests. One was a regression that lost data: a damaged local page outside a pending repair's view cancelled the repair and deleted the intact view. Three others also lost data or deleted an only copy: one `EMFILE` during a repair, the drain or failover of a deleted tenant under repair, and a disk that returned after `accept-loss`. A second review found that a scrub skipped the generations of an archive that was replaced and collected meanwhile.
