@@ -58,6 +58,7 @@ func formatCheckTotals(reports []*judge.Report) string {
 		{"Tenants restored", sumCounts(func(r *judge.Report) int { return r.TenantCount })},
 		{"Restores equal to the replayed SQL", sumCounts(func(r *judge.Report) int { return r.RestoreCount })},
 		{"  also compared with an export's bytes", sumCounts(func(r *judge.Report) int { return r.ExportComparisonCount })},
+		{"Restores without an expected content", sumCounts(func(r *judge.Report) int { return r.UndeterminedRestoreCount })},
 		{"Timestamp answers proved exact", sumCounts(func(r *judge.Report) int { return r.TimestampCount })},
 		{"Failures that named a damaged object", sumCounts(func(r *judge.Report) int { return r.DamageFailureCount })},
 		{"Objects damaged during other faults", sumCounts(func(r *judge.Report) int { return r.OverlappingDamageCount })},

@@ -24,6 +24,14 @@ func (d *Driver) Audit(ctx context.Context) error {
 	return nil
 }
 
+// explainPublishedTxids restores the txids that no reply explains. It precedes damage,
+// because the judge has no expected content after such a txid that can no longer be restored.
+func (d *Driver) explainPublishedTxids(ctx context.Context) error {
+	return visitConcurrently(d.listTenants(), func(t *tenant) error {
+		return d.requireAnswers(ctx, t, d.restorePoint, t.takeUnexplainedPoints()...)
+	})
+}
+
 // adoptFork adds the tenant name if its unacknowledged fork took effect.
 func (d *Driver) adoptFork(ctx context.Context, name string) error {
 	return d.WaitUntil(ctx, name, "an unacknowledged fork is usable or absent", func() error {

@@ -65,6 +65,11 @@ type recordReport struct {
 // SelectTarget returns an object of objectKind that a live tenant needs, or nil if it finds none.
 // Every tenant has a manifest, a name binding and a stream index, so finding none of those is an error.
 func (d *Driver) SelectTarget(ctx context.Context, objectKind string) (_ *Target, err error) {
+	if !IsRecordKind(objectKind) {
+		if err := d.explainPublishedTxids(ctx); err != nil {
+			return nil, err
+		}
+	}
 	lacksArchive := map[*tenant]bool{}
 	for range maxSelectionAttempts {
 		t := d.drawSkewedTenant()

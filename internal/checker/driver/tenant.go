@@ -22,6 +22,8 @@ type tenant struct {
 	owner                  string
 	commitTxid, backupTxid int64
 	acknowledged           map[int64]bool
+	// nextUnexplainedTxid follows the txids that takeUnexplainedPoints has returned.
+	nextUnexplainedTxid int64
 	// comparableTxids are those whose bytes were exported, or must equal another txid's.
 	comparableTxids []int64
 	// timestamps holds commit times, backup times and earlier queries.
@@ -108,6 +110,20 @@ func (t *tenant) listUnacknowledgedPoints() (points []history.Point) {
 		if !t.acknowledged[txid] {
 			points = append(points, newTxidPoint(txid))
 		}
+	}
+	return points
+}
+
+// takeUnexplainedPoints returns each published result of listUnacknowledgedPoints once.
+func (t *tenant) takeUnexplainedPoints() []history.Point {
+	points := t.listUnacknowledgedPoints()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	points = slices.DeleteFunc(points, func(point history.Point) bool {
+		return *point.Txid < t.nextUnexplainedTxid || *point.Txid > t.backupTxid
+	})
+	if len(points) > 0 {
+		t.nextUnexplainedTxid = *points[len(points)-1].Txid + 1
 	}
 	return points
 }

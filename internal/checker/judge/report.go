@@ -46,6 +46,9 @@ type Report struct {
 	RestoreCount int `json:"restore_count"`
 	// ExportComparisonCount counts those whose bytes were also compared with a live export.
 	ExportComparisonCount int `json:"export_comparison_count"`
+	// UndeterminedRestoreCount counts the restored files that have no expected content, because
+	// damage destroyed an earlier txid that no reply explains. RestoreCount excludes them.
+	UndeterminedRestoreCount int `json:"undetermined_restore_count"`
 	// TimestampCount counts the timestamp answers that were proved exact.
 	TimestampCount int `json:"timestamp_count"`
 	// DamageFailureCount counts the requests that failed and named an object that the checker damaged.

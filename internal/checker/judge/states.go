@@ -65,6 +65,12 @@ func (t *tenant) inferState(txid int64, candidates []*history.Event) *model.Stat
 	}
 	// The audit restores each such txid. A history without an audit fails CheckCoverage.
 	isUnobservable := observed == nil && (len(t.byKind[history.KindAudit]) == 0 || t.hasFailedOnDamage(txid))
+	isVacuumOfTxid := func(event *history.Event) bool {
+		return isAcknowledgedKind(event, history.KindVacuum) && event.Reply.Txid == txid
+	}
+	if isUnobservable && slices.ContainsFunc(candidates, isVacuumOfTxid) {
+		return t.getTransaction(txid - 1).state
+	}
 	if !isUndetermined && !isUnobservable {
 		t.addViolation(CheckTxidMeaning, "no acknowledged or unanswered request explains txid %d", txid)
 	}
@@ -95,6 +101,9 @@ func (t *tenant) checkContents() {
 		case reply.File != nil && reply.File.Problem != "":
 			t.addViolation(CheckContent, "%s returned an invalid file for txid %d: %s", event, reply.Txid, reply.File.Problem)
 		case state == nil:
+			if isPointRequest(event) {
+				t.report.UndeterminedRestoreCount++
+			}
 		case !slices.Equal(reply.Ledger, state.GetLedger()):
 			t.addViolation(CheckContent, "%s has ledger %v at txid %d, expected %v", event, reply.Ledger, reply.Txid, state.GetLedger())
 		case reply.File != nil && reply.File.ContentHash != state.ContentHash:

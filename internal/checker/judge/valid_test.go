@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"bilberry.dev/bilberry/internal/checker/history"
+	"bilberry.dev/bilberry/internal/checker/model"
 )
 
 var validHistories = map[string]func(*fixture){
@@ -157,4 +158,38 @@ func TestReportCountsOnlyWhatWasCompared(t *testing.T) {
 	report := f.buildReport()
 	assert.Empty(t, report.Violations)
 	assert.Equal(t, []int{1, 2, 1, 1, 1}, []int{report.TenantCount, report.RestoreCount, report.ExportComparisonCount, report.TimestampCount, report.FaultCount})
+}
+
+// addDestroyedTxid makes the last txid unrestorable, and returns a restore of a later write.
+func (f *fixture) addDestroyedTxid() *history.Event {
+	f.addClusterEvent(history.KindDamage).Key = segmentKey
+	failed := f.addEvent(history.KindDownload)
+	failed.Point.Txid = new(f.getLastTxid())
+	setFailure(failed, history.Refused, history.CodeObjectMissing)
+	failed.Error.Key = segmentKey
+	for range model.LedgerLength {
+		setFailure(f.addWrite(), history.Unknown, history.CodeTransport)
+	}
+	return f.addFile(history.KindRestore, f.getLastTxid())
+}
+
+func TestContentAfterADestroyedVacuumIsStillCompared(t *testing.T) {
+	f := newFixture(t)
+	f.states = append(f.states, f.states[3])
+	f.addEvent(history.KindVacuum).Reply.Txid = 4
+	restored := f.addDestroyedTxid()
+	assert.Empty(t, f.buildReport().Violations)
+
+	restored.Reply.File.ContentHash = "wrong"
+	assert.Equal(t, map[Check]int{CheckContent: 1}, f.buildReport().ViolationCounts)
+}
+
+func TestRestoreAfterADestroyedUnansweredWriteIsCountedSeparately(t *testing.T) {
+	f := newFixture(t)
+	setFailure(f.addWrite(), history.Unknown, history.CodeTransport)
+	f.addDestroyedTxid()
+
+	report := f.buildReport()
+	assert.Empty(t, report.Violations)
+	assert.Equal(t, []int{0, 1}, []int{report.RestoreCount, report.UndeterminedRestoreCount})
 }
