@@ -55,7 +55,7 @@ func (s *Store) runCheckpoint(ctx context.Context) error {
 // journalCurrentState does everything that precedes the first change to the
 // database file, and sets s.journaled unless the file is already current.
 func (s *Store) journalCurrentState(ctx context.Context) error {
-	s.mutex.Lock()
+	s.lockLatestState()
 	s.scheduler.isRequested = false
 	durableTxid := s.durableTxid
 	state := s.acquireStateLocked()

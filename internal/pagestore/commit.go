@@ -33,13 +33,16 @@ func (t *Transaction) commitChanges(ctx context.Context, allowEmpty bool) (chain
 	if err != nil || records.patchCount == 0 && t.pageCount == base.PageCount && !allowEmpty {
 		return base, false, err
 	}
+	s.visibilityLock.Lock()
 	position, err := records.finishTransaction(checksum)
 	if err != nil {
+		s.visibilityLock.Unlock()
 		return base, false, err
 	}
 	// The Final part is in the log, so nothing below may fail.
 	t.endTransaction(func() {
 		s.publishLocked(position, &t.work.overlay)
+		s.visibilityLock.Unlock()
 	})
 	return position, true, nil
 }

@@ -87,6 +87,10 @@ type Store struct {
 
 	writeLock chan struct{} // holds a value while a Transaction is open
 
+	// visibilityLock is held from the append of a Final part until its transaction is visible. The
+	// Log may report the txid in between, and no later reader may miss it. It is taken before mutex.
+	visibilityLock sync.RWMutex
+
 	// checkpointLock orders checkpoints and changes to snapshot views.
 	checkpointLock *semaphore.Weighted
 	journaled      *checkpoint // has a durable journal but is not fully applied
@@ -127,6 +131,8 @@ func (s *Store) PageSize() int { return s.pageSize }
 
 // Position returns the last committed position, which may not be durable yet.
 func (s *Store) Position() chain.Position {
+	s.visibilityLock.RLock()
+	defer s.visibilityLock.RUnlock()
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.position

@@ -70,9 +70,16 @@ type viewState struct {
 
 // acquireState returns a reference to the state of the last committed transaction.
 func (s *Store) acquireState() *viewState {
-	s.mutex.Lock()
+	s.lockLatestState()
 	defer s.mutex.Unlock()
 	return s.acquireStateLocked()
+}
+
+// lockLatestState locks mutex once every transaction that is in the Log is visible.
+func (s *Store) lockLatestState() {
+	s.visibilityLock.RLock()
+	defer s.visibilityLock.RUnlock()
+	s.mutex.Lock()
 }
 
 func (s *Store) acquireStateLocked() *viewState {
