@@ -45,8 +45,7 @@ func (t *tenant) deriveState(txid int64, candidates []*history.Event) *model.Sta
 	}
 }
 
-// inferState explains a txid without a ledger row by a VACUUM, which takes a txid only
-// if it changes a page, or by an in-place restore with an unknown outcome.
+// inferState explains a txid without a ledger row by a VACUUM, or by an in-place restore with an unknown outcome.
 func (t *tenant) inferState(txid int64, candidates []*history.Event) *model.State {
 	observed, isUndetermined := t.getTransaction(txid).ledgerEvent, false
 	for _, candidate := range candidates {
@@ -65,6 +64,7 @@ func (t *tenant) inferState(txid int64, candidates []*history.Event) *model.Stat
 	}
 	// The audit restores each such txid. A history without an audit fails CheckCoverage.
 	isUnobservable := observed == nil && (len(t.byKind[history.KindAudit]) == 0 || t.hasFailedOnDamage(txid))
+	// VACUUM increments the schema cookie, so an acknowledged one committed the txid in its reply.
 	isVacuumOfTxid := func(event *history.Event) bool {
 		return isAcknowledgedKind(event, history.KindVacuum) && event.Reply.Txid == txid
 	}
