@@ -155,3 +155,20 @@ With a damaged latest point and no local files, a live tenant retried forever an
 | Hold the position, list the loss, and claim only after `accept-loss` | Chosen; see [Maintenance](../docs/maintenance.md#when-the-database-is-lost-too) |
 
 An independent review of that change reproduced eight faults, all fixed with tests. One was a regression that lost data: a damaged local page outside a pending repair's view cancelled the repair and deleted the intact view. Three others also lost data or deleted an only copy: one `EMFILE` during a repair, the drain or failover of a deleted tenant under repair, and a disk that returned after `accept-loss`. A second review found that a scrub skipped the generations of an archive that was replaced and collected meanwhile.
+
+## The final check with overlapping damage
+
+An independent tester ran `check-long`, `check-endurance` and a six-server run with 27 faults. Each local cluster had 8 cores, so these runs say nothing about the slow 4-core machines above.
+
+At 9d06a0f, 39 of 41 passed.
+
+| Failure | Cause | Fix |
+|-|-|-|
+| Endurance seed 4, `linearizability`: an export returned txid 8463 after a `commit_txid` of 8464 | A commit entered the log before it became visible. If its writer was descheduled in between, the txid could be durable, reported and even published while readers still got the previous one. It was not acknowledged yet | Readers and checkpoints wait for that interval. Capping `commit_txid` would have left the backup ahead of readers. A transaction takes 63 to 69 µs, against 60 to 68 before |
+| Long seed 21, `coverage`: 3,675 of 3,777 restores | Damage destroyed a `VACUUM` that no client had observed. The judge then had no expected content for the tenant or its forks, and skipped 925 comparisons silently | The checker restores unexplained txids before it damages data, derives an acknowledged `VACUUM`, and reports what it still skips |
+
+The second fault had hidden 6.6% and 13.9% of the two campaigns' restores from `content`, and affected every earlier campaign with damage. Their counts included only compared restores. An independent review found the changed checker at least as strict. The added restores, about 160 to 330 for each seed, count towards the minimum. It also found that one unanswered `VACUUM` can explain several txids; that is stated in the guarantees and not fixed.
+
+**At 427dbc8, all 41 passed**, with the same seeds, flags and fault plan, and no comparison was skipped. The race had appeared once in 41 runs, so its regression test is better evidence than this pass.
+
+At 9d06a0f the default check caught each of the six planted bugs on seed 1. Early log trimming shows only as a recovery that never ends. An early snapshot and a dropped page show only through the service's warning that it bypassed them.
