@@ -1,7 +1,6 @@
 package cluster_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,12 +28,7 @@ func TestVerifyThatAMoveInterruptsStillReportsTheDamage(t *testing.T) {
 		report, err = f.admin.VerifyTenant(ctx, "shop")
 		return err
 	})
-	f.waitUntil(func() error {
-		if f.waitForStatus("shop").SnapshotPendingSince == nil {
-			return errors.New("the repair generation is not committed yet")
-		}
-		return nil
-	})
+	f.waitForPendingSnapshot("shop")
 	_, err := f.admin.MoveTenant(ctx, "shop", others[1].ID)
 	require.NoError(t, err)
 	require.NoError(t, f.Emulator.ClearFaults(ctx))

@@ -34,8 +34,12 @@ func (f *fixture) startBlockedRepair() {
 	defer cancel()
 	admin := f.admin
 	go func() { _, _ = admin.VerifyTenant(ctx, "shop") }()
+	f.waitForPendingSnapshot("shop")
+}
+
+func (f *fixture) waitForPendingSnapshot(name string) {
 	f.waitUntil(func() error {
-		if f.waitForStatus("shop").SnapshotPendingSince == nil {
+		if f.waitForStatus(name).SnapshotPendingSince == nil {
 			return errors.New("the repair generation is not committed yet")
 		}
 		return nil
