@@ -99,9 +99,12 @@ func TestLiveTenantWithoutLocalFilesListsItsLossAndIsRepairedIfTheyReturn(t *tes
 			require.Equal(t, stats.FailedJobCount, n.service.Stats().FailedJobCount)
 			require.Equal(t, status.Restorable, d.tenant.Status().Restorable, "the last intact points do not expire")
 
-			d.viewErr, n.keepsHook = nil, true
+			n.keepsHook = true
 			n.failRequests(objectstore.MethodPut, "/snapshots/")
 			n.restartProcess()
+			// A restart retries the repair. That attempt ends first, or its base would race the commits.
+			advanceClock(time.Second)
+			d.viewErr = nil
 			n.commitTransactions(d, 2)
 			require.Equal(t, chain.Txid(4), d.tenant.BackupTxid(), "the new commits have no path yet")
 			n.store.SetHook(nil)
