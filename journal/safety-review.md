@@ -103,3 +103,12 @@ Read against SQLite 3.56.0 (`pager.c`, `btree.c`, `vacuum.c`, `attach.c`, `sqlit
 
 - A live tenant with no local files and a damaged latest point retries its repair and lists no loss, because its disk may return.
 - A fork by a tenant token checks that its name was never used only before the restore. A tenant of that name that is created and deleted meanwhile loses the name.
+
+## A test that raced the repair
+
+`TestLiveTenantWithoutLocalFilesListsItsLossAndIsRepairedIfTheyReturn` failed once in CI, and in 151 of 562 runs with 48 processes and the race detector. A restart retries the repair, which raced the test's two commits: its base was txid 4, 5 or 6, and `lost` correctly ended one txid before it. The files now return after that attempt. With the same assertions, none of 575 runs failed, and the test fails if `hasRegainedDatabase` is disabled.
+
+## Open faults of accept-loss, by reading only
+
+- `ListUnclaimedTenants` reads the index of every earlier stream of the node, so two corrupt copies of an old index now block `accept-loss`. That is a regression.
+- A late `ClaimRequest` with `AcceptsLoss` applies to whichever abandoned stream the manifest names, not only to its `Stream`. The hold keeps that node's files.
