@@ -1,7 +1,7 @@
 .PHONY: lint-console console-screenshots bench-console
 
 lint-console: ## Type-check the console's JavaScript (needs Node.js)
-	cd internal/console/web && npm ci && npx tsc
+	cd internal/server/console/web && npm ci && npx tsc
 
 console-screenshots: ## Run the browser tests and save their screenshots in dist/screenshots (needs Chromium)
 	mkdir -p dist/screenshots

@@ -1,8 +1,8 @@
 .PHONY: simulate-register bench-store
 
 simulate-register: ## Run 100,000 seeded fault schedules against the two-copy register
-	BILBERRY_REGISTER_SEEDS=100000 $(GO) test -count=1 -run TestSimulatedWritersAgree ./internal/register
+	BILBERRY_REGISTER_SEEDS=100000 $(GO) test -count=1 -run TestSimulatedWritersAgree ./internal/store/register
 
 bench-store: ## Measure the store client against the emulator
-	GOGC=1000 $(GO) test -run '^$$' -bench 'Throughput/size=8388608' -benchtime 256x -count 3 ./internal/objectstore
-	GOGC=1000 $(GO) test -run '^$$' -bench 'Throughput/size=4096|HedgedPut' -benchtime 10000x -count 3 ./internal/objectstore
+	GOGC=1000 $(GO) test -run '^$$' -bench 'Throughput/size=8388608' -benchtime 256x -count 3 ./internal/store/objectstore
+	GOGC=1000 $(GO) test -run '^$$' -bench 'Throughput/size=4096|HedgedPut' -benchtime 10000x -count 3 ./internal/store/objectstore

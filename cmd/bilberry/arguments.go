@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilberry.dev/bilberry/internal/catalog"
+	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
 // placeholdersPattern captures the positional arguments of a usage line: NAME, [OPTIONAL] and REPEATED...

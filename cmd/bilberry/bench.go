@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilberry.dev/bilberry/internal/bench"
-	"bilberry.dev/bilberry/internal/emulator"
+	"bilberry.dev/bilberry/internal/tools/bench"
+	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
 func newBenchCommand() *cobra.Command {

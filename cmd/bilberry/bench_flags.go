@@ -12,8 +12,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
 
-	"bilberry.dev/bilberry/internal/bench"
-	"bilberry.dev/bilberry/internal/devcluster"
+	"bilberry.dev/bilberry/internal/tools/bench"
+	"bilberry.dev/bilberry/internal/tools/devcluster"
 )
 
 // benchFlags holds the flags of one scenario.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilberry.dev/bilberry/internal/checker"
-	"bilberry.dev/bilberry/internal/checker/judge"
-	"bilberry.dev/bilberry/internal/emulator"
+	"bilberry.dev/bilberry/internal/tools/checker"
+	"bilberry.dev/bilberry/internal/tools/checker/judge"
+	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
 func newCheckCommand() *cobra.Command {

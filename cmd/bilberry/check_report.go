@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilberry.dev/bilberry/internal/checker/history"
-	"bilberry.dev/bilberry/internal/checker/judge"
+	"bilberry.dev/bilberry/internal/tools/checker/history"
+	"bilberry.dev/bilberry/internal/tools/checker/judge"
 )
 
 // printCheckReports returns an error if any report has a violation.

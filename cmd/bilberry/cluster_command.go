@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilberry.dev/bilberry/internal/client"
+	"bilberry.dev/bilberry/internal/server/client"
 )
 
 // commandOutput is the result of a command, as a value for --json and as text.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilberry.dev/bilberry/internal/console"
-	"bilberry.dev/bilberry/internal/devcluster"
-	"bilberry.dev/bilberry/internal/emulator"
+	"bilberry.dev/bilberry/internal/server/console"
+	"bilberry.dev/bilberry/internal/tools/devcluster"
+	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilberry.dev/bilberry/internal/adminapi"
-	"bilberry.dev/bilberry/internal/config"
-	"bilberry.dev/bilberry/internal/doctor"
-	"bilberry.dev/bilberry/internal/objectstore"
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/tools/doctor"
 )
 
 // maxHealthyLagSeconds is the threshold of the BilberryBackupStalled alert.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"bilberry.dev/bilberry/internal/adminapi"
+	"bilberry.dev/bilberry/internal/base/adminapi"
 )
 
 func TestDoctorFailsIfEveryNodeIsDraining(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilberry.dev/bilberry/internal/emulator"
+	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
 // The emulator's live heap is so small that the default garbage collection

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/base/failure"
 )
 
 func TestShutdownErrorOfANodeKeepsItsExitCode(t *testing.T) {

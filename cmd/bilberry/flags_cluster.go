@@ -14,10 +14,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilberry.dev/bilberry/internal/client"
-	"bilberry.dev/bilberry/internal/config"
-	"bilberry.dev/bilberry/internal/devcluster"
-	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/server/client"
+	"bilberry.dev/bilberry/internal/tools/devcluster"
 )
 
 const devNodeTimeout = time.Second

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilberry.dev/bilberry/internal/chain"
-	"bilberry.dev/bilberry/internal/timestamp"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/timestamp"
 )
 
 // addPointFlags adds --txid and --timestamp, which parsePointFlags reads.

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"bilberry.dev/bilberry/internal/objectstore"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // addStoreFlag adds --store, which openStore reads.

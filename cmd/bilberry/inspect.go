@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilberry.dev/bilberry/internal/inspect"
+	"bilberry.dev/bilberry/internal/tools/inspect"
 )
 
 func newInspectCommand() *cobra.Command {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilberry.dev/bilberry/internal/config"
-	"bilberry.dev/bilberry/internal/node"
+	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/server/node"
 )
 
 func newNodeCommand() *cobra.Command {

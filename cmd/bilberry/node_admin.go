@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilberry.dev/bilberry/internal/adminapi"
-	"bilberry.dev/bilberry/internal/client"
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/server/client"
 )
 
 func newNodeSubcommands() []*cobra.Command {

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"bilberry.dev/bilberry/internal/progress"
+	"bilberry.dev/bilberry/internal/base/progress"
 )
 
 // startProgressBar returns a context whose progress reports draw a bar on standard error,

@@ -9,17 +9,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/catalog"
-	"bilberry.dev/bilberry/internal/chain"
-	"bilberry.dev/bilberry/internal/emulator"
-	"bilberry.dev/bilberry/internal/emulator/emulatortest"
-	"bilberry.dev/bilberry/internal/failure"
-	"bilberry.dev/bilberry/internal/historytest"
-	"bilberry.dev/bilberry/internal/manifest"
-	"bilberry.dev/bilberry/internal/objectstore"
-	"bilberry.dev/bilberry/internal/segment"
-	"bilberry.dev/bilberry/internal/segmentstore"
-	"bilberry.dev/bilberry/internal/snapshot"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/segmentstore"
+	"bilberry.dev/bilberry/internal/store/snapshot"
+	"bilberry.dev/bilberry/internal/testsupport/historytest"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/emulator/emulatortest"
 )
 
 // storeSyntheticBackup stores history as the tenant "shop" and returns the key of its segment.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilberry.dev/bilberry/internal/chain"
-	"bilberry.dev/bilberry/internal/client"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/server/client"
 )
 
 // sqlResultDocument is the --json form of one statement's result.

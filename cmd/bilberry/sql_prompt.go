@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilberry.dev/bilberry/internal/client"
+	"bilberry.dev/bilberry/internal/server/client"
 )
 
 var (

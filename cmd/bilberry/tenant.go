@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"bilberry.dev/bilberry/internal/adminapi"
-	"bilberry.dev/bilberry/internal/client"
-	"bilberry.dev/bilberry/internal/engine"
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/server/client"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
 // syncNoticeDelay exceeds the backup lag of a healthy cluster.

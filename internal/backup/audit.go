@@ -5,15 +5,15 @@ import (
 	"errors"
 	"time"
 
-	"bilberry.dev/bilberry/internal/catalog"
-	"bilberry.dev/bilberry/internal/chain"
-	"bilberry.dev/bilberry/internal/failure"
-	"bilberry.dev/bilberry/internal/manifest"
-	"bilberry.dev/bilberry/internal/objectstore"
-	"bilberry.dev/bilberry/internal/pack"
-	"bilberry.dev/bilberry/internal/register"
-	"bilberry.dev/bilberry/internal/scheduler"
-	"bilberry.dev/bilberry/internal/verify"
+	"bilberry.dev/bilberry/internal/backup/scheduler"
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
 )
 
 // bindTimeout is longer than any create takes from its manifest to its name binding.

@@ -6,7 +6,7 @@ import (
 	"maps"
 	"sync"
 
-	"bilberry.dev/bilberry/internal/verify"
+	"bilberry.dev/bilberry/internal/backup/verify"
 )
 
 // check is one part of a verification. It adds the damage that it finds to its second argument.

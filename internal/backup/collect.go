@@ -5,11 +5,11 @@ import (
 	"maps"
 	"slices"
 
-	"bilberry.dev/bilberry/internal/chain"
-	"bilberry.dev/bilberry/internal/manifest"
-	"bilberry.dev/bilberry/internal/retention"
-	"bilberry.dev/bilberry/internal/scheduler"
-	"bilberry.dev/bilberry/internal/verify"
+	"bilberry.dev/bilberry/internal/backup/retention"
+	"bilberry.dev/bilberry/internal/backup/scheduler"
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
 // maxOrphanCount bounds what one sweep adds to the manifest.

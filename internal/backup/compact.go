@@ -5,15 +5,15 @@ import (
 	"errors"
 	"slices"
 
-	"bilberry.dev/bilberry/internal/chain"
-	"bilberry.dev/bilberry/internal/compaction"
-	"bilberry.dev/bilberry/internal/failure"
-	"bilberry.dev/bilberry/internal/manifest"
-	"bilberry.dev/bilberry/internal/scheduler"
-	"bilberry.dev/bilberry/internal/segment"
-	"bilberry.dev/bilberry/internal/segmentstore"
-	"bilberry.dev/bilberry/internal/stream"
-	"bilberry.dev/bilberry/internal/verify"
+	"bilberry.dev/bilberry/internal/backup/compaction"
+	"bilberry.dev/bilberry/internal/backup/scheduler"
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/segmentstore"
 )
 
 // Compact returns once everything that was published before the call is in top-level segments.

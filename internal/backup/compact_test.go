@@ -9,14 +9,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/chain"
-	"bilberry.dev/bilberry/internal/compaction"
-	"bilberry.dev/bilberry/internal/failure"
-	"bilberry.dev/bilberry/internal/objectstore"
-	"bilberry.dev/bilberry/internal/objectstore/memstore"
-	"bilberry.dev/bilberry/internal/restore"
-	"bilberry.dev/bilberry/internal/segment"
-	"bilberry.dev/bilberry/internal/segmentstore"
+	"bilberry.dev/bilberry/internal/backup/compaction"
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/store/segmentstore"
 )
 
 // writeSegments adds segmentCount level-1 segments at the default CompactionInterval.

@@ -14,12 +14,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/chain"
-	"bilberry.dev/bilberry/internal/manifest"
-	"bilberry.dev/bilberry/internal/objectstore/memstore"
-	"bilberry.dev/bilberry/internal/restore"
-	"bilberry.dev/bilberry/internal/testenv"
-	"bilberry.dev/bilberry/internal/verify"
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/testsupport/testenv"
 )
 
 // BILBERRY_CRASH_SEEDS sets the number of seeds. Each seed runs once for every store request of its workload.

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 
-	"bilberry.dev/bilberry/internal/catalog"
-	"bilberry.dev/bilberry/internal/chain"
-	"bilberry.dev/bilberry/internal/manifest"
-	"bilberry.dev/bilberry/internal/retention"
-	"bilberry.dev/bilberry/internal/scheduler"
-	"bilberry.dev/bilberry/internal/snapshot"
+	"bilberry.dev/bilberry/internal/backup/retention"
+	"bilberry.dev/bilberry/internal/backup/scheduler"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/snapshot"
 )
 
 // CreateRequest describes a new tenant whose database is at Owner.Start. Owner.ClosedTime is its creation time.

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"bilberry.dev/bilberry/internal/chain"
-	"bilberry.dev/bilberry/internal/parallel"
-	"bilberry.dev/bilberry/internal/patch"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/format/patch"
 )
 
 const testPageSize = 512

@@ -6,9 +6,9 @@ import (
 	"runtime"
 	"time"
 
-	"bilberry.dev/bilberry/internal/chain"
-	"bilberry.dev/bilberry/internal/objectstore"
-	"bilberry.dev/bilberry/internal/stream"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // Stream is the part of stream.Writer that a Service uses.

@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/chain"
-	"bilberry.dev/bilberry/internal/manifest"
-	"bilberry.dev/bilberry/internal/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 )
 
 func TestConcurrentPinsShareAManifestWrite(t *testing.T) {

@@ -6,14 +6,14 @@ import (
 	"errors"
 	"slices"
 
-	"bilberry.dev/bilberry/internal/catalog"
-	"bilberry.dev/bilberry/internal/chain"
-	"bilberry.dev/bilberry/internal/compaction"
-	"bilberry.dev/bilberry/internal/failure"
-	"bilberry.dev/bilberry/internal/manifest"
-	"bilberry.dev/bilberry/internal/retention"
-	"bilberry.dev/bilberry/internal/segment"
-	"bilberry.dev/bilberry/internal/verify"
+	"bilberry.dev/bilberry/internal/backup/compaction"
+	"bilberry.dev/bilberry/internal/backup/retention"
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
 // repairChain holds the position, replaces the objects that have another copy,

@@ -7,16 +7,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/catalog"
-	"bilberry.dev/bilberry/internal/chain"
-	"bilberry.dev/bilberry/internal/failure"
-	"bilberry.dev/bilberry/internal/manifest"
-	"bilberry.dev/bilberry/internal/objectstore"
-	"bilberry.dev/bilberry/internal/objectstore/memstore"
-	"bilberry.dev/bilberry/internal/parallel"
-	"bilberry.dev/bilberry/internal/register"
-	"bilberry.dev/bilberry/internal/segment"
-	"bilberry.dev/bilberry/internal/segmentstore"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/store/register"
+	"bilberry.dev/bilberry/internal/store/segmentstore"
 )
 
 // requireAccurateStatus checks that every listed restorable txid restores, and that every lost one gives an object error.

@@ -10,9 +10,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"bilberry.dev/bilberry/internal/chain"
-	"bilberry.dev/bilberry/internal/failure"
-	"bilberry.dev/bilberry/internal/manifest"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
 // maxViewFailureCount is the number of failed snapshot jobs after which a view that does not open counts as lost.

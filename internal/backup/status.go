@@ -3,10 +3,10 @@ package backup
 import (
 	"context"
 
-	"bilberry.dev/bilberry/internal/catalog"
-	"bilberry.dev/bilberry/internal/chain"
-	"bilberry.dev/bilberry/internal/manifest"
-	"bilberry.dev/bilberry/internal/verify"
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
 // Status is the state of a tenant's backup.

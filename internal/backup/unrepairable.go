@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 
-	"bilberry.dev/bilberry/internal/chain"
-	"bilberry.dev/bilberry/internal/failure"
-	"bilberry.dev/bilberry/internal/manifest"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
 // A tenant is unrepairable while it has no usable local files and its backup cannot

@@ -5,12 +5,12 @@ import (
 	"context"
 	"maps"
 
-	"bilberry.dev/bilberry/internal/chain"
-	"bilberry.dev/bilberry/internal/failure"
-	"bilberry.dev/bilberry/internal/manifest"
-	"bilberry.dev/bilberry/internal/retention"
-	"bilberry.dev/bilberry/internal/scheduler"
-	"bilberry.dev/bilberry/internal/verify"
+	"bilberry.dev/bilberry/internal/backup/retention"
+	"bilberry.dev/bilberry/internal/backup/scheduler"
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
 // RequestVerification checks every retained object in the background, and repairs what is damaged.

@@ -17,7 +17,7 @@ import (
 
 const modulePrefix = "bilberry.dev/bilberry/"
 
-// layerTable maps each listed package to the index of its row.
+// layerTable maps each layer to the index of its row.
 type layerTable map[string]int
 
 func readLayerTable(t *testing.T) layerTable {
@@ -63,7 +63,10 @@ func listImports(t *testing.T) map[string][]string {
 
 func TestImportsFollowThePackageTable(t *testing.T) {
 	layers, imports := readLayerTable(t), listImports(t)
-	assert.Subset(t, slices.Collect(maps.Keys(imports)), slices.Collect(maps.Keys(layers)), "a listed package does not exist")
+	for layer := range layers {
+		isInLayer := func(name string) bool { return strings.HasPrefix(name+"/", layer+"/") }
+		assert.True(t, slices.ContainsFunc(slices.Collect(maps.Keys(imports)), isInLayer), "layer %s has no package", layer)
+	}
 	for name, dependencies := range imports {
 		rowIndex := layers.findRow(t, name)
 		for _, dependency := range dependencies {

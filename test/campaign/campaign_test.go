@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/checker"
-	"bilberry.dev/bilberry/internal/checker/history"
-	"bilberry.dev/bilberry/internal/checker/judge"
-	"bilberry.dev/bilberry/internal/devcluster"
-	"bilberry.dev/bilberry/internal/devcluster/clustertest"
+	"bilberry.dev/bilberry/internal/tools/checker"
+	"bilberry.dev/bilberry/internal/tools/checker/history"
+	"bilberry.dev/bilberry/internal/tools/checker/judge"
+	"bilberry.dev/bilberry/internal/tools/devcluster"
+	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }

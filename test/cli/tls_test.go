@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/client"
-	"bilberry.dev/bilberry/internal/config"
+	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/server/client"
 )
 
 // writeCertificate writes a self-signed loopback certificate to cert.pem and key.pem.

@@ -8,12 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/adminapi"
-	"bilberry.dev/bilberry/internal/catalog"
-	"bilberry.dev/bilberry/internal/devcluster"
-	"bilberry.dev/bilberry/internal/emulator"
-	"bilberry.dev/bilberry/internal/failure"
-	"bilberry.dev/bilberry/internal/manifest"
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/tools/devcluster"
+	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
 // applyDelay is longer than the restart of a node.

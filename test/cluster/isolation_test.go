@@ -10,14 +10,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/adminapi"
-	"bilberry.dev/bilberry/internal/catalog"
-	"bilberry.dev/bilberry/internal/chain"
-	"bilberry.dev/bilberry/internal/client"
-	"bilberry.dev/bilberry/internal/emulator"
-	"bilberry.dev/bilberry/internal/objectstore"
-	"bilberry.dev/bilberry/internal/pack"
-	"bilberry.dev/bilberry/internal/register"
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/server/client"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
 func (f *fixture) openStore() *objectstore.Client {

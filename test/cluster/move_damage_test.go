@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/emulator"
+	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
 func TestNewOwnerRestartsFromItsOwnDiskWhateverTheStoreLost(t *testing.T) {

@@ -10,10 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/adminapi"
-	"bilberry.dev/bilberry/internal/devcluster"
-	"bilberry.dev/bilberry/internal/emulator"
-	"bilberry.dev/bilberry/internal/failure"
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/tools/devcluster"
+	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
 // destroyOnlySnapshot creates the tenant shop and leaves its owner with the only copy of the database, at path.

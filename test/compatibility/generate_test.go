@@ -15,13 +15,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/adminapi"
-	"bilberry.dev/bilberry/internal/chain"
-	"bilberry.dev/bilberry/internal/devcluster/clustertest"
-	"bilberry.dev/bilberry/internal/emulator"
-	"bilberry.dev/bilberry/internal/inspect"
-	"bilberry.dev/bilberry/internal/manifest"
-	"bilberry.dev/bilberry/internal/pack"
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/inspect"
 )
 
 var generatedName = flag.String("generate", "", "name of the directory in testdata to write")

@@ -18,7 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/devcluster/clustertest"
+	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
 )
 
 const waitTimeout = time.Minute

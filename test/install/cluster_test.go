@@ -15,7 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/devcluster"
+	"bilberry.dev/bilberry/internal/tools/devcluster"
 )
 
 const nodeCount = 3

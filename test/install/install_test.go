@@ -14,10 +14,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/devcluster"
-	"bilberry.dev/bilberry/internal/devcluster/clustertest"
-	"bilberry.dev/bilberry/internal/emulator"
-	"bilberry.dev/bilberry/internal/emulator/emulatortest"
+	"bilberry.dev/bilberry/internal/tools/devcluster"
+	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/emulator/emulatortest"
 )
 
 const checkoutDirectory = "../.."

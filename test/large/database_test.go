@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"bilberry.dev/bilberry/internal/workload"
+	"bilberry.dev/bilberry/internal/tools/workload"
 )
 
 const (

@@ -20,13 +20,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
-	"bilberry.dev/bilberry/internal/adminapi"
-	"bilberry.dev/bilberry/internal/bench/process"
-	"bilberry.dev/bilberry/internal/bench/service"
-	"bilberry.dev/bilberry/internal/devcluster"
-	"bilberry.dev/bilberry/internal/devcluster/clustertest"
-	"bilberry.dev/bilberry/internal/emulator"
-	"bilberry.dev/bilberry/internal/workload"
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/tools/bench/process"
+	"bilberry.dev/bilberry/internal/tools/bench/service"
+	"bilberry.dev/bilberry/internal/tools/devcluster"
+	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/workload"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"bilberry.dev/bilberry/internal/bench/load"
-	"bilberry.dev/bilberry/internal/bench/measure"
-	"bilberry.dev/bilberry/internal/workload"
+	"bilberry.dev/bilberry/internal/tools/bench/load"
+	"bilberry.dev/bilberry/internal/tools/bench/measure"
+	"bilberry.dev/bilberry/internal/tools/workload"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/bench/measure"
-	"bilberry.dev/bilberry/internal/workload"
+	"bilberry.dev/bilberry/internal/tools/bench/measure"
+	"bilberry.dev/bilberry/internal/tools/workload"
 )
 
 const maxWritePauseSeconds = 2

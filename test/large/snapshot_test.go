@@ -13,11 +13,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/bench/measure"
-	"bilberry.dev/bilberry/internal/contextutil"
-	"bilberry.dev/bilberry/internal/emulator"
-	"bilberry.dev/bilberry/internal/objectstore"
-	"bilberry.dev/bilberry/internal/workload"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/tools/bench/measure"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/workload"
 )
 
 const (

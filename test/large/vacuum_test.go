@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/workload"
+	"bilberry.dev/bilberry/internal/tools/workload"
 )
 
 func TestVacuumRestoresExactly(t *testing.T) {

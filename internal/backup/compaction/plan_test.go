@@ -1,0 +1,91 @@
+package compaction
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/log/stream"
+)
+
+// buildManifest returns a manifest of a 1 GiB database with one level-1 segment of each size in MiB.
+func buildManifest(t *testing.T, sizes ...int64) *manifest.Manifest {
+	t.Helper()
+	m := &manifest.Manifest{PageSize: 4096, Generations: []manifest.Generation{{ID: "root"}}}
+	for _, size := range sizes {
+		txid := m.Compacted.Txid + 1
+		require.NoError(t, AppendSegment(m, segment.Ref{
+			Level: 1, FirstTxid: txid, Last: chain.Position{Txid: txid, PageCount: 1 << 18},
+			Objects: []chain.ObjectRef{{Key: fmt.Sprint(txid), Size: size << 20}}, History: segment.Section{RawBytes: size << 20},
+		}))
+	}
+	return m
+}
+
+func TestBatchIsBoundedByBytesGenerationBaseAndBulkPiece(t *testing.T) {
+	pieces := make([]stream.Piece, 10_000)
+	for index := range pieces {
+		pieces[index] = stream.Piece{FirstTxid: chain.Txid(10*index + 1), LastTxid: chain.Txid(10*index + 10), Length: 1 << 20}
+	}
+	m := buildManifest(t)
+	require.Equal(t, chain.Txid(320), PlanBatch(m, pieces, 100_000).Through)
+
+	pieces[2].Segment = &segment.Ref{}
+	require.Equal(t, chain.Txid(20), PlanBatch(m, pieces, 100_000).Through)
+	m.Compacted.Txid = 20
+	require.Equal(t, Batch{After: 20, Through: 30, Pieces: pieces[2:3], Bulk: pieces[2].Segment}, PlanBatch(m, pieces, 100_000))
+
+	m.Generations = append(m.Generations, manifest.Generation{Base: chain.Position{Txid: 25}})
+	require.Equal(t, Batch{After: 20, Through: 25, Pieces: pieces[2:3]}, PlanBatch(m, pieces, 100_000))
+}
+
+func TestMergeInputsAreBoundedAndLargeSegmentsMoveAlone(t *testing.T) {
+	for _, testCase := range []struct {
+		sizes                        []int64
+		expectedCount, expectedLevel int
+	}{
+		{[]int64{1, 1, 1}, 0, 0},
+		{[]int64{1, 1, 1, 1, 1, 1, 1, 1}, 8, 2},
+		{[]int64{11, 11, 11, 11, 11, 11}, 5, TopLevel},
+		{[]int64{16, 16, 16, 16, 16, 16}, 0, 0},
+		{[]int64{1, 1, 5000}, 2, TopLevel},
+	} {
+		merge, _ := PlanMerge(buildManifest(t, testCase.sizes...), 0)
+		require.Len(t, merge.Inputs, testCase.expectedCount, "%v", testCase.sizes)
+		require.Equal(t, testCase.expectedLevel, merge.Level, "%v", testCase.sizes)
+	}
+}
+
+func TestLargeSegmentReachesTopLevelWithoutRewrite(t *testing.T) {
+	m := buildManifest(t, 16, 16, 1)
+	segments := m.Generations[0].Segments
+	require.Equal(t, TopLevel, segments[0].Level)
+	require.Equal(t, 1, segments[2].Level)
+
+	segments[0].Level, segments[1].Level = 2, 2
+	merge, _ := PlanMerge(m, 0)
+	require.Equal(t, Merge{Generation: "root", Inputs: segments[:1], Level: TopLevel}, merge)
+}
+
+func TestChangesWithOutdatedInputsAreRefused(t *testing.T) {
+	m := buildManifest(t, 1, 1)
+	merge, _ := PlanMerge(m.Clone(), 2)
+	output := segment.Ref{FirstTxid: 1, Last: m.Compacted, Objects: []chain.ObjectRef{{Key: "output"}}}
+	require.ErrorIs(t, AppendSegment(m, output), ErrStale)
+	require.NoError(t, ReplaceSegments(m, merge, output))
+	require.Equal(t, []string{"1", "2"}, m.Garbage[0].Keys)
+	require.ErrorIs(t, ReplaceSegments(m, merge, output), ErrStale)
+}
+
+func TestMergedSectionsPostponeTheNextGeneration(t *testing.T) {
+	m := buildManifest(t, 500, 500, 500, 500, 500, 500)
+	require.True(t, ExceedsReplayBudget(m))
+	for index := range m.Generations[0].Segments {
+		m.Generations[0].Segments[index].Merged = segment.Section{Size: 1, RawBytes: 1 << 20}
+	}
+	require.False(t, ExceedsReplayBudget(m))
+}

@@ -1,0 +1,108 @@
+package compaction
+
+import (
+	"fmt"
+	"slices"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/log/stream"
+)
+
+const (
+	// maxBatchBytes and maxBatchPieceCount bound one level-1 segment, whatever the backlog.
+	maxBatchBytes      = 32 << 20
+	maxBatchPieceCount = 4096
+)
+
+// Batch is the input of one level-1 segment: the transactions above After, up to Through.
+type Batch struct {
+	After, Through chain.Txid
+	Pieces         []stream.Piece
+	// Bulk, if not nil, holds exactly those transactions and can move by reference.
+	Bulk *segment.Ref
+}
+
+// PlanBatch returns the next batch of pieces, which must be in txid order. It
+// ends at or before through, which must exceed m.Compacted, and never crosses a generation's base.
+func PlanBatch(m *manifest.Manifest, pieces []stream.Piece, through chain.Txid) Batch {
+	batch := Batch{After: m.Compacted.Txid, Through: through}
+	if next := findGenerationIndex(m) + 1; next < len(m.Generations) {
+		batch.Through = min(through, m.Generations[next].Base.Txid)
+	}
+	var byteCount int64
+	for _, piece := range pieces {
+		if piece.LastTxid <= batch.After || piece.FirstTxid > batch.Through {
+			continue
+		}
+		isFull := byteCount >= maxBatchBytes || len(batch.Pieces) >= maxBatchPieceCount
+		if len(batch.Pieces) > 0 && (isFull || piece.Segment != nil) {
+			batch.Through = batch.Pieces[len(batch.Pieces)-1].LastTxid
+			break
+		}
+		batch.Pieces = append(batch.Pieces, piece)
+		byteCount += piece.Length
+		if piece.Segment != nil {
+			batch.Through = min(batch.Through, piece.LastTxid)
+			if piece.FirstTxid == batch.After+1 && piece.LastTxid == batch.Through {
+				batch.Bulk = piece.Segment
+			}
+			break
+		}
+	}
+	return batch
+}
+
+// findGenerationIndex returns the index of the generation to which the transaction after m.Compacted belongs.
+func findGenerationIndex(m *manifest.Manifest) int {
+	for index, generation := range slices.Backward(m.Generations) {
+		if generation.Base.Txid <= m.Compacted.Txid {
+			return index
+		}
+	}
+	return -1
+}
+
+// AppendSegment adds ref to its generation and advances m.Compacted.
+func AppendSegment(m *manifest.Manifest, ref segment.Ref) error {
+	index := findGenerationIndex(m)
+	if index < 0 || ref.FirstTxid != m.Compacted.Txid+1 {
+		return fmt.Errorf("%w: segment starts at txid %d, compacted txid is %d", ErrStale, ref.FirstTxid, m.Compacted.Txid)
+	}
+	if ref.StoredBytes() >= largeSegmentBytes {
+		ref.Level = TopLevel // PlanMerge would need another manifest change for this.
+	}
+	m.Generations[index].Segments = append(m.Generations[index].Segments, ref)
+	setCompacted(m, ref.Last)
+	return nil
+}
+
+// SkipToNextGeneration records damage as the cause that the transaction after
+// m.Compacted is unreadable, and continues compaction at the next generation's base.
+func SkipToNextGeneration(m *manifest.Manifest, damage manifest.Damage) error {
+	index := findGenerationIndex(m)
+	if index+1 == len(m.Generations) || damage.Range.FromTxid != m.Compacted.Txid+1 {
+		return fmt.Errorf("%w: damage starts at txid %d, compacted txid is %d", ErrStale, damage.Range.FromTxid, m.Compacted.Txid)
+	}
+	base := m.Generations[index+1].Base
+	damage.Generation = m.Generations[index].ID
+	damage.Range.FromTime, damage.Range.ToTxid, damage.Range.ToTime = m.Compacted.Time+1, base.Txid, base.Time
+	m.Damaged = append(m.Damaged, damage)
+	setCompacted(m, base)
+	return nil
+}
+
+func setCompacted(m *manifest.Manifest, position chain.Position) {
+	m.Compacted = position
+	DropFormerOwners(m)
+}
+
+// DropFormerOwners removes the former owners whose transactions are all compacted.
+func DropFormerOwners(m *manifest.Manifest) {
+	owners := append(slices.Clone(m.FormerOwners), m.Owner)
+	for len(owners) > 1 && owners[1].Start.Txid <= m.Compacted.Txid {
+		owners = owners[1:]
+	}
+	m.FormerOwners = owners[:len(owners)-1]
+}

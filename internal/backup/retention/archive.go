@@ -1,0 +1,81 @@
+package retention
+
+import (
+	"context"
+	"reflect"
+	"slices"
+
+	"bilberry.dev/bilberry/internal/backup/compaction"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+const (
+	// minArchivedEntryCount is the number of closed generations and their segments that starts archiving.
+	minArchivedEntryCount = 16
+	// maxArchiveBytes is the size up to which the newest archive is rewritten with further generations.
+	maxArchiveBytes = 512 << 10
+)
+
+// CountArchivable returns how many of the oldest generations should move to an archive now.
+func CountArchivable(m *manifest.Manifest) int {
+	count, entryCount := 0, 0
+	for ; count+1 < len(m.Generations); count++ {
+		generation, next := m.Generations[count], m.Generations[count+1]
+		if generation.IsPending() || next.IsPending() || next.Base.Txid > m.Compacted.Txid ||
+			slices.ContainsFunc(generation.Segments, func(ref segment.Ref) bool { return ref.Level < compaction.TopLevel }) {
+			break
+		}
+		entryCount += 1 + len(generation.Segments)
+	}
+	if entryCount < minArchivedEntryCount {
+		return 0
+	}
+	return count
+}
+
+// ArchiveGenerations stores the count oldest generations of m in an archive,
+// and returns the manifest change that commits it.
+func ArchiveGenerations(ctx context.Context, store objectstore.Store, m *manifest.Manifest, count int) (func(*manifest.Manifest) error, error) {
+	var extended []manifest.Generation
+	lastIndex := len(m.Archives) - 1
+	if lastIndex >= 0 && m.Archives[lastIndex].Copies[0].Size < maxArchiveBytes {
+		var err error
+		if extended, err = catalog.ReadUnlessLost(ctx, store, m, m.Archives[lastIndex]); err != nil {
+			return nil, err
+		}
+	}
+	archive, err := catalog.WriteArchive(ctx, store, m.Tenant, slices.Concat(extended, m.Generations[:count]))
+	if err != nil {
+		return nil, err
+	}
+	return func(next *manifest.Manifest) error {
+		if !slices.Equal(next.Archives, m.Archives) || len(next.Generations) <= count ||
+			!reflect.DeepEqual(next.Generations[:count], m.Generations[:count]) {
+			return ErrStale
+		}
+		next.Generations = next.Generations[count:]
+		if extended != nil {
+			return ReplaceArchive(next, m.Archives[lastIndex], archive)
+		}
+		next.Archives = append(next.Archives, archive)
+		return nil
+	}, nil
+}
+
+// ReplaceArchive replaces previous with replacement. The two copies of previous become garbage.
+func ReplaceArchive(m *manifest.Manifest, previous, replacement manifest.Archive) error {
+	index := slices.Index(m.Archives, previous)
+	if index < 0 {
+		return ErrStale
+	}
+	m.Archives[index] = replacement
+	m.AddGarbage(manifest.Garbage{Keys: listCopyKeys(previous)})
+	return nil
+}
+
+func listCopyKeys(archive manifest.Archive) []string {
+	return []string{archive.Copies[0].Key, archive.Copies[1].Key}
+}

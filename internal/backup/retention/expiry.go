@@ -1,0 +1,142 @@
+// Package retention decides what a tenant keeps, moves closed generations to
+// archives, and deletes what a committed manifest lists as garbage.
+package retention
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+// ErrStale reports that the manifest changed in a way that invalidates a prepared change.
+var ErrStale = errors.New("the inputs of the retention change are no longer current")
+
+// FindRolloverTime returns when the current generation must end so that its
+// history can expire. ok is false if it has no history or no snapshot yet.
+func FindRolloverTime(m *manifest.Manifest, retention time.Duration) (rolloverAt chain.Time, ok bool) {
+	current := m.CurrentGeneration()
+	if current.Snapshot == nil || len(current.Segments) == 0 {
+		return 0, false
+	}
+	var historyBytes int64
+	for _, ref := range current.Segments {
+		historyBytes += ref.StoredBytes()
+	}
+	// An early snapshot must cost less storage than the history whose expiry it allows.
+	if historyBytes >= current.Snapshot.StoredBytes {
+		retention /= 4
+	}
+	return current.Segments[0].FirstTime.Add(retention), true
+}
+
+// Expiry removes every generation before Oldest.
+type Expiry struct {
+	// Oldest is the generation from which the oldest retained point restores.
+	Oldest manifest.Generation
+
+	archives            []manifest.Archive
+	removedArchiveCount int
+	// remainder holds the retained generations of the last removed archive.
+	remainder        []manifest.Generation
+	remainderArchive []manifest.Archive
+	// removed holds the expired generations that are not in a wholly expired archive.
+	removed    []manifest.Generation
+	removedIDs []string
+}
+
+// canBeOldest reports whether no point after cutoff and no pin needs anything before generation.
+func canBeOldest(m *manifest.Manifest, generation manifest.Generation, cutoff chain.Time) bool {
+	return max(generation.Base.Time, generation.CreatedAt) < cutoff && generation.Base.Txid <= m.Compacted.Txid &&
+		!slices.ContainsFunc(m.Pins, func(pin manifest.Pin) bool { return pin.Txid < generation.Base.Txid })
+}
+
+// PlanExpiry returns the removal of the generations that no point after cutoff needs, or nil.
+func PlanExpiry(ctx context.Context, store objectstore.Store, m *manifest.Manifest, cutoff chain.Time) (*Expiry, error) {
+	var expiry *Expiry
+	var visitedIDs []string
+	for listIndex := range len(m.Archives) + 1 {
+		generations, isArchived := m.Generations, listIndex < len(m.Archives)
+		if isArchived {
+			var err error
+			if generations, err = catalog.ReadUnlessLost(ctx, store, m, m.Archives[listIndex]); err != nil {
+				return nil, err
+			}
+		}
+		for index, generation := range generations {
+			if !canBeOldest(m, generation, cutoff) || generation.IsPending() {
+				return expiry, nil
+			}
+			if listIndex+index > 0 && m.HasUsableSnapshot(generation) {
+				expiry = &Expiry{Oldest: generation, archives: m.Archives, removedArchiveCount: listIndex, removed: generations[:index], removedIDs: visitedIDs}
+				if isArchived && index > 0 {
+					expiry.remainder = generations[index:]
+				}
+			}
+			visitedIDs = append(visitedIDs, generation.ID)
+		}
+	}
+	return expiry, nil
+}
+
+// WriteRemainder stores the retained part of a partly expired archive. It must precede ApplyTo.
+func (e *Expiry) WriteRemainder(ctx context.Context, store objectstore.Store, tenant chain.TenantID) error {
+	if e.remainder == nil {
+		return nil
+	}
+	archive, err := catalog.WriteArchive(ctx, store, tenant, e.remainder)
+	e.remainderArchive = []manifest.Archive{archive}
+	return err
+}
+
+// ApplyTo moves the expired generations of m to its garbage list, unless a pin
+// or a damage mark that was added since PlanExpiry needs them.
+func (e *Expiry) ApplyTo(m *manifest.Manifest, cutoff chain.Time) error {
+	if m.IsExpired() || !slices.Equal(m.Archives, e.archives) || !canBeOldest(m, e.Oldest, cutoff) || !m.HasUsableSnapshot(e.Oldest) {
+		return ErrStale
+	}
+	garbage := manifest.Garbage{Generations: e.removed, Archives: m.Archives[:e.removedArchiveCount]}
+	m.Archives = m.Archives[e.removedArchiveCount:]
+	if e.remainder != nil {
+		garbage.Keys = listCopyKeys(m.Archives[0])
+		m.Archives = slices.Concat(e.remainderArchive, m.Archives[1:])
+	}
+	m.AddGarbage(garbage)
+	m.Generations = slices.DeleteFunc(m.Generations, func(g manifest.Generation) bool { return slices.Contains(e.removedIDs, g.ID) })
+	m.Lost = slices.DeleteFunc(m.Lost, func(lost manifest.LostRange) bool { return lost.ToTxid < e.Oldest.Base.Txid })
+	m.Damaged = slices.DeleteFunc(m.Damaged, func(damage manifest.Damage) bool {
+		return slices.Contains(e.removedIDs, damage.Generation) ||
+			slices.ContainsFunc(garbage.Archives, func(archive manifest.Archive) bool { return archive.Copies[0].Key == damage.Key })
+	})
+	AdvanceHorizon(m, manifest.Horizon{Time: e.Oldest.Base.Time, Txid: e.Oldest.Base.Txid})
+	return nil
+}
+
+// AdvanceHorizon raises m.Horizon to horizon. It never lowers it.
+func AdvanceHorizon(m *manifest.Manifest, horizon manifest.Horizon) {
+	m.Horizon = manifest.Horizon{Time: max(m.Horizon.Time, horizon.Time), Txid: max(m.Horizon.Txid, horizon.Txid)}
+}
+
+// FindTenantExpiryTime returns when a deleted tenant expires. ok is false if it is live, pinned or already expired.
+func FindTenantExpiryTime(m *manifest.Manifest, retention time.Duration) (expiresAt chain.Time, ok bool) {
+	return m.DeletedAt.Add(retention), m.DeletedAt != 0 && len(m.Pins) == 0 && !m.IsExpired()
+}
+
+// ExpireTenant turns m into a tombstone, and everything that it references into garbage.
+func ExpireTenant(m *manifest.Manifest, retention time.Duration, head chain.Position) error {
+	now := chain.Now()
+	if expiresAt, ok := FindTenantExpiryTime(m, retention); !ok || now < expiresAt {
+		return ErrStale
+	}
+	m.AddGarbage(manifest.Garbage{Generations: m.Generations, Archives: m.Archives})
+	*m = manifest.Manifest{
+		Tenant: m.Tenant, Name: m.Name, PageSize: m.PageSize, CreatedAt: m.CreatedAt, DeletedAt: m.DeletedAt, ExpiredAt: now,
+		Owner: m.Owner, Compacted: head, Tokens: m.Tokens, Garbage: m.Garbage,
+	}
+	return nil
+}

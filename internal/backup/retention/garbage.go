@@ -1,0 +1,120 @@
+package retention
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+	"bilberry.dev/bilberry/internal/store/snapshot"
+)
+
+const deleteBatchSize = 1000
+
+// DeleteGarbage deletes the objects of garbage and is idempotent. Objects behind
+// a chunk list or archive that is already gone are left to the orphan sweep.
+func DeleteGarbage(ctx context.Context, store objectstore.Store, garbage []manifest.Garbage) error {
+	batch := deleteBatch{store: store}
+	for _, entry := range garbage {
+		for _, archive := range entry.Archives {
+			generations, err := catalog.ReadArchive(ctx, store, archive)
+			if err != nil && !failure.IsDamage(err) {
+				return err
+			}
+			if err := batch.addGenerations(ctx, generations); err != nil {
+				return err
+			}
+			batch.keys = append(batch.keys, listCopyKeys(archive)...)
+		}
+		if err := batch.addGenerations(ctx, entry.Generations); err != nil {
+			return err
+		}
+		batch.keys = append(batch.keys, entry.Keys...)
+	}
+	return batch.flushKeys(ctx)
+}
+
+type deleteBatch struct {
+	store objectstore.Store
+	keys  []string
+}
+
+func (b *deleteBatch) addGenerations(ctx context.Context, generations []manifest.Generation) error {
+	for _, generation := range generations {
+		for _, ref := range generation.Segments {
+			b.addObjects(ref.Objects)
+		}
+		if generation.Snapshot != nil {
+			objects, err := snapshot.ListObjects(ctx, b.store, *generation.Snapshot)
+			if failure.IsDamage(err) {
+				objects = []chain.ObjectRef{*generation.Snapshot.ChunkList}
+			} else if err != nil {
+				return err
+			}
+			b.addObjects(objects)
+		}
+		if len(b.keys) >= deleteBatchSize {
+			if err := b.flushKeys(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (b *deleteBatch) addObjects(objects []chain.ObjectRef) {
+	for _, object := range objects {
+		b.keys = append(b.keys, object.Key)
+	}
+}
+
+func (b *deleteBatch) flushKeys(ctx context.Context) error {
+	keys := b.keys
+	b.keys = nil
+	return b.store.Delete(ctx, keys...)
+}
+
+// ListDataKeys lists the keys of tenant, except its manifest. The result may be incomplete.
+func ListDataKeys(ctx context.Context, store objectstore.Store, tenant chain.TenantID) ([]string, error) {
+	manifestKeys := register.CopyKeys(catalog.ManifestKey(tenant))
+	var keys []string
+	for object, err := range store.List(ctx, tenant.KeyPrefix(), "") {
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Contains(manifestKeys, object.Key) {
+			keys = append(keys, object.Key)
+		}
+	}
+	return keys, nil
+}
+
+// DeleteListedData deletes every listed object of an expired tenant. Its
+// tombstone stays, because it fences delayed writers.
+func DeleteListedData(ctx context.Context, store objectstore.Store, tenant chain.TenantID) error {
+	keys, err := ListDataKeys(ctx, store, tenant)
+	if err != nil {
+		return err
+	}
+	return store.Delete(ctx, keys...)
+}
+
+// MayGainReference reports whether a stream writer, a sealer, level-1 compaction
+// or a snapshot may still commit the listed object at key. compactedTxid must be
+// read before the listing and m after it. A key of an unknown kind is kept.
+func MayGainReference(m *manifest.Manifest, compactedTxid chain.Txid, key string) bool {
+	if firstTxid, ok := segment.ParseKey(key); ok {
+		return firstTxid > compactedTxid
+	}
+	if name, ok := strings.CutPrefix(key, snapshot.KeyPrefix(m.Tenant)); ok {
+		generationID, _, _ := strings.Cut(name, "/")
+		return m.IsSnapshotPending(generationID)
+	}
+	return !strings.HasPrefix(key, catalog.ArchivePrefix(m.Tenant))
+}

@@ -1,0 +1,143 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+const (
+	scrubWindowBytes    = 64 << 20
+	maxScrubConcurrency = 64
+	auditConcurrency    = 16
+	// headCountBeforeListing is about the number of HEAD requests that cost as much as one LIST.
+	headCountBeforeListing = 12
+)
+
+// Findings maps the key of each damaged object to its error.
+type Findings map[string]*failure.Error
+
+// AddDamage records err and returns nil if err is damage. Any other error, such
+// as a timeout, says nothing about the object and is returned.
+func (f Findings) AddDamage(err error) error {
+	if !failure.IsDamage(err) {
+		return err
+	}
+	damage := failure.From(err)
+	f[damage.Key] = damage
+	return nil
+}
+
+// ScrubObjects reads every byte of objects and records those that differ from their references.
+func (f Findings) ScrubObjects(ctx context.Context, store objectstore.Store, objects iter.Seq2[Object, error]) error {
+	window := parallel.Window[Object]{Capacity: scrubWindowBytes, Weigh: func(object Object) int {
+		return max(int(object.Size), scrubWindowBytes/maxScrubConcurrency)
+	}}
+	return f.checkObjects(ctx, objects, window, func(ctx context.Context, ref chain.ObjectRef) error {
+		_, err := objectstore.GetVerified(ctx, store, ref)
+		return err
+	})
+}
+
+// AuditObjects records the objects of tenant that are missing or have the wrong
+// size. A listing only saves HEAD requests; it never proves damage.
+func (f Findings) AuditObjects(ctx context.Context, store objectstore.Store, tenant chain.TenantID, objects iter.Seq2[Object, error]) error {
+	unlisted := func(yield func(Object, error) bool) {
+		var listedSizes map[string]int64
+		objectCount := 0
+		for object, err := range objects {
+			if objectCount++; objectCount == headCountBeforeListing && err == nil {
+				listedSizes, err = listSizes(ctx, store, tenant.KeyPrefix())
+			}
+			if (err != nil || listedSizes[object.Key] != object.Size) && !yield(object, err) {
+				return
+			}
+		}
+	}
+	return f.checkObjects(ctx, unlisted, parallel.Window[Object]{Capacity: auditConcurrency}, func(ctx context.Context, ref chain.ObjectRef) error {
+		return checkSize(ctx, store, ref)
+	})
+}
+
+func listSizes(ctx context.Context, store objectstore.Store, prefix string) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	for info, err := range store.List(ctx, prefix, "") {
+		if err != nil {
+			return nil, err
+		}
+		sizes[info.Key] = info.Size
+	}
+	return sizes, nil
+}
+
+// checkSize reports damage if the object of ref is missing or has another size.
+func checkSize(ctx context.Context, store objectstore.Store, ref chain.ObjectRef) error {
+	info, err := store.Head(ctx, ref.Key)
+	switch {
+	case errors.Is(err, objectstore.ErrNotFound):
+		return failure.NewMissing(ref.Key)
+	case err == nil && info.Size != ref.Size:
+		return failure.NewCorrupt(ref.Key, fmt.Errorf("size is %d bytes, expected %d", info.Size, ref.Size))
+	}
+	return err
+}
+
+func (f Findings) checkObjects(ctx context.Context, objects iter.Seq2[Object, error], window parallel.Window[Object], check func(context.Context, chain.ObjectRef) error) error {
+	type outcome struct{ err error }
+	outcomes := parallel.Map(ctx, objects, window, func(ctx context.Context, object Object) (outcome, error) {
+		return outcome{err: check(ctx, object.ObjectRef)}, nil
+	})
+	for checked, err := range outcomes {
+		if err := errors.Join(err, f.AddDamage(checked.err)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ScrubPieces reads the transactions above after from pieces and records the damaged objects.
+func (f Findings) ScrubPieces(ctx context.Context, reader *restore.Reader, pieces []stream.Piece, after chain.Txid) error {
+	for len(pieces) > 0 && after < pieces[len(pieces)-1].LastTxid {
+		last, readErr := readToEnd(reader.ReadRecords(ctx, after, pieces[len(pieces)-1].LastTxid))
+		if err := f.AddDamage(readErr); err != nil || readErr == nil {
+			return err
+		}
+		key := failure.From(readErr).Key
+		index := slices.IndexFunc(pieces, func(piece stream.Piece) bool { return piece.LastTxid > last.Txid && IsKeyOfPiece(piece, key) })
+		if index < 0 {
+			return nil
+		}
+		after, pieces = pieces[index].LastTxid, pieces[index+1:]
+	}
+	return nil
+}
+
+// IsKeyOfPiece reports whether the object at key holds any part of piece.
+func IsKeyOfPiece(piece stream.Piece, key string) bool {
+	if piece.Segment == nil {
+		return piece.Key == key
+	}
+	return slices.ContainsFunc(piece.Segment.Objects, func(object chain.ObjectRef) bool { return object.Key == key })
+}
+
+// readToEnd returns the position of the last whole transaction before the end or the error of records.
+func readToEnd(records chain.Records) (last chain.Position, err error) {
+	for record, err := range records {
+		if err != nil {
+			return last, err
+		}
+		if record.Final {
+			last = record.Position
+		}
+	}
+	return last, nil
+}

@@ -1,0 +1,112 @@
+// Package failure defines the errors that reach clients, each with a stable code.
+package failure
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+)
+
+// Code is the machine-readable cause of an Error.
+type Code string
+
+// The codes of the public interface.
+const (
+	InvalidRequest Code = "invalid_request"
+	Unauthorized   Code = "unauthorized"
+	Forbidden      Code = "forbidden"
+	NotFound       Code = "not_found"
+	TenantNotFound Code = "tenant_not_found"
+	TenantExists   Code = "tenant_exists"
+	Conflict       Code = "conflict"
+	NotBackedUp    Code = "not_backed_up"
+	PointExpired   Code = "point_expired"
+	ObjectMissing  Code = "object_missing"
+	ObjectCorrupt  Code = "object_corrupt"
+	TooLarge       Code = "too_large"
+	RateLimited    Code = "rate_limited"
+	BacklogFull    Code = "backlog_full"
+	// Unavailable means that the request had no effect and may be repeated.
+	Unavailable Code = "unavailable"
+	// OutcomeUnknown means that a write may or may not have been committed.
+	OutcomeUnknown Code = "outcome_unknown"
+	// NotOwner means that the request had no effect because another node owns
+	// the tenant. It passes only between nodes.
+	NotOwner Code = "not_owner"
+	Internal Code = "internal"
+)
+
+// Error is an error with a Code. Key names the object for ObjectMissing and ObjectCorrupt.
+type Error struct {
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+	Key     string `json:"key,omitempty"`
+	cause   error
+}
+
+// Errorf returns an Error with code. The format may wrap a cause with %w.
+func Errorf(code Code, format string, arguments ...any) *Error {
+	cause := fmt.Errorf(format, arguments...)
+	return &Error{Code: code, Message: cause.Error(), cause: cause}
+}
+
+// NewMissing reports that the referenced object at key does not exist.
+func NewMissing(key string) *Error {
+	return &Error{Code: ObjectMissing, Message: "object " + key + " is missing", Key: key}
+}
+
+// NewCorrupt reports that the object at key failed validation with cause. An intact object
+// of another release gives Internal, because repair overwrites or abandons what is corrupt.
+func NewCorrupt(key string, cause error) *Error {
+	if errors.Is(cause, chain.ErrUnsupportedVersion) {
+		return Errorf(Internal, "object %s: %w", key, cause).WithKey(key)
+	}
+	return Errorf(ObjectCorrupt, "object %s is corrupt: %w", key, cause).WithKey(key)
+}
+
+// WithKey returns a copy of e that names the object at key.
+func (e *Error) WithKey(key string) *Error {
+	keyed := *e
+	keyed.Key = key
+	return &keyed
+}
+
+// ReplaceKey returns message with key replaced by bucketKey, unless it already contains bucketKey.
+func ReplaceKey(message, key, bucketKey string) string {
+	if strings.Contains(message, bucketKey) {
+		return message
+	}
+	return strings.ReplaceAll(message, key, bucketKey)
+}
+
+func (e *Error) Error() string { return e.Message }
+
+func (e *Error) Unwrap() error { return e.cause }
+
+// CodeOf returns the code of the outermost Error in err: Internal if there is none, "" for nil.
+func CodeOf(err error) Code {
+	if err == nil {
+		return ""
+	}
+	if coded, ok := errors.AsType[*Error](err); ok {
+		return coded.Code
+	}
+	return Internal
+}
+
+// IsDamage reports whether err names a missing or corrupt object.
+func IsDamage(err error) bool {
+	code := CodeOf(err)
+	return code == ObjectMissing || code == ObjectCorrupt
+}
+
+// From returns err as a client sees it: its full message, with its code and key.
+func From(err error) *Error {
+	result := &Error{Code: Internal, Message: err.Error(), cause: err}
+	if coded, ok := errors.AsType[*Error](err); ok {
+		result.Code, result.Key = coded.Code, coded.Key
+	}
+	return result
+}

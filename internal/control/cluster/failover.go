@@ -1,0 +1,231 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+// ClaimMethod asks a node to take over a tenant whose stream is abandoned. It
+// succeeds once the tenant's manifest names no abandoned stream.
+const ClaimMethod peer.Method[ClaimRequest, struct{}] = "claim"
+
+// ClaimRequest names a tenant of the abandoned Stream.
+type ClaimRequest struct {
+	Tenant chain.TenantID `json:"tenant"`
+	Stream chain.StreamID `json:"stream"`
+	// AcceptsLoss claims the tenant even if its backup is too damaged to restore its database.
+	AcceptsLoss bool `json:"accepts_loss,omitempty"`
+}
+
+const (
+	claimConcurrency = 64
+	// maxRestartWaitCount bounds how often a failover waits for an owner that answers but is not ready.
+	// Failing over the slow nodes of a cold start would add to the load that slows them.
+	maxRestartWaitCount = 4
+)
+
+var errPacksRemain = errors.New("packs are still referenced")
+
+// Failover gives the tenants of failed nodes new owners, and collects the packs of their streams.
+type Failover struct {
+	Membership *Membership
+	// Recover seals the current epoch of another node's stream.
+	Recover         func(context.Context, chain.StreamID) error
+	SuspectTimeout  time.Duration
+	FailoverTimeout time.Duration
+	GCGrace         time.Duration
+
+	adopted sync.Map // chain.StreamID to struct{}
+	count   atomic.Uint64
+	// damaged has a chain.TenantID key for each tenant whose claim met damage and has not succeeded since.
+	damaged sync.Map
+}
+
+// Count returns the number of streams that this node has abandoned.
+func (f *Failover) Count() uint64 { return f.count.Load() }
+
+// CountDamagedTenants returns the number of tenants of adopted streams that have no owner because their backup is damaged.
+func (f *Failover) CountDamagedTenants() (count int) {
+	for range f.damaged.Range {
+		count++
+	}
+	return count
+}
+
+// HandleSeal fails the stream over unless its owner reopens it within the failover timeout.
+func (f *Failover) HandleSeal(ctx context.Context, id chain.StreamID, epoch uint64) {
+	// After a store error the wait starts again: the owner needs the store to restart.
+	wait := f.FailoverTimeout - f.SuspectTimeout
+	for waitCount := 1; ctx.Err() == nil; waitCount, wait = waitCount+1, max(wait, time.Second) {
+		if f.waitAndProbeOwner(ctx, id, wait) && waitCount < maxRestartWaitCount {
+			continue
+		}
+		if f.abandonStream(ctx, id, epoch) == nil {
+			return
+		}
+	}
+}
+
+// waitAndProbeOwner returns after wait, and reports whether the owner of id was starting shortly before.
+func (f *Failover) waitAndProbeOwner(ctx context.Context, id chain.StreamID, wait time.Duration) (isStarting bool) {
+	deadline := time.Now().Add(wait)
+	contextutil.Sleep(ctx, wait-probeTimeout)
+	status, err := f.Membership.Probe(ctx, id.Node, 0)
+	contextutil.Sleep(ctx, time.Until(deadline))
+	return err == nil && !status.Ready && status.Record.StreamNumber <= id.Number
+}
+
+func (f *Failover) abandonStream(ctx context.Context, id chain.StreamID, epoch uint64) error {
+	attemptCtx, cancel := context.WithTimeout(ctx, 3*refreshTimeout)
+	defer cancel()
+	switch err := stream.Abandon(attemptCtx, f.Membership.store, id, epoch); {
+	case errors.Is(err, stream.ErrReopened):
+		return nil
+	case err != nil:
+		return err
+	}
+	slog.Warn("failing over the tenants of a stream", "stream", id, "epoch", epoch)
+	f.count.Add(1)
+	f.AdoptStreams(ctx, id)
+	return nil
+}
+
+// AdoptStreams starts to reassign the tenants and collect the packs of the
+// abandoned stream last and of its node's earlier streams.
+func (f *Failover) AdoptStreams(ctx context.Context, last chain.StreamID) {
+	for id := last; id.Number > 0; id.Number-- {
+		if _, adopted := f.adopted.LoadOrStore(id, struct{}{}); adopted {
+			continue
+		}
+		go func() {
+			retryUntilDone(ctx, id, f.reassignTenants)
+			retryUntilDone(ctx, id, f.collectPacks)
+		}()
+	}
+}
+
+func retryUntilDone(ctx context.Context, id chain.StreamID, step func(context.Context, chain.StreamID) error) {
+	delays := backoff.NewExponentialBackOff()
+	for err := step(ctx, id); err != nil && contextutil.Sleep(ctx, delays.NextBackOff()); err = step(ctx, id) {
+		if !errors.Is(err, errPacksRemain) {
+			slog.Warn("work on an abandoned stream failed and is retried", "stream", id, "error", err)
+		}
+	}
+}
+
+func (f *Failover) reassignTenants(ctx context.Context, id chain.StreamID) error {
+	index, err := stream.ReadIndex(ctx, f.Membership.store, id)
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(claimConcurrency)
+	for tenant := range index.Tenants {
+		group.Go(func() error {
+			err := f.Membership.reassignTenant(ctx, ClaimRequest{Tenant: tenant, Stream: id})
+			if failure.IsDamage(err) {
+				f.damaged.Store(tenant, struct{}{})
+			} else if err == nil {
+				f.damaged.Delete(tenant)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// reassignTenant finds an owner for the tenant of request if its manifest names the request's stream.
+func (m *Membership) reassignTenant(ctx context.Context, request ClaimRequest) error {
+	if current, err := catalog.ReadManifest(ctx, m.store, request.Tenant); err == nil && len(current.Degraded) == 0 &&
+		current.Manifest.Owner.Stream != request.Stream {
+		return nil
+	}
+	// A node can accept tenants and still fail to store this one, so a failed claim tries another node.
+	var failedNodes []string
+	var claimErr error
+	for range placementSampleSize {
+		target, err := m.placeOrphan(ctx, request.Tenant, failedNodes)
+		if err != nil {
+			return cmp.Or(claimErr, err)
+		}
+		_, claimErr = Call(ctx, m, target.Node, ClaimMethod, request)
+		if claimErr == nil || failure.IsDamage(claimErr) || ctx.Err() != nil {
+			break
+		}
+		failedNodes = append(failedNodes, target.Node)
+	}
+	return claimErr
+}
+
+func (f *Failover) collectPacks(ctx context.Context, id chain.StreamID) error {
+	store := f.Membership.store
+	done, err := stream.CollectAbandoned(ctx, store, id, f.GCGrace, func(ctx context.Context, tenant chain.TenantID) (chain.Txid, error) {
+		return catalog.ReadCompactedTxid(ctx, store, tenant)
+	})
+	if err == nil && !done {
+		return errPacksRemain
+	}
+	return err
+}
+
+// WatchSuccessors fails over the unreachable nodes that follow this one in the
+// ring. It covers a node whose log replicas did not finish the failover.
+func (f *Failover) WatchSuccessors(ctx context.Context) {
+	// finished has an entry for each node that was unreachable in the previous round.
+	finished := map[string]bool{}
+	for contextutil.Sleep(ctx, max(f.FailoverTimeout, probeTimeout)) {
+		previous := finished
+		finished = map[string]bool{}
+		for _, node := range f.Membership.getRing()[1:] {
+			if _, err := f.Membership.Probe(ctx, node, 0); err == nil {
+				break
+			}
+			done, wasUnreachable := previous[node]
+			if wasUnreachable && !done {
+				var err error
+				if done, err = f.superviseNode(ctx, node); err != nil && ctx.Err() == nil {
+					slog.Warn("an unreachable node cannot be failed over yet", "unreachable_node", node, "error", err)
+				}
+			}
+			finished[node] = done
+		}
+	}
+}
+
+// superviseNode advances the failover of node by one step, and reports whether its stream is abandoned.
+func (f *Failover) superviseNode(ctx context.Context, node string) (done bool, err error) {
+	record, err := f.Membership.reloadRecord(ctx, node)
+	if err != nil {
+		return false, err
+	}
+	id := record.Stream()
+	switch index, err := stream.ReadIndex(ctx, f.Membership.store, id); {
+	case errors.Is(err, objectstore.ErrNotFound):
+		id.Number-- // The node failed before it created the stream.
+	case err != nil:
+		return false, err
+	case index.State == pack.StateSealed:
+		return false, f.abandonStream(ctx, id, index.Epoch)
+	case index.State != pack.StateAbandoned:
+		return false, f.Recover(ctx, id)
+	}
+	f.AdoptStreams(ctx, id)
+	return true, nil
+}

@@ -1,0 +1,181 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+const (
+	listingLifetime = 30 * time.Second
+	// recordLifetime limits how often the record of an unreachable node is read again.
+	recordLifetime = 10 * time.Second
+	// refreshTimeout bounds a store read whose cached result can be used instead.
+	refreshTimeout  = time.Second
+	readConcurrency = 32
+)
+
+// Membership is this node's view of the fleet. It reads the store only on demand.
+type Membership struct {
+	store  objectstore.Store
+	client *peer.Client
+	nodeID string
+
+	placementCursor atomic.Uint64
+	refreshing      atomic.Bool
+	registerMutex   sync.Mutex
+
+	mutex    sync.Mutex
+	members  map[string]*member
+	ring     []string // this node first, then the others in cyclic hash order; replaced on change
+	listedAt time.Time
+}
+
+type member struct {
+	record Record // zero until read
+	readAt time.Time
+	// status and probeErr are the result of the probe that ended at probedAt.
+	status   Status
+	probeErr error
+	probedAt time.Time
+}
+
+// NewMembership returns the Membership of the node that self describes.
+func NewMembership(store objectstore.Store, client *peer.Client, self Record) *Membership {
+	membership := &Membership{store: store, client: client, nodeID: self.Node, members: map[string]*member{}}
+	membership.storeRecord(self)
+	return membership
+}
+
+// Self returns this node's record.
+func (m *Membership) Self() Record { return m.getMember(m.nodeID).record }
+
+// Register applies change to this node's record and stores it.
+func (m *Membership) Register(ctx context.Context, change func(*Record)) (Record, error) {
+	m.registerMutex.Lock()
+	defer m.registerMutex.Unlock()
+	record := m.Self()
+	change(&record)
+	record, err := writeRecord(ctx, m.store, record)
+	if err == nil {
+		m.storeRecord(record)
+	}
+	return record, err
+}
+
+func (m *Membership) getMember(node string) member {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if known := m.members[node]; known != nil {
+		return *known
+	}
+	return member{}
+}
+
+func (m *Membership) getRing() []string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.ring
+}
+
+func (m *Membership) updateMember(node string, update func(*member)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.members[node] == nil {
+		m.members[node] = new(member)
+		origin := xxh3.HashString(m.nodeID)
+		index, _ := slices.BinarySearchFunc(m.ring, node, func(a, b string) int {
+			return cmp.Compare(xxh3.HashString(a)-origin, xxh3.HashString(b)-origin)
+		})
+		m.ring = slices.Insert(slices.Clone(m.ring), index, node)
+	}
+	update(m.members[node])
+}
+
+func (m *Membership) storeRecord(record Record) {
+	m.updateMember(record.Node, func(known *member) { known.record, known.readAt = record, time.Now() })
+}
+
+// refreshRing lists the nodes unless a listing started within maxAge.
+func (m *Membership) refreshRing(ctx context.Context, maxAge time.Duration) error {
+	m.mutex.Lock()
+	fresh := time.Since(m.listedAt) < maxAge
+	if !fresh {
+		m.listedAt = time.Now()
+	}
+	m.mutex.Unlock()
+	if fresh {
+		return nil
+	}
+	nodes, err := listNodeIDs(ctx, m.store)
+	for _, node := range nodes {
+		m.updateMember(node, func(*member) {})
+	}
+	return err
+}
+
+// loadRing returns the ring, refreshed if it is old and the store answers promptly.
+func (m *Membership) loadRing(ctx context.Context, maxAge time.Duration) []string {
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	_ = m.refreshRing(ctx, maxAge) // A listing only adds candidates.
+	return m.getRing()
+}
+
+// GetRecord returns the record of node. It is read again while the node is
+// unreachable, in case its address has changed.
+func (m *Membership) GetRecord(ctx context.Context, node string) (Record, error) {
+	known := m.getMember(node)
+	if known.readAt.IsZero() {
+		return m.reloadRecord(ctx, node)
+	}
+	if known.probeErr != nil && node != m.nodeID && time.Since(known.readAt) > recordLifetime {
+		m.storeRecord(known.record)
+		go func() { _, _ = m.reloadRecord(context.WithoutCancel(ctx), node) }()
+	}
+	return known.record, nil
+}
+
+func (m *Membership) reloadRecord(ctx context.Context, node string) (Record, error) {
+	record, err := readRecord(ctx, m.store, node)
+	if err == nil {
+		m.storeRecord(record)
+	}
+	return record, err
+}
+
+// FindNode returns the current record of node, an id that a user supplied.
+func (m *Membership) FindNode(ctx context.Context, node string) (Record, error) {
+	if !slices.Contains(m.getRing(), node) && !slices.Contains(m.loadRing(ctx, 0), node) {
+		return Record{}, failure.Errorf(failure.NotFound, "node %q is not registered", node)
+	}
+	return readRecord(ctx, m.store, node)
+}
+
+// ListRecords returns every registered node, in id order.
+func (m *Membership) ListRecords(ctx context.Context) ([]Record, error) {
+	nodes := slices.Sorted(slices.Values(m.loadRing(ctx, time.Second)))
+	records := make([]Record, len(nodes))
+	var group errgroup.Group
+	group.SetLimit(readConcurrency)
+	for index, node := range nodes {
+		group.Go(func() (err error) {
+			records[index], err = m.GetRecord(ctx, node)
+			if failure.IsDamage(err) || failure.CodeOf(err) == failure.NotFound {
+				records[index].Node, err = node, nil // The node rewrites its record when it starts.
+			}
+			return err
+		})
+	}
+	return records, group.Wait()
+}

@@ -1,0 +1,59 @@
+package cluster
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"bilberry.dev/bilberry/internal/base/contextutil"
+)
+
+const (
+	// neighborCount is the number of ring successors and predecessors that a node contacts.
+	neighborCount = 6
+	// minFleetSize is the number of known nodes below which a node keeps looking for more.
+	minFleetSize = 3
+)
+
+// Join lists the fleet and exchanges records with this node's ring neighbors,
+// and with further successors until it knows two other failure domains.
+func (m *Membership) Join(ctx context.Context) error {
+	if err := m.refreshRing(ctx, 0); err != nil {
+		return err
+	}
+	others := m.getRing()[1:]
+	if len(others) <= 2*neighborCount {
+		m.probeNodes(ctx, others)
+		return nil
+	}
+	lastIndex := len(others) - neighborCount
+	m.probeNodes(ctx, slices.Concat(others[:neighborCount], others[lastIndex:]))
+	for nodes := range slices.Chunk(others[neighborCount:min(lastIndex, maxCandidateCount)], neighborCount) {
+		if m.Self().FailureDomain == "" || m.rankCandidates()[1].rank == rankNewDomain {
+			break
+		}
+		m.probeNodes(ctx, nodes)
+	}
+	return nil
+}
+
+func (m *Membership) probeNodes(ctx context.Context, nodes []string) {
+	var group sync.WaitGroup
+	for _, node := range nodes {
+		group.Go(func() { _, _ = m.Probe(ctx, node, 0) }) // A neighbor may be down.
+	}
+	group.Wait()
+}
+
+// discoverNodes repeats Join, whose listing may have been stale.
+func (m *Membership) discoverNodes(ctx context.Context) {
+	defer m.refreshing.Store(false)
+	if err := m.Join(ctx); err != nil && ctx.Err() == nil {
+		slog.Warn("node discovery failed", "error", err)
+	}
+	if len(m.getRing()) > 1 {
+		contextutil.Sleep(ctx, listingLifetime)
+	}
+	contextutil.Sleep(ctx, refreshTimeout)
+}

@@ -1,0 +1,216 @@
+package cluster
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/expirable"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/catalog"
+)
+
+// LocateMethod asks a node for the id of the live tenant that it serves under a name.
+const LocateMethod peer.Method[string, chain.TenantID] = "locate"
+
+const (
+	routeCacheSize = 100_000
+	// routeTimeout is how long a request waits for a tenant to have a reachable owner.
+	routeTimeout       = 5 * time.Second
+	routeRetryInterval = 250 * time.Millisecond
+	// Every node may wait for the tenants of one failed node, so these bound what a waiting node
+	// sends, per second and in a burst. See journal/fleet.md.
+	manifestRereadInterval = time.Second
+	maxManifestRereadRate  = 10
+	maxLocateCallRate      = 200
+	unservedStreamCapacity = 4096
+)
+
+// Location is a tenant and its owner. It is a hint: the owner checks every request.
+type Location struct {
+	Tenant chain.TenantID
+	peer.Address
+}
+
+// Router maps tenant names to owners.
+type Router struct {
+	membership *Membership
+	cache      *expirable.LRU[string, Location]
+	lookups    singleflight.Group
+	closed     chan struct{}
+
+	manifestRereads, locateCalls *rate.Limiter
+	indexReadInterval            time.Duration
+	unservedStreams              *expirable.LRU[chain.StreamID, *unservedStream]
+}
+
+// unservedStream is a stream that a manifest names, but that its node did not serve when last probed.
+type unservedStream struct {
+	indexReads  *rate.Limiter
+	isAbandoned atomic.Bool
+}
+
+// NewRouter returns a Router with an empty cache.
+func NewRouter(membership *Membership, failoverTimeout time.Duration) *Router {
+	return &Router{
+		closed:            make(chan struct{}),
+		membership:        membership,
+		cache:             expirable.NewLRU[string, Location](routeCacheSize, nil, 0),
+		manifestRereads:   rate.NewLimiter(maxManifestRereadRate, maxManifestRereadRate),
+		locateCalls:       rate.NewLimiter(maxLocateCallRate, maxLocateCallRate),
+		indexReadInterval: 2 * failoverTimeout,
+		unservedStreams:   expirable.NewLRU[chain.StreamID, *unservedStream](unservedStreamCapacity, nil, 0),
+	}
+}
+
+// Close fails the lookups that are waiting, so that they do not delay a shutdown.
+func (r *Router) Close() { close(r.closed) }
+
+// Locate returns the owner of the newest tenant of name. With refresh it bypasses the cache.
+func (r *Router) Locate(ctx context.Context, name string, refresh bool) (Location, error) {
+	if refresh {
+		r.cache.Remove(name)
+	} else if location, found := r.cache.Get(name); found {
+		return location, nil
+	}
+	lookup := r.lookups.DoChan(name, func() (any, error) { return r.waitForOwner(context.WithoutCancel(ctx), name) })
+	select {
+	case <-ctx.Done():
+		return Location{}, failure.Errorf(failure.Unavailable, "locate tenant %q: %w", name, ctx.Err())
+	case <-r.closed:
+		return Location{}, failure.Errorf(failure.Unavailable, "locate tenant %q: node %s is stopping", name, r.membership.nodeID)
+	case result := <-lookup:
+		if result.Shared && failure.CodeOf(result.Err) == failure.TenantNotFound {
+			// The shared lookup may have started before the tenant was created.
+			return r.waitForOwner(ctx, name)
+		}
+		location, _ := result.Val.(Location)
+		return location, result.Err
+	}
+}
+
+func (r *Router) waitForOwner(ctx context.Context, name string) (Location, error) {
+	ctx, cancel := context.WithTimeout(ctx, routeTimeout)
+	defer cancel()
+	for {
+		location, err := r.findOwner(ctx, name)
+		if err == nil {
+			r.cache.Add(name, location)
+		}
+		if code := failure.CodeOf(err); code != failure.Unavailable && code != failure.Internal {
+			return location, err
+		}
+		if !contextutil.Sleep(ctx, routeRetryInterval) {
+			return Location{}, failure.Errorf(failure.Unavailable, "tenant %q has had no reachable owner for %s: %w", name, routeTimeout, err)
+		}
+	}
+}
+
+// findOwner reads the owner from the store. If the store is slow it asks the
+// other nodes too, so that requests are served during a store outage.
+func (r *Router) findOwner(ctx context.Context, name string) (Location, error) {
+	storeCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan Location, 1)
+	timer := time.AfterFunc(refreshTimeout, func() { r.askNodes(storeCtx, name, answers, cancel) })
+	current, err := catalog.ReadManifestByName(storeCtx, r.membership.store, name)
+	timer.Stop()
+	switch {
+	case len(answers) > 0:
+		return <-answers, nil
+	case err != nil:
+		return Location{}, err
+	}
+	return r.waitUntilServed(ctx, current.Tenant, current.Owner.Stream)
+}
+
+func (r *Router) askNodes(ctx context.Context, name string, answers chan<- Location, onAnswer func()) {
+	var group errgroup.Group
+	group.SetLimit(readConcurrency)
+	for _, node := range r.membership.getRing() {
+		address := r.membership.getMember(node).record.Address
+		if address.URL == "" {
+			continue
+		}
+		if r.locateCalls.Wait(ctx) != nil {
+			break
+		}
+		group.Go(func() error {
+			tenant, err := LocateMethod.Call(ctx, r.membership.client, address, name)
+			if err != nil {
+				return err
+			}
+			select {
+			case answers <- Location{tenant, address}:
+				onAnswer()
+			default:
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // Every node but the owner answers with an error.
+}
+
+// waitUntilServed probes the node of the stream id until it serves that stream,
+// and follows tenant to another stream if its manifest changes meanwhile.
+func (r *Router) waitUntilServed(ctx context.Context, tenant chain.TenantID, id chain.StreamID) (Location, error) {
+	for readAt := time.Now(); ctx.Err() == nil; {
+		status, err := r.membership.Probe(ctx, id.Node, routeRetryInterval)
+		if err == nil && status.Ready && status.Record.Stream() == id {
+			r.unservedStreams.Remove(id)
+			return Location{tenant, status.Record.Address}, nil
+		}
+		if time.Since(readAt) < manifestRereadInterval || !r.manifestRereads.Allow() {
+			contextutil.Sleep(ctx, routeRetryInterval)
+			continue
+		}
+		readAt = time.Now()
+		next, err := r.rereadOwner(ctx, tenant, id)
+		if err == nil {
+			id = next
+		} else if ctx.Err() == nil {
+			return Location{}, err
+		}
+	}
+	return Location{}, failure.Errorf(failure.Unavailable, "its owner, node %s, is unreachable or recovering", id.Node)
+}
+
+// rereadOwner returns the stream in the manifest of tenant, after finishing an overdue failover of previous.
+func (r *Router) rereadOwner(ctx context.Context, tenant chain.TenantID, previous chain.StreamID) (chain.StreamID, error) {
+	if r.isFailoverOverdue(ctx, previous) {
+		if err := r.membership.reassignTenant(ctx, ClaimRequest{Tenant: tenant, Stream: previous}); err != nil {
+			return chain.StreamID{}, err
+		}
+	}
+	current, err := catalog.ReadManifest(ctx, r.membership.store, tenant)
+	if err != nil {
+		return chain.StreamID{}, err
+	}
+	return current.Manifest.Owner.Stream, nil
+}
+
+// isFailoverOverdue reports whether id is abandoned and has been unserved for indexReadInterval.
+// An index is large, so all lookups share one read for each such interval.
+func (r *Router) isFailoverOverdue(ctx context.Context, id chain.StreamID) bool {
+	unserved, found := r.unservedStreams.Get(id)
+	if !found {
+		unserved = &unservedStream{indexReads: rate.NewLimiter(rate.Every(r.indexReadInterval), 1)}
+		unserved.indexReads.Allow() // The first read is due after one interval.
+		r.unservedStreams.Add(id, unserved)
+	}
+	if !unserved.isAbandoned.Load() && unserved.indexReads.Allow() {
+		if index, err := stream.ReadIndex(ctx, r.membership.store, id); err == nil && index.State == pack.StateAbandoned {
+			unserved.isAbandoned.Store(true)
+		}
+	}
+	return unserved.isAbandoned.Load()
+}

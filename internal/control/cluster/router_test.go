@@ -1,0 +1,88 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
+)
+
+func createTenant(t *testing.T, fleet *memoryFleet, name string, owner chain.StreamID) *catalog.Versioned {
+	created, err := catalog.CreateManifest(t.Context(), fleet.store, &manifest.Manifest{
+		Tenant: chain.NewTenantID(), Name: name, PageSize: 512,
+		Owner: manifest.Ownership{Stream: owner}, Generations: []manifest.Generation{{ID: "root"}},
+	})
+	require.NoError(t, err)
+	require.NoError(t, catalog.BindName(t.Context(), fleet.store, name, created.Manifest.Tenant))
+	return created
+}
+
+func TestWaitingForOwnersReadsNoIndexAndFewManifests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const tenantCount = 200
+		fleet := newMemoryFleet()
+		unserved := chain.StreamID{Node: fleet.addNode(t, "").nodeID, Number: 2}
+		router := NewRouter(fleet.addNode(t, ""), 10*time.Second)
+		for index := range tenantCount {
+			createTenant(t, fleet, fmt.Sprint("tenant-", index), unserved)
+		}
+		var requestCount atomic.Int64
+		fleet.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
+			requestCount.Add(1)
+			assert.False(t, strings.HasPrefix(request.Key, unserved.KeyPrefix()), request.Key)
+			return apply()
+		})
+		var lookups sync.WaitGroup
+		for index := range tenantCount {
+			lookups.Go(func() {
+				_, err := router.Locate(t.Context(), fmt.Sprint("tenant-", index), true)
+				assert.Equal(t, failure.Unavailable, failure.CodeOf(err))
+			})
+		}
+		lookups.Wait()
+		maxRereadCount := maxManifestRereadRate * int(1+routeTimeout/time.Second)
+		assert.LessOrEqual(t, int(requestCount.Load()), 4*tenantCount+2*maxRereadCount)
+	})
+}
+
+func TestWaitingLookupFollowsAChangeOfOwner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := newMemoryFleet()
+		created := createTenant(t, fleet, "orders", chain.StreamID{Node: fleet.addNode(t, "").nodeID, Number: 2})
+		claimer := fleet.addNode(t, "")
+		time.AfterFunc(2*time.Second, func() {
+			next := created.Manifest.Clone()
+			next.Owner.Stream = claimer.Self().Stream()
+			_, err := catalog.SwapManifest(t.Context(), fleet.store, created, next)
+			assert.NoError(t, err)
+		})
+		location, err := NewRouter(fleet.addNode(t, ""), 10*time.Second).Locate(t.Context(), "orders", false)
+		require.NoError(t, err)
+		assert.Equal(t, claimer.nodeID, location.Node)
+	})
+}
+
+func TestCloseEndsAWaitingLookup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := newMemoryFleet()
+		createTenant(t, fleet, "orders", chain.StreamID{Node: fleet.addNode(t, "").nodeID, Number: 2})
+		router := NewRouter(fleet.addNode(t, ""), 10*time.Second)
+		time.AfterFunc(time.Second, router.Close)
+		_, err := router.Locate(t.Context(), "orders", false)
+		require.ErrorContains(t, err, "is stopping")
+		time.Sleep(routeTimeout) // The shared lookup ends by its timeout.
+	})
+}

@@ -1,0 +1,53 @@
+package tenant
+
+import (
+	"context"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/format/manifest"
+)
+
+// The calls that a fork makes to its source's owner, and a move to its target.
+const (
+	resolveMethod      peer.Method[resolveRequest, resolveResponse] = "resolve"
+	pinMethod          peer.Method[pinRequest, manifest.Parent]     = "pin"
+	reportDamageMethod peer.Method[chain.TenantID, struct{}]        = "report-damage"
+	copyMethod         peer.Method[chain.TenantID, chain.StreamID]  = "copy"
+	attachMethod       peer.Method[attachRequest, struct{}]         = "attach"
+	openMethod         peer.Method[chain.TenantID, struct{}]        = "open"
+)
+
+// HandlePeers answers other nodes' tenant calls with the Manager that getManager returns.
+func HandlePeers(server *peer.Server, getManager func() (*Manager, error)) {
+	handleMethod(server, getManager, cluster.ClaimMethod, (*Manager).claim)
+	handleMethod(server, getManager, cluster.LocateMethod, (*Manager).locate)
+	handleMethod(server, getManager, resolveMethod, (*Manager).resolveForFork)
+	handleMethod(server, getManager, pinMethod, (*Manager).pinForFork)
+	handleMethod(server, getManager, reportDamageMethod, (*Manager).reportDamage)
+	handleMethod(server, getManager, copyMethod, (*Manager).copyForMove)
+	handleMethod(server, getManager, attachMethod, (*Manager).attachForMove)
+	handleMethod(server, getManager, openMethod, (*Manager).openAfterMove)
+}
+
+func handleMethod[Request, Response any](
+	server *peer.Server, getManager func() (*Manager, error),
+	method peer.Method[Request, Response], handler func(*Manager, context.Context, Request) (Response, error),
+) {
+	method.Handle(server, func(ctx context.Context, request Request) (response Response, err error) {
+		manager, err := getManager()
+		if err != nil {
+			return response, err
+		}
+		return handler(manager, ctx, request)
+	})
+}
+
+func (m *Manager) locate(_ context.Context, name string) (chain.TenantID, error) {
+	if tenant := m.FindByName(name); tenant != nil {
+		return tenant.id, nil
+	}
+	return chain.TenantID{}, failure.Errorf(failure.NotOwner, "node %s does not serve tenant %q", m.Config.NodeID, name)
+}

@@ -1,0 +1,109 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+)
+
+// confirmTimeout bounds a response's wait for a log replica.
+const confirmTimeout = 15 * time.Second
+
+// OpenSession starts a SQL session on the live database.
+func (t *Tenant) OpenSession(ctx context.Context, readOnly bool) (session *engine.Session, err error) {
+	for session == nil && err == nil {
+		if err := t.waitUntilResumed(ctx); err != nil {
+			return nil, err
+		}
+		if t.Deleted() {
+			return nil, failure.Errorf(failure.TenantNotFound, "tenant %q is deleted", t.name)
+		}
+		err = t.withPages(ctx, func(pages *pagestore.Store) (err error) {
+			session, err = t.tryOpenSession(ctx, pages, readOnly)
+			return err
+		})
+	}
+	return session, err
+}
+
+// tryOpenSession returns no session if requests were paused or pages was closed in the meantime.
+func (t *Tenant) tryOpenSession(ctx context.Context, pages *pagestore.Store, readOnly bool) (session *engine.Session, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.resumed == nil && t.pages == pages {
+		if t.database == nil {
+			t.database = engine.Open(pages, newEngineOptions(t))
+		}
+		session, err = t.database.OpenSession(ctx, readOnly)
+	}
+	return session, err
+}
+
+func newEngineOptions(tenant *Tenant) engine.Options {
+	settings := tenant.manager.Config
+	return engine.Options{
+		Gate:          gate{tenant},
+		TempDirectory: filepath.Join(settings.DataDir, TemporaryDirectory),
+		HeapBudget:    tenant.manager.heapBudget,
+		Limits: engine.Limits{
+			QueryTimeout:       settings.QueryTimeout,
+			TransactionTimeout: settings.TransactionTimeout,
+			MemoryBytes:        settings.SQLMemoryLimit,
+			MinFreeDiskBytes:   settings.MinFreeDiskBytes,
+		},
+	}
+}
+
+// Export returns the live database at its latest commit, once that is durable.
+func (t *Tenant) Export(ctx context.Context) (View, error) {
+	if err := t.waitUntilResumed(ctx); err != nil {
+		return View{}, err
+	}
+	view, err := t.openView(ctx, func(pages *pagestore.Store) (*pagestore.View, error) { return pages.BeginRead(), nil })
+	if err != nil {
+		return View{}, err
+	}
+	if err := (gate{t}).Confirm(ctx, view.Position().Txid, false); err != nil {
+		return View{}, errors.Join(err, view.Close())
+	}
+	return view, nil
+}
+
+// gate implements engine.Gate.
+type gate struct{ *Tenant }
+
+func (g gate) AdmitWrite(ctx context.Context) error {
+	return g.manager.admission.admit(ctx, g.log.Size())
+}
+
+// Confirm holds a response until the state that it saw is durable and current.
+// A request's own durable commit proves that this node was the owner.
+func (g gate) Confirm(ctx context.Context, txid chain.Txid, committed bool) error {
+	replicaCtx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	if !committed && g.log.DurableTxid() < txid {
+		// An interactive transaction holds the write lock during this wait.
+		g.manager.Leader.SkipCommitDelay()
+	}
+	err := g.log.WaitDurable(replicaCtx, txid)
+	if err == nil && !committed {
+		err = g.manager.Leader.ConfirmOwnership(replicaCtx)
+	}
+	if err == nil && committed && g.manager.Config.Acknowledge == config.AcknowledgeStore {
+		err = g.manager.Stream.Flush(ctx, g.id)
+	}
+	switch {
+	case err == nil:
+		return nil
+	case committed:
+		return failure.Errorf(failure.OutcomeUnknown, "txid %d of tenant %q may or may not be durable: %w", txid, g.name, err)
+	}
+	return failure.Errorf(failure.Unavailable, "no log replica confirmed that node %s owns tenant %q: %w", g.manager.Config.NodeID, g.name, err)
+}

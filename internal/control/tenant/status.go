@@ -1,0 +1,76 @@
+package tenant
+
+import (
+	"context"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+)
+
+// confirmOwnership keeps a former owner from answering with an outdated position.
+func (t *Tenant) confirmOwnership(ctx context.Context) error {
+	if err := t.waitUntilResumed(ctx); err != nil {
+		return err
+	}
+	return gate{t}.Confirm(ctx, 0, false)
+}
+
+// Status returns the current state of the tenant and its backup.
+func (t *Tenant) Status(ctx context.Context) (adminapi.TenantStatus, error) {
+	err := t.confirmOwnership(ctx)
+	return t.LocalStatus(), err
+}
+
+// LocalStatus is Status without the check that this node still owns the tenant.
+func (t *Tenant) LocalStatus() adminapi.TenantStatus {
+	current, state := t.getBackup().Manifest(), t.getBackup().Status()
+	commitTxid := t.log.DurableTxid()
+	return adminapi.TenantStatus{
+		Name:                 t.name,
+		ID:                   t.id,
+		Owner:                t.manager.Config.NodeID,
+		CommitTxid:           commitTxid,
+		BackupTxid:           state.BackupTxid,
+		BackupTime:           state.BackupTime.AsTime(),
+		LagSeconds:           t.measureLag(commitTxid, state.BackupTxid, state.BackupTime).Seconds(),
+		Generation:           state.Generation,
+		Restorable:           adminapi.NewRanges(state.Restorable),
+		Lost:                 adminapi.NewRanges(state.Lost),
+		VerifiedAt:           adminapi.NewOptionalTime(state.VerifiedAt),
+		Protected:            state.Protected,
+		SnapshotPendingSince: adminapi.NewOptionalTime(state.SnapshotPendingSince),
+		PageSize:             current.PageSize,
+		SizeBytes:            int64(t.log.Head().PageCount) * int64(current.PageSize),
+		CreatedAt:            current.CreatedAt.AsTime(),
+		DeletedAt:            adminapi.NewOptionalTime(current.DeletedAt),
+	}
+}
+
+// measureLag returns the age of the oldest unpublished commit. If the log no
+// longer has that commit, backupTime gives an upper bound.
+func (t *Tenant) measureLag(commitTxid, backupTxid chain.Txid, backupTime chain.Time) time.Duration {
+	if backupTxid >= commitTxid {
+		return 0
+	}
+	if oldest, ok := t.log.ReadLastPosition(backupTxid + 1); ok && oldest.Txid > backupTxid {
+		backupTime = oldest.Time
+	}
+	return max(0, time.Since(backupTime.AsTime()))
+}
+
+// ListPositions returns the positions of the live tenants that this node certainly owns.
+func (m *Manager) ListPositions(ctx context.Context) []adminapi.TenantPosition {
+	if m.Leader.ConfirmOwnership(ctx) != nil {
+		return nil
+	}
+	tenants := m.ListTenants()
+	positions := make([]adminapi.TenantPosition, 0, len(tenants))
+	for _, tenant := range tenants {
+		if resumed, err := tenant.getPauseState(); resumed == nil && err == nil && !tenant.Deleted() {
+			backupTxid := tenant.getBackup().BackupTxid()
+			positions = append(positions, adminapi.TenantPosition{Name: tenant.name, CommitTxid: tenant.log.DurableTxid(), BackupTxid: backupTxid})
+		}
+	}
+	return positions
+}

@@ -1,0 +1,161 @@
+// Package block encodes the compressed, checksummed unit of which segments and
+// snapshots consist. docs/format/block.md gives the byte layout.
+package block
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+)
+
+const (
+	// Magic starts every block.
+	Magic = "BBLK"
+	// MaxRawSize is the largest uncompressed payload in bytes.
+	MaxRawSize = 32 << 20
+	// Overhead is the most by which a block's size exceeds that of its uncompressed payload.
+	Overhead = headerSize + checksumSize
+
+	version      = 1
+	headerSize   = 47
+	checksumSize = 8
+	codecNone    = 0
+	codecZstd    = 1
+)
+
+// Kind identifies the payload of a block.
+type Kind uint8
+
+// The kinds of block. Pages and ChunkList count First and Last in pages, the others in txids.
+const (
+	History Kind = iota + 1
+	Merged
+	Directory
+	Pages
+	ChunkList
+)
+
+// String returns the name of k.
+func (k Kind) String() string {
+	if k < History || k > ChunkList {
+		return fmt.Sprintf("kind_%d", uint8(k))
+	}
+	return [...]string{"history", "merged", "directory", "pages", "chunk_list"}[k-History]
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (k Kind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// Header names the content of a block.
+type Header struct {
+	Kind   Kind           `json:"kind"`
+	Tenant chain.TenantID `json:"tenant"`
+	First  uint64         `json:"first"`
+	Last   uint64         `json:"last"`
+}
+
+// Block is a block whose checksum is valid. It aliases the parsed bytes.
+type Block struct {
+	Header
+	// Size is the encoded size and RawSize that of the uncompressed payload, in bytes.
+	Size    int `json:"size"`
+	RawSize int `json:"raw_size"`
+	codec   byte
+	payload []byte
+}
+
+// Append appends a block that holds raw, which must not exceed MaxRawSize.
+func Append(dst []byte, header Header, raw []byte) []byte {
+	start := len(dst)
+	dst = append(append(dst, Magic...), version, byte(header.Kind), codecZstd)
+	dst = append(dst, header.Tenant[:]...)
+	dst = binary.BigEndian.AppendUint64(dst, header.First)
+	dst = binary.BigEndian.AppendUint64(dst, header.Last)
+	dst = binary.BigEndian.AppendUint32(dst, uint32(len(raw)))
+	dst = compress(append(dst, 0, 0, 0, 0), raw)
+	if len(dst)-start-headerSize >= len(raw) {
+		dst = append(dst[:start+headerSize], raw...)
+		dst[start+6] = codecNone
+	}
+	binary.BigEndian.PutUint32(dst[start+43:], uint32(len(dst)-start-headerSize))
+	return binary.BigEndian.AppendUint64(dst, xxh3.Hash(dst[start:]))
+}
+
+// Parse validates the block at the start of data without decompressing it.
+func Parse(data []byte) (Block, error) {
+	if len(data) < Overhead {
+		return Block{}, fmt.Errorf("block has %d bytes, expected at least %d", len(data), Overhead)
+	}
+	if string(data[:4]) != Magic {
+		return Block{}, fmt.Errorf("block has magic %q, expected %q", data[:4], Magic)
+	}
+	end := headerSize + int(binary.BigEndian.Uint32(data[43:]))
+	if end+checksumSize > len(data) {
+		return Block{}, fmt.Errorf("block has %d bytes, expected %d", len(data), end+checksumSize)
+	}
+	if actual, expected := xxh3.Hash(data[:end]), binary.BigEndian.Uint64(data[end:]); actual != expected {
+		return Block{}, fmt.Errorf("block has checksum %016x, expected %016x", actual, expected)
+	}
+	if data[4] != version {
+		return Block{}, fmt.Errorf("unsupported block format version %d, expected %d: %w", data[4], version, chain.ErrUnsupportedVersion)
+	}
+	parsed := Block{
+		Header: Header{
+			Kind:   Kind(data[5]),
+			Tenant: chain.TenantID(data[7:23]),
+			First:  binary.BigEndian.Uint64(data[23:]),
+			Last:   binary.BigEndian.Uint64(data[31:]),
+		},
+		Size:    end + checksumSize,
+		RawSize: int(binary.BigEndian.Uint32(data[39:])),
+		codec:   data[6],
+		payload: data[headerSize:end],
+	}
+	if parsed.RawSize > MaxRawSize || parsed.codec > codecZstd {
+		return Block{}, fmt.Errorf("block has unsupported codec %d or raw size %d", parsed.codec, parsed.RawSize)
+	}
+	return parsed, nil
+}
+
+// ParseAll validates that data is one or more whole blocks of kind and tenant.
+func ParseAll(data []byte, kind Kind, tenant chain.TenantID) ([]Block, error) {
+	var blocks []Block
+	for offset := 0; offset == 0 || offset < len(data); {
+		parsed, err := Parse(data[offset:])
+		if err != nil {
+			return nil, err
+		}
+		if parsed.Kind != kind || parsed.Tenant != tenant {
+			return nil, fmt.Errorf("block holds %s of tenant %s, expected %s of tenant %s", parsed.Kind, parsed.Tenant, kind, tenant)
+		}
+		blocks = append(blocks, parsed)
+		offset += parsed.Size
+	}
+	return blocks, nil
+}
+
+// AppendPayload appends the RawSize uncompressed bytes of b to dst. It may
+// overwrite dst's spare capacity beyond them.
+func (b Block) AppendPayload(dst []byte) ([]byte, error) {
+	start := len(dst)
+	if cap(dst)-start < b.RawSize {
+		dst = slices.Grow(dst, b.RawSize+decoderPadding)
+	}
+	if b.codec == codecNone {
+		dst = append(dst, b.payload...)
+	} else {
+		raw, err := decoder.DecodeAll(b.payload, dst[start:start:min(cap(dst), start+b.RawSize+decoderPadding)])
+		if err != nil {
+			return nil, fmt.Errorf("decompress block: %w", err)
+		}
+		dst = append(dst, raw...) // raw normally aliases the destination, so nothing moves.
+	}
+	if len(dst)-start != b.RawSize {
+		return nil, fmt.Errorf("block payload has %d bytes, expected %d", len(dst)-start, b.RawSize)
+	}
+	return dst, nil
+}

@@ -1,0 +1,82 @@
+package manifest
+
+import (
+	"slices"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+)
+
+// ObjectKind names the role of a stored object.
+type ObjectKind string
+
+// The kinds of stored objects.
+const (
+	KindSnapshot ObjectKind = "snapshot"
+	KindSegment  ObjectKind = "segment"
+	KindPack     ObjectKind = "pack"
+	KindArchive  ObjectKind = "archive"
+)
+
+// Damage describes a missing or corrupt object.
+type Damage struct {
+	Key        string       `json:"key"`
+	Kind       ObjectKind   `json:"kind"`
+	Code       failure.Code `json:"code"`
+	Generation string       `json:"generation,omitempty"`
+	// Range holds the transactions that cannot be read from a segment or pack.
+	Range chain.Range `json:"range,omitzero"`
+	// Skippable is set if the segment's merged section still reaches its last txid.
+	Skippable bool `json:"skippable,omitempty"`
+}
+
+// Finding is a damaged object as a verification reports it.
+type Finding struct {
+	Key     string       `json:"key"`
+	Code    failure.Code `json:"code"`
+	Message string       `json:"message"`
+}
+
+// LostRange is a range of unrestorable transactions and the object that caused the loss.
+type LostRange struct {
+	chain.Range
+	Generation string       `json:"generation"`
+	Key        string       `json:"key"`
+	Code       failure.Code `json:"code"`
+}
+
+// Err returns the object error that a restore of the range reports.
+func (r LostRange) Err() error {
+	return failure.Errorf(r.Code, "txids %d to %d of generation %s are lost: %s: %s",
+		r.FromTxid, r.ToTxid, r.Generation, r.Code, r.Key).WithKey(r.Key)
+}
+
+// FindLostRange returns the lost range that contains txid.
+func (m *Manifest) FindLostRange(txid chain.Txid) (LostRange, bool) {
+	for _, lost := range m.Lost {
+		if lost.FromTxid <= txid && txid <= lost.ToTxid {
+			return lost, true
+		}
+	}
+	return LostRange{}, false
+}
+
+// IsUnrepairable reports whether the last repair could neither open nor rebuild the database.
+func (m *Manifest) IsUnrepairable() bool { return m.Hold != nil && m.Hold.Generation == "" }
+
+// IsSnapshotDamaged reports whether the snapshot of generationID is marked as damaged.
+func (m *Manifest) IsSnapshotDamaged(generationID string) bool {
+	return slices.ContainsFunc(m.Damaged, func(damage Damage) bool {
+		return damage.Kind == KindSnapshot && damage.Generation == generationID
+	})
+}
+
+// IsKeyDamaged reports whether Damaged lists key.
+func (m *Manifest) IsKeyDamaged(key string) bool {
+	return slices.ContainsFunc(m.Damaged, func(damage Damage) bool { return damage.Key == key })
+}
+
+// HasUsableSnapshot reports whether generation has a committed snapshot without a damage mark.
+func (m *Manifest) HasUsableSnapshot(generation Generation) bool {
+	return generation.Snapshot != nil && !m.IsSnapshotDamaged(generation.ID)
+}

@@ -1,0 +1,145 @@
+// Package manifest defines a tenant's commit point: its owner, generations and pins.
+package manifest
+
+import (
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/segment"
+)
+
+// Manifest is the one mutable record of a tenant.
+type Manifest struct {
+	Tenant    chain.TenantID `json:"tenant"`
+	Name      string         `json:"name"`
+	PageSize  int            `json:"page_size"`
+	CreatedAt chain.Time     `json:"created_at"`
+	// DeletedAt is zero unless the tenant is deleted.
+	DeletedAt chain.Time `json:"deleted_at,omitempty"`
+	// ExpiredAt is zero until the manifest becomes a tombstone without generations.
+	ExpiredAt chain.Time `json:"expired_at,omitempty"`
+
+	Owner Ownership `json:"owner"`
+	// Writer is the last incarnation of an owner that changed the manifest.
+	Writer Incarnation `json:"writer,omitzero"`
+	// FormerOwners, oldest first, are those whose streams still hold uncompacted
+	// transactions. Each one's transactions end at the next one's Start.
+	FormerOwners []Ownership `json:"former_owners,omitempty"`
+
+	// Compacted is the position after which transactions are only in streams.
+	Compacted chain.Position `json:"compacted"`
+	// Archives, oldest first, hold the generations that precede Generations.
+	Archives []Archive `json:"archives,omitempty"`
+	// Generations, oldest first, is never empty until the tenant has expired.
+	Generations []Generation `json:"generations"`
+	Pins        []Pin        `json:"pins,omitempty"`
+	Tokens      Tokens       `json:"tokens,omitzero"`
+
+	// Horizon is the oldest retained point. Earlier times and txids have expired.
+	Horizon Horizon `json:"horizon,omitzero"`
+	// Damaged lists the referenced objects that repair could not replace.
+	Damaged []Damage `json:"damaged,omitempty"`
+	// Lost, ascending and disjoint, lists the transactions that Damaged makes unrestorable.
+	Lost []LostRange `json:"lost,omitempty"`
+	// Unreported lists damage that the next completed verify request must report.
+	Unreported []Finding `json:"unreported,omitempty"`
+	// Hold is set while a repair waits for its snapshot, or has no database to take one from.
+	Hold         *Hold        `json:"hold,omitempty"`
+	Garbage      []Garbage    `json:"garbage,omitempty"`
+	Verification Verification `json:"verification,omitzero"`
+}
+
+// Incarnation identifies one process lifetime of an owner. A restart keeps the
+// Ownership, so StreamEpoch is what fences the previous process.
+type Incarnation struct {
+	OwnershipEpoch uint64 `json:"ownership_epoch"`
+	StreamEpoch    uint64 `json:"stream_epoch"`
+}
+
+// Horizon is the oldest retained time and a txid that was committed at or before it.
+type Horizon struct {
+	Time chain.Time `json:"time"`
+	Txid chain.Txid `json:"txid"`
+}
+
+// Hold freezes the published position until Generation has its snapshot.
+// Generation is empty while no repair is possible.
+type Hold struct {
+	Txid       chain.Txid `json:"txid"`
+	Time       chain.Time `json:"time"`
+	Generation string     `json:"generation"`
+}
+
+// Garbage lists objects whose references were removed at RemovedAt: those at
+// Keys, and everything that Generations and Archives reference.
+type Garbage struct {
+	RemovedAt   chain.Time   `json:"removed_at"`
+	Keys        []string     `json:"keys,omitempty"`
+	Generations []Generation `json:"generations,omitempty"`
+	Archives    []Archive    `json:"archives,omitempty"`
+}
+
+// Verification is the persistent part of the verification schedule.
+type Verification struct {
+	// VerifiedAt is the time of the last successful restore verification.
+	VerifiedAt chain.Time `json:"verified_at,omitempty"`
+	// ScrubbedAt is the last time at which every retained object was read.
+	ScrubbedAt chain.Time `json:"scrubbed_at,omitempty"`
+}
+
+// Ownership names the stream that receives a tenant's transactions after Start.
+type Ownership struct {
+	Stream chain.StreamID `json:"stream"`
+	// Epoch starts at 1 and increases with every change of Stream.
+	Epoch uint64         `json:"epoch"`
+	Start chain.Position `json:"start"`
+	// ClosedTime is exceeded by the commit time of every transaction after Start.
+	ClosedTime chain.Time `json:"closed_time"`
+}
+
+// Generation is a base snapshot and the contiguous segments that follow it, up
+// to the Base of the next generation. The segments end earlier only at
+// Manifest.Compacted or at a LostRange. Consecutive generations may have equal bases.
+type Generation struct {
+	ID        string         `json:"id"`
+	Parent    *Parent        `json:"parent"`
+	Reason    string         `json:"reason"`
+	CreatedAt chain.Time     `json:"created_at"`
+	Base      chain.Position `json:"base"`
+	// Snapshot is nil while the snapshot is pending, or if it was superseded.
+	Snapshot *Snapshot `json:"snapshot"`
+	// Superseded is set if the snapshot was cancelled, in favour of a later generation's unless the database is lost.
+	Superseded bool          `json:"superseded,omitempty"`
+	Segments   []segment.Ref `json:"segments,omitempty"`
+}
+
+// Parent is the state from which a generation starts. For a fork it belongs to another tenant.
+type Parent struct {
+	Tenant     chain.TenantID `json:"tenant"`
+	TenantName string         `json:"tenant_name"`
+	Generation string         `json:"generation"`
+	Txid       chain.Txid     `json:"txid"`
+	Checksum   chain.Checksum `json:"checksum"`
+}
+
+// Archive references an immutable list of closed generations, stored twice.
+type Archive struct {
+	Copies [2]chain.ObjectRef `json:"copies"`
+	// Base is the first generation's base, and Last the last generation's end.
+	Base            chain.Position `json:"base"`
+	Last            chain.Position `json:"last"`
+	GenerationCount int            `json:"generation_count"`
+}
+
+// Pin keeps Txid restorable until the tenant Fork has its own snapshot.
+type Pin struct {
+	Fork      chain.TenantID `json:"fork"`
+	Txid      chain.Txid     `json:"txid"`
+	CreatedAt chain.Time     `json:"created_at"`
+}
+
+// Tokens is the revocation state of a tenant's tokens.
+type Tokens struct {
+	// Epoch revokes every token that was issued under a lower value.
+	Epoch uint64 `json:"epoch,omitempty"`
+	// Revoked maps the id of each revoked token to its expiry, or to zero if it has none.
+	Revoked map[string]chain.Time `json:"revoked,omitempty"`
+}

@@ -1,0 +1,88 @@
+package manifest
+
+import (
+	"slices"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+)
+
+// The reasons for which a generation starts.
+const (
+	ReasonCreate     = "create"
+	ReasonImport     = "import"
+	ReasonFork       = "fork"
+	ReasonRestore    = "restore"
+	ReasonRepair     = "repair"
+	ReasonSnapshot   = "snapshot"
+	ReasonReplayCost = "replay_cost"
+	ReasonRetention  = "retention"
+)
+
+// IsPending reports whether the generation still waits for its snapshot.
+func (g Generation) IsPending() bool { return g.Snapshot == nil && !g.Superseded }
+
+// End returns the position after the generation's last segment.
+func (g Generation) End() chain.Position {
+	if len(g.Segments) == 0 {
+		return g.Base
+	}
+	return g.Segments[len(g.Segments)-1].Last
+}
+
+// IsDeleted reports whether the tenant is deleted or expired.
+func (m *Manifest) IsDeleted() bool { return m.DeletedAt != 0 || m.IsExpired() }
+
+// IsExpired reports whether the manifest is a tombstone.
+func (m *Manifest) IsExpired() bool { return m.ExpiredAt != 0 }
+
+// CurrentGeneration returns the newest generation, or nil if the tenant has expired.
+func (m *Manifest) CurrentGeneration() *Generation {
+	if len(m.Generations) == 0 {
+		return nil
+	}
+	return &m.Generations[len(m.Generations)-1]
+}
+
+// FindGeneration returns the unarchived generation with id, or nil.
+func (m *Manifest) FindGeneration(id string) *Generation {
+	index := slices.IndexFunc(m.Generations, func(g Generation) bool { return g.ID == id })
+	if index < 0 {
+		return nil
+	}
+	return &m.Generations[index]
+}
+
+// IsSnapshotPending reports whether generationID exists and waits for its snapshot.
+func (m *Manifest) IsSnapshotPending(generationID string) bool {
+	generation := m.FindGeneration(generationID)
+	return generation != nil && generation.IsPending()
+}
+
+// OldestBase returns the base of the oldest retained generation.
+func (m *Manifest) OldestBase() chain.Position {
+	switch {
+	case len(m.Archives) > 0:
+		return m.Archives[0].Base
+	case len(m.Generations) > 0:
+		return m.Generations[0].Base
+	}
+	return m.Compacted
+}
+
+// DependsOnSource reports whether the tenant is a fork whose own snapshot is pending,
+// or was cancelled and has no replacement yet.
+func (m *Manifest) DependsOnSource() bool {
+	return slices.ContainsFunc(m.Generations, func(g Generation) bool {
+		return (g.IsPending() || g.Superseded && m.Hold != nil) && g.Parent != nil && g.Parent.Tenant != m.Tenant
+	})
+}
+
+// AddGarbage appends garbage with a RemovedAt of now, or later if that is
+// needed to keep the times strictly ascending.
+func (m *Manifest) AddGarbage(garbage Garbage) {
+	garbage.RemovedAt = chain.Now()
+	if count := len(m.Garbage); count > 0 {
+		garbage.RemovedAt = max(garbage.RemovedAt, m.Garbage[count-1].RemovedAt+1)
+	}
+	m.Garbage = append(m.Garbage, garbage)
+}

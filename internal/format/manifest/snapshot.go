@@ -1,0 +1,15 @@
+package manifest
+
+import "bilberry.dev/bilberry/internal/base/chain"
+
+// Snapshot references a committed snapshot of a generation's base.
+type Snapshot struct {
+	// StoredBytes is the compressed size of all chunks.
+	StoredBytes int64 `json:"stored_bytes"`
+	// ChunkPageCount is the number of pages in every chunk but the last.
+	ChunkPageCount uint32 `json:"chunk_page_count,omitempty"`
+	// Chunks lists the chunks of a small snapshot in page order.
+	Chunks []chain.ObjectRef `json:"chunks,omitempty"`
+	// ChunkList references the object that lists the chunks of a large snapshot.
+	ChunkList *chain.ObjectRef `json:"chunk_list,omitempty"`
+}

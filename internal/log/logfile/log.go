@@ -1,0 +1,228 @@
+// Package logfile stores an append-only sequence of checksummed frames,
+// addressed by byte offset. The owner and the replicas of a node log hold the
+// same frames at the same offsets.
+package logfile
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sort"
+	"sync"
+
+	"bilberry.dev/bilberry/internal/base/fsutil"
+)
+
+const (
+	// cachedTailSize is the amount of synced data that stays in memory for readers.
+	cachedTailSize = 128 << 10
+	tailGrowth     = 512 << 10
+)
+
+// Log is a directory of log files. It is safe for concurrent use.
+type Log struct {
+	mutex sync.Mutex
+	files []file
+	start uint64
+	// tail holds the frames from tailStart to the end. Its bytes are never
+	// overwritten, so readers may keep slices of it.
+	tail      []byte
+	tailStart uint64
+	err       error
+
+	allocator *allocator
+	syncMutex sync.Mutex
+	active    *os.File // the last of files once it has been written; guarded by syncMutex
+	synced    uint64   // guarded by syncMutex
+}
+
+// Open opens or creates the log in directory and drops a torn tail. An empty
+// log begins at the offset start.
+func Open(directory string, start uint64) (*Log, error) {
+	if err := fsutil.CreateDirectory(directory); err != nil {
+		return nil, err
+	}
+	files, nextNumber, err := listFiles(directory)
+	if err != nil {
+		return nil, err
+	}
+	end := start
+	if len(files) > 0 {
+		start = files[0].start
+		if end, err = files[len(files)-1].recoverEnd(); err != nil {
+			return nil, err
+		}
+	}
+	return &Log{
+		files: files, start: start, tailStart: end, synced: end,
+		allocator: &allocator{directory: directory, nextNumber: nextNumber},
+	}, nil
+}
+
+// listFiles returns the used files in order and removes the unused ones.
+func listFiles(directory string) (files []file, nextNumber uint64, err error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, entry := range entries {
+		var number uint64
+		if _, err := fmt.Sscanf(entry.Name(), fileNameFormat, &number); err != nil {
+			continue
+		}
+		nextNumber = number + 1
+		path := filepath.Join(directory, entry.Name())
+		found, used, err := readFileHeader(path)
+		if used {
+			files = append(files, found)
+		} else if err == nil {
+			err = os.Remove(path)
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+	}
+	return files, nextNumber, nil
+}
+
+// Start returns the offset of the first retained frame.
+func (l *Log) Start() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.start
+}
+
+// End returns the offset after the last frame, synced or not.
+func (l *Log) End() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.endLocked()
+}
+
+func (l *Log) endLocked() uint64 { return l.tailStart + uint64(len(l.tail)) }
+
+// Size returns the number of retained frame bytes.
+func (l *Log) Size() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return int64(l.endLocked() - l.start)
+}
+
+// Append adds a frame in memory. While the next file cannot be allocated it
+// returns ErrNoSpace, which leaves the log usable.
+func (l *Log) Append(payload []byte) (offset, end uint64, err error) {
+	if len(payload) == 0 || len(payload) > MaxPayloadSize {
+		return 0, 0, fmt.Errorf("log payload has %d bytes, expected 1 to %d", len(payload), MaxPayloadSize)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err := l.reserveLocked(frameHeaderSize + len(payload)); err != nil {
+		return 0, 0, err
+	}
+	offset = l.endLocked()
+	l.tail = appendFrame(l.tail, offset, payload)
+	return offset, l.endLocked(), nil
+}
+
+// AppendFrames adds frames that ReadFrames of another copy returned for the offset End.
+func (l *Log) AppendFrames(frames []byte) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if valid := measureValidFrames(frames, l.endLocked()); valid != len(frames) {
+		return fmt.Errorf("%w at offset %d", ErrCorruptFrame, l.endLocked()+uint64(valid))
+	}
+	if err := l.reserveLocked(len(frames)); err != nil {
+		return err
+	}
+	l.tail = append(l.tail, frames...)
+	return nil
+}
+
+func (l *Log) reserveLocked(size int) error {
+	if l.err != nil {
+		return l.err
+	}
+	if err := l.allocator.checkSpace(); err != nil {
+		return err
+	}
+	if cap(l.tail)-len(l.tail) < size {
+		l.tail = slices.Grow(l.tail, max(4*size, tailGrowth))
+	}
+	return nil
+}
+
+// ReadFrames returns whole frames starting at from: as many as fit maxBytes,
+// and at least one unless from is End. The caller must not modify them.
+func (l *Log) ReadFrames(from uint64, maxBytes int) ([]byte, error) {
+	l.mutex.Lock()
+	start, tail, tailStart, files := l.start, l.tail, l.tailStart, l.files
+	l.mutex.Unlock()
+	end := tailStart + uint64(len(tail))
+	switch {
+	case from < start || from > end:
+		return nil, fmt.Errorf("log offset %d is outside the retained range %d to %d", from, start, end)
+	case from == end:
+		return nil, nil
+	case from >= tailStart:
+		return cutFrames(tail[from-tailStart:], from, maxBytes)
+	}
+	index := sort.Search(len(files), func(i int) bool { return files[i].start > from }) - 1
+	available := min(int(end-from), int(files[index].capacity-files[index].getFileOffset(from)))
+	if available <= 0 {
+		return nil, fmt.Errorf("%w at offset %d: no file holds it", ErrCorruptFrame, from)
+	}
+	data, err := files[index].readAt(from, min(available, maxBytes))
+	if err == nil && measureFrame(data) == 0 {
+		data, err = files[index].readAt(from, min(available, frameHeaderSize+MaxPayloadSize))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return cutFrames(data, from, min(maxBytes, int(tailStart-from)))
+}
+
+func cutFrames(data []byte, from uint64, maxBytes int) ([]byte, error) {
+	size := max(measureFrame(data), measureFrames(data, maxBytes))
+	if size == 0 {
+		return nil, fmt.Errorf("%w at offset %d", ErrCorruptFrame, from)
+	}
+	return data[:size:size], nil
+}
+
+// TrimBefore removes the files whose frames all lie below offset. The last file stays.
+func (l *Log) TrimBefore(offset uint64) error {
+	l.mutex.Lock()
+	count := 0
+	for count+1 < len(l.files) && l.files[count+1].start <= offset {
+		count++
+	}
+	removed := l.files[:count]
+	if count > 0 {
+		l.files = l.files[count:]
+		l.start = l.files[0].start
+	}
+	l.mutex.Unlock()
+	for _, obsolete := range removed {
+		if err := os.Remove(obsolete.path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close ends appending and discards nothing that Sync has returned. Reads and
+// TrimBefore remain possible.
+func (l *Log) Close() error {
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	l.setError(os.ErrClosed)
+	return errors.Join(l.closeActive(), l.allocator.removeSpare())
+}
+
+func (l *Log) setError(err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.err = err
+}

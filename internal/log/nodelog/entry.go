@@ -1,0 +1,106 @@
+// Package nodelog is a node's log of all its tenants' transactions. It assigns
+// commit times, finds a tenant's records again, and discards them once the
+// backup covers them.
+package nodelog
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+)
+
+// Kind is the type of an Entry.
+type Kind byte
+
+const (
+	// KindRecord is a part of a transaction. A transaction without its Final
+	// part is void: the tenant's next entry has Part 0 or another Kind.
+	KindRecord Kind = iota + 1
+	// KindAttach states that the tenant's transactions after Head go to this
+	// stream under OwnershipEpoch, and that the stream's closed time applies to it.
+	KindAttach
+	// KindDetach states that the tenant's transactions in this stream end at
+	// Head, and that its closed time stays at ClosedTime.
+	KindDetach
+)
+
+// Entry is the payload of one log frame.
+type Entry struct {
+	Kind   Kind
+	Tenant chain.TenantID
+	// Offset and End delimit the entry's frame in the log of its stream epoch.
+	Offset, End uint64
+
+	Record chain.Record // KindRecord
+
+	OwnershipEpoch uint64         // KindAttach and KindDetach
+	Head           chain.Position // KindAttach and KindDetach
+	ClosedTime     chain.Time     // KindDetach
+}
+
+// Entries yields entries in log order and ends after the first error. An
+// Entry's memory is valid only until the next iteration.
+type Entries = iter.Seq2[Entry, error]
+
+// AppendEntry appends the encoding of entry, without Offset and End, to buffer.
+func AppendEntry(buffer []byte, entry *Entry) []byte {
+	buffer = append(buffer, byte(entry.Kind))
+	buffer = append(buffer, entry.Tenant[:]...)
+	if entry.Kind != KindRecord {
+		buffer = binary.AppendUvarint(buffer, entry.OwnershipEpoch)
+		buffer = chain.AppendPosition(buffer, entry.Head)
+		return binary.AppendUvarint(buffer, uint64(entry.ClosedTime))
+	}
+	record := &entry.Record
+	partAndFinal := uint64(record.Part) << 1
+	if record.Final {
+		partAndFinal |= 1
+	}
+	buffer = chain.AppendPosition(buffer, record.Position)
+	buffer = binary.AppendUvarint(buffer, partAndFinal)
+	buffer = binary.AppendUvarint(buffer, uint64(len(record.Patches)))
+	for _, pagePatch := range record.Patches {
+		buffer = binary.AppendUvarint(buffer, uint64(pagePatch.Page))
+		buffer = binary.AppendUvarint(buffer, uint64(len(pagePatch.Data)))
+		buffer = append(buffer, pagePatch.Data...)
+	}
+	return buffer
+}
+
+// DecodeEntry decodes payload into entry, reusing its patch slice. The patches alias payload.
+func DecodeEntry(payload []byte, entry *Entry) error {
+	decoder := chain.NewDecoder(payload)
+	*entry = Entry{Record: chain.Record{Patches: entry.Record.Patches[:0]}}
+	kind := decoder.ReadUvarint()
+	entry.Kind = Kind(kind)
+	entry.Tenant = decoder.ReadTenantID()
+	switch kind {
+	case uint64(KindRecord):
+		decodeRecord(decoder, &entry.Record)
+	case uint64(KindAttach), uint64(KindDetach):
+		entry.OwnershipEpoch = decoder.ReadUvarint()
+		entry.Head = decoder.ReadPosition()
+		entry.ClosedTime = decoder.ReadTime()
+	default:
+		decoder.Fail()
+	}
+	if decoder.Len() != 0 {
+		decoder.Fail()
+	}
+	if err := decoder.Err(); err != nil {
+		return fmt.Errorf("log entry of kind %d and %d bytes: %w", kind, len(payload), err)
+	}
+	return nil
+}
+
+func decodeRecord(decoder *chain.Decoder, record *chain.Record) {
+	record.Position = decoder.ReadPosition()
+	partAndFinal := decoder.ReadUvarint32()
+	record.Part, record.Final = partAndFinal>>1, partAndFinal&1 == 1
+	for range decoder.ReadCount(2) {
+		page := decoder.ReadUvarint32()
+		record.Patches = append(record.Patches, chain.PagePatch{Page: page, Data: decoder.ReadBytes(decoder.ReadCount(1))})
+	}
+}

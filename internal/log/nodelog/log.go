@@ -1,0 +1,140 @@
+package nodelog
+
+import (
+	"context"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/log/logfile"
+)
+
+// Leader is the replicated log of the current stream epoch.
+type Leader interface {
+	File() *logfile.Log
+	Append(payload []byte) (offset, end uint64, err error)
+	DurableOffset() uint64
+	WaitDurable(ctx context.Context, offset uint64) error
+	CopyOffsets() map[string]uint64
+	ReleaseReplicas(offset uint64)
+}
+
+// Log is the current epoch's log together with what earlier epochs retained.
+type Log struct {
+	Leader
+	directory string
+	// shippedOffset is the offset below which the stream index covers every entry.
+	shippedOffset atomic.Uint64
+
+	// filesMutex keeps files from being removed between the lookup and the read of an extent.
+	filesMutex sync.RWMutex
+	// earlier and relocationCount are accessed only by Open and Reclaim.
+	earlier         []earlierLog
+	relocationCount int
+
+	mutex      sync.Mutex
+	closedTime chain.Time
+	tenants    map[chain.TenantID]*TenantLog
+	buffer     []byte
+}
+
+// earlierLog is a log that is no longer appended to.
+type earlierLog struct {
+	directory string
+	file      *logfile.Log
+	// unattached lists what this epoch relocated into file for tenants that were not attached.
+	unattached []txidRange
+}
+
+// Open indexes the logs of earlier epochs, which are the siblings of
+// directory, and continues in leader's log, which is stored in directory.
+// Every later commit time exceeds closedTime.
+func Open(directory string, leader Leader, closedTime chain.Time) (*Log, error) {
+	log := &Log{
+		Leader:     leader,
+		directory:  filepath.Clean(directory),
+		closedTime: closedTime,
+		tenants:    map[chain.TenantID]*TenantLog{},
+	}
+	return log, log.scanEarlierLogs()
+}
+
+// OpenTenant returns the part of the log that belongs to tenant.
+func (l *Log) OpenTenant(tenant chain.TenantID) *TenantLog {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.tenants[tenant] == nil {
+		l.tenants[tenant] = &TenantLog{log: l, id: tenant}
+	}
+	return l.tenants[tenant]
+}
+
+// RemoveTenant releases all records of tenant.
+func (l *Log) RemoveTenant(tenant chain.TenantID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.tenants, tenant)
+}
+
+// ListTenants returns the tenants that have records or have been opened.
+func (l *Log) ListTenants() []chain.TenantID {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Collect(maps.Keys(l.tenants))
+}
+
+// CloseTime advances the closed time to the present. Every commit at or before
+// closed lies below the offset end.
+func (l *Log) CloseTime() (closed chain.Time, end uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.closedTime = max(l.closedTime, chain.Now())
+	return l.closedTime, l.End()
+}
+
+// End returns the offset after the last entry of the current epoch.
+func (l *Log) End() uint64 { return l.File().End() }
+
+// ReadEntries yields the current epoch's entries between the offsets from and to.
+func (l *Log) ReadEntries(from, to uint64) Entries {
+	return ReadEntries(l.File().ReadFrames, from, to)
+}
+
+// ReleaseReplicas records that the stream index covers every entry below offset.
+func (l *Log) ReleaseReplicas(offset uint64) {
+	l.Leader.ReleaseReplicas(offset)
+	l.shippedOffset.Store(offset)
+}
+
+func (l *Log) appendLocked(entry *Entry) (offset, end uint64, err error) {
+	l.buffer = AppendEntry(l.buffer[:0], entry)
+	return l.Append(l.buffer)
+}
+
+// Usage describes the records that the log must still retain.
+type Usage struct {
+	// Bytes is the size of all retained records.
+	Bytes int64
+	// CappedBytes is Bytes with no tenant counted for more than the given cap.
+	CappedBytes int64
+	// TenantCount is the number of tenants that have retained records.
+	TenantCount int
+}
+
+// MeasureUsage sums the retained records of all tenants.
+func (l *Log) MeasureUsage(tenantCap int64) Usage {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var usage Usage
+	for _, tenant := range l.tenants {
+		if size := tenant.Size(); size > 0 {
+			usage.Bytes += size
+			usage.CappedBytes += min(size, tenantCap)
+			usage.TenantCount++
+		}
+	}
+	return usage
+}

@@ -1,0 +1,30 @@
+package nodelog
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/testsupport/historytest"
+)
+
+func TestDescriptorShortageDoesNotDiscardRecords(t *testing.T) {
+	log := openEpoch(t, t.TempDir(), 1)
+	tenant := newTenantModel(t, log)
+	for range 4 {
+		tenant.commit(t, 1, 100_000) // Together they exceed the tail that stays in memory.
+	}
+	closeEpoch(t, log)
+	records, ok := log.OpenTenant(tenant.id).ReadRecords(0, 4)
+	require.True(t, ok)
+
+	var limit syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max}))
+	_, err := historytest.CollectRecords(records)
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit))
+
+	require.ErrorIs(t, err, syscall.EMFILE)
+	tenant.requireRecords(t, 0)
+}

@@ -1,0 +1,56 @@
+package replication
+
+import (
+	"context"
+
+	"bilberry.dev/bilberry/internal/log/replication/protocol"
+)
+
+const (
+	replyQueueLength = 64
+	// resendTicks separates the attempts of callNodes.
+	resendTicks = 3
+)
+
+// registerRequest returns a new Message.Request and its replies. The caller deletes it from replyHandlers.
+func (s *Service) registerRequest() (uint64, <-chan protocol.Message) {
+	request, replies := generateNonce(), make(chan protocol.Message, replyQueueLength)
+	s.replyHandlers.Store(request, func(reply protocol.Message) {
+		select {
+		case replies <- reply:
+		default:
+		}
+	})
+	return request, replies
+}
+
+// callNodes sends request to nodes and returns, by node, the replies that arrive within timeoutTicks.
+func (s *Service) callNodes(ctx context.Context, nodes []string, request protocol.Message, timeoutTicks int) (map[string]protocol.Message, error) {
+	nonce, replies := s.registerRequest()
+	defer s.replyHandlers.Delete(nonce)
+	request.From, request.Request = s.options.NodeID, nonce
+	received := map[string]protocol.Message{}
+	sendRequests := func() {
+		for _, request.To = range nodes {
+			if _, replied := received[request.To]; !replied {
+				s.transport.sendMessages(request)
+			}
+		}
+	}
+	sendRequests()
+	ticker := s.newTicker()
+	defer ticker.Stop()
+	for tickCount := 0; tickCount < timeoutTicks && len(received) < len(nodes); {
+		select {
+		case reply := <-replies:
+			received[reply.From] = reply
+		case <-ticker.C:
+			if tickCount++; tickCount%resendTicks == 0 {
+				sendRequests()
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return received, nil
+}

@@ -1,0 +1,167 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/log/logfile"
+	"bilberry.dev/bilberry/internal/log/replication/protocol"
+)
+
+// ownCopy is the owner's copy of a log. Either this process has led it, or stored describes the disk.
+type ownCopy struct {
+	file   *logfile.Log
+	leader *Leader
+	stored *protocol.Copy
+	fenced bool
+}
+
+// OwnLogDirectory returns the directory of this node's copy of its own log. The caller trims and removes it.
+func (s *Service) OwnLogDirectory(id chain.StreamID, epoch uint64) string {
+	return filepath.Join(s.options.Directory, "log", formatLogName(protocol.LogID{Stream: id, Epoch: epoch}))
+}
+
+// ChooseReplicas creates the empty copies of an epoch that the caller is about to open, so that an empty
+// disk can later be told from an empty log. It waits for one replica, and briefly for ReplicaCount.
+func (s *Service) ChooseReplicas(ctx context.Context, id chain.StreamID, epoch uint64) ([]string, error) {
+	leader, err := s.prepareLeader(protocol.LogID{Stream: id, Epoch: epoch})
+	if err != nil {
+		return nil, err
+	}
+	var replicas []string
+	err = leader.waitUntil(ctx, func() (ready bool) {
+		replicas, ready = leader.machine.SelectInitialMembers()
+		return ready
+	})
+	if err != nil {
+		return nil, fmt.Errorf("wait for a reachable log replica: %w", err)
+	}
+	return replicas, nil
+}
+
+// StartLeader starts to acknowledge appends to the epoch, which the caller has opened
+// with replicas. setReplicas changes the index and returns stream.ErrFenced once it cannot.
+func (s *Service) StartLeader(id chain.StreamID, epoch uint64, replicas []string, setReplicas func(context.Context, []string) error) (*Leader, error) {
+	log := protocol.LogID{Stream: id, Epoch: epoch}
+	if len(replicas) == 0 && s.options.ReplicaCount > 0 || slices.Contains(replicas, id.Node) {
+		return nil, fmt.Errorf("%s has replicas %q, expected 1 to %d other nodes", log, replicas, s.options.ReplicaCount)
+	}
+	leader, err := s.prepareLeader(log)
+	if err != nil {
+		return nil, err
+	}
+	leader.started.Store(true)
+	leader.updateMachine(func() {
+		leader.setReplicas = setReplicas
+		leader.machine.Open(replicas)
+		leader.reconcileSenders()
+	})
+	return leader, nil
+}
+
+// prepareLeader returns the leader of log that is not started yet, creating it if necessary.
+func (s *Service) prepareLeader(log protocol.LogID) (*Leader, error) {
+	s.ownMutex.Lock()
+	defer s.ownMutex.Unlock()
+	s.mutex.Lock()
+	sealed := s.isSealed(log)
+	s.mutex.Unlock()
+	switch own := s.ownCopies[log]; {
+	case log.Stream.Node != s.options.NodeID:
+		return nil, fmt.Errorf("node %q cannot lead %s", s.options.NodeID, log)
+	case s.ctx.Err() != nil:
+		return nil, ErrClosed
+	case sealed || own != nil && own.fenced:
+		return nil, fmt.Errorf("%s: %w", log, ErrFenced)
+	case own != nil && own.leader != nil && own.leader.started.Load():
+		return nil, fmt.Errorf("%s has already had a leader", log)
+	case own != nil && own.leader != nil:
+		return own.leader, nil
+	}
+	for id, own := range s.ownCopies {
+		if own.leader != nil && !own.leader.started.Load() && !own.fenced {
+			_ = own.leader.Close() // Its epoch was never opened, and its log is empty.
+			delete(s.ownCopies, id)
+		}
+	}
+	file, err := logfile.Open(s.OwnLogDirectory(log.Stream, log.Epoch), 0)
+	if err != nil {
+		return nil, err
+	}
+	if file.End() != 0 {
+		return nil, errors.Join(fmt.Errorf("the local log of the new %s already ends at offset %d: the data directory does not match the store", log, file.End()), file.Close())
+	}
+	s.ownCopies[log] = &ownCopy{file: file, leader: newLeader(s, log, file)}
+	return s.ownCopies[log].leader, nil
+}
+
+func (s *Service) answerAsOwner(request protocol.Message, reply sendFunc) {
+	s.ownMutex.Lock()
+	defer s.ownMutex.Unlock()
+	if s.ownCopies[request.Log] == nil {
+		s.ownCopies[request.Log] = s.loadOwnCopy(request.Log)
+	}
+	own := s.ownCopies[request.Log]
+	own.fenced = own.fenced || request.Kind == protocol.KindFence
+	switch {
+	case request.Kind == protocol.KindRead:
+		reply(answerRead(request, own.file))
+	case own.leader != nil:
+		own.leader.updateMachine(func() { reply(own.leader.machine.ReceiveStateRequest(request)) })
+	case request.Kind == protocol.KindFence:
+		reply(own.stored.ReceiveFence(request)...)
+	default:
+		reply(own.stored.ReceiveProbe(request, false))
+	}
+}
+
+// loadOwnCopy opens the log of an earlier process for reading. It needs no
+// stored fence, because only the process that opens an epoch appends to its log.
+func (s *Service) loadOwnCopy(log protocol.LogID) *ownCopy {
+	var file *logfile.Log
+	directory := s.OwnLogDirectory(log.Stream, log.Epoch)
+	_, err := os.Stat(directory)
+	if err == nil {
+		file, err = logfile.Open(directory, 0)
+	}
+	if err == nil {
+		err = file.Close()
+	}
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			slog.Warn("unreadable own log counts as empty", "log", log, "error", err)
+		}
+		return &ownCopy{stored: protocol.NewCopy(log, generateNonce())}
+	}
+	return &ownCopy{file: file, stored: protocol.LoadCopy(protocol.Metadata{Log: log, Fenced: true}, file.Start(), file.End(), generateNonce())}
+}
+
+func (s *Service) dropOwnCopies(sealed protocol.LogID) {
+	s.ownMutex.Lock()
+	defer s.ownMutex.Unlock()
+	for log, own := range s.ownCopies {
+		if log.Stream == sealed.Stream && log.Epoch <= sealed.Epoch {
+			if own.leader != nil {
+				own.leader.stopWithError(ErrFenced)
+			}
+			delete(s.ownCopies, log)
+		}
+	}
+}
+
+func (s *Service) closeLeaders() {
+	s.ownMutex.Lock()
+	defer s.ownMutex.Unlock()
+	for _, own := range s.ownCopies {
+		if own.leader != nil {
+			_ = own.leader.Close() // The leader's user gets the same result from Close.
+		}
+	}
+}

@@ -1,0 +1,185 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/replication/protocol"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+var (
+	// ErrNoQuorum reports that too few copies of a log count to seal it without risk of loss.
+	ErrNoQuorum = errors.New("no quorum of log copies")
+	// ErrOwnerAlive reports that the stream of another node has a working leader.
+	ErrOwnerAlive = errors.New("the stream's owner is alive")
+)
+
+// Recover fences and seals the current epoch of the stream id. On this node's own stream it
+// stops a running leader. Without a quorum it returns the Report and ErrNoQuorum, unless
+// acceptLoss is true. It may be called again after any error.
+func (s *Service) Recover(ctx context.Context, id chain.StreamID, acceptLoss bool) (Report, error) {
+	index, err := stream.ReadIndex(ctx, s.options.Store, id)
+	if err != nil {
+		return Report{}, err
+	}
+	if index.State == pack.StateOpen && id.Node != s.options.NodeID {
+		if report, err := s.assessIndex(ctx, id, index); err != nil {
+			return report, err
+		} else if !report.HasQuorum && !acceptLoss {
+			// This node may be the partitioned one, so the index stays open.
+			return report, fmt.Errorf("%w: %s", ErrNoQuorum, report)
+		}
+	}
+	return s.recoverEpoch(ctx, protocol.LogID{Stream: id, Epoch: index.Epoch}, acceptLoss)
+}
+
+// AssessLoss is the dry run of Recover. It changes neither the index nor a copy.
+func (s *Service) AssessLoss(ctx context.Context, id chain.StreamID) (Report, error) {
+	index, err := stream.ReadPublishedIndex(ctx, s.options.Store, id)
+	if err != nil {
+		return Report{}, err
+	}
+	if classifyEpoch(index, index.Epoch) == protocol.EpochSealed {
+		return Report{Stream: id, Epoch: index.Epoch, Sealed: true, HasQuorum: true}, nil
+	}
+	return s.assessIndex(ctx, id, index)
+}
+
+func (s *Service) assessIndex(ctx context.Context, id chain.StreamID, index pack.Index) (Report, error) {
+	epoch := protocol.Epoch{
+		Log: protocol.LogID{Stream: id, Epoch: index.Epoch}, Members: index.Replicas,
+		ResumeOffset: index.ShippedOffset, Proofs: convertToProofs(index.CopyOffsets),
+	}
+	states, err := s.callNodes(ctx, epoch.ListNodes(), protocol.Message{Kind: protocol.KindProbe, Log: epoch.Log}, protocol.SuspectTicks/2)
+	if err != nil {
+		return Report{}, err
+	}
+	report := newReport(epoch, protocol.Assess(epoch, states))
+	for node, state := range states {
+		if state.Has(protocol.FlagAlive) && index.State == pack.StateOpen {
+			return report, fmt.Errorf("%s, according to node %s: %w", epoch.Log, node, ErrOwnerAlive)
+		}
+	}
+	return report, nil
+}
+
+// recoverEpoch repeats the recovery for as long as attempts discover unreadable copies.
+func (s *Service) recoverEpoch(ctx context.Context, log protocol.LogID, acceptLoss bool) (Report, error) {
+	reader := &tailReader{service: s, log: log, unreadableOffsets: map[string]uint64{}}
+	for {
+		unreadableCount := len(reader.unreadableOffsets)
+		report, err := s.attemptRecovery(ctx, reader, acceptLoss)
+		if err == nil {
+			for _, copyReport := range report.Copies {
+				s.transport.sendMessages(protocol.Message{Kind: protocol.KindSealed, From: s.options.NodeID, To: copyReport.Node, Log: log})
+			}
+			s.recordSealed(log)
+		}
+		if err == nil || len(reader.unreadableOffsets) == unreadableCount {
+			return report, err
+		}
+	}
+}
+
+func (s *Service) attemptRecovery(ctx context.Context, reader *tailReader, acceptLoss bool) (Report, error) {
+	log := reader.log
+	recovery, err := stream.BeginRecovery(ctx, s.options.Store, log.Stream, log.Epoch)
+	if err != nil {
+		return Report{}, fmt.Errorf("begin the recovery of %s: %w", log, err)
+	}
+	if recovery.AlreadySealed {
+		return Report{Stream: log.Stream, Epoch: log.Epoch, Sealed: true, HasQuorum: true}, nil
+	}
+	epoch := protocol.Epoch{Log: log, Members: recovery.Replicas, ResumeOffset: recovery.ResumeOffset, Proofs: convertToProofs(recovery.ProvenOffsets)}
+	assessment, err := s.fenceCopies(ctx, epoch, reader.excludeUnreadableFrames)
+	if err != nil {
+		return Report{}, err
+	}
+	report := newReport(epoch, assessment)
+	if !report.HasQuorum && !acceptLoss {
+		if state, _ := s.readEpochState(ctx, log); state == protocol.EpochSealed {
+			return s.attemptRecovery(ctx, reader, false) // A concurrent recovery has removed the copies.
+		}
+		return report, fmt.Errorf("%w: %s", ErrNoQuorum, report)
+	}
+	if err := stream.Seal(ctx, s.options.Store, log.Stream, log.Epoch, report.End, reader.bindCopies(ctx, report.Copies)); err != nil {
+		return report, fmt.Errorf("seal %s at offset %d: %w", log, report.End, err)
+	}
+	report.Sealed = true
+	slog.Info("log sealed", "report", report.String())
+	return report, nil
+}
+
+func (s *Service) fenceCopies(ctx context.Context, epoch protocol.Epoch, adjustState func(protocol.Message) protocol.Message) (protocol.Assessment, error) {
+	request, replies := s.registerRequest()
+	defer s.replyHandlers.Delete(request)
+	ticker := s.newTicker()
+	defer ticker.Stop()
+	machine := protocol.NewRecovery(epoch, s.options.NodeID, request)
+	s.transport.sendMessages(machine.Tick()...)
+	for {
+		if assessment, done := machine.Result(); done {
+			return assessment, nil
+		}
+		select {
+		case state := <-replies:
+			s.transport.sendMessages(machine.ReceiveState(adjustState(state))...)
+		case <-ticker.C:
+			s.transport.sendMessages(machine.Tick()...)
+		case <-ctx.Done():
+			return protocol.Assessment{}, ctx.Err()
+		}
+	}
+}
+
+func (s *Service) readEpochState(ctx context.Context, log protocol.LogID) (state protocol.EpochState, members []string) {
+	index, err := stream.ReadIndex(ctx, s.options.Store, log.Stream)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return protocol.EpochUnopened, nil
+	}
+	if err == nil {
+		state = classifyEpoch(index, log.Epoch)
+	}
+	if state == protocol.EpochSealed && index.Epoch == log.Epoch {
+		// Copies are removed on this result, so both copies of the index must hold the seal.
+		var recovery stream.Recovery
+		if recovery, err = stream.BeginRecovery(ctx, s.options.Store, log.Stream, log.Epoch); err == nil && !recovery.AlreadySealed {
+			state = protocol.EpochRecovering
+		}
+	}
+	if err != nil {
+		slog.Debug("reading a stream index failed", "log", log, "error", err)
+		return protocol.EpochUnknown, nil
+	}
+	if index.Epoch != log.Epoch {
+		return state, nil
+	}
+	return state, index.Replicas
+}
+
+func classifyEpoch(index pack.Index, epoch uint64) protocol.EpochState {
+	switch {
+	case index.Epoch < epoch && index.State != pack.StateAbandoned:
+		return protocol.EpochUnopened
+	case index.Epoch == epoch && index.State == pack.StateOpen:
+		return protocol.EpochOpen
+	case index.Epoch == epoch && index.State == pack.StateRecovering:
+		return protocol.EpochRecovering
+	default:
+		return protocol.EpochSealed
+	}
+}
+
+func convertToProofs(offsets map[string]uint64) protocol.Proofs {
+	var proofs protocol.Proofs
+	for node, offset := range offsets {
+		proofs = append(proofs, protocol.Proof{Node: node, Offset: offset})
+	}
+	return proofs
+}

@@ -1,0 +1,159 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"path/filepath"
+	"sync"
+
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/log/replication/protocol"
+)
+
+// errSealed is the cancellation cause that makes a replica remove its copy.
+var errSealed = errors.New("epoch is sealed")
+
+// replica drives the Copy and the Watcher of another node's log.
+type replica struct {
+	service   *Service
+	log       protocol.LogID
+	storage   copyStorage
+	cancel    context.CancelCauseFunc
+	workReady contextutil.Signal
+
+	mutex   sync.Mutex // Held during disk I/O only while the copy is loaded.
+	copy    *protocol.Copy
+	watcher *protocol.Watcher
+	// replyRoutes holds the connection of the last request from each node.
+	replyRoutes map[string]sendFunc
+}
+
+// openReplica requires s.mutex once the Service is shared.
+func (s *Service) openReplica(log protocol.LogID) *replica {
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	request := generateNonce()
+	r := &replica{
+		service: s, log: log, cancel: cancel, workReady: contextutil.NewSignal(), replyRoutes: map[string]sendFunc{},
+		storage: copyStorage{directory: filepath.Join(s.getReplicasDirectory(), formatCopyName(log))},
+		watcher: protocol.NewWatcher(log, s.options.NodeID, request),
+	}
+	r.copy = r.storage.loadCopy(log)
+	s.replicas[log] = r
+	s.replyHandlers.Store(request, r.receiveState)
+	s.workers.Go(func() {
+		defer s.replyHandlers.Delete(request)
+		r.runUntilCancelled(ctx)
+	})
+	return r
+}
+
+func (r *replica) runUntilCancelled(ctx context.Context) {
+	var watching sync.WaitGroup
+	watching.Go(func() { r.watchOwner(ctx) })
+	r.writeQueuedWork(ctx)
+	watching.Wait()
+	r.storage.closeFile()
+	if !errors.Is(context.Cause(ctx), errSealed) {
+		return
+	}
+	if onSealed := r.service.options.OnSealed; onSealed != nil {
+		go onSealed(r.log.Stream, r.log.Epoch)
+	}
+	if err := r.storage.removeCopy(); err != nil {
+		slog.Warn("removing a sealed replica copy failed", "log", r.log, "error", err)
+	}
+	r.service.mutex.Lock()
+	defer r.service.mutex.Unlock()
+	delete(r.service.replicas, r.log)
+}
+
+func (r *replica) answerRequest(request protocol.Message, reply sendFunc) {
+	if request.Kind == protocol.KindRead {
+		reply(answerRead(request, r.storage.file.Load()))
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch request.Kind {
+	case protocol.KindAppend:
+		r.replyRoutes[request.From] = reply
+		r.watcher.ReceiveAppend(request)
+		r.sendReplies(r.copy.ReceiveAppend(request))
+	case protocol.KindFence:
+		r.replyRoutes[request.From] = reply
+		r.sendReplies(r.copy.ReceiveFence(request))
+	default:
+		reply(r.copy.ReceiveProbe(request, r.watcher.IsOwnerAlive()))
+	}
+	r.workReady.Notify()
+}
+
+// sendReplies requires r.mutex.
+func (r *replica) sendReplies(replies []protocol.Message) {
+	for _, reply := range replies {
+		r.replyRoutes[reply.To](reply)
+	}
+}
+
+func (r *replica) receiveState(state protocol.Message) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.copy.Release(r.watcher.ReceiveState(state))
+	r.workReady.Notify()
+}
+
+// writeQueuedWork is the group commit: one fsync covers all frames received during the previous one.
+func (r *replica) writeQueuedWork(ctx context.Context) {
+	for contextutil.WaitForEvent(ctx, r.workReady) {
+		r.mutex.Lock()
+		if r.copy.NeedsReload() {
+			r.copy = r.storage.loadCopy(r.log)
+		}
+		work, found := r.copy.TakeWork()
+		r.mutex.Unlock()
+		if !found {
+			continue
+		}
+		err := r.storage.performWork(work)
+		r.mutex.Lock()
+		r.sendReplies(r.copy.CompleteWork(work, err == nil))
+		r.mutex.Unlock()
+		if err != nil {
+			r.service.writeFailureCount.Add(1)
+			slog.Warn("replica copy lags after a failed write", "log", r.log, "error", err)
+			contextutil.Sleep(ctx, r.service.options.SuspectTimeout/2)
+		}
+	}
+}
+
+// watchOwner relies on time.Ticker dropping the ticks of a process that does not run.
+func (r *replica) watchOwner(ctx context.Context) {
+	ticker := r.service.newTicker()
+	defer ticker.Stop()
+	for contextutil.WaitForEvent(ctx, ticker.C) {
+		r.mutex.Lock()
+		probes := r.watcher.Tick()
+		round, due := r.watcher.TakeIndexRead()
+		r.mutex.Unlock()
+		r.service.transport.sendMessages(probes...)
+		if due {
+			r.handleTimeout(ctx, round)
+		}
+	}
+}
+
+func (r *replica) handleTimeout(ctx context.Context, round uint64) {
+	state, members := r.service.readEpochState(ctx, r.log)
+	r.mutex.Lock()
+	suspected := r.watcher.CompleteIndexRead(round, state, members)
+	r.mutex.Unlock()
+	if state == protocol.EpochSealed {
+		r.service.recordSealed(r.log)
+	} else if suspected {
+		r.service.suspicionCount.Add(1)
+		if _, err := r.service.recoverEpoch(ctx, r.log, false); err != nil && ctx.Err() == nil {
+			slog.Warn("recovery of a suspected owner's log failed", "log", r.log, "error", err)
+		}
+	}
+}

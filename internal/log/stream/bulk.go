@@ -1,0 +1,182 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/log/nodelog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/segmentstore"
+)
+
+const (
+	// maxRangeUploads bounds the concurrent uploads of committed transactions.
+	maxRangeUploads = 6
+	// maxOpenUploads bounds those of transactions that may never commit.
+	maxOpenUploads = 2
+)
+
+var (
+	errTransactionAborted = errors.New("transaction was aborted")
+	errLogRead            = errors.New("read the log")
+)
+
+// upload is the transfer of a tenant's log range to a segment of its own.
+type upload struct {
+	cancel context.CancelFunc
+	// result is nil until the segment is confirmed.
+	result atomic.Pointer[segment.Ref]
+}
+
+// readRange yields the entries of [from, to), and fails if read returns any other range.
+func readRange(read func(from, to uint64) nodelog.Entries, from, to uint64) nodelog.Entries {
+	return func(yield func(nodelog.Entry, error) bool) {
+		if from >= to {
+			return
+		}
+		offset, cause := from, errors.New("entry is missing")
+		for entry, err := range read(from, to) {
+			if err != nil {
+				cause = err
+			}
+			if err != nil || entry.Offset != offset {
+				break
+			}
+			if offset = entry.End; !yield(entry, nil) {
+				return
+			}
+		}
+		if offset != to {
+			yield(nodelog.Entry{}, fmt.Errorf("%w from offset %d to %d: at %d: %w", errLogRead, from, to, offset, cause))
+		}
+	}
+}
+
+// readRecords yields the transactions of a piece that needs an upload.
+func (i *item) readRecords(read func(from, to uint64) nodelog.Entries) chain.Records {
+	tenant, entries := i.event.Tenant, readRange(read, i.from, i.to)
+	return func(yield func(chain.Record, error) bool) {
+		for entry, err := range entries {
+			if (err != nil || entry.Tenant == tenant && entry.Kind == nodelog.KindRecord) && !yield(entry.Record, err) {
+				return
+			}
+		}
+	}
+}
+
+// followTransaction yields the parts of the transaction at start as they become durable.
+func followTransaction(ctx context.Context, log Log, tenant chain.TenantID, start uint64) chain.Records {
+	return func(yield func(chain.Record, error) bool) {
+		for from := start; ; {
+			if err := log.WaitDurable(ctx, from+1); err != nil {
+				yield(chain.Record{}, err)
+				return
+			}
+			to := log.DurableOffset()
+			for entry, err := range readRange(log.ReadEntries, from, to) {
+				if err == nil && entry.Tenant != tenant {
+					continue
+				}
+				if err == nil && entry.Offset > start && endsOpenTransaction(&entry) {
+					err = errTransactionAborted
+				}
+				if !yield(entry.Record, err) || err != nil || entry.Record.Final {
+					return
+				}
+			}
+			from = to
+		}
+	}
+}
+
+func uploadSegment(ctx context.Context, store objectstore.Store, tenant chain.TenantID, records chain.Records) (*segment.Ref, error) {
+	ref, err := segmentstore.Upload(ctx, store, tenant, records, segmentstore.UploadOptions{})
+	if err != nil {
+		return nil, fmt.Errorf("upload a segment of tenant %s: %w", tenant, err)
+	}
+	return &ref, nil
+}
+
+// bulkUploader runs a writer's uploads beside its packs. Each reads the log by itself.
+type bulkUploader struct {
+	store                 objectstore.Store
+	log                   Log
+	group                 *errgroup.Group
+	finished              contextutil.Signal
+	rangeLimit, openLimit *semaphore.Weighted
+}
+
+func newBulkUploader(store objectstore.Store, log Log, group *errgroup.Group, finished contextutil.Signal) *bulkUploader {
+	return &bulkUploader{
+		store: retryingStore{store}, log: log, group: group, finished: finished,
+		rangeLimit: semaphore.NewWeighted(maxRangeUploads), openLimit: semaphore.NewWeighted(maxOpenUploads),
+	}
+}
+
+// startUploads starts the upload that each tenant's queue waits for, within the
+// limits. The random order of the map keeps any tenant from starving.
+func (u *bulkUploader) startUploads(ctx context.Context, queues map[chain.TenantID]*tenantQueue) {
+	for tenant, queue := range queues {
+		if len(queue.items) > 0 {
+			if first := queue.items[0]; first.needsUpload() && first.upload == nil && u.rangeLimit.TryAcquire(1) {
+				records := first.readRecords(u.log.ReadEntries)
+				first.upload = u.startUpload(ctx, tenant, u.rangeLimit, func(context.Context) chain.Records { return records })
+			}
+		} else if open := queue.open; open != nil && open.isBulk && open.upload == nil && u.openLimit.TryAcquire(1) {
+			open.upload = u.startUpload(ctx, tenant, u.openLimit, func(ctx context.Context) chain.Records {
+				return followTransaction(ctx, u.log, tenant, open.offset)
+			})
+		}
+	}
+}
+
+// startUpload releases one unit of limit when the upload ends.
+func (u *bulkUploader) startUpload(ctx context.Context, tenant chain.TenantID, limit *semaphore.Weighted, read func(context.Context) chain.Records) *upload {
+	ctx, cancel := context.WithCancel(ctx)
+	started := &upload{cancel: cancel}
+	u.group.Go(func() error {
+		defer cancel()
+		ref, err := u.runUpload(ctx, tenant, read(ctx))
+		limit.Release(1)
+		if errors.Is(err, errLogRead) && ctx.Err() == nil {
+			return err
+		}
+		// Any other error means that the transaction was aborted or the writer is stopping.
+		started.result.Store(ref)
+		u.finished.Notify()
+		return nil
+	})
+	return started
+}
+
+func (u *bulkUploader) runUpload(ctx context.Context, tenant chain.TenantID, records chain.Records) (*segment.Ref, error) {
+	return retryForever(ctx, tenant.KeyPrefix(), func() (*segment.Ref, error) {
+		ref, err := uploadSegment(ctx, u.store, tenant, records)
+		if errors.Is(err, errTransactionAborted) || errors.Is(err, errLogRead) {
+			return nil, backoff.Permanent(err)
+		}
+		return ref, err
+	})
+}
+
+// retryingStore repeats each PUT through an outage, so that a large upload keeps its progress.
+type retryingStore struct{ objectstore.Store }
+
+func (s retryingStore) Put(ctx context.Context, key string, data []byte, options objectstore.PutOptions) (string, error) {
+	return retryForever(ctx, key, func() (string, error) {
+		etag, err := s.Store.Put(ctx, key, data, options)
+		if errors.Is(err, objectstore.ErrPreconditionFailed) {
+			return "", backoff.Permanent(err)
+		}
+		return etag, err
+	})
+}

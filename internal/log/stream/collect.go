@@ -1,0 +1,210 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+const (
+	// minGrace is the shortest grace period. A reader that is faster than this
+	// knows that no pack above its index's mark was collected.
+	minGrace = time.Second
+	// maxCollectionInterval is the time between passes, which batches deletes.
+	maxCollectionInterval = time.Minute
+	// sweepInterval is the time between listings that look for void packs.
+	sweepInterval = time.Hour
+)
+
+// collector deletes a live stream's released packs and removes its detached tenants.
+type collector struct {
+	writer           *Writer
+	grace            time.Duration
+	getCompactedTxid CompactedTxidFunc
+
+	lastPassTime, lastSweepTime time.Time
+}
+
+func (c *collector) run(ctx context.Context) error {
+	for {
+		c.lastPassTime = time.Now()
+		if err := waitUntilDue(ctx, c.writer.collectorSignal, c.getDeadline); err != nil {
+			return err
+		}
+		if err := errors.Join(c.removeDetachedTenants(ctx), c.deleteReleasedPacks(ctx)); err != nil && ctx.Err() == nil {
+			slog.Warn("pack collection failed and will be repeated", "stream", c.writer.id.String(), "error", err)
+		}
+	}
+}
+
+func (c *collector) getInterval() time.Duration { return min(c.grace, maxCollectionInterval) }
+
+// getDeadline returns when the next pass is due, or the zero time.
+func (c *collector) getDeadline() time.Time {
+	index := c.writer.Index()
+	earliest := c.lastPassTime.Add(c.getInterval())
+	for _, tenant := range index.Tenants {
+		if !tenant.Attached {
+			return earliest
+		}
+	}
+	var deadline time.Time
+	for _, run := range index.Runs {
+		if expiry := run.ReleasedAt.AsTime().Add(c.grace); run.ReleasedAt != 0 && (deadline.IsZero() || expiry.Before(deadline)) {
+			deadline = expiry
+		}
+	}
+	if !deadline.IsZero() && deadline.Before(earliest) {
+		return earliest
+	}
+	return deadline
+}
+
+func (c *collector) removeDetachedTenants(ctx context.Context) error {
+	w, index := c.writer, c.writer.Index()
+	// A tenant that has just left still needs its head and closed time for the handoff.
+	cutoff := chain.Now().Add(-c.getInterval())
+	maps.DeleteFunc(index.Tenants, func(_ chain.TenantID, tenant pack.Tenant) bool { return tenant.DetachedTime > cutoff })
+	compactedTxids, err := readCompactedTxids(ctx, &index, c.getCompactedTxid)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if removeCompacted(&w.index, compactedTxids) {
+		w.recordChange(false)
+	}
+	return err
+}
+
+func (c *collector) deleteReleasedPacks(ctx context.Context) error {
+	w, index := c.writer, c.writer.Index()
+	expired := index.FindReleased(chain.Now().Add(-c.grace))
+	if len(expired) == 0 {
+		return nil
+	}
+	if err := w.collectRuns(ctx, expired, index.Seals); err != nil {
+		return err
+	}
+	if stored := w.getStoredIndex(); time.Since(c.lastSweepTime) >= sweepInterval {
+		if err := w.deleteVoidPacks(ctx, &stored.Index); err != nil {
+			return err
+		}
+		c.lastSweepTime = time.Now()
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	// This needs no index write of its own: a successor would only repeat the deletes.
+	w.index.RemoveRuns(expired)
+	return nil
+}
+
+// hasLeft reports whether another stream receives the tenant's transactions.
+func hasLeft(index *pack.Index, tenant pack.Tenant) bool {
+	return !tenant.Attached || index.State == pack.StateAbandoned
+}
+
+// readCompactedTxids returns a txid for each tenant that has left the stream,
+// except those for which getCompactedTxid fails.
+func readCompactedTxids(ctx context.Context, index *pack.Index, getCompactedTxid CompactedTxidFunc) (map[chain.TenantID]chain.Txid, error) {
+	txids := map[chain.TenantID]chain.Txid{}
+	var firstErr error
+	for id, tenant := range index.Tenants {
+		if !hasLeft(index, tenant) {
+			continue
+		}
+		if !tenant.HasPieces() || getCompactedTxid == nil {
+			txids[id] = 0
+		} else if txid, err := getCompactedTxid(ctx, id); err == nil {
+			txids[id] = txid
+		} else if firstErr == nil {
+			firstErr = fmt.Errorf("compacted txid of tenant %s: %w", id, err)
+		}
+	}
+	return txids, firstErr
+}
+
+// removeCompacted drops compacted pieces, and detached tenants that have none left. The attached
+// tenants of an abandoned stream stay, because claiming one needs its head and closed time.
+func removeCompacted(index *pack.Index, compactedTxids map[chain.TenantID]chain.Txid) (changed bool) {
+	for id, txid := range compactedTxids {
+		changed = index.DropCompacted(id, txid) || changed
+		if tenant, ok := index.Tenants[id]; ok && !tenant.Attached && !tenant.HasPieces() {
+			delete(index.Tenants, id)
+			changed = true
+		}
+	}
+	return changed
+}
+
+// CollectAbandoned makes one collection pass over an abandoned stream. It
+// reports done once only the index and empty seals remain. Any node may call it at any time.
+func CollectAbandoned(ctx context.Context, store objectstore.Store, id chain.StreamID, grace time.Duration, getCompactedTxid CompactedTxidFunc) (done bool, err error) {
+	objects := storage{store, id}
+	stored, err := objects.healIndex(ctx)
+	if err != nil {
+		return false, err
+	}
+	if stored.State != pack.StateAbandoned {
+		return false, objects.newStateError(errors.New("only an abandoned stream is collected by other nodes"), &stored.Index)
+	}
+	expired := stored.FindReleased(chain.Now().Add(-max(grace, minGrace)))
+	if err := objects.collectRuns(ctx, expired, stored.Seals); err != nil {
+		return false, err
+	}
+	compactedTxids, tenantErr := readCompactedTxids(ctx, &stored.Index, getCompactedTxid)
+	stored, err = objects.updateIndex(ctx, func(index *pack.Index) (bool, error) {
+		changed := removeCompacted(index, compactedTxids)
+		unreferenced := index.FindUnreferenced()
+		index.RemoveRuns(expired)
+		index.Release(unreferenced, chain.Now())
+		return changed || len(expired) > 0 || len(unreferenced) > 0, nil
+	})
+	if err != nil || len(stored.Runs) > 0 {
+		return false, errors.Join(err, tenantErr)
+	}
+	err = objects.deleteVoidPacks(ctx, &stored.Index)
+	return err == nil, err
+}
+
+// collectRuns deletes the packs of runs and empties the seals among them.
+func (s storage) collectRuns(ctx context.Context, runs []pack.Run, seals []pack.ID) error {
+	var keys []string
+	for _, run := range runs {
+		for sequence := run.First; sequence <= run.Last; sequence++ {
+			if id := (pack.ID{Epoch: run.Epoch, Sequence: sequence}); !slices.Contains(seals, id) {
+				keys = append(keys, id.Key(s.id))
+			} else if err := s.emptySeal(ctx, id); err != nil {
+				return err
+			}
+		}
+	}
+	return s.store.Delete(ctx, keys...)
+}
+
+// emptySeal overwrites a recorded seal with one that has no transactions and no
+// tenants. The slot is never free, so it still fences the epoch's writer.
+func (s storage) emptySeal(ctx context.Context, id pack.ID) error {
+	seal := pack.Pack{Stream: s.id, ID: id, SealedIndex: &pack.Index{State: pack.StateSealed, Epoch: id.Epoch, Mark: id.Sequence}}
+	_, err := s.store.Put(ctx, id.Key(s.id), seal.Encode(pack.NewBody()), objectstore.PutOptions{})
+	return err
+}
+
+// deleteVoidPacks deletes the listed packs that the stored index does not account for.
+func (s storage) deleteVoidPacks(ctx context.Context, stored *pack.Index) error {
+	var keys []string
+	for object, err := range s.store.List(ctx, pack.KeyPrefix(s.id), "") {
+		if err != nil {
+			return err
+		}
+		if id, ok := pack.ParseKey(s.id, object.Key); ok && stored.IsVoid(id) {
+			keys = append(keys, object.Key)
+		}
+	}
+	return s.store.Delete(ctx, keys...)
+}

@@ -1,0 +1,175 @@
+package stream
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/nodelog"
+)
+
+const (
+	// targetPackBytes is the volume of uncompressed records at which a pack is cut early.
+	targetPackBytes = 8 << 20
+	// idleIntervalCount is the number of pack intervals without entries before the closing pack.
+	idleIntervalCount = 4
+	// maxFlushesPerInterval limits the packs that Flush adds.
+	maxFlushesPerInterval = 4
+	// durabilityTimeout bounds a pack's wait for the fsync that lets it close time.
+	durabilityTimeout = 25 * time.Millisecond
+)
+
+// timeClosure is a result of Log.CloseTime. It holds once the log is scanned up to end.
+type timeClosure struct {
+	closedTime chain.Time
+	end        uint64
+	// flushCount is the number of flush requests that preceded it.
+	flushCount uint64
+}
+
+// cutter scans the durable log and decides when a pack is cut. One goroutine runs it.
+type cutter struct {
+	writer    *Writer
+	log       Log
+	interval  time.Duration
+	batcher   *batcher
+	bulk      *bulkUploader
+	publisher *publisher
+
+	sequence      uint64
+	scannedOffset atomic.Uint64
+	scanFinished  contextutil.Signal
+	closure       timeClosure
+	// pendingClosures wait for the scan: at most the oldest and the newest.
+	pendingClosures []timeClosure
+	lastCutTime     time.Time
+	// hasBacklog is set if the last scan ended because its pack was full.
+	hasBacklog       bool
+	needsClosingPack bool
+}
+
+func (c *cutter) run(ctx context.Context) error {
+	for {
+		if err := waitUntilDue(ctx, c.writer.cutterSignal, c.getDeadline); err != nil {
+			return err
+		}
+		if err := c.cutPack(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// watchLog wakes the cutter for the first durable entry after each scan.
+func (c *cutter) watchLog(ctx context.Context) error {
+	for {
+		if err := c.log.WaitDurable(ctx, c.scannedOffset.Load()+1); err != nil {
+			return err
+		}
+		c.writer.cutterSignal.Notify()
+		select {
+		case <-c.scanFinished:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (c *cutter) hasEntries() bool {
+	return c.log.DurableOffset() > c.scannedOffset.Load() || c.batcher.hasReadyItem()
+}
+
+// getDeadline returns when the next pack is due, or the zero time.
+func (c *cutter) getDeadline() time.Time {
+	mark, flushCount := c.writer.getCutterInput()
+	switch {
+	case c.sequence-mark >= maxInFlight:
+		return time.Time{}
+	case c.hasBacklog:
+		return c.lastCutTime
+	case flushCount > c.closure.flushCount:
+		return c.lastCutTime.Add(c.interval / maxFlushesPerInterval)
+	case c.hasEntries():
+		return c.lastCutTime.Add(c.interval)
+	case c.needsClosingPack && c.sequence == mark:
+		return c.lastCutTime.Add(c.interval * idleIntervalCount)
+	}
+	return time.Time{}
+}
+
+func (c *cutter) cutPack(ctx context.Context) error {
+	_, flushCount := c.writer.getCutterInput()
+	servedFlushCount := c.closure.flushCount
+	isClosing := !c.hasBacklog && flushCount == servedFlushCount && !c.hasEntries()
+	startTime, startOffset := time.Now(), c.scannedOffset.Load()
+	c.closeTime(ctx, flushCount)
+	if err := c.scanLog(); err != nil {
+		return err
+	}
+	directory := &pack.Pack{Progress: pack.Progress{ClosedTime: c.closure.closedTime, ScannedOffset: c.scannedOffset.Load()}}
+	body := c.batcher.fillPack(directory)
+	c.bulk.startUploads(ctx, c.batcher.active)
+
+	// A closing pack does not count as a cut, so the next commit ships at once.
+	hasProgress := len(directory.Events) > 0 || directory.ScannedOffset > startOffset
+	isClosing = isClosing && !hasProgress
+	c.needsClosingPack = hasProgress || c.needsClosingPack && !isClosing
+	if !isClosing {
+		c.lastCutTime = startTime
+	}
+	if isClosing || len(directory.Events) > 0 || c.closure.flushCount > servedFlushCount {
+		c.sequence++
+		directory.Stream, directory.ID = c.writer.id, pack.ID{Epoch: c.writer.epoch, Sequence: c.sequence}
+		directory.ConfirmedSequence, _ = c.writer.getCutterInput()
+		directory.CopyOffsets = c.log.CopyOffsets()
+		c.publisher.submitPack(ctx, &pendingPack{
+			directory: directory, encoded: directory.Encode(body), flushCount: c.closure.flushCount, isClosing: isClosing,
+		})
+	}
+	return nil
+}
+
+// closeTime asks the log for a closed time. If its entries are not durable
+// soon, the pack ships those that are and a later pack states the time.
+func (c *cutter) closeTime(ctx context.Context, flushCount uint64) {
+	closedTime, end := c.log.CloseTime()
+	c.pendingClosures = c.pendingClosures[:min(1, len(c.pendingClosures))]
+	c.pendingClosures = append(c.pendingClosures, timeClosure{closedTime: closedTime, end: end, flushCount: flushCount})
+	if !c.hasBacklog {
+		ctx, cancel := context.WithTimeout(ctx, durabilityTimeout)
+		defer cancel()
+		_ = c.log.WaitDurable(ctx, end) // watchLog reports a failed log.
+	}
+}
+
+// scanLog adds durable entries to the batcher until there are no more or a pack is full.
+func (c *cutter) scanLog() error {
+	offset, durableOffset := c.scannedOffset.Load(), c.log.DurableOffset()
+	byteLimit := c.batcher.inlineBytes + targetPackBytes
+	for entry, err := range readRange(c.log.ReadEntries, offset, durableOffset) {
+		if err != nil {
+			return err
+		}
+		if record := &entry.Record; entry.Kind == nodelog.KindRecord && record.Final && record.Time <= c.closure.closedTime {
+			return newEntryError(&entry, fmt.Errorf("commit time %s does not exceed the closed time %s", record.Time, c.closure.closedTime))
+		}
+		if err := c.batcher.addEntry(&entry); err != nil {
+			return err
+		}
+		if offset = entry.End; c.batcher.inlineBytes >= byteLimit {
+			break
+		}
+	}
+	c.hasBacklog = offset < durableOffset
+	c.scannedOffset.Store(offset)
+	c.scanFinished.Notify()
+	for len(c.pendingClosures) > 0 && c.pendingClosures[0].end <= offset {
+		next := c.pendingClosures[0]
+		next.closedTime = max(next.closedTime, c.closure.closedTime)
+		c.closure, c.pendingClosures = next, c.pendingClosures[1:]
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+// storage is one stream's objects.
+type storage struct {
+	store objectstore.Store
+	id    chain.StreamID
+}
+
+// storedIndex is an index and the register value that holds it.
+type storedIndex struct {
+	pack.Index
+	value register.Value
+}
+
+// ReadIndex returns the stored index of the stream, without the packs above its
+// mark. It needs only read access. A stream that does not exist gives objectstore.ErrNotFound.
+func ReadIndex(ctx context.Context, store objectstore.Store, id chain.StreamID) (pack.Index, error) {
+	stored, err := storage{store, id}.decodeIndex(register.Read(ctx, store, pack.IndexKey(id)))
+	return stored.Index, err
+}
+
+// healIndex returns an index that both copies hold.
+func (s storage) healIndex(ctx context.Context) (storedIndex, error) {
+	return s.decodeIndex(register.Heal(ctx, s.store, pack.IndexKey(s.id)))
+}
+
+func (s storage) decodeIndex(value register.Value, err error) (storedIndex, error) {
+	if err != nil {
+		return storedIndex{}, fmt.Errorf("index of stream %s: %w", s.id, err)
+	}
+	index, err := pack.DecodeIndex(value.Data)
+	if err != nil && !errors.Is(err, chain.ErrUnsupportedVersion) {
+		err = failure.NewCorrupt(s.getIndexKeys()[0], err)
+	}
+	return storedIndex{Index: index, value: value}, err
+}
+
+func (s storage) getIndexKeys() []string { return register.CopyKeys(pack.IndexKey(s.id)) }
+
+func (s storage) swapIndex(ctx context.Context, previous register.Value, next pack.Index) (storedIndex, error) {
+	value, err := register.Swap(ctx, s.store, pack.IndexKey(s.id), previous, next.Encode())
+	return storedIndex{Index: next, value: value}, err
+}
+
+// updateIndex applies change to the stored index, again after each conflict.
+func (s storage) updateIndex(ctx context.Context, change func(*pack.Index) (changed bool, err error)) (storedIndex, error) {
+	for {
+		stored, err := s.healIndex(ctx)
+		if err != nil {
+			return storedIndex{}, err
+		}
+		if changed, err := change(&stored.Index); err != nil || !changed {
+			return stored, err
+		}
+		if stored, err = s.swapIndex(ctx, stored.value, stored.Index); !errors.Is(err, register.ErrConflict) {
+			return stored, err
+		}
+	}
+}
+
+func (s storage) newStateError(cause error, index *pack.Index) error {
+	return fmt.Errorf("%w: stream %s is %s in epoch %d", cause, s.id, index.State, index.Epoch)
+}
+
+// OpenEpoch creates the stream, or starts the next epoch of a sealed one, and
+// returns its writer. It returns ErrAbandoned or ErrNotSealed for any other
+// state. It waits for an unavailable store until ctx ends, because an epoch
+// that was opened unknowingly would have no log to recover.
+func OpenEpoch(ctx context.Context, store objectstore.Store, id chain.StreamID, replicas []string) (*Writer, error) {
+	objects, writerID := storage{store, id}, rand.Uint64()
+	stored, err := retryForever(ctx, pack.IndexKey(id), func() (storedIndex, error) {
+		stored, err := objects.openEpoch(ctx, writerID, replicas)
+		if failure.IsDamage(err) || errors.Is(err, ErrAbandoned) || errors.Is(err, ErrNotSealed) || errors.Is(err, chain.ErrUnsupportedVersion) {
+			return stored, backoff.Permanent(err)
+		}
+		return stored, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return newWriter(objects, stored), nil
+}
+
+func (s storage) openEpoch(ctx context.Context, writerID uint64, replicas []string) (storedIndex, error) {
+	stored, err := s.updateIndex(ctx, func(index *pack.Index) (bool, error) {
+		switch {
+		case index.State == pack.StateSealed:
+			index.OpenEpoch(writerID, replicas)
+			return true, nil
+		case index.State == pack.StateOpen && index.WriterID == writerID:
+			return false, nil
+		case index.State == pack.StateAbandoned:
+			return false, s.newStateError(ErrAbandoned, index)
+		}
+		return false, s.newStateError(ErrNotSealed, index)
+	})
+	if !errors.Is(err, objectstore.ErrNotFound) {
+		return stored, err
+	}
+	// A pack shows that the index was lost. An empty one would hide the stream's transactions.
+	for _, err := range s.store.List(ctx, pack.KeyPrefix(s.id), "") {
+		if err != nil {
+			return storedIndex{}, err
+		}
+		return storedIndex{}, failure.NewMissing(s.getIndexKeys()[0])
+	}
+	var index pack.Index
+	index.OpenEpoch(writerID, replicas)
+	return s.swapIndex(ctx, register.Value{}, index)
+}
+
+// Abandon ends the stream permanently after its sealed epoch, so that other nodes
+// may claim its tenants. It returns ErrReopened if the owner was first.
+func Abandon(ctx context.Context, store objectstore.Store, id chain.StreamID, epoch uint64) error {
+	objects := storage{store, id}
+	_, err := objects.updateIndex(ctx, func(index *pack.Index) (bool, error) {
+		switch {
+		case index.Epoch > epoch:
+			return false, objects.newStateError(ErrReopened, index)
+		case !index.IsSealed(epoch):
+			return false, objects.newStateError(ErrNotSealed, index)
+		}
+		changed := index.State != pack.StateAbandoned
+		index.State = pack.StateAbandoned
+		return changed, nil
+	})
+	return err
+}

@@ -1,0 +1,67 @@
+package stream_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
+)
+
+func (f *fixture) damageIndex(action string) {
+	for _, key := range f.listKeys("/index") {
+		require.NoError(f, f.store.Damage(key, action))
+	}
+}
+
+func TestHealIndexRepairsEitherCopy(t *testing.T) {
+	for _, action := range []string{memstore.DamageDelete, memstore.DamageTruncate, memstore.DamageFlip} {
+		runWithWriter(t, func(f *fixture) {
+			tenant := f.attachTenant()
+			f.commit(tenant)
+			f.waitUntilIdle()
+			for _, key := range f.listKeys("/index") {
+				require.NoError(f, f.store.Damage(key, action))
+				f.checkComplete(tenant)
+				require.NoError(f, f.writer.HealIndex(f.Context()))
+			}
+			require.NoError(f, f.writer.SetReplicas(f.Context(), []string{"c"}))
+		})
+	}
+}
+
+func TestLiveWriterRecreatesIndexButKeepsReplicaSet(t *testing.T) {
+	for _, action := range []string{memstore.DamageDelete, memstore.DamageTruncate, memstore.DamageFlip} {
+		runWithWriter(t, func(f *fixture) {
+			tenant := f.attachTenant()
+			f.commit(tenant)
+			f.putObject(f.getPackKey(f.waitUntilIdle()+1), "BBPK")
+			f.damageIndex(action)
+			_, err := stream.ReadTail(f.Context(), f.store, streamID, tenant.id, 1)
+			require.True(f, failure.IsDamage(err))
+			_, err = stream.OpenEpoch(f.Context(), f.store, streamID, replicas)
+			require.True(f, failure.IsDamage(err), "a lost index must not be replaced by an empty one")
+
+			require.NoError(f, f.writer.HealIndex(f.Context()))
+			f.commitPacks(tenant, 30)
+			f.checkComplete(tenant)
+			require.ErrorIs(f, f.writer.SetReplicas(f.Context(), []string{"c"}), stream.ErrFenced)
+			recovery, err := stream.BeginRecovery(f.Context(), f.store, streamID, 1)
+			require.NoError(f, err)
+			require.Equal(f, replicas, recovery.Replicas)
+		})
+	}
+}
+
+func TestFencedWriterDoesNotRecreateIndex(t *testing.T) {
+	runWithWriter(t, func(f *fixture) {
+		f.attachTenant()
+		f.waitUntilIdle()
+		f.sealEpoch()
+		f.damageIndex(memstore.DamageDelete)
+		require.ErrorIs(f, f.writer.HealIndex(f.Context()), stream.ErrFenced)
+		require.Empty(f, f.listKeys("/index"))
+	})
+}

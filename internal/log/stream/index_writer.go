@@ -1,0 +1,193 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+// The index is written early at these limits, which bound what a reader probes.
+const (
+	maxUnindexedPacks = 20
+	maxUnindexedBytes = 32 << 20
+)
+
+// indexChanges describes the changes that no index write has picked up yet.
+type indexChanges struct {
+	// firstTime is zero if there are none.
+	firstTime            time.Time
+	isUrgent             bool
+	packCount, packBytes int
+}
+
+// recordChange schedules an index write. It requires the mutex.
+func (w *Writer) recordChange(isUrgent bool) {
+	w.version++
+	if w.changes.firstTime.IsZero() {
+		w.changes.firstTime = time.Now()
+	}
+	w.changes.isUrgent = w.changes.isUrgent || isUrgent
+	w.indexSignal.Notify()
+}
+
+// FlushIndex waits until the stored index covers everything published so far.
+func (w *Writer) FlushIndex(ctx context.Context) error {
+	w.mutex.Lock()
+	if !w.changes.firstTime.IsZero() {
+		w.recordChange(true)
+	}
+	version := w.version
+	w.mutex.Unlock()
+	return w.waitUntil(ctx, func() bool { return w.storedVersion >= version })
+}
+
+// SetReplicas stores a new replica set. After an error it may still be stored.
+//
+// It returns ErrFenced if the writer has recreated a lost index: that index may
+// have recorded a recovery, which relies on the replica set that it read.
+func (w *Writer) SetReplicas(ctx context.Context, replicas []string) error {
+	w.mutex.Lock()
+	if w.isRecreated {
+		w.index.State = pack.StateRecovering
+	} else {
+		w.index.Replicas = slices.Clone(replicas)
+	}
+	w.recordChange(true)
+	w.replicasVersion = w.version
+	w.mutex.Unlock()
+	return w.FlushIndex(ctx)
+}
+
+// HealIndex reads both copies of the index and rewrites them unless they hold
+// what the writer stored last.
+func (w *Writer) HealIndex(ctx context.Context) error {
+	stored, err := w.healIndex(ctx)
+	if err != nil && !isLost(err) {
+		return err
+	}
+	w.mutex.Lock()
+	isIntact := err == nil && stored.value.Revision == w.stored.value.Revision
+	if !isIntact {
+		w.recordChange(true)
+	}
+	w.mutex.Unlock()
+	if isIntact {
+		return nil
+	}
+	return w.FlushIndex(ctx)
+}
+
+func isLost(err error) bool { return errors.Is(err, objectstore.ErrNotFound) || failure.IsDamage(err) }
+
+func (w *Writer) getStoredIndex() storedIndex {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.stored
+}
+
+// maintainIndex is the only goroutine that changes the stored index during Run.
+func (w *Writer) maintainIndex(ctx context.Context, log Log, interval time.Duration) error {
+	getDeadline := func() time.Time {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if w.changes.isUrgent || w.changes.firstTime.IsZero() {
+			return w.changes.firstTime
+		}
+		return w.changes.firstTime.Add(interval)
+	}
+	for {
+		if err := waitUntilDue(ctx, w.indexSignal, getDeadline); err != nil {
+			return err
+		}
+		isRetry := false
+		stored, err := retryForever(ctx, pack.IndexKey(w.id), func() (storedIndex, error) {
+			stored, err := w.writeIndex(ctx, isRetry)
+			if isRetry = true; errors.Is(err, ErrFenced) {
+				err = backoff.Permanent(err)
+			}
+			return stored, err
+		})
+		if err != nil {
+			return err
+		}
+		log.ReleaseReplicas(stored.ShippedOffset)
+		w.collectorSignal.Notify()
+	}
+}
+
+// writeIndex stores the published state and releases the packs that it does not refer to.
+func (w *Writer) writeIndex(ctx context.Context, isRetry bool) (stored storedIndex, err error) {
+	previous := w.getStoredIndex().value
+	if isRetry {
+		if previous, err = w.reloadIndex(ctx); err != nil {
+			return stored, err
+		}
+	}
+	w.mutex.Lock()
+	next, version := w.index.Clone(), w.version
+	w.changes = indexChanges{}
+	w.mutex.Unlock()
+
+	unreferenced, now := next.FindUnreferenced(), chain.Now()
+	next.Release(unreferenced, now)
+	if stored, err = w.swapIndex(ctx, previous, next); err != nil {
+		return stored, err
+	}
+	if stored.State != pack.StateOpen {
+		return stored, fmt.Errorf("%w: the replica set of stream %s cannot change in the epoch in which its index was lost", ErrFenced, w.id)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	// The write may have been slow, and the grace period starts at its end.
+	w.index.Release(unreferenced, max(now, chain.Now()))
+	w.stored, w.storedVersion = stored, version
+	w.stats.IndexWriteCount++
+	w.changed.NotifyAll()
+	return stored, nil
+}
+
+// reloadIndex returns the register value to swap after a failed write, or ErrFenced.
+func (w *Writer) reloadIndex(ctx context.Context) (register.Value, error) {
+	current, err := w.healIndex(ctx)
+	switch {
+	case isLost(err):
+		slog.Error("both copies of the stream index are lost", "stream", w.id.String(), "error", err)
+		return register.Value{}, w.prepareRecreation(ctx, failure.IsDamage(err))
+	case err == nil && (current.State != pack.StateOpen || current.WriterID != w.getStoredIndex().WriterID):
+		err = w.newStateError(ErrFenced, &current.Index)
+	}
+	return current.value, err
+}
+
+// prepareRecreation makes it safe to create the index again after both copies were lost.
+//
+// A pack that is confirmed after the loss shows that the epoch had no seal. The
+// lost index may still have been recovering, but all that this state forbids is
+// a change of the replica set. So the writer keeps the last stored set, and
+// fences itself instead of changing it.
+func (w *Writer) prepareRecreation(ctx context.Context, hasCorruptCopies bool) error {
+	if _, err := w.flushPack(ctx); err != nil {
+		return err
+	}
+	w.mutex.Lock()
+	w.isRecreated = true
+	if w.replicasVersion > w.storedVersion {
+		w.index.State, w.index.Replicas = pack.StateRecovering, w.stored.Replicas
+	}
+	w.mutex.Unlock()
+	if hasCorruptCopies {
+		return w.store.Delete(ctx, w.getIndexKeys()...)
+	}
+	return nil
+}

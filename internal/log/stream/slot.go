@@ -1,0 +1,87 @@
+package stream
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+const (
+	defaultHedgeAfter = 150 * time.Millisecond
+	// transferTimePerByte corresponds to 40 MB/s, the upload rate of one connection.
+	transferTimePerByte = 25 * time.Nanosecond
+)
+
+// errSlotTaken reports that a slot holds another valid pack or seal.
+var errSlotTaken = errors.New("slot holds another pack")
+
+// slot is the content of one pack key.
+type slot struct {
+	// directory is nil unless the slot holds a pack with an intact directory.
+	directory *pack.Pack
+	// damage is nil if the whole pack is intact, else failure.ObjectMissing or failure.ObjectCorrupt.
+	damage error
+}
+
+func (s slot) exists() bool { return failure.CodeOf(s.damage) != failure.ObjectMissing }
+
+func (s slot) isSeal() bool { return s.directory != nil && s.directory.SealedIndex != nil }
+
+func (s storage) readSlot(ctx context.Context, id pack.ID) (slot, objectstore.Object, error) {
+	var directory *pack.Pack
+	object, err := objectstore.GetValidated(ctx, s.store, id.Key(s.id), func(encoded []byte) error {
+		decoded, err := pack.Decode(encoded)
+		if decoded != nil && (decoded.Stream != s.id || decoded.ID != id) {
+			decoded, err = nil, fmt.Errorf("content belongs to %s", decoded.Key(decoded.Stream))
+		}
+		directory = decoded
+		return err
+	})
+	switch {
+	case err == nil || errors.Is(err, pack.ErrDataChecksum):
+		return slot{directory: directory, damage: err}, object, nil
+	case failure.IsDamage(err) && !errors.Is(err, chain.ErrUnsupportedVersion):
+		return slot{damage: err}, object, nil
+	}
+	return slot{}, object, err
+}
+
+// writeSlot stores encoded in slot id, or returns errSlotTaken. It replaces a
+// torn object, but only if the index is still in state afterwards: otherwise
+// that object could be a recorded seal that was damaged.
+func (s storage) writeSlot(ctx context.Context, id pack.ID, encoded []byte, state pack.State, hedgeAfter time.Duration) error {
+	hedgeAfter += time.Duration(len(encoded)) * transferTimePerByte
+	_, err := s.store.Put(ctx, id.Key(s.id), encoded, objectstore.PutOptions{IfAbsent: true, HedgeAfter: hedgeAfter})
+	if !errors.Is(err, objectstore.ErrPreconditionFailed) {
+		return err
+	}
+	stored, object, err := s.readSlot(ctx, id)
+	switch {
+	case err != nil:
+		return err
+	case !stored.exists():
+		return failure.Errorf(failure.Unavailable, "%s was deleted after it failed a create-only PUT", id.Key(s.id))
+	case stored.damage == nil && bytes.Equal(object.Data, encoded):
+		return nil
+	case stored.damage == nil:
+		return errSlotTaken
+	}
+	index, err := ReadIndex(ctx, s.store, s.id)
+	switch {
+	case isLost(err) && bytes.HasPrefix(encoded, object.Data):
+		// The writer can recreate a lost index only after it has repaired its own torn pack.
+	case err != nil:
+		return err
+	case index.Epoch != id.Epoch || index.State != state:
+		return errSlotTaken
+	}
+	_, err = s.store.Put(ctx, id.Key(s.id), encoded, objectstore.PutOptions{IfMatch: object.ETag, HedgeAfter: hedgeAfter})
+	return err
+}

@@ -1,0 +1,197 @@
+package stream
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/pack"
+)
+
+// Writer ships one epoch's log and knows what is published. It is safe for
+// concurrent use. Methods that take a context make progress only during Run,
+// and return ErrStopped, wrapping the error of Run, afterwards.
+type Writer struct {
+	storage
+	epoch uint64
+
+	cutterSignal, indexSignal, collectorSignal contextutil.Signal
+
+	mutex sync.Mutex
+	// index is the published state: stored, the confirmed prefix of packs, and local changes.
+	index pack.Index
+	// stored is the last index that is known to be written. It is replaced, never modified.
+	stored  storedIndex
+	changes indexChanges
+	// version counts the changes to index, and storedVersion those that stored includes.
+	version, storedVersion uint64
+	// replicasVersion is the version of the last SetReplicas.
+	replicasVersion              uint64
+	flushCount, servedFlushCount uint64
+	// isRecreated is set once the writer has begun to replace a lost index.
+	isRecreated bool
+	stats       Stats
+	stopErr     error
+	// changed is notified when a waiter's condition may have changed.
+	changed contextutil.Broadcast
+}
+
+func newWriter(objects storage, stored storedIndex) *Writer {
+	return &Writer{
+		storage: objects, epoch: stored.Epoch, index: stored.Clone(), stored: stored,
+		cutterSignal: contextutil.NewSignal(), indexSignal: contextutil.NewSignal(), collectorSignal: contextutil.NewSignal(),
+	}
+}
+
+// Run ships log, maintains the index and collects packs until ctx ends, the
+// epoch is fenced (ErrFenced), or the log fails or is invalid (ErrInvalidLog).
+// Store errors never end it. It may be called once.
+func (w *Writer) Run(ctx context.Context, log Log, options Options) error {
+	options = options.applyDefaults()
+	index := w.Index()
+	group, ctx := errgroup.WithContext(ctx)
+	packPublisher := &publisher{writer: w, options: options, group: group, pending: make(chan *pendingPack, maxInFlight)}
+	packCutter := &cutter{
+		writer: w, log: log, interval: options.PackInterval, publisher: packPublisher,
+		batcher: newBatcher(&index), bulk: newBulkUploader(w.store, log, group, w.cutterSignal),
+		scanFinished: contextutil.NewSignal(), closure: timeClosure{closedTime: index.ClosedTime},
+		lastCutTime: time.Now().Add(-options.PackInterval),
+	}
+	packCollector := &collector{writer: w, grace: max(options.GCGrace, minGrace), getCompactedTxid: options.CompactedTxid}
+	group.Go(func() error { return packCutter.run(ctx) })
+	group.Go(func() error { return packCutter.watchLog(ctx) })
+	group.Go(func() error { return packPublisher.run(ctx) })
+	group.Go(func() error { return packCollector.run(ctx) })
+	group.Go(func() error { return w.maintainIndex(ctx, log, options.IndexInterval) })
+	err := group.Wait()
+
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.stopErr = failure.Errorf(failure.Unavailable, "%w: %w", ErrStopped, err)
+	w.changed.NotifyAll()
+	return err
+}
+
+// waitUntil waits for condition, which it calls under the mutex.
+func (w *Writer) waitUntil(ctx context.Context, condition func() bool) error {
+	for {
+		w.mutex.Lock()
+		satisfied, stopErr, changed := condition(), w.stopErr, w.changed.GetChannel()
+		w.mutex.Unlock()
+		if satisfied {
+			return nil
+		}
+		if stopErr != nil {
+			return stopErr
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (w *Writer) getCutterInput() (mark, flushCount uint64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.index.Mark, w.flushCount
+}
+
+// ID returns the identifier of the stream.
+func (w *Writer) ID() chain.StreamID { return w.id }
+
+// Epoch returns the epoch that the writer opened.
+func (w *Writer) Epoch() uint64 { return w.epoch }
+
+// Index returns a copy of the published state, which may be ahead of the stored index.
+func (w *Writer) Index() pack.Index {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.index.Clone()
+}
+
+// Published returns the published position and closed time of the tenant's latest attachment.
+func (w *Writer) Published(tenant chain.TenantID) (head chain.Position, closed chain.Time, ok bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	entry, ok := w.index.Tenants[tenant]
+	return entry.Head, w.index.GetClosedTime(tenant), ok
+}
+
+// Tail returns the published tail of the tenant's latest attachment.
+func (w *Writer) Tail(tenant chain.TenantID) Tail {
+	w.mutex.Lock()
+	attachment, closedTime := findAttachment(&w.index, tenant, w.index.Tenants[tenant].OwnershipEpoch)
+	w.mutex.Unlock()
+	return w.buildTail(attachment, closedTime)
+}
+
+// Uncompacted returns the stored size of the tenant's tail and the last commit
+// time in its first piece, in constant time. Both are zero for an empty tail.
+func (w *Writer) Uncompacted(tenant chain.TenantID) (byteCount int64, oldest chain.Time) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	entry := w.index.Tenants[tenant]
+	if len(entry.Pieces) == 0 {
+		return 0, 0
+	}
+	return entry.PieceBytes, entry.Pieces[0].LastTime
+}
+
+// WaitPublished waits until the tenant's published position reaches txid. It causes no request.
+func (w *Writer) WaitPublished(ctx context.Context, tenant chain.TenantID, txid chain.Txid) error {
+	return w.waitUntil(ctx, func() bool {
+		entry, ok := w.index.Tenants[tenant]
+		return ok && entry.Head.Txid >= txid
+	})
+}
+
+// Flush cuts a pack that closes time, and waits until the tenant's earlier log
+// entries are published, except the parts of a transaction that has not
+// committed. Concurrent calls share a pack, at most four per pack interval.
+func (w *Writer) Flush(ctx context.Context, tenant chain.TenantID) error {
+	scannedOffset, err := w.flushPack(ctx)
+	if err != nil {
+		return err
+	}
+	return w.waitUntil(ctx, func() bool {
+		lag, ok := w.index.Lagging[tenant]
+		return !ok || lag.Offset >= scannedOffset || lag.ClosedTime == pack.NoException
+	})
+}
+
+// flushPack waits for the publication of a pack that is cut after the call.
+func (w *Writer) flushPack(ctx context.Context) (scannedOffset uint64, err error) {
+	w.mutex.Lock()
+	w.flushCount++
+	flushCount := w.flushCount
+	w.mutex.Unlock()
+	w.cutterSignal.Notify()
+	err = w.waitUntil(ctx, func() bool {
+		scannedOffset = w.index.ScannedOffset
+		return w.servedFlushCount >= flushCount
+	})
+	return scannedOffset, err
+}
+
+// SetCompacted states that the tenant's stored manifest needs no pack through txid.
+func (w *Writer) SetCompacted(tenant chain.TenantID, txid chain.Txid) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.index.DropCompacted(tenant, txid) {
+		w.recordChange(false)
+	}
+}
+
+// Stats returns the current counters.
+func (w *Writer) Stats() Stats {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.stats
+}

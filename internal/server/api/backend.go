@@ -1,0 +1,108 @@
+// Package api serves the SQL routes and the admin API of a node, and forwards
+// each request to the node that owns its tenant.
+package api
+
+import (
+	"context"
+	"io"
+	"os"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
+)
+
+// Backend is the node behind the API. Object keys in results and errors are
+// relative to the store prefix; the API converts them to bucket keys.
+type Backend interface {
+	// Route locates the newest tenant of name, deleted or not. It waits briefly during
+	// a move or failover. With refresh it bypasses cached routes.
+	Route(ctx context.Context, name string, refresh bool) (Route, error)
+	// PlaceTenant returns the URL of the node that should own a new tenant, or "" for this
+	// node. If that node cannot be reached, the API creates the tenant here.
+	PlaceTenant(ctx context.Context) (url string, err error)
+	// Create makes an empty tenant on this node. The options are valid and PageSize is set.
+	Create(ctx context.Context, name string, options adminapi.CreateRequest) (Tenant, error)
+	// Import makes a tenant on this node from the bytes of a SQLite file.
+	Import(ctx context.Context, name string, database io.Reader) (Tenant, error)
+	// Fork makes a tenant on this node from a source that any node may own. It also
+	// returns the position that the point resolved to.
+	Fork(ctx context.Context, request ForkRequest) (Tenant, chain.Position, error)
+
+	// ListTenants returns the tenants whose names sort after the given one, deleted ones
+	// included, and the name to continue after, which is "" at the end.
+	ListTenants(ctx context.Context, after string, limit int) (tenants []adminapi.TenantEntry, next string, err error)
+	// ListNodes returns every registered node. The result may come from a cache.
+	ListNodes(ctx context.Context) ([]adminapi.Node, error)
+	// LocalStatuses returns the status of each tenant of this node, without I/O.
+	LocalStatuses() []adminapi.TenantStatus
+	// Positions returns the positions of this node's tenants that are not deleted, without I/O.
+	Positions() []adminapi.TenantPosition
+	// NodeStatus describes this node. The API fills in its Health.
+	NodeStatus() adminapi.NodeStatus
+	// Health must answer promptly even if the store does not.
+	Health(ctx context.Context) adminapi.Health
+
+	// Drain stops placement on this node and moves all its tenants to other nodes.
+	Drain(ctx context.Context) (adminapi.DrainResult, error)
+	// AcceptLoss recovers the log of node from whatever copies remain.
+	AcceptLoss(ctx context.Context, node string, dryRun bool) (adminapi.AcceptLossResult, error)
+}
+
+// Route is the location of a tenant: Local if this node owns it, or else the owner's URL.
+type Route struct {
+	Local Tenant
+	URL   string
+}
+
+// ForkRequest describes a fork. SourceID is the tenant on which the caller was
+// authorised; the fork must fail if SourceName now means another tenant.
+type ForkRequest struct {
+	SourceName  string         `json:"source_name"`
+	SourceID    chain.TenantID `json:"source_id"`
+	SourceOwner string         `json:"source_owner"`
+	Name        string         `json:"name"`
+	Point       chain.Point    `json:"point"`
+	// MayReuseName allows Name to be that of a deleted tenant, which may be another customer's.
+	MayReuseName bool `json:"may_reuse_name"`
+}
+
+// Tenant is a tenant that this node owns. Any method may fail with
+// failure.NotOwner before it has an effect; the API then routes the request again.
+type Tenant interface {
+	ID() chain.TenantID
+	Deleted() bool
+	// Tokens returns the revocation state, without I/O. The caller does not modify it.
+	Tokens() manifest.Tokens
+	// UpdateTokens durably applies update to a copy of the revocation state.
+	UpdateTokens(ctx context.Context, update func(*manifest.Tokens) error) error
+
+	OpenSession(ctx context.Context, readOnly bool) (*engine.Session, error)
+	Status(ctx context.Context) (adminapi.TenantStatus, error)
+	// Export returns the live database at its latest acknowledged commit.
+	Export(ctx context.Context) (View, error)
+	Generations(ctx context.Context) ([]adminapi.Generation, error)
+	// ResolvePoint waits up to 5 s for point to be published and returns its position.
+	ResolvePoint(ctx context.Context, point chain.Point) (chain.Position, error)
+	// RestoreToFile waits like ResolvePoint, then restores point into a temporary file
+	// that is already unlinked. The caller closes it.
+	RestoreToFile(ctx context.Context, point chain.Point) (*os.File, chain.Position, error)
+
+	Sync(ctx context.Context) error
+	// Restore restores point in place, undeleting the tenant if necessary. It returns the
+	// position that point resolved to, and the last txid before the restore.
+	Restore(ctx context.Context, point chain.Point) (restored chain.Position, undoTxid chain.Txid, err error)
+	Snapshot(ctx context.Context) error
+	Compact(ctx context.Context) error
+	Verify(ctx context.Context) (adminapi.VerifyResult, error)
+	Delete(ctx context.Context) error
+	// Move returns once the node with the given id owns the tenant.
+	Move(ctx context.Context, node string) error
+}
+
+// View is an immutable database state that holds resources until it is closed.
+type View interface {
+	chain.PageSource
+	io.Closer
+}

@@ -1,0 +1,105 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+)
+
+const (
+	// smallBodyBytes is the limit of an admin call's JSON, and the size up to
+	// which a SQL request needs no reservation of buffer memory.
+	smallBodyBytes = 64 << 10
+	// transferTimeout ends a request whose body or response makes no progress.
+	transferTimeout = time.Minute
+)
+
+// bodyReader reads a request body of bounded size, with a timeout on each read.
+// After its first error, io.EOF included, it no longer uses the request.
+type bodyReader struct {
+	call      *call
+	limit     int64
+	byteCount int64
+	err       error
+	// ended, if not nil, is closed at that first error.
+	ended chan struct{}
+}
+
+// bodyError marks a fault of the client's body, as opposed to the connection to a peer.
+type bodyError struct{ error }
+
+func (e bodyError) Unwrap() error { return e.error }
+
+func (r *bodyReader) Read(buffer []byte) (int, error) {
+	if r.err != nil {
+		return 0, r.err
+	}
+	controller := http.NewResponseController(r.call.writer.ResponseWriter)
+	_ = controller.SetReadDeadline(time.Now().Add(transferTimeout)) // Fails only without a connection.
+	byteCount, err := r.call.request.Body.Read(buffer)
+	_ = controller.SetReadDeadline(time.Time{})
+	r.byteCount += int64(byteCount)
+	switch {
+	case r.byteCount > r.limit:
+		err = bodyError{newTooLargeError(r.limit)}
+	case err != nil && !errors.Is(err, io.EOF):
+		err = bodyError{failure.Errorf(failure.InvalidRequest, "read the request body after %d bytes: %s", r.byteCount, err.Error())}
+	}
+	if r.err = err; err != nil && r.ended != nil {
+		close(r.ended)
+	}
+	return byteCount, err
+}
+
+func newTooLargeError(limit int64) error {
+	return failure.Errorf(failure.TooLarge, "the request body exceeds this call's limit of %d bytes", limit)
+}
+
+// bufferBody reads the body into c.body, so that the request can be routed more than once.
+func (h *Handler) bufferBody(c *call) (err error) {
+	switch {
+	case c.request.ContentLength == 0 || c.isImport():
+		return nil
+	case c.endpoint.body == hranaBody:
+		return h.bufferSQLBody(c)
+	}
+	c.body, err = io.ReadAll(&bodyReader{call: c, limit: smallBodyBytes})
+	if bytes.HasPrefix(c.body, []byte(chain.SQLiteMagic)) {
+		return failure.Errorf(failure.InvalidRequest, "the body is a SQLite file; import it with PUT and Content-Type: %s", adminapi.SQLiteMediaType)
+	}
+	if c.endpoint.body != jsonBody && string(bytes.TrimSpace(c.body)) == "null" {
+		c.body = nil // Some clients encode an absent body as null.
+	}
+	if err == nil && c.endpoint.body == noBody {
+		return c.decodeBody(&struct{}{})
+	}
+	return err
+}
+
+func (h *Handler) bufferSQLBody(c *call) error {
+	limit, length := h.options.Config.MaxRequestBytes, c.request.ContentLength
+	if length > limit {
+		return newTooLargeError(limit)
+	}
+	reader := &bodyReader{call: c, limit: limit}
+	buffer := bytes.NewBuffer(make([]byte, 0, min(length, smallBodyBytes)+bytes.MinRead))
+	_, err := buffer.ReadFrom(io.LimitReader(reader, smallBodyBytes))
+	if reader.err == nil {
+		if length < 0 {
+			length = limit
+		}
+		if err := c.reserve(h.limits.bufferedBytes, length); err != nil {
+			return err
+		}
+		buffer.Grow(int(max(c.request.ContentLength, 0)))
+		_, err = buffer.ReadFrom(reader)
+	}
+	c.body = buffer.Bytes()
+	return err
+}

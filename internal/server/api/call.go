@@ -1,0 +1,73 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"mime"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/server/auth"
+)
+
+// call is the state of one request.
+type call struct {
+	writer   responseWriter
+	request  *http.Request
+	endpoint *endpoint
+	// tenantName is the name in the path, if the route has one.
+	tenantName string
+	identity   auth.Identity
+	// fromPeer is set if another node sent the request. Such a request is never forwarded.
+	fromPeer bool
+	query    url.Values
+	// body is the whole request body, except for an import, which streams.
+	body         []byte
+	reservations []reservation
+}
+
+func (c *call) getContext() context.Context { return c.request.Context() }
+
+// getScope returns the name of the tenant to which access checks and limits apply, or "".
+func (c *call) getScope() string { return cmp.Or(c.tenantName, c.identity.TenantName) }
+
+func (c *call) getClientAddress() string {
+	if c.fromPeer {
+		return c.request.Header.Get(clientAddressHeader)
+	}
+	return c.request.RemoteAddr
+}
+
+func (c *call) isImport() bool {
+	if c.endpoint.body != jsonOrDatabaseBody {
+		return false
+	}
+	mediaType, _, _ := mime.ParseMediaType(c.request.Header.Get("Content-Type"))
+	return mediaType == adminapi.SQLiteMediaType
+}
+
+func (c *call) prefersAsync() bool {
+	for preference := range strings.SplitSeq(strings.Join(c.request.Header.Values("Prefer"), ","), ",") {
+		if strings.EqualFold(strings.TrimSpace(preference), "respond-async") {
+			return true
+		}
+	}
+	return false
+}
+
+// reserve takes amount from limiter until the call ends.
+func (c *call) reserve(limiter *limiter, amount int64) error {
+	reserved, err := limiter.reserve(c.getScope(), amount)
+	if err == nil {
+		c.reservations = append(c.reservations, reserved)
+	}
+	return err
+}
+
+func (c *call) releaseReservations() {
+	for _, reserved := range c.reservations {
+		reserved.release()
+	}
+}

@@ -1,0 +1,107 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/store/catalog"
+)
+
+func (h *Handler) serveTenantList(c *call) error {
+	limit, err := c.getLimitParameter()
+	if err != nil {
+		return err
+	}
+	includeDeleted, err := c.getBoolParameter("include_deleted")
+	if err != nil {
+		return err
+	}
+	cursor, prefix := c.query.Get("cursor"), c.query.Get("prefix")
+	if prefix != "" {
+		if catalog.ValidateName(prefix) != nil { // Every prefix of a name is a valid name.
+			return c.writeJSON(http.StatusOK, adminapi.TenantList{})
+		}
+		cursor = advanceCursor(cursor, prefix)
+	}
+	tenants, next, err := h.backend.ListTenants(c.getContext(), cursor, limit)
+	if !strings.HasPrefix(next, prefix) {
+		next = ""
+	}
+	tenants = slices.DeleteFunc(tenants, func(tenant adminapi.TenantEntry) bool {
+		return !strings.HasPrefix(tenant.Name, prefix) || (tenant.DeletedAt != nil && !includeDeleted)
+	})
+	return c.writeResult(adminapi.TenantList{Tenants: tenants, NextCursor: next}, err)
+}
+
+// advanceCursor moves cursor past every name that is listed before the names with prefix.
+func advanceCursor(cursor, prefix string) string {
+	if cursor+"/" > prefix {
+		return cursor
+	}
+	preceding := []byte(prefix + "~") // "~" follows every character of a name.
+	preceding[len(prefix)-1]--
+	return string(preceding)
+}
+
+func (h *Handler) serveNodeList(c *call) error {
+	limit, err := c.getLimitParameter()
+	if err != nil {
+		return err
+	}
+	nodes, err := h.listSortedNodes(c.getContext())
+	page := adminapi.NodeList{Nodes: slices.DeleteFunc(nodes, func(node adminapi.Node) bool { return node.ID <= c.query.Get("cursor") })}
+	if len(page.Nodes) > limit {
+		page.Nodes, page.NextCursor = page.Nodes[:limit], page.Nodes[limit-1].ID
+	}
+	return c.writeResult(page, err)
+}
+
+func (h *Handler) listSortedNodes(ctx context.Context) ([]adminapi.Node, error) {
+	nodes, err := h.backend.ListNodes(ctx)
+	return slices.SortedFunc(slices.Values(nodes), func(first, second adminapi.Node) int { return strings.Compare(first.ID, second.ID) }), err
+}
+
+func (h *Handler) servePositions(c *call) error {
+	return c.writeJSON(http.StatusOK, adminapi.PositionList{Tenants: h.backend.Positions()})
+}
+
+func (h *Handler) serveDrain(c *call) error {
+	return h.routeToNode(c, c.request.PathValue("node"), func() error {
+		return h.runOperation(c, nil, func(ctx context.Context) (result any, err error) {
+			err = h.auditLog.runAudited(c, nil, func() (err error) {
+				result, err = h.backend.Drain(ctx)
+				return err
+			})
+			return result, err
+		})
+	})
+}
+
+func (h *Handler) serveAcceptLoss(c *call) error {
+	var body adminapi.AcceptLossRequest
+	if err := c.decodeBody(&body); err != nil {
+		return err
+	}
+	node, err := h.findNode(c.getContext(), c.request.PathValue("node"))
+	switch {
+	case err != nil:
+		return err
+	case body.DryRun:
+		return c.writeResult(h.backend.AcceptLoss(c.getContext(), node.ID, true))
+	case body.Confirm != node.ID:
+		return failure.Errorf(failure.InvalidRequest,
+			`this call can discard acknowledged writes; send {"dry_run": true} to see what is at risk, or {"confirm": %q}`, node.ID)
+	}
+	return h.runOperation(c, nil, func(ctx context.Context) (any, error) {
+		details := auditDetails{"node": node.ID}
+		err := h.auditLog.runAudited(c, details, func() (err error) {
+			details["result"], err = h.backend.AcceptLoss(ctx, node.ID, false)
+			return err
+		})
+		return details["result"], err
+	})
+}

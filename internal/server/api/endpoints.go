@@ -1,0 +1,87 @@
+package api
+
+import (
+	_ "embed"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+)
+
+// bodyKind is the request body that an endpoint accepts.
+type bodyKind int
+
+const (
+	noBody bodyKind = iota
+	jsonBody
+	jsonOrDatabaseBody
+	hranaBody
+)
+
+// endpoint declares a route. The zero values are the most restrictive:
+// admin token only, no query parameter and no body.
+type endpoint struct {
+	pattern string
+	// name identifies the route in metrics, operations, the audit log and openapi.yaml.
+	name string
+	// public routes need no token and are exempt from the request limits.
+	public bool
+	// access is the least that a tenant token needs.
+	access adminapi.Access
+	query  []string
+	body   bodyKind
+	// allowsDeleted lets an administrator use the route on a deleted tenant.
+	allowsDeleted bool
+	serve         func(*call) error
+}
+
+//go:embed openapi.yaml
+var openAPIDocument []byte
+
+func serveOpenAPI(c *call) error {
+	c.writer.Header().Set("Content-Type", "application/yaml")
+	_, err := c.writer.Write(openAPIDocument)
+	return err
+}
+
+// listEndpoints returns the routes that openapi.yaml describes.
+func (h *Handler) listEndpoints() []endpoint {
+	const tenant, reader, owner = "/v1/tenants/{name}", adminapi.AccessReadOnly, adminapi.AccessOwner
+	point := []string{"txid", "timestamp"}
+	onOwner := h.routeToOwner
+	return []endpoint{
+		{pattern: "POST /db/{name}/v2/pipeline", name: "pipeline_v2", access: reader, body: hranaBody, serve: onOwner(h.servePipeline)},
+		{pattern: "POST /db/{name}/v3/pipeline", name: "pipeline_v3", access: reader, body: hranaBody, serve: onOwner(h.servePipeline)},
+		{pattern: "POST /db/{name}/v3/cursor", name: "cursor_v3", access: reader, body: hranaBody, serve: onOwner(h.serveCursor)},
+		{pattern: "GET /db/{name}/v2", name: "probe_v2", public: true, serve: servePing},
+		{pattern: "GET /db/{name}/v3", name: "probe_v3", public: true, serve: servePing},
+
+		{pattern: "PUT " + tenant, name: "create", body: jsonOrDatabaseBody, serve: h.serveCreate},
+		{pattern: "GET " + tenant, name: "get_status", access: owner, query: []string{"include_deleted"}, allowsDeleted: true, serve: onOwner(serveStatus)},
+		{pattern: "DELETE " + tenant, name: "delete", serve: onOwner(h.serveDelete)},
+		{pattern: "GET " + tenant + "/export", name: "export", serve: onOwner(h.limitOperations(serveExport))},
+		{pattern: "GET " + tenant + "/download", name: "download", query: point, allowsDeleted: true, serve: onOwner(h.limitOperations(serveDownload))},
+		{pattern: "GET " + tenant + "/point", name: "resolve_point", access: owner, query: point, allowsDeleted: true, serve: onOwner(servePoint)},
+		{pattern: "GET " + tenant + "/generations", name: "list_generations", allowsDeleted: true, serve: onOwner(serveGenerations)},
+		{pattern: "POST " + tenant + "/sync", name: "sync", serve: onOwner(h.newJobHandler(Tenant.Sync))},
+		{pattern: "POST " + tenant + "/fork", name: "fork", access: owner, body: jsonBody, allowsDeleted: true, serve: onOwner(h.serveFork)},
+		{pattern: "POST " + tenant + "/restore", name: "restore", access: owner, body: jsonBody, allowsDeleted: true, serve: onOwner(h.serveRestore)},
+		{pattern: "POST " + tenant + "/snapshot", name: "snapshot", serve: onOwner(h.newJobHandler(Tenant.Snapshot))},
+		{pattern: "POST " + tenant + "/compact", name: "compact", serve: onOwner(h.newJobHandler(Tenant.Compact))},
+		{pattern: "POST " + tenant + "/verify", name: "verify", allowsDeleted: true, serve: onOwner(h.serveVerify)},
+		{pattern: "POST " + tenant + "/move", name: "move", body: jsonBody, allowsDeleted: true, serve: onOwner(h.serveMove)},
+		{pattern: "POST " + tenant + "/tokens", name: "create_token", body: jsonBody, serve: onOwner(h.serveCreateToken)},
+		{pattern: "POST " + tenant + "/tokens/revoke", name: "revoke_tokens", body: jsonBody, allowsDeleted: true, serve: onOwner(h.serveRevokeTokens)},
+
+		{pattern: "GET /v1/tenants", name: "list_tenants", query: []string{"cursor", "limit", "include_deleted", "prefix"}, serve: h.serveTenantList},
+		{pattern: "GET /v1/nodes", name: "list_nodes", query: []string{"cursor", "limit"}, serve: h.serveNodeList},
+		{pattern: "POST /v1/nodes/{node}/drain", name: "drain", serve: h.serveDrain},
+		{pattern: "POST /v1/nodes/{node}/accept-loss", name: "accept_loss", body: jsonBody, serve: h.serveAcceptLoss},
+		{pattern: "GET /v1/positions", name: "get_positions", serve: h.servePositions},
+		{pattern: "GET /v1/fleet", name: "get_fleet", query: []string{"local"}, serve: h.serveFleet},
+		{pattern: "GET " + operationsPath + "{id}", name: "get_operation", access: owner, query: []string{"wait"}, serve: h.serveOperation},
+
+		{pattern: "GET /v1/openapi.yaml", name: "get_openapi", public: true, serve: serveOpenAPI},
+		{pattern: "GET /healthz", name: "get_health", public: true, serve: h.serveHealth},
+		{pattern: "GET /readyz", name: "get_readiness", public: true, serve: h.serveReadiness},
+		{pattern: "GET /metrics", name: "get_metrics", public: true, serve: h.serveMetrics},
+	}
+}

@@ -1,0 +1,112 @@
+package api
+
+import (
+	"context"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
+)
+
+// Route caches remote routes until a refresh, as a real node does.
+func (n *fakeNode) Route(_ context.Context, name string, refresh bool) (Route, error) {
+	defer n.cluster.lock()()
+	tenant := n.cluster.tenants[name]
+	switch {
+	case tenant == nil:
+		return Route{}, failure.Errorf(failure.TenantNotFound, "tenant %q does not exist", name)
+	case n.fixedRoute != "":
+		return Route{URL: n.fixedRoute}, nil
+	case tenant.owner == n:
+		return Route{Local: tenant}, nil
+	case refresh || n.routes[name] == "":
+		n.routes[name] = tenant.owner.server.URL
+	}
+	return Route{URL: n.routes[name]}, nil
+}
+
+// PlaceTenant selects the last node.
+func (n *fakeNode) PlaceTenant(context.Context) (string, error) {
+	if last := n.cluster.nodes[len(n.cluster.nodes)-1]; last != n {
+		return last.server.URL, nil
+	}
+	return "", nil
+}
+
+func (n *fakeNode) addTenant(name string, options enginetest.Options) (*fakeTenant, error) {
+	defer n.cluster.lock()()
+	if existing := n.cluster.tenants[name]; existing != nil && !existing.Deleted() {
+		return nil, failure.Errorf(failure.TenantExists, "tenant %q exists", name)
+	}
+	tenant := &fakeTenant{cluster: n.cluster, id: chain.NewTenantID(), name: name, owner: n, fixture: enginetest.Open(n.cluster.t, options)}
+	n.cluster.tenants[name] = tenant
+	return tenant, nil
+}
+
+func (n *fakeNode) Create(_ context.Context, name string, options adminapi.CreateRequest) (Tenant, error) {
+	return n.addTenant(name, enginetest.Options{PageSize: options.PageSize, AutoVacuum: options.AutoVacuum})
+}
+
+func (n *fakeNode) Import(_ context.Context, name string, database io.Reader) (Tenant, error) {
+	content, err := io.ReadAll(database)
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(n.cluster.t.TempDir(), "import.db")
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		return nil, err
+	}
+	return n.addTenant(name, enginetest.Options{ImportPath: path})
+}
+
+func (n *fakeNode) Fork(ctx context.Context, request ForkRequest) (Tenant, chain.Position, error) {
+	if err := n.cluster.runJob(ctx); err != nil {
+		return nil, chain.Position{}, err
+	}
+	fork, err := n.addTenant(request.Name, enginetest.Options{})
+	return fork, resolveFakePoint(request.Point), err
+}
+
+func (n *fakeNode) ListTenants(_ context.Context, after string, limit int) (entries []adminapi.TenantEntry, next string, _ error) {
+	defer n.cluster.lock()()
+	for _, name := range slices.Sorted(maps.Keys(n.cluster.tenants)) {
+		if len(entries) == limit {
+			return entries, entries[limit-1].Name, nil
+		}
+		if tenant := n.cluster.tenants[name]; name > after {
+			entries = append(entries, adminapi.TenantEntry{Name: name, ID: tenant.id, DeletedAt: tenant.deletedAt.Load()})
+		}
+	}
+	return entries, "", nil
+}
+
+func (n *fakeNode) ListNodes(context.Context) (nodes []adminapi.Node, _ error) {
+	for _, node := range slices.Backward(n.cluster.nodes) {
+		nodes = append(nodes, node.NodeStatus().Node)
+	}
+	return nodes, nil
+}
+
+func (n *fakeNode) LocalStatuses() []adminapi.TenantStatus { return n.statuses }
+
+func (n *fakeNode) Positions() []adminapi.TenantPosition { return nil }
+
+func (n *fakeNode) NodeStatus() adminapi.NodeStatus {
+	return adminapi.NodeStatus{Node: adminapi.Node{ID: n.id, URL: n.server.URL}}
+}
+
+func (n *fakeNode) Health(context.Context) adminapi.Health { return n.health }
+
+func (n *fakeNode) Drain(ctx context.Context) (adminapi.DrainResult, error) {
+	return adminapi.DrainResult{Node: n.id}, n.cluster.runJob(ctx)
+}
+
+func (n *fakeNode) AcceptLoss(_ context.Context, node string, dryRun bool) (adminapi.AcceptLossResult, error) {
+	return adminapi.AcceptLossResult{Node: node, DryRun: dryRun}, nil
+}

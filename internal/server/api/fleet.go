@@ -1,0 +1,133 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/server/client"
+)
+
+const (
+	fleetConcurrency      = 64
+	fleetNodeTimeout      = 3 * time.Second
+	maxWorstTenants       = 20
+	maxUnprotectedTenants = 100
+)
+
+// lagBounds holds the upper bounds, in seconds, of all lag buckets but the last.
+var lagBounds = []float64{0, 0.25, 0.5, 1, 2, 5, 30, 300}
+
+func (h *Handler) serveFleet(c *call) error {
+	local, err := c.getBoolParameter("local")
+	if local || err != nil {
+		return c.writeResult(h.summarizeNode(c.getContext()), err)
+	}
+	nodes, err := h.listSortedNodes(c.getContext())
+	if err != nil {
+		return err
+	}
+	summaries := make([]adminapi.Fleet, len(nodes))
+	var group errgroup.Group
+	group.SetLimit(fleetConcurrency)
+	for index, node := range nodes {
+		group.Go(func() error {
+			summaries[index] = h.fetchSummary(c.getContext(), node)
+			return nil
+		})
+	}
+	err = group.Wait()
+	return c.writeResult(mergeSummaries(summaries), err)
+}
+
+func (h *Handler) fetchSummary(ctx context.Context, node adminapi.Node) adminapi.Fleet {
+	if node.ID == h.options.Config.NodeID {
+		return h.summarizeNode(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, fleetNodeTimeout)
+	defer cancel()
+	summary, err := client.Call[adminapi.Fleet](ctx, h.newPeerClient(node.URL, false), http.MethodGet, "/v1/fleet?local=true", nil)
+	if err == nil && (len(summary.Nodes) != 1 || summary.Nodes[0].ID != node.ID) {
+		err = fmt.Errorf("another node answers at %s", node.URL)
+	}
+	if err != nil {
+		return adminapi.Fleet{Nodes: []adminapi.FleetNode{{NodeStatus: adminapi.NodeStatus{Node: node}, Error: err.Error()}}}
+	}
+	return summary
+}
+
+// summarizeNode returns a summary whose size does not depend on the number of tenants.
+func (h *Handler) summarizeNode(ctx context.Context) adminapi.Fleet {
+	summary := newSummary()
+	for _, status := range h.backend.LocalStatuses() {
+		if status.DeletedAt != nil {
+			continue
+		}
+		summary.TenantCount++
+		summary.SizeBytes += status.SizeBytes
+		summary.Lag[findLagBucket(&status.LagSeconds)].TenantCount++
+		if status.LagSeconds > 0 {
+			summary.Worst = append(summary.Worst, status)
+		}
+		if !status.Protected {
+			summary.UnprotectedCount++
+			summary.Unprotected = append(summary.Unprotected, status)
+		}
+	}
+	node := h.backend.NodeStatus()
+	node.Health = h.backend.Health(ctx)
+	summary.Nodes = []adminapi.FleetNode{{NodeStatus: node, Time: time.Now().UTC()}}
+	return truncateSummary(summary)
+}
+
+func mergeSummaries(summaries []adminapi.Fleet) adminapi.Fleet {
+	merged := newSummary()
+	for _, summary := range summaries {
+		merged.TenantCount += summary.TenantCount
+		merged.UnprotectedCount += summary.UnprotectedCount
+		merged.SizeBytes += summary.SizeBytes
+		merged.Nodes = append(merged.Nodes, summary.Nodes...)
+		merged.Worst = append(merged.Worst, summary.Worst...)
+		merged.Unprotected = append(merged.Unprotected, summary.Unprotected...)
+		for _, bucket := range summary.Lag {
+			merged.Lag[findLagBucket(bucket.MaxSeconds)].TenantCount += bucket.TenantCount
+		}
+	}
+	return truncateSummary(merged)
+}
+
+func newSummary() adminapi.Fleet {
+	summary := adminapi.Fleet{Lag: make([]adminapi.LagBucket, len(lagBounds)+1)}
+	for index, bound := range lagBounds {
+		summary.Lag[index].MaxSeconds = &bound
+	}
+	return summary
+}
+
+// findLagBucket returns the index of the bucket of lagSeconds, where nil is infinite.
+func findLagBucket(lagSeconds *float64) int {
+	if lagSeconds == nil {
+		return len(lagBounds)
+	}
+	index, _ := slices.BinarySearch(lagBounds, *lagSeconds)
+	return index
+}
+
+func truncateSummary(summary adminapi.Fleet) adminapi.Fleet {
+	summary.Worst = selectHighestLag(summary.Worst, maxWorstTenants)
+	summary.Unprotected = selectHighestLag(summary.Unprotected, maxUnprotectedTenants)
+	return summary
+}
+
+func selectHighestLag(statuses []adminapi.TenantStatus, limit int) []adminapi.TenantStatus {
+	slices.SortFunc(statuses, func(first, second adminapi.TenantStatus) int {
+		return cmp.Or(cmp.Compare(second.LagSeconds, first.LagSeconds), cmp.Compare(first.Name, second.Name))
+	})
+	return statuses[:min(len(statuses), limit)]
+}

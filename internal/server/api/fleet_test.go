@@ -1,0 +1,51 @@
+package api
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+)
+
+// startFleet gives each node 50 tenants whose lags are 0, 0.1, ... 4.9 s. The first is unprotected.
+func startFleet(t testing.TB, nodeCount int) []*fakeNode {
+	nodes := startCluster(t, nodeCount).nodes
+	for _, node := range nodes {
+		for index := range 50 {
+			node.statuses = append(node.statuses, adminapi.TenantStatus{
+				Name: fmt.Sprint(node.id, "-", index), LagSeconds: float64(index) / 10, Protected: index > 0, SizeBytes: 10,
+			})
+		}
+	}
+	return nodes
+}
+
+func TestFleetMergesNodesAndNamesUnreachableOnes(t *testing.T) {
+	nodes := startFleet(t, 4)
+	nodes[2].server.Close()
+	fleet, err := nodes[0].admin.GetFleet(t.Context())
+	require.NoError(t, err)
+	assert.Equal(t, 150, fleet.TenantCount)
+	assert.EqualValues(t, 1500, fleet.SizeBytes)
+	assert.Equal(t, 3, fleet.UnprotectedCount)
+	assert.Len(t, fleet.Worst, maxWorstTenants)
+	assert.Equal(t, "node-0-49", fleet.Worst[0].Name)
+	assert.Contains(t, fleet.Nodes[2].Error, "cannot reach")
+	var bucketCounts []int
+	for _, bucket := range fleet.Lag {
+		bucketCounts = append(bucketCounts, bucket.TenantCount)
+	}
+	assert.Equal(t, []int{3, 6, 9, 15, 30, 87, 0, 0, 0}, bucketCounts)
+}
+
+func BenchmarkFleetOf400Nodes(b *testing.B) {
+	nodes := startFleet(b, 400)
+	for b.Loop() {
+		fleet, err := nodes[0].admin.GetFleet(b.Context())
+		require.NoError(b, err)
+		require.Equal(b, 20_000, fleet.TenantCount)
+	}
+}

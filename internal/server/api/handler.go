@@ -1,0 +1,185 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"net/http/pprof"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/server/auth"
+	"bilberry.dev/bilberry/internal/server/hrana"
+	"bilberry.dev/bilberry/internal/store/catalog"
+)
+
+// Options holds the dependencies of a Handler.
+type Options struct {
+	Backend Backend
+	Config  config.Config
+	// PeerTransport carries requests to other nodes.
+	PeerTransport http.RoundTripper
+	// BucketKey converts a prefix-relative object key to the form that users see.
+	BucketKey func(key string) string
+	// Metrics, if not nil, serves /metrics and observes every request.
+	Metrics Metrics
+	// Console, if not nil, serves /console/ and does its own authentication.
+	Console http.Handler
+}
+
+// Metrics serves /metrics. A route is a name from a fixed set.
+type Metrics interface {
+	http.Handler
+	ObserveRequest(route string, statusCode int, duration time.Duration)
+}
+
+// Handler serves every route of a node except those under /internal/.
+type Handler struct {
+	options       Options
+	backend       Backend
+	mux           *http.ServeMux
+	authenticator *auth.Authenticator
+	sqlServer     *hrana.Server
+	peers         *peerTransport
+	limits        *limits
+	operations    *operationTable
+	auditLog      auditLog
+	routeTimeout  time.Duration
+	// lifetime ends when the Handler is closed.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+}
+
+// NewHandler returns a Handler. options.Config must be valid.
+func NewHandler(options Options) *Handler {
+	settings := options.Config
+	h := &Handler{
+		options:       options,
+		backend:       options.Backend,
+		mux:           http.NewServeMux(),
+		authenticator: auth.NewAuthenticator(settings.AdminToken, settings.ClusterSecret, settings.TokenKeys),
+		sqlServer:     hrana.NewServer(hrana.Options{MaxRequestBytes: settings.MaxRequestBytes}),
+		limits:        newLimits(settings),
+		operations:    newOperationTable(settings.NodeID),
+		auditLog:      auditLog{path: filepath.Join(settings.DataDir, "audit.log"), node: settings.NodeID},
+		routeTimeout:  defaultRouteTimeout,
+	}
+	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
+	h.peers = newPeerTransport(h.lifetime, options.PeerTransport, settings)
+	h.registerRoutes()
+	return h
+}
+
+// ServeHTTP implements http.Handler.
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	h.mux.ServeHTTP(writer, request)
+}
+
+// Close closes the open SQL streams, cancels the running operations and waits for them.
+func (h *Handler) Close() {
+	h.endLifetime()
+	h.sqlServer.Close()
+	h.operations.awaitOperations()
+}
+
+func (h *Handler) registerRoutes() {
+	for _, route := range h.listEndpoints() {
+		h.registerEndpoint(route)
+	}
+	h.registerEndpoint(endpoint{pattern: "/", name: "unknown", public: true, serve: h.serveUnknownRoute})
+	h.registerEndpoint(endpoint{pattern: "GET " + pingPath, name: "peer_ping", public: true, serve: servePing})
+	h.registerEndpoint(endpoint{pattern: "POST " + peerForkPath, name: "peer_fork", body: jsonBody, serve: h.servePeerFork})
+	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+		h.registerEndpoint(endpoint{
+			pattern: "GET /debug/pprof/" + name, name: "pprof", query: []string{"seconds", "debug", "gc"}, serve: adaptHandler(handler),
+		})
+	}
+	if h.options.Console != nil {
+		h.mux.Handle("/console/", h.options.Console)
+		h.mux.Handle("GET /{$}", http.RedirectHandler("/console/", http.StatusFound))
+	}
+}
+
+func adaptHandler(handler http.Handler) func(*call) error {
+	return func(c *call) error {
+		handler.ServeHTTP(&c.writer, c.request)
+		return nil
+	}
+}
+
+func (h *Handler) registerEndpoint(route endpoint) {
+	h.mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
+		startTime := time.Now()
+		c := &call{writer: responseWriter{ResponseWriter: writer}, request: request, endpoint: &route, tenantName: request.PathValue("name")}
+		if err := h.serveCall(c); err != nil {
+			h.writeError(c, err)
+		}
+		if h.options.Metrics != nil && !c.fromPeer {
+			h.options.Metrics.ObserveRequest(route.name, c.writer.statusCode, time.Since(startTime))
+		}
+	})
+}
+
+// serveCall applies the checks that every route shares, then runs the route.
+func (h *Handler) serveCall(c *call) error {
+	if c.endpoint.public {
+		return c.endpoint.serve(c)
+	}
+	if err := h.authenticateCall(c); err != nil {
+		return err
+	}
+	if c.tenantName != "" {
+		if err := catalog.ValidateName(c.tenantName); err != nil {
+			return err
+		}
+	}
+	if err := c.parseQuery(); err != nil {
+		return err
+	}
+	defer c.releaseReservations()
+	if err := h.limits.admitCall(c); err != nil {
+		return err
+	}
+	if err := h.bufferBody(c); err != nil {
+		return err
+	}
+	return c.endpoint.serve(c)
+}
+
+func (h *Handler) authenticateCall(c *call) (err error) {
+	if secret := c.request.Header.Get(peerSecretHeader); secret != "" {
+		if !h.authenticator.IsClusterSecret(secret) {
+			return failure.Errorf(failure.Unauthorized, "the forwarding node's cluster_secret differs from this node's")
+		}
+		c.fromPeer = true
+	}
+	scheme, token, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		token = ""
+	}
+	if c.identity, err = h.authenticator.Authenticate(strings.TrimSpace(token)); err != nil {
+		return err
+	}
+	return c.identity.CheckAccess(c.getScope(), c.endpoint.access)
+}
+
+func (h *Handler) serveUnknownRoute(c *call) error {
+	var allowed []string
+	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete} {
+		if _, pattern := h.mux.Handler(&http.Request{Method: method, URL: c.request.URL}); pattern != "/" {
+			allowed = append(allowed, method)
+		}
+	}
+	switch {
+	case len(allowed) > 0:
+		c.writer.Header().Set("Allow", strings.Join(allowed, ", "))
+		return c.writeJSON(http.StatusMethodNotAllowed, failure.Errorf(failure.InvalidRequest,
+			"method %s is not allowed here, expected %s", c.request.Method, strings.Join(allowed, " or ")))
+	case strings.HasPrefix(c.request.URL.Path, "/db/"):
+		return failure.Errorf(failure.NotFound,
+			"no route for %.200q; give a libSQL driver the URL http(s)://HOST/db/TENANT/ with its trailing slash", c.request.URL.Path)
+	}
+	return failure.Errorf(failure.NotFound, "no route for %.200q; /v1/openapi.yaml lists the routes", c.request.URL.Path)
+}

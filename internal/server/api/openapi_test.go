@@ -1,0 +1,122 @@
+package api
+
+import (
+	"encoding/json"
+	"maps"
+	"net/http"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+)
+
+func loadDocument(t *testing.T) *openapi3.T {
+	document, err := openapi3.NewLoader().LoadFromData(openAPIDocument)
+	require.NoError(t, err)
+	require.NoError(t, document.Validate(t.Context()))
+	return document
+}
+
+func TestOpenAPIDescribesEveryRouteAndResponse(t *testing.T) {
+	operations := map[string]*openapi3.Operation{}
+	for path, item := range loadDocument(t).Paths.Map() {
+		for method, operation := range item.Operations() {
+			operations[method+" "+path] = operation
+		}
+	}
+	routes := (&Handler{}).listEndpoints()
+	assert.Len(t, operations, len(routes))
+	for _, route := range routes {
+		t.Run(route.name, func(t *testing.T) {
+			operation := operations[route.pattern]
+			require.NotNil(t, operation)
+			assert.Equal(t, route.name, operation.OperationID)
+			assert.Equal(t, route.public, operation.Security != nil)
+			var query []string
+			for _, parameter := range operation.Parameters {
+				if parameter.Value.In == openapi3.ParameterInQuery {
+					query = append(query, parameter.Value.Name)
+				}
+			}
+			assert.ElementsMatch(t, route.query, query)
+			checkResponse(t, route, operation, "Prefer: none")
+			checkResponse(t, route, operation, "Prefer: respond-async")
+		})
+	}
+}
+
+func checkResponse(t *testing.T, route endpoint, operation *openapi3.Operation, header string) {
+	nodes := startCluster(t, 2).nodes
+	if route.name != "create" {
+		nodes[1].createTenant("shop")
+	}
+	var operationID string
+	if route.name == "get_operation" {
+		operationID = nodes[1].startRestore(adminToken, "shop")
+	}
+	target, body := buildSampleRequest(route, "shop", operationID)
+	response, body := nodes[0].sendRequest(adminToken, target, body, header)
+	nodes[1].handler.operations.awaitOperations()
+	require.Less(t, response.StatusCode, http.StatusMultipleChoices, body)
+	if route.body == hranaBody {
+		return
+	}
+	described := operation.Responses.Status(response.StatusCode)
+	require.NotNil(t, described, "status %d", response.StatusCode)
+	for name := range described.Value.Headers {
+		assert.NotEmpty(t, response.Header.Get(name), name)
+	}
+	if response.Header.Get("Content-Type") == "application/json" {
+		var decoded any
+		require.NoError(t, json.Unmarshal([]byte(body), &decoded))
+		assert.NoError(t, described.Value.Content.Get("application/json").Schema.Value.VisitJSON(decoded))
+	}
+}
+
+func TestOpenAPISchemasHaveExactlyTheFieldsOfTheWireTypes(t *testing.T) {
+	schemas := loadDocument(t).Components.Schemas
+	for _, value := range []any{
+		adminapi.CreateRequest{}, adminapi.ForkRequest{}, adminapi.MoveRequest{}, adminapi.TokenRequest{}, adminapi.RevokeRequest{},
+		adminapi.AcceptLossRequest{}, adminapi.TenantList{}, adminapi.PositionList{}, adminapi.DeleteResult{},
+		adminapi.GenerationList{}, adminapi.ForkResult{}, adminapi.RestoreResult{}, adminapi.VerifyResult{}, adminapi.Token{},
+		adminapi.RevokeResult{}, adminapi.NodeList{}, adminapi.DrainResult{}, adminapi.AcceptLossResult{}, adminapi.Fleet{}, adminapi.Operation{},
+	} {
+		wireType := reflect.TypeOf(value)
+		compareFields(t, wireType, schemas[wireType.Name()].Value)
+	}
+}
+
+func compareFields(t *testing.T, wireType reflect.Type, schema *openapi3.Schema) {
+	properties := collectProperties(schema)
+	switch {
+	case wireType.Kind() == reflect.Pointer:
+		compareFields(t, wireType.Elem(), schema)
+	case schema.Items != nil:
+		compareFields(t, wireType.Elem(), schema.Items.Value)
+	case len(properties) > 0:
+		var names []string
+		for _, field := range reflect.VisibleFields(wireType) {
+			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "" {
+				require.Contains(t, properties, name, wireType.Name())
+				compareFields(t, field.Type, properties[name].Value)
+				names = append(names, name)
+			}
+		}
+		assert.ElementsMatch(t, names, slices.Collect(maps.Keys(properties)), wireType.Name())
+	}
+}
+
+func collectProperties(schema *openapi3.Schema) openapi3.Schemas {
+	properties := openapi3.Schemas{}
+	maps.Copy(properties, schema.Properties)
+	for _, part := range schema.AllOf {
+		maps.Copy(properties, collectProperties(part.Value))
+	}
+	return properties
+}

@@ -1,0 +1,115 @@
+package api
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/server/auth"
+)
+
+const maxFinishedOperations = 4096
+
+// operation is a call that continues after its request has returned.
+type operation struct {
+	creator auth.Identity
+	// tenant is the tenant on which creator was authorised. It is nil for admin-only calls without one.
+	tenant Tenant
+	done   chan struct{}
+
+	mutex sync.Mutex
+	state adminapi.Operation
+}
+
+func (o *operation) getState() adminapi.Operation {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.state
+}
+
+func (o *operation) setProgress(phase string, completedBytes, totalBytes int64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.state.Phase, o.state.CompletedBytes, o.state.TotalBytes = phase, completedBytes, totalBytes
+}
+
+func (o *operation) setOutcome(result json.RawMessage, err *failure.Error) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.state.State, o.state.Result, o.state.Error, o.state.FinishedAt = adminapi.OperationSucceeded, result, err, new(time.Now().UTC())
+	if err != nil {
+		o.state.State = adminapi.OperationFailed
+	}
+	close(o.done)
+}
+
+// isVisibleTo admits administrators, and the creating token until it is revoked.
+func (o *operation) isVisibleTo(identity auth.Identity) bool {
+	if identity.Admin {
+		return true
+	}
+	return !o.creator.Admin && identity.TokenID == o.creator.TokenID && identity.CheckTenant(o.tenant.ID(), o.tenant.Tokens()) == nil
+}
+
+// operationTable holds the running operations of a node and the most recently finished ones.
+type operationTable struct {
+	node string
+
+	mutex       sync.Mutex
+	operations  map[string]*operation
+	finishedIDs []string
+}
+
+func newOperationTable(node string) *operationTable {
+	return &operationTable{node: node, operations: map[string]*operation{}}
+}
+
+// getOperationNode returns the id of the node that runs an operation, which is part of the operation's id.
+func getOperationNode(operationID string) string {
+	_, node, _ := strings.Cut(operationID, "-")
+	return node
+}
+
+func (t *operationTable) addOperation(c *call, tenant Tenant) *operation {
+	added := &operation{creator: c.identity, tenant: tenant, done: make(chan struct{}), state: adminapi.Operation{
+		ID: rand.Text() + "-" + t.node, Kind: c.endpoint.name, Tenant: c.tenantName,
+		State: adminapi.OperationRunning, StartedAt: time.Now().UTC(),
+	}}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.operations[added.state.ID] = added
+	return added
+}
+
+func (t *operationTable) findOperation(id string) *operation {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.operations[id]
+}
+
+func (t *operationTable) finishOperation(finished *operation, result json.RawMessage, err *failure.Error) {
+	finished.setOutcome(result, err)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.finishedIDs = append(t.finishedIDs, finished.getState().ID)
+	if len(t.finishedIDs) > maxFinishedOperations {
+		delete(t.operations, t.finishedIDs[0])
+		t.finishedIDs = t.finishedIDs[1:]
+	}
+}
+
+// awaitOperations returns once the operations that are now running have finished.
+func (t *operationTable) awaitOperations() {
+	t.mutex.Lock()
+	operations := slices.Collect(maps.Values(t.operations))
+	t.mutex.Unlock()
+	for _, awaited := range operations {
+		<-awaited.done
+	}
+}

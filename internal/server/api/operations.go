@@ -1,0 +1,99 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/progress"
+)
+
+const (
+	operationsPath   = "/v1/operations/"
+	maxOperationWait = 30 * time.Second
+)
+
+// operationFunc does the work of a long call and returns its response body.
+type operationFunc func(ctx context.Context) (any, error)
+
+// runOperation answers with the result of work, or at once with an operation if the client prefers that.
+func (h *Handler) runOperation(c *call, tenant Tenant, work operationFunc) error {
+	if c.prefersAsync() {
+		started, err := h.startOperation(c, tenant, work)
+		if err != nil {
+			return err
+		}
+		return c.writeAccepted(started)
+	}
+	reserved, err := h.limits.operations.reserve(c.tenantName, 1)
+	if err != nil {
+		return err
+	}
+	defer reserved.release()
+	return c.writeResult(work(c.getContext()))
+}
+
+func (h *Handler) startOperation(c *call, tenant Tenant, work operationFunc) (*operation, error) {
+	reserved, err := h.limits.operations.reserve(c.tenantName, 1)
+	if err != nil {
+		return nil, err
+	}
+	started := h.operations.addOperation(c, tenant)
+	go func() {
+		result, publicError := h.encodeOutcome(work(progress.WithFunc(h.lifetime, started.setProgress)))
+		reserved.release()
+		h.operations.finishOperation(started, result, publicError)
+	}()
+	return started, nil
+}
+
+func (h *Handler) encodeOutcome(result any, err error) (encoded json.RawMessage, _ *failure.Error) {
+	if err == nil {
+		encoded, err = json.Marshal(result)
+	}
+	switch {
+	case err == nil:
+		return encoded, nil
+	case failure.CodeOf(err) == failure.NotOwner:
+		return nil, failure.Errorf(failure.Unavailable, "the tenant changed its owner; the operation had no effect: %w", err)
+	}
+	return nil, h.toPublicError(err)
+}
+
+func (c *call) writeAccepted(started *operation) error {
+	state := started.getState()
+	c.writer.Header().Set("Location", operationsPath+state.ID)
+	c.writer.Header().Set("Preference-Applied", "respond-async")
+	return c.writeJSON(http.StatusAccepted, state)
+}
+
+func (h *Handler) serveOperation(c *call) error {
+	var wait time.Duration
+	if c.query.Has("wait") {
+		var err error
+		if wait, err = time.ParseDuration(c.query.Get("wait")); err != nil || wait < 0 || wait > maxOperationWait {
+			return c.newParameterError("wait", "a duration of at most "+maxOperationWait.String())
+		}
+	}
+	id := c.request.PathValue("id")
+	notFound := failure.Errorf(failure.NotFound,
+		"operation %.100q is unknown; a node keeps its last %d operations, until it restarts", id, maxFinishedOperations)
+	err := h.routeToNode(c, getOperationNode(id), func() error {
+		found := h.operations.findOperation(id)
+		if found == nil || !found.isVisibleTo(c.identity) {
+			return notFound
+		}
+		select {
+		case <-found.done:
+		case <-time.After(wait):
+		case <-c.getContext().Done():
+		}
+		return c.writeJSON(http.StatusOK, found.getState())
+	})
+	if failure.CodeOf(err) == failure.NotFound {
+		return notFound
+	}
+	return err
+}

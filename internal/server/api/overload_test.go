@@ -1,0 +1,32 @@
+package api
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/control/config"
+)
+
+func TestSQLIsRefusedOnlyWithManyRequestsAndACPUBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodeLimits := newLimits(config.Default())
+		admitSQL := func() error { return nodeLimits.admitCall(&call{endpoint: &endpoint{body: hranaBody}}) }
+		nodeLimits.scheduling.startTime = time.Now().Add(-2 * maxSchedulingDelay)
+		for range overloadRequestCount + 1 {
+			require.NoError(t, admitSQL())
+		}
+		require.ErrorIs(t, admitSQL(), errOverloaded)
+		require.NoError(t, nodeLimits.admitCall(&call{endpoint: &endpoint{body: jsonBody}}))
+		require.NoError(t, nodeLimits.admitCall(&call{endpoint: &endpoint{body: hranaBody}, tenantName: "quiet"}))
+
+		nodeLimits.scheduling.runProbe()
+		require.ErrorIs(t, admitSQL(), errOverloaded)
+		time.Sleep(2 * maxSchedulingDelay)
+		require.NoError(t, admitSQL())
+		time.Sleep(2 * maxSchedulingDelay)
+		require.NoError(t, admitSQL(), "the probe that the previous request started has run")
+	})
+}

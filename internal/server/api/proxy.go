@@ -1,0 +1,115 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"sync"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/server/client"
+)
+
+const (
+	peerSecretHeader    = "Bilberry-Peer-Secret"
+	clientAddressHeader = "Bilberry-Client-Address"
+)
+
+// forwardedHeaders must not include Idempotency-Key, with which http.Transport repeats a POST.
+var forwardedHeaders = []string{"Authorization", "Content-Type", "Prefer"}
+
+type copyBuffer [64 << 10]byte
+
+var copyBuffers = sync.Pool{New: func() any { return new(copyBuffer) }}
+
+// forwardCall sends the call to the node at nodeURL, once, and relays the response.
+// A call from a peer is refused instead, so a request makes at most one hop.
+func (h *Handler) forwardCall(c *call, nodeURL string) error {
+	if c.fromPeer {
+		return failure.Errorf(failure.NotOwner, "node %s is not the owner", h.options.Config.NodeID)
+	}
+	request, err := h.newForwardedRequest(c, nodeURL)
+	if err != nil {
+		return err
+	}
+	response, err := client.SendRequest(h.peers, request)
+	if incomplete, ok := errors.AsType[bodyError](err); ok {
+		return incomplete // The peer received an incomplete body, so the request had no effect.
+	}
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode == http.StatusMisdirectedRequest {
+		_, _ = io.Copy(io.Discard, response.Body) // Lets the transport reuse the connection.
+		return failure.Errorf(failure.NotOwner, "the node at %s is not the owner", nodeURL)
+	}
+	if err := c.relayResponse(response); err != nil {
+		return client.NewLostResponseError(request, err)
+	}
+	return nil
+}
+
+func (h *Handler) newForwardedRequest(c *call, nodeURL string) (*http.Request, error) {
+	request, err := http.NewRequestWithContext(c.getContext(), c.request.Method, nodeURL+c.request.URL.RequestURI(), bytes.NewReader(c.body))
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range forwardedHeaders {
+		if values, found := c.request.Header[name]; found {
+			request.Header[name] = values
+		}
+	}
+	request.Header.Set(clientAddressHeader, c.getClientAddress())
+	if c.isImport() {
+		request.Body = io.NopCloser(&bodyReader{call: c, limit: h.options.Config.MaxImportBytes})
+		request.ContentLength, request.GetBody = c.request.ContentLength, nil
+		request.Header.Set("Expect", "100-continue")
+	}
+	return request, nil
+}
+
+// relayResponse starts the response only with the first bytes of its body, so
+// that a failure before then can still be reported as an error.
+func (c *call) relayResponse(response *http.Response) error {
+	buffer, _ := copyBuffers.Get().(*copyBuffer)
+	defer copyBuffers.Put(buffer)
+	writer := relayWriter{&c.writer, response}
+	if _, err := io.CopyBuffer(writer, response.Body, buffer[:]); err != nil {
+		return err
+	}
+	writer.startResponse()
+	return nil
+}
+
+type relayWriter struct {
+	writer   *responseWriter
+	response *http.Response
+}
+
+func (w relayWriter) startResponse() {
+	if w.writer.statusCode != 0 {
+		return
+	}
+	for name, values := range w.response.Header {
+		if name != "Connection" {
+			w.writer.Header()[name] = values
+		}
+	}
+	w.writer.WriteHeader(w.response.StatusCode)
+}
+
+func (w relayWriter) Write(data []byte) (int, error) {
+	w.startResponse()
+	byteCount, err := w.writer.Write(data)
+	if err == nil && w.response.ContentLength < 0 {
+		err = http.NewResponseController(w.writer).Flush() // The rows of a cursor arrive as they are produced.
+	}
+	return byteCount, err
+}
+
+// newPeerClient returns a client with which this node calls the node at nodeURL.
+func (h *Handler) newPeerClient(nodeURL string, pollOperations bool) *client.Client {
+	return client.New(nodeURL, h.options.Config.ClusterSecret, client.Options{Transport: h.peers, PollOperations: pollOperations})
+}

@@ -1,0 +1,84 @@
+package api
+
+import (
+	"cmp"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+)
+
+const (
+	defaultPageLimit = 100
+	maxPageLimit     = 1000
+)
+
+// parseQuery refuses unknown parameters, because a mistyped point would select the latest state.
+func (c *call) parseQuery() (err error) {
+	if c.request.URL.RawQuery == "" || c.endpoint.body == hranaBody {
+		return nil
+	}
+	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
+		return failure.Errorf(failure.InvalidRequest, "the query string is invalid: %w", err)
+	}
+	for name, values := range c.query {
+		if !slices.Contains(c.endpoint.query, name) {
+			accepted := cmp.Or(strings.Join(c.endpoint.query, ", "), "none")
+			return failure.Errorf(failure.InvalidRequest, "unknown query parameter %.100q; this call accepts %s", name, accepted)
+		}
+		if len(values) > 1 {
+			return failure.Errorf(failure.InvalidRequest, "query parameter %s is given %d times", name, len(values))
+		}
+	}
+	return nil
+}
+
+func (c *call) newParameterError(name, expected string) error {
+	return failure.Errorf(failure.InvalidRequest, "query parameter %s is %.100q, expected %s", name, c.query.Get(name), expected)
+}
+
+func (c *call) getBoolParameter(name string) (bool, error) {
+	if !c.query.Has(name) {
+		return false, nil
+	}
+	value, err := strconv.ParseBool(c.query.Get(name))
+	if err != nil {
+		return false, c.newParameterError(name, "true or false")
+	}
+	return value, nil
+}
+
+func (c *call) getLimitParameter() (int, error) {
+	if !c.query.Has("limit") {
+		return defaultPageLimit, nil
+	}
+	limit, err := strconv.Atoi(c.query.Get("limit"))
+	if err != nil || limit < 1 || limit > maxPageLimit {
+		return 0, c.newParameterError("limit", "an integer from 1 to "+strconv.Itoa(maxPageLimit))
+	}
+	return limit, nil
+}
+
+func (c *call) getPointParameter() (chain.Point, error) {
+	var point adminapi.Point
+	if c.query.Has("txid") {
+		txid, err := strconv.ParseUint(c.query.Get("txid"), 10, 64)
+		if err != nil {
+			return chain.Point{}, c.newParameterError("txid", "a non-negative integer")
+		}
+		point.Txid = new(chain.Txid(txid))
+	}
+	if c.query.Has("timestamp") {
+		timestamp, err := time.Parse(time.RFC3339Nano, c.query.Get("timestamp"))
+		if err != nil {
+			return chain.Point{}, c.newParameterError("timestamp", expectedTime+", with a plus sign encoded as %2B")
+		}
+		point.Timestamp = &timestamp
+	}
+	return point.ToChain()
+}

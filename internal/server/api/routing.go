@@ -1,0 +1,164 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/server/client"
+)
+
+const (
+	// defaultRouteTimeout bounds the search for an owner that accepts a request.
+	defaultRouteTimeout = 5 * time.Second
+	routeRetryStep      = 20 * time.Millisecond
+)
+
+// tenantHandler serves a call on the tenant's owner, after authorisation.
+type tenantHandler func(*call, Tenant) error
+
+// routeToOwner returns a handler that runs serve if this node owns the tenant, and forwards the call otherwise.
+func (h *Handler) routeToOwner(serve tenantHandler) func(*call) error {
+	return func(c *call) error {
+		attempt := func(route Route) error {
+			if route.Local == nil {
+				return h.forwardCall(c, route.URL)
+			}
+			if err := c.authorizeTenant(route.Local); err != nil {
+				return err
+			}
+			return serve(c, route.Local)
+		}
+		if !c.fromPeer {
+			return h.retryRoute(c.getContext(), c.tenantName, attempt)
+		}
+		// Only the entry node retries. This node refreshes once, because it may be about to become the owner.
+		err := h.tryRoute(c.getContext(), c.tenantName, false, attempt)
+		if isMisrouted(err) {
+			err = h.tryRoute(c.getContext(), c.tenantName, true, attempt)
+		}
+		return err
+	}
+}
+
+func (c *call) authorizeTenant(tenant Tenant) error {
+	if err := c.identity.CheckTenant(tenant.ID(), tenant.Tokens()); err != nil {
+		return err
+	}
+	if mayUseDeleted := c.endpoint.allowsDeleted && c.identity.Admin; tenant.Deleted() && !mayUseDeleted {
+		return newDeletedError(c.tenantName)
+	}
+	return nil
+}
+
+// confirmOwnership fails on a fenced owner, whose token revocations may be outdated.
+// A call needs it unless it reads or changes tenant in another way.
+func (c *call) confirmOwnership(tenant Tenant) error {
+	_, err := tenant.Status(c.getContext())
+	return err
+}
+
+func newDeletedError(name string) error {
+	return failure.Errorf(failure.TenantNotFound, "tenant %q is deleted; an administrator can restore or fork it until retention ends", name)
+}
+
+// isMisrouted reports whether err proves that a request did not reach the owner.
+func isMisrouted(err error) bool {
+	return failure.CodeOf(err) == failure.NotOwner || errors.Is(err, client.ErrNotSent)
+}
+
+// retryRoute calls attempt with the tenant's route, and with refreshed routes for as long as it is misrouted.
+func (h *Handler) retryRoute(ctx context.Context, name string, attempt func(Route) error) error {
+	startTime := time.Now()
+	err := h.tryRoute(ctx, name, false, attempt)
+	for delay := time.Duration(0); isMisrouted(err); delay += routeRetryStep {
+		if ctx.Err() != nil || (delay > 0 && time.Since(startTime)+delay > h.routeTimeout) {
+			return failure.Errorf(failure.Unavailable, "tenant %q has no reachable owner; the request had no effect: %s", name, err.Error())
+		}
+		time.Sleep(delay)
+		err = h.tryRoute(ctx, name, true, attempt)
+	}
+	return err
+}
+
+func (h *Handler) tryRoute(ctx context.Context, name string, refresh bool, attempt func(Route) error) error {
+	route, err := h.findRoute(ctx, name, refresh)
+	if err != nil {
+		return err
+	}
+	return attempt(route)
+}
+
+// findRoute looks up a second time if the first lookup fails early: the backend shares
+// a lookup among concurrent requests, and this one may have joined just before its timeout.
+func (h *Handler) findRoute(ctx context.Context, name string, refresh bool) (Route, error) {
+	deadline := time.Now().Add(h.routeTimeout)
+	route, err := h.backend.Route(ctx, name, refresh)
+	if failure.CodeOf(err) != failure.Unavailable || !time.Now().Before(deadline) {
+		return route, err
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	if route, secondError := h.backend.Route(ctx, name, true); secondError == nil {
+		return route, nil
+	}
+	return Route{}, err
+}
+
+// getStatusAfterChange returns the status from whichever node now owns the tenant.
+// Its error is failure.OutcomeUnknown, so that the caller does not repeat the change.
+func (h *Handler) getStatusAfterChange(ctx context.Context, name string, tenant Tenant) (adminapi.TenantStatus, error) {
+	if status, err := tenant.Status(ctx); err == nil {
+		return status, nil
+	}
+	status, err := h.fetchStatusAfterChange(ctx, name)
+	if err == nil && status.ID != tenant.ID() {
+		return adminapi.TenantStatus{}, failure.Errorf(failure.OutcomeUnknown, "the call succeeded, but the name %q now refers to another tenant", name)
+	}
+	return status, err
+}
+
+func (h *Handler) fetchStatusAfterChange(ctx context.Context, name string) (status adminapi.TenantStatus, err error) {
+	err = h.retryRoute(ctx, name, func(route Route) (err error) {
+		if route.Local != nil {
+			status, err = route.Local.Status(ctx)
+		} else {
+			status, err = h.newPeerClient(route.URL, false).GetStatusIncludingDeleted(ctx, name)
+		}
+		return err
+	})
+	if err != nil {
+		return status, failure.Errorf(failure.OutcomeUnknown, "the call succeeded, but the status of tenant %q is unknown: %s", name, err.Error())
+	}
+	return status, nil
+}
+
+// routeToNode runs serve if this node has the given id, and forwards the call otherwise.
+func (h *Handler) routeToNode(c *call, id string, serve func() error) error {
+	if id == h.options.Config.NodeID {
+		return serve()
+	}
+	node, err := h.findNode(c.getContext(), id)
+	if err == nil {
+		err = h.forwardCall(c, node.URL)
+	}
+	if failure.CodeOf(err) == failure.NotOwner {
+		return failure.Errorf(failure.Unavailable, "another node answers at %s, the URL of node %q", node.URL, id)
+	}
+	return err
+}
+
+func (h *Handler) findNode(ctx context.Context, id string) (adminapi.Node, error) {
+	nodes, err := h.backend.ListNodes(ctx)
+	if err != nil {
+		return adminapi.Node{}, err
+	}
+	for _, node := range nodes {
+		if node.ID == id {
+			return node, nil
+		}
+	}
+	return adminapi.Node{}, failure.Errorf(failure.NotFound, "node %.100q is not registered", id)
+}

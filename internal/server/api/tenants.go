@@ -1,0 +1,104 @@
+package api
+
+import (
+	"context"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/failure"
+)
+
+func serveStatus(c *call, tenant Tenant) error {
+	includeDeleted, err := c.getBoolParameter("include_deleted")
+	if err != nil {
+		return err
+	}
+	if tenant.Deleted() && !includeDeleted {
+		return newDeletedError(c.tenantName)
+	}
+	return c.writeResult(tenant.Status(c.getContext()))
+}
+
+func serveGenerations(c *call, tenant Tenant) error {
+	generations, err := tenant.Generations(c.getContext())
+	return c.writeResult(adminapi.GenerationList{Generations: generations}, err)
+}
+
+func servePoint(c *call, tenant Tenant) error {
+	point, err := c.getPointParameter()
+	if err != nil {
+		return err
+	}
+	position, err := tenant.ResolvePoint(c.getContext(), point)
+	return c.writeResult(adminapi.NewReceipt(position), err)
+}
+
+// newJobHandler returns a handler that runs job and answers with the tenant's status.
+func (h *Handler) newJobHandler(job func(Tenant, context.Context) error) tenantHandler {
+	return func(c *call, tenant Tenant) error {
+		return h.runOperation(c, tenant, func(ctx context.Context) (any, error) {
+			if err := job(tenant, ctx); err != nil {
+				return nil, err
+			}
+			return h.getStatusAfterChange(ctx, c.tenantName, tenant)
+		})
+	}
+}
+
+func (h *Handler) serveDelete(c *call, tenant Tenant) error {
+	err := h.auditLog.runAudited(c, auditDetails{"tenant_id": tenant.ID()}, func() error { return tenant.Delete(c.getContext()) })
+	return c.writeResult(adminapi.DeleteResult{Name: c.tenantName, ID: tenant.ID()}, err)
+}
+
+func (h *Handler) serveRestore(c *call, tenant Tenant) error {
+	var body adminapi.Point
+	if err := c.decodeBody(&body); err != nil {
+		return err
+	}
+	point, err := body.ToChain()
+	if err != nil {
+		return err
+	}
+	return h.runOperation(c, tenant, func(ctx context.Context) (any, error) {
+		var result adminapi.RestoreResult
+		details := auditDetails{"request": body}
+		err := h.auditLog.runAudited(c, details, func() error {
+			position, undoTxid, err := tenant.Restore(ctx, point)
+			if err == nil {
+				result.Receipt, result.UndoTxid = adminapi.NewReceipt(position), undoTxid
+				details["receipt"], details["undo_txid"] = result.Receipt, undoTxid
+			}
+			return err
+		})
+		if err == nil {
+			result.TenantStatus, err = h.getStatusAfterChange(ctx, c.tenantName, tenant)
+		}
+		return result, err
+	})
+}
+
+func (h *Handler) serveVerify(c *call, tenant Tenant) error {
+	return h.runOperation(c, tenant, func(ctx context.Context) (any, error) {
+		result, err := tenant.Verify(ctx)
+		for index := range result.Damaged {
+			damaged := &result.Damaged[index]
+			damaged.Key, damaged.Message = h.convertKey(damaged.Key, damaged.Message)
+		}
+		return result, err
+	})
+}
+
+func (h *Handler) serveMove(c *call, tenant Tenant) error {
+	var body adminapi.MoveRequest
+	if err := c.decodeBody(&body); err != nil {
+		return err
+	}
+	if body.Node == "" {
+		return failure.Errorf(failure.InvalidRequest, `field "node" is required`)
+	}
+	return h.runOperation(c, tenant, func(ctx context.Context) (any, error) {
+		if err := h.auditLog.runAudited(c, auditDetails{"request": body}, func() error { return tenant.Move(ctx, body.Node) }); err != nil {
+			return nil, err
+		}
+		return h.fetchStatusAfterChange(ctx, c.tenantName)
+	})
+}

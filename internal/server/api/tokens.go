@@ -1,0 +1,90 @@
+package api
+
+import (
+	"net/http"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/server/auth"
+)
+
+func (h *Handler) serveCreateToken(c *call, tenant Tenant) error {
+	var body adminapi.TokenRequest
+	if err := c.decodeBody(&body); err != nil {
+		return err
+	}
+	if !auth.IsValidAccess(body.Access) {
+		return failure.Errorf(failure.InvalidRequest, "access is %.100q, expected read_only, read_write or owner", body.Access)
+	}
+	expiresAt, err := getExpiry(body)
+	if err != nil {
+		return err
+	}
+	if err := c.confirmOwnership(tenant); err != nil {
+		return err
+	}
+	token, err := h.authenticator.IssueToken(auth.Grant{
+		Tenant: tenant.ID(), TenantName: c.tenantName, Access: body.Access, Epoch: tenant.Tokens().Epoch, ExpiresAt: expiresAt,
+	})
+	if err != nil {
+		return err
+	}
+	h.auditLog.writeRecord(c, "ok", auditDetails{"token_id": token.ID, "access": token.Access, "expires_at": token.ExpiresAt})
+	return c.writeJSON(http.StatusOK, token)
+}
+
+func getExpiry(request adminapi.TokenRequest) (*time.Time, error) {
+	switch {
+	case request.ExpiresAt != nil && request.ExpiresIn != "":
+		return nil, failure.Errorf(failure.InvalidRequest, "expires_at and expires_in are mutually exclusive")
+	case request.ExpiresAt != nil && !request.ExpiresAt.After(time.Now()):
+		return nil, failure.Errorf(failure.InvalidRequest, "expires_at is %s, which is in the past", request.ExpiresAt.Format(time.RFC3339))
+	case request.ExpiresIn == "":
+		return request.ExpiresAt, nil
+	}
+	lifetime, err := time.ParseDuration(request.ExpiresIn)
+	if err != nil || lifetime < time.Second {
+		return nil, failure.Errorf(failure.InvalidRequest, "expires_in is %.100q, expected a duration of at least 1s, such as 90m or 720h", request.ExpiresIn)
+	}
+	return new(time.Now().Add(lifetime)), nil
+}
+
+func (h *Handler) serveRevokeTokens(c *call, tenant Tenant) error {
+	var body adminapi.RevokeRequest
+	if err := c.decodeBody(&body); err != nil {
+		return err
+	}
+	target, err := h.identifyRevokedToken(body, tenant)
+	if err != nil {
+		return err
+	}
+	err = h.auditLog.runAudited(c, auditDetails{"token_id": target.TokenID}, func() error {
+		return tenant.UpdateTokens(c.getContext(), func(tokens *manifest.Tokens) error {
+			if body.All {
+				auth.RevokeAllTokens(tokens)
+				return nil
+			}
+			return auth.RevokeToken(tokens, target.TokenID, target.ExpiresAt)
+		})
+	})
+	return c.writeResult(adminapi.RevokeResult{Revoked: target.TokenID}, err)
+}
+
+func (h *Handler) identifyRevokedToken(request adminapi.RevokeRequest, tenant Tenant) (auth.Identity, error) {
+	switch request {
+	case adminapi.RevokeRequest{}:
+	case adminapi.RevokeRequest{All: true}:
+		return auth.Identity{TokenID: "all"}, nil
+	case adminapi.RevokeRequest{ID: request.ID}:
+		return auth.Identity{TokenID: request.ID}, auth.ValidateTokenID(request.ID)
+	case adminapi.RevokeRequest{Token: request.Token}:
+		identity, err := h.authenticator.ParseToken(request.Token)
+		if err != nil || identity.Tenant != tenant.ID() {
+			return auth.Identity{}, failure.Errorf(failure.InvalidRequest, `field "token" is not a token of this tenant`)
+		}
+		return identity, nil
+	}
+	return auth.Identity{}, failure.Errorf(failure.InvalidRequest, `exactly one of the fields "id", "token" and "all" is required`)
+}

@@ -1,0 +1,72 @@
+package auth
+
+import (
+	"slices"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+)
+
+// accessLevels is in increasing order of rights.
+var accessLevels = []adminapi.Access{adminapi.AccessReadOnly, adminapi.AccessReadWrite, adminapi.AccessOwner}
+
+// IsValidAccess reports whether a tenant token can grant access.
+func IsValidAccess(access adminapi.Access) bool { return slices.Contains(accessLevels, access) }
+
+// Grant is what a tenant token permits.
+type Grant struct {
+	Tenant     chain.TenantID
+	TenantName string
+	Access     adminapi.Access
+	// Epoch is the tenant's manifest.Tokens.Epoch when the token was issued.
+	Epoch     uint64
+	ExpiresAt *time.Time
+}
+
+// Identity is an authenticated caller: an administrator, or the holder of a tenant token.
+type Identity struct {
+	Admin   bool
+	TokenID string
+	Grant
+}
+
+// String names the caller in the audit log.
+func (i Identity) String() string {
+	if i.Admin {
+		return "admin"
+	}
+	return "token:" + i.TokenID
+}
+
+// CheckAccess is the check of the entry node. It needs no tenant state, so its result
+// does not reveal whether tenantName exists. An empty required admits only administrators.
+func (i Identity) CheckAccess(tenantName string, required adminapi.Access) error {
+	switch {
+	case i.Admin:
+		return nil
+	case !IsValidAccess(required):
+		return failure.Errorf(failure.Forbidden, "this call requires the admin token")
+	case i.TenantName != tenantName:
+		return failure.Errorf(failure.Forbidden, "the token is valid only for tenant %q", i.TenantName)
+	case slices.Index(accessLevels, i.Access) < slices.Index(accessLevels, required):
+		return failure.Errorf(failure.Forbidden, "this call requires %s access, but the token has %s access", required, i.Access)
+	}
+	return nil
+}
+
+// CheckTenant is the check of the owner: the token must belong to tenant and not be revoked.
+func (i Identity) CheckTenant(tenant chain.TenantID, tokens manifest.Tokens) error {
+	if i.Admin {
+		return nil
+	}
+	if i.Tenant != tenant {
+		return failure.Errorf(failure.Forbidden, "token %s belongs to an earlier tenant named %q", i.TokenID, i.TenantName)
+	}
+	if _, revoked := tokens.Revoked[i.TokenID]; revoked || i.Epoch < tokens.Epoch {
+		return failure.Errorf(failure.Unauthorized, "token %s is revoked", i.TokenID)
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+)
+
+// ListTenants returns the tenants of every page.
+func (c *Client) ListTenants(ctx context.Context, includeDeleted bool) ([]adminapi.TenantEntry, error) {
+	return c.FindTenants(ctx, "", includeDeleted)
+}
+
+// FindTenants is ListTenants for the names that start with prefix.
+func (c *Client) FindTenants(ctx context.Context, prefix string, includeDeleted bool) ([]adminapi.TenantEntry, error) {
+	var tenants []adminapi.TenantEntry
+	query := url.Values{"limit": {"1000"}, "include_deleted": {strconv.FormatBool(includeDeleted)}}
+	if prefix != "" {
+		query.Set("prefix", prefix)
+		query.Set("limit", "100") // The node reads this many manifests for a page, however few names match.
+	}
+	for cursor := ""; ; {
+		query.Set("cursor", cursor)
+		page, err := Call[adminapi.TenantList](ctx, c, http.MethodGet, "/v1/tenants?"+query.Encode(), nil)
+		tenants, cursor = append(tenants, page.Tenants...), page.NextCursor
+		if err != nil || cursor == "" {
+			return tenants, err
+		}
+	}
+}
+
+// ListNodes returns the nodes of every page.
+func (c *Client) ListNodes(ctx context.Context) ([]adminapi.Node, error) {
+	var nodes []adminapi.Node
+	for cursor := ""; ; {
+		page, err := Call[adminapi.NodeList](ctx, c, http.MethodGet, "/v1/nodes?limit=1000&cursor="+url.QueryEscape(cursor), nil)
+		nodes, cursor = append(nodes, page.Nodes...), page.NextCursor
+		if err != nil || cursor == "" {
+			return nodes, err
+		}
+	}
+}
+
+// GetPositions returns the positions of the tenants of the client's node.
+func (c *Client) GetPositions(ctx context.Context) ([]adminapi.TenantPosition, error) {
+	list, err := Call[adminapi.PositionList](ctx, c, http.MethodGet, "/v1/positions", nil)
+	return list.Tenants, err
+}
+
+// GetFleet returns the summary of all nodes.
+func (c *Client) GetFleet(ctx context.Context) (adminapi.Fleet, error) {
+	return Call[adminapi.Fleet](ctx, c, http.MethodGet, "/v1/fleet", nil)
+}
+
+// GetHealth returns the health of the client's node.
+func (c *Client) GetHealth(ctx context.Context) (adminapi.Health, error) {
+	return Call[adminapi.Health](ctx, c, http.MethodGet, "/healthz", nil)
+}
+
+// DrainNode moves every tenant off node.
+func (c *Client) DrainNode(ctx context.Context, node string) (adminapi.DrainResult, error) {
+	return Call[adminapi.DrainResult](ctx, c, http.MethodPost, "/v1/nodes/"+url.PathEscape(node)+"/drain", nil)
+}
+
+// AcceptLoss recovers the log of node from fewer than two copies.
+func (c *Client) AcceptLoss(ctx context.Context, node string, request adminapi.AcceptLossRequest) (adminapi.AcceptLossResult, error) {
+	return Call[adminapi.AcceptLossResult](ctx, c, http.MethodPost, "/v1/nodes/"+url.PathEscape(node)+"/accept-loss", request)
+}

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/progress"
+)
+
+// ImportTenant creates a tenant from a SQLite file of size bytes, or of unknown size if that is -1.
+func (c *Client) ImportTenant(ctx context.Context, name string, database io.Reader, size int64) (adminapi.TenantStatus, error) {
+	var status adminapi.TenantStatus
+	request, err := c.newRequest(ctx, http.MethodPut, getTenantPath(name), nil)
+	if err != nil {
+		return status, err
+	}
+	request.Body = io.NopCloser(io.TeeReader(database, &progressWriter{ctx: ctx, phase: "upload", totalBytes: size}))
+	request.ContentLength, request.GetBody = size, nil
+	request.Header.Set("Content-Type", adminapi.SQLiteMediaType)
+	// A refusal then arrives as a response, and not as a connection reset during the upload.
+	request.Header.Set("Expect", "100-continue")
+	err = c.executeRequest(request, &status)
+	return status, err
+}
+
+// ExportTenant writes the live database to output.
+func (c *Client) ExportTenant(ctx context.Context, name string, output io.Writer) (adminapi.Receipt, error) {
+	return c.downloadFile(ctx, getTenantPath(name)+"/export", output)
+}
+
+// DownloadPoint writes the database at point, restored from the backup, to output.
+func (c *Client) DownloadPoint(ctx context.Context, name string, point chain.Point, output io.Writer) (adminapi.Receipt, error) {
+	return c.downloadFile(ctx, getTenantPath(name)+"/download"+encodePointQuery(point), output)
+}
+
+func (c *Client) downloadFile(ctx context.Context, path string, output io.Writer) (adminapi.Receipt, error) {
+	request, err := c.newRequest(ctx, http.MethodGet, path, nil)
+	if err != nil {
+		return adminapi.Receipt{}, err
+	}
+	response, err := c.openResponse(request)
+	if err != nil {
+		return adminapi.Receipt{}, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	reporter := &progressWriter{ctx: ctx, phase: "download", totalBytes: response.ContentLength}
+	if _, err := io.Copy(io.MultiWriter(output, reporter), response.Body); errors.Is(err, io.ErrUnexpectedEOF) {
+		return adminapi.Receipt{}, NewLostResponseError(request, err)
+	} else if err != nil {
+		return adminapi.Receipt{}, fmt.Errorf("download the database: %w", err)
+	}
+	return parseReceipt(response.Header)
+}
+
+func parseReceipt(header http.Header) (adminapi.Receipt, error) {
+	txid, err := strconv.ParseUint(header.Get(adminapi.TxidHeader), 10, 64)
+	receipt := adminapi.Receipt{Txid: chain.Txid(txid)}
+	err = errors.Join(err,
+		receipt.Timestamp.UnmarshalText([]byte(header.Get(adminapi.TimestampHeader))),
+		receipt.Checksum.UnmarshalText([]byte(header.Get(adminapi.ChecksumHeader))))
+	if err != nil {
+		return adminapi.Receipt{}, fmt.Errorf("parse the receipt headers: %w", err)
+	}
+	return receipt, nil
+}
+
+// progressWriter reports the number of bytes written to it.
+type progressWriter struct {
+	ctx            context.Context
+	phase          string
+	completedBytes int64
+	totalBytes     int64
+}
+
+func (w *progressWriter) Write(data []byte) (int, error) {
+	w.completedBytes += int64(len(data))
+	progress.Report(w.ctx, w.phase, w.completedBytes, w.totalBytes)
+	return len(data), nil
+}

@@ -1,0 +1,42 @@
+package hrana
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"bilberry.dev/bilberry/internal/sqlite/engine"
+)
+
+const (
+	readBenchmarkBody = `{"requests":[{"type":"execute","stmt":{"sql":"SELECT * FROM items WHERE id = ?",` +
+		`"args":[{"type":"integer","value":"7"}],"named_args":[],"want_rows":true}},{"type":"close"}]}`
+	writeBenchmarkBody = `{"requests":[{"type":"batch","batch":{"steps":[{"stmt":{"sql":"BEGIN IMMEDIATE"}},` +
+		`{"condition":{"type":"ok","step":0},"stmt":{"sql":"UPDATE items SET value = value + 1 WHERE id = ?","args":[{"type":"integer","value":"7"}]}},` +
+		`{"condition":{"type":"ok","step":1},"stmt":{"sql":"INSERT INTO items(value) VALUES (?)","args":[{"type":"text","value":"{\"kind\":\"deposit\"}"}]}},` +
+		`{"condition":{"type":"ok","step":2},"stmt":{"sql":"COMMIT"}},` +
+		`{"condition":{"type":"not","cond":{"type":"ok","step":3}},"stmt":{"sql":"ROLLBACK"}}]}},{"type":"close"}]}`
+)
+
+// BenchmarkPipeline measures a request from its body to its response, without a socket or a node log.
+func BenchmarkPipeline(b *testing.B) {
+	for name, body := range map[string]string{"read": readBenchmarkBody, "write": writeBenchmarkBody} {
+		b.Run(name, func(b *testing.B) {
+			s := startServer(b, Options{}, engine.Limits{})
+			s.postPipeline("", buildExecute("INSERT INTO items VALUES (7, 0)"), closeRequest)
+			reader, recorder := strings.NewReader(body), httptest.NewRecorder()
+			request := (&http.Request{Body: io.NopCloser(reader), ContentLength: reader.Size()}).WithContext(b.Context())
+			b.ReportAllocs()
+			for b.Loop() {
+				reader.Reset(body)
+				recorder.Body.Reset()
+				if err := s.server.ServePipeline(recorder, request, s.target); err != nil || bytes.Contains(recorder.Body.Bytes(), []byte("message")) {
+					b.Fatal(err, recorder.Body)
+				}
+			}
+		})
+	}
+}

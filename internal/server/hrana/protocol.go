@@ -1,0 +1,72 @@
+package hrana
+
+import "bilberry.dev/bilberry/internal/sqlite/engine"
+
+// requestBody is the body of a pipeline request (requests) or a cursor request (steps).
+// Its strings share memory with the HTTP body.
+type requestBody struct {
+	baton    string
+	requests []streamRequest
+	steps    []batchStep
+}
+
+// streamRequest is one element of a pipeline.
+type streamRequest struct {
+	kind      string
+	statement statement   // execute; its sqlReference also serves sequence, describe, store_sql and close_sql
+	steps     []batchStep // batch
+}
+
+// sqlReference holds SQL text, the id of stored text, or for store_sql both.
+type sqlReference struct {
+	text           string
+	id             int32
+	hasText, hasID bool
+}
+
+type statement struct {
+	engine.Statement
+	sql         sqlReference
+	discardRows bool
+}
+
+type batchStep struct {
+	condition *condition
+	statement statement
+}
+
+type condition struct {
+	kind     string
+	step     uint32      // ok, error
+	operands []condition // not, and, or
+}
+
+// stepOutcome is what a batch step did.
+type stepOutcome uint8
+
+const (
+	stepSkipped stepOutcome = iota
+	stepSucceeded
+	stepFailed
+)
+
+// evaluate computes the condition from the outcomes of the earlier steps.
+func (c *condition) evaluate(outcomes []stepOutcome, session *engine.Session) bool {
+	switch c.kind {
+	case "ok":
+		return outcomes[c.step] == stepSucceeded
+	case "error":
+		return outcomes[c.step] == stepFailed
+	case "not":
+		return !c.operands[0].evaluate(outcomes, session)
+	case "is_autocommit":
+		return session.IsAutocommit()
+	}
+	decisive := c.kind == "or"
+	for index := range c.operands {
+		if c.operands[index].evaluate(outcomes, session) == decisive {
+			return decisive
+		}
+	}
+	return !decisive
+}

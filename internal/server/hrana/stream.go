@@ -1,0 +1,62 @@
+package hrana
+
+import (
+	"strings"
+	"time"
+
+	"bilberry.dev/bilberry/internal/sqlite/engine"
+)
+
+// The limits on one stream's stored SQL.
+const (
+	maxStoredSQLCount = 1024
+	maxStoredSQLBytes = 1 << 20
+)
+
+// stream is an engine session and its stored SQL. One request uses it at a time.
+type stream struct {
+	session     *engine.Session
+	isClosed    bool
+	storedSQL   map[int32]string
+	storedBytes int
+	expiry      *time.Timer // runs while the stream waits for its next request
+}
+
+func (s *stream) close() {
+	s.isClosed = true
+	s.session.Close()
+}
+
+func (s *stream) storeSQL(sql sqlReference) error {
+	if _, found := s.storedSQL[sql.id]; found {
+		return newProtocolError(codeProtocolError, "sql_id %d is already in use", sql.id)
+	}
+	if len(s.storedSQL) >= maxStoredSQLCount || s.storedBytes+len(sql.text) > maxStoredSQLBytes {
+		return newProtocolError(codeSQLStoreFull, "a stream stores at most %d SQL texts of %d bytes in total", maxStoredSQLCount, maxStoredSQLBytes)
+	}
+	if s.storedSQL == nil {
+		s.storedSQL = map[int32]string{}
+	}
+	s.storedSQL[sql.id] = strings.Clone(sql.text)
+	s.storedBytes += len(sql.text)
+	return nil
+}
+
+func (s *stream) removeSQL(id int32) {
+	s.storedBytes -= len(s.storedSQL[id])
+	delete(s.storedSQL, id)
+}
+
+func (s *stream) resolveSQL(sql sqlReference) (string, error) {
+	if sql.hasText == sql.hasID {
+		return "", newProtocolError(codeProtocolError, "exactly one of sql and sql_id must be given")
+	}
+	if sql.hasText {
+		return sql.text, nil
+	}
+	text, found := s.storedSQL[sql.id]
+	if !found {
+		return "", newProtocolError(codeSQLNotFound, "no SQL text is stored under sql_id %d", sql.id)
+	}
+	return text, nil
+}

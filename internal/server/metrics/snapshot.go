@@ -1,0 +1,43 @@
+// Package metrics exposes the state of a node to Prometheus. No label holds a
+// tenant name, so the number of series does not depend on the number of tenants.
+package metrics
+
+import (
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+)
+
+// Snapshot is the state of a node at one scrape. Its uint64 fields are counters.
+type Snapshot struct {
+	// Node must include its Health.
+	Node adminapi.NodeStatus
+	// Tenants yields the metrics of lag, protection, pending snapshots and overdue verification.
+	Tenants        []adminapi.TenantStatus
+	VerifyInterval time.Duration
+
+	// OwnerlessTenants is the number of tenants of failed nodes that this node could not reassign because of damage.
+	OwnerlessTenants int
+
+	MinFreeDiskBytes  int64
+	OpenTenants       int
+	ReplicasExpected  int
+	ReplicasConnected int
+
+	Commits              uint64
+	WritesThrottled      uint64
+	WritesRefused        uint64
+	Packs                uint64
+	Snapshots            uint64
+	Compactions          uint64
+	Verifications        uint64
+	VerificationFailures uint64
+	JobFailures          uint64
+	Failovers            uint64
+
+	// StoreRequests is keyed by method: PUT, GET, HEAD, LIST or DELETE.
+	StoreRequests      map[string]uint64
+	StoreErrors        uint64
+	StoreBytesSent     uint64
+	StoreBytesReceived uint64
+}

@@ -1,0 +1,125 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/log/replication"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+// verifyConcurrency bounds the restores that look for damaged tenants.
+const verifyConcurrency = 4
+
+func (b backend) AcceptLoss(ctx context.Context, nodeID string, dryRun bool) (adminapi.AcceptLossResult, error) {
+	result := adminapi.AcceptLossResult{Node: nodeID, DryRun: dryRun}
+	record, err := b.membership.FindNode(ctx, nodeID)
+	if err != nil {
+		return result, err
+	}
+	if err := b.acceptDamagedTenants(ctx, record, &result); err != nil {
+		return result, err
+	}
+	report, err := b.replication.AssessLoss(ctx, record.Stream())
+	switch isLogSafe := errors.Is(err, replication.ErrOwnerAlive) || err == nil && (report.Sealed || report.HasQuorum); {
+	case isLogSafe && len(result.DamagedTenants) > 0:
+		return result, nil
+	case isLogSafe:
+		return result, failure.Errorf(failure.Conflict,
+			"no loss is at stake: the log of node %s is live, sealed, or recoverable from two copies, and no damaged tenant waits for it", nodeID)
+	case err != nil && !errors.Is(err, replication.ErrNoQuorum):
+		return result, err
+	}
+	if err := b.findTenantsAtRisk(ctx, record.Stream(), &result); err != nil || dryRun {
+		return result, err
+	}
+	_, err = b.replication.Recover(ctx, record.Stream(), true)
+	return result, err
+}
+
+// acceptDamagedTenants adds the tenants that wait for the files on the node of record
+// to result, and gives them other owners unless result.DryRun is set.
+func (b backend) acceptDamagedTenants(ctx context.Context, record cluster.Record, result *adminapi.AcceptLossResult) error {
+	manifests, err := b.membership.ListUnclaimedTenants(ctx, record)
+	if err != nil {
+		return err
+	}
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(verifyConcurrency)
+	for _, unclaimed := range slices.DeleteFunc(manifests, (*manifest.Manifest).IsDeleted) {
+		group.Go(func() error {
+			_, err := restore.NewReader(b.store, unclaimed, nil).Verify(ctx, chain.Point{}, restore.Options{})
+			if !failure.IsDamage(err) {
+				return err
+			}
+			mutex.Lock()
+			result.DamagedTenants = append(result.DamagedTenants, adminapi.DamagedTenant{Name: unclaimed.Name, ID: unclaimed.Tenant, Message: err.Error()})
+			mutex.Unlock()
+			if result.DryRun {
+				return nil
+			}
+			return b.membership.ClaimDamagedTenant(ctx, unclaimed)
+		})
+	}
+	err = group.Wait()
+	slices.SortFunc(result.DamagedTenants, func(a, b adminapi.DamagedTenant) int { return cmp.Compare(a.Name, b.Name) })
+	return err
+}
+
+// findTenantsAtRisk adds the tenants that the stream owns to result.
+func (b backend) findTenantsAtRisk(ctx context.Context, id chain.StreamID, result *adminapi.AcceptLossResult) error {
+	index, err := stream.ReadPublishedIndex(ctx, b.store, id)
+	if err != nil {
+		return err
+	}
+	result.SafeUntil = index.ClosedTime.AsTime()
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readConcurrency)
+	for tenantID := range index.Tenants {
+		group.Go(func() error {
+			tenant, isAtRisk, err := b.assessTenant(ctx, id, tenantID)
+			if isAtRisk {
+				mutex.Lock()
+				defer mutex.Unlock()
+				result.Tenants = append(result.Tenants, tenant)
+			}
+			if failure.IsDamage(err) {
+				// One damaged backup must not keep the stream's other tenants unavailable.
+				slog.Error("the backup position of a tenant at risk is unknown", "tenant_id", tenantID, "error", err)
+				return nil
+			}
+			return err
+		})
+	}
+	err = group.Wait()
+	slices.SortFunc(result.Tenants, func(a, b adminapi.TenantAtRisk) int { return cmp.Compare(a.Name, b.Name) })
+	return err
+}
+
+// assessTenant reports whether the stream id may own tenantID. With an error, tenant has the fields that are known.
+func (b backend) assessTenant(ctx context.Context, id chain.StreamID, tenantID chain.TenantID) (tenant adminapi.TenantAtRisk, isAtRisk bool, err error) {
+	reader, err := restore.Open(ctx, b.store, tenantID)
+	if errors.Is(err, objectstore.ErrNotFound) || err == nil && (reader.Manifest().Owner.Stream != id || reader.Manifest().IsExpired()) {
+		return tenant, false, nil
+	}
+	if err != nil {
+		return adminapi.TenantAtRisk{ID: tenantID}, true, err
+	}
+	head, _, err := reader.Head(ctx)
+	return adminapi.TenantAtRisk{Name: reader.Manifest().Name, ID: tenantID, BackupTxid: head.Txid}, true, err
+}

@@ -1,0 +1,181 @@
+package node
+
+import (
+	"context"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/tenant"
+	"bilberry.dev/bilberry/internal/server/api"
+	"bilberry.dev/bilberry/internal/store/catalog"
+)
+
+const (
+	readConcurrency  = 64
+	positionsTimeout = time.Second
+	bindingTimeout   = 5 * time.Second
+)
+
+// backend implements api.Backend.
+type backend struct{ *node }
+
+// apiTenant implements api.Tenant.
+type apiTenant struct{ *tenant.Tenant }
+
+func (t apiTenant) Export(ctx context.Context) (api.View, error) { return t.Tenant.Export(ctx) }
+
+func (b backend) Route(ctx context.Context, name string, refresh bool) (api.Route, error) {
+	if current := b.current.Load(); current != nil {
+		if local := current.tenants.FindByName(name); local != nil {
+			return api.Route{Local: apiTenant{local}}, nil
+		}
+	}
+	location, err := b.router.Locate(ctx, name, refresh)
+	if err != nil || location.Node != b.config.NodeID {
+		return api.Route{URL: location.URL}, err
+	}
+	local, err := b.loadTenant(ctx, location.Tenant)
+	if err == nil && local.Deleted() {
+		err = b.checkNameBinding(ctx, name, local.ID())
+	}
+	if err != nil && !refresh && ctx.Err() == nil {
+		return b.Route(ctx, name, true)
+	}
+	return api.Route{Local: apiTenant{local}}, err
+}
+
+// checkNameBinding returns failure.NotOwner if name has been reused. A location
+// cannot show that: it may be cached, or come from a lookup that began before the request.
+func (b backend) checkNameBinding(ctx context.Context, name string, id chain.TenantID) error {
+	ctx, cancel := context.WithTimeout(ctx, bindingTimeout)
+	defer cancel()
+	switch bound, err := catalog.ResolveName(ctx, b.store, name); {
+	case failure.CodeOf(err) == failure.Internal:
+		return failure.Errorf(failure.Unavailable, "resolve the name %q: %w", name, err)
+	case err == nil && bound != id:
+		return failure.Errorf(failure.NotOwner, "the name %q now refers to tenant %s, expected %s", name, bound, id)
+	default:
+		return err
+	}
+}
+
+func (b backend) loadTenant(ctx context.Context, id chain.TenantID) (*tenant.Tenant, error) {
+	manager, err := b.getManager()
+	if err != nil {
+		return nil, err
+	}
+	return manager.Load(ctx, id)
+}
+
+func (b backend) PlaceTenant(ctx context.Context) (string, error) {
+	record, err := b.membership.PlaceTenant(ctx)
+	if record.Node == b.config.NodeID {
+		return "", err
+	}
+	return record.URL, err
+}
+
+func (b backend) Create(ctx context.Context, name string, options adminapi.CreateRequest) (api.Tenant, error) {
+	manager, err := b.getManager()
+	if err != nil {
+		return nil, err
+	}
+	created, err := manager.Create(ctx, name, options.PageSize, options.AutoVacuum)
+	return apiTenant{created}, err
+}
+
+func (b backend) Import(ctx context.Context, name string, database io.Reader) (api.Tenant, error) {
+	manager, err := b.getManager()
+	if err != nil {
+		return nil, err
+	}
+	imported, err := manager.Import(ctx, name, database)
+	return apiTenant{imported}, err
+}
+
+func (b backend) Fork(ctx context.Context, request api.ForkRequest) (api.Tenant, chain.Position, error) {
+	manager, err := b.getManager()
+	if err != nil {
+		return nil, chain.Position{}, err
+	}
+	original := tenant.ForkSource{Name: request.SourceName, ID: request.SourceID, Owner: request.SourceOwner}
+	fork, position, err := manager.Fork(ctx, original, tenant.NameRequest{Name: request.Name, MayReuse: request.MayReuseName}, request.Point)
+	return apiTenant{fork}, position, err
+}
+
+func (b backend) ListTenants(ctx context.Context, after string, limit int) ([]adminapi.TenantEntry, string, error) {
+	names, err := catalog.ListNames(ctx, b.store, after, limit+1)
+	if err != nil {
+		return nil, "", err
+	}
+	next := ""
+	if len(names) > limit {
+		names, next = names[:limit], names[limit-1]
+	}
+	entries := make([]adminapi.TenantEntry, len(names))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readConcurrency)
+	for index, name := range names {
+		group.Go(func() (err error) {
+			entries[index], err = b.readTenantEntry(ctx, name)
+			return err
+		})
+	}
+	err = group.Wait()
+	return slices.DeleteFunc(entries, func(entry adminapi.TenantEntry) bool { return entry.Name == "" }), next, err
+}
+
+// readTenantEntry returns the zero entry for a name whose tenant has expired.
+func (b backend) readTenantEntry(ctx context.Context, name string) (adminapi.TenantEntry, error) {
+	current, err := catalog.ReadManifestByName(ctx, b.store, name)
+	if failure.CodeOf(err) == failure.TenantNotFound {
+		return adminapi.TenantEntry{}, nil
+	}
+	if failure.IsDamage(err) {
+		return adminapi.TenantEntry{Name: name}, nil // The tenant's status names the damaged object.
+	}
+	if err != nil {
+		return adminapi.TenantEntry{}, err
+	}
+	return adminapi.TenantEntry{
+		Name:      name,
+		ID:        current.Tenant,
+		Owner:     current.Owner.Stream.Node,
+		CreatedAt: current.CreatedAt.AsTime(),
+		DeletedAt: adminapi.NewOptionalTime(current.DeletedAt),
+	}, nil
+}
+
+func (b backend) ListNodes(ctx context.Context) ([]adminapi.Node, error) {
+	records, err := b.membership.ListRecords(ctx)
+	nodes := make([]adminapi.Node, len(records))
+	for index, record := range records {
+		nodes[index] = describeNode(record)
+	}
+	return nodes, err
+}
+
+func (b backend) Positions() []adminapi.TenantPosition {
+	current := b.current.Load()
+	if current == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(current.lifetime, positionsTimeout)
+	defer cancel()
+	return current.tenants.ListPositions(ctx)
+}
+
+func (b backend) Drain(ctx context.Context) (adminapi.DrainResult, error) {
+	manager, err := b.getManager()
+	if err != nil {
+		return adminapi.DrainResult{}, err
+	}
+	movedCount, err := manager.Drain(ctx)
+	return adminapi.DrainResult{Node: b.config.NodeID, MovedCount: movedCount}, err
+}

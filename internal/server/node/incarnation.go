@@ -1,0 +1,121 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"bilberry.dev/bilberry/internal/backup"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/control/tenant"
+	"bilberry.dev/bilberry/internal/log/nodelog"
+	"bilberry.dev/bilberry/internal/log/replication"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/catalog"
+)
+
+// sealTimeout is how long a stopping node tries to publish its log.
+const sealTimeout = 15 * time.Second
+
+// incarnation is everything that lasts for one stream epoch.
+type incarnation struct {
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
+	services sync.WaitGroup
+
+	writer  *stream.Writer
+	leader  *replication.Leader
+	backups *backup.Service
+	tenants *tenant.Manager
+}
+
+func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
+	if err := adjustBallast(n.config.DataDir); err != nil {
+		return nil, err
+	}
+	writer, err := n.openNextEpoch(ctx)
+	if err != nil {
+		return nil, err
+	}
+	id, index := writer.ID(), writer.Index()
+	leader, err := n.replication.StartLeader(id, writer.Epoch(), index.Replicas, writer.SetReplicas)
+	if err != nil {
+		return nil, err
+	}
+	log, err := nodelog.Open(n.replication.OwnLogDirectory(id, writer.Epoch()), leader, index.ClosedTime)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open the node log: %w", err), leader.Close())
+	}
+	current := &incarnation{writer: writer, leader: leader, backups: backup.NewService(n.newBackupOptions(writer))}
+	current.lifetime, current.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
+	current.services.Go(func() { current.cancel(writer.Run(current.lifetime, log, n.newStreamOptions(current.backups))) })
+	current.services.Go(func() { current.cancel(current.backups.Run(current.lifetime)) })
+	current.services.Go(func() {
+		<-leader.Done()
+		current.cancel(leader.Err())
+	})
+	current.tenants = tenant.Start(current.lifetime, tenant.Options{
+		Config:     &n.config,
+		Store:      n.store,
+		Membership: n.membership,
+		Router:     n.router,
+		Leader:     leader,
+		Log:        log,
+		Stream:     writer,
+		Backups:    current.backups,
+	})
+	// The delay lets this node first reclaim the tenants whose files it still has.
+	time.AfterFunc(n.config.FailoverTimeout, func() { n.failover.AdoptStreams(ctx, chain.StreamID{Node: id.Node, Number: id.Number - 1}) })
+	return current, nil
+}
+
+func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
+	return backup.Options{
+		Store:              n.store,
+		Stream:             writer,
+		Retention:          n.config.Retention,
+		GCGrace:            max(n.config.GCGrace, time.Nanosecond),
+		VerifyInterval:     n.config.VerifyInterval,
+		CompactionInterval: n.config.CompactionInterval,
+		Workers:            n.config.BackgroundWorkers,
+		BytesPerSecond:     n.config.BackgroundBandwidth,
+	}
+}
+
+func (n *node) newStreamOptions(backups *backup.Service) stream.Options {
+	return stream.Options{
+		PackInterval: n.config.PackInterval,
+		HedgeAfter:   cmp.Or(n.config.HedgeAfter, time.Hour), // Zero turns hedging off.
+		GCGrace:      max(n.config.GCGrace, time.Nanosecond),
+		OnPublished:  backups.NotifyPublished,
+		CompactedTxid: func(ctx context.Context, id chain.TenantID) (chain.Txid, error) {
+			return catalog.ReadCompactedTxid(ctx, n.store, id)
+		},
+	}
+}
+
+// stop fails every waiting request and ends all work of the incarnation.
+func (i *incarnation) stop() {
+	i.cancel(nil)
+	if err := i.leader.Close(); err != nil {
+		slog.Warn("closing the node log failed", "error", err)
+	}
+	i.tenants.Close()
+	i.services.Wait()
+}
+
+// shutDown publishes the tail of the log and seals it, so that the store alone holds every commit.
+func (n *node) shutDown(ctx context.Context, current *incarnation) error {
+	current.stop()
+	ctx, cancel := context.WithTimeout(ctx, sealTimeout)
+	defer cancel()
+	if _, err := n.replication.Recover(ctx, current.writer.ID(), false); err != nil {
+		return fmt.Errorf("the tail of the log stays on this node and its replicas until it can be published: %w", err)
+	}
+	slog.Info("node has published its log and stopped")
+	return nil
+}

@@ -1,0 +1,207 @@
+// Package node assembles and runs one Bilberry node.
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/control/tenant"
+	"bilberry.dev/bilberry/internal/log/replication"
+	"bilberry.dev/bilberry/internal/server/api"
+	"bilberry.dev/bilberry/internal/server/client"
+	"bilberry.dev/bilberry/internal/server/console"
+	"bilberry.dev/bilberry/internal/server/metrics"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+const (
+	readHeaderTimeout = 10 * time.Second
+	idleTimeout       = 5 * time.Minute
+	// requestDrainTimeout is how long running requests may continue after a shutdown signal.
+	requestDrainTimeout = 3 * time.Second
+)
+
+// node holds what outlives an incarnation.
+type node struct {
+	config      config.Config
+	version     string
+	startedAt   time.Time
+	store       *objectstore.Client
+	transport   http.RoundTripper
+	membership  *cluster.Membership
+	router      *cluster.Router
+	failover    *cluster.Failover
+	replication *replication.Service
+	storeCheck  storeCheck
+
+	current atomic.Pointer[incarnation]
+	// startupProblem is why there is no current incarnation.
+	startupProblem atomic.Pointer[string]
+}
+
+// Run serves until ctx ends, then publishes the log's tail and seals it.
+func Run(ctx context.Context, settings config.Config, version string) error {
+	dataDirectoryLock, err := prepareDataDirectory(settings.DataDir, settings.NodeID)
+	if err != nil {
+		return err
+	}
+	defer dataDirectoryLock.Close()
+	listener, err := openListener(ctx, settings)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+
+	// Replication outlasts ctx, because sealing the log needs it.
+	var services sync.WaitGroup
+	defer services.Wait()
+	lifetime, stopServices := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServices()
+	n, err := newNode(lifetime, settings, version)
+	if err != nil {
+		return err
+	}
+	services.Go(func() { _ = n.replication.Run(lifetime) })
+	services.Go(func() { n.failover.WatchSuccessors(lifetime) })
+	slog.Info("node is starting", "version", version, "settings", settings)
+	return n.serve(ctx, listener)
+}
+
+func openListener(ctx context.Context, settings config.Config) (net.Listener, error) {
+	serverTLS, err := settings.LoadServerTLS()
+	if err != nil {
+		return nil, err
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.Listen)
+	if err != nil || serverTLS == nil {
+		return listener, err
+	}
+	return tls.NewListener(listener, serverTLS), nil
+}
+
+func newNode(lifetime context.Context, settings config.Config, version string) (*node, error) {
+	peerTLS, err := settings.LoadPeerTLS()
+	if err != nil {
+		return nil, err
+	}
+	n := &node{config: settings, version: version, startedAt: time.Now(), transport: client.NewTransport(peerTLS)}
+	n.startupProblem.Store(new("the node is starting"))
+	if n.store, err = objectstore.Open(lifetime, settings.StoreURL, settings.GetStoreOptions()); err != nil {
+		return nil, err
+	}
+	self := cluster.Record{Address: peer.Address{Node: settings.NodeID, URL: settings.AdvertiseURL}, FailureDomain: settings.FailureDomain}
+	n.membership = cluster.NewMembership(n.store, &peer.Client{Transport: n.transport, TLS: peerTLS, Secret: settings.ClusterSecret}, self)
+	n.router = cluster.NewRouter(n.membership, settings.FailoverTimeout)
+	n.failover = &cluster.Failover{
+		Membership:      n.membership,
+		SuspectTimeout:  settings.SuspectTimeout,
+		FailoverTimeout: settings.FailoverTimeout,
+		GCGrace:         settings.GCGrace,
+		Recover: func(ctx context.Context, id chain.StreamID) error {
+			_, err := n.replication.Recover(ctx, id, false)
+			return err
+		},
+	}
+	n.replication, err = replication.NewService(replication.Options{
+		NodeID:               settings.NodeID,
+		Directory:            settings.DataDir,
+		Store:                n.store,
+		ReplicaCount:         settings.LogReplicas,
+		SuspectTimeout:       settings.SuspectTimeout,
+		CommitInterval:       settings.CommitInterval,
+		Dial:                 n.membership.Dial,
+		Candidates:           func() []string { return n.membership.ListReplicaCandidates(lifetime) },
+		FindMisplacedReplica: n.membership.FindMisplacedReplica,
+		OnSealed:             func(id chain.StreamID, epoch uint64) { n.failover.HandleSeal(lifetime, id, epoch) },
+	})
+	return n, err
+}
+
+// serve answers requests and runs incarnations until ctx ends or either fails permanently.
+func (n *node) serve(ctx context.Context, listener net.Listener) error {
+	var publicHandler *api.Handler
+	serveAPI := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { publicHandler.ServeHTTP(writer, request) })
+	publicHandler = api.NewHandler(api.Options{
+		Backend:       backend{n},
+		Config:        n.config,
+		PeerTransport: n.transport,
+		BucketKey:     n.store.BucketKey,
+		Metrics:       metrics.NewExporter(n.collectMetrics),
+		Console:       console.NewHandler(console.Options{API: serveAPI, AdminToken: n.config.AdminToken, ClusterSecret: n.config.ClusterSecret}),
+	})
+	defer publicHandler.Close()
+	server := &http.Server{Handler: n.addPeerRoutes(publicHandler), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout}
+	defer server.Close()
+	server.RegisterOnShutdown(n.router.Close)
+	closeUnusedConnectionsOnShutdown(server)
+
+	serving, stopServing := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer stopServing(nil)
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			stopServing(err)
+		}
+	}()
+	defer context.AfterFunc(ctx, func() {
+		slog.Info("node is stopping")
+		drainCtx, cancel := context.WithTimeout(serving, requestDrainTimeout)
+		defer cancel()
+		_ = server.Shutdown(drainCtx) // Stopping the incarnation interrupts the remaining requests.
+		stopServing(nil)
+	})()
+	if err := n.runIncarnations(serving); err != nil || ctx.Err() != nil {
+		return err
+	}
+	return context.Cause(serving)
+}
+
+// closeUnusedConnectionsOnShutdown closes the connections that have sent no request, for which Shutdown would wait.
+func closeUnusedConnectionsOnShutdown(server *http.Server) {
+	var unused sync.Map
+	server.ConnState = func(connection net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			unused.Store(connection, nil)
+		} else {
+			unused.Delete(connection)
+		}
+	}
+	server.RegisterOnShutdown(func() {
+		for connection := range unused.Range {
+			_ = connection.(net.Conn).Close()
+		}
+	})
+}
+
+func (n *node) addPeerRoutes(publicHandler http.Handler) http.Handler {
+	peers := peer.NewServer(n.config.NodeID, n.config.ClusterSecret)
+	peers.HandleConnections(n.replication.ServeConn)
+	n.membership.HandleProbes(peers, n.getProbeStatus)
+	tenant.HandlePeers(peers, n.getManager)
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.HasPrefix(request.URL.Path, peer.PathPrefix) {
+			peers.ServeHTTP(writer, request)
+		} else {
+			publicHandler.ServeHTTP(writer, request)
+		}
+	})
+}
+
+func (n *node) getManager() (*tenant.Manager, error) {
+	if current := n.current.Load(); current != nil {
+		return current.tenants, nil
+	}
+	return nil, failure.Errorf(failure.Unavailable, "node %s is not ready: %s", n.config.NodeID, *n.startupProblem.Load())
+}

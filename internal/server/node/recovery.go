@@ -1,0 +1,124 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/replication"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+const startupRetryInterval = 250 * time.Millisecond
+
+// runIncarnations starts a new incarnation whenever the last one is fenced or
+// its disk fails. It is the one recovery path: a restart takes it too.
+func (n *node) runIncarnations(ctx context.Context) error {
+	if err := n.joinCluster(ctx); err != nil {
+		return err
+	}
+	for delay := time.Duration(0); contextutil.Sleep(ctx, delay); delay = min(delay+startupRetryInterval, time.Second) {
+		current, err := n.startIncarnation(ctx)
+		if err != nil {
+			n.reportStartupProblem(err)
+			continue
+		}
+		slog.Info("node is serving", "stream", current.writer.ID(), "epoch", current.writer.Epoch(), "replicas", current.leader.Stats().Replicas)
+		n.current.Store(current)
+		select {
+		case <-ctx.Done():
+			n.current.Store(nil)
+			return n.shutDown(context.WithoutCancel(ctx), current)
+		case <-current.lifetime.Done():
+			n.reportStartupProblem(fmt.Errorf("epoch %d ended: %w", current.writer.Epoch(), context.Cause(current.lifetime)))
+			n.current.Store(nil)
+			current.stop()
+			delay = -startupRetryInterval
+		}
+	}
+	return nil
+}
+
+func (n *node) reportStartupProblem(err error) {
+	if previous := n.startupProblem.Swap(new(err.Error())); *previous != err.Error() {
+		slog.Warn("the node is not ready", "error", err)
+	}
+}
+
+// joinCluster waits for the store, and fails if the store is misconfigured or ignores conditions.
+func (n *node) joinCluster(ctx context.Context) error {
+	for {
+		err := objectstore.Probe(ctx, n.store)
+		if err != nil && failure.CodeOf(err) != failure.Unavailable && ctx.Err() == nil {
+			return fmt.Errorf("probe store_url: %w", err)
+		}
+		if err == nil {
+			_, err = n.membership.Register(ctx, func(*cluster.Record) {})
+		}
+		if err == nil {
+			err = n.membership.Join(ctx)
+		}
+		if err == nil || !contextutil.Sleep(ctx, startupRetryInterval) {
+			return nil
+		}
+		n.reportStartupProblem(err)
+	}
+}
+
+// openNextEpoch seals the node's last epoch and opens the next one, in a new
+// stream if the tenants of the old one have failed over.
+func (n *node) openNextEpoch(ctx context.Context) (*stream.Writer, error) {
+	for {
+		id := n.membership.Self().Stream()
+		index, err := stream.ReadIndex(ctx, n.store, id)
+		switch {
+		case errors.Is(err, objectstore.ErrNotFound):
+			if err = n.checkStreamIsUnused(ctx, id); err == nil {
+				return n.openEpoch(ctx, id, 1)
+			}
+		case err != nil:
+		case index.State == pack.StateSealed:
+			return n.openEpoch(ctx, id, index.Epoch+1)
+		case index.State == pack.StateAbandoned:
+			_, err = n.membership.Register(ctx, func(record *cluster.Record) { record.StreamNumber = id.Number + 1 })
+		default:
+			_, err = n.replication.Recover(ctx, id, false)
+		}
+		if errors.Is(err, replication.ErrNoQuorum) {
+			err = fmt.Errorf("%w; if those copies cannot return, run: bilberry node accept-loss %s --dry-run", err, id.Node)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("recover stream %s: %w", id, err)
+		}
+	}
+}
+
+// checkStreamIsUnused keeps a stream whose index was destroyed from starting again without its history.
+func (n *node) checkStreamIsUnused(ctx context.Context, id chain.StreamID) error {
+	for object, err := range n.store.List(ctx, pack.KeyPrefix(id), "") {
+		if err != nil {
+			return err
+		}
+		return fmt.Errorf("pack %s exists, but %w", object.Key, failure.NewMissing(register.CopyKeys(pack.IndexKey(id))[0]))
+	}
+	return nil
+}
+
+func (n *node) openEpoch(ctx context.Context, id chain.StreamID, epoch uint64) (*stream.Writer, error) {
+	n.startupProblem.Store(new(fmt.Sprintf(
+		"the node waits for the store, and for another node to hold a log replica (log_replicas is %d; a single node needs 0)", n.config.LogReplicas)))
+	replicas, err := n.replication.ChooseReplicas(ctx, id, epoch)
+	if err != nil {
+		return nil, fmt.Errorf("choose the replicas of stream %s: %w", id, err)
+	}
+	return stream.OpenEpoch(ctx, n.store, id, replicas)
+}

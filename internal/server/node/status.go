@@ -1,0 +1,100 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+const (
+	storeCheckInterval = time.Second
+	// storeCheckTimeout keeps the health routes within the usual probe timeout of 1 s during an outage.
+	storeCheckTimeout = 700 * time.Millisecond
+	// storeCheckPrefix precedes the node id, so that a fleet summary does not send every node to one key.
+	storeCheckPrefix = "health-check/"
+)
+
+// storeCheck tests the store on demand, since an idle node makes no other request.
+type storeCheck struct {
+	mutex     sync.Mutex
+	checkedAt time.Time
+	reachable bool
+}
+
+func (c *storeCheck) isReachable(ctx context.Context, store objectstore.Store, nodeID string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.checkedAt) > storeCheckInterval {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storeCheckTimeout)
+		defer cancel()
+		_, err := store.Head(ctx, storeCheckPrefix+nodeID)
+		c.checkedAt, c.reachable = time.Now(), err == nil || errors.Is(err, objectstore.ErrNotFound)
+	}
+	return c.reachable
+}
+
+func (b backend) Health(ctx context.Context) adminapi.Health {
+	health := adminapi.Health{StoreAvailable: b.storeCheck.isReachable(ctx, b.store, b.config.NodeID) && b.store.IsHealthy()}
+	if !health.StoreAvailable {
+		health.Problems = append(health.Problems, "the object store is unavailable")
+	}
+	current := b.current.Load()
+	if current == nil {
+		health.Problems = append(health.Problems, *b.startupProblem.Load())
+		return health
+	}
+	stats := current.tenants.Stats()
+	if health.Ready = stats.Loaded; !stats.Loaded {
+		health.Problems = append(health.Problems, "the node is loading its tenants")
+	}
+	if stats.Full {
+		health.Problems = append(health.Problems, "writes are throttled or refused for lack of log or disk space")
+	}
+	if count := len(current.leader.Stats().HealthyReplicas); count < b.config.LogReplicas {
+		health.Problems = append(health.Problems, fmt.Sprintf("%d of %d log replicas keep up", count, b.config.LogReplicas))
+	}
+	return health
+}
+
+func (b backend) NodeStatus() adminapi.NodeStatus {
+	status := adminapi.NodeStatus{
+		Node:        describeNode(b.membership.Self()),
+		Version:     b.version,
+		StartedAt:   b.startedAt.UTC(),
+		MaxLogBytes: b.config.MaxLogBytes,
+	}
+	if current := b.current.Load(); current != nil {
+		stats := current.tenants.Stats()
+		status.TenantCount, status.LogBytes, status.DiskFreeBytes = stats.TenantCount, stats.LogBytes, stats.DiskFreeBytes
+		status.Replicas = current.leader.Stats().Replicas
+	}
+	return status
+}
+
+func (b backend) LocalStatuses() (statuses []adminapi.TenantStatus) {
+	if current := b.current.Load(); current != nil {
+		for _, local := range current.tenants.ListTenants() {
+			statuses = append(statuses, local.LocalStatus())
+		}
+	}
+	return statuses
+}
+
+func describeNode(record cluster.Record) adminapi.Node {
+	return adminapi.Node{ID: record.Node, URL: record.URL, FailureDomain: record.FailureDomain, Draining: record.Draining}
+}
+
+func (n *node) getProbeStatus() cluster.Status {
+	status := cluster.Status{CopyCount: n.replication.Stats().CopyCount}
+	if current := n.current.Load(); current != nil {
+		stats := current.tenants.Stats()
+		status.Ready, status.Full, status.Load = true, stats.Full, stats.Load
+	}
+	return status
+}

@@ -1,0 +1,140 @@
+package engine
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+)
+
+// writeState is what mainFile tracks about its write transaction.
+type writeState struct {
+	writtenPages []uint32 // in write order, with repeats
+	basePage     []byte
+}
+
+// retainedPageNumbers bounds the capacity of writtenPages between transactions.
+const retainedPageNumbers = 1024
+
+func (w *writeState) hasWrites() bool { return len(w.writtenPages) > 0 }
+
+// beginWrite takes the store's write lock. It fails if the pinned view is not the latest state.
+func (f *mainFile) beginWrite(ctx context.Context) (err error) {
+	if f.transaction, err = f.database.store.BeginWrite(ctx); err != nil {
+		return err
+	}
+	if f.isStale() {
+		f.rollback()
+		return errBusySnapshot
+	}
+	f.files.hasFailed = false
+	return nil
+}
+
+func (f *mainFile) WriteAt(image []byte, offset int64) (int, error) {
+	if !f.files.watchdog.lockHeap() {
+		return 0, sqlite3.IOERR
+	}
+	defer f.files.watchdog.unlockHeap()
+	if f.transaction == nil || len(image) != f.pageSize || offset%int64(f.pageSize) != 0 {
+		return 0, f.files.recordError(fmt.Errorf("unexpected write of %d bytes at offset %d", len(image), offset))
+	}
+	if offset == 0 {
+		f.cacheKey = [cacheKeySize]byte(image[changeCounterOffset:])
+		image = append(f.scratchPage[:0], image...)
+		copy(image[formatVersionsOffset:], f.storedFormatVersions[:])
+	}
+	page := uint32(offset/int64(f.pageSize)) + 1
+	f.writtenPages, f.isCacheValid = append(f.writtenPages, page), false
+	if err := f.transaction.WritePage(page, image); err != nil {
+		return 0, f.files.recordError(err)
+	}
+	f.pageCount = max(f.pageCount, page)
+	return len(image), nil
+}
+
+func (f *mainFile) Truncate(size int64) error {
+	if f.transaction == nil || size%int64(f.pageSize) != 0 {
+		return f.files.recordError(fmt.Errorf("unexpected truncation to %d bytes", size))
+	}
+	f.pageCount, f.isCacheValid = uint32(size/int64(f.pageSize)), false
+	return f.files.recordError(f.transaction.Truncate(f.pageCount))
+}
+
+// CommitPhaseTwo implements vfs.FileCommitPhaseTwo. SQLite calls it only for a
+// commit, after the last write and the truncation. An error fails the
+// statement, and makes SQLite roll back and empty its page cache.
+func (f *mainFile) CommitPhaseTwo() error {
+	if f.transaction == nil {
+		return f.files.recordError(errors.New("unexpected commit without the write lock"))
+	}
+	defer f.rollback()
+	// A statement that commits must not be aborted afterwards and report a failure.
+	if !f.files.watchdog.disarm() {
+		return sqlite3.IOERR
+	}
+	// SQLite ignores some I/O errors, but a page that it could not write or restore must never commit.
+	if f.files.hasFailed {
+		return f.files.recordError(errors.New("the transaction was rolled back after an earlier I/O error"))
+	}
+	if isChanged, err := f.isChanged(); err != nil || !isChanged {
+		return f.files.recordError(err)
+	}
+	txid, err := f.database.commits.trackCommit(f.txid, func() (chain.Txid, error) {
+		position, _, err := f.transaction.Commit()
+		return position.Txid, err
+	})
+	if err != nil {
+		return f.files.recordError(err)
+	}
+	// SQLite can poll for an interruption once more after the commit, and would then fail the statement.
+	f.ignoreInterruption()
+	f.transaction = nil
+	f.closeView()
+	f.committedTxid, f.cacheTxid, f.isCacheValid = txid, txid, true
+	f.txid = txid
+	return nil
+}
+
+// isChanged reports whether the transaction changes more than the header's
+// change counter. It usually reads only the last page written.
+func (f *mainFile) isChanged() (bool, error) {
+	if f.pageCount != f.view.Position().PageCount {
+		return true, nil
+	}
+	if f.basePage == nil {
+		f.basePage = make([]byte, f.pageSize)
+	}
+	for _, page := range slices.Backward(f.writtenPages) {
+		if page > f.pageCount {
+			continue
+		}
+		if err := errors.Join(f.view.ReadPages(page, f.basePage), f.transaction.ReadPage(page, f.scratchPage)); err != nil {
+			return false, err
+		}
+		isEqual := bytes.Equal
+		if page == 1 {
+			isEqual = isFirstPageUnchanged
+		}
+		if !isEqual(f.basePage, f.scratchPage) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// rollback ends the write transaction and discards whatever it has not committed.
+func (f *mainFile) rollback() {
+	if f.transaction != nil {
+		f.transaction.Rollback()
+		f.transaction, f.pageCount = nil, f.view.Position().PageCount
+	}
+	if f.writtenPages = f.writtenPages[:0]; cap(f.writtenPages) > retainedPageNumbers {
+		f.writtenPages = nil
+	}
+}

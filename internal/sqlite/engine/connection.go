@@ -1,0 +1,166 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"slices"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/ncruces/go-sqlite3"
+	"github.com/ncruces/go-sqlite3/ext/fts5"
+	"github.com/ncruces/go-sqlite3/ext/rtree"
+	"github.com/ncruces/go-sqlite3/vfs"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+)
+
+// connection is one SQLite connection, with its own heap and VFS.
+type connection struct {
+	database   *Database
+	files      *fileSystem
+	sqlite     *sqlite3.Conn
+	statements *simplelru.LRU[string, *preparedStatement]
+
+	session    *Session           // nil while idle
+	current    *preparedStatement // the client's statement being prepared or run
+	schemaTxid chain.Txid         // the txid at which the cached schema was last valid
+
+	hasSessionState bool // a pragma or temporary object ties the connection to its session
+	isBroken        bool // SQLite's state is undefined after a panic
+	isAborting      bool // the commit hook must turn a commit into a rollback
+}
+
+func openConnection(database *Database) (opened *connection, err error) {
+	c := &connection{database: database, files: registerFileSystem(database)}
+	defer func() {
+		if opened == nil {
+			c.close()
+		}
+	}()
+	c.files.main.lockForWrite = func() error { return c.session.lockForWrite(c.sqlite.GetInterrupt()) }
+	c.files.main.ignoreInterruption = func() { c.sqlite.SetInterrupt(context.Background()) }
+	c.statements, err = simplelru.NewLRU(statementCacheSize, func(_ string, evicted *preparedStatement) { finalizeStatement(evicted.sqlite) })
+	if err != nil {
+		return nil, err
+	}
+	c.schemaTxid = c.files.main.pinView()
+	ctx := sqlite3.WithMaxMemory(context.Background(), database.options.Limits.MemoryBytes)
+	if c.sqlite, err = sqlite3.OpenContext(ctx, "file:"+mainFileName+"?vfs="+c.files.name); err != nil {
+		return nil, c.translateError(err)
+	}
+	c.files.watchdog.attachHeap(c.sqlite)
+	c.files.watchdog.meter.budgets = database.heapBudgets
+	if err := c.configure(); err != nil {
+		return nil, c.translateError(err)
+	}
+	c.files.main.unpinView()
+	database.connectionCount.Add(1)
+	return c, nil
+}
+
+// configureDialect gives a connection the SQL features of a stock SQLite build.
+func configureDialect(sqlite *sqlite3.Conn) error {
+	for _, option := range []sqlite3.DBConfig{
+		sqlite3.DBCONFIG_DEFENSIVE, sqlite3.DBCONFIG_TRUSTED_SCHEMA, sqlite3.DBCONFIG_DQS_DDL, sqlite3.DBCONFIG_DQS_DML,
+	} {
+		if _, err := sqlite.Config(option, true); err != nil {
+			return fmt.Errorf("enable connection option %d: %w", option, err)
+		}
+	}
+	return errors.Join(fts5.Register(sqlite), rtree.Register(sqlite))
+}
+
+func (c *connection) configure() error {
+	c.sqlite.CommitHook(func() bool { return !c.isAborting })
+	return errors.Join(
+		configureDialect(c.sqlite),
+		c.sqlite.Exec("PRAGMA synchronous=OFF"),
+		c.registerFunctions(),
+		c.sqlite.SetAuthorizer(c.authorize),
+	)
+}
+
+// pinSnapshot fixes the state that the next statement reads and returns its txid.
+func (c *connection) pinSnapshot() (chain.Txid, error) {
+	txid := c.files.main.pinView()
+	if external := c.database.commits.findExternal(txid); txid != c.schemaTxid && c.schemaTxid < external {
+		if err := c.resetSchema(); err != nil {
+			return txid, err
+		}
+	}
+	c.schemaTxid = txid
+	return txid, nil
+}
+
+// resetSchema drops the cached schema and disconnects the virtual tables.
+// Prepared statements notice that and compile themselves again.
+func (c *connection) resetSchema() error { return c.executeInternal("PRAGMA writable_schema=RESET") }
+
+// refreshSchema reloads the schema if another connection changed it. SQLite
+// checks that only when it runs a statement, not when it compiles one.
+func (c *connection) refreshSchema() error {
+	return c.executeInternal("SELECT 1 FROM main.sqlite_schema LIMIT 0")
+}
+
+// executeInternal runs the engine's own sql, without authorization or interruption.
+func (c *connection) executeInternal(sql string) error {
+	current, interrupt := c.current, c.sqlite.SetInterrupt(context.Background())
+	c.current = nil
+	err := c.sqlite.Exec(sql)
+	c.current = current
+	c.sqlite.SetInterrupt(interrupt)
+	if err != nil {
+		c.isBroken = true
+	}
+	return err
+}
+
+// translateError prefers the cause recorded by the VFS or the authorizer to SQLite's summary of it.
+func (c *connection) translateError(err error) error {
+	if c.files.cause != nil {
+		err = c.files.cause
+	}
+	return convertError(err)
+}
+
+// translateErrorAfterCommit never returns a code that promises no effect. The
+// only error that SQLite itself defines after a commit is a constraint with ON CONFLICT FAIL.
+func (c *connection) translateErrorAfterCommit(err error) error {
+	if errors.Is(err, sqlite3.CONSTRAINT) {
+		return convertError(err)
+	}
+	return failure.Errorf(failure.OutcomeUnknown, "the statement failed after it committed txid %d: %s",
+		c.files.main.committedTxid, c.translateError(err).Error())
+}
+
+func (c *connection) isReusable() bool {
+	return !c.isBroken && !c.hasSessionState && c.sqlite.GetAutocommit()
+}
+
+// close rolls back any transaction and frees the connection's memory.
+func (c *connection) close() {
+	defer vfs.Unregister(c.files.name)
+	defer c.files.watchdog.releaseBudget()
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if recovered := recover(); recovered != nil {
+			slog.Error("closing a SQLite connection panicked", "panic", recovered)
+		}
+	}()
+	// Finalizing a statement can commit it, so the store is detached first.
+	_ = c.files.main.Close()
+	c.files.watchdog.restoreHeap()
+	if c.sqlite.Close() == nil {
+		return // it had no statements, or a panic left it fit only for unmapping
+	}
+	for _, statement := range slices.Collect(c.sqlite.Stmts()) {
+		finalizeStatement(statement)
+	}
+	if err := c.sqlite.Close(); err != nil {
+		slog.Error("closing a SQLite connection failed", "error", err)
+	}
+}

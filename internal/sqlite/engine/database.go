@@ -1,0 +1,173 @@
+// Package engine runs SQLite on a page store.
+//
+// SQLite works in rollback-journal mode on a VFS whose main file is a
+// pagestore.Store: a shared lock is a view at one txid, a reserved lock is the
+// store's write transaction, and a commit is one chain.Record. Clients hold a
+// Session, which borrows a pooled connection only while it needs one.
+package engine
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+)
+
+// Gate connects a Database to backpressure, durability and ownership.
+type Gate interface {
+	// AdmitWrite is called before each write transaction. It may delay or refuse it.
+	AdmitWrite(ctx context.Context) error
+	// Confirm returns once a response that depends on txid may be sent.
+	// committed is true if the same request committed txid.
+	Confirm(ctx context.Context, txid chain.Txid, committed bool) error
+}
+
+// Limits bounds the resources of a Database's sessions. Zero selects the default.
+type Limits struct {
+	// QueryTimeout bounds one statement and its wait for the write lock. Default 30 s.
+	QueryTimeout time.Duration
+	// TransactionTimeout bounds the time between statements of a transaction. Default 5 s.
+	TransactionTimeout time.Duration
+	// MemoryBytes bounds SQLite's heap for one connection. Default 256 MiB.
+	MemoryBytes int64
+	// MaxTempBytes bounds one connection's temporary files, beyond the space
+	// that VACUUM needs. Default 1 GiB.
+	MaxTempBytes int64
+	// MinFreeDiskBytes is the free space that temporary files must leave on their disk. Default none.
+	MinFreeDiskBytes int64
+	// MaxSessions bounds the open sessions. Default 4096.
+	MaxSessions int
+	// MaxConnections bounds the sessions that are running a statement, are
+	// inside a transaction or hold connection state. Default 128.
+	MaxConnections int
+}
+
+// The range of heap sizes in which the 32-bit SQLite build works.
+const (
+	minMemoryBytes = 8 << 20
+	maxMemoryBytes = 2 << 30
+)
+
+func (l Limits) applyDefaults() Limits {
+	return Limits{
+		QueryTimeout:       cmp.Or(l.QueryTimeout, 30*time.Second),
+		TransactionTimeout: cmp.Or(l.TransactionTimeout, 5*time.Second),
+		MemoryBytes:        min(max(cmp.Or(l.MemoryBytes, 256<<20), minMemoryBytes), maxMemoryBytes),
+		MaxTempBytes:       cmp.Or(l.MaxTempBytes, 1<<30),
+		MinFreeDiskBytes:   l.MinFreeDiskBytes,
+		MaxSessions:        cmp.Or(l.MaxSessions, 4096),
+		MaxConnections:     cmp.Or(l.MaxConnections, 128),
+	}
+}
+
+// Options configures a Database.
+type Options struct {
+	Gate   Gate
+	Limits Limits
+	// TempDirectory receives the journals and temporary files that exceed their memory buffer.
+	TempDirectory string
+	// HeapBudget, if not nil, is shared with other Databases.
+	HeapBudget *HeapBudget
+}
+
+// Stats holds a Database's counters.
+type Stats struct {
+	Statements        uint64
+	ConnectionsOpened uint64
+}
+
+// Database serves SQL sessions on one page store. It is safe for concurrent use.
+type Database struct {
+	store   *pagestore.Store
+	options Options
+	pool    pool
+	commits commitTracker
+
+	heapBudgets []*HeapBudget
+
+	// writerSlot is a FIFO semaphore in front of the store's write lock. It is
+	// held until the writer's connection is back in the pool, so that the next
+	// writer takes that connection and its page cache.
+	writerSlot chan struct{}
+
+	statementCount, connectionCount atomic.Uint64
+
+	isClosed atomic.Bool
+	mutex    sync.Mutex
+	sessions map[*Session]struct{}
+}
+
+// Open returns a Database on store. It does no I/O, and the caller still owns store.
+func Open(store *pagestore.Store, options Options) *Database {
+	options.Limits = options.Limits.applyDefaults()
+	return &Database{
+		store:      store,
+		options:    options,
+		pool:       pool{permits: make(chan struct{}, options.Limits.MaxConnections)},
+		writerSlot: make(chan struct{}, 1),
+		sessions:   map[*Session]struct{}{},
+		heapBudgets: []*HeapBudget{
+			{limitBytes: databaseHeapFactor * options.Limits.MemoryBytes},
+			cmp.Or(options.HeapBudget, NewHeapBudget(options.Limits)),
+		},
+	}
+}
+
+// OpenSession starts a Session. With readOnly, the session refuses every write.
+func (d *Database) OpenSession(_ context.Context, readOnly bool) (*Session, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isClosed.Load() {
+		return nil, errDatabaseClosed
+	}
+	if limit := d.options.Limits.MaxSessions; len(d.sessions) >= limit {
+		return nil, failure.Errorf(failure.RateLimited, "the database has reached its limit of %d open sessions", limit)
+	}
+	session := &Session{database: d, isReadOnly: readOnly}
+	d.sessions[session] = struct{}{}
+	return session, nil
+}
+
+func (d *Database) removeSession(session *Session) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.sessions, session)
+}
+
+// SessionCount returns the number of open sessions.
+func (d *Database) SessionCount() int {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return len(d.sessions)
+}
+
+// Stats returns the counters since Open.
+func (d *Database) Stats() Stats {
+	return Stats{
+		Statements:        d.statementCount.Load(),
+		ConnectionsOpened: d.connectionCount.Load(),
+	}
+}
+
+// Close interrupts running statements, waits for them and rolls back open
+// transactions. Later calls on the Database or its sessions give failure.Unavailable.
+func (d *Database) Close() {
+	d.mutex.Lock()
+	d.isClosed.Store(true)
+	sessions := slices.Collect(maps.Keys(d.sessions))
+	d.mutex.Unlock()
+	for _, session := range sessions {
+		session.interrupt()
+	}
+	for _, session := range sessions {
+		session.closeWithError(errDatabaseClosed)
+	}
+	d.pool.closeIdle()
+}

@@ -1,0 +1,111 @@
+// Package enginetest opens an engine.Database on a real page store for tests.
+package enginetest
+
+import (
+	"cmp"
+	"context"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+)
+
+// Options configures a Fixture.
+type Options struct {
+	PageSize   int // default 4096
+	AutoVacuum int
+	ImportPath string // a database file that is moved into the store, instead of an empty one
+	Limits     engine.Limits
+	HeapBudget *engine.HeapBudget
+}
+
+// Hooks replace the node log and the gate. A nil hook succeeds.
+type Hooks struct {
+	Append     func(chain.Record) error
+	AdmitWrite func() error
+	Confirm    func(txid chain.Txid, committed bool) error
+}
+
+// Fixture is a Database whose log discards its records and is always durable.
+type Fixture struct {
+	Store         *pagestore.Store
+	Database      *engine.Database
+	TempDirectory string
+
+	hooks atomic.Pointer[Hooks]
+}
+
+// Open returns a Fixture that is closed when the test ends.
+func Open(t testing.TB, options Options) *Fixture {
+	t.Helper()
+	path, directory := options.ImportPath, t.TempDir()
+	if path == "" {
+		path = filepath.Join(t.TempDir(), "empty.db")
+		require.NoError(t, engine.CreateFile(path, cmp.Or(options.PageSize, 4096), options.AutoVacuum))
+	}
+	_, err := pagestore.Install(t.Context(), directory, path, 0, chain.Now())
+	require.NoError(t, err)
+	fixture := &Fixture{TempDirectory: t.TempDir()}
+	fixture.SetHooks(Hooks{})
+	fixture.Store, err = pagestore.Open(directory, pagestore.Options{Log: fixture})
+	require.NoError(t, err)
+	fixture.Database = engine.Open(fixture.Store, engine.Options{Gate: fixture, Limits: options.Limits, HeapBudget: options.HeapBudget, TempDirectory: fixture.TempDirectory})
+	t.Cleanup(func() {
+		fixture.Database.Close()
+		require.NoError(t, fixture.Store.Close())
+	})
+	return fixture
+}
+
+// SetHooks replaces all hooks.
+func (f *Fixture) SetHooks(hooks Hooks) { f.hooks.Store(&hooks) }
+
+// OpenSession returns a read-write session.
+func (f *Fixture) OpenSession(t testing.TB) *engine.Session {
+	t.Helper()
+	session, err := f.Database.OpenSession(t.Context(), false)
+	require.NoError(t, err)
+	return session
+}
+
+// ExportBytes returns the latest state as a database file.
+func (f *Fixture) ExportBytes(t testing.TB) []byte {
+	t.Helper()
+	view := f.Store.BeginRead()
+	content := make([]byte, int(view.Position().PageCount)*view.PageSize())
+	require.NoError(t, view.ReadPages(1, content))
+	require.NoError(t, view.Close())
+	return content
+}
+
+// Append implements pagestore.Log.
+func (f *Fixture) Append(record chain.Record) (chain.Time, error) {
+	if hook := f.hooks.Load().Append; hook != nil {
+		return chain.Now(), hook(record)
+	}
+	return chain.Now(), nil
+}
+
+// WaitDurable implements pagestore.Log.
+func (*Fixture) WaitDurable(context.Context, chain.Txid) error { return nil }
+
+// AdmitWrite implements engine.Gate.
+func (f *Fixture) AdmitWrite(context.Context) error {
+	if hook := f.hooks.Load().AdmitWrite; hook != nil {
+		return hook()
+	}
+	return nil
+}
+
+// Confirm implements engine.Gate.
+func (f *Fixture) Confirm(_ context.Context, txid chain.Txid, committed bool) error {
+	if hook := f.hooks.Load().Confirm; hook != nil {
+		return hook(txid, committed)
+	}
+	return nil
+}

@@ -1,0 +1,98 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"syscall"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+)
+
+// The codes of errors that the engine raises itself. Errors from SQLite carry
+// the name of their primary result code.
+const (
+	CodeAuth               = "SQLITE_AUTH"
+	CodeBusy               = "SQLITE_BUSY"
+	CodeBusySnapshot       = "SQLITE_BUSY_SNAPSHOT"
+	CodeFull               = "SQLITE_FULL"
+	CodeInternal           = "SQLITE_INTERNAL"
+	CodeInterrupt          = "SQLITE_INTERRUPT"
+	CodeNoMemory           = "SQLITE_NOMEM"
+	CodeReadOnly           = "SQLITE_READONLY"
+	CodeInvalidArguments   = "ARGS_INVALID"
+	CodeInvalidSQL         = "SQL_INPUT_ERROR"
+	CodeNoStatement        = "SQL_NO_STATEMENT"
+	CodeManyStatements     = "SQL_MANY_STATEMENTS"
+	CodeTransactionTimeout = "TRANSACTION_TIMEOUT"
+)
+
+var resultCodeNames = map[sqlite3.ErrorCode]string{
+	sqlite3.ERROR: "SQLITE_ERROR", sqlite3.PERM: "SQLITE_PERM", sqlite3.ABORT: "SQLITE_ABORT",
+	sqlite3.BUSY: CodeBusy, sqlite3.LOCKED: "SQLITE_LOCKED", sqlite3.READONLY: CodeReadOnly,
+	sqlite3.INTERRUPT: CodeInterrupt, sqlite3.IOERR: "SQLITE_IOERR", sqlite3.CORRUPT: "SQLITE_CORRUPT",
+	sqlite3.FULL: CodeFull, sqlite3.CANTOPEN: "SQLITE_CANTOPEN", sqlite3.SCHEMA: "SQLITE_SCHEMA",
+	sqlite3.TOOBIG: "SQLITE_TOOBIG", sqlite3.CONSTRAINT: "SQLITE_CONSTRAINT", sqlite3.MISMATCH: "SQLITE_MISMATCH",
+	sqlite3.MISUSE: "SQLITE_MISUSE", sqlite3.AUTH: CodeAuth, sqlite3.RANGE: "SQLITE_RANGE", sqlite3.NOTADB: "SQLITE_NOTADB",
+}
+
+var (
+	errDatabaseClosed = failure.Errorf(failure.Unavailable, "the database was closed on this node; an open transaction was rolled back")
+	errSessionClosed  = failure.Errorf(failure.Unavailable, "the session is closed")
+	errBusySnapshot   = newError(CodeBusySnapshot,
+		"database is locked: another transaction committed after this one began reading; retry it, or use BEGIN IMMEDIATE")
+	errReadOnly = newError(CodeReadOnly, "attempt to write in a read-only session or transaction")
+)
+
+// Error is the failure of one SQL statement.
+type Error struct {
+	Code    string
+	Message string
+}
+
+func (e *Error) Error() string { return e.Message }
+
+func newError(code, format string, arguments ...any) error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// convertError turns an error of the SQLite binding, or a full disk, into an
+// *Error. It returns other errors unchanged.
+func convertError(err error) error {
+	if errors.Is(err, syscall.ENOSPC) && failure.CodeOf(err) == failure.Internal {
+		return newError(CodeFull, "the node's disk is full")
+	}
+	var code sqlite3.ErrorCode
+	if !errors.As(err, &code) {
+		return err
+	}
+	// The binding formats "sqlite3: <description of code>[: <message>]".
+	message := strings.TrimPrefix(err.Error(), "sqlite3: ")
+	if _, detail, found := strings.Cut(message, ": "); found {
+		message = detail
+	}
+	name, found := resultCodeNames[code]
+	if !found {
+		name = CodeInternal
+	}
+	return &Error{Code: name, Message: message}
+}
+
+// convertPanic describes a panic of the SQLite binding. The binding panics
+// when a connection exhausts its heap or its stack.
+func convertPanic(recovered any, limits Limits) error {
+	if recovered == sqlite3.INTERRUPT { // from the watchdog
+		return sqlite3.INTERRUPT
+	}
+	if budgetError, ok := recovered.(*Error); ok {
+		return budgetError
+	}
+	if strings.Contains(fmt.Sprint(recovered), "out of memory") {
+		return newError(CodeNoMemory, "the statement exceeds the memory limit of %d bytes", limits.MemoryBytes)
+	}
+	slog.Warn("discarding a SQLite connection after a panic", "panic", recovered)
+	return newError(CodeInternal, "SQLite aborted the statement, which may be nested too deeply: %v", recovered)
+}

@@ -1,0 +1,222 @@
+package engine
+
+import (
+	"context"
+	"strings"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+)
+
+var errManyStatements = newError(CodeManyStatements, "the SQL text contains more than one statement")
+
+// Execute runs exactly one statement and passes its rows to output, which may be nil.
+func (s *Session) Execute(ctx context.Context, statement *Statement, output RowWriter) (Result, error) {
+	if err := checkText(statement.SQL); err != nil {
+		return Result{}, err
+	}
+	call := execution{session: s, statement: statement, output: output}
+	err := s.runGuarded(ctx, call.execute)
+	return call.result, err
+}
+
+// ExecuteScript runs the statements of sql in order, discards their rows and stops at the first error.
+func (s *Session) ExecuteScript(ctx context.Context, sql string) error {
+	if err := checkText(sql); err != nil {
+		return err
+	}
+	hasCommitted := false
+	for sql = skipSeparators(sql); sql != ""; {
+		call := execution{session: s, statement: &Statement{SQL: sql}, allowsTail: true}
+		if err := s.runGuarded(ctx, call.execute); err != nil {
+			if hasCommitted && failure.CodeOf(err) != failure.Internal {
+				// The code of a refusal would tell the client to repeat the whole script.
+				return failure.Errorf(failure.OutcomeUnknown, "the script stopped after earlier statements had committed: %w", err)
+			}
+			return err
+		}
+		sql, hasCommitted = call.tail, hasCommitted || call.hasCommitted
+	}
+	return nil
+}
+
+// Describe compiles exactly one statement without running it.
+func (s *Session) Describe(ctx context.Context, sql string) (description Description, err error) {
+	if err := checkText(sql); err != nil {
+		return description, err
+	}
+	call := execution{session: s, statement: &Statement{SQL: sql}}
+	err = s.runGuarded(ctx, func(ctx, _ context.Context) error {
+		description, err = call.describe(ctx)
+		return err
+	})
+	return description, err
+}
+
+func checkText(sql string) error {
+	if offset := strings.IndexByte(sql, 0); offset >= 0 {
+		return newError(CodeInvalidSQL, "the SQL text contains a NUL character at offset %d", offset)
+	}
+	return nil
+}
+
+// execution is the state of one statement in one session.
+type execution struct {
+	session    *Session
+	statement  *Statement
+	output     RowWriter
+	allowsTail bool
+
+	tail         string
+	result       Result
+	hasCommitted bool
+}
+
+// execute runs the statement under ctx, which is requestContext with the query timeout.
+func (e *execution) execute(ctx, requestContext context.Context) error {
+	s := e.session
+	keyword, mode := parsePrefix(e.statement.SQL)
+	if (mode == beginDeferred || mode == beginReadOnly) && !s.transaction.isOpen {
+		return e.deferBegin(mode)
+	}
+	// An evident writer queues without a connection, then takes the previous writer's.
+	if s.connection == nil && (keyword == keywordChange || mode == beginWrite) {
+		if err := s.acquireWriterSlot(ctx); err != nil {
+			return err
+		}
+	}
+	if err := e.prepare(ctx, keyword); err != nil {
+		return err
+	}
+	if err := s.connection.current.bindArguments(e.statement); err != nil {
+		return err
+	}
+	if err := e.lockIfWrite(ctx); err != nil {
+		return err
+	}
+	if keyword == keywordVacuum && !containsInto(e.statement.SQL[:len(e.statement.SQL)-len(e.tail)]) {
+		// The size of the database bounds VACUUM, so the query timeout does not apply.
+		untimed, cancel := context.WithCancel(requestContext)
+		defer cancel()
+		if s.cancel.Store(&cancel); s.database.isClosed.Load() {
+			return errDatabaseClosed
+		}
+		s.connection.sqlite.SetInterrupt(untimed)
+	}
+	return e.run()
+}
+
+// containsInto detects VACUUM INTO, whose operand is an arbitrary expression.
+func containsInto(sql string) bool { return strings.Contains(strings.ToLower(sql), "into") }
+
+func (e *execution) deferBegin(mode beginMode) error {
+	s := e.session
+	if err := e.setTail(skipDeferredBegin(e.statement.SQL)); err != nil {
+		return err
+	}
+	s.transaction = transactionState{isPending: true, isReadOnly: mode == beginReadOnly}
+	e.setTxid(s.database.store.Position().Txid)
+	if e.output != nil {
+		e.output.WriteColumns(nil)
+	}
+	return nil
+}
+
+func (e *execution) setTail(tail string) error {
+	if e.tail = skipSeparators(tail); e.tail != "" && !e.allowsTail {
+		return errManyStatements
+	}
+	return nil
+}
+
+func (e *execution) setTxid(txid chain.Txid) {
+	e.result.Txid = txid
+	e.session.unconfirmed.addTxid(txid)
+}
+
+func (e *execution) pinSnapshot() error {
+	txid, err := e.session.connection.pinSnapshot()
+	e.setTxid(txid)
+	return err
+}
+
+// connect gives the session a connection with a pinned snapshot.
+func (e *execution) connect(ctx context.Context) error {
+	s := e.session
+	if s.connection == nil {
+		acquired, err := s.database.acquireConnection(ctx, s.holdsWriterSlot)
+		if err != nil {
+			return err
+		}
+		s.connection, acquired.session = acquired, s
+	}
+	s.connection.sqlite.SetInterrupt(ctx)
+	if err := e.pinSnapshot(); err != nil || !s.transaction.isPending {
+		return err
+	}
+	s.transaction.isPending = false
+	return s.connection.executeInternal("BEGIN")
+}
+
+func (e *execution) prepare(ctx context.Context, keyword keyword) error {
+	if err := e.connect(ctx); err != nil {
+		return err
+	}
+	tail, err := e.session.connection.prepare(e.statement.SQL, keyword)
+	if err != nil {
+		return err
+	}
+	return e.setTail(tail)
+}
+
+func (e *execution) describe(ctx context.Context) (Description, error) {
+	if err := e.connect(ctx); err != nil {
+		return Description{}, err
+	}
+	c := e.session.connection
+	c.statements.Remove(e.statement.SQL) // it may have been compiled for an older schema
+	if err := c.refreshSchema(); err != nil {
+		return Description{}, err
+	}
+	keyword, _ := parsePrefix(e.statement.SQL)
+	if err := e.prepare(ctx, keyword); err != nil {
+		return Description{}, err
+	}
+	return Description{
+		ParameterNames: c.current.parameterNames,
+		Columns:        c.current.getColumns(),
+		IsExplain:      keyword == keywordExplain,
+		IsReadOnly:     c.current.isReadOnly,
+	}, nil
+}
+
+// lockIfWrite takes the write lock before SQLite takes its shared lock, so
+// that a statement that has read nothing yet cannot have a stale view.
+func (e *execution) lockIfWrite(ctx context.Context) error {
+	s := e.session
+	if !s.connection.current.isWrite() {
+		return nil
+	}
+	if !s.connection.current.needsWriteLock() {
+		return s.checkWritable()
+	}
+	if err := s.lockForWrite(ctx); err != nil {
+		return err
+	}
+	return e.pinSnapshot()
+}
+
+func (e *execution) run() error {
+	s, c := e.session, e.session.connection
+	s.database.statementCount.Add(1)
+	s.counters.beginStatement(c.sqlite)
+	err := c.run(e.output)
+	s.counters.endStatement(c.sqlite, c.current.changesRows)
+	if c.current.changesRows {
+		e.result.AffectedRowCount = s.counters.changes
+	}
+	e.result.LastInsertRowID = s.counters.lastInsertRowID
+	e.result.Txid = max(e.result.Txid, c.files.main.committedTxid)
+	e.hasCommitted = c.files.main.committedTxid != 0
+	return err
+}

@@ -1,0 +1,94 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+)
+
+// runGuarded runs action with the query timeout, contains SQLite's panics, and
+// afterwards releases whatever the session no longer needs.
+func (s *Session) runGuarded(requestContext context.Context, action func(ctx, requestContext context.Context) error) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(requestContext, s.database.options.Limits.QueryTimeout)
+	defer cancel()
+	s.cancel.Store(&cancel)
+	if err := s.checkOpen(); err != nil {
+		return err
+	}
+	defer func() {
+		if recovered := recover(); recovered != nil {
+			err = s.translateError(requestContext, convertPanic(recovered, s.database.options.Limits))
+			if s.connection != nil {
+				s.connection.isBroken = true
+			}
+		}
+		s.updateState(err)
+	}()
+	if err = action(ctx, requestContext); err != nil {
+		err = s.translateError(requestContext, err)
+	}
+	if s.connection != nil {
+		s.connection.finishStatement()
+	}
+	return err
+}
+
+func (s *Session) translateError(requestContext context.Context, err error) error {
+	if c := s.connection; c != nil {
+		if c.files.main.committedTxid != 0 {
+			return c.translateErrorAfterCommit(err)
+		}
+		err = cmp.Or(c.files.cause, err)
+	}
+	isContextError := errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
+	if errors.Is(err, sqlite3.INTERRUPT) || isContextError && failure.CodeOf(err) == failure.Internal {
+		err = newError(CodeInterrupt, "the statement exceeded the query timeout of %s", s.database.options.Limits.QueryTimeout)
+		if cause := context.Cause(requestContext); cause != nil {
+			err = newError(CodeInterrupt, "the statement was interrupted: %v", cause)
+		}
+	}
+	if s.database.isClosed.Load() {
+		return errDatabaseClosed
+	}
+	return convertError(err)
+}
+
+// updateState brings the session in line with its connection after a statement that ended with err.
+func (s *Session) updateState(err error) {
+	inTransaction, isWriting := s.transaction.isPending, false
+	if c := s.connection; c != nil {
+		s.recordCommit(&c.files.main)
+		if c.isBroken && (c.hasSessionState || s.transaction.isOpen) {
+			s.closeLocked(fmt.Errorf("the session was closed and its transaction rolled back: %w", err))
+			return
+		}
+		if c.isBroken || c.isReusable() {
+			s.releaseConnection()
+		} else {
+			inTransaction, isWriting = inTransaction || !c.sqlite.GetAutocommit(), c.files.main.transaction != nil
+		}
+	}
+	if !isWriting {
+		s.releaseWriterSlot()
+	}
+	if inTransaction {
+		s.extendTransaction()
+	} else {
+		s.endTransaction()
+	}
+}
+
+func (s *Session) recordCommit(main *mainFile) {
+	s.unconfirmed.addTxid(main.txid)
+	if main.committedTxid != 0 {
+		s.unconfirmed.committedTxid, main.committedTxid = main.committedTxid, 0
+		s.hasCommitted = true
+	}
+}

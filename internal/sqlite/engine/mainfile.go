@@ -1,0 +1,180 @@
+package engine
+
+import (
+	"io"
+
+	"github.com/ncruces/go-sqlite3"
+	"github.com/ncruces/go-sqlite3/vfs"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+)
+
+// reportedJournalMode is the answer to PRAGMA journal_mode. Clients get the
+// behaviour of WAL mode: snapshot readers beside one writer.
+const reportedJournalMode = "wal"
+
+// mainFile presents the page store to one connection as its database file.
+type mainFile struct {
+	volatileFile
+	database *Database
+	files    *fileSystem
+	pageSize int
+	// lockForWrite calls beginWrite on behalf of the connection's session.
+	lockForWrite func() error
+	// ignoreInterruption lets the current statement finish although its context has ended.
+	ignoreInterruption func()
+
+	level       vfs.LockLevel
+	isClosed    bool
+	view        *pagestore.View
+	txid        chain.Txid // of the latest view
+	pageCount   uint32     // includes the transaction's writes
+	transaction *pagestore.Transaction
+	writeState
+
+	// SQLite validates its page cache by the header's change counter, which an
+	// external transaction or a discarded commit can repeat. The txid cannot repeat.
+	cacheTxid    chain.Txid
+	isCacheValid bool
+	cacheKey     [cacheKeySize]byte // as SQLite last read or wrote it
+
+	storedFormatVersions [2]byte    // hidden from SQLite, which would look for a WAL file
+	committedTxid        chain.Txid // set by a commit and cleared by the session
+	scratchPage          []byte
+}
+
+func newMainFile(database *Database, files *fileSystem) mainFile {
+	pageSize := database.store.PageSize()
+	return mainFile{database: database, files: files, pageSize: pageSize, scratchPage: make([]byte, pageSize)}
+}
+
+// pinView opens a view of the latest state, unless one is open, and returns its txid.
+func (f *mainFile) pinView() chain.Txid {
+	if f.view == nil {
+		f.view = f.database.store.BeginRead()
+		position := f.view.Position()
+		f.txid, f.pageCount = position.Txid, position.PageCount
+	}
+	return f.txid
+}
+
+// unpinView releases the view and the write lock, unless SQLite holds a lock.
+func (f *mainFile) unpinView() {
+	if f.level != vfs.LOCK_NONE {
+		return
+	}
+	f.rollback()
+	f.closeView()
+}
+
+func (f *mainFile) closeView() {
+	if f.view != nil {
+		_ = f.view.Close() // only snapshot views do I/O when they close
+		f.view = nil
+	}
+}
+
+// checkView pins the view. A statement that continues after its own commit
+// must find that state, not one that Store.Replace made in between.
+func (f *mainFile) checkView() error {
+	if f.isClosed {
+		return sqlite3.IOERR
+	}
+	if txid := f.pinView(); f.committedTxid != 0 && txid != f.committedTxid {
+		return f.files.recordError(errBusySnapshot)
+	}
+	return nil
+}
+
+func (f *mainFile) isStale() bool { return f.pinView() != f.database.store.Position().Txid }
+
+func (f *mainFile) getByteCount() int64 { return int64(f.pageCount) * int64(f.pageSize) }
+
+func (f *mainFile) Lock(level vfs.LockLevel) error {
+	if err := f.checkView(); err != nil {
+		return err
+	}
+	if level >= vfs.LOCK_RESERVED && f.transaction == nil {
+		if err := f.lockForWrite(); err != nil {
+			_ = f.files.recordError(err)
+			return sqlite3.BUSY // unlike an I/O error, it leaves the transaction open
+		}
+	}
+	f.level = max(f.level, level)
+	return nil
+}
+
+func (f *mainFile) Unlock(level vfs.LockLevel) error {
+	if f.level >= vfs.LOCK_RESERVED {
+		f.rollback()
+	}
+	// The view, and a write lock that SQLite has not asked for yet, last until
+	// the statement ends: SQLite may unlock to reload the schema and start again.
+	f.level = min(f.level, level)
+	return nil
+}
+
+func (f *mainFile) Close() error {
+	f.level, f.isClosed = vfs.LOCK_NONE, true
+	f.unpinView()
+	return nil
+}
+
+func (f *mainFile) Size() (int64, error) { return f.getByteCount(), nil }
+
+func (f *mainFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if !f.files.watchdog.lockHeap() {
+		return 0, sqlite3.IOERR
+	}
+	defer f.files.watchdog.unlockHeap()
+	if err := f.checkView(); err != nil {
+		return 0, err
+	}
+	if offset == changeCounterOffset && len(buffer) == cacheKeySize {
+		if !f.isCacheValid || f.cacheTxid != f.txid {
+			f.isCacheValid = false
+			return copy(buffer, invalidCacheKey[:]), nil
+		}
+		return copy(buffer, f.cacheKey[:]), nil
+	}
+	if offset >= f.getByteCount() {
+		return 0, io.EOF
+	}
+	page, start := uint32(offset/int64(f.pageSize))+1, offset%int64(f.pageSize)
+	if start != 0 || len(buffer) != f.pageSize {
+		if err := f.readPage(page, f.scratchPage); err != nil {
+			return 0, f.files.recordError(err)
+		}
+		return copy(buffer, f.scratchPage[start:]), nil
+	}
+	if err := f.readPage(page, buffer); err != nil {
+		return 0, f.files.recordError(err)
+	}
+	if page == 1 && !f.hasWrites() {
+		// SQLite reads page 1 first, once it has validated or emptied its cache.
+		f.cacheTxid, f.isCacheValid, f.cacheKey = f.txid, true, [cacheKeySize]byte(buffer[changeCounterOffset:])
+	}
+	return len(buffer), nil
+}
+
+func (f *mainFile) readPage(page uint32, buffer []byte) (err error) {
+	if f.transaction != nil {
+		err = f.transaction.ReadPage(page, buffer)
+	} else {
+		err = f.view.ReadPages(page, buffer)
+	}
+	if err == nil && page == 1 {
+		f.storedFormatVersions = [2]byte(buffer[formatVersionsOffset:])
+		copy(buffer[formatVersionsOffset:], rollbackFormatVersions[:])
+	}
+	return err
+}
+
+// Pragma implements vfs.FilePragma. The authorizer has already refused other journal modes.
+func (*mainFile) Pragma(name, _ string) (string, error) {
+	if name == "journal_mode" {
+		return reportedJournalMode, nil
+	}
+	return "", sqlite3.NOTFOUND
+}

@@ -1,0 +1,185 @@
+package engine
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+)
+
+// transactionLifetimeFactor times Limits.QueryTimeout bounds an active
+// transaction, whose view makes the store keep old page images.
+const transactionLifetimeFactor = 20
+
+// Session is one client's SQL connection. Its methods are safe for concurrent
+// use and run one at a time. No result or error may be shown to the client
+// before Confirm has succeeded.
+type Session struct {
+	database   *Database
+	isReadOnly bool
+	cancel     atomic.Pointer[context.CancelFunc] // of the latest statement
+
+	mutex           sync.Mutex
+	closedError     error       // why the session is closed, or nil
+	connection      *connection // nil between statements, unless the session has state in it
+	holdsWriterSlot bool
+	counters        changeCounters
+	transaction     transactionState
+	idleTimer       *time.Timer
+	unconfirmed     observations
+	hasCommitted    bool
+}
+
+// transactionState describes an explicit transaction. The zero value is autocommit mode.
+type transactionState struct {
+	isOpen bool
+	// isPending means that SQLite has not seen the deferred BEGIN yet. It takes
+	// no lock, so it waits for the statement that shows which connection suits.
+	isPending    bool
+	isReadOnly   bool
+	deadline     time.Time
+	idleDeadline time.Time
+}
+
+// observations is what a session has read and committed since its last Confirm.
+type observations struct {
+	hasRead       bool
+	highestTxid   chain.Txid
+	committedTxid chain.Txid // 0 if none: no commit has txid 0
+}
+
+func (o *observations) addTxid(txid chain.Txid) {
+	o.hasRead, o.highestTxid = true, max(o.highestTxid, txid)
+}
+
+// Confirm waits until everything that the session has read or committed since
+// the previous Confirm is durable and current. If it fails after a commit, the
+// error has code failure.OutcomeUnknown. It works on a closed session.
+func (s *Session) Confirm(ctx context.Context) error {
+	s.mutex.Lock()
+	seen := s.unconfirmed
+	s.unconfirmed = observations{}
+	s.mutex.Unlock()
+	if !seen.hasRead {
+		return nil
+	}
+	gate, hasCommitted := s.database.options.Gate, seen.committedTxid != 0
+	var err error
+	if !hasCommitted || seen.highestTxid > seen.committedTxid {
+		err = gate.Confirm(ctx, seen.highestTxid, false)
+	}
+	// A gate may require more of a commit than of a later read, such as its publication.
+	if hasCommitted && err == nil {
+		err = gate.Confirm(ctx, seen.committedTxid, true)
+	}
+	if err != nil && hasCommitted && failure.CodeOf(err) != failure.OutcomeUnknown {
+		return failure.Errorf(failure.OutcomeUnknown, "the transaction may or may not have been committed: %w", err)
+	}
+	return err
+}
+
+// IsAutocommit reports whether the session is outside an explicit transaction.
+func (s *Session) IsAutocommit() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !s.transaction.isOpen
+}
+
+// HasCommitted reports whether the session has ever committed a change.
+func (s *Session) HasCommitted() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.hasCommitted
+}
+
+// Err returns nil while the session is open, and afterwards the reason why it was closed.
+func (s *Session) Err() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.closedError
+}
+
+// Close rolls back any open transaction and ends the session. It is idempotent.
+func (s *Session) Close() { s.closeWithError(errSessionClosed) }
+
+func (s *Session) closeWithError(reason error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.closeLocked(reason)
+}
+
+func (s *Session) closeLocked(reason error) {
+	if s.closedError != nil {
+		return
+	}
+	s.closedError = reason
+	s.endTransaction()
+	s.releaseConnection()
+	s.releaseWriterSlot()
+	s.database.removeSession(s)
+}
+
+func (s *Session) interrupt() {
+	if cancel := s.cancel.Load(); cancel != nil {
+		(*cancel)()
+	}
+}
+
+func (s *Session) releaseConnection() {
+	if c := s.connection; c != nil {
+		s.connection, c.session = nil, nil
+		s.database.releaseConnection(c, s.holdsWriterSlot)
+	}
+}
+
+func (s *Session) endTransaction() {
+	if s.transaction.isOpen && s.idleTimer != nil {
+		s.idleTimer.Stop()
+	}
+	s.transaction = transactionState{}
+}
+
+// extendTransaction starts the timeout for the transaction's next statement.
+func (s *Session) extendTransaction() {
+	limits, now := s.database.options.Limits, time.Now()
+	if !s.transaction.isOpen {
+		s.transaction.isOpen = true
+		s.transaction.deadline = now.Add(transactionLifetimeFactor*limits.QueryTimeout + limits.TransactionTimeout)
+		if s.idleTimer == nil {
+			s.idleTimer = time.AfterFunc(limits.TransactionTimeout, s.expireIdleTransaction)
+		} else {
+			s.idleTimer.Reset(limits.TransactionTimeout)
+		}
+	}
+	s.transaction.idleDeadline = now.Add(limits.TransactionTimeout)
+}
+
+// expireIdleTransaction closes the whole session, so that the client's next
+// statements fail instead of running in autocommit mode.
+func (s *Session) expireIdleTransaction() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.transaction.isOpen {
+		return
+	}
+	if remaining := time.Until(s.transaction.idleDeadline); remaining > 0 {
+		s.idleTimer.Reset(remaining)
+		return
+	}
+	s.closeLocked(newError(CodeTransactionTimeout, "the transaction was rolled back after %s without a statement",
+		s.database.options.Limits.TransactionTimeout))
+}
+
+// checkOpen returns the reason why the session cannot run a statement, or nil.
+func (s *Session) checkOpen() error {
+	if s.database.isClosed.Load() {
+		s.closeLocked(errDatabaseClosed)
+	} else if s.transaction.isOpen && time.Until(s.transaction.deadline) < 0 {
+		s.closeLocked(newError(CodeTransactionTimeout, "the transaction was rolled back because it was open for more than %s",
+			transactionLifetimeFactor*s.database.options.Limits.QueryTimeout))
+	}
+	return s.closedError
+}

@@ -1,0 +1,113 @@
+package pagestore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+)
+
+// docs/format/page-store.md describes these formats.
+var (
+	headerFormat   = chain.Format{Name: "page store", Magic: "BBPH", Version: 1}
+	journalFormat  = chain.Format{Name: "checkpoint journal", Magic: "BBPJ", Version: 1}
+	snapshotFormat = chain.Format{Name: "snapshot view", Magic: "BBPV", Version: 1}
+)
+
+// headerSize is one disk sector, so power loss cannot tear the header.
+const headerSize = 512
+
+// header states what the database file holds.
+type header struct {
+	pageSize int
+	position chain.Position
+	// A journalSize above zero means that the database file reaches position
+	// only once the journal, whose page hashes sum to journalSum, is applied.
+	journalSize int64
+	journalSum  chain.Checksum
+}
+
+// openEnvelope returns a decoder of the body of data. Any error but an unsupported version is ErrDamaged.
+func openEnvelope(format chain.Format, data []byte) (*chain.Decoder, error) {
+	body, err := format.DecodeEnvelope(data)
+	if err != nil && !errors.Is(err, chain.ErrUnsupportedVersion) {
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return chain.NewDecoder(body), err
+}
+
+func encodeHeader(value header) []byte {
+	data := binary.AppendUvarint(headerFormat.EncodeHeader(), uint64(value.pageSize))
+	data = chain.AppendPosition(data, value.position)
+	data = value.journalSum.Append(binary.AppendUvarint(data, uint64(value.journalSize)))
+	return chain.AppendChecksum(append(data, make([]byte, headerSize-chain.ChecksumSize-len(data))...))
+}
+
+func decodeHeader(data []byte) (header, error) {
+	decoder, err := openEnvelope(headerFormat, data)
+	if err != nil {
+		return header{}, err
+	}
+	value := header{
+		pageSize:    int(decoder.ReadUvarint32()),
+		position:    decoder.ReadPosition(),
+		journalSize: int64(decoder.ReadUvarint()),
+		journalSum:  decoder.ReadChecksum(),
+	}
+	if decoder.Err() != nil || !chain.IsValidPageSize(value.pageSize) || value.journalSize < 0 {
+		return header{}, fmt.Errorf("%w: %w", ErrDamaged, chain.ErrMalformed)
+	}
+	return value, nil
+}
+
+func readHeader(hashes file) (header, error) {
+	data := make([]byte, headerSize)
+	if err := readStored(hashes, data, 0); err != nil {
+		return header{}, err
+	}
+	value, err := decodeHeader(data)
+	if err != nil {
+		return header{}, fmt.Errorf("header of %s: %w", hashes.Name(), err)
+	}
+	return value, nil
+}
+
+// writeHeader durably replaces the header.
+func writeHeader(hashes file, value header) error {
+	if _, err := hashes.WriteAt(encodeHeader(value), 0); err != nil {
+		return err
+	}
+	return hashes.Sync()
+}
+
+// snapshotState is the stored form of a snapshot view.
+type snapshotState struct {
+	position chain.Position
+	// undoPages lists the view's undo images, which suffice while the database
+	// file is at or before coveredTxid.
+	undoPages   pageSet
+	coveredTxid chain.Txid
+}
+
+func encodeSnapshotState(value snapshotState) []byte {
+	data := chain.AppendPosition(snapshotFormat.EncodeHeader(), value.position)
+	data = chain.AppendUvarints(data, uint64(value.coveredTxid), uint64(len(value.undoPages)))
+	return chain.AppendChecksum(chain.AppendUvarints(data, value.undoPages...))
+}
+
+func decodeSnapshotState(data []byte) (snapshotState, error) {
+	decoder, err := openEnvelope(snapshotFormat, data)
+	if err != nil {
+		return snapshotState{}, err
+	}
+	value := snapshotState{position: decoder.ReadPosition(), coveredTxid: chain.Txid(decoder.ReadUvarint())}
+	value.undoPages = make(pageSet, decoder.ReadCount(1))
+	for index := range value.undoPages {
+		value.undoPages[index] = decoder.ReadUvarint()
+	}
+	if !decoder.IsComplete() {
+		return snapshotState{}, fmt.Errorf("%w: %w", ErrDamaged, chain.ErrMalformed)
+	}
+	return value, nil
+}

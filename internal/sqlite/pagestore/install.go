@@ -1,0 +1,125 @@
+package pagestore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/fsutil"
+)
+
+// maxPageCount is SQLite's limit.
+const maxPageCount = math.MaxUint32 - 1
+
+// Install moves the SQLite file at databasePath, which must be on the same file
+// system, into directoryPath and durably records it as the state after txid.
+// It replaces any database and snapshot views there; no Store may have them
+// open. After a crash the directory holds the old database, the new one or none.
+func Install(ctx context.Context, directoryPath, databasePath string, txid chain.Txid, commitTime chain.Time) (chain.Position, error) {
+	if err := fsutil.CreateDirectory(directoryPath); err != nil {
+		return chain.Position{}, err
+	}
+	position, err := installDatabase(ctx, directory{osFileSystem{}, directoryPath}, databasePath, chain.Position{Txid: txid, Time: commitTime})
+	if err != nil {
+		return chain.Position{}, fmt.Errorf("install database %s: %w", databasePath, err)
+	}
+	return position, nil
+}
+
+func installDatabase(ctx context.Context, location directory, databasePath string, position chain.Position) (chain.Position, error) {
+	source, err := openSourceFile(location.files, databasePath)
+	if err != nil {
+		return position, err
+	}
+	defer source.Close()
+	hashesName := generateTemporaryName()
+	hashes, err := location.openFile(hashesName, os.O_CREATE|os.O_EXCL)
+	if err != nil {
+		return position, err
+	}
+	defer hashes.Close()
+
+	position.PageCount = source.pageCount
+	position.Checksum, err = sumRange(ctx, 0, source.pageCount, source.pageSize, func(pages block) error {
+		if err := source.readBlock(pages); err != nil {
+			return err
+		}
+		_, err := hashes.WriteAt(pages.hashes, computeHashesSize(pages.first-1))
+		return err
+	})
+	if err == nil {
+		// The hash file is the commit point: it is removed first and renamed last.
+		err = runSteps(
+			source.Sync,
+			func() error { return writeHeader(hashes, header{pageSize: source.pageSize, position: position}) },
+			func() error { return location.removeFile(DatabaseFileName + hashSuffix) },
+			location.syncEntries,
+			func() error { return removeStaleFiles(location, hashesName) },
+			func() error { return location.moveFile(databasePath, DatabaseFileName) },
+			func() error { return location.moveFile(hashes.Name(), DatabaseFileName+hashSuffix) },
+		)
+	}
+	if err != nil {
+		return position, errors.Join(err, location.removeFile(hashesName))
+	}
+	return position, nil
+}
+
+// runSteps calls steps in order and stops at the first error.
+func runSteps(steps ...func() error) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sourceFile is a plain SQLite file without stored hashes.
+type sourceFile struct {
+	file
+	pageSize  int
+	pageCount uint32
+}
+
+func openSourceFile(files fileSystem, path string) (*sourceFile, error) {
+	opened, err := files.OpenFile(path, os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	source := &sourceFile{file: opened}
+	if err := source.readGeometry(); err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	return source, nil
+}
+
+func (f *sourceFile) readGeometry() error {
+	header := make([]byte, chain.PageSizeFieldEnd)
+	if _, err := f.ReadAt(header, 0); err != nil {
+		return fmt.Errorf("read the SQLite header: %w", err)
+	}
+	if f.pageSize = chain.DecodePageSize(header); !chain.IsValidPageSize(f.pageSize) {
+		return fmt.Errorf("the SQLite header has invalid page size %d", f.pageSize)
+	}
+	size, err := f.Size()
+	if err != nil {
+		return err
+	}
+	if size%int64(f.pageSize) != 0 || size/int64(f.pageSize) > maxPageCount {
+		return fmt.Errorf("file size %d is not a valid number of %d-byte pages", size, f.pageSize)
+	}
+	f.pageCount = uint32(size / int64(f.pageSize))
+	return nil
+}
+
+func (f *sourceFile) readBlock(pages block) error {
+	if _, err := f.ReadAt(pages.data, computeDataSize(pages.first-1, f.pageSize)); err != nil {
+		return err
+	}
+	pages.computeHashes()
+	return nil
+}

@@ -1,0 +1,104 @@
+package pagestore
+
+import (
+	"bytes"
+	"fmt"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/patch"
+)
+
+// pageImage is a page with its hash. The zero value is a page that does not exist.
+type pageImage struct {
+	data []byte
+	hash chain.Checksum
+}
+
+// getImage returns the zero pageImage for an index beyond the block.
+func (b *block) getImage(index int) pageImage {
+	if index >= b.count {
+		return pageImage{}
+	}
+	return pageImage{data: b.getPage(index), hash: b.getHash(index)}
+}
+
+// pageEncoder collects verified patches and their effect on the database checksum.
+type pageEncoder struct {
+	patches       []chain.PagePatch
+	checksumDelta chain.Checksum
+
+	encoder patch.Encoder
+	data    []byte // memory of patches
+	decoded []byte
+}
+
+func (e *pageEncoder) resetOutput() {
+	e.patches, e.data, e.checksumDelta = e.patches[:0], e.data[:0], chain.Checksum{}
+}
+
+// encodePage adds a patch unless the images are equal, and reports whether it did.
+func (e *pageEncoder) encodePage(page uint32, previous, current pageImage) (bool, error) {
+	if previous.hash == current.hash && bytes.Equal(previous.data, current.data) {
+		return false, nil
+	}
+	start := len(e.data)
+	e.data = e.encoder.Encode(e.data, previous.data, current.data)
+	encoded := e.data[start:]
+	e.decoded = resizeBuffer(e.decoded, len(current.data))
+	if patch.Apply(e.decoded, previous.data, encoded) != nil || !bytes.Equal(e.decoded, current.data) {
+		return false, fmt.Errorf("the encoded patch does not reproduce page %d", page)
+	}
+	e.patches = append(e.patches, chain.PagePatch{Page: page, Data: encoded})
+	e.checksumDelta = e.checksumDelta.Add(current.hash).Sub(previous.hash)
+	return true, nil
+}
+
+// recordWriter splits one transaction's patches into records and appends them to a Log.
+type recordWriter struct {
+	log    Log
+	record chain.Record // the part being filled
+	data   []byte       // memory of record.Patches
+
+	// Totals over all parts.
+	checksumDelta chain.Checksum
+	patchCount    uint64
+}
+
+func (w *recordWriter) startTransaction(log Log, position chain.Position) {
+	*w = recordWriter{log: log, record: chain.Record{Position: position, Patches: w.record.Patches[:0]}, data: w.data[:0]}
+}
+
+// addPatches copies the output of encoder.
+func (w *recordWriter) addPatches(encoder *pageEncoder) error {
+	for _, pagePatch := range encoder.patches {
+		if len(w.data) >= chain.RecordPatchLimit {
+			if _, err := w.appendRecord(); err != nil {
+				return err
+			}
+			w.record.Part++
+			w.record.Patches, w.data = w.record.Patches[:0], w.data[:0]
+		}
+		start := len(w.data)
+		w.data = append(w.data, pagePatch.Data...)
+		w.record.Patches = append(w.record.Patches, chain.PagePatch{Page: pagePatch.Page, Data: w.data[start:]})
+		w.patchCount++
+	}
+	w.checksumDelta = w.checksumDelta.Add(encoder.checksumDelta)
+	return nil
+}
+
+// finishTransaction appends the Final part and returns the committed position.
+func (w *recordWriter) finishTransaction(checksum chain.Checksum) (position chain.Position, err error) {
+	w.record.Final, w.record.Checksum = true, checksum
+	position = w.record.Position
+	position.Time, err = w.appendRecord()
+	return position, err
+}
+
+func (w *recordWriter) appendRecord() (chain.Time, error) {
+	commitTime, err := w.log.Append(w.record)
+	if err != nil {
+		return 0, fmt.Errorf("append txid %d to the log: %w", w.record.Txid, err)
+	}
+	return commitTime, nil
+}

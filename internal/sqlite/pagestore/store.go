@@ -1,0 +1,214 @@
+// Package pagestore is a multi-version store for the pages of one SQLite database.
+//
+// Readers hold a View of one txid. The single writer has a private Transaction,
+// whose commit appends page patches to a Log and publishes new page versions. A
+// background checkpoint moves durable versions through a journal into the
+// database file, saving undo images for views that still need the old pages.
+// Every page read from disk is checked against a stored hash.
+package pagestore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+)
+
+var (
+	// ErrDamaged reports that local files do not hold what was written to them.
+	ErrDamaged = errors.New("local database is damaged")
+	// ErrClosed reports use of a closed Store, View or Transaction.
+	ErrClosed error = failure.Errorf(failure.Unavailable, "page store, view or transaction is closed")
+	// ErrPageRange reports a page number or buffer length that the database does not have.
+	ErrPageRange = errors.New("invalid page range")
+)
+
+// Log is the redo log of a Store.
+type Log interface {
+	// Append copies one part of a transaction and returns the commit time of a
+	// Final part. An error aborts the transaction, which voids its earlier parts.
+	Append(record chain.Record) (chain.Time, error)
+	// WaitDurable returns once every appended transaction up to txid is durable.
+	WaitDurable(ctx context.Context, txid chain.Txid) error
+}
+
+// Options configures Open.
+type Options struct {
+	// Log receives every commit. It may be nil for a Store that only reads and replays.
+	Log Log
+	// Budget, if not nil, bounds the dirty memory of all stores that share it.
+	Budget *Budget
+	// OnDamage, if not nil, is called in a new goroutine with the first
+	// ErrDamaged that the open Store detects.
+	OnDamage func(error)
+}
+
+type limits struct {
+	overlayBytes           int           // a transaction spills to disk at this size
+	checkpointBytes        int64         // dirty memory that starts a checkpoint
+	checkpointTransactions chain.Txid    // transactions that start a checkpoint, which bounds replay time
+	dirtyBytes             int64         // dirty memory at which writers wait
+	layerCount             int           // spilled transactions at which writers wait
+	retryInterval          time.Duration // delay after a failed background checkpoint
+}
+
+var defaultLimits = limits{
+	overlayBytes:           8 << 20,
+	checkpointBytes:        64 << 20,
+	checkpointTransactions: 100_000,
+	dirtyBytes:             224 << 20,
+	layerCount:             16,
+	retryInterval:          time.Second,
+}
+
+// Store holds one database. It is safe for concurrent use and runs a goroutine
+// only while a checkpoint is due.
+type Store struct {
+	directory directory
+	options   Options
+	limits    limits
+	pageSize  int
+	database  *pageFile
+
+	lifetime       context.Context // cancelled by Close
+	cancelLifetime context.CancelCauseFunc
+	closeOnce      sync.Once
+	damageOnce     sync.Once
+	background     sync.WaitGroup
+	dirtyBytes     atomic.Int64 // changed only under mutex
+
+	writeLock chan struct{} // holds a value while a Transaction is open
+
+	// visibilityLock is held from the append of a Final part until its transaction is visible. The
+	// Log may report the txid in between, and no later reader may miss it. It is taken before mutex.
+	visibilityLock sync.RWMutex
+
+	// checkpointLock orders checkpoints and changes to snapshot views.
+	checkpointLock *semaphore.Weighted
+	journaled      *checkpoint // has a durable journal but is not fully applied
+
+	// mutex guards the fields below and is never held during I/O.
+	mutex        sync.RWMutex
+	fatalErr     error // fails every operation once set
+	position     chain.Position
+	checkpointed chain.Position
+	durableTxid  chain.Txid          // known to be durable without asking the Log
+	versions     map[uint32]*version // newest version of each page in memory
+	layers       []*layer            // ascending by txid
+	states       []*viewState        // ascending by txid
+	scheduler    checkpointScheduler
+	counters     Stats
+}
+
+// Stats holds a Store's gauges and its counters since Open.
+type Stats struct {
+	DirtyBytes     int64 // memory of page versions that await a checkpoint
+	SpilledCommits uint64
+	Checkpoints    uint64
+	UndoPages      uint64
+	WriterWaits    uint64 // times that BeginWrite waited for a checkpoint
+}
+
+// Stats returns the current gauges and counters.
+func (s *Store) Stats() Stats {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	stats := s.counters
+	stats.DirtyBytes = s.dirtyBytes.Load()
+	return stats
+}
+
+// PageSize returns the page size in bytes, which never changes.
+func (s *Store) PageSize() int { return s.pageSize }
+
+// Position returns the last committed position, which may not be durable yet.
+func (s *Store) Position() chain.Position {
+	s.visibilityLock.RLock()
+	defer s.visibilityLock.RUnlock()
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.position
+}
+
+// CheckpointedTxid returns the txid up to which the Store no longer needs the Log.
+func (s *Store) CheckpointedTxid() chain.Txid {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.checkpointed.Txid
+}
+
+// Verify hashes every page of the current state and compares the sum with the
+// position's checksum. It blocks neither the writer nor checkpoints.
+func (s *Store) Verify(ctx context.Context) error {
+	state := s.acquireState()
+	defer state.releaseReference()
+	sum, err := sumRange(ctx, 0, state.position.PageCount, s.pageSize, func(pages block) error {
+		err := state.readBlock(pages)
+		pages.computeHashes() // readBlock trusts the hashes of pages in memory
+		return err
+	})
+	if err != nil || sum == state.position.Checksum {
+		return err
+	}
+	err = fmt.Errorf("%w: pages of %s at txid %d sum to %s, expected %s",
+		ErrDamaged, s.directory.path, state.position.Txid, sum, state.position.Checksum)
+	// The stored hashes cannot identify the wrong page, so no page may be served.
+	s.setFatalError(err)
+	return s.reportDamage(err)
+}
+
+func (s *Store) getFatalError() error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.fatalErr
+}
+
+func (s *Store) setFatalError(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.fatalErr = err
+}
+
+// reportDamage returns err, and passes the first ErrDamaged to Options.OnDamage.
+func (s *Store) reportDamage(err error) error {
+	if errors.Is(err, ErrDamaged) && s.options.OnDamage != nil {
+		s.damageOnce.Do(func() { go s.options.OnDamage(err) })
+	}
+	return err
+}
+
+// Close interrupts a running checkpoint and releases all memory and files. It
+// makes no checkpoint: transactions after CheckpointedTxid need Replay after
+// the next Open. Open views and transactions fail with ErrClosed.
+func (s *Store) Close() error {
+	s.closeOnce.Do(func() {
+		s.setFatalError(ErrClosed)
+		s.cancelLifetime(ErrClosed)
+		s.background.Wait()
+		_ = s.checkpointLock.Acquire(context.Background(), 1) // fails only if its context ends
+		defer s.checkpointLock.Release(1)
+
+		s.mutex.Lock()
+		layers, states := s.layers, slices.Clone(s.states)
+		s.versions, s.layers = nil, nil
+		s.addDirtyBytesLocked(-s.dirtyBytes.Load())
+		s.mutex.Unlock()
+
+		for _, spilled := range layers {
+			spilled.file.closeFiles()
+		}
+		for _, state := range states {
+			state.closeUndoFile()
+		}
+		s.database.closeFiles()
+	})
+	return nil
+}

@@ -1,0 +1,239 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+)
+
+const (
+	initialBackoff    = 10 * time.Millisecond
+	maxBackoff        = 250 * time.Millisecond
+	tokenPollInterval = 40 * time.Millisecond
+	urgentStallAfter  = 400 * time.Millisecond
+	bulkStallAfter    = 2 * time.Second
+	// maxLiveAttemptCount bounds the concurrent attempts of one call.
+	maxLiveAttemptCount = 4
+	// maxHedgedResponseSize is the largest response that is requested again while it is arriving.
+	maxHedgedResponseSize = 256 << 10
+)
+
+var errStalled = errors.New("the store does not respond")
+
+// callOptions describes one logical request, which may take several attempts.
+type callOptions struct {
+	method string
+	key    string
+	class  requestClass
+	// hedgeAfter, if positive, is when the second attempt starts even if the first is progressing.
+	// An urgent write starts a third attempt after 1.5 times that.
+	hedgeAfter time.Duration
+	// stallAfter is how long all live attempts must be idle before another starts.
+	stallAfter time.Duration
+}
+
+// attempt is one HTTP request of a call.
+type attempt struct {
+	counters     *counters
+	cancel       context.CancelFunc
+	startedAt    time.Time
+	activeAfter  atomic.Int64 // Nanoseconds from startedAt to the latest progress.
+	byteCount    atomic.Int64
+	responseSize atomic.Int64
+	// isLate is set once a hedge of this attempt is due. Only the call's goroutine uses it.
+	isLate bool
+}
+
+func (a *attempt) recordProgress(byteCount int) {
+	a.activeAfter.Store(int64(time.Since(a.startedAt)))
+	a.byteCount.Add(int64(byteCount))
+}
+
+type attemptResult[T any] struct {
+	attempt *attempt
+	value   T
+	err     error
+}
+
+// call schedules the attempts of one logical request. A stalled attempt is not
+// cancelled, because it may be only slow; another one runs beside it.
+type call[T any] struct {
+	callOptions
+	endpoint *endpoint
+	send     func(context.Context) (T, error)
+	backoff  backoff.ExponentialBackOff
+	results  chan attemptResult[T]
+	running  sync.WaitGroup
+
+	live         []*attempt
+	attemptCount int
+	// retryAt is when a failed attempt is replaced; zero if none is waiting.
+	retryAt time.Time
+	lastErr error
+	// activeAt is when any attempt last started or transferred a byte.
+	activeAt time.Time
+	// progressedAt is when an attempt last transferred more than all earlier ones, maxByteCount.
+	progressedAt time.Time
+	maxByteCount int64
+}
+
+// executeCall runs send, concurrently if it is slow, until one attempt has a definite
+// result or the endpoint's progress timeout expires. All attempts have ended when it returns.
+func executeCall[T any](ctx context.Context, target *endpoint, options callOptions, send func(context.Context) (T, error)) (T, error) {
+	current := &call[T]{
+		callOptions: options, endpoint: target, send: send, lastErr: errStalled,
+		results: make(chan attemptResult[T]), progressedAt: time.Now(),
+		backoff: backoff.ExponentialBackOff{InitialInterval: initialBackoff, MaxInterval: maxBackoff, Multiplier: 2, RandomizationFactor: 0.5},
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	value, err := current.runAttempts(ctx)
+	cancel()
+	current.running.Wait()
+	if err != nil {
+		err = fmt.Errorf("%s %s: %w", options.method, options.key, err)
+	}
+	return value, err
+}
+
+func (c *call[T]) runAttempts(ctx context.Context) (none T, err error) {
+	if err := ctx.Err(); err != nil {
+		return none, err
+	}
+	c.startAttempt(ctx)
+	for {
+		delay, err := c.scheduleAttempt(ctx)
+		if err != nil {
+			return none, err
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(delay):
+		case result := <-c.results:
+			if ctx.Err() == nil && c.recordResult(result) {
+				return result.value, result.err
+			}
+		}
+		if err := ctx.Err(); err != nil {
+			return none, err
+		}
+	}
+}
+
+// recordResult reports whether result ends the call.
+func (c *call[T]) recordResult(result attemptResult[T]) bool {
+	index := slices.Index(c.live, result.attempt)
+	if index < 0 {
+		return false
+	}
+	c.removeAttempt(index)
+	if isDefiniteResult(result.err) {
+		c.endpoint.recordSuccess(c.class, result.attempt.isLate)
+		if c.class == classRead && result.attempt.responseSize.Load() <= maxHedgedResponseSize {
+			c.endpoint.recordReadLatency(time.Since(result.attempt.startedAt))
+		}
+		return true
+	}
+	c.lastErr = result.err
+	c.endpoint.counters.byMethod[c.method].errors.Add(1)
+	c.endpoint.recordFailure(c.class, result.err)
+	c.retryAt = time.Now().Add(c.backoff.NextBackOff())
+	return !isRetryable(result.err)
+}
+
+// scheduleAttempt starts an attempt if one is due, and returns when to check again.
+func (c *call[T]) scheduleAttempt(ctx context.Context) (time.Duration, error) {
+	c.collectProgress()
+	isStalled := time.Since(c.activeAt) >= c.stallAfter
+	if time.Since(c.progressedAt) >= c.endpoint.progressTimeout {
+		if isStalled || len(c.live) == 0 {
+			// The cause is not wrapped: callers would take a dial timeout for their own deadline.
+			return 0, failure.Errorf(failure.Unavailable, "object store made no progress for %s in %d attempts: %s",
+				c.endpoint.progressTimeout, c.attemptCount, c.lastErr.Error())
+		}
+		return time.Until(c.activeAt.Add(c.stallAfter)), nil
+	}
+	if delay := time.Until(c.getNextAttemptTime()); delay > 0 {
+		return delay, nil
+	}
+	isHedge := c.retryAt.IsZero()
+	for _, live := range c.live {
+		live.isLate = live.isLate || isHedge
+	}
+	if !c.endpoint.retryBudgets[c.class].takeTokens(c.maxByteCount, isHedge) {
+		return tokenPollInterval/2 + rand.N(tokenPollInterval), nil
+	}
+	if isHedge {
+		c.endpoint.counters.hedges.Add(1)
+	} else {
+		c.endpoint.counters.retries.Add(1)
+	}
+	if isStalled && len(c.live) > 0 {
+		c.endpoint.recordFailure(c.class, errStalled)
+	}
+	c.startAttempt(ctx)
+	return time.Until(c.getNextAttemptTime()), nil
+}
+
+func (c *call[T]) getNextAttemptTime() time.Time {
+	switch {
+	case !c.retryAt.IsZero():
+		return c.retryAt
+	case c.attemptCount == 1 && c.hedgeAfter > 0:
+		return c.live[0].startedAt.Add(c.hedgeAfter)
+	case c.attemptCount == 2 && c.hedgeAfter > 0 && c.class == classUrgentWrite:
+		return c.live[0].startedAt.Add(c.hedgeAfter * 3 / 2)
+	default:
+		return c.activeAt.Add(c.stallAfter)
+	}
+}
+
+func (c *call[T]) collectProgress() {
+	for _, live := range c.live {
+		byteCount := live.byteCount.Load()
+		activeAt := live.startedAt.Add(time.Duration(live.activeAfter.Load()))
+		if activeAt.After(c.activeAt) {
+			c.activeAt = activeAt
+		}
+		if byteCount > c.maxByteCount {
+			c.maxByteCount, c.progressedAt = byteCount, activeAt
+		}
+		if live.responseSize.Load() > maxHedgedResponseSize {
+			c.hedgeAfter, c.stallAfter = 0, max(c.stallAfter, bulkStallAfter)
+		}
+	}
+}
+
+func (c *call[T]) startAttempt(ctx context.Context) {
+	if len(c.live) == maxLiveAttemptCount {
+		// The oldest attempt stays, so that a store that is slow for every request still answers.
+		c.removeAttempt(1)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	started := &attempt{counters: c.endpoint.counters, cancel: cancel, startedAt: time.Now()}
+	c.live = append(c.live, started)
+	c.attemptCount++
+	c.retryAt, c.activeAt = time.Time{}, started.startedAt
+	c.endpoint.counters.byMethod[c.method].requests.Add(1)
+	c.running.Go(func() {
+		value, err := c.send(context.WithValue(ctx, attemptContextKey{}, started))
+		select {
+		case c.results <- attemptResult[T]{started, value, translateError(c.method, err)}:
+		case <-ctx.Done():
+		}
+	})
+}
+
+func (c *call[T]) removeAttempt(index int) {
+	c.collectProgress()
+	c.live[index].cancel()
+	c.live = slices.Delete(c.live, index, index+1)
+}

@@ -1,0 +1,73 @@
+package register
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+)
+
+// The layout of a copy is in docs/format/register.md.
+const (
+	magic         = "BBRG"
+	formatVersion = 1
+	headerSize    = 40
+	checksumSize  = chain.ChecksumSize
+)
+
+var errTruncated = errors.New("register copy is truncated")
+
+// changeID identifies one Swap. The nonce distinguishes racing writers that
+// propose equal data. The zero value stands for a register that does not exist.
+type changeID struct {
+	revision uint64
+	nonce    [16]byte
+}
+
+// record is the content of one copy.
+type record struct {
+	changeID
+	data []byte
+}
+
+func newRecord(revision uint64, data []byte) record {
+	result := record{changeID: changeID{revision: revision}, data: data}
+	_, _ = rand.Read(result.nonce[:]) // crypto/rand.Read never fails.
+	return result
+}
+
+func (r record) encode() []byte {
+	buffer := append(make([]byte, 0, headerSize+len(r.data)+checksumSize), magic...)
+	buffer = binary.LittleEndian.AppendUint32(buffer, formatVersion)
+	buffer = binary.LittleEndian.AppendUint64(buffer, r.revision)
+	buffer = append(buffer, r.nonce[:]...)
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(len(r.data)))
+	buffer = append(buffer, r.data...)
+	return chain.AppendChecksum(buffer)
+}
+
+func decodeRecord(encoded []byte) (record, error) {
+	if len(encoded) < headerSize+checksumSize {
+		return record{}, fmt.Errorf("%w: %d bytes", errTruncated, len(encoded))
+	}
+	if string(encoded[:len(magic)]) != magic {
+		return record{}, fmt.Errorf("magic number is %q, expected %q", encoded[:len(magic)], magic)
+	}
+	dataEnd := len(encoded) - checksumSize
+	data, declaredSize := encoded[headerSize:dataEnd:dataEnd], binary.LittleEndian.Uint64(encoded[32:])
+	intact := chain.HashBytes(encoded[:dataEnd]) == chain.DecodeChecksum(encoded[dataEnd:])
+	version, revision := binary.LittleEndian.Uint32(encoded[4:]), binary.LittleEndian.Uint64(encoded[8:])
+	switch {
+	case !intact && uint64(len(data)) < declaredSize:
+		return record{}, fmt.Errorf("%w: %d of %d data bytes", errTruncated, len(data), declaredSize)
+	case !intact:
+		return record{}, errors.New("register checksum does not match")
+	case version != formatVersion:
+		return record{}, fmt.Errorf("unsupported register format version %d, expected %d: %w", version, formatVersion, chain.ErrUnsupportedVersion)
+	case uint64(len(data)) != declaredSize || revision == 0:
+		return record{}, fmt.Errorf("invalid register header: revision %d, size %d for %d data bytes", revision, declaredSize, len(data))
+	}
+	return record{changeID: changeID{revision: revision, nonce: [16]byte(encoded[16:32])}, data: data}, nil
+}

@@ -1,0 +1,78 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/tools/bench/load"
+	"bilberry.dev/bilberry/internal/tools/bench/measure"
+	"bilberry.dev/bilberry/internal/tools/bench/process"
+	"bilberry.dev/bilberry/internal/tools/workload"
+)
+
+// action runs beside the load, from the start of the measured interval.
+type action func(context.Context, *load.Run) error
+
+// runServerLoad creates the "one server" population and applies its load. The first history is the busy tenant's.
+func (t *trial) runServerLoad(ctx context.Context, actions ...action) ([]measure.History, error) {
+	tenants := t.getPopulation().BuildServer()
+	if err := t.createTenants(ctx, tenants); err != nil {
+		return nil, err
+	}
+	return t.applyLoad(ctx, tenants, actions...)
+}
+
+// applyLoad offers the load of tenants, adds its metrics to the result and verifies the backup.
+func (t *trial) applyLoad(ctx context.Context, tenants []workload.Tenant, actions ...action) ([]measure.History, error) {
+	warmUpStart := t.StartAt
+	if warmUpStart.IsZero() {
+		warmUpStart = time.Now()
+	} else if delay := time.Since(warmUpStart); delay > 0 {
+		return nil, fmt.Errorf("--start-at passed %s before the load generator was ready", delay)
+	}
+	slog.Info("applying load", "tenants", len(tenants), "warm_up", t.WarmUp, "duration", t.Duration)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	run := load.NewRun(ctx, t.system, warmUpStart.Add(t.WarmUp))
+	for _, tenant := range tenants {
+		run.AddTenant(ctx, tenant, tenant.GenerateArrivals(-t.WarmUp, t.Duration))
+	}
+	checker := &verifier{trial: t}
+	t.result.Load = &LoadReport{Start: run.Start.UTC()}
+	if err := runActions(ctx, run, append(actions, checker.recordExportsUnderLoad, t.measureGenerator)); err != nil {
+		cancel(err)
+	}
+	histories := run.Finish(ctx)
+	t.result.Load.Summary = measure.Summarize(histories, t.Duration)
+	err := context.Cause(ctx)
+	if err == nil {
+		err = checker.verifyBackup(ctx, histories)
+	}
+	t.result.Load.ExactRestoreCount = checker.restoreCount.Load()
+	t.result.setLoadMetrics(t.Duration)
+	return histories, err
+}
+
+func runActions(ctx context.Context, run *load.Run, actions []action) error {
+	if !run.SleepUntil(ctx, 0) {
+		return ctx.Err()
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, current := range actions {
+		group.Go(func() error { return current(ctx, run) })
+	}
+	return group.Wait()
+}
+
+func (t *trial) measureGenerator(ctx context.Context, run *load.Run) error {
+	before := process.ReadOwnCPUSeconds()
+	run.SleepUntil(ctx, t.Duration)
+	usedCores := (process.ReadOwnCPUSeconds() - before) / t.Duration.Seconds()
+	t.result.Load.Generators = []Generator{{Shard: t.Shard, UsedCores: usedCores, AvailableCores: runtime.GOMAXPROCS(0)}}
+	return nil
+}

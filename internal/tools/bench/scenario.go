@@ -1,0 +1,155 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/tools/devcluster"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/workload"
+)
+
+const litestreamFastSyncInterval = 250 * time.Millisecond
+
+// Scenario is one benchmark.
+type Scenario struct {
+	Name, Description string
+	// SupportsLitestream is set if the scenario also runs against Litestream.
+	SupportsLitestream bool
+	// NeedsOwnCluster is set if the scenario controls processes or injects faults.
+	NeedsOwnCluster bool
+
+	defaults Parameters
+	// hasNoLoad makes Litestream's sync interval irrelevant.
+	hasNoLoad       bool
+	runsPerWorkload bool
+	runTrial        func(*trial, context.Context) error
+}
+
+// ListScenarios returns every scenario. The first is the default.
+func ListScenarios() []Scenario {
+	return []Scenario{
+		{Name: "one-server", Description: "Lag, latency, requests, bytes, CPU and cost of 50 tenants on one node",
+			SupportsLitestream: true, runTrial: (*trial).runOneServer},
+		{Name: "workloads", Description: "The one-server scenario with each workload",
+			SupportsLitestream: true, NeedsOwnCluster: true, runsPerWorkload: true, runTrial: (*trial).runOneServer},
+		{Name: "during-snapshot", Description: "Latency and lag while the busy tenant takes a snapshot",
+			runTrial: (*trial).runDuringSnapshot},
+		{Name: "bulk", Description: "Latency and lag beside a neighbour's bulk transaction",
+			SupportsLitestream: true, defaults: Parameters{SizeBytes: 256e6}, runTrial: (*trial).runBulk},
+		{Name: "cpu-starvation", Description: "Latency and lag while other processes compete for the node's cores",
+			SupportsLitestream: true, NeedsOwnCluster: true, defaults: Parameters{CoreCount: 4}, runTrial: (*trial).runCPUStarvation},
+		{Name: "outage", Description: "Time until lag is under 2 s after a store outage",
+			SupportsLitestream: true, NeedsOwnCluster: true, defaults: Parameters{OutageDuration: time.Minute}, runTrial: (*trial).runOutage},
+		{Name: "restart", Description: "Bytes uploaded because of a restart",
+			SupportsLitestream: true, NeedsOwnCluster: true, defaults: Parameters{Duration: 30 * time.Second}, runTrial: (*trial).runRestart},
+		{Name: "machine-loss", Description: "Recovery from the loss of the owner and its disk under load",
+			NeedsOwnCluster: true, runTrial: (*trial).runMachineLoss},
+		{Name: "restore", Description: "Snapshot and restore of a large database, beside the disk's write rate",
+			SupportsLitestream: true, NeedsOwnCluster: true, hasNoLoad: true, defaults: Parameters{SizeBytes: 4e9}, runTrial: (*trial).runRestore},
+		{Name: "worst-point", Description: "The slowest restore in a busy tenant's history",
+			defaults: Parameters{TenantCount: 1, Duration: 10 * time.Minute}, runTrial: (*trial).runWorstPoint},
+		{Name: "fork", Description: "Time from a fork request to the fork's first acknowledged write",
+			defaults: Parameters{TenantCount: 100, Duration: 20 * time.Second}, runTrial: (*trial).runFork},
+		{Name: "idle", Description: "Memory, descriptors, requests and restart time with 2,500 idle tenants",
+			NeedsOwnCluster: true, defaults: Parameters{TenantCount: 2500, WarmUp: 8 * time.Minute}, runTrial: (*trial).runIdle},
+		{Name: "throughput", Description: "The highest rate with lag under 2 s, and the behaviour at twice that rate",
+			defaults: Parameters{StartRate: 2000, Duration: 20 * time.Second, WarmUp: 2 * time.Second}, runTrial: (*trial).runThroughput},
+		{Name: "fleet", Description: "Skewed tenants on many nodes, with creates and forks, from one or more load generators",
+			defaults: Parameters{TenantCount: 100, SizeBytes: 60e9, ForkRate: 0.2, CreateRate: 0.1}, runTrial: (*trial).runFleet},
+	}
+}
+
+// GetDefaults returns the options of the scenario at its defined size.
+func (s Scenario) GetDefaults() Options {
+	parameters := s.defaults
+	parameters.Workload, parameters.RateScale, parameters.SizeScale = workload.OLTP.Name, 1, 1
+	parameters.TenantCount = cmp.Or(parameters.TenantCount, 50)
+	parameters.WarmUp = cmp.Or(parameters.WarmUp, 5*time.Second)
+	parameters.Duration = cmp.Or(parameters.Duration, time.Minute)
+	return Options{
+		Parameters: parameters, Directory: os.TempDir(), NodeCount: devcluster.DefaultNodeCount, StoreProfile: emulator.ProfileS3,
+		VerifyCount: 64, Shard: Shard{Number: 1, Count: 1}, Phase: PhaseAll,
+	}
+}
+
+// Run runs the scenario against each system in turn. A zero seed is replaced by a random one.
+// If a trial fails, Run returns its error together with a report that is marked void.
+func (s Scenario) Run(ctx context.Context, options Options) (*Report, error) {
+	if err := options.validate(); err != nil {
+		return nil, failure.Errorf(failure.InvalidRequest, "%w", err)
+	}
+	for _, path := range options.LitestreamPaths {
+		if _, err := exec.LookPath(path); err != nil {
+			return nil, failure.Errorf(failure.InvalidRequest, "--litestream: %w", err)
+		}
+	}
+	options.Seed = cmp.Or(options.Seed, 1+uint64(rand.Uint32()))
+	trials, err := selectTrials(s.listTrials(options), options.SystemNames)
+	if err != nil {
+		return nil, err
+	}
+	report := &Report{Scenario: s.Name, Parameters: options.Parameters, Settings: options.Settings}
+	if options.Cluster == nil {
+		report.StoreProfile = options.StoreProfile
+	}
+	for _, current := range trials {
+		err := current.execute(ctx, s.runTrial)
+		report.Results = append(report.Results, current.results...)
+		if err != nil {
+			err = fmt.Errorf("%s with seed %d: %w", current.getSystemName(), options.Seed, err)
+			report.VoidReason = err.Error()
+			return report, err
+		}
+	}
+	return report, nil
+}
+
+func (s Scenario) listTrials(options Options) (trials []*trial) {
+	for _, definition := range workload.List() {
+		isSelected := definition.Name == options.Workload
+		if s.runsPerWorkload {
+			isSelected = options.IncludesHeldOut || !definition.HeldOut
+		}
+		if !isSelected {
+			continue
+		}
+		variant := options
+		variant.Workload = definition.Name
+		trials = append(trials, &trial{Options: variant})
+		for _, path := range options.LitestreamPaths {
+			trials = append(trials, &trial{Options: variant, litestreamPath: path})
+			if !s.hasNoLoad {
+				trials = append(trials, &trial{Options: variant, litestreamPath: path, syncInterval: litestreamFastSyncInterval})
+			}
+		}
+	}
+	return trials
+}
+
+// selectTrials returns the trials of systemNames, or all trials if systemNames is empty.
+func selectTrials(trials []*trial, systemNames []string) (selected []*trial, err error) {
+	var knownNames []string
+	for _, current := range trials {
+		name := current.getSystemName()
+		if !slices.Contains(knownNames, name) {
+			knownNames = append(knownNames, name)
+		}
+		if len(systemNames) == 0 || slices.Contains(systemNames, name) {
+			selected = append(selected, current)
+		}
+	}
+	for _, name := range systemNames {
+		if !slices.Contains(knownNames, name) {
+			return nil, failure.Errorf(failure.InvalidRequest, "--systems has %q, expected one of %q", name, knownNames)
+		}
+	}
+	return selected, nil
+}

@@ -1,0 +1,150 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/tools/bench/litestream"
+	"bilberry.dev/bilberry/internal/tools/bench/load"
+	"bilberry.dev/bilberry/internal/tools/bench/process"
+	"bilberry.dev/bilberry/internal/tools/bench/service"
+	"bilberry.dev/bilberry/internal/tools/devcluster"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/workload"
+)
+
+const setupConcurrency = 16
+
+// system is what Bilberry and Litestream have in common.
+type system interface {
+	load.Target
+	// AddTenant may move the file at path. StartBackup returns once every added tenant has a snapshot.
+	AddTenant(ctx context.Context, tenant, path string) error
+	StartBackup(ctx context.Context) error
+	RestoreLatest(ctx context.Context, tenant, path string) (process.Usage, error)
+	MeasureSnapshot(ctx context.Context, tenant string) (process.Usage, error)
+	MeasureRetainedBytes(ctx context.Context, tenant string) (int64, error)
+	ReadCPUSeconds(ctx context.Context) (float64, error)
+	ReadStoreStats(ctx context.Context) (emulator.Stats, error)
+	SetStoreFaults(ctx context.Context, rules ...emulator.Rule) error
+	Kill() error
+	Restart(ctx context.Context) error
+	Close() error
+}
+
+// trial is one run of a scenario against one system with one workload.
+type trial struct {
+	Options
+	litestreamPath string
+	syncInterval   time.Duration
+
+	system system
+	// service is nil if the system is Litestream.
+	service *service.Service
+	// result is the last of results.
+	result  *Result
+	results []*Result
+}
+
+func (t *trial) getSystemName() string {
+	switch {
+	case t.litestreamPath == "":
+		return "bilberry"
+	case t.syncInterval == 0:
+		return filepath.Base(t.litestreamPath)
+	}
+	return fmt.Sprintf("%s@%s", filepath.Base(t.litestreamPath), t.syncInterval)
+}
+
+// startResult makes further metrics go to a new result.
+func (t *trial) startResult(variant string) {
+	t.result = &Result{System: t.getSystemName(), Variant: variant}
+	t.results = append(t.results, t.result)
+}
+
+func (t *trial) execute(ctx context.Context, runScenario func(*trial, context.Context) error) (err error) {
+	if t.Directory, err = os.MkdirTemp(t.Directory, "bilberry-bench-"); err != nil {
+		return err
+	}
+	if !t.KeepsData {
+		defer os.RemoveAll(t.Directory)
+	}
+	if t.OutputDirectory, err = os.MkdirTemp(cmp.Or(t.OutputDirectory, t.Directory), "bilberry-restored-"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(t.OutputDirectory)
+	slog.Info("starting", "system", t.getSystemName(), "workload", t.Workload, "seed", t.Seed, "directory", t.Directory)
+	if err := t.startSystem(ctx); err != nil {
+		return err
+	}
+	t.startResult(t.Workload)
+	return errors.Join(runScenario(t, ctx), t.system.Close())
+}
+
+func (t *trial) startSystem(ctx context.Context) (err error) {
+	cluster := devcluster.Options{Binary: t.Binary, Directory: t.Directory, NodeCount: t.NodeCount, StoreProfile: t.StoreProfile, Settings: t.Settings}
+	switch {
+	case t.litestreamPath != "":
+		t.system, err = litestream.Start(ctx, litestream.Options{
+			Binary: t.litestreamPath, SyncInterval: t.syncInterval, CoreCount: t.CoreCount,
+			EmulatorBinary: t.Binary, StoreProfile: t.StoreProfile, Directory: t.Directory,
+		})
+		return err
+	case t.Cluster != nil:
+		t.service, err = service.Connect(t.Binary, *t.Cluster)
+	default:
+		cluster.OnExit = func(child *devcluster.Process, err error) {
+			slog.Error("a process of the cluster exited", "error", err, "log_tail", child.ReadLogTail(4<<10))
+		}
+		t.service, err = service.Start(ctx, cluster, t.CoreCount)
+	}
+	t.system = t.service
+	return err
+}
+
+// createTenants builds the initial databases and imports them into the system.
+func (t *trial) createTenants(ctx context.Context, tenants []workload.Tenant) error {
+	slog.Info("creating tenants", "count", len(tenants))
+	if err := runConcurrently(ctx, tenants, setupConcurrency, t.createTenant); err != nil {
+		return err
+	}
+	return t.system.StartBackup(ctx)
+}
+
+func (t *trial) createTenant(ctx context.Context, tenant workload.Tenant) error {
+	path := filepath.Join(t.Directory, tenant.Name+".db")
+	defer os.Remove(path)
+	if err := workload.BuildFile(ctx, tenant, path); err != nil {
+		return err
+	}
+	err := t.system.AddTenant(ctx, tenant.Name, path)
+	// An interrupted prepare phase can be repeated.
+	if err != nil && (t.Phase != PhasePrepare || failure.CodeOf(err) != failure.TenantExists) {
+		return fmt.Errorf("create %s: %w", tenant.Name, err)
+	}
+	return nil
+}
+
+// runConcurrently calls visit for each item, at most limit at a time, and stops at the first error.
+func runConcurrently[Item any](ctx context.Context, items []Item, limit int, visit func(context.Context, Item) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(limit)
+	for _, item := range items {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return visit(ctx, item)
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,98 @@
+package model
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"bilberry.dev/bilberry/internal/tools/checker/history"
+)
+
+const hashSize = 16
+
+// CreateFile writes a database that holds the write operationID as txid 0.
+func CreateFile(path string, pageSize int, operationID int64) error {
+	connection, err := sqlite3.Open(path)
+	if err != nil {
+		return err
+	}
+	pragmas := fmt.Sprintf("PRAGMA page_size = %d; PRAGMA synchronous = OFF;", pageSize)
+	return errors.Join(connection.Exec(pragmas+strings.Join(BuildWrite(operationID, "0"), ";")), connection.Close())
+}
+
+// InspectFile hashes the database at the absolute path, checks its integrity and reads its ledger.
+func InspectFile(path string) (*history.File, []history.LedgerRow) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return &history.File{Problem: err.Error()}, nil
+	}
+	sum := sha256.Sum256(content)
+	file := &history.File{ByteHash: hex.EncodeToString(sum[:hashSize])}
+	var ledger []history.LedgerRow
+	if file.ContentHash, ledger, err = readContent(path); err != nil {
+		file.Problem = err.Error()
+	}
+	return file, ledger
+}
+
+func readContent(path string) (contentHash string, ledger []history.LedgerRow, err error) {
+	uri := url.URL{Scheme: "file", Path: path, RawQuery: "immutable=1"}
+	connection, err := sqlite3.OpenFlags(uri.String(), sqlite3.OPEN_READONLY|sqlite3.OPEN_URI)
+	if err != nil {
+		return "", nil, err
+	}
+	defer connection.Close()
+	var verdict string
+	if err := visitRows(connection, "PRAGMA integrity_check(1)", func(row *sqlite3.Stmt) { verdict = row.ColumnText(0) }); err != nil {
+		return "", nil, err
+	}
+	if verdict != "ok" {
+		return "", nil, fmt.Errorf("integrity_check: %s", verdict)
+	}
+	contentHash, tableCount, err := hashContent(connection)
+	if err != nil || tableCount == 0 {
+		return contentHash, nil, err
+	}
+	err = visitRows(connection, LedgerQuery, func(row *sqlite3.Stmt) {
+		ledger = append(ledger, history.LedgerRow{Txid: row.ColumnInt64(0), OperationID: row.ColumnInt64(1)})
+	})
+	return contentHash, ledger, err
+}
+
+func hashContent(connection *sqlite3.Conn) (contentHash string, tableCount int, err error) {
+	queries := []string{"SELECT type, name, sql FROM sqlite_schema ORDER BY name"}
+	err = visitRows(connection, "SELECT name FROM sqlite_schema WHERE type = 'table' ORDER BY name", func(row *sqlite3.Stmt) {
+		queries = append(queries, "SELECT * FROM "+sqlite3.QuoteIdentifier(row.ColumnText(0))+" ORDER BY rowid")
+	})
+	hash := sha256.New()
+	for _, query := range queries {
+		fmt.Fprintln(hash, query)
+		err = errors.Join(err, visitRows(connection, query, func(row *sqlite3.Stmt) {
+			for column := range row.ColumnCount() {
+				columnType := row.ColumnType(column)
+				text := row.ColumnRawText(column)
+				fmt.Fprintf(hash, "%d:%d:", columnType, len(text))
+				hash.Write(text)
+			}
+		}))
+	}
+	return hex.EncodeToString(hash.Sum(nil)[:hashSize]), len(queries) - 1, err
+}
+
+func visitRows(connection *sqlite3.Conn, query string, visit func(*sqlite3.Stmt)) error {
+	statement, _, err := connection.Prepare(query)
+	if err != nil {
+		return err
+	}
+	defer statement.Close()
+	for statement.Step() {
+		visit(statement)
+	}
+	return statement.Err()
+}

@@ -1,0 +1,94 @@
+package devcluster
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"bilberry.dev/bilberry/internal/tools/emulator"
+)
+
+// DefaultDirectory is where `bilberry dev` keeps a cluster and other commands look for one.
+const DefaultDirectory = ".bilberry"
+
+const infoFileName = "cluster.json"
+
+// Info is the content of cluster.json, which exists from readiness until shutdown.
+type Info struct {
+	AdminToken string     `json:"admin_token"`
+	Store      StoreInfo  `json:"store"`
+	Nodes      []NodeInfo `json:"nodes"`
+}
+
+// ProcessInfo identifies a child process as it was first started. Command starts it again.
+type ProcessInfo struct {
+	PID     int      `json:"pid"`
+	Command []string `json:"command"`
+	LogPath string   `json:"log_path"`
+}
+
+// ShardInfo describes one emulator process.
+type ShardInfo struct {
+	Endpoint string `json:"endpoint"`
+	ProcessInfo
+}
+
+// StoreInfo describes the store. The embedded ShardInfo is the first of Shards,
+// or zero for an external store.
+type StoreInfo struct {
+	URL string `json:"url"`
+	emulator.Credentials
+	ShardInfo
+	Shards []ShardInfo `json:"shards"`
+}
+
+// NodeInfo describes one node.
+type NodeInfo struct {
+	ID      string `json:"id"`
+	URL     string `json:"url"`
+	DataDir string `json:"data_dir"`
+	ProcessInfo
+}
+
+// ReadInfo reads cluster.json in directory. The error is fs.ErrNotExist if no cluster is ready there.
+func ReadInfo(directory string) (Info, error) {
+	var info Info
+	path := filepath.Join(directory, infoFileName)
+	if err := readJSONFile(path, &info); err != nil {
+		return Info{}, err
+	}
+	if len(info.Nodes) == 0 {
+		return Info{}, fmt.Errorf("%s lists no node", path)
+	}
+	return info, nil
+}
+
+func readJSONFile(path string, document any) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(content, document); err != nil {
+		return fmt.Errorf("parse %s: %w", path, err)
+	}
+	return nil
+}
+
+func writeJSONFile(path string, document any) error {
+	var content bytes.Buffer
+	encoder := json.NewEncoder(&content)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(document); err != nil {
+		return err
+	}
+	return writePrivateFile(path, content.Bytes())
+}
+
+func writePrivateFile(path string, content []byte) error {
+	return renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path)))
+}

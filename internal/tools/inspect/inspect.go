@@ -1,0 +1,156 @@
+// Package inspect decodes and validates any stored object, for operators.
+package inspect
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/block"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+	"bilberry.dev/bilberry/internal/store/snapshot"
+)
+
+// Report describes one valid object. It never contains page content.
+type Report struct {
+	// Key is relative to the bucket.
+	Key      string         `json:"key"`
+	Kind     string         `json:"kind"`
+	Size     int64          `json:"size"`
+	Checksum chain.Checksum `json:"checksum"`
+	// Revision and DegradedCopies are set for a record that is stored as two
+	// copies. The other fields then describe the newest valid copy's content.
+	Revision       uint64   `json:"revision,omitempty"`
+	DegradedCopies []string `json:"degraded_copies,omitempty"`
+	// Blocks is set for a segment or snapshot object, and Content for any other.
+	Blocks  []Block `json:"blocks,omitempty"`
+	Content any     `json:"content,omitempty"`
+}
+
+// Block describes one block of an object.
+type Block struct {
+	Offset int `json:"offset"`
+	block.Block
+	// Commits lists the transactions that end in a history block.
+	Commits []chain.Position `json:"commits,omitempty"`
+	// Chunks is the content of a chunk list.
+	Chunks []chain.ObjectRef `json:"chunks,omitempty"`
+}
+
+type format struct {
+	keyPattern string
+	kind       string
+	isRegister bool
+	decode     func(*Report, []byte) error
+}
+
+var formats = []format{
+	{"tenants/*/segments/*", "segment", false, decodeBlocks},
+	{"tenants/*/snapshots/*/*", "snapshot", false, decodeBlocks},
+	{"tenants/*/manifest-archives/*", "archive", false, decodeWith(manifest.DecodeArchive)},
+	{"streams/*/*/packs/*", "pack", false, decodeWith(pack.Decode)},
+	{"tenants/*/manifest.[01]", "manifest", true, decodeWith(manifest.Decode)},
+	{"streams/*/*/index.[01]", "stream_index", true, decodeWith(pack.DecodeIndex)},
+	{"names/*/index.[01]", "name_index", true, decodeWith(manifest.DecodeBinding)},
+	{"nodes/*/index.[01]", "node_index", true, decodeWith(decodeJSON)},
+}
+
+// DescribeObject reads the object at key, which is relative to the bucket or to the
+// store's prefix. A damaged object gives failure.ObjectMissing or failure.ObjectCorrupt.
+func DescribeObject(ctx context.Context, store objectstore.Store, key string) (Report, error) {
+	for _, candidate := range []string{strings.TrimPrefix(key, store.BucketKey("")), key} {
+		index := slices.IndexFunc(formats, func(known format) bool {
+			isMatch, _ := path.Match(known.keyPattern, candidate)
+			return isMatch
+		})
+		if index >= 0 {
+			return formats[index].readObject(ctx, store, candidate)
+		}
+	}
+	return Report{}, failure.Errorf(failure.InvalidRequest,
+		"key %q is not that of a segment, snapshot, pack, manifest, archive or index under prefix %q", key, store.BucketKey(""))
+}
+
+func (f format) readObject(ctx context.Context, store objectstore.Store, key string) (Report, error) {
+	var report Report
+	decode := func(data []byte) error {
+		report = Report{Key: store.BucketKey(key), Kind: f.kind, Size: int64(len(data)), Checksum: chain.HashBytes(data)}
+		return f.decode(&report, data)
+	}
+	if !f.isRegister {
+		_, err := objectstore.GetValidated(ctx, store, key, decode)
+		return report, err
+	}
+	value, err := register.Read(ctx, store, strings.TrimSuffix(key, path.Ext(key)))
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return Report{}, failure.NewMissing(key)
+	}
+	if err != nil {
+		return Report{}, err
+	}
+	if err := decode(value.Data); err != nil {
+		return Report{}, failure.NewCorrupt(key, err)
+	}
+	report.Revision = value.Revision
+	for _, degraded := range value.Degraded {
+		report.DegradedCopies = append(report.DegradedCopies, store.BucketKey(degraded))
+	}
+	return report, nil
+}
+
+func decodeWith[T any](decode func([]byte) (T, error)) func(*Report, []byte) error {
+	return func(report *Report, data []byte) (err error) {
+		report.Content, err = decode(data)
+		return err
+	}
+}
+
+func decodeJSON(data []byte) (content json.RawMessage, err error) {
+	err = json.Unmarshal(data, &content)
+	return content, err
+}
+
+func decodeBlocks(report *Report, data []byte) error {
+	for offset := 0; offset == 0 || offset < len(data); {
+		described, err := describeBlock(data, offset)
+		if err != nil {
+			return fmt.Errorf("offset %d: %w", offset, err)
+		}
+		report.Blocks = append(report.Blocks, described)
+		offset += described.Size
+	}
+	return nil
+}
+
+func describeBlock(data []byte, offset int) (Block, error) {
+	parsed, err := block.Parse(data[offset:])
+	if err != nil {
+		return Block{}, err
+	}
+	described := Block{Offset: offset, Block: parsed}
+	switch parsed.Kind {
+	case block.History:
+		var records []chain.Record
+		records, err = segment.DecodeBlock(parsed)
+		for _, record := range records {
+			if record.Final {
+				described.Commits = append(described.Commits, record.Position)
+			}
+		}
+	case block.ChunkList:
+		described.Chunks, err = snapshot.DecodeChunkList(data[offset:])
+	default:
+		_, err = parsed.AppendPayload(nil)
+	}
+	return described, err
+}
