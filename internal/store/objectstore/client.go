@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -40,6 +41,12 @@ type Options struct {
 	// ProgressTimeout is how long a call may make no progress before it returns
 	// failure.Unavailable. The default is 15 s.
 	ProgressTimeout time.Duration
+	// Transport, if not nil, carries the requests to the store in place of the network.
+	Transport http.RoundTripper
+	// OnServerTime, if not nil, receives the Date header of each response, which has a resolution
+	// of one second, and the times at which the request was sent and the response received.
+	// It is called concurrently and must not block.
+	OnServerTime func(sent, received, server time.Time)
 }
 
 func (o Options) validate() error {
@@ -84,7 +91,7 @@ func Open(ctx context.Context, storeURL string, options Options) (*Client, error
 				s3Options.BaseEndpoint = &location.Endpoints[index]
 			}
 			s3Options.UsePathStyle = s3Options.BaseEndpoint != nil
-			s3Options.HTTPClient = progressClient{awsConfig.HTTPClient}
+			s3Options.HTTPClient = progressClient{selectHTTPClient(awsConfig.HTTPClient, options)}
 			s3Options.Retryer = aws.NopRetryer{}
 			s3Options.ContinueHeaderThresholdBytes = -1
 			if options.ClientID != "" {

@@ -4,9 +4,11 @@ import (
 	"io"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 // maxIdleConnections per endpoint exceeds the parallelism of a restore, so connections are reused.
@@ -20,6 +22,27 @@ func newHTTPClient() *awshttp.BuildableClient {
 		// Bandwidth is limited per connection, and a hedge needs a connection of its own.
 		transport.Protocols = new(http.Protocols)
 		transport.Protocols.SetHTTP1(true)
+	})
+}
+
+// selectHTTPClient applies options.Transport and options.OnServerTime to the network client.
+func selectHTTPClient(client aws.HTTPClient, options Options) aws.HTTPClient {
+	if options.Transport != nil {
+		client = smithyhttp.ClientDoFunc(options.Transport.RoundTrip)
+	}
+	if options.OnServerTime == nil {
+		return client
+	}
+	return smithyhttp.ClientDoFunc(func(request *http.Request) (*http.Response, error) {
+		sent := time.Now()
+		response, err := client.Do(request)
+		if err != nil {
+			return nil, err
+		}
+		if serverTime, err := http.ParseTime(response.Header.Get("Date")); err == nil {
+			options.OnServerTime(sent, time.Now(), serverTime)
+		}
+		return response, nil
 	})
 }
 
