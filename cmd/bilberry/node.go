@@ -26,7 +26,7 @@ func newNodeCommand() *cobra.Command {
 			}
 			handler := slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: settings.LogLevel})
 			slog.SetDefault(slog.New(handler).With("node", settings.NodeID))
-			return node.Run(command.Context(), settings, getVersion())
+			return node.Run(command.Context(), settings, getVersion(), node.Environment{})
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", "", "YAML `FILE` with the node's settings")

@@ -79,7 +79,7 @@ func (t *Tenant) healName(ctx context.Context, healed verify.Findings) error {
 // rebindName recreates a binding that lost both copies. Only a live tenant is
 // certain to be the newest of its name, and a recent one may not be bound yet.
 func (t *Tenant) rebindName(ctx context.Context, m *manifest.Manifest, damage *failure.Error, healed verify.Findings) error {
-	if m.IsDeleted() || chain.Now() < m.CreatedAt.Add(bindTimeout) {
+	if m.IsDeleted() || t.service.options.Clock.Now() < m.CreatedAt.Add(bindTimeout) {
 		return nil
 	}
 	// A former owner may not know that the tenant was deleted.

@@ -29,7 +29,7 @@ func (t *Tenant) collectGarbage(ctx context.Context) error {
 	if err := t.confirmOwnership(ctx); err != nil {
 		return err
 	}
-	m, deadline := t.Manifest(), chain.Now().Add(-t.service.options.GCGrace)
+	m, deadline := t.Manifest(), t.service.options.Clock.Now().Add(-t.service.options.GCGrace)
 	if m.IsExpired() && len(m.Garbage) == 0 {
 		return t.finishExpiry(ctx)
 	}
@@ -105,7 +105,7 @@ func (t *Tenant) addOrphans(ctx context.Context, m, inspected *manifest.Manifest
 		return err
 	}
 	keys := slices.Sorted(maps.Keys(orphans))
-	m.AddGarbage(manifest.Garbage{Keys: keys[:min(len(keys), maxOrphanCount)]})
+	m.AddGarbage(manifest.Garbage{Keys: keys[:min(len(keys), maxOrphanCount)]}, t.service.options.Clock.Now())
 	return nil
 }
 

@@ -201,7 +201,7 @@ func (t *Tenant) findMergeTime(m *manifest.Manifest, _ chain.Time) chain.Time {
 
 func (t *Tenant) mergeNextSegments(ctx context.Context) error {
 	m, forcedTxid := t.Manifest(), chain.Txid(0)
-	if m.Compacted.Time.Add(t.service.options.getIdlePeriod()) <= chain.Now() {
+	if m.Compacted.Time.Add(t.service.options.getIdlePeriod()) <= t.service.options.Clock.Now() {
 		forcedTxid = m.Compacted.Txid
 	}
 	if merge, ok := compaction.PlanMerge(m, forcedTxid); ok {
@@ -219,5 +219,7 @@ func (t *Tenant) mergeSegments(ctx context.Context, merge compaction.Merge) (err
 	if err != nil {
 		return err
 	}
-	return t.Update(ctx, func(m *manifest.Manifest) error { return compaction.ReplaceSegments(m, merge, output) })
+	return t.Update(ctx, func(m *manifest.Manifest) error {
+		return compaction.ReplaceSegments(m, merge, output, t.service.options.Clock.Now())
+	})
 }

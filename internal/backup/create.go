@@ -29,8 +29,8 @@ type CreateRequest struct {
 // snapshot first; a fork's snapshot follows in the background. After an error, call Discard.
 func (s *Service) Create(ctx context.Context, request CreateRequest, source Source) (*Tenant, error) {
 	generation := manifest.Generation{
-		ID: newGenerationID(), Parent: request.Parent, Reason: request.Reason,
-		CreatedAt: chain.Now(), Base: request.Owner.Start,
+		ID: newGenerationID(s.options.Clock.Now()), Parent: request.Parent, Reason: request.Reason,
+		CreatedAt: s.options.Clock.Now(), Base: request.Owner.Start,
 	}
 	view, err := source.CreateSnapshotView(ctx, generation.ID)
 	if err != nil {
@@ -91,7 +91,7 @@ func checkPosition(source chain.PageSource, expected chain.Position) error {
 // Discard resolves a Create that failed or was interrupted. If its manifest was
 // committed, Discard returns it. Otherwise it fences id, deletes its uploads and returns nil.
 func (s *Service) Discard(ctx context.Context, id chain.TenantID) (*catalog.Versioned, error) {
-	current, err := catalog.FenceManifest(ctx, s.options.Store, id)
+	current, err := catalog.FenceManifest(ctx, s.options.Store, id, s.options.Clock.Now())
 	if err != nil || !current.Manifest.IsExpired() {
 		return current, err
 	}

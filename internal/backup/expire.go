@@ -21,7 +21,7 @@ func (t *Tenant) archiveGenerations(ctx context.Context) error {
 	if count == 0 {
 		return nil
 	}
-	change, err := retention.ArchiveGenerations(ctx, t.service.store, m, count)
+	change, err := retention.ArchiveGenerations(ctx, t.service.store, m, count, t.service.options.Clock)
 	if err != nil {
 		return err
 	}
@@ -39,7 +39,7 @@ func (t *Tenant) findHistoryExpiryTime(m *manifest.Manifest, lastRun chain.Time)
 
 // expireHistory advances the horizon and removes the generations before it.
 func (t *Tenant) expireHistory(ctx context.Context) error {
-	m, cutoff := t.Manifest(), chain.Now().Add(-t.service.options.Retention)
+	m, cutoff := t.Manifest(), t.service.options.Clock.Now().Add(-t.service.options.Retention)
 	horizon, err := t.resolveHorizon(ctx, m, cutoff)
 	if err != nil {
 		return err
@@ -53,7 +53,7 @@ func (t *Tenant) expireHistory(ctx context.Context) error {
 		if expiry == nil {
 			return nil
 		}
-		return expiry.ApplyTo(m, cutoff)
+		return expiry.ApplyTo(m, cutoff, t.service.options.Clock.Now())
 	}
 	if expiry == nil {
 		return t.Update(ctx, advanceHorizon)
@@ -113,6 +113,6 @@ func (t *Tenant) findTenantExpiryTime(m *manifest.Manifest, _ chain.Time) chain.
 func (t *Tenant) expireTenant(ctx context.Context) error {
 	return t.Update(ctx, func(m *manifest.Manifest) error {
 		head, _ := t.getStoredHead(m)
-		return retention.ExpireTenant(m, t.service.options.Retention, head)
+		return retention.ExpireTenant(m, t.service.options.Retention, head, t.service.options.Clock.Now())
 	})
 }

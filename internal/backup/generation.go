@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"strings"
-	"time"
 
 	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/retention"
@@ -15,8 +14,8 @@ import (
 )
 
 // newGenerationID returns a unique identifier that starts with the UTC time.
-func newGenerationID() string {
-	return time.Now().UTC().Format("20060102-150405-") + strings.ToLower(rand.Text()[:12])
+func newGenerationID(now chain.Time) string {
+	return now.AsTime().Format("20060102-150405-") + strings.ToLower(rand.Text()[:12])
 }
 
 // StartGeneration commits a generation at the latest transaction. Its snapshot follows in the background.
@@ -30,7 +29,7 @@ func (t *Tenant) StartGeneration(ctx context.Context, reason string) error {
 // commitGeneration appends a generation with a pending snapshot. change, if not
 // nil, is applied after that in the same compare-and-swap.
 func (t *Tenant) commitGeneration(ctx context.Context, reason string, change func(*manifest.Manifest) error) (generationID string, err error) {
-	generationID = newGenerationID()
+	generationID = newGenerationID(t.service.options.Clock.Now())
 	err = t.runLocked(ctx, tailLock, func() error {
 		view, err := t.source.CreateSnapshotView(ctx, generationID)
 		if err != nil {
@@ -45,7 +44,7 @@ func (t *Tenant) commitGeneration(ctx context.Context, reason string, change fun
 				return err
 			}
 			parent := newParent(m, m.CurrentGeneration().ID, base)
-			m.Generations = append(m.Generations, manifest.Generation{ID: generationID, Parent: &parent, Reason: reason, CreatedAt: chain.Now(), Base: base})
+			m.Generations = append(m.Generations, manifest.Generation{ID: generationID, Parent: &parent, Reason: reason, CreatedAt: t.service.options.Clock.Now(), Base: base})
 			if change == nil {
 				return nil
 			}

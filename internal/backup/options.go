@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -52,6 +53,7 @@ type Source interface {
 type Options struct {
 	Store  objectstore.Store
 	Stream Stream
+	Clock  clock.Clock
 	// Retention is how long a point stays restorable. The default is 720 h.
 	Retention time.Duration
 	// GCGrace is how long an object outlives its last reference. The default is 1 h.

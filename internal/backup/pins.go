@@ -25,7 +25,7 @@ const (
 // Pin keeps position, which must be published, restorable until the tenant fork
 // has its own snapshot. It returns the parent link for the fork's first generation.
 func (t *Tenant) Pin(ctx context.Context, fork chain.TenantID, position chain.Position) (parent manifest.Parent, err error) {
-	pin := manifest.Pin{Fork: fork, Txid: position.Txid, CreatedAt: chain.Now()}
+	pin := manifest.Pin{Fork: fork, Txid: position.Txid, CreatedAt: t.service.options.Clock.Now()}
 	t.requestedPins.Store(&pin, nil)
 	defer t.requestedPins.Delete(&pin)
 	err = t.runExplicit(ctx, noLock, func(ctx context.Context) error {
@@ -151,11 +151,11 @@ func (t *Tenant) releasePins(ctx context.Context) error {
 
 // isPinNeeded fences a fork that has no manifest after the fork timeout, so that it cannot appear later.
 func (t *Tenant) isPinNeeded(ctx context.Context, pin manifest.Pin) (bool, error) {
-	readFork := catalog.HealManifest
-	if pin.CreatedAt.Add(t.service.options.getForkTimeout()) <= chain.Now() {
-		readFork = catalog.FenceManifest
+	options := t.service.options
+	fork, err := catalog.HealManifest(ctx, options.Store, pin.Fork)
+	if now := options.Clock.Now(); errors.Is(err, objectstore.ErrNotFound) && pin.CreatedAt.Add(options.getForkTimeout()) <= now {
+		fork, err = catalog.FenceManifest(ctx, options.Store, pin.Fork, now)
 	}
-	fork, err := readFork(ctx, t.service.options.Store, pin.Fork)
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return true, nil
 	}

@@ -68,7 +68,7 @@ func (t *Tenant) planJobs() {
 	if !t.service.acceptsJobs() || t.current.Load() == nil {
 		return
 	}
-	now, nextDueTime := chain.Now(), never
+	now, nextDueTime := t.service.options.Clock.Now(), never
 	for kind := range jobKindCount {
 		if t.getJobState(kind).isActive {
 			continue
@@ -103,7 +103,7 @@ func (t *Tenant) submitJob(kind jobKind) {
 		state.isActive = true
 		t.service.selectQueue(kind, t.Manifest()).Submit(func() {
 			// An explicit request may have done the work while the job was queued.
-			if t.findJobDueTime(kind) <= chain.Now() && t.beginWork() {
+			if t.findJobDueTime(kind) <= t.service.options.Clock.Now() && t.beginWork() {
 				t.runJob(kind)
 				t.activeWork.Done()
 			}
@@ -127,7 +127,7 @@ func (t *Tenant) beginWork() bool {
 func (t *Tenant) runJob(kind jobKind) {
 	ctx, cancel := context.WithCancel(t.lifetime)
 	defer cancel()
-	definition, startedAt, wasRequested := t.service.jobs[kind], chain.Now(), false
+	definition, startedAt, wasRequested := t.service.jobs[kind], t.service.options.Clock.Now(), false
 	t.updateJobState(kind, func(state *jobState) {
 		wasRequested, state.isRequested, state.cancel = state.isRequested, false, cancel
 	})
@@ -140,7 +140,7 @@ func (t *Tenant) runJob(kind jobKind) {
 			return
 		}
 		delay := minRetryDelay << min(state.failureCount, maxRetryDoublings)
-		state.retryAt = chain.Now().Add(delay + rand.N(delay))
+		state.retryAt = t.service.options.Clock.Now().Add(delay + rand.N(delay))
 		state.isRequested = state.isRequested || wasRequested
 		state.failureCount++
 	})

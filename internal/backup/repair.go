@@ -108,7 +108,9 @@ func (t *Tenant) replaceSegment(ctx context.Context, generationID string, ref se
 	if err != nil {
 		return nil, err
 	}
-	return nil, t.Update(ctx, func(m *manifest.Manifest) error { return compaction.ReplaceSegments(m, merge, replacement) })
+	return nil, t.Update(ctx, func(m *manifest.Manifest) error {
+		return compaction.ReplaceSegments(m, merge, replacement, t.service.options.Clock.Now())
+	})
 }
 
 // replaceArchive rewrites archive from its intact copy, or returns the extent of the damage.
@@ -126,7 +128,9 @@ func (t *Tenant) replaceArchive(ctx context.Context, archive manifest.Archive) (
 	if err != nil {
 		return nil, err
 	}
-	return nil, t.Update(ctx, func(m *manifest.Manifest) error { return retention.ReplaceArchive(m, archive, replacement) })
+	return nil, t.Update(ctx, func(m *manifest.Manifest) error {
+		return retention.ReplaceArchive(m, archive, replacement, t.service.options.Clock.Now())
+	})
 }
 
 // recordGap continues compaction at the next generation's base, because txid has no intact copy.

@@ -65,7 +65,7 @@ func (s *Service) Adopt(current *catalog.Versioned, source Source) *Tenant {
 		tenant.jobLocks[index] = semaphore.NewWeighted(1)
 	}
 	for kind := range tenant.jobStates {
-		tenant.jobStates[kind].lastRun = chain.Now()
+		tenant.jobStates[kind].lastRun = s.options.Clock.Now()
 	}
 	s.addTenant(tenant)
 	tenant.installManifest(current)

@@ -80,7 +80,7 @@ func (t *Tenant) verifySamplePoints(ctx context.Context) error {
 	if err := t.verifyLocal(ctx); err != nil {
 		return err
 	}
-	return t.recordVerification(ctx, manifest.Verification{VerifiedAt: chain.Now()})
+	return t.recordVerification(ctx, manifest.Verification{VerifiedAt: t.service.options.Clock.Now()})
 }
 
 func (t *Tenant) scrubAndRepair(ctx context.Context) error {
@@ -111,12 +111,12 @@ func (t *Tenant) checkEveryObject(ctx context.Context) (verify.Findings, error) 
 	needsRepair := len(found.findings) > 0 || len(healed) > 0 && isExplicit(ctx) || t.Manifest().IsUnrepairable()
 	maps.Copy(healed, found.findings)
 	t.countDamage(healed)
-	result := manifest.Verification{ScrubbedAt: chain.Now()}
+	result := manifest.Verification{ScrubbedAt: t.service.options.Clock.Now()}
 	if needsRepair {
 		err = t.repairChain(ctx, found)
 		maps.Copy(healed, found.findings)
 	} else if err = t.verifyLocal(ctx); t.Manifest().Hold == nil {
-		result.VerifiedAt = chain.Now()
+		result.VerifiedAt = t.service.options.Clock.Now()
 	}
 	if found.isPartial {
 		t.RequestVerification()
@@ -144,7 +144,7 @@ func (t *Tenant) recordVerification(ctx context.Context, result manifest.Verific
 	return t.Update(ctx, func(m *manifest.Manifest) error {
 		m.Verification.VerifiedAt = max(m.Verification.VerifiedAt, result.VerifiedAt)
 		m.Verification.ScrubbedAt = max(m.Verification.ScrubbedAt, result.ScrubbedAt)
-		if horizon, isIdle := t.findIdleHorizon(m, chain.Now().Add(-t.service.options.Retention)); isIdle {
+		if horizon, isIdle := t.findIdleHorizon(m, t.service.options.Clock.Now().Add(-t.service.options.Retention)); isIdle {
 			retention.AdvanceHorizon(m, horizon)
 		}
 		return nil

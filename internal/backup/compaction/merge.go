@@ -90,7 +90,7 @@ func (w Writer) WriteMerge(ctx context.Context, merge Merge) (segment.Ref, error
 }
 
 // ReplaceSegments replaces the inputs of merge with output. Their other objects become garbage.
-func ReplaceSegments(m *manifest.Manifest, merge Merge, output segment.Ref) error {
+func ReplaceSegments(m *manifest.Manifest, merge Merge, output segment.Ref, now chain.Time) error {
 	generation := m.FindGeneration(merge.Generation)
 	if generation == nil {
 		return fmt.Errorf("%w: generation %s was removed", ErrStale, merge.Generation)
@@ -112,6 +112,6 @@ func ReplaceSegments(m *manifest.Manifest, merge Merge, output segment.Ref) erro
 			garbage.Keys = append(garbage.Keys, object.Key)
 		}
 	}
-	m.AddGarbage(garbage)
+	m.AddGarbage(garbage, now)
 	return nil
 }

@@ -76,9 +76,9 @@ func TestChangesWithOutdatedInputsAreRefused(t *testing.T) {
 	merge, _ := PlanMerge(m.Clone(), 2)
 	output := segment.Ref{FirstTxid: 1, Last: m.Compacted, Objects: []chain.ObjectRef{{Key: "output"}}}
 	require.ErrorIs(t, AppendSegment(m, output), ErrStale)
-	require.NoError(t, ReplaceSegments(m, merge, output))
+	require.NoError(t, ReplaceSegments(m, merge, output, 1))
 	require.Equal(t, []string{"1", "2"}, m.Garbage[0].Keys)
-	require.ErrorIs(t, ReplaceSegments(m, merge, output), ErrStale)
+	require.ErrorIs(t, ReplaceSegments(m, merge, output, 1), ErrStale)
 }
 
 func TestMergedSectionsPostponeTheNextGeneration(t *testing.T) {

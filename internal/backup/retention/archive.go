@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"bilberry.dev/bilberry/internal/backup/compaction"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -38,7 +40,7 @@ func CountArchivable(m *manifest.Manifest) int {
 
 // ArchiveGenerations stores the count oldest generations of m in an archive,
 // and returns the manifest change that commits it.
-func ArchiveGenerations(ctx context.Context, store objectstore.Store, m *manifest.Manifest, count int) (func(*manifest.Manifest) error, error) {
+func ArchiveGenerations(ctx context.Context, store objectstore.Store, m *manifest.Manifest, count int, wallClock clock.Clock) (func(*manifest.Manifest) error, error) {
 	var extended []manifest.Generation
 	lastIndex := len(m.Archives) - 1
 	if lastIndex >= 0 && m.Archives[lastIndex].Copies[0].Size < maxArchiveBytes {
@@ -58,7 +60,7 @@ func ArchiveGenerations(ctx context.Context, store objectstore.Store, m *manifes
 		}
 		next.Generations = next.Generations[count:]
 		if extended != nil {
-			return ReplaceArchive(next, m.Archives[lastIndex], archive)
+			return ReplaceArchive(next, m.Archives[lastIndex], archive, wallClock.Now())
 		}
 		next.Archives = append(next.Archives, archive)
 		return nil
@@ -66,13 +68,13 @@ func ArchiveGenerations(ctx context.Context, store objectstore.Store, m *manifes
 }
 
 // ReplaceArchive replaces previous with replacement. The two copies of previous become garbage.
-func ReplaceArchive(m *manifest.Manifest, previous, replacement manifest.Archive) error {
+func ReplaceArchive(m *manifest.Manifest, previous, replacement manifest.Archive, now chain.Time) error {
 	index := slices.Index(m.Archives, previous)
 	if index < 0 {
 		return ErrStale
 	}
 	m.Archives[index] = replacement
-	m.AddGarbage(manifest.Garbage{Keys: listCopyKeys(previous)})
+	m.AddGarbage(manifest.Garbage{Keys: listCopyKeys(previous)}, now)
 	return nil
 }
 

@@ -96,7 +96,7 @@ func (e *Expiry) WriteRemainder(ctx context.Context, store objectstore.Store, te
 
 // ApplyTo moves the expired generations of m to its garbage list, unless a pin
 // or a damage mark that was added since PlanExpiry needs them.
-func (e *Expiry) ApplyTo(m *manifest.Manifest, cutoff chain.Time) error {
+func (e *Expiry) ApplyTo(m *manifest.Manifest, cutoff, now chain.Time) error {
 	if m.IsExpired() || !slices.Equal(m.Archives, e.archives) || !canBeOldest(m, e.Oldest, cutoff) || !m.HasUsableSnapshot(e.Oldest) {
 		return ErrStale
 	}
@@ -106,7 +106,7 @@ func (e *Expiry) ApplyTo(m *manifest.Manifest, cutoff chain.Time) error {
 		garbage.Keys = listCopyKeys(m.Archives[0])
 		m.Archives = slices.Concat(e.remainderArchive, m.Archives[1:])
 	}
-	m.AddGarbage(garbage)
+	m.AddGarbage(garbage, now)
 	m.Generations = slices.DeleteFunc(m.Generations, func(g manifest.Generation) bool { return slices.Contains(e.removedIDs, g.ID) })
 	m.Lost = slices.DeleteFunc(m.Lost, func(lost manifest.LostRange) bool { return lost.ToTxid < e.Oldest.Base.Txid })
 	m.Damaged = slices.DeleteFunc(m.Damaged, func(damage manifest.Damage) bool {
@@ -128,12 +128,11 @@ func FindTenantExpiryTime(m *manifest.Manifest, retention time.Duration) (expire
 }
 
 // ExpireTenant turns m into a tombstone, and everything that it references into garbage.
-func ExpireTenant(m *manifest.Manifest, retention time.Duration, head chain.Position) error {
-	now := chain.Now()
+func ExpireTenant(m *manifest.Manifest, retention time.Duration, head chain.Position, now chain.Time) error {
 	if expiresAt, ok := FindTenantExpiryTime(m, retention); !ok || now < expiresAt {
 		return ErrStale
 	}
-	m.AddGarbage(manifest.Garbage{Generations: m.Generations, Archives: m.Archives})
+	m.AddGarbage(manifest.Garbage{Generations: m.Generations, Archives: m.Archives}, now)
 	*m = manifest.Manifest{
 		Tenant: m.Tenant, Name: m.Name, PageSize: m.PageSize, CreatedAt: m.CreatedAt, DeletedAt: m.DeletedAt, ExpiredAt: now,
 		Owner: m.Owner, Compacted: head, Tokens: m.Tokens, Garbage: m.Garbage,

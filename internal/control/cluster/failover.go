@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -46,6 +47,7 @@ var errPacksRemain = errors.New("packs are still referenced")
 // Failover gives the tenants of failed nodes new owners, and collects the packs of their streams.
 type Failover struct {
 	Membership *Membership
+	Clock      clock.Clock
 	// Recover seals the current epoch of another node's stream.
 	Recover         func(context.Context, chain.StreamID) error
 	SuspectTimeout  time.Duration
@@ -176,7 +178,7 @@ func (m *Membership) reassignTenant(ctx context.Context, request ClaimRequest) e
 
 func (f *Failover) collectPacks(ctx context.Context, id chain.StreamID) error {
 	store := f.Membership.store
-	done, err := stream.CollectAbandoned(ctx, store, id, f.GCGrace, func(ctx context.Context, tenant chain.TenantID) (chain.Txid, error) {
+	done, err := stream.CollectAbandoned(ctx, store, id, f.Clock, f.GCGrace, func(ctx context.Context, tenant chain.TenantID) (chain.Txid, error) {
 		return catalog.ReadCompactedTxid(ctx, store, tenant)
 	})
 	if err == nil && !done {

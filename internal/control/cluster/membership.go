@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -33,7 +34,7 @@ type Membership struct {
 
 	placementCursor atomic.Uint64
 	refreshing      atomic.Bool
-	registerMutex   sync.Mutex
+	registerMutex   contextutil.Mutex
 
 	mutex    sync.Mutex
 	members  map[string]*member

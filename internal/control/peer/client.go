@@ -5,6 +5,7 @@ package peer
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -33,11 +34,16 @@ type Address struct {
 	URL  string `json:"url"`
 }
 
+// DialFunc opens a connection, like net.Dialer.DialContext.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
 // Client calls other nodes.
 type Client struct {
 	Transport http.RoundTripper
-	TLS       *tls.Config
-	Secret    string
+	// DialTCP and TLS open the connections of Dial.
+	DialTCP DialFunc
+	TLS     *tls.Config
+	Secret  string
 }
 
 // Method is the name and the types of a call.
@@ -113,10 +119,13 @@ func (c *Client) dialURL(ctx context.Context, target *url.URL) (net.Conn, error)
 	if target.Port() == "" {
 		host = net.JoinHostPort(target.Hostname(), target.Scheme)
 	}
-	if target.Scheme == "https" {
-		return (&tls.Dialer{Config: c.TLS}).DialContext(ctx, "tcp", host)
+	connection, err := c.DialTCP(ctx, "tcp", host)
+	if err != nil || target.Scheme != "https" {
+		return connection, err
 	}
-	return new(net.Dialer).DialContext(ctx, "tcp", host)
+	settings := cmp.Or(c.TLS, new(tls.Config)).Clone()
+	settings.ServerName = cmp.Or(settings.ServerName, target.Hostname())
+	return tls.Client(connection, settings), nil
 }
 
 // upgradeConnection relies on the dialer speaking first, so that neither side buffers protocol bytes.

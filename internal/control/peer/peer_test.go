@@ -29,7 +29,7 @@ func startServer(t *testing.T) (*Client, Address) {
 	})
 	listener := httptest.NewServer(server)
 	t.Cleanup(listener.Close)
-	return &Client{Transport: listener.Client().Transport, Secret: "secret"}, Address{Node: "receiver", URL: listener.URL}
+	return &Client{Transport: listener.Client().Transport, DialTCP: new(net.Dialer).DialContext, Secret: "secret"}, Address{Node: "receiver", URL: listener.URL}
 }
 
 func TestCallsCarryResultsAndCodedErrors(t *testing.T) {

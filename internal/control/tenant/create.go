@@ -86,7 +86,7 @@ func (m *Manager) createFromFile(
 		if request.PageSize, err = writeFile(ctx, path); err != nil {
 			return err
 		}
-		request.Owner.Start, err = pagestore.Install(ctx, m.getDirectory(request.Tenant), path, 0, chain.Now())
+		request.Owner.Start, err = pagestore.Install(ctx, m.getDirectory(request.Tenant), path, 0, m.Clock.Now())
 		return err
 	})
 }
@@ -154,7 +154,7 @@ func (m *Manager) createTenant(
 
 func (t *Tenant) commitCreation(ctx context.Context, request backup.CreateRequest, waitForPin func() error) error {
 	owner := &request.Owner
-	owner.ClosedTime = max(chain.Now(), owner.Start.Time)
+	owner.ClosedTime = max(t.manager.Clock.Now(), owner.Start.Time)
 	if err := t.log.Attach(ctx, owner.Epoch, owner.Start, owner.ClosedTime); err != nil {
 		return err
 	}

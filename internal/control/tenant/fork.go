@@ -95,7 +95,7 @@ func (t *Tenant) deleteIfPinRefused(pinErr error) error {
 	case "":
 		return nil
 	case failure.PointExpired, failure.TenantNotFound, failure.Conflict:
-		return cmp.Or(t.commitChange(markDeleted), pinErr)
+		return cmp.Or(t.commitChange(t.markDeleted), pinErr)
 	default:
 		return failure.Errorf(failure.OutcomeUnknown, "fork %q is completed once its source is pinned: %w", t.name, pinErr)
 	}

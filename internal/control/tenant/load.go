@@ -218,7 +218,7 @@ func (t *Tenant) bindName(ctx context.Context, bind func(context.Context, object
 	}
 	err := bind(ctx, t.manager.Store, t.name, t.id)
 	if failure.CodeOf(err) == failure.TenantExists {
-		return cmp.Or(t.commitChange(markDeleted), err)
+		return cmp.Or(t.commitChange(t.markDeleted), err)
 	}
 	return err
 }

@@ -16,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
@@ -44,6 +45,7 @@ var errStopped = failure.Errorf(failure.Unavailable, "the node is stopping or re
 // Options holds the parts of a node that its tenants share.
 type Options struct {
 	Config     *config.Config
+	Clock      clock.Clock
 	Store      objectstore.Store
 	Membership *cluster.Membership
 	Router     *cluster.Router

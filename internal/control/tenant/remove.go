@@ -29,12 +29,12 @@ func (t *Tenant) Delete(ctx context.Context) error {
 	if err := t.publishTail(ctx); err != nil {
 		return err
 	}
-	return t.changeDeletion(ctx, func() error { return t.commitChange(markDeleted) })
+	return t.changeDeletion(ctx, func() error { return t.commitChange(t.markDeleted) })
 }
 
-func markDeleted(next *manifest.Manifest) {
+func (t *Tenant) markDeleted(next *manifest.Manifest) {
 	if next.DeletedAt == 0 {
-		next.DeletedAt = chain.Now()
+		next.DeletedAt = t.manager.Clock.Now()
 	}
 }
 

@@ -60,7 +60,7 @@ func (t *Tenant) waitUntilPublished(ctx context.Context, point chain.Point) erro
 		if _, err := t.getPauseState(); err != nil {
 			return err
 		}
-		if isAtOrBefore(point, t.log.Head().Txid, chain.Now()) && t.manager.Stream.Flush(ctx, t.id) == nil {
+		if isAtOrBefore(point, t.log.Head().Txid, t.manager.Clock.Now()) && t.manager.Stream.Flush(ctx, t.id) == nil {
 			continue
 		}
 		if !contextutil.Sleep(ctx, pollInterval) {

@@ -56,7 +56,7 @@ func (t *Tenant) measureLag(commitTxid, backupTxid chain.Txid, backupTime chain.
 	if oldest, ok := t.log.ReadLastPosition(backupTxid + 1); ok && oldest.Txid > backupTxid {
 		backupTime = oldest.Time
 	}
-	return max(0, time.Since(backupTime.AsTime()))
+	return max(0, time.Duration(t.manager.Clock.Now()-backupTime))
 }
 
 // ListPositions returns the positions of the live tenants that this node certainly owns.

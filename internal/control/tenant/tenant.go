@@ -10,6 +10,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
@@ -37,7 +38,7 @@ type Tenant struct {
 	changing atomic.Bool
 
 	openGroup  singleflight.Group
-	filesMutex sync.Mutex // held while the page store opens or closes; taken before mutex
+	filesMutex contextutil.Mutex // held while the page store opens or closes; taken before mutex
 
 	mutex     sync.Mutex
 	pages     *pagestore.Store

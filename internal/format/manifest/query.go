@@ -79,8 +79,8 @@ func (m *Manifest) DependsOnSource() bool {
 
 // AddGarbage appends garbage with a RemovedAt of now, or later if that is
 // needed to keep the times strictly ascending.
-func (m *Manifest) AddGarbage(garbage Garbage) {
-	garbage.RemovedAt = chain.Now()
+func (m *Manifest) AddGarbage(garbage Garbage, now chain.Time) {
+	garbage.RemovedAt = now
 	if count := len(m.Garbage); count > 0 {
 		garbage.RemovedAt = max(garbage.RemovedAt, m.Garbage[count-1].RemovedAt+1)
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/log/logfile"
 )
 
@@ -26,6 +27,7 @@ type Leader interface {
 type Log struct {
 	Leader
 	directory string
+	clock     clock.Clock
 	// shippedOffset is the offset below which the stream index covers every entry.
 	shippedOffset atomic.Uint64
 
@@ -52,10 +54,11 @@ type earlierLog struct {
 // Open indexes the logs of earlier epochs, which are the siblings of
 // directory, and continues in leader's log, which is stored in directory.
 // Every later commit time exceeds closedTime.
-func Open(directory string, leader Leader, closedTime chain.Time) (*Log, error) {
+func Open(directory string, leader Leader, closedTime chain.Time, wallClock clock.Clock) (*Log, error) {
 	log := &Log{
 		Leader:     leader,
 		directory:  filepath.Clean(directory),
+		clock:      wallClock,
 		closedTime: closedTime,
 		tenants:    map[chain.TenantID]*TenantLog{},
 	}
@@ -91,7 +94,7 @@ func (l *Log) ListTenants() []chain.TenantID {
 func (l *Log) CloseTime() (closed chain.Time, end uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.closedTime = max(l.closedTime, chain.Now())
+	l.closedTime = max(l.closedTime, l.clock.Now())
 	return l.closedTime, l.End()
 }
 

@@ -36,7 +36,7 @@ func openEpoch(t *testing.T, root string, epoch int) *Log {
 	file, err := logfile.Open(directory, 0)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, file.Close()) })
-	log, err := Open(directory, &localLeader{Log: file}, 0)
+	log, err := Open(directory, &localLeader{Log: file}, 0, nil)
 	require.NoError(t, err)
 	return log
 }

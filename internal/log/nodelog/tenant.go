@@ -116,7 +116,7 @@ func (t *TenantLog) Detach(ownershipEpoch uint64, head chain.Position) (chain.Ti
 	if t.attached {
 		head = t.head
 	}
-	closedTime := max(t.log.closedTime, t.minTime, head.Time, chain.Now())
+	closedTime := max(t.log.closedTime, t.minTime, head.Time, t.log.clock.Now())
 	entry := Entry{Kind: KindDetach, Tenant: t.id, OwnershipEpoch: ownershipEpoch, Head: head, ClosedTime: closedTime}
 	if _, _, err := t.log.appendLocked(&entry); err != nil {
 		return 0, describeAppendError(err)
@@ -151,7 +151,7 @@ func (t *TenantLog) appendEntry(entry *Entry) (end uint64, err error) {
 		t.truncateLocked(record.Txid)
 	}
 	if record.Final {
-		record.Time = max(chain.Now(), t.log.closedTime+1, t.minTime+1)
+		record.Time = max(t.log.clock.Now(), t.log.closedTime+1, t.minTime+1)
 	}
 	if entry.Offset, entry.End, err = t.log.appendLocked(entry); err != nil {
 		return 0, err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -27,6 +28,7 @@ const (
 // collector deletes a live stream's released packs and removes its detached tenants.
 type collector struct {
 	writer           *Writer
+	clock            clock.Clock
 	grace            time.Duration
 	getCompactedTxid CompactedTxidFunc
 
@@ -58,7 +60,8 @@ func (c *collector) getDeadline() time.Time {
 	}
 	var deadline time.Time
 	for _, run := range index.Runs {
-		if expiry := run.ReleasedAt.AsTime().Add(c.grace); run.ReleasedAt != 0 && (deadline.IsZero() || expiry.Before(deadline)) {
+		expiry := time.Now().Add(time.Duration(run.ReleasedAt-c.clock.Now()) + c.grace)
+		if run.ReleasedAt != 0 && (deadline.IsZero() || expiry.Before(deadline)) {
 			deadline = expiry
 		}
 	}
@@ -71,7 +74,7 @@ func (c *collector) getDeadline() time.Time {
 func (c *collector) removeDetachedTenants(ctx context.Context) error {
 	w, index := c.writer, c.writer.Index()
 	// A tenant that has just left still needs its head and closed time for the handoff.
-	cutoff := chain.Now().Add(-c.getInterval())
+	cutoff := c.clock.Now().Add(-c.getInterval())
 	maps.DeleteFunc(index.Tenants, func(_ chain.TenantID, tenant pack.Tenant) bool { return tenant.DetachedTime > cutoff })
 	compactedTxids, err := readCompactedTxids(ctx, &index, c.getCompactedTxid)
 	w.mutex.Lock()
@@ -84,7 +87,7 @@ func (c *collector) removeDetachedTenants(ctx context.Context) error {
 
 func (c *collector) deleteReleasedPacks(ctx context.Context) error {
 	w, index := c.writer, c.writer.Index()
-	expired := index.FindReleased(chain.Now().Add(-c.grace))
+	expired := index.FindReleased(c.clock.Now().Add(-c.grace))
 	if len(expired) == 0 {
 		return nil
 	}
@@ -144,7 +147,10 @@ func removeCompacted(index *pack.Index, compactedTxids map[chain.TenantID]chain.
 
 // CollectAbandoned makes one collection pass over an abandoned stream. It
 // reports done once only the index and empty seals remain. Any node may call it at any time.
-func CollectAbandoned(ctx context.Context, store objectstore.Store, id chain.StreamID, grace time.Duration, getCompactedTxid CompactedTxidFunc) (done bool, err error) {
+func CollectAbandoned(
+	ctx context.Context, store objectstore.Store, id chain.StreamID,
+	wallClock clock.Clock, grace time.Duration, getCompactedTxid CompactedTxidFunc,
+) (done bool, err error) {
 	objects := storage{store, id}
 	stored, err := objects.healIndex(ctx)
 	if err != nil {
@@ -153,7 +159,7 @@ func CollectAbandoned(ctx context.Context, store objectstore.Store, id chain.Str
 	if stored.State != pack.StateAbandoned {
 		return false, objects.newStateError(errors.New("only an abandoned stream is collected by other nodes"), &stored.Index)
 	}
-	expired := stored.FindReleased(chain.Now().Add(-max(grace, minGrace)))
+	expired := stored.FindReleased(wallClock.Now().Add(-max(grace, minGrace)))
 	if err := objects.collectRuns(ctx, expired, stored.Seals); err != nil {
 		return false, err
 	}
@@ -162,7 +168,7 @@ func CollectAbandoned(ctx context.Context, store objectstore.Store, id chain.Str
 		changed := removeCompacted(index, compactedTxids)
 		unreferenced := index.FindUnreferenced()
 		index.RemoveRuns(expired)
-		index.Release(unreferenced, chain.Now())
+		index.Release(unreferenced, wallClock.Now())
 		return changed || len(expired) > 0 || len(unreferenced) > 0, nil
 	})
 	if err != nil || len(stored.Runs) > 0 {

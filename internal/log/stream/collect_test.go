@@ -87,7 +87,7 @@ func TestAbandonedStreamIsCollectedExceptForItsSeal(t *testing.T) {
 		f.putObject(f.getPackKey(mark+3), "void")
 		collect := func(compactedTxid chain.Txid) (bool, error) {
 			defer advanceTime(gcGrace)
-			return stream.CollectAbandoned(f.Context(), f.store, streamID, gcGrace, func(context.Context, chain.TenantID) (chain.Txid, error) {
+			return stream.CollectAbandoned(f.Context(), f.store, streamID, nil, gcGrace, func(context.Context, chain.TenantID) (chain.Txid, error) {
 				return compactedTxid, nil
 			})
 		}
@@ -127,7 +127,7 @@ func TestCollectedSealKeepsItsFenceAndLosesItsData(t *testing.T) {
 			if isAbandoned {
 				require.NoError(f, stream.Abandon(f.Context(), f.store, streamID, 1))
 				collect = func(compactedTxid chain.Txid) {
-					_, err := stream.CollectAbandoned(f.Context(), f.store, streamID, gcGrace,
+					_, err := stream.CollectAbandoned(f.Context(), f.store, streamID, nil, gcGrace,
 						func(context.Context, chain.TenantID) (chain.Txid, error) { return compactedTxid, nil })
 					require.NoError(f, err)
 				}

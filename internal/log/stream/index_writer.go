@@ -10,7 +10,7 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
-	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -97,14 +97,14 @@ func (w *Writer) getStoredIndex() storedIndex {
 }
 
 // maintainIndex is the only goroutine that changes the stored index during Run.
-func (w *Writer) maintainIndex(ctx context.Context, log Log, interval time.Duration) error {
+func (w *Writer) maintainIndex(ctx context.Context, log Log, options Options) error {
 	getDeadline := func() time.Time {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		if w.changes.isUrgent || w.changes.firstTime.IsZero() {
 			return w.changes.firstTime
 		}
-		return w.changes.firstTime.Add(interval)
+		return w.changes.firstTime.Add(options.IndexInterval)
 	}
 	for {
 		if err := waitUntilDue(ctx, w.indexSignal, getDeadline); err != nil {
@@ -112,7 +112,7 @@ func (w *Writer) maintainIndex(ctx context.Context, log Log, interval time.Durat
 		}
 		isRetry := false
 		stored, err := retryForever(ctx, pack.IndexKey(w.id), func() (storedIndex, error) {
-			stored, err := w.writeIndex(ctx, isRetry)
+			stored, err := w.writeIndex(ctx, options.Clock, isRetry)
 			if isRetry = true; errors.Is(err, ErrFenced) {
 				err = backoff.Permanent(err)
 			}
@@ -127,7 +127,7 @@ func (w *Writer) maintainIndex(ctx context.Context, log Log, interval time.Durat
 }
 
 // writeIndex stores the published state and releases the packs that it does not refer to.
-func (w *Writer) writeIndex(ctx context.Context, isRetry bool) (stored storedIndex, err error) {
+func (w *Writer) writeIndex(ctx context.Context, wallClock clock.Clock, isRetry bool) (stored storedIndex, err error) {
 	previous := w.getStoredIndex().value
 	if isRetry {
 		if previous, err = w.reloadIndex(ctx); err != nil {
@@ -139,7 +139,7 @@ func (w *Writer) writeIndex(ctx context.Context, isRetry bool) (stored storedInd
 	w.changes = indexChanges{}
 	w.mutex.Unlock()
 
-	unreferenced, now := next.FindUnreferenced(), chain.Now()
+	unreferenced, now := next.FindUnreferenced(), wallClock.Now()
 	next.Release(unreferenced, now)
 	if stored, err = w.swapIndex(ctx, previous, next); err != nil {
 		return stored, err
@@ -150,7 +150,7 @@ func (w *Writer) writeIndex(ctx context.Context, isRetry bool) (stored storedInd
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	// The write may have been slow, and the grace period starts at its end.
-	w.index.Release(unreferenced, max(now, chain.Now()))
+	w.index.Release(unreferenced, max(now, wallClock.Now()))
 	w.stored, w.storedVersion = stored, version
 	w.stats.IndexWriteCount++
 	w.changed.NotifyAll()

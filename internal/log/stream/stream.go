@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 )
 
@@ -59,6 +60,7 @@ type CompactedTxidFunc = func(context.Context, chain.TenantID) (chain.Txid, erro
 
 // Options configures Writer.Run. A zero duration selects its default.
 type Options struct {
+	Clock clock.Clock
 	// PackInterval is the time between packs under load. The default is 250 ms.
 	PackInterval time.Duration
 	// HedgeAfter is the delay before a small pack's PUT is duplicated. The default is 150 ms.

@@ -62,12 +62,12 @@ func (w *Writer) Run(ctx context.Context, log Log, options Options) error {
 		scanFinished: contextutil.NewSignal(), closure: timeClosure{closedTime: index.ClosedTime},
 		lastCutTime: time.Now().Add(-options.PackInterval),
 	}
-	packCollector := &collector{writer: w, grace: max(options.GCGrace, minGrace), getCompactedTxid: options.CompactedTxid}
+	packCollector := &collector{writer: w, clock: options.Clock, grace: max(options.GCGrace, minGrace), getCompactedTxid: options.CompactedTxid}
 	group.Go(func() error { return packCutter.run(ctx) })
 	group.Go(func() error { return packCutter.watchLog(ctx) })
 	group.Go(func() error { return packPublisher.run(ctx) })
 	group.Go(func() error { return packCollector.run(ctx) })
-	group.Go(func() error { return w.maintainIndex(ctx, log, options.IndexInterval) })
+	group.Go(func() error { return w.maintainIndex(ctx, log, options) })
 	err := group.Wait()
 
 	w.mutex.Lock()

@@ -13,13 +13,24 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 )
 
+const dialTimeout = 3 * time.Second
+
 // ErrNotSent is wrapped by the error of a request of which no byte left this process.
 var ErrNotSent = errors.New("request not sent")
 
 // NewTransport returns a transport for many concurrent requests to a node. tlsConfig may be nil.
 func NewTransport(tlsConfig *tls.Config) *http.Transport {
+	return NewTransportWithDialer(tlsConfig, new(net.Dialer).DialContext)
+}
+
+// NewTransportWithDialer is NewTransport with connections from dial.
+func NewTransportWithDialer(tlsConfig *tls.Config, dial func(ctx context.Context, network, address string) (net.Conn, error)) *http.Transport {
 	return &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+			defer cancel()
+			return dial(ctx, network, address)
+		},
 		TLSClientConfig:     tlsConfig,
 		TLSHandshakeTimeout: 5 * time.Second,
 		MaxIdleConns:        4096,

@@ -46,7 +46,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	if err != nil {
 		return nil, err
 	}
-	log, err := nodelog.Open(n.replication.OwnLogDirectory(id, writer.Epoch()), leader, index.ClosedTime)
+	log, err := nodelog.Open(n.replication.OwnLogDirectory(id, writer.Epoch()), leader, index.ClosedTime, n.clock)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the node log: %w", err), leader.Close())
 	}
@@ -60,6 +60,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	})
 	current.tenants = tenant.Start(current.lifetime, tenant.Options{
 		Config:     &n.config,
+		Clock:      n.clock,
 		Store:      n.store,
 		Membership: n.membership,
 		Router:     n.router,
@@ -75,6 +76,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 
 func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
 	return backup.Options{
+		Clock:              n.clock,
 		Store:              n.store,
 		Stream:             writer,
 		Retention:          n.config.Retention,
@@ -88,6 +90,7 @@ func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
 
 func (n *node) newStreamOptions(backups *backup.Service) stream.Options {
 	return stream.Options{
+		Clock:        n.clock,
 		PackInterval: n.config.PackInterval,
 		HedgeAfter:   cmp.Or(n.config.HedgeAfter, time.Hour), // Zero turns hedging off.
 		GCGrace:      max(n.config.GCGrace, time.Nanosecond),

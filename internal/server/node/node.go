@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
@@ -38,6 +39,7 @@ const (
 type node struct {
 	config      config.Config
 	version     string
+	clock       clock.Clock
 	startedAt   time.Time
 	store       *objectstore.Client
 	transport   http.RoundTripper
@@ -53,13 +55,14 @@ type node struct {
 }
 
 // Run serves until ctx ends, then publishes the log's tail and seals it.
-func Run(ctx context.Context, settings config.Config, version string) error {
+func Run(ctx context.Context, settings config.Config, version string, environment Environment) error {
+	environment = environment.applyDefaults()
 	dataDirectoryLock, err := prepareDataDirectory(settings.DataDir, settings.NodeID)
 	if err != nil {
 		return err
 	}
 	defer dataDirectoryLock.Close()
-	listener, err := openListener(ctx, settings)
+	listener, err := openListener(ctx, settings, environment)
 	if err != nil {
 		return err
 	}
@@ -70,7 +73,7 @@ func Run(ctx context.Context, settings config.Config, version string) error {
 	defer services.Wait()
 	lifetime, stopServices := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServices()
-	n, err := newNode(lifetime, settings, version)
+	n, err := newNode(lifetime, settings, version, environment)
 	if err != nil {
 		return err
 	}
@@ -80,33 +83,39 @@ func Run(ctx context.Context, settings config.Config, version string) error {
 	return n.serve(ctx, listener)
 }
 
-func openListener(ctx context.Context, settings config.Config) (net.Listener, error) {
+func openListener(ctx context.Context, settings config.Config, environment Environment) (net.Listener, error) {
 	serverTLS, err := settings.LoadServerTLS()
 	if err != nil {
 		return nil, err
 	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", settings.Listen)
+	listener, err := environment.Listen(ctx, "tcp", settings.Listen)
 	if err != nil || serverTLS == nil {
 		return listener, err
 	}
 	return tls.NewListener(listener, serverTLS), nil
 }
 
-func newNode(lifetime context.Context, settings config.Config, version string) (*node, error) {
+func newNode(lifetime context.Context, settings config.Config, version string, environment Environment) (*node, error) {
 	peerTLS, err := settings.LoadPeerTLS()
 	if err != nil {
 		return nil, err
 	}
-	n := &node{config: settings, version: version, startedAt: time.Now(), transport: client.NewTransport(peerTLS)}
+	n := &node{
+		config: settings, version: version, clock: environment.Clock, startedAt: time.Now(),
+		transport: client.NewTransportWithDialer(peerTLS, environment.Dial),
+	}
 	n.startupProblem.Store(new("the node is starting"))
-	if n.store, err = objectstore.Open(lifetime, settings.StoreURL, settings.GetStoreOptions()); err != nil {
+	storeOptions := settings.GetStoreOptions()
+	storeOptions.Transport = environment.StoreTransport
+	if n.store, err = objectstore.Open(lifetime, settings.StoreURL, storeOptions); err != nil {
 		return nil, err
 	}
 	self := cluster.Record{Address: peer.Address{Node: settings.NodeID, URL: settings.AdvertiseURL}, FailureDomain: settings.FailureDomain}
-	n.membership = cluster.NewMembership(n.store, &peer.Client{Transport: n.transport, TLS: peerTLS, Secret: settings.ClusterSecret}, self)
+	n.membership = cluster.NewMembership(n.store, &peer.Client{Transport: n.transport, DialTCP: environment.Dial, TLS: peerTLS, Secret: settings.ClusterSecret}, self)
 	n.router = cluster.NewRouter(n.membership, settings.FailoverTimeout)
 	n.failover = &cluster.Failover{
 		Membership:      n.membership,
+		Clock:           n.clock,
 		SuspectTimeout:  settings.SuspectTimeout,
 		FailoverTimeout: settings.FailoverTimeout,
 		GCGrace:         settings.GCGrace,

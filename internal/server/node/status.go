@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -22,7 +22,7 @@ const (
 
 // storeCheck tests the store on demand, since an idle node makes no other request.
 type storeCheck struct {
-	mutex     sync.Mutex
+	mutex     contextutil.Mutex
 	checkedAt time.Time
 	reachable bool
 }

@@ -2,11 +2,11 @@ package engine
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 )
 
@@ -22,7 +22,7 @@ type Session struct {
 	isReadOnly bool
 	cancel     atomic.Pointer[context.CancelFunc] // of the latest statement
 
-	mutex           sync.Mutex
+	mutex           contextutil.Mutex
 	closedError     error       // why the session is closed, or nil
 	connection      *connection // nil between statements, unless the session has state in it
 	holdsWriterSlot bool

@@ -76,7 +76,7 @@ func TestFencedTenantCannotBeCreatedAndNeedsNoPack(t *testing.T) {
 	ctx, store, m := t.Context(), memstore.New(), buildManifest()
 	_, err := catalog.ReadManifest(ctx, store, m.Tenant)
 	require.ErrorIs(t, err, objectstore.ErrNotFound)
-	_, err = catalog.FenceManifest(ctx, store, m.Tenant)
+	_, err = catalog.FenceManifest(ctx, store, m.Tenant, chain.Now())
 	require.NoError(t, err)
 	_, err = catalog.CreateManifest(ctx, store, m)
 	require.ErrorIs(t, err, register.ErrConflict)

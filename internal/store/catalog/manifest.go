@@ -76,12 +76,11 @@ func SwapManifest(ctx context.Context, store objectstore.Store, previous *Versio
 
 // FenceManifest creates a tombstone for id unless it has a manifest, so that a
 // delayed create or fork fails. It returns the manifest that id has afterwards.
-func FenceManifest(ctx context.Context, store objectstore.Store, id chain.TenantID) (*Versioned, error) {
+func FenceManifest(ctx context.Context, store objectstore.Store, id chain.TenantID, now chain.Time) (*Versioned, error) {
 	existing, err := HealManifest(ctx, store, id)
 	if !errors.Is(err, objectstore.ErrNotFound) {
 		return existing, err
 	}
-	now := chain.Now()
 	tombstone, err := CreateManifest(ctx, store, &manifest.Manifest{Tenant: id, CreatedAt: now, DeletedAt: now, ExpiredAt: now})
 	if errors.Is(err, register.ErrConflict) {
 		return HealManifest(ctx, store, id)

@@ -1,0 +1,20 @@
+package contextutil
+
+import "sync"
+
+// Mutex is a lock that may be held across a wait for time, the network or the store. Its waiters block
+// on a channel, so they do not stop the clock of testing/synctest as those of a sync.Mutex do.
+// The zero value is unlocked.
+type Mutex struct {
+	initialize sync.Once
+	held       chan struct{}
+}
+
+// Lock waits until the mutex is free and takes it.
+func (m *Mutex) Lock() {
+	m.initialize.Do(func() { m.held = make(chan struct{}, 1) })
+	m.held <- struct{}{}
+}
+
+// Unlock frees the mutex.
+func (m *Mutex) Unlock() { <-m.held }

@@ -1,0 +1,31 @@
+package node
+
+import (
+	"context"
+	"net"
+	"net/http"
+
+	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/control/peer"
+)
+
+// Environment is what a node uses of its machine. A simulation replaces it. A nil field is the real thing.
+type Environment struct {
+	// Clock is the machine's wall clock, which may be wrong.
+	Clock clock.Clock
+	// Listen opens the node's address, and Dial connects to other nodes.
+	Listen func(ctx context.Context, network, address string) (net.Listener, error)
+	Dial   peer.DialFunc
+	// StoreTransport carries the requests to the object store.
+	StoreTransport http.RoundTripper
+}
+
+func (e Environment) applyDefaults() Environment {
+	if e.Listen == nil {
+		e.Listen = new(net.ListenConfig).Listen
+	}
+	if e.Dial == nil {
+		e.Dial = new(net.Dialer).DialContext
+	}
+	return e
+}
