@@ -11,6 +11,7 @@ linters:
     - durationcheck
     - errname
     - errorlint
+    - forbidigo
     - funlen
     - gocognit
     - gocritic
@@ -22,6 +23,10 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    forbidigo:
+      forbid:
+        - pattern: ^(os\.(Create.*|Mkdir.*|Open.*|Read(Dir|File)|Remove.*|Rename|L?[sS]tat|Truncate|WriteFile|Link|Symlink)|filepath\.(Walk.*|Glob)|renameio\..*|unix\.(F(allocate|datasync|lock|sync)|Statfs|SyncFileRange))$
+          msg: a node makes file calls through vfs.FS, so that a simulation sees them
     funlen:
       lines: 60
       statements: 50
@@ -36,6 +41,8 @@ linters:
     paths:
       - node_modules
     rules:
+      - path: (_test\.go|^(cmd|test)/|^internal/(base/vfs|control/config|testsupport|tools)/)
+        linters: [forbidigo]
       - path: _test\.go
         linters: [bodyclose, funlen, gocognit]
 

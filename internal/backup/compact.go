@@ -180,7 +180,8 @@ func (t *Tenant) writeSegment(write func(compaction.Writer) (segment.Ref, error)
 		t.newLogger().Warn("compaction continues without a scratch directory", "error", err)
 	}
 	ref, err := write(compaction.Writer{Store: t.service.store, Tenant: t.id, Options: segmentstore.UploadOptions{
-		PageSize: t.Manifest().PageSize, Throttle: t.service.budget.AcquireCPU, TempDirectory: directory, Compose: t.service.composePatches,
+		PageSize: t.Manifest().PageSize, Throttle: t.service.budget.AcquireCPU, Compose: t.service.composePatches,
+		FS: t.service.options.FS, TempDirectory: directory,
 	}})
 	if err == nil {
 		t.service.updateStats(func(stats *Stats) {

@@ -72,7 +72,7 @@ func (s *Service) commitFirstManifest(ctx context.Context, request CreateRequest
 
 func (s *Service) uploadSnapshot(ctx context.Context, tenant chain.TenantID, generationID string, source chain.PageSource, progressPath string) (manifest.Snapshot, error) {
 	uploaded, err := snapshot.Upload(ctx, s.store, tenant, generationID, source, snapshot.Options{
-		ProgressPath: progressPath, Concurrency: getChunkConcurrency(ctx), Throttle: s.budget.AcquireCPU,
+		FS: s.options.FS, ProgressPath: progressPath, Concurrency: getChunkConcurrency(ctx), Throttle: s.budget.AcquireCPU,
 	})
 	if err == nil {
 		s.updateStats(func(stats *Stats) { stats.SnapshotCount++ })

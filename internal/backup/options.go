@@ -8,6 +8,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -51,6 +52,8 @@ type Source interface {
 
 // Options configures a Service. A zero value selects the default.
 type Options struct {
+	// FS holds the tenants' directories. The default is vfs.OS.
+	FS     vfs.FS
 	Store  objectstore.Store
 	Stream Stream
 	Clock  clock.Clock
@@ -79,6 +82,7 @@ const (
 )
 
 func (o Options) applyDefaults() Options {
+	o.FS = vfs.OrOS(o.FS)
 	o.Retention = cmp.Or(o.Retention, 720*time.Hour)
 	o.GCGrace = cmp.Or(o.GCGrace, time.Hour)
 	o.VerifyInterval = cmp.Or(o.VerifyInterval, 24*time.Hour)

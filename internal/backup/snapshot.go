@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
@@ -106,15 +106,15 @@ func (t *Tenant) uploadFromBackup(ctx context.Context, generation manifest.Gener
 	}
 	// snapshotLock makes this job the only user of the directory.
 	directory := filepath.Join(options.TempDirectory, "rebuild")
-	if err := errors.Join(os.RemoveAll(directory), os.Mkdir(directory, 0o700)); err != nil {
+	if err := errors.Join(options.FS.RemoveAll(directory), options.FS.Mkdir(directory)); err != nil {
 		return err
 	}
-	defer removeScratchPath(directory)
+	defer t.removeScratchPath(directory)
 	path := filepath.Join(directory, generation.ID)
 	if _, err := t.NewReader().ToFile(ctx, chain.AtTxid(generation.Base.Txid), path, options); err != nil {
 		return err
 	}
-	file, err := os.Open(path)
+	file, err := vfs.Open(options.FS, path)
 	if err != nil {
 		return err
 	}
@@ -179,20 +179,20 @@ func (t *Tenant) removeFinishedViews(previous, current *manifest.Manifest) {
 	for _, generation := range previous.Generations {
 		if generation.IsPending() && !current.IsSnapshotPending(generation.ID) {
 			removeSnapshotView(t.source, generation.ID)
-			removeScratchPath(t.getProgressPath(generation.ID))
+			t.removeScratchPath(t.getProgressPath(generation.ID))
 		}
 	}
 }
 
-func removeScratchPath(path string) {
-	if err := os.RemoveAll(path); err != nil {
+func (t *Tenant) removeScratchPath(path string) {
+	if err := t.service.options.FS.RemoveAll(path); err != nil {
 		slog.Warn("scratch file could not be removed", "path", path, "error", err)
 	}
 }
 
 // fileSource reads a restored database file.
 type fileSource struct {
-	file     *os.File
+	file     vfs.File
 	position chain.Position
 	pageSize int
 }

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -13,6 +12,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
@@ -109,14 +109,14 @@ func (t *Tenant) Close() {
 // createScratchDirectory returns the directory for snapshot progress and spill files.
 func (t *Tenant) createScratchDirectory() (string, error) {
 	directory := filepath.Join(t.source.Directory(), "backup")
-	return directory, os.MkdirAll(directory, 0o700)
+	return directory, vfs.MkdirAll(t.service.options.FS, directory)
 }
 
 func (t *Tenant) buildRestoreOptions(ctx context.Context) (restore.Options, error) {
 	directory, err := t.createScratchDirectory()
 	return restore.Options{
 		Concurrency: getChunkConcurrency(ctx), Throttle: t.service.budget.AcquireCPU,
-		IgnoreRetention: true, TempDirectory: directory,
+		IgnoreRetention: true, FS: t.service.options.FS, TempDirectory: directory,
 	}, err
 }
 

@@ -103,7 +103,7 @@ func (e *execution) producePages(ctx context.Context, write writeFunc) error {
 	if err := e.loadChunks(ctx); err != nil {
 		return err
 	}
-	e.patches, e.patchesLoaded = patchlog.New(e.rangePageCount, patchMemoryLimit, e.options.TempDirectory), make(chan struct{})
+	e.patches, e.patchesLoaded = patchlog.New(e.rangePageCount, patchMemoryLimit, e.options.FS, e.options.TempDirectory), make(chan struct{})
 	defer e.patches.Close()
 	rangeCount := snapshot.CountChunks(e.target.PageCount, e.rangePageCount)
 	err := e.withBuffers(ctx, rangeCount, func(allocated buffers) error {

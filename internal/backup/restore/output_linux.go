@@ -2,10 +2,11 @@ package restore
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 // minDirectSize is the file size in bytes from which writes bypass the page cache.
@@ -13,21 +14,21 @@ import (
 const minDirectSize = 64 << 20
 
 // fillFile lets produce write file, which has size bytes. The caller syncs it.
-func fillFile(file *os.File, size int64, produce func(writeFunc) error) error {
+func fillFile(files vfs.FS, file vfs.File, size int64, produce func(writeFunc) error) error {
 	writeBuffered := func(pages []byte, offset int64) error {
 		_, err := file.WriteAt(pages, offset)
 		// The disk writes this range while later ones download. The final fsync reports its errors.
-		_ = unix.SyncFileRange(int(file.Fd()), offset, int64(len(pages)), unix.SYNC_FILE_RANGE_WRITE)
+		_ = file.Writeback(vfs.NoWait, offset, int64(len(pages)))
 		return err
 	}
 	if size < minDirectSize {
 		return produce(writeBuffered)
 	}
 	// Direct writes are concurrent only within allocated blocks. They are correct without them.
-	if err := unix.Fallocate(int(file.Fd()), 0, 0, size); errors.Is(err, unix.ENOSPC) {
-		return &fs.PathError{Op: "fallocate", Path: file.Name(), Err: err}
+	if err := file.Allocate(vfs.ExtendSize, 0, size); errors.Is(err, unix.ENOSPC) {
+		return err
 	}
-	direct, err := os.OpenFile(file.Name(), os.O_WRONLY|unix.O_DIRECT, 0)
+	direct, err := files.OpenFile(file.Name(), os.O_WRONLY|unix.O_DIRECT)
 	if errors.Is(err, unix.EINVAL) {
 		return produce(writeBuffered) // The file system has no direct I/O.
 	} else if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
@@ -26,6 +27,8 @@ type Options struct {
 	// TempDirectory receives the unlinked spill file of a long history. The default
 	// is the output's directory, or os.TempDir for Verify.
 	TempDirectory string
+	// FS holds the output and TempDirectory. The default is vfs.OS.
+	FS vfs.FS
 }
 
 // Object is a data object of a restore. Key is relative to the store's prefix.
@@ -53,7 +56,9 @@ type Result struct {
 func (r *Reader) ToFile(ctx context.Context, point chain.Point, path string, options Options) (Result, error) {
 	options.TempDirectory = cmp.Or(options.TempDirectory, filepath.Dir(path))
 	return r.restorePoint(ctx, point, options, func(current *execution) error {
-		return writeFile(ctx, path, current.getTargetSize(), func(write writeFunc) error { return current.producePages(ctx, write) })
+		return writeFile(ctx, vfs.OrOS(options.FS), path, current.getTargetSize(), func(write writeFunc) error {
+			return current.producePages(ctx, write)
+		})
 	})
 }
 

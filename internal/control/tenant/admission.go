@@ -8,7 +8,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/fsutil"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 )
@@ -35,6 +35,7 @@ type spaceSample struct {
 
 // admission applies backpressure to write transactions.
 type admission struct {
+	files  vfs.FS
 	config *config.Config
 	log    interface {
 		End() uint64
@@ -49,7 +50,7 @@ func (a *admission) measure() *spaceSample {
 	// One transaction may exceed the limit. The cap keeps that from refusing the other tenants.
 	sample.Usage = a.log.MeasureUsage(int64(refuseHeavyThreshold * float64(a.config.MaxLogBytes)))
 	var err error
-	if sample.diskFreeBytes, err = fsutil.ReadFreeBytes(a.config.DataDir); err != nil {
+	if sample.diskFreeBytes, err = a.files.ReadFreeBytes(a.config.DataDir); err != nil {
 		slog.Error("free disk space is unknown, so writes are refused", "error", err)
 	}
 	if previous := a.latest.Load(); previous != nil {

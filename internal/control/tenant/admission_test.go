@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 )
@@ -38,7 +39,7 @@ func TestHeavyWritersAreThrottledAndRefusedFirst(t *testing.T) {
 		"bulk transaction over limit": {tenantSizes{60_000, 10}, []string{"refused", "admitted"}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			control := admission{config: &config.Config{DataDir: t.TempDir(), MaxLogBytes: 1000}, log: scenario.sizes}
+			control := admission{files: vfs.OS, config: &config.Config{DataDir: t.TempDir(), MaxLogBytes: 1000}, log: scenario.sizes}
 			control.measure()
 			var outcomes []string
 			for _, size := range scenario.sizes {

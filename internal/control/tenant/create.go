@@ -13,7 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/fsutil"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
@@ -37,7 +37,7 @@ type NameRequest struct {
 // Create makes an empty tenant on this node.
 func (m *Manager) Create(ctx context.Context, name string, pageSize, autoVacuum int) (*Tenant, error) {
 	return m.createFromFile(ctx, name, manifest.ReasonCreate, func(_ context.Context, path string) (int, error) {
-		return pageSize, errors.Join(m.admission.checkDiskSpace(int64(pageSize)), engine.CreateFile(path, pageSize, autoVacuum))
+		return pageSize, errors.Join(m.admission.checkDiskSpace(int64(pageSize)), engine.CreateFile(m.FS, path, pageSize, autoVacuum))
 	})
 }
 
@@ -48,20 +48,20 @@ func (m *Manager) Import(ctx context.Context, name string, database io.Reader) (
 	}
 	// The upload holds no lock, so a slow client cannot delay the node's recovery.
 	upload := m.newTemporaryPath()
-	defer os.Remove(upload)
+	defer m.removeTemporaryFile(upload)
 	if err := m.receiveFile(upload, database); err != nil {
 		return nil, err
 	}
 	return m.createFromFile(ctx, name, manifest.ReasonImport, func(ctx context.Context, path string) (int, error) {
-		if err := os.Rename(upload, path); err != nil {
+		if err := m.FS.Rename(upload, path); err != nil {
 			return 0, err
 		}
-		return engine.ValidateFile(ctx, path)
+		return engine.ValidateFile(ctx, m.FS, path)
 	})
 }
 
 func (m *Manager) receiveFile(path string, content io.Reader) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := m.FS.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
 	if err != nil {
 		return err
 	}
@@ -81,12 +81,12 @@ func (m *Manager) createFromFile(
 ) (*Tenant, error) {
 	return m.createTenant(ctx, NameRequest{Name: name, MayReuse: true}, nil, func(ctx context.Context, request *backup.CreateRequest) (err error) {
 		path := m.newTemporaryPath()
-		defer os.Remove(path)
+		defer m.removeTemporaryFile(path)
 		request.Reason = reason
 		if request.PageSize, err = writeFile(ctx, path); err != nil {
 			return err
 		}
-		request.Owner.Start, err = pagestore.Install(ctx, m.getDirectory(request.Tenant), path, 0, m.Clock.Now())
+		request.Owner.Start, err = pagestore.Install(ctx, m.FS, m.getDirectory(request.Tenant), path, 0, m.Clock.Now())
 		return err
 	})
 }
@@ -129,13 +129,13 @@ func (m *Manager) createTenant(
 		})
 		directory := m.getDirectory(request.Tenant)
 		preparation.Go(func() error {
-			if err := errors.Join(fsutil.CreateDirectory(directory), os.WriteFile(filepath.Join(directory, creationMarker), nil, 0o600)); err != nil {
+			if err := errors.Join(vfs.CreateDirectory(m.FS, directory), vfs.WriteFile(m.FS, filepath.Join(directory, creationMarker), nil)); err != nil {
 				return err
 			}
 			return install(preparationCtx, &request)
 		})
 		if err := preparation.Wait(); err != nil {
-			return errors.Join(err, os.RemoveAll(directory))
+			return errors.Join(err, m.FS.RemoveAll(directory))
 		}
 		tenant = m.newTenant(request.Tenant, request.Name)
 		if err := tenant.commitCreation(ctx, request, pinning.Wait); err != nil {
@@ -170,15 +170,15 @@ func (t *Tenant) commitCreation(ctx context.Context, request backup.CreateReques
 }
 
 func (m *Manager) removeCreationMarker(id chain.TenantID) error {
-	return os.RemoveAll(filepath.Join(m.getDirectory(id), creationMarker))
+	return m.FS.RemoveAll(filepath.Join(m.getDirectory(id), creationMarker))
 }
 
 // resolveMissingManifest removes an interrupted creation. If there is a database
 // that once had a manifest, it keeps it and returns cause.
 func (m *Manager) resolveMissingManifest(ctx context.Context, id chain.TenantID, cause error) error {
-	if _, err := os.Stat(filepath.Join(m.getDirectory(id), creationMarker)); err != nil {
+	if _, err := m.FS.Stat(filepath.Join(m.getDirectory(id), creationMarker)); err != nil {
 		// A power loss can leave the directory without its marker, but not the database.
-		if _, err := os.Stat(filepath.Join(m.getDirectory(id), pagestore.DatabaseFileName)); errors.Is(err, fs.ErrNotExist) {
+		if _, err := m.FS.Stat(filepath.Join(m.getDirectory(id), pagestore.DatabaseFileName)); errors.Is(err, fs.ErrNotExist) {
 			return m.removeLocalState(ctx, id)
 		}
 		return cause

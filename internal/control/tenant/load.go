@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 
 	"github.com/cenkalti/backoff/v5"
@@ -16,7 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/fsutil"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
@@ -50,7 +49,7 @@ func (m *Manager) listCandidates() map[chain.TenantID]bool {
 	for _, id := range m.Log.ListTenants() {
 		candidates[id] = true
 	}
-	directories, err := os.ReadDir(filepath.Join(m.Config.DataDir, TenantsDirectory))
+	directories, err := m.FS.ReadDir(filepath.Join(m.Config.DataDir, TenantsDirectory))
 	if err != nil {
 		slog.Warn("listing the tenant directories failed", "error", err)
 	}
@@ -150,7 +149,7 @@ func (m *Manager) serveTenant(ctx context.Context, current *catalog.Versioned) e
 	if err := m.attachAtHead(ctx, tenant, current.Manifest); err != nil {
 		return err
 	}
-	if err := errors.Join(fsutil.CreateDirectory(m.getDirectory(tenant.id)), m.removeCreationMarker(tenant.id)); err != nil {
+	if err := errors.Join(vfs.CreateDirectory(m.FS, m.getDirectory(tenant.id)), m.removeCreationMarker(tenant.id)); err != nil {
 		return err
 	}
 	upToDate := m.inspectFiles(current.Manifest, tenant.log.Head())
@@ -194,7 +193,7 @@ func (m *Manager) attachAtHead(ctx context.Context, tenant *Tenant, current *man
 
 // inspectFiles removes the snapshot views that a crash left behind, and reports whether the files are at head.
 func (m *Manager) inspectFiles(current *manifest.Manifest, head chain.Position) (upToDate bool) {
-	pages, err := pagestore.Open(m.getDirectory(current.Tenant), pagestore.Options{})
+	pages, err := pagestore.Open(m.getDirectory(current.Tenant), pagestore.Options{FS: m.FS})
 	if err != nil {
 		return false
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"sync/atomic"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
@@ -66,7 +65,7 @@ func (f localFiles) openExisting(ctx context.Context, head chain.Position) (*pag
 			slog.Error("rebuilding a damaged database failed", "tenant_id", f.id, "error", err)
 		}
 	}
-	options := pagestore.Options{Log: f.manager.Log.OpenTenant(f.id), Budget: f.manager.budget, OnDamage: onDamage}
+	options := pagestore.Options{FS: f.manager.FS, Log: f.manager.Log.OpenTenant(f.id), Budget: f.manager.budget, OnDamage: onDamage}
 	pages, err := pagestore.Open(f.manager.getDirectory(f.id), options)
 	if err != nil {
 		return nil, err
@@ -114,8 +113,8 @@ func (m *Manager) installFromBackup(ctx context.Context, id chain.TenantID, read
 	if err != nil {
 		return err
 	}
-	defer os.Remove(path)
-	installed, err := pagestore.Install(ctx, m.getDirectory(id), path, position.Txid, position.Time)
+	defer m.removeTemporaryFile(path)
+	installed, err := pagestore.Install(ctx, m.FS, m.getDirectory(id), path, position.Txid, position.Time)
 	if err == nil && installed != position {
 		err = fmt.Errorf("%w: installed %+v, expected %+v", pagestore.ErrDamaged, installed, position)
 	}
@@ -127,9 +126,12 @@ func (m *Manager) restoreToTemporaryFile(ctx context.Context, reader *restore.Re
 		return "", restore.Result{}, err
 	}
 	path := m.newTemporaryPath()
-	result, err := reader.ToFile(ctx, chain.AtTxid(position.Txid), path, restore.Options{IgnoreRetention: true, Budget: m.restoreBudget})
+	result, err := reader.ToFile(ctx, chain.AtTxid(position.Txid), path, restore.Options{FS: m.FS, IgnoreRetention: true, Budget: m.restoreBudget})
 	return path, result, err
 }
+
+// removeTemporaryFile ignores errors: the file may have been moved, and the next start removes what remains.
+func (m *Manager) removeTemporaryFile(path string) { _ = m.FS.Remove(path) }
 
 // copyFromBackup brings the files of a tenant that this node does not own yet to head.
 func (m *Manager) copyFromBackup(ctx context.Context, reader *restore.Reader, head chain.Position) error {

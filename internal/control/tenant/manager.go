@@ -18,6 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/log/nodelog"
@@ -46,6 +47,7 @@ var errStopped = failure.Errorf(failure.Unavailable, "the node is stopping or re
 type Options struct {
 	Config     *config.Config
 	Clock      clock.Clock
+	FS         vfs.FS
 	Store      objectstore.Store
 	Membership *cluster.Membership
 	Router     *cluster.Router
@@ -86,7 +88,7 @@ func Start(ctx context.Context, options Options) *Manager {
 		restoreBudget: restore.NewBudget(),
 		checkpoints:   semaphore.NewWeighted(checkpointConcurrency),
 		recoveries:    semaphore.NewWeighted(recoveryConcurrency),
-		admission:     admission{config: options.Config, log: options.Log},
+		admission:     admission{files: options.FS, config: options.Config, log: options.Log},
 		byID:          map[chain.TenantID]*Tenant{},
 		byName:        map[string]*Tenant{},
 		locks:         map[chain.TenantID]chan struct{}{},

@@ -5,13 +5,12 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
-	"bilberry.dev/bilberry/internal/base/fsutil"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
@@ -56,7 +55,7 @@ func (t *Tenant) removeDisposableFiles() error {
 	defer t.filesMutex.Unlock()
 	if _, closedErr := t.getPauseState(); closedErr == nil && t.hasDisposableFiles() {
 		directory := t.manager.getDirectory(t.id)
-		if err := errors.Join(os.RemoveAll(directory), fsutil.CreateDirectory(directory)); err != nil {
+		if err := errors.Join(t.manager.FS.RemoveAll(directory), vfs.CreateDirectory(t.manager.FS, directory)); err != nil {
 			return err
 		}
 		t.filesRemoved.Store(true)
@@ -83,7 +82,7 @@ func (m *Manager) removeTenant(tenant *Tenant) {
 // broken, the files and records stay, so that a move to this node can repair it.
 func (m *Manager) removeUnlessOnlyCopy(ctx context.Context, current *manifest.Manifest) error {
 	id := current.Tenant
-	if _, err := os.Stat(filepath.Join(m.getDirectory(id), pagestore.DatabaseFileName)); current.Hold == nil || errors.Is(err, fs.ErrNotExist) {
+	if _, err := m.FS.Stat(filepath.Join(m.getDirectory(id), pagestore.DatabaseFileName)); current.Hold == nil || errors.Is(err, fs.ErrNotExist) {
 		return m.removeLocalState(ctx, id)
 	}
 	slog.Warn("the files of an unprotected tenant are kept; if its owner cannot repair it, move it to this node", "tenant", current.Name)
@@ -97,7 +96,7 @@ func (m *Manager) removeLocalState(ctx context.Context, id chain.TenantID) error
 		return err
 	}
 	m.Log.RemoveTenant(id)
-	return os.RemoveAll(m.getDirectory(id))
+	return m.FS.RemoveAll(m.getDirectory(id))
 }
 
 func (m *Manager) detachFromStream(ctx context.Context, id chain.TenantID) error {

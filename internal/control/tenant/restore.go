@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -91,13 +91,13 @@ func (t *Tenant) restorePoint(ctx context.Context, point chain.Point) (string, c
 }
 
 // RestoreToFile restores point into an unlinked file, which the caller closes.
-func (t *Tenant) RestoreToFile(ctx context.Context, point chain.Point) (*os.File, chain.Position, error) {
+func (t *Tenant) RestoreToFile(ctx context.Context, point chain.Point) (vfs.File, chain.Position, error) {
 	path, position, err := t.restorePoint(ctx, point)
 	if err != nil {
 		return nil, position, err
 	}
-	defer os.Remove(path)
-	file, err := os.Open(path)
+	defer t.manager.removeTemporaryFile(path)
+	file, err := vfs.Open(t.manager.FS, path)
 	return file, position, err
 }
 
@@ -112,7 +112,7 @@ func (t *Tenant) Restore(ctx context.Context, point chain.Point) (restored chain
 	if err != nil {
 		return restored, 0, err
 	}
-	defer os.Remove(path)
+	defer t.manager.removeTemporaryFile(path)
 	if undoTxid, err = t.replaceDatabase(ctx, path); err == nil && t.Deleted() {
 		err = t.undelete(ctx)
 	}

@@ -50,6 +50,7 @@ func newEngineOptions(tenant *Tenant) engine.Options {
 	settings := tenant.manager.Config
 	return engine.Options{
 		Gate:          gate{tenant},
+		FS:            tenant.manager.FS,
 		TempDirectory: filepath.Join(settings.DataDir, TemporaryDirectory),
 		HeapBudget:    tenant.manager.heapBudget,
 		Limits: engine.Limits{

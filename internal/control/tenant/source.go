@@ -42,7 +42,7 @@ func (s source) openViewOfDamagedFiles(generationID string) (_ backup.View, err 
 	if s.IsOpen() {
 		return nil, errors.New("the database has been rebuilt")
 	}
-	pages, err := pagestore.Open(s.Directory(), pagestore.Options{})
+	pages, err := pagestore.Open(s.Directory(), pagestore.Options{FS: s.manager.FS})
 	if err != nil {
 		return nil, err
 	}

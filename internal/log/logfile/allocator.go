@@ -3,11 +3,12 @@ package logfile
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 // ErrNoSpace reports that the log's next file cannot be allocated.
@@ -24,6 +25,7 @@ const (
 // allocator prepares the next file in the background, so that a commit neither
 // waits for an allocation nor meets a full disk after it was accepted.
 type allocator struct {
+	disk        vfs.FS
 	directory   string
 	lastFailure atomic.Pointer[error]
 
@@ -66,7 +68,7 @@ func (a *allocator) prepareSpareLocked() error {
 	if size == 0 || a.lastFailure.Load() != nil {
 		size = minFileSize
 	}
-	spare, err := allocateFile(filepath.Join(a.directory, fmt.Sprintf(fileNameFormat, a.nextNumber)), size, !a.bulk)
+	spare, err := allocateFile(a.disk, filepath.Join(a.directory, fmt.Sprintf(fileNameFormat, a.nextNumber)), size, !a.bulk)
 	if err != nil {
 		err = fmt.Errorf("%w: %w", ErrNoSpace, err)
 		a.lastFailure.Store(&err)
@@ -103,5 +105,5 @@ func (a *allocator) removeSpare() error {
 	if spare == nil {
 		return nil
 	}
-	return os.RemoveAll(spare.path)
+	return a.disk.RemoveAll(spare.path)
 }

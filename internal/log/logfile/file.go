@@ -10,9 +10,8 @@ import (
 	"path/filepath"
 
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sys/unix"
 
-	"bilberry.dev/bilberry/internal/base/fsutil"
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 // A file starts with the magic number (4 bytes), the version (4), the log
@@ -30,6 +29,7 @@ var zeroBlock [zeroFillStep]byte
 
 // file is one preallocated file of a Log.
 type file struct {
+	disk     vfs.FS
 	path     string
 	start    uint64
 	capacity int64
@@ -42,13 +42,13 @@ func encodeFileHeader(start uint64) []byte {
 }
 
 // readFileHeader returns ok false for a file that was allocated but never used.
-func readFileHeader(path string) (result file, ok bool, err error) {
-	handle, err := os.Open(path)
+func readFileHeader(disk vfs.FS, path string) (result file, ok bool, err error) {
+	handle, err := vfs.Open(disk, path)
 	if err != nil {
 		return file{}, false, err
 	}
 	defer handle.Close()
-	info, err := handle.Stat()
+	size, err := handle.Size()
 	if err != nil {
 		return file{}, false, err
 	}
@@ -62,22 +62,22 @@ func readFileHeader(path string) (result file, ok bool, err error) {
 	if version := binary.BigEndian.Uint32(header[4:]); version != fileVersion {
 		return file{}, false, fmt.Errorf("log file %s has version %d, expected %d", path, version, fileVersion)
 	}
-	return file{path: path, start: binary.BigEndian.Uint64(header[8:]), capacity: info.Size()}, true, nil
+	return file{disk: disk, path: path, start: binary.BigEndian.Uint64(header[8:]), capacity: size}, true, nil
 }
 
 // allocateFile creates a durable file of capacity bytes. With zeroFill, later
 // fdatasync calls on it change no file system metadata.
-func allocateFile(path string, capacity int64, zeroFill bool) (result file, err error) {
-	handle, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+func allocateFile(disk vfs.FS, path string, capacity int64, zeroFill bool) (result file, err error) {
+	handle, err := disk.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
 	if err != nil {
 		return file{}, err
 	}
 	defer func() {
 		if err = errors.Join(err, handle.Close()); err != nil {
-			err = errors.Join(fmt.Errorf("allocate %d bytes for %s: %w", capacity, path, err), os.Remove(path))
+			err = errors.Join(fmt.Errorf("allocate %d bytes for %s: %w", capacity, path, err), disk.Remove(path))
 		}
 	}()
-	if err := unix.Fallocate(int(handle.Fd()), 0, 0, capacity); err != nil {
+	if err := handle.Allocate(vfs.ExtendSize, 0, capacity); err != nil {
 		return file{}, err
 	}
 	for offset := int64(0); zeroFill && offset < capacity; offset += zeroFillStep {
@@ -85,20 +85,19 @@ func allocateFile(path string, capacity int64, zeroFill bool) (result file, err 
 			return file{}, err
 		}
 		// Small flushes keep the device queue short for the commits that share it.
-		flags := unix.SYNC_FILE_RANGE_WRITE | unix.SYNC_FILE_RANGE_WAIT_AFTER
-		if err := unix.SyncFileRange(int(handle.Fd()), offset, zeroFillStep, flags); err != nil {
+		if err := handle.Writeback(vfs.WaitAfter, offset, zeroFillStep); err != nil {
 			return file{}, err
 		}
 	}
 	if err := handle.Sync(); err != nil {
 		return file{}, err
 	}
-	return file{path: path, capacity: capacity}, fsutil.Sync(filepath.Dir(path))
+	return file{disk: disk, path: path, capacity: capacity}, disk.Sync(filepath.Dir(path))
 }
 
 // readAt returns size bytes starting at the log offset from.
 func (f file) readAt(from uint64, size int) ([]byte, error) {
-	handle, err := os.Open(f.path)
+	handle, err := vfs.Open(f.disk, f.path)
 	if err != nil {
 		return nil, err
 	}
@@ -119,5 +118,5 @@ func (f file) recoverEnd() (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return f.start + uint64(measureValidFrames(frames, f.start)), fsutil.Sync(f.path)
+	return f.start + uint64(measureValidFrames(frames, f.start)), f.disk.Sync(f.path)
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 func FuzzReadFileHeader(f *testing.F) {
@@ -14,7 +16,7 @@ func FuzzReadFileHeader(f *testing.F) {
 	path := filepath.Join(f.TempDir(), "log")
 	f.Fuzz(func(t *testing.T, data []byte) {
 		require.NoError(t, os.WriteFile(path, data, 0o600))
-		if decoded, ok, _ := readFileHeader(path); ok {
+		if decoded, ok, _ := readFileHeader(vfs.OS, path); ok {
 			require.True(t, bytes.HasPrefix(data, encodeFileHeader(decoded.start)))
 		}
 	})

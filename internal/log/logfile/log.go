@@ -12,7 +12,7 @@ import (
 	"sort"
 	"sync"
 
-	"bilberry.dev/bilberry/internal/base/fsutil"
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 const (
@@ -23,6 +23,8 @@ const (
 
 // Log is a directory of log files. It is safe for concurrent use.
 type Log struct {
+	disk vfs.FS
+
 	mutex sync.Mutex
 	files []file
 	start uint64
@@ -34,17 +36,17 @@ type Log struct {
 
 	allocator *allocator
 	syncMutex sync.Mutex
-	active    *os.File // the last of files once it has been written; guarded by syncMutex
+	active    vfs.File // the last of files once it has been written; guarded by syncMutex
 	synced    uint64   // guarded by syncMutex
 }
 
 // Open opens or creates the log in directory and drops a torn tail. An empty
 // log begins at the offset start.
-func Open(directory string, start uint64) (*Log, error) {
-	if err := fsutil.CreateDirectory(directory); err != nil {
+func Open(disk vfs.FS, directory string, start uint64) (*Log, error) {
+	if err := vfs.CreateDirectory(disk, directory); err != nil {
 		return nil, err
 	}
-	files, nextNumber, err := listFiles(directory)
+	files, nextNumber, err := listFiles(disk, directory)
 	if err != nil {
 		return nil, err
 	}
@@ -56,14 +58,14 @@ func Open(directory string, start uint64) (*Log, error) {
 		}
 	}
 	return &Log{
-		files: files, start: start, tailStart: end, synced: end,
-		allocator: &allocator{directory: directory, nextNumber: nextNumber},
+		disk: disk, files: files, start: start, tailStart: end, synced: end,
+		allocator: &allocator{disk: disk, directory: directory, nextNumber: nextNumber},
 	}, nil
 }
 
 // listFiles returns the used files in order and removes the unused ones.
-func listFiles(directory string) (files []file, nextNumber uint64, err error) {
-	entries, err := os.ReadDir(directory)
+func listFiles(disk vfs.FS, directory string) (files []file, nextNumber uint64, err error) {
+	entries, err := disk.ReadDir(directory)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -74,11 +76,11 @@ func listFiles(directory string) (files []file, nextNumber uint64, err error) {
 		}
 		nextNumber = number + 1
 		path := filepath.Join(directory, entry.Name())
-		found, used, err := readFileHeader(path)
+		found, used, err := readFileHeader(disk, path)
 		if used {
 			files = append(files, found)
 		} else if err == nil {
-			err = os.Remove(path)
+			err = disk.Remove(path)
 		}
 		if err != nil {
 			return nil, 0, err
@@ -205,7 +207,7 @@ func (l *Log) TrimBefore(offset uint64) error {
 	}
 	l.mutex.Unlock()
 	for _, obsolete := range removed {
-		if err := os.Remove(obsolete.path); err != nil {
+		if err := l.disk.Remove(obsolete.path); err != nil {
 			return err
 		}
 	}

@@ -9,11 +9,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 func openLog(t *testing.T, directory string, start uint64) *Log {
 	t.Helper()
-	log, err := Open(directory, start)
+	log, err := Open(vfs.OS, directory, start)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, log.Close()) })
 	return log

@@ -2,10 +2,7 @@ package logfile
 
 import (
 	"errors"
-	"fmt"
 	"os"
-
-	"golang.org/x/sys/unix"
 )
 
 // Sync writes and fsyncs every frame appended so far, and returns the durable
@@ -50,7 +47,7 @@ func (l *Log) writeToLastFile(frames []byte) (written int, err error) {
 		return 0, nil
 	}
 	if l.active == nil {
-		if l.active, err = os.OpenFile(last.path, os.O_WRONLY, 0); err != nil {
+		if l.active, err = l.disk.OpenFile(last.path, os.O_WRONLY); err != nil {
 			return 0, err
 		}
 	}
@@ -62,8 +59,8 @@ func (l *Log) writeToLastFile(frames []byte) (written int, err error) {
 	if _, err := l.active.WriteAt(frames[:size], fileOffset); err != nil {
 		return 0, err
 	}
-	if err := unix.Fdatasync(int(l.active.Fd())); err != nil {
-		return 0, fmt.Errorf("fdatasync %s: %w", last.path, err)
+	if err := l.active.SyncData(); err != nil {
+		return 0, err
 	}
 	return size, nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/log/logfile"
 )
 
@@ -26,6 +27,7 @@ type Leader interface {
 // Log is the current epoch's log together with what earlier epochs retained.
 type Log struct {
 	Leader
+	disk      vfs.FS
 	directory string
 	clock     clock.Clock
 	// shippedOffset is the offset below which the stream index covers every entry.
@@ -54,9 +56,10 @@ type earlierLog struct {
 // Open indexes the logs of earlier epochs, which are the siblings of
 // directory, and continues in leader's log, which is stored in directory.
 // Every later commit time exceeds closedTime.
-func Open(directory string, leader Leader, closedTime chain.Time, wallClock clock.Clock) (*Log, error) {
+func Open(disk vfs.FS, directory string, leader Leader, closedTime chain.Time, wallClock clock.Clock) (*Log, error) {
 	log := &Log{
 		Leader:     leader,
+		disk:       disk,
 		directory:  filepath.Clean(directory),
 		clock:      wallClock,
 		closedTime: closedTime,

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/log/logfile"
 )
 
@@ -33,10 +34,10 @@ func (l *localLeader) WaitDurable(context.Context, uint64) (err error) {
 func openEpoch(t *testing.T, root string, epoch int) *Log {
 	t.Helper()
 	directory := filepath.Join(root, "log", fmt.Sprintf("%010d", epoch))
-	file, err := logfile.Open(directory, 0)
+	file, err := logfile.Open(vfs.OS, directory, 0)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, file.Close()) })
-	log, err := Open(directory, &localLeader{Log: file}, 0, nil)
+	log, err := Open(vfs.OS, directory, &localLeader{Log: file}, 0, nil)
 	require.NoError(t, err)
 	return log
 }

@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/fsutil"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/log/logfile"
 )
 
@@ -69,7 +69,7 @@ func (l *Log) removeReleasedFiles() error {
 			}
 			break
 		}
-		if err := errors.Join(os.RemoveAll(oldest.directory), fsutil.Sync(filepath.Dir(l.directory))); err != nil {
+		if err := errors.Join(l.disk.RemoveAll(oldest.directory), l.disk.Sync(filepath.Dir(l.directory))); err != nil {
 			return err
 		}
 		l.earlier = l.earlier[1:]
@@ -143,15 +143,15 @@ func (l *Log) relocateRanges(ctx context.Context, ranges []txidRange) error {
 	directory := fmt.Sprintf("%s%s%010d", l.directory, relocatedInfix, l.relocationCount)
 	// A scan must never see an incomplete copy, so it is built outside the scanned directory.
 	temporary := filepath.Dir(l.directory) + ".relocating"
-	defer os.RemoveAll(temporary)
-	copies, err := copyRanges(ctx, temporary, ranges)
+	defer l.disk.RemoveAll(temporary)
+	copies, err := copyRanges(ctx, l.disk, temporary, ranges)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(os.Rename(temporary, directory), fsutil.Sync(filepath.Dir(directory))); err != nil {
+	if err := errors.Join(l.disk.Rename(temporary, directory), l.disk.Sync(filepath.Dir(directory))); err != nil {
 		return err
 	}
-	file, err := logfile.Open(directory, 0)
+	file, err := logfile.Open(l.disk, directory, 0)
 	if err != nil {
 		return err
 	}
@@ -162,11 +162,11 @@ func (l *Log) relocateRanges(ctx context.Context, ranges []txidRange) error {
 	return nil
 }
 
-func copyRanges(ctx context.Context, directory string, ranges []txidRange) (copies [][]extent, err error) {
-	if err := os.RemoveAll(directory); err != nil {
+func copyRanges(ctx context.Context, disk vfs.FS, directory string, ranges []txidRange) (copies [][]extent, err error) {
+	if err := disk.RemoveAll(directory); err != nil {
 		return nil, err
 	}
-	file, err := logfile.Open(directory, 0)
+	file, err := logfile.Open(disk, directory, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package nodelog
 import (
 	"errors"
 	"log/slog"
-	"os"
 	"path/filepath"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -20,7 +19,7 @@ type scanState struct {
 // scanEarlierLogs indexes each tenant's last unbroken run of records.
 func (l *Log) scanEarlierLogs() error {
 	parent := filepath.Dir(l.directory)
-	children, err := os.ReadDir(parent)
+	children, err := l.disk.ReadDir(parent)
 	if err != nil {
 		return err
 	}
@@ -29,7 +28,7 @@ func (l *Log) scanEarlierLogs() error {
 		if directory == l.directory {
 			continue
 		}
-		file, err := logfile.Open(directory, 0)
+		file, err := logfile.Open(l.disk, directory, 0)
 		if err != nil {
 			return err
 		}

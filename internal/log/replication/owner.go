@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -91,7 +90,7 @@ func (s *Service) prepareLeader(log protocol.LogID) (*Leader, error) {
 			delete(s.ownCopies, id)
 		}
 	}
-	file, err := logfile.Open(s.OwnLogDirectory(log.Stream, log.Epoch), 0)
+	file, err := logfile.Open(s.options.FS, s.OwnLogDirectory(log.Stream, log.Epoch), 0)
 	if err != nil {
 		return nil, err
 	}
@@ -127,9 +126,9 @@ func (s *Service) answerAsOwner(request protocol.Message, reply sendFunc) {
 func (s *Service) loadOwnCopy(log protocol.LogID) *ownCopy {
 	var file *logfile.Log
 	directory := s.OwnLogDirectory(log.Stream, log.Epoch)
-	_, err := os.Stat(directory)
+	_, err := s.options.FS.Stat(directory)
 	if err == nil {
-		file, err = logfile.Open(directory, 0)
+		file, err = logfile.Open(s.options.FS, directory, 0)
 	}
 	if err == nil {
 		err = file.Close()

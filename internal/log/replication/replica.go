@@ -35,7 +35,7 @@ func (s *Service) openReplica(log protocol.LogID) *replica {
 	request := generateNonce()
 	r := &replica{
 		service: s, log: log, cancel: cancel, workReady: contextutil.NewSignal(), replyRoutes: map[string]sendFunc{},
-		storage: copyStorage{directory: filepath.Join(s.getReplicasDirectory(), formatCopyName(log))},
+		storage: copyStorage{disk: s.options.FS, directory: filepath.Join(s.getReplicasDirectory(), formatCopyName(log))},
 		watcher: protocol.NewWatcher(log, s.options.NodeID, request),
 	}
 	r.copy = r.storage.loadCopy(log)

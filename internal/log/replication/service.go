@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -30,7 +31,9 @@ const (
 type Options struct {
 	NodeID    string
 	Directory string
-	Store     objectstore.Store
+	// FS holds Directory. The default is vfs.OS.
+	FS    vfs.FS
+	Store objectstore.Store
 	// ReplicaCount is the number of other nodes that hold this node's log.
 	ReplicaCount   int
 	SuspectTimeout time.Duration
@@ -81,11 +84,12 @@ func NewService(options Options) (*Service, error) {
 		return nil, fmt.Errorf("replication needs a NodeID (got %q), a ReplicaCount of at least 0 (got %d) and a SuspectTimeout of at least %s (got %s)",
 			options.NodeID, options.ReplicaCount, minSuspectTimeout, options.SuspectTimeout)
 	}
+	options.FS = vfs.OrOS(options.FS)
 	s := &Service{
 		options: options, replicas: map[protocol.LogID]*replica{},
 		sealedEpochs: map[chain.StreamID]uint64{}, ownCopies: map[protocol.LogID]*ownCopy{},
 	}
-	logs, err := listStoredCopies(s.getReplicasDirectory())
+	logs, err := listStoredCopies(options.FS, s.getReplicasDirectory())
 	if err != nil {
 		return nil, fmt.Errorf("list replica copies: %w", err)
 	}

@@ -6,14 +6,11 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/url"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 
-	"github.com/google/renameio/v2"
-
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/fsutil"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/log/logfile"
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
 )
@@ -23,6 +20,7 @@ const metadataFileName = "metadata"
 // copyStorage is the directory of a replica copy: the metadata file, and a log
 // in a subdirectory named after Metadata.Base, so that one rename resets the copy.
 type copyStorage struct {
+	disk      vfs.FS
 	directory string
 	file      atomic.Pointer[logfile.Log]
 	// syncFailure is set until the next reset: after a failed fsync, reads may return frames that are not on disk.
@@ -42,20 +40,20 @@ func formatCopyName(log protocol.LogID) string {
 }
 
 // listStoredCopies returns the logs with valid metadata, and removes the remains of interrupted creations and removals.
-func listStoredCopies(replicasDirectory string) ([]protocol.LogID, error) {
-	entries, err := os.ReadDir(replicasDirectory)
+func listStoredCopies(disk vfs.FS, replicasDirectory string) ([]protocol.LogID, error) {
+	entries, err := disk.ReadDir(replicasDirectory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	var logs []protocol.LogID
 	for _, entry := range entries {
 		directory := filepath.Join(replicasDirectory, entry.Name())
-		metadata, err := readMetadata(directory)
+		metadata, err := readMetadata(disk, directory)
 		switch {
 		case err == nil:
 			logs = append(logs, metadata.Log)
 		case errors.Is(err, fs.ErrNotExist):
-			err = os.RemoveAll(directory)
+			err = disk.RemoveAll(directory)
 		case errors.Is(err, chain.ErrMalformed):
 			slog.Warn("replica copy with invalid metadata counts as empty", "directory", directory, "error", err)
 			continue
@@ -67,8 +65,8 @@ func listStoredCopies(replicasDirectory string) ([]protocol.LogID, error) {
 	return logs, nil
 }
 
-func readMetadata(directory string) (protocol.Metadata, error) {
-	data, err := os.ReadFile(filepath.Join(directory, metadataFileName))
+func readMetadata(disk vfs.FS, directory string) (protocol.Metadata, error) {
+	data, err := vfs.ReadFile(disk, filepath.Join(directory, metadataFileName))
 	if err != nil {
 		return protocol.Metadata{}, err
 	}
@@ -78,9 +76,9 @@ func readMetadata(directory string) (protocol.Metadata, error) {
 // loadCopy returns a new incarnation of the copy. An unreadable copy is empty.
 func (c *copyStorage) loadCopy(log protocol.LogID) *protocol.Copy {
 	c.closeFile()
-	metadata, err := readMetadata(c.directory)
+	metadata, err := readMetadata(c.disk, c.directory)
 	if err == nil {
-		err = errors.Join(c.syncFailure, fsutil.Sync(c.directory)) // A killed process may not have fsynced its rename.
+		err = errors.Join(c.syncFailure, c.disk.Sync(c.directory)) // A killed process may not have fsynced its rename.
 	}
 	if err == nil {
 		err = c.openFile(metadata.Base)
@@ -96,7 +94,7 @@ func (c *copyStorage) loadCopy(log protocol.LogID) *protocol.Copy {
 }
 
 func (c *copyStorage) openFile(base uint64) error {
-	file, err := logfile.Open(filepath.Join(c.directory, fmt.Sprintf("%020d", base)), base)
+	file, err := logfile.Open(c.disk, filepath.Join(c.directory, fmt.Sprintf("%020d", base)), base)
 	c.file.Store(file)
 	return err
 }
@@ -137,22 +135,21 @@ func (c *copyStorage) performWork(work protocol.DiskWork) error {
 }
 
 func (c *copyStorage) writeMetadata(metadata protocol.Metadata) error {
-	if err := fsutil.CreateDirectory(c.directory); err != nil {
+	if err := vfs.CreateDirectory(c.disk, c.directory); err != nil {
 		return err
 	}
-	path := filepath.Join(c.directory, metadataFileName)
-	if err := renameio.WriteFile(path, protocol.EncodeMetadata(metadata), 0o600, renameio.WithTempDir(c.directory)); err != nil {
+	return vfs.ReplaceFile(c.disk, filepath.Join(c.directory, metadataFileName), func(file vfs.File) error {
+		_, err := file.Write(protocol.EncodeMetadata(metadata))
 		return err
-	}
-	return fsutil.Sync(c.directory)
+	})
 }
 
 func (c *copyStorage) resetFile(base uint64) error {
 	c.closeFile()
-	entries, err := os.ReadDir(c.directory)
+	entries, err := c.disk.ReadDir(c.directory)
 	for _, entry := range entries {
 		if entry.Name() != metadataFileName {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(c.directory, entry.Name())))
+			err = errors.Join(err, c.disk.RemoveAll(filepath.Join(c.directory, entry.Name())))
 		}
 	}
 	if err != nil {
@@ -163,7 +160,7 @@ func (c *copyStorage) resetFile(base uint64) error {
 
 // removeCopy removes the metadata first, so that a partly removed copy is empty.
 func (c *copyStorage) removeCopy() error {
-	return errors.Join(os.RemoveAll(filepath.Join(c.directory, metadataFileName)), os.RemoveAll(c.directory))
+	return errors.Join(c.disk.RemoveAll(filepath.Join(c.directory, metadataFileName)), c.disk.RemoveAll(c.directory))
 }
 
 // answerRead replies to KindRead from file, which may be nil.

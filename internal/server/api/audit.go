@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 // auditDetails holds the parameters and results of an audited action. It must hold no secret.
@@ -28,8 +29,9 @@ type auditRecord struct {
 // auditLog appends JSON lines to a file. It opens the file for each
 // record, so the file can be rotated without a signal.
 type auditLog struct {
-	path string
-	node string
+	files vfs.FS
+	path  string
+	node  string
 }
 
 // runAudited records the call before and after action, so that an action that a
@@ -60,7 +62,7 @@ func (l auditLog) writeRecord(c *call, outcome string, details auditDetails) {
 }
 
 func (l auditLog) appendLine(line []byte) error {
-	file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	file, err := l.files.OpenFile(l.path, os.O_WRONLY|os.O_APPEND|os.O_CREATE)
 	if err != nil {
 		return err
 	}

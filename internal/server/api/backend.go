@@ -5,10 +5,10 @@ package api
 import (
 	"context"
 	"io"
-	"os"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
@@ -87,7 +87,7 @@ type Tenant interface {
 	ResolvePoint(ctx context.Context, point chain.Point) (chain.Position, error)
 	// RestoreToFile waits like ResolvePoint, then restores point into a temporary file
 	// that is already unlinked. The caller closes it.
-	RestoreToFile(ctx context.Context, point chain.Point) (*os.File, chain.Position, error)
+	RestoreToFile(ctx context.Context, point chain.Point) (vfs.File, chain.Position, error)
 
 	Sync(ctx context.Context) error
 	// Restore restores point in place, undeleting the tenant if necessary. It returns the

@@ -72,12 +72,12 @@ func serveDownload(c *call, tenant Tenant) error {
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	info, err := file.Stat()
+	size, err := file.Size()
 	if err != nil {
 		return err
 	}
-	c.setDatabaseHeaders(position, info.Size())
-	_, err = io.CopyBuffer(&c.writer, io.NewSectionReader(file, 0, info.Size()), make([]byte, exportChunkBytes))
+	c.setDatabaseHeaders(position, size)
+	_, err = io.CopyBuffer(&c.writer, io.NewSectionReader(file, 0, size), make([]byte, exportChunkBytes))
 	return err
 }
 

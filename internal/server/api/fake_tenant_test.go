@@ -3,12 +3,13 @@ package api
 import (
 	"cmp"
 	"context"
-	"os"
+	"io"
 	"sync/atomic"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
@@ -82,10 +83,10 @@ func (f *fakeTenant) ResolvePoint(ctx context.Context, point chain.Point) (chain
 	return resolveFakePoint(point), f.cluster.runJob(ctx)
 }
 
-func (f *fakeTenant) RestoreToFile(_ context.Context, point chain.Point) (*os.File, chain.Position, error) {
-	file, err := os.CreateTemp(f.cluster.t.TempDir(), "")
+func (f *fakeTenant) RestoreToFile(_ context.Context, point chain.Point) (vfs.File, chain.Position, error) {
+	file, err := vfs.CreateUnlinkedFile(vfs.OS, f.cluster.t.TempDir(), "")
 	if err == nil {
-		_, err = file.WriteString("restored " + point.String())
+		_, err = io.WriteString(file, "restored "+point.String())
 	}
 	return file, resolveFakePoint(point), err
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/server/auth"
 	"bilberry.dev/bilberry/internal/server/hrana"
@@ -19,6 +20,8 @@ import (
 type Options struct {
 	Backend Backend
 	Config  config.Config
+	// FS holds the audit log. The default is vfs.OS.
+	FS vfs.FS
 	// PeerTransport carries requests to other nodes.
 	PeerTransport http.RoundTripper
 	// BucketKey converts a prefix-relative object key to the form that users see.
@@ -63,7 +66,7 @@ func NewHandler(options Options) *Handler {
 		sqlServer:     hrana.NewServer(hrana.Options{MaxRequestBytes: settings.MaxRequestBytes}),
 		limits:        newLimits(settings),
 		operations:    newOperationTable(settings.NodeID),
-		auditLog:      auditLog{path: filepath.Join(settings.DataDir, "audit.log"), node: settings.NodeID},
+		auditLog:      auditLog{files: vfs.OrOS(options.FS), path: filepath.Join(settings.DataDir, "audit.log"), node: settings.NodeID},
 		routeTimeout:  defaultRouteTimeout,
 	}
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())

@@ -62,7 +62,7 @@ func (b backend) acceptDamagedTenants(ctx context.Context, record cluster.Record
 	group.SetLimit(verifyConcurrency)
 	for _, unclaimed := range slices.DeleteFunc(manifests, (*manifest.Manifest).IsDeleted) {
 		group.Go(func() error {
-			_, err := restore.NewReader(b.store, unclaimed, nil).Verify(ctx, chain.Point{}, restore.Options{})
+			_, err := restore.NewReader(b.store, unclaimed, nil).Verify(ctx, chain.Point{}, restore.Options{FS: b.files})
 			if !failure.IsDamage(err) {
 				return err
 			}

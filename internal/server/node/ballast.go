@@ -5,9 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sys/unix"
-
-	"bilberry.dev/bilberry/internal/base/fsutil"
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 const (
@@ -18,20 +16,20 @@ const (
 
 // adjustBallast holds disk space while there is plenty, and frees it when the
 // disk is full, so that the node can still open an epoch and serve reads.
-func adjustBallast(directory string) error {
+func adjustBallast(files vfs.FS, directory string) error {
 	path := filepath.Join(directory, ballastFileName)
-	freeBytes, err := fsutil.ReadFreeBytes(directory)
+	freeBytes, err := files.ReadFreeBytes(directory)
 	switch {
 	case err != nil:
 		return err
 	case freeBytes < ballastSize:
-		return os.RemoveAll(path)
+		return files.RemoveAll(path)
 	case freeBytes < 8*ballastSize:
 		return nil
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := files.OpenFile(path, os.O_WRONLY|os.O_CREATE)
 	if err != nil {
 		return err
 	}
-	return errors.Join(unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, ballastSize), file.Close())
+	return errors.Join(file.Allocate(vfs.KeepSize, 0, ballastSize), file.Close())
 }

@@ -7,9 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/sys/unix"
-
-	"bilberry.dev/bilberry/internal/base/fsutil"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/tenant"
 )
 
@@ -20,17 +18,17 @@ const (
 
 // prepareDataDirectory locks directory for this process until the result is
 // closed, and removes the temporary files of earlier processes.
-func prepareDataDirectory(directory, nodeID string) (io.Closer, error) {
-	if err := fsutil.CreateDirectory(filepath.Join(directory, tenant.TenantsDirectory)); err != nil {
+func prepareDataDirectory(files vfs.FS, directory, nodeID string) (io.Closer, error) {
+	if err := vfs.CreateDirectory(files, filepath.Join(directory, tenant.TenantsDirectory)); err != nil {
 		return nil, fmt.Errorf("create data_dir: %w", err)
 	}
-	identity, err := os.OpenFile(filepath.Join(directory, identityFileName), os.O_RDWR|os.O_CREATE, 0o600)
+	identity, err := files.OpenFile(filepath.Join(directory, identityFileName), os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return nil, err
 	}
 	temporary := filepath.Join(directory, tenant.TemporaryDirectory)
 	if err = claimIdentity(identity, fmt.Sprintf(identityFormat, nodeID)); err == nil {
-		err = errors.Join(os.RemoveAll(temporary), fsutil.CreateDirectory(temporary))
+		err = errors.Join(files.RemoveAll(temporary), vfs.CreateDirectory(files, temporary))
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("data_dir %s: %w", directory, err), identity.Close())
@@ -38,8 +36,8 @@ func prepareDataDirectory(directory, nodeID string) (io.Closer, error) {
 	return identity, nil
 }
 
-func claimIdentity(file *os.File, expected string) error {
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+func claimIdentity(file vfs.File, expected string) error {
+	if err := file.TryLock(); err != nil {
 		return fmt.Errorf("another process uses it: %w", err)
 	}
 	content, err := io.ReadAll(file)
@@ -49,6 +47,6 @@ func claimIdentity(file *os.File, expected string) error {
 	case len(content) > 0:
 		return fmt.Errorf("its identity is %.200q, expected %q", content, expected)
 	}
-	_, err = file.WriteString(expected)
+	_, err = io.WriteString(file, expected)
 	return errors.Join(err, file.Sync())
 }

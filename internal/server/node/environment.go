@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/peer"
 )
 
@@ -13,6 +14,8 @@ import (
 type Environment struct {
 	// Clock is the machine's wall clock, which may be wrong.
 	Clock clock.Clock
+	// FS holds the data directory.
+	FS vfs.FS
 	// Listen opens the node's address, and Dial connects to other nodes.
 	Listen func(ctx context.Context, network, address string) (net.Listener, error)
 	Dial   peer.DialFunc
@@ -21,6 +24,7 @@ type Environment struct {
 }
 
 func (e Environment) applyDefaults() Environment {
+	e.FS = vfs.OrOS(e.FS)
 	if e.Listen == nil {
 		e.Listen = new(net.ListenConfig).Listen
 	}

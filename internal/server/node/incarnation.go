@@ -34,7 +34,7 @@ type incarnation struct {
 }
 
 func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
-	if err := adjustBallast(n.config.DataDir); err != nil {
+	if err := adjustBallast(n.files, n.config.DataDir); err != nil {
 		return nil, err
 	}
 	writer, err := n.openNextEpoch(ctx)
@@ -46,7 +46,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	if err != nil {
 		return nil, err
 	}
-	log, err := nodelog.Open(n.replication.OwnLogDirectory(id, writer.Epoch()), leader, index.ClosedTime, n.clock)
+	log, err := nodelog.Open(n.files, n.replication.OwnLogDirectory(id, writer.Epoch()), leader, index.ClosedTime, n.clock)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the node log: %w", err), leader.Close())
 	}
@@ -61,6 +61,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	current.tenants = tenant.Start(current.lifetime, tenant.Options{
 		Config:     &n.config,
 		Clock:      n.clock,
+		FS:         n.files,
 		Store:      n.store,
 		Membership: n.membership,
 		Router:     n.router,
@@ -76,6 +77,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 
 func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
 	return backup.Options{
+		FS:                 n.files,
 		Clock:              n.clock,
 		Store:              n.store,
 		Stream:             writer,

@@ -16,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -40,6 +41,7 @@ type node struct {
 	config      config.Config
 	version     string
 	clock       clock.Clock
+	files       vfs.FS
 	startedAt   time.Time
 	store       *objectstore.Client
 	transport   http.RoundTripper
@@ -57,7 +59,7 @@ type node struct {
 // Run serves until ctx ends, then publishes the log's tail and seals it.
 func Run(ctx context.Context, settings config.Config, version string, environment Environment) error {
 	environment = environment.applyDefaults()
-	dataDirectoryLock, err := prepareDataDirectory(settings.DataDir, settings.NodeID)
+	dataDirectoryLock, err := prepareDataDirectory(environment.FS, settings.DataDir, settings.NodeID)
 	if err != nil {
 		return err
 	}
@@ -101,7 +103,7 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 		return nil, err
 	}
 	n := &node{
-		config: settings, version: version, clock: environment.Clock, startedAt: time.Now(),
+		config: settings, version: version, clock: environment.Clock, files: environment.FS, startedAt: time.Now(),
 		transport: client.NewTransportWithDialer(peerTLS, environment.Dial),
 	}
 	n.startupProblem.Store(new("the node is starting"))
@@ -125,6 +127,7 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 		},
 	}
 	n.replication, err = replication.NewService(replication.Options{
+		FS:                   n.files,
 		NodeID:               settings.NodeID,
 		Directory:            settings.DataDir,
 		Store:                n.store,
@@ -144,6 +147,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	var publicHandler *api.Handler
 	serveAPI := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { publicHandler.ServeHTTP(writer, request) })
 	publicHandler = api.NewHandler(api.Options{
+		FS:            n.files,
 		Backend:       backend{n},
 		Config:        n.config,
 		PeerTransport: n.transport,

@@ -17,6 +17,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
@@ -73,6 +74,8 @@ type Options struct {
 	Limits Limits
 	// TempDirectory receives the journals and temporary files that exceed their memory buffer.
 	TempDirectory string
+	// FS holds TempDirectory. The default is vfs.OS.
+	FS vfs.FS
 	// HeapBudget, if not nil, is shared with other Databases.
 	HeapBudget *HeapBudget
 }
@@ -106,6 +109,7 @@ type Database struct {
 
 // Open returns a Database on store. It does no I/O, and the caller still owns store.
 func Open(store *pagestore.Store, options Options) *Database {
+	options.FS = vfs.OrOS(options.FS)
 	options.Limits = options.Limits.applyDefaults()
 	return &Database{
 		store:      store,

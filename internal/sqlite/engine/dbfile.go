@@ -14,6 +14,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 // ValidateFileOptions returns failure.InvalidRequest unless CreateFile accepts pageSize and autoVacuum.
@@ -28,17 +29,16 @@ func ValidateFileOptions(pageSize, autoVacuum int) error {
 }
 
 // CreateFile writes an empty database to path, which must be absent or empty. It does not fsync.
-func CreateFile(path string, pageSize, autoVacuum int) error {
+func CreateFile(files vfs.FS, path string, pageSize, autoVacuum int) error {
 	if err := ValidateFileOptions(pageSize, autoVacuum); err != nil {
 		return err
 	}
-	if info, err := os.Stat(path); err == nil && info.Size() > 0 {
+	if info, err := files.Stat(path); err == nil && info.Size() > 0 {
 		return fmt.Errorf("create database %s: %w", path, os.ErrExist)
 	}
-	sqlite, err := sqlite3.OpenFlags(path, sqlite3.OPEN_READWRITE|sqlite3.OPEN_CREATE)
+	content, err := buildEmptyDatabase(pageSize, autoVacuum)
 	if err == nil {
-		const script = "PRAGMA synchronous=OFF; PRAGMA journal_mode=OFF; PRAGMA page_size=%d; PRAGMA auto_vacuum=%d; PRAGMA user_version=0"
-		err = errors.Join(sqlite.Exec(fmt.Sprintf(script, pageSize, autoVacuum)), sqlite.Close())
+		err = vfs.WriteFile(files, path, content)
 	}
 	if err != nil {
 		return fmt.Errorf("create database %s: %w", path, err)
@@ -48,18 +48,18 @@ func CreateFile(path string, pageSize, autoVacuum int) error {
 
 // ValidateFile checks, without changing it, that the file at path is a complete
 // SQLite database with intact b-trees. A file that is not gives failure.InvalidRequest.
-func ValidateFile(ctx context.Context, path string) (pageSize int, err error) {
-	file, err := os.Open(path)
+func ValidateFile(ctx context.Context, files vfs.FS, path string) (pageSize int, err error) {
+	file, err := vfs.Open(files, path)
 	if err != nil {
 		return 0, err
 	}
 	defer func() { _ = file.Close() }()
-	info, err := file.Stat()
+	size, err := file.Size()
 	if err != nil {
 		return 0, err
 	}
-	if pageSize, err = validateHeader(file, info.Size()); err == nil {
-		err = runQuickCheck(ctx, io.NewSectionReader(rollbackModeReader{file}, 0, info.Size()))
+	if pageSize, err = validateHeader(file, size); err == nil {
+		err = runQuickCheck(ctx, io.NewSectionReader(rollbackModeReader{file}, 0, size))
 	}
 	if ctx.Err() != nil {
 		return 0, context.Cause(ctx)

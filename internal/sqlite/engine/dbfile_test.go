@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
 )
@@ -16,15 +17,15 @@ import (
 func TestCreateFileHonoursItsParameters(t *testing.T) {
 	for shift := range 8 {
 		path := filepath.Join(t.TempDir(), "new?.db")
-		require.NoError(t, engine.CreateFile(path, 512<<shift, shift%3))
-		require.ErrorIs(t, engine.CreateFile(path, 4096, 0), os.ErrExist)
-		pageSize, err := engine.ValidateFile(t.Context(), path)
+		require.NoError(t, engine.CreateFile(vfs.OS, path, 512<<shift, shift%3))
+		require.ErrorIs(t, engine.CreateFile(vfs.OS, path, 4096, 0), os.ErrExist)
+		pageSize, err := engine.ValidateFile(t.Context(), vfs.OS, path)
 		require.NoError(t, err)
 		require.Equal(t, 512<<shift, pageSize)
 		requireValue(t, enginetest.Open(t, enginetest.Options{ImportPath: path}).OpenSession(t), "PRAGMA auto_vacuum", shift%3)
 	}
-	require.Equal(t, failure.InvalidRequest, failure.CodeOf(engine.CreateFile("unused", 1000, 0)))
-	require.Equal(t, failure.InvalidRequest, failure.CodeOf(engine.CreateFile("unused", 4096, 3)))
+	require.Equal(t, failure.InvalidRequest, failure.CodeOf(engine.CreateFile(vfs.OS, "unused", 1000, 0)))
+	require.Equal(t, failure.InvalidRequest, failure.CodeOf(engine.CreateFile(vfs.OS, "unused", 4096, 3)))
 }
 
 func TestValidateFileRejectsDamage(t *testing.T) {
@@ -36,7 +37,7 @@ func TestValidateFileRejectsDamage(t *testing.T) {
 		"empty": {}, "magic": replaceByte(0, 'x'), "page size": replaceByte(16, 3), "format version": replaceByte(19, 3),
 		"partial page": intact[:len(intact)-1], "missing page": intact[:len(intact)-4096], "page type": replaceByte(2*4096, 0x77),
 	} {
-		_, err := engine.ValidateFile(t.Context(), writeFile(t, content))
+		_, err := engine.ValidateFile(t.Context(), vfs.OS, writeFile(t, content))
 		require.Equal(t, failure.InvalidRequest, failure.CodeOf(err), name)
 	}
 }
@@ -44,7 +45,7 @@ func TestValidateFileRejectsDamage(t *testing.T) {
 func TestImportedWALFileKeepsItsBytesAndMode(t *testing.T) {
 	path := createStockFile(t, "PRAGMA journal_mode=WAL; CREATE TABLE items(value); INSERT INTO items VALUES (1)")
 	original := readFile(t, path)
-	_, err := engine.ValidateFile(t.Context(), path)
+	_, err := engine.ValidateFile(t.Context(), vfs.OS, path)
 	require.NoError(t, err)
 	fixture := enginetest.Open(t, enginetest.Options{ImportPath: path})
 	session := fixture.OpenSession(t)

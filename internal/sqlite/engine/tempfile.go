@@ -4,11 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
-	"github.com/ncruces/go-sqlite3/vfs"
+	sqlitevfs "github.com/ncruces/go-sqlite3/vfs"
 
-	"bilberry.dev/bilberry/internal/base/fsutil"
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 const (
@@ -27,7 +26,7 @@ type tempFile struct {
 	files  *fileSystem
 	size   int64
 	memory []byte
-	disk   *os.File
+	disk   vfs.File
 }
 
 func (f *tempFile) ReadAt(buffer []byte, offset int64) (int, error) {
@@ -67,7 +66,7 @@ func (f *tempFile) grow(size int64) error {
 		return newError(CodeFull, "temporary files exceed the limit of %d bytes", limit)
 	}
 	if f.disk == nil && size > tempMemoryBytes {
-		if err := f.spill(main.database.options.TempDirectory); err != nil {
+		if err := f.spill(main.database.options.FS, main.database.options.TempDirectory); err != nil {
 			return fmt.Errorf("create a temporary file: %w", err)
 		}
 	}
@@ -87,18 +86,18 @@ func (f *tempFile) checkFreeSpace(size int64) error {
 	if reserve == 0 || (size-1)/tempMemoryBytes == (f.size-1)/tempMemoryBytes {
 		return nil
 	}
-	freeBytes, err := fsutil.ReadFreeBytes(options.TempDirectory)
+	freeBytes, err := options.FS.ReadFreeBytes(options.TempDirectory)
 	if err == nil && freeBytes-tempMemoryBytes < reserve {
 		return newError(CodeFull, "a temporary file cannot grow: the node's disk has %d bytes free (min_free_disk_bytes %d)", freeBytes, reserve)
 	}
 	return err
 }
 
-func (f *tempFile) spill(directory string) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+func (f *tempFile) spill(files vfs.FS, directory string) error {
+	if err := vfs.MkdirAll(files, directory); err != nil {
 		return err
 	}
-	disk, err := fsutil.CreateUnlinkedFile(directory, "sqlite-*")
+	disk, err := vfs.CreateUnlinkedFile(files, directory, "sqlite-")
 	if err != nil {
 		return err
 	}
@@ -135,6 +134,6 @@ func (f *tempFile) Close() error {
 	return f.Truncate(0)
 }
 
-func (f *tempFile) Size() (int64, error)     { return f.size, nil }
-func (*tempFile) Lock(vfs.LockLevel) error   { return nil }
-func (*tempFile) Unlock(vfs.LockLevel) error { return nil }
+func (f *tempFile) Size() (int64, error)           { return f.size, nil }
+func (*tempFile) Lock(sqlitevfs.LockLevel) error   { return nil }
+func (*tempFile) Unlock(sqlitevfs.LockLevel) error { return nil }

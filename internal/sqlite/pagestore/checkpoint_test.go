@@ -170,7 +170,7 @@ func TestFullDiskRefusesWritesServesReadsAndRecovers(t *testing.T) {
 }
 
 func (f *fixture) checkNoAuxiliaryFiles() {
-	names, err := f.files.ListNames(storePath)
+	names, err := f.getDirectory().listNames()
 	require.NoError(f.t, err)
 	require.Equal(f.t, []string{DatabaseFileName, DatabaseFileName + hashSuffix}, names)
 }

@@ -128,7 +128,7 @@ func TestPowerLossAfterRecoveryFromProcessCrash(t *testing.T) {
 		err := f.store.Checkpoint(t.Context())
 		stopFault()
 		f.restartStore()
-		require.NoError(t, f.files.SyncDirectory(storePath))
+		require.NoError(t, f.files.Sync(storePath))
 		f.losePower()
 		f.restartStore()
 		return err != nil

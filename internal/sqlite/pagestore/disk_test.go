@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 type discardingLog struct{}
@@ -28,7 +29,7 @@ func openSparseStore(t testing.TB, pageSize int, pageCount uint32, log Log) *Sto
 	source, directoryPath := filepath.Join(t.TempDir(), "source"), filepath.Join(t.TempDir(), "tenant")
 	require.NoError(t, os.WriteFile(source, setPageSizeField(make([]byte, pageSize), pageSize), 0o600))
 	require.NoError(t, os.Truncate(source, computeDataSize(pageCount, pageSize)))
-	_, err := Install(t.Context(), directoryPath, source, 7, 70)
+	_, err := Install(t.Context(), vfs.OS, directoryPath, source, 7, 70)
 	require.NoError(t, err)
 	require.NoFileExists(t, source)
 	store, err := Open(directoryPath, Options{Log: log})
@@ -45,7 +46,7 @@ func TestInstallRejectsFilesThatAreNotWholePages(t *testing.T) {
 	} {
 		source, directoryPath := filepath.Join(t.TempDir(), "source"), t.TempDir()
 		require.NoError(t, os.WriteFile(source, content, 0o600))
-		_, err := Install(t.Context(), directoryPath, source, 0, 0)
+		_, err := Install(t.Context(), vfs.OS, directoryPath, source, 0, 0)
 		require.ErrorContains(t, err, expectedMessage)
 		_, err = readCheckpointedPosition(directoryPath)
 		require.ErrorIs(t, err, fs.ErrNotExist)
@@ -145,7 +146,7 @@ func TestBulkTransactionUsesBoundedMemory(t *testing.T) {
 }
 
 func readCheckpointedPosition(directoryPath string) (chain.Position, error) {
-	database, stored, err := openDatabase(directory{osFileSystem{}, directoryPath})
+	database, stored, err := openDatabase(directory{vfs.OS, directoryPath})
 	database.closeFiles()
 	return stored.position, err
 }

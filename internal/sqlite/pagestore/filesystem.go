@@ -3,11 +3,10 @@ package pagestore
 import (
 	"crypto/rand"
 	"errors"
-	"io"
 	"os"
 	"path/filepath"
 
-	"bilberry.dev/bilberry/internal/base/fsutil"
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 // File names in a store's directory.
@@ -23,69 +22,15 @@ const (
 	undoSuffix      = ".undo"
 )
 
-// fileSystem is every file operation of the package, so that tests can inject
-// errors and power loss.
-type fileSystem interface {
-	OpenFile(path string, flag int) (file, error)
-	Rename(oldPath, newPath string) error
-	Remove(path string) error
-	ListNames(directory string) ([]string, error)
-	SyncDirectory(directory string) error
-}
-
-type file interface {
-	io.ReaderAt
-	io.WriterAt
-	io.Closer
-	Name() string
-	Size() (int64, error)
-	Truncate(size int64) error
-	Sync() error
-	// Allocate reserves disk space without changing the file size.
-	Allocate(offset, length int64) error
-	// StartWriteback waits for the writeback that it last started, and starts
-	// writing what has been written since. It makes nothing durable.
-	StartWriteback() error
-}
-
-type osFileSystem struct{}
-
-func (osFileSystem) OpenFile(path string, flag int) (file, error) {
-	opened, err := os.OpenFile(path, flag, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	return osFile{opened}, nil
-}
-
-func (osFileSystem) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
-
-func (osFileSystem) Remove(path string) error { return os.Remove(path) }
-
-func (osFileSystem) SyncDirectory(directory string) error { return fsutil.Sync(directory) }
-
-func (osFileSystem) ListNames(directory string) ([]string, error) {
-	entries, err := os.ReadDir(directory)
-	names := make([]string, len(entries))
-	for index, entry := range entries {
-		names[index] = entry.Name()
-	}
-	return names, err
-}
-
-type osFile struct{ *os.File }
-
-func (f osFile) Size() (int64, error) { return f.Seek(0, io.SeekEnd) }
-
-// directory is a store's directory on a fileSystem.
+// directory is a store's directory.
 type directory struct {
-	files fileSystem
+	files vfs.FS
 	path  string
 }
 
 func (d directory) joinPath(name string) string { return filepath.Join(d.path, name) }
 
-func (d directory) openFile(name string, flag int) (file, error) {
+func (d directory) openFile(name string, flag int) (vfs.File, error) {
 	return d.files.OpenFile(d.joinPath(name), os.O_RDWR|flag)
 }
 
@@ -96,7 +41,16 @@ func (d directory) removeFile(name string) error {
 	return nil
 }
 
-func (d directory) syncEntries() error { return d.files.SyncDirectory(d.path) }
+func (d directory) listNames() ([]string, error) {
+	entries, err := d.files.ReadDir(d.path)
+	names := make([]string, len(entries))
+	for index, entry := range entries {
+		names[index] = entry.Name()
+	}
+	return names, err
+}
+
+func (d directory) syncEntries() error { return d.files.Sync(d.path) }
 
 // moveFile durably renames sourcePath to name.
 func (d directory) moveFile(sourcePath, name string) error {
@@ -140,12 +94,20 @@ type writebackPacer struct {
 	byteCount, writeCount int
 }
 
-func (p *writebackPacer) recordWrite(target file, byteCount int) error {
+func (p *writebackPacer) recordWrite(target vfs.File, byteCount int) error {
 	p.byteCount += byteCount
 	p.writeCount++
 	if p.byteCount < writebackBytes && p.writeCount < writebackWrites {
 		return nil
 	}
 	*p = writebackPacer{}
-	return target.StartWriteback()
+	return ignoreUnsupported(target.Writeback(vfs.WaitBefore, 0, 0))
+}
+
+// ignoreUnsupported filters the error of a call that a file system need not support.
+func ignoreUnsupported(err error) error {
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
 }

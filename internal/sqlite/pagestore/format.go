@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 // docs/format/page-store.md describes these formats.
@@ -61,7 +62,7 @@ func decodeHeader(data []byte) (header, error) {
 	return value, nil
 }
 
-func readHeader(hashes file) (header, error) {
+func readHeader(hashes vfs.File) (header, error) {
 	data := make([]byte, headerSize)
 	if err := readStored(hashes, data, 0); err != nil {
 		return header{}, err
@@ -74,7 +75,7 @@ func readHeader(hashes file) (header, error) {
 }
 
 // writeHeader durably replaces the header.
-func writeHeader(hashes file, value header) error {
+func writeHeader(hashes vfs.File, value header) error {
 	if _, err := hashes.WriteAt(encodeHeader(value), 0); err != nil {
 		return err
 	}

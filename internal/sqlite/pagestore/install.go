@@ -8,7 +8,7 @@ import (
 	"os"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/fsutil"
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 // maxPageCount is SQLite's limit.
@@ -18,11 +18,11 @@ const maxPageCount = math.MaxUint32 - 1
 // system, into directoryPath and durably records it as the state after txid.
 // It replaces any database and snapshot views there; no Store may have them
 // open. After a crash the directory holds the old database, the new one or none.
-func Install(ctx context.Context, directoryPath, databasePath string, txid chain.Txid, commitTime chain.Time) (chain.Position, error) {
-	if err := fsutil.CreateDirectory(directoryPath); err != nil {
+func Install(ctx context.Context, files vfs.FS, directoryPath, databasePath string, txid chain.Txid, commitTime chain.Time) (chain.Position, error) {
+	if err := vfs.CreateDirectory(files, directoryPath); err != nil {
 		return chain.Position{}, err
 	}
-	position, err := installDatabase(ctx, directory{osFileSystem{}, directoryPath}, databasePath, chain.Position{Txid: txid, Time: commitTime})
+	position, err := installDatabase(ctx, directory{files, directoryPath}, databasePath, chain.Position{Txid: txid, Time: commitTime})
 	if err != nil {
 		return chain.Position{}, fmt.Errorf("install database %s: %w", databasePath, err)
 	}
@@ -80,17 +80,17 @@ func runSteps(steps ...func() error) error {
 
 // sourceFile is a plain SQLite file without stored hashes.
 type sourceFile struct {
-	file
+	vfs.File
 	pageSize  int
 	pageCount uint32
 }
 
-func openSourceFile(files fileSystem, path string) (*sourceFile, error) {
+func openSourceFile(files vfs.FS, path string) (*sourceFile, error) {
 	opened, err := files.OpenFile(path, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
-	source := &sourceFile{file: opened}
+	source := &sourceFile{File: opened}
 	if err := source.readGeometry(); err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}

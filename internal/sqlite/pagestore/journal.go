@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 // journalRunHeaderSize covers a run's first page number and page count.
@@ -72,7 +73,7 @@ func recoverCheckpoint(location directory, database *pageFile, stored header) er
 
 // readJournal passes each run of journal to visit. The runs are proven intact
 // only once it returns nil.
-func readJournal(journal file, stored header, visit func(block) error) error {
+func readJournal(journal vfs.File, stored header, visit func(block) error) error {
 	errMismatch := fmt.Errorf("%w: %s is not the journal of txid %d", ErrDamaged, journal.Name(), stored.position.Txid)
 	expectedPrefix := journalFormat.EncodeHeader()
 	prefix := make([]byte, len(expectedPrefix))

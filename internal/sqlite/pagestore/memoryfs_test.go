@@ -12,6 +12,8 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 const sectorSize = 512
@@ -20,6 +22,8 @@ const sectorSize = 512
 // subset of the unsynced sectors, sizes and directory entries. As on Linux, a
 // failed fsync marks the cached data clean, so a second fsync does not write it.
 type memoryFileSystem struct {
+	vfs.FS // nil: the package calls only the methods below
+
 	mutex          sync.Mutex
 	entries        map[string]*inode
 	durableEntries map[string]*inode
@@ -128,7 +132,7 @@ func (n *inode) flushSectors(isKept func() bool) {
 	clear(n.dirtySectors)
 }
 
-func (m *memoryFileSystem) OpenFile(path string, flag int) (opened file, err error) {
+func (m *memoryFileSystem) OpenFile(path string, flag int) (opened vfs.File, err error) {
 	err = m.runOperation("open", path, func() error {
 		switch node := m.entries[path]; {
 		case node == nil && flag&os.O_CREATE == 0:
@@ -165,19 +169,26 @@ func (m *memoryFileSystem) Remove(path string) error {
 	})
 }
 
-func (m *memoryFileSystem) ListNames(directory string) (names []string, err error) {
+func (m *memoryFileSystem) ReadDir(directory string) (entries []fs.DirEntry, err error) {
 	err = m.runOperation("list", directory, func() error {
 		for _, path := range slices.Sorted(maps.Keys(m.entries)) {
 			if filepath.Dir(path) == directory {
-				names = append(names, filepath.Base(path))
+				entries = append(entries, memoryEntry{name: filepath.Base(path)})
 			}
 		}
 		return nil
 	})
-	return names, err
+	return entries, err
 }
 
-func (m *memoryFileSystem) SyncDirectory(directory string) error {
+type memoryEntry struct {
+	fs.DirEntry
+	name string
+}
+
+func (e memoryEntry) Name() string { return e.name }
+
+func (m *memoryFileSystem) Sync(directory string) error {
 	return m.runOperation("sync", directory, func() error {
 		m.durableEntries = maps.Clone(m.entries)
 		return nil
@@ -185,6 +196,8 @@ func (m *memoryFileSystem) SyncDirectory(directory string) error {
 }
 
 type memoryFile struct {
+	vfs.File // nil: the package calls only the methods below
+
 	files    *memoryFileSystem
 	node     *inode
 	path     string
@@ -234,9 +247,13 @@ func (f *memoryFile) Sync() error {
 	return err
 }
 
-func (f *memoryFile) Allocate(_, _ int64) error { return f.runOperation("allocate", func() {}) }
+func (f *memoryFile) Allocate(_ vfs.AllocateMode, _, _ int64) error {
+	return f.runOperation("allocate", func() {})
+}
 
-func (f *memoryFile) StartWriteback() error { return f.runOperation("writeback", func() {}) }
+func (f *memoryFile) Writeback(_ vfs.WritebackMode, _, _ int64) error {
+	return f.runOperation("writeback", func() {})
+}
 
 func (f *memoryFile) Close() error {
 	f.files.mutex.Lock()

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"golang.org/x/sync/semaphore"
+
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 // Open opens the database installed in directoryPath at its checkpointed
@@ -16,7 +18,7 @@ import (
 // checkpoint and otherwise reads no page. The error matches fs.ErrNotExist if
 // directoryPath has no installed database, and ErrDamaged if its files are inconsistent.
 func Open(directoryPath string, options Options) (*Store, error) {
-	return openStore(directory{osFileSystem{}, directoryPath}, options, defaultLimits)
+	return openStore(directory{vfs.OrOS(options.FS), directoryPath}, options, defaultLimits)
 }
 
 func openStore(location directory, options Options, limits limits) (*Store, error) {
@@ -69,7 +71,7 @@ func openDatabase(location directory) (*pageFile, header, error) {
 }
 
 // openRequiredFile opens a file whose absence is damage.
-func openRequiredFile(location directory, name string) (file, error) {
+func openRequiredFile(location directory, name string) (vfs.File, error) {
 	opened, err := location.openFile(name, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, location.joinPath(name))
@@ -77,7 +79,7 @@ func openRequiredFile(location directory, name string) (file, error) {
 	return opened, err
 }
 
-func checkFileSize(stored file, expectedSize int64) error {
+func checkFileSize(stored vfs.File, expectedSize int64) error {
 	size, err := stored.Size()
 	if err == nil && size != expectedSize {
 		return fmt.Errorf("%w: %s has %d bytes, expected %d", ErrDamaged, stored.Name(), size, expectedSize)
@@ -87,7 +89,7 @@ func checkFileSize(stored file, expectedSize int64) error {
 
 // removeStaleFiles removes the journal, temporary files and snapshot view files, except keptNames.
 func removeStaleFiles(location directory, keptNames ...string) error {
-	names, err := location.files.ListNames(location.path)
+	names, err := location.listNames()
 	for _, name := range names {
 		isOwned := name == journalFileName || strings.HasPrefix(name, temporaryPrefix) || strings.HasPrefix(name, snapshotPrefix)
 		if isOwned && !slices.Contains(keptNames, name) {

@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 // hashesOffset is where page 1's hash starts in a hash file. The block before
@@ -15,7 +16,7 @@ const hashesOffset = 4096
 // pageFile is a file of pages at their database offsets, with a file of their
 // hashes. The database is dense; spill and undo files are sparse.
 type pageFile struct {
-	data, hashes file
+	data, hashes vfs.File
 }
 
 func openPageFile(location directory, name string, flag int) (*pageFile, error) {
@@ -64,7 +65,7 @@ func (f *pageFile) readBlock(pages block) error {
 }
 
 // readStored reads bytes that source must hold, so a short read or an I/O error is damage.
-func readStored(source file, buffer []byte, offset int64) error {
+func readStored(source vfs.File, buffer []byte, offset int64) error {
 	switch _, err := source.ReadAt(buffer, offset); {
 	case err == nil:
 		return nil
@@ -92,10 +93,10 @@ func (f *pageFile) allocatePages(afterPage, lastPage uint32, pageSize int) error
 		return nil
 	}
 	count := lastPage - afterPage
-	if err := f.data.Allocate(computeDataSize(afterPage, pageSize), computeDataSize(count, pageSize)); err != nil {
+	if err := ignoreUnsupported(f.data.Allocate(vfs.KeepSize, computeDataSize(afterPage, pageSize), computeDataSize(count, pageSize))); err != nil {
 		return err
 	}
-	return f.hashes.Allocate(computeHashesSize(afterPage), int64(count)*chain.ChecksumSize)
+	return ignoreUnsupported(f.hashes.Allocate(vfs.KeepSize, computeHashesSize(afterPage), int64(count)*chain.ChecksumSize))
 }
 
 func (f *pageFile) truncatePages(pageCount uint32, pageSize int) error {

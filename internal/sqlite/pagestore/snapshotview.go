@@ -136,7 +136,7 @@ func (s *Store) removeSnapshotFiles(name string) error {
 // loadSnapshotViews opens the stored snapshot views and removes all other
 // auxiliary files. A damaged view is discarded, since the database is unaffected.
 func (s *Store) loadSnapshotViews() error {
-	fileNames, err := s.directory.files.ListNames(s.directory.path)
+	fileNames, err := s.directory.listNames()
 	if err != nil {
 		return err
 	}

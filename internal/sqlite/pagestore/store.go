@@ -20,6 +20,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 var (
@@ -42,6 +43,8 @@ type Log interface {
 
 // Options configures Open.
 type Options struct {
+	// FS holds the directory. The default is vfs.OS.
+	FS vfs.FS
 	// Log receives every commit. It may be nil for a Store that only reads and replays.
 	Log Log
 	// Budget, if not nil, bounds the dirty memory of all stores that share it.

@@ -7,12 +7,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/zeebo/xxh3"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/fsutil"
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 // extentSize is the size in bytes at which a range starts another extent. It
@@ -31,18 +30,20 @@ type extent struct {
 type Log struct {
 	rangePageCount uint32
 	memoryLimit    int
+	files          vfs.FS
 	directory      string
 
 	ranges      [][]extent
 	memoryBytes int
-	file        *os.File
+	file        vfs.File
 	fileSize    int64
 }
 
 // New returns a Log with rangePageCount pages per range. Beyond memoryLimit
 // bytes it spills to an unlinked file in directory, or in os.TempDir if that is empty.
-func New(rangePageCount uint32, memoryLimit int, directory string) *Log {
-	return &Log{rangePageCount: rangePageCount, memoryLimit: memoryLimit, directory: directory}
+// A nil files is vfs.OS.
+func New(rangePageCount uint32, memoryLimit int, files vfs.FS, directory string) *Log {
+	return &Log{rangePageCount: rangePageCount, memoryLimit: memoryLimit, files: vfs.OrOS(files), directory: directory}
 }
 
 // RangeOf returns the index of the range that contains the 1-based page.
@@ -79,7 +80,7 @@ func (l *Log) Add(rangeIndex int, patch chain.PagePatch) error {
 
 func (l *Log) spillExtents() error {
 	if l.file == nil {
-		file, err := fsutil.CreateUnlinkedFile(l.directory, ".bilberry-patches-*")
+		file, err := vfs.CreateUnlinkedFile(l.files, l.directory, ".bilberry-patches-")
 		if err != nil {
 			return err
 		}

@@ -9,12 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 func TestRangesKeepTheirOrderAtAnyMemoryLimit(t *testing.T) {
 	for _, memoryLimit := range []int{0, 10_000, 2 << 20, 1 << 30} {
 		directory, random := t.TempDir(), rand.New(rand.NewPCG(1, 2))
-		log := New(10, memoryLimit, directory)
+		log := New(10, memoryLimit, vfs.OS, directory)
 		expected := map[int][]chain.PagePatch{}
 		for index := range 5000 {
 			patch := chain.PagePatch{Page: 1 + random.Uint32N(40), Data: bytes.Repeat([]byte{byte(index)}, 1+random.IntN(2000))}
@@ -39,7 +40,7 @@ func TestRangesKeepTheirOrderAtAnyMemoryLimit(t *testing.T) {
 }
 
 func TestDamagedSpillFileIsDetected(t *testing.T) {
-	log := New(10, 0, t.TempDir())
+	log := New(10, 0, vfs.OS, t.TempDir())
 	defer log.Close()
 	require.NoError(t, log.Add(0, chain.PagePatch{Page: 1, Data: []byte("patch")}))
 	_, err := log.file.WriteAt([]byte("X"), 3)

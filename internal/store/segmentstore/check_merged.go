@@ -14,7 +14,7 @@ import (
 )
 
 // CheckMerged returns failure.ObjectCorrupt unless the merged section of ref has
-// the same effect as its history. It uses PageSize, Throttle and TempDirectory of options.
+// the same effect as its history. It uses PageSize, Throttle, FS and TempDirectory of options.
 func CheckMerged(ctx context.Context, store objectstore.Store, tenant chain.TenantID, ref segment.Ref, options UploadOptions) error {
 	composer := newPageComposer(options)
 	expected, err := composer.hashHistory(ctx, ReadRecords(ctx, store, tenant, ref), ref.Last)

@@ -39,7 +39,7 @@ func newMerger(options UploadOptions) *merger {
 	}
 	result := &merger{options: options}
 	if options.Merge {
-		result.patches = patchlog.New(uint32(mergeRangeSize/options.PageSize), mergeMemoryLimit, options.TempDirectory)
+		result.patches = patchlog.New(uint32(mergeRangeSize/options.PageSize), mergeMemoryLimit, options.FS, options.TempDirectory)
 	}
 	return result
 }

@@ -8,6 +8,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/block"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -26,6 +27,8 @@ type UploadOptions struct {
 	Throttle parallel.Throttle
 	// TempDirectory receives the spill file of a large merge. The default is os.TempDir.
 	TempDirectory string
+	// FS holds TempDirectory. The default is vfs.OS.
+	FS vfs.FS
 	// ObjectSize is the size in bytes at which the segment continues in another object. The default
 	// is 32 MiB, and 4 MiB for the first 64 objects of level 0.
 	ObjectSize int

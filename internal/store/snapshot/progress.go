@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 const progressMagic = "BSNP\x01" // The last byte is the version.
@@ -24,24 +25,24 @@ type confirmedChunk struct {
 // progressFile is an append-only local record of confirmed chunks. Losing it
 // only repeats uploads, so its failures are logged and never fail a snapshot.
 type progressFile struct {
-	file *os.File // nil if progress is not recorded
+	file vfs.File // nil if progress is not recorded
 	// identity is covered by each entry's checksum, so that entries of another snapshot are invalid.
 	identity chain.Checksum
 }
 
 // openProgress opens the file at path and returns its valid entries. It removes the others.
-func openProgress(path string, identity chain.Checksum) (*progressFile, []confirmedChunk) {
+func openProgress(files vfs.FS, path string, identity chain.Checksum) (*progressFile, []confirmedChunk) {
 	progress := &progressFile{identity: identity}
 	if path == "" {
 		return progress, nil
 	}
-	chunks, err := progress.loadEntries(path)
+	chunks, err := progress.loadEntries(files, path)
 	logProgressError(err)
 	return progress, chunks
 }
 
-func (p *progressFile) loadEntries(path string) (chunks []confirmedChunk, err error) {
-	if p.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
+func (p *progressFile) loadEntries(files vfs.FS, path string) (chunks []confirmedChunk, err error) {
+	if p.file, err = files.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND); err != nil {
 		return nil, err
 	}
 	data, err := io.ReadAll(p.file)

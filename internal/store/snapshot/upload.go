@@ -17,6 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -43,6 +44,8 @@ type Options struct {
 	// that a later Upload of the same snapshot skips them. The caller removes it
 	// once the snapshot is committed.
 	ProgressPath string
+	// FS holds ProgressPath. The default is vfs.OS.
+	FS vfs.FS
 	// Concurrency is the number of chunks in flight, each with up to 8 MiB of memory. The default is 40.
 	Concurrency int
 	Throttle    parallel.Throttle
@@ -79,7 +82,7 @@ func Upload(ctx context.Context, store objectstore.Store, tenant chain.TenantID,
 	u.chunks = make([]confirmedChunk, chunkCount)
 
 	var recorded []confirmedChunk
-	u.progress, recorded = openProgress(options.ProgressPath, computeIdentity(u.keyPrefix, position, pageSize, u.chunkPageCount))
+	u.progress, recorded = openProgress(vfs.OrOS(options.FS), options.ProgressPath, computeIdentity(u.keyPrefix, position, pageSize, u.chunkPageCount))
 	defer u.progress.closeFile()
 	for _, chunk := range recorded {
 		u.chunks[chunk.index] = chunk

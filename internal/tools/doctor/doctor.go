@@ -15,7 +15,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/fsutil"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -99,7 +99,7 @@ func CheckDisk(settings config.Config) Check {
 		}
 		directory = filepath.Dir(directory)
 	}
-	freeBytes, err := fsutil.ReadFreeBytes(directory)
+	freeBytes, err := vfs.OS.ReadFreeBytes(directory)
 	free := humanize.IBytes(uint64(freeBytes))
 	if err == nil && freeBytes <= settings.MinFreeDiskBytes {
 		err = fmt.Errorf("%s has %s free, which is not above min_free_disk_bytes", directory, free)

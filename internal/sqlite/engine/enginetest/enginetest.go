@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
@@ -46,9 +47,9 @@ func Open(t testing.TB, options Options) *Fixture {
 	path, directory := options.ImportPath, t.TempDir()
 	if path == "" {
 		path = filepath.Join(t.TempDir(), "empty.db")
-		require.NoError(t, engine.CreateFile(path, cmp.Or(options.PageSize, 4096), options.AutoVacuum))
+		require.NoError(t, engine.CreateFile(vfs.OS, path, cmp.Or(options.PageSize, 4096), options.AutoVacuum))
 	}
-	_, err := pagestore.Install(t.Context(), directory, path, 0, chain.Now())
+	_, err := pagestore.Install(t.Context(), vfs.OS, directory, path, 0, chain.Now())
 	require.NoError(t, err)
 	fixture := &Fixture{TempDirectory: t.TempDir()}
 	fixture.SetHooks(Hooks{})

@@ -12,7 +12,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"bilberry.dev/bilberry/internal/base/fsutil"
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 const (
@@ -52,7 +52,7 @@ func (s *Store) syncDirectory(directory string) error {
 	if !s.options.Sync {
 		return nil
 	}
-	return fsutil.Sync(directory)
+	return vfs.OS.Sync(directory)
 }
 
 // Stage returns an object with the content that write produces. Pass it to Put or Discard.

@@ -13,7 +13,7 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 
-	"bilberry.dev/bilberry/internal/base/fsutil"
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 var (
@@ -62,7 +62,7 @@ type Store struct {
 
 // Open opens or creates the store in directory, which one process may use at a time.
 func Open(directory string, options Options) (*Store, error) {
-	if err := fsutil.CreateDirectory(directory); err != nil {
+	if err := vfs.CreateDirectory(vfs.OS, directory); err != nil {
 		return nil, err
 	}
 	index, err := bolt.Open(filepath.Join(directory, "index.db"), 0o600,
