@@ -21,7 +21,7 @@ func (s *Server) newControlHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("PUT "+faultsPath, s.wrapControlCall(s.handleFaults))
 	mux.Handle("POST "+damagePath, s.wrapControlCall(s.handleDamage))
-	mux.Handle("GET "+statsPath, s.wrapControlCall(func(*http.Request) (any, error) { return s.readStats() }))
+	mux.Handle("GET "+statsPath, s.wrapControlCall(func(*http.Request) (any, error) { return s.ReadStats() }))
 	return http.NewCrossOriginProtection().Handler(mux)
 }
 
@@ -55,10 +55,7 @@ func (s *Server) handleFaults(request *http.Request) (any, error) {
 	if err := readJSONBody(request, &plan); err != nil {
 		return nil, err
 	}
-	if err := s.faults.setPlan(plan); err != nil {
-		return nil, failure.Errorf(failure.InvalidRequest, "%w", err)
-	}
-	return plan, nil
+	return plan, s.SetFaults(plan.Seed, plan.Rules...)
 }
 
 func (s *Server) handleDamage(request *http.Request) (any, error) {
@@ -66,7 +63,7 @@ func (s *Server) handleDamage(request *http.Request) (any, error) {
 	if err := readJSONBody(request, &damage); err != nil {
 		return nil, err
 	}
-	return damage, s.damageKey(damage)
+	return damage, s.Damage(damage)
 }
 
 func readJSONBody(request *http.Request, document any) error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/tools/emulator/diskstore"
@@ -14,7 +15,20 @@ const (
 	DamageDelete   = "delete"
 	DamageTruncate = "truncate"
 	DamageFlip     = "flip"
+	// The next three make every GET fail until the object is overwritten or DamageMakeReadable
+	// is applied. They leave the content, HEAD and listings as they are.
+	DamageUnavailable  = "unavailable"
+	DamageCutBody      = "cut_body"
+	DamageArchive      = "archive"
+	DamageMakeReadable = "make_readable"
 )
+
+var damageActions = []string{
+	DamageDelete, DamageTruncate, DamageFlip, DamageUnavailable, DamageCutBody, DamageArchive, DamageMakeReadable,
+}
+
+// readFailureErrors is keyed by diskstore.Object.ReadFailure.
+var readFailureErrors = map[string]error{DamageUnavailable: errUnreadable, DamageArchive: errArchived}
 
 // Damage is the body of POST /_emulator/damage.
 type Damage struct {
@@ -25,10 +39,10 @@ type Damage struct {
 	Offset *int64 `json:"offset,omitempty"`
 }
 
-// damageKey damages the key in every bucket that holds it.
-func (s *Server) damageKey(damage Damage) error {
-	if damage.Action != DamageDelete && damage.Action != DamageTruncate && damage.Action != DamageFlip {
-		return failure.Errorf(failure.InvalidRequest, "action is %q, expected delete, truncate or flip", damage.Action)
+// Damage damages the key in every bucket that holds it. It returns failure.NotFound if none does.
+func (s *service) Damage(damage Damage) error {
+	if !slices.Contains(damageActions, damage.Action) {
+		return failure.Errorf(failure.InvalidRequest, "action is %q, expected one of %v", damage.Action, damageActions)
 	}
 	var buckets []string
 	err := s.objects.Scan("", func(name string, _ *diskstore.Object) string {
@@ -48,38 +62,49 @@ func (s *Server) damageKey(damage Damage) error {
 	return err
 }
 
-func (s *Server) damageObject(name string, damage Damage) error {
-	reader, err := s.objects.OpenReader(name)
+func (s *service) damageObject(name string, damage Damage) error {
+	reader, err := s.objects.openObject(name)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
 	if damage.Action == DamageDelete {
-		return s.objects.Delete(name)
+		return s.objects.deleteObjects([]string{name}, func(string, *diskstore.Object) {})
 	}
-	offset := reader.Size() / 2
-	if damage.Offset != nil {
-		offset = *damage.Offset
-	}
-	if offset < 0 || offset >= reader.Size() {
-		return failure.Errorf(failure.InvalidRequest, "offset %d is outside the %d bytes of %q", offset, reader.Size(), damage.Key)
-	}
-	damaged, err := s.objects.Stage(func(file io.Writer) error {
-		if damage.Action == DamageTruncate {
-			return reader.CopyRange(file, 0, offset)
-		}
-		return reader.CopyRange(&corruptingWriter{file, offset, 0xff}, 0, reader.Size())
-	})
+	damaged, err := s.objects.Stage(func(file io.Writer) error { return writeDamagedContent(file, reader, damage) })
 	if err != nil {
 		return err
 	}
 	damaged.Headers, damaged.Modified = reader.Headers, reader.Modified
-	if damage.Action == DamageFlip {
+	if damage.Action != DamageTruncate {
 		damaged.ETag = reader.ETag // Corruption at rest changes no metadata.
+	}
+	switch damage.Action {
+	case DamageUnavailable, DamageCutBody, DamageArchive:
+		damaged.ReadFailure = damage.Action
+	case DamageTruncate, DamageFlip:
+		damaged.ReadFailure = reader.ReadFailure
 	}
 	err = s.objects.Put(name, damaged, func(current *diskstore.Object) error { return checkIfMatch(reader.ETag, current) })
 	if errors.Is(err, errPrecondition) || errors.Is(err, errNoSuchKey) {
 		return s.damageObject(name, damage) // A client replaced the object meanwhile.
 	}
 	return err
+}
+
+func writeDamagedContent(file io.Writer, reader objectReader, damage Damage) error {
+	offset := reader.Size() / 2
+	if damage.Offset != nil {
+		offset = *damage.Offset
+	}
+	switch {
+	case damage.Action != DamageTruncate && damage.Action != DamageFlip:
+		return reader.CopyRange(file, 0, reader.Size())
+	case offset < 0 || offset >= reader.Size():
+		return failure.Errorf(failure.InvalidRequest, "offset %d is outside the %d bytes of %q", offset, reader.Size(), damage.Key)
+	case damage.Action == DamageTruncate:
+		return reader.CopyRange(file, 0, offset)
+	default:
+		return reader.CopyRange(&corruptingWriter{file, offset, 0xff}, 0, reader.Size())
+	}
 }

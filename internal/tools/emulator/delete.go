@@ -5,6 +5,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"bilberry.dev/bilberry/internal/tools/emulator/diskstore"
 )
 
 const (
@@ -39,7 +41,7 @@ func (x *exchange) deleteObjects() error {
 		names = append(names, x.getName(key))
 		result.Deleted = append(result.Deleted, objectIdentifier{key})
 	}
-	if err := x.applyWrite(func() error { return x.server.deleteNames(names) }); err != nil {
+	if err := x.applyWrite(func() error { return x.server.objects.deleteObjects(names, x.recordDeletion) }); err != nil {
 		return err
 	}
 	if x.request.Method == http.MethodDelete {
@@ -48,13 +50,9 @@ func (x *exchange) deleteObjects() error {
 	return x.writeXML(http.StatusOK, result)
 }
 
-func (s *Server) deleteNames(names []string) error {
-	for _, name := range names {
-		if object, err := s.objects.Get(name); err == nil {
-			s.deletions.addEntry(newListEntry(name, object))
-		}
-	}
-	return s.objects.Delete(names...)
+func (x *exchange) recordDeletion(name string, object *diskstore.Object) {
+	x.server.beforeReplace(x.client, strings.TrimPrefix(name, x.getName("")), nil)
+	x.server.deletions.addEntry(newListEntry(name, object))
 }
 
 type deletion struct {

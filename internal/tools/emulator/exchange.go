@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
@@ -47,12 +46,14 @@ var (
 	errPrecondition   = newS3Error(http.StatusPreconditionFailed, "PreconditionFailed", "the condition does not hold")
 	errNotImplemented = newS3Error(http.StatusNotImplemented, "NotImplemented", "the emulator does not implement this operation")
 	errUnavailable    = newS3Error(http.StatusServiceUnavailable, "ServiceUnavailable", "injected fault")
+	errUnreadable     = newS3Error(http.StatusServiceUnavailable, "SlowDownRead", "the object is unreadable")
+	errArchived       = newS3Error(http.StatusForbidden, "InvalidObjectState", "the object is archived")
 	errSlowDown       = newS3Error(http.StatusServiceUnavailable, "SlowDown", "the request rate exceeds the limit of the prefix")
 )
 
 // exchange is one S3 request and its response.
 type exchange struct {
-	server  *Server
+	server  *service
 	writer  http.ResponseWriter
 	request *http.Request
 	query   url.Values
@@ -69,14 +70,16 @@ type exchange struct {
 	responseDelay time.Duration
 }
 
-func (s *Server) serveS3(writer http.ResponseWriter, request *http.Request) {
+// serveS3 returns an error if the connection must be closed with the response incomplete.
+func (s *service) serveS3(writer http.ResponseWriter, request *http.Request) error {
 	current := &exchange{
 		server: s, writer: writer, request: request, query: request.URL.Query(), client: request.Header.Get(objectstore.ClientIDHeader),
 	}
 	current.bucket, current.key, _ = strings.Cut(strings.TrimPrefix(request.URL.Path, "/"), "/")
 	if err := current.execute(); err != nil {
-		current.writeError(err)
+		return current.writeError(err)
 	}
+	return nil
 }
 
 func (x *exchange) execute() error {
@@ -93,6 +96,7 @@ func (x *exchange) execute() error {
 	}
 	x.fault = x.server.faults.drawFault(x.method, x.client, x.keys)
 	x.server.traffic.recordRequest(x)
+	x.server.onRequest(RequestEvent{Client: x.client, Method: x.method, Keys: x.keys, Fault: x.fault.name})
 	if err := x.admitRequest(); err != nil {
 		return err
 	}
@@ -161,7 +165,7 @@ func (x *exchange) getName(key string) string { return x.bucket + "/" + key }
 // Half of the latency passes before the operation takes effect, and half after.
 func (x *exchange) admitRequest() error {
 	profile := x.server.profile
-	latency := profile.sampleLatency(x.method)
+	latency := profile.sampleLatency(x.method, x.server.random)
 	x.responseDelay = latency/2 + x.fault.getResponseDelay()
 	// A request that the client abandons can still take effect, as in S3.
 	if err := delayExchange(x.server.lifetime, latency/2); err != nil {
@@ -171,7 +175,7 @@ func (x *exchange) admitRequest() error {
 	switch {
 	case x.fault.name == FaultTimeout, x.fault.name == FaultAbort && !hasPayload:
 		return errUnavailable // writeStatus suppresses the response.
-	case x.fault.name == FaultUnavailable, rand.Float64() < profile.errorProbability:
+	case x.fault.name == FaultUnavailable, x.server.random.Float64() < profile.errorProbability:
 		return errUnavailable
 	case profile.limitsPartitions && !x.server.limiter.allowRequest(x.getPartition(), time.Now()):
 		x.server.traffic.recordThrottle()
@@ -208,11 +212,11 @@ func (x *exchange) writeXML(status int, document any) error {
 	return nil
 }
 
-func (x *exchange) writeError(err error) {
+func (x *exchange) writeError(err error) error {
 	response, isS3Error := errors.AsType[*s3Error](err)
 	switch {
 	case errors.Is(err, errDisconnect):
-		panic(http.ErrAbortHandler)
+		return err
 	case errors.Is(err, fs.ErrNotExist) && !isWrite(x.method):
 		response = errNoSuchKey
 	case !isS3Error:
@@ -223,7 +227,5 @@ func (x *exchange) writeError(err error) {
 		byteCount, _ := io.CopyN(io.Discard, x.request.Body, maxUploadSize)
 		x.server.traffic.recordBytes(x, byteCount, 0)
 	}
-	if x.writeXML(response.status, response) != nil {
-		panic(http.ErrAbortHandler)
-	}
+	return x.writeXML(response.status, response)
 }

@@ -43,11 +43,14 @@ func parseRange(header string, size int64) (byteRange, error) {
 }
 
 func (x *exchange) getObject() error {
-	reader, err := x.server.objects.OpenReader(x.getName(x.key))
+	reader, err := x.server.objects.openObject(x.getName(x.key))
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
+	if err := readFailureErrors[reader.ReadFailure]; err != nil && x.request.Method == http.MethodGet {
+		return err
+	}
 	selected, err := parseRange(x.request.Header.Get("Range"), reader.Size())
 	if err = cmp.Or(checkIfMatch(x.request.Header.Get("If-Match"), reader.Object), err); err != nil {
 		return err
@@ -79,12 +82,15 @@ func setObjectHeaders(header http.Header, object *diskstore.Object, selected byt
 	return http.StatusPartialContent
 }
 
-func (x *exchange) sendContent(status int, reader *diskstore.Reader, selected byteRange) error {
+func (x *exchange) sendContent(status int, reader objectReader, selected byteRange) error {
 	var destination io.Writer = x.writer
-	switch x.fault.name {
-	case FaultAbort:
+	fullLength := selected.length
+	switch {
+	case reader.ReadFailure == DamageCutBody:
+		selected.length /= 2
+	case x.fault.name == FaultAbort:
 		selected.length = x.fault.drawOffset(selected.length)
-	case FaultCorruptRead:
+	case x.fault.name == FaultCorruptRead:
 		destination = &corruptingWriter{x.writer, x.fault.drawOffset(selected.length), byte(1 + x.fault.random.IntN(255))}
 	}
 	duration := x.takeTransferDuration(selected.length, x.server.profile.downloadBandwidth)
@@ -96,7 +102,7 @@ func (x *exchange) sendContent(status int, reader *diskstore.Reader, selected by
 		x.server.traffic.recordBytes(x, 0, length)
 		return cmp.Or(reader.CopyRange(destination, selected.offset+offset, length), http.NewResponseController(x.writer).Flush())
 	})
-	if err != nil || x.fault.name == FaultAbort {
+	if err != nil || selected.length < fullLength {
 		return errDisconnect
 	}
 	return nil

@@ -73,7 +73,7 @@ func (x *exchange) parseListQuery() (listQuery, error) {
 }
 
 // listEntries returns more than query.limit entries if the listing is truncated.
-func (s *Server) listEntries(query listQuery) ([]listEntry, error) {
+func (s *service) listEntries(query listQuery) ([]listEntry, error) {
 	var entries []listEntry
 	err := s.objects.Scan(query.start, func(name string, object *diskstore.Object) string {
 		if !strings.HasPrefix(name, query.prefix) || len(entries) > query.limit {

@@ -80,11 +80,11 @@ func isWrite(method string) bool {
 	return method == objectstore.MethodPut || method == objectstore.MethodDelete
 }
 
-func (p profile) sampleLatency(method string) time.Duration {
+func (p profile) sampleLatency(method string, random *rand.Rand) time.Duration {
 	if isWrite(method) {
-		return p.writeLatency.computeLatency(rand.NormFloat64())
+		return p.writeLatency.computeLatency(random.NormFloat64())
 	}
-	return p.readLatency.computeLatency(rand.NormFloat64())
+	return p.readLatency.computeLatency(random.NormFloat64())
 }
 
 // delayExchange waits for duration, or returns errDisconnect if ctx ends first.

@@ -43,7 +43,7 @@ func TestPacedTransferCoversEveryByteInTheGivenDuration(t *testing.T) {
 }
 
 func TestRequestLimitsApplyPerPrefixAndSecond(t *testing.T) {
-	server, now := &Server{}, time.Now()
+	server, now := &service{}, time.Now()
 	countAllowed := func(method, key string) (count int) {
 		request := exchange{server: server, method: method, bucket: "bucket", key: key}
 		for range 10_000 {

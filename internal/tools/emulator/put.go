@@ -88,7 +88,11 @@ func (x *exchange) storeObject(object *diskstore.Object) error {
 			if ifNoneMatch == "*" && current != nil {
 				return errPrecondition
 			}
-			return checkIfMatch(ifMatch, current)
+			err := checkIfMatch(ifMatch, current)
+			if err == nil && current != nil {
+				x.server.beforeReplace(x.client, x.key, object)
+			}
+			return err
 		})
 	})
 }

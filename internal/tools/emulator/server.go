@@ -8,10 +8,10 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"strings"
-	"sync"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -39,32 +39,27 @@ type Options struct {
 	Sync bool
 }
 
-// Server is a running emulator.
+// normalize sets the default profile and validates o.
+func (o *Options) normalize() error {
+	o.Profile = cmp.Or(o.Profile, ProfileS3)
+	if err := cmp.Or(ValidateProfile(o.Profile), o.Credentials.validate()); err != nil {
+		return failure.Errorf(failure.InvalidRequest, "%w", err)
+	}
+	return nil
+}
+
+// Server is an emulator that listens on a TCP port and stores objects on disk.
 type Server struct {
-	options    Options
+	*service
 	listener   net.Listener
 	httpServer *http.Server
 	control    http.Handler
-	objects    *diskstore.Store
-	verifier   *signatureVerifier
-	profile    profile
-	faults     faultInjector
-	limiter    partitionLimiter
-	traffic    trafficRecorder
-	deletions  deletionHistory
-	uploads    multipartUploads
-
-	// shutdownMutex is read-locked while a request or a delayed write uses objects.
-	shutdownMutex sync.RWMutex
-	lifetime      context.Context
-	stop          context.CancelFunc
 }
 
 // Start opens options.Directory and serves it until Close.
 func Start(options Options) (*Server, error) {
-	options.Profile = cmp.Or(options.Profile, ProfileS3)
-	if err := cmp.Or(ValidateProfile(options.Profile), options.Credentials.validate()); err != nil {
-		return nil, failure.Errorf(failure.InvalidRequest, "%w", err)
+	if err := options.normalize(); err != nil {
+		return nil, err
 	}
 	listener, err := openListener(options)
 	if err != nil {
@@ -74,11 +69,7 @@ func Start(options Options) (*Server, error) {
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	server := &Server{
-		options: options, listener: listener, objects: objects, limiter: partitionLimiter{shardCount: options.ShardCount},
-		profile: profiles[options.Profile], verifier: newSignatureVerifier(options.Credentials),
-	}
-	server.lifetime, server.stop = context.WithCancel(context.Background())
+	server := &Server{service: newService(options, diskBackend{objects}, rand.Uint64()), listener: listener}
 	server.control = server.newControlHandler()
 	server.httpServer = &http.Server{
 		Handler:           http.HandlerFunc(server.routeRequest),
@@ -112,28 +103,19 @@ func (s *Server) Close() error {
 	s.stop()
 	err := s.httpServer.Close()
 	s.listener.Close() // Serve may not have registered the listener yet.
-	s.shutdownMutex.Lock()
-	defer s.shutdownMutex.Unlock()
-	return errors.Join(err, s.objects.Close())
-}
-
-// runUnlessClosed reports whether it ran operation.
-func (s *Server) runUnlessClosed(operation func()) bool {
-	s.shutdownMutex.RLock()
-	defer s.shutdownMutex.RUnlock()
-	if s.lifetime.Err() != nil {
-		return false
-	}
-	operation()
-	return true
+	return errors.Join(err, s.service.Close())
 }
 
 func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request) {
-	handle := s.serveS3
-	if strings.HasPrefix(request.URL.Path, controlPrefix) {
-		handle = s.control.ServeHTTP
-	}
-	if !s.runUnlessClosed(func() { handle(writer, request) }) {
+	var err error
+	isOpen := s.runUnlessClosed(func() {
+		if strings.HasPrefix(request.URL.Path, controlPrefix) {
+			s.control.ServeHTTP(writer, request)
+		} else {
+			err = s.serveS3(writer, request)
+		}
+	})
+	if !isOpen || err != nil {
 		panic(http.ErrAbortHandler)
 	}
 }

@@ -134,7 +134,8 @@ func (r *trafficRecorder) recordThrottle() {
 	r.stats.Throttled++
 }
 
-func (s *Server) readStats() (Stats, error) {
+// ReadStats returns the traffic so far and the amount of stored data.
+func (s *service) ReadStats() (Stats, error) {
 	var stats Stats
 	s.traffic.mutex.Lock()
 	stats.Add(s.traffic.stats)

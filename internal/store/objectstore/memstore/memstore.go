@@ -122,6 +122,13 @@ func (s *Store) Put(ctx context.Context, key string, data []byte, options object
 	return next.info.ETag, nil
 }
 
+// AddShared stores an object without copying or hashing data, which must never change afterwards.
+func (s *Store) AddShared(data []byte, info objectstore.ObjectInfo) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.objects[info.Key] = object{data: data, info: info}
+}
+
 // Get implements objectstore.Store.
 func (s *Store) Get(ctx context.Context, key string) (result objectstore.Object, err error) {
 	err = s.readObject(ctx, objectstore.MethodGet, key, func(current object) error {

@@ -55,6 +55,9 @@ func (s *Store) syncDirectory(directory string) error {
 	return vfs.OS.Sync(directory)
 }
 
+// FormatETag returns the ETag of content with the given hash.
+func FormatETag(hash xxh3.Uint128) string { return fmt.Sprintf(`"%x"`, hash.Bytes()) }
+
 // Stage returns an object with the content that write produces. Pass it to Put or Discard.
 func (s *Store) Stage(write func(io.Writer) error) (*Object, error) {
 	id := rand.Text()
@@ -67,7 +70,7 @@ func (s *Store) Stage(write func(io.Writer) error) (*Object, error) {
 		err = file.Sync()
 	}
 	size, seekErr := file.Seek(0, io.SeekCurrent)
-	object := &Object{ETag: fmt.Sprintf(`"%x"`, hasher.Sum128().Bytes()), Extents: []Extent{{ID: id, Size: size}}}
+	object := &Object{ETag: FormatETag(hasher.Sum128()), Extents: []Extent{{ID: id, Size: size}}}
 	if err = cmp.Or(err, seekErr, file.Close()); err != nil {
 		s.Discard(object)
 		return nil, err

@@ -29,6 +29,8 @@ type Object struct {
 	Extents []Extent `json:"extents"`
 	// Headers holds the content type and the user metadata.
 	Headers map[string]string `json:"headers,omitempty"`
+	// ReadFailure, if not empty, names the way in which reads of the content are made to fail.
+	ReadFailure string `json:"read_failure,omitempty"`
 }
 
 // Size returns the length of the content.

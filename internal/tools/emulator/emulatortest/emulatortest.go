@@ -54,3 +54,24 @@ func (s *Store) ReadStats(t testing.TB) emulator.Stats {
 	require.NoError(t, err)
 	return stats
 }
+
+// InProcessBucketAndPrefix is the location of the clients that OpenInProcessClient returns.
+const InProcessBucketAndPrefix = "bucket"
+
+// StartInProcess runs an emulator without sockets until the test ends. It works under testing/synctest.
+func StartInProcess(t testing.TB, options emulator.InProcessOptions) *emulator.InProcessServer {
+	t.Helper()
+	server, err := emulator.NewInProcess(options)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, server.Close()) })
+	return server
+}
+
+// OpenInProcessClient returns a client of server that has no prefix, so its keys are those of emulator.Damage.
+// It sets the credentials and the transport in options.
+func OpenInProcessClient(t testing.TB, server *emulator.InProcessServer, options objectstore.Options) *objectstore.Client {
+	t.Helper()
+	options.Transport = server.NewTransport("")
+	store := Store{URL: emulator.FormatStoreURL(InProcessBucketAndPrefix, server.Endpoint())}
+	return store.OpenClient(t, options)
+}
