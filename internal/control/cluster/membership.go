@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -28,6 +29,10 @@ const (
 
 // Membership is this node's view of the fleet. It reads the store only on demand.
 type Membership struct {
+	// OnPeerTime, if set before the first probe, receives the wall clock of each other node that
+	// answers one. The node read peerTime between sent and received. Calls may be concurrent.
+	OnPeerTime func(node string, sent, received time.Time, peerTime chain.Time)
+
 	store  objectstore.Store
 	client *peer.Client
 	nodeID string

@@ -5,6 +5,7 @@ import (
 	"net"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -27,6 +28,8 @@ type Status struct {
 	Load int `json:"load"`
 	// CopyCount is the number of other nodes' logs that the node replicates.
 	CopyCount int `json:"copy_count"`
+	// Time is the node's uncorrected wall clock. Nodes of the first release omit it.
+	Time chain.Time `json:"time,omitempty"`
 }
 
 const probeMethod peer.Method[Record, Status] = "probe"
@@ -54,9 +57,13 @@ func (m *Membership) Probe(ctx context.Context, node string, maxAge time.Duratio
 	}
 	probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
+	sentAt := time.Now()
 	status, err := probeMethod.Call(probeCtx, m.client, record.Address, m.Self())
 	if err == nil && node != m.nodeID {
 		m.storeRecord(status.Record)
+		if status.Time != 0 && m.OnPeerTime != nil {
+			m.OnPeerTime(node, sentAt, time.Now(), status.Time)
+		}
 	}
 	if ctx.Err() == nil {
 		m.updateMember(node, func(known *member) { known.status, known.probeErr, known.probedAt = status, err, time.Now() })

@@ -91,7 +91,7 @@ func describeNode(record cluster.Record) adminapi.Node {
 }
 
 func (n *node) getProbeStatus() cluster.Status {
-	status := cluster.Status{CopyCount: n.replication.Stats().CopyCount}
+	status := cluster.Status{CopyCount: n.replication.Stats().CopyCount, Time: n.clock.Now()}
 	if current := n.current.Load(); current != nil {
 		stats := current.tenants.Stats()
 		status.Ready, status.Full, status.Load = true, stats.Full, stats.Load
