@@ -143,7 +143,7 @@ func (l *Log) relocateRanges(ctx context.Context, ranges []txidRange) error {
 	directory := fmt.Sprintf("%s%s%010d", l.directory, relocatedInfix, l.relocationCount)
 	// A scan must never see an incomplete copy, so it is built outside the scanned directory.
 	temporary := filepath.Dir(l.directory) + ".relocating"
-	defer l.disk.RemoveAll(temporary)
+	defer func() { _ = l.disk.RemoveAll(temporary) }() // The next relocation removes what remains.
 	copies, err := copyRanges(ctx, l.disk, temporary, ranges)
 	if err != nil {
 		return err
