@@ -27,6 +27,8 @@ linters:
       forbid:
         - pattern: ^(os\.(Create.*|Mkdir.*|Open.*|Read(Dir|File)|Remove.*|Rename|L?[sS]tat|Truncate|WriteFile|Link|Symlink)|filepath\.(Walk.*|Glob)|renameio\..*|unix\.(F(allocate|datasync|lock|sync)|Statfs|SyncFileRange))$
           msg: a node makes file calls through vfs.FS, so that a simulation sees them
+        - pattern: ^chain\.Now$
+          msg: a node reads wall time from its clock.Clock, which one wrong machine cannot move
     funlen:
       lines: 60
       statements: 50
@@ -41,7 +43,7 @@ linters:
     paths:
       - node_modules
     rules:
-      - path: (_test\.go|^(cmd|test)/|^internal/(base/vfs|control/config|testsupport|tools)/)
+      - path: (_test\.go|^(cmd|test)/|^internal/(base/vfs|base/clock|sqlite/engine/enginetest|log/stream/streamtest|control/config|testsupport|tools)/)
         linters: [forbidigo]
       - path: _test\.go
         linters: [bodyclose, funlen, gocognit]

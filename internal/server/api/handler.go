@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/config"
@@ -20,6 +21,8 @@ import (
 type Options struct {
 	Backend Backend
 	Config  config.Config
+	// Clock decides when tokens expire.
+	Clock clock.Clock
 	// FS holds the audit log. The default is vfs.OS.
 	FS vfs.FS
 	// PeerTransport carries requests to other nodes.
@@ -62,7 +65,7 @@ func NewHandler(options Options) *Handler {
 		options:       options,
 		backend:       options.Backend,
 		mux:           http.NewServeMux(),
-		authenticator: auth.NewAuthenticator(settings.AdminToken, settings.ClusterSecret, settings.TokenKeys),
+		authenticator: auth.NewAuthenticator(settings.AdminToken, settings.ClusterSecret, settings.TokenKeys, options.Clock),
 		sqlServer:     hrana.NewServer(hrana.Options{MaxRequestBytes: settings.MaxRequestBytes}),
 		limits:        newLimits(settings),
 		operations:    newOperationTable(settings.NodeID),

@@ -18,7 +18,7 @@ func (h *Handler) serveCreateToken(c *call, tenant Tenant) error {
 	if !auth.IsValidAccess(body.Access) {
 		return failure.Errorf(failure.InvalidRequest, "access is %.100q, expected read_only, read_write or owner", body.Access)
 	}
-	expiresAt, err := getExpiry(body)
+	expiresAt, err := getExpiry(body, h.options.Clock.Now().AsTime())
 	if err != nil {
 		return err
 	}
@@ -35,11 +35,11 @@ func (h *Handler) serveCreateToken(c *call, tenant Tenant) error {
 	return c.writeJSON(http.StatusOK, token)
 }
 
-func getExpiry(request adminapi.TokenRequest) (*time.Time, error) {
+func getExpiry(request adminapi.TokenRequest, now time.Time) (*time.Time, error) {
 	switch {
 	case request.ExpiresAt != nil && request.ExpiresIn != "":
 		return nil, failure.Errorf(failure.InvalidRequest, "expires_at and expires_in are mutually exclusive")
-	case request.ExpiresAt != nil && !request.ExpiresAt.After(time.Now()):
+	case request.ExpiresAt != nil && !request.ExpiresAt.After(now):
 		return nil, failure.Errorf(failure.InvalidRequest, "expires_at is %s, which is in the past", request.ExpiresAt.Format(time.RFC3339))
 	case request.ExpiresIn == "":
 		return request.ExpiresAt, nil
@@ -48,7 +48,7 @@ func getExpiry(request adminapi.TokenRequest) (*time.Time, error) {
 	if err != nil || lifetime < time.Second {
 		return nil, failure.Errorf(failure.InvalidRequest, "expires_in is %.100q, expected a duration of at least 1s, such as 90m or 720h", request.ExpiresIn)
 	}
-	return new(time.Now().Add(lifetime)), nil
+	return new(now.Add(lifetime)), nil
 }
 
 func (h *Handler) serveRevokeTokens(c *call, tenant Tenant) error {
@@ -66,7 +66,7 @@ func (h *Handler) serveRevokeTokens(c *call, tenant Tenant) error {
 				auth.RevokeAllTokens(tokens)
 				return nil
 			}
-			return auth.RevokeToken(tokens, target.TokenID, target.ExpiresAt)
+			return auth.RevokeToken(tokens, target.TokenID, target.ExpiresAt, h.options.Clock.Now())
 		})
 	})
 	return c.writeResult(adminapi.RevokeResult{Revoked: target.TokenID}, err)

@@ -13,6 +13,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 )
 
@@ -37,14 +38,15 @@ type claims struct {
 type Authenticator struct {
 	adminDigest   digest
 	clusterDigest digest
+	clock         clock.Clock
 	keys          jwt.VerificationKeySet
 	verified      *lru.Cache[digest, Identity]
 }
 
 // NewAuthenticator returns an Authenticator that signs with the first of
 // tokenKeys, which must not be empty, and accepts all of them.
-func NewAuthenticator(adminToken, clusterSecret string, tokenKeys []string) *Authenticator {
-	authenticator := &Authenticator{adminDigest: hashToken(adminToken), clusterDigest: hashToken(clusterSecret)}
+func NewAuthenticator(adminToken, clusterSecret string, tokenKeys []string, wallClock clock.Clock) *Authenticator {
+	authenticator := &Authenticator{adminDigest: hashToken(adminToken), clusterDigest: hashToken(clusterSecret), clock: wallClock}
 	authenticator.verified, _ = lru.New[digest, Identity](cacheSize) // Fails only for a size below 1.
 	for _, key := range tokenKeys {
 		authenticator.keys.Keys = append(authenticator.keys.Keys, []byte(key))
@@ -79,7 +81,7 @@ func (a *Authenticator) Authenticate(token string) (Identity, error) {
 		}
 		a.verified.Add(tokenDigest, identity)
 	}
-	if identity.ExpiresAt != nil && !time.Now().Before(*identity.ExpiresAt) {
+	if identity.ExpiresAt != nil && !a.clock.Now().AsTime().Before(*identity.ExpiresAt) {
 		return Identity{}, failure.Errorf(failure.Unauthorized, "token %s expired at %s", identity.TokenID, identity.ExpiresAt.Format(time.RFC3339))
 	}
 	return identity, nil

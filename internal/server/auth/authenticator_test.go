@@ -19,7 +19,7 @@ import (
 var sampleGrant = Grant{Tenant: chain.TenantID{1}, TenantName: "shop", Access: adminapi.AccessReadOnly, Epoch: 3}
 
 func newTestAuthenticator(keys ...string) *Authenticator {
-	return NewAuthenticator(rand.Text(), rand.Text(), keys)
+	return NewAuthenticator(rand.Text(), rand.Text(), keys, nil)
 }
 
 func issueToken(t testing.TB, authenticator *Authenticator, grant Grant) string {
@@ -65,14 +65,14 @@ func TestUnsignedAndForeignTokensAreRefused(t *testing.T) {
 
 func TestRevocationListDropsExpiredTokensAndIsBounded(t *testing.T) {
 	var tokens manifest.Tokens
-	require.NoError(t, RevokeToken(&tokens, "long expired", new(time.Now().Add(-2*expiryMargin))))
-	require.NoError(t, RevokeToken(&tokens, "just expired", new(time.Now().Add(-time.Minute))))
+	require.NoError(t, RevokeToken(&tokens, "long expired", new(time.Now().Add(-2*expiryMargin)), chain.Now()))
+	require.NoError(t, RevokeToken(&tokens, "just expired", new(time.Now().Add(-time.Minute)), chain.Now()))
 	for range maxRevokedTokens - 1 {
-		require.NoError(t, RevokeToken(&tokens, rand.Text(), nil))
+		require.NoError(t, RevokeToken(&tokens, rand.Text(), nil, chain.Now()))
 	}
 	assert.NotContains(t, tokens.Revoked, "long expired")
 	assert.Contains(t, tokens.Revoked, "just expired")
-	assert.Equal(t, failure.Conflict, failure.CodeOf(RevokeToken(&tokens, rand.Text(), nil)))
+	assert.Equal(t, failure.Conflict, failure.CodeOf(RevokeToken(&tokens, rand.Text(), nil, chain.Now())))
 }
 
 func FuzzAuthenticate(f *testing.F) {

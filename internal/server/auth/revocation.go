@@ -28,12 +28,12 @@ func ValidateTokenID(tokenID string) error {
 
 // RevokeToken adds tokenID to tokens and removes the entries of expired tokens.
 // expiresAt is nil if the token does not expire or its expiry is unknown.
-func RevokeToken(tokens *manifest.Tokens, tokenID string, expiresAt *time.Time) error {
+func RevokeToken(tokens *manifest.Tokens, tokenID string, expiresAt *time.Time, now chain.Time) error {
 	revoked := map[string]chain.Time{tokenID: 0}
 	if expiresAt != nil {
 		revoked[tokenID] = chain.TimeOf(*expiresAt)
 	}
-	cutoff := chain.Now().Add(-expiryMargin)
+	cutoff := now.Add(-expiryMargin)
 	for id, expiry := range tokens.Revoked {
 		if expiry == 0 || expiry > cutoff {
 			revoked[id] = expiry

@@ -2,7 +2,6 @@ package metrics
 
 import (
 	"strconv"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 )
@@ -17,7 +16,7 @@ func (c snapshotCollector) Collect(metrics chan<- prometheus.Metric) {
 	snapshot, output := c(), metricWriter(metrics)
 	output.writeNodeGauges(snapshot)
 	output.writeCounters(snapshot)
-	output.writeTenantGauges(summarizeTenants(snapshot, time.Now()))
+	output.writeTenantGauges(summarizeTenants(snapshot, snapshot.Clock.Now().AsTime()))
 }
 
 type metricWriter chan<- prometheus.Metric
@@ -49,6 +48,7 @@ func (w metricWriter) writeNodeGauges(snapshot Snapshot) {
 	w.writeFlag("ready", "Whether the node serves requests.", node.Health.Ready)
 	w.writeFlag("draining", "Whether the node refuses new tenants.", node.Draining)
 	w.writeFlag("store_available", "Whether the object store answers.", node.Health.StoreAvailable)
+	w.writeGauge("clock_error_seconds", "How far the machine's clock is ahead of the time that the node uses.", snapshot.ClockError.Seconds())
 	w.writeGauge("log_bytes", "Size of the node log.", float64(node.LogBytes))
 	w.writeGauge("log_limit_bytes", "The max_log_bytes setting.", float64(node.MaxLogBytes))
 	w.writeGauge("disk_free_bytes", "Free space in data_dir.", float64(node.DiskFreeBytes))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/clock"
 )
 
 // Snapshot is the state of a node at one scrape. Its uint64 fields are counters.
@@ -15,6 +16,9 @@ type Snapshot struct {
 	// Tenants yields the metrics of lag, protection, pending snapshots and overdue verification.
 	Tenants        []adminapi.TenantStatus
 	VerifyInterval time.Duration
+	// Clock is the node's, and ClockError how far the machine's clock is ahead of it.
+	Clock      clock.Clock
+	ClockError time.Duration
 
 	// OwnerlessTenants is the number of tenants of failed nodes that this node could not reassign because of damage.
 	OwnerlessTenants int

@@ -46,7 +46,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	if err != nil {
 		return nil, err
 	}
-	log, err := nodelog.Open(n.files, n.replication.OwnLogDirectory(id, writer.Epoch()), leader, index.ClosedTime, n.clock)
+	log, err := nodelog.Open(n.files, n.replication.OwnLogDirectory(id, writer.Epoch()), leader, index.ClosedTime, n.clock.Now)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the node log: %w", err), leader.Close())
 	}
@@ -60,7 +60,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	})
 	current.tenants = tenant.Start(current.lifetime, tenant.Options{
 		Config:     &n.config,
-		Clock:      n.clock,
+		Clock:      n.clock.Now,
 		FS:         n.files,
 		Store:      n.store,
 		Membership: n.membership,
@@ -78,7 +78,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
 	return backup.Options{
 		FS:                 n.files,
-		Clock:              n.clock,
+		Clock:              n.clock.Now,
 		Store:              n.store,
 		Stream:             writer,
 		Retention:          n.config.Retention,
@@ -92,7 +92,7 @@ func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
 
 func (n *node) newStreamOptions(backups *backup.Service) stream.Options {
 	return stream.Options{
-		Clock:        n.clock,
+		Clock:        n.clock.Now,
 		PackInterval: n.config.PackInterval,
 		HedgeAfter:   cmp.Or(n.config.HedgeAfter, time.Hour), // Zero turns hedging off.
 		GCGrace:      max(n.config.GCGrace, time.Nanosecond),

@@ -12,6 +12,8 @@ func (n *node) collectMetrics() metrics.Snapshot {
 	snapshot := metrics.Snapshot{
 		Node:               backend{n}.NodeStatus(),
 		Tenants:            backend{n}.LocalStatuses(),
+		Clock:              n.clock.Now,
+		ClockError:         n.clock.MeasureMachineError(),
 		VerifyInterval:     n.config.VerifyInterval,
 		MinFreeDiskBytes:   n.config.MinFreeDiskBytes,
 		ReplicasExpected:   n.config.LogReplicas,

@@ -38,18 +38,20 @@ const (
 
 // node holds what outlives an incarnation.
 type node struct {
-	config      config.Config
-	version     string
-	clock       clock.Clock
-	files       vfs.FS
-	startedAt   time.Time
-	store       *objectstore.Client
-	transport   http.RoundTripper
-	membership  *cluster.Membership
-	router      *cluster.Router
-	failover    *cluster.Failover
-	replication *replication.Service
-	storeCheck  storeCheck
+	config  config.Config
+	version string
+	clock   *clock.Bounded
+	// machineClock is what this node tells its peers, so that each of their readings is independent.
+	machineClock clock.Clock
+	files        vfs.FS
+	startedAt    time.Time
+	store        *objectstore.Client
+	transport    http.RoundTripper
+	membership   *cluster.Membership
+	router       *cluster.Router
+	failover     *cluster.Failover
+	replication  *replication.Service
+	storeCheck   storeCheck
 
 	current atomic.Pointer[incarnation]
 	// startupProblem is why there is no current incarnation.
@@ -103,21 +105,23 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 		return nil, err
 	}
 	n := &node{
-		config: settings, version: version, clock: environment.Clock, files: environment.FS, startedAt: time.Now(),
+		config: settings, version: version, files: environment.FS, startedAt: time.Now(),
+		clock: clock.NewBounded(environment.Clock), machineClock: environment.Clock,
 		transport: client.NewTransportWithDialer(peerTLS, environment.Dial),
 	}
 	n.startupProblem.Store(new("the node is starting"))
 	storeOptions := settings.GetStoreOptions()
-	storeOptions.Transport = environment.StoreTransport
+	storeOptions.Transport, storeOptions.OnServerTime = environment.StoreTransport, n.clock.ObserveStore
 	if n.store, err = objectstore.Open(lifetime, settings.StoreURL, storeOptions); err != nil {
 		return nil, err
 	}
 	self := cluster.Record{Address: peer.Address{Node: settings.NodeID, URL: settings.AdvertiseURL}, FailureDomain: settings.FailureDomain}
 	n.membership = cluster.NewMembership(n.store, &peer.Client{Transport: n.transport, DialTCP: environment.Dial, TLS: peerTLS, Secret: settings.ClusterSecret}, self)
+	n.membership.OnPeerTime = n.clock.ObservePeer
 	n.router = cluster.NewRouter(n.membership, settings.FailoverTimeout)
 	n.failover = &cluster.Failover{
 		Membership:      n.membership,
-		Clock:           n.clock,
+		Clock:           n.clock.Now,
 		SuspectTimeout:  settings.SuspectTimeout,
 		FailoverTimeout: settings.FailoverTimeout,
 		GCGrace:         settings.GCGrace,
@@ -149,6 +153,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	publicHandler = api.NewHandler(api.Options{
 		FS:            n.files,
 		Backend:       backend{n},
+		Clock:         n.clock.Now,
 		Config:        n.config,
 		PeerTransport: n.transport,
 		BucketKey:     n.store.BucketKey,

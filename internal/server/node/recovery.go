@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,7 +66,7 @@ func (n *node) joinCluster(ctx context.Context) error {
 			_, err = n.membership.Register(ctx, func(*cluster.Record) {})
 		}
 		if err == nil {
-			err = n.membership.Join(ctx)
+			err = cmp.Or(n.membership.Join(ctx), n.clock.CheckUndisputed())
 		}
 		if err == nil || !contextutil.Sleep(ctx, startupRetryInterval) {
 			return nil

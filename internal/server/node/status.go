@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	storeCheckInterval = time.Second
+	// maxHealthyClockError allows for the one-second resolution of the store's clock.
+	maxHealthyClockError = 2 * time.Second
+	storeCheckInterval   = time.Second
 	// storeCheckTimeout keeps the health routes within the usual probe timeout of 1 s during an outage.
 	storeCheckTimeout = 700 * time.Millisecond
 	// storeCheckPrefix precedes the node id, so that a fleet summary does not send every node to one key.
@@ -43,6 +45,10 @@ func (b backend) Health(ctx context.Context) adminapi.Health {
 	health := adminapi.Health{StoreAvailable: b.storeCheck.isReachable(ctx, b.store, b.config.NodeID) && b.store.IsHealthy()}
 	if !health.StoreAvailable {
 		health.Problems = append(health.Problems, "the object store is unavailable")
+	}
+	if offset := b.clock.MeasureMachineError(); offset.Abs() > maxHealthyClockError {
+		health.Problems = append(health.Problems,
+			fmt.Sprintf("the machine's clock is ignored: it is %s ahead of the store and the other nodes", offset.Round(time.Second)))
 	}
 	current := b.current.Load()
 	if current == nil {
@@ -91,7 +97,7 @@ func describeNode(record cluster.Record) adminapi.Node {
 }
 
 func (n *node) getProbeStatus() cluster.Status {
-	status := cluster.Status{CopyCount: n.replication.Stats().CopyCount, Time: n.clock.Now()}
+	status := cluster.Status{CopyCount: n.replication.Stats().CopyCount, Time: n.machineClock.Now()}
 	if current := n.current.Load(); current != nil {
 		stats := current.tenants.Stats()
 		status.Ready, status.Full, status.Load = true, stats.Full, stats.Load

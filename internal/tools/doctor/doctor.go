@@ -85,7 +85,7 @@ func timeCheck(name string, action func() error) Check {
 // CompareClock checks remoteTime, which the clock of owner showed between two readings of the local clock.
 func CompareClock(owner string, remoteTime, startTime, endTime time.Time) error {
 	if offset := max(startTime.Sub(remoteTime), remoteTime.Sub(endTime)); offset > maxClockOffset {
-		return fmt.Errorf("the clock of %s differs from this machine's by %s; commit times come from the nodes' clocks", owner, offset.Round(time.Second))
+		return fmt.Errorf("the clock of %s differs from this machine's by %s; a node uses the time that most machines support", owner, offset.Round(time.Second))
 	}
 	return nil
 }
