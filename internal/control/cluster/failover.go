@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -16,24 +15,11 @@ import (
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
-
-// ClaimMethod asks a node to take over a tenant whose stream is abandoned. It
-// succeeds once the tenant's manifest names no abandoned stream.
-const ClaimMethod peer.Method[ClaimRequest, struct{}] = "claim"
-
-// ClaimRequest names a tenant of the abandoned Stream.
-type ClaimRequest struct {
-	Tenant chain.TenantID `json:"tenant"`
-	Stream chain.StreamID `json:"stream"`
-	// AcceptsLoss claims the tenant even if its backup is too damaged to restore its database.
-	AcceptsLoss bool `json:"accepts_loss,omitempty"`
-}
 
 const (
 	claimConcurrency = 64
@@ -133,16 +119,16 @@ func retryUntilDone(ctx context.Context, id chain.StreamID, step func(context.Co
 }
 
 func (f *Failover) reassignTenants(ctx context.Context, id chain.StreamID) error {
-	index, err := stream.ReadIndex(ctx, f.Membership.store, id)
+	tenants, err := listStreamTenants(ctx, f.Membership.store, id)
 	if err != nil {
 		return err
 	}
 	var group errgroup.Group
 	group.SetLimit(claimConcurrency)
-	for tenant := range index.Tenants {
+	for _, tenant := range tenants {
 		group.Go(func() error {
 			err := f.Membership.reassignTenant(ctx, ClaimRequest{Tenant: tenant, Stream: id})
-			if failure.IsDamage(err) {
+			if failure.IsDamage(err) || errors.Is(err, objectstore.ErrNotFound) {
 				f.damaged.Store(tenant, struct{}{})
 			} else if err == nil {
 				f.damaged.Delete(tenant)
@@ -153,34 +139,15 @@ func (f *Failover) reassignTenants(ctx context.Context, id chain.StreamID) error
 	return group.Wait()
 }
 
-// reassignTenant finds an owner for the tenant of request if its manifest names the request's stream.
-func (m *Membership) reassignTenant(ctx context.Context, request ClaimRequest) error {
-	if current, err := catalog.ReadManifest(ctx, m.store, request.Tenant); err == nil && len(current.Degraded) == 0 &&
-		current.Manifest.Owner.Stream != request.Stream {
-		return nil
-	}
-	// A node can accept tenants and still fail to store this one, so a failed claim tries another node.
-	var failedNodes []string
-	var claimErr error
-	for range placementSampleSize {
-		target, err := m.placeOrphan(ctx, request.Tenant, failedNodes)
-		if err != nil {
-			return cmp.Or(claimErr, err)
-		}
-		_, claimErr = Call(ctx, m, target.Node, ClaimMethod, request)
-		if claimErr == nil || failure.IsDamage(claimErr) || ctx.Err() != nil {
-			break
-		}
-		failedNodes = append(failedNodes, target.Node)
-	}
-	return claimErr
-}
-
 func (f *Failover) collectPacks(ctx context.Context, id chain.StreamID) error {
 	store := f.Membership.store
 	done, err := stream.CollectAbandoned(ctx, store, id, f.Clock, f.GCGrace, func(ctx context.Context, tenant chain.TenantID) (chain.Txid, error) {
 		return catalog.ReadCompactedTxid(ctx, store, tenant)
 	})
+	if isIndexLost(err) {
+		slog.Warn("the packs of an abandoned stream are kept, because its index is lost", "stream", id, "error", err)
+		return nil
+	}
 	if err == nil && !done {
 		return errPacksRemain
 	}
@@ -213,14 +180,23 @@ func (f *Failover) WatchSuccessors(ctx context.Context) {
 
 // superviseNode advances the failover of node by one step, and reports whether its stream is abandoned.
 func (f *Failover) superviseNode(ctx context.Context, node string) (done bool, err error) {
-	record, err := f.Membership.reloadRecord(ctx, node)
+	record, err := readOrRebuildRecord(ctx, f.Membership.store, node)
 	if err != nil {
 		return false, err
 	}
+	if record.URL != "" {
+		f.Membership.storeRecord(record)
+	}
 	id := record.Stream()
 	switch index, err := stream.ReadIndex(ctx, f.Membership.store, id); {
-	case errors.Is(err, objectstore.ErrNotFound):
-		id.Number-- // The node failed before it created the stream.
+	case isIndexLost(err):
+		// Whether or not the node created the stream, it had abandoned the earlier ones.
+		// The index may be restored, or its creation may land late, so it is read again.
+		f.AdoptStreams(ctx, chain.StreamID{Node: node, Number: id.Number - 1})
+		if record.CreatedStreamNumber < id.Number && !failure.IsDamage(err) {
+			return false, nil
+		}
+		return false, err
 	case err != nil:
 		return false, err
 	case index.State == pack.StateSealed:

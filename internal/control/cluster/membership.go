@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
@@ -40,6 +42,8 @@ type Membership struct {
 	placementCursor atomic.Uint64
 	refreshing      atomic.Bool
 	registerMutex   contextutil.Mutex
+	isRegistered    bool // guarded by registerMutex
+	watchProbes     singleflight.Group
 
 	mutex    sync.Mutex
 	members  map[string]*member
@@ -54,6 +58,8 @@ type member struct {
 	status   Status
 	probeErr error
 	probedAt time.Time
+	// unansweredSince is the start of the first probe after the node's last answer, or zero.
+	unansweredSince time.Time
 }
 
 // NewMembership returns the Membership of the node that self describes.
@@ -66,14 +72,21 @@ func NewMembership(store objectstore.Store, client *peer.Client, self Record) *M
 // Self returns this node's record.
 func (m *Membership) Self() Record { return m.getMember(m.nodeID).record }
 
-// Register applies change to this node's record and stores it.
+// Register applies change to this node's record and stores it. After its first success, it
+// returns ErrNodeIDInUse instead of replacing the record of another process.
 func (m *Membership) Register(ctx context.Context, change func(*Record)) (Record, error) {
 	m.registerMutex.Lock()
 	defer m.registerMutex.Unlock()
 	record := m.Self()
 	change(&record)
-	record, err := writeRecord(ctx, m.store, record)
+	record, err := writeRecord(ctx, m.store, record, func(stored Record) error {
+		if m.isRegistered && stored.URL != record.URL {
+			return fmt.Errorf("%w: node %q has been started again at %s", ErrNodeIDInUse, m.nodeID, stored.URL)
+		}
+		return nil
+	})
 	if err == nil {
+		m.isRegistered = true
 		m.storeRecord(record)
 	}
 	return record, err
@@ -165,7 +178,7 @@ func (m *Membership) FindNode(ctx context.Context, node string) (Record, error) 
 	if !slices.Contains(m.getRing(), node) && !slices.Contains(m.loadRing(ctx, 0), node) {
 		return Record{}, failure.Errorf(failure.NotFound, "node %q is not registered", node)
 	}
-	return readRecord(ctx, m.store, node)
+	return readOrRebuildRecord(ctx, m.store, node)
 }
 
 // ListRecords returns every registered node, in id order.

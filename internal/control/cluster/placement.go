@@ -22,13 +22,13 @@ const (
 	failedProbeLifetime = 5 * time.Second
 )
 
-// PlaceTenant chooses the owner of a new or moving tenant.
-func (m *Membership) PlaceTenant(ctx context.Context) (Record, error) {
+// PlaceTenant chooses the owner of a new or moving tenant, among the nodes that are not excluded.
+func (m *Membership) PlaceTenant(ctx context.Context, excluded ...string) (Record, error) {
 	// A new node announces itself to its neighbors, so the listing need not delay this placement.
 	go m.loadRing(context.WithoutCancel(ctx), listingLifetime)
 	ring := m.getRing()
 	first := (m.placementCursor.Add(1) - 1) % uint64(len(ring))
-	return m.chooseNode(ctx, slices.Concat(ring[first:], ring[:first]))
+	return m.chooseNode(ctx, slices.Concat(ring[first:], ring[:first]), excluded)
 }
 
 // placeOrphan chooses the next owner of a failed node's tenant. The candidates
@@ -38,11 +38,12 @@ func (m *Membership) placeOrphan(ctx context.Context, tenant chain.TenantID, exc
 	candidates := slices.SortedFunc(slices.Values(m.loadRing(ctx, listingLifetime)), func(a, b string) int {
 		return cmp.Compare(xxh3.HashStringSeed(a, seed), xxh3.HashStringSeed(b, seed))
 	})
-	return m.chooseNode(ctx, slices.DeleteFunc(candidates, func(node string) bool { return slices.Contains(excluded, node) }))
+	return m.chooseNode(ctx, candidates, excluded)
 }
 
 // chooseNode returns the least loaded of the first few candidates that accept tenants.
-func (m *Membership) chooseNode(ctx context.Context, candidates []string) (Record, error) {
+func (m *Membership) chooseNode(ctx context.Context, candidates, excluded []string) (Record, error) {
+	candidates = slices.DeleteFunc(candidates, func(node string) bool { return slices.Contains(excluded, node) })
 	for sample := range slices.Chunk(candidates, placementSampleSize) {
 		var best *Status
 		for _, status := range m.probeSample(ctx, sample) {

@@ -2,8 +2,9 @@ package cluster
 
 import (
 	"context"
-	"net"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
@@ -13,11 +14,13 @@ import (
 
 const (
 	probeTimeout = time.Second
-	// maxFailedProbes is the number of consecutive failed probes after which a call is cancelled.
-	maxFailedProbes = 5
+	// watchInterval is how long a call waits before its node is probed, and the time between those probes.
+	watchInterval = 250 * time.Millisecond
+	// watchProbeTimeout is longer than probeTimeout, because a slow node may still complete the calls that wait for it.
+	watchProbeTimeout = 3 * time.Second
 )
 
-// Status is a node's answer to a probe.
+// Status is a node's answer to a probe, the one test of whether a node is alive.
 type Status struct {
 	Record Record `json:"record"`
 	// Ready is true while the node serves the tenants of Record.Stream.
@@ -36,9 +39,9 @@ const probeMethod peer.Method[Record, Status] = "probe"
 
 // HandleProbes answers probes with getStatus, and learns each caller's record.
 func (m *Membership) HandleProbes(server *peer.Server, getStatus func() Status) {
-	probeMethod.Handle(server, func(_ context.Context, caller Record) (Status, error) {
+	probeMethod.Handle(server, func(ctx context.Context, caller Record) (Status, error) {
 		if caller.Node != m.nodeID {
-			m.updateMember(caller.Node, func(known *member) { *known = member{record: caller, readAt: time.Now()} })
+			m.learnRecord(ctx, caller)
 		}
 		status := getStatus()
 		status.Record = m.Self()
@@ -46,68 +49,98 @@ func (m *Membership) HandleProbes(server *peer.Server, getStatus func() Status) 
 	})
 }
 
+// learnRecord stores the record of a node that has sent a probe. A change of address must not contradict
+// the store, since the sender may be a replaced process, or one of the first release on a copy of the store.
+func (m *Membership) learnRecord(ctx context.Context, caller Record) {
+	if known := m.getMember(caller.Node).record; known.URL != "" && known.URL != caller.URL {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout/2)
+		defer cancel()
+		// Without the store the address is taken on trust: a handshake precedes every call to it.
+		if stored, err := m.reloadRecord(ctx, caller.Node); err == nil && stored.URL != caller.URL {
+			return
+		}
+	}
+	m.updateMember(caller.Node, func(known *member) { *known = member{record: caller, readAt: time.Now()} })
+}
+
 // Probe returns the status of node, from a probe that ended at most maxAge ago.
 func (m *Membership) Probe(ctx context.Context, node string, maxAge time.Duration) (Status, error) {
 	if known := m.getMember(node); time.Since(known.probedAt) < maxAge {
 		return known.status, known.probeErr
 	}
+	return m.sendProbe(ctx, node, probeTimeout)
+}
+
+func (m *Membership) sendProbe(ctx context.Context, node string, timeout time.Duration) (Status, error) {
 	record, err := m.GetRecord(ctx, node)
 	if err != nil {
 		return Status{}, err
 	}
-	probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+	probeCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	sentAt := time.Now()
+	m.updateMember(node, func(known *member) {
+		if known.unansweredSince.IsZero() {
+			known.unansweredSince = sentAt
+		}
+	})
 	status, err := probeMethod.Call(probeCtx, m.client, record.Address, m.Self())
+	receivedAt := time.Now()
+	if err != nil && ctx.Err() != nil {
+		return status, err
+	}
+	m.updateMember(node, func(known *member) {
+		known.status, known.probeErr, known.probedAt = status, err, receivedAt
+		if err == nil {
+			known.unansweredSince = time.Time{}
+		}
+	})
 	if err == nil && node != m.nodeID {
 		m.storeRecord(status.Record)
 		if status.Time != 0 && m.OnPeerTime != nil {
-			m.OnPeerTime(node, sentAt, time.Now(), status.Time)
+			m.OnPeerTime(node, sentAt, receivedAt, status.Time)
 		}
-	}
-	if ctx.Err() == nil {
-		m.updateMember(node, func(known *member) { known.status, known.probeErr, known.probedAt = status, err, time.Now() })
 	}
 	return status, err
 }
 
-// Call invokes method on node. It may take any time, but fails once node stops answering probes.
-func Call[Request, Response any](
-	ctx context.Context, membership *Membership, node string, method peer.Method[Request, Response], request Request,
-) (response Response, err error) {
-	record, err := membership.GetRecord(ctx, node)
-	if err != nil {
-		return response, err
+// getUnansweredDuration returns for how long node has left probes unanswered.
+func (m *Membership) getUnansweredDuration(node string) time.Duration {
+	if since := m.getMember(node).unansweredSince; !since.IsZero() {
+		return time.Since(since)
 	}
+	return 0
+}
+
+// watchNode returns a context that ends once the process at address has answered no probe for timeout.
+// A call may take any time, and the kernel of a paused node still accepts its bytes, so no fixed
+// timeout can replace this. A call that ends within watchInterval causes no probe.
+func (m *Membership) watchNode(ctx context.Context, address peer.Address, timeout time.Duration) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go func() { cancel(membership.waitUntilUnreachable(ctx, node)) }()
-	return method.Call(ctx, membership.client, record.Address, request)
-}
-
-func (m *Membership) waitUntilUnreachable(ctx context.Context, node string) error {
-	for failedCount := 0; failedCount < maxFailedProbes && contextutil.Sleep(ctx, probeTimeout); {
-		if _, err := m.Probe(ctx, node, probeTimeout); err != nil {
-			failedCount++
-		} else {
-			failedCount = 0
+	timer := time.AfterFunc(watchInterval, func() {
+		for startTime := time.Now(); ctx.Err() == nil; contextutil.Sleep(ctx, watchInterval) {
+			known := m.getMember(address.Node)
+			// After a change of address, the answers are those of another process.
+			isReplaced := known.record.URL != "" && known.record.URL != address.URL
+			if time.Since(startTime) > timeout && (isReplaced || m.getUnansweredDuration(address.Node) > timeout) {
+				cancel(failure.Errorf(failure.Unavailable, "node %s has not answered a probe for %s", address.Node, timeout))
+			} else if time.Since(known.probedAt) >= watchInterval {
+				m.startSharedProbe(address.Node)
+			}
 		}
-	}
-	return failure.Errorf(failure.Unavailable, "node %s stopped answering", node)
-}
-
-// Dial opens a replication connection to node.
-func (m *Membership) Dial(ctx context.Context, node string) (net.Conn, error) {
-	record, err := m.GetRecord(ctx, node)
-	if err != nil {
-		return nil, err
-	}
-	connection, err := m.client.Dial(ctx, record.Address)
-	m.updateMember(node, func(known *member) {
-		if err == nil && known.probeErr != nil {
-			known.probedAt = time.Time{} // The failed probe left no status to reuse.
-		}
-		known.probeErr = err
 	})
-	return connection, err
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+// startSharedProbe starts a probe of node, unless one is running for another call. The channel receives its result.
+func (m *Membership) startSharedProbe(node string) <-chan singleflight.Result {
+	return m.watchProbes.DoChan(node, func() (any, error) {
+		// The context of a call would show this probe's connections to its httptrace hooks.
+		ctx, cancel := context.WithTimeout(context.Background(), 2*watchProbeTimeout)
+		defer cancel()
+		return m.sendProbe(ctx, node, watchProbeTimeout)
+	})
 }

@@ -1,7 +1,10 @@
 package cluster
 
 import (
+	"bytes"
+	"context"
 	"errors"
+	"iter"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +12,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/store/register"
 )
@@ -30,9 +35,53 @@ func TestRecordOfANewerVersionIsNotOverwritten(t *testing.T) {
 	created, err := register.Swap(t.Context(), store, key, register.Value{}, []byte(`{"version":2,"node":"n1"}`))
 	require.NoError(t, err)
 
-	_, err = writeRecord(t.Context(), store, Record{Address: peer.Address{Node: "n1"}})
+	_, err = writeRecord(t.Context(), store, Record{Address: peer.Address{Node: "n1"}}, func(Record) error { return nil })
 	require.ErrorIs(t, err, chain.ErrUnsupportedVersion)
 	stored, err := register.Read(t.Context(), store, key)
 	require.NoError(t, err)
 	require.Equal(t, created.Data, stored.Data)
+}
+
+func TestRewrittenRecordKeepsUnknownFields(t *testing.T) {
+	store, key := memstore.New(), getRecordKey("n1")
+	stored := `{"version":1,"node":"n1","url":"http://old","stream_number":4,"draining":true,"registration_id":"r","later":{"a":[18446744073709551615]}}`
+	_, err := register.Swap(t.Context(), store, key, register.Value{}, []byte(stored))
+	require.NoError(t, err)
+
+	_, err = NewMembership(store, nil, Record{Address: peer.Address{Node: "n1", URL: "http://new"}}).Register(t.Context(), func(*Record) {})
+	require.NoError(t, err)
+	value, err := register.Read(t.Context(), store, key)
+	require.NoError(t, err)
+	require.Equal(t,
+		`{"later":{"a":[18446744073709551615]},"node":"n1","registration_id":"r","stream_number":4,"url":"http://new","version":1}`,
+		string(value.Data))
+}
+
+func corruptRegister(t *testing.T, store objectstore.Store, key string) {
+	for _, copyKey := range register.CopyKeys(key) {
+		_, err := store.Put(t.Context(), copyKey, bytes.Repeat([]byte("corrupt"), 20), objectstore.PutOptions{})
+		require.NoError(t, err)
+	}
+}
+
+func TestNodeWithADestroyedRecordReusesNoStreamNumber(t *testing.T) {
+	for _, isListingStale := range []bool{false, true} {
+		var store objectstore.Store = memstore.New()
+		// Streams 1 and 2 have lost every object.
+		_, err := stream.OpenEpoch(t.Context(), store, chain.StreamID{Node: "n1", Number: 3}, nil)
+		require.NoError(t, err)
+		corruptRegister(t, store, getRecordKey("n1"))
+		if isListingStale {
+			store = storeWithoutListing{store}
+		}
+		record, err := NewMembership(store, nil, Record{Address: peer.Address{Node: "n1"}}).Register(t.Context(), func(*Record) {})
+		require.NoError(t, err)
+		require.EqualValues(t, 3, record.StreamNumber)
+	}
+}
+
+type storeWithoutListing struct{ objectstore.Store }
+
+func (storeWithoutListing) List(context.Context, string, string) iter.Seq2[objectstore.ObjectInfo, error] {
+	return func(func(objectstore.ObjectInfo, error) bool) {}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -21,6 +22,7 @@ type memoryFleet struct {
 	store      *memstore.Store
 	servers    map[string]*peer.Server
 	copyCounts map[string]int
+	// callCount excludes handshakes, of which a pair of nodes makes one.
 	callCount  atomic.Int64
 	isStarting bool
 }
@@ -30,7 +32,9 @@ func newMemoryFleet() *memoryFleet {
 }
 
 func (f *memoryFleet) RoundTrip(request *http.Request) (*http.Response, error) {
-	f.callCount.Add(1)
+	if !strings.HasSuffix(request.URL.Path, "/handshake") {
+		f.callCount.Add(1)
+	}
 	recorder := httptest.NewRecorder()
 	f.servers[request.URL.Host].ServeHTTP(recorder, request)
 	return recorder.Result(), nil
@@ -39,8 +43,9 @@ func (f *memoryFleet) RoundTrip(request *http.Request) (*http.Response, error) {
 func (f *memoryFleet) addNode(t *testing.T, domain string) *Membership {
 	node := fmt.Sprint("node-", len(f.servers))
 	record := Record{Address: peer.Address{Node: node, URL: "http://" + node}, FailureDomain: domain}
-	membership := NewMembership(f.store, &peer.Client{Transport: f, Secret: "secret"}, record)
-	f.servers[node] = peer.NewServer(node, "secret")
+	location := peer.NewLocation(f.store)
+	membership := NewMembership(f.store, peer.NewClient(t.Context(), location, peer.ClientOptions{Transport: f, Secret: "secret"}), record)
+	f.servers[node] = peer.NewServer(node, "secret", location, http.NotFoundHandler())
 	membership.HandleProbes(f.servers[node], func() Status { return Status{Ready: !f.isStarting, CopyCount: f.copyCounts[node]} })
 	_, err := membership.Register(t.Context(), func(*Record) {})
 	require.NoError(t, err)

@@ -3,10 +3,15 @@ package cluster
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
@@ -15,39 +20,99 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
+const tenantPrefix = "tenants/"
+
 // ListUnclaimedTenants returns the readable manifests that name an abandoned stream of the node of record.
 func (m *Membership) ListUnclaimedTenants(ctx context.Context, record Record) (manifests []*manifest.Manifest, err error) {
+	for id := record.Stream(); id.Number > 0; id.Number-- {
+		// A node begins a stream only once the previous one is abandoned, so only the newest needs its index as proof.
+		if id == record.Stream() {
+			index, err := stream.ReadIndex(ctx, m.store, id)
+			if isIndexLost(err) || err == nil && index.State != pack.StateAbandoned {
+				continue
+			}
+		}
+		tenants, err := listStreamTenants(ctx, m.store, id)
+		if err != nil {
+			return nil, err
+		}
+		owned, err := readOwnedManifests(ctx, m.store, id, tenants)
+		if err != nil {
+			return nil, err
+		}
+		manifests = append(manifests, owned...)
+	}
+	return manifests, nil
+}
+
+func isIndexLost(err error) bool {
+	return failure.IsDamage(err) || errors.Is(err, objectstore.ErrNotFound)
+}
+
+// listStreamTenants returns every tenant that the abandoned stream id may own. The loss
+// of its index does not show that it owns none, so then every manifest is read.
+func listStreamTenants(ctx context.Context, store objectstore.Store, id chain.StreamID) ([]chain.TenantID, error) {
+	index, err := stream.ReadIndex(ctx, store, id)
+	if !isIndexLost(err) {
+		return slices.Collect(maps.Keys(index.Tenants)), err
+	}
+	candidates, err := listTenantIDs(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	manifests, err := readOwnedManifests(ctx, store, id, candidates)
+	tenants := make([]chain.TenantID, len(manifests))
+	for index, owned := range manifests {
+		tenants[index] = owned.Tenant
+	}
+	return tenants, err
+}
+
+// readOwnedManifests returns those readable manifests of tenants that name the stream id.
+func readOwnedManifests(
+	ctx context.Context, store objectstore.Store, id chain.StreamID, tenants []chain.TenantID,
+) (manifests []*manifest.Manifest, err error) {
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readConcurrency)
-	for id := record.Stream(); id.Number > 0; id.Number-- {
-		index, err := stream.ReadIndex(ctx, m.store, id)
-		if errors.Is(err, objectstore.ErrNotFound) || err == nil && index.State != pack.StateAbandoned {
-			continue
-		}
-		if err != nil {
-			return nil, errors.Join(group.Wait(), err)
-		}
-		for tenant := range index.Tenants {
-			group.Go(func() error {
-				current, err := catalog.ReadManifest(ctx, m.store, tenant)
-				if failure.IsDamage(err) {
-					return nil
-				}
-				if err == nil && current.Manifest.Owner.Stream == id {
-					mutex.Lock()
-					defer mutex.Unlock()
-					manifests = append(manifests, current.Manifest)
-				}
-				return err
-			})
-		}
+	for _, tenant := range tenants {
+		group.Go(func() error {
+			current, err := catalog.ReadManifest(ctx, store, tenant)
+			if failure.IsDamage(err) {
+				return nil
+			}
+			if err == nil && current.Manifest.Owner.Stream == id {
+				mutex.Lock()
+				defer mutex.Unlock()
+				manifests = append(manifests, current.Manifest)
+			}
+			return err
+		})
 	}
 	err = group.Wait()
 	return manifests, err
 }
 
-// ClaimDamagedTenant gives an owner to a result of ListUnclaimedTenants, even if its database cannot be restored.
-func (m *Membership) ClaimDamagedTenant(ctx context.Context, unclaimed *manifest.Manifest) error {
-	return m.reassignTenant(ctx, ClaimRequest{Tenant: unclaimed.Tenant, Stream: unclaimed.Owner.Stream, AcceptsLoss: true})
+// listTenantIDs returns the tenants that have objects in the store, including those that have lost their names.
+func listTenantIDs(ctx context.Context, store objectstore.Store) (tenants []chain.TenantID, err error) {
+	// A tenant can have more objects than a page of the listing, so the listing restarts after such a tenant.
+	const maxSkippedCount = 1000
+	for startAfter, isComplete := "", false; !isComplete; {
+		previous, skippedCount := "", 0
+		isComplete = true
+		for object, err := range store.List(ctx, tenantPrefix, startAfter) {
+			if err != nil {
+				return nil, fmt.Errorf("list tenants: %w", err)
+			}
+			name, _, _ := strings.Cut(strings.TrimPrefix(object.Key, tenantPrefix), "/")
+			var id chain.TenantID
+			if name != previous && id.UnmarshalText([]byte(name)) == nil {
+				tenants, previous, skippedCount = append(tenants, id), name, 0
+			} else if skippedCount++; skippedCount > maxSkippedCount {
+				startAfter, isComplete = max(object.Key, tenantPrefix+name+"/~"), false
+				break
+			}
+		}
+	}
+	return tenants, nil
 }

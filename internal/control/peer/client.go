@@ -1,11 +1,9 @@
-// Package peer carries authenticated calls and connections between nodes, on
-// the same listener as the public API.
+// Package peer carries authenticated calls and connections between the nodes
+// of one store location, on the same listener as the public API.
 package peer
 
 import (
-	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -13,8 +11,11 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/url"
+	"sync"
 
+	"golang.org/x/sync/singleflight"
+
+	"bilberry.dev/bilberry/internal/base/delivery"
 	"bilberry.dev/bilberry/internal/base/failure"
 )
 
@@ -22,10 +23,11 @@ import (
 const PathPrefix = "/internal/"
 
 const (
-	connectionPath  = PathPrefix + "connection"
-	upgradeProtocol = "bilberry-replication"
 	// nodeHeader names the intended receiver, since another node may have taken over its address.
-	nodeHeader = "Bilberry-Target-Node"
+	nodeHeader     = "Bilberry-Target-Node"
+	locationHeader = "Bilberry-Location"
+	// refusedHeader marks a response to a request that reached no handler.
+	refusedHeader = "Bilberry-Refused"
 )
 
 // Address locates a node.
@@ -37,8 +39,8 @@ type Address struct {
 // DialFunc opens a connection, like net.Dialer.DialContext.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
-// Client calls other nodes.
-type Client struct {
+// ClientOptions holds the network and the credentials of a Client.
+type ClientOptions struct {
 	Transport http.RoundTripper
 	// DialTCP and TLS open the connections of Dial.
 	DialTCP DialFunc
@@ -46,34 +48,68 @@ type Client struct {
 	Secret  string
 }
 
-// Method is the name and the types of a call.
-type Method[Request, Response any] string
+// Client calls the other nodes of its Location.
+type Client struct {
+	lifetime context.Context
+	location *Location
+	options  ClientOptions
 
-// Call invokes the method on the node at address. A transport error is
-// failure.Unavailable, so every method must be safe to repeat.
-func (m Method[Request, Response]) Call(ctx context.Context, client *Client, address Address, request Request) (result Response, err error) {
-	body, err := json.Marshal(request)
-	if err != nil {
-		return result, err
+	handshakes       singleflight.Group
+	handshakeResults sync.Map // Address to handshakeResult
+}
+
+// NewClient returns a Client whose handshakes end with lifetime.
+func NewClient(lifetime context.Context, location *Location, options ClientOptions) *Client {
+	return &Client{lifetime: lifetime, location: location, options: options}
+}
+
+// NewTransport returns a transport that delivers requests only to the node of address, and only if it uses
+// this node's store. Otherwise its error wraps delivery.ErrNotSent. It adds headers to the request itself.
+func (c *Client) NewTransport(address Address) http.RoundTripper { return boundTransport{c, address} }
+
+type boundTransport struct {
+	client  *Client
+	address Address
+}
+
+func (t boundTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.client.sendAdmitted(request, t.address, t.client.options.Transport.RoundTrip)
+	if errors.Is(err, errNotAdmitted) {
+		err = fmt.Errorf("%w: %w", delivery.ErrNotSent, err)
 	}
-	httpRequest, err := client.newRequest(ctx, address, PathPrefix+string(m), body)
-	if err != nil {
-		return result, err
+	return response, err
+}
+
+// errNotAdmitted is distinct from delivery.ErrNotSent, with which the API repeats a client's whole request.
+// A call that is one step of such a request must not pass that on.
+var errNotAdmitted = errors.New("not admitted by node")
+
+// sendFunc makes one round trip.
+type sendFunc func(*http.Request) (*http.Response, error)
+
+// sendAdmitted passes request to send after a handshake. A node that has restarted
+// since refuses it, so it is sent a second time after a new handshake.
+func (c *Client) sendAdmitted(request *http.Request, address Address, send sendFunc) (*http.Response, error) {
+	for isRetry := false; ; isRetry = true {
+		if err := c.Connect(request.Context(), address); err != nil {
+			return nil, fmt.Errorf("%w %s: %w", errNotAdmitted, address.Node, err)
+		}
+		request.Header.Set(nodeHeader, address.Node)
+		request.Header.Set(locationHeader, string(c.location.GetID()))
+		response, err := send(request)
+		if err != nil || response.Header.Get(refusedHeader) == "" {
+			return response, err
+		}
+		c.handshakeResults.Delete(address)
+		err = errors.Join(decodeError(response, address), response.Body.Close())
+		if isRetry || request.GetBody == nil {
+			return nil, fmt.Errorf("%w %s: %w", errNotAdmitted, address.Node, err)
+		}
+		request = request.Clone(request.Context())
+		if request.Body, err = request.GetBody(); err != nil {
+			return nil, err
+		}
 	}
-	// This makes the transport retry when a pooled connection turns out to be closed.
-	httpRequest.Header["Idempotency-Key"] = nil
-	response, err := client.Transport.RoundTrip(httpRequest)
-	if err != nil {
-		return result, failure.Errorf(failure.Unavailable, "call %s on node %s: %w", m, address.Node, err)
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return result, decodeError(response, address)
-	}
-	if err := json.NewDecoder(response.Body).Decode(&result); err != nil {
-		return result, failure.Errorf(failure.Unavailable, "read the reply of node %s to %s: %w", address.Node, m, err)
-	}
-	return result, nil
 }
 
 func (c *Client) newRequest(ctx context.Context, address Address, path string, body []byte) (*http.Request, error) {
@@ -81,65 +117,25 @@ func (c *Client) newRequest(ctx context.Context, address Address, path string, b
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+c.Secret)
+	request.Header.Set("Authorization", "Bearer "+c.options.Secret)
 	request.Header.Set(nodeHeader, address.Node)
 	return request, nil
 }
 
+// errUnknownMethod reports a node of a release that lacks the method.
+var errUnknownMethod = errors.New("the node runs a release without this call")
+
+// errUnreadableReply reports a reply that says nothing about the effect of its request.
+var errUnreadableReply = errors.New("unreadable reply")
+
 func decodeError(response *http.Response, address Address) error {
 	remote := new(failure.Error)
-	if json.NewDecoder(response.Body).Decode(remote) != nil || remote.Code == "" {
-		return failure.Errorf(failure.Unavailable, "node %s at %s answered %s", address.Node, address.URL, response.Status)
+	if json.NewDecoder(response.Body).Decode(remote) == nil && remote.Code != "" {
+		return remote
 	}
-	return remote
-}
-
-// Dial returns a connection that the node at address passes to its connection handler.
-func (c *Client) Dial(ctx context.Context, address Address) (net.Conn, error) {
-	request, err := c.newRequest(ctx, address, connectionPath, nil)
-	if err != nil {
-		return nil, err
+	cause := errUnreadableReply
+	if response.StatusCode == http.StatusNotFound {
+		cause = errUnknownMethod
 	}
-	request.Header.Set("Connection", "Upgrade")
-	request.Header.Set("Upgrade", upgradeProtocol)
-	connection, err := c.dialURL(ctx, request.URL)
-	if err != nil {
-		return nil, err
-	}
-	stopCancellation := context.AfterFunc(ctx, func() { _ = connection.Close() })
-	err = upgradeConnection(connection, request, address)
-	if !stopCancellation() || err != nil {
-		return nil, fmt.Errorf("connect to node %s: %w", address.Node, errors.Join(err, ctx.Err(), connection.Close()))
-	}
-	return connection, nil
-}
-
-func (c *Client) dialURL(ctx context.Context, target *url.URL) (net.Conn, error) {
-	host := target.Host
-	if target.Port() == "" {
-		host = net.JoinHostPort(target.Hostname(), target.Scheme)
-	}
-	connection, err := c.DialTCP(ctx, "tcp", host)
-	if err != nil || target.Scheme != "https" {
-		return connection, err
-	}
-	settings := cmp.Or(c.TLS, new(tls.Config)).Clone()
-	settings.ServerName = cmp.Or(settings.ServerName, target.Hostname())
-	return tls.Client(connection, settings), nil
-}
-
-// upgradeConnection relies on the dialer speaking first, so that neither side buffers protocol bytes.
-func upgradeConnection(connection net.Conn, request *http.Request, address Address) error {
-	if err := request.Write(connection); err != nil {
-		return err
-	}
-	response, err := http.ReadResponse(bufio.NewReader(connection), request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusSwitchingProtocols {
-		return decodeError(response, address)
-	}
-	return nil
+	return failure.Errorf(failure.Unavailable, "node %s at %s answered %s: %w", address.Node, address.URL, response.Status, cause)
 }

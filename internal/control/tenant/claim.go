@@ -30,7 +30,7 @@ func (m *Manager) claim(ctx context.Context, request cluster.ClaimRequest) (stru
 			return struct{}{}, err
 		}
 	}
-	err := m.reconcileWithConsent(context.WithoutCancel(ctx), request.Tenant, request.AcceptsLoss)
+	err := m.reconcileWithConsent(context.WithoutCancel(ctx), request.Tenant, request.LossConsent != nil)
 	if err != nil {
 		m.scheduleCleanup(request.Tenant)
 	}

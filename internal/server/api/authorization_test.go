@@ -14,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/peer"
 )
 
 func (n *fakeNode) startRestore(token, tenant string) (operationID string) {
@@ -25,7 +26,7 @@ func (n *fakeNode) startRestore(token, tenant string) (operationID string) {
 func listProtectedEndpoints(h *Handler) []endpoint {
 	public := []string{"probe_v2", "probe_v3", "get_openapi", "get_health", "get_readiness", "get_metrics"}
 	routes := slices.DeleteFunc(h.listEndpoints(), func(route endpoint) bool { return slices.Contains(public, route.name) })
-	return append(routes, endpoint{pattern: "POST " + peerForkPath}, endpoint{pattern: "GET /debug/pprof/heap"})
+	return append(routes, endpoint{pattern: "GET /debug/pprof/heap"})
 }
 
 func TestNoTenantTokenReachesAnotherTenantThroughAnyRoute(t *testing.T) {
@@ -163,8 +164,8 @@ func TestOwnerTokenThatForksGetsATokenForTheForkOnly(t *testing.T) {
 
 func TestPeerHeaderNeedsTheClusterSecret(t *testing.T) {
 	node := startCluster(t, 1).nodes[0]
-	response, _ := node.sendRequest(adminToken, "POST "+peerForkPath, "{}", peerSecretHeader+": wrong")
+	response, _ := node.sendRequest(adminToken, "GET /v1/nodes", "", peerSecretHeader+": wrong")
 	assert.Equal(t, http.StatusUnauthorized, response.StatusCode)
-	response, _ = node.sendRequest(adminToken, "POST "+peerForkPath, "{}")
-	assert.Equal(t, http.StatusForbidden, response.StatusCode)
+	response, _ = node.sendRequest(adminToken, "POST "+peer.PathPrefix+string(forkMethod), "{}")
+	assert.Equal(t, http.StatusUnauthorized, response.StatusCode)
 }

@@ -9,6 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
@@ -19,9 +20,11 @@ type Backend interface {
 	// Route locates the newest tenant of name, deleted or not. It waits briefly during
 	// a move or failover. With refresh it bypasses cached routes.
 	Route(ctx context.Context, name string, refresh bool) (Route, error)
-	// PlaceTenant returns the URL of the node that should own a new tenant, or "" for this
-	// node. If that node cannot be reached, the API creates the tenant here.
-	PlaceTenant(ctx context.Context) (url string, err error)
+	// PlaceTenant returns the node that should own a new tenant, which is none of the excluded node ids.
+	PlaceTenant(ctx context.Context, excluded []string) (peer.Address, error)
+	// IsDraining reports whether this node refuses new tenants. Create, Import and Fork then fail
+	// with failure.NotOwner before they have an effect.
+	IsDraining() bool
 	// Create makes an empty tenant on this node. The options are valid and PageSize is set.
 	Create(ctx context.Context, name string, options adminapi.CreateRequest) (Tenant, error)
 	// Import makes a tenant on this node from the bytes of a SQLite file.
@@ -50,10 +53,10 @@ type Backend interface {
 	AcceptLoss(ctx context.Context, node string, dryRun bool) (adminapi.AcceptLossResult, error)
 }
 
-// Route is the location of a tenant: Local if this node owns it, or else the owner's URL.
+// Route is the location of a tenant: Local if this node owns it, or else Owner.
 type Route struct {
 	Local Tenant
-	URL   string
+	Owner peer.Address
 }
 
 // ForkRequest describes a fork. SourceID is the tenant on which the caller was

@@ -40,6 +40,9 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	if r.err != nil {
 		return 0, r.err
 	}
+	if r.call.isImport() {
+		r.call.isBodyConsumed.Store(true)
+	}
 	controller := http.NewResponseController(r.call.writer.ResponseWriter)
 	_ = controller.SetReadDeadline(time.Now().Add(transferTimeout)) // Fails only without a connection.
 	byteCount, err := r.call.request.Body.Read(buffer)

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/server/auth"
@@ -24,8 +25,10 @@ type call struct {
 	fromPeer bool
 	query    url.Values
 	// body is the whole request body, except for an import, which streams.
-	body         []byte
-	reservations []reservation
+	body []byte
+	// isBodyConsumed is set once reading an import has begun, after which it cannot go to another node.
+	isBodyConsumed atomic.Bool
+	reservations   []reservation
 }
 
 func (c *call) getContext() context.Context { return c.request.Context() }

@@ -2,29 +2,69 @@ package api
 
 import (
 	"context"
-	"errors"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
-	"bilberry.dev/bilberry/internal/server/client"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
-const defaultPageSize = 4096
+const (
+	defaultPageSize = 4096
+	// maxPlacementCount is the number of nodes that are asked to take a new tenant before this one is.
+	maxPlacementCount = 4
+)
 
 func (h *Handler) serveCreate(c *call) error {
 	if limit := h.options.Config.MaxImportBytes; c.isImport() && c.request.ContentLength > limit {
 		return newTooLargeError(limit)
 	}
-	if !c.fromPeer {
-		nodeURL, err := h.backend.PlaceTenant(c.getContext())
+	if c.fromPeer {
+		return h.createLocally(c)
+	}
+	return h.runOnPlacedNode(c.getContext(), func(target peer.Address) (err error) {
+		if target.Node == h.options.Config.NodeID {
+			err = h.createLocally(c)
+		} else {
+			err = h.forwardCall(c, target)
+		}
+		if isMisrouted(err) && c.isBodyConsumed.Load() {
+			return failure.Errorf(failure.Unavailable, "node %s refused the import, which had no effect: %s", target.Node, err.Error())
+		}
+		return err
+	})
+}
+
+// runOnPlacedNode calls create with the node that should own a new tenant. A node may stop or begin
+// to drain after it was chosen, so another is tried for as long as the error proves that nothing happened.
+func (h *Handler) runOnPlacedNode(ctx context.Context, create func(peer.Address) error) error {
+	var excluded []string
+	for {
+		target, err := h.backend.PlaceTenant(ctx, excluded)
 		if err != nil {
 			return err
 		}
-		if nodeURL != "" {
-			if err := h.forwardCall(c, nodeURL); !errors.Is(err, client.ErrNotSent) {
-				return err
-			}
+		if err = create(target); !isMisrouted(err) {
+			return err
 		}
+		if excluded = append(excluded, target.Node); len(excluded) == maxPlacementCount {
+			// Every node that was tried may run the first release, which cannot take a fork from this one.
+			if self := (peer.Address{Node: h.options.Config.NodeID}); !slices.Contains(excluded, self.Node) {
+				err = create(self)
+			}
+			if isMisrouted(err) {
+				return failure.Errorf(failure.Unavailable, "nodes %q refused the tenant; the request had no effect: %s", excluded, err.Error())
+			}
+			return err
+		}
+	}
+}
+
+func (h *Handler) createLocally(c *call) error {
+	// The backend refuses too, but inside an operation that is too late for another node to be tried.
+	if h.backend.IsDraining() {
+		return failure.Errorf(failure.NotOwner, "node %s is draining", h.options.Config.NodeID)
 	}
 	if c.isImport() {
 		return h.importTenant(c)

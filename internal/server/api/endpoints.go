@@ -51,8 +51,8 @@ func (h *Handler) listEndpoints() []endpoint {
 		{pattern: "POST /db/{name}/v2/pipeline", name: "pipeline_v2", access: reader, body: hranaBody, serve: onOwner(h.servePipeline)},
 		{pattern: "POST /db/{name}/v3/pipeline", name: "pipeline_v3", access: reader, body: hranaBody, serve: onOwner(h.servePipeline)},
 		{pattern: "POST /db/{name}/v3/cursor", name: "cursor_v3", access: reader, body: hranaBody, serve: onOwner(h.serveCursor)},
-		{pattern: "GET /db/{name}/v2", name: "probe_v2", public: true, serve: servePing},
-		{pattern: "GET /db/{name}/v3", name: "probe_v3", public: true, serve: servePing},
+		{pattern: "GET /db/{name}/v2", name: "probe_v2", public: true, serve: serveHranaVersion},
+		{pattern: "GET /db/{name}/v3", name: "probe_v3", public: true, serve: serveHranaVersion},
 
 		{pattern: "PUT " + tenant, name: "create", body: jsonOrDatabaseBody, serve: h.serveCreate},
 		{pattern: "GET " + tenant, name: "get_status", access: owner, query: []string{"include_deleted"}, allowsDeleted: true, serve: onOwner(serveStatus)},

@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
 )
 
@@ -21,23 +22,27 @@ func (n *fakeNode) Route(_ context.Context, name string, refresh bool) (Route, e
 	switch {
 	case tenant == nil:
 		return Route{}, failure.Errorf(failure.TenantNotFound, "tenant %q does not exist", name)
-	case n.fixedRoute != "":
-		return Route{URL: n.fixedRoute}, nil
+	case n.fixedRoute.URL != "":
+		return Route{Owner: n.fixedRoute}, nil
 	case tenant.owner == n:
 		return Route{Local: tenant}, nil
-	case refresh || n.routes[name] == "":
-		n.routes[name] = tenant.owner.server.URL
+	case refresh || n.routes[name].URL == "":
+		n.routes[name] = tenant.owner.address
 	}
-	return Route{URL: n.routes[name]}, nil
+	return Route{Owner: n.routes[name]}, nil
 }
 
-// PlaceTenant selects the last node.
-func (n *fakeNode) PlaceTenant(context.Context) (string, error) {
-	if last := n.cluster.nodes[len(n.cluster.nodes)-1]; last != n {
-		return last.server.URL, nil
+// PlaceTenant selects the last node that is not excluded. It does not know which nodes are down or draining.
+func (n *fakeNode) PlaceTenant(_ context.Context, excluded []string) (peer.Address, error) {
+	for _, node := range slices.Backward(n.cluster.nodes) {
+		if !slices.Contains(excluded, node.id) {
+			return node.address, nil
+		}
 	}
-	return "", nil
+	return peer.Address{}, failure.Errorf(failure.Unavailable, "no node accepts a tenant")
 }
+
+func (n *fakeNode) IsDraining() bool { return n.isDraining.Load() }
 
 func (n *fakeNode) addTenant(name string, options enginetest.Options) (*fakeTenant, error) {
 	defer n.cluster.lock()()
@@ -66,6 +71,9 @@ func (n *fakeNode) Import(_ context.Context, name string, database io.Reader) (T
 }
 
 func (n *fakeNode) Fork(ctx context.Context, request ForkRequest) (Tenant, chain.Position, error) {
+	if n.IsDraining() {
+		return nil, chain.Position{}, failure.Errorf(failure.NotOwner, "node %s is draining", n.id)
+	}
 	if err := n.cluster.runJob(ctx); err != nil {
 		return nil, chain.Position{}, err
 	}

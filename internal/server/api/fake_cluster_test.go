@@ -15,10 +15,13 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/server/metrics"
 	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
+	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 )
 
 const (
@@ -45,33 +48,45 @@ type fakeNode struct {
 	handler     *Handler
 	admin       *client.Client
 	interceptor atomic.Pointer[interceptor]
-	routes      map[string]string
-	fixedRoute  string
+	routes      map[string]peer.Address
+	fixedRoute  peer.Address
+	isDraining  atomic.Bool
+	peers       *peer.Server
+	address     peer.Address
 	statuses    []adminapi.TenantStatus
 	health      adminapi.Health
 }
 
 func startCluster(t testing.TB, nodeCount int, overrides ...string) *fakeCluster {
-	cluster := &fakeCluster{t: t, tenants: map[string]*fakeTenant{}, job: func(context.Context) error { return nil }}
+	fake := &fakeCluster{t: t, tenants: map[string]*fakeTenant{}, job: func(context.Context) error { return nil }}
+	store := memstore.New()
 	for index := range nodeCount {
-		node := &fakeNode{cluster: cluster, id: fmt.Sprint("node-", index), routes: map[string]string{}}
+		node := &fakeNode{cluster: fake, id: fmt.Sprint("node-", index), routes: map[string]peer.Address{}}
 		node.health = adminapi.Health{Ready: true, StoreAvailable: true}
 		settings := config.Default()
 		settings.NodeID, settings.DataDir = node.id, t.TempDir()
 		settings.AdminToken, settings.ClusterSecret, settings.TokenKeys = adminToken, clusterSecret, []string{"token-key-of-the-test"}
 		require.NoError(t, settings.ApplyOverrides(overrides))
+		node.server = httptest.NewServer(node)
+		node.address = peer.Address{Node: node.id, URL: node.server.URL}
+		location := peer.NewLocation(store)
+		peers := peer.NewClient(t.Context(), location, peer.ClientOptions{Transport: client.NewTransport(nil), Secret: clusterSecret})
+		membership := cluster.NewMembership(store, peers, cluster.Record{Address: node.address})
+		require.NoError(t, getError(membership.Register(t.Context(), func(*cluster.Record) {})))
 		node.handler = NewHandler(Options{
-			Backend: node, Config: settings, PeerTransport: client.NewTransport(nil),
+			Backend: node, Config: settings, Membership: membership,
 			BucketKey: func(key string) string { return "prefix/" + key },
 			Metrics:   metrics.NewExporter(func() metrics.Snapshot { return metrics.Snapshot{} }),
 		})
-		node.server = httptest.NewServer(node)
+		node.peers = peer.NewServer(node.id, clusterSecret, location, node.handler)
+		node.handler.HandlePeers(node.peers)
+		membership.HandleProbes(node.peers, func() cluster.Status { return cluster.Status{Ready: true} })
 		node.admin = node.newClient(adminToken)
 		t.Cleanup(node.server.Close)
 		t.Cleanup(node.handler.Close)
-		cluster.nodes = append(cluster.nodes, node)
+		fake.nodes = append(fake.nodes, node)
 	}
-	return cluster
+	return fake
 }
 
 func (c *fakeCluster) lock() (unlock func()) {
@@ -95,10 +110,10 @@ func (c *fakeCluster) runJob(ctx context.Context) error {
 
 func (n *fakeNode) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if intercept := n.interceptor.Load(); intercept != nil {
-		(*intercept)(writer, request, n.handler)
+		(*intercept)(writer, request, n.peers)
 		return
 	}
-	n.handler.ServeHTTP(writer, request)
+	n.peers.ServeHTTP(writer, request)
 }
 
 func (n *fakeNode) setInterceptor(intercept interceptor) { n.interceptor.Store(&intercept) }

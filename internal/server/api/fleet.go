@@ -52,7 +52,7 @@ func (h *Handler) fetchSummary(ctx context.Context, node adminapi.Node) adminapi
 	}
 	ctx, cancel := context.WithTimeout(ctx, fleetNodeTimeout)
 	defer cancel()
-	summary, err := client.Call[adminapi.Fleet](ctx, h.newPeerClient(node.URL, false), http.MethodGet, "/v1/fleet?local=true", nil)
+	summary, err := client.Call[adminapi.Fleet](ctx, h.newPeerClient(getAddress(node)), http.MethodGet, "/v1/fleet?local=true", nil)
 	if err == nil && (len(summary.Nodes) != 1 || summary.Nodes[0].ID != node.ID) {
 		err = fmt.Errorf("another node answers at %s", node.URL)
 	}

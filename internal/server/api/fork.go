@@ -3,16 +3,16 @@ package api
 import (
 	"context"
 	"errors"
-	"net/http"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
-	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/server/auth"
-	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
-const peerForkPath = "/v1/peer/fork"
+// forkMethod creates a fork that the source's owner has authorised and audited.
+const forkMethod peer.Method[ForkRequest, adminapi.ForkResult] = "fork"
 
 // serveFork runs on the source's owner, which alone knows whether the caller's token is revoked.
 func (h *Handler) serveFork(c *call, source Tenant) error {
@@ -33,12 +33,11 @@ func (h *Handler) serveFork(c *call, source Tenant) error {
 		SourceName: c.tenantName, SourceID: source.ID(), SourceOwner: h.options.Config.NodeID,
 		Name: body.Name, Point: point, MayReuseName: c.identity.Admin,
 	}
-	reportsProgress := c.prefersAsync()
 	return h.runOperation(c, source, func(ctx context.Context) (any, error) {
 		var result adminapi.ForkResult
 		details := auditDetails{"request": body}
 		err := h.auditLog.runAudited(c, details, func() (err error) {
-			if result, err = h.forkOnPlacedNode(ctx, request, reportsProgress); err != nil {
+			if result, err = h.forkOnPlacedNode(ctx, request); err != nil {
 				return err
 			}
 			details["receipt"], details["fork_id"] = result.Receipt, result.ID
@@ -55,21 +54,16 @@ func (h *Handler) serveFork(c *call, source Tenant) error {
 	})
 }
 
-func (h *Handler) forkOnPlacedNode(ctx context.Context, request ForkRequest, reportsProgress bool) (adminapi.ForkResult, error) {
-	nodeURL, err := h.backend.PlaceTenant(ctx)
-	if err != nil {
-		return adminapi.ForkResult{}, err
-	}
-	if nodeURL != "" {
-		result, err := client.Call[adminapi.ForkResult](ctx, h.newPeerClient(nodeURL, reportsProgress), http.MethodPost, peerForkPath, request)
-		if err == nil {
-			return result, nil
+func (h *Handler) forkOnPlacedNode(ctx context.Context, request ForkRequest) (result adminapi.ForkResult, err error) {
+	err = h.runOnPlacedNode(ctx, func(target peer.Address) (err error) {
+		if target.Node == h.options.Config.NodeID {
+			result, err = h.forkLocally(ctx, request)
+		} else {
+			result, err = cluster.CallOnce(ctx, h.forwarder, target, forkMethod, request)
 		}
-		if !errors.Is(err, client.ErrNotSent) {
-			return result, peerError{err}
-		}
-	}
-	return h.forkLocally(ctx, request)
+		return err
+	})
+	return result, err
 }
 
 func (h *Handler) forkLocally(ctx context.Context, request ForkRequest) (adminapi.ForkResult, error) {
@@ -81,14 +75,11 @@ func (h *Handler) forkLocally(ctx context.Context, request ForkRequest) (adminap
 	return adminapi.ForkResult{TenantStatus: status, Receipt: adminapi.NewReceipt(position)}, err
 }
 
-// servePeerFork creates a fork that the source's owner has authorised and audited.
-func (h *Handler) servePeerFork(c *call) error {
-	if !c.fromPeer {
-		return failure.Errorf(failure.Forbidden, "only nodes may call %s", peerForkPath)
+func (h *Handler) forkForPeer(ctx context.Context, request ForkRequest) (adminapi.ForkResult, error) {
+	reserved, err := h.limits.operations.reserve(request.SourceName, 1)
+	if err != nil {
+		return adminapi.ForkResult{}, err
 	}
-	var request ForkRequest
-	if err := c.decodeBody(&request); err != nil {
-		return err
-	}
-	return h.runOperation(c, nil, func(ctx context.Context) (any, error) { return h.forkLocally(ctx, request) })
+	defer reserved.release()
+	return h.forkLocally(ctx, request)
 }

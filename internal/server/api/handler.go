@@ -11,7 +11,9 @@ import (
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/server/auth"
 	"bilberry.dev/bilberry/internal/server/hrana"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -25,8 +27,8 @@ type Options struct {
 	Clock clock.Clock
 	// FS holds the audit log. The default is vfs.OS.
 	FS vfs.FS
-	// PeerTransport carries requests to other nodes.
-	PeerTransport http.RoundTripper
+	// Membership carries requests to other nodes.
+	Membership *cluster.Membership
 	// BucketKey converts a prefix-relative object key to the form that users see.
 	BucketKey func(key string) string
 	// Metrics, if not nil, serves /metrics and observes every request.
@@ -48,7 +50,7 @@ type Handler struct {
 	mux           *http.ServeMux
 	authenticator *auth.Authenticator
 	sqlServer     *hrana.Server
-	peers         *peerTransport
+	forwarder     cluster.Forwarder
 	limits        *limits
 	operations    *operationTable
 	auditLog      auditLog
@@ -73,7 +75,11 @@ func NewHandler(options Options) *Handler {
 		routeTimeout:  defaultRouteTimeout,
 	}
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
-	h.peers = newPeerTransport(h.lifetime, options.PeerTransport, settings)
+	h.forwarder = cluster.Forwarder{
+		Membership:     options.Membership,
+		SuspectTimeout: settings.SuspectTimeout,
+		AbandonTimeout: settings.SuspectTimeout + min(settings.FailoverTimeout, transferTimeout),
+	}
 	h.registerRoutes()
 	return h
 }
@@ -82,6 +88,9 @@ func NewHandler(options Options) *Handler {
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	h.mux.ServeHTTP(writer, request)
 }
+
+// HandlePeers makes server answer the calls that the Handlers of other nodes make.
+func (h *Handler) HandlePeers(server *peer.Server) { forkMethod.Handle(server, h.forkForPeer) }
 
 // Close closes the open SQL streams, cancels the running operations and waits for them.
 func (h *Handler) Close() {
@@ -95,8 +104,6 @@ func (h *Handler) registerRoutes() {
 		h.registerEndpoint(route)
 	}
 	h.registerEndpoint(endpoint{pattern: "/", name: "unknown", public: true, serve: h.serveUnknownRoute})
-	h.registerEndpoint(endpoint{pattern: "GET " + pingPath, name: "peer_ping", public: true, serve: servePing})
-	h.registerEndpoint(endpoint{pattern: "POST " + peerForkPath, name: "peer_fork", body: jsonBody, serve: h.servePeerFork})
 	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		h.registerEndpoint(endpoint{
 			pattern: "GET /debug/pprof/" + name, name: "pprof", query: []string{"seconds", "debug", "gc"}, serve: adaptHandler(handler),
@@ -183,6 +190,10 @@ func (h *Handler) serveUnknownRoute(c *call) error {
 		c.writer.Header().Set("Allow", strings.Join(allowed, ", "))
 		return c.writeJSON(http.StatusMethodNotAllowed, failure.Errorf(failure.InvalidRequest,
 			"method %s is not allowed here, expected %s", c.request.Method, strings.Join(allowed, " or ")))
+	case strings.HasPrefix(c.request.URL.Path, "/v1/peer/"):
+		// During an upgrade, a node of the first release may ask here for a fork. Its next attempt chooses another node.
+		return failure.Errorf(failure.Unavailable,
+			"node %s runs a newer release than the calling node; the request had no effect, repeat it", h.options.Config.NodeID)
 	case strings.HasPrefix(c.request.URL.Path, "/db/"):
 		return failure.Errorf(failure.NotFound,
 			"no route for %.200q; give a libSQL driver the URL http(s)://HOST/db/TENANT/ with its trailing slash", c.request.URL.Path)

@@ -43,7 +43,8 @@ func (h *Handler) serveMetrics(c *call) error {
 	return adaptHandler(h.options.Metrics)(c)
 }
 
-func servePing(c *call) error {
+// serveHranaVersion tells a driver that the protocol version in the path is supported.
+func serveHranaVersion(c *call) error {
 	c.writer.WriteHeader(http.StatusOK)
 	return nil
 }

@@ -26,7 +26,7 @@ type limits struct {
 	adminRequests *limiter
 	operations    *limiter
 	bufferedBytes *limiter
-	scheduling    schedulingProbe
+	scheduling    schedulingMonitor
 	requestRate   int
 	rateLimiters  *lru.Cache[chain.TenantID, *rate.Limiter]
 }

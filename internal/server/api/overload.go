@@ -18,9 +18,9 @@ const (
 var errOverloaded = failure.Errorf(failure.RateLimited,
 	"the node is overloaded: it has over %d concurrent SQL requests and waits over %s for a CPU", overloadRequestCount, maxSchedulingDelay)
 
-// schedulingProbe measures how long a runnable goroutine waits. Goroutines have
+// schedulingMonitor measures how long a runnable goroutine waits. Goroutines have
 // no priorities, so the log and the stream writer wait that long at every step.
-type schedulingProbe struct {
+type schedulingMonitor struct {
 	mutex sync.Mutex
 	// startTime is zero unless the probe's goroutine is waiting.
 	startTime time.Time
@@ -29,7 +29,7 @@ type schedulingProbe struct {
 }
 
 // isDelayed reports whether the wait exceeds maxSchedulingDelay. It starts a probe unless one is waiting.
-func (p *schedulingProbe) isDelayed() bool {
+func (p *schedulingMonitor) isDelayed() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
@@ -40,7 +40,7 @@ func (p *schedulingProbe) isDelayed() bool {
 	return now.Sub(p.startTime) > maxSchedulingDelay || now.Before(p.delayedUntil)
 }
 
-func (p *schedulingProbe) runProbe() {
+func (p *schedulingMonitor) runProbe() {
 	runtime.Gosched() // A new goroutine runs next; this moves it to the end of the global queue.
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

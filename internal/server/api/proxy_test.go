@@ -16,6 +16,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/server/client"
 )
 
 func TestProxyRefreshesAStaleRoute(t *testing.T) {
@@ -23,7 +25,7 @@ func TestProxyRefreshesAStaleRoute(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			nodes := startCluster(t, 3).nodes
 			nodes[2].createTenant("shop")
-			nodes[0].routes["shop"] = nodes[1].server.URL
+			nodes[0].routes["shop"] = nodes[1].address
 			if stopsFormerOwner {
 				nodes[1].server.Close()
 			}
@@ -53,7 +55,7 @@ func TestProxyNeverRepeatsAWriteWithUnknownOutcome(t *testing.T) {
 func TestNodesThatRouteToEachOtherDoNotLoop(t *testing.T) {
 	nodes := startCluster(t, 2).nodes
 	nodes[0].createTenant("shop")
-	nodes[0].fixedRoute, nodes[1].fixedRoute = nodes[1].server.URL, nodes[0].server.URL
+	nodes[0].fixedRoute, nodes[1].fixedRoute = nodes[1].address, nodes[0].address
 	nodes[0].handler.routeTimeout = 100 * time.Millisecond
 	var requestCount atomic.Int64
 	nodes[0].setInterceptor(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
@@ -67,6 +69,7 @@ func TestNodesThatRouteToEachOtherDoNotLoop(t *testing.T) {
 func TestPausedOwnerIsAbandonedAvoidedAndUsedAgain(t *testing.T) {
 	nodes := startCluster(t, 3, "suspect_timeout=200ms", "failover_timeout=1s").nodes
 	tenant := nodes[1].createTenant("shop")
+	require.NoError(t, getError(nodes[0].admin.GetStatus(t.Context(), "shop"))) // Without a handshake, nothing would be sent.
 	resume := nodes[1].pause()
 	requireCode(t, failure.OutcomeUnknown, getError(nodes[0].admin.ExecuteSQL(t.Context(), "shop", "SELECT 1")))
 
@@ -118,6 +121,51 @@ func TestNewTenantsGoToThePlacedNodeOrStayIfItIsDown(t *testing.T) {
 	}
 }
 
+func TestTenantThatADrainingNodeRefusesGoesToAnotherNode(t *testing.T) {
+	for _, isAsynchronous := range []bool{false, true} {
+		nodes := startCluster(t, 3).nodes
+		database := nodes[0].createTenant("source").fixture.ExportBytes(t)
+		nodes[2].isDraining.Store(true)
+		admin := client.New(nodes[0].server.URL, adminToken, client.Options{PollOperations: isAsynchronous})
+		created, err := admin.CreateTenant(t.Context(), "created", adminapi.CreateRequest{})
+		require.NoError(t, err)
+		imported, err := admin.ImportTenant(t.Context(), "imported", bytes.NewReader(database), int64(len(database)))
+		require.NoError(t, err)
+		fork, err := admin.ForkTenant(t.Context(), "source", "fork", chain.Point{})
+		require.NoError(t, err)
+		assert.Equal(t, []string{"node-1", "node-1", "node-1"}, []string{created.Owner, imported.Owner, fork.Owner})
+		var exported bytes.Buffer
+		require.NoError(t, getError(admin.ExportTenant(t.Context(), "imported", &exported)))
+		assert.Equal(t, database, exported.Bytes())
+
+		nodes[0].isDraining.Store(true)
+		nodes[1].isDraining.Store(true)
+		requireCode(t, failure.Unavailable, getError(admin.CreateTenant(t.Context(), "refused", adminapi.CreateRequest{})))
+	}
+}
+
+func TestForkWhoseReplyIsLostIsNotRepeated(t *testing.T) {
+	cluster := startCluster(t, 3)
+	cluster.nodes[0].createTenant("shop")
+	cluster.nodes[2].setInterceptor(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
+		if request.URL.Path != peer.PathPrefix+string(forkMethod) {
+			next.ServeHTTP(writer, request)
+			return
+		}
+		next.ServeHTTP(httptest.NewRecorder(), request)
+		panic(http.ErrAbortHandler)
+	})
+	requireCode(t, failure.OutcomeUnknown, getError(cluster.nodes[0].admin.ForkTenant(t.Context(), "shop", "copy", chain.Point{})))
+	assert.EqualValues(t, 1, cluster.jobCount.Load())
+}
+
+func TestForkRequestOfTheFirstReleaseIsRefusedAsRetryable(t *testing.T) {
+	cluster := startCluster(t, 1)
+	_, body := cluster.nodes[0].sendRequest(clusterSecret, "POST /v1/peer/fork", `{"name":"copy"}`, peerSecretHeader+": "+clusterSecret)
+	assert.Contains(t, body, `"code":"unavailable"`)
+	assert.Zero(t, cluster.jobCount.Load())
+}
+
 func BenchmarkSelect(b *testing.B) {
 	nodes := startCluster(b, 2).nodes
 	nodes[0].createTenant("shop")
@@ -143,7 +191,7 @@ func (b failoverBackend) Route(context.Context, string, bool) (Route, error) {
 		time.Sleep(remaining)
 		return Route{}, failure.Errorf(failure.Unavailable, "no owner")
 	}
-	return Route{URL: "new owner"}, nil
+	return Route{Owner: peer.Address{Node: "new owner"}}, nil
 }
 
 func TestRequestThatJoinsALookupKeepsItsOwnTimeout(t *testing.T) {

@@ -2,7 +2,6 @@ package api
 
 import (
 	"encoding/json"
-	"errors"
 	"log/slog"
 	"net/http"
 	"time"
@@ -21,6 +20,9 @@ type responseWriter struct {
 }
 
 func (w *responseWriter) WriteHeader(statusCode int) {
+	if statusCode < http.StatusOK {
+		return // A peer's 100 Continue. The server sends its own when the body is first read.
+	}
 	w.statusCode = statusCode
 	w.ResponseWriter.WriteHeader(statusCode)
 }
@@ -86,15 +88,10 @@ func (c *call) logError(err error) {
 	}
 }
 
-// peerError marks an error from another node, whose key is already a bucket key.
-type peerError struct{ error }
-
-func (e peerError) Unwrap() error { return e.error }
-
 // toPublicError returns err as a client sees it, with a bucket-relative key.
 func (h *Handler) toPublicError(err error) *failure.Error {
 	public := failure.From(err)
-	if _, fromPeer := errors.AsType[peerError](err); public.Key != "" && !fromPeer {
+	if public.Key != "" {
 		public.Key, public.Message = h.convertKey(public.Key, public.Message)
 	}
 	return public

@@ -5,15 +5,19 @@ import (
 	"errors"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
+
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/delivery"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/server/client"
+	"bilberry.dev/bilberry/internal/control/peer"
 )
 
 const (
 	// defaultRouteTimeout bounds the search for an owner that accepts a request.
 	defaultRouteTimeout = 5 * time.Second
-	routeRetryStep      = 20 * time.Millisecond
+	minRouteRetryDelay  = 20 * time.Millisecond
+	maxRouteRetryDelay  = 400 * time.Millisecond
 )
 
 // tenantHandler serves a call on the tenant's owner, after authorisation.
@@ -24,7 +28,7 @@ func (h *Handler) routeToOwner(serve tenantHandler) func(*call) error {
 	return func(c *call) error {
 		attempt := func(route Route) error {
 			if route.Local == nil {
-				return h.forwardCall(c, route.URL)
+				return h.forwardCall(c, route.Owner)
 			}
 			if err := c.authorizeTenant(route.Local); err != nil {
 				return err
@@ -66,19 +70,28 @@ func newDeletedError(name string) error {
 
 // isMisrouted reports whether err proves that a request did not reach the owner.
 func isMisrouted(err error) bool {
-	return failure.CodeOf(err) == failure.NotOwner || errors.Is(err, client.ErrNotSent)
+	return failure.CodeOf(err) == failure.NotOwner || errors.Is(err, delivery.ErrNotSent)
 }
 
 // retryRoute calls attempt with the tenant's route, and with refreshed routes for as long as it is misrouted.
 func (h *Handler) retryRoute(ctx context.Context, name string, attempt func(Route) error) error {
-	startTime := time.Now()
+	deadline := time.Now().Add(h.routeTimeout)
 	err := h.tryRoute(ctx, name, false, attempt)
-	for delay := time.Duration(0); isMisrouted(err); delay += routeRetryStep {
-		if ctx.Err() != nil || (delay > 0 && time.Since(startTime)+delay > h.routeTimeout) {
-			return failure.Errorf(failure.Unavailable, "tenant %q has no reachable owner; the request had no effect: %s", name, err.Error())
+	if !isMisrouted(err) {
+		return err
+	}
+	delays := &backoff.ExponentialBackOff{
+		InitialInterval: minRouteRetryDelay, MaxInterval: maxRouteRetryDelay, Multiplier: backoff.DefaultMultiplier,
+	}
+	// Only the last attempt's error says whether the request had an effect, and Retry may replace it with that of ctx.
+	_, _ = backoff.Retry(ctx, func() (struct{}, error) {
+		if err = h.tryRoute(ctx, name, true, attempt); !isMisrouted(err) {
+			return struct{}{}, nil
 		}
-		time.Sleep(delay)
-		err = h.tryRoute(ctx, name, true, attempt)
+		return struct{}{}, err
+	}, backoff.WithBackOff(delays), backoff.WithMaxElapsedTime(max(time.Until(deadline), minRouteRetryDelay)))
+	if isMisrouted(err) {
+		return failure.Errorf(failure.Unavailable, "tenant %q has no reachable owner; the request had no effect: %s", name, err.Error())
 	}
 	return err
 }
@@ -125,7 +138,7 @@ func (h *Handler) fetchStatusAfterChange(ctx context.Context, name string) (stat
 		if route.Local != nil {
 			status, err = route.Local.Status(ctx)
 		} else {
-			status, err = h.newPeerClient(route.URL, false).GetStatusIncludingDeleted(ctx, name)
+			status, err = h.newPeerClient(route.Owner).GetStatusIncludingDeleted(ctx, name)
 		}
 		return err
 	})
@@ -142,13 +155,15 @@ func (h *Handler) routeToNode(c *call, id string, serve func() error) error {
 	}
 	node, err := h.findNode(c.getContext(), id)
 	if err == nil {
-		err = h.forwardCall(c, node.URL)
+		err = h.forwardCall(c, getAddress(node))
 	}
 	if failure.CodeOf(err) == failure.NotOwner {
 		return failure.Errorf(failure.Unavailable, "another node answers at %s, the URL of node %q", node.URL, id)
 	}
 	return err
 }
+
+func getAddress(node adminapi.Node) peer.Address { return peer.Address{Node: node.ID, URL: node.URL} }
 
 func (h *Handler) findNode(ctx context.Context, id string) (adminapi.Node, error) {
 	nodes, err := h.backend.ListNodes(ctx)

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"unicode"
 
+	"bilberry.dev/bilberry/internal/base/delivery"
 	"bilberry.dev/bilberry/internal/base/failure"
 )
 
@@ -91,14 +92,14 @@ func (c *Client) executeRequest(request *http.Request, result any) error {
 		err = json.Unmarshal(body, result)
 	}
 	if err != nil {
-		return NewLostResponseError(request, err)
+		return delivery.NewLostResponseError(request, err)
 	}
 	return nil
 }
 
 // openResponse returns a response with a 2xx status. The caller closes its body.
 func (c *Client) openResponse(request *http.Request) (*http.Response, error) {
-	response, err := SendRequest(c.options.Transport, request)
+	response, err := delivery.SendRequest(c.options.Transport, request)
 	if err != nil || response.StatusCode < http.StatusMultipleChoices {
 		return response, err
 	}
@@ -113,5 +114,5 @@ func (c *Client) openResponse(request *http.Request) (*http.Response, error) {
 	if response.StatusCode <= http.StatusMethodNotAllowed {
 		return nil, failure.Errorf(failure.InvalidRequest, "%s does not answer as a Bilberry node; check the URL: %w", c.baseURL, err)
 	}
-	return nil, NewLostResponseError(request, err)
+	return nil, delivery.NewLostResponseError(request, err)
 }

@@ -10,6 +10,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/delivery"
 	"bilberry.dev/bilberry/internal/base/progress"
 )
 
@@ -51,7 +52,7 @@ func (c *Client) downloadFile(ctx context.Context, path string, output io.Writer
 	defer func() { _ = response.Body.Close() }()
 	reporter := &progressWriter{ctx: ctx, phase: "download", totalBytes: response.ContentLength}
 	if _, err := io.Copy(io.MultiWriter(output, reporter), response.Body); errors.Is(err, io.ErrUnexpectedEOF) {
-		return adminapi.Receipt{}, NewLostResponseError(request, err)
+		return adminapi.Receipt{}, delivery.NewLostResponseError(request, err)
 	} else if err != nil {
 		return adminapi.Receipt{}, fmt.Errorf("download the database: %w", err)
 	}

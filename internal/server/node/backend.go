@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/control/tenant"
 	"bilberry.dev/bilberry/internal/server/api"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -19,6 +20,7 @@ import (
 const (
 	readConcurrency  = 64
 	positionsTimeout = time.Second
+	joinTimeout      = 2 * time.Second
 	bindingTimeout   = 5 * time.Second
 )
 
@@ -36,9 +38,12 @@ func (b backend) Route(ctx context.Context, name string, refresh bool) (api.Rout
 			return api.Route{Local: apiTenant{local}}, nil
 		}
 	}
+	if err := b.waitUntilJoined(ctx); err != nil {
+		return api.Route{}, err
+	}
 	location, err := b.router.Locate(ctx, name, refresh)
 	if err != nil || location.Node != b.config.NodeID {
-		return api.Route{URL: location.URL}, err
+		return api.Route{Owner: location.Address}, err
 	}
 	local, err := b.loadTenant(ctx, location.Tenant)
 	if err == nil && local.Deleted() {
@@ -48,6 +53,19 @@ func (b backend) Route(ctx context.Context, name string, refresh bool) (api.Rout
 		return b.Route(ctx, name, true)
 	}
 	return api.Route{Local: apiTenant{local}}, err
+}
+
+// waitUntilJoined keeps a node that may have been given the wrong store from answering with its content.
+func (b backend) waitUntilJoined(ctx context.Context) error {
+	if b.storeGate.isOpen() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	if b.storeGate.waitUntilOpen(ctx) != nil {
+		return b.newNotReadyError()
+	}
+	return nil
 }
 
 // checkNameBinding returns failure.NotOwner if name has been reused. A location
@@ -73,13 +91,15 @@ func (b backend) loadTenant(ctx context.Context, id chain.TenantID) (*tenant.Ten
 	return manager.Load(ctx, id)
 }
 
-func (b backend) PlaceTenant(ctx context.Context) (string, error) {
-	record, err := b.membership.PlaceTenant(ctx)
-	if record.Node == b.config.NodeID {
-		return "", err
+func (b backend) PlaceTenant(ctx context.Context, excluded []string) (peer.Address, error) {
+	if err := b.waitUntilJoined(ctx); err != nil {
+		return peer.Address{}, err
 	}
-	return record.URL, err
+	record, err := b.membership.PlaceTenant(ctx, excluded...)
+	return record.Address, err
 }
+
+func (b backend) IsDraining() bool { return b.membership.Self().Draining }
 
 func (b backend) Create(ctx context.Context, name string, options adminapi.CreateRequest) (api.Tenant, error) {
 	manager, err := b.getManager()
@@ -110,6 +130,9 @@ func (b backend) Fork(ctx context.Context, request api.ForkRequest) (api.Tenant,
 }
 
 func (b backend) ListTenants(ctx context.Context, after string, limit int) ([]adminapi.TenantEntry, string, error) {
+	if err := b.waitUntilJoined(ctx); err != nil {
+		return nil, "", err
+	}
 	names, err := catalog.ListNames(ctx, b.store, after, limit+1)
 	if err != nil {
 		return nil, "", err

@@ -11,6 +11,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/control/tenant"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/log/replication"
@@ -42,6 +43,10 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 		return nil, err
 	}
 	id, index := writer.ID(), writer.Index()
+	if err := n.recordStreamCreation(ctx, id); err != nil {
+		return nil, err
+	}
+	n.saveStoreBinding(writer)
 	leader, err := n.replication.StartLeader(id, writer.Epoch(), index.Replicas, writer.SetReplicas)
 	if err != nil {
 		return nil, err
@@ -54,6 +59,11 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	current.lifetime, current.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
 	current.services.Go(func() { current.cancel(writer.Run(current.lifetime, log, n.newStreamOptions(current.backups))) })
 	current.services.Go(func() { current.cancel(current.backups.Run(current.lifetime)) })
+	current.services.Go(func() {
+		for contextutil.Sleep(current.lifetime, bindingSaveInterval) {
+			n.saveStoreBinding(writer)
+		}
+	})
 	current.services.Go(func() {
 		<-leader.Done()
 		current.cancel(leader.Err())
@@ -121,6 +131,7 @@ func (n *node) shutDown(ctx context.Context, current *incarnation) error {
 	if _, err := n.replication.Recover(ctx, current.writer.ID(), false); err != nil {
 		return fmt.Errorf("the tail of the log stays on this node and its replicas until it can be published: %w", err)
 	}
+	n.saveSealedBinding(ctx, current.writer)
 	slog.Info("node has published its log and stopped")
 	return nil
 }

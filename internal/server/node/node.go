@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,7 +45,9 @@ type node struct {
 	files        vfs.FS
 	startedAt    time.Time
 	store        *objectstore.Client
-	transport    http.RoundTripper
+	storeGate    *storeGate
+	location     *peer.Location
+	binding      *storeBinding
 	membership   *cluster.Membership
 	router       *cluster.Router
 	failover     *cluster.Failover
@@ -82,7 +83,11 @@ func Run(ctx context.Context, settings config.Config, version string, environmen
 		return err
 	}
 	services.Go(func() { _ = n.replication.Run(lifetime) })
-	services.Go(func() { n.failover.WatchSuccessors(lifetime) })
+	services.Go(func() {
+		if n.storeGate.waitUntilOpen(lifetime) == nil {
+			n.failover.WatchSuccessors(lifetime)
+		}
+	})
 	slog.Info("node is starting", "version", version, "settings", settings)
 	return n.serve(ctx, listener)
 }
@@ -107,7 +112,6 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	n := &node{
 		config: settings, version: version, files: environment.FS, startedAt: time.Now(),
 		clock: clock.NewBounded(environment.Clock), machineClock: environment.Clock,
-		transport: client.NewTransportWithDialer(peerTLS, environment.Dial),
 	}
 	n.startupProblem.Store(new("the node is starting"))
 	storeOptions := settings.GetStoreOptions()
@@ -116,7 +120,17 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 		return nil, err
 	}
 	self := cluster.Record{Address: peer.Address{Node: settings.NodeID, URL: settings.AdvertiseURL}, FailureDomain: settings.FailureDomain}
-	n.membership = cluster.NewMembership(n.store, &peer.Client{Transport: n.transport, DialTCP: environment.Dial, TLS: peerTLS, Secret: settings.ClusterSecret}, self)
+	n.storeGate, n.location = newStoreGate(n.store), peer.NewLocation(n.store)
+	if n.binding, err = loadStoreBinding(n.files, settings); err != nil {
+		return nil, err
+	}
+	n.location.SetInheritedID(n.binding.saved.LocationID)
+	n.membership = cluster.NewMembership(n.store, peer.NewClient(lifetime, n.location, peer.ClientOptions{
+		Transport: client.NewTransportWithDialer(peerTLS, environment.Dial),
+		DialTCP:   environment.Dial,
+		TLS:       peerTLS,
+		Secret:    settings.ClusterSecret,
+	}), self)
 	n.membership.OnPeerTime = n.clock.ObservePeer
 	n.router = cluster.NewRouter(n.membership, settings.FailoverTimeout)
 	n.failover = &cluster.Failover{
@@ -134,14 +148,18 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 		FS:                   n.files,
 		NodeID:               settings.NodeID,
 		Directory:            settings.DataDir,
-		Store:                n.store,
+		Store:                n.storeGate,
 		ReplicaCount:         settings.LogReplicas,
 		SuspectTimeout:       settings.SuspectTimeout,
 		CommitInterval:       settings.CommitInterval,
 		Dial:                 n.membership.Dial,
 		Candidates:           func() []string { return n.membership.ListReplicaCandidates(lifetime) },
 		FindMisplacedReplica: n.membership.FindMisplacedReplica,
-		OnSealed:             func(id chain.StreamID, epoch uint64) { n.failover.HandleSeal(lifetime, id, epoch) },
+		OnSealed: func(id chain.StreamID, epoch uint64) {
+			if n.storeGate.waitUntilOpen(lifetime) == nil {
+				n.failover.HandleSeal(lifetime, id, epoch)
+			}
+		},
 	})
 	return n, err
 }
@@ -151,14 +169,14 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	var publicHandler *api.Handler
 	serveAPI := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { publicHandler.ServeHTTP(writer, request) })
 	publicHandler = api.NewHandler(api.Options{
-		FS:            n.files,
-		Backend:       backend{n},
-		Clock:         n.clock.Now,
-		Config:        n.config,
-		PeerTransport: n.transport,
-		BucketKey:     n.store.BucketKey,
-		Metrics:       metrics.NewExporter(n.collectMetrics),
-		Console:       console.NewHandler(console.Options{API: serveAPI, AdminToken: n.config.AdminToken, ClusterSecret: n.config.ClusterSecret}),
+		FS:         n.files,
+		Backend:    backend{n},
+		Clock:      n.clock.Now,
+		Config:     n.config,
+		Membership: n.membership,
+		BucketKey:  n.store.BucketKey,
+		Metrics:    metrics.NewExporter(n.collectMetrics),
+		Console:    console.NewHandler(console.Options{API: serveAPI, AdminToken: n.config.AdminToken, ClusterSecret: n.config.ClusterSecret}),
 	})
 	defer publicHandler.Close()
 	server := &http.Server{Handler: n.addPeerRoutes(publicHandler), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout}
@@ -203,23 +221,22 @@ func closeUnusedConnectionsOnShutdown(server *http.Server) {
 	})
 }
 
-func (n *node) addPeerRoutes(publicHandler http.Handler) http.Handler {
-	peers := peer.NewServer(n.config.NodeID, n.config.ClusterSecret)
+func (n *node) addPeerRoutes(publicHandler *api.Handler) http.Handler {
+	peers := peer.NewServer(n.config.NodeID, n.config.ClusterSecret, n.location, publicHandler)
 	peers.HandleConnections(n.replication.ServeConn)
 	n.membership.HandleProbes(peers, n.getProbeStatus)
 	tenant.HandlePeers(peers, n.getManager)
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if strings.HasPrefix(request.URL.Path, peer.PathPrefix) {
-			peers.ServeHTTP(writer, request)
-		} else {
-			publicHandler.ServeHTTP(writer, request)
-		}
-	})
+	publicHandler.HandlePeers(peers)
+	return peers
 }
 
 func (n *node) getManager() (*tenant.Manager, error) {
 	if current := n.current.Load(); current != nil {
 		return current.tenants, nil
 	}
-	return nil, failure.Errorf(failure.Unavailable, "node %s is not ready: %s", n.config.NodeID, *n.startupProblem.Load())
+	return nil, n.newNotReadyError()
+}
+
+func (n *node) newNotReadyError() error {
+	return failure.Errorf(failure.Unavailable, "node %s is not ready: %s", n.config.NodeID, *n.startupProblem.Load())
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,6 +28,9 @@ func (n *node) runIncarnations(ctx context.Context) error {
 	}
 	for delay := time.Duration(0); contextutil.Sleep(ctx, delay); delay = min(delay+startupRetryInterval, time.Second) {
 		current, err := n.startIncarnation(ctx)
+		if isMisconfigured(err) {
+			return err
+		}
 		if err != nil {
 			n.reportStartupProblem(err)
 			continue
@@ -44,6 +46,9 @@ func (n *node) runIncarnations(ctx context.Context) error {
 			n.current.Store(nil)
 			current.stop()
 			delay = -startupRetryInterval
+			if err := n.waitUntilStoreMatches(ctx); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -52,26 +57,6 @@ func (n *node) runIncarnations(ctx context.Context) error {
 func (n *node) reportStartupProblem(err error) {
 	if previous := n.startupProblem.Swap(new(err.Error())); *previous != err.Error() {
 		slog.Warn("the node is not ready", "error", err)
-	}
-}
-
-// joinCluster waits for the store, and fails if the store is misconfigured or ignores conditions.
-func (n *node) joinCluster(ctx context.Context) error {
-	for {
-		err := objectstore.Probe(ctx, n.store)
-		if err != nil && failure.CodeOf(err) != failure.Unavailable && ctx.Err() == nil {
-			return fmt.Errorf("probe store_url: %w", err)
-		}
-		if err == nil {
-			_, err = n.membership.Register(ctx, func(*cluster.Record) {})
-		}
-		if err == nil {
-			err = cmp.Or(n.membership.Join(ctx), n.clock.CheckUndisputed())
-		}
-		if err == nil || !contextutil.Sleep(ctx, startupRetryInterval) {
-			return nil
-		}
-		n.reportStartupProblem(err)
 	}
 }
 
@@ -105,11 +90,15 @@ func (n *node) openNextEpoch(ctx context.Context) (*stream.Writer, error) {
 
 // checkStreamIsUnused keeps a stream whose index was destroyed from starting again without its history.
 func (n *node) checkStreamIsUnused(ctx context.Context, id chain.StreamID) error {
+	missing := failure.NewMissing(register.CopyKeys(pack.IndexKey(id))[0])
+	if max(n.membership.Self().CreatedStreamNumber, n.binding.getStreamNumber()) >= id.Number {
+		return fmt.Errorf("this node has created the stream, but %w", missing)
+	}
 	for object, err := range n.store.List(ctx, pack.KeyPrefix(id), "") {
 		if err != nil {
 			return err
 		}
-		return fmt.Errorf("pack %s exists, but %w", object.Key, failure.NewMissing(register.CopyKeys(pack.IndexKey(id))[0]))
+		return fmt.Errorf("pack %s exists, but %w", object.Key, missing)
 	}
 	return nil
 }

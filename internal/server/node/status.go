@@ -50,6 +50,9 @@ func (b backend) Health(ctx context.Context) adminapi.Health {
 		health.Problems = append(health.Problems,
 			fmt.Sprintf("the machine's clock is ignored: it is %s ahead of the store and the other nodes", offset.Round(time.Second)))
 	}
+	if nodes := b.membership.GetReachability().OtherStoreNodes; len(nodes) > 0 {
+		health.Problems = append(health.Problems, fmt.Sprintf("the processes at the addresses of nodes %q use another store", nodes))
+	}
 	current := b.current.Load()
 	if current == nil {
 		health.Problems = append(health.Problems, *b.startupProblem.Load())

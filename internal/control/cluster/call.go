@@ -1,0 +1,118 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/delivery"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/peer"
+)
+
+// callAbandonTimeout is how long a node must leave probes unanswered for Call to fail.
+const callAbandonTimeout = 5 * time.Second
+
+// Call invokes method, which is safe to repeat, on node. It may take any time, but fails once node stops answering probes.
+func Call[Request, Response any](
+	ctx context.Context, membership *Membership, node string, method peer.Method[Request, Response], request Request,
+) (response Response, err error) {
+	record, err := membership.GetRecord(ctx, node)
+	if err != nil {
+		return response, err
+	}
+	ctx, stopWatching := membership.watchNode(ctx, record.Address, callAbandonTimeout)
+	defer stopWatching()
+	return method.Call(ctx, membership.client, record.Address, request)
+}
+
+// Dial opens a replication connection to node.
+func (m *Membership) Dial(ctx context.Context, node string) (net.Conn, error) {
+	record, err := m.GetRecord(ctx, node)
+	if err != nil {
+		return nil, err
+	}
+	connection, err := m.client.Dial(ctx, record.Address)
+	m.updateMember(node, func(known *member) {
+		if err == nil && known.probeErr != nil {
+			known.probedAt = time.Time{} // The failed probe left no status to reuse.
+		}
+		known.probeErr = err
+	})
+	return connection, err
+}
+
+// Forwarder sends the requests of clients to other nodes. Such a request must not be repeated, and its
+// outcome is unknown if it is abandoned, so none is sent to a node that has stopped answering probes.
+type Forwarder struct {
+	Membership *Membership
+	// SuspectTimeout is how long a node must leave probes unanswered to receive no new request.
+	SuspectTimeout time.Duration
+	// AbandonTimeout is how long it must do so for the requests that wait for it to fail.
+	AbandonTimeout time.Duration
+}
+
+// CallOnce invokes method, which must not be repeated, with the errors of peer.Method.CallOnce.
+func CallOnce[Request, Response any](
+	ctx context.Context, forwarder Forwarder, address peer.Address, method peer.Method[Request, Response], request Request,
+) (response Response, err error) {
+	ctx, stopWatching, err := forwarder.beginRequest(ctx, address)
+	if err != nil {
+		return response, err
+	}
+	defer stopWatching()
+	return method.CallOnce(ctx, forwarder.Membership.client, address, request)
+}
+
+func (f Forwarder) beginRequest(ctx context.Context, address peer.Address) (context.Context, func(), error) {
+	if f.Membership.getUnansweredDuration(address.Node) > f.SuspectTimeout {
+		// The node may have returned since anything probed it.
+		select {
+		case <-f.Membership.startSharedProbe(address.Node):
+		case <-time.After(watchInterval):
+		}
+		if duration := f.Membership.getUnansweredDuration(address.Node); duration > f.SuspectTimeout {
+			cause := fmt.Errorf("node %s has not answered a probe for %s", address.Node, duration.Round(time.Millisecond))
+			return nil, nil, failure.Errorf(failure.Unavailable, "%w: %w", delivery.ErrNotSent, cause)
+		}
+	}
+	ctx, stopWatching := f.Membership.watchNode(ctx, address, f.AbandonTimeout)
+	return ctx, stopWatching, nil
+}
+
+// NewTransport returns a transport to the public API of the node at address. It adds headers to the request itself.
+func (f Forwarder) NewTransport(address peer.Address) http.RoundTripper {
+	return watchedTransport{f, address}
+}
+
+type watchedTransport struct {
+	forwarder Forwarder
+	address   peer.Address
+}
+
+func (t watchedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	ctx, stopWatching, err := t.forwarder.beginRequest(request.Context(), t.address)
+	if err != nil {
+		return nil, err
+	}
+	response, err := t.forwarder.Membership.client.NewTransport(t.address).RoundTrip(request.WithContext(ctx))
+	if err != nil {
+		stopWatching()
+		return nil, err
+	}
+	response.Body = watchedBody{response.Body, stopWatching}
+	return response, nil
+}
+
+type watchedBody struct {
+	io.ReadCloser
+	stopWatching func()
+}
+
+func (b watchedBody) Close() error {
+	defer b.stopWatching()
+	return b.ReadCloser.Close()
+}

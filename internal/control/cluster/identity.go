@@ -1,0 +1,62 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/peer"
+)
+
+// ErrNodeIDInUse reports that another process runs with this node's id on the same store.
+// Each would fence the other for ever, and their two disks would count as one log copy.
+var ErrNodeIDInUse = errors.New("another process uses this node_id")
+
+// ReadOwnRecord returns this node's stored record, or the zero Record if there is none or it is destroyed.
+func (m *Membership) ReadOwnRecord(ctx context.Context) (Record, error) {
+	record, err := readRecord(ctx, m.store, m.nodeID)
+	if failure.IsDamage(err) || failure.CodeOf(err) == failure.NotFound {
+		return Record{}, nil
+	}
+	return record, err
+}
+
+// CheckNodeIDIsFree returns ErrNodeIDInUse if another process of this store answers at the address in stored,
+// a result of ReadOwnRecord. A process of another store is the original of a node that runs on a copy.
+func (m *Membership) CheckNodeIDIsFree(ctx context.Context, stored Record) error {
+	probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if stored.URL == "" || !m.client.IsOtherProcessAt(probeCtx, stored.Address) {
+		return nil
+	}
+	switch err := m.client.Connect(ctx, stored.Address); {
+	case err == nil:
+		return fmt.Errorf("%w: node %q answers at %s; stop it, or give this node another node_id", ErrNodeIDInUse, m.nodeID, stored.URL)
+	case errors.Is(err, peer.ErrOtherStore):
+		return nil
+	default:
+		return fmt.Errorf("find out whether the node %q at %s uses this store: %w", m.nodeID, stored.URL, err)
+	}
+}
+
+// Reachability is what the latest probes of the other nodes have found.
+type Reachability struct {
+	// AnsweredCount is the number of nodes that answered, which proves that they use this node's store.
+	AnsweredCount int
+	// OtherStoreNodes lists the nodes at whose registered address a node of another store answered.
+	OtherStoreNodes []string
+}
+
+// GetReachability returns the Reachability of the other nodes, without I/O.
+func (m *Membership) GetReachability() (result Reachability) {
+	for _, node := range m.getRing()[1:] {
+		switch known := m.getMember(node); {
+		case errors.Is(known.probeErr, peer.ErrOtherStore):
+			result.OtherStoreNodes = append(result.OtherStoreNodes, node)
+		case known.probeErr == nil && !known.probedAt.IsZero():
+			result.AnsweredCount++
+		}
+	}
+	return result
+}

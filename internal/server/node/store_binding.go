@@ -1,0 +1,165 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/control/tenant"
+)
+
+const (
+	bindingFileName = "store-binding"
+	// bindingHeader is followed by the JSON of a bindingState, whose xxh3-64 it holds.
+	bindingHeader       = "bilberry store binding, version 1, checksum %016x\n"
+	bindingSaveInterval = time.Second
+)
+
+// bindingState is what a data directory remembers of its store. Any older state is valid too, only less strict.
+type bindingState struct {
+	StoreURL       string          `json:"store_url"`
+	RegistrationID string          `json:"registration_id"`
+	LocationID     peer.LocationID `json:"location_id"`
+	Stream         streamPosition  `json:"stream"`
+}
+
+// streamPosition is a state of the node's own stream that the store has confirmed. A mark is a pack's sequence.
+type streamPosition struct {
+	Number uint64 `json:"number"`
+	Epoch  uint64 `json:"epoch"`
+	// StoredMark is covered by the index, which survives the loss of one object. The pack at PublishedMark does not.
+	StoredMark    uint64 `json:"stored_mark"`
+	PublishedMark uint64 `json:"published_mark"`
+}
+
+// storeBinding ties a data directory to its store.
+type storeBinding struct {
+	files    vfs.FS
+	settings config.Config
+
+	mutex contextutil.Mutex
+	saved bindingState
+}
+
+// loadStoreBinding reads the binding of the data directory. If the file is damaged, or the directory
+// is one of the first release, the names of the node's own logs give a less exact position.
+func loadStoreBinding(files vfs.FS, settings config.Config) (*storeBinding, error) {
+	binding := &storeBinding{files: files, settings: settings}
+	content, err := vfs.ReadFile(files, binding.getPath())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err == nil {
+		if binding.saved, err = decodeBindingState(content); err == nil {
+			return binding, nil
+		}
+		slog.Warn("the store binding is damaged and is derived again", "path", binding.getPath(), "error", err)
+	}
+	binding.saved.Stream, err = binding.derivePosition()
+	return binding, err
+}
+
+func (b *storeBinding) getPath() string { return filepath.Join(b.settings.DataDir, bindingFileName) }
+
+func encodeBindingState(state bindingState) ([]byte, error) {
+	body, err := json.Marshal(state)
+	return append(fmt.Appendf(nil, bindingHeader, xxh3.Hash(body)), body...), err
+}
+
+func decodeBindingState(content []byte) (state bindingState, err error) {
+	header, body, _ := bytes.Cut(content, []byte("\n"))
+	if expected := fmt.Sprintf(bindingHeader, xxh3.Hash(body)); string(header)+"\n" != expected {
+		return state, fmt.Errorf("%w: its header is %.100q, expected %q", chain.ErrMalformed, header, expected)
+	}
+	err = json.Unmarshal(body, &state)
+	return state, err
+}
+
+// derivePosition returns the epoch before that of the newest own log, which is created before its epoch is opened.
+func (b *storeBinding) derivePosition() (position streamPosition, err error) {
+	names, err := b.listDirectory("log")
+	for _, name := range names {
+		var number, epoch uint64
+		if _, err := fmt.Sscanf(name, "%d-%d", &number, &epoch); err == nil && epoch > 1 {
+			position = streamPosition{Number: number, Epoch: epoch - 1}
+		}
+	}
+	return position, err
+}
+
+// listDirectory returns the sorted names in a subdirectory of the data directory.
+func (b *storeBinding) listDirectory(subdirectory string) (names []string, err error) {
+	entries, err := b.files.ReadDir(filepath.Join(b.settings.DataDir, subdirectory))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names, err
+}
+
+func (b *storeBinding) listLocalTenants() (tenants []chain.TenantID, err error) {
+	names, err := b.listDirectory(tenant.TenantsDirectory)
+	for _, name := range names {
+		var id chain.TenantID
+		if id.UnmarshalText([]byte(name)) == nil {
+			tenants = append(tenants, id)
+		}
+	}
+	return tenants, err
+}
+
+func (b *storeBinding) getState() bindingState {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.saved
+}
+
+// getStreamNumber returns the number of a stream that this node has created, or 0.
+func (b *storeBinding) getStreamNumber() uint64 { return b.getState().Stream.Number }
+
+// restoreRecord adds what the data directory knows to the node's record, in case the stored one was destroyed.
+func (b *storeBinding) restoreRecord(record *cluster.Record) {
+	state := b.getState()
+	record.StreamNumber = max(record.StreamNumber, state.Stream.Number)
+	record.RegistrationID = cmp.Or(record.RegistrationID, state.RegistrationID)
+}
+
+func (b *storeBinding) save(state bindingState) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if state == b.saved {
+		return nil
+	}
+	content, err := encodeBindingState(state)
+	if err != nil {
+		return err
+	}
+	// The temporary file is in the directory that start-up empties, since a crash can leave it.
+	temporary := filepath.Join(b.settings.DataDir, tenant.TemporaryDirectory, bindingFileName)
+	if err = vfs.WriteFile(b.files, temporary, content); err == nil {
+		err = b.files.Sync(temporary)
+	}
+	if err == nil {
+		err = b.files.Rename(temporary, b.getPath())
+	}
+	if err == nil {
+		b.saved, err = state, b.files.Sync(b.settings.DataDir)
+	}
+	return err
+}

@@ -1,0 +1,122 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+// errWrongStore reports a store that lacks what the data directory knows of it. A node that went
+// on would take the store for the truth, and replace or remove newer databases and logs.
+var errWrongStore = errors.New("data_dir does not belong to this store")
+
+func (b *storeBinding) newWrongStoreError(format string, arguments ...any) error {
+	previous := ""
+	if url := b.getState().StoreURL; url != "" && url != b.settings.StoreURL {
+		previous = ", and was " + url
+	}
+	return fmt.Errorf("%w: %s; store_url is %s%s. Nothing in %s was changed: correct store_url, or use an empty data_dir",
+		errWrongStore, fmt.Sprintf(format, arguments...), b.settings.StoreURL, previous, b.settings.DataDir)
+}
+
+// checkStore returns errWrongStore if store is empty, another cluster's or an outdated copy. It only reads.
+// stored is the node's record in store, or zero.
+func (b *storeBinding) checkStore(ctx context.Context, store objectstore.Store, stored cluster.Record) error {
+	state := b.getState()
+	if state.RegistrationID == "" || state.RegistrationID != stored.RegistrationID {
+		if err := b.checkTenants(ctx, store, state, stored); err != nil {
+			return err
+		}
+	}
+	if state.Stream.Number == 0 {
+		return nil
+	}
+	return b.checkStream(ctx, store, state, stored)
+}
+
+// checkTenants identifies the cluster by its tenants, whose ids are random. The registration cannot
+// if the first release wrote the record or the directory, or if the record has been destroyed.
+func (b *storeBinding) checkTenants(ctx context.Context, store objectstore.Store, state bindingState, stored cluster.Record) error {
+	tenants, err := b.listLocalTenants()
+	if err != nil {
+		return err
+	}
+	if len(tenants) == 0 {
+		if state.RegistrationID != "" && stored.RegistrationID != "" {
+			return b.newWrongStoreError("node %q is registered there as %s, expected %s",
+				b.settings.NodeID, stored.RegistrationID, state.RegistrationID)
+		}
+		return nil
+	}
+	for _, id := range tenants {
+		if _, err := register.Read(ctx, store, catalog.ManifestKey(id)); err == nil || failure.IsDamage(err) {
+			return nil
+		} else if !errors.Is(err, objectstore.ErrNotFound) {
+			return err
+		}
+		for _, err := range store.List(ctx, id.KeyPrefix(), "") {
+			return err // The tenant has lost its manifest, or its creation was interrupted.
+		}
+	}
+	return b.newWrongStoreError("the store has none of the directory's %d tenants, such as %s", len(tenants), tenants[0])
+}
+
+func (b *storeBinding) checkStream(ctx context.Context, store objectstore.Store, state bindingState, stored cluster.Record) error {
+	position := state.Stream
+	id := chain.StreamID{Node: b.settings.NodeID, Number: position.Number}
+	// A pack that is absent at the same URL is lost, and recovery from the logs replaces it.
+	readIndex, expectedMark := stream.ReadIndex, position.StoredMark
+	if state.StoreURL != b.settings.StoreURL {
+		readIndex, expectedMark = stream.ReadPublishedIndex, position.PublishedMark
+	}
+	index, err := readIndex(ctx, store, id)
+	switch {
+	case errors.Is(err, objectstore.ErrNotFound) && stored.StreamNumber < id.Number:
+		return b.newWrongStoreError("the store has no stream %s, so it is empty or an outdated copy", id)
+	case errors.Is(err, objectstore.ErrNotFound) || failure.IsDamage(err):
+		return nil // The index is destroyed. If it is the node's newest, recovery stops at it.
+	case err != nil:
+		return err
+	case index.Epoch < position.Epoch:
+		return b.newWrongStoreError("stream %s is in epoch %d, expected at least %d, so the store is an outdated copy",
+			id, index.Epoch, position.Epoch)
+	}
+	if mark, found := findMark(index, position.Epoch); found && mark < expectedMark {
+		return b.newWrongStoreError("epoch %d of stream %s ends at pack %d, expected at least %d, so the store is an outdated copy",
+			position.Epoch, id, mark, expectedMark)
+	}
+	return nil
+}
+
+// findMark returns the sequence of the last pack of epoch that index covers.
+func findMark(index pack.Index, epoch uint64) (mark uint64, found bool) {
+	for _, seal := range index.Seals {
+		if seal.Epoch == epoch {
+			return seal.Sequence, true
+		}
+	}
+	return index.Mark, index.Epoch == epoch
+}
+
+// checkPeers returns errWrongStore for a used data directory whose cluster still runs on another store.
+// No content shows that if the store was copied after this node had stopped.
+func (b *storeBinding) checkPeers(peers cluster.Reachability) error {
+	// A node whose own directory began on the copy, as in a drill, finds the original nodes at every start.
+	if len(peers.OtherStoreNodes) == 0 || peers.AnsweredCount > 0 || b.getState().StoreURL == b.settings.StoreURL {
+		return nil
+	}
+	logs, err := b.listDirectory("log")
+	if err != nil || len(logs) == 0 && b.getStreamNumber() == 0 {
+		return err
+	}
+	return b.newWrongStoreError("nodes %q run on another store, of which this is a copy", peers.OtherStoreNodes)
+}

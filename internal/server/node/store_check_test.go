@@ -1,0 +1,201 @@
+package node
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+// requireRefusal starts the node on store, expects it to exit with its disk unchanged, and gives it back its own store.
+func (n *testNode) requireRefusal(store testStore, expected string) {
+	t := n.network.t
+	t.Helper()
+	own, files := n.store, n.readDisk()
+	n.store = store
+	n.start()
+	err := n.waitForExit()
+	require.ErrorIs(t, err, errWrongStore)
+	require.ErrorContains(t, err, expected)
+	require.True(t, reflect.DeepEqual(files, n.readDisk()), "the refusal changed the data directory")
+	n.store = own
+}
+
+func (n *testNode) readIndex(number uint64) (pack.Index, error) {
+	return stream.ReadIndex(n.network.t.Context(), n.store.client, chain.StreamID{Node: n.settings.NodeID, Number: number})
+}
+
+func TestDrillOnACopyOfTheBucketLeavesTheOriginalUntouched(t *testing.T) {
+	network := newTestNetwork(t)
+	store := network.newStore()
+	original := network.newCluster("original", store)
+	startNodes(original...)
+	original[1].createShop()
+	copied := network.copyStore(store)
+	drill := network.newCluster("drill", copied)
+
+	drill[0].start()
+	network.waitUntil(func() error {
+		if health, err := drill[0].getHealth(); !strings.Contains(fmt.Sprint(health.Problems), "use another store") {
+			return fmt.Errorf("the problems are %q, with error %w", health.Problems, err)
+		}
+		return nil
+	})
+	_, err := drill[0].admin.ExecuteSQL(t.Context(), "shop", "DROP TABLE items")
+	require.Equal(t, failure.Unavailable, failure.CodeOf(err))
+	_, err = drill[0].admin.DrainNode(t.Context(), "node-1")
+	require.Equal(t, failure.Unavailable, failure.CodeOf(err))
+	fleet, err := drill[0].admin.GetFleet(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, fleet.TenantCount)
+
+	original[0].insertRow()
+	original[2].requireRowCount(2)
+	for _, node := range original {
+		index, err := node.readIndex(1)
+		require.NoError(t, err)
+		require.Equal(t, []any{pack.StateOpen, uint64(1)}, []any{index.State, index.Epoch})
+	}
+}
+
+func TestDataDirectoryRefusesEveryStoreButItsOwn(t *testing.T) {
+	network := newTestNetwork(t)
+	stranger := network.newNode("node", "stranger", network.newStore(), 0)
+	for range 3 { // The other cluster's stream is further than this one's will be.
+		startNodes(stranger)
+		stranger.stop()
+	}
+	node := network.newNode("node", "host", network.newStore(), 0)
+	startNodes(node)
+	node.createShop()
+	node.stop()
+	copyOfEarlierEpoch := network.copyStore(node.store)
+	startNodes(node)
+	copyOfSameEpoch := network.copyStore(node.store)
+	node.insertRow()
+	node.stop()
+
+	node.requireRefusal(network.newStore(), "has none of the directory's 1 tenants")
+	node.requireRefusal(stranger.store, "has none of the directory's 1 tenants")
+	node.requireRefusal(copyOfEarlierEpoch, "is in epoch 1, expected at least 2")
+	node.requireRefusal(copyOfSameEpoch, "so the store is an outdated copy")
+
+	// The first release wrote no binding, and a damaged one is worth no more.
+	require.NoError(t, os.WriteFile(filepath.Join(node.settings.DataDir, bindingFileName), []byte("damaged"), 0o600))
+	node.requireRefusal(network.newStore(), "has none of the directory's 1 tenants")
+	node.requireRefusal(stranger.store, "has none of the directory's 1 tenants")
+	startNodes(node)
+	node.requireRowCount(2)
+}
+
+func TestDataDirectoryOfACrashedNodeRefusesACopyThatLacksOnePack(t *testing.T) {
+	network := newTestNetwork(t)
+	node := network.newNode("node", "host", network.newStore(), 0)
+	startNodes(node)
+	node.createShop()
+	copied := network.copyStore(node.store)
+	node.insertRow()
+	published, err := stream.ReadPublishedIndex(t.Context(), node.store.client, chain.StreamID{Node: "node", Number: 1})
+	require.NoError(t, err)
+	var binding *storeBinding
+	network.waitUntil(func() (err error) {
+		if binding, err = loadStoreBinding(vfs.OS, node.settings); err == nil && binding.saved.Stream.PublishedMark < published.Mark {
+			err = fmt.Errorf("the binding is at %+v, expected pack %d", binding.saved.Stream, published.Mark)
+		}
+		return err
+	})
+	binding.settings.StoreURL += "/copy"
+	record := cluster.Record{StreamNumber: 1, RegistrationID: binding.saved.RegistrationID}
+	require.NoError(t, binding.checkStore(t.Context(), node.store.client, record))
+	require.ErrorIs(t, binding.checkStore(t.Context(), copied.client, record), errWrongStore)
+}
+
+func TestClusterMovesToACopyOnlyAsAWhole(t *testing.T) {
+	network := newTestNetwork(t)
+	store := network.newStore()
+	nodes := network.newCluster("host", store)
+	for index, node := range nodes {
+		node.setEndpoint(fmt.Sprint("proxy-", index))
+	}
+	startNodes(nodes...)
+	nodes[0].createShop()
+	nodes[0].stop()
+	nodes[0].setEndpoint("renamed")
+	nodes[0].requireRefusal(network.copyStore(store), "run on another store")
+	startNodes(nodes[0])
+	nodes[1].insertRow()
+
+	for _, node := range nodes {
+		node.cancel()
+	}
+	for _, node := range nodes {
+		require.NoError(t, node.waitForExit())
+	}
+	copied := network.copyStore(store)
+	for _, node := range nodes {
+		node.store = copied
+		node.setEndpoint("copy")
+	}
+	startNodes(nodes...)
+	nodes[2].insertRow()
+	nodes[1].requireRowCount(3)
+	nodes[0].stop()
+	nodes[0].requireRefusal(store, "outdated copy")
+}
+
+func TestSecondProcessWithOneNodeIDExits(t *testing.T) {
+	network := newTestNetwork(t)
+	store := network.newStore()
+	nodes := network.newCluster("host", store)
+	startNodes(nodes...)
+	nodes[0].createShop()
+	twin := network.newNode("node-0", "twin", store, 2)
+	twin.start()
+	require.ErrorIs(t, twin.waitForExit(), cluster.ErrNodeIDInUse)
+	index, err := nodes[0].readIndex(1)
+	require.NoError(t, err)
+	require.Equal(t, []any{pack.StateOpen, uint64(1)}, []any{index.State, index.Epoch})
+
+	// If the second cannot reach the first, it takes over, and the first must not take the id back.
+	network.ports.Delete(nodes[0].settings.Listen)
+	twin.start()
+	require.ErrorIs(t, nodes[0].waitForExit(), cluster.ErrNodeIDInUse)
+	twin.requireRowCount(1)
+	nodes[1].requireRowCount(1)
+}
+
+func TestStreamWhoseObjectsAreAllLostIsNotCreatedAgain(t *testing.T) {
+	network := newTestNetwork(t)
+	node := network.newNode("node", "host", network.newStore(), 0)
+	startNodes(node)
+	node.createShop()
+	node.stop()
+	id := chain.StreamID{Node: "node", Number: 1}
+	for object, err := range node.store.client.List(t.Context(), id.KeyPrefix(), "") {
+		require.NoError(t, err)
+		require.NoError(t, node.store.client.Delete(t.Context(), object.Key))
+	}
+	node.settings.DataDir = t.TempDir()
+	node.start()
+	network.waitUntil(func() error {
+		if health, err := node.getHealth(); !strings.Contains(fmt.Sprint(health.Problems), register.CopyKeys(pack.IndexKey(id))[0]) {
+			return fmt.Errorf("the problems are %q, with error %w", health.Problems, err)
+		}
+		return nil
+	})
+	_, err := node.readIndex(1)
+	require.ErrorIs(t, err, objectstore.ErrNotFound)
+}
