@@ -117,7 +117,7 @@ func (s *Service) answerAsOwner(request protocol.Message, reply sendFunc) {
 	case request.Kind == protocol.KindFence:
 		reply(own.stored.ReceiveFence(request)...)
 	default:
-		reply(own.stored.ReceiveProbe(request, false))
+		reply(own.stored.ReceiveQuery(request, false))
 	}
 }
 

@@ -52,18 +52,18 @@ func (s *Service) AssessLoss(ctx context.Context, id chain.StreamID) (Report, er
 }
 
 func (s *Service) assessIndex(ctx context.Context, id chain.StreamID, index pack.Index) (Report, error) {
-	epoch := protocol.Epoch{
+	record := protocol.LogRecord{
 		Log: protocol.LogID{Stream: id, Epoch: index.Epoch}, Members: index.Replicas,
 		ResumeOffset: index.ShippedOffset, Proofs: convertToProofs(index.CopyOffsets),
 	}
-	states, err := s.callNodes(ctx, epoch.ListNodes(), protocol.Message{Kind: protocol.KindProbe, Log: epoch.Log}, protocol.SuspectTicks/2)
+	states, err := s.callNodes(ctx, record.ListNodes(), protocol.Message{Kind: protocol.KindQuery, Log: record.Log}, protocol.SuspectTicks/2)
 	if err != nil {
 		return Report{}, err
 	}
-	report := newReport(epoch, protocol.Assess(epoch, states))
+	report := newReport(record, protocol.Assess(record, states))
 	for node, state := range states {
 		if state.Has(protocol.FlagAlive) && index.State == pack.StateOpen {
-			return report, fmt.Errorf("%s, according to node %s: %w", epoch.Log, node, ErrOwnerAlive)
+			return report, fmt.Errorf("%s, according to node %s: %w", record.Log, node, ErrOwnerAlive)
 		}
 	}
 	return report, nil
@@ -96,12 +96,12 @@ func (s *Service) attemptRecovery(ctx context.Context, reader *tailReader, accep
 	if recovery.AlreadySealed {
 		return Report{Stream: log.Stream, Epoch: log.Epoch, Sealed: true, HasQuorum: true}, nil
 	}
-	epoch := protocol.Epoch{Log: log, Members: recovery.Replicas, ResumeOffset: recovery.ResumeOffset, Proofs: convertToProofs(recovery.ProvenOffsets)}
-	assessment, err := s.fenceCopies(ctx, epoch, reader.excludeUnreadableFrames)
+	record := protocol.LogRecord{Log: log, Members: recovery.Replicas, ResumeOffset: recovery.ResumeOffset, Proofs: convertToProofs(recovery.ProvenOffsets)}
+	assessment, err := s.fenceCopies(ctx, record, reader.excludeUnreadableFrames)
 	if err != nil {
 		return Report{}, err
 	}
-	report := newReport(epoch, assessment)
+	report := newReport(record, assessment)
 	if !report.HasQuorum && !acceptLoss {
 		if state, _ := s.readEpochState(ctx, log); state == protocol.EpochSealed {
 			return s.attemptRecovery(ctx, reader, false) // A concurrent recovery has removed the copies.
@@ -116,12 +116,12 @@ func (s *Service) attemptRecovery(ctx context.Context, reader *tailReader, accep
 	return report, nil
 }
 
-func (s *Service) fenceCopies(ctx context.Context, epoch protocol.Epoch, adjustState func(protocol.Message) protocol.Message) (protocol.Assessment, error) {
+func (s *Service) fenceCopies(ctx context.Context, record protocol.LogRecord, adjustState func(protocol.Message) protocol.Message) (protocol.Assessment, error) {
 	request, replies := s.registerRequest()
 	defer s.replyHandlers.Delete(request)
 	ticker := s.newTicker()
 	defer ticker.Stop()
-	machine := protocol.NewRecovery(epoch, s.options.NodeID, request)
+	machine := protocol.NewRecovery(record, s.options.NodeID, request)
 	s.transport.sendMessages(machine.Tick()...)
 	for {
 		if assessment, done := machine.Result(); done {

@@ -84,7 +84,7 @@ func (r *replica) answerRequest(request protocol.Message, reply sendFunc) {
 		r.replyRoutes[request.From] = reply
 		r.sendReplies(r.copy.ReceiveFence(request))
 	default:
-		reply(r.copy.ReceiveProbe(request, r.watcher.IsOwnerAlive()))
+		reply(r.copy.ReceiveQuery(request, r.watcher.IsOwnerAlive()))
 	}
 	r.workReady.Notify()
 }
@@ -133,10 +133,10 @@ func (r *replica) watchOwner(ctx context.Context) {
 	defer ticker.Stop()
 	for contextutil.WaitForEvent(ctx, ticker.C) {
 		r.mutex.Lock()
-		probes := r.watcher.Tick()
+		queries := r.watcher.Tick()
 		round, due := r.watcher.TakeIndexRead()
 		r.mutex.Unlock()
-		r.service.transport.sendMessages(probes...)
+		r.service.transport.sendMessages(queries...)
 		if due {
 			r.handleTimeout(ctx, round)
 		}

@@ -23,10 +23,10 @@ type Report struct {
 	Copies []protocol.CopyReport
 }
 
-func newReport(epoch protocol.Epoch, assessment protocol.Assessment) Report {
+func newReport(record protocol.LogRecord, assessment protocol.Assessment) Report {
 	return Report{
-		Stream: epoch.Log.Stream, Epoch: epoch.Log.Epoch, HasQuorum: assessment.HasQuorum,
-		StoredOffset: epoch.ResumeOffset, End: assessment.End, Copies: assessment.Copies,
+		Stream: record.Log.Stream, Epoch: record.Log.Epoch, HasQuorum: assessment.HasQuorum,
+		StoredOffset: record.ResumeOffset, End: assessment.End, Copies: assessment.Copies,
 	}
 }
 

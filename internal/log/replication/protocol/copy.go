@@ -120,8 +120,8 @@ func (c *Copy) ReceiveFence(request Message) []Message {
 	return c.answerFenceRequests()
 }
 
-// ReceiveProbe handles KindProbe. ownerAlive is the result of Watcher.IsOwnerAlive.
-func (c *Copy) ReceiveProbe(request Message, ownerAlive bool) Message {
+// ReceiveQuery handles KindQuery. ownerAlive is the result of Watcher.IsOwnerAlive.
+func (c *Copy) ReceiveQuery(request Message, ownerAlive bool) Message {
 	return c.buildReply(request, KindState, FlagAlive.When(ownerAlive && !c.metadata.Fenced))
 }
 

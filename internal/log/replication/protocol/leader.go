@@ -191,7 +191,7 @@ func (p *peer) recordSynced(synced, logEnd uint64) {
 	}
 }
 
-// ReceiveStateRequest handles KindProbe and KindFence for the owner's copy.
+// ReceiveStateRequest handles KindQuery and KindFence for the owner's copy.
 func (l *Leader) ReceiveStateRequest(request Message) Message {
 	if request.Kind == KindFence {
 		l.Stop()

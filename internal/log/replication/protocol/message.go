@@ -30,9 +30,9 @@ type Kind byte
 const (
 	KindAppend Kind = iota + 1 // Leader to copy: Frames at Offset, or a heartbeat without frames.
 	KindStatus                 // Reply to KindAppend, also sent after each fsync.
-	KindProbe                  // Requests KindState and changes nothing.
+	KindQuery                  // Requests KindState and changes nothing.
 	KindFence                  // Fences the copy, then requests KindState.
-	KindState                  // Reply to KindProbe and KindFence.
+	KindState                  // Reply to KindQuery and KindFence.
 	KindRead                   // Requests the frames at Offset.
 	KindFrames                 // Reply to KindRead; without frames if the read failed.
 	KindSealed                 // States that the index records the epoch's seal.

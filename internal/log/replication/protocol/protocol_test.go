@@ -31,13 +31,13 @@ func TestAssessDecidesQuorum(t *testing.T) {
 		"no members":                          {0, states{"o": restarted}, true},
 		"no members, owner empty":             {0, states{"o": empty}, false},
 	} {
-		epoch := Epoch{Log: testLog, Members: []string{"a", "b", "c"}[:testCase.memberCount], ResumeOffset: 5, Proofs: Proofs{{"a", 5}}}
-		require.Equal(t, testCase.expected, Assess(epoch, testCase.states).HasQuorum, name)
+		record := LogRecord{Log: testLog, Members: []string{"a", "b", "c"}[:testCase.memberCount], ResumeOffset: 5, Proofs: Proofs{{"a", 5}}}
+		require.Equal(t, testCase.expected, Assess(record, testCase.states).HasQuorum, name)
 	}
 }
 
 func TestRecoveryRepeatsFencesUntilIncarnationsAreStable(t *testing.T) {
-	recovery := NewRecovery(Epoch{Log: testLog, Members: []string{"a", "b"}}, "a", 1)
+	recovery := NewRecovery(LogRecord{Log: testLog, Members: []string{"a", "b"}}, "a", 1)
 	answerFences := func(incarnation uint64) (Assessment, bool) {
 		for _, fence := range recovery.Tick() {
 			if fence.To != testLog.Stream.Node {

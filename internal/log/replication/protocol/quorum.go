@@ -11,8 +11,8 @@ const (
 	ConditionBehind      Condition = "behind" // Rolled back, or still being backfilled.
 )
 
-// Epoch is what the store records about a log.
-type Epoch struct {
+// LogRecord is what the store records about a log.
+type LogRecord struct {
 	Log     LogID
 	Members []string
 	// ResumeOffset is the end of the frames that the store holds.
@@ -21,7 +21,7 @@ type Epoch struct {
 }
 
 // ListNodes returns the owner, then the members.
-func (e Epoch) ListNodes() []string { return append([]string{e.Log.Stream.Node}, e.Members...) }
+func (r LogRecord) ListNodes() []string { return append([]string{r.Log.Stream.Node}, r.Members...) }
 
 // CopyReport describes one copy of a log.
 type CopyReport struct {
@@ -47,14 +47,14 @@ type Assessment struct {
 }
 
 // Assess compares the KindState replies in states, which is keyed by node.
-func Assess(epoch Epoch, states map[string]Message) Assessment {
-	nodes, proofs := epoch.ListNodes(), epoch.Proofs
+func Assess(record LogRecord, states map[string]Message) Assessment {
+	nodes, proofs := record.ListNodes(), record.Proofs
 	for _, node := range nodes {
 		proofs = proofs.Merge(states[node].Proofs)
 	}
 	// Only frames that the owner has fsynced are shipped.
-	proofs = proofs.Merge(Proofs{{epoch.Log.Stream.Node, epoch.ResumeOffset}})
-	assessment := Assessment{End: epoch.ResumeOffset}
+	proofs = proofs.Merge(Proofs{{record.Log.Stream.Node, record.ResumeOffset}})
+	assessment := Assessment{End: record.ResumeOffset}
 	for _, node := range nodes {
 		state, replied := states[node]
 		report := CopyReport{Node: node, Condition: ConditionIntact, ProvenOffset: proofs.FindOffset(node)}

@@ -15,7 +15,7 @@ const (
 // Its copies were then all fenced at one instant, after which no member can
 // confirm the round that would validate a copy that lost its fence.
 type Recovery struct {
-	epoch   Epoch
+	record LogRecord
 	node    string
 	request uint64
 
@@ -26,8 +26,8 @@ type Recovery struct {
 }
 
 // NewRecovery returns a recovery run by node. request identifies it in replies. The first Tick starts it.
-func NewRecovery(epoch Epoch, node string, request uint64) *Recovery {
-	return &Recovery{epoch: epoch, node: node, request: request, current: map[string]Message{}}
+func NewRecovery(record LogRecord, node string, request uint64) *Recovery {
+	return &Recovery{record: record, node: node, request: request, current: map[string]Message{}}
 }
 
 // Result returns the final assessment, once there is one. Without
@@ -52,7 +52,7 @@ func (r *Recovery) ReceiveState(state Message) []Message {
 		return nil
 	}
 	r.current[state.From] = state
-	r.epoch.Proofs = r.epoch.Proofs.Merge(state.Proofs)
+	r.record.Proofs = r.record.Proofs.Merge(state.Proofs)
 	if r.evaluateRound(); r.round == state.Round {
 		return nil
 	}
@@ -72,10 +72,10 @@ func (r *Recovery) evaluateRound() {
 	known := map[string]Message{}
 	maps.Copy(known, r.previous)
 	maps.Copy(known, r.current)
-	assessment := Assess(r.epoch, known)
+	assessment := Assess(r.record, known)
 	waited := assessment.IsCertain || assessment.isComplete() || r.roundTicks >= graceTicks
 	switch {
-	case assessment.HasQuorum && Assess(r.epoch, stable).HasQuorum:
+	case assessment.HasQuorum && Assess(r.record, stable).HasQuorum:
 		r.result = &assessment
 	case assessment.HasQuorum && waited && len(stable) < len(r.current):
 		r.round++
@@ -88,9 +88,9 @@ func (r *Recovery) evaluateRound() {
 
 func (r *Recovery) buildFences() []Message {
 	var fences []Message
-	for _, node := range r.epoch.ListNodes() {
+	for _, node := range r.record.ListNodes() {
 		if _, replied := r.current[node]; !replied && r.result == nil {
-			fences = append(fences, Message{Kind: KindFence, From: r.node, To: node, Log: r.epoch.Log, Request: r.request, Round: r.round})
+			fences = append(fences, Message{Kind: KindFence, From: r.node, To: node, Log: r.record.Log, Request: r.request, Round: r.round})
 		}
 	}
 	return fences

@@ -2,7 +2,7 @@ package protocol
 
 import "slices"
 
-// nonMemberTicks is the probe interval of a copy that the leader or the index does not list.
+// nonMemberTicks is the query interval of a copy that the leader or the index does not list.
 const nonMemberTicks = 15 * SuspectTicks
 
 // Watcher decides when a replica starts the recovery of its owner's log. It counts
@@ -54,21 +54,21 @@ func (w *Watcher) restartTimeout(waitTicks int) {
 	w.waitTicks, w.agreeing = waitTicks, nil
 }
 
-// Tick returns the probes to send. They go out during the last quarter of the timeout.
+// Tick returns the queries to send. They go out during the last quarter of the timeout.
 func (w *Watcher) Tick() []Message {
 	w.silentTicks++
 	w.waitTicks--
 	if w.waitTicks >= replyTicks {
 		return nil
 	}
-	probes := make([]Message, len(w.peers))
+	queries := make([]Message, len(w.peers))
 	for index, node := range w.peers {
-		probes[index] = Message{Kind: KindProbe, From: w.node, To: node, Log: w.log, Request: w.request, Round: w.round}
+		queries[index] = Message{Kind: KindQuery, From: w.node, To: node, Log: w.log, Request: w.request, Round: w.round}
 	}
-	return probes
+	return queries
 }
 
-// ReceiveState handles the reply to a probe. It returns the offset for Copy.Release,
+// ReceiveState handles the reply to a query. It returns the offset for Copy.Release,
 // which is how a replaced member, which receives no KindAppend, frees its disk space.
 func (w *Watcher) ReceiveState(state Message) (released uint64) {
 	if state.Request != w.request || state.Round != w.round {

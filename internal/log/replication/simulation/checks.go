@@ -86,7 +86,7 @@ func (s *simulation) checkFrames(epoch, start uint64, frames []byte) {
 // isUndetectableRollback defines the one case in which a quorum may miss acknowledged frames: a copy
 // lost fsynced frames above the seal, no leader has contacted it since, it is not behind any proof
 // in the store or on a reachable copy, and another copy is unreachable at the same time.
-func (s *simulation) isUndetectableRollback(epoch protocol.Epoch, assessment protocol.Assessment) bool {
+func (s *simulation) isUndetectableRollback(epoch protocol.LogRecord, assessment protocol.Assessment) bool {
 	return slices.ContainsFunc(assessment.Copies, func(report protocol.CopyReport) bool {
 		return report.Condition == protocol.ConditionUnreachable
 	}) && slices.ContainsFunc(assessment.Copies, func(report protocol.CopyReport) bool {

@@ -67,7 +67,7 @@ func (o *owner) answerRequest(request protocol.Message) {
 	if request.Kind == protocol.KindFence {
 		o.simulation.sendMessages(o.storedCopies[epoch].ReceiveFence(request)...)
 	} else {
-		o.simulation.sendMessages(o.storedCopies[epoch].ReceiveProbe(request, false))
+		o.simulation.sendMessages(o.storedCopies[epoch].ReceiveQuery(request, false))
 	}
 }
 

@@ -34,10 +34,10 @@ func (r *replica) answerRequest(request protocol.Message) {
 	case request.Kind == protocol.KindAppend:
 		r.watcher.ReceiveAppend(request)
 		s.sendMessages(r.copy.ReceiveAppend(request)...)
-	case request.Kind == protocol.KindProbe:
-		s.sendMessages(r.copy.ReceiveProbe(request, r.watcher.IsOwnerAlive()))
+	case request.Kind == protocol.KindQuery:
+		s.sendMessages(r.copy.ReceiveQuery(request, r.watcher.IsOwnerAlive()))
 	case s.defect == RemovedFence:
-		reply := r.copy.ReceiveProbe(request, false)
+		reply := r.copy.ReceiveQuery(request, false)
 		reply.Flags |= protocol.FlagFenced
 		s.sendMessages(reply)
 	default:
