@@ -15,7 +15,7 @@ const (
 // Its copies were then all fenced at one instant, after which no member can
 // confirm the round that would validate a copy that lost its fence.
 type Recovery struct {
-	record LogRecord
+	record  LogRecord
 	node    string
 	request uint64
 

@@ -12,14 +12,13 @@ import (
 var (
 	ErrLostWrite        = errors.New("an acknowledged frame lies above the seal")
 	ErrStaleRead        = errors.New("ownership was confirmed after the seal")
-	ErrWrongFrame       = errors.New("a sealed frame differs from the appended one")
+	ErrWrongFrame       = errors.New("a replica wrote a frame that differs from the appended one")
 	ErrNoProgress       = errors.New("no progress after the faults ended")
 	ErrNeedlessFailover = errors.New("a working leader was fenced")
 )
 
 type seal struct {
-	end           uint64
-	hidesRollback bool
+	end uint64
 	// leader was running at the seal, and started staleRound just after it.
 	leader     *leader
 	staleRound uint64
@@ -38,16 +37,13 @@ func (s *simulation) findLeader() *leader {
 	return nil
 }
 
-func (s *simulation) recordSeal(hidesRollback bool) {
-	recorded := seal{end: s.index.shipped, hidesRollback: hidesRollback, leader: s.findLeader()}
+func (s *simulation) recordSeal() {
+	recorded := seal{end: s.index.shipped, leader: s.findLeader()}
 	if recorded.leader != nil {
 		recorded.staleRound = recorded.leader.machine.StartRound()
 	}
 	s.seals[s.index.epoch] = recorded
 	s.result.Seals++
-	if hidesRollback && s.acknowledged[s.index.epoch] > recorded.end {
-		s.result.UndetectableRollbacks++
-	}
 	s.checkAcknowledged(s.index.epoch)
 	if s.scenario.kind == oneFaultyReplica && !s.healed {
 		s.reportViolation(ErrNeedlessFailover, "epoch %d", s.index.epoch)
@@ -55,7 +51,7 @@ func (s *simulation) recordSeal(hidesRollback bool) {
 }
 
 func (s *simulation) checkAcknowledged(epoch uint64) {
-	if recorded, sealed := s.seals[epoch]; sealed && s.acknowledged[epoch] > recorded.end && !recorded.hidesRollback {
+	if recorded, sealed := s.seals[epoch]; sealed && s.acknowledged[epoch] > recorded.end {
 		s.reportViolation(ErrLostWrite, "epoch %d is acknowledged up to %d and sealed at %d", epoch, s.acknowledged[epoch], recorded.end)
 	}
 }
@@ -83,29 +79,31 @@ func (s *simulation) checkFrames(epoch, start uint64, frames []byte) {
 	}
 }
 
-// isUndetectableRollback defines the one case in which a quorum may miss acknowledged frames: a copy
-// lost fsynced frames above the seal, no leader has contacted it since, it is not behind any proof
-// in the store or on a reachable copy, and another copy is unreachable at the same time.
-func (s *simulation) isUndetectableRollback(epoch protocol.LogRecord, assessment protocol.Assessment) bool {
-	return slices.ContainsFunc(assessment.Copies, func(report protocol.CopyReport) bool {
-		return report.Condition == protocol.ConditionUnreachable
-	}) && slices.ContainsFunc(assessment.Copies, func(report protocol.CopyReport) bool {
-		return s.findNode(report.Node).rolledBackFrom[epoch.Log.Epoch] > assessment.End &&
-			report.Condition == protocol.ConditionIntact && !report.Verified &&
-			report.End >= max(report.ProvenOffset, epoch.Proofs.FindOffset(report.Node))
-	})
-}
-
-// checkLiveness requires a seal if the owner is lost, and otherwise new
-// acknowledgements with as many healthy members as there can be.
+// checkLiveness requires progress with the lost node absent. If a recovery has to wait for that node,
+// it requires progress once a new machine with an empty disk has taken the node's name.
 func (s *simulation) checkLiveness() {
 	// Delayed messages, store requests and pauses of the fault phase end first.
 	s.runUntil(s.now+maxFaultDuration, func() bool { return false })
+	progressed := s.waitForProgress()
+	if lost := s.scenario.lostNode; !progressed && s.needsLostNode() {
+		s.result.ReplacedMachines++
+		lost.disk, s.scenario.lostNode = disk{}, nil
+		lost.startProcess()
+		progressed = s.waitForProgress()
+	}
+	if !progressed && (s.scenario.kind != manyEmptyDisks || s.index.state != protocol.EpochRecovering) {
+		s.reportViolation(ErrNoProgress, "index %+v", s.index)
+	}
+}
+
+// waitForProgress waits for a seal if the owner is lost, and otherwise for
+// new acknowledgements with as many healthy members as there can be.
+func (s *simulation) waitForProgress() bool {
 	acknowledgedBytes, liveReplicaCount := s.result.AcknowledgedBytes, len(s.nodes)-1
 	if s.scenario.lostNode != nil {
 		liveReplicaCount--
 	}
-	progressed := s.runUntil(s.now+livenessTimeout, func() bool {
+	return s.runUntil(s.now+livenessTimeout, func() bool {
 		if s.scenario.lostNode == s.findNode(ownerName) {
 			return s.index.state == protocol.EpochSealed
 		}
@@ -116,15 +114,20 @@ func (s *simulation) checkLiveness() {
 		_, healthy := l.machine.ListMembers()
 		return len(healthy) >= min(s.scenario.replicaCount, liveReplicaCount)
 	})
-	if !progressed && !s.needsOperator() {
-		s.reportViolation(ErrNoProgress, "index %+v", s.index)
-	}
 }
 
-// needsOperator reports whether the faults exceed what a recovery tolerates: several
-// erased disks, or a lost node that held one of only two copies.
-func (s *simulation) needsOperator() bool {
+// needsLostNode reports whether the lost node shares a write quorum with a copy that was loaded from
+// disk and not contacted by the leader since. No node can tell that from a rollback of that copy.
+func (s *simulation) needsLostNode() bool {
 	lost := s.scenario.lostNode
-	lostOneOfTwo := lost != nil && len(s.index.members) == 1 && (lost.name == ownerName || lost.name == s.index.members[0])
-	return s.index.state == protocol.EpochRecovering && (s.scenario.kind == manyEmptyDisks || lostOneOfTwo)
+	if lost == nil || s.index.state == protocol.EpochSealed {
+		return false
+	}
+	if lost.name != ownerName {
+		return slices.Contains(s.index.members, lost.name) && s.findLeader() == nil
+	}
+	return slices.ContainsFunc(s.index.members, func(member string) bool {
+		r := s.findNode(member).process.replicas[s.index.epoch]
+		return r == nil || !r.copy.ReceiveQuery(protocol.Message{}, false).Has(protocol.FlagVerified)
+	})
 }

@@ -17,17 +17,25 @@ type file struct {
 // disk holds files by epoch.
 type disk map[uint64]*file
 
+// damagedFrame is no result of computeFrame.
+const damagedFrame = 255
+
 // computeFrame returns the only correct frame at offset.
 func computeFrame(epoch, offset uint64) byte { return byte((epoch*97 + offset) % 251) }
 
 func (f *file) getEnd() uint64 { return f.start + uint64(len(f.frames)) }
 
-// readFrames returns false if f, which may be nil, does not hold the range.
-func (f *file) readFrames(from, to uint64) ([]byte, bool) {
-	if f == nil || from < f.start || to > f.getEnd() {
-		return nil, false
+// readFrames returns the frames from the offset from up to to, or up to the first
+// one that is damaged or that f, which may be nil, does not hold.
+func (f *file) readFrames(from, to uint64) (frames []byte) {
+	for offset := from; f != nil && offset >= f.start && offset < min(to, f.getEnd()); offset++ {
+		frame := f.frames[offset-f.start]
+		if frame != computeFrame(f.metadata.Log.Epoch, offset) {
+			break
+		}
+		frames = append(frames, frame)
 	}
-	return slices.Clone(f.frames[from-f.start : to-f.start]), true
+	return frames
 }
 
 func (d disk) cloneSynced() disk {

@@ -6,7 +6,11 @@ import (
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
 )
 
-const maxFaultDuration = 12_800
+const (
+	maxFaultDuration = 12_800
+	// maxReturnDelay exceeds every timeout of the protocol.
+	maxReturnDelay = 40 * suspectTimeout
+)
 
 type scenarioKind int
 
@@ -14,6 +18,7 @@ const (
 	intactDisks    scenarioKind = iota // Any node crashes, pauses or is partitioned.
 	oneEmptyDisk                       // In addition, faultyNode may return with an empty disk.
 	oneOldDisk                         // In addition, faultyNode may return with an earlier image of its disk.
+	oneDamagedDisk                     // In addition, frames on the disk of faultyNode are damaged, also while it runs.
 	manyEmptyDisks                     // In addition, any node may return with an empty disk.
 	// oneFaultyReplica has store outages and faults of one replica only. None may cause a failover.
 	oneFaultyReplica
@@ -26,6 +31,7 @@ type scenario struct {
 	replicaCount               int
 	faultyNode                 *node
 	lostNode                   *node // Does not return after the fault phase. May be nil.
+	lateNode                   *node // Returns long after the fault phase. May be nil.
 	faultInterval              int
 	appendPercent, shipPercent int
 
@@ -41,7 +47,7 @@ func (s *simulation) drawFaultDuration() int {
 func (s *simulation) drawScenario() {
 	for number := range drawElement(s, 3, 3, 4, 5) {
 		s.nodes = append(s.nodes, &node{
-			simulation: s, name: fmt.Sprint("n", number), disk: disk{}, tickInterval: tickInterval, rolledBackFrom: map[uint64]uint64{},
+			simulation: s, name: fmt.Sprint("n", number), disk: disk{}, tickInterval: tickInterval,
 		})
 	}
 	s.scenario = scenario{
@@ -56,6 +62,9 @@ func (s *simulation) drawScenario() {
 	s.scenario.storeFailurePercent, s.scenario.diskFullPercent = drawElement(s, 0, 5, 30), drawElement(s, 0, 0, 3)
 	if s.scenario.kind != manyEmptyDisks && s.drawChance(50) {
 		s.scenario.lostNode = s.scenario.faultyNode
+	}
+	if s.drawChance(30) {
+		s.scenario.lateNode = drawElement(s, s.nodes...)
 	}
 }
 
@@ -75,7 +84,7 @@ func (s *simulation) scheduleFault() {
 
 func (s *simulation) injectFault(target *node) {
 	inject := drawElement(s, s.restartNode, s.restartNode, s.restartNode, s.pauseNode, s.partitionNode, s.partitionNode,
-		s.blockStore, s.changeClock, s.saveDiskImage, s.restartAllNodes, s.isolateOwner)
+		s.blockStore, s.changeClock, s.saveDiskImage, s.restartAllNodes, s.isolateOwner, s.damageFrame, s.hideLastCommits)
 	inject(target, s.drawFaultDuration())
 }
 
@@ -101,15 +110,53 @@ func (s *simulation) restartAllNodes(_ *node, duration int) {
 }
 
 func (s *simulation) replaceDisk(target *node) {
-	previous := target.disk
-	if s.scenario.kind == oneEmptyDisk || s.scenario.kind == manyEmptyDisks {
+	switch s.scenario.kind {
+	case oneEmptyDisk, manyEmptyDisks:
 		target.disk = disk{}
+	case oneDamagedDisk:
+		s.damageFrame(target, 0)
+		// Without a record of the fsynced end, damage looks like a torn write.
+		if f := target.disk[s.index.epoch]; f != nil && s.drawChance(50) {
+			f.frames = f.readFrames(f.start, f.getEnd())
+			f.synced = f.getEnd()
+		}
+	default:
+		target.disk = target.oldDisk.cloneSynced()
+	}
+}
+
+// damageFrame damages one fsynced frame of faultyNode, most often a recent one.
+func (s *simulation) damageFrame(*node, int) {
+	f := s.scenario.faultyNode.disk[s.index.epoch]
+	if s.scenario.kind != oneDamagedDisk || f == nil || f.synced == f.start {
 		return
 	}
-	target.disk = target.oldDisk.cloneSynced()
-	for epoch, f := range previous {
-		target.rolledBackFrom[epoch] = max(target.rolledBackFrom[epoch], f.synced)
+	frameCount := f.synced - f.start
+	f.frames[frameCount-1-s.random.Uint64N(min(frameCount, drawElement[uint64](s, 1, 10, 1000)))] = damagedFrame
+	s.result.DamagedFrames++
+}
+
+// hideLastCommits lets the owner commit without target and the store, and then restarts every node. Only
+// two disks then know of those commits. One of them may be faulty, and the other returns last.
+func (s *simulation) hideLastCommits(target *node, duration int) {
+	if s.scenario.kind == oneFaultyReplica || s.drawChance(50) {
+		return
 	}
+	s.blockStore(nil, duration)
+	s.blockedUntil[[2]string{ownerName, target.name}] = s.now + duration
+	s.saveDiskImage(nil, 0)
+	s.scheduleEvent(duration, func() {
+		if s.healed {
+			return
+		}
+		for _, n := range s.nodes {
+			if n == target || n == s.scenario.faultyNode {
+				s.restartNode(n, 1)
+			} else {
+				s.restartNode(n, maxFaultDuration)
+			}
+		}
+	})
 }
 
 func (s *simulation) saveDiskImage(*node, int) {
@@ -170,12 +217,17 @@ func (s *simulation) changeClock(target *node, duration int) {
 func (s *simulation) healFaults() {
 	s.healed = true
 	clear(s.blockedUntil)
+	late := s.scenario.lateNode
 	for _, n := range s.nodes {
 		n.storeBlockedUntil = 0
-		if n == s.scenario.lostNode {
+		if n == s.scenario.lostNode || n == late {
 			n.crashProcess()
 		} else {
 			n.startProcess()
 		}
+	}
+	if late != nil && late != s.scenario.lostNode {
+		s.runUntil(s.now+s.random.IntN(maxReturnDelay), func() bool { return false })
+		late.startProcess()
 	}
 }

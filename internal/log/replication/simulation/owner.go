@@ -20,8 +20,8 @@ type leader struct {
 	file    *file
 	machine *protocol.Leader
 
-	opening, opened, syncing bool
-	confirmedRound           uint64
+	opening, opened, syncing     bool
+	confirmedRound, packedOffset uint64
 }
 
 func (o *owner) startIncarnation() {
@@ -149,6 +149,11 @@ func (l *leader) appendFrames() {
 // shipFrames uploads a pack. It counts even during a recovery, but the index write after it then stops the leader.
 func (l *leader) shipFrames() {
 	durable, proofs := l.machine.DurableOffset(), l.machine.ListProofs()
+	if uint64(len(l.file.readFrames(l.packedOffset, durable))) < durable-l.packedOffset {
+		l.machine.Stop()
+		return
+	}
+	l.packedOffset = durable
 	fenced := false
 	l.requestStore(func(current *index) bool {
 		fenced = current.epoch != l.epoch || current.state != protocol.EpochOpen
@@ -172,7 +177,10 @@ func (l *leader) performEffects() {
 		for l.machine.IsAppendDue(node) {
 			message, withFrames, _ := l.machine.PrepareAppend(node)
 			if withFrames {
-				message.Frames, _ = l.file.readFrames(message.Offset, min(message.Offset+batchBytes, l.file.getEnd()))
+				if message.Frames = l.file.readFrames(message.Offset, message.Offset+batchBytes); len(message.Frames) == 0 {
+					l.machine.Stop()
+					return
+				}
 				l.machine.RecordSent(message)
 			}
 			l.simulation.sendMessages(message)

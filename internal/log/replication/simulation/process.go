@@ -14,8 +14,6 @@ type node struct {
 	process           *process // nil while the node is down.
 	storeBlockedUntil int
 	tickInterval      int
-	// rolledBackFrom holds, by epoch, the highest fsynced offset that a rollback removed.
-	rolledBackFrom map[uint64]uint64
 }
 
 // process is the volatile state of a node. It corresponds to replication.Service.

@@ -1,6 +1,10 @@
 package simulation
 
-import "bilberry.dev/bilberry/internal/log/replication/protocol"
+import (
+	"slices"
+
+	"bilberry.dev/bilberry/internal/log/replication/protocol"
+)
 
 type replica struct {
 	*process
@@ -57,6 +61,8 @@ func (r *replica) startDiskWork() {
 	r.scheduleDiskStep(func() {
 		if succeeds || s.drawChance(50) {
 			r.node.disk.writeWork(r.epoch, work)
+			frames := slices.Concat(work.Frames...)
+			s.checkFrames(r.epoch, r.node.disk[r.epoch].getEnd()-uint64(len(frames)), frames)
 		}
 		r.scheduleDiskStep(func() { r.completeDiskWork(work, succeeds) })
 	})

@@ -33,13 +33,14 @@ const (
 	RemovedFence             // A replica answers a fence without applying it, and ignores the seal.
 	SkippedFsync             // A replica acknowledges frames without an fsync.
 	SkippedValidation        // The leader accepts every new incarnation of a copy.
+	TrustedDisk              // A recovery assumes that no copy was rolled back.
 )
 
 // Result counts what happened in one run.
 type Result struct {
-	Events, AcknowledgedBytes, ConfirmedRounds, Seals, ReplicaChanges int
-	// UndetectableRollbacks counts seals that lost frames to the rollback that isUndetectableRollback defines.
-	UndetectableRollbacks int
+	Events, AcknowledgedBytes, ConfirmedRounds, Seals, ReplicaChanges, DamagedFrames int
+	// ReplacedMachines counts the lost nodes that a recovery waited for until they returned with an empty disk.
+	ReplacedMachines int
 }
 
 type simulation struct {

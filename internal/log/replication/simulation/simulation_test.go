@@ -31,7 +31,8 @@ func TestSeedsPreserveSafetyAndLiveness(t *testing.T) {
 			total.ConfirmedRounds += result.ConfirmedRounds
 			total.Seals += result.Seals
 			total.ReplicaChanges += result.ReplicaChanges
-			total.UndetectableRollbacks += result.UndetectableRollbacks
+			total.DamagedFrames += result.DamagedFrames
+			total.ReplacedMachines += result.ReplacedMachines
 			return err
 		})
 	}
@@ -39,7 +40,7 @@ func TestSeedsPreserveSafetyAndLiveness(t *testing.T) {
 	t.Logf("%d seeds: %+v", seedCount, total)
 	require.NoError(t, err)
 	if seedCount >= 100 {
-		require.Positive(t, min(total.AcknowledgedBytes, total.ConfirmedRounds, total.Seals, total.ReplicaChanges))
+		require.Positive(t, min(total.AcknowledgedBytes, total.ConfirmedRounds, total.Seals, total.ReplicaChanges, total.DamagedFrames))
 	}
 }
 
@@ -62,6 +63,7 @@ func TestDefectsAreDetected(t *testing.T) {
 		"removed fence loses a write":            {RemovedFence, ErrLostWrite},
 		"removed fence allows a stale read":      {RemovedFence, ErrStaleRead},
 		"skipped fsync loses a write":            {SkippedFsync, ErrLostWrite},
+		"trusted disk loses a write":             {TrustedDisk, ErrLostWrite},
 		"skipped validation allows a stale read": {SkippedValidation, ErrStaleRead},
 	} {
 		t.Run(name, func(t *testing.T) {
