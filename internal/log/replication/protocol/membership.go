@@ -8,6 +8,9 @@ import (
 const (
 	// replaceTicks is how long a member may lag before a learner is backfilled to replace it.
 	replaceTicks = 2 * SuspectTicks
+	// removeTicks is how long a member may make no progress before it is removed without a replacement.
+	// Until then, a recovery after a restart of the owner has to wait for it.
+	removeTicks = 5 * SuspectTicks
 	// replyTicks is how long a reachable node may take to reply.
 	replyTicks = SuspectTicks / 4
 	// storeRetryTicks separates store requests of one kind.
@@ -62,6 +65,13 @@ func (l *Leader) selectNodes(matches func(*peer) bool) []string {
 func (l *Leader) isLearner(p *peer) bool       { return !slices.Contains(l.members, p.node) }
 func (l *Leader) isHealthyMember(p *peer) bool { return !l.isLearner(p) && p.lagTicks < replaceTicks }
 func (l *Leader) isLaggingMember(p *peer) bool { return !l.isLearner(p) && p.lagTicks >= replaceTicks }
+
+func (l *Leader) isStalledMember(p *peer) bool { return !l.isLearner(p) && p.stallTicks >= removeTicks }
+
+// canRemoveMember reports whether a stalled member would leave a healthy one behind.
+func (l *Leader) canRemoveMember() bool {
+	return slices.ContainsFunc(l.peers, l.isStalledMember) && slices.ContainsFunc(l.peers, l.isHealthyMember)
+}
 
 // SetMisplacedMember makes node, unless it is "", the subject of a replacement, as if it lagged.
 func (l *Leader) SetMisplacedMember(node string) { l.misplacedMember = node }
@@ -141,22 +151,26 @@ func (l *Leader) TakeProposal() ([]string, bool) {
 		return nil, false
 	}
 	if l.proposal == nil {
-		l.proposal = l.buildProposal()
+		l.proposeMembers(l.selectReplacement())
 	}
 	return l.proposal, l.proposal != nil && l.proposalRequest.tryStart(l.tickCount)
 }
 
-func (l *Leader) buildProposal() []string {
+// selectReplacement returns the member set with the ready learners in it, or nil.
+func (l *Leader) selectReplacement() []string {
 	learners := l.selectNodes(l.isReadyLearner)
 	if len(learners) == 0 || l.countVacancies() <= 0 {
 		return nil
 	}
 	nodes := slices.Concat(l.selectNodes(l.isRetainedMember), learners, l.selectNodes(l.isMisplacedMember), l.selectNodes(l.isLaggingMember))
-	nodes = nodes[:min(len(nodes), l.options.ReplicaCount)]
-	if l.findHighestValue(nodes, getSynced) < l.durable {
-		return nil // Only a departing member holds some acknowledged frames.
+	return nodes[:min(len(nodes), l.options.ReplicaCount)]
+}
+
+// proposeMembers does nothing if nodes is empty, or if only a departing member holds some acknowledged frames.
+func (l *Leader) proposeMembers(nodes []string) {
+	if len(nodes) > 0 && l.findHighestValue(nodes, getSynced) >= l.durable {
+		l.proposal = nodes
 	}
-	return nodes
 }
 
 // CompleteProposal records whether the index is known to hold the proposal.
@@ -173,14 +187,15 @@ func (l *Leader) CompleteProposal(succeeded bool) {
 	l.advance()
 }
 
-// TakeIndexRead reports whether the driver should read the index, which is the
-// case only while no member confirms rounds. CompleteIndexRead must follow.
+// TakeIndexRead reports whether the driver should read the index, which is the case only
+// while no member confirms rounds or a member is to be removed. CompleteIndexRead must follow.
 func (l *Leader) TakeIndexRead() (round uint64, due bool) {
 	timeoutTicks := SuspectTicks
 	if slices.ContainsFunc(l.peers, func(p *peer) bool { return p.incarnation != 0 && !p.validated }) {
 		timeoutTicks = 2
 	}
-	return l.round, l.opened && !l.stopped && l.unconfirmedTicks >= timeoutTicks && l.indexRequest.tryStart(l.tickCount)
+	isNeeded := l.unconfirmedTicks >= timeoutTicks || l.proposal == nil && l.canRemoveMember()
+	return l.round, l.opened && !l.stopped && isNeeded && l.indexRequest.tryStart(l.tickCount)
 }
 
 // CompleteIndexRead records the result of a read that started after round. A
@@ -190,6 +205,11 @@ func (l *Leader) CompleteIndexRead(round uint64, state EpochState) {
 	if state == EpochOpen {
 		l.validatePeers(round)
 		l.advance()
+		// A removal starts only after the store has answered. While its write is
+		// pending, the member cannot acknowledge alone even if it returns.
+		if l.proposal == nil && l.canRemoveMember() {
+			l.proposeMembers(l.selectNodes(func(p *peer) bool { return !l.isLearner(p) && !l.isStalledMember(p) }))
+		}
 	} else if state > EpochOpen {
 		l.Stop()
 	}

@@ -8,7 +8,7 @@ const (
 	ConditionIntact      Condition = "intact"
 	ConditionUnreachable Condition = "unreachable"
 	ConditionEmpty       Condition = "empty"
-	ConditionBehind      Condition = "behind" // Rolled back, or still being backfilled.
+	ConditionBehind      Condition = "behind" // Rolled back, damaged, or still being backfilled.
 )
 
 // LogRecord is what the store records about a log.
@@ -30,7 +30,8 @@ type CopyReport struct {
 	Start, End uint64
 	// ProvenOffset is the highest offset that the store or a peer shows the copy once held.
 	ProvenOffset uint64
-	// Verified is true if an undetected rollback of the copy is impossible.
+	// Verified is true if the copy would be behind after a rollback: it is the leader's, or
+	// the leader has told this incarnation how far its earlier incarnations got.
 	Verified bool
 }
 
@@ -40,10 +41,10 @@ type Assessment struct {
 	Copies []CopyReport
 	// End is the highest offset held by the store or a reachable copy.
 	End uint64
-	// HasQuorum is true if End covers every acknowledged frame, barring an undetected rollback.
+	// ProvenEnd is the highest offset that any copy is known to have held. It is at least End.
+	ProvenEnd uint64
+	// HasQuorum is true if End covers every acknowledged frame, even if one disk is lost, damaged or rolled back.
 	HasQuorum bool
-	// IsCertain is true if End covers every acknowledged frame, whatever happened to any disk.
-	IsCertain bool
 }
 
 // Assess compares the KindState replies in states, which is keyed by node.
@@ -70,25 +71,26 @@ func Assess(record LogRecord, states map[string]Message) Assessment {
 			}
 		}
 		assessment.End = max(assessment.End, report.End)
+		assessment.ProvenEnd = max(assessment.ProvenEnd, assessment.End, report.ProvenOffset)
 		assessment.Copies = append(assessment.Copies, report)
 	}
-	assessment.decideQuorum()
+	assessment.HasQuorum = assessment.hasQuorum()
 	return assessment
 }
 
-// decideQuorum requires the owner or all members, since only those sets intersect every
-// write quorum. A copy that may be rolled back also needs a second copy to be compared with.
-func (a *Assessment) decideQuorum() {
+// hasQuorum requires the owner or all members, since only those sets intersect every write quorum.
+// A copy that is not verified may be the faulty one, and then each other copy may be the only one
+// that holds some acknowledged frame. No timeout can replace its reply.
+func (a *Assessment) hasQuorum() bool {
 	owner, members := a.Copies[0], a.Copies[1:]
 	isIntact := func(report CopyReport) bool { return report.Condition == ConditionIntact }
-	isCertain := func(report CopyReport) bool { return isIntact(report) && report.Verified }
+	isVerified := func(report CopyReport) bool { return isIntact(report) && report.Verified }
 	coversWrites := func(matches func(CopyReport) bool) bool {
 		return matches(owner) || len(members) > 0 && countCopies(members, matches) == len(members)
 	}
-	// With fewer than three copies, one lost disk leaves no second copy to wait for.
-	compared := countCopies(a.Copies, isIntact) >= 2 || len(a.Copies) < 3 && a.isComplete()
-	a.IsCertain = coversWrites(isCertain)
-	a.HasQuorum = a.IsCertain || coversWrites(isIntact) && compared
+	// Several faulty disks cast doubt on the last one too.
+	hasEnoughIntact := countCopies(a.Copies, isIntact) >= min(2, len(members))
+	return coversWrites(isVerified) || a.isComplete() && coversWrites(isIntact) && hasEnoughIntact
 }
 
 // isComplete reports whether every copy replied.

@@ -2,12 +2,8 @@ package protocol
 
 import "maps"
 
-const (
-	// graceTicks is how long a quorum that may hide a rollback waits for the remaining copies.
-	graceTicks = SuspectTicks
-	// recoveryTicks is the timeout of one round of fences.
-	recoveryTicks = 2 * SuspectTicks
-)
+// recoveryTicks is the timeout of one round of fences.
+const recoveryTicks = 2 * SuspectTicks
 
 // Recovery fences the copies of a log whose index state is recovering, and finds its end.
 //
@@ -73,15 +69,14 @@ func (r *Recovery) evaluateRound() {
 	maps.Copy(known, r.previous)
 	maps.Copy(known, r.current)
 	assessment := Assess(r.record, known)
-	waited := assessment.IsCertain || assessment.isComplete() || r.roundTicks >= graceTicks
 	switch {
 	case assessment.HasQuorum && Assess(r.record, stable).HasQuorum:
 		r.result = &assessment
-	case assessment.HasQuorum && waited && len(stable) < len(r.current):
+	case assessment.HasQuorum && len(stable) < len(r.current):
 		r.round++
 		r.roundTicks, r.previous, r.current = 0, known, map[string]Message{}
 	case r.roundTicks >= recoveryTicks || !assessment.HasQuorum && assessment.isComplete():
-		assessment.HasQuorum, assessment.IsCertain = false, false
+		assessment.HasQuorum = false
 		r.result = &assessment
 	}
 }

@@ -97,7 +97,7 @@ func (s *simulation) checkLiveness() {
 }
 
 // waitForProgress waits for a seal if the owner is lost, and otherwise for
-// new acknowledgements with as many healthy members as there can be.
+// new acknowledgements with as many healthy members as there can be and no lost one.
 func (s *simulation) waitForProgress() bool {
 	acknowledgedBytes, liveReplicaCount := s.result.AcknowledgedBytes, len(s.nodes)-1
 	if s.scenario.lostNode != nil {
@@ -112,7 +112,8 @@ func (s *simulation) waitForProgress() bool {
 			return false
 		}
 		_, healthy := l.machine.ListMembers()
-		return len(healthy) >= min(s.scenario.replicaCount, liveReplicaCount)
+		hasLostMember := s.scenario.lostNode != nil && slices.Contains(s.index.members, s.scenario.lostNode.name)
+		return len(healthy) >= min(s.scenario.replicaCount, liveReplicaCount) && !hasLostMember
 	})
 }
 
