@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 
@@ -35,14 +37,25 @@ type file struct {
 	capacity int64
 }
 
-func encodeFileHeader(start uint64) []byte {
-	header := binary.BigEndian.AppendUint32([]byte(fileMagic), fileVersion)
-	header = binary.BigEndian.AppendUint64(header, start)
+func encodeHeader(magic string, offset uint64) []byte {
+	header := binary.BigEndian.AppendUint32([]byte(magic), fileVersion)
+	header = binary.BigEndian.AppendUint64(header, offset)
 	return binary.BigEndian.AppendUint64(header, xxh3.Hash(header))
 }
 
-// readFileHeader returns ok false for a file that was allocated but never used.
-func readFileHeader(disk vfs.FS, path string) (result file, ok bool, err error) {
+func decodeHeader(header []byte, magic string) (offset uint64, isValid bool, err error) {
+	if len(header) != fileHeaderSize || !bytes.HasPrefix(header, []byte(magic)) ||
+		xxh3.Hash(header[:16]) != binary.BigEndian.Uint64(header[16:]) {
+		return 0, false, nil
+	}
+	if version := binary.BigEndian.Uint32(header[4:]); version != fileVersion {
+		return 0, false, fmt.Errorf("%s header has version %d, expected %d", magic, version, fileVersion)
+	}
+	return binary.BigEndian.Uint64(header[8:]), true, nil
+}
+
+// readFileHeader returns isValid false for a file that is unused or damaged. Its start is then unconfirmed.
+func readFileHeader(disk vfs.FS, path string) (result file, isValid bool, err error) {
 	handle, err := vfs.Open(disk, path)
 	if err != nil {
 		return file{}, false, err
@@ -54,15 +67,12 @@ func readFileHeader(disk vfs.FS, path string) (result file, ok bool, err error) 
 	}
 	header := make([]byte, fileHeaderSize)
 	if _, err := handle.ReadAt(header, 0); err != nil && !errors.Is(err, io.EOF) {
-		return file{}, false, err
+		return file{}, false, classifyReadError(err)
 	}
-	if !bytes.HasPrefix(header, []byte(fileMagic)) || xxh3.Hash(header[:16]) != binary.BigEndian.Uint64(header[16:]) {
-		return file{}, false, nil
+	if _, isValid, err = decodeHeader(header, fileMagic); err != nil {
+		return file{}, false, fmt.Errorf("log file %s: %w", path, err)
 	}
-	if version := binary.BigEndian.Uint32(header[4:]); version != fileVersion {
-		return file{}, false, fmt.Errorf("log file %s has version %d, expected %d", path, version, fileVersion)
-	}
-	return file{disk: disk, path: path, start: binary.BigEndian.Uint64(header[8:]), capacity: size}, true, nil
+	return file{disk: disk, path: path, start: binary.BigEndian.Uint64(header[8:]), capacity: size}, isValid, nil
 }
 
 // allocateFile creates a durable file of capacity bytes. With zeroFill, later
@@ -99,12 +109,12 @@ func allocateFile(disk vfs.FS, path string, capacity int64, zeroFill bool) (resu
 func (f file) readAt(from uint64, size int) ([]byte, error) {
 	handle, err := vfs.Open(f.disk, f.path)
 	if err != nil {
-		return nil, err
+		return nil, classifyReadError(err)
 	}
 	defer handle.Close()
 	data := make([]byte, size)
 	if _, err := handle.ReadAt(data, f.getFileOffset(from)); err != nil {
-		return nil, fmt.Errorf("read %d bytes at log offset %d from %s: %w", size, from, f.path, err)
+		return nil, fmt.Errorf("read %d bytes at log offset %d from %s: %w", size, from, f.path, classifyReadError(err))
 	}
 	return data, nil
 }
@@ -112,11 +122,27 @@ func (f file) readAt(from uint64, size int) ([]byte, error) {
 // getFileOffset converts a log offset to a file offset.
 func (f file) getFileOffset(offset uint64) int64 { return fileHeaderSize + int64(offset-f.start) }
 
-// recoverEnd returns the end of the file's valid frames, and makes them durable.
-func (f file) recoverEnd() (uint64, error) {
-	frames, err := f.readAt(f.start, int(f.capacity-fileHeaderSize))
-	if err != nil {
-		return 0, err
+// readFrom returns the bytes from the log offset from to the end of the file.
+func (f file) readFrom(from uint64) ([]byte, error) {
+	if size := f.capacity - f.getFileOffset(from); size > 0 {
+		return f.readAt(from, int(size))
 	}
-	return f.start + uint64(measureValidFrames(frames, f.start)), f.disk.Sync(f.path)
+	return nil, nil
+}
+
+// classifyReadError wraps ErrCorruptFrame around err if it shows that stored bytes are gone.
+func classifyReadError(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || isMediaError(err) {
+		return fmt.Errorf("%w: %w", ErrCorruptFrame, err)
+	}
+	return err
+}
+
+func isMediaError(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EUCLEAN)
+}
+
+// IsResourceShortage reports whether err concerns the process and not the log's files.
+func IsResourceShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }

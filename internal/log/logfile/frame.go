@@ -15,7 +15,7 @@ const frameHeaderSize = 12
 // MaxPayloadSize is the largest payload of one frame in bytes.
 const MaxPayloadSize = 512 << 10
 
-// ErrCorruptFrame reports bytes that are not the valid frame of their offset.
+// ErrCorruptFrame reports that the frame of an offset is damaged or missing.
 var ErrCorruptFrame = errors.New("corrupt log frame")
 
 func appendFrame(buffer []byte, offset uint64, payload []byte) []byte {
@@ -58,8 +58,8 @@ func DecodeFrame(frames []byte, offset uint64) (payload []byte, size int, err er
 	return frames[frameHeaderSize:size], size, nil
 }
 
-// measureValidFrames returns the size of the longest valid prefix of frames.
-func measureValidFrames(frames []byte, offset uint64) int {
+// MeasureValidFrames returns the size of the longest valid prefix of frames, which starts at offset.
+func MeasureValidFrames(frames []byte, offset uint64) int {
 	total := 0
 	for total < len(frames) {
 		_, size, err := DecodeFrame(frames[total:], offset+uint64(total))

@@ -6,8 +6,8 @@ package logfile
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"sort"
 	"sync"
@@ -36,24 +36,31 @@ type Log struct {
 
 	allocator *allocator
 	syncMutex sync.Mutex
-	active    vfs.File // the last of files once it has been written; guarded by syncMutex
-	synced    uint64   // guarded by syncMutex
+	active    vfs.File  // the last of files once it has been written; guarded by syncMutex
+	synced    uint64    // guarded by syncMutex
+	endRecord endRecord // guarded by syncMutex
 }
 
 // Open opens or creates the log in directory and drops a torn tail. An empty
-// log begins at the offset start.
+// log begins at the offset start. Damage does not shorten the log: End covers
+// every frame that is known to have been fsynced, and ReadFrames fails at a damaged one.
 func Open(disk vfs.FS, directory string, start uint64) (*Log, error) {
 	if err := vfs.CreateDirectory(disk, directory); err != nil {
 		return nil, err
 	}
-	files, nextNumber, err := listFiles(disk, directory)
+	files, nextNumber, err := listFiles(disk, directory, start)
 	if err != nil {
 		return nil, err
 	}
-	end := start
+	recordedEnd, err := readEndRecord(disk, directory)
+	if err != nil {
+		return nil, err
+	}
+	end := max(start, recordedEnd)
 	if len(files) > 0 {
+		last := files[len(files)-1]
 		start = files[0].start
-		if end, err = files[len(files)-1].recoverEnd(); err != nil {
+		if end, err = last.recoverEnd(max(last.start, recordedEnd)); err != nil {
 			return nil, err
 		}
 	}
@@ -61,32 +68,6 @@ func Open(disk vfs.FS, directory string, start uint64) (*Log, error) {
 		disk: disk, files: files, start: start, tailStart: end, synced: end,
 		allocator: &allocator{disk: disk, directory: directory, nextNumber: nextNumber},
 	}, nil
-}
-
-// listFiles returns the used files in order and removes the unused ones.
-func listFiles(disk vfs.FS, directory string) (files []file, nextNumber uint64, err error) {
-	entries, err := disk.ReadDir(directory)
-	if err != nil {
-		return nil, 0, err
-	}
-	for _, entry := range entries {
-		var number uint64
-		if _, err := fmt.Sscanf(entry.Name(), fileNameFormat, &number); err != nil {
-			continue
-		}
-		nextNumber = number + 1
-		path := filepath.Join(directory, entry.Name())
-		found, used, err := readFileHeader(disk, path)
-		if used {
-			files = append(files, found)
-		} else if err == nil {
-			err = disk.Remove(path)
-		}
-		if err != nil {
-			return nil, 0, err
-		}
-	}
-	return files, nextNumber, nil
 }
 
 // Start returns the offset of the first retained frame.
@@ -132,7 +113,7 @@ func (l *Log) Append(payload []byte) (offset, end uint64, err error) {
 func (l *Log) AppendFrames(frames []byte) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if valid := measureValidFrames(frames, l.endLocked()); valid != len(frames) {
+	if valid := MeasureValidFrames(frames, l.endLocked()); valid != len(frames) {
 		return fmt.Errorf("%w at offset %d", ErrCorruptFrame, l.endLocked()+uint64(valid))
 	}
 	if err := l.reserveLocked(len(frames)); err != nil {
@@ -155,7 +136,7 @@ func (l *Log) reserveLocked(size int) error {
 	return nil
 }
 
-// ReadFrames returns whole frames starting at from: as many as fit maxBytes,
+// ReadFrames returns valid frames starting at from: as many as fit maxBytes,
 // and at least one unless from is End. The caller must not modify them.
 func (l *Log) ReadFrames(from uint64, maxBytes int) ([]byte, error) {
 	l.mutex.Lock()
@@ -170,19 +151,37 @@ func (l *Log) ReadFrames(from uint64, maxBytes int) ([]byte, error) {
 	case from >= tailStart:
 		return cutFrames(tail[from-tailStart:], from, maxBytes)
 	}
+	frames, err := readStoredFrames(files, from, int(tailStart-from), maxBytes)
+	if err != nil && from < l.Start() {
+		return nil, fmt.Errorf("log offset %d was trimmed during the read", from)
+	}
+	return frames, err
+}
+
+// readStoredFrames is ReadFrames for the storedSize bytes from the offset from on that only files hold.
+func readStoredFrames(files []file, from uint64, storedSize, maxBytes int) ([]byte, error) {
 	index := sort.Search(len(files), func(i int) bool { return files[i].start > from }) - 1
-	available := min(int(end-from), int(files[index].capacity-files[index].getFileOffset(from)))
-	if available <= 0 {
+	if index < 0 || files[index].getFileOffset(from) >= files[index].capacity {
 		return nil, fmt.Errorf("%w at offset %d: no file holds it", ErrCorruptFrame, from)
 	}
-	data, err := files[index].readAt(from, min(available, maxBytes))
+	source := files[index]
+	// The cached tail may start inside a frame.
+	available := min(storedSize+frameHeaderSize+MaxPayloadSize, int(source.capacity-source.getFileOffset(from)))
+	data, err := source.readAt(from, min(available, maxBytes))
 	if err == nil && measureFrame(data) == 0 {
-		data, err = files[index].readAt(from, min(available, frameHeaderSize+MaxPayloadSize))
+		data, err = source.readAt(from, min(available, frameHeaderSize+MaxPayloadSize))
+	}
+	if err == nil {
+		data, err = cutFrames(data, from, min(maxBytes, storedSize))
 	}
 	if err != nil {
 		return nil, err
 	}
-	return cutFrames(data, from, min(maxBytes, int(tailStart-from)))
+	size := MeasureValidFrames(data, from)
+	if size == 0 {
+		return nil, fmt.Errorf("%w at offset %d of %s", ErrCorruptFrame, from, source.path)
+	}
+	return data[:size:size], nil
 }
 
 func cutFrames(data []byte, from uint64, maxBytes int) ([]byte, error) {
@@ -207,7 +206,7 @@ func (l *Log) TrimBefore(offset uint64) error {
 	}
 	l.mutex.Unlock()
 	for _, obsolete := range removed {
-		if err := l.disk.Remove(obsolete.path); err != nil {
+		if err := l.disk.Remove(obsolete.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -220,6 +219,7 @@ func (l *Log) Close() error {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
 	l.setError(os.ErrClosed)
+	l.endRecord.closeFile()
 	return errors.Join(l.closeActive(), l.allocator.removeSpare())
 }
 

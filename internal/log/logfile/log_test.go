@@ -107,6 +107,8 @@ func TestOpenDropsTornTail(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "42424c460000000100000000000000002d8f9f68a6bbe2a500000005370f0f1c16b0aa536669727374", hex.EncodeToString(content[:fileHeaderSize+firstEnd]))
 
+	// A write that is torn has not been recorded as fsynced.
+	require.NoError(t, os.WriteFile(filepath.Join(directory, endRecordName), encodeHeader(endRecordMagic, firstEnd), 0o600))
 	content[fileHeaderSize+secondEnd-1] = 0
 	require.NoError(t, os.WriteFile(log.files[0].path, content, 0o600))
 	require.Equal(t, firstEnd, openLog(t, directory, 0).End())

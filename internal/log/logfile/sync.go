@@ -3,6 +3,7 @@ package logfile
 import (
 	"errors"
 	"os"
+	"path/filepath"
 )
 
 // Sync writes and fsyncs every frame appended so far, and returns the durable
@@ -52,7 +53,7 @@ func (l *Log) writeToLastFile(frames []byte) (written int, err error) {
 		}
 	}
 	if l.synced == last.start {
-		if _, err := l.active.WriteAt(encodeFileHeader(last.start), 0); err != nil {
+		if _, err := l.active.WriteAt(encodeHeader(fileMagic, last.start), 0); err != nil {
 			return 0, err
 		}
 	}
@@ -62,6 +63,7 @@ func (l *Log) writeToLastFile(frames []byte) (written int, err error) {
 	if err := l.active.SyncData(); err != nil {
 		return 0, err
 	}
+	l.endRecord.writeEnd(l.disk, filepath.Dir(last.path), l.synced+uint64(size))
 	return size, nil
 }
 

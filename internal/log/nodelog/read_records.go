@@ -1,12 +1,11 @@
 package nodelog
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/log/logfile"
 )
 
 // maxReadGap is the largest run of other tenants' bytes that one read spans.
@@ -48,7 +47,7 @@ func (t *TenantLog) readEntries(after, through chain.Txid) Entries {
 		cursor := recordCursor{tenant: t, txid: after + 1, through: through}
 		for cursor.txid <= through {
 			if err := cursor.readNext(); err != nil {
-				if !isResourceShortage(err) {
+				if !logfile.IsResourceShortage(err) {
 					t.Release(cursor.txid)
 				}
 				yield(Entry{}, fmt.Errorf("read txid %d of tenant %s from the local log: %w", cursor.txid, t.id, err))
@@ -59,11 +58,6 @@ func (t *TenantLog) readEntries(after, through chain.Txid) Entries {
 			}
 		}
 	}
-}
-
-// isResourceShortage reports whether err concerns the process and not the log's files.
-func isResourceShortage(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
 // recordCursor reads a tenant's records in order, several with each read.

@@ -1,0 +1,98 @@
+package logfile
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+
+	"bilberry.dev/bilberry/internal/base/vfs"
+)
+
+// sectorSize is the unit that a disk writes either whole or not at all.
+const sectorSize = 512
+
+// listFiles returns the files whose first offset is known, in order. start is that of
+// the log's first file ever. It removes only files that hold nothing but zeros.
+func listFiles(disk vfs.FS, directory string, start uint64) (files []file, nextNumber uint64, err error) {
+	entries, err := disk.ReadDir(directory)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, entry := range entries {
+		var number uint64
+		if _, err := fmt.Sscanf(entry.Name(), fileNameFormat, &number); err != nil {
+			continue
+		}
+		nextNumber = number + 1
+		found, isValid, err := readFileHeader(disk, filepath.Join(directory, entry.Name()))
+		if err == nil && !isValid {
+			isValid, err = found.recoverStart(files, start)
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		if isValid {
+			files = append(files, found)
+		}
+	}
+	return files, nextNumber, nil
+}
+
+// recoverStart handles a file without a valid header. It removes an unused one, and otherwise reports
+// whether it found the offset of the first frame, which that frame's checksum confirms.
+func (f *file) recoverStart(predecessors []file, expectedStart uint64) (isFound bool, err error) {
+	frames, err := f.readFrom(f.start)
+	if err != nil {
+		return false, err
+	}
+	if isZero(frames) {
+		return false, f.disk.Remove(f.path)
+	}
+	if len(predecessors) > 0 {
+		previous := predecessors[len(predecessors)-1]
+		if expectedStart, err = previous.recoverEnd(previous.start); err != nil {
+			return false, err
+		}
+	}
+	for _, f.start = range []uint64{f.start, expectedStart} {
+		if _, _, err := DecodeFrame(frames, f.start); err == nil {
+			return true, nil
+		}
+	}
+	slog.Warn("a log file has no valid header; its frames are unreadable", "path", f.path)
+	return false, nil
+}
+
+// recoverEnd returns the end of the frames that follow the frame boundary from, and makes them durable.
+// A torn write ends the log. A damaged frame does not: it counts, and reading it fails.
+func (f file) recoverEnd(from uint64) (uint64, error) {
+	frames, err := f.readFrom(from)
+	if err != nil {
+		return 0, err
+	}
+	end := from
+	for size := measureFrame(frames); size > 0; size = measureFrame(frames) {
+		if _, _, err := DecodeFrame(frames, end); err != nil && mayBeTorn(frames[:size], f.getFileOffset(end)) {
+			break
+		}
+		frames, end = frames[size:], end+uint64(size)
+	}
+	return end, f.disk.Sync(f.path)
+}
+
+// mayBeTorn reports whether an interrupted write explains the invalid frame at fileOffset.
+// Such a write leaves the file's initial zeros at the frame's end, or in one of its sectors.
+func mayBeTorn(frame []byte, fileOffset int64) bool {
+	if frame[len(frame)-1] == 0 {
+		return true
+	}
+	for size := sectorSize - int(fileOffset%sectorSize); size < len(frame); frame, size = frame[size:], sectorSize {
+		if isZero(frame[:size]) {
+			return true
+		}
+	}
+	return false
+}
+
+func isZero(data []byte) bool { return bytes.Count(data, []byte{0}) == len(data) }
