@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -259,4 +260,31 @@ func TestTenantThatCannotBeLoadedDoesNotHoldTheSpaceOfOthers(t *testing.T) {
 	closeEpoch(t, log)
 	unloaded.attach(t, openEpoch(t, root, 3), 3)
 	unloaded.requireRecords(t, 0)
+}
+
+func TestDamageHidesNoAttachEntry(t *testing.T) {
+	root := t.TempDir()
+	log := openEpoch(t, root, 1)
+	tenant := newTenantModel(t, log)
+	tenant.commit(t, 1, 10)
+	tenant.commit(t, 1, 10) // The seal excludes it.
+	closeEpoch(t, log)
+	log = openEpoch(t, root, 2)
+	tenant.attach(t, log, 1)
+	tenant.commit(t, 1, 10)
+	closeEpoch(t, log)
+	// The next log starts with a record, as one does that was relocated.
+	log = openEpoch(t, root, 3)
+	record := buildRecord(3, 0, 10)
+	record.Final = true
+	_, _, err := log.Append(AppendEntry(nil, &Entry{Kind: KindRecord, Tenant: tenant.id, Record: record}))
+	require.NoError(t, err)
+	closeEpoch(t, log)
+	require.NoError(t, os.Truncate(filepath.Join(root, "log", "0000000002", "000000000000.log"), 30))
+
+	scanned := openEpoch(t, root, 4).OpenTenant(tenant.id)
+	_, ok := scanned.ReadRecords(1, 3)
+	require.False(t, ok)
+	_, ok = scanned.ReadRecords(2, 3)
+	require.True(t, ok)
 }

@@ -29,12 +29,16 @@ func (l *Log) scanEarlierLogs() error {
 			continue
 		}
 		file, err := logfile.Open(l.disk, directory, 0)
-		if err != nil {
-			return err
+		if err == nil {
+			l.earlier = append(l.earlier, earlierLog{directory: directory, file: file})
+			err = l.scanLog(file, states)
 		}
-		l.earlier = append(l.earlier, earlierLog{directory: directory, file: file})
-		if err := l.scanLog(file, states); errors.Is(err, logfile.ErrCorruptFrame) {
+		if errors.Is(err, logfile.ErrCorruptFrame) {
 			slog.Warn("a sealed epoch's local log is damaged; its remainder is read from the store", "directory", directory, "error", err)
+			// The remainder may have marked records as void, so no later record continues them unchecked.
+			for _, state := range states {
+				state.last, state.nextPart = chain.Position{}, 0
+			}
 		} else if err != nil {
 			return err
 		}
