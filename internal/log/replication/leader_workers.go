@@ -96,7 +96,10 @@ func (l *Leader) sendNextAppend(ctx context.Context, node string) {
 		l.updateMachine(func() { l.machine.RecordSent(message) })
 	}
 	l.service.transport.sendMessages(message)
-	if err != nil {
+	if errors.Is(err, logfile.ErrCorruptFrame) {
+		// A member has the frame if it was acknowledged, and the seal takes it from there.
+		l.stopWithError(fmt.Errorf("read the log of %s for replica %s: %w", l.log, node, err))
+	} else if err != nil {
 		slog.Warn("reading the log for a replica failed", "log", l.log, "replica", node, "error", err)
 		contextutil.Sleep(ctx, diskRetryDelay)
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"path/filepath"
 	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -22,15 +21,11 @@ type ownCopy struct {
 	fenced bool
 }
 
-// OwnLogDirectory returns the directory of this node's copy of its own log. The caller trims and removes it.
-func (s *Service) OwnLogDirectory(id chain.StreamID, epoch uint64) string {
-	return filepath.Join(s.options.Directory, "log", formatLogName(protocol.LogID{Stream: id, Epoch: epoch}))
-}
-
 // ChooseReplicas creates the empty copies of an epoch that the caller is about to open, so that an empty
 // disk can later be told from an empty log. It waits for one replica, and briefly for ReplicaCount.
 func (s *Service) ChooseReplicas(ctx context.Context, id chain.StreamID, epoch uint64) ([]string, error) {
-	leader, err := s.prepareLeader(protocol.LogID{Stream: id, Epoch: epoch})
+	log := protocol.LogID{Stream: id, Epoch: epoch}
+	leader, err := s.prepareLeader(log)
 	if err != nil {
 		return nil, err
 	}
@@ -105,13 +100,18 @@ func (s *Service) answerAsOwner(request protocol.Message, reply sendFunc) {
 	s.ownMutex.Lock()
 	defer s.ownMutex.Unlock()
 	if s.ownCopies[request.Log] == nil {
-		s.ownCopies[request.Log] = s.loadOwnCopy(request.Log)
+		loaded, err := s.loadOwnCopy(request.Log)
+		if err != nil {
+			slog.Warn("loading the node's own log failed", "log", request.Log, "error", err)
+			return
+		}
+		s.ownCopies[request.Log] = loaded
 	}
 	own := s.ownCopies[request.Log]
 	own.fenced = own.fenced || request.Kind == protocol.KindFence
 	switch {
 	case request.Kind == protocol.KindRead:
-		reply(answerRead(request, own.file))
+		reply(answerRead(request, own.file)...)
 	case own.leader != nil:
 		own.leader.updateMachine(func() { reply(own.leader.machine.ReceiveStateRequest(request)) })
 	case request.Kind == protocol.KindFence:
@@ -123,7 +123,7 @@ func (s *Service) answerAsOwner(request protocol.Message, reply sendFunc) {
 
 // loadOwnCopy opens the log of an earlier process for reading. It needs no
 // stored fence, because only the process that opens an epoch appends to its log.
-func (s *Service) loadOwnCopy(log protocol.LogID) *ownCopy {
+func (s *Service) loadOwnCopy(log protocol.LogID) (*ownCopy, error) {
 	var file *logfile.Log
 	directory := s.OwnLogDirectory(log.Stream, log.Epoch)
 	_, err := s.options.FS.Stat(directory)
@@ -133,13 +133,17 @@ func (s *Service) loadOwnCopy(log protocol.LogID) *ownCopy {
 	if err == nil {
 		err = file.Close()
 	}
+	if logfile.IsResourceShortage(err) {
+		return nil, err
+	}
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
 			slog.Warn("unreadable own log counts as empty", "log", log, "error", err)
 		}
-		return &ownCopy{stored: protocol.NewCopy(log, generateNonce())}
+		return &ownCopy{stored: protocol.NewCopy(log, generateNonce())}, nil
 	}
-	return &ownCopy{file: file, stored: protocol.LoadCopy(protocol.Metadata{Log: log, Fenced: true}, file.Start(), file.End(), generateNonce())}
+	stored := protocol.LoadCopy(protocol.Metadata{Log: log, Fenced: true}, file.Start(), file.End(), generateNonce())
+	return &ownCopy{file: file, stored: stored}, nil
 }
 
 func (s *Service) dropOwnCopies(sealed protocol.LogID) {

@@ -29,7 +29,7 @@ func (s *Service) Recover(ctx context.Context, id chain.StreamID, acceptLoss boo
 		return Report{}, err
 	}
 	if index.State == pack.StateOpen && id.Node != s.options.NodeID {
-		if report, err := s.assessIndex(ctx, id, index); err != nil {
+		if report, err := s.assessIndex(ctx, id, index, nil); err != nil {
 			return report, err
 		} else if !report.HasQuorum && !acceptLoss {
 			// This node may be the partitioned one, so the index stays open.
@@ -48,10 +48,19 @@ func (s *Service) AssessLoss(ctx context.Context, id chain.StreamID) (Report, er
 	if classifyEpoch(index, index.Epoch) == protocol.EpochSealed {
 		return Report{Stream: id, Epoch: index.Epoch, Sealed: true, HasQuorum: true}, nil
 	}
-	return s.assessIndex(ctx, id, index)
+	reader := newTailReader(s, protocol.LogID{Stream: id, Epoch: index.Epoch})
+	for {
+		report, err := s.assessIndex(ctx, id, index, reader.damage)
+		if err == nil && report.HasQuorum {
+			err = reader.checkFrames(ctx, report)
+		}
+		if !errors.Is(err, errCopiesDamaged) {
+			return report, err
+		}
+	}
 }
 
-func (s *Service) assessIndex(ctx context.Context, id chain.StreamID, index pack.Index) (Report, error) {
+func (s *Service) assessIndex(ctx context.Context, id chain.StreamID, index pack.Index, damage protocol.DamageOffsets) (Report, error) {
 	record := protocol.LogRecord{
 		Log: protocol.LogID{Stream: id, Epoch: index.Epoch}, Members: index.Replicas,
 		ResumeOffset: index.ShippedOffset, Proofs: convertToProofs(index.CopyOffsets),
@@ -59,6 +68,9 @@ func (s *Service) assessIndex(ctx context.Context, id chain.StreamID, index pack
 	states, err := s.callNodes(ctx, record.ListNodes(), protocol.Message{Kind: protocol.KindQuery, Log: record.Log}, protocol.SuspectTicks/2)
 	if err != nil {
 		return Report{}, err
+	}
+	for node, state := range states {
+		states[node] = damage.TruncateState(state)
 	}
 	report := newReport(record, protocol.Assess(record, states))
 	for node, state := range states {
@@ -69,11 +81,10 @@ func (s *Service) assessIndex(ctx context.Context, id chain.StreamID, index pack
 	return report, nil
 }
 
-// recoverEpoch repeats the recovery for as long as attempts discover unreadable copies.
+// recoverEpoch repeats the recovery for as long as attempts discover damaged copies.
 func (s *Service) recoverEpoch(ctx context.Context, log protocol.LogID, acceptLoss bool) (Report, error) {
-	reader := &tailReader{service: s, log: log, unreadableOffsets: map[string]uint64{}}
+	reader := newTailReader(s, log)
 	for {
-		unreadableCount := len(reader.unreadableOffsets)
 		report, err := s.attemptRecovery(ctx, reader, acceptLoss)
 		if err == nil {
 			for _, copyReport := range report.Copies {
@@ -81,7 +92,7 @@ func (s *Service) recoverEpoch(ctx context.Context, log protocol.LogID, acceptLo
 			}
 			s.recordSealed(log)
 		}
-		if err == nil || len(reader.unreadableOffsets) == unreadableCount {
+		if !errors.Is(err, errCopiesDamaged) {
 			return report, err
 		}
 	}
@@ -97,7 +108,7 @@ func (s *Service) attemptRecovery(ctx context.Context, reader *tailReader, accep
 		return Report{Stream: log.Stream, Epoch: log.Epoch, Sealed: true, HasQuorum: true}, nil
 	}
 	record := protocol.LogRecord{Log: log, Members: recovery.Replicas, ResumeOffset: recovery.ResumeOffset, Proofs: convertToProofs(recovery.ProvenOffsets)}
-	assessment, err := s.fenceCopies(ctx, record, reader.excludeUnreadableFrames)
+	assessment, err := s.fenceCopies(ctx, record, reader.damage)
 	if err != nil {
 		return Report{}, err
 	}
@@ -116,7 +127,7 @@ func (s *Service) attemptRecovery(ctx context.Context, reader *tailReader, accep
 	return report, nil
 }
 
-func (s *Service) fenceCopies(ctx context.Context, record protocol.LogRecord, adjustState func(protocol.Message) protocol.Message) (protocol.Assessment, error) {
+func (s *Service) fenceCopies(ctx context.Context, record protocol.LogRecord, damage protocol.DamageOffsets) (protocol.Assessment, error) {
 	request, replies := s.registerRequest()
 	defer s.replyHandlers.Delete(request)
 	ticker := s.newTicker()
@@ -129,7 +140,7 @@ func (s *Service) fenceCopies(ctx context.Context, record protocol.LogRecord, ad
 		}
 		select {
 		case state := <-replies:
-			s.transport.sendMessages(machine.ReceiveState(adjustState(state))...)
+			s.transport.sendMessages(machine.ReceiveState(damage.TruncateState(state))...)
 		case <-ticker.C:
 			s.transport.sendMessages(machine.Tick()...)
 		case <-ctx.Done():

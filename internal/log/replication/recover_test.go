@@ -3,7 +3,6 @@ package replication
 import (
 	"context"
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -32,7 +31,7 @@ func TestReplicasSealTheLogOfALostOwnerAndRemoveTheirCopies(t *testing.T) {
 	}
 }
 
-func TestAllNodesRestartAndOneMayNeverReturn(t *testing.T) {
+func TestAllNodesRestartAndOneMayHaveLostItsDisk(t *testing.T) {
 	t.Parallel()
 	for _, lostNode := range []string{"none", "n0", "n1"} {
 		t.Run(lostNode, func(t *testing.T) {
@@ -41,9 +40,10 @@ func TestAllNodesRestartAndOneMayNeverReturn(t *testing.T) {
 			c.commitEntries(10)
 			c.stopAllServices()
 			for _, n := range c.nodes {
-				if n.options.NodeID != lostNode {
-					n.startService()
+				if n.options.NodeID == lostNode {
+					n.eraseDisk()
 				}
+				n.startService()
 			}
 			c.requireSealWithoutLoss()
 		})
@@ -214,18 +214,12 @@ func TestOwnerSealsItsLiveLogAlone(t *testing.T) {
 func TestRecoveryReadsAnotherCopyIfOneIsCorrupt(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 2)
-	c.commitEntries(5)
-	c.waitForCopies("n1", "n2")
-	c.stopAllServices()
 	c.setStoreBlocked(true)
-	c.nodes[1].startService()
-	c.nodes[2].startService()
-	paths, err := filepath.Glob(filepath.Join(c.nodes[1].service.getReplicasDirectory(), "*", "*", "*.log"))
-	require.NoError(t, err)
-	content, err := os.ReadFile(paths[0])
-	require.NoError(t, err)
-	content[100] ^= 1
-	require.NoError(t, os.WriteFile(paths[0], content, 0o600))
+	c.commitEntries(5)
+	c.commitFiller()
+	c.waitForCopies("n1", "n2")
+	c.nodes[0].stopService()
+	c.nodes[1].damageEntry(2)
 	c.nodes[1].storeBlocked.Store(false)
 	c.requireSealWithoutLoss()
 }

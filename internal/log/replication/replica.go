@@ -3,13 +3,19 @@ package replication
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
+	"bilberry.dev/bilberry/internal/log/stream"
 )
+
+// maxRemovalDelay bounds the time between attempts to remove a sealed copy.
+const maxRemovalDelay = time.Minute
 
 // errSealed is the cancellation cause that makes a replica remove its copy.
 var errSealed = errors.New("epoch is sealed")
@@ -29,8 +35,8 @@ type replica struct {
 	replyRoutes map[string]sendFunc
 }
 
-// openReplica requires s.mutex once the Service is shared.
-func (s *Service) openReplica(log protocol.LogID) *replica {
+// openReplica requires s.mutex.
+func (s *Service) openReplica(log protocol.LogID) (*replica, error) {
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	request := generateNonce()
 	r := &replica{
@@ -38,14 +44,18 @@ func (s *Service) openReplica(log protocol.LogID) *replica {
 		storage: copyStorage{disk: s.options.FS, directory: filepath.Join(s.getReplicasDirectory(), formatCopyName(log))},
 		watcher: protocol.NewWatcher(log, s.options.NodeID, request),
 	}
-	r.copy = r.storage.loadCopy(log)
+	var err error
+	if r.copy, err = r.storage.loadCopy(log); err != nil {
+		cancel(err)
+		return nil, fmt.Errorf("load the copy of %s: %w", log, err)
+	}
 	s.replicas[log] = r
 	s.replyHandlers.Store(request, r.receiveState)
 	s.workers.Go(func() {
 		defer s.replyHandlers.Delete(request)
 		r.runUntilCancelled(ctx)
 	})
-	return r
+	return r, nil
 }
 
 func (r *replica) runUntilCancelled(ctx context.Context) {
@@ -60,17 +70,34 @@ func (r *replica) runUntilCancelled(ctx context.Context) {
 	if onSealed := r.service.options.OnSealed; onSealed != nil {
 		go onSealed(r.log.Stream, r.log.Epoch)
 	}
-	if err := r.storage.removeCopy(); err != nil {
+	for delay := r.service.options.SuspectTimeout; ; delay = min(2*delay, maxRemovalDelay) {
+		err := r.removeCopy(r.service.ctx)
+		if err == nil || r.service.ctx.Err() != nil {
+			break
+		}
 		slog.Warn("removing a sealed replica copy failed", "log", r.log, "error", err)
+		contextutil.Sleep(r.service.ctx, delay)
 	}
 	r.service.mutex.Lock()
 	defer r.service.mutex.Unlock()
 	delete(r.service.replicas, r.log)
 }
 
+// removeCopy reads the seal itself: the sender of KindSealed may have lost a race with a seal that accepted loss.
+func (r *replica) removeCopy(ctx context.Context) error {
+	index, err := stream.ReadIndex(ctx, r.service.options.Store, r.log.Stream)
+	if err != nil {
+		return err
+	}
+	if classifyEpoch(index, r.log.Epoch) != protocol.EpochSealed {
+		return fmt.Errorf("the index is %s in epoch %d, expected a seal", index.State, index.Epoch)
+	}
+	return r.storage.disk.RemoveAll(r.storage.directory)
+}
+
 func (r *replica) answerRequest(request protocol.Message, reply sendFunc) {
 	if request.Kind == protocol.KindRead {
-		reply(answerRead(request, r.storage.file.Load()))
+		reply(answerRead(request, r.storage.file.Load())...)
 		return
 	}
 	r.mutex.Lock()
@@ -108,7 +135,10 @@ func (r *replica) writeQueuedWork(ctx context.Context) {
 	for contextutil.WaitForEvent(ctx, r.workReady) {
 		r.mutex.Lock()
 		if r.copy.NeedsReload() {
-			r.copy = r.storage.loadCopy(r.log)
+			// After an error the failed copy stays, and the next request repeats the attempt.
+			if loaded, err := r.storage.loadCopy(r.log); err == nil {
+				r.copy = loaded
+			}
 		}
 		work, found := r.copy.TakeWork()
 		r.mutex.Unlock()

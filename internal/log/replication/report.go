@@ -19,14 +19,16 @@ type Report struct {
 	// StoredOffset is the end of the log that the store held.
 	StoredOffset uint64
 	// End is the end that this recovery found. A concurrent recovery may seal at another end.
-	End    uint64
-	Copies []protocol.CopyReport
+	End uint64
+	// ProvenEnd is the highest offset that any copy is known to have held.
+	ProvenEnd uint64
+	Copies    []protocol.CopyReport
 }
 
 func newReport(record protocol.LogRecord, assessment protocol.Assessment) Report {
 	return Report{
 		Stream: record.Log.Stream, Epoch: record.Log.Epoch, HasQuorum: assessment.HasQuorum,
-		StoredOffset: record.ResumeOffset, End: assessment.End, Copies: assessment.Copies,
+		StoredOffset: record.ResumeOffset, End: assessment.End, ProvenEnd: assessment.ProvenEnd, Copies: assessment.Copies,
 	}
 }
 
@@ -40,6 +42,9 @@ func (r Report) String() string {
 		}
 		if report.ProvenOffset > report.End {
 			part += fmt.Sprintf(" (it once reached offset %d)", report.ProvenOffset)
+		}
+		if report.Condition == protocol.ConditionIntact && !report.Verified {
+			part += " (it was restarted, so a rollback cannot be excluded)"
 		}
 		parts = append(parts, part)
 	}

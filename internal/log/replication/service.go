@@ -6,6 +6,7 @@ package replication
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -89,14 +90,21 @@ func NewService(options Options) (*Service, error) {
 		options: options, replicas: map[protocol.LogID]*replica{},
 		sealedEpochs: map[chain.StreamID]uint64{}, ownCopies: map[protocol.LogID]*ownCopy{},
 	}
-	logs, err := listStoredCopies(options.FS, s.getReplicasDirectory())
+	names, err := listSubdirectories(options.FS, s.getReplicasDirectory())
 	if err != nil {
 		return nil, fmt.Errorf("list replica copies: %w", err)
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.transport = newTransport(s.ctx, options, s.receiveMessage)
-	for _, log := range logs {
-		s.openReplica(log)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, name := range names {
+		if log, isValid := parseCopyName(name); isValid {
+			if _, err := s.openReplica(log); err != nil {
+				s.cancel()
+				return nil, err
+			}
+		}
 	}
 	return s, nil
 }
@@ -150,11 +158,14 @@ func (s *Service) answerRequest(request protocol.Message, reply sendFunc) {
 	createsCopy := !isOwner && (request.Kind == protocol.KindAppend || request.Kind == protocol.KindFence)
 	s.mutex.Lock()
 	r, sealed := s.replicas[request.Log], s.isSealed(request.Log)
+	var err error
 	if r == nil && createsCopy && !sealed && s.ctx.Err() == nil {
-		r = s.openReplica(request.Log)
+		r, err = s.openReplica(request.Log)
 	}
 	s.mutex.Unlock()
 	switch {
+	case err != nil:
+		slog.Warn("a replication request stays unanswered", "error", err)
 	case isOwner && !sealed:
 		s.answerAsOwner(request, reply)
 	case r != nil && !sealed:
@@ -162,7 +173,7 @@ func (s *Service) answerRequest(request protocol.Message, reply sendFunc) {
 	case request.Kind == protocol.KindAppend:
 		reply(request.NewReply(protocol.KindStatus, protocol.FlagFenced.When(sealed)))
 	case request.Kind == protocol.KindRead:
-		reply(answerRead(request, nil))
+		reply(answerRead(request, nil)...)
 	default:
 		reply(request.NewReply(protocol.KindState, protocol.FlagFenced.When(sealed)))
 	}
@@ -174,7 +185,7 @@ func (s *Service) isSealed(log protocol.LogID) bool {
 	return found && log.Epoch <= epoch
 }
 
-// recordSealed stops the leader, or removes the replica copies, of log and of earlier epochs.
+// recordSealed stops the leader, or retires the replica copies, of log and of earlier epochs.
 func (s *Service) recordSealed(log protocol.LogID) {
 	s.mutex.Lock()
 	s.sealedEpochs[log.Stream] = max(s.sealedEpochs[log.Stream], log.Epoch)

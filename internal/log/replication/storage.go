@@ -1,15 +1,15 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"net/url"
 	"path/filepath"
+	"strconv"
 	"sync/atomic"
 
-	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/log/logfile"
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
@@ -27,70 +27,48 @@ type copyStorage struct {
 	syncFailure error
 }
 
-func (s *Service) getReplicasDirectory() string {
-	return filepath.Join(s.options.Directory, "replicas")
-}
-
-func formatLogName(log protocol.LogID) string {
-	return fmt.Sprintf("%010d-%010d", log.Stream.Number, log.Epoch)
-}
-
-func formatCopyName(log protocol.LogID) string {
-	return url.PathEscape(log.Stream.Node) + "-" + formatLogName(log)
-}
-
-// listStoredCopies returns the logs with valid metadata, and removes the remains of interrupted creations and removals.
-func listStoredCopies(disk vfs.FS, replicasDirectory string) ([]protocol.LogID, error) {
-	entries, err := disk.ReadDir(replicasDirectory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+// readMetadata returns fs.ErrNotExist if there is no copy. Frames outlive a damaged or missing metadata
+// file: without its fence and proofs the copy is like one that was rolled back, which the protocol tolerates.
+func (c *copyStorage) readMetadata(log protocol.LogID) (protocol.Metadata, error) {
+	var metadata protocol.Metadata
+	data, err := vfs.ReadFile(c.disk, filepath.Join(c.directory, metadataFileName))
+	if err == nil {
+		metadata, err = protocol.DecodeMetadata(data)
 	}
-	var logs []protocol.LogID
-	for _, entry := range entries {
-		directory := filepath.Join(replicasDirectory, entry.Name())
-		metadata, err := readMetadata(disk, directory)
-		switch {
-		case err == nil:
-			logs = append(logs, metadata.Log)
-		case errors.Is(err, fs.ErrNotExist):
-			err = disk.RemoveAll(directory)
-		case errors.Is(err, chain.ErrMalformed):
-			slog.Warn("replica copy with invalid metadata counts as empty", "directory", directory, "error", err)
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
+	if err == nil || logfile.IsResourceShortage(err) {
+		return metadata, err
 	}
-	return logs, nil
+	names, listErr := listSubdirectories(c.disk, c.directory)
+	if listErr != nil || len(names) == 0 {
+		return metadata, cmp.Or(listErr, err)
+	}
+	slog.Warn("the metadata of a replica copy is unreadable; its frames are used", "log", log, "error", err)
+	base, err := strconv.ParseUint(names[len(names)-1], 10, 64)
+	return protocol.Metadata{Log: log, Base: base}, err
 }
 
-func readMetadata(disk vfs.FS, directory string) (protocol.Metadata, error) {
-	data, err := vfs.ReadFile(disk, filepath.Join(directory, metadataFileName))
-	if err != nil {
-		return protocol.Metadata{}, err
-	}
-	return protocol.DecodeMetadata(data)
-}
-
-// loadCopy returns a new incarnation of the copy. An unreadable copy is empty.
-func (c *copyStorage) loadCopy(log protocol.LogID) *protocol.Copy {
+// loadCopy returns a new incarnation of the copy. An unreadable copy is
+// empty, unless the cause is temporary: the leader resets an empty copy.
+func (c *copyStorage) loadCopy(log protocol.LogID) (*protocol.Copy, error) {
 	c.closeFile()
-	metadata, err := readMetadata(c.disk, c.directory)
+	metadata, err := c.readMetadata(log)
 	if err == nil {
 		err = errors.Join(c.syncFailure, c.disk.Sync(c.directory)) // A killed process may not have fsynced its rename.
 	}
 	if err == nil {
 		err = c.openFile(metadata.Base)
 	}
+	if logfile.IsResourceShortage(err) {
+		return nil, err
+	}
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
 			slog.Warn("unreadable replica copy counts as empty", "log", log, "error", err)
 		}
-		return protocol.NewCopy(log, generateNonce())
+		return protocol.NewCopy(log, generateNonce()), nil
 	}
 	file := c.file.Load()
-	return protocol.LoadCopy(metadata, file.Start(), file.End(), generateNonce())
+	return protocol.LoadCopy(metadata, file.Start(), file.End(), generateNonce()), nil
 }
 
 func (c *copyStorage) openFile(base uint64) error {
@@ -128,7 +106,7 @@ func (c *copyStorage) performWork(work protocol.DiskWork) error {
 		}
 	}
 	_, err := file.Sync()
-	if !errors.Is(err, logfile.ErrNoSpace) {
+	if !errors.Is(err, logfile.ErrNoSpace) && !logfile.IsResourceShortage(err) {
 		c.syncFailure = err
 	}
 	return err
@@ -158,19 +136,18 @@ func (c *copyStorage) resetFile(base uint64) error {
 	return c.openFile(base)
 }
 
-// removeCopy removes the metadata first, so that a partly removed copy is empty.
-func (c *copyStorage) removeCopy() error {
-	return errors.Join(c.disk.RemoveAll(filepath.Join(c.directory, metadataFileName)), c.disk.RemoveAll(c.directory))
-}
-
-// answerRead replies to KindRead from file, which may be nil.
-func answerRead(request protocol.Message, file *logfile.Log) protocol.Message {
+// answerRead replies to KindRead from file, which may be nil. A reply
+// without frames states that the copy is damaged, so a temporary failure has none.
+func answerRead(request protocol.Message, file *logfile.Log) []protocol.Message {
 	reply := request.NewReply(protocol.KindFrames, 0)
 	if file != nil {
 		var err error
 		if reply.Frames, err = file.ReadFrames(request.Offset, batchBytes); err != nil {
 			slog.Warn("reading a log copy for recovery failed", "log", request.Log, "error", err)
 		}
+		if logfile.IsResourceShortage(err) {
+			return nil
+		}
 	}
-	return reply
+	return []protocol.Message{reply}
 }

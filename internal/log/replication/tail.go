@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -19,8 +20,14 @@ type tailReader struct {
 	mutex sync.Mutex // Guards the fields below while stream.Seal runs.
 	// sources holds the copies in the order in which to try them.
 	sources []protocol.CopyReport
-	// unreadableOffsets holds, by node, an offset at which its copy is damaged.
-	unreadableOffsets map[string]uint64
+	damage  protocol.DamageOffsets
+}
+
+// errCopiesDamaged reports a new entry in tailReader.damage, so that the copies must be assessed again.
+var errCopiesDamaged = errors.New("every copy that reaches the offset is damaged there")
+
+func newTailReader(s *Service, log protocol.LogID) *tailReader {
+	return &tailReader{service: s, log: log, damage: protocol.DamageOffsets{}}
 }
 
 // bindCopies returns the read function for stream.Seal.
@@ -45,6 +52,7 @@ func (r *tailReader) readFrames(ctx context.Context, offset uint64) ([]byte, err
 	sources := r.sources
 	r.mutex.Unlock()
 	request := protocol.Message{Kind: protocol.KindRead, Log: r.log, Offset: offset}
+	var silentNodes []string
 	for _, source := range sources {
 		if offset < source.Start || offset >= source.End {
 			continue
@@ -54,35 +62,28 @@ func (r *tailReader) readFrames(ctx context.Context, offset uint64) ([]byte, err
 			return nil, err
 		}
 		reply, replied := replies[source.Node]
-		if frames := selectValidFrames(reply.Frames, offset); len(frames) > 0 {
+		if size := logfile.MeasureValidFrames(reply.Frames, offset); size > 0 {
 			r.preferSource(source.Node)
-			return frames, nil
+			return reply.Frames[:size], nil
 		}
-		if replied {
-			r.mutex.Lock()
-			r.unreadableOffsets[source.Node] = offset
-			r.mutex.Unlock()
+		if !replied {
+			silentNodes = append(silentNodes, source.Node)
 		}
 	}
-	return nil, fmt.Errorf("no reachable copy of %s has a valid frame at offset %d", r.log, offset)
-}
-
-// excludeUnreadableFrames makes a damaged copy end at the damage, and so be behind its own proof.
-func (r *tailReader) excludeUnreadableFrames(state protocol.Message) protocol.Message {
-	if offset, found := r.unreadableOffsets[state.From]; found && offset < state.Synced {
-		state.Proofs = state.Proofs.Merge(protocol.Proofs{{Node: state.From, Offset: state.Synced}})
-		state.Synced = offset
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(silentNodes) == 0 && r.damage.Record(sources, offset) {
+		return nil, fmt.Errorf("read %s at offset %d: %w", r.log, offset, errCopiesDamaged)
 	}
-	return state
+	return nil, fmt.Errorf("no copy of %s supplied the frame at offset %d; nodes without a reply: %q", r.log, offset, silentNodes)
 }
 
-func selectValidFrames(frames []byte, offset uint64) []byte {
-	validSize := 0
-	for {
-		_, size, err := logfile.DecodeFrame(frames[validSize:], offset+uint64(validSize))
+// checkFrames reads the frames that a seal according to report would publish.
+func (r *tailReader) checkFrames(ctx context.Context, report Report) error {
+	for _, err := range r.bindCopies(ctx, report.Copies)(report.StoredOffset, report.End) {
 		if err != nil {
-			return frames[:validSize]
+			return err
 		}
-		validSize += size
 	}
+	return nil
 }

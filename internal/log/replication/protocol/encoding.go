@@ -15,7 +15,6 @@ const (
 	// The last byte of each magic number is the format version.
 	messageMagic  = "BBRM\x01"
 	metadataMagic = "BBRC\x01"
-	lossMagic     = "BBRL\x01"
 	magicSize     = len(messageMagic)
 	headerSize    = magicSize + 8
 
@@ -66,35 +65,15 @@ func EncodeMetadata(metadata Metadata) []byte {
 
 // DecodeMetadata decodes the result of EncodeMetadata.
 func DecodeMetadata(data []byte) (Metadata, error) {
-	decoder, err := decodeEnvelope(data, metadataMagic)
+	decoder, err := readEnvelope(bytes.NewReader(data), metadataMagic)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		err = fmt.Errorf("metadata of %d bytes: %w", len(data), chain.ErrMalformed)
+	}
 	if err != nil {
 		return Metadata{}, err
 	}
 	metadata := Metadata{Log: readLogID(decoder), Base: decoder.ReadUvarint(), Fenced: decoder.ReadUvarint() != 0, Proofs: readProofs(decoder)}
 	return metadata, decoder.Err()
-}
-
-// EncodeAcceptedLoss returns the stored record of a seal at the offset end that had no quorum.
-func EncodeAcceptedLoss(end uint64) []byte {
-	return appendEnvelope(nil, lossMagic, func(body []byte) []byte { return chain.AppendUvarints(body, end) })
-}
-
-// DecodeAcceptedLoss decodes the result of EncodeAcceptedLoss.
-func DecodeAcceptedLoss(data []byte) (end uint64, err error) {
-	decoder, err := decodeEnvelope(data, lossMagic)
-	if err != nil {
-		return 0, err
-	}
-	end = decoder.ReadUvarint()
-	return end, decoder.Err()
-}
-
-func decodeEnvelope(data []byte, magic string) (*chain.Decoder, error) {
-	decoder, err := readEnvelope(bytes.NewReader(data), magic)
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		err = fmt.Errorf("truncated record of %d bytes: %w", len(data), chain.ErrMalformed)
-	}
-	return decoder, err
 }
 
 func appendEnvelope(buffer []byte, magic string, appendBody func([]byte) []byte) []byte {

@@ -1,0 +1,182 @@
+package replication
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/logfile"
+	"bilberry.dev/bilberry/internal/log/nodelog"
+)
+
+// findFiles returns the files in the node's directory whose name matches pattern.
+func (n *testNode) findFiles(pattern string) (paths []string) {
+	require.NoError(n.cluster.t, filepath.WalkDir(n.options.Directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		if isMatch, _ := filepath.Match(pattern, entry.Name()); isMatch {
+			paths = append(paths, path)
+		}
+		return nil
+	}))
+	require.NotEmpty(n.cluster.t, paths)
+	return paths
+}
+
+func (n *testNode) flipByte(path string, offset int) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	require.NoError(n.cluster.t, err)
+	value := make([]byte, 1)
+	_, readErr := file.ReadAt(value, int64(offset))
+	_, writeErr := file.WriteAt([]byte{^value[0]}, int64(offset))
+	require.NoError(n.cluster.t, errors.Join(readErr, writeErr, file.Close()))
+}
+
+// damageEntry flips a byte of the acknowledged entry with the given index.
+func (n *testNode) damageEntry(index int) {
+	path := n.findFiles("*.log")[0]
+	content, err := os.ReadFile(path)
+	require.NoError(n.cluster.t, err)
+	n.flipByte(path, bytes.Index(content, n.cluster.acknowledged[index][:]))
+}
+
+// recoverLog repeats the node's recovery until it seals: a slow disk can time an attempt out.
+func (n *testNode) recoverLog(acceptLoss bool) (report Report) {
+	n.cluster.waitUntil("the recovery by "+n.options.NodeID, func() bool {
+		var err error
+		report, err = n.service.Recover(n.cluster.t.Context(), n.cluster.id, acceptLoss)
+		return err == nil
+	})
+	return report
+}
+
+// commitFiller moves the earlier entries out of the tail that each copy keeps in memory.
+func (c *testCluster) commitFiller() {
+	part := chain.Record{Position: chain.Position{Txid: 1}, Patches: []chain.PagePatch{{Page: 1, Data: make([]byte, 400_000)}}}
+	_, _, err := c.leader.Append(nodelog.AppendEntry(nil, &nodelog.Entry{Kind: nodelog.KindRecord, Tenant: c.acknowledged[0], Record: part}))
+	require.NoError(c.t, err)
+	c.commitEntries(1)
+}
+
+func TestRecoveryWaitsForTheOnlyIntactCopy(t *testing.T) {
+	t.Parallel()
+	removeFiles := func(n *testNode, pattern string) {
+		for _, path := range n.findFiles(pattern) {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	for name, damage := range map[string]func(n *testNode, image string){
+		"rollback":     (*testNode).replaceDisk,
+		"middle frame": func(n *testNode, _ string) { n.damageEntry(5) },
+		"last frame":   func(n *testNode, _ string) { n.damageEntry(7) },
+		"lost files":   func(n *testNode, _ string) { removeFiles(n, "*.log") },
+		"truncation": func(n *testNode, _ string) {
+			removeFiles(n, "end")
+			require.NoError(t, os.Truncate(n.findFiles("*.log")[0], 200))
+		},
+	} {
+		for faultyIndex, role := range []string{"owner", "member"} {
+			t.Run(name+" on the "+role, func(t *testing.T) {
+				t.Parallel()
+				c := startCluster(t, 3, 2)
+				faulty, late := c.nodes[faultyIndex], c.nodes[1-faultyIndex]
+				c.setStoreBlocked(true)
+				c.commitEntries(3)
+				c.waitForCopies("n1", "n2")
+				c.nodes[2].stopService()
+				image := faulty.saveDiskImage()
+				c.commitEntries(5)
+				c.stopAllServices()
+				damage(faulty, image)
+				faulty.startService()
+				c.nodes[2].startService()
+
+				_, err := faulty.service.Recover(t.Context(), c.id, false)
+				require.ErrorIs(t, err, ErrNoQuorum)
+				require.NotEqual(t, pack.StateSealed, c.readIndex().State)
+				late.startService()
+				c.requireSealWithoutLoss()
+			})
+		}
+	}
+}
+
+func TestSealTakesEachRangeFromAnIntactCopy(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 2)
+	c.setStoreBlocked(true)
+	c.commitEntries(1)
+	c.nodes[2].stopService()
+	c.commitEntries(7)
+	c.stopAllServices()
+	c.nodes[0].damageEntry(2)
+	c.nodes[1].damageEntry(4)
+	c.nodes[0].damageEntry(6)
+	c.nodes[1].flipByte(c.nodes[1].findFiles(metadataFileName)[0], 20)
+	c.nodes[1].flipByte(c.nodes[1].findFiles("*.log")[0], 15)
+	for _, n := range c.nodes {
+		n.startService()
+	}
+	c.requireSealWithoutLoss()
+}
+
+func TestDamageFoundByABackfillEndsTheEpochWithoutLoss(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 2)
+	c.setStoreBlocked(true)
+	c.nodes[2].stopService()
+	c.commitEntries(5)
+	c.commitFiller()
+	c.nodes[0].damageEntry(2)
+	c.nodes[2].startService()
+	c.waitUntil("the leader's failure", func() bool { return c.leader.Err() != nil })
+	require.ErrorIs(t, c.leader.Err(), logfile.ErrCorruptFrame)
+	require.Zero(t, c.nodes[2].service.Stats().WriteFailures)
+	c.setStoreBlocked(false)
+	c.requireSealWithoutLoss()
+}
+
+func TestDamageWithoutReplicasNeedsAcceptLoss(t *testing.T) {
+	t.Parallel()
+	for _, damagedIndex := range []int{2, 4} {
+		c := startCluster(t, 1, 0)
+		owner := c.nodes[0]
+		c.commitEntries(5)
+		c.stopAllServices()
+		owner.damageEntry(damagedIndex)
+		owner.startService()
+
+		_, err := owner.service.Recover(t.Context(), c.id, false)
+		require.ErrorIs(t, err, ErrNoQuorum)
+		report, err := owner.service.AssessLoss(t.Context(), c.id)
+		require.NoError(t, err)
+		require.False(t, report.HasQuorum)
+		require.Equal(t, c.leader.DurableOffset(), report.ProvenEnd)
+
+		require.False(t, owner.recoverLog(true).HasQuorum)
+		require.Len(t, c.readIndex().Tenants, damagedIndex)
+	}
+}
+
+func TestOwnerRestartDoesNotWaitForAMemberThatWasLostEarlier(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 2)
+	c.commitEntries(3)
+	c.nodes[2].stopService()
+	c.commitEntries(3)
+	c.waitUntil("the member's removal", func() bool { return slices.Equal(c.readIndex().Replicas, []string{"n1"}) })
+	c.commitEntries(3)
+	c.stopAllServices()
+	c.nodes[0].startService()
+	c.nodes[1].startService()
+	c.requireSealWithoutLoss()
+}
