@@ -48,11 +48,14 @@ func (r *endRecord) writeEnd(disk vfs.FS, directory string, end uint64) {
 		}
 		r.handle = handle // The allocation of the next file makes the directory entry durable.
 	}
-	handle := r.handle
-	if _, err := handle.WriteAt(encodeHeader(endRecordMagic, end), 0); err == nil && !r.isSyncScheduled.Swap(true) {
+	path := r.handle.Name()
+	if _, err := r.handle.WriteAt(encodeHeader(endRecordMagic, end), 0); err == nil && !r.isSyncScheduled.Swap(true) {
 		time.AfterFunc(endRecordSyncDelay, func() {
 			r.isSyncScheduled.Store(false)
-			_ = handle.SyncData()
+			// The log may be closed by now.
+			if handle, err := disk.OpenFile(path, os.O_WRONLY); err == nil {
+				_ = errors.Join(handle.SyncData(), handle.Close())
+			}
 		})
 	}
 }
