@@ -81,7 +81,8 @@ func (n *node) startIncarnation() {
 	n.ctx, n.cancel, n.log, n.writer, n.service = ctx, cancel, log, writer, service
 	n.running.Go(func() { _ = service.Run(ctx) })
 	n.running.Go(func() {
-		_ = writer.Run(ctx, log, stream.Options{GCGrace: n.options.GCGrace, OnPublished: service.NotifyPublished})
+		// These tests span months, in which heartbeat packs would be most of the work.
+		_ = writer.Run(ctx, log, stream.Options{GCGrace: n.options.GCGrace, HeartbeatInterval: 1e5 * time.Hour, OnPublished: service.NotifyPublished})
 	})
 }
 
@@ -99,7 +100,7 @@ func (n *node) stopAndSeal() {
 	advanceClock(time.Millisecond)
 	_, err := stream.BeginRecovery(ctx, n.store, n.streamID, epoch)
 	require.NoError(n.t, err)
-	require.NoError(n.t, stream.Seal(ctx, n.store, n.streamID, epoch, n.log.End(), n.log.ReadEntries))
+	require.NoError(n.t, stream.Seal(ctx, n.store, n.streamID, epoch, n.log.End(), n.log.ReadEntries, stream.SealOptions{}))
 }
 
 // restartProcess stops the node and adopts every database in a new epoch.

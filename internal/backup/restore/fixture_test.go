@@ -76,7 +76,7 @@ func (f *fixture) changeOwner(startTxid chain.Txid) {
 
 func (f *fixture) putPack(body []byte, closedTime chain.Time, events ...pack.Event) (key string) {
 	next := &pack.Pack{Stream: f.manifest.Owner.Stream, ID: pack.ID{Epoch: 1, Sequence: f.index.Mark + 1}, ConfirmedSequence: f.index.Mark, Events: events}
-	next.ClosedTime, key = closedTime, next.Key(next.Stream)
+	next.ClosedTime, next.ScannedOffset, key = closedTime, f.index.ScannedOffset+uint64(len(events)), next.Key(next.Stream)
 	_, err := f.store.Put(f.t.Context(), key, next.Encode(body), objectstore.PutOptions{})
 	require.NoError(f.t, err)
 	f.index.Apply(next)

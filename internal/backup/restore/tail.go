@@ -81,7 +81,7 @@ func (v *view) readTail(ctx context.Context) (*tail, error) {
 		streamTxid: streamTail.Head.Txid,
 		indexErr:   indexErr,
 		damageErr:  cmp.Or(indexErr, streamTail.Damage),
-		tornErr:    streamTail.Torn,
+		tornErr:    streamTail.Unconfirmed,
 	}, nil
 }
 

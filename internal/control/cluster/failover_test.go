@@ -26,7 +26,7 @@ func TestFailoverWaitsABoundedTimeForAStartingOwner(t *testing.T) {
 			require.NoError(t, err)
 			_, err = stream.BeginRecovery(ctx, fleet.store, id, 1)
 			require.NoError(t, err)
-			require.NoError(t, stream.Seal(ctx, fleet.store, id, 1, 0, func(_, _ uint64) nodelog.Entries { return nodelog.ReadEntries(nil, 0, 0) }))
+			require.NoError(t, stream.Seal(ctx, fleet.store, id, 1, 0, func(_, _ uint64) nodelog.Entries { return nodelog.ReadEntries(nil, 0, 0) }, stream.SealOptions{}))
 
 			failover := &Failover{Membership: fleet.addNode(t, ""), SuspectTimeout: time.Second, FailoverTimeout: time.Second + wait}
 			startTime := time.Now()

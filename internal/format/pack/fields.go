@@ -3,6 +3,7 @@ package pack
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -11,6 +12,10 @@ import (
 )
 
 const tenantIDSize = len(chain.TenantID{})
+
+// errNotUnderstood is for content that matches its checksum and does not parse. It is
+// not damage, because a damaged index or pack may be overwritten.
+var errNotUnderstood = fmt.Errorf("%w, and probably %w", chain.ErrMalformed, chain.ErrUnsupportedVersion)
 
 // SortTenants returns the keys of tenants in the order in which packs and indexes store them.
 func SortTenants[V any](tenants map[chain.TenantID]V) []chain.TenantID {
@@ -94,9 +99,10 @@ func appendSegment(buffer []byte, ref *segment.Ref) []byte {
 	return chain.AppendString(buffer, string(encoded))
 }
 
+// readSegment refuses an unknown field, which the next write of the index would drop.
 func readSegment(decoder *chain.Decoder) *segment.Ref {
-	ref := &segment.Ref{}
-	if json.Unmarshal(decoder.ReadBytes(decoder.ReadCount(1)), ref) != nil {
+	ref, fields := &segment.Ref{}, json.NewDecoder(bytes.NewReader(decoder.ReadBytes(decoder.ReadCount(1))))
+	if fields.DisallowUnknownFields(); fields.Decode(ref) != nil {
 		decoder.Fail()
 	}
 	return ref

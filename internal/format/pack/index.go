@@ -45,6 +45,8 @@ type Index struct {
 	Seals []ID `json:"seals,omitempty"`
 	// Runs holds, in order, every slot that may contain a pack that is not deleted yet.
 	Runs []Run `json:"runs,omitempty"`
+	// Losses is in epoch order, and is kept for the life of the stream. It is never modified, only replaced.
+	Losses []Loss `json:"losses,omitempty"`
 
 	// skippedPack is the last slot that Apply passed over.
 	skippedPack ID
@@ -62,7 +64,9 @@ type Attachment struct {
 	OwnershipEpoch uint64         `json:"ownership_epoch"`
 	Attached       bool           `json:"attached"`
 	Head           chain.Position `json:"head"`
-	// DetachedTime is the closed time unless Attached.
+	// IsInterrupted is set from a loss until the next attach event: transactions after Head may be lost.
+	IsInterrupted bool `json:"is_interrupted,omitzero"`
+	// DetachedTime is the closed time if the attachment is detached or interrupted.
 	DetachedTime chain.Time `json:"detached_time,omitzero"`
 	// Pieces are contiguous and end at Head.
 	Pieces []Piece `json:"pieces,omitempty"`
@@ -100,7 +104,7 @@ func (x *Index) IsSealed(epoch uint64) bool {
 
 // GetClosedTime returns the closed time of the tenant's latest attachment, or zero for an unknown tenant.
 func (x *Index) GetClosedTime(id chain.TenantID) chain.Time {
-	if tenant := x.Tenants[id]; !tenant.Attached {
+	if tenant := x.Tenants[id]; !tenant.Attached || tenant.IsInterrupted {
 		return tenant.DetachedTime
 	}
 	if lag, ok := x.Lagging[id]; ok {
@@ -162,7 +166,10 @@ func (x *Index) applyEvent(source ID, event Event) {
 		}
 		tenant.addPiece(piece)
 	}
-	tenant.Head, tenant.Attached, tenant.DetachedTime = event.Head, event.Kind != EventDetach, event.ClosedTime
+	tenant.Head, tenant.Attached = event.Head, event.Kind != EventDetach
+	if tenant.IsInterrupted = tenant.IsInterrupted && event.Kind != EventAttach; !tenant.IsInterrupted {
+		tenant.DetachedTime = event.ClosedTime
+	}
 	x.Tenants[event.Tenant] = tenant
 }
 

@@ -1,12 +1,24 @@
 package pack
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 )
 
-var indexFormat = chain.Format{Name: "stream index", Magic: "BBIX", Version: 1}
+var (
+	indexFormat = chain.Format{Name: "stream index", Magic: "BBIX", Version: 1}
+	// lossIndexFormat is indexFormat followed by the losses. A release that would ignore them refuses this version.
+	lossIndexFormat = chain.Format{Name: indexFormat.Name, Magic: indexFormat.Magic, Version: 0x80 | indexFormat.Version}
+)
+
+// The flags of an attachment.
+const (
+	flagAttached = 1 << iota
+	flagInterrupted
+)
 
 const (
 	minPieceSize      = 4
@@ -25,7 +37,11 @@ const (
 
 // Encode returns the stored form of the index.
 func (x *Index) Encode() []byte {
-	buffer := chain.AppendUvarints(indexFormat.EncodeHeader(), uint64(x.State), x.Epoch, x.WriterID)
+	format := indexFormat
+	if len(x.Losses) > 0 {
+		format = lossIndexFormat
+	}
+	buffer := chain.AppendUvarints(format.EncodeHeader(), uint64(x.State), x.Epoch, x.WriterID)
 	buffer = appendList(buffer, x.Replicas, chain.AppendString)
 	buffer = appendProgress(chain.AppendUvarints(buffer, x.Mark), &x.Progress)
 	ends := pieceEnds{}
@@ -35,12 +51,19 @@ func (x *Index) Encode() []byte {
 	})
 	buffer = appendList(buffer, x.Seals, appendID)
 	buffer = appendList(buffer, x.Runs, appendRun)
+	if len(x.Losses) > 0 {
+		buffer = appendList(buffer, x.Losses, appendLoss)
+	}
 	return chain.AppendChecksum(buffer)
 }
 
 // DecodeIndex validates and decodes what Index.Encode returned.
 func DecodeIndex(encoded []byte) (Index, error) {
 	body, err := indexFormat.DecodeEnvelope(encoded)
+	hasLoss := errors.Is(err, chain.ErrUnsupportedVersion) && bytes.HasPrefix(encoded, lossIndexFormat.EncodeHeader())
+	if hasLoss {
+		body, err = lossIndexFormat.DecodeEnvelope(encoded)
+	}
 	if err != nil {
 		return Index{}, err
 	}
@@ -56,8 +79,11 @@ func DecodeIndex(encoded []byte) (Index, error) {
 		Seals:    readList(decoder, 2, readID),
 		Runs:     readList(decoder, 4, readRun),
 	}
+	if hasLoss {
+		index.Losses = readList(decoder, 4, readLoss)
+	}
 	if !decoder.IsComplete() {
-		return Index{}, fmt.Errorf("stream index of %d bytes: %w", len(encoded), chain.ErrMalformed)
+		return Index{}, fmt.Errorf("stream index of %d bytes: %w", len(encoded), errNotUnderstood)
 	}
 	index.ShippedOffset = index.computeShippedOffset()
 	return index, nil
@@ -82,15 +108,18 @@ func (e pieceEnds) readTenant(decoder *chain.Decoder) Tenant {
 }
 
 func (e pieceEnds) appendAttachment(buffer []byte, attachment Attachment) []byte {
-	var attached uint64
+	var flags uint64
 	if attachment.Attached {
-		attached = 1
+		flags |= flagAttached
+	}
+	if attachment.IsInterrupted {
+		flags |= flagInterrupted
 	}
 	previous := Piece{LastTxid: attachment.Head.Txid}
 	if len(attachment.Pieces) > 0 {
 		previous.LastTxid = attachment.Pieces[0].FirstTxid - 1
 	}
-	buffer = chain.AppendPosition(chain.AppendUvarints(buffer, attachment.OwnershipEpoch, attached), attachment.Head)
+	buffer = chain.AppendPosition(chain.AppendUvarints(buffer, attachment.OwnershipEpoch, flags), attachment.Head)
 	buffer = chain.AppendUvarints(buffer, uint64(attachment.DetachedTime), uint64(attachment.Head.Txid-previous.LastTxid))
 	return appendList(buffer, attachment.Pieces, func(buffer []byte, piece Piece) []byte {
 		buffer = e.appendPiece(buffer, previous, piece)
@@ -100,9 +129,11 @@ func (e pieceEnds) appendAttachment(buffer []byte, attachment Attachment) []byte
 }
 
 func (e pieceEnds) readAttachment(decoder *chain.Decoder) Attachment {
+	ownershipEpoch, flags := decoder.ReadUvarint(), readBounded(decoder, 0, flagAttached|flagInterrupted)
 	attachment := Attachment{
-		OwnershipEpoch: decoder.ReadUvarint(),
-		Attached:       readBounded(decoder, 0, 1) == 1,
+		OwnershipEpoch: ownershipEpoch,
+		Attached:       flags&flagAttached != 0,
+		IsInterrupted:  flags&flagInterrupted != 0,
 		Head:           decoder.ReadPosition(),
 		DetachedTime:   decoder.ReadTime(),
 	}

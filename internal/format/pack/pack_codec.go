@@ -85,8 +85,11 @@ func decodeDirectory(encoded []byte, dataEnd int64) (*Pack, error) {
 	if directory.ConfirmedSequence >= directory.Sequence || slices.ContainsFunc(directory.Events, exceedsData) {
 		decoder.Fail()
 	}
+	if decoder.Err() != nil {
+		return nil, errNotUnderstood
+	}
 	if decoder.Len() == 0 {
-		return directory, decoder.Err()
+		return directory, nil
 	}
 	index, err := DecodeIndex(decoder.ReadBytes(decoder.Len()))
 	directory.SealedIndex = &index

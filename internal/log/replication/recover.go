@@ -119,7 +119,8 @@ func (s *Service) attemptRecovery(ctx context.Context, reader *tailReader, accep
 		}
 		return report, fmt.Errorf("%w: %s", ErrNoQuorum, report)
 	}
-	if err := stream.Seal(ctx, s.options.Store, log.Stream, log.Epoch, report.End, reader.bindCopies(ctx, report.Copies)); err != nil {
+	sealOptions := stream.SealOptions{Clock: s.options.Clock, LacksQuorum: !report.HasQuorum}
+	if err := stream.Seal(ctx, s.options.Store, log.Stream, log.Epoch, report.End, reader.bindCopies(ctx, report.Copies), sealOptions); err != nil {
 		return report, fmt.Errorf("seal %s at offset %d: %w", log, report.End, err)
 	}
 	report.Sealed = true

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -35,6 +36,8 @@ type Options struct {
 	// FS holds Directory. The default is vfs.OS.
 	FS    vfs.FS
 	Store objectstore.Store
+	// Clock gives the time that a seal closes.
+	Clock clock.Clock
 	// ReplicaCount is the number of other nodes that hold this node's log.
 	ReplicaCount   int
 	SuspectTimeout time.Duration

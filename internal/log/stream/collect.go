@@ -201,6 +201,9 @@ func (s storage) emptySeal(ctx context.Context, id pack.ID) error {
 	return err
 }
 
+// isEmptiedSeal relies on the index of every other seal listing that seal.
+func isEmptiedSeal(seal *pack.Pack) bool { return len(seal.SealedIndex.Seals) == 0 }
+
 // deleteVoidPacks deletes the listed packs that the stored index does not account for.
 func (s storage) deleteVoidPacks(ctx context.Context, stored *pack.Index) error {
 	var keys []string

@@ -31,7 +31,7 @@ func TestPackOutlivesItsLastStoredReferenceByGracePeriod(t *testing.T) {
 		key := f.commitTogether(first, second)
 		f.writer.SetCompacted(first.id, 1)
 		advanceTime(3 * gcGrace)
-		require.Equal(f, []string{key}, f.listKeys("/packs/"))
+		require.Equal(f, []string{key}, f.listPacks())
 
 		f.failPuts("/index")
 		f.writer.SetCompacted(second.id, 1)
@@ -115,7 +115,7 @@ func TestCollectedSealKeepsItsFenceAndLosesItsData(t *testing.T) {
 		runWithWriter(t, func(f *fixture) {
 			tenant, fenced := f.attachTenant(), f.writer
 			sealKey := f.getPackKey(f.waitUntilIdle() + 1)
-			fenced.log.SetSyncPaused(true)
+			f.partitionWriter()
 			f.commit(tenant)
 			f.sealEpoch()
 			holdsData := func() bool {
@@ -142,7 +142,7 @@ func TestCollectedSealKeepsItsFenceAndLosesItsData(t *testing.T) {
 			collect(1)
 			require.False(f, holdsData())
 
-			fenced.log.SetSyncPaused(false)
+			f.store.SetHook(nil)
 			require.ErrorIs(f, fenced.waitForExit(), stream.ErrFenced)
 			head, _, _ := fenced.Published(tenant.id)
 			require.Zero(f, head.Txid)

@@ -15,12 +15,25 @@ import (
 const (
 	// targetPackBytes is the volume of uncompressed records at which a pack is cut early.
 	targetPackBytes = 8 << 20
-	// idleIntervalCount is the number of pack intervals without entries before the closing pack.
-	idleIntervalCount = 4
+	// closingIntervalCount is the number of pack intervals without entries before the closing pack.
+	// Until then nothing confirms the last pack. With 1, sparse commits would cost more PUTs than dense ones.
+	closingIntervalCount = 2
 	// maxFlushesPerInterval limits the packs that Flush adds.
 	maxFlushesPerInterval = 4
 	// durabilityTimeout bounds a pack's wait for the fsync that lets it close time.
 	durabilityTimeout = 25 * time.Millisecond
+)
+
+// packKind is the reason for which a pack was cut.
+type packKind int
+
+const (
+	// packRegular has events or serves a flush.
+	packRegular packKind = iota
+	// packClosing confirms the last regular pack.
+	packClosing
+	// packHeartbeat only closes time.
+	packHeartbeat
 )
 
 // timeClosure is a result of Log.CloseTime. It holds once the log is scanned up to end.
@@ -40,13 +53,16 @@ type cutter struct {
 	bulk      *bulkUploader
 	publisher *publisher
 
+	heartbeatInterval time.Duration
+
 	sequence      uint64
 	scannedOffset atomic.Uint64
 	scanFinished  contextutil.Signal
 	closure       timeClosure
 	// pendingClosures wait for the scan: at most the oldest and the newest.
 	pendingClosures []timeClosure
-	lastCutTime     time.Time
+	// lastCutTime is that of the last scan for entries, and lastPackTime that of the last pack of any kind.
+	lastCutTime, lastPackTime time.Time
 	// hasBacklog is set if the last scan ended because its pack was full.
 	hasBacklog       bool
 	needsClosingPack bool
@@ -84,28 +100,36 @@ func (c *cutter) hasEntries() bool {
 
 // getDeadline returns when the next pack is due, or the zero time.
 func (c *cutter) getDeadline() time.Time {
-	mark, flushCount := c.writer.getCutterInput()
+	input := c.writer.getCutterInput()
 	switch {
-	case c.sequence-mark >= maxInFlight:
+	case c.sequence-input.mark >= maxInFlight:
 		return time.Time{}
 	case c.hasBacklog:
 		return c.lastCutTime
-	case flushCount > c.closure.flushCount:
+	case input.flushCount > c.closure.flushCount:
 		return c.lastCutTime.Add(c.interval / maxFlushesPerInterval)
 	case c.hasEntries():
 		return c.lastCutTime.Add(c.interval)
-	case c.needsClosingPack && c.sequence == mark:
-		return c.lastCutTime.Add(c.interval * idleIntervalCount)
+	case c.needsClosingPack && c.sequence == input.mark:
+		return c.lastCutTime.Add(min(c.interval*closingIntervalCount, c.heartbeatInterval))
 	}
-	return time.Time{}
+	return c.getHeartbeatTime(input)
+}
+
+// getHeartbeatTime returns the zero time while a pack is unpublished, so a store outage queues no heartbeats.
+func (c *cutter) getHeartbeatTime(input cutterInput) time.Time {
+	if !input.hasTenants || c.sequence != input.mark {
+		return time.Time{}
+	}
+	return c.lastPackTime.Add(c.heartbeatInterval)
 }
 
 func (c *cutter) cutPack(ctx context.Context) error {
-	_, flushCount := c.writer.getCutterInput()
+	input := c.writer.getCutterInput()
 	servedFlushCount := c.closure.flushCount
-	isClosing := !c.hasBacklog && flushCount == servedFlushCount && !c.hasEntries()
+	isIdle := !c.hasBacklog && input.flushCount == servedFlushCount && !c.hasEntries()
 	startTime, startOffset := time.Now(), c.scannedOffset.Load()
-	c.closeTime(ctx, flushCount)
+	c.closeTime(ctx, input.flushCount)
 	if err := c.scanLog(); err != nil {
 		return err
 	}
@@ -113,23 +137,32 @@ func (c *cutter) cutPack(ctx context.Context) error {
 	body := c.batcher.fillPack(directory)
 	c.bulk.startUploads(ctx, c.batcher.active)
 
-	// A closing pack does not count as a cut, so the next commit ships at once.
+	// A pack of an idle log does not count as a cut, so the next commit ships at once.
 	hasProgress := len(directory.Events) > 0 || directory.ScannedOffset > startOffset
-	isClosing = isClosing && !hasProgress
-	c.needsClosingPack = hasProgress || c.needsClosingPack && !isClosing
-	if !isClosing {
+	if isIdle = isIdle && !hasProgress; !isIdle {
 		c.lastCutTime = startTime
 	}
-	if isClosing || len(directory.Events) > 0 || c.closure.flushCount > servedFlushCount {
-		c.sequence++
-		directory.Stream, directory.ID = c.writer.id, pack.ID{Epoch: c.writer.epoch, Sequence: c.sequence}
-		directory.ConfirmedSequence, _ = c.writer.getCutterInput()
-		directory.CopyOffsets = c.log.CopyOffsets()
-		c.publisher.submitPack(ctx, &pendingPack{
-			directory: directory, encoded: directory.Encode(body), flushCount: c.closure.flushCount, isClosing: isClosing,
-		})
+	isClosing := isIdle && c.needsClosingPack
+	c.needsClosingPack = hasProgress || c.needsClosingPack && !isClosing
+	switch heartbeatTime := c.getHeartbeatTime(input); {
+	case len(directory.Events) > 0 || c.closure.flushCount > servedFlushCount:
+		c.submitPack(ctx, packRegular, directory, body)
+	case isClosing:
+		c.submitPack(ctx, packClosing, directory, body)
+	case !heartbeatTime.IsZero() && !heartbeatTime.After(time.Now()):
+		c.submitPack(ctx, packHeartbeat, directory, body)
 	}
 	return nil
+}
+
+func (c *cutter) submitPack(ctx context.Context, kind packKind, directory *pack.Pack, body []byte) {
+	c.sequence++
+	c.lastPackTime = time.Now()
+	directory.Stream, directory.ID = c.writer.id, pack.ID{Epoch: c.writer.epoch, Sequence: c.sequence}
+	directory.ConfirmedSequence, directory.CopyOffsets = c.writer.getCutterInput().mark, c.log.CopyOffsets()
+	c.publisher.submitPack(ctx, &pendingPack{
+		kind: kind, directory: directory, encoded: directory.Encode(body), flushCount: c.closure.flushCount,
+	})
 }
 
 // closeTime asks the log for a closed time. If its entries are not durable

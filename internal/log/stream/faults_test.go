@@ -183,6 +183,6 @@ func (f *fixture) runUntilCrash(crashIndex int64, isApplied bool) (hasCrashed bo
 	}
 	advanceTime(2 * gcGrace)
 	seals := f.writer.Index().Seals
-	require.Equal(f, []string{seals[0].Key(streamID), seals[1].Key(streamID)}, f.listKeys("/packs/"))
+	require.Equal(f, []string{seals[0].Key(streamID), seals[1].Key(streamID)}, f.listPacks())
 	return requestCount.Load() >= crashIndex
 }

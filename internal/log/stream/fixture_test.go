@@ -29,6 +29,9 @@ const (
 	packInterval   = 250 * time.Millisecond
 	gcGrace        = 10 * time.Minute
 	smallPatchSize = 240
+	// An idle writer cuts a pack every heartbeatInterval, and writes the index every idleIndexPeriod.
+	heartbeatInterval = 5 * time.Second
+	idleIndexPeriod   = 20 * heartbeatInterval
 	// bulkPartCount parts exceed what a tenant may put into a pack.
 	bulkPartCount     = 20
 	partSize          = 2 << 10
@@ -86,6 +89,7 @@ type fixture struct {
 	// writerStore is store, or a wrapper that the next writer uses.
 	writerStore objectstore.Store
 	options     stream.Options
+	sealOptions stream.SealOptions
 	writer      *runningWriter
 	random      *rand.Rand
 }
@@ -123,6 +127,19 @@ func (f *fixture) failPuts(substring string) {
 	})
 }
 
+type writerKey struct{}
+
+// partitionWriter fails every request of the current writer until the next SetHook.
+func (f *fixture) partitionWriter() {
+	partitioned := f.writer.Writer
+	f.setHook(func(ctx context.Context, _ memstore.Request, apply func() error) error {
+		if ctx.Value(writerKey{}) == partitioned {
+			return errInjected
+		}
+		return apply()
+	})
+}
+
 func (f *fixture) getFaultFreeContext() context.Context {
 	return context.WithValue(f.Context(), faultFreeKey{}, true)
 }
@@ -130,7 +147,7 @@ func (f *fixture) getFaultFreeContext() context.Context {
 func (f *fixture) openEpoch() {
 	writer, err := stream.OpenEpoch(f.Context(), f.writerStore, streamID, replicas)
 	require.NoError(f, err)
-	ctx, cancel := context.WithCancel(f.Context())
+	ctx, cancel := context.WithCancel(context.WithValue(f.Context(), writerKey{}, writer))
 	running := &runningWriter{Writer: writer, log: streamtest.NewLog(writer.Index().ClosedTime), cancel: cancel, done: make(chan struct{})}
 	options := f.options
 	go func() {
@@ -145,7 +162,7 @@ func (f *fixture) recoverEpoch(writer *runningWriter, end uint64) error {
 	if _, err := stream.BeginRecovery(f.Context(), f.store, streamID, writer.Epoch()); err != nil {
 		return err
 	}
-	return stream.Seal(f.Context(), f.store, streamID, writer.Epoch(), end, writer.log.ReadEntries)
+	return stream.Seal(f.Context(), f.store, streamID, writer.Epoch(), end, writer.log.ReadEntries, f.sealOptions)
 }
 
 func (f *fixture) sealEpoch() {
@@ -218,6 +235,18 @@ func (f *fixture) putObject(key, content string) {
 
 func (f *fixture) listKeys(substring string) []string {
 	return slices.DeleteFunc(f.store.Keys(), func(key string) bool { return !strings.Contains(key, substring) })
+}
+
+// listPacks returns the keys of all packs and seals, except empty packs that are too recent to be collected.
+func (f *fixture) listPacks() []string {
+	grace := f.options.GCGrace
+	cutoff := chain.Now().Add(-grace - min(grace, time.Minute) - idleIndexPeriod)
+	return slices.DeleteFunc(f.listKeys("/packs/"), func(key string) bool {
+		object, err := f.store.Get(f.getFaultFreeContext(), key)
+		require.NoError(f, err)
+		directory, err := pack.Decode(object.Data)
+		return err == nil && len(directory.Events) == 0 && directory.SealedIndex == nil && directory.ClosedTime > cutoff
+	})
 }
 
 func (f *fixture) readTail(tenant *tenantModel) stream.Tail {

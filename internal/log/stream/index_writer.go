@@ -17,18 +17,48 @@ import (
 	"bilberry.dev/bilberry/internal/store/register"
 )
 
-// The index is written early at these limits, which bound what a reader probes.
+// The index is written early at these limits, which bound the slots that a reader reads.
 const (
 	maxUnindexedPacks = 20
 	maxUnindexedBytes = 32 << 20
 )
 
+// idleIndexDelay is the time from a closing pack to the index write, unless another pack follows.
+const idleIndexDelay = 500 * time.Millisecond
+
 // indexChanges describes the changes that no index write has picked up yet.
 type indexChanges struct {
 	// firstTime is zero if there are none.
-	firstTime            time.Time
+	firstTime time.Time
+	// closingTime is zero unless the last pack was a closing pack.
+	closingTime          time.Time
 	isUrgent             bool
 	packCount, packBytes int
+}
+
+// getDeadline returns when the index must be written, or the zero time.
+func (c *indexChanges) getDeadline(interval time.Duration) time.Time {
+	if c.isUrgent || c.firstTime.IsZero() {
+		return c.firstTime
+	}
+	deadline := c.firstTime.Add(interval)
+	if idleTime := c.closingTime.Add(idleIndexDelay); !c.closingTime.IsZero() && idleTime.Before(deadline) {
+		return idleTime
+	}
+	return deadline
+}
+
+// recordPack accounts for a published pack. A heartbeat causes an index write only at the limits. It requires the mutex.
+func (w *Writer) recordPack(published *pendingPack) {
+	w.changes.packCount++
+	w.changes.packBytes += len(published.encoded)
+	if w.changes.closingTime = (time.Time{}); published.kind == packClosing {
+		w.changes.closingTime = time.Now()
+	}
+	isAtLimit := w.changes.packCount >= maxUnindexedPacks || w.changes.packBytes >= maxUnindexedBytes
+	if isAtLimit || published.kind != packHeartbeat {
+		w.recordChange(isAtLimit)
+	}
 }
 
 // recordChange schedules an index write. It requires the mutex.
@@ -41,7 +71,7 @@ func (w *Writer) recordChange(isUrgent bool) {
 	w.indexSignal.Notify()
 }
 
-// FlushIndex waits until the stored index covers everything published so far.
+// FlushIndex waits until the stored index covers every log entry that is published so far.
 func (w *Writer) FlushIndex(ctx context.Context) error {
 	w.mutex.Lock()
 	if !w.changes.firstTime.IsZero() {
@@ -101,10 +131,7 @@ func (w *Writer) maintainIndex(ctx context.Context, log Log, options Options) er
 	getDeadline := func() time.Time {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		if w.changes.isUrgent || w.changes.firstTime.IsZero() {
-			return w.changes.firstTime
-		}
-		return w.changes.firstTime.Add(options.IndexInterval)
+		return w.changes.getDeadline(options.IndexInterval)
 	}
 	for {
 		if err := waitUntilDue(ctx, w.indexSignal, getDeadline); err != nil {

@@ -22,11 +22,11 @@ const (
 
 // pendingPack is a pack that is cut but not published.
 type pendingPack struct {
+	kind      packKind
 	directory *pack.Pack
 	encoded   []byte
 	// flushCount is the number of flush requests that its publication serves.
 	flushCount uint64
-	isClosing  bool
 	confirmed  contextutil.Signal
 }
 
@@ -115,9 +115,7 @@ func (w *Writer) publishPack(confirmed *pendingPack) {
 	w.index.Apply(confirmed.directory)
 	w.servedFlushCount = confirmed.flushCount
 	w.stats.addPack(confirmed)
-	w.changes.packCount++
-	w.changes.packBytes += len(confirmed.encoded)
-	w.recordChange(confirmed.isClosing || w.changes.packCount >= maxUnindexedPacks || w.changes.packBytes >= maxUnindexedBytes)
+	w.recordPack(confirmed)
 	w.cutterSignal.Notify()
 	w.changed.NotifyAll()
 }

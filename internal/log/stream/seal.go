@@ -9,6 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -46,7 +48,7 @@ func BeginRecovery(ctx context.Context, store objectstore.Store, id chain.Stream
 	if stored.IsSealed(epoch) {
 		return Recovery{AlreadySealed: true}, nil
 	}
-	found, err := objects.probeSlots(ctx, &stored.Index)
+	found, err := objects.readUnindexedSlots(ctx, &stored.Index, 0)
 	if err != nil {
 		return Recovery{}, err
 	}
@@ -54,14 +56,25 @@ func BeginRecovery(ctx context.Context, store objectstore.Store, id chain.Stream
 	return Recovery{Replicas: stored.Replicas, ResumeOffset: stored.ShippedOffset, ProvenOffsets: found.copyOffsets}, nil
 }
 
+// SealOptions describes the recovery that calls Seal.
+type SealOptions struct {
+	// Clock gives the time that the seal closes.
+	Clock clock.Clock
+	// LacksQuorum states that acknowledged entries may exist above the end of the log.
+	LacksQuorum bool
+}
+
 // Seal publishes the unshipped entries below the log offset end and ends the
 // recovering epoch. read must support concurrent calls. If sealers race, the
 // first seal decides the end of the epoch, and all return nil.
 //
-// Packs above the mark that are damaged are shipped again from the log. An end
-// below what is shipped, such as 0, accepts the loss of everything else.
-func Seal(ctx context.Context, store objectstore.Store, id chain.StreamID, epoch, end uint64, read func(from, to uint64) nodelog.Entries) error {
-	s := sealer{storage: storage{store, id}, epoch: epoch, end: end, read: read}
+// Packs above the mark that are damaged are shipped again from the log. Without
+// a quorum, or with an end below what a pack has shipped, the seal records a pack.Loss.
+func Seal(
+	ctx context.Context, store objectstore.Store, id chain.StreamID, epoch, end uint64,
+	read func(from, to uint64) nodelog.Entries, options SealOptions,
+) error {
+	s := sealer{storage: storage{store, id}, SealOptions: options, epoch: epoch, end: end, read: read}
 	for {
 		// Each lost slot went to another sealer or to the writer, whose next index write stops it.
 		if err := s.sealEpoch(ctx); !errors.Is(err, errSlotTaken) && !errors.Is(err, objectstore.ErrPreconditionFailed) {
@@ -72,6 +85,7 @@ func Seal(ctx context.Context, store objectstore.Store, id chain.StreamID, epoch
 
 type sealer struct {
 	storage
+	SealOptions
 	epoch, end uint64
 	read       func(from, to uint64) nodelog.Entries
 }
@@ -84,67 +98,101 @@ func (s sealer) sealEpoch(ctx context.Context) error {
 		if index.Epoch != s.epoch || index.State != pack.StateRecovering {
 			return false, s.newStateError(fmt.Errorf("the recovery of epoch %d has not begun", s.epoch), index)
 		}
-		found, err := s.probeSlots(ctx, index)
-		if err != nil {
+		found, err := s.readUnindexedSlots(ctx, index, 0)
+		switch {
+		case err != nil:
 			return false, err
+		case found.getEnd().isIntactSeal():
+			return true, s.adoptSeal(index, found.getEnd().directory)
+		case s.mayLoseEntries(index, found):
+			return true, s.writeSealWithLoss(ctx, index)
 		}
-		if found.end.isSeal() && found.end.damage == nil {
-			*index = *found.end.directory.SealedIndex
-		} else if err := s.writeSeal(ctx, index, found); err != nil {
-			return false, err
-		}
-		return true, nil
+		return true, s.writeSeal(ctx, index, found)
 	})
 	return err
 }
 
-// writeSeal advances index to the end of the epoch and stores it in a seal after the packs found.
-func (s sealer) writeSeal(ctx context.Context, index *pack.Index, found probe) error {
-	lastSequence := index.Mark + uint64(len(found.slots))
-	seal := &pack.Pack{Stream: s.id, ID: pack.ID{Epoch: s.epoch, Sequence: lastSequence + 1}, ConfirmedSequence: lastSequence}
-	s.applyPacks(index, found)
-	tail, err := s.scanTail(ctx, index)
+// adoptSeal replaces index with the one in another sealer's seal.
+func (s sealer) adoptSeal(index *pack.Index, seal *pack.Pack) error {
+	if isEmptiedSeal(seal) {
+		return failure.NewCorrupt(s.getIndexKeys()[0], fmt.Errorf("it is older than the collection of the seal %s", seal.Key(s.id)))
+	}
+	*index = *seal.SealedIndex
+	return nil
+}
+
+// writeSeal advances index to the end of the epoch and stores it in a seal after the published packs.
+func (s sealer) writeSeal(ctx context.Context, index *pack.Index, found unindexedSlots) error {
+	seal := s.newSeal(index, found.publishedCount)
+	if count := found.applyIntactPrefix(index); count < found.publishedCount {
+		slog.Error("a confirmed pack is damaged and is replaced from the log", "stream", s.id.String(), "error", found.all[count].damage)
+	}
+	body, err := s.applyLogTail(ctx, index, seal, failSeal)
 	if err != nil {
 		return err
 	}
-	if err := s.uploadSegments(ctx, tail); err != nil {
-		return err
-	}
-	body := tail.fillPack(seal)
-	// What still lags is transactions without a final part, which are void.
-	seal.Progress = pack.Progress{ClosedTime: found.closedTime, ScannedOffset: max(s.end, index.ScannedOffset)}
-	if s.end < index.ScannedOffset && len(index.Lagging) > 0 {
-		slog.Warn("sealing without the unshipped entries of lagging tenants", "stream", s.id.String(), "tenant_count", len(index.Lagging))
-	}
-	index.ApplySeal(seal, maxInFlight)
+	index.ClosedTime = s.computeEndTime(index, found)
+	return s.storeSeal(ctx, seal, index, body)
+}
+
+// newSeal returns the seal that follows slotCount slots above the mark of index.
+func (s sealer) newSeal(index *pack.Index, slotCount int) *pack.Pack {
+	lastSequence := index.Mark + uint64(slotCount)
+	return &pack.Pack{Stream: s.id, ID: pack.ID{Epoch: s.epoch, Sequence: lastSequence + 1}, ConfirmedSequence: lastSequence}
+}
+
+// computeEndTime returns the time that the seal closes. Any value is safe with respect to later
+// commits, whatever their node's clock says, because the next epoch and every claimer start above it.
+func (s sealer) computeEndTime(index *pack.Index, found unindexedSlots) chain.Time {
+	endTime := max(s.Clock.Now(), found.closedTime)
 	for _, tenant := range index.Tenants {
-		index.ClosedTime = max(index.ClosedTime, tenant.Head.Time, tenant.DetachedTime)
+		endTime = max(endTime, tenant.Head.Time, tenant.DetachedTime)
 	}
+	return endTime
+}
+
+func (s sealer) storeSeal(ctx context.Context, seal *pack.Pack, index *pack.Index, body []byte) error {
 	seal.ClosedTime, seal.SealedIndex = index.ClosedTime, index
 	return s.writeSlot(ctx, seal.ID, seal.Encode(body), pack.StateRecovering, defaultHedgeAfter)
 }
 
-// applyPacks applies the packs that the seal builds on. Those from the first
-// damaged one onwards count only if the log cannot replace them.
-func (s sealer) applyPacks(index *pack.Index, found probe) {
-	remaining := found.applyIntactPrefix(index)
-	if len(remaining) == 0 {
-		return
+// invalidEntryPolicy is what a seal does with a log entry that does not continue its tenant's history.
+type invalidEntryPolicy int
+
+const (
+	failSeal invalidEntryPolicy = iota
+	// dropRestOfTenant is for a log whose earlier entries may have been in a lost pack.
+	dropRestOfTenant
+)
+
+// applyLogTail adds the unshipped entries to seal, applies it to index, and returns its body.
+func (s sealer) applyLogTail(ctx context.Context, index *pack.Index, seal *pack.Pack, policy invalidEntryPolicy) ([]byte, error) {
+	tail, err := s.scanTail(ctx, index, policy)
+	if err != nil {
+		return nil, err
 	}
-	isReplaceable := s.end >= found.scannedOffset
-	slog.Error("a confirmed pack is damaged", "stream", s.id.String(), "replaced_from_log", isReplaceable, "error", remaining[0].damage)
-	for _, current := range remaining {
-		if !isReplaceable && current.directory != nil {
-			index.Apply(current.directory)
-		}
+	if err := s.uploadSegments(ctx, tail); err != nil {
+		return nil, err
 	}
+	body := tail.fillPack(seal)
+	// What still lags after the scan is transactions without a final part, which are void. The exceptions
+	// of the last pack stay if the log is incomplete, because they bound their tenants' closed times.
+	seal.Progress = pack.Progress{ScannedOffset: max(s.end, index.ScannedOffset)}
+	if policy == dropRestOfTenant {
+		seal.Lagging = index.Lagging
+	}
+	index.ApplySeal(seal, maxInFlight)
+	return body, nil
 }
 
-func (s sealer) scanTail(ctx context.Context, index *pack.Index) (*batcher, error) {
-	tail := newBatcher(index)
+func (s sealer) scanTail(ctx context.Context, index *pack.Index, policy invalidEntryPolicy) (*batcher, error) {
+	tail, dropped := newBatcher(index), map[chain.TenantID]bool{}
 	for entry, err := range readRange(s.read, index.ShippedOffset, s.end) {
-		if err == nil && !index.IsShipped(entry.Tenant, entry.Offset) {
+		if err == nil && !dropped[entry.Tenant] && !index.IsShipped(entry.Tenant, entry.Offset) {
 			err = tail.addEntry(&entry)
+		}
+		if policy == dropRestOfTenant && errors.Is(err, ErrInvalidLog) {
+			dropped[entry.Tenant], err = true, nil
 		}
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return nil, err

@@ -109,19 +109,21 @@ func TestFencedWriterPublishesNothingAfterCollection(t *testing.T) {
 			tenant := f.attachTenant()
 			f.commit(tenant)
 			sealKey, fencedWriter := f.getPackKey(f.waitUntilIdle()+1), f.writer
+			f.partitionWriter()
 			f.sealEpoch()
 			f.openEpoch()
 			f.writer.SetCompacted(tenant.id, 1)
 			advanceTime(2 * gcGrace)
-			require.Equal(f, []string{sealKey}, f.listKeys("/packs/"))
+			require.Equal(f, []string{sealKey}, f.listPacks())
 			if isSealDamaged {
 				require.NoError(f, f.store.Damage(sealKey, memstore.DamageFlip))
 			}
 
+			f.store.SetHook(nil)
 			expected := fencedWriter.Tail(tenant.id)
 			require.ErrorIs(f, fencedWriter.Flush(f.Context(), tenant.id), stream.ErrFenced)
 			require.Equal(f, expected, fencedWriter.Tail(tenant.id))
-			require.Equal(f, expected.ClosedTime, f.readTail(tenant).ClosedTime)
+			require.Equal(f, f.writer.Tail(tenant.id).ClosedTime, f.readTail(tenant).ClosedTime)
 		})
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -19,7 +18,7 @@ const (
 	transferTimePerByte = 25 * time.Nanosecond
 )
 
-// errSlotTaken reports that a slot holds another valid pack or seal.
+// errSlotTaken reports that a slot holds, or may hold, another valid pack or seal.
 var errSlotTaken = errors.New("slot holds another pack")
 
 // slot is the content of one pack key.
@@ -28,11 +27,17 @@ type slot struct {
 	directory *pack.Pack
 	// damage is nil if the whole pack is intact, else failure.ObjectMissing or failure.ObjectCorrupt.
 	damage error
+	// isUnreadable is set if the store keeps failing to return the object, whose content is therefore unknown.
+	isUnreadable bool
 }
 
 func (s slot) exists() bool { return failure.CodeOf(s.damage) != failure.ObjectMissing }
 
 func (s slot) isSeal() bool { return s.directory != nil && s.directory.SealedIndex != nil }
+
+func (s slot) isIntactSeal() bool { return s.isSeal() && s.damage == nil }
+
+func (s slot) mayHoldPack() bool { return s.isUnreadable || s.directory != nil && !s.isSeal() }
 
 func (s storage) readSlot(ctx context.Context, id pack.ID) (slot, objectstore.Object, error) {
 	var directory *pack.Pack
@@ -47,8 +52,9 @@ func (s storage) readSlot(ctx context.Context, id pack.ID) (slot, objectstore.Ob
 	switch {
 	case err == nil || errors.Is(err, pack.ErrDataChecksum):
 		return slot{directory: directory, damage: err}, object, nil
-	case failure.IsDamage(err) && !errors.Is(err, chain.ErrUnsupportedVersion):
-		return slot{damage: err}, object, nil
+	case failure.IsDamage(err):
+		isUnreadable := failure.CodeOf(err) == failure.ObjectCorrupt && object.ETag == ""
+		return slot{damage: err, isUnreadable: isUnreadable}, object, nil
 	}
 	return slot{}, object, err
 }
@@ -70,7 +76,7 @@ func (s storage) writeSlot(ctx context.Context, id pack.ID, encoded []byte, stat
 		return failure.Errorf(failure.Unavailable, "%s was deleted after it failed a create-only PUT", id.Key(s.id))
 	case stored.damage == nil && bytes.Equal(object.Data, encoded):
 		return nil
-	case stored.damage == nil:
+	case stored.damage == nil || stored.isUnreadable:
 		return errSlotTaken
 	}
 	index, err := ReadIndex(ctx, s.store, s.id)

@@ -63,6 +63,9 @@ type Options struct {
 	Clock clock.Clock
 	// PackInterval is the time between packs under load. The default is 250 ms.
 	PackInterval time.Duration
+	// HeartbeatInterval is the longest time between packs. With the default of 5 s, a second
+	// that is 10 s old is closed in the store despite a slow upload and clock skew.
+	HeartbeatInterval time.Duration
 	// HedgeAfter is the delay before a small pack's PUT is duplicated. The default is 150 ms.
 	HedgeAfter time.Duration
 	// IndexInterval is the longest that a change waits for an index write. The default is 5 s.
@@ -77,6 +80,7 @@ type Options struct {
 
 func (o Options) applyDefaults() Options {
 	o.PackInterval = cmp.Or(o.PackInterval, 250*time.Millisecond)
+	o.HeartbeatInterval = cmp.Or(o.HeartbeatInterval, 5*time.Second)
 	o.HedgeAfter = cmp.Or(o.HedgeAfter, defaultHedgeAfter)
 	o.IndexInterval = cmp.Or(o.IndexInterval, 5*time.Second)
 	o.GCGrace = cmp.Or(o.GCGrace, time.Hour)

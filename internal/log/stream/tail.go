@@ -15,7 +15,7 @@ import (
 
 // Tail is a tenant's published, uncompacted transactions under one ownership epoch.
 type Tail struct {
-	// Found is false if the stream has no such attachment. Then only Damage and Torn may be set.
+	// Found is false if the stream has no such attachment. Then the next five fields are zero.
 	Found          bool
 	OwnershipEpoch uint64
 	Attached       bool
@@ -26,9 +26,21 @@ type Tail struct {
 	ClosedTime chain.Time
 	// Damage names a lost pack that was confirmed, and may have held transactions after Head.
 	Damage error
-	// Torn names an invalid object after the last pack. Nothing proves that it
-	// was ever confirmed, so it is most likely an interrupted upload.
-	Torn error
+	// Unconfirmed names an invalid object after the last pack, or an absent one before later packs.
+	// Nothing proves that it was ever published, so it is most likely an unfinished upload.
+	Unconfirmed error
+	// NextKey is the slot after the last pack. It is empty if the epoch is sealed, or if a Writer returned the Tail.
+	NextKey string
+	// Seal is set if the stream has no writer.
+	Seal *SealInfo
+	// Loss, if not nil, may have destroyed the attachment, or transactions after Head.
+	Loss *pack.Loss
+}
+
+// SealInfo identifies the seal of a stream's last epoch.
+type SealInfo struct {
+	Key        string
+	ClosedTime chain.Time
 }
 
 // Piece is a run of whole transactions: an inline segment in the byte range of
@@ -51,24 +63,34 @@ func ReadTail(ctx context.Context, store objectstore.Store, id chain.StreamID, t
 	} else if err != nil {
 		return Tail{}, err
 	}
-	var damage error
-	for slotIndex, current := range found.slots {
-		if current.directory != nil {
-			index.Apply(current.directory)
-		} else if !isContinued(found.slots[slotIndex:], tenant, index.Tenants[tenant].Attachment) {
-			damage = current.damage
-			break
-		}
-	}
+	nextKey := pack.ID{Epoch: index.Epoch, Sequence: index.Mark + uint64(found.publishedCount) + 1}.Key(id)
+	damage := applyTenantPacks(&index, found.getPublished(), tenant)
 	tail := objects.buildTail(findAttachment(&index, tenant, ownershipEpoch))
 	// An attachment that a later one replaced is complete whatever follows.
-	if index.Tenants[tenant].OwnershipEpoch <= ownershipEpoch {
-		tail.Damage = damage
-		if found.end.exists() {
-			tail.Torn = found.end.damage
-		}
+	if index.Tenants[tenant].OwnershipEpoch > ownershipEpoch {
+		return tail, nil
+	}
+	if index.IsSealed(index.Epoch) {
+		tail.Seal = &SealInfo{Key: pack.ID{Epoch: index.Epoch, Sequence: index.Mark}.Key(id), ClosedTime: index.ClosedTime}
+		return tail, nil
+	}
+	tail.Damage, tail.NextKey = damage, nextKey
+	if end := found.getEnd(); end.exists() || found.countThroughLastPack() > found.publishedCount {
+		tail.Unconfirmed = end.damage
 	}
 	return tail, nil
+}
+
+// applyTenantPacks applies slots to index, up to the first lost pack that may concern tenant, whose damage it returns.
+func applyTenantPacks(index *pack.Index, slots []slot, tenant chain.TenantID) error {
+	for slotIndex, current := range slots {
+		if current.directory != nil {
+			index.Apply(current.directory)
+		} else if rest := slots[slotIndex:]; !wasEmpty(rest, index) && !isContinued(rest, tenant, index.Tenants[tenant].Attachment) {
+			return current.damage
+		}
+	}
+	return nil
 }
 
 // ReadPublishedIndex is ReadIndex, with the readable packs above the index's mark applied.
@@ -81,32 +103,39 @@ func ReadPublishedIndex(ctx context.Context, store objectstore.Store, id chain.S
 	return index, err
 }
 
-// readState returns the index and the packs above its mark.
-func (s storage) readState(ctx context.Context) (pack.Index, probe, error) {
+// readState returns the index and the slots above its mark.
+func (s storage) readState(ctx context.Context) (pack.Index, unindexedSlots, error) {
 	startTime := time.Now()
 	index, err := ReadIndex(ctx, s.store, s.id)
 	for err == nil && !index.IsSealed(index.Epoch) {
-		found, probeErr := s.probeSlots(ctx, &index)
-		if probeErr != nil || time.Since(startTime) < minGrace {
-			return index, found, probeErr
+		found, slotErr := s.readUnindexedSlots(ctx, &index, 0)
+		if slotErr != nil || time.Since(startTime) < minGrace {
+			return index, found, slotErr
 		}
-		// The probe was slow enough for collected packs to look like the end of the stream.
-		probed := index
+		// The read was slow enough for collected packs to look like the end of the stream.
+		previous := index
 		startTime = time.Now()
-		if index, err = ReadIndex(ctx, s.store, s.id); err == nil && !isOutdated(&probed, found, &index) {
-			return probed, found, nil
+		if index, err = ReadIndex(ctx, s.store, s.id); err == nil && !isOutdated(&previous, found, &index) {
+			return previous, found, nil
 		}
 	}
-	return index, probe{}, err
+	return index, unindexedSlots{}, err
 }
 
-// isOutdated reports whether current covers the first slot in which the probe found no pack.
-func isOutdated(probed *pack.Index, found probe, current *pack.Index) bool {
-	packCount := slices.IndexFunc(found.slots, func(candidate slot) bool { return candidate.directory == nil })
+// isOutdated reports whether current covers the first slot above previous in which no pack was found.
+func isOutdated(previous *pack.Index, found unindexedSlots, current *pack.Index) bool {
+	packCount := slices.IndexFunc(found.getPublished(), func(candidate slot) bool { return candidate.directory == nil })
 	if packCount < 0 {
-		packCount = len(found.slots)
+		packCount = found.publishedCount
 	}
-	return current.IsSealed(probed.Epoch) || current.Mark > probed.Mark+uint64(packCount)
+	return current.IsSealed(previous.Epoch) || current.Mark > previous.Mark+uint64(packCount)
+}
+
+// wasEmpty reports whether the lost packs with which slots start had no event:
+// index has shipped the log as far as the next pack has scanned it.
+func wasEmpty(slots []slot, index *pack.Index) bool {
+	nextIndex := slices.IndexFunc(slots, func(candidate slot) bool { return candidate.directory != nil })
+	return nextIndex >= 0 && slots[nextIndex].directory.ScannedOffset == index.ShippedOffset
 }
 
 // isContinued reports whether the tenant's first event in slots follows
@@ -126,27 +155,31 @@ func isContinued(slots []slot, tenant chain.TenantID, attachment pack.Attachment
 	return false
 }
 
-// findAttachment returns the tenant's latest attachment under ownershipEpoch, or nil, and its closed time.
-func findAttachment(index *pack.Index, id chain.TenantID, ownershipEpoch uint64) (*pack.Attachment, chain.Time) {
+// findAttachment returns the tenant's latest attachment under ownershipEpoch, or nil,
+// its closed time, and the stream's latest loss.
+func findAttachment(index *pack.Index, id chain.TenantID, ownershipEpoch uint64) (*pack.Attachment, chain.Time, *pack.Loss) {
 	tenant, ok := index.Tenants[id]
 	if ok && tenant.OwnershipEpoch == ownershipEpoch {
-		return &tenant.Attachment, index.GetClosedTime(id)
+		return &tenant.Attachment, index.GetClosedTime(id), index.FindLatestLoss()
 	}
 	for _, former := range slices.Backward(tenant.Former) {
 		if former.OwnershipEpoch == ownershipEpoch {
-			return &former, former.DetachedTime
+			return &former, former.DetachedTime, index.FindLatestLoss()
 		}
 	}
-	return nil, 0
+	return nil, 0, index.FindLatestLoss()
 }
 
-func (s storage) buildTail(attachment *pack.Attachment, closedTime chain.Time) Tail {
+func (s storage) buildTail(attachment *pack.Attachment, closedTime chain.Time, loss *pack.Loss) Tail {
 	if attachment == nil {
-		return Tail{}
+		return Tail{Loss: loss}
 	}
 	tail := Tail{
 		Found: true, OwnershipEpoch: attachment.OwnershipEpoch, Attached: attachment.Attached,
 		Head: attachment.Head, ClosedTime: closedTime, Pieces: make([]Piece, len(attachment.Pieces)),
+	}
+	if attachment.IsInterrupted {
+		tail.Loss = loss
 	}
 	for pieceIndex, piece := range attachment.Pieces {
 		tail.Pieces[pieceIndex] = Piece{

@@ -75,7 +75,7 @@ func TestUnprovenTornPackIsReportedSeparately(t *testing.T) {
 		f.commit(tenant)
 		tornKey := f.getPackKey(f.waitUntilIdle() + 1)
 		f.putObject(tornKey, "BBPK")
-		requireDamage(f, f.checkComplete(tenant).Torn, tornKey)
+		requireDamage(f, f.checkComplete(tenant).Unconfirmed, tornKey)
 	})
 }
 
@@ -112,7 +112,7 @@ func TestPausedReaderDoesNotMistakeCollectedPacksForEndOfStream(t *testing.T) {
 		result := f.startTailRead(tenant)
 		f.writer.SetCompacted(tenant.id, 2)
 		require.Equal(f, tenant.head, (<-result).Head)
-		require.Empty(f, f.listKeys("/packs/"))
+		require.Empty(f, f.listPacks())
 	})
 }
 

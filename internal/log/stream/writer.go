@@ -57,10 +57,10 @@ func (w *Writer) Run(ctx context.Context, log Log, options Options) error {
 	group, ctx := errgroup.WithContext(ctx)
 	packPublisher := &publisher{writer: w, options: options, group: group, pending: make(chan *pendingPack, maxInFlight)}
 	packCutter := &cutter{
-		writer: w, log: log, interval: options.PackInterval, publisher: packPublisher,
+		writer: w, log: log, interval: options.PackInterval, heartbeatInterval: options.HeartbeatInterval, publisher: packPublisher,
 		batcher: newBatcher(&index), bulk: newBulkUploader(w.store, log, group, w.cutterSignal),
 		scanFinished: contextutil.NewSignal(), closure: timeClosure{closedTime: index.ClosedTime},
-		lastCutTime: time.Now().Add(-options.PackInterval),
+		lastCutTime: time.Now().Add(-options.PackInterval), lastPackTime: time.Now(),
 	}
 	packCollector := &collector{writer: w, clock: options.Clock, grace: max(options.GCGrace, minGrace), getCompactedTxid: options.CompactedTxid}
 	group.Go(func() error { return packCutter.run(ctx) })
@@ -97,10 +97,16 @@ func (w *Writer) waitUntil(ctx context.Context, condition func() bool) error {
 	}
 }
 
-func (w *Writer) getCutterInput() (mark, flushCount uint64) {
+// cutterInput is the part of a Writer's state on which the cutter's schedule depends.
+type cutterInput struct {
+	mark, flushCount uint64
+	hasTenants       bool
+}
+
+func (w *Writer) getCutterInput() cutterInput {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.index.Mark, w.flushCount
+	return cutterInput{mark: w.index.Mark, flushCount: w.flushCount, hasTenants: len(w.index.Tenants) > 0}
 }
 
 // ID returns the identifier of the stream.
@@ -127,9 +133,16 @@ func (w *Writer) Published(tenant chain.TenantID) (head chain.Position, closed c
 // Tail returns the published tail of the tenant's latest attachment.
 func (w *Writer) Tail(tenant chain.TenantID) Tail {
 	w.mutex.Lock()
-	attachment, closedTime := findAttachment(&w.index, tenant, w.index.Tenants[tenant].OwnershipEpoch)
+	attachment, closedTime, loss := findAttachment(&w.index, tenant, w.index.Tenants[tenant].OwnershipEpoch)
 	w.mutex.Unlock()
-	return w.buildTail(attachment, closedTime)
+	return w.buildTail(attachment, closedTime, loss)
+}
+
+// Loss returns the stream's latest loss, or nil.
+func (w *Writer) Loss() *pack.Loss {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.index.FindLatestLoss()
 }
 
 // Uncompacted returns the stored size of the tenant's tail and the last commit

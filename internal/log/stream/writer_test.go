@@ -14,34 +14,31 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 )
 
-func TestFirstCommitAfterIdleShipsAtOnceAndThenWriterIsSilent(t *testing.T) {
+func TestFirstCommitAfterIdleShipsAtOnceAndIsConfirmedWithinTwoIntervals(t *testing.T) {
 	runWithWriter(t, func(f *fixture) {
 		tenant := f.attachTenant()
-		f.waitUntilIdle()
+		key := f.getPackKey(f.waitUntilIdle() + 1)
 		before := f.writer.Stats()
 		f.commit(tenant)
 		synctest.Wait()
 		f.checkComplete(tenant)
 
-		advanceTime(2 * time.Second)
+		advanceTime(2 * packInterval)
+		require.NoError(f, f.store.Damage(key, memstore.DamageDelete))
+		requireDamage(f, f.readTail(tenant).Damage, key)
+
+		advanceTime(2*time.Second - 2*packInterval)
 		require.Equal(f, before.PackCount+2, f.writer.Stats().PackCount)
 		require.Equal(f, before.IndexWriteCount+1, f.writer.Stats().IndexWriteCount)
 		require.Equal(f, f.writer.log.End(), f.writer.log.ReleasedOffset())
-
-		putCount := f.store.Stats().Requests["PUT"]
-		advanceTime(2 * gcGrace)
-		require.Len(f, f.listKeys("/packs/"), 1, "packs without a piece are collected")
-		requests := f.store.Stats().Requests
-		require.Equal(f, putCount, requests["PUT"])
-		advanceTime(48 * time.Hour)
-		require.Equal(f, requests, f.store.Stats().Requests)
 	})
 }
 
 func TestSteadyLoadStaysWithinRequestBudget(t *testing.T) {
-	for _, commitInterval := range []int{10, 300, 600, 1100} {
+	for _, commitInterval := range []int{10, 300, 510, 600, 1010, 1100} {
 		runWithWriter(t, func(f *fixture) {
 			tenant := f.attachTenant()
 			for start := time.Now(); time.Since(start) < time.Minute; advanceTime(time.Duration(commitInterval) * time.Millisecond) {
@@ -116,7 +113,9 @@ func TestOnPublishedFollowsPublication(t *testing.T) {
 		f.restartWriter()
 		f.commit(tenant)
 		require.Equal(f, tenant.id, <-published)
-		require.Equal(f, f.checkComplete(tenant), f.writer.Tail(tenant.id))
+		stored := f.checkComplete(tenant)
+		stored.NextKey = ""
+		require.Equal(f, stored, f.writer.Tail(tenant.id))
 	})
 }
 
@@ -125,7 +124,7 @@ func TestWriterReplacesTornPack(t *testing.T) {
 		tenant := f.attachTenant()
 		f.putObject(f.getPackKey(f.waitUntilIdle()+1), "BBPK")
 		f.commitPacks(tenant, 1)
-		require.NoError(f, f.checkComplete(tenant).Torn)
+		require.NoError(f, f.checkComplete(tenant).Unconfirmed)
 	})
 }
 

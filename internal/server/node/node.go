@@ -146,6 +146,7 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	}
 	n.replication, err = replication.NewService(replication.Options{
 		FS:                   n.files,
+		Clock:                n.clock.Now,
 		NodeID:               settings.NodeID,
 		Directory:            settings.DataDir,
 		Store:                n.storeGate,
