@@ -1,0 +1,81 @@
+package lastcopy
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/vfs/memfs"
+)
+
+// recentDamage holds the earlier content of one object or one disk, until the service can be expected to notice.
+type recentDamage struct {
+	expiry time.Time
+
+	key    string
+	object *object
+
+	node string
+	disk *memfs.Disk
+}
+
+// BeforeObjectDamage must be called just before the simulation damages or repairs the object
+// at bucketKey, which has the form of emulator.ReplaceEvent.Key.
+func (o *Oracle) BeforeObjectDamage(bucketKey string) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	key := strings.TrimPrefix(bucketKey, o.options.KeyPrefix)
+	objects := o.observeStore()
+	o.recordDamage(recentDamage{key: key, object: objects.getObject(key)})
+	delete(o.objectCache, key)
+}
+
+// BeforeDiskDamage must be called just before the simulation damages, erases, rolls back or removes
+// the disk of node. A power loss needs no call, since the service must not rely on unsynced data.
+func (o *Oracle) BeforeDiskDamage(node string) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if disk := o.options.Disks()[node]; disk != nil {
+		o.recordDamage(recentDamage{node: node, disk: disk.Clone()})
+	}
+}
+
+// ExtendEvidence announces that for duration a node may be stalled between
+// checking a copy and acting on the result, as by a pause or an outage.
+func (o *Oracle) ExtendEvidence(duration time.Duration) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if end := time.Now().Add(duration); end.After(o.stallEnd) {
+		o.stallEnd = end
+	}
+	for _, damage := range o.listRecentDamage() {
+		damage.expiry = o.computeExpiry()
+	}
+}
+
+func (o *Oracle) computeExpiry() time.Time {
+	return time.Now().Add(max(0, time.Until(o.stallEnd)) + o.options.EvidenceWindow)
+}
+
+func (o *Oracle) recordDamage(damage recentDamage) {
+	damage.expiry = o.computeExpiry()
+	o.recentDamage, o.hasDamage = append(o.recentDamage, &damage), true
+}
+
+func (o *Oracle) listRecentDamage() []*recentDamage {
+	o.recentDamage = slices.DeleteFunc(o.recentDamage, func(damage *recentDamage) bool { return time.Now().After(damage.expiry) })
+	return o.recentDamage
+}
+
+// undoObjectDamage returns objects as they would be without the recent damage.
+func (o *Oracle) undoObjectDamage(objects bucket) bucket {
+	undone := maps.Clone(objects)
+	for _, damage := range slices.Backward(o.listRecentDamage()) {
+		// A register copy that is valid now was rewritten after the damage.
+		if damage.object != nil && damage.object != absentObject && objects.getObject(damage.key).getRevision() == 0 {
+			undone[damage.key] = damage.object
+		}
+	}
+	return undone
+}

@@ -1,0 +1,69 @@
+package lastcopy
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+)
+
+// point is the state of a tenant after a transaction.
+type point struct {
+	tenant chain.TenantID
+	txid   chain.Txid
+}
+
+// edge states that intact bytes turn the database at from into that at to.
+// A whole database needs no earlier state, and its from is the zero point.
+type edge struct{ from, to point }
+
+// graph holds what a set of copies can produce.
+type graph map[edge]struct{}
+
+func (g graph) addDatabase(at point) { g[edge{to: at}] = struct{}{} }
+
+func (g graph) addTransaction(at point) { g[edge{point{at.tenant, at.txid - 1}, at}] = struct{}{} }
+
+func (g graph) findReconstructible() map[point]bool {
+	successors := make(map[point][]point, len(g))
+	for current := range g {
+		successors[current.from] = append(successors[current.from], current.to)
+	}
+	reached := make(map[point]bool, len(g))
+	for queue := successors[point{}]; len(queue) > 0; queue = queue[1:] {
+		if next := queue[0]; !reached[next] {
+			reached[next] = true
+			queue = append(queue, successors[next]...)
+		}
+	}
+	return reached
+}
+
+// listLostPoints returns, in order, the points of before that after lacks.
+func listLostPoints(before, after map[point]bool) (lost []point) {
+	for candidate := range before {
+		if !after[candidate] {
+			lost = append(lost, candidate)
+		}
+	}
+	slices.SortFunc(lost, func(a, b point) int {
+		return cmp.Or(slices.Compare(a.tenant[:], b.tenant[:]), cmp.Compare(a.txid, b.txid))
+	})
+	return lost
+}
+
+// formatPoints describes sorted points as ranges of txids.
+func formatPoints(points []point) string {
+	var ranges []string
+	for len(points) > 0 {
+		first, count := points[0], 1
+		for count < len(points) && points[count] == (point{first.tenant, first.txid + chain.Txid(count)}) {
+			count++
+		}
+		ranges = append(ranges, fmt.Sprintf("txids %d to %d of tenant %s", first.txid, points[count-1].txid, first.tenant))
+		points = points[count:]
+	}
+	return strings.Join(ranges, ", ")
+}

@@ -1,0 +1,106 @@
+package lastcopy
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+
+	"bilberry.dev/bilberry/internal/base/vfs/memfs"
+)
+
+func (o *Oracle) judgeAction(change action) {
+	before, after := o.known.scanStore(change.objectsBefore), o.known.scanStore(change.objectsAfter)
+	defer o.reportUndoPoints()
+	if !o.mayLosePoints(change, before, after) {
+		return
+	}
+	o.addDiskCopies(change, before, after)
+	reconstructible := before.findReconstructible()
+	lost := o.listRetainedLosses(reconstructible, after.findReconstructible())
+	if change.kind == KindUndoPoint {
+		for _, at := range lost {
+			// The checkpoint passes a point only if the next transaction exists.
+			if reconstructible[point{at.tenant, at.txid + 1}] {
+				o.overwritten[at] = change.description
+			}
+		}
+	} else if len(lost) > 0 {
+		o.options.Report(Violation{change.kind, fmt.Sprintf("%s, which destroys the last copy of %s", change.description, formatPoints(lost))})
+	}
+}
+
+func (o *Oracle) listRetainedLosses(before, after map[point]bool) []point {
+	return slices.DeleteFunc(listLostPoints(before, after), func(at point) bool { return !o.options.IsRetained(at.tenant, at.txid) })
+}
+
+// mayLosePoints spares the scan of all disks if the store alone still gives
+// every retained point that a destroyed copy leads to, as a healthy store does.
+func (o *Oracle) mayLosePoints(change action, storeBefore, storeAfter graph) bool {
+	before, after := storeBefore, storeAfter
+	if change.apply != nil {
+		disk := o.options.Disks()[change.node]
+		if disk == nil {
+			return false
+		}
+		before, after = o.scanAction(change, disk, change.directory)
+	}
+	var affected graph
+	for destroyed := range before {
+		if _, remains := after[destroyed]; !remains {
+			if affected == nil {
+				affected = maps.Clone(storeBefore)
+			}
+			affected.addDatabase(destroyed.to)
+		}
+	}
+	return affected != nil && len(o.listRetainedLosses(affected.findReconstructible(), storeAfter.findReconstructible())) > 0
+}
+
+// scanAction returns the copies below directory before and after change, which leaves disk as it is.
+func (o *Oracle) scanAction(change action, disk *memfs.Disk, directory string) (before, after graph) {
+	clone := disk.Clone()
+	before = o.known.scanDisk(clone, directory)
+	change.apply(clone.NewProcess(nil))
+	return before, o.known.scanDisk(clone, directory)
+}
+
+func (o *Oracle) addDiskCopies(change action, before, after graph) {
+	scanNode := func(node string, disk *memfs.Disk) (diskBefore, diskAfter graph) {
+		if node == change.node {
+			return o.scanAction(change, disk, "/")
+		}
+		unchanged := o.known.scanDisk(disk, "/")
+		return unchanged, unchanged
+	}
+	for node, disk := range o.options.Disks() {
+		diskBefore, diskAfter := scanNode(node, disk)
+		maps.Copy(before, diskBefore)
+		maps.Copy(after, diskAfter)
+	}
+	for _, damage := range o.listRecentDamage() {
+		if damage.disk != nil {
+			_, undamaged := scanNode(damage.node, damage.disk)
+			maps.Copy(after, undamaged)
+		}
+	}
+}
+
+func (o *Oracle) reportUndoPoints() {
+	for at, description := range o.overwritten {
+		if o.known.undoPoints[at] {
+			delete(o.overwritten, at)
+			o.options.Report(Violation{KindUndoPoint, fmt.Sprintf(
+				"%s, which destroys the last copy of txid %d of tenant %s, the state before an in-place restore", description, at.txid, at.tenant)})
+		}
+	}
+}
+
+func truncateFile(files *memfs.Process, filePath string, size int64) error {
+	file, err := files.OpenFile(filePath, os.O_WRONLY)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Truncate(size), file.Close())
+}
