@@ -1,0 +1,142 @@
+// Package cluster runs real nodes and the emulator in one testing/synctest bubble, on simulated
+// disks, clocks and network. It offers the means of faults, and decides none.
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/vfs/memfs"
+	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/server/client"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/simulation/network"
+	"bilberry.dev/bilberry/internal/tools/simulation/trace"
+)
+
+const (
+	// AdminToken grants every call on every node.
+	AdminToken = "simulation-admin-token"
+	// DataDirectory is the data_dir of every node.
+	DataDirectory = "/data"
+	// KeyPrefix precedes every key in the bucket.
+	KeyPrefix = "prefix/"
+
+	bucketAndPrefix = "bucket/prefix"
+	clientHost      = "client"
+	storeCredential = "simulation"
+)
+
+// Options configures a Cluster.
+type Options struct {
+	Seed      uint64
+	NodeCount int
+	// Settings are those of every node, except for its identity, its secrets and the store.
+	Settings config.Config
+	Trace    *trace.Trace
+	// StoreHooks see keys that start with KeyPrefix.
+	StoreHooks emulator.Hooks
+	// BeforeFileCall precedes each file call of a node and must not wait. An error fails the call.
+	BeforeFileCall func(*Machine, memfs.Call) error
+	// AfterStoreRequest follows each store request of a node, before the node gets the response.
+	AfterStoreRequest func(machine *Machine, method, path string)
+}
+
+// Cluster is a set of machines, each of which starts its node again whenever that may run.
+type Cluster struct {
+	Machines []*Machine
+	Network  *network.Network
+	Store    *emulator.InProcessServer
+
+	options         Options
+	clientTransport *http.Transport
+	stopSupervisors context.CancelFunc
+	// goroutines are the supervisors and the nodes, killed ones included.
+	goroutines sync.WaitGroup
+}
+
+// Start starts the store and the machines. It does not wait for the nodes.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	store, err := emulator.NewInProcess(emulator.InProcessOptions{Seed: options.Seed, Hooks: options.StoreHooks})
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{Network: network.New(options.Seed), Store: store, options: options, clientTransport: client.NewTransport(nil)}
+	dial := c.Network.NewEndpoint(clientHost).Dial
+	c.clientTransport.DialContext = withDialTimeout(dial)
+	for index := range options.NodeCount {
+		c.Machines = append(c.Machines, c.newMachine(fmt.Sprintf("node-%d", index+1)))
+	}
+	ctx, c.stopSupervisors = context.WithCancel(ctx)
+	for _, machine := range c.Machines {
+		c.goroutines.Go(func() { machine.superviseNode(ctx) })
+	}
+	return c, nil
+}
+
+// Close kills the nodes and closes the store. It reports whether the nodes' Run calls returned within timeout.
+func (c *Cluster) Close(timeout time.Duration) bool {
+	c.stopSupervisors()
+	for _, machine := range c.Machines {
+		machine.KeepDown()
+		machine.Kill()
+	}
+	c.clientTransport.CloseIdleConnections()
+	defer c.Store.Close()
+	ended := make(chan struct{})
+	go func() {
+		c.goroutines.Wait()
+		close(ended)
+	}()
+	select {
+	case <-ended:
+		return true
+	case <-time.After(timeout):
+		return false
+	}
+}
+
+// FindMachine returns the machine of the node id, or nil.
+func (c *Cluster) FindMachine(id string) *Machine {
+	for _, machine := range c.Machines {
+		if machine.ID == id {
+			return machine
+		}
+	}
+	return nil
+}
+
+// NewClient returns a client of the node on machine.
+func (c *Cluster) NewClient(machine *Machine, token string) *client.Client {
+	return client.New(machine.getURL(), token, client.Options{Transport: c.clientTransport})
+}
+
+// CloneStore returns the readable objects as they are now. Reading the result takes no simulated time.
+func (c *Cluster) CloneStore() *memstore.Store { return c.Store.CloneContents(bucketAndPrefix) }
+
+// OpenStore returns a client with which an operator can write to the store.
+func (c *Cluster) OpenStore(ctx context.Context) (*objectstore.Client, error) {
+	return objectstore.Open(ctx, c.getStoreURL(), objectstore.Options{
+		AccessKeyID: storeCredential, SecretAccessKey: storeCredential, Transport: c.Store.NewTransport("operator"),
+	})
+}
+
+func (c *Cluster) getStoreURL() string {
+	return emulator.FormatStoreURL(bucketAndPrefix, c.Store.Endpoint())
+}
+
+// ListLinks returns both directions between machine and every other host, the client included.
+func (c *Cluster) ListLinks(machine *Machine) []network.Link {
+	links := []network.Link{{From: machine.ID, To: clientHost}, {From: clientHost, To: machine.ID}}
+	for _, other := range c.Machines {
+		if other != machine {
+			links = append(links, network.Link{From: machine.ID, To: other.ID}, network.Link{From: other.ID, To: machine.ID})
+		}
+	}
+	return links
+}

@@ -1,0 +1,55 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"bilberry.dev/bilberry/internal/base/vfs/memfs"
+	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/server/node"
+	"bilberry.dev/bilberry/internal/tools/simulation/trace"
+)
+
+// process is one run of a node.
+type process struct {
+	machine  *Machine
+	number   int
+	settings config.Config
+	// lifetime ends when the process loses its access to disk, network and store.
+	lifetime  context.Context
+	terminate context.CancelFunc
+	kill      func()
+}
+
+func (m *Machine) startProcess(ctx context.Context, number int, settings config.Config) *process {
+	options, source := m.cluster.options, fmt.Sprintf("%s.%d", m.ID, number)
+	endpoint := m.cluster.Network.NewEndpoint(m.ID)
+	files := m.Disk.NewProcess(func(call memfs.Call) error { return options.BeforeFileCall(m, call) })
+	lifetime, endLifetime := context.WithCancel(context.WithoutCancel(ctx))
+	running, terminate := context.WithCancel(lifetime)
+	p := &process{machine: m, number: number, settings: settings, lifetime: lifetime, terminate: terminate}
+	// The goroutines of a killed node go on until they notice the cancellation, but can affect nothing.
+	p.kill = sync.OnceFunc(func() {
+		options.Trace.Mute(source)
+		files.Kill()
+		endpoint.Close()
+		endLifetime()
+	})
+	environment := node.Environment{
+		Clock:          m.readClock,
+		Listen:         endpoint.Listen,
+		Dial:           withDialTimeout(endpoint.Dial),
+		StoreTransport: &storeTransport{process: p, source: source, next: m.cluster.Store.NewTransport(m.ID)},
+		FS:             files,
+	}
+	m.cluster.goroutines.Go(func() {
+		defer p.kill()
+		trace.RunAs(running, source, func(ctx context.Context) {
+			if err := node.Run(ctx, settings, "simulation", environment); lifetime.Err() == nil {
+				options.Trace.Printf(source, "EXIT error=%v", err)
+			}
+		})
+	})
+	return p
+}

@@ -1,0 +1,172 @@
+package simulation
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/vfs/memfs"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
+	"bilberry.dev/bilberry/internal/tools/simulation/history"
+)
+
+// diskState is what faults have done to the logs since the cluster last recovered. An undetectable
+// fault of one copy, together with any fault of another, is beyond what a log of three copies can notice.
+// So a round damages the logs of one disk, or erases several disks, which the nodes do notice.
+type diskState int
+
+const (
+	disksIntact diskState = iota
+	oneDiskDamaged
+	severalDisksErased
+)
+
+// recordDiskFault precedes a change of files on machine.
+func (a actor) recordDiskFault(machine *cluster.Machine, files []string) {
+	fault := history.DiskFault{Time: time.Now(), Node: machine.ID, ExceedsBound: a.diskState == severalDisksErased}
+	for _, file := range files {
+		if id, found := parseTenantID(file); found && !slices.Contains(fault.Tenants, id) {
+			fault.Tenants = append(fault.Tenants, id)
+		}
+	}
+	a.recorder.changeHistory(func(h *history.History) { h.DiskFaults = append(h.DiskFaults, fault) })
+}
+
+// parseTenantID returns the id that follows "tenants/" in a key or a path.
+func parseTenantID(keyOrPath string) (id chain.TenantID, found bool) {
+	_, rest, _ := strings.Cut(keyOrPath, "tenants/")
+	text, _, _ := strings.Cut(rest, "/")
+	return id, id.UnmarshalText([]byte(text)) == nil
+}
+
+// crashAndDamageDisk keeps machine down, and lets damage change its disk.
+func (a actor) crashAndDamageDisk(machine *cluster.Machine, damage func() string) injection {
+	crash := pickOne[machineFault](a.random, actor.killNode, actor.cutPower)(a, machine)
+	a.recordDiskFault(machine, machine.ListFiles(""))
+	return injection{crash.description + " and " + damage(), crash.heal}
+}
+
+// damageOneDisk is crashAndDamageDisk unless the round has had a disk fault.
+// Sometimes the other nodes crash too, so that the intact copies return late.
+func (a actor) damageOneDisk(machine *cluster.Machine, damage func() string) injection {
+	if a.diskState != disksIntact {
+		return injection{}
+	}
+	a.diskState = oneDiskDamaged
+	if a.random.IntN(3) == 0 {
+		a.crashAllNodes()
+	}
+	return a.crashAndDamageDisk(machine, damage)
+}
+
+func eraseFiles(machine *cluster.Machine) func() string {
+	return func() string {
+		machine.Disk.Erase()
+		return "erase its disk"
+	}
+}
+
+func (a actor) eraseDisk() injection {
+	machine := a.pickMachine()
+	return a.damageOneDisk(machine, eraseFiles(machine))
+}
+
+func (a actor) eraseSeveralDisks() injection {
+	if a.diskState != disksIntact {
+		return injection{}
+	}
+	a.diskState = severalDisksErased
+	order := a.random.Perm(len(a.cluster.Machines))
+	for _, index := range order[:pickOne(a.random, 2, len(order))] {
+		machine := a.cluster.Machines[index]
+		a.schedule.add(a.crashAndDamageDisk(machine, eraseFiles(machine)))
+	}
+	return injection{description: "several disks are lost"}
+}
+
+// diskImage is a disk as it was at an earlier time.
+type diskImage struct {
+	memfs.Image
+	time time.Time
+}
+
+func captureImage(machine *cluster.Machine) diskImage {
+	return diskImage{machine.Disk.CaptureImage(), time.Now()}
+}
+
+// pickImage returns an image from the start of some round, or one that it takes now and lets age.
+func (a actor) pickImage(machine *cluster.Machine) diskImage {
+	if a.random.IntN(3) == 0 {
+		return pickOne(a.random, a.images[machine]...)
+	}
+	image := captureImage(machine)
+	time.Sleep(drawDuration(a.random, 4*time.Second))
+	return image
+}
+
+func (a actor) rollBackDisk() injection {
+	machine := a.pickMachine()
+	image := a.pickImage(machine)
+	return a.damageOneDisk(machine, func() string {
+		machine.Disk.RestoreImage(image.Image)
+		return fmt.Sprintf("roll its disk back by %s", time.Since(image.time))
+	})
+}
+
+// flipByte prefers the end of the data, which in a log is what the store may lack.
+func (a actor) flipByte(machine *cluster.Machine, files []string) string {
+	files = slices.DeleteFunc(files, func(file string) bool {
+		end, _ := machine.Disk.FindDataEnd(file)
+		return end == 0
+	})
+	if len(files) == 0 {
+		return "find no file to flip a byte in"
+	}
+	file := pickOne(a.random, pickOne(a.random, files...), files[len(files)-1])
+	end, _ := machine.Disk.FindDataEnd(file)
+	offset := end - 1 - a.random.Int64N(max(1, min(end, pickOne(a.random, 8<<10, end))))
+	return fmt.Sprintf("flip byte %d of %d in %s of %s (error: %v)", offset, end, file, machine.ID, machine.Disk.FlipByte(file, offset))
+}
+
+func (a actor) flipLogByte() injection {
+	machine := a.pickMachine()
+	flip := func() string {
+		files := machine.ListFiles(pickOne(a.random, "log/", "log/", "replicas/"))
+		if a.random.IntN(4) > 0 {
+			files = slices.DeleteFunc(files, func(file string) bool { return path.Ext(file) != ".log" })
+		}
+		return a.flipByte(machine, files)
+	}
+	if a.diskState != disksIntact || a.random.IntN(3) > 0 {
+		return a.damageOneDisk(machine, flip)
+	}
+	a.diskState = oneDiskDamaged
+	a.recordDiskFault(machine, machine.ListFiles(""))
+	return injection{description: flip()}
+}
+
+// flipTenantByte damages a database file while its node may be running.
+func (a actor) flipTenantByte() injection {
+	machine := a.pickMachine()
+	files := machine.ListFiles("tenants/")
+	a.recordDiskFault(machine, files)
+	return injection{description: a.flipByte(machine, files)}
+}
+
+// loseTenantWrites gives the tenants' files older content while their node may be running.
+func (a actor) loseTenantWrites() injection {
+	machine := a.pickMachine()
+	image := a.pickImage(machine)
+	files := slices.DeleteFunc(machine.ListFiles("tenants/"), func(file string) bool { return machine.Disk.RestoreFile(image.Image, file) != nil })
+	a.recordDiskFault(machine, files)
+	return injection{description: fmt.Sprintf("roll %d tenant files of %s back by %s", len(files), machine.ID, time.Since(image.time))}
+}
+
+func (a actor) fillDisk(machine *cluster.Machine) injection {
+	freeBytes := pickOne[int64](a.random, 1, 64<<10, 2*a.plan.settings.MinFreeDiskBytes)
+	machine.Disk.SetCapacity(machine.Disk.UsedBytes() + freeBytes)
+	return injection{fmt.Sprintf("leave %d free bytes on %s", freeBytes, machine.ID), func() { machine.Disk.SetCapacity(0) }}
+}

@@ -1,0 +1,98 @@
+package judge
+
+// This file holds the limits of the promises: the only conditions under which faults excuse a failure.
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/tools/simulation/history"
+)
+
+func isAnyDamage(damage history.Damage) bool { return damage.Kind != history.OneRecordCopy }
+
+func isDataDamage(damage history.Damage) bool {
+	return damage.Kind == history.DataObject || damage.Kind == history.BothRecordCopies && !strings.HasPrefix(damage.Key, "names/")
+}
+
+func isStreamDamage(damage history.Damage) bool {
+	return isAnyDamage(damage) && strings.HasPrefix(damage.Key, "streams/")
+}
+
+// countDamages counts the damages up to limit that satisfy matches.
+func (j *Judge) countDamages(limit time.Time, matches func(history.Damage) bool) int {
+	count := 0
+	for _, damage := range j.history.Damages {
+		if !damage.Time.After(limit) && matches(damage) {
+			count++
+		}
+	}
+	return count
+}
+
+// isDamaged reports whether a fault destroyed the object at key, or both copies of the record at key, up to limit.
+func (j *Judge) isDamaged(key string, limit time.Time) bool {
+	return j.countDamages(limit, func(damage history.Damage) bool {
+		return isAnyDamage(damage) && history.TrimCopySuffix(damage.Key) == history.TrimCopySuffix(key)
+	}) > 0
+}
+
+func (j *Judge) namesDamagedObject(call *history.Call) bool {
+	return j.isDamaged(call.Err.Key, call.End)
+}
+
+// mayLackRecord reports whether both copies of some record were destroyed during call.
+func (j *Judge) mayLackRecord(call *history.Call) bool {
+	return j.countDamages(call.End, func(damage history.Damage) bool {
+		return damage.Kind == history.BothRecordCopies && (damage.RecoveryTime.IsZero() || !damage.RecoveryTime.Before(call.Start))
+	}) > 0
+}
+
+func (j *Judge) hasDiskFault(limit time.Time) bool {
+	return slices.ContainsFunc(j.history.DiskFaults, func(fault history.DiskFault) bool { return !fault.Time.After(limit) })
+}
+
+// hasAcceptedLoss reports whether, up to limit, more disks were lost than the promises cover, and an operator accepted that.
+func (j *Judge) hasAcceptedLoss(limit time.Time) bool {
+	return slices.ContainsFunc(j.history.DiskFaults, func(fault history.DiskFault) bool {
+		return fault.ExceedsBound && slices.ContainsFunc(j.history.Calls, func(call *history.Call) bool {
+			return call.Kind == history.AcceptLoss && call.Start.After(fault.Time) && !call.Start.After(limit)
+		})
+	})
+}
+
+// MayHaveLostDatabase reports whether faults may have destroyed both the backup and the files of the tenant id:
+// a data object and a disk with its files were damaged, and no verification came between.
+// A deleted tenant needs no disk fault, because it may change owners without its files while its backup is intact.
+func (j *Judge) MayHaveLostDatabase(id chain.TenantID) bool {
+	t := j.tenants[id]
+	if t == nil {
+		t = &tenant{id: id}
+	}
+	for _, damage := range j.history.Damages {
+		isOthers := strings.HasPrefix(damage.Key, "tenants/") && !strings.HasPrefix(damage.Key, id.KeyPrefix())
+		if damage.Kind != history.DataObject || isOthers && len(t.statuses) > 0 && !j.mayBeFork(t) {
+			continue
+		}
+		if mayTakeEffectBetween(j.listEffectiveCalls(t, history.Delete), time.Time{}, damage.Time) {
+			return true
+		}
+		for _, fault := range j.history.DiskFaults {
+			if slices.Contains(fault.Tenants, id) && !t.isProtectedBetween(damage.Time, fault.Time) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (t *tenant) isProtectedBetween(first, second time.Time) bool {
+	if second.Before(first) {
+		first, second = second, first
+	}
+	return slices.ContainsFunc(t.calls, func(call *history.Call) bool {
+		return call.Verification != nil && call.Verification.Protected && call.Start.After(first) && call.End.Before(second)
+	})
+}

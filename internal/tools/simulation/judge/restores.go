@@ -1,0 +1,120 @@
+package judge
+
+import (
+	"slices"
+	"strings"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/tools/simulation/history"
+)
+
+// checkFailedRestores checks that each failure to select or restore a point has a permitted cause.
+func (j *Judge) checkFailedRestores(t *tenant) {
+	for _, call := range t.calls {
+		switch {
+		case call.Err == nil:
+		case call.Err.Code == failure.PointExpired:
+			if !j.MayHaveExpired(t.id, call.Point, call.End) && !j.mayBeInAcceptedLoss(t, call) {
+				j.report("early_expiry", "with a retention of %s: %s", j.getRetention(t), call)
+			}
+		case call.Kind == history.RestorePublished || call.Kind == history.RestoreUndo:
+			j.checkFailedTxid(t, call)
+		case failure.IsDamage(call.Err):
+			if !j.namesDamagedObject(call) && !j.mayBeInAcceptedLoss(t, call) {
+				j.report("intact_point_failed", "no fault damaged the object: %s", call)
+			}
+		case call.Kind == history.RestoreClosedTime && !j.namesDamagedObject(call) && !j.mayBeInAcceptedLoss(t, call):
+			j.report("time_not_closed", "%s", call)
+		}
+	}
+}
+
+func (j *Judge) checkFailedTxid(t *tenant, call *history.Call) {
+	txid := *call.Point.Txid
+	switch {
+	case j.namesDamagedObject(call) || j.mayBeInAcceptedLoss(t, call):
+	case call.Err.Code == failure.NotBackedUp && call.Kind == history.RestoreUndo:
+		return // The restore does not wait for its publication.
+	case call.Err.Code == failure.NotBackedUp && j.countDamages(call.End, isStreamDamage) > 0:
+		j.report("damage_not_named", "a published txid fails without the key of the damaged object: %s, after %s", call, call.Basis)
+		return
+	default:
+		j.report("intact_point_failed", "%s, after %s", call, call.Basis)
+		return
+	}
+	if j.mayLackRecord(call) {
+		return
+	}
+	if call.Kind == history.RestoreUndo {
+		isNewDamage := j.countDamages(call.End, isAnyDamage) > j.countDamages(call.Basis.Start, isAnyDamage)
+		if !isNewDamage && call.Basis.Status.CommitTxid > txid && !j.MayHaveLostDatabase(t.id) {
+			j.report("undo_failed", "%s, after %s", call, call.Basis)
+		}
+		return
+	}
+	if status := call.Basis.Status; status != nil && j.mustKnowDamage(t, call) {
+		if containsTxid(status.Restorable, txid) {
+			j.report("listed_point_failed", "%s, after %s", call, call.Basis)
+		} else if !containsTxid(status.Lost, txid) && !j.MayHaveExpired(t.id, call.Point, call.End) {
+			j.report("unlisted_loss", "%s, after %s", call, call.Basis)
+		}
+	}
+	if strings.Contains(call.Err.Key, "/packs/") && j.isVerified(t, call) && !j.hasDiskFault(call.End) {
+		j.report("log_discarded", "no disk failed, but the repair of a pack that no segment covers lost a txid: %s", call)
+	}
+}
+
+// mustKnowDamage reports whether the status that call tests must reflect all damage up to call.
+func (j *Judge) mustKnowDamage(t *tenant, call *history.Call) bool {
+	status := call.Basis.Status
+	hasDetectedOnlyDamage := !status.Protected && len(status.Lost) > 0 && j.countDamages(call.End, isAnyDamage) == 1 && !j.hasDiskFault(call.End)
+	return hasDetectedOnlyDamage || j.isVerified(t, call)
+}
+
+// isVerified reports whether a verify call ran between the last damage and the call that restore tests.
+func (j *Judge) isVerified(t *tenant, restore *history.Call) bool {
+	damageCount := j.countDamages(restore.End, isAnyDamage)
+	return slices.ContainsFunc(t.calls, func(call *history.Call) bool {
+		return call.Verification != nil && call.End.Before(restore.Basis.Start) && j.countDamages(call.Start, isAnyDamage) == damageCount &&
+			!slices.ContainsFunc(j.history.DiskFaults, func(fault history.DiskFault) bool {
+				return fault.ExceedsBound && fault.Time.After(restore.Basis.Start) && fault.Time.Before(restore.End)
+			})
+	})
+}
+
+// mayBeInAcceptedLoss reports whether the point of call may be among the commits that an operator gave up.
+// A txid that was restorable before is among them only if objects were damaged too.
+func (j *Judge) mayBeInAcceptedLoss(t *tenant, call *history.Call) bool {
+	if !j.hasAcceptedLoss(call.End) {
+		return false
+	}
+	return call.Point.Txid == nil || j.countDamages(call.End, isAnyDamage) > 0 || !t.wasListedAsRestorable(*call.Point.Txid, call)
+}
+
+func (t *tenant) wasListedAsRestorable(txid chain.Txid, before *history.Call) bool {
+	return slices.ContainsFunc(t.statuses, func(call *history.Call) bool {
+		return !call.End.After(before.Start) && containsTxid(call.Status.Restorable, txid)
+	})
+}
+
+// checkDamageReports checks that the service reports no damage or loss that no fault caused.
+func (j *Judge) checkDamageReports(t *tenant) {
+	for _, call := range t.statuses {
+		if len(call.Status.Lost) > 0 && j.countDamages(call.End, isDataDamage) == 0 && !j.hasAcceptedLoss(call.End) {
+			j.report("false_damage", "txids are lost although no data object was damaged: %s", call)
+			break
+		}
+	}
+	for _, call := range t.calls {
+		if call.Verification == nil {
+			continue
+		}
+		for _, object := range call.Verification.Damaged {
+			// A failed upload can tear a record copy.
+			if !history.IsRecordCopy(object.Key) && !j.isDamaged(object.Key, call.End) && !j.hasAcceptedLoss(call.End) {
+				j.report("false_damage", "no fault damaged %s: %s", object.Key, call)
+			}
+		}
+	}
+}

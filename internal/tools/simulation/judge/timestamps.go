@@ -1,0 +1,91 @@
+package judge
+
+import (
+	"slices"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/tools/simulation/history"
+)
+
+// checkTimestamps checks each answer against the commit times, the other answers and true time.
+func (j *Judge) checkTimestamps(t *tenant) {
+	facts := slices.DeleteFunc(t.listFacts(), func(known *fact) bool { return known.CommitTime.IsZero() })
+	for index := 1; index < len(facts); index++ {
+		if facts[index].CommitTime.Before(facts[index-1].CommitTime) {
+			j.report("timestamp_meaning", "commit times of %s decrease: %s, then %s", t.name, facts[index-1].sources, facts[index].sources)
+			break
+		}
+	}
+	answers := slices.DeleteFunc(slices.Clone(t.calls), func(call *history.Call) bool { return call.Point.Time == nil || call.State == nil })
+	for _, answer := range answers {
+		limit, txid := answer.Point.Time.AsTime(), answer.State.Txid
+		if index := slices.IndexFunc(facts, func(known *fact) bool { return (known.Txid <= txid) == known.CommitTime.After(limit) }); index >= 0 {
+			j.report("timestamp_meaning", "%s contradicts the commit time of %s", answer, facts[index].sources)
+		}
+		if index := slices.IndexFunc(answers, func(other *history.Call) bool {
+			return *other.Point.Time <= *answer.Point.Time && other.State.Txid > txid
+		}); index >= 0 {
+			j.report("timestamp_meaning", "%s contradicts %s", answer, answers[index])
+		}
+		if index := slices.IndexFunc(t.heads, func(observed head) bool {
+			return observed.txid > txid && observed.call.End.Before(limit.Add(-ClockTolerance)) ||
+				observed.txid <= txid && observed.call.Kind == history.Write && observed.call.Start.After(limit.Add(ClockTolerance))
+		}); index >= 0 {
+			j.report("timestamp_untrue", "%s is wrong in true time: %s", answer, t.heads[index].call)
+		}
+	}
+}
+
+// MayHaveExpired reports whether the retention of the tenant id permits point to be gone at now.
+func (j *Judge) MayHaveExpired(id chain.TenantID, point chain.Point, now time.Time) bool {
+	t := j.tenants[id]
+	if t == nil || len(t.heads) == 0 {
+		return true
+	}
+	horizon := now.Add(ClockTolerance - j.getRetention(t))
+	if point.Time != nil {
+		return point.Time.AsTime().Before(horizon) || point.Time.AsTime().Before(t.heads[0].call.End.Add(ClockTolerance)) ||
+			mayTakeEffectBetween(j.listEffectiveCalls(t, history.Delete), time.Time{}, horizon)
+	}
+	if point.Txid != nil && !slices.ContainsFunc(t.heads, func(observed head) bool { return observed.txid <= *point.Txid }) &&
+		!slices.ContainsFunc(t.statuses, func(call *history.Call) bool { return containsTxid(call.Status.Restorable, *point.Txid) }) {
+		return true // The txid may precede the base of a fork.
+	}
+	// Otherwise the txid must have been replaced, or the tenant deleted, before the horizon.
+	var isReplaced bool
+	for _, observed := range t.heads {
+		isLater := point.Txid != nil && observed.txid > *point.Txid
+		isNext := isLater && observed.txid == *point.Txid+1 && observed.call.Kind == history.Write
+		if observed.isLive && (!isLater || isNext) && observed.call.Start.After(horizon) {
+			return false
+		}
+		isReplaced = isReplaced || isLater
+	}
+	isOld := !horizon.Before(j.history.Calls[0].Start)
+	return isOld && (isReplaced || t.hasUnknownChange() || len(j.listEffectiveCalls(t, history.Delete)) > 0)
+}
+
+func (t *tenant) hasUnknownChange() bool {
+	return slices.ContainsFunc(t.calls, func(call *history.Call) bool {
+		return call.Outcome == history.Unknown && (call.Kind == history.Write || call.Kind == history.Restore)
+	})
+}
+
+// getRetention returns the setting of the node that created t. A fork may have the retention of any possible source.
+func (j *Judge) getRetention(t *tenant) time.Duration {
+	retention := j.history.Retentions[t.id]
+	if j.mayBeFork(t) {
+		for _, other := range j.history.Retentions {
+			retention = min(retention, other)
+		}
+	}
+	return retention
+}
+
+func (j *Judge) mayBeFork(t *tenant) bool {
+	if slices.ContainsFunc(t.statuses, func(call *history.Call) bool { return call.Kind == history.Create || call.Kind == history.Import }) {
+		return false
+	}
+	return slices.ContainsFunc(j.history.Calls, func(call *history.Call) bool { return call.Kind == history.Fork && call.Target == t.name })
+}

@@ -1,0 +1,108 @@
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"bilberry.dev/bilberry/internal/control/config"
+)
+
+// plan is what a seed enables. Each seed uses few kinds of operations and faults on few tenants,
+// which produces a particular sequence of them far more often than a uniform mix does.
+type plan struct {
+	nodeCount  int
+	roundCount int
+	settings   config.Config
+	// names are all the tenant names. The first one gets most of the operations and faults.
+	names []string
+	// idleName, if not empty, gets no write.
+	idleName   string
+	bulkWrites int
+	// writeInterval and operationInterval are the longest pauses of a client.
+	writeInterval, operationInterval time.Duration
+
+	operations    []operation
+	faults        []fault
+	damageTargets []string
+	damageActions []string
+}
+
+func drawPlan(random *rand.Rand) plan {
+	p := plan{
+		nodeCount:         pickOne(random, 3, 3, 4),
+		roundCount:        pickOne(random, 2, 3),
+		settings:          config.Default(),
+		names:             []string{"alpha", "beta", "gamma"}[:pickOne(random, 1, 2, 2, 3)],
+		writeInterval:     pickOne(random, time.Second, 2*time.Second, 4*time.Second),
+		operationInterval: pickOne(random, 2*time.Second, 4*time.Second, 10*time.Second),
+		operations:        pickSubset(random, listOperations(), pickOne(random, 0.15, 0.3, 0.6)),
+		faults:            pickFaults(random),
+		damageTargets:     pickSubset(random, damageTargets, 0.3),
+		damageActions:     pickSubset(random, damageActions, 0.4),
+	}
+	if random.IntN(5) == 0 {
+		p.idleName = pickOne(random, p.names...)
+	}
+	if random.IntN(12) == 0 {
+		p.bulkWrites = 1
+	}
+	p.settings.BackgroundWorkers = 2
+	p.settings.Retention = pickOne(random, p.settings.Retention, p.settings.Retention, 40*time.Second, 90*time.Second)
+	p.settings.GCGrace = pickOne(random, p.settings.GCGrace, 2*time.Second, 10*time.Second)
+	p.settings.CompactionInterval = pickOne(random, p.settings.CompactionInterval, 4*time.Second, 15*time.Second)
+	p.settings.VerifyInterval = pickOne(random, p.settings.VerifyInterval, p.settings.VerifyInterval, p.settings.VerifyInterval, 2*time.Minute)
+	p.settings.IdleTimeout = pickOne(random, p.settings.IdleTimeout, 3*time.Second)
+	p.settings.FailoverTimeout = pickOne(random, p.settings.FailoverTimeout, 4*time.Second)
+	p.settings.Acknowledge = pickOne(random, config.AcknowledgeReplica, config.AcknowledgeReplica, config.AcknowledgeReplica,
+		config.AcknowledgeReplica, config.AcknowledgeStore)
+	return p
+}
+
+// pickFaults enables each fault with its own probability, and at least two.
+func pickFaults(random *rand.Rand) []fault {
+	for scale := pickOne(random, 0.7, 1, 1.5); ; {
+		var enabled []fault
+		for _, candidate := range listFaults() {
+			if random.Float64() < scale*candidate.probability {
+				enabled = append(enabled, candidate)
+			}
+		}
+		if len(enabled) >= 2 {
+			return enabled
+		}
+	}
+}
+
+func (p plan) String() string {
+	s := p.settings
+	return fmt.Sprintf("nodes=%d rounds=%d names=%v idle=%q bulk_writes=%d operations=%v faults=%v damage_targets=%v damage_actions=%v "+
+		"retention=%s gc_grace=%s compaction_interval=%s verify_interval=%s idle_timeout=%s failover_timeout=%s acknowledge=%s",
+		p.nodeCount, p.roundCount, p.names, p.idleName, p.bulkWrites, p.operations, p.faults, p.damageTargets, p.damageActions,
+		s.Retention, s.GCGrace, s.CompactionInterval, s.VerifyInterval, s.IdleTimeout, s.FailoverTimeout, s.Acknowledge)
+}
+
+func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+// pickSubset returns at least one of choices.
+func pickSubset[T any](random *rand.Rand, choices []T, probability float64) []T {
+	var subset []T
+	for len(subset) == 0 {
+		for _, choice := range choices {
+			if random.Float64() < probability {
+				subset = append(subset, choice)
+			}
+		}
+	}
+	return subset
+}
+
+// drawDuration returns a duration from 1 ns to limit.
+func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
+	return 1 + time.Duration(random.Int64N(int64(max(1, limit))))
+}
+
+// splitRandom returns a generator for another goroutine.
+func splitRandom(random *rand.Rand) *rand.Rand {
+	return rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
+}

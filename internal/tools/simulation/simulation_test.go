@@ -1,0 +1,79 @@
+package simulation_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/tools/simulation"
+	"bilberry.dev/bilberry/internal/tools/simulation/campaign"
+	"bilberry.dev/bilberry/internal/tools/simulation/history"
+	"bilberry.dev/bilberry/internal/tools/simulation/trace"
+)
+
+// coverageSeedCount is the number of seeds from which a campaign must have covered everything.
+const coverageSeedCount = 150
+
+var (
+	firstSeed      = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
+	seedCount      = flag.Int("seeds", 200, "the number of seeds of TestSeeds")
+	concurrency    = flag.Int("concurrency", runtime.GOMAXPROCS(0), "the number of seeds at a time")
+	seedTimeout    = flag.Duration("seed-timeout", 5*time.Minute, "the real time after which a seed counts as a deadlock")
+	traceDirectory = flag.String("traces", filepath.Join(os.TempDir(), "bilberry-simulation"), "the directory for the traces of failing seeds")
+	singleSeed     = flag.Uint64("seed", 0, "the seed of TestOneSeed")
+)
+
+func TestSeeds(t *testing.T) {
+	if *singleSeed != 0 {
+		t.Skip("-seed selects TestOneSeed")
+	}
+	executable, err := os.Executable()
+	require.NoError(t, err)
+	summary, err := campaign.Run(t.Context(), campaign.Options{
+		FirstSeed: *firstSeed, SeedCount: *seedCount, Concurrency: *concurrency, Timeout: *seedTimeout, TraceDirectory: *traceDirectory,
+		NewCommand: func(ctx context.Context, seed uint64) *exec.Cmd {
+			command := exec.CommandContext(ctx, executable, "-test.run=^TestOneSeed$", fmt.Sprintf("-seed=%d", seed))
+			command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
+			return command
+		},
+		OnFailure: func(failure campaign.Failure) {
+			for _, violation := range slices.CompactFunc(failure.Violations, func(a, b history.Violation) bool { return a.Kind == b.Kind }) {
+				t.Errorf("%s %s: %.700s", failure.TracePath, violation.Kind, strings.ReplaceAll(violation.Detail, "\n", " "))
+			}
+		},
+	})
+	require.NoError(t, err)
+	t.Log(summary)
+	assert.Greater(t, summary.Counts["files_compared"], 0)
+	if summary.SeedCount >= coverageSeedCount {
+		for _, name := range simulation.ListRequiredCounts() {
+			assert.Positive(t, summary.Counts[name], "no seed covered %s", name)
+		}
+	}
+}
+
+// TestOneSeed writes the trace of -seed to the standard output.
+func TestOneSeed(t *testing.T) {
+	if *singleSeed == 0 {
+		t.Skip("TestSeeds runs this test with -seed")
+	}
+	t.Setenv("GODEBUG", trace.Setting)
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	synctest.Test(t, func(t *testing.T) {
+		result := simulation.Run(t.Context(), *singleSeed, os.Stdout)
+		require.NoError(t, campaign.WriteResult(os.Stdout, result))
+		assert.Zero(t, len(result.Violations), "the number of violations")
+	})
+}
