@@ -70,6 +70,10 @@ type Client struct {
 	endpoints    []*endpoint
 	counters     *counters
 	retryBudgets [classCount]retryBudget
+	evidence     *evidenceTable
+	// controlBudget is separate, because waiting retries would take every token before a control round.
+	controlBudget retryBudget
+	controlKeys   controlKeyList
 }
 
 var _ Store = (*Client)(nil)
@@ -84,7 +88,7 @@ func Open(ctx context.Context, storeURL string, options Options) (*Client, error
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{location: location, options: options, counters: newCounters()}
+	client := &Client{location: location, options: options, counters: newCounters(), evidence: newEvidenceTable()}
 	for index := range max(1, len(location.Endpoints)) {
 		api := s3.NewFromConfig(awsConfig, func(s3Options *s3.Options) {
 			if len(location.Endpoints) > 0 {

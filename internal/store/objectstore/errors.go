@@ -26,6 +26,37 @@ func translateError(method string, err error) error {
 	return err
 }
 
+// NewUnreadableError returns the ErrUnreadable of the object at key, whose reads fail with cause.
+func NewUnreadableError(key string, cause error) error {
+	// The cause is not wrapped: callers would take a dial timeout for their own deadline.
+	return failure.Errorf(failure.Unavailable, "%w while the store answers other requests: %s", ErrUnreadable, cause.Error()).WithKey(key)
+}
+
+// ClassifyReadError converts the error of a read of an object that must exist. If it describes
+// the object and not the store, the result is failure.ObjectMissing or failure.ObjectCorrupt.
+func ClassifyReadError(key string, err error) error {
+	switch {
+	case failure.IsDamage(err):
+		return err
+	case errors.Is(err, ErrNotFound):
+		return failure.NewMissing(key)
+	case errors.Is(err, ErrInvalidRange):
+		return failure.NewCorrupt(key, err)
+	case errors.Is(err, ErrUnreadable):
+		return failure.Errorf(failure.ObjectCorrupt, "%w", err).WithKey(key)
+	}
+	return err
+}
+
+func isArchived(err error) bool { return getErrorCode(err) == "InvalidObjectState" }
+
+// mayBeCausedByObject excludes the failures that only the request rate or the configuration explains.
+func mayBeCausedByObject(err error) bool {
+	status := getStatusCode(err)
+	return status != http.StatusTooManyRequests && status != http.StatusNotImplemented &&
+		(status >= http.StatusBadRequest || isRetryable(err))
+}
+
 // isDefiniteResult reports whether a translated error is the response of a working store.
 func isDefiniteResult(err error) bool {
 	return err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, ErrPreconditionFailed) || errors.Is(err, ErrInvalidRange)

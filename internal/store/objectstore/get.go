@@ -14,22 +14,51 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 )
 
+// executeRead is executeCall for a read of one object, which may turn out to be unreadable.
+func executeRead[T any](
+	ctx context.Context, client *Client, request readRequest, send func(context.Context, *endpoint) (T, error),
+) (T, error) {
+	target := client.selectEndpoint(client.BucketKey(request.key))
+	options := target.newReadOptions(request.method, request.key)
+	options.diagnosis = &readDiagnosis{client: client, request: request}
+	value, err := executeCall(ctx, target, options, func(ctx context.Context) (T, error) { return send(ctx, target) })
+	if isDefiniteResult(err) {
+		client.evidence.clearRequest(request)
+	}
+	if err == nil && request.method == MethodGet {
+		client.controlKeys.addKey(request.key)
+	}
+	return value, err
+}
+
 // Get implements Store.
 func (c *Client) Get(ctx context.Context, key string) (Object, error) {
-	bucketKey := c.BucketKey(key)
-	target := c.selectEndpoint(bucketKey)
-	return executeCall(ctx, target, target.newReadOptions(MethodGet, key), func(ctx context.Context) (Object, error) {
-		output, err := target.api.GetObject(ctx, &s3.GetObjectInput{Bucket: &c.location.Bucket, Key: &bucketKey})
-		if err != nil {
-			return Object{}, err
-		}
-		defer output.Body.Close()
-		data, err := readWholeBody(output)
-		if err != nil {
-			return Object{}, err
-		}
-		return Object{Data: data, ETag: aws.ToString(output.ETag)}, nil
+	request := readRequest{method: MethodGet, key: key}
+	return executeRead(ctx, c, request, func(ctx context.Context, target *endpoint) (Object, error) {
+		return c.sendGet(ctx, target, key, nil)
 	})
+}
+
+// sendGet reads the whole object if byteRange is nil.
+func (c *Client) sendGet(ctx context.Context, target *endpoint, key string, byteRange *string) (Object, error) {
+	output, err := target.api.GetObject(ctx, c.buildGetInput(key, byteRange))
+	if err != nil {
+		return Object{}, err
+	}
+	defer output.Body.Close()
+	data, err := readWholeBody(output)
+	if err != nil {
+		return Object{}, err
+	}
+	return Object{Data: data, ETag: aws.ToString(output.ETag)}, nil
+}
+
+func (c *Client) buildGetInput(key string, byteRange *string) *s3.GetObjectInput {
+	return &s3.GetObjectInput{Bucket: &c.location.Bucket, Key: aws.String(c.BucketKey(key)), Range: byteRange}
+}
+
+func formatByteRange(offset int64, size int) string {
+	return fmt.Sprintf("bytes=%d-%d", offset, offset+int64(size)-1)
 }
 
 func readWholeBody(output *s3.GetObjectOutput) ([]byte, error) {
@@ -49,16 +78,15 @@ func (c *Client) ReadRange(ctx context.Context, key string, offset int64, buffer
 	if offset < 0 || len(buffer) == 0 {
 		return c.checkOffset(ctx, key, offset)
 	}
-	bucketKey := c.BucketKey(key)
-	target := c.selectEndpoint(bucketKey)
-	byteRange := fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(buffer))-1)
-	if err := target.rangeReads.Acquire(ctx, 1); err != nil {
+	rangeReads := c.selectEndpoint(c.BucketKey(key)).rangeReads
+	if err := rangeReads.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer target.rangeReads.Release(1)
+	defer rangeReads.Release(1)
 	var isBufferOwned atomic.Bool
-	data, err := executeCall(ctx, target, target.newReadOptions(MethodGet, key), func(ctx context.Context) ([]byte, error) {
-		output, err := target.api.GetObject(ctx, &s3.GetObjectInput{Bucket: &c.location.Bucket, Key: &bucketKey, Range: &byteRange})
+	request := readRequest{method: MethodGet, key: key, byteRange: formatByteRange(offset, len(buffer))}
+	data, err := executeRead(ctx, c, request, func(ctx context.Context, target *endpoint) ([]byte, error) {
+		output, err := target.api.GetObject(ctx, c.buildGetInput(key, &request.byteRange))
 		if err != nil {
 			return nil, err
 		}
@@ -100,15 +128,18 @@ func (c *Client) checkOffset(ctx context.Context, key string, offset int64) erro
 
 // Head implements Store.
 func (c *Client) Head(ctx context.Context, key string) (ObjectInfo, error) {
-	bucketKey := c.BucketKey(key)
-	target := c.selectEndpoint(bucketKey)
-	return executeCall(ctx, target, target.newReadOptions(MethodHead, key), func(ctx context.Context) (ObjectInfo, error) {
-		output, err := target.api.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &c.location.Bucket, Key: &bucketKey})
-		if err != nil {
-			return ObjectInfo{}, err
-		}
-		return ObjectInfo{
-			Key: key, Size: aws.ToInt64(output.ContentLength), ETag: aws.ToString(output.ETag), LastModified: aws.ToTime(output.LastModified),
-		}, nil
+	request := readRequest{method: MethodHead, key: key}
+	return executeRead(ctx, c, request, func(ctx context.Context, target *endpoint) (ObjectInfo, error) {
+		return c.sendHead(ctx, target, key)
 	})
+}
+
+func (c *Client) sendHead(ctx context.Context, target *endpoint, key string) (ObjectInfo, error) {
+	output, err := target.api.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &c.location.Bucket, Key: aws.String(c.BucketKey(key))})
+	if err != nil {
+		return ObjectInfo{}, err
+	}
+	return ObjectInfo{
+		Key: key, Size: aws.ToInt64(output.ContentLength), ETag: aws.ToString(output.ETag), LastModified: aws.ToTime(output.LastModified),
+	}, nil
 }

@@ -29,8 +29,8 @@ const (
 
 var errContentDiffers = errors.New("stored content differs from the uploaded content")
 
-// Put implements Store. Every request that it sends is conditional, even if options
-// has no condition, so a delayed duplicate cannot tear an object that was confirmed.
+// Put implements Store. Except with UnknownETag, every request that it sends is conditional, even
+// if options has no condition, so a delayed duplicate cannot tear an object that was confirmed.
 func (c *Client) Put(ctx context.Context, key string, data []byte, options PutOptions) (string, error) {
 	if len(data) > MaxObjectSize {
 		return "", failure.Errorf(failure.TooLarge, "PUT %s: size is %d bytes, the limit is %d", key, len(data), MaxObjectSize)
@@ -42,6 +42,9 @@ func (c *Client) Put(ctx context.Context, key string, data []byte, options PutOp
 	expectedETag := options.IfMatch
 	for range maxPutRoundCount {
 		etag, err := current.send(ctx, expectedETag)
+		if etag != "" {
+			c.controlKeys.addKey(key)
+		}
 		if etag != "" || err != nil && !current.needsReadBack(err) {
 			return etag, err
 		}
@@ -108,9 +111,11 @@ func (u *upload) buildInput(expectedETag string) *s3.PutObjectInput {
 	if u.client.options.KMSKeyID != "" {
 		input.SSEKMSKeyId = &u.client.options.KMSKeyID
 	}
-	if expectedETag == "" {
+	switch expectedETag {
+	case "":
 		input.IfNoneMatch = aws.String("*")
-	} else {
+	case UnknownETag:
+	default:
 		input.IfMatch = &expectedETag
 	}
 	return input
@@ -135,6 +140,10 @@ func (u *upload) readBack(ctx context.Context) (stored Object, isEqual bool, err
 	})
 	if failure.IsDamage(err) {
 		return stored, false, nil
+	}
+	if errors.Is(err, ErrUnreadable) && u.isUnconditional() {
+		stored.ETag, err = ReadETag(ctx, u.client, u.key)
+		return stored, false, err
 	}
 	return stored, err == nil, err
 }

@@ -39,6 +39,8 @@ type callOptions struct {
 	hedgeAfter time.Duration
 	// stallAfter is how long all live attempts must be idle before another starts.
 	stallAfter time.Duration
+	// diagnosis is nil unless the call reads one object.
+	diagnosis *readDiagnosis
 }
 
 // attempt is one HTTP request of a call.
@@ -74,6 +76,7 @@ type call[T any] struct {
 	results  chan attemptResult[T]
 	running  sync.WaitGroup
 
+	startedAt    time.Time
 	live         []*attempt
 	attemptCount int
 	// retryAt is when a failed attempt is replaced; zero if none is waiting.
@@ -91,7 +94,7 @@ type call[T any] struct {
 func executeCall[T any](ctx context.Context, target *endpoint, options callOptions, send func(context.Context) (T, error)) (T, error) {
 	current := &call[T]{
 		callOptions: options, endpoint: target, send: send, lastErr: errStalled,
-		results: make(chan attemptResult[T]), progressedAt: time.Now(),
+		results: make(chan attemptResult[T]), startedAt: time.Now(), progressedAt: time.Now(),
 		backoff: backoff.ExponentialBackOff{InitialInterval: initialBackoff, MaxInterval: maxBackoff, Multiplier: 2, RandomizationFactor: 0.5},
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -118,7 +121,7 @@ func (c *call[T]) runAttempts(ctx context.Context) (none T, err error) {
 		case <-ctx.Done():
 		case <-time.After(delay):
 		case result := <-c.results:
-			if ctx.Err() == nil && c.recordResult(result) {
+			if ctx.Err() == nil && c.recordResult(ctx, &result) {
 				return result.value, result.err
 			}
 		}
@@ -128,8 +131,8 @@ func (c *call[T]) runAttempts(ctx context.Context) (none T, err error) {
 	}
 }
 
-// recordResult reports whether result ends the call.
-func (c *call[T]) recordResult(result attemptResult[T]) bool {
+// recordResult reports whether result ends the call. It may replace the error of result.
+func (c *call[T]) recordResult(ctx context.Context, result *attemptResult[T]) bool {
 	index := slices.Index(c.live, result.attempt)
 	if index < 0 {
 		return false
@@ -144,9 +147,37 @@ func (c *call[T]) recordResult(result attemptResult[T]) bool {
 	}
 	c.lastErr = result.err
 	c.endpoint.counters.byMethod[c.method].errors.Add(1)
+	if c.diagnosis != nil && (isArchived(result.err) || len(c.live) == 0 && c.diagnosis.isUnreadable()) {
+		result.err = c.concludeUnreadable()
+		return true
+	}
 	c.endpoint.recordFailure(c.class, result.err)
 	c.retryAt = time.Now().Add(c.backoff.NextBackOff())
-	return !isRetryable(result.err)
+	switch {
+	case c.diagnosis == nil || !mayBeCausedByObject(result.err):
+		return !isRetryable(result.err)
+	case isRetryable(result.err):
+		c.diagnosis.recordFailure(ctx, &c.running)
+		return false
+	default:
+		// A refusal is final unless it concerns only this object, as after the loss of its encryption key.
+		return !c.diagnosis.runControlRound(ctx)
+	}
+}
+
+// concludeUnreadable ends the call with a verdict on the object, which is no sign of an outage.
+func (c *call[T]) concludeUnreadable() error {
+	c.endpoint.recordSuccess(c.class, false)
+	return NewUnreadableError(c.key, c.lastErr)
+}
+
+func (c *call[T]) newTimeoutError() error {
+	if c.diagnosis != nil && c.diagnosis.isUnreadable() {
+		return c.concludeUnreadable()
+	}
+	// The cause is not wrapped: callers would take a dial timeout for their own deadline.
+	return failure.Errorf(failure.Unavailable, "object store made no progress for %s in %d attempts: %s",
+		c.endpoint.progressTimeout, c.attemptCount, c.lastErr.Error())
 }
 
 // scheduleAttempt starts an attempt if one is due, and returns when to check again.
@@ -155,9 +186,7 @@ func (c *call[T]) scheduleAttempt(ctx context.Context) (time.Duration, error) {
 	isStalled := time.Since(c.activeAt) >= c.stallAfter
 	if time.Since(c.progressedAt) >= c.endpoint.progressTimeout {
 		if isStalled || len(c.live) == 0 {
-			// The cause is not wrapped: callers would take a dial timeout for their own deadline.
-			return 0, failure.Errorf(failure.Unavailable, "object store made no progress for %s in %d attempts: %s",
-				c.endpoint.progressTimeout, c.attemptCount, c.lastErr.Error())
+			return 0, c.newTimeoutError()
 		}
 		return time.Until(c.activeAt.Add(c.stallAfter)), nil
 	}
@@ -178,6 +207,9 @@ func (c *call[T]) scheduleAttempt(ctx context.Context) (time.Duration, error) {
 	}
 	if isStalled && len(c.live) > 0 {
 		c.endpoint.recordFailure(c.class, errStalled)
+		if c.diagnosis != nil && time.Since(c.startedAt) >= minDiagnosedStallTime {
+			c.diagnosis.recordFailure(ctx, &c.running)
+		}
 	}
 	c.startAttempt(ctx)
 	return time.Until(c.getNextAttemptTime()), nil
@@ -197,6 +229,12 @@ func (c *call[T]) getNextAttemptTime() time.Time {
 }
 
 func (c *call[T]) collectProgress() {
+	if c.diagnosis != nil {
+		// A diagnosis that advances is progress, so that a slow one reaches its verdict.
+		if advancedAt := c.diagnosis.getAdvancedAt(); advancedAt.After(c.progressedAt) {
+			c.progressedAt = advancedAt
+		}
+	}
 	for _, live := range c.live {
 		byteCount := live.byteCount.Load()
 		activeAt := live.startedAt.Add(time.Duration(live.activeAfter.Load()))

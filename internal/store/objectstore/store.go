@@ -16,10 +16,18 @@ var (
 	ErrPreconditionFailed = errors.New("precondition failed")
 	// ErrInvalidRange reports that the object ends before the requested range does.
 	ErrInvalidRange = errors.New("range exceeds the object size")
+	// ErrUnreadable reports that reads of one object keep failing while the store answers other
+	// requests, or that the object is archived. Its content is unknown: it may be intact, and become
+	// readable again. The error has code failure.Unavailable unless ClassifyReadError converted it.
+	ErrUnreadable = errors.New("object is unreadable")
 )
 
 // MaxObjectSize is the largest object that a Client writes or reads whole.
 const MaxObjectSize = 1 << 30
+
+// UnknownETag, as PutOptions.IfMatch, replaces an object whose metadata is unreadable, which makes
+// the store fail every condition. The request has no condition, so a late one can replace a newer object.
+const UnknownETag = "unknown"
 
 // PutOptions holds the condition and urgency of a Put. The zero value suits a key
 // that has one writer: repeating such a Put is safe and replaces a torn object.

@@ -15,12 +15,12 @@ const (
 	maxValidatedReadCount   = 12
 )
 
-// GetVerified returns the content that ref identifies. A damaged object gives
+// GetVerified returns the content that ref identifies. A damaged or unreadable object gives
 // failure.ObjectMissing or failure.ObjectCorrupt.
 func GetVerified(ctx context.Context, store Store, ref chain.ObjectRef) ([]byte, error) {
 	object, err := GetValidated(ctx, store, ref.Key, ref.CheckContent)
 	if err != nil {
-		return nil, err
+		return nil, ClassifyReadError(ref.Key, err)
 	}
 	return object.Data, nil
 }
@@ -28,6 +28,7 @@ func GetVerified(ctx context.Context, store Store, ref chain.ObjectRef) ([]byte,
 // GetValidated returns the object at key once validate accepts its content. A
 // damaged object gives failure.ObjectMissing or failure.ObjectCorrupt. With the
 // latter the invalid object is returned too, so that it can be replaced by its ETag.
+// An unreadable object may be valid, so its ErrUnreadable keeps the code failure.Unavailable.
 func GetValidated(ctx context.Context, store Store, key string, validate func([]byte) error) (Object, error) {
 	var object Object
 	err := readUntilValid(key, validate, func() (data []byte, err error) {
@@ -37,12 +38,25 @@ func GetValidated(ctx context.Context, store Store, key string, validate func([]
 	return object, err
 }
 
-// ReadRangeVerified fills buffer with bytes at offset that validate accepts. A
-// damaged object gives failure.ObjectMissing or failure.ObjectCorrupt.
+// ReadRangeVerified fills buffer with bytes at offset that validate accepts. A damaged
+// or unreadable object gives failure.ObjectMissing or failure.ObjectCorrupt.
 func ReadRangeVerified(ctx context.Context, store Store, key string, offset int64, buffer []byte, validate func([]byte) error) error {
-	return readUntilValid(key, validate, func() ([]byte, error) {
+	return ClassifyReadError(key, readUntilValid(key, validate, func() ([]byte, error) {
 		return buffer, store.ReadRange(ctx, key, offset, buffer)
-	})
+	}))
+}
+
+// ReadETag returns the value of PutOptions.IfMatch that replaces the object at key, even
+// if that is unreadable. It is empty for an absent object.
+func ReadETag(ctx context.Context, store Store, key string) (string, error) {
+	info, err := store.Head(ctx, key)
+	switch {
+	case errors.Is(err, ErrNotFound):
+		return "", nil
+	case errors.Is(err, ErrUnreadable):
+		return UnknownETag, nil
+	}
+	return info.ETag, err
 }
 
 // readUntilValid separates stored damage, which repeats exactly, from
@@ -52,13 +66,11 @@ func readUntilValid(key string, validate func([]byte) error, read func() ([]byte
 	var validationErr error
 	for range maxValidatedReadCount {
 		data, err := read()
-		switch {
-		case errors.Is(err, ErrNotFound):
-			return failure.NewMissing(key)
-		case errors.Is(err, ErrInvalidRange):
-			return failure.NewCorrupt(key, err)
-		case err != nil:
+		if errors.Is(err, ErrUnreadable) {
 			return err
+		}
+		if err != nil {
+			return ClassifyReadError(key, err)
 		}
 		if validationErr = validate(data); validationErr == nil {
 			return nil

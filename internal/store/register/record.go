@@ -15,6 +15,8 @@ const (
 	formatVersion = 1
 	headerSize    = 40
 	checksumSize  = chain.ChecksumSize
+	nonceSize     = 12
+	saltSize      = 4
 )
 
 var errTruncated = errors.New("register copy is truncated")
@@ -23,12 +25,14 @@ var errTruncated = errors.New("register copy is truncated")
 // propose equal data. The zero value stands for a register that does not exist.
 type changeID struct {
 	revision uint64
-	nonce    [16]byte
+	nonce    [nonceSize]byte
 }
 
 // record is the content of one copy.
 type record struct {
 	changeID
+	// salt makes a repaired copy differ from the bytes that were damaged. It is not part of the identity.
+	salt [saltSize]byte
 	data []byte
 }
 
@@ -38,14 +42,24 @@ func newRecord(revision uint64, data []byte) record {
 	return result
 }
 
+func (r record) withNewSalt() record {
+	_, _ = rand.Read(r.salt[:])
+	return r
+}
+
 func (r record) encode() []byte {
 	buffer := append(make([]byte, 0, headerSize+len(r.data)+checksumSize), magic...)
 	buffer = binary.LittleEndian.AppendUint32(buffer, formatVersion)
 	buffer = binary.LittleEndian.AppendUint64(buffer, r.revision)
-	buffer = append(buffer, r.nonce[:]...)
+	buffer = append(append(buffer, r.nonce[:]...), r.salt[:]...)
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(len(r.data)))
 	buffer = append(buffer, r.data...)
 	return chain.AppendChecksum(buffer)
+}
+
+// newPlaceholder returns unique bytes that are neither a record nor a truncated one.
+func newPlaceholder() []byte {
+	return append(make([]byte, headerSize+checksumSize), rand.Text()...)
 }
 
 func decodeRecord(encoded []byte) (record, error) {
@@ -69,5 +83,6 @@ func decodeRecord(encoded []byte) (record, error) {
 	case uint64(len(data)) != declaredSize || revision == 0:
 		return record{}, fmt.Errorf("invalid register header: revision %d, size %d for %d data bytes", revision, declaredSize, len(data))
 	}
-	return record{changeID: changeID{revision: revision, nonce: [16]byte(encoded[16:32])}, data: data}, nil
+	id := changeID{revision: revision, nonce: [nonceSize]byte(encoded[16:])}
+	return record{changeID: id, salt: [saltSize]byte(encoded[16+nonceSize:]), data: data}, nil
 }

@@ -13,7 +13,9 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 )
 
-var exampleRecord = record{changeID: changeID{revision: 7, nonce: [16]byte{0: 0xaa, 15: 0xbb}}, data: []byte("data")}
+var exampleRecord = record{
+	changeID: changeID{revision: 7, nonce: [nonceSize]byte{0: 0xaa}}, salt: [saltSize]byte{3: 0xbb}, data: []byte("data"),
+}
 
 func TestRecordGoldenBytes(t *testing.T) {
 	const expected = "42425247" + "01000000" + "0700000000000000" + "aa0000000000000000000000000000bb" +

@@ -16,7 +16,12 @@ import (
 
 const key = "key"
 
-var errInjected = errors.New("injected failure")
+var (
+	errInjected = errors.New("injected failure")
+	// contentDamageActions leave conditional writes working.
+	contentDamageActions = []string{memstore.DamageDelete, memstore.DamageTruncate, memstore.DamageFlip, memstore.DamageUnreadable}
+	damageActions        = append([]string{memstore.DamageMetadata}, contentDamageActions...)
+)
 
 func swapValue(t *testing.T, store objectstore.Store, previous register.Value, data string) register.Value {
 	t.Helper()
@@ -55,11 +60,14 @@ func interruptSwap(t *testing.T, store *memstore.Store, previous register.Value,
 	return delayedWrite
 }
 
-func TestSwapCostsTwoWritesAndReadTwoReads(t *testing.T) {
+func TestRequestCounts(t *testing.T) {
 	store := memstore.New()
-	swapValue(t, store, swapValue(t, store, register.Value{}, "first"), "second")
+	first := swapValue(t, store, register.Value{}, "first")
+	assert.Equal(t, map[string]int64{"PUT": 2}, store.Stats().Requests, "creation")
+	swapValue(t, store, first, "second")
+	assert.Equal(t, map[string]int64{"PUT": 4, "GET": 2}, store.Stats().Requests, "change")
 	assert.Empty(t, requireData(t, store, "second").Degraded)
-	assert.Equal(t, map[string]int64{"PUT": 4, "GET": 2}, store.Stats().Requests)
+	assert.Equal(t, map[string]int64{"PUT": 4, "GET": 4}, store.Stats().Requests, "read")
 }
 
 func TestStaleSwapConflictsEvenWithEqualData(t *testing.T) {
@@ -72,7 +80,7 @@ func TestStaleSwapConflictsEvenWithEqualData(t *testing.T) {
 
 func TestOneDamagedCopyLosesNothing(t *testing.T) {
 	for _, copyKey := range register.CopyKeys(key) {
-		for _, action := range []string{memstore.DamageDelete, memstore.DamageTruncate, memstore.DamageFlip} {
+		for _, action := range contentDamageActions {
 			t.Run(copyKey+"/"+action, func(t *testing.T) {
 				store := memstore.New()
 				first := swapValue(t, store, register.Value{}, "first")

@@ -49,15 +49,22 @@ func (h *appendHistory) recordCommit(t *testing.T, value register.Value) {
 func (h *appendHistory) runWriter(t *testing.T, store objectstore.Store, writerIndex, stepCount int) {
 	var value register.Value
 	for step := range stepCount {
-		next, err := register.Swap(t.Context(), store, key, value, fmt.Appendf(nil, "%s%d.%d ", value.Data, writerIndex, step))
-		assert.False(t, failure.IsDamage(err), err)
-		if err == nil {
-			h.recordCommit(t, next)
-			value = next
-		} else if current, err := h.readValue(t, store, step%2 == 0); err == nil {
-			value = current
-		}
+		value = h.runStep(t, store, value, writerIndex, step)
 	}
+}
+
+// runStep attempts one change, and returns the value that the writer knows afterwards.
+func (h *appendHistory) runStep(t *testing.T, store objectstore.Store, value register.Value, writerIndex, step int) register.Value {
+	next, err := register.Swap(t.Context(), store, key, value, fmt.Appendf(nil, "%s%d.%d ", value.Data, writerIndex, step))
+	assert.False(t, failure.IsDamage(err), err)
+	if err == nil {
+		h.recordCommit(t, next)
+		return next
+	}
+	if current, err := h.readValue(t, store, step%2 == 0); err == nil {
+		return current
+	}
+	return value
 }
 
 func (h *appendHistory) readValue(t *testing.T, store objectstore.Store, heals bool) (register.Value, error) {

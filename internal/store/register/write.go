@@ -14,6 +14,8 @@ const (
 	maxWriteRoundCount = 32
 	// hedgeAfter is above S3's 99th percentile PUT latency.
 	hedgeAfter = 250 * time.Millisecond
+	// recreationRevisionStep exceeds the revision of an interrupted change that an unreadable copy may hold.
+	recreationRevisionStep = 2
 )
 
 // ErrConflict reports that the register no longer holds the previous value.
@@ -21,18 +23,16 @@ var ErrConflict = errors.New("register was changed concurrently")
 
 // Heal is Read, and also makes both copies hold the result, which commits it.
 func Heal(ctx context.Context, store objectstore.Store, key string) (Value, error) {
-	value, err := healValue(ctx, store, key)
-	return requireCreated(key, value, err)
-}
-
-func healValue(ctx context.Context, store objectstore.Store, key string) (Value, error) {
 	for range maxWriteRoundCount {
-		value, err := readValue(ctx, store, key)
+		copies, err := observeSettledCopies(ctx, store, key)
 		if err == nil {
-			value, err = repairCopies(ctx, store, key, value)
+			err = copies.findDamage(key)
 		}
-		if !errors.Is(err, objectstore.ErrPreconditionFailed) {
-			return value, err
+		if err == nil && copies.needsRepair() {
+			err = repairCopy(ctx, store, key, copies)
+		}
+		if !isPreempted(err) {
+			return requireCreated(key, newValue(copies.getNewest()), err)
 		}
 	}
 	return Value{}, newContentionError(key)
@@ -43,54 +43,120 @@ func healValue(ctx context.Context, store objectstore.Store, key string) (Value,
 // After any error, ErrConflict included, the change may have taken effect or still do so.
 func Swap(ctx context.Context, store objectstore.Store, key string, previous Value, data []byte) (Value, error) {
 	next := newRecord(previous.id.revision+1, data)
-	current := previous
-	for range maxWriteRoundCount {
-		result, err := writeChange(ctx, store, key, current, next)
-		if !errors.Is(err, objectstore.ErrPreconditionFailed) {
-			return result, err
+	if previous.id.revision == 0 {
+		// Create-only writes overwrite nothing, so they need no read.
+		if value, err := writeChange(ctx, store, key, observation{}, next); !isPreempted(err) {
+			return value, err
 		}
-		// The cause is another change, a damaged copy, or a Heal that completed this change.
-		current, err = healValue(ctx, store, key)
-		switch {
-		case err != nil:
+	}
+	return commitRecord(ctx, store, key, next, func(copies observation) error {
+		switch current := copies.getNewest(); {
+		case current.changeID == previous.id:
+			return copies.findDamage(key)
+		case current.revision > 0:
+			return fmt.Errorf("%w: %s is at revision %d, expected %d", ErrConflict, key, current.revision, previous.Revision)
+		}
+		if damage := copies.findDamage(key); damage != nil {
+			return damage
+		}
+		return fmt.Errorf("%w: %w", failure.NewMissing(formatCopyKey(key, 1)), objectstore.ErrNotFound)
+	})
+}
+
+// Recreate stores data in a register that has no valid copy, and returns ErrConflict if it has one.
+// The caller must know that data supersedes whatever the copies held. previous is the last value
+// that it knows, or zero; the new revision is higher. Errors are as for Swap.
+func Recreate(ctx context.Context, store objectstore.Store, key string, previous Value, data []byte) (Value, error) {
+	next := newRecord(previous.id.revision+recreationRevisionStep, data)
+	return commitRecord(ctx, store, key, next, func(copies observation) error {
+		if revision := copies.getNewest().revision; revision > 0 {
+			return fmt.Errorf("%w: %s has a valid copy at revision %d", ErrConflict, key, revision)
+		}
+		return nil
+	})
+}
+
+// commitRecord writes next if checkState accepts the healed register. Every round starts
+// with a read: an overwrite can be torn, so it needs proof that the other copy is intact now.
+func commitRecord(
+	ctx context.Context, store objectstore.Store, key string, next record, checkState func(observation) error,
+) (Value, error) {
+	for range maxWriteRoundCount {
+		copies, err := observeSettledCopies(ctx, store, key)
+		if err != nil {
 			return Value{}, err
-		case current.id == next.changeID:
-			return current, nil
-		case current.id == previous.id:
-		case current.Revision == 0:
-			return Value{}, fmt.Errorf("%w: %w", failure.NewMissing(formatCopyKey(key, 1)), objectstore.ErrNotFound)
-		default:
-			return Value{}, fmt.Errorf("%w: %s is at revision %d, expected %d", ErrConflict, key, current.Revision, previous.Revision)
+		}
+		if copies.needsRepair() {
+			if err := repairCopy(ctx, store, key, copies); err != nil && !isPreempted(err) {
+				return Value{}, err
+			}
+			continue
+		}
+		if copies.getNewest().changeID == next.changeID {
+			return newValue(next), nil
+		}
+		if err := checkState(copies); err != nil {
+			return Value{}, err
+		}
+		if value, err := writeChange(ctx, store, key, copies, next); !isPreempted(err) {
+			return value, err
 		}
 	}
 	return Value{}, newContentionError(key)
 }
 
-func writeChange(ctx context.Context, store objectstore.Store, key string, current Value, next record) (Value, error) {
-	current, err := repairCopies(ctx, store, key, current)
-	if err != nil {
-		return Value{}, err
+// observeSettledCopies returns a state that a write may rely on. In an unsettled one, the ETag
+// of an unreadable copy could be newer than the content of the other copy.
+func observeSettledCopies(ctx context.Context, store objectstore.Store, key string) (observation, error) {
+	for range maxWriteRoundCount {
+		if copies, isSettled, err := observeCopies(ctx, store, key); isSettled || err != nil {
+			return copies, err
+		}
 	}
-	return repairCopies(ctx, store, key, Value{
-		Revision: next.revision, Data: next.data, id: next.changeID, copies: current.copies, repairContent: next.encode(),
-	})
+	return observation{}, newContentionError(key)
 }
 
-// repairCopies writes value, in order, to each copy that lacks it.
-func repairCopies(ctx context.Context, store objectstore.Store, key string, value Value) (Value, error) {
-	for index, state := range value.copies {
-		if state.id == value.id {
-			continue
-		}
-		options := objectstore.PutOptions{IfAbsent: state.etag == "", IfMatch: state.etag, KeepTorn: true, HedgeAfter: hedgeAfter}
-		etag, err := store.Put(ctx, formatCopyKey(key, index), value.repairContent, options)
-		if err != nil {
+// writeChange writes next to both copies. The confirmation of the first write is the proof for the second.
+func writeChange(ctx context.Context, store objectstore.Store, key string, copies observation, next record) (Value, error) {
+	order := [copyCount]int{0, 1}
+	if copies[0].condition == copyUnreadable && copies[1].condition != copyUnreadable {
+		order = [copyCount]int{1, 0} // In a recreation, the copy that may be intact goes last.
+	}
+	encoded := next.encode()
+	for _, index := range order {
+		if err := writeCopy(ctx, store, formatCopyKey(key, index), copies[index].etag, encoded); err != nil {
 			return Value{}, err
 		}
-		value.copies[index] = copyState{etag: etag, id: value.id}
 	}
-	value.Degraded, value.repairContent = nil, nil
-	return value, nil
+	return newValue(next), nil
+}
+
+// repairCopy writes the newest record to the copy that lacks it.
+func repairCopy(ctx context.Context, store objectstore.Store, key string, copies observation) error {
+	content, index := copies.getNewest(), 1-copies.getNewestIndex()
+	if condition := copies[index].condition; condition == copyCorrupt || condition == copyUnreadable {
+		// Damage at rest keeps the ETag. If the repair kept it too, a late duplicate could tear the repaired copy.
+		content = content.withNewSalt()
+	}
+	return writeCopy(ctx, store, formatCopyKey(key, index), copies[index].etag, content.encode())
+}
+
+func writeCopy(ctx context.Context, store objectstore.Store, copyKey, etag string, encoded []byte) (err error) {
+	if etag == objectstore.UnknownETag {
+		// This write has no condition. If it arrives late, it must leave a copy that is
+		// invalid, not an outdated record that passes for the first half of a change.
+		if etag, err = store.Put(ctx, copyKey, newPlaceholder(), objectstore.PutOptions{IfMatch: etag}); err != nil {
+			return err
+		}
+	}
+	options := objectstore.PutOptions{IfAbsent: etag == "", IfMatch: etag, KeepTorn: true, HedgeAfter: hedgeAfter}
+	_, err = store.Put(ctx, copyKey, encoded, options)
+	return err
+}
+
+// isPreempted reports whether a write met another change or a damaged copy, so that a new read must decide.
+func isPreempted(err error) bool {
+	return errors.Is(err, objectstore.ErrPreconditionFailed) || errors.Is(err, objectstore.ErrUnreadable) && !failure.IsDamage(err)
 }
 
 func newContentionError(key string) error {

@@ -5,6 +5,7 @@ package memstore
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -23,7 +25,14 @@ const (
 	DamageDelete   = "delete"
 	DamageTruncate = "truncate"
 	DamageFlip     = "flip"
+	// DamageUnreadable makes reads of the content fail with objectstore.ErrUnreadable until an overwrite
+	// or DamageMakeReadable. DamageMetadata also makes Head and every conditional Put fail.
+	DamageUnreadable   = "unreadable"
+	DamageMetadata     = "metadata"
+	DamageMakeReadable = "make_readable"
 )
+
+var errDamaged = errors.New("the stored object is damaged")
 
 // Request identifies a call to a Hook. Method is PUT, GET, HEAD, LIST or
 // DELETE. Key is the prefix for LIST. Delete makes one Request per key.
@@ -39,6 +48,8 @@ type Hook func(ctx context.Context, request Request, apply func() error) error
 type object struct {
 	data []byte
 	info objectstore.ObjectInfo
+	// readFailure is DamageUnreadable, DamageMetadata or empty.
+	readFailure string
 }
 
 // Store is an in-memory object store. As in S3, equal content has equal ETags.
@@ -92,6 +103,9 @@ func (s *Store) readObject(ctx context.Context, method, key string, read func(ob
 		if !exists {
 			return objectstore.ErrNotFound
 		}
+		if current.readFailure == DamageMetadata || current.readFailure != "" && method == objectstore.MethodGet {
+			return objectstore.NewUnreadableError(key, errDamaged)
+		}
 		return read(current)
 	})
 }
@@ -110,7 +124,11 @@ func (s *Store) Put(ctx context.Context, key string, data []byte, options object
 	err := s.execute(ctx, objectstore.MethodPut, key, func() error {
 		s.stats.BytesSent += next.info.Size
 		current, exists := s.objects[key]
-		if options.IfAbsent && exists || options.IfMatch != "" && options.IfMatch != current.info.ETag {
+		switch {
+		case options.IfMatch == objectstore.UnknownETag:
+		case current.readFailure == DamageMetadata && (options.IfAbsent || options.IfMatch != ""):
+			return failure.Errorf(failure.Unavailable, "%w", errDamaged)
+		case options.IfAbsent && exists || options.IfMatch != "" && options.IfMatch != current.info.ETag:
 			return objectstore.ErrPreconditionFailed
 		}
 		s.objects[key] = next
@@ -208,7 +226,8 @@ func (s *Store) Keys() []string {
 	return slices.Sorted(maps.Keys(s.objects))
 }
 
-// Damage deletes the object at key, truncates it to half, or flips its middle byte.
+// Damage deletes the object at key, truncates it to half, flips its middle byte, or changes its readability.
+// As with corruption at rest, a flip keeps the ETag.
 func (s *Store) Damage(key, action string) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -224,7 +243,14 @@ func (s *Store) Damage(key, action string) error {
 	case action == DamageFlip && len(current.data) > 0:
 		data := bytes.Clone(current.data)
 		data[middle] ^= 0xff
-		s.objects[key] = newObject(key, data)
+		current.data = data
+		s.objects[key] = current
+	case action == DamageUnreadable, action == DamageMetadata:
+		current.readFailure = action
+		s.objects[key] = current
+	case action == DamageMakeReadable:
+		current.readFailure = ""
+		s.objects[key] = current
 	default:
 		return fmt.Errorf("damage %s: action %q does not apply", key, action)
 	}

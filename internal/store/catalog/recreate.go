@@ -1,0 +1,24 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+// RecreateManifest stores next after both copies were lost, or returns register.ErrConflict if one
+// is valid. previous is the last manifest that the caller read or wrote.
+func RecreateManifest(ctx context.Context, store objectstore.Store, previous *Versioned, next *manifest.Manifest) (*Versioned, error) {
+	data, err := manifest.Encode(next)
+	if err != nil {
+		return nil, err
+	}
+	value, err := register.Recreate(ctx, store, ManifestKey(next.Tenant), previous.Value, data)
+	if err != nil {
+		return nil, fmt.Errorf("recreate manifest of tenant %s: %w", next.Tenant, err)
+	}
+	return &Versioned{Manifest: next, Value: value}, nil
+}

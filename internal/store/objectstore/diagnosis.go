@@ -1,0 +1,131 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// minDiagnosedFailureCount keeps isolated errors from causing control requests.
+	minDiagnosedFailureCount = 2
+	// minDiagnosedStallTime keeps a store that is only slow from receiving them.
+	minDiagnosedStallTime = 5 * time.Second
+	// minFreshPassCount is the number of control rounds that must pass during a call before
+	// it relies on the evidence of earlier calls.
+	minFreshPassCount = 2
+	controlTimeout    = 10 * time.Second
+)
+
+// readRequest identifies a read. Ranges are separate, because a store may fail only some of an object.
+type readRequest struct {
+	method    string
+	key       string
+	byteRange string
+}
+
+// readDiagnosis decides for one call whether its failures belong to the object or to the store.
+// After a failure it runs a control round: the same method on an absent key next to the failing
+// one, which throttling of the prefix would also hit, and on an object that was readable recently,
+// which an outage of the store's data path would also hit. See journal/unreadable-objects.md.
+type readDiagnosis struct {
+	client  *Client
+	request readRequest
+	// failureCount is used only by the call's goroutine.
+	failureCount   int
+	isRoundRunning atomic.Bool
+
+	mutex      sync.Mutex
+	passCount  int
+	maxScore   int
+	advancedAt time.Time
+}
+
+// recordFailure starts a control round in rounds if one is due. The call goes on meanwhile.
+func (d *readDiagnosis) recordFailure(ctx context.Context, rounds *sync.WaitGroup) {
+	d.failureCount++
+	if d.failureCount >= minDiagnosedFailureCount && d.isRoundRunning.CompareAndSwap(false, true) {
+		rounds.Go(func() {
+			defer d.isRoundRunning.Store(false)
+			d.runControlRound(ctx)
+		})
+	}
+}
+
+// runControlRound reports whether the store answered both control requests.
+func (d *readDiagnosis) runControlRound(ctx context.Context) bool {
+	client, target := d.client, d.client.selectEndpoint(d.client.BucketKey(d.request.key))
+	controlKey, hasControlKey := client.controlKeys.selectKey(d.request.key)
+	if !hasControlKey || !client.controlBudget.takeTokens(0, false) {
+		return false
+	}
+	startedAt := time.Now()
+	err := client.sendControlRequest(ctx, target, d.request.method, formatAdjacentKey(d.request.key))
+	if err == nil || errors.Is(err, ErrNotFound) {
+		err = client.readControlKey(ctx, d.request.method, controlKey)
+	}
+	if err != nil {
+		if ctx.Err() == nil && !errors.Is(err, ErrNotFound) {
+			client.evidence.recordRound(d.request, false)
+		}
+		return false
+	}
+	// The success repays the tokens of the failed attempt, and shows that there is no outage.
+	isLate := time.Since(startedAt) > 2*readHedgeAfter
+	target.recordSuccess(classRead, isLate)
+	client.controlBudget.recordSuccess(isLate)
+	score := client.evidence.recordRound(d.request, true)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.passCount++; score > d.maxScore {
+		d.maxScore, d.advancedAt = score, time.Now()
+	}
+	return true
+}
+
+// getAdvancedAt returns when the evidence last grew beyond its earlier maximum.
+func (d *readDiagnosis) getAdvancedAt() time.Time {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.advancedAt
+}
+
+func (d *readDiagnosis) isUnreadable() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.passCount >= minFreshPassCount && d.client.evidence.isConclusive(d.request)
+}
+
+// formatAdjacentKey returns an unused key that shares the longest possible prefix with key.
+func formatAdjacentKey(key string) string {
+	characters := []rune(key)
+	return string(characters[:max(0, len(characters)-1)]) + "~"
+}
+
+func (c *Client) readControlKey(ctx context.Context, method, key string) error {
+	err := c.sendControlRequest(ctx, c.selectEndpoint(c.BucketKey(key)), method, key)
+	if errors.Is(err, ErrNotFound) {
+		c.controlKeys.removeKey(key)
+	} else if err != nil && ctx.Err() == nil {
+		c.controlKeys.demoteKey(key)
+	}
+	return err
+}
+
+// sendControlRequest makes one attempt to read the metadata or the first byte of key.
+func (c *Client) sendControlRequest(ctx context.Context, target *endpoint, method, key string) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	c.counters.byMethod[method].requests.Add(1)
+	if method == MethodHead {
+		_, err = c.sendHead(ctx, target, key)
+	} else {
+		_, err = c.sendGet(ctx, target, key, new(formatByteRange(0, 1)))
+	}
+	if err = translateError(method, err); errors.Is(err, ErrInvalidRange) {
+		return nil // The object is empty.
+	}
+	return err
+}
