@@ -134,8 +134,8 @@ func writeChange(ctx context.Context, store objectstore.Store, key string, copie
 // repairCopy writes the newest record to the copy that lacks it.
 func repairCopy(ctx context.Context, store objectstore.Store, key string, copies observation) error {
 	content, index := copies.getNewest(), 1-copies.getNewestIndex()
-	if condition := copies[index].condition; condition == copyCorrupt || condition == copyUnreadable {
-		// Damage at rest keeps the ETag. If the repair kept it too, a late duplicate could tear the repaired copy.
+	if !copies.isRegular() {
+		// If the copy got an ETag that it had before, a late write with that condition could tear it.
 		content = content.withNewSalt()
 	}
 	return writeCopy(ctx, store, formatCopyKey(key, index), copies[index].etag, content.encode())
