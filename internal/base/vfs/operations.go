@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 )
 
 // Open opens the file at path for reading.
@@ -70,10 +71,14 @@ func MkdirAll(files FS, directory string) error {
 }
 
 func createDirectories(files FS, directory string, syncParent func(string) error) error {
-	if _, err := files.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
+	parent := filepath.Join(directory, "..")
+	switch _, err := files.Stat(directory); {
+	case err == nil:
+		// Its creator may be a concurrent call, or may have died before the fsync.
+		return ignoreForeignDirectory(syncParent(parent))
+	case !errors.Is(err, fs.ErrNotExist):
 		return err
 	}
-	parent := filepath.Dir(directory)
 	if err := createDirectories(files, parent, syncParent); err != nil {
 		return err
 	}
@@ -81,6 +86,15 @@ func createDirectories(files FS, directory string, syncParent func(string) error
 		return err
 	}
 	return syncParent(parent)
+}
+
+// ignoreForeignDirectory filters the fsync error of a directory in which this
+// user cannot have created anything, such as the parent of a mounted volume.
+func ignoreForeignDirectory(err error) error {
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
+		return nil
+	}
+	return err
 }
 
 // CreateUnlinkedFile creates a file that has no name, so that closing it or a crash
