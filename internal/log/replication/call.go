@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 
+	"bilberry.dev/bilberry/internal/log/logfile"
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
 )
 
@@ -53,4 +54,12 @@ func (s *Service) callNodes(ctx context.Context, nodes []string, request protoco
 		}
 	}
 	return received, nil
+}
+
+// readRemoteFrames returns the valid frames that node's copy of log supplies at offset, and whether node replied.
+func (s *Service) readRemoteFrames(ctx context.Context, node string, log protocol.LogID, offset uint64) ([]byte, bool) {
+	request := protocol.Message{Kind: protocol.KindRead, Log: log, Offset: offset}
+	replies, _ := s.callNodes(ctx, []string{node}, request, 2*protocol.SuspectTicks) // It fails only when ctx ends.
+	reply, replied := replies[node]
+	return reply.Frames[:logfile.MeasureValidFrames(reply.Frames, offset)], replied
 }

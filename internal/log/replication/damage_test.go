@@ -129,19 +129,40 @@ func TestSealTakesEachRangeFromAnIntactCopy(t *testing.T) {
 	c.requireSealWithoutLoss()
 }
 
-func TestDamageFoundByABackfillEndsTheEpochWithoutLoss(t *testing.T) {
-	t.Parallel()
+// startClusterWithDamagedOwner has acknowledged an entry that only n1 holds intact. n2 is stopped.
+func startClusterWithDamagedOwner(t *testing.T) *testCluster {
 	c := startCluster(t, 3, 2)
 	c.setStoreBlocked(true)
 	c.nodes[2].stopService()
 	c.commitEntries(5)
 	c.commitFiller()
 	c.nodes[0].damageEntry(2)
+	return c
+}
+
+func TestBackfillTakesADamagedFrameFromAnotherMember(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithDamagedOwner(t)
+	c.nodes[2].startService()
+	c.waitForCopies("n2")
+	c.commitEntries(1)
+	require.Zero(t, c.nodes[2].service.Stats().WriteFailures)
+	c.nodes[0].stopService()
+	c.setStoreBlocked(false)
+	c.requireSealWithoutLoss()
+}
+
+func TestDamageThatNoMemberReplacesEndsTheEpochWithoutLoss(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithDamagedOwner(t)
+	c.nodes[1].stopService()
 	c.nodes[2].startService()
 	c.waitUntil("the leader's failure", func() bool { return c.leader.Err() != nil })
 	require.ErrorIs(t, c.leader.Err(), logfile.ErrCorruptFrame)
-	require.Zero(t, c.nodes[2].service.Stats().WriteFailures)
 	c.setStoreBlocked(false)
+	_, err := c.nodes[0].service.Recover(t.Context(), c.id, false)
+	require.ErrorIs(t, err, ErrNoQuorum)
+	c.nodes[1].startService()
 	c.requireSealWithoutLoss()
 }
 

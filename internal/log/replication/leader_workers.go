@@ -92,17 +92,35 @@ func (l *Leader) sendNextAppend(ctx context.Context, node string) {
 	var err error
 	if withFrames {
 		message.Frames, err = l.file.ReadFrames(message.Offset, int(min(end-message.Offset, batchBytes)))
+		if errors.Is(err, logfile.ErrCorruptFrame) {
+			message.Frames, err = l.readFromMembers(ctx, message.Offset, err)
+		}
 		l.sentBytes.Add(uint64(len(message.Frames)))
 		l.updateMachine(func() { l.machine.RecordSent(message) })
 	}
 	l.service.transport.sendMessages(message)
-	if errors.Is(err, logfile.ErrCorruptFrame) {
-		// A member has the frame if it was acknowledged, and the seal takes it from there.
+	if errors.Is(err, logfile.ErrCorruptFrame) && ctx.Err() == nil {
+		// If the frame was acknowledged, the recovery waits for the member that has it.
 		l.stopWithError(fmt.Errorf("read the log of %s for replica %s: %w", l.log, node, err))
 	} else if err != nil {
 		slog.Warn("reading the log for a replica failed", "log", l.log, "replica", node, "error", err)
 		contextutil.Sleep(ctx, diskRetryDelay)
 	}
+}
+
+// readFromMembers returns a member's frames at offset, where the owner's copy has damage,
+// or else that error. Ending the epoch would stop commits for the rest of a store outage.
+func (l *Leader) readFromMembers(ctx context.Context, offset uint64, damage error) ([]byte, error) {
+	offsets := l.CopyOffsets()
+	for _, member := range l.Stats().Replicas {
+		if offsets[member] > offset {
+			if frames, _ := l.service.readRemoteFrames(ctx, member, l.log, offset); len(frames) > 0 {
+				slog.Warn("a member supplied frames that are damaged in the node's log", "member", member, "error", damage)
+				return frames, nil
+			}
+		}
+	}
+	return nil, damage
 }
 
 func (l *Leader) runTicks() {

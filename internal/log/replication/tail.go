@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"bilberry.dev/bilberry/internal/log/logfile"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
 )
@@ -51,24 +50,22 @@ func (r *tailReader) readFrames(ctx context.Context, offset uint64) ([]byte, err
 	r.mutex.Lock()
 	sources := r.sources
 	r.mutex.Unlock()
-	request := protocol.Message{Kind: protocol.KindRead, Log: r.log, Offset: offset}
 	var silentNodes []string
 	for _, source := range sources {
 		if offset < source.Start || offset >= source.End {
 			continue
 		}
-		replies, err := r.service.callNodes(ctx, []string{source.Node}, request, 2*protocol.SuspectTicks)
-		if err != nil {
-			return nil, err
-		}
-		reply, replied := replies[source.Node]
-		if size := logfile.MeasureValidFrames(reply.Frames, offset); size > 0 {
+		frames, replied := r.service.readRemoteFrames(ctx, source.Node, r.log, offset)
+		if len(frames) > 0 {
 			r.preferSource(source.Node)
-			return reply.Frames[:size], nil
+			return frames, nil
 		}
 		if !replied {
 			silentNodes = append(silentNodes, source.Node)
 		}
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
