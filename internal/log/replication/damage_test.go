@@ -2,12 +2,14 @@ package replication
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,6 +51,19 @@ func (n *testNode) damageEntry(index int) {
 	n.flipByte(path, bytes.Index(content, n.cluster.acknowledged[index][:]))
 }
 
+// commitTransaction commits txid of the first acknowledged tenant.
+func (c *testCluster) commitTransaction(txid chain.Txid) {
+	require.NoError(c.t, c.leader.WaitDurable(c.newTimeout(time.Minute), c.appendTransaction(txid)))
+}
+
+func (c *testCluster) appendTransaction(txid chain.Txid) (end uint64) {
+	record := chain.Record{Position: chain.Position{Txid: txid, Time: chain.Time(txid)}, Final: true}
+	entry := nodelog.Entry{Kind: nodelog.KindRecord, Tenant: c.acknowledged[0], Record: record}
+	_, end, err := c.leader.Append(nodelog.AppendEntry(nil, &entry))
+	require.NoError(c.t, err)
+	return end
+}
+
 // recoverLog repeats the node's recovery until it seals: a slow disk can time an attempt out.
 func (n *testNode) recoverLog(acceptLoss bool) (report Report) {
 	n.cluster.waitUntil("the recovery by "+n.options.NodeID, func() bool {
@@ -57,6 +72,13 @@ func (n *testNode) recoverLog(acceptLoss bool) (report Report) {
 		return err == nil
 	})
 	return report
+}
+
+func (n *testNode) waitForCopyRemoval() {
+	n.cluster.waitUntil("the removal of the copy on "+n.options.NodeID, func() bool {
+		entries, err := os.ReadDir(n.service.getReplicasDirectory())
+		return err == nil && len(entries) == 0
+	})
 }
 
 // commitFiller moves the earlier entries out of the tail that each copy keeps in memory.
@@ -185,7 +207,63 @@ func TestDamageWithoutReplicasNeedsAcceptLoss(t *testing.T) {
 
 		require.False(t, owner.recoverLog(true).HasQuorum)
 		require.Len(t, c.readIndex().Tenants, damagedIndex)
+		c.openEpoch()
+		require.Len(t, owner.service.ListQuarantinedLogs(), 1)
 	}
+}
+
+func TestCommitsBeyondAnAcceptedLossAreQuarantined(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 2)
+	c.setStoreBlocked(true)
+	c.commitEntries(1)
+	c.commitTransaction(1)
+	c.waitForCopies("n2")
+	c.nodes[2].stopService()
+	c.commitTransaction(2)
+	c.commitTransaction(3)
+	c.stopAllServices()
+	c.nodes[2].startService()
+	c.nodes[2].recoverLog(true)
+	c.nodes[2].waitForCopyRemoval()
+	require.Empty(t, c.nodes[2].service.ListQuarantinedLogs())
+
+	// The member returns only after a later epoch has begun.
+	c.nodes[0].startService()
+	c.openEpoch()
+	c.nodes[1].startService()
+	for _, n := range c.nodes[:2] {
+		c.waitUntil("the quarantine on "+n.options.NodeID, func() bool { return len(n.service.ListQuarantinedLogs()) == 1 })
+		directory := n.service.ListQuarantinedLogs()[0]
+		content, err := os.ReadFile(filepath.Join(directory, quarantineReportName))
+		require.NoError(t, err)
+		var report quarantineReport
+		require.NoError(t, json.Unmarshal(content, &report))
+		commits := report.Tenants[c.acknowledged[0]]
+		require.Equal(t, []chain.Txid{2, 3}, []chain.Txid{commits.FirstTxid, commits.LastTxid})
+		require.FileExists(t, filepath.Join(directory, "000000000000.log"))
+
+		require.NoError(t, os.RemoveAll(directory))
+		require.Empty(t, n.service.ListQuarantinedLogs())
+	}
+}
+
+func TestUnacknowledgedTailIsNotQuarantined(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 2)
+	owner := c.nodes[0]
+	c.commitEntries(1)
+	owner.storeBlocked.Store(true)
+	c.setPartition("n0", true)
+	c.appendTransaction(1)
+	c.waitForCopies("n0")
+	c.requireSealWithoutLoss()
+	owner.stopService()
+	owner.storeBlocked.Store(false)
+	c.setPartition("n0", false)
+	owner.startService()
+	c.openEpoch()
+	require.Empty(t, owner.service.ListQuarantinedLogs())
 }
 
 func TestOwnerRestartDoesNotWaitForAMemberThatWasLostEarlier(t *testing.T) {

@@ -28,6 +28,10 @@ func (s *Service) getReplicasDirectory() string {
 	return filepath.Join(s.options.Directory, "replicas")
 }
 
+func (s *Service) getQuarantineDirectory() string {
+	return filepath.Join(s.options.Directory, "quarantine")
+}
+
 func formatLogName(log protocol.LogID) string {
 	return fmt.Sprintf(logNameFormat, log.Stream.Number, log.Epoch)
 }

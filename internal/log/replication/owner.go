@@ -23,11 +23,16 @@ type ownCopy struct {
 
 // ChooseReplicas creates the empty copies of an epoch that the caller is about to open, so that an empty
 // disk can later be told from an empty log. It waits for one replica, and briefly for ReplicaCount.
+// It also quarantines this node's earlier logs that hold commits beyond an accepted loss.
 func (s *Service) ChooseReplicas(ctx context.Context, id chain.StreamID, epoch uint64) ([]string, error) {
 	log := protocol.LogID{Stream: id, Epoch: epoch}
 	leader, err := s.prepareLeader(log)
 	if err != nil {
 		return nil, err
+	}
+	// The leader contacts the replicas meanwhile.
+	if err := s.quarantineOwnLogs(ctx, log); err != nil {
+		return nil, fmt.Errorf("compare the logs of earlier epochs with their seals: %w", err)
 	}
 	var replicas []string
 	err = leader.waitUntil(ctx, func() (ready bool) {

@@ -92,6 +92,13 @@ func (r *replica) removeCopy(ctx context.Context) error {
 	if classifyEpoch(index, r.log.Epoch) != protocol.EpochSealed {
 		return fmt.Errorf("the index is %s in epoch %d, expected a seal", index.State, index.Epoch)
 	}
+	names, err := listSubdirectories(r.storage.disk, r.storage.directory)
+	for _, name := range names {
+		err = errors.Join(err, r.service.quarantineLostCommits(&index, r.log, filepath.Join(r.storage.directory, name)))
+	}
+	if err != nil {
+		return err
+	}
 	return r.storage.disk.RemoveAll(r.storage.directory)
 }
 

@@ -27,6 +27,7 @@ type Snapshot struct {
 	OpenTenants       int
 	ReplicasExpected  int
 	ReplicasConnected int
+	QuarantinedLogs   int
 
 	Commits              uint64
 	WritesThrottled      uint64

@@ -17,6 +17,7 @@ func (n *node) collectMetrics() metrics.Snapshot {
 		VerifyInterval:     n.config.VerifyInterval,
 		MinFreeDiskBytes:   n.config.MinFreeDiskBytes,
 		ReplicasExpected:   n.config.LogReplicas,
+		QuarantinedLogs:    len(n.replication.ListQuarantinedLogs()),
 		OwnerlessTenants:   n.failover.CountDamagedTenants(),
 		Failovers:          n.failover.Count(),
 		StoreRequests:      map[string]uint64{},

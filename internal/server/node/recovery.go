@@ -80,7 +80,8 @@ func (n *node) openNextEpoch(ctx context.Context) (*stream.Writer, error) {
 			_, err = n.replication.Recover(ctx, id, false)
 		}
 		if errors.Is(err, replication.ErrNoQuorum) {
-			err = fmt.Errorf("%w; if those copies cannot return, run: bilberry node accept-loss %s --dry-run", err, id.Node)
+			err = fmt.Errorf("%w; start the unreachable nodes, a lost one on an empty disk; "+
+				"if that is impossible or not enough, run: bilberry node accept-loss %s --dry-run", err, id.Node)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("recover stream %s: %w", id, err)

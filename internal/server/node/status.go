@@ -53,6 +53,10 @@ func (b backend) Health(ctx context.Context) adminapi.Health {
 	if nodes := b.membership.GetReachability().OtherStoreNodes; len(nodes) > 0 {
 		health.Problems = append(health.Problems, fmt.Sprintf("the processes at the addresses of nodes %q use another store", nodes))
 	}
+	if directories := b.replication.ListQuarantinedLogs(); len(directories) > 0 {
+		health.Problems = append(health.Problems,
+			fmt.Sprintf("%d log copies in data_dir/quarantine hold commits beyond an accepted loss", len(directories)))
+	}
 	current := b.current.Load()
 	if current == nil {
 		health.Problems = append(health.Problems, *b.startupProblem.Load())
