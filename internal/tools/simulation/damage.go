@@ -19,7 +19,8 @@ import (
 const quietPeriod = time.Second
 
 var (
-	damageTargets = []string{"/snapshots/", "/segments/", "/packs/", "/manifest", "names/", "/index"}
+	damageTargets = []string{"/snapshots/", "/segments/", "/packs/"}
+	recordTargets = []string{"/manifest", "/manifest", "names/", "/index"}
 	damageActions = []string{
 		emulator.DamageDelete, emulator.DamageDelete, emulator.DamageTruncate, emulator.DamageFlip, emulator.DamageFlip, "unreadable",
 	}
@@ -46,9 +47,13 @@ func (a actor) pickKey(store *memstore.Store, pattern string) string {
 	return pickOne(a.random, objects[:min(len(objects), pickOne(a.random, 1, 4, len(objects), len(objects)))]...).Key
 }
 
-func (a actor) damageObject() injection {
+func (a actor) damageDataObject() injection { return a.damageObject(a.plan.damageTargets) }
+
+func (a actor) damageRecordCopy() injection { return a.damageObject(recordTargets) }
+
+func (a actor) damageObject(patterns []string) injection {
 	store := a.cluster.CloneStore()
-	key := a.pickKey(store, pickOne(a.random, a.plan.damageTargets...))
+	key := a.pickKey(store, pickOne(a.random, patterns...))
 	if key == "" || history.IsRecordCopy(key) && !a.isRecordQuiet(store, history.TrimCopySuffix(key)) {
 		return injection{}
 	}
@@ -82,6 +87,7 @@ func (a actor) applyDamage(store *memstore.Store, key string, kind history.Damag
 	a.recorder.changeHistory(func(h *history.History) {
 		h.Damages = append(h.Damages, history.Damage{Time: time.Now(), Key: key, Kind: kind})
 	})
+	a.oracle.BeforeObjectDamage(damage.Key)
 	if err := a.cluster.Store.Damage(damage); err != nil {
 		return fmt.Sprintf("%s failed: %v", description, err)
 	}
@@ -138,6 +144,7 @@ func (a actor) putBackVersions(lost lostRecord) error {
 	for key, version := range lost.versions {
 		// The condition keeps an owner's concurrent repair.
 		info, _ := current.Head(a.lifetime, key)
+		a.oracle.BeforeObjectDamage(cluster.KeyPrefix + key)
 		_, err := store.Put(a.lifetime, key, version, objectstore.PutOptions{IfAbsent: info.ETag == "", IfMatch: info.ETag})
 		a.trace.Printf("operator", "put back the last version of %s: error=%v", key, err)
 		if err != nil && !errors.Is(err, objectstore.ErrPreconditionFailed) {

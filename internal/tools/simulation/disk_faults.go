@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"slices"
@@ -24,8 +25,12 @@ const (
 	severalDisksErased
 )
 
+// pickDisk returns the machine of the next disk fault.
+func (a actor) pickDisk() *cluster.Machine { return cmp.Or(a.flippedMachine, a.pickMachine()) }
+
 // recordDiskFault precedes a change of files on machine.
 func (a actor) recordDiskFault(machine *cluster.Machine, files []string) {
+	a.oracle.BeforeDiskDamage(machine.ID)
 	fault := history.DiskFault{Time: time.Now(), Node: machine.ID, ExceedsBound: a.diskState == severalDisksErased}
 	for _, file := range files {
 		if id, found := parseTenantID(file); found && !slices.Contains(fault.Tenants, id) {
@@ -46,7 +51,7 @@ func parseTenantID(keyOrPath string) (id chain.TenantID, found bool) {
 func (a actor) crashAndDamageDisk(machine *cluster.Machine, damage func() string) injection {
 	crash := pickOne[machineFault](a.random, actor.killNode, actor.cutPower)(a, machine)
 	a.recordDiskFault(machine, machine.ListFiles(""))
-	return injection{crash.description + " and " + damage(), crash.heal}
+	return injection{description: crash.description + " and " + damage(), heal: crash.heal}
 }
 
 // damageOneDisk is crashAndDamageDisk unless the round has had a disk fault.
@@ -70,12 +75,12 @@ func eraseFiles(machine *cluster.Machine) func() string {
 }
 
 func (a actor) eraseDisk() injection {
-	machine := a.pickMachine()
+	machine := a.pickDisk()
 	return a.damageOneDisk(machine, eraseFiles(machine))
 }
 
 func (a actor) eraseSeveralDisks() injection {
-	if a.diskState != disksIntact {
+	if a.diskState != disksIntact || a.flippedMachine != nil {
 		return injection{}
 	}
 	a.diskState = severalDisksErased
@@ -108,7 +113,7 @@ func (a actor) pickImage(machine *cluster.Machine) diskImage {
 }
 
 func (a actor) rollBackDisk() injection {
-	machine := a.pickMachine()
+	machine := a.pickDisk()
 	image := a.pickImage(machine)
 	return a.damageOneDisk(machine, func() string {
 		machine.Disk.RestoreImage(image.Image)
@@ -132,8 +137,9 @@ func (a actor) flipByte(machine *cluster.Machine, files []string) string {
 }
 
 func (a actor) flipLogByte() injection {
-	machine := a.pickMachine()
+	machine := a.pickDisk()
 	flip := func() string {
+		a.flippedMachine = machine
 		files := machine.ListFiles(pickOne(a.random, "log/", "log/", "replicas/"))
 		if a.random.IntN(4) > 0 {
 			files = slices.DeleteFunc(files, func(file string) bool { return path.Ext(file) != ".log" })
@@ -160,13 +166,17 @@ func (a actor) flipTenantByte() injection {
 func (a actor) loseTenantWrites() injection {
 	machine := a.pickMachine()
 	image := a.pickImage(machine)
-	files := slices.DeleteFunc(machine.ListFiles("tenants/"), func(file string) bool { return machine.Disk.RestoreFile(image.Image, file) != nil })
+	files := machine.ListFiles("tenants/")
 	a.recordDiskFault(machine, files)
+	files = slices.DeleteFunc(files, func(file string) bool { return machine.Disk.RestoreFile(image.Image, file) != nil })
 	return injection{description: fmt.Sprintf("roll %d tenant files of %s back by %s", len(files), machine.ID, time.Since(image.time))}
 }
 
 func (a actor) fillDisk(machine *cluster.Machine) injection {
 	freeBytes := pickOne[int64](a.random, 1, 64<<10, 2*a.plan.settings.MinFreeDiskBytes)
 	machine.Disk.SetCapacity(machine.Disk.UsedBytes() + freeBytes)
-	return injection{fmt.Sprintf("leave %d free bytes on %s", freeBytes, machine.ID), func() { machine.Disk.SetCapacity(0) }}
+	return injection{
+		description: fmt.Sprintf("leave %d free bytes on %s", freeBytes, machine.ID),
+		heal:        func() { machine.Disk.SetCapacity(0) },
+	}
 }

@@ -19,6 +19,8 @@ type injection struct {
 	description string
 	// heal is nil for a fault that leaves nothing to undo.
 	heal func()
+	// isStall is set if the fault delays the requests of a running node.
+	isStall bool
 }
 
 // fault is one kind of fault. A seed enables it with probability.
@@ -49,7 +51,8 @@ func listFaults() []fault {
 		{"store_faults", 0.35, actor.addStoreFault},
 		{"store_trigger", 0.3, actor.armStoreTrigger},
 		{"file_trigger", 0.15, actor.armFileTrigger},
-		{"damage", 0.5, actor.damageObject},
+		{"damage_data", 0.5, actor.damageDataObject},
+		{"damage_record", 0.25, actor.damageRecordCopy},
 		{"lose_record", 0.08, actor.damageBothCopies},
 		{"erase_disk", 0.12, actor.eraseDisk},
 		{"erase_disks", 0.1, actor.eraseSeveralDisks},
@@ -66,11 +69,11 @@ func listFaults() []fault {
 func (a actor) killNode(machine *cluster.Machine) injection {
 	release := machine.KeepDown()
 	machine.Kill()
-	return injection{"kill " + machine.ID, release}
+	return injection{description: "kill " + machine.ID, heal: release}
 }
 
 func (a actor) cutPower(machine *cluster.Machine) injection {
-	return injection{"cut the power of " + machine.ID, machine.CutPower(a.random.Uint64())}
+	return injection{description: "cut the power of " + machine.ID, heal: machine.CutPower(a.random.Uint64())}
 }
 
 // crashAllNodes leaves a separate injection for each node, so that they return at different times.
@@ -87,11 +90,11 @@ func (a actor) stopNode() injection {
 	release := machine.KeepDown()
 	a.trace.Printf("fault", "send SIGTERM to %s", machine.ID)
 	machine.Stop(stopTimeout)
-	return injection{"stop " + machine.ID, release}
+	return injection{description: "stop " + machine.ID, heal: release}
 }
 
 func (a actor) pauseNode(machine *cluster.Machine) injection {
-	return injection{"pause " + machine.ID, machine.Pause()}
+	return injection{description: "pause " + machine.ID, heal: machine.Pause(), isStall: true}
 }
 
 func (a actor) resetConnections(machine *cluster.Machine) injection {
@@ -113,11 +116,11 @@ func (a actor) partitionNetwork() injection {
 			links = append(links, network.Link{From: other.ID, To: machine.ID})
 		}
 	}
-	return injection{fmt.Sprintf("block the links %v", links), a.cluster.Network.Block(links...)}
+	return injection{description: fmt.Sprintf("block the links %v", links), heal: a.cluster.Network.Block(links...), isStall: true}
 }
 
 func (a actor) partitionFromStore(machine *cluster.Machine) injection {
-	return injection{"partition " + machine.ID + " from the store", machine.BlockStore()}
+	return injection{description: "partition " + machine.ID + " from the store", heal: machine.BlockStore(), isStall: true}
 }
 
 func (a actor) startStoreOutage() injection {
@@ -139,6 +142,9 @@ func (a actor) addStoreFault() injection {
 		rule.Method = pickOne(a.random, "", "PUT")
 	case emulator.FaultDelayedApply, emulator.FaultSlowStream:
 		rule.DelayMilliseconds = pickOne(a.random, 200.0, 2000, 15000)
+	case emulator.FaultCorruptRead:
+		// A small object that arrives with the same wrong byte several times in a row is indistinguishable from a damaged one.
+		rule.Probability = new(min(*rule.Probability, 0.2))
 	case emulator.FaultStaleListing:
 		rule.KeyContains = ""
 	}
@@ -155,7 +161,7 @@ func (a actor) addStoreRule(rule emulator.Rule) injection {
 	}
 	a.storeRules = append(a.storeRules, &rule)
 	a.applyStoreRules()
-	return injection{description, func() {
+	return injection{description: description, isStall: true, heal: func() {
 		a.storeRules = slices.DeleteFunc(a.storeRules, func(other *emulator.Rule) bool { return other == &rule })
 		a.applyStoreRules()
 	}}
@@ -180,7 +186,7 @@ func (a actor) stepClock() injection {
 	offset := pickOne(a.random, 5*time.Second, time.Minute, time.Hour, a.plan.settings.Retention+24*time.Hour) * pickOne[time.Duration](a.random, 1, 1, -1)
 	machine.SetClockOffset(offset)
 	a.hasWrongClock = true
-	return injection{fmt.Sprintf("step the clock of %s by %s", machine.ID, offset), func() {
+	return injection{description: fmt.Sprintf("step the clock of %s by %s", machine.ID, offset), heal: func() {
 		machine.SetClockOffset(0)
 		a.hasWrongClock = false
 	}}
@@ -194,7 +200,7 @@ func (a actor) changeSettings() injection {
 	machine.SetSettings(settings)
 	machine.Stop(stopTimeout)
 	description := fmt.Sprintf("restart %s with retention=%s gc_grace=%s pack_interval=%s", machine.ID, settings.Retention, settings.GCGrace, settings.PackInterval)
-	return injection{description, func() {
+	return injection{description: description, heal: func() {
 		machine.SetSettings(a.plan.settings)
 		machine.Stop(stopTimeout)
 	}}

@@ -38,7 +38,7 @@ func drawPlan(random *rand.Rand) plan {
 		operationInterval: pickOne(random, 2*time.Second, 4*time.Second, 10*time.Second),
 		operations:        pickSubset(random, listOperations(), pickOne(random, 0.15, 0.3, 0.6)),
 		faults:            pickFaults(random),
-		damageTargets:     pickSubset(random, damageTargets, 0.3),
+		damageTargets:     pickSubset(random, damageTargets, 0.5),
 		damageActions:     pickSubset(random, damageActions, 0.4),
 	}
 	if random.IntN(5) == 0 {

@@ -23,19 +23,22 @@ type recorder struct {
 	history    history.History
 	lastCallID int
 	// statuses holds the last call that returned the status of each tenant, and latestIDs the last such tenant of each name.
-	statuses   map[chain.TenantID]*history.Call
-	latestIDs  map[string]chain.TenantID
-	counts     map[string]int
-	violations []history.Violation
+	statuses  map[chain.TenantID]*history.Call
+	latestIDs map[string]chain.TenantID
+	// currentTimes holds, for each point, a time at or after which it was the latest one.
+	currentTimes map[point]time.Time
+	counts       map[string]int
+	violations   []history.Violation
 }
 
 func newRecorder(output *trace.Trace) *recorder {
 	return &recorder{
-		trace:     output,
-		history:   history.History{Retentions: map[chain.TenantID]time.Duration{}},
-		statuses:  map[chain.TenantID]*history.Call{},
-		latestIDs: map[string]chain.TenantID{},
-		counts:    map[string]int{},
+		trace:        output,
+		history:      history.History{Retentions: map[chain.TenantID]time.Duration{}},
+		statuses:     map[chain.TenantID]*history.Call{},
+		latestIDs:    map[string]chain.TenantID{},
+		currentTimes: map[point]time.Time{},
+		counts:       map[string]int{},
 	}
 }
 
@@ -61,6 +64,7 @@ func (r *recorder) endCall(call *history.Call, err error) {
 	if status := call.Status; status != nil {
 		r.statuses[status.ID], r.latestIDs[status.Name] = call, status.ID
 	}
+	r.notePoints(call)
 	r.history.Calls = append(r.history.Calls, call)
 	r.counts["call."+string(call.Kind)+"."+string(call.Outcome)]++
 	r.trace.Printf("client", "<- %s", call)

@@ -46,6 +46,12 @@ func (s *schedule) add(injected injection) {
 	}
 }
 
+func (s *schedule) hasStall() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.injections, func(injected injection) bool { return injected.isStall })
+}
+
 // healOne ends a random fault, and reports whether there was one.
 func (s *schedule) healOne(random *rand.Rand) bool {
 	s.mutex.Lock()
@@ -67,8 +73,8 @@ func (s *schedule) arm(armed *trigger) injection {
 	defer s.mutex.Unlock()
 	s.triggers = append(s.triggers, armed)
 	return injection{
-		fmt.Sprintf("arm a trigger for event %d of %q with %q", armed.skipCount+1, armed.prefix, armed.pattern),
-		func() { s.disarm(armed) },
+		description: fmt.Sprintf("arm a trigger for event %d of %q with %q", armed.skipCount+1, armed.prefix, armed.pattern),
+		heal:        func() { s.disarm(armed) },
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 	"bilberry.dev/bilberry/internal/tools/simulation/history"
 	"bilberry.dev/bilberry/internal/tools/simulation/judge"
+	"bilberry.dev/bilberry/internal/tools/simulation/lastcopy"
 	"bilberry.dev/bilberry/internal/tools/simulation/trace"
 )
 
@@ -47,6 +48,7 @@ type run struct {
 	recorder  *recorder
 	cluster   *cluster.Cluster
 	schedule  *schedule
+	oracle    *lastcopy.Oracle
 	faultState
 
 	// tokens maps a tenant id to its token, and ledgers a database checksum to its *ledger.Ledger.
@@ -59,11 +61,13 @@ type run struct {
 
 // faultState belongs to the goroutine that runs the schedule.
 type faultState struct {
-	diskState     diskState
-	images        map[*cluster.Machine][]diskImage
-	storeRules    []*emulator.Rule
-	lostRecords   []lostRecord
-	hasWrongClock bool
+	diskState diskState
+	// flippedMachine has a log with a flipped byte, which may stay unnoticed through a recovery.
+	flippedMachine *cluster.Machine
+	images         map[*cluster.Machine][]diskImage
+	storeRules     []*emulator.Rule
+	lostRecords    []lostRecord
+	hasWrongClock  bool
 }
 
 // Run simulates seed and writes its trace to output. It must be called in a testing/synctest bubble,
@@ -76,6 +80,7 @@ func Run(ctx context.Context, seed uint64, output io.Writer) Result {
 		schedule: &schedule{trace: events}, faultState: faultState{images: map[*cluster.Machine][]diskImage{}},
 	}
 	events.Printf("plan", "seed=%d %s", seed, r.plan)
+	r.oracle = r.newOracle()
 	var err error
 	r.cluster, err = cluster.Start(ctx, cluster.Options{
 		Seed: seed, NodeCount: r.plan.nodeCount, Settings: r.plan.settings, Trace: events,
@@ -90,7 +95,10 @@ func Run(ctx context.Context, seed uint64, output io.Writer) Result {
 		r.recorder.reportViolation("simulation_error", err.Error())
 		return r.recorder.getResult()
 	}
+	rounds, endRounds := context.WithCancel(ctx)
+	go r.announceStalls(rounds)
 	actor{r, random}.runRounds()
+	endRounds()
 	if !r.cluster.Close(exitTimeout) {
 		r.recorder.reportViolation("goroutine_leak", "a killed node did not return from node.Run")
 	}
@@ -183,6 +191,7 @@ func (r *run) recordRetention(id chain.TenantID, retention time.Duration) {
 }
 
 func (r *run) beforeReplace(replace emulator.ReplaceEvent) {
+	r.oracle.BeforeReplace(replace)
 	if replace.IsDelete {
 		r.trace.Printf("store", "%s deletes %s", replace.Client, strings.TrimPrefix(replace.Key, cluster.KeyPrefix))
 	}
@@ -195,7 +204,9 @@ func (r *run) beforeFileCall(machine *cluster.Machine, call memfs.Call) error {
 	if call.Operation == memfs.Remove && (strings.HasSuffix(call.Path, "/database.sqlite") || strings.HasSuffix(call.Path, ".log")) {
 		r.trace.Printf(machine.ID, "remove %s", call.Path)
 	}
-	r.schedule.handleEvent(event{machine, "file " + string(call.Operation) + " " + call.Path})
+	if !r.schedule.handleEvent(event{machine, "file " + string(call.Operation) + " " + call.Path}) {
+		r.oracle.BeforeFileCall(machine.ID, call)
+	}
 	return nil
 }
 

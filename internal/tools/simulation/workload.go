@@ -214,9 +214,15 @@ func (a actor) deleteAndRevive(name string) {
 }
 
 func (a actor) verifyTenant(name string) {
-	if a.pickCaller().verifyTenant(name).Outcome == history.Acknowledged {
+	a.raceSteps(name, func(a actor, name string) {
+		if a.pickCaller().verifyTenant(name).Outcome == history.Acknowledged {
+			a.auditStatus(a.pickCaller().getStatus(name))
+		}
+	}, func(a actor, name string) {
+		// This status may show a repair in progress.
+		time.Sleep(drawDuration(a.random, time.Second))
 		a.auditStatus(a.pickCaller().getStatus(name))
-	}
+	})
 }
 
 // drainNode drains a node, checks that it stays empty, and restarts it so that it accepts tenants again.

@@ -39,8 +39,14 @@ func (j *Judge) isDamaged(key string, limit time.Time) bool {
 	}) > 0
 }
 
+// namesDamagedObject reports whether the error of call names a damaged object. The error of a SQL statement has only a message.
 func (j *Judge) namesDamagedObject(call *history.Call) bool {
-	return j.isDamaged(call.Err.Key, call.End)
+	if call.Kind != history.Write && call.Kind != history.Read {
+		return j.isDamaged(call.Err.Key, call.End)
+	}
+	return j.countDamages(call.End, func(damage history.Damage) bool {
+		return isAnyDamage(damage) && strings.Contains(call.Err.Message, history.TrimCopySuffix(damage.Key))
+	}) > 0
 }
 
 // mayLackRecord reports whether both copies of some record were destroyed during call.
