@@ -39,9 +39,11 @@ const probeMethod peer.Method[Record, Status] = "probe"
 
 // HandleProbes answers probes with getStatus, and learns each caller's record.
 func (m *Membership) HandleProbes(server *peer.Server, getStatus func() Status) {
-	probeMethod.Handle(server, func(ctx context.Context, caller Record) (Status, error) {
-		if caller.Node != m.nodeID {
-			m.learnRecord(ctx, caller)
+	server.AdmitFirstRelease(m.mayHaveFirstReleaseNode)
+	// A probe has no effect on data, and is how a node that was downgraded to the first release announces itself.
+	probeMethod.HandleUnproved(server, func(ctx context.Context, caller Record) (Status, error) {
+		if err := m.learnRecord(ctx, caller); err != nil {
+			return Status{}, err
 		}
 		status := getStatus()
 		status.Record = m.Self()
@@ -49,18 +51,22 @@ func (m *Membership) HandleProbes(server *peer.Server, getStatus func() Status) 
 	})
 }
 
-// learnRecord stores the record of a node that has sent a probe. A change of address must not contradict
-// the store, since the sender may be a replaced process, or one of the first release on a copy of the store.
-func (m *Membership) learnRecord(ctx context.Context, caller Record) {
-	if known := m.getMember(caller.Node).record; known.URL != "" && known.URL != caller.URL {
+// learnRecord stores the record of a node that has sent a probe. Its address must not contradict the
+// store, since the sender may be a replaced process, or one of the first release on a copy of the store.
+func (m *Membership) learnRecord(ctx context.Context, caller Record) error {
+	known := m.getMember(caller.Node).record
+	if known.URL != caller.URL && (known.URL != "" || caller.isOfFirstRelease()) {
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout/2)
 		defer cancel()
 		// Without the store the address is taken on trust: a handshake precedes every call to it.
-		if stored, err := m.reloadRecord(ctx, caller.Node); err == nil && stored.URL != caller.URL {
-			return
+		if stored, err := readRecord(ctx, m.store, caller.Node); err == nil && stored.URL != caller.URL {
+			return failure.Errorf(failure.Unavailable, "node %q is registered at %s, not at %s", caller.Node, stored.URL, caller.URL)
 		}
 	}
-	m.updateMember(caller.Node, func(known *member) { *known = member{record: caller, readAt: time.Now()} })
+	if caller.Node != m.nodeID {
+		m.updateMember(caller.Node, func(known *member) { *known = member{record: caller, readAt: time.Now()} })
+	}
+	return nil
 }
 
 // Probe returns the status of node, from a probe that ended at most maxAge ago.

@@ -22,6 +22,9 @@ import (
 // PathPrefix is the path under which a node serves its peers.
 const PathPrefix = "/internal/"
 
+// SecretHeader carries the cluster secret in a forwarded request, whose Authorization is the client's.
+const SecretHeader = "Bilberry-Peer-Secret"
+
 const (
 	// nodeHeader names the intended receiver, since another node may have taken over its address.
 	nodeHeader     = "Bilberry-Target-Node"
@@ -73,6 +76,7 @@ type boundTransport struct {
 }
 
 func (t boundTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	request.Header.Set(SecretHeader, t.client.options.Secret)
 	response, err := t.client.sendAdmitted(request, t.address, t.client.options.Transport.RoundTrip)
 	if errors.Is(err, errNotAdmitted) {
 		err = fmt.Errorf("%w: %w", delivery.ErrNotSent, err)

@@ -24,7 +24,6 @@ const (
 // ErrOtherStore reports a node that does not see what this node writes to its store.
 var ErrOtherStore = errors.New("it uses another store than this node, such as the original or a copy of this node's bucket")
 
-// handshakeMethod is the only method that a server answers whatever the caller's location.
 const handshakeMethod Method[handshakeRequest, handshakeResponse] = "handshake"
 
 type handshakeRequest struct {

@@ -126,6 +126,7 @@ func TestNodeThatRestartsDuringAnOutageAdmitsOnlyTheCallersOfItsDisk(t *testing.
 
 // runFirstRelease makes the node check nothing, lack the handshake, and page through names as that release does.
 func (n *testNode) runFirstRelease() {
+	n.server.AdmitFirstRelease(func(context.Context) bool { return true })
 	n.handler.Store(new(http.Handler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch request.URL.Path {
 		case PathPrefix + string(handshakeMethod):

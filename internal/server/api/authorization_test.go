@@ -164,7 +164,7 @@ func TestOwnerTokenThatForksGetsATokenForTheForkOnly(t *testing.T) {
 
 func TestPeerHeaderNeedsTheClusterSecret(t *testing.T) {
 	node := startCluster(t, 1).nodes[0]
-	response, _ := node.sendRequest(adminToken, "GET /v1/nodes", "", peerSecretHeader+": wrong")
+	response, _ := node.sendRequest(adminToken, "GET /v1/nodes", "", peer.SecretHeader+": wrong")
 	assert.Equal(t, http.StatusUnauthorized, response.StatusCode)
 	response, _ = node.sendRequest(adminToken, "POST "+peer.PathPrefix+string(forkMethod), "{}")
 	assert.Equal(t, http.StatusUnauthorized, response.StatusCode)

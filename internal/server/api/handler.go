@@ -162,7 +162,7 @@ func (h *Handler) serveCall(c *call) error {
 }
 
 func (h *Handler) authenticateCall(c *call) (err error) {
-	if secret := c.request.Header.Get(peerSecretHeader); secret != "" {
+	if secret := c.request.Header.Get(peer.SecretHeader); secret != "" {
 		if !h.authenticator.IsClusterSecret(secret) {
 			return failure.Errorf(failure.Unauthorized, "the forwarding node's cluster_secret differs from this node's")
 		}

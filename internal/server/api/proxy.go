@@ -18,7 +18,6 @@ import (
 )
 
 const (
-	peerSecretHeader    = "Bilberry-Peer-Secret"
 	clientAddressHeader = "Bilberry-Client-Address"
 	// firstReadBytes holds a typical SQL result, which then leaves in one write.
 	firstReadBytes = 1 << 10
@@ -44,7 +43,7 @@ func (h *Handler) forwardCall(c *call, target peer.Address) error {
 			request.SetURL(targetURL)
 			h.setForwardedContent(c, request.Out)
 		},
-		Transport:      onceTransport{h.newPeerTransport(target)},
+		Transport:      onceTransport{h.forwarder.NewTransport(target)},
 		ModifyResponse: acceptResponse,
 		ErrorHandler:   func(_ http.ResponseWriter, _ *http.Request, cause error) { err = cause },
 		BufferPool:     copyBuffers{},
@@ -116,22 +115,7 @@ func (copyBuffers) Get() []byte { return copyBufferPool.Get().(*copyBuffer)[:] }
 
 func (copyBuffers) Put(buffer []byte) { copyBufferPool.Put((*copyBuffer)(buffer)) }
 
-// peerTransport marks its requests as those of a node, which the receiver does not forward again.
-type peerTransport struct {
-	transport     http.RoundTripper
-	clusterSecret string
-}
-
-func (t peerTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	request.Header.Set(peerSecretHeader, t.clusterSecret)
-	return t.transport.RoundTrip(request)
-}
-
-func (h *Handler) newPeerTransport(target peer.Address) http.RoundTripper {
-	return peerTransport{h.forwarder.NewTransport(target), h.options.Config.ClusterSecret}
-}
-
 // newPeerClient returns a client with which this node calls the public API of the node at target.
 func (h *Handler) newPeerClient(target peer.Address) *client.Client {
-	return client.New(target.URL, h.options.Config.ClusterSecret, client.Options{Transport: h.newPeerTransport(target)})
+	return client.New(target.URL, h.options.Config.ClusterSecret, client.Options{Transport: h.forwarder.NewTransport(target)})
 }

@@ -161,7 +161,8 @@ func TestForkWhoseReplyIsLostIsNotRepeated(t *testing.T) {
 
 func TestForkRequestOfTheFirstReleaseIsRefusedAsRetryable(t *testing.T) {
 	cluster := startCluster(t, 1)
-	_, body := cluster.nodes[0].sendRequest(clusterSecret, "POST /v1/peer/fork", `{"name":"copy"}`, peerSecretHeader+": "+clusterSecret)
+	cluster.nodes[0].peers.AdmitFirstRelease(func(context.Context) bool { return true })
+	_, body := cluster.nodes[0].sendRequest(clusterSecret, "POST /v1/peer/fork", `{"name":"copy"}`, peer.SecretHeader+": "+clusterSecret)
 	assert.Contains(t, body, `"code":"unavailable"`)
 	assert.Zero(t, cluster.jobCount.Load())
 }
