@@ -2,9 +2,8 @@ package cluster_test
 
 import (
 	"context"
-	"errors"
+	"net/http"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,39 +12,35 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
-	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
-// applyDelay is longer than the restart of a node.
-const applyDelay = 10 * time.Second
-
-func (f *fixture) countManifestWrites() int64 {
-	stats, err := f.Emulator.ReadStats(f.t.Context())
-	require.NoError(f.t, err)
-	return stats.Kinds["manifest"].Requests["PUT"]
-}
-
-// restartDuringChange restarts owner once change has sent a manifest write, and
-// returns a channel that fires after the store has processed that write.
-func (f *fixture) restartDuringChange(owner *devcluster.Process, change func(context.Context) error) <-chan time.Time {
-	ctx, writeCount := f.t.Context(), f.countManifestWrites()
-	require.NoError(f.t, f.Emulator.SetFaults(ctx, 1, emulator.Rule{
-		Fault: emulator.FaultDelayedApply, Method: "PUT", KeyContains: "/manifest", DelayMilliseconds: float64(applyDelay.Milliseconds()),
-	}))
+// restartDuringChange restarts owner after change has sent a manifest write that isChange selects. That write
+// reaches the store only when the returned function is called, which is after owner serves the tenant again.
+func (f *fixture) restartDuringChange(
+	owner *devcluster.Process, name string, change func(context.Context) error, isChange func(*manifest.Manifest) bool,
+) (deliverWrite func()) {
+	ctx := f.t.Context()
+	proxy := f.startWriteHoldingProxy(owner, isChange)
+	f.waitForStatus(name)
 	result := make(chan error, 1)
 	go func() { result <- change(ctx) }()
-	f.waitUntil(func() error {
-		if f.countManifestWrites() < writeCount+2 {
-			return errors.New("the manifest write has not been retried yet")
-		}
-		return nil
-	})
+	var held *http.Request
+	select {
+	case held = <-proxy.heldWrites:
+	case err := <-result:
+		require.FailNow(f.t, "the change ended without its manifest write", "error: %v", err)
+	}
 	require.NoError(f.t, owner.Kill())
 	require.Error(f.t, <-result)
-	require.NoError(f.t, f.Emulator.ClearFaults(ctx))
-	applied := time.After(applyDelay + time.Second)
+	proxy.isHolding.Store(false)
 	require.NoError(f.t, owner.Restart(ctx))
-	return applied
+	require.Equal(f.t, owner.ID, f.waitForStatus(name).Owner)
+	return func() {
+		response, err := http.DefaultTransport.RoundTrip(held)
+		require.NoError(f.t, err)
+		require.NoError(f.t, response.Body.Close())
+		require.Contains(f.t, []int{http.StatusOK, http.StatusPreconditionFailed}, response.StatusCode)
+	}
 }
 
 func TestDelayedHandoffOfARestartedOwnerLosesNoWrite(t *testing.T) {
@@ -56,11 +51,12 @@ func TestDelayedHandoffOfARestartedOwnerLosesNoWrite(t *testing.T) {
 		_, err := f.newClient(owner).MoveTenant(ctx, "shop", others[1].ID)
 		return err
 	}
-	applied := f.restartDuringChange(owner, move)
-	f.waitForStatus("shop")
+	deliverWrite := f.restartDuringChange(owner, "shop", move, func(next *manifest.Manifest) bool {
+		return next.Owner.Stream.Node == others[1].ID
+	})
 	state := f.insertRow("shop", 100)
 	f.syncTenant("shop")
-	<-applied
+	deliverWrite()
 	f.requireExactRestore("shop", state)
 
 	// The target still has the first attempt's attachment, at an earlier txid.
@@ -76,11 +72,11 @@ func TestDelayedDeletionOfARestartedOwnerLosesNoWrite(t *testing.T) {
 	f.createTenant("shop")
 	owner, _ := f.findOwner("shop")
 	f.useNode(owner)
-	applied := f.restartDuringChange(owner, func(ctx context.Context) error {
+	deliverWrite := f.restartDuringChange(owner, "shop", func(ctx context.Context) error {
 		_, err := f.admin.DeleteTenant(ctx, "shop")
 		return err
-	})
-	<-applied
+	}, (*manifest.Manifest).IsDeleted)
+	deliverWrite()
 
 	// Either outcome is valid, but a tenant that accepts writes must keep its name.
 	_, writeErr := f.admin.ExecuteSQL(t.Context(), "shop", "INSERT INTO items(payload) VALUES (1)")
