@@ -95,3 +95,10 @@ groups:
         annotations:
           summary: "The log of {{ $labels.instance }} has fewer replicas than log_replicas."
           runbook: docs/runbook.md#bilberryreplicamissing
+      - alert: BilberryClockWrong
+        expr: abs(bilberry_clock_error_seconds) > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is wrong by over 2 s."
+          runbook: docs/runbook.md#bilberryclockwrong

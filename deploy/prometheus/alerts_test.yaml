@@ -175,3 +175,15 @@ tests:
             exp_annotations:
               summary: The log of node1 has fewer replicas than log_replicas.
               runbook: docs/runbook.md#bilberryreplicamissing
+  - interval: 1m
+    input_series:
+      - {series: 'bilberry_clock_error_seconds{job="bilberry",instance="node1"}', values: 2+0x19 -3+0x20}
+    alert_rule_test:
+      - {eval_time: 24m, alertname: BilberryClockWrong, exp_alerts: []}
+      - eval_time: 25m
+        alertname: BilberryClockWrong
+        exp_alerts:
+          - exp_labels: {severity: warning, job: bilberry, instance: node1}
+            exp_annotations:
+              summary: The clock of node1 is wrong by over 2 s.
+              runbook: docs/runbook.md#bilberryclockwrong

@@ -81,11 +81,11 @@ func decodeRecord(node string, data []byte) (record Record, err error) {
 func writeRecord(ctx context.Context, store objectstore.Store, record Record, checkStored func(Record) error) (Record, error) {
 	key := getRecordKey(record.Node)
 	previous, err := register.Heal(ctx, store, key)
+	writeValue := register.Swap
 	if failure.IsDamage(err) {
 		// The record fences nothing, and findNewestStream restores what the node cannot know.
-		previous, err = register.Value{}, store.Delete(ctx, register.CopyKeys(key)...)
-	}
-	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+		writeValue = register.Recreate
+	} else if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 		return Record{}, err
 	}
 	stored, err := decodeRecord(record.Node, previous.Data)
@@ -110,7 +110,7 @@ func writeRecord(ctx context.Context, store objectstore.Store, record Record, ch
 	}
 	data, err := encodeRecord(record, stored, previous.Data)
 	if err == nil {
-		_, err = register.Swap(ctx, store, key, previous, data)
+		_, err = writeValue(ctx, store, key, previous, data)
 	}
 	return record, err
 }

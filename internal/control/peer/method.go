@@ -39,6 +39,7 @@ func (m Method[Request, Response]) callRepeatable(
 	if err != nil {
 		return result, failure.Errorf(failure.Unavailable, "call %s on node %s: %w", m, address.Node, err)
 	}
+	defer response.Body.Close()
 	return m.decodeResponse(response, address)
 }
 
@@ -55,6 +56,7 @@ func (m Method[Request, Response]) CallOnce(
 	if err != nil {
 		return result, err
 	}
+	defer response.Body.Close()
 	switch result, err = m.decodeResponse(response, address); {
 	case errors.Is(err, errUnknownMethod):
 		err = failure.Errorf(failure.Unavailable, "%w: %w", delivery.ErrNotSent, err)
@@ -75,7 +77,6 @@ func (m Method[Request, Response]) encodeRequest(
 }
 
 func (m Method[Request, Response]) decodeResponse(response *http.Response, address Address) (result Response, err error) {
-	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		return result, decodeError(response, address)
 	}
