@@ -25,6 +25,22 @@ One mistake was found by a test: a chunked import over the size limit failed ins
 
 Concurrent requests share one route refresh. At first they shared its timeout too: with an owner paused by SIGSTOP, a request sent after 8 s failed after 1 s instead of waiting 5 s, and missed a failover that ended at 11.5 s. The first fix, in the API's own sharing, changed nothing: the router shared lookups as well. The API no longer shares them, and repeats a lookup that fails before the request's own timeout.
 
+## One prober and one peer call
+
+The API had its own ping, and its own route for a fork on another node. Neither passed through the peer client, so neither could be bound to a store (`store-location.md`). The ping is now the membership's probe, and the fork a peer method that is never repeated. The former route polled an operation for progress; a method now sends progress in responses with status 102.
+
+One mistake was caught by reading: a refused handshake first wrapped "not sent" for every call. A move or fork whose *inner* call was refused would then have been repeated as a whole by the entry node. Only forwarded requests and the fork call carry that mark.
+
+`httputil.ReverseProxy` was built in place of the relay (commit "Bind peers and data directories to one store location") and taken out again. It needed a peek at the first byte to keep `outcome_unknown`, a copy of the request so that a refused import could go to another node, and a filter for status 100, which left it longer than the relay. `BenchmarkSelect/forwarded` with `-cpu 1 -benchtime 10000x`, five alternating runs at load average 29; client and both nodes share the core:
+
+| Variant | Median | Range | Allocations |
+|-|-|-|-|
+| First release | 160 µs | 132 to 170 | 264 |
+| Relay, with the location check and the shared prober (kept) | 150 µs | 144 to 228 | 274 |
+| The same with ReverseProxy | 177 µs | 169 to 191 | 293 |
+
+With all 32 cores the same benchmark varied between 0.9 and 1.9 ms on the busy machine, and showed nothing.
+
 ## Where tokens are checked
 
 Revocation is in the manifest, which only the owner holds in memory. Checking it on entry nodes needs a store read per request or a stale cache, so the owner checks it. A fork therefore goes to the source's owner first, and from there to the node that will host it.

@@ -20,9 +20,6 @@ type responseWriter struct {
 }
 
 func (w *responseWriter) WriteHeader(statusCode int) {
-	if statusCode < http.StatusOK {
-		return // A peer's 100 Continue. The server sends its own when the body is first read.
-	}
 	w.statusCode = statusCode
 	w.ResponseWriter.WriteHeader(statusCode)
 }
