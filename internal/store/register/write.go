@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -141,16 +142,15 @@ func repairCopy(ctx context.Context, store objectstore.Store, key string, copies
 	return writeCopy(ctx, store, formatCopyKey(key, index), copies[index].etag, content.encode())
 }
 
-func writeCopy(ctx context.Context, store objectstore.Store, copyKey, etag string, encoded []byte) (err error) {
+func writeCopy(ctx context.Context, store objectstore.Store, copyKey, etag string, encoded []byte) error {
 	if etag == objectstore.UnknownETag {
-		// This write has no condition. If it arrives late, it must leave a copy that is
-		// invalid, not an outdated record that passes for the first half of a change.
-		if etag, err = store.Put(ctx, copyKey, newPlaceholder(), objectstore.PutOptions{IfMatch: etag}); err != nil {
-			return err
-		}
+		// This write has no condition. If it arrives late, it must leave a copy that is invalid, not an
+		// outdated record that passes for the first half of a change. A new read then selects the content.
+		_, err := store.Put(ctx, copyKey, newPlaceholder(), objectstore.PutOptions{IfMatch: etag})
+		return cmp.Or(err, objectstore.ErrPreconditionFailed)
 	}
 	options := objectstore.PutOptions{IfAbsent: etag == "", IfMatch: etag, KeepTorn: true, HedgeAfter: hedgeAfter}
-	_, err = store.Put(ctx, copyKey, encoded, options)
+	_, err := store.Put(ctx, copyKey, encoded, options)
 	return err
 }
 
