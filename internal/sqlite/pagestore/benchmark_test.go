@@ -115,3 +115,14 @@ func BenchmarkCommitLatencyDuringCheckpoints(b *testing.B) {
 	b.ReportMetric(float64(store.Stats().Checkpoints-1), "checkpoints")
 	b.ReportMetric(float64(store.Stats().WriterWaits), "writer-waits")
 }
+
+// BenchmarkOpen reads the 4 MiB of hashes of a 1 GiB database from the kernel's cache.
+func BenchmarkOpen(b *testing.B) {
+	store := openSparseStore(b, benchmarkPageSize, benchmarkPageCount, nil)
+	require.NoError(b, store.Close())
+	for b.Loop() {
+		reopened, err := Open(store.directory.path, Options{})
+		require.NoError(b, err)
+		require.NoError(b, reopened.Close())
+	}
+}

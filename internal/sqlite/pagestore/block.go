@@ -29,7 +29,7 @@ func (b *block) resetRun(run pageRun, pageSize int) {
 	b.hashes = resizeBuffer(b.hashes, run.count*chain.ChecksumSize)
 }
 
-func resizeBuffer(buffer []byte, size int) []byte { return slices.Grow(buffer[:0], size)[:size] }
+func resizeBuffer[T any](buffer []T, size int) []T { return slices.Grow(buffer[:0], size)[:size] }
 
 // slicePages returns the pages at indexes [start, end), sharing memory with b.
 func (b *block) slicePages(start, end int) block {

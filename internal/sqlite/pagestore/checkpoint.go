@@ -103,7 +103,10 @@ func (s *Store) applyJournaled(ctx context.Context) error {
 	if plan == nil {
 		return nil
 	}
-	err := applyCheckpoint(s.database, plan.header, func(write func(block) error) error {
+	obsoletePages := newDenseSet(s.checkpointed.PageCount)
+	obsoletePages.removeSet(newDenseSet(plan.header.position.PageCount))
+	obsoletePages.addSet(plan.pages)
+	err := applyCheckpoint(s.database, plan.header, obsoletePages, func(write func(block) error) error {
 		return plan.state.copyPages(ctx, plan.pages, write)
 	})
 	if err != nil {
@@ -121,16 +124,16 @@ func (s *Store) applyJournaled(ctx context.Context) error {
 
 // applyCheckpoint writes the pages that copyPages yields to database. The
 // header durably names the journal for as long as the file mixes two states.
-// It is idempotent.
-func applyCheckpoint(database *pageFile, pending header, copyPages func(write func(block) error) error) error {
-	var pacer writebackPacer
-	writePages := func(pages block) error { return database.writeBlock(pages, &pacer) }
+// obsoletePages are those that it overwrites or truncates. It is idempotent.
+func applyCheckpoint(database *pageFile, pending header, obsoletePages pageSet, copyPages func(write func(block) error) error) error {
 	complete := header{pageSize: pending.pageSize, position: pending.position}
-	return runSteps(
-		func() error { return writeHeader(database.hashes, pending) },
-		func() error { return copyPages(writePages) },
-		func() error { return database.truncatePages(pending.position.PageCount, pending.pageSize) },
-		database.syncFiles,
-		func() error { return writeHeader(database.hashes, complete) },
-	)
+	return database.rewritePages(obsoletePages, new(writebackPacer), func(writeBlock func(block) error) error {
+		return runSteps(
+			func() error { return writeHeader(database.hashes, pending) },
+			func() error { return copyPages(writeBlock) },
+			func() error { return database.truncatePages(pending.position.PageCount, pending.pageSize) },
+			database.syncFiles,
+			func() error { return writeHeader(database.hashes, complete) },
+		)
+	})
 }

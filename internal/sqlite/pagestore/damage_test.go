@@ -19,6 +19,17 @@ func (f *fixture) flipBit(path string, offset int) {
 	f.files.writeFile(path, content)
 }
 
+var operationsOnPageEight = map[string]func(*fixture) error{
+	"read": func(f *fixture) error {
+		_, err := readDatabase(f.store.BeginRead())
+		return err
+	},
+	"overwrite":         func(f *fixture) error { return f.tryCommit(8, 8, 8) },
+	"spilled overwrite": func(f *fixture) error { return f.tryCommit(1, 8, 8) },
+	"truncate":          func(f *fixture) error { return f.tryCommit(1, 1, 4) },
+	"verify":            func(f *fixture) error { return f.store.Verify(context.Background()) },
+}
+
 func TestDamagedPageReachesNeitherReaderNorLog(t *testing.T) {
 	damages := map[string]func(*fixture){
 		"page bit":       func(f *fixture) { f.flipBit(databasePath, 7*f.pageSize+100) },
@@ -26,18 +37,8 @@ func TestDamagedPageReachesNeitherReaderNorLog(t *testing.T) {
 		"truncated file": func(f *fixture) { f.files.writeFile(databasePath, f.history[1][:7*f.pageSize]) },
 		"older file":     func(f *fixture) { f.files.writeFile(databasePath, f.history[0]) },
 	}
-	operations := map[string]func(*fixture) error{
-		"read": func(f *fixture) error {
-			_, err := readDatabase(f.store.BeginRead())
-			return err
-		},
-		"overwrite":         func(f *fixture) error { return f.tryCommit(8, 8, 8) },
-		"spilled overwrite": func(f *fixture) error { return f.tryCommit(1, 8, 8) },
-		"truncate":          func(f *fixture) error { return f.tryCommit(1, 1, 4) },
-		"verify":            func(f *fixture) error { return f.store.Verify(context.Background()) },
-	}
 	for damageName, damage := range damages {
-		for operationName, operation := range operations {
+		for operationName, operation := range operationsOnPageEight {
 			t.Run(damageName+"/"+operationName, func(t *testing.T) {
 				f := newFixture(t, spillAfterFourPages)
 				f.commitPages(8, 8, 8)
@@ -145,7 +146,7 @@ func TestDamagedSnapshotViewIsDiscardedOrFailsReads(t *testing.T) {
 			f.restartStore()
 
 			view, err := f.store.OpenSnapshotView("view")
-			if strings.HasSuffix(fileName, stateSuffix) {
+			if !strings.HasSuffix(fileName, undoSuffix) {
 				require.ErrorIs(t, err, fs.ErrNotExist)
 				return
 			}

@@ -66,7 +66,8 @@ func recoverCheckpoint(location directory, database *pageFile, stored header) er
 		// while the one on disk still names the journal.
 		return writeHeader(database.hashes, stored)
 	}
-	return applyCheckpoint(database, stored, func(write func(block) error) error {
+	// No page is obsolete, because the digests are loaded afterwards.
+	return applyCheckpoint(database, stored, nil, func(write func(block) error) error {
 		return readJournal(journal, stored, write)
 	})
 }

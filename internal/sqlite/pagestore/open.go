@@ -15,8 +15,8 @@ import (
 
 // Open opens the database installed in directoryPath at its checkpointed
 // position; Replay brings it up to the log. It finishes an interrupted
-// checkpoint and otherwise reads no page. The error matches fs.ErrNotExist if
-// directoryPath has no installed database, and ErrDamaged if its files are inconsistent.
+// checkpoint and reads the page hashes, but no page. The error matches fs.ErrNotExist
+// if directoryPath has no installed database, and ErrDamaged if its files are inconsistent.
 func Open(directoryPath string, options Options) (*Store, error) {
 	return openStore(directory{vfs.OrOS(options.FS), directoryPath}, options, defaultLimits)
 }
@@ -39,9 +39,13 @@ func openStore(location directory, options Options, limits limits) (*Store, erro
 		durableTxid:    stored.position.Txid,
 	}
 	s.lifetime, s.cancelLifetime = context.WithCancelCause(context.Background())
-	if err = recoverCheckpoint(location, database, stored); err == nil {
-		err = s.loadSnapshotViews()
-	}
+	err = runSteps(
+		func() error { return recoverCheckpoint(location, database, stored) },
+		func() error {
+			return database.loadDigests(newDenseSet(stored.position.PageCount), stored.position.Checksum)
+		},
+		s.loadSnapshotViews,
+	)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("recover page store %s: %w", location.path, err), s.Close())
 	}

@@ -46,6 +46,19 @@ func (o *overlay) spillPages(location directory, pageSize int) error {
 	if o.spilledBytes >= unpacedSpillBytes {
 		pacer = new(writebackPacer)
 	}
+	err := o.spill.rewritePages(numbers, pacer, func(writeBlock func(block) error) error {
+		return o.copyMemoryPages(numbers, pageSize, writeBlock)
+	})
+	if err != nil {
+		return fmt.Errorf("write the transaction's spill file: %w", err)
+	}
+	o.spilledBytes += int64(len(o.pages) * pageSize)
+	o.spilledPages.addSet(numbers)
+	o.dropMemoryAbove(0)
+	return nil
+}
+
+func (o *overlay) copyMemoryPages(numbers pageSet, pageSize int, write func(block) error) error {
 	buffer := blockPool.Get().(*block)
 	defer blockPool.Put(buffer)
 	for run := range numbers.iterateRuns(pageSize) {
@@ -55,13 +68,10 @@ func (o *overlay) spillPages(location directory, pageSize int) error {
 			copy(buffer.getPage(index), written.data)
 			buffer.setHash(index, written.hash)
 		}
-		if err := o.spill.writeBlock(*buffer, pacer); err != nil {
-			return fmt.Errorf("write the transaction's spill file: %w", err)
+		if err := write(*buffer); err != nil {
+			return err
 		}
-		o.spilledBytes += int64(len(buffer.data))
 	}
-	o.spilledPages.addSet(numbers)
-	o.dropMemoryAbove(0)
 	return nil
 }
 

@@ -17,6 +17,7 @@ const hashesOffset = 4096
 // hashes. The database is dense; spill and undo files are sparse.
 type pageFile struct {
 	data, hashes vfs.File
+	digests      digestTable
 }
 
 func openPageFile(location directory, name string, flag int) (*pageFile, error) {
@@ -48,12 +49,12 @@ func computeHashesSize(pageCount uint32) int64 {
 	return hashesOffset + int64(pageCount)*chain.ChecksumSize
 }
 
-// readBlock fills pages and returns ErrDamaged unless each page matches its hash.
+// readBlock fills pages and returns ErrDamaged unless each page matches its hash, and the hashes their digests.
 func (f *pageFile) readBlock(pages block) error {
 	if err := readStored(f.data, pages.data, computeDataSize(pages.first-1, pages.pageSize)); err != nil {
 		return err
 	}
-	if err := readStored(f.hashes, pages.hashes, computeHashesSize(pages.first-1)); err != nil {
+	if err := f.readHashes(pages); err != nil {
 		return err
 	}
 	for index := range pages.count {
@@ -74,6 +75,24 @@ func readStored(source vfs.File, buffer []byte, offset int64) error {
 	default:
 		return fmt.Errorf("%w: read %d bytes at offset %d of %s: %s", ErrDamaged, len(buffer), offset, source.Name(), err.Error())
 	}
+}
+
+// rewritePages gives up obsoletePages and calls write, which stores some of them again in ascending
+// order. Those become readable if it succeeds. All other pages stay readable throughout.
+func (f *pageFile) rewritePages(obsoletePages pageSet, pacer *writebackPacer, write func(writeBlock func(block) error) error) error {
+	if err := f.uncoverPages(obsoletePages); err != nil {
+		return err
+	}
+	var additions digestAdditions
+	err := write(func(pages block) error {
+		additions.addBlock(pages)
+		return f.writeBlock(pages, pacer)
+	})
+	if err == nil {
+		// Not earlier: after a failed write or fsync the file may hold either hash of a page.
+		f.digests.addPages(additions)
+	}
+	return err
 }
 
 // writeBlock writes pages and their hashes. A nil pacer leaves writeback to the kernel.

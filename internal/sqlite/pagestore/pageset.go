@@ -2,7 +2,9 @@ package pagestore
 
 import (
 	"iter"
+	"math"
 	"math/bits"
+	"slices"
 )
 
 // runBytes is the most that one read or write of consecutive pages transfers.
@@ -16,6 +18,14 @@ type pageRun struct {
 
 // pageSet is a bitmap of page numbers: 2 MB for 60 GB of 4 KiB pages.
 type pageSet []uint64
+
+// newDenseSet returns the pages from 1 to pageCount.
+func newDenseSet(pageCount uint32) pageSet {
+	set := pageSet(slices.Repeat([]uint64{math.MaxUint64}, int(pageCount/64)+1))
+	set.removeAbove(pageCount)
+	set[0] &^= 1
+	return set
+}
 
 func (s pageSet) hasPage(page uint32) bool {
 	return int(page/64) < len(s) && s[page/64]&(1<<(page%64)) != 0

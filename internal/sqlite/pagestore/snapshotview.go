@@ -182,8 +182,24 @@ func (s *Store) loadSnapshotView(name string) error {
 			ErrDamaged, stored.position.Txid, stored.coveredTxid, txid)
 	}
 	undoFile, err := openPageFile(s.directory, snapshotPrefix+name+undoSuffix, 0)
-	if err == nil {
-		s.addSnapshotState(name, stored, undoFile)
+	if err != nil {
+		return err
 	}
-	return err
+	if err := s.loadUndoDigests(undoFile, stored); err != nil {
+		undoFile.closeFiles()
+		return err
+	}
+	s.addSnapshotState(name, stored, undoFile)
+	return nil
+}
+
+// loadUndoDigests proves that the undo images and the view's pages in the database file make up its position.
+func (s *Store) loadUndoDigests(undoFile *pageFile, stored snapshotState) error {
+	sharedPages := newDenseSet(stored.position.PageCount)
+	sharedPages.removeSet(stored.undoPages)
+	_, sharedSum, err := s.database.scanHashes(sharedPages)
+	if err != nil {
+		return err
+	}
+	return undoFile.loadDigests(stored.undoPages, stored.position.Checksum.Sub(sharedSum))
 }

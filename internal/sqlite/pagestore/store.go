@@ -4,7 +4,8 @@
 // whose commit appends page patches to a Log and publishes new page versions. A
 // background checkpoint moves durable versions through a journal into the
 // database file, saving undo images for views that still need the old pages.
-// Every page read from disk is checked against a stored hash.
+// Every page read from disk is checked against a stored hash, and that hash against
+// a digest in memory, which Open ties to the database checksum.
 package pagestore
 
 import (
@@ -158,13 +159,14 @@ func (s *Store) Verify(ctx context.Context) error {
 		pages.computeHashes() // readBlock trusts the hashes of pages in memory
 		return err
 	})
-	if err != nil || sum == state.position.Checksum {
-		return err
+	if err == nil && sum != state.position.Checksum {
+		err = fmt.Errorf("%w: pages of %s at txid %d sum to %s, expected %s",
+			ErrDamaged, s.directory.path, state.position.Txid, sum, state.position.Checksum)
 	}
-	err = fmt.Errorf("%w: pages of %s at txid %d sum to %s, expected %s",
-		ErrDamaged, s.directory.path, state.position.Txid, sum, state.position.Checksum)
-	// The stored hashes cannot identify the wrong page, so no page may be served.
-	s.setFatalError(err)
+	if errors.Is(err, ErrDamaged) {
+		// The extent of the damage is unknown, so no page may be served.
+		s.setFatalError(err)
+	}
 	return s.reportDamage(err)
 }
 

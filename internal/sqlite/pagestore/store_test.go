@@ -106,7 +106,7 @@ func TestOpenReadsNoPage(t *testing.T) {
 		return nil
 	})
 	require.NoError(t, f.openStore())
-	require.Equal(t, []string{hashesPath}, readPaths)
+	require.Equal(t, []string{hashesPath, hashesPath}, readPaths)
 }
 
 func TestOnlyVersionsThatViewsReadStayInMemory(t *testing.T) {

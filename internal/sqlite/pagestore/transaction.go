@@ -145,7 +145,7 @@ func (t *Transaction) WritePage(page uint32, data []byte) error {
 	if written == nil {
 		if len(changes.pages)*len(data) >= t.store.limits.overlayBytes {
 			if err := changes.spillPages(t.store.directory, len(data)); err != nil {
-				return err
+				return t.store.reportDamage(err)
 			}
 		}
 		written = allocateVersion(len(data))

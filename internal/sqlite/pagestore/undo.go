@@ -82,22 +82,24 @@ func (v *viewState) writeUndoImages(ctx context.Context, pages pageSet) error {
 		v.undoFile = created
 		v.mutex.Unlock()
 	}
-	var pacer writebackPacer
-	err := v.copyPages(ctx, pages, func(images block) error {
-		if !v.hasOtherReference() {
-			return errStateUnused
+	err := v.undoFile.rewritePages(pages, new(writebackPacer), func(writeBlock func(block) error) error {
+		err := v.copyPages(ctx, pages, func(images block) error {
+			if !v.hasOtherReference() {
+				return errStateUnused
+			}
+			return writeBlock(images)
+		})
+		if err != nil || v.snapshotName == "" {
+			return err
 		}
-		return v.undoFile.writeBlock(images, &pacer)
+		return v.undoFile.syncFiles()
 	})
 	if err != nil {
 		return err
 	}
 	pageCount := pages.countPages()
 	v.store.mutex.Lock()
+	defer v.store.mutex.Unlock()
 	v.store.counters.UndoPages += uint64(pageCount)
-	v.store.mutex.Unlock()
-	if v.snapshotName == "" {
-		return nil
-	}
-	return v.undoFile.syncFiles()
+	return nil
 }
