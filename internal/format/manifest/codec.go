@@ -1,6 +1,8 @@
 package manifest
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 
@@ -17,31 +19,33 @@ var (
 type Binding struct {
 	Name   string         `json:"name"`
 	Tenant chain.TenantID `json:"tenant"`
+
+	unknown unknownField
 }
 
-// Encode validates m and returns its stored form.
+// Encode validates m and returns its stored form. It refuses a manifest that fails CheckUnderstood.
 func Encode(m *Manifest) ([]byte, error) {
-	if err := m.Validate(); err != nil {
+	if err := cmp.Or(m.CheckUnderstood(), m.Validate()); err != nil {
 		return nil, err
 	}
 	return encodeEnvelope(manifestFormat, m), nil
 }
 
-// Decode parses and validates the output of Encode.
-func Decode(data []byte) (*Manifest, error) {
+// Decode parses and validates the output of Encode. It accepts unknown fields, so that a restore still works.
+func Decode(data []byte) (_ *Manifest, err error) {
 	m := new(Manifest)
-	if err := decodeEnvelope(manifestFormat, data, m); err != nil {
+	if m.unknown, err = decodeEnvelope(manifestFormat, data, m); err != nil {
 		return nil, err
 	}
 	if err := m.Validate(); err != nil {
-		return nil, err
+		return nil, m.unknown.explainError(err)
 	}
 	return m, nil
 }
 
-// EncodeArchive validates generations and returns their stored form.
+// EncodeArchive validates generations and returns their stored form. It refuses any that fail CheckUnderstood.
 func EncodeArchive(generations []Generation) ([]byte, error) {
-	if err := validateGenerations(generations); err != nil {
+	if err := cmp.Or(CheckUnderstood(generations), validateGenerations(generations)); err != nil {
 		return nil, err
 	}
 	return encodeEnvelope(archiveFormat, generations), nil
@@ -50,11 +54,15 @@ func EncodeArchive(generations []Generation) ([]byte, error) {
 // DecodeArchive parses and validates the output of EncodeArchive.
 func DecodeArchive(data []byte) ([]Generation, error) {
 	var generations []Generation
-	if err := decodeEnvelope(archiveFormat, data, &generations); err != nil {
+	unknown, err := decodeEnvelope(archiveFormat, data, &generations)
+	if err != nil {
 		return nil, err
 	}
 	if err := validateGenerations(generations); err != nil {
-		return nil, err
+		return nil, unknown.explainError(err)
+	}
+	for index := range generations {
+		generations[index].unknown = unknown
 	}
 	return generations, nil
 }
@@ -63,15 +71,15 @@ func DecodeArchive(data []byte) ([]Generation, error) {
 func EncodeBinding(binding Binding) []byte { return encodeEnvelope(bindingFormat, binding) }
 
 // DecodeBinding parses the output of EncodeBinding.
-func DecodeBinding(data []byte) (Binding, error) {
-	var binding Binding
-	err := decodeEnvelope(bindingFormat, data, &binding)
+func DecodeBinding(data []byte) (binding Binding, err error) {
+	unknown, err := decodeEnvelope(bindingFormat, data, &binding)
+	binding.unknown = unknown
 	return binding, err
 }
 
 // Clone returns a deep copy of m.
 func (m *Manifest) Clone() *Manifest {
-	clone := new(Manifest)
+	clone := &Manifest{unknown: m.unknown}
 	if err := json.Unmarshal(mustMarshal(m), clone); err != nil {
 		panic(fmt.Sprintf("manifest does not round-trip through JSON: %v", err))
 	}
@@ -91,10 +99,24 @@ func encodeEnvelope(format chain.Format, value any) []byte {
 	return chain.AppendChecksum(append(format.EncodeHeader(), mustMarshal(value)...))
 }
 
-func decodeEnvelope(format chain.Format, data []byte, value any) error {
+func decodeEnvelope[T any](format chain.Format, data []byte, value *T) (unknownField, error) {
 	body, err := format.DecodeEnvelope(data)
 	if err != nil {
-		return err
+		return "", err
 	}
-	return json.Unmarshal(body, value)
+	strict := json.NewDecoder(bytes.NewReader(body))
+	strict.DisallowUnknownFields()
+	strictErr := strict.Decode(value)
+	if strictErr == nil && strict.InputOffset() == int64(len(body)) {
+		return "", nil
+	}
+	*value = *new(T)
+	if err := json.Unmarshal(body, value); err != nil {
+		// The checksum matches, so the store has not changed these bytes.
+		return "", fmt.Errorf("%s is intact but does not parse: %w: %w", format.Name, err, chain.ErrUnsupportedVersion)
+	}
+	if strictErr == nil {
+		return "", nil
+	}
+	return unknownField(format.Name + ": " + strictErr.Error()), nil
 }

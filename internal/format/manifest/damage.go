@@ -62,7 +62,7 @@ func (m *Manifest) FindLostRange(txid chain.Txid) (LostRange, bool) {
 }
 
 // IsUnrepairable reports whether the last repair could neither open nor rebuild the database.
-func (m *Manifest) IsUnrepairable() bool { return m.Hold != nil && m.Hold.Generation == "" }
+func (m *Manifest) IsUnrepairable() bool { return m.Protection() == Unrepairable }
 
 // IsSnapshotDamaged reports whether the snapshot of generationID is marked as damaged.
 func (m *Manifest) IsSnapshotDamaged(generationID string) bool {

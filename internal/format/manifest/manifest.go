@@ -2,6 +2,8 @@
 package manifest
 
 import (
+	"time"
+
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/segment"
 )
@@ -16,6 +18,8 @@ type Manifest struct {
 	DeletedAt chain.Time `json:"deleted_at,omitempty"`
 	// ExpiredAt is zero until the manifest becomes a tombstone without generations.
 	ExpiredAt chain.Time `json:"expired_at,omitempty"`
+	// PendingName is set from a creation or undeletion until its name is bound.
+	PendingName *PendingName `json:"pending_name,omitempty"`
 
 	Owner Ownership `json:"owner"`
 	// Writer is the last incarnation of an owner that changed the manifest.
@@ -33,6 +37,8 @@ type Manifest struct {
 	Pins        []Pin        `json:"pins,omitempty"`
 	Tokens      Tokens       `json:"tokens,omitzero"`
 
+	// Retention is zero if a release that does not know the field wrote the manifest last.
+	Retention Retention `json:"retention,omitzero"`
 	// Horizon is the oldest retained point. Earlier times and txids have expired.
 	Horizon Horizon `json:"horizon,omitzero"`
 	// Damaged lists the referenced objects that repair could not replace.
@@ -41,10 +47,20 @@ type Manifest struct {
 	Lost []LostRange `json:"lost,omitempty"`
 	// Unreported lists damage that the next completed verify request must report.
 	Unreported []Finding `json:"unreported,omitempty"`
-	// Hold is set while a repair waits for its snapshot, or has no database to take one from.
+	// Hold is the frozen published position. It is nil while the tenant is Protected.
 	Hold         *Hold        `json:"hold,omitempty"`
 	Garbage      []Garbage    `json:"garbage,omitempty"`
 	Verification Verification `json:"verification,omitzero"`
+
+	unknown unknownField
+}
+
+// PendingName records a creation or undeletion whose name is not known to be bound yet.
+type PendingName struct {
+	// Txid is the tenant's head when the change began.
+	Txid chain.Txid `json:"txid"`
+	// DeletedAt is the deletion that an undeletion reverts. It is zero for a creation.
+	DeletedAt chain.Time `json:"deleted_at,omitempty"`
 }
 
 // Incarnation identifies one process lifetime of an owner. A restart keeps the
@@ -60,12 +76,11 @@ type Horizon struct {
 	Txid chain.Txid `json:"txid"`
 }
 
-// Hold freezes the published position until Generation has its snapshot.
-// Generation is empty while no repair is possible.
-type Hold struct {
-	Txid       chain.Txid `json:"txid"`
-	Time       chain.Time `json:"time"`
-	Generation string     `json:"generation"`
+// Retention is how long each point of a tenant stays restorable.
+type Retention struct {
+	Period time.Duration `json:"period"`
+	// IsExplicit is set if an operator chose Period for this tenant. Otherwise a node's longer setting raises it.
+	IsExplicit bool `json:"explicit,omitempty"`
 }
 
 // Garbage lists objects whose references were removed at RemovedAt: those at
@@ -75,6 +90,8 @@ type Garbage struct {
 	Keys        []string     `json:"keys,omitempty"`
 	Generations []Generation `json:"generations,omitempty"`
 	Archives    []Archive    `json:"archives,omitempty"`
+	// Segments describes the replaced segments among Keys, from which a repair can rewrite their replacement.
+	Segments []segment.Ref `json:"segments,omitempty"`
 }
 
 // Verification is the persistent part of the verification schedule.
@@ -109,6 +126,9 @@ type Generation struct {
 	// Superseded is set if the snapshot was cancelled, in favour of a later generation's unless the database is lost.
 	Superseded bool          `json:"superseded,omitempty"`
 	Segments   []segment.Ref `json:"segments,omitempty"`
+
+	// unknown is set on every generation of an archive that has an unknown field.
+	unknown unknownField
 }
 
 // Parent is the state from which a generation starts. For a fork it belongs to another tenant.
@@ -134,6 +154,8 @@ type Pin struct {
 	Fork      chain.TenantID `json:"fork"`
 	Txid      chain.Txid     `json:"txid"`
 	CreatedAt chain.Time     `json:"created_at"`
+	// IsForkCreated is set once the fork's manifest has been seen. Its absence is damage from then on.
+	IsForkCreated bool `json:"fork_created,omitempty"`
 }
 
 // Tokens is the revocation state of a tenant's tokens.

@@ -35,6 +35,27 @@ func (m *Manifest) IsDeleted() bool { return m.DeletedAt != 0 || m.IsExpired() }
 // IsExpired reports whether the manifest is a tombstone.
 func (m *Manifest) IsExpired() bool { return m.ExpiredAt != 0 }
 
+// IsFence reports whether the manifest is a tombstone that was written in place of an absent
+// manifest. It stops a delayed creation, and says nothing about the tenant's data.
+func (m *Manifest) IsFence() bool { return m.IsExpired() && m.Owner.Stream.Node == "" }
+
+// FindReleasableTxid returns the txid through which both the compacted segments and the snapshots of
+// their generations are committed. It does not say that those objects are still intact.
+func (m *Manifest) FindReleasableTxid() chain.Txid {
+	txid := m.Compacted.Txid
+	for _, generation := range m.Generations {
+		switch {
+		case generation.IsPending():
+			return min(txid, generation.Base.Txid)
+		case generation.Superseded:
+			txid = min(txid, generation.Base.Txid)
+		default:
+			txid = m.Compacted.Txid
+		}
+	}
+	return txid
+}
+
 // CurrentGeneration returns the newest generation, or nil if the tenant has expired.
 func (m *Manifest) CurrentGeneration() *Generation {
 	if len(m.Generations) == 0 {
@@ -73,7 +94,7 @@ func (m *Manifest) OldestBase() chain.Position {
 // or was cancelled and has no replacement yet.
 func (m *Manifest) DependsOnSource() bool {
 	return slices.ContainsFunc(m.Generations, func(g Generation) bool {
-		return (g.IsPending() || g.Superseded && m.Hold != nil) && g.Parent != nil && g.Parent.Tenant != m.Tenant
+		return (g.IsPending() || g.Superseded && m.Protection() != Protected) && g.Parent != nil && g.Parent.Tenant != m.Tenant
 	})
 }
 
