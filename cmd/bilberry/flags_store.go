@@ -15,17 +15,21 @@ func addStoreFlag(command *cobra.Command) {
 // openStore opens the selected store: the dev cluster's with its own
 // credentials, and any other with the standard AWS credentials.
 func openStore(command *cobra.Command) (*objectstore.Client, error) {
+	return openStoreWithOptions(command, objectstore.Options{})
+}
+
+func openStoreWithOptions(command *cobra.Command, options objectstore.Options) (*objectstore.Client, error) {
 	storeURL := getFlagOrVariable(command, "store", "BILBERRY_STORE_URL")
 	dev, err := readDevCluster("pass --store or set BILBERRY_STORE_URL")
 	if storeURL != "" && storeURL != dev.Store.URL {
 		if _, err := objectstore.ParseURL(storeURL); err != nil {
 			return nil, markUsageError(err)
 		}
-		return objectstore.Open(command.Context(), storeURL, objectstore.Options{})
+		return objectstore.Open(command.Context(), storeURL, options)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return objectstore.Open(command.Context(), dev.Store.URL,
-		objectstore.Options{AccessKeyID: dev.Store.AccessKeyID, SecretAccessKey: dev.Store.SecretAccessKey})
+	options.AccessKeyID, options.SecretAccessKey = dev.Store.AccessKeyID, dev.Store.SecretAccessKey
+	return objectstore.Open(command.Context(), dev.Store.URL, options)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,6 +29,10 @@ type restoreReceipt struct {
 	Generation string           `json:"generation"`
 	Objects    []restore.Object `json:"objects"`
 	Warnings   []string         `json:"warnings,omitempty"`
+	// CompleteThrough is the time through which the store proves that no commit is missing.
+	CompleteThrough time.Time `json:"complete_through"`
+	// Sealed is false if the tenant may have commits after CompleteThrough.
+	Sealed bool `json:"sealed"`
 }
 
 type restoreFlags struct {
@@ -43,7 +48,8 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Restore a tenant to a SQLite file. It needs no running node, only read access to the store.
 
 The file is byte-identical to the database at the selected transaction. It appears only
-after its checksum is verified; after a failure there is no output file.
+after its checksum is verified; after a failure there is no output file. The result states
+the time through which the store proves that no commit is missing.
 
 TENANT is a name, or id:ID for a deleted tenant whose name has been reused.`,
 		Example: `  bilberry restore shop --store s3://backups/production --output shop.db
@@ -79,33 +85,49 @@ func (f restoreFlags) runRestore(command *cobra.Command, name string) error {
 	if err := f.checkOutput(); err != nil {
 		return err
 	}
-	store, err := openStore(command)
+	var storeTime atomic.Int64
+	store, err := openStoreWithOptions(command, objectstore.Options{
+		OnServerTime: func(_, _, server time.Time) { storeTime.Store(int64(chain.TimeOf(server))) },
+	})
 	if err != nil {
 		return err
 	}
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), restoreMemoryLimit))
-	result, err := f.restoreTenant(command, store, name, point)
+	clocks := restore.Clocks{Store: func() chain.Time { return chain.Time(storeTime.Load()) }}
+	receipt, err := f.restoreTenant(command, store, clocks, name, point)
 	if err != nil {
 		return convertErrorKey(store, err)
 	}
-	return f.printReceipt(command, name, newRestoreReceipt(store, result))
+	return f.printReceipt(command, name, point, receipt)
 }
 
-func (f restoreFlags) restoreTenant(command *cobra.Command, store objectstore.Store, name string, point chain.Point) (restore.Result, error) {
+func (f restoreFlags) restoreTenant(
+	command *cobra.Command, store objectstore.Store, clocks restore.Clocks, name string, point chain.Point,
+) (restoreReceipt, error) {
 	ctx, stopProgressBar := startProgressBar(command)
 	defer stopProgressBar()
 	tenant, err := resolveTenant(ctx, store, name)
 	if err != nil {
-		return restore.Result{}, err
+		return restoreReceipt{}, err
 	}
 	reader, err := restore.Open(ctx, store, tenant)
 	if err != nil {
-		return restore.Result{}, fmt.Errorf("restore %q: %w", name, err)
+		return restoreReceipt{}, fmt.Errorf("restore %q: %w", name, err)
 	}
-	return reader.ToFile(ctx, point, f.output, restore.Options{DryRun: f.dryRun})
+	reader.UseClocks(clocks)
+	result, err := reader.ToFile(ctx, point, f.output, restore.Options{DryRun: f.dryRun})
+	if err != nil {
+		return restoreReceipt{}, err
+	}
+	// The output is exact and in place, so a failure here only weakens the receipt.
+	completeness, err := reader.FindCompleteness(ctx)
+	if err != nil {
+		completeness.Through, result.Warnings = result.Position.Time-1, append(result.Warnings, err.Error())
+	}
+	return newRestoreReceipt(store, result, completeness), nil
 }
 
-func newRestoreReceipt(store objectstore.Store, result restore.Result) restoreReceipt {
+func newRestoreReceipt(store objectstore.Store, result restore.Result, completeness restore.Completeness) restoreReceipt {
 	for index, object := range result.Objects {
 		result.Objects[index].Key = store.BucketKey(object.Key)
 	}
@@ -114,18 +136,24 @@ func newRestoreReceipt(store objectstore.Store, result restore.Result) restoreRe
 		Txid: position.Txid, Timestamp: position.Time.AsTime(), Checksum: position.Checksum,
 		Size: int64(position.PageCount) * int64(result.PageSize), Generation: result.Generation,
 		Objects: result.Objects, Warnings: result.Warnings,
+		CompleteThrough: completeness.Through.AsTime(), Sealed: completeness.IsSealed,
 	}
 }
 
-func (f restoreFlags) printReceipt(command *cobra.Command, name string, receipt restoreReceipt) error {
+func (f restoreFlags) printReceipt(command *cobra.Command, name string, point chain.Point, receipt restoreReceipt) error {
 	if isJSONOutput(command) {
 		return printJSON(command, receipt)
+	}
+	if point == (chain.Point{}) && !receipt.Sealed {
+		receipt.Warnings = append(receipt.Warnings,
+			fmt.Sprintf("the owner's log is not sealed, so commits after %s may be missing", formatTime(receipt.CompleteThrough)))
 	}
 	for _, warning := range receipt.Warnings {
 		command.PrintErrln("bilberry: warning:", warning)
 	}
 	rows := [][]string{
 		{"Txid", fmt.Sprint(receipt.Txid)}, {"Commit time", formatTime(receipt.Timestamp)},
+		{"Complete through", formatTime(receipt.CompleteThrough)},
 		{"Checksum", receipt.Checksum.String()}, {"Size", formatBytes(receipt.Size)}, {"Objects", fmt.Sprint(len(receipt.Objects))},
 	}
 	if !f.dryRun {

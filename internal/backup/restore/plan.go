@@ -56,6 +56,9 @@ func (p *planner) planPath(ctx context.Context, v *view, target chain.Txid) (*pl
 	var steps []step     // lead from the current generation's base to target
 	through := target
 	for generation, err := range v.walkGenerations(ctx, target) {
+		if err == nil && generation.Base.Txid > through {
+			continue // Its base is in a gap.
+		}
 		if err == nil {
 			steps, err = p.prependSteps(ctx, v, generation.Base.Txid, through, steps)
 		}
@@ -69,7 +72,9 @@ func (p *planner) planPath(ctx context.Context, v *view, target chain.Txid) (*pl
 			}
 			break
 		}
-		through = generation.Base.Txid
+		if through = generation.Base.Txid; generation.Reason == manifest.ReasonAcceptedLoss {
+			through = generation.Parent.Txid // The base is the same database.
+		}
 
 		if generation.Snapshot != nil {
 			candidate := &plan{tenant: v.manifest.Tenant, generation: generation, steps: steps}

@@ -89,7 +89,9 @@ func (r *Reader) runWithReload(ctx context.Context, damage *damageSet, attempt f
 		case reloadErr != nil:
 			return reloadErr
 		case newer != nil:
-			r.view.CompareAndSwap(current, newView(r.store, newer, nil))
+			next := newView(r.store, newer, nil)
+			next.clocks = current.clocks
+			r.view.CompareAndSwap(current, next)
 		case !isNewDamage:
 			return err
 		}

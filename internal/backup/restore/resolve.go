@@ -16,6 +16,9 @@ func (v *view) resolvePoint(ctx context.Context, point chain.Point, ignoreRetent
 	if err := checkPoint(v.manifest, point, ignoreRetention); err != nil {
 		return chain.Position{}, err
 	}
+	if position, isDecided, err := resolveAtGap(v.manifest, point); isDecided {
+		return position, err
+	}
 	switch {
 	case point.Txid != nil:
 		return v.resolveTxid(ctx, *point.Txid)
@@ -57,10 +60,14 @@ func (v *view) describeUnpublished(loaded *tail, point chain.Point) error {
 		first := max(loaded.streamTxid, v.manifest.Compacted.Txid, v.manifest.Owner.Start.Txid) + 1
 		return fmt.Errorf("generation %s: txids from %d: %w", v.findGenerationID(first), first, loaded.damageErr)
 	}
+	if loaded.loss != nil {
+		return v.describePendingLoss(loaded)
+	}
 	err := failure.Errorf(failure.NotBackedUp, "%s is not backed up: the backup reaches txid %d and is complete through %s", point, loaded.head.Txid, loaded.closedTime)
-	if loaded.tornErr != nil {
-		err.Message += "; the next pack is unfinished or damaged: " + loaded.tornErr.Error()
-		err.Key = failure.From(loaded.tornErr).Key
+	if err.Key = loaded.nextKey; loaded.unconfirmedErr != nil {
+		err.Message += "; the next pack is unfinished or damaged: " + loaded.unconfirmedErr.Error()
+	} else if err.Key != "" {
+		err.Message += fmt.Sprintf("; the next pack, %s, is not uploaded yet or is lost", err.Key)
 	}
 	return err
 }

@@ -116,8 +116,12 @@ func (v *view) listWarnings(ctx context.Context, point chain.Point, bypassed []m
 		if err != nil {
 			return nil, err
 		}
-		if loaded.tornErr != nil {
-			warnings = append(warnings, "ignored an unfinished or damaged last pack, which may hold later transactions: "+UseBucketKey(v.store, loaded.tornErr).Error())
+		if loaded.unconfirmedErr != nil {
+			cause := UseBucketKey(v.store, loaded.unconfirmedErr)
+			warnings = append(warnings, "ignored an unfinished or damaged last pack, which may hold later transactions: "+cause.Error())
+		}
+		if loaded.loss != nil {
+			warnings = append(warnings, UseBucketKey(v.store, v.describePendingLoss(loaded)).Error())
 		}
 	}
 	return warnings, nil

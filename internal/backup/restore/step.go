@@ -100,6 +100,9 @@ func (v *view) listSteps(ctx context.Context, after, through chain.Txid) ([]step
 	if after >= through {
 		return nil, nil
 	}
+	if gap, ok := v.manifest.FindGap(after, through); ok {
+		return nil, gap.Err()
+	}
 	candidates, err := v.listSegmentSteps(ctx, after, through)
 	if err != nil {
 		return nil, err

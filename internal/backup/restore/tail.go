@@ -28,8 +28,14 @@ type tail struct {
 	// indexErr is set if the stream's index is damaged, and damageErr if that or a
 	// lost pack may hide transactions after head.
 	indexErr, damageErr error
-	// tornErr names an invalid last pack of which nothing proves that it was published.
-	tornErr error
+	// unconfirmedErr names a missing or invalid pack after head, of which nothing proves that it was published.
+	unconfirmedErr error
+	// nextKey is the absent pack that would follow head, if that is known.
+	nextKey string
+	// loss is set if transactions after head may be lost, and the manifest has no gap for them yet.
+	loss *pack.Loss
+	// isSealed is set if the stream has ended without such a loss.
+	isSealed bool
 }
 
 func (v *view) loadTail(ctx context.Context) (*tail, error) {
@@ -52,6 +58,7 @@ func (v *view) loadTail(ctx context.Context) (*tail, error) {
 
 func (v *view) readTail(ctx context.Context) (*tail, error) {
 	m := v.manifest
+	localTime, storeTime := v.readClocks()
 	var streamTail stream.Tail
 	var indexErr error
 	if v.ownerTail != nil {
@@ -67,22 +74,24 @@ func (v *view) readTail(ctx context.Context) (*tail, error) {
 		}
 	}
 
-	candidates := []chain.Position{m.OldestBase(), m.Owner.Start, m.Compacted, streamTail.Head}
-	for _, generation := range m.Generations {
-		if generation.Snapshot != nil {
-			candidates = append(candidates, generation.Base)
-		}
+	head := m.FindHead(manifest.StreamEnd{OwnershipEpoch: streamTail.OwnershipEpoch, Head: streamTail.Head, ClosedTime: streamTail.ClosedTime})
+	loaded := &tail{
+		steps:          v.convertPieces(streamTail.Pieces, m.Owner.Start.Txid, math.MaxUint64),
+		head:           head.Position,
+		closedTime:     head.ClosedTime,
+		streamTxid:     streamTail.Head.Txid,
+		indexErr:       indexErr,
+		damageErr:      cmp.Or(indexErr, streamTail.Damage),
+		unconfirmedErr: streamTail.Unconfirmed,
+		nextKey:        streamTail.NextKey,
+		loss:           findEvidentLoss(m, streamTail),
 	}
-	head := slices.MaxFunc(candidates, func(a, b chain.Position) int { return cmp.Compare(a.Txid, b.Txid) })
-	return &tail{
-		steps:      v.convertPieces(streamTail.Pieces, m.Owner.Start.Txid, math.MaxUint64),
-		head:       head,
-		closedTime: max(streamTail.ClosedTime, m.Owner.ClosedTime, head.Time-1),
-		streamTxid: streamTail.Head.Txid,
-		indexErr:   indexErr,
-		damageErr:  cmp.Or(indexErr, streamTail.Damage),
-		tornErr:    streamTail.Unconfirmed,
-	}, nil
+	if loaded.isSealed = streamTail.Seal != nil && FindPendingLoss(m, streamTail) == nil; loaded.isSealed && storeTime != 0 {
+		sealedTime, err := v.findSealedTime(ctx, streamTail.Seal, localTime, storeTime)
+		loaded.closedTime = max(loaded.closedTime, sealedTime)
+		return loaded, err
+	}
+	return loaded, nil
 }
 
 func (v *view) readStreamTail(ctx context.Context, owner manifest.Ownership) (stream.Tail, error) {

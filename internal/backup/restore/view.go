@@ -21,6 +21,7 @@ type view struct {
 	store     objectstore.Store
 	manifest  *manifest.Manifest
 	ownerTail *stream.Tail
+	clocks    *Clocks
 
 	mutex     sync.Mutex // not held during I/O
 	tail      *tail
@@ -33,6 +34,9 @@ func newView(store objectstore.Store, m *manifest.Manifest, ownerTail *stream.Ta
 	v.addPositions(m.Compacted, m.Owner.Start)
 	for _, owner := range m.FormerOwners {
 		v.addPositions(owner.Start)
+	}
+	for _, gap := range m.Gaps {
+		v.addPositions(gap.Parent, gap.Base)
 	}
 	for _, archive := range m.Archives {
 		v.addPositions(archive.Base, archive.Last)

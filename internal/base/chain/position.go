@@ -6,7 +6,8 @@ import (
 	"time"
 )
 
-// Txid numbers a tenant's transactions densely. A created or imported database is txid 0.
+// Txid numbers a tenant's transactions consecutively, except after an accepted loss.
+// A created or imported database is txid 0.
 type Txid uint64
 
 // Time is a commit time or closed time in nanoseconds since the Unix epoch.

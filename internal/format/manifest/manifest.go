@@ -43,7 +43,9 @@ type Manifest struct {
 	Horizon Horizon `json:"horizon,omitzero"`
 	// Damaged lists the referenced objects that repair could not replace.
 	Damaged []Damage `json:"damaged,omitempty"`
-	// Lost, ascending and disjoint, lists the transactions that Damaged makes unrestorable.
+	// Gaps, ascending, lists what accepted losses have retired.
+	Gaps []Gap `json:"gaps,omitempty"`
+	// Lost, ascending and disjoint, lists the transactions that Damaged makes unrestorable, and Gaps.
 	Lost []LostRange `json:"lost,omitempty"`
 	// Unreported lists damage that the next completed verify request must report.
 	Unreported []Finding `json:"unreported,omitempty"`

@@ -49,7 +49,8 @@ func (m *Manifest) isGapRecorded(txid chain.Txid) bool {
 		}
 	}
 	_, isLost := m.FindLostRange(txid)
-	return isLost
+	_, isRetired := m.FindGap(txid-1, txid)
+	return isLost || isRetired
 }
 
 func validateGenerations(generations []Generation) error {

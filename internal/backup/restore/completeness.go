@@ -1,0 +1,68 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/log/stream"
+)
+
+// sealedTimeMargin covers the skew between nodes and the one-second resolution of the store's times.
+const sealedTimeMargin = 5 * time.Second
+
+// Clocks lets a Reader resolve the times that have passed since the tenant's stream was sealed.
+type Clocks struct {
+	Local clock.Clock
+	// Store returns a time that the store's clock has reached, or zero.
+	Store clock.Clock
+}
+
+// UseClocks must precede every other call on r.
+func (r *Reader) UseClocks(clocks Clocks) { r.view.Load().clocks = &clocks }
+
+// Completeness is what the store proves about the end of a tenant's history.
+type Completeness struct {
+	// Through is a time at or before which every commit is in the store.
+	Through chain.Time
+	// IsSealed is set if the owner's stream has ended without a loss, so that no later commit exists.
+	IsSealed bool
+}
+
+// FindCompleteness describes the stream as the last restore of the latest point saw it, or else reads it.
+func (r *Reader) FindCompleteness(ctx context.Context) (result Completeness, err error) {
+	err = r.runWithReload(ctx, &damageSet{}, func(current *view) error {
+		loaded, err := current.loadTail(ctx)
+		if err == nil {
+			result = Completeness{Through: loaded.closedTime, IsSealed: loaded.isSealed}
+		}
+		return err
+	})
+	return result, r.describeError("read the end of the stream", err)
+}
+
+// readClocks returns zero times if the view has no clocks.
+func (v *view) readClocks() (localTime, storeTime chain.Time) {
+	if v.clocks == nil {
+		return 0, 0
+	}
+	return v.clocks.Local.Now(), v.clocks.Store.Now()
+}
+
+// findSealedTime returns a time through which nobody can have committed, given that the stream
+// ended with seal after the clocks showed localTime and storeTime. It returns zero without a proof.
+//
+// The nodes' clocks may differ from the store's by minutes, so the store only measures the time since the seal.
+func (v *view) findSealedTime(ctx context.Context, seal *stream.SealInfo, localTime, storeTime chain.Time) (chain.Time, error) {
+	object, err := v.store.Head(ctx, seal.Key)
+	if err != nil || object.LastModified.IsZero() {
+		return 0, ctx.Err()
+	}
+	// A node that takes the tenant over changes the manifest before its first commit.
+	if newer, err := v.readNewerManifest(ctx); err != nil || newer != nil {
+		return 0, cmp.Or[error](err, errStaleManifest)
+	}
+	return min(localTime, seal.ClosedTime+storeTime-chain.TimeOf(object.LastModified)).Add(-sealedTimeMargin), nil
+}

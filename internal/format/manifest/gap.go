@@ -1,0 +1,125 @@
+package manifest
+
+import (
+	"slices"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+)
+
+// ReasonAcceptedLoss is the reason of the generation that follows a Gap.
+const ReasonAcceptedLoss = "accepted_loss"
+
+// GapTxidCount is how far the txid after an accepted loss exceeds the last one in the store.
+//
+// An owner keeps every transaction above Manifest.Compacted in its log, where each takes more than
+// 32 bytes, so a lost txid could reach this distance only with over 32 TB of log. Txids stay below
+// 2^53, which JSON numbers represent exactly, for 9,000 losses.
+const GapTxidCount chain.Txid = 1e12
+
+// Gap is the txids and times that an accepted loss retires. They never identify a state again.
+type Gap struct {
+	// Parent is the last surviving state. Base is the same database under the first txid and time after the gap.
+	Parent chain.Position `json:"parent"`
+	Base   chain.Position `json:"base"`
+	// FromTime is the first time at which a commit may be lost.
+	FromTime chain.Time `json:"from_time"`
+	// Generation is the one that holds Parent.
+	Generation string `json:"generation"`
+	// Key is the first pack that the lost log lacks.
+	Key string `json:"key"`
+}
+
+// NewGap returns the gap after survivor, in a chain that ends at head and of whose lost commits none is after endTime.
+func NewGap(survivor chain.Position, head Head, endTime chain.Time, key string) Gap {
+	gap := Gap{Parent: survivor, Base: survivor, FromTime: survivor.Time + 1, Key: key}
+	if survivor.Txid == head.Position.Txid {
+		gap.FromTime = max(gap.FromTime, head.ClosedTime+1)
+	}
+	gap.Base.Txid = head.Position.Txid + GapTxidCount
+	gap.Base.Time = max(endTime, gap.FromTime, head.ClosedTime, head.Position.Time) + 1
+	return gap
+}
+
+// ContainsTxid reports whether txid is retired.
+func (g Gap) ContainsTxid(txid chain.Txid) bool { return g.Parent.Txid < txid && txid < g.Base.Txid }
+
+// ToLostRange returns the gap as Manifest.Lost lists it.
+func (g Gap) ToLostRange() LostRange {
+	return LostRange{
+		Range:      chain.Range{FromTxid: g.Parent.Txid + 1, ToTxid: g.Base.Txid - 1, FromTime: g.FromTime, ToTime: g.Base.Time - 1},
+		Generation: g.Generation, Key: g.Key, Code: failure.ObjectMissing,
+	}
+}
+
+// Err returns the error that a restore of a point in the gap reports.
+func (g Gap) Err() error {
+	lost := g.ToLostRange()
+	return failure.Errorf(lost.Code, "txids %d to %d of generation %s, and the times from %s to %s, are lost: "+
+		"the loss of the log from pack %s on was accepted; txid %d is the last that survived, and continues as txid %d",
+		lost.FromTxid, lost.ToTxid, g.Generation, lost.FromTime, lost.ToTime, g.Key, g.Parent.Txid, g.Base.Txid).WithKey(g.Key)
+}
+
+// FindGap returns the first gap that has a txid above after and at or below through.
+func (m *Manifest) FindGap(after, through chain.Txid) (Gap, bool) {
+	for _, gap := range m.Gaps {
+		if max(after, gap.Parent.Txid) < min(through, gap.Base.Txid-1) {
+			return gap, true
+		}
+	}
+	return Gap{}, false
+}
+
+// SkipGaps returns position, or the base after the gaps that directly follow or contain it.
+func (m *Manifest) SkipGaps(position chain.Position) chain.Position {
+	for _, gap := range m.Gaps {
+		if position.Txid == gap.Parent.Txid || gap.ContainsTxid(position.Txid) {
+			position = gap.Base
+		}
+	}
+	return position
+}
+
+// IsWrittenAfter reports whether the owner has changed m in a later epoch of its stream than streamEpoch.
+// An owner adds the gap of a loss before any other change, so that loss then needs none.
+func (m *Manifest) IsWrittenAfter(streamEpoch uint64) bool {
+	return m.Writer.OwnershipEpoch == m.Owner.Epoch && m.Writer.StreamEpoch > streamEpoch
+}
+
+// AddGap continues the chain after gap, which the loss of streamEpoch of the owner's stream caused,
+// in a new generation and ownership epoch. The caller recomputes m.Lost.
+func (m *Manifest) AddGap(gap Gap, streamEpoch uint64, generationID string, now chain.Time) {
+	survivor := gap.Parent
+	for index := range m.Generations {
+		if generation := &m.Generations[index]; generation.Base.Txid <= survivor.Txid {
+			gap.Generation = generation.ID
+		} else {
+			generation.Superseded = true
+		}
+	}
+	m.Gaps = append(m.Gaps, gap)
+	m.Damaged = slices.DeleteFunc(m.Damaged, func(damage Damage) bool { return damage.Range.FromTxid > survivor.Txid })
+	m.Generations = append(m.Generations, Generation{
+		ID: generationID, Reason: ReasonAcceptedLoss, CreatedAt: now, Base: gap.Base,
+		Parent: &Parent{Tenant: m.Tenant, TenantName: m.Name, Generation: gap.Generation, Txid: survivor.Txid, Checksum: survivor.Checksum},
+	})
+	if m.Compacted = m.SkipGaps(m.Compacted); m.Compacted == gap.Base {
+		m.FormerOwners = nil
+	} else {
+		m.FormerOwners = append(m.FormerOwners, m.Owner)
+	}
+	m.Owner = Ownership{Stream: m.Owner.Stream, Epoch: m.Owner.Epoch + 1, Start: gap.Base, ClosedTime: gap.Base.Time}
+	m.Writer = Incarnation{OwnershipEpoch: m.Owner.Epoch, StreamEpoch: streamEpoch + 1}
+	if m.PendingName != nil && m.PendingName.Txid >= survivor.Txid {
+		m.PendingName.Txid = gap.Base.Txid
+	}
+	switch m.Protection() {
+	case Protected:
+	case Repairing:
+		if !m.IsSnapshotPending(m.Hold.Generation) {
+			m.MarkRepairing(m.Hold.Txid, m.Hold.Time, generationID)
+		}
+	case Unrepairable:
+		m.MarkUnrepairable(gap.Base.Txid, gap.Base.Time)
+	}
+}
