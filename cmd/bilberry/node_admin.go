@@ -91,10 +91,11 @@ func newNodeAcceptLossCommand() *cobra.Command {
 		Long: `Recover a node's tenants although two of the three copies of its log are gone.
 
 Acknowledged writes that reached neither the store nor the remaining copy are lost
-for good.
+for good. Each tenant continues from its last surviving state in a new generation, at a
+txid that is 10^12 higher. Its status lists the txids and times in between as lost.
 
-It also reassigns the node's tenants whose latest point is damaged in the store. Their
-intact points can then be forked.
+It also rebuilds a stream index that has lost both copies, and reassigns the node's
+tenants whose latest point is damaged in the store. Their intact points can then be forked.
 
 If one of the missing disks can return, wait for it instead.`,
 		Example: "  bilberry node accept-loss node-3 --dry-run\n  bilberry node accept-loss node-3 --force",
@@ -116,12 +117,18 @@ If one of the missing disks can return, wait for it instead.`,
 
 func formatRisks(result adminapi.AcceptLossResult) string {
 	var text strings.Builder
-	if !result.SafeUntil.IsZero() {
+	if !result.SafeUntil.IsZero() || len(result.Tenants) > 0 {
 		rows := [][]string{{"TENANT", "SAFE THROUGH TXID"}}
 		for _, tenant := range result.Tenants {
 			rows = append(rows, []string{cmp.Or(tenant.Name, tenant.ID.String()), fmt.Sprint(tenant.BackupTxid)})
 		}
-		fmt.Fprintf(&text, "Commits on %s after %s are at risk, also those of unlisted tenants that were created since.\n%s", result.Node, formatTime(result.SafeUntil), formatTable(rows))
+		if result.SafeUntil.IsZero() {
+			fmt.Fprintf(&text, "A stream index of %s is lost. Later commits survive only if their packs do.\n", result.Node)
+		} else {
+			fmt.Fprintf(&text, "Commits on %s after %s are at risk, also those of unlisted tenants that were created since.\n",
+				result.Node, formatTime(result.SafeUntil))
+		}
+		text.WriteString(formatTable(rows))
 	}
 	for _, tenant := range result.DamagedTenants {
 		fmt.Fprintf(&text, "Only %s may have the latest state of %s: %s\n", result.Node, tenant.Name, tenant.Message)

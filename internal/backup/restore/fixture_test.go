@@ -83,6 +83,10 @@ func (f *fixture) putPack(body []byte, closedTime chain.Time, events ...pack.Eve
 	return key
 }
 
+func (f *fixture) getNextPackKey() string {
+	return pack.ID{Epoch: 1, Sequence: f.index.Mark + 1}.Key(f.manifest.Owner.Stream)
+}
+
 // shipPack stores the transactions up to through in one pack. The stored index does not cover it yet.
 func (f *fixture) shipPack(after, through chain.Txid) (key string) {
 	var encoder segment.InlineEncoder

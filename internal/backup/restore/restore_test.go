@@ -219,12 +219,12 @@ func TestTimestampResolvesToTheLastCommitOnlyOnceItIsProven(t *testing.T) {
 		}
 	}
 	f.requireFailure(chain.AtTime(first-1), failure.PointExpired, "")
-	f.requireFailure(chain.AtTime(head), failure.NotBackedUp, "")
-	f.requireFailure(chain.AtTxid(mixedHead+1), failure.NotBackedUp, "")
+	f.requireFailure(chain.AtTime(head), failure.NotBackedUp, f.getNextPackKey())
+	f.requireFailure(chain.AtTxid(mixedHead+1), failure.NotBackedUp, f.getNextPackKey())
 
 	f.putPack(pack.NewBody(), head+5)
 	f.requireExact(chain.AtTime(head+5), mixedHead)
-	f.requireFailure(chain.AtTime(head+6), failure.NotBackedUp, "")
+	f.requireFailure(chain.AtTime(head+6), failure.NotBackedUp, f.getNextPackKey())
 }
 
 func TestHorizonExpiresPointsUnlessPinnedOrIgnored(t *testing.T) {

@@ -136,12 +136,14 @@ func (x *Index) ApplySeal(seal *Pack, voidCount uint64) {
 	x.State, x.Seals = StateSealed, append(x.Seals, seal.ID)
 }
 
+// Attach applies an attach event that is in no pack.
+func (x *Index) Attach(id chain.TenantID, ownershipEpoch uint64, head chain.Position) {
+	x.applyEvent(ID{}, Event{Kind: EventAttach, Tenant: id, OwnershipEpoch: ownershipEpoch, Head: head})
+}
+
 func (x *Index) applyContent(next *Pack) {
 	if next.Sequence > x.Mark+1 {
 		x.skippedPack = ID{Epoch: x.Epoch, Sequence: next.Sequence - 1}
-	}
-	if x.Tenants == nil {
-		x.Tenants = map[chain.TenantID]Tenant{}
 	}
 	for _, event := range next.Events {
 		x.applyEvent(next.ID, event)
@@ -152,6 +154,9 @@ func (x *Index) applyContent(next *Pack) {
 }
 
 func (x *Index) applyEvent(source ID, event Event) {
+	if x.Tenants == nil {
+		x.Tenants = map[chain.TenantID]Tenant{}
+	}
 	tenant, found := x.Tenants[event.Tenant]
 	if !found || tenant.OwnershipEpoch != event.OwnershipEpoch || event.Kind == EventAttach && event.Head.Txid != tenant.Head.Txid {
 		tenant.retireAttachment(x.GetClosedTime(event.Tenant))

@@ -207,12 +207,12 @@ func isEmptiedSeal(seal *pack.Pack) bool { return len(seal.SealedIndex.Seals) ==
 // deleteVoidPacks deletes the listed packs that the stored index does not account for.
 func (s storage) deleteVoidPacks(ctx context.Context, stored *pack.Index) error {
 	var keys []string
-	for object, err := range s.store.List(ctx, pack.KeyPrefix(s.id), "") {
+	for id, err := range s.listPacks(ctx, "") {
 		if err != nil {
 			return err
 		}
-		if id, ok := pack.ParseKey(s.id, object.Key); ok && stored.IsVoid(id) {
-			keys = append(keys, object.Key)
+		if stored.IsVoid(id) {
+			keys = append(keys, id.Key(s.id))
 		}
 	}
 	return s.store.Delete(ctx, keys...)

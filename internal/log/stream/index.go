@@ -34,6 +34,11 @@ func ReadIndex(ctx context.Context, store objectstore.Store, id chain.StreamID) 
 	return stored.Index, err
 }
 
+// IsIndexLost reports whether err, from ReadIndex, means that the index has no valid copy.
+func IsIndexLost(err error) bool {
+	return errors.Is(err, objectstore.ErrNotFound) || failure.IsDamage(err)
+}
+
 // healIndex returns an index that both copies hold.
 func (s storage) healIndex(ctx context.Context) (storedIndex, error) {
 	return s.decodeIndex(register.Heal(ctx, s.store, pack.IndexKey(s.id)))

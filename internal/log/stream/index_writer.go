@@ -11,7 +11,6 @@ import (
 	"github.com/cenkalti/backoff/v5"
 
 	"bilberry.dev/bilberry/internal/base/clock"
-	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -103,7 +102,7 @@ func (w *Writer) SetReplicas(ctx context.Context, replicas []string) error {
 // what the writer stored last.
 func (w *Writer) HealIndex(ctx context.Context) error {
 	stored, err := w.healIndex(ctx)
-	if err != nil && !isLost(err) {
+	if err != nil && !IsIndexLost(err) {
 		return err
 	}
 	w.mutex.Lock()
@@ -117,8 +116,6 @@ func (w *Writer) HealIndex(ctx context.Context) error {
 	}
 	return w.FlushIndex(ctx)
 }
-
-func isLost(err error) bool { return errors.Is(err, objectstore.ErrNotFound) || failure.IsDamage(err) }
 
 func (w *Writer) getStoredIndex() storedIndex {
 	w.mutex.Lock()
@@ -155,9 +152,9 @@ func (w *Writer) maintainIndex(ctx context.Context, log Log, options Options) er
 
 // writeIndex stores the published state and releases the packs that it does not refer to.
 func (w *Writer) writeIndex(ctx context.Context, wallClock clock.Clock, isRetry bool) (stored storedIndex, err error) {
-	previous := w.getStoredIndex().value
+	previous, write := w.getStoredIndex().value, register.Swap
 	if isRetry {
-		if previous, err = w.reloadIndex(ctx); err != nil {
+		if previous, write, err = w.reloadIndex(ctx); err != nil {
 			return stored, err
 		}
 	}
@@ -168,7 +165,8 @@ func (w *Writer) writeIndex(ctx context.Context, wallClock clock.Clock, isRetry 
 
 	unreferenced, now := next.FindUnreferenced(), wallClock.Now()
 	next.Release(unreferenced, now)
-	if stored, err = w.swapIndex(ctx, previous, next); err != nil {
+	stored.Index = next
+	if stored.value, err = write(ctx, w.store, pack.IndexKey(w.id), previous, next.Encode()); err != nil {
 		return stored, err
 	}
 	if stored.State != pack.StateOpen {
@@ -184,17 +182,20 @@ func (w *Writer) writeIndex(ctx context.Context, wallClock clock.Clock, isRetry 
 	return stored, nil
 }
 
-// reloadIndex returns the register value to swap after a failed write, or ErrFenced.
-func (w *Writer) reloadIndex(ctx context.Context) (register.Value, error) {
+// registerWriteFunc is register.Swap or register.Recreate.
+type registerWriteFunc = func(context.Context, objectstore.Store, string, register.Value, []byte) (register.Value, error)
+
+// reloadIndex returns the register value to replace after a failed write and how to do so, or ErrFenced.
+func (w *Writer) reloadIndex(ctx context.Context) (register.Value, registerWriteFunc, error) {
 	current, err := w.healIndex(ctx)
 	switch {
-	case isLost(err):
+	case IsIndexLost(err):
 		slog.Error("both copies of the stream index are lost", "stream", w.id.String(), "error", err)
-		return register.Value{}, w.prepareRecreation(ctx, failure.IsDamage(err))
+		return w.getStoredIndex().value, register.Recreate, w.prepareRecreation(ctx)
 	case err == nil && (current.State != pack.StateOpen || current.WriterID != w.getStoredIndex().WriterID):
 		err = w.newStateError(ErrFenced, &current.Index)
 	}
-	return current.value, err
+	return current.value, register.Swap, err
 }
 
 // prepareRecreation makes it safe to create the index again after both copies were lost.
@@ -203,7 +204,7 @@ func (w *Writer) reloadIndex(ctx context.Context) (register.Value, error) {
 // lost index may still have been recovering, but all that this state forbids is
 // a change of the replica set. So the writer keeps the last stored set, and
 // fences itself instead of changing it.
-func (w *Writer) prepareRecreation(ctx context.Context, hasCorruptCopies bool) error {
+func (w *Writer) prepareRecreation(ctx context.Context) error {
 	if _, err := w.flushPack(ctx); err != nil {
 		return err
 	}
@@ -213,8 +214,5 @@ func (w *Writer) prepareRecreation(ctx context.Context, hasCorruptCopies bool) e
 		w.index.State, w.index.Replicas = pack.StateRecovering, w.stored.Replicas
 	}
 	w.mutex.Unlock()
-	if hasCorruptCopies {
-		return w.store.Delete(ctx, w.getIndexKeys()...)
-	}
 	return nil
 }

@@ -54,11 +54,11 @@ func (s sealer) writeSealWithLoss(ctx context.Context, index *pack.Index) error 
 // readThroughListedPacks also finds the packs that follow more than maxInFlight lost ones.
 func (s sealer) readThroughListedPacks(ctx context.Context, index *pack.Index) (unindexedSlots, error) {
 	var lastSequence uint64
-	for object, err := range s.store.List(ctx, pack.KeyPrefix(s.id), pack.ID{Epoch: s.epoch, Sequence: index.Mark}.Key(s.id)) {
+	for id, err := range s.listPacks(ctx, pack.ID{Epoch: s.epoch, Sequence: index.Mark}.Key(s.id)) {
 		if err != nil {
 			return unindexedSlots{}, err
 		}
-		if id, ok := pack.ParseKey(s.id, object.Key); ok && id.Epoch == s.epoch {
+		if id.Epoch == s.epoch {
 			lastSequence = max(lastSequence, id.Sequence)
 		}
 	}

@@ -159,3 +159,36 @@ func TestEitherRestartOrFailoverWins(t *testing.T) {
 		})
 	}
 }
+
+func TestUnreadableSlotIsNeitherTheEndNorFree(t *testing.T) {
+	runWithWriter(t, func(f *fixture) {
+		tenant := f.attachTenant()
+		key := f.getPackKey(f.waitUntilIdle() + 1)
+		f.commitPacks(tenant, 1)
+		f.writer.stop()
+		original, err := f.store.Get(f.Context(), key)
+		require.NoError(f, err)
+		require.NoError(f, f.store.Damage(key, memstore.DamageUnreadable))
+		requireDamage(f, f.readTail(tenant).Damage, key)
+
+		f.sealEpoch()
+		require.Nil(f, f.checkComplete(tenant).Loss)
+		require.NoError(f, f.store.Damage(key, memstore.DamageMakeReadable))
+		current, err := f.store.Get(f.Context(), key)
+		require.NoError(f, err)
+		require.Equal(f, original, current)
+	})
+}
+
+func TestWriterTakesAnUnreadableSlotForASeal(t *testing.T) {
+	runWithWriter(t, func(f *fixture) {
+		tenant := f.attachTenant()
+		key := f.getPackKey(f.waitUntilIdle() + 1)
+		f.putObject(key, "BBPK")
+		require.NoError(f, f.store.Damage(key, memstore.DamageUnreadable))
+		f.commit(tenant)
+		require.ErrorIs(f, f.writer.waitForExit(), stream.ErrFenced)
+		f.sealEpoch()
+		f.checkComplete(tenant)
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -39,6 +40,17 @@ func (s slot) isIntactSeal() bool { return s.isSeal() && s.damage == nil }
 
 func (s slot) mayHoldPack() bool { return s.isUnreadable || s.directory != nil && !s.isSeal() }
 
+// listPacks yields the listed slots whose keys sort after startAfter.
+func (s storage) listPacks(ctx context.Context, startAfter string) iter.Seq2[pack.ID, error] {
+	return func(yield func(pack.ID, error) bool) {
+		for object, err := range s.store.List(ctx, pack.KeyPrefix(s.id), startAfter) {
+			if id, ok := pack.ParseKey(s.id, object.Key); (ok || err != nil) && !yield(id, err) {
+				return
+			}
+		}
+	}
+}
+
 func (s storage) readSlot(ctx context.Context, id pack.ID) (slot, objectstore.Object, error) {
 	var directory *pack.Pack
 	object, err := objectstore.GetValidated(ctx, s.store, id.Key(s.id), func(encoded []byte) error {
@@ -53,8 +65,9 @@ func (s storage) readSlot(ctx context.Context, id pack.ID) (slot, objectstore.Ob
 	case err == nil || errors.Is(err, pack.ErrDataChecksum):
 		return slot{directory: directory, damage: err}, object, nil
 	case failure.IsDamage(err):
-		isUnreadable := failure.CodeOf(err) == failure.ObjectCorrupt && object.ETag == ""
-		return slot{damage: err, isUnreadable: isUnreadable}, object, nil
+		return slot{damage: err}, object, nil
+	case errors.Is(err, objectstore.ErrUnreadable):
+		return slot{damage: objectstore.ClassifyReadError(id.Key(s.id), err), isUnreadable: true}, object, nil
 	}
 	return slot{}, object, err
 }
@@ -65,7 +78,7 @@ func (s storage) readSlot(ctx context.Context, id pack.ID) (slot, objectstore.Ob
 func (s storage) writeSlot(ctx context.Context, id pack.ID, encoded []byte, state pack.State, hedgeAfter time.Duration) error {
 	hedgeAfter += time.Duration(len(encoded)) * transferTimePerByte
 	_, err := s.store.Put(ctx, id.Key(s.id), encoded, objectstore.PutOptions{IfAbsent: true, HedgeAfter: hedgeAfter})
-	if !errors.Is(err, objectstore.ErrPreconditionFailed) {
+	if !errors.Is(err, objectstore.ErrPreconditionFailed) && !errors.Is(err, objectstore.ErrUnreadable) {
 		return err
 	}
 	stored, object, err := s.readSlot(ctx, id)
@@ -81,7 +94,7 @@ func (s storage) writeSlot(ctx context.Context, id pack.ID, encoded []byte, stat
 	}
 	index, err := ReadIndex(ctx, s.store, s.id)
 	switch {
-	case isLost(err) && bytes.HasPrefix(encoded, object.Data):
+	case IsIndexLost(err) && bytes.HasPrefix(encoded, object.Data):
 		// The writer can recreate a lost index only after it has repaired its own torn pack.
 	case err != nil:
 		return err

@@ -30,25 +30,39 @@ func (b backend) AcceptLoss(ctx context.Context, nodeID string, dryRun bool) (ad
 	if err != nil {
 		return result, err
 	}
-	if err := b.acceptDamagedTenants(ctx, record, &result); err != nil {
+	if isAnyLost, err := b.acceptLostIndexes(ctx, record, &result); err != nil || isAnyLost {
+		slices.SortFunc(result.Tenants, compareTenantsAtRisk)
 		return result, err
 	}
+	// One tenant that cannot be claimed must not keep the log's other tenants unavailable.
+	claimErr := b.acceptDamagedTenants(ctx, record, &result)
+	err = b.acceptLogLoss(ctx, record, &result)
+	if claimErr != nil && failure.CodeOf(err) == failure.Conflict {
+		err = nil
+	}
+	return result, cmp.Or(err, claimErr)
+}
+
+// acceptLogLoss seals the log of the node of record without a quorum, unless result.DryRun is set.
+func (b backend) acceptLogLoss(ctx context.Context, record cluster.Record, result *adminapi.AcceptLossResult) error {
 	report, err := b.replication.AssessLoss(ctx, record.Stream())
 	switch isLogSafe := errors.Is(err, replication.ErrOwnerAlive) || err == nil && (report.Sealed || report.HasQuorum); {
 	case isLogSafe && len(result.DamagedTenants) > 0:
-		return result, nil
+		return nil
 	case isLogSafe:
-		return result, failure.Errorf(failure.Conflict,
-			"no loss is at stake: the log of node %s is live, sealed, or recoverable from two copies, and no damaged tenant waits for it", nodeID)
+		return failure.Errorf(failure.Conflict,
+			"no loss is at stake: the log of node %s is live, sealed, or recoverable from two copies, and no damaged tenant waits for it", result.Node)
 	case err != nil && !errors.Is(err, replication.ErrNoQuorum):
-		return result, err
+		return err
 	}
-	if err := b.findTenantsAtRisk(ctx, record.Stream(), &result); err != nil || dryRun {
-		return result, err
+	if err := b.findTenantsAtRisk(ctx, record.Stream(), result); err != nil || result.DryRun {
+		return err
 	}
 	_, err = b.replication.Recover(ctx, record.Stream(), true)
-	return result, err
+	return err
 }
+
+func compareTenantsAtRisk(a, b adminapi.TenantAtRisk) int { return cmp.Compare(a.Name, b.Name) }
 
 // acceptDamagedTenants adds the tenants that wait for the files on the node of record
 // to result, and gives them other owners unless result.DryRun is set.
@@ -58,9 +72,9 @@ func (b backend) acceptDamagedTenants(ctx context.Context, record cluster.Record
 		return err
 	}
 	var mutex sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group
 	group.SetLimit(verifyConcurrency)
-	for _, unclaimed := range slices.DeleteFunc(manifests, (*manifest.Manifest).IsDeleted) {
+	for _, unclaimed := range slices.DeleteFunc(manifests, (*manifest.Manifest).IsExpired) {
 		group.Go(func() error {
 			_, err := restore.NewReader(b.store, unclaimed, nil).Verify(ctx, chain.Point{}, restore.Options{FS: b.files})
 			if !failure.IsDamage(err) {
@@ -107,7 +121,7 @@ func (b backend) findTenantsAtRisk(ctx context.Context, id chain.StreamID, resul
 		})
 	}
 	err = group.Wait()
-	slices.SortFunc(result.Tenants, func(a, b adminapi.TenantAtRisk) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(result.Tenants, compareTenantsAtRisk)
 	return err
 }
 

@@ -82,6 +82,8 @@ func (n *node) openNextEpoch(ctx context.Context) (*stream.Writer, error) {
 		if errors.Is(err, replication.ErrNoQuorum) {
 			err = fmt.Errorf("%w; start the unreachable nodes, a lost one on an empty disk; "+
 				"if that is impossible or not enough, run: bilberry node accept-loss %s --dry-run", err, id.Node)
+		} else if failure.IsDamage(err) {
+			err = fmt.Errorf("%w; if the object cannot be put back, run: bilberry node accept-loss %s --dry-run", err, id.Node)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("recover stream %s: %w", id, err)

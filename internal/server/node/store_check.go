@@ -90,7 +90,7 @@ func (b *storeBinding) checkStream(ctx context.Context, store objectstore.Store,
 		return b.newWrongStoreError("stream %s is in epoch %d, expected at least %d, so the store is an outdated copy",
 			id, index.Epoch, position.Epoch)
 	}
-	if mark, found := findMark(index, position.Epoch); found && mark < expectedMark {
+	if mark, found := findMark(index, position.Epoch); found && mark < expectedMark && index.FindLoss(position.Epoch) == nil {
 		return b.newWrongStoreError("epoch %d of stream %s ends at pack %d, expected at least %d, so the store is an outdated copy",
 			position.Epoch, id, mark, expectedMark)
 	}

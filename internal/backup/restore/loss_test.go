@@ -1,0 +1,133 @@
+package restore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
+)
+
+// sealStream ends the owner's stream at closedTime, with a loss if isLossy, and returns the key of the seal.
+func (f *fixture) sealStream(closedTime chain.Time, isLossy bool) string {
+	slot := pack.ID{Epoch: 1, Sequence: f.index.Mark + 1}
+	key := f.putPack(pack.NewBody(), 0)
+	if f.index.State = pack.StateSealed; isLossy {
+		f.index.RecordLoss(pack.Loss{Slot: slot, EndTime: closedTime}, nil)
+	}
+	f.index.ClosedTime = closedTime
+	f.saveIndex()
+	return key
+}
+
+func (f *fixture) addGap(head chain.Position, endTime chain.Time, key string) manifest.Gap {
+	survivor, err := f.openReader().FindLastReadable(f.t.Context(), head)
+	require.NoError(f.t, err)
+	gap := manifest.NewGap(survivor, manifest.Head{Position: head, ClosedTime: head.Time + 5}, endTime, key)
+	f.manifest.AddGap(gap, 1, "generation-after-"+endTime.String(), endTime)
+	f.saveManifest()
+	return gap
+}
+
+func (f *fixture) requireRestoredAs(point chain.Point, expected chain.Position) {
+	result, err := f.openReader().Verify(f.t.Context(), point, Options{})
+	require.NoError(f.t, err)
+	require.Equal(f.t, expected, result.Position)
+}
+
+func TestPointsAfterALossFailBeforeAndAfterItsGapIsCommitted(t *testing.T) {
+	t.Parallel()
+	f, _ := newSmallFixture(t)
+	f.shipPack(0, 10)
+	head := f.getPosition(10)
+	f.putPack(pack.NewBody(), head.Time+5)
+	endTime := f.GetHead().Time
+	key := f.sealStream(endTime, true)
+	requireGap := func() {
+		f.requireExactTxids(0, 10)
+		f.requireExact(chain.AtTime(head.Time+5), 10)
+		for _, point := range []chain.Point{chain.AtTxid(11), chain.AtTxid(20), chain.AtTime(head.Time + 6), chain.AtTime(endTime)} {
+			require.Contains(t, f.requireFailure(point, failure.ObjectMissing, key), "was accepted")
+		}
+	}
+	requireGap()
+	require.Contains(t, f.requireExact(chain.Point{}, 10).Warnings[0], "may be lost")
+
+	first := f.addGap(head, endTime, key)
+	requireGap()
+	require.Equal(t, head.Checksum, first.Base.Checksum)
+	f.requireRestoredAs(chain.Point{}, first.Base)
+	f.requireRestoredAs(chain.AtTime(first.Base.Time), first.Base)
+
+	second := f.addGap(first.Base, endTime.Add(time.Hour), key)
+	requireGap()
+	f.requireFailure(chain.AtTxid(first.Base.Txid+1), failure.ObjectMissing, key)
+	f.requireRestoredAs(chain.AtTxid(first.Base.Txid), first.Base)
+	f.requireRestoredAs(chain.Point{}, second.Base)
+}
+
+func TestGapStartsAtTheFirstLostPack(t *testing.T) {
+	t.Parallel()
+	f, store := newSmallFixture(t)
+	f.shipPack(0, 4)
+	f.shipPack(4, 7)
+	lostKey := f.shipPack(7, 10)
+	f.shipPack(10, 20)
+	f.startGeneration(15)
+	require.NoError(t, store.Damage(lostKey, memstore.DamageDelete))
+	f.sealStream(f.GetHead().Time, true)
+
+	gap := f.addGap(f.getPosition(20), f.GetHead().Time, lostKey)
+	require.Equal(t, f.getPosition(7), gap.Parent)
+	f.requireRestoredAs(chain.Point{}, gap.Base)
+	f.requireExact(chain.AtTime(f.getPosition(7).Time-1), 6)
+	f.requireExact(chain.AtTime(f.getPosition(7).Time), 7)
+	for _, txid := range []chain.Txid{8, 15, 20} {
+		f.requireFailure(chain.AtTxid(txid), failure.ObjectMissing, lostKey)
+		f.requireFailure(chain.AtTime(f.getPosition(txid).Time), failure.ObjectMissing, lostKey)
+	}
+}
+
+func TestMissingUnconfirmedPackBoundsCompletenessAndIsNamed(t *testing.T) {
+	t.Parallel()
+	f, store := newSmallFixture(t)
+	f.shipPack(0, 10)
+	key := f.shipPack(10, 20)
+	require.NoError(t, store.Damage(key, memstore.DamageDelete))
+
+	f.requireExact(chain.Point{}, 10)
+	completeness, err := f.openReader().FindCompleteness(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, Completeness{Through: f.getPosition(10).Time - 1}, completeness)
+	f.requireFailure(chain.AtTxid(11), failure.NotBackedUp, key)
+	f.requireFailure(chain.AtTime(f.getPosition(11).Time), failure.NotBackedUp, key)
+}
+
+func TestTimeSinceASealResolvesOnlyAsFarAsBothClocksProve(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	for _, isLossy := range []bool{false, true} {
+		f, _ := newSmallFixture(t)
+		f.shipPack(0, 20)
+		sealTime := f.GetHead().Time
+		f.sealStream(sealTime, isLossy)
+		resolve := func(localElapsed, storeElapsed, elapsed time.Duration) error {
+			reader := f.openReader()
+			reader.UseClocks(Clocks{
+				Local: func() chain.Time { return sealTime.Add(localElapsed) },
+				Store: func() chain.Time { return chain.Now().Add(storeElapsed) },
+			})
+			_, err := f.restorePoint(reader, chain.AtTime(sealTime.Add(elapsed)), 20)
+			return err
+		}
+		require.Equal(t, isLossy, resolve(day, day, day-10*time.Second) != nil)
+		require.Error(t, resolve(day, day, day))
+		require.Error(t, resolve(2*day, day, day+time.Hour))
+		require.Error(t, resolve(day, 2*day, day+time.Hour))
+	}
+}
