@@ -26,6 +26,16 @@ func (g graph) addDatabase(at point) { g[edge{to: at}] = struct{}{} }
 
 func (g graph) addTransaction(at point) { g[edge{point{at.tenant, at.txid - 1}, at}] = struct{}{} }
 
+// listTargetsOutside returns the targets of the edges that other lacks.
+func (g graph) listTargetsOutside(other graph) (targets []point) {
+	for current := range g {
+		if _, isShared := other[current]; !isShared {
+			targets = append(targets, current.to)
+		}
+	}
+	return targets
+}
+
 func (g graph) findReconstructible() map[point]bool {
 	successors := make(map[point][]point, len(g))
 	for current := range g {

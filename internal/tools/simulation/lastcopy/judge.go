@@ -38,24 +38,15 @@ func (o *Oracle) listRetainedLosses(before, after map[point]bool) []point {
 // mayLosePoints spares the scan of all disks if the store alone still gives
 // every retained point that a destroyed copy leads to, as a healthy store does.
 func (o *Oracle) mayLosePoints(change action, storeBefore, storeAfter graph) bool {
-	before, after := storeBefore, storeAfter
-	if change.apply != nil {
-		disk := o.options.Disks()[change.node]
-		if disk == nil {
-			return false
-		}
-		before, after = o.scanAction(change, disk, change.directory)
+	targets := append(storeBefore.listTargetsOutside(storeAfter), change.diskTargets...)
+	if len(targets) == 0 {
+		return false
 	}
-	var affected graph
-	for destroyed := range before {
-		if _, remains := after[destroyed]; !remains {
-			if affected == nil {
-				affected = maps.Clone(storeBefore)
-			}
-			affected.addDatabase(destroyed.to)
-		}
+	affected := maps.Clone(storeBefore)
+	for _, target := range targets {
+		affected.addDatabase(target)
 	}
-	return affected != nil && len(o.listRetainedLosses(affected.findReconstructible(), storeAfter.findReconstructible())) > 0
+	return len(o.listRetainedLosses(affected.findReconstructible(), storeAfter.findReconstructible())) > 0
 }
 
 // scanAction returns the copies below directory before and after change, which leaves disk as it is.

@@ -81,9 +81,10 @@ type action struct {
 	description string
 	// objectsAfter has the recent damage undone.
 	objectsBefore, objectsAfter bucket
-	// An action on a disk has its node, the directory that it changes, and its effect.
+	// An action on a disk has its node, the directory that it changes, its effect, and the points of the copies that it destroys.
 	node, directory string
 	apply           func(*memfs.Process)
+	diskTargets     []point
 }
 
 // BeforeReplace is the emulator's hook of that name.
@@ -136,6 +137,10 @@ func (o *Oracle) BeforeFileCall(node string, call memfs.Call) {
 	defer o.mutex.Unlock()
 	// Without damage the store and the log hold every undo point, so checkpoints need no scan.
 	if change.kind == KindUndoPoint && !o.hasDamage {
+		return
+	}
+	before, after := o.scanAction(change, o.options.Disks()[node], change.directory)
+	if change.diskTargets = before.listTargetsOutside(after); len(change.diskTargets) == 0 {
 		return
 	}
 	change.objectsBefore = o.readStore()
