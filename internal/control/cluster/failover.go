@@ -119,7 +119,7 @@ func retryUntilDone(ctx context.Context, id chain.StreamID, step func(context.Co
 }
 
 func (f *Failover) reassignTenants(ctx context.Context, id chain.StreamID) error {
-	tenants, err := listStreamTenants(ctx, f.Membership.store, id)
+	tenants, err := ListStreamTenants(ctx, f.Membership.store, id)
 	if err != nil {
 		return err
 	}

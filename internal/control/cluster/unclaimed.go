@@ -32,7 +32,7 @@ func (m *Membership) ListUnclaimedTenants(ctx context.Context, record Record) (m
 				continue
 			}
 		}
-		tenants, err := listStreamTenants(ctx, m.store, id)
+		tenants, err := ListStreamTenants(ctx, m.store, id)
 		if err != nil {
 			return nil, err
 		}
@@ -49,21 +49,31 @@ func isIndexLost(err error) bool {
 	return failure.IsDamage(err) || errors.Is(err, objectstore.ErrNotFound)
 }
 
-// listStreamTenants returns every tenant that the abandoned stream id may own. The loss
-// of its index does not show that it owns none, so then every manifest is read.
-func listStreamTenants(ctx context.Context, store objectstore.Store, id chain.StreamID) ([]chain.TenantID, error) {
+// ListStreamTenants returns every tenant that the stream id may own, as of its last seal. The index has
+// them all unless it is destroyed, or a log was lost with the entry by which a tenant joined. The absence
+// of a tenant then shows nothing, so every manifest is read.
+func ListStreamTenants(ctx context.Context, store objectstore.Store, id chain.StreamID) ([]chain.TenantID, error) {
 	index, err := stream.ReadIndex(ctx, store, id)
-	if !isIndexLost(err) {
-		return slices.Collect(maps.Keys(index.Tenants)), err
+	tenants := slices.Collect(maps.Keys(index.Tenants))
+	if !isIndexLost(err) && len(index.Losses) == 0 {
+		return tenants, err
 	}
+	owned, err := FindOwnedTenants(ctx, store, id)
+	return append(tenants, slices.DeleteFunc(owned, func(tenant chain.TenantID) bool {
+		_, isIndexed := index.Tenants[tenant]
+		return isIndexed
+	})...), err
+}
+
+// FindOwnedTenants reads every manifest in the store, and returns the tenants of those that name the stream id.
+func FindOwnedTenants(ctx context.Context, store objectstore.Store, id chain.StreamID) (tenants []chain.TenantID, err error) {
 	candidates, err := listTenantIDs(ctx, store)
 	if err != nil {
 		return nil, err
 	}
 	manifests, err := readOwnedManifests(ctx, store, id, candidates)
-	tenants := make([]chain.TenantID, len(manifests))
-	for index, owned := range manifests {
-		tenants[index] = owned.Tenant
+	for _, owned := range manifests {
+		tenants = append(tenants, owned.Tenant)
 	}
 	return tenants, err
 }

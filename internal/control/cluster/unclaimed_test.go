@@ -14,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
@@ -40,6 +41,23 @@ func TestLostIndexHidesNoTenantOfItsStream(t *testing.T) {
 		require.Len(t, unclaimed, 1)
 		assert.Equal(t, waiting.Tenant, unclaimed[0].Tenant)
 	}
+}
+
+func TestAcceptedLossHidesNoTenantWhoseAttachmentWasLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, fleet, id := t.Context(), newMemoryFleet(), chain.StreamID{Node: "failed", Number: 1}
+		_, err := stream.OpenEpoch(ctx, fleet.store, id, nil)
+		require.NoError(t, err)
+		joined := createTenant(t, fleet, "joined", id).Manifest.Tenant
+		_, err = stream.BeginRecovery(ctx, fleet.store, id, 1)
+		require.NoError(t, err)
+		readNothing := func(_, _ uint64) nodelog.Entries { return nodelog.ReadEntries(nil, 0, 0) }
+		require.NoError(t, stream.Seal(ctx, fleet.store, id, 1, 0, readNothing, stream.SealOptions{LacksQuorum: true}))
+
+		tenants, err := ListStreamTenants(ctx, fleet.store, id)
+		require.NoError(t, err)
+		assert.Equal(t, []chain.TenantID{joined}, tenants)
+	})
 }
 
 func TestListTenantIDsSkipsOnlyTheObjectsOfALargeTenant(t *testing.T) {
