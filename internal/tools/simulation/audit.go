@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -8,6 +10,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 	"bilberry.dev/bilberry/internal/tools/simulation/history"
 	"bilberry.dev/bilberry/internal/tools/simulation/judge"
 )
@@ -15,6 +18,8 @@ import (
 const (
 	// closingDelay is the age from which every second must restore from the store alone.
 	closingDelay = 10 * time.Second
+	// publicationTimeout is twice the lag that 99% of commits stay under.
+	publicationTimeout = 4 * time.Second
 	// maxDenseTxids bounds the txids that the audit lists between two known ones. An accepted loss skips more.
 	maxDenseTxids   = 200
 	timeSampleCount = 6
@@ -22,9 +27,12 @@ const (
 
 // auditRecoveredCluster checks that time is closed while the nodes are idle, and after they have stopped cleanly.
 func (a actor) auditRecoveredCluster() {
-	idleTime := time.Now().Add(time.Second)
-	time.Sleep(time.Second + closingDelay + judge.ClockTolerance)
-	a.restoreClosedTime(idleTime)
+	// No loss is at stake now, so this must have no effect.
+	a.newOperator().acceptLoss(pickOne(a.random, a.listMachines()...).ID)
+	live := a.checkPublication()
+	idleTime := time.Now()
+	time.Sleep(closingDelay + judge.ClockTolerance)
+	a.restoreClosedTime(live, idleTime)
 	stopTime := time.Now().Add(-judge.ClockTolerance)
 	var stops sync.WaitGroup
 	for _, machine := range a.cluster.Machines {
@@ -38,14 +46,52 @@ func (a actor) auditRecoveredCluster() {
 		})
 	}
 	stops.Wait()
-	a.restoreClosedTime(stopTime)
+	a.restoreClosedTime(live, stopTime)
 }
 
-func (a actor) restoreClosedTime(instant time.Time) {
+// checkPublication checks that each live tenant publishes a commit without a sync, and links its generations.
+// It returns the calls with their statuses.
+func (a actor) checkPublication() []*history.Call {
+	var writes, statuses []*history.Call
 	for _, name := range a.listNames() {
-		if last := a.recorder.findStatus(name); last != nil && last.Kind == history.Sync && last.Status.ID == a.readBinding(name) {
-			a.restoreFromStore(history.RestoreClosedTime, last.Status, chain.AtTime(chain.TimeOf(instant)), last)
+		if last := a.recorder.findStatus(name); last != nil && last.Status.DeletedAt == nil && last.Status.ID == a.readBinding(name) {
+			writes = append(writes, a.newOperator().writeEntry(name, last.Status.ID, false))
+			a.checkParentLinks(name)
 		}
+	}
+	time.Sleep(publicationTimeout)
+	for _, write := range writes {
+		status := a.newOperator().getStatus(write.Name)
+		if write.Err != nil || status.Err != nil {
+			a.recorder.reportViolation("tenant_unavailable", fmt.Sprintf("in a recovered cluster: %s, then %s", write, status))
+			continue
+		}
+		if status.Status.BackupTxid < write.State.Txid {
+			a.recorder.reportViolation("publication_lag", fmt.Sprintf("%s, then %s", write, status))
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+func (a actor) checkParentLinks(name string) {
+	ctx, cancel := context.WithTimeout(a.lifetime, operatorCallTimeout)
+	defer cancel()
+	generations, err := a.cluster.NewClient(a.newOperator().machine, cluster.AdminToken).ListGenerations(ctx, name)
+	if err != nil {
+		a.recorder.reportViolation("tenant_unavailable", fmt.Sprintf("in a recovered cluster: list the generations of %s: %v", name, err))
+	}
+	for index := 1; index < len(generations); index++ {
+		if parent := generations[index].Parent; parent == nil || parent.Generation != generations[index-1].ID {
+			a.recorder.reportViolation("parent_link", fmt.Sprintf("generation %s of %s has the parent %+v, expected %s",
+				generations[index].ID, name, parent, generations[index-1].ID))
+		}
+	}
+}
+
+func (a actor) restoreClosedTime(statuses []*history.Call, instant time.Time) {
+	for _, last := range statuses {
+		a.restoreFromStore(history.RestoreClosedTime, last.Status, chain.AtTime(chain.TimeOf(instant)), last)
 	}
 }
 

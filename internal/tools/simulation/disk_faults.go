@@ -26,7 +26,7 @@ const (
 )
 
 // pickDisk returns the machine of the next disk fault.
-func (a actor) pickDisk() *cluster.Machine { return cmp.Or(a.flippedMachine, a.pickMachine()) }
+func (a actor) pickDisk() *cluster.Machine { return cmp.Or(a.damagedMachine, a.pickMachine()) }
 
 // recordDiskFault precedes a change of files on machine.
 func (a actor) recordDiskFault(machine *cluster.Machine, files []string) {
@@ -80,7 +80,7 @@ func (a actor) eraseDisk() injection {
 }
 
 func (a actor) eraseSeveralDisks() injection {
-	if a.diskState != disksIntact || a.flippedMachine != nil {
+	if a.diskState != disksIntact || a.damagedMachine != nil {
 		return injection{}
 	}
 	a.diskState = severalDisksErased
@@ -90,6 +90,46 @@ func (a actor) eraseSeveralDisks() injection {
 		a.schedule.add(a.crashAndDamageDisk(machine, eraseFiles(machine)))
 	}
 	return injection{description: "several disks are lost"}
+}
+
+// acceptLossEarly erases one disk and gives up on another, which later returns with commits beyond the accepted loss.
+// As the manual requires, every node that the operator cannot reach is stopped.
+func (a actor) acceptLossEarly() injection {
+	if a.diskState != disksIntact || a.damagedMachine != nil || a.schedule.hasStall() || a.schedule.hasTrigger() {
+		return injection{}
+	}
+	a.diskState = severalDisksErased
+	erased := a.pickMachine()
+	others := slices.DeleteFunc(slices.Clone(a.cluster.Machines), func(other *cluster.Machine) bool { return other == erased })
+	a.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	// The third copy is missing while the last commits are made, so that they depend on the returning disk.
+	lagging := a.killNode(others[0])
+	outage := a.partitionFromStore(erased)
+	time.Sleep(drawDuration(a.random, 1500*time.Millisecond))
+	a.schedule.add(a.killNode(others[1]))
+	crash := a.crashAndDamageDisk(erased, eraseFiles(erased))
+	a.trace.Printf("fault", "%s, %s, then %s, and restart both", lagging.description, outage.description, crash.description)
+	for _, injected := range []injection{lagging, outage, crash} {
+		injected.heal()
+	}
+	time.Sleep(drawDuration(a.random, operatorDelay))
+	a.recorder.releasePoints()
+	for _, machine := range a.cluster.Machines {
+		caller{a.run, others[0], 10 * time.Second}.acceptLoss(machine.ID)
+	}
+	return injection{description: "accept the loss of a disk that returns"}
+}
+
+// failNextSync counts as damage to the disk, because the data of a failed fsync stays readable but is never durable.
+func (a actor) failNextSync() injection {
+	if a.diskState != disksIntact {
+		return injection{}
+	}
+	machine := a.pickDisk()
+	a.diskState, a.damagedMachine = oneDiskDamaged, machine
+	a.recordDiskFault(machine, machine.ListFiles(""))
+	a.failingDisk.Store(machine)
+	return injection{description: "fail the next fsync on " + machine.ID, heal: func() { a.failingDisk.Store(nil) }}
 }
 
 // diskImage is a disk as it was at an earlier time.
@@ -139,7 +179,7 @@ func (a actor) flipByte(machine *cluster.Machine, files []string) string {
 func (a actor) flipLogByte() injection {
 	machine := a.pickDisk()
 	flip := func() string {
-		a.flippedMachine = machine
+		a.damagedMachine = machine
 		files := machine.ListFiles(pickOne(a.random, "log/", "log/", "replicas/"))
 		if a.random.IntN(4) > 0 {
 			files = slices.DeleteFunc(files, func(file string) bool { return path.Ext(file) != ".log" })

@@ -56,6 +56,8 @@ func listFaults() []fault {
 		{"lose_record", 0.08, actor.damageBothCopies},
 		{"erase_disk", 0.12, actor.eraseDisk},
 		{"erase_disks", 0.1, actor.eraseSeveralDisks},
+		{"accept_loss_early", 0.05, actor.acceptLossEarly},
+		{"fail_fsync", 0.06, actor.failNextSync},
 		{"roll_back_disk", 0.15, actor.rollBackDisk},
 		{"flip_log", 0.15, actor.flipLogByte},
 		{"flip_file", 0.08, actor.flipTenantByte},

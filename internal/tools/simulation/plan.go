@@ -19,6 +19,8 @@ type plan struct {
 	// idleName, if not empty, gets no write.
 	idleName   string
 	bulkWrites int
+	// destroysMachine adds a last round in which a machine is lost and never returns.
+	destroysMachine bool
 	// writeInterval and operationInterval are the longest pauses of a client.
 	writeInterval, operationInterval time.Duration
 
@@ -47,6 +49,7 @@ func drawPlan(random *rand.Rand) plan {
 	if random.IntN(12) == 0 {
 		p.bulkWrites = 1
 	}
+	p.destroysMachine = random.IntN(5) == 0
 	p.settings.BackgroundWorkers = 2
 	p.settings.Retention = pickOne(random, p.settings.Retention, p.settings.Retention, 40*time.Second, 90*time.Second)
 	p.settings.GCGrace = pickOne(random, p.settings.GCGrace, 2*time.Second, 10*time.Second)

@@ -66,18 +66,23 @@ func (a actor) waitUntilRecovered(verifies bool) bool {
 }
 
 func (a actor) newOperator() caller {
-	return caller{a.run, pickOne(a.random, a.cluster.Machines...), operatorCallTimeout}
+	return caller{a.run, pickOne(a.random, a.listMachines()...), operatorCallTimeout}
+}
+
+// listMachines returns the machines that are expected to run.
+func (a actor) listMachines() []*cluster.Machine {
+	return slices.DeleteFunc(slices.Clone(a.cluster.Machines), func(machine *cluster.Machine) bool { return machine == a.destroyedMachine })
 }
 
 func (a actor) findProblems(verifies bool) []problem {
 	var problems []problem
-	for _, machine := range a.cluster.Machines {
+	for _, machine := range a.listMachines() {
 		ctx, cancel := context.WithTimeout(a.lifetime, operatorCallTimeout)
 		health, err := a.cluster.NewClient(machine, cluster.AdminToken).GetHealth(ctx)
 		cancel()
 		if err != nil || !health.Ready {
 			problems = append(problems, problem{kind: "node_not_ready", detail: fmt.Sprintf("%s: %+v, error: %v", machine.ID, health, err)})
-		} else if slices.ContainsFunc(health.Problems, isReplicaProblem) {
+		} else if len(a.listMachines()) > a.plan.settings.LogReplicas && slices.ContainsFunc(health.Problems, isReplicaProblem) {
 			problems = append(problems, problem{kind: "node_degraded", detail: fmt.Sprintf("%s: %+v", machine.ID, health)})
 		}
 	}
@@ -96,7 +101,7 @@ func isReplicaProblem(text string) bool { return strings.Contains(text, "replica
 
 func (a actor) findTenantProblem(name string, verifies bool) *problem {
 	newProblem := func(kind string, call *history.Call) *problem {
-		if call.Err != nil && call.Err.Code == failure.TenantNotFound {
+		if call.Err != nil && (call.Err.Code == failure.TenantNotFound || call.Err.Code == failure.PointExpired) {
 			return nil // The judge decides whether the tenant may be absent.
 		}
 		return &problem{kind, call.String(), name, call.Verification != nil || call.Err != nil && failure.IsDamage(call.Err)}

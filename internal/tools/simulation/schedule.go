@@ -52,6 +52,12 @@ func (s *schedule) hasStall() bool {
 	return slices.ContainsFunc(s.injections, func(injected injection) bool { return injected.isStall })
 }
 
+func (s *schedule) hasTrigger() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.triggers) > 0
+}
+
 // healOne ends a random fault, and reports whether there was one.
 func (s *schedule) healOne(random *rand.Rand) bool {
 	s.mutex.Lock()

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -57,17 +58,21 @@ type run struct {
 	lastRequestTimes sync.Map
 	bulkWriteCount   atomic.Int64
 	isDraining       atomic.Bool
+	// failingDisk is the machine whose next fsync fails.
+	failingDisk atomic.Pointer[cluster.Machine]
 }
 
 // faultState belongs to the goroutine that runs the schedule.
 type faultState struct {
 	diskState diskState
-	// flippedMachine has a log with a flipped byte, which may stay unnoticed through a recovery.
-	flippedMachine *cluster.Machine
+	// damagedMachine has a log with a flipped byte or a failed fsync, which may stay unnoticed through a recovery.
+	damagedMachine *cluster.Machine
 	images         map[*cluster.Machine][]diskImage
 	storeRules     []*emulator.Rule
 	lostRecords    []lostRecord
-	hasWrongClock  bool
+	// destroyedMachine never returns.
+	destroyedMachine *cluster.Machine
+	hasWrongClock    bool
 }
 
 // Run simulates seed and writes its trace to output. It must be called in a testing/synctest bubble,
@@ -124,10 +129,27 @@ func (a actor) runRounds() {
 		// Without a verification, damage stays undetected into the next round.
 		isRecovered = a.waitUntilRecovered(round == a.plan.roundCount || a.random.IntN(3) == 0)
 	}
+	if isRecovered && a.plan.destroysMachine && a.damagedMachine == nil {
+		isRecovered = a.destroyMachine()
+	}
 	if isRecovered {
 		a.auditRecoveredCluster()
 	}
 	a.auditStore()
+}
+
+// destroyMachine removes a machine of a healthy cluster for good, and reports whether the others recovered.
+func (a actor) destroyMachine() bool {
+	// This prevents drains. Each ends with a restart, after which a log waits for all of its copies.
+	a.isDraining.Store(true)
+	stopWorkload := a.startWorkload()
+	time.Sleep(drawDuration(a.random, 3*time.Second))
+	a.destroyedMachine = a.pickMachine()
+	a.recorder.addCount("fault.destroy_machine")
+	a.trace.Printf("fault", "%s for good", a.crashAndDamageDisk(a.destroyedMachine, eraseFiles(a.destroyedMachine)).description)
+	time.Sleep(drawDuration(a.random, 10*time.Second))
+	stopWorkload()
+	return a.waitUntilRecovered(true)
 }
 
 func (a actor) createFirstTenants() bool {
@@ -203,6 +225,11 @@ func (r *run) beforeFileCall(machine *cluster.Machine, call memfs.Call) error {
 	}
 	if call.Operation == memfs.Remove && (strings.HasSuffix(call.Path, "/database.sqlite") || strings.HasSuffix(call.Path, ".log")) {
 		r.trace.Printf(machine.ID, "remove %s", call.Path)
+	}
+	if call.Operation == memfs.Sync && r.failingDisk.CompareAndSwap(machine, nil) {
+		r.trace.Printf("fault", "fail the fsync of %s on %s", call.Path, machine.ID)
+		r.oracle.BeforeDiskDamage(machine.ID)
+		return syscall.EIO
 	}
 	if !r.schedule.handleEvent(event{machine, "file " + string(call.Operation) + " " + call.Path}) {
 		r.oracle.BeforeFileCall(machine.ID, call)
