@@ -81,7 +81,7 @@ func TestFormerOwnerNeitherCommitsNorDeletes(t *testing.T) {
 				} else {
 					next := d.tenant.Manifest().Clone()
 					require.NoError(t, takeOver(next))
-					_, err := catalog.SwapManifest(n.ctx, n.store, d.tenant.current.Load(), next)
+					_, err := catalog.SwapManifest(n.ctx, n.store, d.tenant.committer.Current(), next)
 					require.NoError(t, err)
 				}
 				keys := n.listKeys("tenants/")

@@ -71,13 +71,13 @@ func TestWrongMergeIsRejectedAndKeepsItsInputs(t *testing.T) {
 		d := n.createDatabase()
 		n.writeSegments(d, 3, 1000)
 		before := d.tenant.Manifest().Generations
-		n.service.composePatches = func(dst, _, second []byte, _ int) ([]byte, error) { return append(dst, second...), nil }
+		n.service.compaction.ComposePatches = func(dst, _, second []byte, _ int) ([]byte, error) { return append(dst, second...), nil }
 		require.ErrorIs(t, d.tenant.Compact(n.ctx), segmentstore.ErrNotEquivalent)
 		advanceClock(3 * time.Hour)
 		require.Equal(t, before, d.tenant.Manifest().Generations)
 		n.requireExactRange(d, 2998, 3000)
 
-		n.service.composePatches = nil
+		n.service.compaction.ComposePatches = nil
 		require.NoError(t, d.tenant.Compact(n.ctx))
 		require.Equal(t, []int{compaction.TopLevel}, listLevels(d))
 	})

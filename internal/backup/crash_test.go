@@ -111,7 +111,7 @@ func (n *node) runInterleavedJobs(d *database, hasCrashed func() bool) {
 		func() error { return d.tenant.Snapshot(n.ctx) },
 		func() error { return d.tenant.StartGeneration(n.ctx, manifest.ReasonRestore) },
 		func() error { return d.tenant.Compact(n.ctx) },
-		func() error { d.tenant.requestJob(jobSweepOrphans); return nil },
+		func() error { d.tenant.planner.Request(jobSweepOrphans); return nil },
 		func() error { return n.verifyChecksum(d, d.tenant.BackupTxid()) },
 		func() error {
 			if !forking.TryLock() {
@@ -163,7 +163,7 @@ func (n *node) requireMatchingChecksums(d *database) {
 
 // requireConvergedBackup checks the parent links, and that exactly the referenced objects remain after a sweep.
 func (n *node) requireConvergedBackup(d *database) {
-	d.tenant.requestJob(jobSweepOrphans)
+	d.tenant.planner.Request(jobSweepOrphans)
 	advanceClock(2 * time.Second)
 	generations, err := d.tenant.ListGenerations(n.ctx)
 	require.NoError(n.t, err)

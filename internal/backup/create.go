@@ -4,14 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 
+	"bilberry.dev/bilberry/internal/backup/generation"
+	"bilberry.dev/bilberry/internal/backup/resources"
 	"bilberry.dev/bilberry/internal/backup/retention"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
-	"bilberry.dev/bilberry/internal/store/snapshot"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // CreateRequest describes a new tenant whose database is at Owner.Start. Owner.ClosedTime is its creation time.
@@ -23,22 +24,25 @@ type CreateRequest struct {
 	Reason   string
 	// Parent is nil except for a fork, whose name may be bound only after Tenant.Pin of that point.
 	Parent *manifest.Parent
+	// SourceRetention is the stored retention of the tenant that Parent names.
+	SourceRetention manifest.Retention
+	PendingName     *manifest.PendingName
 }
 
 // Create commits a tenant's first manifest. Without a Parent it uploads the
 // snapshot first; a fork's snapshot follows in the background. After an error, call Discard.
 func (s *Service) Create(ctx context.Context, request CreateRequest, source Source) (*Tenant, error) {
-	generation := manifest.Generation{
-		ID: newGenerationID(s.options.Clock.Now()), Parent: request.Parent, Reason: request.Reason,
-		CreatedAt: s.options.Clock.Now(), Base: request.Owner.Start,
+	now := s.options.Clock.Now()
+	first := manifest.Generation{
+		ID: generation.NewID(now), Parent: request.Parent, Reason: request.Reason, CreatedAt: now, Base: request.Owner.Start,
 	}
-	view, err := source.CreateSnapshotView(ctx, generation.ID)
+	view, err := source.CreateSnapshotView(ctx, first.ID)
 	if err != nil {
 		return nil, err
 	}
-	current, err := s.commitFirstManifest(scheduler.WithClass(ctx, scheduler.Explicit), request, generation, view)
+	current, err := s.commitFirstManifest(scheduler.WithClass(ctx, scheduler.Explicit), request, first, view)
 	if err = errors.Join(err, view.Close()); err != nil || request.Parent == nil {
-		removeSnapshotView(source, generation.ID)
+		generation.RemoveView(source, first.ID)
 	}
 	if err != nil {
 		return nil, err
@@ -46,54 +50,51 @@ func (s *Service) Create(ctx context.Context, request CreateRequest, source Sour
 	return s.Adopt(current, source), nil
 }
 
-func (s *Service) commitFirstManifest(ctx context.Context, request CreateRequest, generation manifest.Generation, view View) (*catalog.Versioned, error) {
-	if err := checkPosition(view, generation.Base); err != nil {
-		return nil, err
+func (s *Service) commitFirstManifest(
+	ctx context.Context, request CreateRequest, first manifest.Generation, view View,
+) (*catalog.Versioned, error) {
+	m := &manifest.Manifest{
+		Tenant: request.Tenant, Name: request.Name, PageSize: request.PageSize, PendingName: request.PendingName,
+		CreatedAt: cmp.Or(request.Owner.ClosedTime, first.CreatedAt), Owner: request.Owner, Compacted: first.Base,
+		Retention: manifest.Retention{Period: s.options.Retention},
 	}
-	var horizon manifest.Horizon
-	if request.Parent != nil {
+	if parent := request.Parent; parent != nil {
+		parentPosition := chain.Position{Txid: parent.Txid, Checksum: parent.Checksum}
+		if err := cmp.Or(generation.CheckPosition(view, first.Base), generation.CheckPosition(view, parentPosition)); err != nil {
+			return nil, err
+		}
 		// A fork's base keeps the source's commit time, at which the fork did not exist.
-		horizon.Time = max(request.Owner.ClosedTime, generation.Base.Time)
-	}
-	if parent := request.Parent; parent == nil {
-		uploaded, err := s.uploadSnapshot(ctx, request.Tenant, generation.ID, view, "")
+		m.Horizon.Time = max(request.Owner.ClosedTime, first.Base.Time)
+		m.Retention = retention.ChooseForFork(request.SourceRetention, s.options.Retention)
+	} else {
+		tenant := &resources.Tenant{Node: s.resources, ID: request.Tenant, Name: request.Name}
+		uploaded, err := generation.Upload(ctx, tenant, first.ID, first.Base, view, "")
 		if err != nil {
 			return nil, err
 		}
-		generation.Snapshot = &uploaded
-	} else if err := checkPosition(view, chain.Position{Txid: parent.Txid, Checksum: parent.Checksum}); err != nil {
-		return nil, err
+		first.Snapshot = &uploaded
 	}
-	return catalog.CreateManifest(ctx, s.options.Store, &manifest.Manifest{
-		Tenant: request.Tenant, Name: request.Name, PageSize: request.PageSize, CreatedAt: cmp.Or(request.Owner.ClosedTime, generation.CreatedAt),
-		Owner: request.Owner, Compacted: generation.Base, Horizon: horizon, Generations: []manifest.Generation{generation},
-	})
+	m.Generations = []manifest.Generation{first}
+	return catalog.CreateManifest(ctx, s.options.Store, m)
 }
 
-func (s *Service) uploadSnapshot(ctx context.Context, tenant chain.TenantID, generationID string, source chain.PageSource, progressPath string) (manifest.Snapshot, error) {
-	uploaded, err := snapshot.Upload(ctx, s.store, tenant, generationID, source, snapshot.Options{
-		FS: s.options.FS, ProgressPath: progressPath, Concurrency: getChunkConcurrency(ctx), Throttle: s.budget.AcquireCPU,
-	})
-	if err == nil {
-		s.updateStats(func(stats *Stats) { stats.SnapshotCount++ })
-	}
-	return uploaded, err
-}
-
-func checkPosition(source chain.PageSource, expected chain.Position) error {
-	if actual := source.Position(); actual.Txid != expected.Txid || actual.Checksum != expected.Checksum {
-		return fmt.Errorf("snapshot view is at txid %d with checksum %s, expected txid %d with checksum %s",
-			actual.Txid, actual.Checksum, expected.Txid, expected.Checksum)
-	}
-	return nil
-}
-
-// Discard resolves a Create that failed or was interrupted. If its manifest was
-// committed, Discard returns it. Otherwise it fences id, deletes its uploads and returns nil.
+// Discard resolves a Create that failed or was interrupted. If its manifest was committed, Discard returns it.
+// Otherwise it fences id, deletes its uploads and returns nil. An absent manifest may also be a lost one, so the
+// caller needs a record that the creation never finished.
 func (s *Service) Discard(ctx context.Context, id chain.TenantID) (*catalog.Versioned, error) {
-	current, err := catalog.FenceManifest(ctx, s.options.Store, id, s.options.Clock.Now())
+	store := s.options.Store
+	current, err := catalog.HealManifest(ctx, store, id)
+	if errors.Is(err, objectstore.ErrNotFound) || (err == nil && current.Manifest.IsFence()) {
+		if err := retention.CheckHasNoHistory(ctx, store, id); err != nil {
+			return nil, err
+		}
+		current, err = catalog.FenceManifest(ctx, store, id, s.options.Clock.Now())
+	}
 	if err != nil || !current.Manifest.IsExpired() {
 		return current, err
 	}
-	return nil, retention.DeleteListedData(ctx, s.options.Store, id)
+	if err := current.Manifest.CheckUnderstood(); err != nil {
+		return nil, err
+	}
+	return nil, retention.DeleteListedData(ctx, store, id)
 }

@@ -11,7 +11,11 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/patch"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
 )
 
 const testPageSize = 512
@@ -66,10 +70,11 @@ type database struct {
 	id        chain.TenantID
 	name      string
 	directory string
+	store     objectstore.Store
 	// tenant is the database's backup in the running incarnation.
 	tenant *Tenant
 
-	isOwnershipLost, isExpired atomic.Bool
+	isNameBound, isOwnershipLost, isExpired atomic.Bool
 
 	mutex        sync.Mutex
 	states       []databaseState
@@ -178,6 +183,15 @@ func (d *database) ReleaseLog(through chain.Txid) {
 func (d *database) VerifyLocal(context.Context) error {
 	d.swapDamaged(false)
 	return nil
+}
+
+func (d *database) CheckName(ctx context.Context, bound chain.TenantID) (isRepaired bool, err error) {
+	if bound != (chain.TenantID{}) || !d.isNameBound.Load() {
+		return false, nil
+	}
+	binding := manifest.EncodeBinding(manifest.Binding{Name: d.name, Tenant: d.id})
+	_, err = register.Recreate(ctx, d.store, catalog.NameKey(d.name), register.Value{}, binding)
+	return err == nil, err
 }
 
 func (d *database) Directory() string { return d.directory }

@@ -37,7 +37,7 @@ func (u *storageUsage) addHourlySample(n *node) {
 		u.meanObjectCount += 1.0 / cycleHours
 	}
 	for index, d := range n.databases {
-		manifestBytes := len(d.tenant.current.Load().Data)
+		manifestBytes := len(d.tenant.committer.Current().Data)
 		u.maxManifestBytes = max(u.maxManifestBytes, manifestBytes)
 		u.meanManifestBytes[index] += float64(manifestBytes) / cycleHours
 	}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/backup/compaction"
+	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -134,7 +136,7 @@ func TestPinOfAbsentForkIsReleasedOnlyAfterFencingIt(t *testing.T) {
 func TestPinCompactsALongTailInOneSwap(t *testing.T) {
 	runNode(t, Options{}, func(t *testing.T, n *node) {
 		d := n.createDatabase()
-		for range longTailPieceCount {
+		for range compaction.LongTailPieceCount {
 			n.commitTransactions(d, 1)
 		}
 		writeCount := n.service.Stats().ManifestWriteCount
@@ -158,7 +160,7 @@ func TestDiscardRemovesTheUploadsOfAFailedCreate(t *testing.T) {
 
 func TestStalledSnapshotsDelayNeitherCompactionNorExplicitRequests(t *testing.T) {
 	runNode(t, Options{Workers: 1}, func(t *testing.T, n *node) {
-		for range 2 * maxDataConcurrency {
+		for range 2 * scheduler.MaxDataConcurrency {
 			n.createDatabase()
 		}
 		d := n.createDatabase()

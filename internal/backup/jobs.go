@@ -1,126 +1,136 @@
 package backup
 
 import (
-	"context"
-	"math"
-
+	"bilberry.dev/bilberry/internal/backup/commit"
+	"bilberry.dev/bilberry/internal/backup/compaction"
+	"bilberry.dev/bilberry/internal/backup/generation"
+	"bilberry.dev/bilberry/internal/backup/pins"
+	"bilberry.dev/bilberry/internal/backup/published"
+	"bilberry.dev/bilberry/internal/backup/release"
+	"bilberry.dev/bilberry/internal/backup/repair"
+	"bilberry.dev/bilberry/internal/backup/retention"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
-	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/backup/scrub"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
-type jobKind int
-
 const (
-	jobResolveSwap jobKind = iota
+	jobResolveSwap scheduler.Kind = iota
 	jobCompactTail
+	jobReleaseLog
 	jobMerge
 	jobRollover
 	jobSnapshot
 	jobArchive
+	jobRecordRetention
 	jobExpireHistory
 	jobExpireTenant
 	jobCollectGarbage
 	jobSweepOrphans
 	jobReleasePins
 	jobAudit
-	jobVerify
+	jobSample
 	jobScrub
-	jobKindCount
 )
 
-// lockIndex names one of a tenant's job locks. A holder of several takes them in this order.
-type lockIndex int
-
-const (
-	// verificationLock is held while damage is searched for and repaired.
-	verificationLock lockIndex = iota
-	// snapshotLock is held while a snapshot is uploaded.
-	snapshotLock
-	// rewriteLock is held from the upload to the commit of merged segments and
-	// archives, and by the orphan sweep, which could not tell those from orphans.
-	rewriteLock
-	// tailLock keeps level-1 compaction from passing the base of an uncommitted generation.
-	tailLock
-	lockCount
-	noLock = lockCount
-)
-
-// jobCost selects the concurrency of a job's queue.
-type jobCost int
-
-const (
-	// costMetadata is a few small requests.
-	costMetadata jobCost = iota
-	// costSegment is the memory and time of one segment.
-	costSegment
-	// costDatabase is bounded memory, and time that grows with the database.
-	costDatabase
-)
-
-const (
-	immediately chain.Time = 0
-	never       chain.Time = math.MaxInt64
-
-	metadataConcurrency = 16
-	minDataConcurrency  = 2
-	maxDataConcurrency  = 4
-	// largeDatabaseBytes is the size from which a tenant's costDatabase jobs use a separate queue.
-	largeDatabaseBytes = 256 << 20
-)
-
-// job defines one kind of background work. A tenant runs at most one job of a kind at a time.
-type job struct {
-	name string
-	cost jobCost
-	lock lockIndex
-	// findDueTime does no I/O. lastRun is the start of the last successful run, or the time of Adopt.
-	findDueTime func(t *Tenant, m *manifest.Manifest, lastRun chain.Time) chain.Time
-	run         func(*Tenant, context.Context) error
+// locks are a tenant's job locks. A holder of several takes them in this order.
+type locks struct {
+	// verification is held while damage is searched for and repaired.
+	verification scheduler.Lock
+	// snapshot is held while a pending snapshot is uploaded.
+	snapshot scheduler.Lock
+	// rewrite is held from the upload to the commit of whatever replaces a segment, a snapshot
+	// or an archive, and by the orphan sweep, which could not tell those uploads from orphans.
+	rewrite scheduler.Lock
+	// tail keeps level-1 compaction from passing the base of an uncommitted generation.
+	tail scheduler.Lock
 }
 
-func defineJobs() [jobKindCount]job {
-	return [jobKindCount]job{
-		jobResolveSwap:    {"resolve manifest swap", costMetadata, noLock, (*Tenant).findResolveTime, (*Tenant).resolveSwap},
-		jobCompactTail:    {"compact tail", costSegment, noLock, (*Tenant).findCompactionTime, (*Tenant).compactNextBatch},
-		jobMerge:          {"merge segments", costSegment, rewriteLock, (*Tenant).findMergeTime, (*Tenant).mergeNextSegments},
-		jobRollover:       {"start generation", costMetadata, noLock, (*Tenant).findRolloverTime, (*Tenant).rollOverGeneration},
-		jobSnapshot:       {"upload snapshot", costDatabase, snapshotLock, (*Tenant).findSnapshotTime, (*Tenant).completeNextSnapshot},
-		jobArchive:        {"archive generations", costMetadata, rewriteLock, (*Tenant).findArchiveTime, (*Tenant).archiveGenerations},
-		jobExpireHistory:  {"expire history", costDatabase, noLock, (*Tenant).findHistoryExpiryTime, (*Tenant).expireHistory},
-		jobExpireTenant:   {"expire tenant", costMetadata, noLock, (*Tenant).findTenantExpiryTime, (*Tenant).expireTenant},
-		jobCollectGarbage: {"collect garbage", costMetadata, noLock, (*Tenant).findCollectionTime, (*Tenant).collectGarbage},
-		jobSweepOrphans:   {"sweep orphans", costSegment, rewriteLock, (*Tenant).findSweepTime, (*Tenant).sweepOrphans},
-		jobReleasePins:    {"release pins", costMetadata, noLock, (*Tenant).findPinCheckTime, (*Tenant).releasePins},
-		jobAudit:          {"audit objects", costMetadata, noLock, (*Tenant).findAuditTime, (*Tenant).auditObjects},
-		jobVerify:         {"verify restores", costDatabase, verificationLock, (*Tenant).findVerificationTime, (*Tenant).verifySamplePoints},
-		jobScrub:          {"scrub objects", costDatabase, verificationLock, (*Tenant).findScrubTime, (*Tenant).scrubAndRepair},
+// workers are the parts of one tenant's backup, each with one responsibility.
+type workers struct {
+	locks       locks
+	committer   *commit.Committer
+	chain       *published.Chain
+	position    *published.Position
+	compactor   *compaction.Compactor
+	releaser    *release.Releaser
+	snapshotter *generation.Snapshotter
+	expirer     *retention.Expirer
+	collector   *retention.Collector
+	sweeper     *retention.Sweeper
+	pins        *pins.Keeper
+	repairer    *repair.Repairer
+	reporter    *repair.Reporter
+	verifier    *repair.Verifier
+}
+
+// connectStorageWorkers creates the workers that add to the backup and remove from it.
+func (t *Tenant) connectStorageWorkers() {
+	tenant, committer, options := t.resources, t.committer, &t.service.options
+	t.locks = locks{scheduler.NewLock(), scheduler.NewLock(), scheduler.NewLock(), scheduler.NewLock()}
+	t.chain = &published.Chain{Tenant: tenant, Committer: committer, Stream: options.Stream}
+	t.position = &published.Position{Chain: t.chain}
+	t.compactor = &compaction.Compactor{
+		Tenant: tenant, Committer: committer, Chain: t.chain, Settings: &t.service.compaction, Log: t.source, TailLock: t.locks.tail,
+	}
+	t.releaser = &release.Releaser{Tenant: tenant, Committer: committer, Log: t.source}
+	t.expirer = &retention.Expirer{
+		Tenant: tenant, Committer: committer, Chain: t.chain, Setting: options.Retention, RewriteLock: t.locks.rewrite,
+	}
+	t.collector = &retention.Collector{Tenant: tenant, Committer: committer, Grace: options.GCGrace, OnExpired: func() {
+		t.tasks.Cancel()
+		go t.source.OnExpired()
+	}}
+	t.sweeper = &retention.Sweeper{Tenant: tenant, Committer: committer, Chain: t.chain, Period: options.getSweepPeriod()}
+	t.pins = &pins.Keeper{Tenant: tenant, Committer: committer, Compactor: t.compactor, GetRetention: t.expirer.GetPeriod}
+	t.snapshotter = &generation.Snapshotter{
+		Tenant: tenant, Committer: committer, Chain: t.chain, Position: t.position, Database: t.source,
+		TailLock: t.locks.tail, ScratchLock: scheduler.NewLock(), FindRetentionRollover: t.expirer.FindRolloverTime,
+		CountFailures: func() int { return t.planner.CountFailures(jobSnapshot) }, RequestVerification: t.RequestVerification,
 	}
 }
 
-func (k jobKind) appliesToTombstone() bool { return k == jobResolveSwap || k == jobCollectGarbage }
-
-func scheduleIf(isNeeded bool, dueTime chain.Time) chain.Time {
-	if isNeeded {
-		return dueTime
+// connectRepairWorkers creates the workers that find and repair damage.
+func (t *Tenant) connectRepairWorkers() {
+	tenant, committer := t.resources, t.committer
+	scrubber := &scrub.Scrubber{Tenant: tenant, Committer: committer, Chain: t.chain, Position: t.position, TailLock: t.locks.tail}
+	t.repairer = &repair.Repairer{
+		Tenant: tenant, Committer: committer, Chain: t.chain, Position: t.position,
+		Compactor: t.compactor, Snapshotter: t.snapshotter, Scrubber: scrubber, RewriteLock: t.locks.rewrite,
 	}
-	return never
+	t.reporter = &repair.Reporter{Committer: committer, Position: t.position}
+	t.verifier = &repair.Verifier{
+		Tenant: tenant, Committer: committer, Schedule: &t.service.schedule,
+		Healer:   &repair.RecordHealer{Tenant: tenant, Committer: committer, Names: t.source, Index: t.service.options.Stream},
+		Scrubber: scrubber, Repairer: t.repairer, Reporter: t.reporter, Lifetime: t.tasks.Context(),
+		VerifyLocal: t.source.VerifyLocal, AdvanceIdleHorizon: t.expirer.AdvanceIdleHorizon, RequestScrub: t.RequestVerification,
+	}
 }
 
-// queuePair keeps jobs on large databases from delaying those on small ones.
-type queuePair struct{ small, large *scheduler.Queue }
-
-func newQueuePair(definition job, workerCount int) queuePair {
-	concurrency := min(max(workerCount, minDataConcurrency), maxDataConcurrency)
-	if definition.cost == costMetadata {
-		concurrency = metadataConcurrency
+func (w *workers) defineJobs() []scheduler.Job {
+	const metadata, segment, database = scheduler.CostMetadata, scheduler.CostSegment, scheduler.CostDatabase
+	define, locks := scheduler.NewJob, w.locks
+	return []scheduler.Job{
+		jobResolveSwap:     define("resolve manifest swap", metadata, nil, w.committer.FindResolveTime, w.committer.ResolveSwap),
+		jobCompactTail:     define("compact tail", segment, nil, w.compactor.FindBatchTime, w.compactor.CompactNextBatch),
+		jobReleaseLog:      define("release log", segment, nil, w.releaser.FindReleaseTime, w.releaser.ReleaseLog),
+		jobMerge:           define("merge segments", segment, locks.rewrite, w.compactor.FindMergeTime, w.compactor.MergeNextSegments),
+		jobRollover:        define("start generation", metadata, nil, w.snapshotter.FindRolloverTime, w.snapshotter.RollOver),
+		jobSnapshot:        define("upload snapshot", database, locks.snapshot, w.snapshotter.FindSnapshotTime, w.snapshotter.CompleteNextSnapshot),
+		jobArchive:         define("archive generations", metadata, locks.rewrite, w.expirer.FindArchiveTime, w.expirer.ArchiveGenerations),
+		jobRecordRetention: define("record retention", metadata, nil, w.expirer.FindRecordTime, w.expirer.RecordRetention),
+		jobExpireHistory:   define("expire history", database, nil, w.expirer.FindHistoryExpiryTime, w.expirer.ExpireHistory),
+		jobExpireTenant:    define("expire tenant", metadata, nil, w.expirer.FindTenantExpiryTime, w.expirer.ExpireTenant),
+		jobCollectGarbage:  define("collect garbage", database, nil, w.collector.FindCollectionTime, w.collector.CollectGarbage),
+		jobSweepOrphans:    define("sweep orphans", segment, locks.rewrite, w.sweeper.FindSweepTime, w.sweeper.SweepOrphans),
+		jobReleasePins:     define("release pins", database, nil, w.pins.FindCheckTime, w.pins.ReleasePins),
+		jobAudit:           define("audit objects", metadata, nil, w.verifier.FindAuditTime, w.verifier.RunAudit),
+		jobSample:          define("verify restores", database, locks.verification, w.verifier.FindSampleTime, w.verifier.RunSamples),
+		jobScrub:           define("scrub objects", database, locks.verification, w.verifier.FindScrubTime, w.verifier.RunScrub),
 	}
-	return queuePair{small: scheduler.NewQueue(concurrency), large: scheduler.NewQueue(minDataConcurrency)}
 }
 
-func (s *Service) selectQueue(kind jobKind, m *manifest.Manifest) *scheduler.Queue {
-	if s.jobs[kind].cost == costDatabase && int64(m.Compacted.PageCount)*int64(m.PageSize) >= largeDatabaseBytes {
-		return s.queues[kind].large
-	}
-	return s.queues[kind].small
+// isJobAllowed lets a tombstone only delete its garbage, and a manifest of a later release do nothing.
+func isJobAllowed(kind scheduler.Kind, m *manifest.Manifest) bool {
+	return m.CheckUnderstood() == nil && (!m.IsExpired() || kind == jobResolveSwap || kind == jobCollectGarbage)
 }

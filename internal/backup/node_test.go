@@ -147,7 +147,7 @@ func (n *node) attachDatabase(d *database, epoch uint64) (manifest.Ownership, er
 func (n *node) addDatabase(id chain.TenantID, base databaseState, parent *manifest.Parent) (*database, error) {
 	d := &database{
 		id: id, name: "tenant-" + id.String(), directory: filepath.Join(n.directory, id.String()), states: []databaseState{base},
-		records: map[chain.Txid][]chain.Record{}, views: map[string]databaseState{},
+		store: n.store, records: map[chain.Txid][]chain.Record{}, views: map[string]databaseState{},
 	}
 	n.databases = append(n.databases, d)
 	owner, err := n.attachDatabase(d, 1)
@@ -155,9 +155,15 @@ func (n *node) addDatabase(id chain.TenantID, base databaseState, parent *manife
 		return nil, err
 	}
 	request := CreateRequest{Tenant: id, Name: d.name, PageSize: testPageSize, Owner: owner, Reason: manifest.ReasonCreate, Parent: parent}
+	for _, source := range n.databases {
+		if parent != nil && source.id == parent.Tenant {
+			request.SourceRetention = source.tenant.Manifest().Retention
+		}
+	}
 	if d.tenant, err = n.service.Create(n.ctx, request, d); err != nil {
 		return nil, err
 	}
+	defer d.isNameBound.Store(true)
 	return d, catalog.BindName(n.ctx, n.store, d.name, id)
 }
 

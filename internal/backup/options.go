@@ -2,53 +2,53 @@ package backup
 
 import (
 	"cmp"
-	"context"
 	"runtime"
 	"time"
 
+	"bilberry.dev/bilberry/internal/backup/compaction"
+	"bilberry.dev/bilberry/internal/backup/generation"
+	"bilberry.dev/bilberry/internal/backup/published"
+	"bilberry.dev/bilberry/internal/backup/release"
+	"bilberry.dev/bilberry/internal/backup/repair"
+	"bilberry.dev/bilberry/internal/backup/retention"
+	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/vfs"
-	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // Stream is the part of stream.Writer that a Service uses.
 type Stream interface {
+	published.Stream
+	repair.IndexHealer
 	Epoch() uint64
-	Published(chain.TenantID) (head chain.Position, closed chain.Time, ok bool)
-	Uncompacted(chain.TenantID) (byteCount int64, oldest chain.Time)
-	Tail(chain.TenantID) stream.Tail
-	WaitPublished(context.Context, chain.TenantID, chain.Txid) error
 	SetCompacted(chain.TenantID, chain.Txid)
-	HealIndex(context.Context) error
-}
-
-// View is an immutable state of the live database.
-type View interface {
-	chain.PageSource
-	Close() error
 }
 
 // Source is a tenant's live database and local log. It must be safe for concurrent use.
 type Source interface {
-	// CreateSnapshotView preserves the latest durable state, across restarts, until RemoveSnapshotView.
-	CreateSnapshotView(ctx context.Context, generationID string) (View, error)
-	// OpenSnapshotView returns fs.ErrNotExist after a change of owner or disk.
-	OpenSnapshotView(ctx context.Context, generationID string) (View, error)
-	RemoveSnapshotView(generationID string) error
-	// ReadRecords returns false if the local log lacks any transaction above after, up to through.
-	ReadRecords(after, through chain.Txid) (chain.Records, bool)
-	// ReleaseLog states that the backup needs no local record at or below through.
-	ReleaseLog(through chain.Txid)
+	generation.Database
+	release.Log
+	repair.NameChecker
 	// Directory returns the directory for progress and scratch files.
 	Directory() string
-	// VerifyLocal hashes the live database and rebuilds it if it is damaged.
-	VerifyLocal(ctx context.Context) error
 	// OnOwnershipLost and OnExpired run on their own goroutine and may call Tenant.Close.
 	OnOwnershipLost()
 	OnExpired()
 }
+
+// The types of the subpackages that appear in this package's API.
+type (
+	// View is an immutable state of the live database.
+	View = generation.View
+	// Log is a copy of a tenant's recent transactions outside the store.
+	Log = compaction.Log
+	// Status is the state of a tenant's backup.
+	Status = published.Status
+	// Report is the result of Tenant.Verify.
+	Report = repair.Report
+)
 
 // Options configures a Service. A zero value selects the default.
 type Options struct {
@@ -57,7 +57,9 @@ type Options struct {
 	Store  objectstore.Store
 	Stream Stream
 	Clock  clock.Clock
-	// Retention is how long a point stays restorable. The default is 720 h.
+	// TempDirectory receives the spill files of ProveRedundant. The default is the system's.
+	TempDirectory string
+	// Retention is stored with each new tenant, and lengthens that of the others. The default is 720 h.
 	Retention time.Duration
 	// GCGrace is how long an object outlives its last reference. The default is 1 h.
 	GCGrace time.Duration
@@ -74,16 +76,14 @@ type Options struct {
 }
 
 const (
-	minPeriod         = time.Second
 	auditsPerInterval = 24
 	intervalsPerScrub = 7
-	horizonStepCount  = 120
 	idlePeriodDivisor = 30
 )
 
 func (o Options) applyDefaults() Options {
 	o.FS = vfs.OrOS(o.FS)
-	o.Retention = cmp.Or(o.Retention, 720*time.Hour)
+	o.Retention = cmp.Or(o.Retention, retention.DefaultPeriod)
 	o.GCGrace = cmp.Or(o.GCGrace, time.Hour)
 	o.VerifyInterval = cmp.Or(o.VerifyInterval, 24*time.Hour)
 	o.CompactionInterval = min(cmp.Or(o.CompactionInterval, 5*time.Minute), o.Retention/4)
@@ -92,25 +92,21 @@ func (o Options) applyDefaults() Options {
 	return o
 }
 
-func (o Options) getAuditPeriod() time.Duration {
-	return max(o.VerifyInterval/auditsPerInterval, minPeriod)
+func (o Options) buildSchedule() repair.Schedule {
+	return repair.Schedule{
+		Audit:  max(o.VerifyInterval/auditsPerInterval, scheduler.MinPeriod),
+		Sample: o.VerifyInterval,
+		Scrub:  o.VerifyInterval * intervalsPerScrub,
+	}
 }
 
-func (o Options) getScrubPeriod() time.Duration { return o.VerifyInterval * intervalsPerScrub }
-
-// getHorizonStep returns the longest that a point outlives Retention.
-func (o Options) getHorizonStep() time.Duration { return max(o.Retention/horizonStepCount, minPeriod) }
-
-// getIdlePeriod returns the time without commits after which all segments go to the top level.
-func (o Options) getIdlePeriod() time.Duration {
-	return max(o.Retention/idlePeriodDivisor, 2*o.CompactionInterval)
+func (o Options) buildCompactionSettings() compaction.Settings {
+	return compaction.Settings{
+		Interval: o.CompactionInterval, Bytes: o.CompactionBytes,
+		IdlePeriod: max(o.Retention/idlePeriodDivisor, 2*o.CompactionInterval),
+	}
 }
 
 func (o Options) getSweepPeriod() time.Duration {
-	return max(min(o.getScrubPeriod(), o.Retention/2), o.GCGrace, minPeriod)
-}
-
-// getForkTimeout returns how long a fork may take from its pin to its manifest.
-func (o Options) getForkTimeout() time.Duration {
-	return min(max(o.Retention, time.Minute), 6*time.Hour)
+	return max(min(o.buildSchedule().Scrub, o.Retention/2), o.GCGrace, scheduler.MinPeriod)
 }

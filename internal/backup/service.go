@@ -1,8 +1,13 @@
 // Package backup runs the backup of every tenant that a node owns: generations
 // and snapshots, compaction, retention, verification and repair.
 //
-// Every manifest change goes through Tenant.Update. Jobs read immutable inputs,
-// upload their output, and then propose a change that checks its inputs again.
+// A Tenant only connects the subpackages and admits requests to them:
+//
+//   - scheduler decides when a job runs, and resources holds what jobs share;
+//   - commit orders the changes of the manifest, and published says how far the backup reaches;
+//   - compaction writes segments, generation writes snapshots, and pins serves forks;
+//   - release and retention discard local log and stored objects, after reading what replaced them;
+//   - verify and scrub find damage, and repair removes or records it.
 package backup
 
 import (
@@ -12,27 +17,24 @@ import (
 	"slices"
 	"sync"
 
+	"bilberry.dev/bilberry/internal/backup/compaction"
+	"bilberry.dev/bilberry/internal/backup/repair"
+	"bilberry.dev/bilberry/internal/backup/resources"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
-	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // Service runs the backup jobs of one node incarnation.
 type Service struct {
-	options Options
-	budget  *scheduler.Budget
-	// store is options.Store under the bandwidth budget. Manifest changes bypass it.
-	store  objectstore.Store
-	jobs   [jobKindCount]job
-	queues [jobKindCount]queuePair
-	// composePatches is nil unless a test injects a wrong merge.
-	composePatches func(dst, first, second []byte, pageSize int) ([]byte, error)
+	options    Options
+	resources  *resources.Node
+	pool       *scheduler.Pool
+	compaction compaction.Settings
+	schedule   repair.Schedule
 
-	mutex     sync.Mutex
-	isRunning bool
-	tenants   map[chain.TenantID]*Tenant
-	stats     Stats
+	mutex   sync.Mutex
+	tenants map[chain.TenantID]*Tenant
 }
 
 // Stats holds the counters and gauges of a Service.
@@ -51,28 +53,28 @@ type Stats struct {
 func NewService(options Options) *Service {
 	options = options.applyDefaults()
 	budget := scheduler.NewBudget(options.Workers, options.BytesPerSecond)
-	service := &Service{
-		options: options, budget: budget, store: budget.LimitStore(options.Store),
-		jobs: defineJobs(), tenants: map[chain.TenantID]*Tenant{},
+	return &Service{
+		options: options,
+		resources: &resources.Node{
+			Store: options.Store, DataStore: budget.LimitStore(options.Store), Budget: budget, Clock: options.Clock, FS: options.FS,
+		},
+		pool: scheduler.NewPool(options.Workers), compaction: options.buildCompactionSettings(), schedule: options.buildSchedule(),
+		tenants: map[chain.TenantID]*Tenant{},
 	}
-	for kind, definition := range service.jobs {
-		service.queues[kind] = newQueuePair(definition, options.Workers)
-	}
-	return service
 }
 
 // Run schedules jobs and audits the stream index until ctx ends. Then it closes every tenant and returns nil.
 func (s *Service) Run(ctx context.Context) error {
-	s.setRunning(true)
+	s.pool.SetRunning(true)
 	for _, tenant := range s.listTenants() {
-		tenant.wakePlanner(0)
+		tenant.planner.Wake(0)
 	}
-	for contextutil.Sleep(ctx, s.options.getAuditPeriod()) {
+	for contextutil.Sleep(ctx, s.schedule.Audit) {
 		if err := s.options.Stream.HealIndex(ctx); err != nil && ctx.Err() == nil {
 			slog.Warn("stream index audit failed", "error", err)
 		}
 	}
-	s.setRunning(false)
+	s.pool.SetRunning(false)
 	var closing sync.WaitGroup
 	for _, tenant := range s.listTenants() {
 		closing.Go(tenant.Close)
@@ -87,49 +89,29 @@ func (s *Service) NotifyPublished(id chain.TenantID) {
 	tenant := s.tenants[id]
 	s.mutex.Unlock()
 	if tenant != nil {
-		tenant.wakePlanner(min(minPeriod, s.options.CompactionInterval/2))
+		tenant.planner.Wake(min(scheduler.MinPeriod, s.options.CompactionInterval/2))
 	}
 }
 
 // ReduceLog compacts every published tail now, because the node log is near its limit.
 func (s *Service) ReduceLog() {
 	for _, tenant := range s.listTenants() {
-		if byteCount, _ := s.options.Stream.Uncompacted(tenant.id); byteCount > 0 {
-			tenant.requestJob(jobCompactTail)
+		if byteCount, _ := s.options.Stream.Uncompacted(tenant.resources.ID); byteCount > 0 {
+			tenant.planner.Request(jobCompactTail)
 		}
 	}
 }
 
 // Stats returns the current counters and gauges.
 func (s *Service) Stats() Stats {
-	s.mutex.Lock()
-	stats := s.stats
-	s.mutex.Unlock()
-	for _, pair := range s.queues {
-		for _, queue := range []*scheduler.Queue{pair.small, pair.large} {
-			_, waiting := queue.CountJobs()
-			stats.WaitingJobCount += waiting
-		}
+	counters := &s.resources.Counters
+	return Stats{
+		SnapshotCount: counters.Snapshots.Load(), ManifestWriteCount: counters.ManifestWrites.Load(),
+		CompactionCount: counters.Compactions.Load(), CompactionBytes: counters.CompactionBytes.Load(),
+		VerificationCount: counters.Verifications.Load(), RepairCount: counters.Repairs.Load(),
+		DamagedObjectCount: counters.DamagedObjects.Load(), FailedJobCount: counters.FailedJobs.Load(),
+		WaitingJobCount: s.pool.CountWaitingJobs(),
 	}
-	return stats
-}
-
-func (s *Service) updateStats(update func(*Stats)) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	update(&s.stats)
-}
-
-func (s *Service) setRunning(isRunning bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isRunning = isRunning
-}
-
-func (s *Service) acceptsJobs() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.isRunning
 }
 
 func (s *Service) listTenants() []*Tenant {
@@ -141,13 +123,13 @@ func (s *Service) listTenants() []*Tenant {
 func (s *Service) addTenant(tenant *Tenant) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.tenants[tenant.id] = tenant
+	s.tenants[tenant.resources.ID] = tenant
 }
 
 func (s *Service) removeTenant(tenant *Tenant) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.tenants[tenant.id] == tenant {
-		delete(s.tenants, tenant.id)
+	if s.tenants[tenant.resources.ID] == tenant {
+		delete(s.tenants, tenant.resources.ID)
 	}
 }

@@ -2,128 +2,145 @@ package backup
 
 import (
 	"context"
-	"log/slog"
-	"path/filepath"
-	"sync"
-	"sync/atomic"
-	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"bilberry.dev/bilberry/internal/backup/commit"
+	"bilberry.dev/bilberry/internal/backup/resources"
 	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/task"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
-// backgroundChunkConcurrency bounds a background snapshot or restore to 8 chunks of 8 MiB.
-const backgroundChunkConcurrency = 8
-
 // Tenant is the backup of one owned tenant. While idle it has one timer and no goroutine.
 type Tenant struct {
-	service     *Service
-	id          chain.TenantID
-	source      Source
-	stream      chain.StreamID
-	incarnation manifest.Incarnation
-	// lifetime ends at Close or when the ownership ends, and cancels every job.
-	lifetime   context.Context
-	cancelJobs context.CancelFunc
-	activeWork sync.WaitGroup
-	current    atomic.Pointer[catalog.Versioned]
-	// unresolved is a manifest whose compare-and-swap failed but may still take effect.
-	unresolved atomic.Pointer[manifest.Manifest]
-	commitLock *semaphore.Weighted
-	jobLocks   [lockCount]*semaphore.Weighted
-	// requestedPins has a *manifest.Pin key for each running call of Pin.
-	requestedPins sync.Map
-	// hasRestoreDamage is set from ReportRestoreDamage until the next Verify completes.
-	hasRestoreDamage atomic.Bool
-	// startedCheckCount counts the checks that Verify has started. verificationLock guards lastCheck.
-	startedCheckCount atomic.Uint64
-	lastCheck         completedCheck
-
-	mutex     sync.Mutex
-	jobStates [jobKindCount]jobState
-	timer     *time.Timer
-	// timerDeadline is zero while the timer is not armed.
-	timerDeadline time.Time
-	position      publishedPosition
+	service   *Service
+	resources *resources.Tenant
+	source    Source
+	// tasks ends at Close or when the ownership ends, and cancels every job and request.
+	tasks   *task.Group
+	planner *scheduler.Planner
+	workers
 }
 
 // Adopt takes over a tenant whose healed manifest names this node's stream. It does no I/O.
 func (s *Service) Adopt(current *catalog.Versioned, source Source) *Tenant {
 	m := current.Manifest
-	tenant := &Tenant{
-		service: s, id: m.Tenant, source: source, stream: m.Owner.Stream,
-		incarnation: manifest.Incarnation{OwnershipEpoch: m.Owner.Epoch, StreamEpoch: s.options.Stream.Epoch()},
-		commitLock:  semaphore.NewWeighted(1),
+	t := &Tenant{
+		service: s, source: source, tasks: task.NewGroup(context.Background()),
+		resources: &resources.Tenant{Node: s.resources, ID: m.Tenant, Name: m.Name, Directory: source.Directory()},
 	}
-	tenant.lifetime, tenant.cancelJobs = context.WithCancel(context.Background())
-	for index := range tenant.jobLocks {
-		tenant.jobLocks[index] = semaphore.NewWeighted(1)
-	}
-	for kind := range tenant.jobStates {
-		tenant.jobStates[kind].lastRun = s.options.Clock.Now()
-	}
-	s.addTenant(tenant)
-	tenant.installManifest(current)
-	tenant.RetryRepair()
-	return tenant
-}
-
-// Manifest returns the last committed manifest. Callers must not modify it.
-func (t *Tenant) Manifest() *manifest.Manifest { return t.current.Load().Manifest }
-
-func (t *Tenant) newLogger() *slog.Logger {
-	return slog.With("tenant", t.Manifest().Name, "tenant_id", t.id)
-}
-
-// NewReader returns a reader of everything published so far, without a store request.
-func (t *Tenant) NewReader() *restore.Reader {
-	// The tail is taken first: the stream drops pieces only after the manifest covers them.
-	tail := t.service.options.Stream.Tail(t.id)
-	if !tail.Found || tail.OwnershipEpoch != t.incarnation.OwnershipEpoch {
-		return restore.NewReader(t.service.options.Store, t.Manifest(), nil)
-	}
-	m := t.Manifest()
-	if !t.ownsManifest(m) {
-		return restore.NewReader(t.service.options.Store, m, nil)
-	}
-	return restore.NewReader(t.service.options.Store, m, &tail)
+	t.committer = commit.New(t.resources, current, s.options.Stream.Epoch(), manifestObserver{t})
+	t.connectStorageWorkers()
+	t.connectRepairWorkers()
+	t.planner = scheduler.NewPlanner(scheduler.PlannerOptions{
+		Jobs: t.defineJobs(), Pool: s.pool, Clock: s.options.Clock, Tasks: t.tasks,
+		GetManifest: t.committer.Manifest, IsAllowed: isJobAllowed, OnFailure: t.reportJobFailure,
+	})
+	s.addTenant(t)
+	manifestObserver{t}.OnManifest(m, m, commit.Loaded)
+	t.RetryRepair()
+	return t
 }
 
 // Close cancels the tenant's jobs and explicit requests and waits for them. Update still works afterwards.
 func (t *Tenant) Close() {
-	t.mutex.Lock()
-	t.cancelJobs()
-	if t.timer != nil {
-		t.timer.Stop()
-	}
-	t.mutex.Unlock()
-	t.activeWork.Wait()
+	t.tasks.Close()
+	t.planner.StopTimer()
 	t.service.removeTenant(t)
 }
 
-// createScratchDirectory returns the directory for snapshot progress and spill files.
-func (t *Tenant) createScratchDirectory() (string, error) {
-	directory := filepath.Join(t.source.Directory(), "backup")
-	return directory, vfs.MkdirAll(t.service.options.FS, directory)
+// Manifest returns the last committed manifest. Callers must not modify it.
+func (t *Tenant) Manifest() *manifest.Manifest { return t.committer.Manifest() }
+
+// Update applies change to a copy of the manifest and commits it. See commit.Committer.Update.
+func (t *Tenant) Update(ctx context.Context, change func(*manifest.Manifest) error) error {
+	return t.committer.Update(ctx, change)
 }
 
-func (t *Tenant) buildRestoreOptions(ctx context.Context) (restore.Options, error) {
-	directory, err := t.createScratchDirectory()
-	return restore.Options{
-		Concurrency: getChunkConcurrency(ctx), Throttle: t.service.budget.AcquireCPU,
-		IgnoreRetention: true, FS: t.service.options.FS, TempDirectory: directory,
-	}, err
+// Status returns the state of the backup. It does no I/O.
+func (t *Tenant) Status() Status { return t.position.Status() }
+
+// BackupTxid returns the published position, which never decreases. It does no I/O.
+func (t *Tenant) BackupTxid() chain.Txid {
+	txid, _ := t.position.Get()
+	return txid
 }
 
-// getChunkConcurrency returns zero, which selects the higher default, for explicit requests.
-func getChunkConcurrency(ctx context.Context) int {
-	if isExplicit(ctx) {
-		return 0
+// IsRestorable reports whether the published position has reached txid, and has no known
+// damage on its path. It does no I/O. An error means that waiting cannot help.
+func (t *Tenant) IsRestorable(txid chain.Txid) (bool, error) { return t.position.IsRestorable(txid) }
+
+// StoredHead returns the last position that is in the store, whether or not the chain to it is
+// intact, and the time through which that is every commit. The published position never exceeds it.
+func (t *Tenant) StoredHead() (position chain.Position, closed chain.Time) {
+	head := t.chain.FindHead(t.Manifest())
+	return head.Position, head.ClosedTime
+}
+
+// NewReader returns a reader of everything published so far, without a store request.
+func (t *Tenant) NewReader() *restore.Reader { return t.chain.NewReader() }
+
+// RequestVerification checks every retained object in the background, and repairs what is damaged.
+func (t *Tenant) RequestVerification() { t.planner.Request(jobScrub) }
+
+// ReportRestoreDamage states that a restore met damage. It requests a verification, whose findings the next Verify reports.
+func (t *Tenant) ReportRestoreDamage() {
+	t.reporter.ExpectDamage()
+	t.RequestVerification()
+}
+
+// ReportRebuildFailure states that damage kept the local database from being restored. Every request to such a
+// tenant fails in this way, so it starts a verification only until one has recorded that no repair is possible.
+func (t *Tenant) ReportRebuildFailure() {
+	if t.Manifest().Protection() != manifest.Unrepairable {
+		t.ReportRestoreDamage()
 	}
-	return backgroundChunkConcurrency
 }
+
+// RetryRepair verifies an unrepairable tenant, whose database may have returned or whose loss may not be listed yet.
+func (t *Tenant) RetryRepair() {
+	if t.Manifest().Protection() == manifest.Unrepairable {
+		t.RequestVerification()
+	}
+}
+
+func (t *Tenant) reportJobFailure(jobName string, err error) {
+	t.resources.NewLogger().Warn("backup job failed and will be retried", "job", jobName, "error", err)
+	t.resources.Counters.FailedJobs.Add(1)
+	t.verifyIfDamage(err)
+}
+
+func (t *Tenant) verifyIfDamage(err error) {
+	if failure.IsDamage(err) {
+		t.RequestVerification()
+	}
+}
+
+// manifestObserver passes the events of a tenant's commit.Committer on to its other parts.
+type manifestObserver struct{ tenant *Tenant }
+
+func (o manifestObserver) OnManifest(previous, current *manifest.Manifest, origin commit.Origin) {
+	t := o.tenant
+	if !t.committer.IsOwnerOf(current) {
+		t.tasks.Cancel()
+		return
+	}
+	if err := current.CheckUnderstood(); err != nil {
+		t.resources.NewLogger().Error("the tenant is not compacted, verified or expired until this node is upgraded", "error", err)
+		return
+	}
+	t.snapshotter.RemoveFinishedViews(previous, current)
+	// A segment is read back before its commit, and from then on no restore or repair reads the packs that it covers.
+	t.service.options.Stream.SetCompacted(current.Tenant, current.Compacted.Txid)
+	if origin == commit.Swapped {
+		t.releaser.ReleaseNewSegment(previous, current)
+	}
+	t.planner.Wake(0)
+}
+
+func (o manifestObserver) OnUnresolvedSwap() { o.tenant.planner.Wake(0) }
+
+func (o manifestObserver) OnOwnershipLost() { go o.tenant.source.OnOwnershipLost() }

@@ -39,13 +39,13 @@ func TestLossIsListedAfterARestartThatFollowsACancelledSnapshot(t *testing.T) {
 		d.viewErr, n.keepsHook = failure.NewCorrupt(key, chain.ErrMalformed), true
 		n.failRequests(objectstore.MethodGet, "/segments/") // The scrub takes longer than the cancellation.
 		n.failOver()
-		d.tenant.ReportOpenDamage()
+		d.tenant.ReportRebuildFailure()
 		advanceClock(time.Minute)
-		require.True(t, d.tenant.Manifest().IsUnrepairable())
+		require.Equal(t, manifest.Unrepairable, d.tenant.Manifest().Protection())
 
 		n.keepsHook = false
 		n.restartProcess()
-		d.tenant.ReportOpenDamage()
+		d.tenant.ReportRebuildFailure()
 		advanceClock(time.Minute)
 		require.Empty(t, d.tenant.Status().Restorable)
 	})
@@ -58,9 +58,9 @@ func TestDormantTenantIsRepairedWhenARestartReturnsItsFiles(t *testing.T) {
 		key := n.listKeys("/snapshots/")[0]
 		require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
 		d.viewErr = failure.NewMissing(key)
-		d.tenant.ReportOpenDamage()
+		d.tenant.ReportRebuildFailure()
 		advanceClock(time.Minute)
-		require.True(t, d.tenant.Manifest().IsUnrepairable())
+		require.Equal(t, manifest.Unrepairable, d.tenant.Manifest().Protection())
 
 		d.viewErr = nil
 		n.restartProcess()
@@ -85,7 +85,7 @@ func TestUnrepairableForkKeepsItsPin(t *testing.T) {
 		fork.viewErr = failure.NewMissing(key)
 		n.failOver()
 		advanceClock(day)
-		require.True(t, fork.tenant.Manifest().IsUnrepairable())
+		require.Equal(t, manifest.Unrepairable, fork.tenant.Manifest().Protection())
 
 		_, err = n.store.Put(n.ctx, key, original.Data, objectstore.PutOptions{})
 		require.NoError(t, err)
@@ -121,7 +121,7 @@ func TestDescriptorShortageDuringARepairLosesNoTransaction(t *testing.T) {
 		d := n.createDatabase()
 		source := &exhaustedSource{database: d}
 		d.tenant.Close()
-		d.tenant = n.service.Adopt(d.tenant.current.Load(), source)
+		d.tenant = n.service.Adopt(d.tenant.committer.Current(), source)
 		for range 3 {
 			n.commitTransactions(d, 2)
 		}

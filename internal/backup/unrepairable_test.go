@@ -52,6 +52,7 @@ func TestDeletedTenantWithoutLocalFilesCancelsItsPendingSnapshot(t *testing.T) {
 		n.failRequests(objectstore.MethodPut, "/snapshots/")
 		require.NoError(t, d.tenant.StartGeneration(n.ctx, manifest.ReasonRestore))
 		n.writeSegments(d, 1, 2)
+		advanceClock(2 * time.Hour) // Until they are collected, the inputs of the merge would repair it.
 		key := d.tenant.Manifest().Generations[0].Segments[0].Objects[0].Key
 		require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
 		d.viewErr = failure.NewMissing(key)
@@ -90,7 +91,7 @@ func TestLiveTenantWithoutLocalFilesListsItsLossAndIsRepairedIfTheyReturn(t *tes
 			require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
 			d.eraseLocalState()
 			d.viewErr = failure.NewMissing(key)
-			d.tenant.ReportOpenDamage()
+			d.tenant.ReportRebuildFailure()
 			advanceClock(time.Minute)
 			status, stats := d.tenant.Status(), n.service.Stats()
 			require.False(t, status.Protected)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
@@ -72,7 +73,7 @@ func TestWaitingVerifyCallsShareOneCheckThatStartsAfterThem(t *testing.T) {
 			startCall(true)
 		}
 		calls.Wait()
-		require.Equal(t, uint64(2), d.tenant.startedCheckCount.Load())
+		require.Equal(t, uint64(2), d.tenant.reporter.CountStartedChecks())
 	})
 }
 
@@ -101,7 +102,7 @@ func TestVerifyReadsTheGenerationsOfAnArchiveThatIsReplacedMeanwhile(t *testing.
 		require.NoError(t, n.store.Damage(generations[0].Snapshot.Chunks[0].Key, memstore.DamageFlip))
 		resume := make(chan struct{})
 		n.store.SetHook(func(ctx context.Context, request memstore.Request, apply func() error) error {
-			if request.Key == archiveKey && isExplicit(ctx) {
+			if request.Key == archiveKey && scheduler.IsExplicit(ctx) {
 				<-resume
 			}
 			return apply()

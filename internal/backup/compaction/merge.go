@@ -1,14 +1,12 @@
 package compaction
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
-	"bilberry.dev/bilberry/internal/store/segmentstore"
 )
 
 // TopLevel is the highest segment level.
@@ -63,30 +61,11 @@ func selectInputs(m *manifest.Manifest, segments []segment.Ref, isForced bool) (
 		storedBytes += ref.StoredBytes()
 		historyCost += ref.History.ReplayCost()
 		isTooLarge := storedBytes > maxMergeBytes || ref.StoredBytes() >= largeSegmentBytes
-		if isTooLarge || historyCost > computeReplayBudget(m)/2 || isSegmentDamaged(m, ref) {
+		if isTooLarge || historyCost > computeReplayBudget(m)/2 || m.IsSegmentDamaged(ref) {
 			return segments[:max(index, 1)], true
 		}
 	}
 	return segments, false
-}
-
-func isSegmentDamaged(m *manifest.Manifest, ref segment.Ref) bool {
-	return slices.ContainsFunc(ref.Objects, func(object chain.ObjectRef) bool { return m.IsKeyDamaged(object.Key) })
-}
-
-// WriteMerge stores the history of the inputs of merge as one segment.
-func (w Writer) WriteMerge(ctx context.Context, merge Merge) (segment.Ref, error) {
-	last := merge.Inputs[len(merge.Inputs)-1]
-	records := func(yield func(chain.Record, error) bool) {
-		for _, input := range merge.Inputs {
-			for record, err := range segmentstore.ReadRecords(ctx, w.Store, w.Tenant, input) {
-				if !yield(record, err) || err != nil {
-					return
-				}
-			}
-		}
-	}
-	return w.WriteSegment(ctx, merge.Level, records, last.Last.Txid)
 }
 
 // ReplaceSegments replaces the inputs of merge with output. Their other objects become garbage.
@@ -106,12 +85,13 @@ func ReplaceSegments(m *manifest.Manifest, merge Merge, output segment.Ref, now 
 	if haveSameObjects(merge.Inputs[0], output) {
 		return nil
 	}
-	var garbage manifest.Garbage
-	for _, input := range merge.Inputs {
-		for _, object := range input.Objects {
-			garbage.Keys = append(garbage.Keys, object.Key)
-		}
-	}
-	m.AddGarbage(garbage, now)
+	AddReplacedSegments(m, merge.Inputs, now)
 	return nil
+}
+
+// AddReplacedSegments makes the objects of replaced garbage, and drops their damage marks.
+func AddReplacedSegments(m *manifest.Manifest, replaced []segment.Ref, now chain.Time) {
+	garbage := manifest.NewSegmentGarbage(replaced)
+	m.Damaged = slices.DeleteFunc(m.Damaged, func(mark manifest.Damage) bool { return slices.Contains(garbage.Keys, mark.Key) })
+	m.AddGarbage(garbage, now)
 }

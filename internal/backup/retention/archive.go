@@ -6,8 +6,10 @@ import (
 	"slices"
 
 	"bilberry.dev/bilberry/internal/backup/compaction"
+	"bilberry.dev/bilberry/internal/backup/resources"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -38,15 +40,18 @@ func CountArchivable(m *manifest.Manifest) int {
 	return count
 }
 
-// ArchiveGenerations stores the count oldest generations of m in an archive,
+// writeArchive stores the count oldest generations of m in an archive,
 // and returns the manifest change that commits it.
-func ArchiveGenerations(ctx context.Context, store objectstore.Store, m *manifest.Manifest, count int, wallClock clock.Clock) (func(*manifest.Manifest) error, error) {
+func writeArchive(ctx context.Context, store objectstore.Store, m *manifest.Manifest, count int, wallClock clock.Clock) (func(*manifest.Manifest) error, error) {
 	var extended []manifest.Generation
 	lastIndex := len(m.Archives) - 1
 	if lastIndex >= 0 && m.Archives[lastIndex].Copies[0].Size < maxArchiveBytes {
 		var err error
 		if extended, err = catalog.ReadUnlessLost(ctx, store, m, m.Archives[lastIndex]); err != nil {
 			return nil, err
+		}
+		if manifest.CheckUnderstood(extended) != nil {
+			extended = nil // A new archive follows the one that this release must not rewrite.
 		}
 	}
 	archive, err := catalog.WriteArchive(ctx, store, m.Tenant, slices.Concat(extended, m.Generations[:count]))
@@ -80,4 +85,47 @@ func ReplaceArchive(m *manifest.Manifest, previous, replacement manifest.Archive
 
 func listCopyKeys(archive manifest.Archive) []string {
 	return []string{archive.Copies[0].Key, archive.Copies[1].Key}
+}
+
+// EditGeneration returns the manifest change that applies edit to the generation generationID of m. If that is
+// archived, it first stores an edited archive. The caller excludes other jobs that write archives until the commit.
+func EditGeneration(
+	ctx context.Context, tenant *resources.Tenant, m *manifest.Manifest, generationID string, edit func(*manifest.Generation) error,
+) (func(*manifest.Manifest) error, error) {
+	if m.FindGeneration(generationID) != nil {
+		return func(next *manifest.Manifest) error {
+			if generation := next.FindGeneration(generationID); generation != nil {
+				return edit(generation)
+			}
+			return ErrStale
+		}, nil
+	}
+	for _, archive := range m.Archives {
+		generations, err := catalog.ReadUnlessLost(ctx, tenant.DataStore, m, archive)
+		if err != nil && !failure.IsDamage(err) {
+			return nil, err
+		}
+		index := slices.IndexFunc(generations, func(generation manifest.Generation) bool { return generation.ID == generationID })
+		if index < 0 {
+			continue
+		}
+		if err := edit(&generations[index]); err != nil {
+			return nil, err
+		}
+		edited, err := catalog.WriteArchive(ctx, tenant.DataStore, m.Tenant, generations)
+		return func(next *manifest.Manifest) error { return ReplaceArchive(next, archive, edited, tenant.Clock.Now()) }, err
+	}
+	return nil, ErrStale
+}
+
+// CopyArchive stores the bytes of an intact copy of archive twice, under new keys. It keeps any unknown field.
+func CopyArchive(ctx context.Context, store objectstore.Store, tenant chain.TenantID, archive manifest.Archive) (manifest.Archive, error) {
+	data, err := objectstore.GetVerified(ctx, store, archive.Copies[0])
+	if failure.IsDamage(err) {
+		data, err = objectstore.GetVerified(ctx, store, archive.Copies[1])
+	}
+	if err != nil {
+		return manifest.Archive{}, err
+	}
+	return catalog.WriteEncodedArchive(ctx, store, tenant, archive, data)
 }

@@ -17,9 +17,9 @@ import (
 // ErrStale reports that the manifest changed in a way that invalidates a prepared change.
 var ErrStale = errors.New("the inputs of the retention change are no longer current")
 
-// FindRolloverTime returns when the current generation must end so that its
+// findRolloverTime returns when the current generation must end so that its
 // history can expire. ok is false if it has no history or no snapshot yet.
-func FindRolloverTime(m *manifest.Manifest, retention time.Duration) (rolloverAt chain.Time, ok bool) {
+func findRolloverTime(m *manifest.Manifest, retention time.Duration) (rolloverAt chain.Time, ok bool) {
 	current := m.CurrentGeneration()
 	if current.Snapshot == nil || len(current.Segments) == 0 {
 		return 0, false
@@ -66,6 +66,10 @@ func PlanExpiry(ctx context.Context, store objectstore.Store, m *manifest.Manife
 			var err error
 			if generations, err = catalog.ReadUnlessLost(ctx, store, m, m.Archives[listIndex]); err != nil {
 				return nil, err
+			}
+			if manifest.CheckUnderstood(generations) != nil {
+				// Only what precedes the archive may expire.
+				break
 			}
 		}
 		for index, generation := range generations {
@@ -120,22 +124,4 @@ func (e *Expiry) ApplyTo(m *manifest.Manifest, cutoff, now chain.Time) error {
 // AdvanceHorizon raises m.Horizon to horizon. It never lowers it.
 func AdvanceHorizon(m *manifest.Manifest, horizon manifest.Horizon) {
 	m.Horizon = manifest.Horizon{Time: max(m.Horizon.Time, horizon.Time), Txid: max(m.Horizon.Txid, horizon.Txid)}
-}
-
-// FindTenantExpiryTime returns when a deleted tenant expires. ok is false if it is live, pinned or already expired.
-func FindTenantExpiryTime(m *manifest.Manifest, retention time.Duration) (expiresAt chain.Time, ok bool) {
-	return m.DeletedAt.Add(retention), m.DeletedAt != 0 && len(m.Pins) == 0 && !m.IsExpired()
-}
-
-// ExpireTenant turns m into a tombstone, and everything that it references into garbage.
-func ExpireTenant(m *manifest.Manifest, retention time.Duration, head chain.Position, now chain.Time) error {
-	if expiresAt, ok := FindTenantExpiryTime(m, retention); !ok || now < expiresAt {
-		return ErrStale
-	}
-	m.AddGarbage(manifest.Garbage{Generations: m.Generations, Archives: m.Archives}, now)
-	*m = manifest.Manifest{
-		Tenant: m.Tenant, Name: m.Name, PageSize: m.PageSize, CreatedAt: m.CreatedAt, DeletedAt: m.DeletedAt, ExpiredAt: now,
-		Owner: m.Owner, Compacted: head, Tokens: m.Tokens, Garbage: m.Garbage,
-	}
-	return nil
 }

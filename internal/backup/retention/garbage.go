@@ -17,9 +17,9 @@ import (
 
 const deleteBatchSize = 1000
 
-// DeleteGarbage deletes the objects of garbage and is idempotent. Objects behind
+// deleteGarbage deletes the objects of garbage and is idempotent. Objects behind
 // a chunk list or archive that is already gone are left to the orphan sweep.
-func DeleteGarbage(ctx context.Context, store objectstore.Store, garbage []manifest.Garbage) error {
+func deleteGarbage(ctx context.Context, store objectstore.Store, garbage []manifest.Garbage) error {
 	batch := deleteBatch{store: store}
 	for _, entry := range garbage {
 		for _, archive := range entry.Archives {
@@ -46,6 +46,9 @@ type deleteBatch struct {
 }
 
 func (b *deleteBatch) addGenerations(ctx context.Context, generations []manifest.Generation) error {
+	if err := manifest.CheckUnderstood(generations); err != nil {
+		return err
+	}
 	for _, generation := range generations {
 		for _, ref := range generation.Segments {
 			b.addObjects(ref.Objects)
@@ -95,6 +98,18 @@ func ListDataKeys(ctx context.Context, store objectstore.Store, tenant chain.Ten
 	return keys, nil
 }
 
+// CheckHasNoHistory returns damage if tenant, which has no manifest, has objects that no unfinished creation leaves.
+func CheckHasNoHistory(ctx context.Context, store objectstore.Store, tenant chain.TenantID) error {
+	keys, err := ListDataKeys(ctx, store, tenant)
+	index := slices.IndexFunc(keys, func(key string) bool { return !strings.HasPrefix(key, snapshot.KeyPrefix(tenant)) })
+	if err != nil || index < 0 {
+		return err
+	}
+	manifestKey := register.CopyKeys(catalog.ManifestKey(tenant))[0]
+	return failure.Errorf(failure.ObjectMissing, "manifest %s is missing, but %s shows that it existed", manifestKey, keys[index]).
+		WithKey(manifestKey)
+}
+
 // DeleteListedData deletes every listed object of an expired tenant. Its
 // tombstone stays, because it fences delayed writers.
 func DeleteListedData(ctx context.Context, store objectstore.Store, tenant chain.TenantID) error {
@@ -105,10 +120,10 @@ func DeleteListedData(ctx context.Context, store objectstore.Store, tenant chain
 	return store.Delete(ctx, keys...)
 }
 
-// MayGainReference reports whether a stream writer, a sealer, level-1 compaction
+// mayGainReference reports whether a stream writer, a sealer, level-1 compaction
 // or a snapshot may still commit the listed object at key. compactedTxid must be
 // read before the listing and m after it. A key of an unknown kind is kept.
-func MayGainReference(m *manifest.Manifest, compactedTxid chain.Txid, key string) bool {
+func mayGainReference(m *manifest.Manifest, compactedTxid chain.Txid, key string) bool {
 	if firstTxid, ok := segment.ParseKey(key); ok {
 		return firstTxid > compactedTxid
 	}

@@ -39,6 +39,9 @@ func GetClass(ctx context.Context) Class {
 	return class
 }
 
+// IsExplicit reports whether a client waits for the work of ctx.
+func IsExplicit(ctx context.Context) bool { return GetClass(ctx) == Explicit }
+
 // Budget holds a node's limits on background CPU and bandwidth.
 type Budget struct {
 	slots     [classCount]*semaphore.Weighted

@@ -1,10 +1,28 @@
 package scheduler
 
 import (
+	"math"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 )
+
+// The due times of a job that must run at once, and of one that has nothing to do.
+const (
+	Immediately chain.Time = 0
+	Never       chain.Time = math.MaxInt64
+)
+
+// MinPeriod is the shortest period of any job, whatever the settings.
+const MinPeriod = time.Second
+
+// ScheduleIf returns dueTime if isNeeded is set, and Never otherwise.
+func ScheduleIf(isNeeded bool, dueTime chain.Time) chain.Time {
+	if isNeeded {
+		return dueTime
+	}
+	return Never
+}
 
 // ComputePhase returns the tenant's fixed offset in [0, period). Offsets are uniform over tenants.
 func ComputePhase(tenant chain.TenantID, period time.Duration) time.Duration {

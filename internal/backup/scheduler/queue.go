@@ -1,5 +1,6 @@
 // Package scheduler shares a node's CPU, memory and bandwidth among background jobs.
 //
+// A Planner decides when each of one tenant's jobs runs, and submits it to the node's Pool.
 // A Queue bounds the number of running jobs of one kind, and so their memory. A
 // Budget bounds the CPU and bandwidth of all jobs in small units, so a long job
 // delays another by one unit at a time.

@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -37,6 +40,14 @@ func (f Findings) AddDamage(err error) error {
 	return nil
 }
 
+// GetFirstError returns the damage of the lowest key, or nil.
+func (f Findings) GetFirstError() error {
+	if len(f) == 0 {
+		return nil
+	}
+	return f[slices.Min(slices.Collect(maps.Keys(f)))]
+}
+
 // ScrubObjects reads every byte of objects and records those that differ from their references.
 func (f Findings) ScrubObjects(ctx context.Context, store objectstore.Store, objects iter.Seq2[Object, error]) error {
 	window := parallel.Window[Object]{Capacity: scrubWindowBytes, Weigh: func(object Object) int {
@@ -46,6 +57,30 @@ func (f Findings) ScrubObjects(ctx context.Context, store objectstore.Store, obj
 		_, err := objectstore.GetVerified(ctx, store, ref)
 		return err
 	})
+}
+
+// ScrubGeneration is ScrubObjects for the snapshot and the segments of generation.
+func (f Findings) ScrubGeneration(ctx context.Context, store objectstore.Store, generation manifest.Generation) error {
+	return f.ScrubObjects(ctx, store, ListObjects(ctx, store, &manifest.Manifest{Generations: []manifest.Generation{generation}}))
+}
+
+// CheckSegments reads every byte of refs, and returns the damage of an object that differs from its reference.
+func CheckSegments(ctx context.Context, store objectstore.Store, refs ...segment.Ref) error {
+	return checkGeneration(ctx, store, manifest.Generation{Segments: refs})
+}
+
+// CheckSnapshot is CheckSegments for the snapshot of generation.
+func CheckSnapshot(ctx context.Context, store objectstore.Store, generation manifest.Generation) error {
+	generation.Segments = nil
+	return checkGeneration(ctx, store, generation)
+}
+
+func checkGeneration(ctx context.Context, store objectstore.Store, generation manifest.Generation) error {
+	findings := Findings{}
+	if err := findings.ScrubGeneration(ctx, store, generation); err != nil {
+		return err
+	}
+	return findings.GetFirstError()
 }
 
 // AuditObjects records the objects of tenant that are missing or have the wrong
@@ -82,13 +117,10 @@ func listSizes(ctx context.Context, store objectstore.Store, prefix string) (map
 // checkSize reports damage if the object of ref is missing or has another size.
 func checkSize(ctx context.Context, store objectstore.Store, ref chain.ObjectRef) error {
 	info, err := store.Head(ctx, ref.Key)
-	switch {
-	case errors.Is(err, objectstore.ErrNotFound):
-		return failure.NewMissing(ref.Key)
-	case err == nil && info.Size != ref.Size:
+	if err == nil && info.Size != ref.Size {
 		return failure.NewCorrupt(ref.Key, fmt.Errorf("size is %d bytes, expected %d", info.Size, ref.Size))
 	}
-	return err
+	return objectstore.ClassifyReadError(ref.Key, err)
 }
 
 func (f Findings) checkObjects(ctx context.Context, objects iter.Seq2[Object, error], window parallel.Window[Object], check func(context.Context, chain.ObjectRef) error) error {
@@ -107,7 +139,7 @@ func (f Findings) checkObjects(ctx context.Context, objects iter.Seq2[Object, er
 // ScrubPieces reads the transactions above after from pieces and records the damaged objects.
 func (f Findings) ScrubPieces(ctx context.Context, reader *restore.Reader, pieces []stream.Piece, after chain.Txid) error {
 	for len(pieces) > 0 && after < pieces[len(pieces)-1].LastTxid {
-		last, readErr := readToEnd(reader.ReadRecords(ctx, after, pieces[len(pieces)-1].LastTxid))
+		last, readErr := ReadToEnd(reader.ReadRecords(ctx, after, pieces[len(pieces)-1].LastTxid))
 		if err := f.AddDamage(readErr); err != nil || readErr == nil {
 			return err
 		}
@@ -129,8 +161,8 @@ func IsKeyOfPiece(piece stream.Piece, key string) bool {
 	return slices.ContainsFunc(piece.Segment.Objects, func(object chain.ObjectRef) bool { return object.Key == key })
 }
 
-// readToEnd returns the position of the last whole transaction before the end or the error of records.
-func readToEnd(records chain.Records) (last chain.Position, err error) {
+// ReadToEnd returns the position of the last whole transaction before the end or the error of records.
+func ReadToEnd(records chain.Records) (last chain.Position, err error) {
 	for record, err := range records {
 		if err != nil {
 			return last, err

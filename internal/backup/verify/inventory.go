@@ -5,6 +5,7 @@ package verify
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -20,12 +21,20 @@ import (
 type Object struct {
 	chain.ObjectRef
 	Kind manifest.ObjectKind
-	// Generation is set for snapshots and segments, Segment for segments, and Archive for archives.
+	// Generation is set for snapshots and segments. One of Snapshot, Segment and Archive is set, according to Kind.
 	Generation string
+	Snapshot   *manifest.Snapshot
 	Segment    *segment.Ref
 	Archive    *manifest.Archive
 	// IsUnreadableList is set for a damaged chunk list or archive whose entries are therefore unknown.
 	IsUnreadableList bool
+	// NotUnderstood is set for an archive with an unknown field, which may reference further objects.
+	NotUnderstood error
+}
+
+// IsPartOf reports whether o and other belong to the same snapshot, segment or archive in one listing.
+func (o Object) IsPartOf(other Object) bool {
+	return o.Snapshot == other.Snapshot && o.Segment == other.Segment && o.Archive == other.Archive
 }
 
 // ListObjects yields every object that m references, holding one archive and one generation in memory.
@@ -45,6 +54,7 @@ func ListObjects(ctx context.Context, store objectstore.Store, m *manifest.Manif
 				err = nil
 			}
 			template := Object{Kind: manifest.KindArchive, Archive: &archive, IsUnreadableList: generations == nil}
+			template.NotUnderstood = manifest.CheckUnderstood(generations)
 			if !yield(appendObjects(nil, template, archive.Copies[:]), err) || !yieldGenerations(generations) {
 				return
 			}
@@ -57,7 +67,7 @@ func ListObjects(ctx context.Context, store objectstore.Store, m *manifest.Manif
 func listGenerationObjects(ctx context.Context, store objectstore.Store, generation manifest.Generation) ([]Object, error) {
 	var objects []Object
 	if generation.Snapshot != nil {
-		template := Object{Kind: manifest.KindSnapshot, Generation: generation.ID}
+		template := Object{Kind: manifest.KindSnapshot, Generation: generation.ID, Snapshot: generation.Snapshot}
 		refs, err := snapshot.ListObjects(ctx, store, *generation.Snapshot)
 		if failure.IsDamage(err) {
 			refs, template.IsUnreadableList = []chain.ObjectRef{*generation.Snapshot.ChunkList}, true
@@ -84,10 +94,50 @@ func appendObjects(objects []Object, template Object, refs []chain.ObjectRef) []
 func ListUnmarkedObjects(ctx context.Context, store objectstore.Store, m *manifest.Manifest) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
 		for object, err := range ListObjects(ctx, store, m) {
-			isMarked := m.IsKeyDamaged(object.Key) || object.Kind == manifest.KindSnapshot && m.IsSnapshotDamaged(object.Generation)
-			if (err != nil || !isMarked) && !yield(object, err) {
+			if (err != nil || !IsMarked(m, object)) && !yield(object, err) {
 				return
 			}
 		}
 	}
+}
+
+// IsMarked reports whether m marks object, or the snapshot to which it belongs, as damaged.
+func IsMarked(m *manifest.Manifest, object Object) bool {
+	return m.IsKeyDamaged(object.Key) || (object.Kind == manifest.KindSnapshot && m.IsSnapshotDamaged(object.Generation))
+}
+
+// ListSegments returns the segments of m for whose first and last txid isSelected is true. It reads only
+// the archives for whose txids that is true too. isComplete is false if one of those is marked as lost.
+func ListSegments(
+	ctx context.Context, store objectstore.Store, m *manifest.Manifest, isSelected func(first, last chain.Txid) bool,
+) (segments []segment.Ref, isComplete bool, err error) {
+	selected := *m
+	selected.Archives = slices.DeleteFunc(slices.Clone(m.Archives), func(archive manifest.Archive) bool {
+		return !isSelected(archive.Base.Txid+1, archive.Last.Txid)
+	})
+	generations, err := catalog.ReadGenerations(ctx, store, &selected)
+	for _, generation := range generations {
+		for _, ref := range generation.Segments {
+			if isSelected(ref.FirstTxid, ref.Last.Txid) {
+				segments = append(segments, ref)
+			}
+		}
+	}
+	isLost := func(archive manifest.Archive) bool { return m.IsKeyDamaged(archive.Copies[0].Key) }
+	return segments, !slices.ContainsFunc(selected.Archives, isLost), err
+}
+
+// ReadOldestGeneration returns the oldest generation of m, or nil if it is in an archive that is marked as lost.
+func ReadOldestGeneration(ctx context.Context, store objectstore.Store, m *manifest.Manifest) (*manifest.Generation, error) {
+	generations := m.Generations
+	if len(m.Archives) > 0 {
+		var err error
+		if generations, err = catalog.ReadUnlessLost(ctx, store, m, m.Archives[0]); err != nil {
+			return nil, err
+		}
+	}
+	if len(generations) == 0 {
+		return nil, nil
+	}
+	return &generations[0], nil
 }

@@ -6,51 +6,52 @@ import (
 	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/parallel"
-	"bilberry.dev/bilberry/internal/format/block"
 	"bilberry.dev/bilberry/internal/format/manifest"
-	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
-	"bilberry.dev/bilberry/internal/store/segmentstore"
+	"bilberry.dev/bilberry/internal/store/register"
 )
 
-// MeasureSegment returns the transactions that cannot be read from the history
-// of ref, or a zero range, and whether its merged section still reaches its end.
-func MeasureSegment(ctx context.Context, store objectstore.Store, tenant chain.TenantID, ref segment.Ref) (unreadable chain.Range, isSkippable bool, err error) {
-	last, err := readToEnd(segmentstore.ReadRecords(ctx, store, tenant, ref))
-	if !failure.IsDamage(err) {
-		return chain.Range{}, false, err
-	}
-	unreadable = chain.Range{FromTxid: ref.FirstTxid, FromTime: ref.FirstTime, ToTxid: ref.Last.Txid, ToTime: ref.Last.Time}
-	if ref.FirstTxid <= last.Txid && last.Txid < ref.Last.Txid {
-		unreadable.FromTxid, unreadable.FromTime = last.Txid+1, last.Time+1
-	}
-	if !ref.HasMerged() {
-		return unreadable, false, nil
-	}
-	if err = readMergedSection(ctx, store, tenant, ref); failure.IsDamage(err) {
-		return unreadable, false, nil
-	}
-	return unreadable, true, err
+// AddMarks adds marks to m.Damaged, and replaces the earlier marks of the same objects.
+func AddMarks(m *manifest.Manifest, marks []manifest.Damage) {
+	m.Damaged = slices.DeleteFunc(m.Damaged, func(damage manifest.Damage) bool {
+		return slices.ContainsFunc(marks, func(mark manifest.Damage) bool {
+			// A pack can leave a gap in each of several generations, and the manifest's key stands for any wrong content.
+			isShared := mark.Kind == manifest.KindPack || IsMarkOfWrongContent(m, mark)
+			return mark.Key == damage.Key && (!isShared || (mark.Kind == damage.Kind && mark.Generation == damage.Generation &&
+				mark.Range.FromTxid == damage.Range.FromTxid))
+		})
+	})
+	m.Damaged = append(m.Damaged, marks...)
 }
 
-func readMergedSection(ctx context.Context, store objectstore.Store, tenant chain.TenantID, ref segment.Ref) error {
-	spans, err := segmentstore.ListSpans(ctx, store, tenant, ref, block.Merged)
-	if err != nil {
-		return err
-	}
-	for _, err := range segmentstore.ReadSpans(ctx, store, parallel.FromSlice(segmentstore.CoalesceSpans(spans)), segmentstore.ReadOptions{}) {
-		if err != nil {
+// IsMarkOfWrongContent reports whether mark stands for valid objects that restore another database than the recorded one.
+func IsMarkOfWrongContent(m *manifest.Manifest, mark manifest.Damage) bool {
+	return mark.Key == register.CopyKeys(catalog.ManifestKey(m.Tenant))[0]
+}
+
+// UpdateLostRanges derives m.Lost from m.Damaged. It must follow every change of the marks or of the snapshots.
+func UpdateLostRanges(ctx context.Context, store objectstore.Store, m *manifest.Manifest, head chain.Position) error {
+	var generations []manifest.Generation
+	if len(m.Damaged) > 0 {
+		var err error
+		if generations, err = catalog.ReadGenerations(ctx, store, m); err != nil {
 			return err
 		}
 	}
+	// The mark of a pack is obsolete once a segment holds its first transaction.
+	m.Damaged = slices.DeleteFunc(m.Damaged, func(damage manifest.Damage) bool {
+		return damage.Kind == manifest.KindPack && slices.ContainsFunc(generations, func(generation manifest.Generation) bool {
+			return generation.Base.Txid < damage.Range.FromTxid && damage.Range.FromTxid <= generation.End().Txid
+		})
+	})
+	m.Lost = computeLostRanges(m, generations, head)
 	return nil
 }
 
-// ComputeLostRanges derives the lost ranges from m.Damaged. generations holds all of
-// m's generations, archived ones included. A loss ends before the next usable or pending snapshot, or at head.
-func ComputeLostRanges(m *manifest.Manifest, generations []manifest.Generation, head chain.Position) []manifest.LostRange {
+// computeLostRanges takes all generations of m, archived ones included. A loss ends before the next
+// usable snapshot, or at head. A pending snapshot ends none, because its base does not restore yet.
+func computeLostRanges(m *manifest.Manifest, generations []manifest.Generation, head chain.Position) []manifest.LostRange {
 	var ranges []manifest.LostRange
 	for _, damage := range m.Damaged {
 		lost := manifest.LostRange{Range: damage.Range, Generation: damage.Generation, Key: damage.Key, Code: damage.Code}
@@ -74,7 +75,7 @@ func ComputeLostRanges(m *manifest.Manifest, generations []manifest.Generation, 
 
 func findNextSnapshotBase(m *manifest.Manifest, generations []manifest.Generation, txid chain.Txid, head chain.Position) chain.Position {
 	for _, generation := range generations {
-		if generation.Base.Txid >= txid && (generation.IsPending() || m.HasUsableSnapshot(generation)) {
+		if generation.Base.Txid >= txid && m.HasUsableSnapshot(generation) {
 			return generation.Base
 		}
 	}
@@ -94,8 +95,8 @@ func mergeOverlaps(ranges []manifest.LostRange) []manifest.LostRange {
 	return merged
 }
 
-// ListRestorableRanges returns the retained transactions up to headTxid, less the lost ranges.
-func ListRestorableRanges(m *manifest.Manifest, headTxid chain.Txid, headTime chain.Time) []chain.Range {
+// ListRestorableRanges returns the retained transactions up to headTxid, less the ranges in excluded, which it reorders.
+func ListRestorableRanges(m *manifest.Manifest, excluded []manifest.LostRange, headTxid chain.Txid, headTime chain.Time) []chain.Range {
 	if m.IsExpired() {
 		return nil
 	}
@@ -107,7 +108,7 @@ func ListRestorableRanges(m *manifest.Manifest, headTxid chain.Txid, headTime ch
 			ranges = append(ranges, next)
 		}
 	}
-	for _, lost := range m.Lost {
+	for _, lost := range mergeOverlaps(excluded) {
 		if lost.FromTxid > next.FromTxid {
 			appendRange(min(lost.FromTxid-1, headTxid), min(lost.FromTime-1, headTime))
 		}

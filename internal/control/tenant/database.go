@@ -74,7 +74,7 @@ func (t *Tenant) openPages(ctx context.Context) error {
 	files := localFiles{manager: t.manager, id: t.id, openReader: t.openCompleteReader, onDamage: t.rebuildDatabase}
 	pages, err := files.open(ctx, t.log.Head(), !damaged)
 	if tenantBackup := t.getBackup(); tenantBackup != nil && failure.IsDamage(err) {
-		tenantBackup.ReportOpenDamage()
+		tenantBackup.ReportRebuildFailure()
 	} else if tenantBackup != nil && err == nil {
 		tenantBackup.RetryRepair()
 	}

@@ -55,7 +55,7 @@ func (m *Manager) Fork(ctx context.Context, original ForkSource, name NameReques
 		return m.pinParent(ctx, fork, resolved.Parent, original.Owner)
 	}
 	fork, err := m.createTenant(ctx, name, pin, func(ctx context.Context, request *backup.CreateRequest) error {
-		request.Reason, request.Parent = manifest.ReasonFork, &resolved.Parent
+		request.Reason, request.Parent, request.SourceRetention = manifest.ReasonFork, &resolved.Parent, resolved.Manifest.Retention
 		request.PageSize, request.Owner.Start = resolved.Manifest.PageSize, resolved.Position
 		reader := restore.NewReader(m.Store, resolved.Manifest, &resolved.Tail)
 		reader.AddPositions(resolved.Position)

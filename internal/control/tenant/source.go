@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/register"
 )
 
 // source implements backup.Source.
@@ -82,3 +86,18 @@ func (s source) VerifyLocal(ctx context.Context) error {
 func (s source) OnOwnershipLost() { s.manager.removeTenant(s.Tenant) }
 
 func (s source) OnExpired() { s.manager.removeTenant(s.Tenant) }
+
+// CheckName recreates a binding that lost both copies. Only a live tenant is
+// certain to be the newest of its name, and a recent one may not be bound yet.
+func (s source) CheckName(ctx context.Context, bound chain.TenantID) (isRepaired bool, err error) {
+	if bound != (chain.TenantID{}) {
+		return false, nil
+	}
+	current, err := catalog.HealManifest(ctx, s.manager.Store, s.id)
+	if err != nil || current.Manifest.IsDeleted() || s.manager.Clock.Now() < current.Manifest.CreatedAt.Add(10*time.Minute) {
+		return false, err
+	}
+	binding := manifest.EncodeBinding(manifest.Binding{Name: s.name, Tenant: s.id})
+	_, err = register.Recreate(ctx, s.manager.Store, catalog.NameKey(s.name), register.Value{}, binding)
+	return err == nil, err
+}

@@ -5,6 +5,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/segment"
 )
 
 // ObjectKind names the role of a stored object.
@@ -74,6 +75,26 @@ func (m *Manifest) IsSnapshotDamaged(generationID string) bool {
 // IsKeyDamaged reports whether Damaged lists key.
 func (m *Manifest) IsKeyDamaged(key string) bool {
 	return slices.ContainsFunc(m.Damaged, func(damage Damage) bool { return damage.Key == key })
+}
+
+// IsSegmentDamaged reports whether Damaged lists any object of ref.
+func (m *Manifest) IsSegmentDamaged(ref segment.Ref) bool {
+	return slices.ContainsFunc(ref.Objects, func(object chain.ObjectRef) bool { return m.IsKeyDamaged(object.Key) })
+}
+
+// IsTailLost reports whether the transaction after Compacted is marked as damaged, with no database to repair from.
+func (m *Manifest) IsTailLost() bool {
+	return m.Protection() == Unrepairable &&
+		slices.ContainsFunc(m.Damaged, func(damage Damage) bool { return damage.Range.FromTxid == m.Compacted.Txid+1 })
+}
+
+// FindLatestSnapshotIndex returns the index of the newest of Generations that has a usable snapshot, or else 0.
+func (m *Manifest) FindLatestSnapshotIndex() int {
+	index := max(len(m.Generations)-1, 0)
+	for index > 0 && !m.HasUsableSnapshot(m.Generations[index]) {
+		index--
+	}
+	return index
 }
 
 // HasUsableSnapshot reports whether generation has a committed snapshot without a damage mark.

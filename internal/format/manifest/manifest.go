@@ -85,17 +85,6 @@ type Retention struct {
 	IsExplicit bool `json:"explicit,omitempty"`
 }
 
-// Garbage lists objects whose references were removed at RemovedAt: those at
-// Keys, and everything that Generations and Archives reference.
-type Garbage struct {
-	RemovedAt   chain.Time   `json:"removed_at"`
-	Keys        []string     `json:"keys,omitempty"`
-	Generations []Generation `json:"generations,omitempty"`
-	Archives    []Archive    `json:"archives,omitempty"`
-	// Segments describes the replaced segments among Keys, from which a repair can rewrite their replacement.
-	Segments []segment.Ref `json:"segments,omitempty"`
-}
-
 // Verification is the persistent part of the verification schedule.
 type Verification struct {
 	// VerifiedAt is the time of the last successful restore verification.

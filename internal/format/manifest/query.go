@@ -21,6 +21,11 @@ const (
 // IsPending reports whether the generation still waits for its snapshot.
 func (g Generation) IsPending() bool { return g.Snapshot == nil && !g.Superseded }
 
+// IsForkBase reports whether the generation starts from a point of another tenant than owner.
+func (g Generation) IsForkBase(owner chain.TenantID) bool {
+	return g.Parent != nil && g.Parent.Tenant != owner
+}
+
 // End returns the position after the generation's last segment.
 func (g Generation) End() chain.Position {
 	if len(g.Segments) == 0 {
@@ -73,6 +78,11 @@ func (m *Manifest) FindGeneration(id string) *Generation {
 	return &m.Generations[index]
 }
 
+// NewParent returns the link to position in the generation generationID of m.
+func (m *Manifest) NewParent(generationID string, position chain.Position) Parent {
+	return Parent{Tenant: m.Tenant, TenantName: m.Name, Generation: generationID, Txid: position.Txid, Checksum: position.Checksum}
+}
+
 // IsSnapshotPending reports whether generationID exists and waits for its snapshot.
 func (m *Manifest) IsSnapshotPending(generationID string) bool {
 	generation := m.FindGeneration(generationID)
@@ -94,16 +104,6 @@ func (m *Manifest) OldestBase() chain.Position {
 // or was cancelled and has no replacement yet.
 func (m *Manifest) DependsOnSource() bool {
 	return slices.ContainsFunc(m.Generations, func(g Generation) bool {
-		return (g.IsPending() || g.Superseded && m.Protection() != Protected) && g.Parent != nil && g.Parent.Tenant != m.Tenant
+		return g.IsForkBase(m.Tenant) && (g.IsPending() || (g.Superseded && m.Protection() != Protected))
 	})
-}
-
-// AddGarbage appends garbage with a RemovedAt of now, or later if that is
-// needed to keep the times strictly ascending.
-func (m *Manifest) AddGarbage(garbage Garbage, now chain.Time) {
-	garbage.RemovedAt = now
-	if count := len(m.Garbage); count > 0 {
-		garbage.RemovedAt = max(garbage.RemovedAt, m.Garbage[count-1].RemovedAt+1)
-	}
-	m.Garbage = append(m.Garbage, garbage)
 }

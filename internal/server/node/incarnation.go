@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -91,6 +92,7 @@ func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
 		Clock:              n.clock.Now,
 		Store:              n.store,
 		Stream:             writer,
+		TempDirectory:      filepath.Join(n.config.DataDir, tenant.TemporaryDirectory),
 		Retention:          n.config.Retention,
 		GCGrace:            max(n.config.GCGrace, time.Nanosecond),
 		VerifyInterval:     n.config.VerifyInterval,

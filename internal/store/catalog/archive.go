@@ -30,6 +30,11 @@ func WriteArchive(ctx context.Context, store objectstore.Store, id chain.TenantI
 		Last:            generations[len(generations)-1].End(),
 		GenerationCount: len(generations),
 	}
+	return WriteEncodedArchive(ctx, store, id, archive, data)
+}
+
+// WriteEncodedArchive stores two copies of data under new keys, and returns archive with those as its Copies.
+func WriteEncodedArchive(ctx context.Context, store objectstore.Store, id chain.TenantID, archive manifest.Archive, data []byte) (manifest.Archive, error) {
 	name := fmt.Sprintf("%s%020d-%s", ArchivePrefix(id), archive.Base.Txid, rand.Text())
 	for index := range archive.Copies {
 		key := fmt.Sprintf("%s.%d", name, index)

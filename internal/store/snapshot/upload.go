@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/base/vfs"
@@ -156,18 +157,18 @@ func (u *upload) storeChunk(ctx context.Context, encoder *chunkEncoder, index in
 	return nil
 }
 
-// isObjectStored reports whether an object from the progress file still exists.
-// It may have been collected or lost since an earlier process recorded it.
+// isObjectStored reports whether an object from the progress file is still intact. It may have been collected
+// or damaged since an earlier process recorded it, and the snapshot's commit removes the local view.
 func (u *upload) isObjectStored(ctx context.Context, object chain.ObjectRef) (bool, error) {
 	if object.Key == "" {
 		return false, nil
 	}
 	return retryRequest(ctx, object.Key, func() (bool, error) {
-		info, err := u.store.Head(ctx, object.Key)
-		if errors.Is(err, objectstore.ErrNotFound) {
+		_, err := objectstore.GetVerified(ctx, u.store, object)
+		if failure.IsDamage(err) {
 			return false, nil
 		}
-		return info.Size == object.Size, err
+		return err == nil, err
 	})
 }
 

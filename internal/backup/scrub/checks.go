@@ -1,4 +1,4 @@
-package backup
+package scrub
 
 import (
 	"context"
@@ -6,11 +6,12 @@ import (
 	"maps"
 	"sync"
 
+	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/backup/verify"
 )
 
-// check is one part of a verification. It adds the damage that it finds to its second argument.
-type check func(context.Context, verify.Findings) error
+// Check is one part of a verification. It adds the damage that it finds to its second argument.
+type Check func(context.Context, verify.Findings) error
 
 // checkResult waits for the findings of a check. It is called at most once.
 type checkResult func() (verify.Findings, error)
@@ -28,9 +29,9 @@ func newCheckGroup(ctx context.Context) *checkGroup {
 	return &checkGroup{ctx: ctx, cancel: cancel}
 }
 
-func (g *checkGroup) addCheck(run check) checkResult {
+func (g *checkGroup) addCheck(run Check) checkResult {
 	findings := verify.Findings{}
-	if !isExplicit(g.ctx) {
+	if !scheduler.IsExplicit(g.ctx) {
 		return func() (verify.Findings, error) { return findings, run(g.ctx, findings) }
 	}
 	result := make(chan error, 1)
@@ -44,8 +45,8 @@ func (g *checkGroup) close() {
 	g.running.Wait()
 }
 
-// runChecks adds the results of all checks to findings.
-func runChecks(ctx context.Context, findings verify.Findings, checks ...check) (err error) {
+// RunChecks adds the results of all checks to findings.
+func RunChecks(ctx context.Context, findings verify.Findings, checks ...Check) (err error) {
 	group := newCheckGroup(ctx)
 	defer group.close()
 	results := make([]checkResult, len(checks))

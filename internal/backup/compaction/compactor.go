@@ -1,0 +1,263 @@
+package compaction
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"bilberry.dev/bilberry/internal/backup/commit"
+	"bilberry.dev/bilberry/internal/backup/published"
+	"bilberry.dev/bilberry/internal/backup/resources"
+	"bilberry.dev/bilberry/internal/backup/scheduler"
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/segmentstore"
+)
+
+// LongTailPieceCount is the number of pieces from which one segment upload is cheaper for later forks than a read of each.
+const LongTailPieceCount = 128
+
+// Settings are the node's limits on tails and small segments.
+type Settings struct {
+	// Interval is the mean age, and Bytes the size, at which a tail is compacted.
+	Interval time.Duration
+	Bytes    int64
+	// IdlePeriod is the time without commits after which all segments go to TopLevel.
+	IdlePeriod time.Duration
+	// ComposePatches is nil unless a test injects a wrong merge.
+	ComposePatches func(dst, first, second []byte, pageSize int) ([]byte, error)
+}
+
+// Compactor writes and commits one tenant's segments. It has no state, so a copy may use another Log.
+type Compactor struct {
+	Tenant    *resources.Tenant
+	Committer *commit.Committer
+	Chain     *published.Chain
+	Settings  *Settings
+	Log       Log
+	// TailLock keeps level-1 compaction from passing the base of an uncommitted generation.
+	TailLock scheduler.Lock
+}
+
+// DamageHandler decides the result of a compaction whose next transaction, txid, has no intact copy.
+type DamageHandler func(ctx context.Context, txid chain.Txid, damage error) error
+
+// ReturnDamage is the DamageHandler that fails the compaction.
+func ReturnDamage(_ context.Context, _ chain.Txid, damage error) error { return damage }
+
+// CompactAll returns once everything that was published before the call is in top-level segments.
+// It plans again if an earlier unresolved swap has replaced its inputs.
+func (c *Compactor) CompactAll(ctx context.Context) error {
+	through := c.Chain.GetHeadTxid()
+	if err := c.CompactTail(ctx, through, ReturnDamage); err != nil {
+		return err
+	}
+	for {
+		merge, ok := PlanMerge(c.Committer.Manifest(), through)
+		if !ok {
+			return nil
+		}
+		if err := c.mergeSegments(ctx, merge); err != nil && !errors.Is(err, ErrStale) {
+			return err
+		}
+	}
+}
+
+// FindBatchTime is the due time of CompactNextBatch.
+func (c *Compactor) FindBatchTime(m *manifest.Manifest, _ chain.Time) chain.Time {
+	byteCount, oldest := c.Chain.Stream.Uncompacted(c.Tenant.ID)
+	repair := m.RepairGeneration()
+	switch {
+	case m.IsTailLost():
+		return scheduler.Never
+	case len(m.FormerOwners) > 0:
+		return scheduler.Immediately
+	case c.Chain.FindHead(m).Position.Txid == m.Compacted.Txid:
+		return scheduler.Never
+	case byteCount >= c.Settings.Bytes:
+		return scheduler.Immediately
+	case repair != nil && repair.Base.Txid > m.Compacted.Txid:
+		// A restart may have interrupted the repair of a pack.
+		return scheduler.Immediately
+	}
+	return oldest.Add(c.Settings.Interval*3/4 + scheduler.ComputePhase(c.Tenant.ID, c.Settings.Interval/2))
+}
+
+// CompactNextBatch writes one level-1 segment, so a tenant with a backlog returns to the end of the queue.
+func (c *Compactor) CompactNextBatch(ctx context.Context) error {
+	err := c.compactBatch(scheduler.WithClass(ctx, scheduler.LogCompaction), c.Chain.GetHeadTxid(), ReturnDamage)
+	if err != nil || len(c.Committer.Manifest().FormerOwners) == 0 {
+		return err
+	}
+	return c.Committer.Update(ctx, func(m *manifest.Manifest) error {
+		DropFormerOwners(m)
+		return nil
+	})
+}
+
+// CompactTail writes level-1 segments through a published txid.
+func (c *Compactor) CompactTail(ctx context.Context, through chain.Txid, onDamage DamageHandler) error {
+	for c.Committer.Manifest().Compacted.Txid < through {
+		if err := c.compactBatch(ctx, through, onDamage); err != nil && !errors.Is(err, ErrStale) {
+			return err
+		}
+	}
+	return nil
+}
+
+// WriteLongTail uploads the tail up to through if it is long and in the log. It returns nil otherwise.
+// The caller holds TailLock, and commits the result with AppendSegment.
+func (c *Compactor) WriteLongTail(ctx context.Context, through chain.Txid) (*segment.Ref, error) {
+	m := c.Committer.Manifest()
+	if through <= m.Compacted.Txid || through > c.Chain.FindHead(m).Position.Txid || len(m.FormerOwners) > 0 {
+		return nil, nil
+	}
+	batch := PlanBatch(m, c.Chain.Stream.Tail(c.Tenant.ID).Pieces, through)
+	if len(batch.Pieces) < LongTailPieceCount {
+		return nil, nil
+	}
+	ref, ok, err := c.WriteFromLog(ctx, 1, batch.After, batch.Through)
+	if !ok || err != nil {
+		return nil, err
+	}
+	return &ref, nil
+}
+
+func (c *Compactor) compactBatch(ctx context.Context, through chain.Txid, onDamage DamageHandler) error {
+	return c.TailLock.Run(ctx, func() error {
+		m := c.Committer.Manifest()
+		if m.Compacted.Txid >= through {
+			return nil
+		}
+		// Without a former stream's index, the log may still hold the transactions.
+		pieces, err := c.Chain.ListPieces(ctx, m)
+		if err != nil && !failure.IsDamage(err) {
+			return err
+		}
+		ref, err := c.writeReadablePrefix(ctx, m, PlanBatch(m, pieces, through))
+		if failure.IsDamage(err) {
+			return onDamage(ctx, m.Compacted.Txid+1, err)
+		}
+		if err != nil {
+			return err
+		}
+		return c.Committer.Update(ctx, func(m *manifest.Manifest) error { return AppendSegment(m, ref) })
+	})
+}
+
+// writeReadablePrefix stores batch, or the part of it that precedes a damaged piece.
+func (c *Compactor) writeReadablePrefix(ctx context.Context, m *manifest.Manifest, batch Batch) (segment.Ref, error) {
+	ref, err := c.writeBatch(ctx, batch)
+	if !failure.IsDamage(err) {
+		return ref, err
+	}
+	key := failure.From(err).Key
+	index := slices.IndexFunc(batch.Pieces, func(piece stream.Piece) bool { return verify.IsKeyOfPiece(piece, key) })
+	if index <= 0 {
+		return ref, err
+	}
+	return c.writeReadablePrefix(ctx, m, PlanBatch(m, batch.Pieces[:index], batch.Pieces[index-1].LastTxid))
+}
+
+func (c *Compactor) writeBatch(ctx context.Context, batch Batch) (segment.Ref, error) {
+	if batch.Bulk != nil {
+		// The commit releases the log, so a segment that moves by reference is read like any other output.
+		ref := *batch.Bulk
+		ref.Level = 1
+		if err := verify.CheckSegments(ctx, c.Tenant.DataStore, ref); !failure.IsDamage(err) {
+			return ref, err
+		}
+	}
+	if ref, ok, err := c.WriteFromLog(ctx, 1, batch.After, batch.Through); ok {
+		return ref, err
+	}
+	return c.WriteRecords(ctx, 1, c.Chain.NewReader().ReadRecords(ctx, batch.After, batch.Through), batch.Through)
+}
+
+// WriteFromLog stores a segment from the log. ok is false if the log cannot supply the transactions.
+func (c *Compactor) WriteFromLog(ctx context.Context, level int, after, through chain.Txid) (ref segment.Ref, ok bool, err error) {
+	records, ok := c.Log.ReadRecords(after, through)
+	if !ok {
+		return segment.Ref{}, false, nil
+	}
+	var readErr error
+	observed := func(yield func(chain.Record, error) bool) {
+		for record, err := range records {
+			if readErr = err; !yield(record, err) {
+				return
+			}
+		}
+	}
+	if ref, err = c.WriteRecords(ctx, level, observed, through); readErr == nil {
+		return ref, true, err
+	}
+	// The log keeps its records after a transient error. The store's copy may be damaged, so the job is retried.
+	if _, ok = c.Log.ReadRecords(after, through); !ok {
+		c.Tenant.NewLogger().Warn("the local log is unreadable, so compaction reads the store", "error", readErr)
+	}
+	return ref, ok, err
+}
+
+// WriteRecords stores records, which end at lastTxid, as a segment that it has read back.
+func (c *Compactor) WriteRecords(ctx context.Context, level int, records chain.Records, lastTxid chain.Txid) (segment.Ref, error) {
+	tenant := c.Tenant
+	directory, err := tenant.CreateScratchDirectory()
+	if err != nil {
+		// Compaction is what frees a full disk, and only a large merge spills.
+		tenant.NewLogger().Warn("compaction continues without a scratch directory", "error", err)
+	}
+	writer := Writer{Store: tenant.DataStore, Tenant: tenant.ID, Options: segmentstore.UploadOptions{
+		PageSize: c.Committer.Manifest().PageSize, Throttle: tenant.Budget.AcquireCPU, Compose: c.Settings.ComposePatches,
+		FS: tenant.FS, TempDirectory: directory,
+	}}
+	ref, err := writer.WriteSegment(ctx, level, records, lastTxid)
+	if err == nil {
+		tenant.Counters.Compactions.Add(1)
+		tenant.Counters.CompactionBytes.Add(ref.StoredBytes())
+	}
+	return ref, err
+}
+
+// FindMergeTime is the due time of MergeNextSegments.
+func (c *Compactor) FindMergeTime(m *manifest.Manifest, _ chain.Time) chain.Time {
+	if _, ok := PlanMerge(m, 0); ok {
+		return scheduler.Immediately
+	}
+	_, ok := PlanMerge(m, m.Compacted.Txid)
+	return scheduler.ScheduleIf(ok, m.Compacted.Time.Add(c.Settings.IdlePeriod))
+}
+
+// MergeNextSegments commits one merge, if any is due.
+func (c *Compactor) MergeNextSegments(ctx context.Context) error {
+	m, forcedTxid := c.Committer.Manifest(), chain.Txid(0)
+	if m.Compacted.Time.Add(c.Settings.IdlePeriod) <= c.Tenant.Clock.Now() {
+		forcedTxid = m.Compacted.Txid
+	}
+	if merge, ok := PlanMerge(m, forcedTxid); ok {
+		return c.mergeSegments(ctx, merge)
+	}
+	return nil
+}
+
+// mergeSegments commits merge. A single input moves up by reference.
+func (c *Compactor) mergeSegments(ctx context.Context, merge Merge) (err error) {
+	output := merge.Inputs[0]
+	if output.Level = merge.Level; len(merge.Inputs) > 1 {
+		inputs := make([]chain.Records, len(merge.Inputs))
+		for index, input := range merge.Inputs {
+			inputs[index] = segmentstore.ReadRecords(ctx, c.Tenant.DataStore, c.Tenant.ID, input)
+		}
+		lastTxid := merge.Inputs[len(inputs)-1].Last.Txid
+		if output, err = c.WriteRecords(ctx, merge.Level, ConcatRecords(inputs), lastTxid); err != nil {
+			return err
+		}
+	}
+	return c.Committer.Update(ctx, func(m *manifest.Manifest) error {
+		return ReplaceSegments(m, merge, output, c.Tenant.Clock.Now())
+	})
+}

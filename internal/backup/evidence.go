@@ -1,0 +1,98 @@
+package backup
+
+import (
+	"context"
+
+	"bilberry.dev/bilberry/internal/backup/compaction"
+	"bilberry.dev/bilberry/internal/backup/release"
+	"bilberry.dev/bilberry/internal/backup/repair"
+	"bilberry.dev/bilberry/internal/backup/resources"
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+)
+
+// The operations in this file give the evidence that deleting or overwriting local data needs. Each
+// reads the store when it is called: the absence of recorded damage is no evidence.
+
+// CoverLog returns once segments that it has just read hold every record that the local log has at or below through.
+// It waits until through is published. It repairs a damaged segment from the log.
+func (t *Tenant) CoverLog(ctx context.Context, through chain.Txid) error {
+	return t.proveOrRepair(ctx, through, func(ctx context.Context) error { return t.coverLog(ctx, through) })
+}
+
+func (t *Tenant) coverLog(ctx context.Context, through chain.Txid) error {
+	if err := t.chain.WaitUntilStored(ctx, through); err != nil {
+		return err
+	}
+	// Compaction reads back the segments that it writes.
+	if err := t.releaser.CheckCoveringSegments(ctx, t.Manifest(), through); err != nil {
+		return err
+	}
+	return t.compactor.CompactTail(ctx, through, compaction.ReturnDamage)
+}
+
+// ProveRestorable is CoverLog, and also restores position from the store alone. On damage it repairs the chain from the
+// local database, and tries again once the repair has its snapshot. It returns the damage if position stays unrestorable.
+func (t *Tenant) ProveRestorable(ctx context.Context, position chain.Position) error {
+	if err := t.completeRepair(ctx); err != nil {
+		return err
+	}
+	return t.proveOrRepair(ctx, position.Txid, func(ctx context.Context) error {
+		if err := t.coverLog(ctx, position.Txid); err != nil {
+			return err
+		}
+		options, err := t.resources.BuildRestoreOptions(ctx)
+		if err != nil {
+			return err
+		}
+		reader, err := restore.Open(ctx, t.resources.Store, t.resources.ID)
+		if err != nil {
+			return err
+		}
+		bypassed, err := release.ProvePosition(ctx, reader, position, options)
+		if len(bypassed) > 0 {
+			t.ReportRestoreDamage()
+		}
+		return err
+	})
+}
+
+func (t *Tenant) proveOrRepair(ctx context.Context, txid chain.Txid, prove func(context.Context) error) error {
+	var damage error
+	err := t.runExplicit(ctx, nil, func(ctx context.Context) error {
+		err := prove(ctx)
+		if failure.IsDamage(err) {
+			// Returning it would start a second, background verification.
+			damage, err = err, nil
+		}
+		return err
+	})
+	if damage == nil {
+		return err
+	}
+	if _, err := t.checkAndRepair(ctx, txid); err != nil {
+		return err
+	}
+	return t.runExplicit(ctx, nil, prove)
+}
+
+// RepairHistory takes the transactions above after, up to through, from a former owner that has proved them to be on
+// this chain. It commits a segment for each that has no intact one, and returns the damage that remains among them.
+func (t *Tenant) RepairHistory(ctx context.Context, after, through chain.Txid, read func(after, through chain.Txid) chain.Records) error {
+	// The repair may have made the database restorable again.
+	defer t.RetryRepair()
+	return t.runExplicit(ctx, t.locks.verification, func(ctx context.Context) error {
+		return t.repairer.RepairHistory(ctx, repair.Donation{After: after, Through: through, Read: read})
+	})
+}
+
+// ProveRedundant returns nil if a database of tenant at position, and log, hold nothing that is retained and that the
+// store lacks. log may be nil. It needs no ownership, and writes nothing. The error is failure.NotBackedUp while the
+// owner has not compacted the log's records, and failure.Conflict if the store has other content at the txid.
+func (s *Service) ProveRedundant(ctx context.Context, tenant chain.TenantID, position chain.Position, log Log) error {
+	return release.ProveRedundant(ctx, s.resources.DataStore, tenant, position, log, restore.Options{
+		Concurrency: resources.GetChunkConcurrency(ctx), Throttle: s.resources.Budget.AcquireCPU,
+		IgnoreRetention: true, FS: s.options.FS, TempDirectory: s.options.TempDirectory,
+	})
+}

@@ -1,0 +1,83 @@
+package generation
+
+import (
+	"context"
+	"slices"
+
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/backup/retention"
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+)
+
+// RebuildOldestSnapshot replaces the oldest generation's snapshot if it is marked as damaged and its base has another
+// path: through the source of a fork, or through expired generations that are not deleted yet. Neither path lasts.
+// The caller excludes the orphan sweep and the jobs that write archives.
+func (s *Snapshotter) RebuildOldestSnapshot(ctx context.Context) error {
+	m := s.Committer.Manifest()
+	if !slices.ContainsFunc(m.Damaged, func(mark manifest.Damage) bool { return mark.Kind == manifest.KindSnapshot }) {
+		return nil
+	}
+	oldest, err := verify.ReadOldestGeneration(ctx, s.Tenant.DataStore, m)
+	if err != nil || oldest == nil || oldest.IsPending() || !m.IsSnapshotDamaged(oldest.ID) {
+		return err
+	}
+	expired, err := s.readExpiredGenerations(ctx, m)
+	if err != nil || (len(expired) == 0 && !oldest.IsForkBase(m.Tenant)) {
+		return err
+	}
+	path := manifest.Manifest{
+		Tenant: m.Tenant, Name: m.Name, PageSize: m.PageSize, Owner: m.Owner, Compacted: m.Compacted,
+		Generations: append(expired, manifest.Generation{ID: oldest.ID, Parent: oldest.Parent, Base: oldest.Base}),
+	}
+	// A key is never reused.
+	name := oldest.ID + "-" + newRandomSuffix()
+	uploaded, err := s.uploadFromBackup(ctx, restore.NewReader(s.Tenant.DataStore, &path, nil), oldest.Base, name)
+	s.removeScratchPath(s.getProgressPath(name))
+	if code := failure.CodeOf(err); failure.IsDamage(err) || code == failure.PointExpired || code == failure.NotBackedUp {
+		s.Tenant.NewLogger().Warn("the oldest snapshot cannot be rebuilt", "generation", oldest.ID, "error", err)
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return s.replaceSnapshot(ctx, *oldest, uploaded)
+}
+
+// readExpiredGenerations returns the generations in the garbage of m, oldest first, without those of a damaged archive.
+func (s *Snapshotter) readExpiredGenerations(ctx context.Context, m *manifest.Manifest) (expired []manifest.Generation, err error) {
+	for _, garbage := range m.Garbage {
+		for _, archive := range garbage.Archives {
+			generations, err := catalog.ReadArchive(ctx, s.Tenant.DataStore, archive)
+			if err != nil && !failure.IsDamage(err) {
+				return nil, err
+			}
+			expired = append(expired, generations...)
+		}
+		expired = append(expired, garbage.Generations...)
+	}
+	return expired, nil
+}
+
+func (s *Snapshotter) replaceSnapshot(ctx context.Context, damaged manifest.Generation, uploaded manifest.Snapshot) error {
+	setSnapshot := func(generation *manifest.Generation) error {
+		generation.Snapshot, generation.Superseded = &uploaded, false
+		return nil
+	}
+	edit, err := retention.EditGeneration(ctx, s.Tenant, s.Committer.Manifest(), damaged.ID, setSnapshot)
+	if err != nil {
+		return err
+	}
+	// The orphan sweep finds what remains of the damaged snapshot.
+	return s.Committer.Update(ctx, func(m *manifest.Manifest) error {
+		if err := edit(m); err != nil {
+			return err
+		}
+		m.Damaged = slices.DeleteFunc(m.Damaged, func(mark manifest.Damage) bool {
+			return mark.Kind == manifest.KindSnapshot && mark.Generation == damaged.ID
+		})
+		return s.Chain.RecordDamage(ctx, m, nil)
+	})
+}

@@ -1,0 +1,112 @@
+package generation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+
+	"bilberry.dev/bilberry/internal/backup/resources"
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/snapshot"
+)
+
+// Upload stores source, which must be at base, as a snapshot whose keys contain name. progressPath may be empty.
+func Upload(
+	ctx context.Context, tenant *resources.Tenant, name string, base chain.Position, source chain.PageSource, progressPath string,
+) (manifest.Snapshot, error) {
+	if err := CheckPosition(source, base); err != nil {
+		return manifest.Snapshot{}, err
+	}
+	uploaded, err := snapshot.Upload(ctx, tenant.DataStore, tenant.ID, name, source, snapshot.Options{
+		FS: tenant.FS, ProgressPath: progressPath,
+		Concurrency: resources.GetChunkConcurrency(ctx), Throttle: tenant.Budget.AcquireCPU,
+	})
+	if err == nil {
+		tenant.Counters.Snapshots.Add(1)
+	}
+	return uploaded, err
+}
+
+// CheckPosition returns an error unless source has the txid and the checksum of expected.
+func CheckPosition(source chain.PageSource, expected chain.Position) error {
+	if actual := source.Position(); actual.Txid != expected.Txid || actual.Checksum != expected.Checksum {
+		return fmt.Errorf("snapshot view is at txid %d with checksum %s, expected txid %d with checksum %s",
+			actual.Txid, actual.Checksum, expected.Txid, expected.Checksum)
+	}
+	return nil
+}
+
+// RemoveView removes the view of generationID. A view that remains only costs disk space until the next start.
+func RemoveView(database Database, generationID string) {
+	if err := database.RemoveSnapshotView(generationID); err != nil {
+		slog.Warn("snapshot view could not be removed", "generation", generationID, "error", err)
+	}
+}
+
+// uploadFromBackup restores base with reader to a scratch file, and uploads that under name.
+func (s *Snapshotter) uploadFromBackup(
+	ctx context.Context, reader *restore.Reader, base chain.Position, name string,
+) (manifest.Snapshot, error) {
+	options, err := s.Tenant.BuildRestoreOptions(ctx)
+	if err != nil {
+		return manifest.Snapshot{}, err
+	}
+	// The name is fixed, so that an attempt removes what a crash left of the previous one.
+	directory := filepath.Join(options.TempDirectory, "rebuild")
+	var uploaded manifest.Snapshot
+	err = s.ScratchLock.Run(ctx, func() error {
+		if err := errors.Join(options.FS.RemoveAll(directory), options.FS.Mkdir(directory)); err != nil {
+			return err
+		}
+		defer s.removeScratchPath(directory)
+		path := filepath.Join(directory, name)
+		if _, err := reader.ToFile(ctx, chain.AtTxid(base.Txid), path, options); err != nil {
+			return err
+		}
+		file, err := vfs.Open(options.FS, path)
+		if err != nil {
+			return err
+		}
+		source := fileSource{file: file, position: base, pageSize: reader.Manifest().PageSize}
+		uploaded, err = Upload(ctx, s.Tenant, name, base, source, s.getProgressPath(name))
+		return errors.Join(err, file.Close())
+	})
+	return uploaded, err
+}
+
+// getProgressPath returns "" if the scratch directory cannot be created. Progress only saves work.
+func (s *Snapshotter) getProgressPath(name string) string {
+	directory, err := s.Tenant.CreateScratchDirectory()
+	if err != nil {
+		s.Tenant.NewLogger().Warn("snapshot progress is not recorded", "error", err)
+		return ""
+	}
+	return filepath.Join(directory, name+".progress")
+}
+
+func (s *Snapshotter) removeScratchPath(path string) {
+	if err := s.Tenant.FS.RemoveAll(path); err != nil {
+		s.Tenant.NewLogger().Warn("scratch file could not be removed", "path", path, "error", err)
+	}
+}
+
+// fileSource reads a restored database file.
+type fileSource struct {
+	file     vfs.File
+	position chain.Position
+	pageSize int
+}
+
+func (s fileSource) Position() chain.Position { return s.position }
+
+func (s fileSource) PageSize() int { return s.pageSize }
+
+func (s fileSource) ReadPages(firstPage uint32, buffer []byte) error {
+	_, err := s.file.ReadAt(buffer, int64(firstPage-1)*int64(s.pageSize))
+	return err
+}

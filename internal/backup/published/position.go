@@ -1,0 +1,64 @@
+package published
+
+import (
+	"sync"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
+)
+
+// Position is the published position: the head of the chain, except that it never decreases and stops
+// while the chain is known to be broken. Its methods do no I/O.
+type Position struct {
+	Chain *Chain
+
+	mutex sync.Mutex
+	state positionState
+}
+
+type positionState struct {
+	txid chain.Txid
+	time chain.Time
+	// isFrozen stops the position from the discovery of damage, before a manifest.Hold can be committed.
+	isFrozen bool
+	// suspect lists what the discovered damage may have made unrestorable, until its extent is recorded.
+	suspect []manifest.LostRange
+}
+
+// Get returns the published txid and the latest restorable time.
+func (p *Position) Get() (chain.Txid, chain.Time) {
+	state, _ := p.advance()
+	return state.txid, state.time
+}
+
+// Freeze stops the position until Unfreeze. suspect is left out of the restorable ranges meanwhile.
+func (p *Position) Freeze(suspect []manifest.LostRange) {
+	p.advance()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.state.isFrozen = true; suspect != nil {
+		p.state.suspect = suspect
+	}
+}
+
+// Unfreeze states that the manifest records all known damage. A manifest.Hold still stops the position.
+func (p *Position) Unfreeze() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.state.isFrozen, p.state.suspect = false, nil
+}
+
+// advance returns the new state and the manifest that belongs to it.
+func (p *Position) advance() (positionState, *manifest.Manifest) {
+	head := p.Chain.FindHead(p.Chain.Committer.Manifest())
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	// The manifest is read again under the mutex: a hold may have been committed, and Unfreeze called, since.
+	state, m := &p.state, p.Chain.Committer.Manifest()
+	if m.Hold != nil {
+		state.txid, state.time = max(state.txid, m.Hold.Txid), max(state.time, m.Hold.Time)
+	} else if !state.isFrozen {
+		state.txid, state.time = max(state.txid, head.Position.Txid), max(state.time, head.ClosedTime)
+	}
+	return *state, m
+}

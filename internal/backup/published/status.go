@@ -1,0 +1,86 @@
+package published
+
+import (
+	"slices"
+
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
+)
+
+// Status is the state of a tenant's backup.
+type Status struct {
+	// BackupTxid is the published position, and BackupTime the latest restorable time.
+	BackupTxid chain.Txid
+	BackupTime chain.Time
+	Generation string
+	// Restorable and Lost do not overlap. A txid whose repair is under way is in neither.
+	Restorable []chain.Range
+	Lost       []chain.Range
+	// VerifiedAt is zero before the first restore verification.
+	VerifiedAt chain.Time
+	// Protected is false from the discovery of damage until the repair's snapshot is committed.
+	Protected bool
+	// SnapshotPendingSince is the creation time of the oldest generation whose snapshot is pending, or zero.
+	SnapshotPendingSince chain.Time
+}
+
+// Status returns the state of the backup.
+func (p *Position) Status() Status {
+	state, m := p.advance()
+	_, isLost := m.FindLostRange(state.txid)
+	status := Status{
+		BackupTxid: state.txid, BackupTime: state.time, VerifiedAt: m.Verification.VerifiedAt,
+		Protected:  m.Protection() == manifest.Protected && !state.isFrozen && !isLost,
+		Restorable: listRestorable(m, state), Lost: listLost(m),
+	}
+	for _, generation := range m.Generations {
+		if status.Generation = generation.ID; generation.IsPending() && status.SnapshotPendingSince == 0 {
+			status.SnapshotPendingSince = generation.CreatedAt
+		}
+	}
+	return status
+}
+
+// IsRestorable reports whether the published position has reached txid, and has no known damage on its path.
+// If it is lost and no repair is possible, the error names the damaged object.
+func (p *Position) IsRestorable(txid chain.Txid) (bool, error) {
+	state, m := p.advance()
+	if state.txid < txid {
+		return false, nil
+	}
+	if lost, ok := m.FindLostRange(state.txid); ok && m.Protection() == manifest.Unrepairable {
+		return false, lost.Err()
+	}
+	ranges := listRestorable(m, state)
+	return m.IsExpired() || (len(ranges) > 0 && ranges[len(ranges)-1].ToTxid == state.txid), nil
+}
+
+func listRestorable(m *manifest.Manifest, state positionState) []chain.Range {
+	excluded := slices.Concat(m.Lost, state.suspect)
+	if _, isListed := m.FindLostRange(state.txid); m.Protection() == manifest.Unrepairable && !isListed {
+		// The latest point failed to restore, and no verification has located the damage yet.
+		base := m.Generations[m.FindLatestSnapshotIndex()].Base
+		excluded = append(excluded, manifest.LostRange{Range: chain.Range{
+			FromTxid: base.Txid, FromTime: base.Time, ToTxid: state.txid, ToTime: state.time,
+		}})
+	}
+	return verify.ListRestorableRanges(m, excluded, state.txid, state.time)
+}
+
+// listLost leaves out what the pending snapshot of a repair will make restorable.
+func listLost(m *manifest.Manifest) (ranges []chain.Range) {
+	repair := m.RepairGeneration()
+	for _, lost := range m.Lost {
+		if repair != nil && lost.ToTxid >= repair.Base.Txid {
+			if lost.FromTxid >= repair.Base.Txid {
+				continue
+			}
+			lost.ToTxid, lost.ToTime = repair.Base.Txid-1, max(lost.FromTime, repair.Base.Time-1)
+		}
+		if lost.ToTxid >= m.Horizon.Txid {
+			ranges = append(ranges, lost.Range)
+		}
+	}
+	return ranges
+}

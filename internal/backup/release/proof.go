@@ -1,0 +1,79 @@
+package release
+
+import (
+	"cmp"
+	"context"
+
+	"bilberry.dev/bilberry/internal/backup/compaction"
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+// ProvePosition restores position of tenant from the store alone, without an output file. It returns the damage
+// that the restore bypassed. The error is failure.Conflict if the store has other content at that txid.
+func ProvePosition(
+	ctx context.Context, reader *restore.Reader, position chain.Position, options restore.Options,
+) (bypassed []manifest.Damage, err error) {
+	result, err := reader.Verify(ctx, chain.AtTxid(position.Txid), options)
+	if err == nil && result.Position.Checksum != position.Checksum {
+		err = failure.Errorf(failure.Conflict, "txid %d of tenant %q has checksum %s in the store, expected %s",
+			position.Txid, reader.Manifest().Name, result.Position.Checksum, position.Checksum)
+	}
+	return result.Damaged, err
+}
+
+// ProveRedundant returns nil if a database at position and log, which may be nil, hold nothing
+// that the tenant retains and the store lacks. It needs no ownership, and writes nothing.
+func ProveRedundant(
+	ctx context.Context, store objectstore.Store, tenant chain.TenantID, position chain.Position, log compaction.Log, options restore.Options,
+) error {
+	reader, err := restore.Open(ctx, store, tenant)
+	if err != nil {
+		return err
+	}
+	m := reader.Manifest()
+	switch err := m.CheckUnderstood(); {
+	case err != nil:
+		return err
+	case m.IsFence():
+		return failure.NewMissing(register.CopyKeys(catalog.ManifestKey(tenant))[0])
+	case m.IsExpired() || position.Txid < m.OldestBase().Txid:
+		return nil
+	}
+	if log != nil {
+		if err := proveLogCovered(ctx, store, m, log, position.Txid); err != nil {
+			return err
+		}
+	}
+	_, err = ProvePosition(ctx, reader, position, options)
+	return err
+}
+
+func proveLogCovered(ctx context.Context, store objectstore.Store, m *manifest.Manifest, log compaction.Log, through chain.Txid) error {
+	if overlapsLog(log, m.Compacted.Txid+1, through, through) {
+		return failure.Errorf(failure.NotBackedUp, "the segments of tenant %q reach txid %d, expected %d", m.Name, m.Compacted.Txid, through)
+	}
+	for _, mark := range m.Damaged {
+		if mark.Kind == manifest.KindPack && overlapsLog(log, mark.Range.FromTxid, mark.Range.ToTxid, through) {
+			return manifest.LostRange{Range: mark.Range, Generation: mark.Generation, Key: mark.Key, Code: mark.Code}.Err()
+		}
+	}
+	segments, isComplete, err := verify.ListSegments(ctx, store, m, func(first, last chain.Txid) bool {
+		return overlapsLog(log, first, last, through)
+	})
+	if err == nil && !isComplete {
+		// Without its marks, the manifest leads to the error of the lost archive.
+		_, err = catalog.ReadGenerations(ctx, store, &manifest.Manifest{Archives: m.Archives})
+		return cmp.Or[error](err, failure.Errorf(failure.NotBackedUp, "an archive of tenant %q is marked as damaged", m.Name))
+	}
+	if err != nil {
+		return err
+	}
+	return verify.CheckSegments(ctx, store, segments...)
+}

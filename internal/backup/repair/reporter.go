@@ -1,0 +1,116 @@
+package repair
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"bilberry.dev/bilberry/internal/backup/commit"
+	"bilberry.dev/bilberry/internal/backup/published"
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+)
+
+// maxUnreportedCount bounds manifest.Manifest.Unreported. One entry already makes the report not OK.
+const maxUnreportedCount = 32
+
+// Report is the answer to a client's verify request.
+type Report struct {
+	// OK is false if Damaged is not empty.
+	OK bool
+	// Damaged holds, in key order, what this request found, and what an interrupted
+	// request or the verification after a failed restore found before it.
+	Damaged []*failure.Error
+	// Generation is the current generation, after any repair.
+	Generation string
+	Lost       []chain.Range
+	// Protected is false if the chain could not be repaired.
+	Protected bool
+}
+
+// Reporter makes sure that a client learns of the damage that its requests have caused to be repaired.
+type Reporter struct {
+	Committer *commit.Committer
+	Position  *published.Position
+
+	// hasRestoreDamage is set from ExpectDamage until the next report.
+	hasRestoreDamage atomic.Bool
+	// startedCheckCount counts the checks that ShareCheck has started. Its caller's lock guards lastCheck.
+	startedCheckCount atomic.Uint64
+	lastCheck         completedCheck
+}
+
+type completedCheck struct {
+	sequence uint64
+	findings verify.Findings
+}
+
+// ExpectDamage makes background checks keep their findings for the next report, so that
+// its content does not depend on whether a check or the client's request runs first.
+func (r *Reporter) ExpectDamage() { r.hasRestoreDamage.Store(true) }
+
+// CountStartedChecks returns the argument for a later ShareCheck.
+func (r *Reporter) CountStartedChecks() uint64 { return r.startedCheckCount.Load() }
+
+// ShareCheck returns the findings of a check that started after CountStartedChecks returned
+// earlierCount. It calls runCheck only if no such check has completed. The caller makes one call at a time.
+func (r *Reporter) ShareCheck(earlierCount uint64, runCheck func() (verify.Findings, error)) (verify.Findings, error) {
+	if r.lastCheck.sequence <= earlierCount {
+		sequence := r.startedCheckCount.Add(1)
+		findings, err := runCheck()
+		if err != nil {
+			return nil, err
+		}
+		r.lastCheck = completedCheck{sequence, findings}
+	}
+	return maps.Clone(r.lastCheck.findings), nil
+}
+
+// recordUnreported keeps findings for the next request that completes, on whichever node.
+// It precedes their repair, after which no verification could find them again.
+func (r *Reporter) recordUnreported(ctx context.Context, findings verify.Findings) error {
+	if len(findings) == 0 {
+		return nil
+	}
+	return r.Committer.Update(ctx, func(m *manifest.Manifest) error {
+		for _, key := range slices.Sorted(maps.Keys(findings)) {
+			isRecorded := slices.ContainsFunc(m.Unreported, func(finding manifest.Finding) bool { return finding.Key == key })
+			if !isRecorded && len(m.Unreported) < maxUnreportedCount {
+				m.Unreported = append(m.Unreported, manifest.Finding{Key: key, Code: findings[key].Code, Message: findings[key].Message})
+			}
+		}
+		return nil
+	})
+}
+
+// CompleteReport returns findings and the manifest's unreported ones, which it removes.
+func (r *Reporter) CompleteReport(ctx context.Context, findings verify.Findings) (Report, error) {
+	r.hasRestoreDamage.Store(false)
+	unreported, status := r.Committer.Manifest().Unreported, r.Position.Status()
+	for _, finding := range unreported {
+		if findings[finding.Key] == nil {
+			findings[finding.Key] = &failure.Error{Key: finding.Key, Code: finding.Code, Message: finding.Message}
+		}
+	}
+	keys := slices.Sorted(maps.Keys(findings))
+	if len(unreported) > 0 {
+		err := r.Committer.Update(ctx, func(m *manifest.Manifest) error {
+			m.Unreported = slices.DeleteFunc(m.Unreported, func(finding manifest.Finding) bool { return findings[finding.Key] != nil })
+			return nil
+		})
+		if err != nil {
+			// The removal may have taken effect, so a repeated call could find nothing.
+			return Report{}, failure.Errorf(failure.OutcomeUnknown, "verification found damage to %s, but could not record its completion: %w",
+				strings.Join(keys[:len(unreported)], ", "), err)
+		}
+	}
+	report := Report{OK: len(keys) == 0, Generation: status.Generation, Lost: status.Lost, Protected: status.Protected}
+	for _, key := range keys {
+		report.Damaged = append(report.Damaged, findings[key])
+	}
+	return report, nil
+}

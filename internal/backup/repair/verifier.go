@@ -1,0 +1,200 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"time"
+
+	"bilberry.dev/bilberry/internal/backup/commit"
+	"bilberry.dev/bilberry/internal/backup/resources"
+	"bilberry.dev/bilberry/internal/backup/scheduler"
+	"bilberry.dev/bilberry/internal/backup/scrub"
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+)
+
+// Schedule holds the periods of the three kinds of verification.
+type Schedule struct {
+	// Audit checks that objects exist, Sample restores two points, and Scrub reads every byte.
+	Audit, Sample, Scrub time.Duration
+}
+
+// Verifier runs the checks of one tenant, and hands what they find to the Repairer.
+// Except for RunAudit, the caller runs one of them at a time.
+type Verifier struct {
+	Tenant    *resources.Tenant
+	Committer *commit.Committer
+	Schedule  *Schedule
+	Healer    *RecordHealer
+	Scrubber  *scrub.Scrubber
+	Repairer  *Repairer
+	Reporter  *Reporter
+	// Lifetime ends when the tenant leaves this node.
+	Lifetime context.Context
+	// VerifyLocal hashes the live database and rebuilds it if it is damaged.
+	VerifyLocal func(context.Context) error
+	// AdvanceIdleHorizon is applied with the record of each verification.
+	AdvanceIdleHorizon func(*manifest.Manifest)
+	// RequestScrub runs RunScrub in the background.
+	RequestScrub func()
+}
+
+// FindAuditTime is the due time of RunAudit.
+func (v *Verifier) FindAuditTime(m *manifest.Manifest, lastRun chain.Time) chain.Time {
+	return scheduler.FindNextRun(m.Tenant, v.Schedule.Audit, lastRun)
+}
+
+// RunAudit checks that every referenced object exists. It writes nothing unless one is damaged.
+func (v *Verifier) RunAudit(ctx context.Context) error {
+	healed := verify.Findings{}
+	if err := scrub.RunChecks(ctx, healed, v.Healer.healManifest, v.Healer.healName); err != nil {
+		return err
+	}
+	v.countDamage(healed)
+	hasDamage, err := v.Scrubber.AuditObjects(ctx)
+	if hasDamage {
+		v.RequestScrub()
+	}
+	return err
+}
+
+// FindSampleTime is the due time of RunSamples. It skips the runs that coincide with a scrub, which includes them.
+func (v *Verifier) FindSampleTime(m *manifest.Manifest, lastRun chain.Time) chain.Time {
+	dueTime := scheduler.FindNextRun(m.Tenant, v.Schedule.Sample, max(m.Verification.VerifiedAt, m.CreatedAt))
+	return scheduler.ScheduleIf(m.Protection() == manifest.Protected && dueTime < v.FindScrubTime(m, lastRun), dueTime)
+}
+
+// RunSamples restores two points, and checks every object if that meets damage.
+func (v *Verifier) RunSamples(ctx context.Context) error {
+	findings := verify.Findings{}
+	wrongTxids, err := v.Scrubber.RestoreSamplePoints(ctx, findings)
+	// A published txid that the store does not show means that its pack is lost.
+	if len(findings) > 0 || failure.CodeOf(err) == failure.NotBackedUp {
+		_, err := v.CheckEveryObject(ctx, wrongTxids...)
+		return err
+	}
+	if err != nil {
+		return err
+	}
+	if err := v.verifyLiveDatabase(ctx); err != nil {
+		return err
+	}
+	return v.recordVerification(ctx, manifest.Verification{VerifiedAt: v.Tenant.Clock.Now()})
+}
+
+// FindScrubTime is the due time of RunScrub.
+func (v *Verifier) FindScrubTime(m *manifest.Manifest, _ chain.Time) chain.Time {
+	// A commit after an unrepairable tenant's frozen position shows that it has a database again.
+	if m.Protection() == manifest.Unrepairable && v.Repairer.Chain.FindHead(m).Position.Txid > m.Hold.Txid {
+		return scheduler.Immediately
+	}
+	return scheduler.FindNextRun(m.Tenant, v.Schedule.Scrub, max(m.Verification.ScrubbedAt, m.CreatedAt))
+}
+
+// RunScrub is CheckEveryObject as a job.
+func (v *Verifier) RunScrub(ctx context.Context) error {
+	_, err := v.CheckEveryObject(ctx)
+	return err
+}
+
+// CheckEveryObject finds all damage and commits its repair, except for the repair's snapshot.
+// It restores suspectTxids in addition to its own samples.
+func (v *Verifier) CheckEveryObject(ctx context.Context, suspectTxids ...chain.Txid) (verify.Findings, error) {
+	all, isExplicit := verify.Findings{}, scheduler.IsExplicit(ctx)
+	err := scrub.RunChecks(ctx, all, v.Healer.healManifest, v.Healer.healName, v.Healer.healIndex)
+	if isExplicit {
+		err = cmp.Or(err, v.Reporter.recordUnreported(ctx, all))
+		// The request has cancelled the background check. If it ended with its client, a
+		// client that retries after a timeout would keep every check from completing.
+		ctx = scheduler.WithClass(v.Lifetime, scheduler.Explicit)
+	}
+	if err != nil {
+		return nil, err
+	}
+	known, err := v.Repairer.reviewMarks(ctx)
+	if err != nil {
+		return nil, err
+	}
+	found, err := v.Scrubber.FindDamage(ctx, known, suspectTxids)
+	if err != nil {
+		return nil, err
+	}
+	// An explicit request starts a generation after any damage; a healed copy alone needs none.
+	needsRepair := len(found.Findings) > 0 || (len(all) > 0 && isExplicit) ||
+		v.Committer.Manifest().Protection() == manifest.Unrepairable
+	maps.Copy(all, found.Findings)
+	v.countDamage(all)
+	err = v.concludeCheck(ctx, found, needsRepair)
+	maps.Copy(all, found.Findings)
+	if err != nil || found.IsPartial {
+		return all, err
+	}
+	// This restores a whole database, so it follows the repair that protects new commits.
+	return all, v.Repairer.rebuildOldestSnapshot(ctx)
+}
+
+func (v *Verifier) concludeCheck(ctx context.Context, found scrub.Result, needsRepair bool) (err error) {
+	result := manifest.Verification{ScrubbedAt: v.Tenant.Clock.Now()}
+	if needsRepair {
+		if err = v.runRepair(ctx, found); err != nil {
+			// The position stays frozen until a verification completes.
+			v.RequestScrub()
+		}
+	} else if err = v.verifyLiveDatabase(ctx); v.Committer.Manifest().Protection() == manifest.Protected {
+		result.VerifiedAt = v.Tenant.Clock.Now()
+	}
+	if found.IsPartial {
+		v.RequestScrub()
+	} else if err == nil {
+		err = v.recordVerification(ctx, result)
+	}
+	if err == nil {
+		v.Repairer.Position.Unfreeze()
+	}
+	return err
+}
+
+func (v *Verifier) runRepair(ctx context.Context, found scrub.Result) error {
+	if err := v.Repairer.freezePosition(ctx, found); err != nil {
+		return err
+	}
+	if scheduler.IsExplicit(ctx) || v.Reporter.hasRestoreDamage.Load() {
+		if err := v.Reporter.recordUnreported(ctx, found.Findings); err != nil {
+			return err
+		}
+	}
+	return v.Repairer.repairChain(ctx, found)
+}
+
+func (v *Verifier) verifyLiveDatabase(ctx context.Context) error {
+	if v.Committer.Manifest().IsDeleted() {
+		return nil
+	}
+	return v.VerifyLocal(ctx)
+}
+
+func (v *Verifier) recordVerification(ctx context.Context, result manifest.Verification) error {
+	if result.VerifiedAt != 0 {
+		v.Tenant.Counters.Verifications.Add(1)
+	}
+	return v.Committer.Update(ctx, func(m *manifest.Manifest) error {
+		m.Verification.VerifiedAt = max(m.Verification.VerifiedAt, result.VerifiedAt)
+		m.Verification.ScrubbedAt = max(m.Verification.ScrubbedAt, result.ScrubbedAt)
+		v.AdvanceIdleHorizon(m)
+		return nil
+	})
+}
+
+func (v *Verifier) countDamage(findings verify.Findings) {
+	if len(findings) == 0 {
+		return
+	}
+	for key, damage := range findings {
+		v.Tenant.NewLogger().Error("verification found a damaged object", "key", v.Tenant.Store.BucketKey(key), "error", damage)
+	}
+	v.Tenant.Counters.Repairs.Add(1)
+	v.Tenant.Counters.DamagedObjects.Add(int64(len(findings)))
+}

@@ -1,0 +1,136 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"bilberry.dev/bilberry/internal/backup/commit"
+	"bilberry.dev/bilberry/internal/backup/scheduler"
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+)
+
+// runExplicit runs a client's request on the caller's goroutine, outside the
+// queues. It cancels the background jobs that use lock; they are retried later.
+func (t *Tenant) runExplicit(ctx context.Context, lock scheduler.Lock, work func(context.Context) error) error {
+	ctx, end, ok := t.tasks.Begin(scheduler.WithClass(ctx, scheduler.Explicit))
+	if !ok {
+		return t.committer.NewNotOwnerError()
+	}
+	defer end()
+	if m := t.Manifest(); m.IsExpired() || m.CheckUnderstood() != nil {
+		return cmp.Or(commit.CheckNotExpired(m), m.CheckUnderstood())
+	}
+	t.planner.Preempt(lock)
+	err := lock.Run(ctx, func() error { return work(ctx) })
+	if err != nil && !t.committer.IsOwnerOf(t.Manifest()) {
+		return t.committer.NewNotOwnerError() // The new owner repeats the work.
+	}
+	if err != nil && t.tasks.Context().Err() != nil {
+		return failure.Errorf(failure.Unavailable, "tenant %s left this node during the request: %w", t.resources.ID, err)
+	}
+	t.verifyIfDamage(err)
+	return err
+}
+
+// Compact returns once everything that was published before the call is in top-level segments.
+func (t *Tenant) Compact(ctx context.Context) error {
+	return t.runExplicit(ctx, t.locks.rewrite, t.compactor.CompactAll)
+}
+
+// StartGeneration commits a generation at the latest transaction. Its snapshot follows in the background.
+func (t *Tenant) StartGeneration(ctx context.Context, reason string) error {
+	return t.runExplicit(ctx, nil, func(ctx context.Context) error {
+		_, err := t.snapshotter.CommitGeneration(ctx, reason, nil)
+		return err
+	})
+}
+
+// Snapshot starts a generation and returns once its snapshot is committed.
+func (t *Tenant) Snapshot(ctx context.Context) error {
+	return t.runExplicit(ctx, t.locks.snapshot, func(ctx context.Context) error {
+		generationID, err := t.snapshotter.CommitGeneration(ctx, manifest.ReasonSnapshot, nil)
+		if err != nil {
+			return err
+		}
+		return t.snapshotter.CompleteSnapshot(ctx, generationID)
+	})
+}
+
+// Verify checks every retained object. On damage it returns once a new generation has its snapshot.
+// Calls that wait for the same running check share the next one, since that starts after each of them.
+func (t *Tenant) Verify(ctx context.Context) (Report, error) {
+	findings, err := t.checkAndRepair(ctx)
+	if err != nil {
+		return Report{}, err
+	}
+	return t.reporter.CompleteReport(ctx, findings)
+}
+
+// checkAndRepair leaves its findings in the manifest, for the next Verify that completes.
+func (t *Tenant) checkAndRepair(ctx context.Context, suspectTxids ...chain.Txid) (findings verify.Findings, err error) {
+	earlierCount := t.reporter.CountStartedChecks()
+	err = t.runExplicit(ctx, t.locks.verification, func(ctx context.Context) (err error) {
+		findings, err = t.reporter.ShareCheck(earlierCount, func() (verify.Findings, error) {
+			return t.verifier.CheckEveryObject(ctx, suspectTxids...)
+		})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return findings, t.completeRepair(ctx)
+}
+
+// completeRepair uploads the snapshot that an unprotected tenant waits for, if there is one.
+func (t *Tenant) completeRepair(ctx context.Context) error {
+	if t.Manifest().Protection() == manifest.Protected {
+		return nil
+	}
+	return t.runExplicit(ctx, t.locks.snapshot, func(ctx context.Context) error {
+		if t.Manifest().Protection() == manifest.Protected {
+			return nil
+		}
+		return t.snapshotter.CompleteNextSnapshot(ctx)
+	})
+}
+
+// Pin keeps position, which must be published, restorable until the tenant fork
+// has its own snapshot. It returns the parent link for the fork's first generation.
+func (t *Tenant) Pin(ctx context.Context, fork chain.TenantID, position chain.Position) (parent manifest.Parent, err error) {
+	err = t.runExplicit(ctx, nil, func(ctx context.Context) (err error) {
+		parent, err = t.pins.Pin(ctx, fork, position)
+		return err
+	})
+	return parent, err
+}
+
+// FindParent returns the parent link of a fork at position, without pinning it.
+func (t *Tenant) FindParent(ctx context.Context, position chain.Position) (manifest.Parent, error) {
+	return t.pins.FindParent(ctx, t.Manifest(), position)
+}
+
+// ListGenerations returns every retained generation with its segments, oldest first. Callers must not modify them.
+func (t *Tenant) ListGenerations(ctx context.Context) ([]manifest.Generation, error) {
+	generations, err := catalog.ReadGenerations(ctx, t.resources.Store, t.Manifest())
+	t.verifyIfDamage(err)
+	return generations, err
+}
+
+// GetRetention returns the period for which each point stays restorable, or zero if it is unknown and nothing expires.
+func (t *Tenant) GetRetention() time.Duration { return t.expirer.GetPeriod(t.Manifest()) }
+
+// SetRetention stores period as the tenant's retention, whatever the nodes' settings. It is the only way to shorten it.
+func (t *Tenant) SetRetention(ctx context.Context, period time.Duration) error {
+	if period <= 0 {
+		return failure.Errorf(failure.InvalidRequest, "retention is %s, expected more than zero", period)
+	}
+	return t.Update(ctx, func(m *manifest.Manifest) error {
+		m.Retention = manifest.Retention{Period: period, IsExplicit: true}
+		return commit.CheckNotExpired(m)
+	})
+}

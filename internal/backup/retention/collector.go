@@ -1,0 +1,197 @@
+package retention
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"bilberry.dev/bilberry/internal/backup/commit"
+	"bilberry.dev/bilberry/internal/backup/resources"
+	"bilberry.dev/bilberry/internal/backup/scheduler"
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/store/catalog"
+)
+
+// errReplacementMarked reports that garbage may be the last copy of something whose damage is already recorded.
+var errReplacementMarked = errors.New("the replacement of the garbage is marked as damaged")
+
+// Collector deletes committed garbage, once its grace period has ended and it has read what replaced it.
+type Collector struct {
+	Tenant    *resources.Tenant
+	Committer *commit.Committer
+	Grace     time.Duration
+	// OnExpired is called once nothing but the tombstone remains of the tenant.
+	OnExpired func()
+
+	// lastAttempt is the time of the last completed collection. What was due then and remains waits another period.
+	lastAttempt atomic.Int64
+}
+
+// FindCollectionTime is the due time of CollectGarbage.
+func (c *Collector) FindCollectionTime(m *manifest.Manifest, _ chain.Time) chain.Time {
+	if len(m.Garbage) == 0 {
+		return scheduler.ScheduleIf(m.IsExpired(), m.ExpiredAt.Add(c.Grace))
+	}
+	// Waiting up to half a grace period longer lets later entries share the requests.
+	dueTime := min(m.Garbage[0].RemovedAt.Add(c.Grace/2), m.Garbage[len(m.Garbage)-1].RemovedAt).Add(c.Grace)
+	if lastAttempt := chain.Time(c.lastAttempt.Load()); m.Garbage[0].RemovedAt.Add(c.Grace) <= lastAttempt {
+		return lastAttempt.Add(max(c.Grace/2, scheduler.MinPeriod))
+	}
+	return dueTime
+}
+
+// CollectGarbage deletes the due garbage whose replacement is intact. It returns any damage that it
+// meets, and keeps the garbage concerned as the source of the repair.
+func (c *Collector) CollectGarbage(ctx context.Context) error {
+	now, inspected := c.Tenant.Clock.Now(), c.Committer.Manifest()
+	due := slices.DeleteFunc(slices.Clone(inspected.Garbage), func(garbage manifest.Garbage) bool {
+		return garbage.RemovedAt.Add(c.Grace) > now
+	})
+	deletable, damage := c.selectDeletable(ctx, inspected, due)
+	if damage != nil && !failure.IsDamage(damage) {
+		return damage
+	}
+	// Only the current owner deletes, and only for a manifest that it fully understands.
+	if err := c.Committer.Reload(ctx); err != nil {
+		return err
+	}
+	m := c.Committer.Manifest()
+	if err := m.CheckUnderstood(); err != nil {
+		return err
+	}
+	if m.IsExpired() && len(m.Garbage) == 0 {
+		return c.finishExpiry(ctx)
+	}
+	if err := c.deleteEntries(ctx, deletable); err != nil {
+		return err
+	}
+	c.lastAttempt.Store(int64(now))
+	return damage
+}
+
+func (c *Collector) deleteEntries(ctx context.Context, entries []manifest.Garbage) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	if err := deleteGarbage(ctx, c.Tenant.DataStore, entries); err != nil {
+		return err
+	}
+	return c.Committer.Update(ctx, func(m *manifest.Manifest) error {
+		m.Garbage = slices.DeleteFunc(m.Garbage, func(garbage manifest.Garbage) bool {
+			return slices.ContainsFunc(entries, func(deleted manifest.Garbage) bool { return deleted.RemovedAt == garbage.RemovedAt })
+		})
+		return nil
+	})
+}
+
+func (c *Collector) finishExpiry(ctx context.Context) error {
+	if err := DeleteListedData(ctx, c.Tenant.DataStore, c.Tenant.ID); err != nil {
+		return err
+	}
+	c.OnExpired()
+	return nil
+}
+
+// selectDeletable returns the entries that are not the last copy of anything that m retains.
+func (c *Collector) selectDeletable(
+	ctx context.Context, m *manifest.Manifest, entries []manifest.Garbage,
+) (deletable []manifest.Garbage, damage error) {
+	if m.IsExpired() {
+		return entries, nil
+	}
+	proof := replacementProof{tenant: c.Tenant, manifest: m, results: map[string]error{}}
+	for _, entry := range entries {
+		switch err := proof.checkEntry(ctx, entry); {
+		case err == nil:
+			deletable = append(deletable, entry)
+		case failure.IsDamage(err):
+			damage = err
+		case !errors.Is(err, errReplacementMarked):
+			return nil, err
+		}
+	}
+	return deletable, damage
+}
+
+// replacementProof reads the objects that have taken the role of garbage, each at most once.
+type replacementProof struct {
+	tenant   *resources.Tenant
+	manifest *manifest.Manifest
+	results  map[string]error
+}
+
+// checkEntry derives what entry stood for from its keys, which every release records.
+func (p replacementProof) checkEntry(ctx context.Context, entry manifest.Garbage) error {
+	var firstTxids []chain.Txid
+	hasArchive := false
+	for _, key := range entry.Keys {
+		if firstTxid, ok := segment.ParseKey(key); ok {
+			firstTxids = append(firstTxids, firstTxid)
+		}
+		hasArchive = hasArchive || strings.HasPrefix(key, catalog.ArchivePrefix(p.tenant.ID))
+	}
+	if hasArchive {
+		if err := p.runOnce("archives", func() error { return p.checkArchives(ctx) }); err != nil {
+			return err
+		}
+	}
+	if len(entry.Generations)+len(entry.Archives) > 0 {
+		if err := p.runOnce("snapshot", func() error { return p.checkOldestSnapshot(ctx) }); err != nil {
+			return err
+		}
+	}
+	return p.checkSegmentsHolding(ctx, firstTxids)
+}
+
+func (p replacementProof) runOnce(name string, check func() error) error {
+	if _, ok := p.results[name]; !ok {
+		p.results[name] = check()
+	}
+	return p.results[name]
+}
+
+func (p replacementProof) checkArchives(ctx context.Context) error {
+	_, isComplete, err := verify.ListSegments(ctx, p.tenant.DataStore, p.manifest, func(_, _ chain.Txid) bool { return true })
+	if err == nil && !isComplete {
+		return errReplacementMarked
+	}
+	return err
+}
+
+// checkOldestSnapshot reads the snapshot to whose base the expired generations are the only other path.
+func (p replacementProof) checkOldestSnapshot(ctx context.Context) error {
+	oldest, err := verify.ReadOldestGeneration(ctx, p.tenant.DataStore, p.manifest)
+	if err != nil {
+		return err
+	}
+	if oldest == nil || !p.manifest.HasUsableSnapshot(*oldest) {
+		return errReplacementMarked
+	}
+	return verify.CheckSnapshot(ctx, p.tenant.DataStore, *oldest)
+}
+
+// checkSegmentsHolding reads the segments that hold txids. A replacement holds the whole of each of its inputs.
+func (p replacementProof) checkSegmentsHolding(ctx context.Context, txids []chain.Txid) error {
+	segments, isComplete, err := verify.ListSegments(ctx, p.tenant.DataStore, p.manifest, func(first, last chain.Txid) bool {
+		return slices.ContainsFunc(txids, func(txid chain.Txid) bool { return first <= txid && txid <= last })
+	})
+	if err != nil {
+		return err
+	}
+	if !isComplete || slices.ContainsFunc(segments, p.manifest.IsSegmentDamaged) {
+		return errReplacementMarked
+	}
+	for _, ref := range segments {
+		if err := p.runOnce(ref.Objects[0].Key, func() error { return verify.CheckSegments(ctx, p.tenant.DataStore, ref) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}

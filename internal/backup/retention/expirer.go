@@ -1,0 +1,179 @@
+package retention
+
+import (
+	"context"
+	"time"
+
+	"bilberry.dev/bilberry/internal/backup/commit"
+	"bilberry.dev/bilberry/internal/backup/published"
+	"bilberry.dev/bilberry/internal/backup/resources"
+	"bilberry.dev/bilberry/internal/backup/scheduler"
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+)
+
+// Expirer removes the references to what a tenant no longer retains. A Collector deletes the objects later.
+type Expirer struct {
+	Tenant    *resources.Tenant
+	Committer *commit.Committer
+	Chain     *published.Chain
+	// Setting is the node's retention. See Choose.
+	Setting time.Duration
+	// RewriteLock is held from the upload of an archive to its commit.
+	RewriteLock scheduler.Lock
+}
+
+// GetPeriod returns the retention period of m, or zero if nothing may expire.
+func (e *Expirer) GetPeriod(m *manifest.Manifest) time.Duration {
+	return Choose(m, e.Setting, e.Tenant.Clock.Now()).Period
+}
+
+// FindRecordTime is the due time of RecordRetention.
+func (e *Expirer) FindRecordTime(m *manifest.Manifest, _ chain.Time) chain.Time {
+	return scheduler.ScheduleIf(Choose(m, e.Setting, e.Tenant.Clock.Now()) != m.Retention, scheduler.Immediately)
+}
+
+// RecordRetention stores the retention that this node applies, so that no later owner applies a shorter one.
+func (e *Expirer) RecordRetention(ctx context.Context) error {
+	return e.Committer.Update(ctx, func(m *manifest.Manifest) error {
+		m.Retention = Choose(m, e.Setting, e.Tenant.Clock.Now())
+		return nil
+	})
+}
+
+// FindRolloverTime returns when the current generation must end so that its history can expire.
+func (e *Expirer) FindRolloverTime(m *manifest.Manifest) chain.Time {
+	period := e.GetPeriod(m)
+	rolloverAt, ok := findRolloverTime(m, period)
+	return scheduler.ScheduleIf(ok && period > 0, rolloverAt)
+}
+
+// FindArchiveTime is the due time of ArchiveGenerations.
+func (e *Expirer) FindArchiveTime(m *manifest.Manifest, _ chain.Time) chain.Time {
+	return scheduler.ScheduleIf(CountArchivable(m) > 0, scheduler.Immediately)
+}
+
+// ArchiveGenerations moves closed generations out of the manifest. The caller holds RewriteLock.
+func (e *Expirer) ArchiveGenerations(ctx context.Context) error {
+	m := e.Committer.Manifest()
+	count := CountArchivable(m)
+	if count == 0 {
+		return nil
+	}
+	change, err := writeArchive(ctx, e.Tenant.DataStore, m, count, e.Tenant.Clock)
+	if err != nil {
+		return err
+	}
+	return e.Committer.Update(ctx, change)
+}
+
+// FindHistoryExpiryTime is the due time of ExpireHistory. A tenant with
+// one generation and no commit after its horizon has AdvanceIdleHorizon instead.
+func (e *Expirer) FindHistoryExpiryTime(m *manifest.Manifest, lastRun chain.Time) chain.Time {
+	period, head := e.GetPeriod(m), e.Chain.FindHead(m).Position
+	hasHistory := head.Txid > max(m.Horizon.Txid, m.OldestBase().Txid) || len(m.Archives)+len(m.Generations) > 1
+	dueTime := scheduler.FindNextRun(m.Tenant, getHorizonStep(period), max(lastRun, m.CreatedAt.Add(period)))
+	return scheduler.ScheduleIf(hasHistory && period > 0 && m.Protection() == manifest.Protected, dueTime)
+}
+
+// findCutoff returns the time before which the points of m have expired. ok is false if none may expire.
+func (e *Expirer) findCutoff(m *manifest.Manifest) (cutoff chain.Time, ok bool) {
+	period := e.GetPeriod(m)
+	return e.Tenant.Clock.Now().Add(-period), period > 0 && m.Protection() == manifest.Protected
+}
+
+// ExpireHistory advances the horizon and removes the generations before it.
+func (e *Expirer) ExpireHistory(ctx context.Context) error {
+	planned, store := e.Committer.Manifest(), e.Tenant.DataStore
+	cutoff, ok := e.findCutoff(planned)
+	if !ok {
+		return nil
+	}
+	horizon, err := e.resolveHorizon(ctx, planned, cutoff)
+	if err != nil {
+		return err
+	}
+	expiry, err := PlanExpiry(ctx, store, planned, cutoff)
+	if err != nil {
+		return err
+	}
+	applyExpiry := func(m *manifest.Manifest) error {
+		if m.Retention != planned.Retention || m.Protection() != manifest.Protected {
+			return ErrStale
+		}
+		if AdvanceHorizon(m, horizon); expiry == nil {
+			return nil
+		}
+		return expiry.ApplyTo(m, cutoff, e.Tenant.Clock.Now())
+	}
+	if expiry == nil {
+		return e.Committer.Update(ctx, applyExpiry)
+	}
+	// The removal of its parents makes this snapshot the only path to its generation.
+	if err := verify.CheckSnapshot(ctx, store, expiry.Oldest); err != nil {
+		return err
+	}
+	return e.RewriteLock.Run(ctx, func() error {
+		if err := expiry.WriteRemainder(ctx, store, e.Tenant.ID); err != nil {
+			return err
+		}
+		return e.Committer.Update(ctx, applyExpiry)
+	})
+}
+
+// AdvanceIdleHorizon advances the horizon of m if it retains no commit. Adding it
+// to another change saves a dormant tenant a manifest write.
+func (e *Expirer) AdvanceIdleHorizon(m *manifest.Manifest) {
+	cutoff, ok := e.findCutoff(m)
+	if horizon, isIdle := e.findIdleHorizon(m, cutoff); ok && isIdle {
+		AdvanceHorizon(m, horizon)
+	}
+}
+
+// findIdleHorizon returns the horizon at cutoff if no stored commit follows it.
+func (e *Expirer) findIdleHorizon(m *manifest.Manifest, cutoff chain.Time) (manifest.Horizon, bool) {
+	head := e.Chain.FindHead(m)
+	// The horizon stays at or before the closed time, so that one timestamp is always restorable.
+	horizon := manifest.Horizon{Txid: head.Position.Txid, Time: min(cutoff, max(head.ClosedTime, head.Position.Time))}
+	return horizon, max(head.Position.Time, m.CreatedAt) <= cutoff
+}
+
+func (e *Expirer) resolveHorizon(ctx context.Context, m *manifest.Manifest, cutoff chain.Time) (manifest.Horizon, error) {
+	if horizon, isIdle := e.findIdleHorizon(m, cutoff); isIdle {
+		return horizon, nil
+	}
+	position, err := e.Chain.NewReader().Resolve(ctx, chain.AtTime(cutoff))
+	switch failure.CodeOf(err) {
+	case failure.PointExpired, failure.NotBackedUp:
+		return m.Horizon, nil
+	case failure.ObjectMissing, failure.ObjectCorrupt:
+		// A lost range must not stop retention. Any earlier txid is a valid horizon.
+		return manifest.Horizon{Time: cutoff}, nil
+	default:
+		return manifest.Horizon{Time: cutoff, Txid: position.Txid}, err
+	}
+}
+
+// FindTenantExpiryTime is the due time of ExpireTenant.
+func (e *Expirer) FindTenantExpiryTime(m *manifest.Manifest, _ chain.Time) chain.Time {
+	period := e.GetPeriod(m)
+	return scheduler.ScheduleIf(m.DeletedAt != 0 && len(m.Pins) == 0 && !m.IsExpired() && period > 0, m.DeletedAt.Add(period))
+}
+
+// ExpireTenant turns the manifest of a deleted tenant into a tombstone, and everything that it references into garbage.
+func (e *Expirer) ExpireTenant(ctx context.Context) error {
+	return e.Committer.Update(ctx, func(m *manifest.Manifest) error {
+		now := e.Tenant.Clock.Now()
+		if now < e.FindTenantExpiryTime(m, 0) {
+			return ErrStale
+		}
+		m.AddGarbage(manifest.Garbage{Generations: m.Generations, Archives: m.Archives}, now)
+		*m = manifest.Manifest{
+			Tenant: m.Tenant, Name: m.Name, PageSize: m.PageSize, CreatedAt: m.CreatedAt, DeletedAt: m.DeletedAt, ExpiredAt: now,
+			Owner: m.Owner, Compacted: e.Chain.FindHead(m).Position, Tokens: m.Tokens, Garbage: m.Garbage,
+		}
+		return nil
+	})
+}

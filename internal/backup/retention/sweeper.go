@@ -1,0 +1,116 @@
+package retention
+
+import (
+	"context"
+	"maps"
+	"path"
+	"slices"
+	"time"
+
+	"bilberry.dev/bilberry/internal/backup/commit"
+	"bilberry.dev/bilberry/internal/backup/published"
+	"bilberry.dev/bilberry/internal/backup/resources"
+	"bilberry.dev/bilberry/internal/backup/scheduler"
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/segment"
+)
+
+// maxOrphanCount bounds what one sweep adds to the manifest.
+const maxOrphanCount = 10_000
+
+// Sweeper finds abandoned uploads, and hands them to the Collector as garbage.
+type Sweeper struct {
+	Tenant    *resources.Tenant
+	Committer *commit.Committer
+	Chain     *published.Chain
+	Period    time.Duration
+}
+
+// FindSweepTime is the due time of SweepOrphans.
+func (s *Sweeper) FindSweepTime(_ *manifest.Manifest, lastRun chain.Time) chain.Time {
+	return scheduler.FindNextRun(s.Tenant.ID, s.Period, lastRun)
+}
+
+// SweepOrphans adds abandoned uploads to the garbage list. Its commit also fences earlier incarnations,
+// whose uploads are among them. The caller excludes the jobs that replace segments, snapshots and archives.
+func (s *Sweeper) SweepOrphans(ctx context.Context) error {
+	// An unresolved swap could still commit an object that looks abandoned.
+	if err := s.Committer.ResolveSwap(ctx); err != nil {
+		return err
+	}
+	compactedTxid := s.Committer.Manifest().Compacted.Txid
+	keys, err := ListDataKeys(ctx, s.Tenant.DataStore, s.Tenant.ID)
+	if err != nil {
+		return err
+	}
+	pieces, err := s.Chain.ListPieces(ctx, s.Committer.Manifest())
+	if err != nil {
+		return err
+	}
+	inspected, orphans := s.Committer.Manifest(), map[string]bool{}
+	for _, key := range keys {
+		if !mayGainReference(inspected, compactedTxid, key) && !isInLostRange(inspected, key) {
+			orphans[key] = true
+		}
+	}
+	for _, piece := range pieces {
+		if piece.Segment != nil {
+			for _, object := range piece.Segment.Objects {
+				delete(orphans, object.Key)
+			}
+		}
+	}
+	if err := s.removeReferencedKeys(ctx, inspected, orphans); err != nil || len(orphans) == 0 {
+		return err
+	}
+	return s.Committer.Update(ctx, func(m *manifest.Manifest) error { return s.addOrphans(ctx, m, inspected, orphans) })
+}
+
+// isInLostRange reports whether key is a segment object that may be the last copy of a lost transaction.
+func isInLostRange(m *manifest.Manifest, key string) bool {
+	firstTxid, ok := segment.ParseKey(key)
+	_, isLost := m.FindLostRange(firstTxid)
+	return ok && isLost
+}
+
+// addOrphans checks orphans against the references that m gained since inspected, and makes the rest garbage.
+func (s *Sweeper) addOrphans(ctx context.Context, m, inspected *manifest.Manifest, orphans map[string]bool) error {
+	if !slices.Equal(m.Archives, inspected.Archives) {
+		return ErrStale
+	}
+	unarchived := *m
+	unarchived.Archives = nil
+	if err := s.removeReferencedKeys(ctx, &unarchived, orphans); err != nil || len(orphans) == 0 {
+		return err
+	}
+	keys := slices.Sorted(maps.Keys(orphans))
+	m.AddGarbage(manifest.Garbage{Keys: keys[:min(len(keys), maxOrphanCount)]}, s.Tenant.Clock.Now())
+	return nil
+}
+
+// removeReferencedKeys removes from keys what m references or already lists as garbage. A damaged
+// list may become readable again, so everything that it could reference is removed too.
+func (s *Sweeper) removeReferencedKeys(ctx context.Context, m *manifest.Manifest, keys map[string]bool) error {
+	// Expired generations that the Collector keeps for a repair are not orphans.
+	all := manifest.Manifest{Archives: slices.Clone(m.Archives), Generations: slices.Clone(m.Generations), Damaged: m.Damaged}
+	for _, garbage := range m.Garbage {
+		all.Archives, all.Generations = append(all.Archives, garbage.Archives...), append(all.Generations, garbage.Generations...)
+		for _, key := range garbage.Keys {
+			delete(keys, key)
+		}
+	}
+	for object, err := range verify.ListObjects(ctx, s.Tenant.DataStore, &all) {
+		switch {
+		case err != nil:
+			return err
+		case object.Kind == manifest.KindArchive && (object.IsUnreadableList || object.NotUnderstood != nil):
+			clear(keys)
+		case object.IsUnreadableList:
+			maps.DeleteFunc(keys, func(key string, _ bool) bool { return path.Dir(key) == path.Dir(object.Key) })
+		}
+		delete(keys, object.Key)
+	}
+	return nil
+}

@@ -1,0 +1,222 @@
+package scheduler
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/task"
+	"bilberry.dev/bilberry/internal/format/manifest"
+)
+
+const (
+	minRetryDelay = 250 * time.Millisecond
+	// maxRetryDoublings limits the delay between attempts to between 16 s and 32 s.
+	maxRetryDoublings = 6
+)
+
+// Kind is the index of a Job in PlannerOptions.Jobs.
+type Kind int
+
+// Job defines one kind of background work. A tenant runs at most one job of a kind at a time.
+type Job struct {
+	Name string
+	Cost Cost
+	// Lock is held during Run.
+	Lock Lock
+	// FindDueTime does no I/O. lastRun is the start of the last successful run, or the time of NewPlanner.
+	FindDueTime func(m *manifest.Manifest, lastRun chain.Time) chain.Time
+	Run         func(context.Context) error
+}
+
+// NewJob returns the Job with these fields.
+func NewJob(
+	name string, cost Cost, lock Lock, findDueTime func(*manifest.Manifest, chain.Time) chain.Time, run func(context.Context) error,
+) Job {
+	return Job{Name: name, Cost: cost, Lock: lock, FindDueTime: findDueTime, Run: run}
+}
+
+// PlannerOptions configures a Planner.
+type PlannerOptions struct {
+	Jobs  []Job
+	Pool  *Pool
+	Clock clock.Clock
+	// Tasks admits every run. Its end stops the Planner.
+	Tasks       *task.Group
+	GetManifest func() *manifest.Manifest
+	// IsAllowed overrides due times and requests.
+	IsAllowed func(Kind, *manifest.Manifest) bool
+	// OnFailure receives the error of a run that will be retried.
+	OnFailure func(jobName string, err error)
+}
+
+// Planner runs the jobs of one tenant when they are due. While idle it has one timer and no goroutine.
+type Planner struct {
+	options PlannerOptions
+
+	mutex  sync.Mutex
+	states []jobState
+	timer  *time.Timer
+	// timerDeadline is zero while the timer is not armed.
+	timerDeadline time.Time
+}
+
+type jobState struct {
+	// isActive is set from submission to completion.
+	isActive     bool
+	isRequested  bool
+	failureCount int
+	lastRun      chain.Time
+	retryAt      chain.Time
+	// cancel is set while the job runs.
+	cancel context.CancelFunc
+}
+
+// NewPlanner returns a Planner that runs nothing before its first Wake.
+func NewPlanner(options PlannerOptions) *Planner {
+	planner := &Planner{options: options, states: make([]jobState, len(options.Jobs))}
+	now := options.Clock.Now()
+	for kind := range planner.states {
+		planner.states[kind].lastRun = now
+	}
+	return planner
+}
+
+// Wake makes the Planner evaluate the due times within delay. It does not block.
+func (p *Planner) Wake(delay time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	deadline := time.Now().Add(delay)
+	if p.options.Tasks.Context().Err() != nil || (!p.timerDeadline.IsZero() && !deadline.Before(p.timerDeadline)) {
+		return
+	}
+	if p.timerDeadline = deadline; p.timer == nil {
+		p.timer = time.AfterFunc(delay, p.submitDueJobs)
+	} else {
+		p.timer.Reset(delay)
+	}
+}
+
+// Request runs the job of kind as soon as possible, whatever its due time.
+func (p *Planner) Request(kind Kind) {
+	p.updateState(kind, func(state *jobState) { state.isRequested = true })
+	p.Wake(0)
+}
+
+// CountFailures returns the number of failed runs of kind since its last successful one.
+func (p *Planner) CountFailures(kind Kind) int { return p.getState(kind).failureCount }
+
+// Preempt cancels the running jobs that use lock. They are retried later.
+func (p *Planner) Preempt(lock Lock) {
+	for kind, job := range p.options.Jobs {
+		if cancel := p.getState(Kind(kind)).cancel; cancel != nil && lock != nil && job.Lock == lock {
+			cancel()
+		}
+	}
+}
+
+// StopTimer releases the timer, once PlannerOptions.Tasks has ended.
+func (p *Planner) StopTimer() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.timer != nil {
+		p.timer.Stop()
+	}
+}
+
+func (p *Planner) updateState(kind Kind, update func(*jobState)) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	update(&p.states[kind])
+}
+
+func (p *Planner) getState(kind Kind) jobState {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.states[kind]
+}
+
+// submitDueJobs also arms the timer for the next job.
+func (p *Planner) submitDueJobs() {
+	p.mutex.Lock()
+	p.timerDeadline = time.Time{}
+	p.mutex.Unlock()
+	if !p.options.Pool.isRunning.Load() {
+		return
+	}
+	now, nextDueTime := p.options.Clock.Now(), Never
+	for kind := range Kind(len(p.options.Jobs)) {
+		if p.getState(kind).isActive {
+			continue
+		}
+		if dueTime := p.findDueTime(kind); dueTime > now {
+			nextDueTime = min(nextDueTime, dueTime)
+		} else {
+			p.submitJob(kind)
+		}
+	}
+	if nextDueTime != Never {
+		p.Wake(time.Duration(nextDueTime - now))
+	}
+}
+
+func (p *Planner) findDueTime(kind Kind) chain.Time {
+	state, m := p.getState(kind), p.options.GetManifest()
+	switch {
+	case !p.options.IsAllowed(kind, m):
+		return Never
+	case state.isRequested:
+		return state.retryAt
+	}
+	return max(state.retryAt, p.options.Jobs[kind].FindDueTime(m, state.lastRun))
+}
+
+func (p *Planner) submitJob(kind Kind) {
+	wasActive := false
+	p.updateState(kind, func(state *jobState) { wasActive, state.isActive = state.isActive, true })
+	if wasActive {
+		return
+	}
+	m := p.options.GetManifest()
+	p.options.Pool.selectQueue(&p.options.Jobs[kind], int64(m.Compacted.PageCount)*int64(m.PageSize)).Submit(func() {
+		// An explicit request may have done the work while the job was queued.
+		if p.findDueTime(kind) <= p.options.Clock.Now() {
+			p.runJob(kind)
+		}
+		p.updateState(kind, func(state *jobState) { state.isActive = false })
+		p.Wake(0)
+	})
+}
+
+func (p *Planner) runJob(kind Kind) {
+	ctx, cancel := context.WithCancel(p.options.Tasks.Context())
+	defer cancel()
+	_, end, ok := p.options.Tasks.Begin(ctx)
+	if !ok {
+		return
+	}
+	defer end()
+	job, startedAt, wasRequested := p.options.Jobs[kind], p.options.Clock.Now(), false
+	p.updateState(kind, func(state *jobState) {
+		wasRequested, state.isRequested, state.cancel = state.isRequested, false, cancel
+	})
+
+	err := job.Lock.Run(ctx, func() error { return job.Run(ctx) })
+
+	p.updateState(kind, func(state *jobState) {
+		if state.cancel = nil; err == nil {
+			state.lastRun, state.failureCount, state.retryAt = startedAt, 0, 0
+			return
+		}
+		delay := minRetryDelay << min(state.failureCount, maxRetryDoublings)
+		state.retryAt = p.options.Clock.Now().Add(delay + rand.N(delay))
+		state.isRequested = state.isRequested || wasRequested
+		state.failureCount++
+	})
+	if err != nil && ctx.Err() == nil {
+		p.options.OnFailure(job.Name, err)
+	}
+}

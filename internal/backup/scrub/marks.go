@@ -1,0 +1,142 @@
+package scrub
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+// MarkReview compares the manifest's damage marks with the objects as they are now. The intact
+// part of a marked object can be damaged later, and a damaged object can be put back.
+type MarkReview struct {
+	// Findings are the objects that have lost more than their marks say, or that can now be rewritten.
+	Findings verify.Findings
+	// revised maps the key of a mark to its new value, or to nil if the object is intact again.
+	revised map[string]*manifest.Damage
+}
+
+// ApplyTo revises the marks of m.
+func (r MarkReview) ApplyTo(m *manifest.Manifest) {
+	var marks []manifest.Damage
+	for _, mark := range m.Damaged {
+		if revised, ok := r.revised[mark.Key]; !ok {
+			marks = append(marks, mark)
+		} else if revised != nil {
+			marks = append(marks, *revised)
+		}
+	}
+	m.Damaged = marks
+}
+
+// ReviewMarks reads every marked object that the manifest references.
+func (s *Scrubber) ReviewMarks(ctx context.Context) (MarkReview, error) {
+	m, store := s.Committer.Manifest(), s.Tenant.DataStore
+	review := MarkReview{Findings: verify.Findings{}, revised: map[string]*manifest.Damage{}}
+	if len(m.Damaged) == 0 {
+		return review, nil
+	}
+	var previous verify.Object
+	for object, err := range verify.ListObjects(ctx, store, m) {
+		if err != nil {
+			return review, err
+		}
+		if !m.IsKeyDamaged(object.Key) || object.IsPartOf(previous) {
+			continue
+		}
+		switch previous = object; object.Kind {
+		case manifest.KindSegment:
+			err = s.reviewSegment(ctx, m, *object.Segment, review)
+		case manifest.KindSnapshot:
+			err = s.reviewSnapshot(ctx, m, object, review)
+		default:
+			if _, err = catalog.ReadArchive(ctx, store, *object.Archive); err == nil {
+				review.revised[object.Archive.Copies[0].Key], review.revised[object.Archive.Copies[1].Key] = nil, nil
+			}
+		}
+		if err != nil && !failure.IsDamage(err) {
+			return review, err
+		}
+	}
+	return review, nil
+}
+
+// reviewSnapshot reads the whole snapshot only if its marked object has returned.
+func (s *Scrubber) reviewSnapshot(ctx context.Context, m *manifest.Manifest, marked verify.Object, review MarkReview) error {
+	store := s.Tenant.DataStore
+	if _, err := objectstore.GetVerified(ctx, store, marked.ObjectRef); err != nil {
+		return err
+	}
+	if err := verify.CheckSnapshot(ctx, store, manifest.Generation{Snapshot: marked.Snapshot}); err != nil {
+		return err
+	}
+	for _, mark := range m.Damaged {
+		if mark.Kind == manifest.KindSnapshot && mark.Generation == marked.Generation && !verify.IsMarkOfWrongContent(m, mark) {
+			review.revised[mark.Key] = nil
+		}
+	}
+	return nil
+}
+
+func (s *Scrubber) reviewSegment(ctx context.Context, m *manifest.Manifest, ref segment.Ref, review MarkReview) error {
+	store, damaged := s.Tenant.DataStore, verify.Findings{}
+	if err := damaged.ScrubGeneration(ctx, store, manifest.Generation{Segments: []segment.Ref{ref}}); err != nil {
+		return err
+	}
+	extent, err := verify.MeasureSegment(ctx, store, s.Tenant.ID, ref)
+	if err != nil {
+		return err
+	}
+	marks := slices.DeleteFunc(slices.Clone(m.Damaged), func(mark manifest.Damage) bool {
+		return !slices.ContainsFunc(ref.Objects, func(object chain.ObjectRef) bool { return object.Key == mark.Key })
+	})
+	if len(damaged) == 0 && !extent.IsZero() {
+		// The objects are as they were written, and do not decode.
+		damaged[marks[0].Key] = failure.NewCorrupt(marks[0].Key, chain.ErrMalformed)
+	}
+	hasGrown := !slices.ContainsFunc(marks, extent.IsWithin)
+	canBeRewritten := len(damaged) > 0 && extent.IsZero() && marks[0].Range != (chain.Range{})
+	if hasGrown || canBeRewritten {
+		maps.Copy(review.Findings, damaged)
+		return nil
+	}
+	for _, mark := range marks {
+		if damage := damaged[mark.Key]; damage != nil {
+			mark.Code, mark.Range, mark.Skippable = damage.Code, extent.Range, extent.IsSkippable
+			review.revised[mark.Key] = &mark
+		} else if len(damaged) == 0 {
+			review.revised[mark.Key] = nil
+		}
+	}
+	return nil
+}
+
+// AuditObjects reports whether a referenced object is missing or has the wrong size, beyond what its mark says.
+func (s *Scrubber) AuditObjects(ctx context.Context) (hasDamage bool, err error) {
+	m, store, findings := s.Committer.Manifest(), s.Tenant.DataStore, verify.Findings{}
+	// Restorable points may need the intact part of a corrupt segment.
+	isPartlyIntact := func(key string) bool {
+		return slices.ContainsFunc(m.Damaged, func(mark manifest.Damage) bool {
+			return mark.Key == key && mark.Kind == manifest.KindSegment && mark.Code == failure.ObjectCorrupt
+		})
+	}
+	objects := func(yield func(verify.Object, error) bool) {
+		for object, err := range verify.ListObjects(ctx, store, m) {
+			if (err != nil || !verify.IsMarked(m, object) || isPartlyIntact(object.Key)) && !yield(object, err) {
+				return
+			}
+		}
+	}
+	err = findings.AuditObjects(ctx, store, m.Tenant, objects)
+	for key, damage := range findings {
+		hasDamage = hasDamage || damage.Code == failure.ObjectMissing || !isPartlyIntact(key)
+	}
+	return hasDamage, err
+}
