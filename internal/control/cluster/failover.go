@@ -144,7 +144,7 @@ func (f *Failover) collectPacks(ctx context.Context, id chain.StreamID) error {
 	done, err := stream.CollectAbandoned(ctx, store, id, f.Clock, f.GCGrace, func(ctx context.Context, tenant chain.TenantID) (chain.Txid, error) {
 		return catalog.ReadCompactedTxid(ctx, store, tenant)
 	})
-	if isIndexLost(err) {
+	if stream.IsIndexLost(err) {
 		slog.Warn("the packs of an abandoned stream are kept, because its index is lost", "stream", id, "error", err)
 		return nil
 	}
@@ -189,7 +189,7 @@ func (f *Failover) superviseNode(ctx context.Context, node string) (done bool, e
 	}
 	id := record.Stream()
 	switch index, err := stream.ReadIndex(ctx, f.Membership.store, id); {
-	case isIndexLost(err):
+	case stream.IsIndexLost(err):
 		// Whether or not the node created the stream, it had abandoned the earlier ones.
 		// The index may be restored, or its creation may land late, so it is read again.
 		f.AdoptStreams(ctx, chain.StreamID{Node: node, Number: id.Number - 1})

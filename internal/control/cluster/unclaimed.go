@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -28,7 +27,7 @@ func (m *Membership) ListUnclaimedTenants(ctx context.Context, record Record) (m
 		// A node begins a stream only once the previous one is abandoned, so only the newest needs its index as proof.
 		if id == record.Stream() {
 			index, err := stream.ReadIndex(ctx, m.store, id)
-			if isIndexLost(err) || err == nil && index.State != pack.StateAbandoned {
+			if stream.IsIndexLost(err) || err == nil && index.State != pack.StateAbandoned {
 				continue
 			}
 		}
@@ -45,37 +44,36 @@ func (m *Membership) ListUnclaimedTenants(ctx context.Context, record Record) (m
 	return manifests, nil
 }
 
-func isIndexLost(err error) bool {
-	return failure.IsDamage(err) || errors.Is(err, objectstore.ErrNotFound)
-}
-
 // ListStreamTenants returns every tenant that the stream id may own, as of its last seal. The index has
 // them all unless it is destroyed, or a log was lost with the entry by which a tenant joined. The absence
 // of a tenant then shows nothing, so every manifest is read.
 func ListStreamTenants(ctx context.Context, store objectstore.Store, id chain.StreamID) ([]chain.TenantID, error) {
 	index, err := stream.ReadIndex(ctx, store, id)
 	tenants := slices.Collect(maps.Keys(index.Tenants))
-	if !isIndexLost(err) && len(index.Losses) == 0 {
+	if !stream.IsIndexLost(err) && len(index.Losses) == 0 {
 		return tenants, err
 	}
-	owned, err := FindOwnedTenants(ctx, store, id)
-	return append(tenants, slices.DeleteFunc(owned, func(tenant chain.TenantID) bool {
-		_, isIndexed := index.Tenants[tenant]
-		return isIndexed
-	})...), err
+	manifests, err := findOwnedManifests(ctx, store, id)
+	for _, owned := range manifests {
+		if _, isIndexed := index.Tenants[owned.Tenant]; !isIndexed {
+			tenants = append(tenants, owned.Tenant)
+		}
+	}
+	return tenants, err
 }
 
-// FindOwnedTenants reads every manifest in the store, and returns the tenants of those that name the stream id.
-func FindOwnedTenants(ctx context.Context, store objectstore.Store, id chain.StreamID) (tenants []chain.TenantID, err error) {
-	candidates, err := listTenantIDs(ctx, store)
+// FindOwnedManifests returns the readable manifests that name the stream id. It reads
+// that of every tenant in the store, so it does not depend on the stream's index.
+func (m *Membership) FindOwnedManifests(ctx context.Context, id chain.StreamID) ([]*manifest.Manifest, error) {
+	return findOwnedManifests(ctx, m.store, id)
+}
+
+func findOwnedManifests(ctx context.Context, store objectstore.Store, id chain.StreamID) ([]*manifest.Manifest, error) {
+	tenants, err := listTenantIDs(ctx, store)
 	if err != nil {
 		return nil, err
 	}
-	manifests, err := readOwnedManifests(ctx, store, id, candidates)
-	for _, owned := range manifests {
-		tenants = append(tenants, owned.Tenant)
-	}
-	return tenants, err
+	return readOwnedManifests(ctx, store, id, tenants)
 }
 
 // readOwnedManifests returns those readable manifests of tenants that name the stream id.

@@ -82,15 +82,17 @@ func (b *storeBinding) checkStream(ctx context.Context, store objectstore.Store,
 	switch {
 	case errors.Is(err, objectstore.ErrNotFound) && stored.StreamNumber < id.Number:
 		return b.newWrongStoreError("the store has no stream %s, so it is empty or an outdated copy", id)
-	case errors.Is(err, objectstore.ErrNotFound) || failure.IsDamage(err):
+	case stream.IsIndexLost(err):
 		return nil // The index is destroyed. If it is the node's newest, recovery stops at it.
 	case err != nil:
 		return err
+	case index.WriterID == 0:
+		return nil // An operator has had the index rebuilt, from packs of which the newest may have been collected.
 	case index.Epoch < position.Epoch:
 		return b.newWrongStoreError("stream %s is in epoch %d, expected at least %d, so the store is an outdated copy",
 			id, index.Epoch, position.Epoch)
 	}
-	if mark, found := findMark(index, position.Epoch); found && mark < expectedMark && index.FindLoss(position.Epoch) == nil {
+	if mark, found := findMark(index, position.Epoch); found && mark < expectedMark {
 		return b.newWrongStoreError("epoch %d of stream %s ends at pack %d, expected at least %d, so the store is an outdated copy",
 			position.Epoch, id, mark, expectedMark)
 	}

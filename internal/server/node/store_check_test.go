@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -91,6 +92,14 @@ func TestDataDirectoryRefusesEveryStoreButItsOwn(t *testing.T) {
 	node.requireRefusal(network.newStore(), "has none of the directory's 1 tenants")
 	node.requireRefusal(stranger.store, "has none of the directory's 1 tenants")
 	node.requireRefusal(copyOfEarlierEpoch, "is in epoch 1, expected at least 2")
+	node.requireRefusal(copyOfSameEpoch, "so the store is an outdated copy")
+
+	// A drill accepts the loss of the original's logs on the copy, which makes the copy no newer.
+	id := chain.StreamID{Node: "node", Number: 1}
+	_, err := stream.BeginRecovery(t.Context(), copyOfSameEpoch.client, id, 2)
+	require.NoError(t, err)
+	readNothing := func(_, _ uint64) nodelog.Entries { return nodelog.ReadEntries(nil, 0, 0) }
+	require.NoError(t, stream.Seal(t.Context(), copyOfSameEpoch.client, id, 2, 0, readNothing, stream.SealOptions{LacksQuorum: true}))
 	node.requireRefusal(copyOfSameEpoch, "so the store is an outdated copy")
 
 	// The first release wrote no binding, and a damaged one is worth no more.
@@ -184,10 +193,7 @@ func TestStreamWhoseObjectsAreAllLostIsNotCreatedAgain(t *testing.T) {
 	node.createShop()
 	node.stop()
 	id := chain.StreamID{Node: "node", Number: 1}
-	for object, err := range node.store.client.List(t.Context(), id.KeyPrefix(), "") {
-		require.NoError(t, err)
-		require.NoError(t, node.store.client.Delete(t.Context(), object.Key))
-	}
+	node.deleteStream(id)
 	node.settings.DataDir = t.TempDir()
 	node.start()
 	network.waitUntil(func() error {
@@ -198,4 +204,28 @@ func TestStreamWhoseObjectsAreAllLostIsNotCreatedAgain(t *testing.T) {
 	})
 	_, err := node.readIndex(1)
 	require.ErrorIs(t, err, objectstore.ErrNotFound)
+}
+
+func TestDataDirectoryAcceptsAnIndexThatWasRebuiltWithoutItsPacks(t *testing.T) {
+	network := newTestNetwork(t)
+	node := network.newNode("node", "host", network.newStore(), 0)
+	startNodes(node)
+	node.createShop()
+	node.stop()
+	id := chain.StreamID{Node: "node", Number: 1}
+	node.deleteStream(id)
+	require.NoError(t, stream.RebuildIndex(t.Context(), node.store.client, id, nil))
+
+	binding, err := loadStoreBinding(vfs.OS, node.settings)
+	require.NoError(t, err)
+	record := cluster.Record{StreamNumber: 1, RegistrationID: binding.saved.RegistrationID}
+	require.NoError(t, binding.checkStore(t.Context(), node.store.client, record))
+}
+
+func (n *testNode) deleteStream(id chain.StreamID) {
+	t := n.network.t
+	for object, err := range n.store.client.List(t.Context(), id.KeyPrefix(), "") {
+		require.NoError(t, err)
+		require.NoError(t, n.store.client.Delete(t.Context(), object.Key))
+	}
 }
