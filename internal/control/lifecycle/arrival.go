@@ -1,0 +1,189 @@
+package lifecycle
+
+import "cmp"
+
+// A tenant arrives by creation, claim, move or restart. Each way ends in Load or
+// CommitCreation, and the tenant is served only once its name is settled.
+
+func (t *transition) continueCreation(event Event) {
+	switch {
+	case t.Awaited == InstallFiles && event.Kind == Succeeded:
+		t.Ownership, t.Copy = Loading, CopyComplete
+		t.await(CommitCreation)
+	case t.Awaited == InstallFiles:
+		t.emit(ReportError)
+		t.Copy = CopyPartial
+		t.awaitDestructive(DeleteFiles, NeverCommitted)
+	case event.Kind == Succeeded:
+		t.Existence = Live
+		t.await(PinSource)
+	default:
+		t.failAndUnload()
+	}
+}
+
+func (t *transition) handleInspection(event Event) {
+	if event.Kind != Inspected {
+		t.Copy = cmp.Or(t.Copy, event.Copy)
+		t.failTask()
+		return
+	}
+	t.Existence, t.Protection, t.Name = event.Existence, event.Protection, NameUnchecked
+	isMoveExpected := t.Task == Reconciliation && (t.Copy == CopyStandby || t.Ownership == Incoming)
+	if isMoveExpected && event.Ownership == Foreign {
+		t.finishTask()
+		return
+	}
+	if t.Task == Cleanup || t.Copy != CopyUnique || event.Ownership != Foreign {
+		t.Copy = event.Copy
+	}
+	t.Ownership = event.Ownership
+	switch {
+	case t.Existence == Creating:
+		t.Task = Reconciliation
+		t.await(FenceCreation)
+	case t.Existence == ExistenceUnknown && t.Copy != CopyAbsent:
+		t.failTask()
+	case t.Ownership == Loading:
+		t.Task = Reconciliation
+		t.await(Load)
+	case t.Ownership == Abandoned:
+		t.startClaim()
+	case t.Existence == Expired:
+		t.Evidence = TenantExpired
+		t.await(LeaveStream)
+	case t.Task == Cleanup || t.Copy == CopyAbsent:
+		t.await(LeaveStream)
+	default:
+		t.finishTask() // Reading the copy back takes too long for a request.
+	}
+}
+
+// startClaim restores a live tenant's database before it changes the manifest, so a tenant whose
+// backup is damaged waits for the node that has its files. A deleted tenant need not wait: that
+// node keeps its files and offers them when it returns.
+func (t *transition) startClaim() {
+	t.Task = Reconciliation
+	if t.Existence == Live {
+		t.await(CopyDatabase)
+	} else {
+		t.await(CommitClaim)
+	}
+}
+
+func (t *transition) startIncomingMove(task Task) {
+	t.Task = task
+	if t.Ownership != Incoming {
+		t.Ownership = Foreign
+	}
+	t.await(CopyDatabase)
+}
+
+func (t *transition) handleCopyResult(event Event) {
+	// An owner that recorded Unrepairable has no database either, so nothing is lost by going on.
+	isLossRecorded := event.Kind == BackupDamaged && event.Protection == Unrepairable
+	isClaim := t.Task == Reconciliation
+	if event.Kind == Succeeded {
+		t.Copy = CopyStandby
+	}
+	switch {
+	case isClaim && event.Kind == Succeeded:
+		t.await(CommitClaim)
+	case isClaim && (isLossRecorded || event.Kind == LossAccepted):
+		t.await(CommitClaimWithoutDatabase)
+	case event.Kind != Succeeded && !isLossRecorded:
+		t.failTask()
+	case t.Task == MoveAttach:
+		t.Ownership = Incoming
+		t.await(JoinStream)
+	default:
+		t.finishTask()
+	}
+}
+
+func (t *transition) continueArrival(event Event) {
+	switch {
+	case t.Awaited == Load && event.Kind == Loaded:
+		t.Existence, t.Name, t.Copy = event.Existence, event.Name, event.Copy
+		t.settleName()
+	case t.Awaited == Load:
+		t.failAndUnload()
+	case t.Awaited == JoinStream && event.Kind == Succeeded:
+		t.finishTask()
+	case t.Awaited != JoinStream && event.Kind == Succeeded:
+		t.Ownership = Loading
+		t.await(Load)
+	case t.Awaited != JoinStream && event.Kind == Refused:
+		t.await(Inspect) // Another node changed the manifest first.
+	case t.Awaited != JoinStream:
+		// The claim may still take effect, so the next read must not wait for a standby period.
+		t.Ownership, t.Copy = OwnerUnknown, CopyPartial
+		t.failTask()
+	default:
+		t.failTask()
+	}
+}
+
+func (t *transition) settleName() {
+	switch {
+	case t.Existence == Undeleting && t.Name == NamePending:
+		// The restoring transaction is the commit point of an undeletion, and there is none.
+		t.awaitDestructive(MarkDeleted, NeverServed)
+	case t.Existence != Live:
+		t.Name = NameReleased
+		t.startServing()
+	case t.Name == NamePending:
+		t.await(PinSource)
+	default:
+		t.await(BindName)
+	}
+}
+
+func (t *transition) continueNaming(event Event) {
+	isNameLost := event.Kind == NameTaken || event.Kind == SourceLost
+	switch {
+	case t.Task == Restoration:
+		t.continueUndeletion(event)
+	case t.Task == NameCheck:
+		t.finishNameCheck(event)
+	case event.Kind == Succeeded && t.Awaited == PinSource:
+		t.await(BindName)
+	case event.Kind == Succeeded && t.Awaited == BindName:
+		t.await(RecordName)
+	case event.Kind == Succeeded:
+		t.Name = NameBound
+		t.startServing()
+	case isNameLost && t.Name == NamePending && t.Awaited != RecordName:
+		if t.Task == Creation {
+			t.emit(ReportError)
+		}
+		t.awaitDestructive(MarkDeleted, NeverServed)
+	case t.Awaited == BindName && t.Name != NamePending && (event.Kind == NameTaken || event.Kind == BackupDamaged):
+		// The tenant may hold acknowledged writes, so it keeps its backup and does not start to expire.
+		t.Name = NameDisplaced
+		t.startServing()
+	default:
+		t.failAndUnload()
+	}
+}
+
+func (t *transition) finishNameCheck(event Event) {
+	switch event.Kind {
+	case Succeeded:
+		t.Name = NameBound
+	case NameTaken, BackupDamaged:
+		t.Name = NameDisplaced
+		t.emit(EndSessions)
+	default:
+		t.emit(ReportError)
+	}
+	t.finishTask()
+}
+
+func (t *transition) startServing() {
+	t.Ownership = Serving
+	if t.Existence == Live && t.Copy != CopyComplete {
+		t.emit(OpenDatabase)
+	}
+	t.finishTask()
+}
