@@ -111,11 +111,15 @@ func TestChangeThatMeetsALaterOwnerAfterItsWriteIsNotRepeated(t *testing.T) {
 		},
 	} {
 		f.createTenant(name)
+		// With nothing to compact, the first manifest write of a move is its handoff.
+		f.syncTenant(name)
+		_, err := f.admin.CompactTenant(t.Context(), name)
+		require.NoError(t, err)
 		_, others := f.findOwner(name)
 		f.changeManifest(name, func(next *manifest.Manifest) {
 			next.Writer = manifest.Incarnation{OwnershipEpoch: next.Owner.Epoch, StreamEpoch: 100}
 		})
-		_, err := change(name, others[0].ID)
+		_, err = change(name, others[0].ID)
 		requireCode(t, failure.OutcomeUnknown, err)
 	}
 }

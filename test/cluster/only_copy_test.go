@@ -63,11 +63,12 @@ func (f *fixture) requireRepairFromReturningDisk(owner *devcluster.Process, stat
 	require.NoError(t, owner.Restart(ctx))
 	require.FileExists(t, path)
 
-	_, err := f.admin.MoveTenant(ctx, "shop", owner.ID)
-	require.NoError(t, err)
-	report, err := f.admin.VerifyTenant(ctx, "shop")
-	require.NoError(t, err)
-	require.True(t, report.Protected)
+	f.waitUntil(func() error {
+		if status, err := f.admin.GetStatusIncludingDeleted(ctx, "shop"); err != nil || status.Owner != owner.ID || !status.Protected {
+			return errors.Join(err, errors.New("the tenant has not returned to its files and been repaired"))
+		}
+		return nil
+	})
 	f.requireExactRestore("shop", state)
 }
 

@@ -45,7 +45,7 @@ type admission struct {
 	throttledCount, refusedCount atomic.Uint64
 }
 
-func (a *admission) measure() *spaceSample {
+func (a *admission) measureSpace() *spaceSample {
 	sample := &spaceSample{time: time.Now(), logEnd: a.log.End()}
 	// One transaction may exceed the limit. The cap keeps that from refusing the other tenants.
 	sample.Usage = a.log.MeasureUsage(int64(refuseHeavyThreshold * float64(a.config.MaxLogBytes)))
@@ -64,7 +64,8 @@ func (a *admission) measure() *spaceSample {
 func (a *admission) computeUtilization(sample *spaceSample) float64 {
 	logBytes := sample.CappedBytes
 	if sample.CappedBytes == sample.Bytes {
-		logBytes += min(int64(a.log.End()-sample.logEnd), max(0, int64(refuseHeavyThreshold*float64(a.config.MaxLogBytes))-logBytes))
+		logBytes += min(int64(a.log.End()-sample.logEnd),
+			max(0, int64(refuseHeavyThreshold*float64(a.config.MaxLogBytes))-logBytes))
 	}
 	utilization := float64(logBytes+1) / float64(a.config.MaxLogBytes)
 	if reserve := a.config.MinFreeDiskBytes; reserve > 0 {
@@ -74,9 +75,9 @@ func (a *admission) computeUtilization(sample *spaceSample) float64 {
 	return utilization
 }
 
-// admit delays or refuses a write of a tenant that holds tenantBytes of the log.
+// admitWrite delays or refuses a write of a tenant that holds tenantBytes of the log.
 // A tenant is heavy if it holds at least the mean.
-func (a *admission) admit(ctx context.Context, tenantBytes int64) error {
+func (a *admission) admitWrite(ctx context.Context, tenantBytes int64) error {
 	sample := a.latest.Load()
 	utilization := a.computeUtilization(sample)
 	heavy := tenantBytes > 0 && tenantBytes*int64(sample.TenantCount) >= sample.Bytes
@@ -84,11 +85,13 @@ func (a *admission) admit(ctx context.Context, tenantBytes int64) error {
 	case utilization >= 1 || heavy && utilization >= refuseHeavyThreshold:
 		a.refusedCount.Add(1)
 		return failure.Errorf(failure.BacklogFull,
-			"the write is refused until space is freed: the node log holds %d bytes (this tenant %d, max_log_bytes %d) and the disk has %d bytes free (min_free_disk_bytes %d)",
+			"the write is refused until space is freed: the node log holds %d bytes (this tenant %d, max_log_bytes %d) "+
+				"and the disk has %d bytes free (min_free_disk_bytes %d)",
 			sample.Bytes, tenantBytes, a.config.MaxLogBytes, sample.diskFreeBytes, a.config.MinFreeDiskBytes)
 	case heavy && utilization >= throttleThreshold:
 		a.throttledCount.Add(1)
-		contextutil.Sleep(ctx, time.Duration(float64(maxThrottleDelay)*(utilization-throttleThreshold)/(refuseHeavyThreshold-throttleThreshold)))
+		fraction := (utilization - throttleThreshold) / (refuseHeavyThreshold - throttleThreshold)
+		contextutil.Sleep(ctx, time.Duration(float64(maxThrottleDelay)*fraction))
 	}
 	return nil
 }
@@ -101,7 +104,8 @@ func (a *admission) isDiskSpaceLow() bool {
 // checkDiskSpace refuses to store a database of sizeBytes that would use the disk's reserve.
 func (a *admission) checkDiskSpace(sizeBytes int64) error {
 	if free := a.latest.Load().diskFreeBytes; free-sizeBytes < a.config.MinFreeDiskBytes {
-		return failure.Errorf(failure.BacklogFull, "node %s cannot store %d more bytes: its disk has %d bytes free (min_free_disk_bytes %d)",
+		return failure.Errorf(failure.BacklogFull,
+			"node %s cannot store %d more bytes: its disk has %d bytes free (min_free_disk_bytes %d)",
 			a.config.NodeID, sizeBytes, free, a.config.MinFreeDiskBytes)
 	}
 	return nil

@@ -39,12 +39,14 @@ func TestHeavyWritersAreThrottledAndRefusedFirst(t *testing.T) {
 		"bulk transaction over limit": {tenantSizes{60_000, 10}, []string{"refused", "admitted"}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			control := admission{files: vfs.OS, config: &config.Config{DataDir: t.TempDir(), MaxLogBytes: 1000}, log: scenario.sizes}
-			control.measure()
+			control := admission{
+				files: vfs.OS, config: &config.Config{DataDir: t.TempDir(), MaxLogBytes: 1000}, log: scenario.sizes,
+			}
+			control.measureSpace()
 			var outcomes []string
 			for _, size := range scenario.sizes {
 				startTime, outcome := time.Now(), "admitted"
-				if err := control.admit(t.Context(), size); err != nil {
+				if err := control.admitWrite(t.Context(), size); err != nil {
 					require.Equal(t, failure.BacklogFull, failure.CodeOf(err))
 					outcome = "refused"
 				} else if time.Since(startTime) > 0 {

@@ -12,26 +12,25 @@ import (
 // Sync returns once every commit so far is published, and recorded in the
 // stream index so that the loss of its pack would be detected.
 func (t *Tenant) Sync(ctx context.Context) error {
-	if err := t.confirmOwnership(ctx); err != nil {
+	if err := t.confirmServing(ctx); err != nil {
 		return err
 	}
 	txid := t.log.DurableTxid()
-	err := t.manager.Stream.Flush(ctx, t.id)
+	err := t.host.Stream.Flush(ctx, t.id)
 	if err == nil {
-		err = t.manager.Stream.FlushIndex(ctx)
+		err = t.host.Stream.FlushIndex(ctx)
 	}
 	// The position of a tenant with a broken chain holds until the repair ends.
-	for err == nil && t.getBackup().BackupTxid() < txid {
-		if _, err := t.getPauseState(); err != nil {
+	for ; err == nil; err = ctx.Err() {
+		if isRestorable, err := t.getBackup().IsRestorable(txid); isRestorable || err != nil {
+			return err
+		}
+		if err := t.requests.getClosedError(); err != nil {
 			return err
 		}
 		contextutil.Sleep(ctx, pollInterval)
-		err = ctx.Err()
 	}
-	if err != nil {
-		return failure.Errorf(failure.Unavailable, "txid %d of tenant %q is not published yet: %w", txid, t.name, err)
-	}
-	return nil
+	return failure.Errorf(failure.Unavailable, "txid %d of tenant %q is not published yet: %w", txid, t.name, err)
 }
 
 // Snapshot starts a generation and returns once its snapshot is committed.
@@ -47,16 +46,20 @@ func (t *Tenant) Compact(ctx context.Context) error {
 // Verify checks every retained object, and repairs the chain if one is damaged.
 func (t *Tenant) Verify(ctx context.Context) (adminapi.VerifyResult, error) {
 	report, err := t.getBackup().Verify(ctx)
-	result := adminapi.VerifyResult{OK: report.OK, Protected: report.Protected, Generation: report.Generation, Lost: adminapi.NewRanges(report.Lost)}
+	result := adminapi.VerifyResult{
+		OK: report.OK, Protected: report.Protected, Generation: report.Generation, Lost: adminapi.NewRanges(report.Lost),
+	}
 	for _, damage := range report.Damaged {
-		result.Damaged = append(result.Damaged, adminapi.DamagedObject{Key: damage.Key, Code: string(damage.Code), Message: damage.Message})
+		result.Damaged = append(result.Damaged,
+			adminapi.DamagedObject{Key: damage.Key, Code: string(damage.Code), Message: damage.Message})
 	}
 	return result, t.preferClosedError(err)
 }
 
 // preferClosedError replaces the error of repeatable work with the reason why the tenant was closed.
 func (t *Tenant) preferClosedError(err error) error {
-	if _, closedErr := t.getPauseState(); err != nil && closedErr != nil && failure.CodeOf(err) != failure.OutcomeUnknown {
+	closedErr := t.requests.getClosedError()
+	if err != nil && closedErr != nil && failure.CodeOf(err) != failure.OutcomeUnknown {
 		return closedErr
 	}
 	return markTransient(err)
@@ -64,7 +67,7 @@ func (t *Tenant) preferClosedError(err error) error {
 
 // Generations returns the retained generations, oldest first.
 func (t *Tenant) Generations(ctx context.Context) ([]adminapi.Generation, error) {
-	if err := t.confirmOwnership(ctx); err != nil {
+	if err := t.confirmServing(ctx); err != nil {
 		return nil, err
 	}
 	generations, err := t.getBackup().ListGenerations(ctx)
@@ -87,14 +90,17 @@ func describeGeneration(generation manifest.Generation) adminapi.Generation {
 		Superseded:      generation.Superseded,
 	}
 	if parent := generation.Parent; parent != nil {
-		result.Parent = &adminapi.Parent{Tenant: parent.TenantName, TenantID: parent.Tenant, Generation: parent.Generation, Txid: parent.Txid}
+		result.Parent = &adminapi.Parent{
+			Tenant: parent.TenantName, TenantID: parent.Tenant, Generation: parent.Generation, Txid: parent.Txid,
+		}
 	}
 	if generation.Snapshot != nil {
 		result.SnapshotBytes = generation.Snapshot.StoredBytes
 	}
 	for _, stored := range generation.Segments {
 		described := adminapi.Segment{Level: stored.Level, Range: adminapi.Range{
-			FromTxid: stored.FirstTxid, ToTxid: stored.Last.Txid, FromTime: stored.FirstTime.AsTime(), ToTime: stored.Last.Time.AsTime(),
+			FromTxid: stored.FirstTxid, ToTxid: stored.Last.Txid, FromTime: stored.FirstTime.AsTime(),
+			ToTime: stored.Last.Time.AsTime(),
 		}}
 		for _, object := range stored.Objects {
 			described.SizeBytes += object.Size

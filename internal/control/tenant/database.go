@@ -6,33 +6,63 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
+	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
-// acquirePages opens the page store if necessary, and keeps it from being
-// closed as idle until releasePages.
-func (t *Tenant) acquirePages(ctx context.Context) (*pagestore.Store, error) {
+const (
+	// sessionDrainTimeout is how long open sessions may continue after a pause starts.
+	sessionDrainTimeout = 400 * time.Millisecond
+	pollInterval        = 5 * time.Millisecond
+)
+
+// database is a loaded tenant's page store and SQL engine. They are open only while they are in use.
+type database struct {
+	executor *executor
+	name     string
+	// getBackup returns nil until the tenant's backup has started.
+	getBackup func() *backup.Tenant
+
+	openGroup  singleflight.Group
+	filesMutex contextutil.Mutex // held while the page store opens or closes; taken before mutex
+
+	mutex     sync.Mutex
+	pages     *pagestore.Store
+	engine    *engine.Database
+	userCount int
+	lastUsed  time.Time
+	closedErr error
+}
+
+// acquirePages opens the page store if necessary, and keeps it from being closed as idle until releasePages.
+func (d *database) acquirePages(ctx context.Context) (*pagestore.Store, error) {
 	for {
-		t.mutex.Lock()
-		pages, err := t.pages, t.closedErr
+		d.mutex.Lock()
+		pages, err := d.pages, d.closedErr
 		if pages != nil && err == nil {
-			t.userCount++
+			d.userCount++
 		}
-		t.mutex.Unlock()
+		d.mutex.Unlock()
 		if pages != nil || err != nil {
 			return pages, err
 		}
 		// A rebuild may take longer than the request that starts it.
 		select {
-		case result := <-t.openGroup.DoChan("", func() (any, error) { return nil, t.openPages(t.manager.lifetime) }):
+		case result := <-d.openGroup.DoChan("",
+			func() (any, error) { return nil, d.openPages(d.executor.host.tasks.Context()) }):
 			err = result.Err
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
 		if failure.CodeOf(err) == failure.Internal {
-			err = failure.Errorf(failure.Unavailable, "open the database of tenant %q: %w", t.name, err)
+			err = failure.Errorf(failure.Unavailable, "open the database of tenant %q: %w", d.name, err)
 		}
 		if err != nil {
 			return nil, err
@@ -40,40 +70,49 @@ func (t *Tenant) acquirePages(ctx context.Context) (*pagestore.Store, error) {
 	}
 }
 
-func (t *Tenant) releasePages() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.userCount--
-	t.lastUsed = time.Now()
+func (d *database) releasePages() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.userCount--
+	d.lastUsed = time.Now()
 }
 
-func (t *Tenant) withPages(ctx context.Context, use func(*pagestore.Store) error) error {
-	pages, err := t.acquirePages(ctx)
+func (d *database) withPages(ctx context.Context, use func(*pagestore.Store) error) error {
+	pages, err := d.acquirePages(ctx)
 	if err != nil {
 		return err
 	}
-	defer t.releasePages()
+	defer d.releasePages()
 	return use(pages)
 }
 
-// openDatabase opens the page store, after a replay or restore if it needs one.
-func (t *Tenant) openDatabase(ctx context.Context) error {
-	return t.withPages(ctx, func(*pagestore.Store) error { return nil })
+// open opens the page store, after a replay or restore if it needs one.
+func (d *database) open(ctx context.Context) error {
+	return d.withPages(ctx, func(*pagestore.Store) error { return nil })
 }
 
-func (t *Tenant) openPages(ctx context.Context) error {
-	t.filesMutex.Lock()
-	defer t.filesMutex.Unlock()
-	t.mutex.Lock()
-	skip, damaged := t.pages != nil || t.closedErr != nil, t.damaged
-	t.mutex.Unlock()
-	if skip {
+// openInBackground replays or restores the database before its first request needs it.
+func (d *database) openInBackground(ctx context.Context) {
+	recoveries := d.executor.host.recoveries
+	if recoveries.Acquire(ctx, 1) != nil {
+		return
+	}
+	defer recoveries.Release(1)
+	if err := d.open(ctx); err != nil && ctx.Err() == nil {
+		slog.Error("the database cannot be opened", "tenant", d.name, "error", err)
+	}
+}
+
+func (d *database) openPages(ctx context.Context) error {
+	d.filesMutex.Lock()
+	defer d.filesMutex.Unlock()
+	if !d.isClosedButUsable() {
 		return nil
 	}
-	t.filesRemoved.Store(false)
-	files := localFiles{manager: t.manager, id: t.id, openReader: t.openCompleteReader, onDamage: t.rebuildDatabase}
-	pages, err := files.open(ctx, t.log.Head(), !damaged)
-	if tenantBackup := t.getBackup(); tenantBackup != nil && failure.IsDamage(err) {
+	local := d.executor.local
+	files := localFiles{local: local, openReader: d.openCompleteReader, onDamage: d.rebuild}
+	pages, err := files.open(ctx, local.getLog().Head(), d.executor.getState().Copy != lifecycle.CopyDamaged)
+	if tenantBackup := d.getBackup(); tenantBackup != nil && failure.IsDamage(err) {
 		tenantBackup.ReportRebuildFailure()
 	} else if tenantBackup != nil && err == nil {
 		tenantBackup.RetryRepair()
@@ -81,86 +120,122 @@ func (t *Tenant) openPages(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.pages, t.damaged, t.lastUsed = pages, false, time.Now()
+	d.executor.step(lifecycle.Event{Kind: lifecycle.DatabaseOpened})
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.pages, d.lastUsed = pages, time.Now()
 	return nil
 }
 
 // openCompleteReader returns a reader of the backup that includes every logged transaction.
-func (t *Tenant) openCompleteReader(ctx context.Context) (*restore.Reader, error) {
-	if published, _, _ := t.manager.Stream.Published(t.id); published != t.log.Head() {
-		if err := t.manager.Stream.Flush(ctx, t.id); err != nil {
+func (d *database) openCompleteReader(ctx context.Context) (*restore.Reader, error) {
+	shared, id := d.executor.host, d.executor.id
+	if published, _, _ := shared.Stream.Published(id); published != d.executor.local.getLog().Head() {
+		if err := shared.Stream.Flush(ctx, id); err != nil {
 			return nil, err
 		}
 	}
-	if tenantBackup := t.getBackup(); tenantBackup != nil {
+	if tenantBackup := d.getBackup(); tenantBackup != nil {
 		return tenantBackup.NewReader(), nil
 	}
-	return restore.Open(ctx, t.manager.Store, t.id)
+	return restore.Open(ctx, shared.Store, id)
 }
 
-// rebuildDatabase replaces the files of the damaged page store from the backup.
-func (t *Tenant) rebuildDatabase(ctx context.Context, damaged *pagestore.Store, cause error) error {
-	t.closeDatabaseIf(func() bool {
-		if t.pages != damaged {
+// rebuild replaces the files of the damaged page store from the backup.
+func (d *database) rebuild(ctx context.Context, damaged *pagestore.Store, cause error) error {
+	d.closeIf(func() bool {
+		if d.pages != damaged {
 			return false
 		}
-		slog.Error("the local database is damaged and is rebuilt from the backup", "tenant", t.name, "error", cause)
-		t.damaged = true
+		slog.Error("the local database is damaged and is rebuilt from the backup", "tenant", d.name, "error", cause)
+		d.executor.step(lifecycle.Event{Kind: lifecycle.DatabaseDamaged})
 		return true
 	})
-	return t.openDatabase(ctx)
+	return d.open(ctx)
 }
 
-// closeDatabaseIf closes the engine and the page store if condition, called with t.mutex held, is true.
-func (t *Tenant) closeDatabaseIf(condition func() bool) {
-	t.filesMutex.Lock()
-	defer t.filesMutex.Unlock()
-	t.mutex.Lock()
-	pages, database := t.pages, t.database
+// closeIf closes the engine and the page store if condition, called with d.mutex held, is true.
+func (d *database) closeIf(condition func() bool) {
+	d.filesMutex.Lock()
+	defer d.filesMutex.Unlock()
+	d.mutex.Lock()
+	pages, sessions := d.pages, d.engine
 	if pages == nil || !condition() {
-		t.mutex.Unlock()
+		d.mutex.Unlock()
 		return
 	}
-	t.pages, t.database = nil, nil
-	t.mutex.Unlock()
-	if database != nil {
-		database.Close()
+	d.pages, d.engine = nil, nil
+	d.mutex.Unlock()
+	if sessions != nil {
+		sessions.Close()
 	}
 	if err := pages.Close(); err != nil {
-		slog.Warn("closing the page store failed", "tenant", t.name, "error", err)
+		slog.Warn("closing the page store failed", "tenant", d.name, "error", err)
 	}
 }
 
-// IsOpen reports whether the tenant's database is open.
-func (t *Tenant) IsOpen() bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.pages != nil
+// refuseUse makes every later use fail with cause.
+func (d *database) refuseUse(cause error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.closedErr = cause
 }
 
-// View is a state of the database. It keeps the database open until Close.
-type View struct {
-	*pagestore.View
-	release func()
+func (d *database) isOpen() bool { return d.getOpenPages() != nil }
+
+// getOpenPages returns the page store, or nil if it is closed. Using the result does not count as activity.
+func (d *database) getOpenPages() *pagestore.Store {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.pages
 }
 
-// Close releases the view. It is idempotent.
-func (v View) Close() error {
-	defer v.release()
-	return v.View.Close()
+func (d *database) isClosedButUsable() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.pages == nil && d.closedErr == nil
 }
 
-func (t *Tenant) openView(ctx context.Context, open func(*pagestore.Store) (*pagestore.View, error)) (View, error) {
-	pages, err := t.acquirePages(ctx)
-	if err != nil {
-		return View{}, err
+func (d *database) isIdle() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.isIdleLocked()
+}
+
+func (d *database) isIdleLocked() bool {
+	return d.pages != nil && d.userCount == 0 && time.Since(d.lastUsed) > d.executor.host.Config.IdleTimeout &&
+		(d.engine == nil || d.engine.SessionCount() == 0)
+}
+
+// tryOpenSession returns no session if pages has been closed, or if isAdmitted is false.
+// A caller that makes isAdmitted false and then calls endSessions leaves no session open.
+func (d *database) tryOpenSession(
+	ctx context.Context, pages *pagestore.Store, readOnly bool, isAdmitted func() bool, newOptions func() engine.Options,
+) (*engine.Session, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.pages != pages || !isAdmitted() {
+		return nil, nil
 	}
-	view, err := open(pages)
-	if err != nil {
-		t.releasePages()
-		return View{}, err
+	if d.engine == nil {
+		d.engine = engine.Open(pages, newOptions())
 	}
-	return View{view, sync.OnceFunc(t.releasePages)}, nil
+	return d.engine.OpenSession(ctx, readOnly)
+}
+
+// endSessions gives the open sessions sessionDrainTimeout to finish, and then closes them.
+func (d *database) endSessions() {
+	d.mutex.Lock()
+	sessions := d.engine
+	d.engine = nil
+	d.userCount++
+	d.mutex.Unlock()
+	defer d.releasePages()
+	if sessions == nil {
+		return
+	}
+	for deadline := time.Now().Add(sessionDrainTimeout); sessions.SessionCount() > 0 && time.Now().Before(deadline); {
+		time.Sleep(pollInterval)
+	}
+	sessions.Close()
 }

@@ -10,9 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/log/stream"
 )
 
-func (t *Tenant) newNotOwnerError() error {
-	return failure.Errorf(failure.NotOwner, "node %s no longer owns tenant %q", t.manager.Config.NodeID, t.name)
-}
+var errStopped = failure.Errorf(failure.Unavailable, "the node is stopping or recovering its log")
 
 // markOutcomeUnknown makes the error of a step that may have had an effect non-retryable.
 func markOutcomeUnknown(err error) error {
@@ -39,7 +37,8 @@ func markTransient(err error) error {
 		return err
 	case errors.Is(err, syscall.ENOSPC):
 		return failure.Errorf(failure.BacklogFull, "the node's disk is full: %w", err)
-	case errors.Is(err, context.Canceled), errors.Is(err, stream.ErrFenced), errors.Is(err, stream.ErrStopped), errors.Is(err, replication.ErrClosed):
+	case errors.Is(err, context.Canceled), errors.Is(err, stream.ErrFenced), errors.Is(err, stream.ErrStopped),
+		errors.Is(err, replication.ErrClosed):
 		return failure.Errorf(failure.Unavailable, "the work was interrupted: %w", err)
 	}
 	return err

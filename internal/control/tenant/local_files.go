@@ -11,6 +11,8 @@ import (
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
@@ -21,8 +23,7 @@ var errStaleFiles = errors.New("the local files are not a recent state of the ch
 
 // localFiles brings a tenant's directory to a position of its chain.
 type localFiles struct {
-	manager    *Manager
-	id         chain.TenantID
+	local      *localCopy
 	openReader func(context.Context) (*restore.Reader, error)
 	// onDamage, if not nil, is called when the returned page store detects damage.
 	onDamage func(context.Context, *pagestore.Store, error) error
@@ -37,14 +38,14 @@ func (f localFiles) open(ctx context.Context, head chain.Position, reuse bool) (
 			return pages, err
 		}
 		if !errors.Is(err, fs.ErrNotExist) {
-			slog.Warn("restoring a database whose local files cannot be reused", "tenant_id", f.id, "error", err)
+			slog.Warn("restoring a database whose local files cannot be reused", "tenant_id", f.local.id, "error", err)
 		}
 	}
 	reader, err := f.openReader(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := f.manager.installFromBackup(ctx, f.id, reader, head); err != nil {
+	if err := f.replaceFromBackup(ctx, reader, head); err != nil {
 		return nil, err
 	}
 	return f.openExisting(ctx, head)
@@ -61,12 +62,14 @@ func (f localFiles) openExisting(ctx context.Context, head chain.Position) (*pag
 		if f.onDamage == nil || opened.Load() == nil {
 			return
 		}
-		if err := f.onDamage(f.manager.lifetime, opened.Load(), cause); err != nil {
-			slog.Error("rebuilding a damaged database failed", "tenant_id", f.id, "error", err)
+		if err := f.onDamage(f.local.host.tasks.Context(), opened.Load(), cause); err != nil {
+			slog.Error("rebuilding a damaged database failed", "tenant_id", f.local.id, "error", err)
 		}
 	}
-	options := pagestore.Options{FS: f.manager.FS, Log: f.manager.Log.OpenTenant(f.id), Budget: f.manager.budget, OnDamage: onDamage}
-	pages, err := pagestore.Open(f.manager.getDirectory(f.id), options)
+	options := pagestore.Options{
+		FS: f.local.host.FS, Log: f.local.getLog(), Budget: f.local.host.pageBudget, OnDamage: onDamage,
+	}
+	pages, err := pagestore.Open(f.local.getDirectory(), options)
 	if err != nil {
 		return nil, err
 	}
@@ -82,11 +85,11 @@ func (f localFiles) openExisting(ctx context.Context, head chain.Position) (*pag
 
 // replay applies the transactions up to head: from the local log as far as it has them, then from the backup.
 func (f localFiles) replay(ctx context.Context, pages *pagestore.Store, head chain.Position) error {
-	log := f.manager.Log.OpenTenant(f.id)
+	log := f.local.getLog()
 	last, _ := log.ReadLastPosition(head.Txid)
 	if records, ok := log.ReadRecords(pages.Position().Txid, last.Txid); ok {
 		if err := pages.Replay(ctx, records); err != nil {
-			slog.Warn("replaying the local log failed", "tenant_id", f.id, "error", err)
+			slog.Warn("replaying the local log failed", "tenant_id", f.local.id, "error", err)
 		}
 	}
 	after := pages.Position().Txid
@@ -107,37 +110,67 @@ func (f localFiles) replay(ctx context.Context, pages *pagestore.Store, head cha
 	return pages.Checkpoint(ctx)
 }
 
-// installFromBackup replaces the files of id only after position is restored and verified.
-func (m *Manager) installFromBackup(ctx context.Context, id chain.TenantID, reader *restore.Reader, position chain.Position) error {
-	path, _, err := m.restoreToTemporaryFile(ctx, reader, position)
+// replaceFromBackup replaces the files only after head is restored and verified.
+func (f localFiles) replaceFromBackup(ctx context.Context, reader *restore.Reader, head chain.Position) error {
+	local := f.local
+	path, _, err := local.host.restoreToTemporaryFile(ctx, reader, head)
 	if err != nil {
 		return err
 	}
-	defer m.removeTemporaryFile(path)
-	installed, err := pagestore.Install(ctx, m.FS, m.getDirectory(id), path, position.Txid, position.Time)
+	defer local.host.removeTemporaryFile(path)
+	existing, state, err := f.compareWithChain(ctx, reader)
+	if err != nil {
+		return err
+	}
+	return local.notify(ctx, lifecycle.Event{Kind: lifecycle.ReplacementVerified, Copy: state}, handlers{
+		lifecycle.SetAsideFiles: reportOutcome(func(context.Context) error { return local.setAsideFiles(existing.Txid) }),
+		lifecycle.ReplaceFiles:  reportOutcome(func(ctx context.Context) error { return local.installFile(ctx, path, head) }),
+	})
+}
+
+// compareWithChain returns the position of the files, and CopyUnique if that is retained and the backup lacks it.
+func (f localFiles) compareWithChain(
+	ctx context.Context, reader *restore.Reader,
+) (chain.Position, lifecycle.LocalCopy, error) {
+	pages, err := f.local.openPages()
+	if needsRestore(err) {
+		return chain.Position{}, lifecycle.CopyAbsent, nil
+	} else if err != nil {
+		return chain.Position{}, "", err
+	}
+	position := pages.Position()
+	if err := pages.Close(); err != nil {
+		return position, "", err
+	}
+	_, isLost := reader.Manifest().FindLostRange(position.Txid)
+	switch stored, err := reader.Resolve(ctx, chain.AtTxid(position.Txid)); {
+	case failure.CodeOf(err) == failure.PointExpired, err == nil && stored == position && !isLost:
+		return position, lifecycle.CopyPartial, nil
+	case err == nil, failure.IsDamage(err), failure.CodeOf(err) == failure.NotBackedUp:
+		return position, lifecycle.CopyUnique, nil
+	default:
+		return position, "", err
+	}
+}
+
+// installFile moves the database file at path, which must be at position, into the directory.
+func (c *localCopy) installFile(ctx context.Context, path string, position chain.Position) error {
+	installed, err := pagestore.Install(ctx, c.host.FS, c.getDirectory(), path, position.Txid, position.Time)
 	if err == nil && installed != position {
 		err = fmt.Errorf("%w: installed %+v, expected %+v", pagestore.ErrDamaged, installed, position)
 	}
 	return err
 }
 
-func (m *Manager) restoreToTemporaryFile(ctx context.Context, reader *restore.Reader, position chain.Position) (string, restore.Result, error) {
-	if err := m.admission.checkDiskSpace(int64(position.PageCount) * int64(reader.Manifest().PageSize)); err != nil {
-		return "", restore.Result{}, err
-	}
-	path := m.newTemporaryPath()
-	result, err := reader.ToFile(ctx, chain.AtTxid(position.Txid), path, restore.Options{FS: m.FS, IgnoreRetention: true, Budget: m.restoreBudget})
-	return path, result, err
-}
-
-// removeTemporaryFile ignores errors: the file may have been moved, and the next start removes what remains.
-func (m *Manager) removeTemporaryFile(path string) { _ = m.FS.Remove(path) }
-
 // copyFromBackup brings the files of a tenant that this node does not own yet to head.
-func (m *Manager) copyFromBackup(ctx context.Context, reader *restore.Reader, head chain.Position) error {
-	id := reader.Manifest().Tenant
-	m.dropVoidRecords(ctx, reader, head)
-	files := localFiles{manager: m, id: id, openReader: func(context.Context) (*restore.Reader, error) { return reader, nil }}
+func (c *localCopy) copyFromBackup(ctx context.Context, reader *restore.Reader, head chain.Position) error {
+	// After an attachment the records are confirmed already, and the log's head must stay where the stream has it.
+	if log := c.getLog(); !log.IsAttached(log.OwnershipEpoch()) {
+		if err := c.dropVoidRecords(ctx, reader, head); err != nil {
+			return err
+		}
+	}
+	files := localFiles{local: c, openReader: func(context.Context) (*restore.Reader, error) { return reader, nil }}
 	pages, err := files.open(ctx, head, true)
 	if err != nil {
 		return err
@@ -145,13 +178,14 @@ func (m *Manager) copyFromBackup(ctx context.Context, reader *restore.Reader, he
 	return errors.Join(pages.Checkpoint(ctx), pages.Close())
 }
 
-// dropVoidRecords keeps only the local records that belong to the chain ending at head.
-func (m *Manager) dropVoidRecords(ctx context.Context, reader *restore.Reader, head chain.Position) {
-	log := m.Log.OpenTenant(reader.Manifest().Tenant)
-	if last, ok := log.ReadLastPosition(head.Txid); ok && last.Txid < head.Txid {
-		if position, err := reader.Resolve(ctx, chain.AtTxid(last.Txid)); err == nil {
-			head = position
-		}
+// classifyCopy reports the result of copyFromBackup as an event.
+func classifyCopy(err error, current *manifest.Manifest, head chain.Position) (lifecycle.Event, error) {
+	if !failure.IsDamage(err) {
+		return classifyError(err)
 	}
-	log.TruncateAt(head)
+	protection := convertProtection(current)
+	if protection == lifecycle.Unrepairable && head.Txid > current.Hold.Txid {
+		protection = lifecycle.Repairing // A commit after the frozen position shows that the owner has a database again.
+	}
+	return lifecycle.Event{Kind: lifecycle.BackupDamaged, Protection: protection}, err
 }

@@ -4,133 +4,80 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
-	"bilberry.dev/bilberry/internal/base/chain"
+	"golang.org/x/sync/semaphore"
+
 	"bilberry.dev/bilberry/internal/base/contextutil"
-	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+	"bilberry.dev/bilberry/internal/control/lifecycle"
 )
 
 const (
-	maintenanceInterval = 200 * time.Millisecond
-	reclaimInterval     = time.Second
+	maintenanceInterval   = 200 * time.Millisecond
+	checkpointConcurrency = 8
 	// reduceInterval spaces early compactions while the log stays large without growing.
 	reduceInterval = 5 * time.Second
 )
 
-func (m *Manager) runMaintenance(ctx context.Context) {
+// maintenance frees the log space, memory and disk space that served tenants no longer need.
+type maintenance struct {
+	host        *host
+	checkpoints *semaphore.Weighted
+	// running has a *Tenant key while that tenant is maintained.
+	running sync.Map
+}
+
+func newMaintenance(shared *host) *maintenance {
+	return &maintenance{host: shared, checkpoints: semaphore.NewWeighted(checkpointConcurrency)}
+}
+
+func (m *maintenance) maintainTenants(ctx context.Context) {
+	admission, maxLogBytes := &m.host.admission, m.host.Config.MaxLogBytes
 	lastReduction := new(spaceSample)
 	for contextutil.Sleep(ctx, maintenanceInterval) {
-		sample := m.admission.measure()
-		hasGrown := int64(sample.logEnd-lastReduction.logEnd) > m.Config.MaxLogBytes/10
-		if m.admission.computeUtilization(sample) >= reduceThreshold && sample.Bytes > min(m.Config.MaxLogBytes, sample.diskFreeBytes)/10 &&
-			(hasGrown || sample.time.Sub(lastReduction.time) > reduceInterval) {
-			m.Backups.ReduceLog()
+		sample := admission.measureSpace()
+		isLogLarge := admission.computeUtilization(sample) >= reduceThreshold &&
+			sample.Bytes > min(maxLogBytes, sample.diskFreeBytes)/10
+		isDue := int64(sample.logEnd-lastReduction.logEnd) > maxLogBytes/10 ||
+			sample.time.Sub(lastReduction.time) > reduceInterval
+		if isLogLarge && isDue {
+			m.host.Backups.ReduceLog()
 			lastReduction = sample
 		}
-		for _, tenant := range m.ListTenants() {
-			if tenant.needsMaintenance() && tenant.maintaining.CompareAndSwap(false, true) {
-				m.startTask(tenant.runMaintenance)
+		for _, tenant := range m.host.registry.listTenants() {
+			if !needsMaintenance(tenant) {
+				continue
+			}
+			if _, isRunning := m.running.LoadOrStore(tenant, nil); !isRunning {
+				m.host.tasks.Go(func(ctx context.Context) { m.maintainTenant(ctx, tenant) })
 			}
 		}
 	}
 }
 
-func (m *Manager) runLogReclamation(ctx context.Context) {
-	for contextutil.Sleep(ctx, reclaimInterval) {
-		maxWastedBytes := min(m.Config.MaxLogBytes, m.admission.latest.Load().diskFreeBytes) / 8
-		// Below the size of a few log files, copying frees nothing.
-		if err := m.Log.Reclaim(ctx, max(maxWastedBytes, 128<<20)); err != nil && ctx.Err() == nil {
-			slog.Warn("reclaiming log space failed and is retried", "error", err)
-		}
-	}
+func needsMaintenance(tenant *Tenant) bool {
+	hasAbortedParts := tenant.database.isOpen() && tenant.log.HasUnfinishedParts()
+	return hasReleasableLog(tenant) || tenant.database.isIdle() || hasAbortedParts || eviction{tenant}.isDue()
 }
 
-func (t *Tenant) needsMaintenance() bool {
-	if t.releasableTxid.Load() > t.releasedTxid.Load() && t.log.Size() > 0 || t.hasDisposableFiles() {
-		return true
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.pages != nil && (t.isIdleLocked() || t.log.HasUnfinishedParts())
+func hasReleasableLog(tenant *Tenant) bool {
+	return tenant.retention.hasCoveredRecords() && tenant.getProtection() == lifecycle.Protected
 }
 
-func (t *Tenant) isIdleLocked() bool {
-	return t.userCount == 0 && time.Since(t.lastUsed) > t.manager.Config.IdleTimeout &&
-		(t.database == nil || t.database.SessionCount() == 0)
-}
-
-func (t *Tenant) runMaintenance(ctx context.Context) {
-	defer t.maintaining.Store(false)
-	if t.manager.checkpoints.Acquire(ctx, 1) != nil {
+func (m *maintenance) maintainTenant(ctx context.Context, tenant *Tenant) {
+	defer m.running.Delete(tenant)
+	if m.checkpoints.Acquire(ctx, 1) != nil {
 		return
 	}
-	err := errors.Join(t.releaseLog(ctx), t.closeIfIdle(ctx), t.removeDisposableFiles())
-	t.manager.checkpoints.Release(1)
-	if err = errors.Join(err, t.voidAbortedParts(ctx)); err != nil && contextutil.Sleep(ctx, reduceInterval) {
-		slog.Warn("tenant maintenance failed and is retried", "tenant", t.name, "error", err)
+	var err error
+	if hasReleasableLog(tenant) {
+		err = tenant.retention.releaseCoveredRecords(ctx, tenant.getProtection)
 	}
-}
-
-// releaseLog discards the records that both the backup and the database file cover.
-func (t *Tenant) releaseLog(ctx context.Context) error {
-	txid := chain.Txid(t.releasableTxid.Load())
-	if _, retained := t.log.ReadLastPosition(txid); retained && txid > chain.Txid(t.checkpointedTxid.Load()) {
-		err := t.withPages(ctx, func(pages *pagestore.Store) error {
-			if pages.CheckpointedTxid() >= txid {
-				return nil
-			}
-			return pages.Checkpoint(ctx)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	t.log.Release(txid)
-	t.releasedTxid.Store(uint64(txid))
-	return nil
-}
-
-func (t *Tenant) closeIfIdle(ctx context.Context) error {
-	t.mutex.Lock()
-	pages, idle := t.pages, t.isIdleLocked()
-	t.mutex.Unlock()
-	if pages == nil || !idle {
-		return nil
-	}
-	if err := pages.Checkpoint(ctx); err != nil {
-		return err
-	}
-	t.checkpointedTxid.Store(uint64(pages.CheckpointedTxid()))
-	t.closeDatabaseIf(t.isIdleLocked)
-	return nil
-}
-
-// voidAbortedParts waits for the write lock, which proves that any unfinished transaction was aborted.
-func (t *Tenant) voidAbortedParts(ctx context.Context) error {
-	if !t.log.HasUnfinishedParts() {
-		return nil
-	}
-	return t.withPages(ctx, func(pages *pagestore.Store) error {
-		transaction, err := pages.BeginWrite(ctx)
-		if err != nil {
-			return err
-		}
-		defer transaction.Rollback()
-		if !t.log.HasUnfinishedParts() {
-			return nil
-		}
-		return t.log.VoidUnfinishedParts()
-	})
-}
-
-// openInBackground replays or restores the database before its first request needs it.
-func (t *Tenant) openInBackground(ctx context.Context) {
-	if t.manager.recoveries.Acquire(ctx, 1) != nil {
-		return
-	}
-	defer t.manager.recoveries.Release(1)
-	if err := t.openDatabase(ctx); err != nil && ctx.Err() == nil {
-		slog.Error("the database cannot be opened", "tenant", t.name, "error", err)
+	err = errors.Join(err, tenant.retention.closeIdleDatabase(ctx))
+	m.checkpoints.Release(1)
+	err = errors.Join(err, tenant.retention.voidAbortedParts(ctx), eviction{tenant}.evictIfDue(ctx))
+	if err != nil && tenant.requests.getClosedError() == nil && contextutil.Sleep(ctx, reduceInterval) {
+		slog.Warn("tenant maintenance failed and is retried", "tenant", tenant.name, "error", err)
 	}
 }

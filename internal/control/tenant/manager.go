@@ -1,31 +1,28 @@
-// Package tenant hosts the tenants of one node incarnation. It joins each
-// tenant's SQLite engine, page store, log and backup, and changes its owner.
+// Package tenant hosts the tenants of one node incarnation. It joins each tenant's
+// SQLite engine, page store, log and backup, and performs the actions of package lifecycle.
 package tenant
 
 import (
 	"context"
-	"crypto/rand"
-	"maps"
+	"log/slog"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/backup"
-	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/log/replication"
 	"bilberry.dev/bilberry/internal/log/stream"
-	"bilberry.dev/bilberry/internal/sqlite/engine"
-	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -33,15 +30,11 @@ import (
 const (
 	TenantsDirectory   = "tenants"
 	TemporaryDirectory = "tmp"
+	// SalvagedDirectory receives database files that hold a state that the backup lacks.
+	SalvagedDirectory = "salvaged"
 )
 
-const (
-	dirtyMemoryLimit      = 512 << 20
-	checkpointConcurrency = 8
-	recoveryConcurrency   = 8
-)
-
-var errStopped = failure.Errorf(failure.Unavailable, "the node is stopping or recovering its log")
+const loadConcurrency = 64
 
 // Options holds the parts of a node that its tenants share.
 type Options struct {
@@ -59,165 +52,105 @@ type Options struct {
 
 // Manager holds the tenants of one stream epoch.
 type Manager struct {
-	Options
-	lifetime      context.Context
-	cancel        context.CancelFunc
-	tasks         sync.WaitGroup
-	budget        *pagestore.Budget
-	heapBudget    *engine.HeapBudget
-	restoreBudget *restore.Budget
-	checkpoints   *semaphore.Weighted
-	recoveries    *semaphore.Weighted
-	admission     admission
-	loaded        atomic.Bool
-	cleanups      sync.Map // chain.TenantID to the token of its latest scheduleCleanup
-
-	mutex  sync.RWMutex
-	byID   map[chain.TenantID]*Tenant
-	byName map[string]*Tenant // without deleted tenants, whose names may have been reused
-	// locks has an entry while a tenant is created, loaded, copied or removed.
-	locks map[chain.TenantID]chan struct{}
+	host   *host
+	loaded atomic.Bool
+	// evacuation starts the task that keeps a drained node empty.
+	evacuation sync.Once
 }
 
 // Start returns a Manager that loads the stream's tenants in the background.
 func Start(ctx context.Context, options Options) *Manager {
-	manager := &Manager{
-		Options:       options,
-		budget:        pagestore.NewBudget(dirtyMemoryLimit),
-		heapBudget:    engine.NewHeapBudget(engine.Limits{MemoryBytes: options.Config.SQLMemoryLimit}),
-		restoreBudget: restore.NewBudget(),
-		checkpoints:   semaphore.NewWeighted(checkpointConcurrency),
-		recoveries:    semaphore.NewWeighted(recoveryConcurrency),
-		admission:     admission{files: options.FS, config: options.Config, log: options.Log},
-		byID:          map[chain.TenantID]*Tenant{},
-		byName:        map[string]*Tenant{},
-		locks:         map[chain.TenantID]chan struct{}{},
-	}
-	manager.lifetime, manager.cancel = context.WithCancel(ctx)
-	manager.admission.measure()
-	manager.startTask(manager.loadAll)
-	manager.startTask(manager.runMaintenance)
-	manager.startTask(manager.runLogReclamation)
+	shared := newHost(ctx, options)
+	manager := &Manager{host: shared}
+	shared.admission.measureSpace()
+	shared.tasks.Go(manager.loadAll)
+	shared.tasks.Go(newMaintenance(shared).maintainTenants)
+	shared.tasks.Go(shared.reclaimLog)
 	return manager
 }
 
 // Close interrupts all requests and background work, and closes every tenant's files.
 func (m *Manager) Close() {
-	m.mutex.Lock()
-	m.cancel()
-	m.mutex.Unlock()
+	m.host.tasks.Cancel()
 	m.closeTenants()
-	m.tasks.Wait()
-	m.closeTenants() // A task may have added one.
+	m.host.tasks.Close()
+	m.closeTenants() // A task may have loaded one.
 }
 
 func (m *Manager) closeTenants() {
-	for _, tenant := range m.ListTenants() {
-		tenant.close(errStopped)
-	}
-}
-
-// beginTask makes Close wait for a call of m.tasks.Done. It returns false once Close has started.
-func (m *Manager) beginTask() bool {
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
-	if m.lifetime.Err() == nil {
-		m.tasks.Add(1)
-		return true
-	}
-	return false
-}
-
-func (m *Manager) startTask(task func(context.Context)) {
-	if m.beginTask() {
-		go func() {
-			defer m.tasks.Done()
-			task(m.lifetime)
-		}()
-	}
-}
-
-// withTenantLock runs change as the only user of the files and log of id, other than its Tenant.
-func (m *Manager) withTenantLock(ctx context.Context, id chain.TenantID, change func(context.Context) error) error {
-	if !m.beginTask() {
-		return errStopped
-	}
-	defer m.tasks.Done()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(m.lifetime, cancel)()
-	for held := m.tryLock(id); held != nil; held = m.tryLock(id) {
-		select {
-		case <-held:
-		case <-ctx.Done():
-			return failure.Errorf(failure.Unavailable, "tenant %s is being loaded: %w", id, ctx.Err())
+	for _, executor := range m.host.registry.listExecutors() {
+		if tenant := executor.getTenant(); tenant != nil {
+			tenant.close(errStopped)
 		}
 	}
-	defer m.unlock(id)
-	return markTransient(change(ctx))
 }
 
-// tryLock returns nil if it took the lock of id, or else a channel that its holder closes.
-func (m *Manager) tryLock(id chain.TenantID) <-chan struct{} {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	held := m.locks[id]
-	if held == nil {
-		m.locks[id] = make(chan struct{})
+// FindByName returns the served tenant that holds name, or nil.
+func (m *Manager) FindByName(name string) *Tenant { return m.host.registry.findByName(name) }
+
+// ListTenants returns the served tenants, deleted ones included.
+func (m *Manager) ListTenants() []*Tenant { return m.host.registry.listTenants() }
+
+// Load returns the tenant id, or failure.NotOwner if its manifest names another node.
+func (m *Manager) Load(ctx context.Context, id chain.TenantID) (*Tenant, error) {
+	if tenant := m.host.registry.findByID(id); tenant != nil {
+		return tenant, nil
 	}
-	return held
-}
-
-func (m *Manager) unlock(id chain.TenantID) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	close(m.locks[id])
-	delete(m.locks, id)
-}
-
-// FindByName returns the loaded tenant of name, or nil if there is none or it is deleted.
-func (m *Manager) FindByName(name string) *Tenant {
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
-	return m.byName[name]
-}
-
-func (m *Manager) findByID(id chain.TenantID) *Tenant {
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
-	return m.byID[id]
-}
-
-// ListTenants returns the loaded tenants, deleted ones included.
-func (m *Manager) ListTenants() []*Tenant {
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
-	return slices.AppendSeq(make([]*Tenant, 0, len(m.byID)), maps.Values(m.byID))
-}
-
-// indexTenant adds or removes tenant in byID and byName.
-func (m *Manager) indexTenant(tenant *Tenant, owned bool) {
-	named := owned && !tenant.Deleted()
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if owned {
-		m.byID[tenant.id] = tenant
-	} else {
-		delete(m.byID, tenant.id)
+	err := m.host.withExecutor(id, func(executor *executor) error {
+		if executor.getState().Task == lifecycle.Cleanup {
+			// A request with an outdated route must not restart the read-back of a large database.
+			current, err := catalog.ReadManifest(ctx, m.host.Store, id)
+			if err != nil || current.Manifest.Owner.Stream != m.host.Stream.ID() {
+				return err
+			}
+		}
+		return executor.reconcile(ctx, cluster.ClaimRequest{})
+	})
+	if failure.CodeOf(err) == failure.Internal {
+		return nil, failure.Errorf(failure.Unavailable, "load tenant %s: %w", id, err)
+	} else if err != nil {
+		return nil, err
 	}
-	if named {
-		m.byName[tenant.name] = tenant
-	} else if m.byName[tenant.name] == tenant {
-		delete(m.byName, tenant.name)
+	if tenant := m.host.registry.findByID(id); tenant != nil {
+		return tenant, nil
 	}
+	return nil, m.host.newNotOwnerError(id)
 }
 
-func (m *Manager) getDirectory(id chain.TenantID) string {
-	return filepath.Join(m.Config.DataDir, TenantsDirectory, id.String())
+// loadAll reconciles every tenant that the stream, the log or the disk mentions.
+func (m *Manager) loadAll(ctx context.Context) {
+	var group errgroup.Group
+	group.SetLimit(loadConcurrency)
+	for id := range m.listCandidates() {
+		group.Go(func() error {
+			return m.host.withExecutor(id, func(executor *executor) error {
+				return executor.reconcile(ctx, cluster.ClaimRequest{})
+			})
+		})
+	}
+	_ = group.Wait() // The lifecycle retries each failure, and reports it then.
+	m.loaded.Store(true)
 }
 
-func (m *Manager) newTemporaryPath() string {
-	return filepath.Join(m.Config.DataDir, TemporaryDirectory, rand.Text()+".sqlite")
+func (m *Manager) listCandidates() map[chain.TenantID]bool {
+	candidates := map[chain.TenantID]bool{}
+	for id := range m.host.Stream.Index().Tenants {
+		candidates[id] = true
+	}
+	for _, id := range m.host.Log.ListTenants() {
+		candidates[id] = true
+	}
+	directories, err := m.host.FS.ReadDir(filepath.Join(m.host.Config.DataDir, TenantsDirectory))
+	if err != nil {
+		slog.Warn("listing the tenant directories failed", "error", err)
+	}
+	for _, directory := range directories {
+		var id chain.TenantID
+		if id.UnmarshalText([]byte(directory.Name())) == nil {
+			candidates[id] = true
+		}
+	}
+	return candidates
 }
 
 // Stats holds the gauges and counters of a Manager.
@@ -234,17 +167,17 @@ type Stats struct {
 
 // Stats returns the current gauges and counters.
 func (m *Manager) Stats() Stats {
-	space := m.admission.latest.Load()
-	m.mutex.RLock()
-	defer m.mutex.RUnlock()
+	admission := &m.host.admission
+	space := admission.latest.Load()
+	hostedCount, namedCount := m.host.registry.countTenants()
 	return Stats{
 		Loaded:          m.loaded.Load(),
-		Full:            m.admission.computeUtilization(space) >= throttleThreshold,
-		Load:            len(m.byID) + len(m.locks) + int(space.logBytesPerSecond)>>16,
-		TenantCount:     len(m.byName),
+		Full:            admission.computeUtilization(space) >= throttleThreshold,
+		Load:            hostedCount + int(space.logBytesPerSecond)>>16,
+		TenantCount:     namedCount,
 		LogBytes:        space.Bytes,
 		DiskFreeBytes:   space.diskFreeBytes,
-		WritesThrottled: m.admission.throttledCount.Load(),
-		WritesRefused:   m.admission.refusedCount.Load(),
+		WritesThrottled: admission.throttledCount.Load(),
+		WritesRefused:   admission.refusedCount.Load(),
 	}
 }

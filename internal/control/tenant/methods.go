@@ -10,7 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
-// The calls that a fork makes to its source's owner, and a move to its target.
+// The calls that a fork makes to its source's owner, a move to its target, and a former owner to the current one.
 const (
 	resolveMethod      peer.Method[resolveRequest, resolveResponse] = "resolve"
 	pinMethod          peer.Method[pinRequest, manifest.Parent]     = "pin"
@@ -18,18 +18,21 @@ const (
 	copyMethod         peer.Method[chain.TenantID, chain.StreamID]  = "copy"
 	attachMethod       peer.Method[attachRequest, struct{}]         = "attach"
 	openMethod         peer.Method[chain.TenantID, struct{}]        = "open"
+	// offerMethod reports whether the tenant is moving to the caller.
+	offerMethod peer.Method[offerRequest, bool] = "offer"
 )
 
 // HandlePeers answers other nodes' tenant calls with the Manager that getManager returns.
 func HandlePeers(server *peer.Server, getManager func() (*Manager, error)) {
-	handleMethod(server, getManager, cluster.ClaimMethod, (*Manager).claim)
-	handleMethod(server, getManager, cluster.LocateMethod, (*Manager).locate)
+	handleMethod(server, getManager, cluster.ClaimMethod, (*Manager).claimTenant)
+	handleMethod(server, getManager, cluster.LocateMethod, (*Manager).locateTenant)
 	handleMethod(server, getManager, resolveMethod, (*Manager).resolveForFork)
 	handleMethod(server, getManager, pinMethod, (*Manager).pinForFork)
 	handleMethod(server, getManager, reportDamageMethod, (*Manager).reportDamage)
 	handleMethod(server, getManager, copyMethod, (*Manager).copyForMove)
 	handleMethod(server, getManager, attachMethod, (*Manager).attachForMove)
 	handleMethod(server, getManager, openMethod, (*Manager).openAfterMove)
+	handleMethod(server, getManager, offerMethod, (*Manager).acceptOffer)
 }
 
 func handleMethod[Request, Response any](
@@ -45,9 +48,9 @@ func handleMethod[Request, Response any](
 	})
 }
 
-func (m *Manager) locate(_ context.Context, name string) (chain.TenantID, error) {
+func (m *Manager) locateTenant(_ context.Context, name string) (chain.TenantID, error) {
 	if tenant := m.FindByName(name); tenant != nil {
 		return tenant.id, nil
 	}
-	return chain.TenantID{}, failure.Errorf(failure.NotOwner, "node %s does not serve tenant %q", m.Config.NodeID, name)
+	return chain.TenantID{}, failure.Errorf(failure.NotOwner, "node %s does not serve tenant %q", m.host.Config.NodeID, name)
 }

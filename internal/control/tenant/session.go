@@ -19,40 +19,29 @@ const confirmTimeout = 15 * time.Second
 // OpenSession starts a SQL session on the live database.
 func (t *Tenant) OpenSession(ctx context.Context, readOnly bool) (session *engine.Session, err error) {
 	for session == nil && err == nil {
-		if err := t.waitUntilResumed(ctx); err != nil {
+		if err := t.requests.waitUntilOpen(ctx); err != nil {
 			return nil, err
 		}
 		if t.Deleted() {
 			return nil, failure.Errorf(failure.TenantNotFound, "tenant %q is deleted", t.name)
 		}
-		err = t.withPages(ctx, func(pages *pagestore.Store) (err error) {
-			session, err = t.tryOpenSession(ctx, pages, readOnly)
+		err = t.database.withPages(ctx, func(pages *pagestore.Store) (err error) {
+			session, err = t.database.tryOpenSession(ctx, pages, readOnly, t.admitsSessions, t.newEngineOptions)
 			return err
 		})
 	}
 	return session, err
 }
 
-// tryOpenSession returns no session if requests were paused or pages was closed in the meantime.
-func (t *Tenant) tryOpenSession(ctx context.Context, pages *pagestore.Store, readOnly bool) (session *engine.Session, err error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.resumed == nil && t.pages == pages {
-		if t.database == nil {
-			t.database = engine.Open(pages, newEngineOptions(t))
-		}
-		session, err = t.database.OpenSession(ctx, readOnly)
-	}
-	return session, err
-}
+func (t *Tenant) admitsSessions() bool { return t.requests.isOpen() && !t.Deleted() }
 
-func newEngineOptions(tenant *Tenant) engine.Options {
-	settings := tenant.manager.Config
+func (t *Tenant) newEngineOptions() engine.Options {
+	settings := t.host.Config
 	return engine.Options{
-		Gate:          gate{tenant},
-		FS:            tenant.manager.FS,
+		Gate:          commitGate{t},
+		FS:            t.host.FS,
 		TempDirectory: filepath.Join(settings.DataDir, TemporaryDirectory),
-		HeapBudget:    tenant.manager.heapBudget,
+		HeapBudget:    t.host.heapBudget,
 		Limits: engine.Limits{
 			QueryTimeout:       settings.QueryTimeout,
 			TransactionTimeout: settings.TransactionTimeout,
@@ -64,41 +53,43 @@ func newEngineOptions(tenant *Tenant) engine.Options {
 
 // Export returns the live database at its latest commit, once that is durable.
 func (t *Tenant) Export(ctx context.Context) (View, error) {
-	if err := t.waitUntilResumed(ctx); err != nil {
+	if err := t.requests.waitUntilOpen(ctx); err != nil {
 		return View{}, err
 	}
-	view, err := t.openView(ctx, func(pages *pagestore.Store) (*pagestore.View, error) { return pages.BeginRead(), nil })
+	view, err := t.database.openView(ctx, func(pages *pagestore.Store) (*pagestore.View, error) {
+		return pages.BeginRead(), nil
+	})
 	if err != nil {
 		return View{}, err
 	}
-	if err := (gate{t}).Confirm(ctx, view.Position().Txid, false); err != nil {
+	if err := (commitGate{t}).Confirm(ctx, view.Position().Txid, false); err != nil {
 		return View{}, errors.Join(err, view.Close())
 	}
 	return view, nil
 }
 
-// gate implements engine.Gate.
-type gate struct{ *Tenant }
+// commitGate implements engine.Gate.
+type commitGate struct{ *Tenant }
 
-func (g gate) AdmitWrite(ctx context.Context) error {
-	return g.manager.admission.admit(ctx, g.log.Size())
+func (g commitGate) AdmitWrite(ctx context.Context) error {
+	return g.host.admission.admitWrite(ctx, g.log.Size())
 }
 
 // Confirm holds a response until the state that it saw is durable and current.
 // A request's own durable commit proves that this node was the owner.
-func (g gate) Confirm(ctx context.Context, txid chain.Txid, committed bool) error {
+func (g commitGate) Confirm(ctx context.Context, txid chain.Txid, committed bool) error {
 	replicaCtx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
 	if !committed && g.log.DurableTxid() < txid {
 		// An interactive transaction holds the write lock during this wait.
-		g.manager.Leader.SkipCommitDelay()
+		g.host.Leader.SkipCommitDelay()
 	}
 	err := g.log.WaitDurable(replicaCtx, txid)
 	if err == nil && !committed {
-		err = g.manager.Leader.ConfirmOwnership(replicaCtx)
+		err = g.host.Leader.ConfirmOwnership(replicaCtx)
 	}
-	if err == nil && committed && g.manager.Config.Acknowledge == config.AcknowledgeStore {
-		err = g.manager.Stream.Flush(ctx, g.id)
+	if err == nil && committed && g.host.Config.Acknowledge == config.AcknowledgeStore {
+		err = g.host.Stream.Flush(ctx, g.id)
 	}
 	switch {
 	case err == nil:
@@ -106,5 +97,6 @@ func (g gate) Confirm(ctx context.Context, txid chain.Txid, committed bool) erro
 	case committed:
 		return failure.Errorf(failure.OutcomeUnknown, "txid %d of tenant %q may or may not be durable: %w", txid, g.name, err)
 	}
-	return failure.Errorf(failure.Unavailable, "no log replica confirmed that node %s owns tenant %q: %w", g.manager.Config.NodeID, g.name, err)
+	return failure.Errorf(failure.Unavailable, "no log replica confirmed that node %s owns tenant %q: %w",
+		g.host.Config.NodeID, g.name, err)
 }

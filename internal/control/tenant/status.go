@@ -6,30 +6,34 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/control/lifecycle"
 )
 
-// confirmOwnership keeps a former owner from answering with an outdated position.
-func (t *Tenant) confirmOwnership(ctx context.Context) error {
-	if err := t.waitUntilResumed(ctx); err != nil {
+// confirmServing keeps a former owner from answering with an outdated position.
+func (t *Tenant) confirmServing(ctx context.Context) error {
+	if err := t.requests.waitUntilOpen(ctx); err != nil {
 		return err
 	}
-	return gate{t}.Confirm(ctx, 0, false)
+	return commitGate{t}.Confirm(ctx, 0, false)
 }
 
 // Status returns the current state of the tenant and its backup.
 func (t *Tenant) Status(ctx context.Context) (adminapi.TenantStatus, error) {
-	err := t.confirmOwnership(ctx)
+	err := t.confirmServing(ctx)
 	return t.LocalStatus(), err
 }
 
 // LocalStatus is Status without the check that this node still owns the tenant.
 func (t *Tenant) LocalStatus() adminapi.TenantStatus {
 	current, state := t.getBackup().Manifest(), t.getBackup().Status()
-	commitTxid := t.log.DurableTxid()
+	commitTxid, deletedAt := t.log.DurableTxid(), current.DeletedAt
+	if current.PendingName != nil {
+		deletedAt = current.PendingName.DeletedAt
+	}
 	return adminapi.TenantStatus{
 		Name:                 t.name,
 		ID:                   t.id,
-		Owner:                t.manager.Config.NodeID,
+		Owner:                t.host.Config.NodeID,
 		CommitTxid:           commitTxid,
 		BackupTxid:           state.BackupTxid,
 		BackupTime:           state.BackupTime.AsTime(),
@@ -38,12 +42,12 @@ func (t *Tenant) LocalStatus() adminapi.TenantStatus {
 		Restorable:           adminapi.NewRanges(state.Restorable),
 		Lost:                 adminapi.NewRanges(state.Lost),
 		VerifiedAt:           adminapi.NewOptionalTime(state.VerifiedAt),
-		Protected:            state.Protected,
+		Protected:            state.Protected && t.executor.getState().Name != lifecycle.NameDisplaced,
 		SnapshotPendingSince: adminapi.NewOptionalTime(state.SnapshotPendingSince),
 		PageSize:             current.PageSize,
 		SizeBytes:            int64(t.log.Head().PageCount) * int64(current.PageSize),
 		CreatedAt:            current.CreatedAt.AsTime(),
-		DeletedAt:            adminapi.NewOptionalTime(current.DeletedAt),
+		DeletedAt:            adminapi.NewOptionalTime(deletedAt),
 	}
 }
 
@@ -56,20 +60,21 @@ func (t *Tenant) measureLag(commitTxid, backupTxid chain.Txid, backupTime chain.
 	if oldest, ok := t.log.ReadLastPosition(backupTxid + 1); ok && oldest.Txid > backupTxid {
 		backupTime = oldest.Time
 	}
-	return max(0, time.Duration(t.manager.Clock.Now()-backupTime))
+	return max(0, time.Duration(t.host.Clock.Now()-backupTime))
 }
 
 // ListPositions returns the positions of the live tenants that this node certainly owns.
 func (m *Manager) ListPositions(ctx context.Context) []adminapi.TenantPosition {
-	if m.Leader.ConfirmOwnership(ctx) != nil {
+	if m.host.Leader.ConfirmOwnership(ctx) != nil {
 		return nil
 	}
 	tenants := m.ListTenants()
 	positions := make([]adminapi.TenantPosition, 0, len(tenants))
 	for _, tenant := range tenants {
-		if resumed, err := tenant.getPauseState(); resumed == nil && err == nil && !tenant.Deleted() {
+		if tenant.admitsSessions() {
 			backupTxid := tenant.getBackup().BackupTxid()
-			positions = append(positions, adminapi.TenantPosition{Name: tenant.name, CommitTxid: tenant.log.DurableTxid(), BackupTxid: backupTxid})
+			positions = append(positions,
+				adminapi.TenantPosition{Name: tenant.name, CommitTxid: tenant.log.DurableTxid(), BackupTxid: backupTxid})
 		}
 	}
 	return positions

@@ -2,58 +2,45 @@ package tenant
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/nodelog"
-	"bilberry.dev/bilberry/internal/sqlite/engine"
-	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
-// Tenant is a tenant that this node owns. Its database is open only while it is in use.
+// publicationTimeout is how long a request waits for its point to be published.
+const publicationTimeout = 5 * time.Second
+
+// Tenant is a tenant that this node owns, from its load to its unload.
 type Tenant struct {
-	manager *Manager
-	id      chain.TenantID
-	name    string
-	log     *nodelog.TenantLog
+	host     *host
+	executor *executor
+	id       chain.TenantID
+	name     string
+	log      *nodelog.TenantLog
 	// backup is set before the tenant serves a request, but its jobs may start earlier.
 	backup atomic.Pointer[backup.Tenant]
 
-	// releasableTxid is the last txid that the backup no longer needs from the
-	// log, and releasedTxid the last one that the log was told to discard.
-	releasableTxid, releasedTxid atomic.Uint64
-	// checkpointedTxid is at most the txid that the closed database file holds.
-	checkpointedTxid atomic.Uint64
-	maintaining      atomic.Bool
-	// filesRemoved is set from removeDisposableFiles until the database is next opened.
-	filesRemoved atomic.Bool
-	// changing is set during a move, deletion or in-place restore.
-	changing atomic.Bool
-
-	openGroup  singleflight.Group
-	filesMutex contextutil.Mutex // held while the page store opens or closes; taken before mutex
-
-	mutex     sync.Mutex
-	pages     *pagestore.Store
-	database  *engine.Database
-	userCount int
-	lastUsed  time.Time
-	// damaged makes the next open rebuild the database from the backup.
-	damaged bool
-	// resumed is not nil while requests are paused, and is closed to resume them.
-	resumed   chan struct{}
-	closedErr error
+	requests  *requestGate
+	database  *database
+	retention *logRetention
 }
 
-func (m *Manager) newTenant(id chain.TenantID, name string) *Tenant {
-	return &Tenant{manager: m, id: id, name: name, log: m.Log.OpenTenant(id)}
+// newTenant returns the Tenant that owner runs from now on.
+func newTenant(owner *executor, name string) *Tenant {
+	tenant := &Tenant{
+		host: owner.host, executor: owner, id: owner.id, name: name, log: owner.local.getLog(),
+		requests: &requestGate{name: name},
+	}
+	tenant.database = &database{executor: owner, name: name, getBackup: tenant.getBackup}
+	tenant.retention = &logRetention{executor: owner, log: tenant.log, database: tenant.database}
+	owner.setTenant(tenant)
+	return tenant
 }
 
 // ID returns the tenant's id.
@@ -61,8 +48,33 @@ func (t *Tenant) ID() chain.TenantID { return t.id }
 
 func (t *Tenant) getBackup() *backup.Tenant { return t.backup.Load() }
 
-// Deleted reports whether the tenant is deleted.
-func (t *Tenant) Deleted() bool { return t.getBackup().Manifest().IsDeleted() }
+func (t *Tenant) getProtection() lifecycle.Protection {
+	return convertProtection(t.getBackup().Manifest())
+}
+
+func convertProtection(current *manifest.Manifest) lifecycle.Protection {
+	switch current.Protection() {
+	case manifest.Protected:
+		return lifecycle.Protected
+	case manifest.Unrepairable:
+		return lifecycle.Unrepairable
+	default:
+		return lifecycle.Repairing
+	}
+}
+
+// Deleted reports whether the tenant is deleted, or has lost its name to another.
+func (t *Tenant) Deleted() bool {
+	switch state := t.executor.getState(); state.Existence {
+	case lifecycle.Deleted, lifecycle.Undeleting, lifecycle.Expired:
+		return true
+	default:
+		return state.Name == lifecycle.NameDisplaced
+	}
+}
+
+// IsOpen reports whether the tenant's database is open.
+func (t *Tenant) IsOpen() bool { return t.database.isOpen() }
 
 // Tokens returns the tenant's token revocation state.
 func (t *Tenant) Tokens() manifest.Tokens { return t.getBackup().Manifest().Tokens }
@@ -72,14 +84,61 @@ func (t *Tenant) UpdateTokens(ctx context.Context, update func(*manifest.Tokens)
 	return markOutcomeUnknown(t.getBackup().Update(ctx, func(next *manifest.Manifest) error { return update(&next.Tokens) }))
 }
 
+// runTask runs the task that request starts, unless t has been unloaded.
+func (t *Tenant) runTask(ctx context.Context, request lifecycle.EventKind, available handlers) error {
+	return t.host.withExecutor(t.id, func(current *executor) error {
+		event := lifecycle.Event{Kind: request}
+		if request == lifecycle.MoveRequested {
+			event.Protection = t.getProtection()
+		}
+		return current.runTask(ctx, event, t, available)
+	})
+}
+
+// commitChange applies the idempotent change to the manifest. Whether requests
+// may resume depends on the outcome, so it retries until that is known.
+func (t *Tenant) commitChange(change func(*manifest.Manifest) error) error {
+	return t.host.retryUntilDefinite(func(ctx context.Context) error { return t.getBackup().Update(ctx, change) })
+}
+
+// publishTail publishes the tenant's log entries so far, or fails after publicationTimeout.
+func (t *Tenant) publishTail(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, publicationTimeout)
+	defer cancel()
+	if err := t.host.Stream.Flush(ctx, t.id); err != nil {
+		return failure.Errorf(failure.Unavailable, "the log of tenant %q was not published within %s: %w",
+			t.name, publicationTimeout, err)
+	}
+	return nil
+}
+
+// verifyBackup restores the latest state from the store, after a repair from the local copy if it needs one.
+func (t *Tenant) verifyBackup(ctx context.Context) (lifecycle.Event, error) {
+	head := t.log.Head()
+	err := t.publishTail(ctx)
+	if err == nil {
+		err = t.getBackup().ProveRestorable(ctx, head)
+	}
+	return classifyVerification(err, t.getProtection())
+}
+
+func classifyVerification(err error, protection lifecycle.Protection) (lifecycle.Event, error) {
+	switch {
+	case err == nil:
+		return lifecycle.Event{Kind: lifecycle.BackupVerified, Protection: protection}, nil
+	case failure.IsDamage(err):
+		return lifecycle.Event{Kind: lifecycle.BackupDamaged, Protection: protection}, err
+	default:
+		return classifyError(err)
+	}
+}
+
 // close ends the tenant's requests and jobs. Later requests fail with cause.
 func (t *Tenant) close(cause error) {
-	t.mutex.Lock()
-	t.closedErr = cause
-	t.mutex.Unlock()
-	t.resumeRequests()
+	t.database.refuseUse(cause)
+	t.requests.close(cause)
 	if tenantBackup := t.getBackup(); tenantBackup != nil {
 		tenantBackup.Close()
 	}
-	t.closeDatabaseIf(func() bool { return true })
+	t.database.closeIf(func() bool { return true })
 }

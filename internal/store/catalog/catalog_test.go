@@ -1,7 +1,6 @@
 package catalog_test
 
 import (
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -72,7 +71,7 @@ func TestListNamesPagesThroughNamesWithCommonPrefixes(t *testing.T) {
 	require.ElementsMatch(t, expected, listed)
 }
 
-func TestFencedTenantCannotBeCreatedAndNeedsNoPack(t *testing.T) {
+func TestFencedTenantCannotBeCreatedAndReleasesNoPack(t *testing.T) {
 	ctx, store, m := t.Context(), memstore.New(), buildManifest()
 	_, err := catalog.ReadManifest(ctx, store, m.Tenant)
 	require.ErrorIs(t, err, objectstore.ErrNotFound)
@@ -82,7 +81,7 @@ func TestFencedTenantCannotBeCreatedAndNeedsNoPack(t *testing.T) {
 	require.ErrorIs(t, err, register.ErrConflict)
 	txid, err := catalog.ReadCompactedTxid(ctx, store, m.Tenant)
 	require.NoError(t, err)
-	require.Equal(t, chain.Txid(math.MaxUint64), txid)
+	require.Zero(t, txid)
 }
 
 func TestBindNewNameKeepsAnExistingBindingWithOneLostCopy(t *testing.T) {
@@ -105,9 +104,35 @@ func TestManifestOfALaterReleaseIsNotDamage(t *testing.T) {
 	require.NoError(t, err)
 	encoded = encoded[:len(encoded)-chain.ChecksumSize]
 	encoded[chain.FormatHeaderSize-1]++
-	_, err = register.Swap(t.Context(), store, catalog.ManifestKey(id), register.Value{}, chain.HashBytes(encoded).Append(encoded))
+	_, err = register.Swap(t.Context(), store, catalog.ManifestKey(id), register.Value{},
+		chain.HashBytes(encoded).Append(encoded))
 	require.NoError(t, err)
 	_, err = catalog.ReadManifest(t.Context(), store, id)
 	require.ErrorIs(t, err, chain.ErrUnsupportedVersion)
 	require.False(t, failure.IsDamage(err))
+}
+
+func TestHolderKeepsANameInUseUntilItsTenantIsDeleted(t *testing.T) {
+	ctx, store := t.Context(), memstore.New()
+	first, err := catalog.CreateManifest(ctx, store, buildManifest())
+	require.NoError(t, err)
+	id, other := first.Manifest.Tenant, chain.NewTenantID()
+	require.NoError(t, catalog.BindName(ctx, store, "orders", id))
+	require.NoError(t, catalog.RecordHolder(ctx, store, "orders", id))
+	require.NoError(t, store.Delete(ctx, register.CopyKeys(catalog.NameKey("orders"))...))
+
+	resolved, err := catalog.ResolveName(ctx, store, "orders")
+	require.NoError(t, err)
+	require.Equal(t, id, resolved)
+	require.Equal(t, failure.TenantExists, failure.CodeOf(catalog.BindName(ctx, store, "orders", other)))
+
+	// A deleted holder may have had a successor, so it is named but not resolved.
+	deleted := first.Manifest.Clone()
+	deleted.DeletedAt = chain.Now()
+	_, err = catalog.SwapManifest(ctx, store, first, deleted)
+	require.NoError(t, err)
+	_, err = catalog.ResolveName(ctx, store, "orders")
+	require.Equal(t, failure.TenantNotFound, failure.CodeOf(err))
+	require.ErrorContains(t, err, id.String())
+	require.NoError(t, catalog.BindName(ctx, store, "orders", other))
 }

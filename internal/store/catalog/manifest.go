@@ -62,7 +62,9 @@ func CreateManifest(ctx context.Context, store objectstore.Store, first *manifes
 
 // SwapManifest replaces previous with next, or returns register.ErrConflict.
 // After any error the change may still take effect.
-func SwapManifest(ctx context.Context, store objectstore.Store, previous *Versioned, next *manifest.Manifest) (*Versioned, error) {
+func SwapManifest(
+	ctx context.Context, store objectstore.Store, previous *Versioned, next *manifest.Manifest,
+) (*Versioned, error) {
 	data, err := manifest.Encode(next)
 	if err != nil {
 		return nil, err
@@ -81,7 +83,8 @@ func FenceManifest(ctx context.Context, store objectstore.Store, id chain.Tenant
 	if !errors.Is(err, objectstore.ErrNotFound) {
 		return existing, err
 	}
-	tombstone, err := CreateManifest(ctx, store, &manifest.Manifest{Tenant: id, CreatedAt: now, DeletedAt: now, ExpiredAt: now})
+	tombstone, err := CreateManifest(ctx, store,
+		&manifest.Manifest{Tenant: id, CreatedAt: now, DeletedAt: now, ExpiredAt: now})
 	if errors.Is(err, register.ErrConflict) {
 		return HealManifest(ctx, store, id)
 	}
@@ -93,6 +96,12 @@ func ReadCompactedTxid(ctx context.Context, store objectstore.Store, id chain.Te
 	current, err := HealManifest(ctx, store, id)
 	if err != nil {
 		return 0, err
+	}
+	if err := current.Manifest.CheckUnderstood(); err != nil {
+		return 0, err
+	}
+	if current.Manifest.IsFence() {
+		return 0, nil // A tenant with transactions once had a manifest, and may get it back.
 	}
 	if current.Manifest.IsExpired() {
 		return math.MaxUint64, nil

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,10 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/register"
 )
 
-const (
-	namePrefix      = "names/"
-	maxBindAttempts = 8
-)
+const namePrefix = "names/"
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
 
@@ -39,78 +37,47 @@ func ResolveName(ctx context.Context, store objectstore.Store, name string) (cha
 		return chain.TenantID{}, err
 	}
 	value, err := register.Read(ctx, store, NameKey(name))
-	if errors.Is(err, objectstore.ErrNotFound) {
-		return chain.TenantID{}, failure.Errorf(failure.TenantNotFound, "tenant %q does not exist", name)
+	if errors.Is(err, objectstore.ErrNotFound) || failure.IsDamage(err) {
+		return resolveHolder(ctx, store, name, err)
 	}
 	if err != nil {
 		return chain.TenantID{}, fmt.Errorf("resolve tenant name %q: %w", name, err)
 	}
-	return decodeBinding(name, value)
+	binding, err := decodeBindingValue(name, value)
+	return binding.Tenant, err
 }
 
-func decodeBinding(name string, value register.Value) (chain.TenantID, error) {
-	binding, err := manifest.DecodeBinding(value.Data)
+// resolveHolder resolves a name whose binding could not be read because of bindingErr.
+func resolveHolder(ctx context.Context, store objectstore.Store, name string, bindingErr error) (chain.TenantID, error) {
+	holder, isLive, err := findLiveHolder(ctx, store, name)
+	switch {
+	case isLive:
+		return holder, nil
+	case err != nil || !errors.Is(bindingErr, objectstore.ErrNotFound):
+		err = fmt.Errorf("resolve tenant name %q: %w", name, cmp.Or(err, bindingErr))
+	case holder != chain.TenantID{}:
+		err = failure.Errorf(failure.TenantNotFound, "tenant %q does not exist; the deleted tenant id:%s once had that name",
+			name, holder)
+	default:
+		err = failure.Errorf(failure.TenantNotFound, "tenant %q does not exist", name)
+	}
+	return chain.TenantID{}, err
+}
+
+func decodeBindingValue(name string, value register.Value) (manifest.Binding, error) {
+	binding, err := decodeBinding(name, value.Data)
+	if err != nil {
+		return manifest.Binding{}, failure.NewCorrupt(register.CopyKeys(NameKey(name))[0], err)
+	}
+	return binding, nil
+}
+
+func decodeBinding(name string, data []byte) (manifest.Binding, error) {
+	binding, err := manifest.DecodeBinding(data)
 	if err == nil && binding.Name != name {
 		err = fmt.Errorf("name is %q, expected %q", binding.Name, name)
 	}
-	if err != nil {
-		return chain.TenantID{}, failure.NewCorrupt(register.CopyKeys(NameKey(name))[0], err)
-	}
-	return binding.Tenant, nil
-}
-
-// BindName makes name refer to id, whose manifest must exist. It is idempotent,
-// and returns failure.TenantExists if name refers to another tenant that is not deleted.
-func BindName(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
-	err := ValidateName(name)
-	if err != nil {
-		return err
-	}
-	for range maxBindAttempts {
-		if err = tryBindName(ctx, store, name, id); !errors.Is(err, register.ErrConflict) {
-			return err
-		}
-	}
-	return failure.Errorf(failure.Conflict, "bind tenant name %q: %w", name, err)
-}
-
-// BindNewName is BindName for a name that is expected never to have been bound. It then saves a read.
-func BindNewName(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
-	if err := ValidateName(name); err != nil {
-		return err
-	}
-	if err := swapBinding(ctx, store, name, register.Value{}, id); !errors.Is(err, register.ErrConflict) {
-		return err
-	}
-	return BindName(ctx, store, name, id)
-}
-
-func tryBindName(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
-	previous, err := register.Heal(ctx, store, NameKey(name))
-	switch {
-	case errors.Is(err, objectstore.ErrNotFound):
-		previous = register.Value{}
-	case err != nil:
-		return err
-	default:
-		bound, err := decodeBinding(name, previous)
-		if err != nil || bound == id {
-			return err
-		}
-		current, err := HealManifest(ctx, store, bound)
-		if err != nil {
-			return err
-		}
-		if !current.Manifest.IsDeleted() {
-			return failure.Errorf(failure.TenantExists, "tenant %q already exists", name)
-		}
-	}
-	return swapBinding(ctx, store, name, previous, id)
-}
-
-func swapBinding(ctx context.Context, store objectstore.Store, name string, previous register.Value, id chain.TenantID) error {
-	_, err := register.Swap(ctx, store, NameKey(name), previous, manifest.EncodeBinding(manifest.Binding{Name: name, Tenant: id}))
-	return err
+	return binding, err
 }
 
 // ListNames returns up to limit names that follow after in key order, those of

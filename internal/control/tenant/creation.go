@@ -1,0 +1,194 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/backup"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+const (
+	firstOwnershipEpoch = 1
+	importStep          = 16 << 20
+)
+
+// NameRequest is the name of a new tenant.
+type NameRequest struct {
+	Name string
+	// MayReuse allows Name to be that of a deleted tenant.
+	MayReuse bool
+}
+
+// Create makes an empty tenant on this node.
+func (m *Manager) Create(ctx context.Context, name string, pageSize, autoVacuum int) (*Tenant, error) {
+	return createFromFile(ctx, m.host, name, manifest.ReasonCreate, func(_ context.Context, path string) (int, error) {
+		return pageSize, errors.Join(m.host.admission.checkDiskSpace(int64(pageSize)),
+			engine.CreateFile(m.host.FS, path, pageSize, autoVacuum))
+	})
+}
+
+// Import makes a tenant on this node from the bytes of a SQLite file.
+func (m *Manager) Import(ctx context.Context, name string, database io.Reader) (*Tenant, error) {
+	shared := m.host
+	if shared.isDraining() {
+		return nil, shared.newDrainingError(failure.NotOwner)
+	}
+	if err := checkNameIsFree(ctx, shared.Store, NameRequest{Name: name, MayReuse: true}); err != nil {
+		return nil, err
+	}
+	// The upload is no task, so a slow client delays neither the node's recovery nor its drain.
+	upload := shared.newTemporaryPath()
+	defer shared.removeTemporaryFile(upload)
+	if err := receiveFile(shared, upload, database); err != nil {
+		return nil, err
+	}
+	writeFile := func(ctx context.Context, path string) (int, error) {
+		if err := shared.FS.Rename(upload, path); err != nil {
+			return 0, err
+		}
+		return engine.ValidateFile(ctx, shared.FS, path)
+	}
+	tenant, err := createFromFile(ctx, shared, name, manifest.ReasonImport, writeFile)
+	if failure.CodeOf(err) == failure.NotOwner {
+		// The body is consumed, so only the client can send it to another node.
+		err = failure.Errorf(failure.Unavailable, "%w", err)
+	}
+	return tenant, err
+}
+
+func receiveFile(shared *host, path string, content io.Reader) error {
+	file, err := shared.FS.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+	if err != nil {
+		return err
+	}
+	for err == nil {
+		if err = shared.admission.checkDiskSpace(importStep); err == nil {
+			_, err = io.CopyN(file, content, importStep)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return errors.Join(err, file.Close())
+}
+
+func createFromFile(
+	ctx context.Context, shared *host, name, reason string,
+	writeFile func(ctx context.Context, path string) (pageSize int, err error),
+) (*Tenant, error) {
+	task := &creation{name: NameRequest{Name: name, MayReuse: true}}
+	task.install = func(ctx context.Context, local *localCopy, request *backup.CreateRequest) (err error) {
+		path := shared.newTemporaryPath()
+		defer shared.removeTemporaryFile(path)
+		request.Reason = reason
+		if request.PageSize, err = writeFile(ctx, path); err != nil {
+			return err
+		}
+		request.Owner.Start, err = pagestore.Install(ctx, shared.FS, local.getDirectory(), path, 0, shared.Clock.Now())
+		return err
+	}
+	return task.createTenant(ctx, shared)
+}
+
+// checkNameIsFree refuses a name early. Binding the name decides.
+func checkNameIsFree(ctx context.Context, store objectstore.Store, request NameRequest) error {
+	current, err := catalog.ReadManifestByName(ctx, store, request.Name)
+	if failure.CodeOf(err) == failure.TenantNotFound {
+		return nil
+	}
+	if err == nil && (!current.IsDeleted() || !request.MayReuse) {
+		return failure.Errorf(failure.TenantExists, "tenant %q already exists", request.Name)
+	}
+	return err
+}
+
+// creation makes a tenant. The stream learns of it first and the name is bound
+// last, so that recovery finds, and finishes or removes, an interrupted creation.
+type creation struct {
+	name NameRequest
+	// install puts the database in the tenant's directory, and describes it in the request.
+	install func(context.Context, *localCopy, *backup.CreateRequest) error
+	// pin, if not nil, pins a fork's point. It runs from the check of the name until the name is bound.
+	pin func(context.Context, chain.TenantID) error
+
+	executor *executor
+	request  backup.CreateRequest
+	pinning  errgroup.Group
+	tenant   *Tenant
+}
+
+func (c *creation) createTenant(ctx context.Context, shared *host) (*Tenant, error) {
+	c.request = backup.CreateRequest{
+		Tenant: chain.NewTenantID(), Name: c.name.Name,
+		Owner: manifest.Ownership{Stream: shared.Stream.ID(), Epoch: firstOwnershipEpoch},
+	}
+	err := shared.withExecutor(c.request.Tenant, func(creator *executor) error {
+		c.executor = creator
+		names := naming{executor: creator}
+		return creator.runTask(ctx, lifecycle.Event{Kind: lifecycle.CreateRequested}, nil, handlers{
+			lifecycle.InstallFiles:   reportOutcome(c.installFiles),
+			lifecycle.CommitCreation: reportOutcome(c.commitCreation),
+			lifecycle.PinSource: func(context.Context) (lifecycle.Event, error) {
+				return classifyPin(c.pinning.Wait(), c.name.Name)
+			},
+			lifecycle.BindName: func(ctx context.Context) (lifecycle.Event, error) {
+				result, err := names.bindName(ctx, catalog.BindNewName)
+				return result, markPartialEffect(err)
+			},
+			lifecycle.RecordName:  reportOutcome(names.recordName),
+			lifecycle.MarkDeleted: reportOutcome(names.markDeleted),
+		})
+	})
+	return c.tenant, err
+}
+
+func (c *creation) installFiles(ctx context.Context) error {
+	shared, local := c.executor.host, c.executor.local
+	// The task is already visible to a drain, so either that waits for it or this check sees the drain.
+	if shared.isDraining() {
+		return shared.newDrainingError(failure.NotOwner)
+	}
+	preparation, preparationCtx := errgroup.WithContext(ctx)
+	preparation.Go(func() error {
+		err := checkNameIsFree(preparationCtx, shared.Store, c.name)
+		if err == nil && c.pin != nil {
+			c.pinning.Go(func() error { return c.pin(ctx, local.id) })
+		}
+		return err
+	})
+	preparation.Go(func() error {
+		if err := local.writeCreationMarker(c.name.Name); err != nil {
+			return err
+		}
+		return c.install(preparationCtx, local, &c.request)
+	})
+	return preparation.Wait()
+}
+
+func (c *creation) commitCreation(ctx context.Context) error {
+	shared, owner := c.executor.host, &c.request.Owner
+	owner.ClosedTime = max(shared.Clock.Now(), owner.Start.Time)
+	c.request.PendingName = &manifest.PendingName{Txid: owner.Start.Txid}
+	c.tenant = newTenant(c.executor, c.name.Name)
+	if err := c.tenant.log.Attach(ctx, owner.Epoch, owner.Start, owner.ClosedTime); err != nil {
+		return markOutcomeUnknown(err)
+	}
+	tenantBackup, err := shared.Backups.Create(ctx, c.request, source{c.tenant})
+	if err != nil {
+		return markOutcomeUnknown(err)
+	}
+	c.tenant.backup.Store(tenantBackup)
+	return markPartialEffect(c.executor.local.removeCreationMarker())
+}

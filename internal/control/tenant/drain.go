@@ -1,0 +1,133 @@
+package tenant
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/lifecycle"
+)
+
+const (
+	drainConcurrency  = 16
+	drainPollInterval = 100 * time.Millisecond
+	// handoffTimeout is how long a drain waits for a move to this node that is attached but not committed.
+	handoffTimeout     = 2 * resumeTimeout
+	evacuationInterval = time.Second
+)
+
+// Drain stops placement on this node until it restarts, and moves all its tenants to other nodes.
+// It returns once the backups are verified to hold what this node's disk did, so that the disk may be erased.
+func (m *Manager) Drain(ctx context.Context) (movedCount int, err error) {
+	shared := m.host
+	if !m.loaded.Load() {
+		return 0, failure.Errorf(failure.Unavailable, "node %s is still loading its tenants", shared.Config.NodeID)
+	}
+	if _, err := shared.Membership.Register(ctx, func(record *cluster.Record) { record.Draining = true }); err != nil {
+		return 0, err
+	}
+	ctx, end, ok := shared.tasks.Begin(ctx)
+	if !ok {
+		return 0, errStopped
+	}
+	defer end()
+	task := &drain{host: shared, startTime: time.Now(), expedited: map[chain.TenantID]bool{}}
+	if err = task.waitUntilEmpty(ctx); err == nil {
+		m.evacuation.Do(func() { shared.tasks.Go((&drain{host: shared}).keepEmpty) })
+	}
+	return int(task.movedCount.Load()), err
+}
+
+// drain empties a node that has stopped accepting tenants.
+type drain struct {
+	host       *host
+	startTime  time.Time
+	movedCount atomic.Int64
+	// expedited has the standby copies whose cleanup the drain has started early.
+	expedited map[chain.TenantID]bool
+}
+
+// waitUntilEmpty moves tenants repeatedly, because creations, claims and moves that began earlier may still finish.
+func (d *drain) waitUntilEmpty(ctx context.Context) error {
+	for {
+		if err := d.moveTenants(ctx); err != nil {
+			return err
+		}
+		remaining, err := d.listRemainingTenants()
+		if err != nil || len(remaining) == 0 {
+			return err
+		}
+		if !contextutil.Sleep(ctx, drainPollInterval) {
+			return failure.Errorf(failure.Unavailable,
+				"node %s still holds %d tenants that are arriving or whose backups are not verified, such as %s: %w",
+				d.host.Config.NodeID, len(remaining), remaining[0], ctx.Err())
+		}
+	}
+}
+
+// keepEmpty moves on the tenants that a delayed handoff or claim brings after the drain has returned.
+func (d *drain) keepEmpty(ctx context.Context) {
+	for contextutil.Sleep(ctx, evacuationInterval) {
+		if err := d.moveTenants(ctx); err != nil && contextutil.Sleep(ctx, maxCleanupDelay) {
+			slog.Warn("moving a tenant from a drained node failed and is retried", "error", err)
+		}
+	}
+}
+
+func (d *drain) moveTenants(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(drainConcurrency)
+	for _, tenant := range d.host.registry.listTenants() {
+		group.Go(func() error {
+			target, err := d.host.Membership.PlaceTenant(ctx)
+			if err == nil {
+				err = tenant.Move(ctx, target.Node)
+			}
+			if err != nil && failure.CodeOf(err) != failure.NotOwner {
+				return fmt.Errorf("tenant %q stays on node %s: %w", tenant.name, d.host.Config.NodeID, err)
+			}
+			d.movedCount.Add(1)
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// listRemainingTenants returns the tenants that the drain waits for, or an error if waiting cannot help.
+func (d *drain) listRemainingTenants() (remaining []chain.TenantID, err error) {
+	for _, current := range d.host.registry.listExecutors() {
+		state := current.getState()
+		isIdle := state.Task == lifecycle.NoTask
+		switch {
+		case state == lifecycle.State{}:
+			continue
+		case isIdle && state.Copy == lifecycle.CopyUnique:
+			slog.Warn("a drained node keeps files with a state that the backup lists as lost", "tenant_id", current.id)
+			continue
+		case isIdle && state.Existence == lifecycle.ExistenceUnknown && state.Ownership == lifecycle.OwnerUnknown:
+			return nil, failure.Errorf(failure.Conflict,
+				"node %s may have the only copy of tenant %s, whose manifest cannot be read",
+				d.host.Config.NodeID, current.id)
+		case isIdle && !state.IsServed() &&
+			(state.Ownership != lifecycle.Incoming || time.Since(d.startTime) > handoffTimeout):
+			d.expediteCleanup(current.id)
+		}
+		remaining = append(remaining, current.id)
+	}
+	return remaining, nil
+}
+
+func (d *drain) expediteCleanup(id chain.TenantID) {
+	if !d.expedited[id] {
+		d.expedited[id] = true
+		d.host.tasks.Go(func(ctx context.Context) { runCleanup(ctx, d.host, id) })
+	}
+}

@@ -1,0 +1,129 @@
+package tenant
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/format/manifest"
+)
+
+const (
+	// caughtUpDuration is the length of a catch-up round below which requests are paused for the last one.
+	caughtUpDuration = 700 * time.Millisecond
+	maxCatchUpRounds = 10
+	// coverTimeout and pausedCoverTimeout bound the compaction of the log before and during the pause.
+	coverTimeout       = 5 * time.Second
+	pausedCoverTimeout = 600 * time.Millisecond
+)
+
+// Move makes node the tenant's owner. That node catches up from the backup
+// first, so the pause of requests does not depend on the database's size.
+func (t *Tenant) Move(ctx context.Context, node string) error {
+	if node == t.host.Config.NodeID {
+		return t.confirmServing(ctx)
+	}
+	if _, err := t.host.Membership.FindNode(ctx, node); err != nil {
+		return err
+	}
+	task := &handoff{detachment: detachment{tenant: t}, node: node}
+	err := t.runTask(ctx, lifecycle.MoveRequested, handlers{
+		lifecycle.VerifyBackup:  task.verifyBackup,
+		lifecycle.CopyToTarget:  task.copyToTarget,
+		lifecycle.Detach:        reportOutcome(task.detach),
+		lifecycle.AttachTarget:  reportOutcome(task.attachTarget),
+		lifecycle.CommitHandoff: reportOutcome(task.commitHandoff),
+		lifecycle.Reattach:      reportOutcome(task.reattach),
+	})
+	if failure.IsDamage(err) {
+		t.getBackup().ReportRestoreDamage()
+	} else if err == nil {
+		// The move is committed. If this call fails, the first request opens the tenant.
+		_, _ = cluster.Call(ctx, t.host.Membership, node, openMethod, t.id)
+	}
+	return err
+}
+
+// handoff is the owner's side of a move.
+type handoff struct {
+	detachment
+	node string
+	// owner is the ownership that the handoff commits.
+	owner manifest.Ownership
+}
+
+func (h *handoff) verifyBackup(ctx context.Context) (lifecycle.Event, error) {
+	if h.tenant.getBackup().Manifest().IsExpired() {
+		return classifyVerification(nil, lifecycle.Protected) // A tombstone retains no point.
+	}
+	return h.tenant.verifyBackup(ctx)
+}
+
+func (h *handoff) copyToTarget(ctx context.Context) (lifecycle.Event, error) {
+	tenant := h.tenant
+	err, isCovered := tenant.publishTail(ctx), true
+	for round := 0; err == nil && round < maxCatchUpRounds; round++ {
+		isCovered = isCovered && h.coverLog(ctx, coverTimeout)
+		startTime := time.Now()
+		h.owner.Stream, err = cluster.Call(ctx, tenant.host.Membership, h.node, copyMethod, tenant.id)
+		if time.Since(startTime) < caughtUpDuration {
+			break
+		}
+	}
+	if err == nil {
+		return classifyError(nil)
+	}
+	return classifyVerification(fmt.Errorf("copy tenant %q to node %s: %w", tenant.name, h.node, err), tenant.getProtection())
+}
+
+// coverLog compacts the published log into verified segments, so that the new owner does not depend on packs
+// whose only other copy is here. A move goes on without that, since this node keeps its log until it is covered.
+func (h *handoff) coverLog(ctx context.Context, timeout time.Duration) (isCovered bool) {
+	tenantBackup := h.tenant.getBackup()
+	head, _ := tenantBackup.StoredHead()
+	if current := tenantBackup.Manifest(); current.IsExpired() || current.Compacted.Txid >= head.Txid {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	// If CoverLog finds damage, its repair continues after ctx has ended.
+	result := make(chan error, 1)
+	h.tenant.host.tasks.Go(func(context.Context) { result <- tenantBackup.CoverLog(ctx, head.Txid) })
+	var err error
+	select {
+	case err = <-result:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if err != nil {
+		slog.Info("a move continues with an uncompacted log", "tenant", h.tenant.name, "error", err)
+	}
+	return err == nil
+}
+
+func (h *handoff) attachTarget(ctx context.Context) error {
+	h.owner.Epoch, h.owner.Start, h.owner.ClosedTime = h.end.Epoch+1, h.end.Start, h.end.ClosedTime
+	var covering sync.WaitGroup
+	defer covering.Wait()
+	covering.Go(func() { h.coverLog(ctx, pausedCoverTimeout) })
+	attachCtx, cancel := context.WithTimeout(ctx, resumeTimeout)
+	defer cancel()
+	_, err := cluster.Call(attachCtx, h.tenant.host.Membership, h.node, attachMethod, attachRequest{h.tenant.id, h.owner})
+	return err
+}
+
+func (h *handoff) commitHandoff(context.Context) error {
+	err := h.tenant.commitChange(func(next *manifest.Manifest) error {
+		setOwner(next, h.owner)
+		return nil
+	})
+	if h.tenant.getBackup().Manifest().Owner == h.owner {
+		return nil // An attempt without a response took effect.
+	}
+	return markPartialEffect(err)
+}

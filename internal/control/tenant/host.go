@@ -1,0 +1,116 @@
+package tenant
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/sync/semaphore"
+
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/task"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+)
+
+const (
+	dirtyMemoryLimit    = 512 << 20
+	recoveryConcurrency = 8
+	readBackConcurrency = 4
+	reclaimInterval     = time.Second
+	retryInterval       = 500 * time.Millisecond
+)
+
+// host holds the services and budgets that all tenants of an incarnation share.
+type host struct {
+	Options
+	tasks         *task.Group
+	registry      *registry
+	admission     admission
+	pageBudget    *pagestore.Budget
+	heapBudget    *engine.HeapBudget
+	restoreBudget *restore.Budget
+	// recoveries bounds the databases that open in the background, and readBacks the verifications of other nodes' tenants.
+	recoveries, readBacks *semaphore.Weighted
+}
+
+func newHost(ctx context.Context, options Options) *host {
+	return &host{
+		Options:       options,
+		tasks:         task.NewGroup(ctx),
+		registry:      newRegistry(),
+		admission:     admission{files: options.FS, config: options.Config, log: options.Log},
+		pageBudget:    pagestore.NewBudget(dirtyMemoryLimit),
+		heapBudget:    engine.NewHeapBudget(engine.Limits{MemoryBytes: options.Config.SQLMemoryLimit}),
+		restoreBudget: restore.NewBudget(),
+		recoveries:    semaphore.NewWeighted(recoveryConcurrency),
+		readBacks:     semaphore.NewWeighted(readBackConcurrency),
+	}
+}
+
+// withExecutor calls use with the one executor of id.
+func (h *host) withExecutor(id chain.TenantID, use func(*executor) error) error {
+	acquired := h.registry.acquireExecutor(id, func() *executor { return newExecutor(h, id) })
+	defer acquired.release()
+	return use(acquired)
+}
+
+func (h *host) isDraining() bool { return h.Membership.Self().Draining }
+
+func (h *host) newNotOwnerError(id chain.TenantID) error {
+	return failure.Errorf(failure.NotOwner, "node %s does not own tenant %s", h.Config.NodeID, id)
+}
+
+func (h *host) newDrainingError(code failure.Code) error {
+	return failure.Errorf(code, "node %s is draining and accepts no tenant until it restarts", h.Config.NodeID)
+}
+
+func (h *host) newTemporaryPath() string {
+	return filepath.Join(h.Config.DataDir, TemporaryDirectory, rand.Text()+".sqlite")
+}
+
+// removeTemporaryFile ignores errors: the file may have been moved, and the next start removes what remains.
+func (h *host) removeTemporaryFile(path string) { _ = h.FS.Remove(path) }
+
+func (h *host) restoreToTemporaryFile(
+	ctx context.Context, reader *restore.Reader, position chain.Position,
+) (string, restore.Result, error) {
+	if err := h.admission.checkDiskSpace(int64(position.PageCount) * int64(reader.Manifest().PageSize)); err != nil {
+		return "", restore.Result{}, err
+	}
+	path, options := h.newTemporaryPath(), restore.Options{FS: h.FS, IgnoreRetention: true, Budget: h.restoreBudget}
+	result, err := reader.ToFile(ctx, chain.AtTxid(position.Txid), path, options)
+	return path, result, err
+}
+
+// retryUntilDefinite repeats attempt until its outcome is known or the incarnation ends.
+func (h *host) retryUntilDefinite(attempt func(context.Context) error) (err error) {
+	ctx := h.tasks.Context()
+	// Retry's own error is the cause of ctx, which would hide that the last attempt may take effect.
+	_, _ = backoff.Retry(ctx, func() (struct{}, error) {
+		if err = markOutcomeUnknown(attempt(ctx)); failure.CodeOf(err) != failure.OutcomeUnknown {
+			return struct{}{}, nil
+		}
+		return struct{}{}, err
+	}, backoff.WithBackOff(backoff.NewConstantBackOff(retryInterval)), backoff.WithMaxElapsedTime(0),
+		backoff.WithNotify(func(err error, _ time.Duration) {
+			slog.Warn("a change is retried until its outcome is known", "error", err)
+		}))
+	return err
+}
+
+func (h *host) reclaimLog(ctx context.Context) {
+	for contextutil.Sleep(ctx, reclaimInterval) {
+		maxWastedBytes := min(h.Config.MaxLogBytes, h.admission.latest.Load().diskFreeBytes) / 8
+		// Below the size of a few log files, copying frees nothing.
+		if err := h.Log.Reclaim(ctx, max(maxWastedBytes, 128<<20)); err != nil && ctx.Err() == nil {
+			slog.Warn("reclaiming log space failed and is retried", "error", err)
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package tenant
+
+import (
+	"context"
+
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/format/manifest"
+)
+
+type attachRequest struct {
+	Tenant chain.TenantID
+	Owner  manifest.Ownership
+}
+
+// incomingMove is the target's side of one step of a move.
+type incomingMove struct {
+	local *localCopy
+	// owner is nil for a step that only catches up.
+	owner *manifest.Ownership
+}
+
+// copyForMove brings the local files of id to its published position.
+func (m *Manager) copyForMove(ctx context.Context, id chain.TenantID) (chain.StreamID, error) {
+	return m.host.Stream.ID(), runIncomingMove(ctx, m.host, id, lifecycle.CopyRequested, nil)
+}
+
+// attachForMove completes the local files, and records the tenant in this node's
+// stream before its manifest names that stream.
+func (m *Manager) attachForMove(ctx context.Context, request attachRequest) (struct{}, error) {
+	if id := m.host.Stream.ID(); request.Owner.Stream != id {
+		return struct{}{}, failure.Errorf(failure.Unavailable, "node %s now writes stream %s, expected %s",
+			id.Node, id, request.Owner.Stream)
+	}
+	return struct{}{}, runIncomingMove(ctx, m.host, request.Tenant, lifecycle.AttachRequested, &request.Owner)
+}
+
+func (m *Manager) openAfterMove(ctx context.Context, id chain.TenantID) (struct{}, error) {
+	tenant, err := m.Load(ctx, id)
+	if err == nil && !tenant.Deleted() {
+		err = tenant.database.open(ctx)
+	}
+	return struct{}{}, err
+}
+
+func runIncomingMove(
+	ctx context.Context, shared *host, id chain.TenantID, request lifecycle.EventKind, owner *manifest.Ownership,
+) error {
+	return shared.withExecutor(id, func(target *executor) error {
+		task := incomingMove{local: target.local, owner: owner}
+		return target.runTask(ctx, lifecycle.Event{Kind: request}, nil, handlers{
+			lifecycle.CopyDatabase: task.copyDatabase,
+			lifecycle.JoinStream: reportOutcome(func(ctx context.Context) error {
+				return target.local.getLog().Attach(ctx, owner.Epoch, owner.Start, owner.ClosedTime)
+			}),
+		})
+	})
+}
+
+func (i incomingMove) copyDatabase(ctx context.Context) (lifecycle.Event, error) {
+	reader, err := restore.Open(ctx, i.local.host.Store, i.local.id)
+	if err == nil {
+		err = i.checkMove(reader.Manifest())
+	}
+	if err != nil || reader.Manifest().IsDeleted() {
+		return classifyError(err)
+	}
+	var head chain.Position
+	if i.owner != nil {
+		head = i.owner.Start
+	} else if head, _, err = reader.Head(ctx); err != nil {
+		return classifyError(err)
+	}
+	return classifyCopy(i.local.copyFromBackup(ctx, reader, head), reader.Manifest(), head)
+}
+
+func (i incomingMove) checkMove(current *manifest.Manifest) error {
+	shared, log := i.local.host, i.local.getLog()
+	// A draining node takes back a tenant that only its files can repair, and moves it on afterwards.
+	isReturning := current.Protection() == manifest.Unrepairable && i.local.findState() != lifecycle.CopyAbsent
+	if shared.isDraining() && !isReturning {
+		return shared.newDrainingError(failure.Conflict)
+	}
+	if i.owner == nil {
+		return current.CheckUnderstood()
+	}
+	// A delayed request must not follow the attachment of a later attempt or move.
+	tail, owner := shared.Stream.Tail(i.local.id), i.owner
+	if max(tail.OwnershipEpoch, log.OwnershipEpoch()) > owner.Epoch ||
+		max(tail.Head.Txid, log.Head().Txid) > owner.Start.Txid {
+		return failure.Errorf(failure.Conflict, "tenant %s has advanced beyond ownership epoch %d at txid %d",
+			i.local.id, owner.Epoch, owner.Start.Txid)
+	}
+	return current.CheckUnderstood()
+}

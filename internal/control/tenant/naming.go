@@ -1,0 +1,111 @@
+package tenant
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+// holderTimeout bounds the write of a name's holder, which the next audit repeats if it fails.
+const holderTimeout = 5 * time.Second
+
+type bindFunc func(context.Context, objectstore.Store, string, chain.TenantID) error
+
+// naming binds and releases the name of an executor's loaded tenant.
+type naming struct{ executor *executor }
+
+// bindName reports the result of bind as an event.
+func (n naming) bindName(ctx context.Context, bind bindFunc) (lifecycle.Event, error) {
+	tenant := n.executor.getTenant()
+	switch err := bind(ctx, tenant.host.Store, tenant.name, tenant.id); {
+	case failure.CodeOf(err) == failure.TenantExists:
+		if tenant.getBackup().Manifest().PendingName == nil {
+			slog.Error("another tenant has taken the name of a live tenant, which keeps its backup but is not served",
+				"tenant", tenant.name, "tenant_id", tenant.id)
+		}
+		return lifecycle.Event{Kind: lifecycle.NameTaken}, err
+	case failure.IsDamage(err):
+		slog.Error("the name of a tenant refers to a tenant whose manifest is damaged", "tenant_id", tenant.id, "error", err)
+		return lifecycle.Event{Kind: lifecycle.BackupDamaged}, markOutcomeUnknown(err)
+	default:
+		return classifyError(err)
+	}
+}
+
+// recordName makes the binding a recorded fact, in the manifest and in the name's holder.
+func (n naming) recordName(ctx context.Context) error {
+	tenant := n.executor.getTenant()
+	if tenant.getBackup().Manifest().PendingName == nil {
+		// An earlier release may have bound the name, and written no holder.
+		tenant.host.tasks.Go(func(ctx context.Context) { recordHolder(ctx, tenant) })
+		return nil
+	}
+	var recording sync.WaitGroup
+	defer recording.Wait()
+	recording.Go(func() { recordHolder(context.WithoutCancel(ctx), tenant) })
+	return markPartialEffect(tenant.commitChange(func(next *manifest.Manifest) error {
+		next.PendingName = nil
+		return nil
+	}))
+}
+
+func recordHolder(ctx context.Context, tenant *Tenant) {
+	ctx, cancel := context.WithTimeout(ctx, holderTimeout)
+	defer cancel()
+	err := catalog.RecordHolder(ctx, tenant.host.Store, tenant.name, tenant.id)
+	if err != nil && tenant.host.tasks.Context().Err() == nil {
+		slog.Warn("the holder of a tenant name is recorded at the next audit", "tenant", tenant.name, "error", err)
+	}
+}
+
+// markDeleted deletes the tenant. After an undeletion that did not finish, it restores the earlier time of deletion.
+func (n naming) markDeleted(context.Context) error {
+	tenant := n.executor.getTenant()
+	return markPartialEffect(tenant.commitChange(func(next *manifest.Manifest) error {
+		if next.PendingName != nil {
+			next.DeletedAt, next.PendingName = next.PendingName.DeletedAt, nil
+		}
+		next.DeletedAt = cmp.Or(next.DeletedAt, tenant.host.Clock.Now())
+		return nil
+	}))
+}
+
+// checkName repairs the binding of tenant unless bound, the tenant that an audit found in it, is the expected one.
+func (n naming) checkName(ctx context.Context, tenant *Tenant, bound chain.TenantID) (isRepaired bool, err error) {
+	if bound != tenant.id || !n.executor.getState().HoldsName() {
+		err = tenant.runTask(ctx, lifecycle.NameCheckRequested, handlers{
+			lifecycle.BindName: func(ctx context.Context) (lifecycle.Event, error) {
+				result, err := n.bindName(ctx, bindIfStillLive)
+				isRepaired = err == nil && bound != tenant.id
+				return result, err
+			},
+		})
+		if err != nil {
+			return false, ignoreRefusal(err)
+		}
+	}
+	if n.executor.getState().HoldsName() {
+		recordHolder(ctx, tenant)
+	}
+	return isRepaired, nil
+}
+
+// bindIfStillLive reads the manifest first, because a former owner may not know that the tenant was deleted.
+func bindIfStillLive(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
+	switch current, err := catalog.HealManifest(ctx, store, id); {
+	case err != nil:
+		return failure.Errorf(failure.Unavailable, "confirm that tenant %q is not deleted: %w", name, err)
+	case current.Manifest.IsDeleted():
+		return failure.Errorf(failure.NotOwner, "tenant %q was deleted on another node", name)
+	}
+	return catalog.BindName(ctx, store, name, id)
+}

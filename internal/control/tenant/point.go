@@ -1,0 +1,84 @@
+package tenant
+
+import (
+	"context"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
+)
+
+// ResolvePoint waits for point to be published, and returns its position.
+func (t *Tenant) ResolvePoint(ctx context.Context, point chain.Point) (chain.Position, error) {
+	if err := t.confirmServing(ctx); err != nil {
+		return chain.Position{}, err
+	}
+	if point == (chain.Point{}) {
+		point = chain.AtTxid(t.log.DurableTxid())
+	}
+	if err := t.waitUntilPublished(ctx, point); err != nil {
+		return chain.Position{}, err
+	}
+	published, _, _ := t.host.Stream.Published(t.id)
+	reader := t.getBackup().NewReader()
+	reader.AddPositions(t.log.ReadPositionsAround(point, published.Txid)...)
+	position, err := reader.Resolve(ctx, point)
+	if failure.IsDamage(err) {
+		t.getBackup().ReportRestoreDamage()
+	}
+	return position, err
+}
+
+func (t *Tenant) waitUntilPublished(ctx context.Context, point chain.Point) error {
+	ctx, cancel := context.WithTimeout(ctx, publicationTimeout)
+	defer cancel()
+	for {
+		head, closed := t.getBackup().StoredHead()
+		if isAtOrBefore(point, head.Txid, closed) {
+			return nil
+		}
+		if err := t.requests.getClosedError(); err != nil {
+			return err
+		}
+		if isAtOrBefore(point, t.log.Head().Txid, t.host.Clock.Now()) && t.host.Stream.Flush(ctx, t.id) == nil {
+			continue
+		}
+		if !contextutil.Sleep(ctx, pollInterval) {
+			return failure.Errorf(failure.NotBackedUp,
+				"%s of tenant %q is not backed up after %s: the backup reaches txid %d and time %s",
+				point, t.name, publicationTimeout, head.Txid, closed)
+		}
+	}
+}
+
+func isAtOrBefore(point chain.Point, txid chain.Txid, timestamp chain.Time) bool {
+	if point.Txid != nil {
+		return *point.Txid <= txid
+	}
+	return *point.Time <= timestamp
+}
+
+// restorePosition restores position from the backup into a temporary file, which the caller removes.
+func (t *Tenant) restorePosition(ctx context.Context, position chain.Position) (string, error) {
+	path, result, err := t.host.restoreToTemporaryFile(ctx, t.getBackup().NewReader(), position)
+	if failure.IsDamage(err) || len(result.Damaged) > 0 {
+		t.getBackup().ReportRestoreDamage()
+	}
+	return path, markTransient(err)
+}
+
+// RestoreToFile restores point into an unlinked file, which the caller closes.
+func (t *Tenant) RestoreToFile(ctx context.Context, point chain.Point) (vfs.File, chain.Position, error) {
+	position, err := t.ResolvePoint(ctx, point)
+	if err != nil {
+		return nil, position, err
+	}
+	path, err := t.restorePosition(ctx, position)
+	if err != nil {
+		return nil, position, err
+	}
+	defer t.host.removeTemporaryFile(path)
+	file, err := vfs.Open(t.host.FS, path)
+	return file, position, err
+}

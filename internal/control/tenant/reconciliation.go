@@ -1,0 +1,188 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+// reconciliation makes this node agree with a tenant's manifest: it serves the tenant,
+// claims it from an abandoned stream, or removes what it holds of it.
+type reconciliation struct {
+	executor *executor
+	// request is zero unless another node asked for a claim.
+	request cluster.ClaimRequest
+
+	// current is the manifest that the last action read or wrote, or nil if there is none.
+	current *catalog.Versioned
+	hadCopy bool
+	// claim is set while current names an abandoned stream.
+	claim *claim
+	// bind is how Load found that the name must be bound.
+	bind bindFunc
+}
+
+// reconcile returns nil if the tenant is served, or belongs to another node.
+func (e *executor) reconcile(ctx context.Context, request cluster.ClaimRequest) error {
+	task := &reconciliation{executor: e, request: request}
+	return ignoreRefusal(e.runTask(ctx, lifecycle.Event{Kind: lifecycle.ReconcileRequested}, nil, task.listHandlers()))
+}
+
+// runCleanup is reconcile in the background. The lifecycle schedules it again for as long as it is needed.
+func runCleanup(ctx context.Context, shared *host, id chain.TenantID) {
+	err := shared.withExecutor(id, func(current *executor) error {
+		task := &reconciliation{executor: current}
+		return ignoreRefusal(current.runTask(ctx, lifecycle.Event{Kind: lifecycle.CleanupRequested}, nil,
+			task.listHandlers()))
+	})
+	if err != nil && !errors.Is(err, context.Canceled) && failure.CodeOf(err) != failure.NotBackedUp {
+		slog.Warn("a tenant is neither served nor removed yet, so its files and log stay", "tenant_id", id, "error", err)
+	}
+}
+
+func (r *reconciliation) listHandlers() handlers {
+	shared, id, names := r.executor.host, r.executor.id, naming{executor: r.executor}
+	retained := &retainedCopy{local: r.executor.local}
+	return handlers{
+		lifecycle.Inspect:       r.inspectTenant,
+		lifecycle.FenceCreation: r.fenceCreation,
+		lifecycle.DiscardObjects: reportOutcome(func(ctx context.Context) error {
+			_, err := shared.Backups.Discard(ctx, id)
+			return err
+		}),
+		lifecycle.CopyDatabase: func(ctx context.Context) (lifecycle.Event, error) {
+			return r.claim.copyDatabase(ctx, r.request)
+		},
+		lifecycle.CommitClaim: func(ctx context.Context) (lifecycle.Event, error) {
+			return r.commitClaim(ctx, true)
+		},
+		lifecycle.CommitClaimWithoutDatabase: func(ctx context.Context) (lifecycle.Event, error) {
+			return r.commitClaim(ctx, false)
+		},
+		lifecycle.Load:      r.loadTenant,
+		lifecycle.PinSource: r.pinSource,
+		lifecycle.BindName: func(ctx context.Context) (lifecycle.Event, error) {
+			return names.bindName(ctx, r.bind)
+		},
+		lifecycle.RecordName:  reportOutcome(names.recordName),
+		lifecycle.MarkDeleted: reportOutcome(names.markDeleted),
+		lifecycle.VerifyCopy:  retained.verifyCopy,
+		lifecycle.OfferCopy:   reportOutcome(retained.offerCopy),
+	}
+}
+
+func (r *reconciliation) inspectTenant(ctx context.Context) (lifecycle.Event, error) {
+	result, err := r.inspectManifest(ctx)
+	result.Copy = r.executor.local.findState()
+	r.hadCopy = result.Copy != lifecycle.CopyAbsent
+	return result, err
+}
+
+func (r *reconciliation) inspectManifest(ctx context.Context) (lifecycle.Event, error) {
+	shared, id := r.executor.host, r.executor.id
+	current, err := catalog.HealManifest(ctx, shared.Store, id)
+	if err == nil && current.Manifest.IsFence() {
+		err = failure.Errorf(failure.ObjectMissing, "the manifest of tenant %s was missing and has been fenced: %w",
+			id, objectstore.ErrNotFound).WithKey(register.CopyKeys(catalog.ManifestKey(id))[0])
+	}
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return r.inspectWithoutManifest(ctx, err)
+	}
+	if err != nil {
+		return classifyError(err)
+	}
+	r.current, r.claim = current, nil
+	result := lifecycle.Event{
+		Kind: lifecycle.Inspected, Ownership: lifecycle.Loading,
+		Existence: convertExistence(current.Manifest), Protection: convertProtection(current.Manifest),
+	}
+	if current.Manifest.Owner.Stream == shared.Stream.ID() {
+		return result, nil
+	}
+	if r.claim, err = prepareClaim(ctx, r.executor.local, current); err != nil {
+		return classifyError(err)
+	}
+	if result.Ownership = lifecycle.Foreign; r.claim != nil {
+		result.Ownership = lifecycle.Abandoned
+	}
+	return result, nil
+}
+
+func convertExistence(current *manifest.Manifest) lifecycle.Existence {
+	switch {
+	case current.IsExpired():
+		return lifecycle.Expired
+	case current.IsDeleted():
+		return lifecycle.Deleted
+	default:
+		return lifecycle.Live
+	}
+}
+
+// inspectWithoutManifest also returns missingErr, for the case that the lifecycle keeps the local copy.
+func (r *reconciliation) inspectWithoutManifest(ctx context.Context, missingErr error) (lifecycle.Event, error) {
+	result := lifecycle.Event{Kind: lifecycle.Inspected}
+	isUnfinished, err := r.executor.local.isCreationUnfinished(ctx)
+	if err != nil {
+		return classifyError(err)
+	}
+	if isUnfinished {
+		result.Existence = lifecycle.Creating
+	}
+	return result, missingErr
+}
+
+func (r *reconciliation) fenceCreation(ctx context.Context) (lifecycle.Event, error) {
+	shared, id := r.executor.host, r.executor.id
+	current, err := catalog.FenceManifest(ctx, shared.Store, id, shared.Clock.Now())
+	if err == nil && !current.Manifest.IsFence() {
+		err = failure.Errorf(failure.Unavailable, "the delayed manifest of tenant %s has just been stored", id)
+		return lifecycle.Event{Kind: lifecycle.Refused}, err
+	}
+	return classifyError(err)
+}
+
+func (r *reconciliation) commitClaim(ctx context.Context, hasDatabase bool) (lifecycle.Event, error) {
+	claimed, err := r.claim.commitClaim(ctx, hasDatabase)
+	if errors.Is(err, register.ErrConflict) {
+		return lifecycle.Event{Kind: lifecycle.Refused}, err
+	}
+	if err == nil {
+		r.current = claimed
+	}
+	return classifyError(err)
+}
+
+func (r *reconciliation) loadTenant(ctx context.Context) (lifecycle.Event, error) {
+	task := &load{executor: r.executor, current: r.current}
+	result, err := task.loadTenant(ctx)
+	if err != nil {
+		return classifyError(err)
+	}
+	if r.bind = catalog.BindName; task.mayBeUndeleted {
+		r.bind = catalog.RebindName
+	}
+	// A claim that reuses files does not read the backup, whose damage may be why no other node has claimed the tenant.
+	if r.claim != nil && r.hadCopy {
+		r.executor.getTenant().getBackup().RequestVerification()
+	}
+	return result, nil
+}
+
+// pinSource repeats the pin of a fork that has a manifest and no name yet.
+func (r *reconciliation) pinSource(ctx context.Context) (lifecycle.Event, error) {
+	current := r.current.Manifest
+	if !current.DependsOnSource() {
+		return classifyError(nil)
+	}
+	return classifyPin(pinParent(ctx, r.executor.host, r.executor.id, *current.Generations[0].Parent, ""), current.Name)
+}

@@ -1,0 +1,111 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+const maxBindAttempts = 8
+
+// BindName makes name refer to id, whose manifest must exist and not be deleted. It is idempotent, recreates a
+// binding that lost both copies, and returns failure.TenantExists if name refers to another tenant that is not deleted.
+func BindName(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
+	return binder{store: store, name: name, id: id}.bindName(ctx)
+}
+
+// RebindName is BindName for a tenant that has been undeleted. It writes the binding
+// even if that refers to id, which fails any BindName that saw the tenant as deleted.
+func RebindName(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
+	return binder{store: store, name: name, id: id, alwaysWrites: true}.bindName(ctx)
+}
+
+// BindNewName is BindName for a name that the caller has just found to be free. It saves a read if the name was never bound.
+func BindNewName(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
+	if err := ValidateName(name); err != nil {
+		return err
+	}
+	err := binder{store: store, name: name, id: id}.swapBinding(ctx, register.Value{})
+	if !errors.Is(err, register.ErrConflict) {
+		return err
+	}
+	return BindName(ctx, store, name, id)
+}
+
+type binder struct {
+	store        objectstore.Store
+	name         string
+	id           chain.TenantID
+	alwaysWrites bool
+}
+
+func (b binder) bindName(ctx context.Context) error {
+	err := ValidateName(b.name)
+	if err != nil {
+		return err
+	}
+	for range maxBindAttempts {
+		if err = b.tryBindName(ctx); !errors.Is(err, register.ErrConflict) {
+			return err
+		}
+	}
+	return failure.Errorf(failure.Conflict, "bind tenant name %q: %w", b.name, err)
+}
+
+func (b binder) tryBindName(ctx context.Context) error {
+	previous, err := register.Heal(ctx, b.store, NameKey(b.name))
+	if errors.Is(err, objectstore.ErrNotFound) || failure.IsDamage(err) {
+		return b.createBinding(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	binding, err := decodeBindingValue(b.name, previous)
+	if err != nil || binding.Tenant == b.id && !b.alwaysWrites {
+		return err
+	}
+	if binding.Tenant != b.id {
+		current, err := HealManifest(ctx, b.store, binding.Tenant)
+		if err != nil {
+			return err
+		}
+		if !current.Manifest.IsDeleted() {
+			return b.newExistsError()
+		}
+	}
+	if err := binding.CheckUnderstood(); err != nil {
+		return err
+	}
+	return b.swapBinding(ctx, previous)
+}
+
+// createBinding binds a name that has no valid copy, unless its holder shows that it is in use.
+func (b binder) createBinding(ctx context.Context) error {
+	holder, isLive, err := findLiveHolder(ctx, b.store, b.name)
+	if err != nil {
+		return err
+	}
+	if isLive && holder != b.id {
+		return b.newExistsError()
+	}
+	_, err = register.Recreate(ctx, b.store, NameKey(b.name), register.Value{}, b.encodeBinding())
+	return err
+}
+
+func (b binder) swapBinding(ctx context.Context, previous register.Value) error {
+	_, err := register.Swap(ctx, b.store, NameKey(b.name), previous, b.encodeBinding())
+	return err
+}
+
+func (b binder) newExistsError() error {
+	return failure.Errorf(failure.TenantExists, "tenant %q already exists", b.name)
+}
+
+func (b binder) encodeBinding() []byte {
+	return manifest.EncodeBinding(manifest.Binding{Name: b.name, Tenant: b.id})
+}

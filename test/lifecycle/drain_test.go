@@ -1,0 +1,87 @@
+package lifecycle_test
+
+import (
+	"bytes"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
+)
+
+func (f *fixture) requireEmptyNode(machine *cluster.Machine) {
+	f.t.Helper()
+	tenants, err := f.admin.ListTenants(f.ctx, true)
+	require.NoError(f.t, err)
+	for _, tenant := range tenants {
+		require.NotEqual(f.t, machine.ID, tenant.Owner, tenant.Name)
+	}
+	require.Empty(f.t, machine.ListFiles("tenants/"))
+}
+
+func TestDrainWaitsForAForkInFlight(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		var target *cluster.Machine
+		var waitForDrain func() error
+		// A fork binds its name on the node that it is placed on.
+		f.runAfterPut("names/copy/index.0", func(machine *cluster.Machine) {
+			target = machine
+			waitForDrain = startCall(func() (adminapi.DrainResult, error) { return f.admin.DrainNode(f.ctx, machine.ID) })
+			time.Sleep(5 * time.Second)
+		})
+		f.requireSuccess(f.admin.ForkTenant(f.ctx, name, "copy", chain.Point{}))
+		require.NoError(f.t, waitForDrain())
+		f.requireEmptyNode(target)
+	})
+}
+
+func TestImportThatIsUploadingDoesNotLandOnADrainedNode(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		var file bytes.Buffer
+		f.requireSuccess(f.admin.ExportTenant(f.ctx, name, &file))
+		body, upload := io.Pipe()
+		size := int64(file.Len())
+		waitForImport := startCall(func() (adminapi.TenantStatus, error) {
+			return f.admin.ImportTenant(f.ctx, "imported", body, size)
+		})
+		f.requireSuccess(upload.Write(file.Next(file.Len() - 1)))
+		time.Sleep(time.Second)
+		var target *cluster.Machine
+		for _, machine := range f.Machines {
+			if len(machine.ListFiles("tmp/")) > 0 {
+				target = machine
+			}
+		}
+		require.NotNil(f.t, target)
+
+		f.requireSuccess(f.admin.DrainNode(f.ctx, target.ID))
+		f.requireSuccess(upload.Write(file.Bytes()))
+		require.NoError(f.t, upload.Close())
+		require.ErrorContains(f.t, waitForImport(), "draining")
+		f.requireEmptyNode(target)
+	})
+}
+
+func TestDrainWaitsForAHandoffToTheNode(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		target := f.Machines[1]
+		f.refuseUploads("/manifest")
+		waitForMove := startCall(func() (adminapi.TenantStatus, error) { return f.admin.MoveTenant(f.ctx, name, target.ID) })
+		time.Sleep(2 * time.Second)
+		waitForDrain := startCall(func() (adminapi.DrainResult, error) { return f.admin.DrainNode(f.ctx, target.ID) })
+		time.Sleep(time.Second)
+		f.refuseUploads()
+		require.NoError(f.t, waitForMove())
+		require.NoError(f.t, waitForDrain())
+		f.requireEmptyNode(target)
+		f.requireRowCount(f.admin, 3)
+	})
+}
