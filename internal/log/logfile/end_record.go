@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,16 +15,23 @@ import (
 const (
 	endRecordName  = "end"
 	endRecordMagic = "BBLE"
-	// endRecordSyncDelay keeps the record's fsync out of a commit's latency.
-	endRecordSyncDelay = time.Second
+	// The delays keep the record's writes and fsyncs out of a commit's latency.
+	endRecordWriteDelay = 20 * time.Millisecond
+	endRecordSyncDelay  = time.Second
 )
 
 // endRecord is a file that states an offset up to which the log was fsynced, so that
 // Open can tell damage from a torn write. It is written after the frames' fsync and
 // is therefore a lower bound, whichever of its own writes fail or are lost.
 type endRecord struct {
-	handle          vfs.File
-	isSyncScheduled atomic.Bool
+	disk      vfs.FS
+	directory string
+
+	end                                                  atomic.Uint64
+	isWriteScheduled, isSyncScheduled, isDirectorySynced atomic.Bool
+
+	mutex      sync.Mutex // held during a write
+	writtenEnd uint64
 }
 
 // readEndRecord returns 0 if the record is absent or invalid.
@@ -39,30 +47,43 @@ func readEndRecord(disk vfs.FS, directory string) (uint64, error) {
 	return end, err
 }
 
-// writeEnd must not be called concurrently with itself or closeFile.
-func (r *endRecord) writeEnd(disk vfs.FS, directory string, end uint64) {
-	if r.handle == nil {
-		handle, err := disk.OpenFile(filepath.Join(directory, endRecordName), os.O_WRONLY|os.O_CREATE)
-		if err != nil {
-			return
-		}
-		r.handle = handle // The allocation of the next file makes the directory entry durable.
+// setEnd schedules a write of end.
+func (r *endRecord) setEnd(end uint64) {
+	r.end.Store(end)
+	scheduleOnce(&r.isWriteScheduled, endRecordWriteDelay, r.writeEnd)
+}
+
+// writeEnd writes the last end, unless that was attempted before. So nothing is written after Log.Close.
+func (r *endRecord) writeEnd() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	end := r.end.Load()
+	if end == r.writtenEnd {
+		return
 	}
-	path := r.handle.Name()
-	if _, err := r.handle.WriteAt(encodeHeader(endRecordMagic, end), 0); err == nil && !r.isSyncScheduled.Swap(true) {
-		time.AfterFunc(endRecordSyncDelay, func() {
-			r.isSyncScheduled.Store(false)
-			// The log may be closed by now.
-			if handle, err := disk.OpenFile(path, os.O_WRONLY); err == nil {
-				_ = errors.Join(handle.SyncData(), handle.Close())
-			}
-		})
+	r.writtenEnd = end
+	handle, err := r.disk.OpenFile(filepath.Join(r.directory, endRecordName), os.O_WRONLY|os.O_CREATE)
+	if err != nil {
+		return
+	}
+	if _, err = handle.WriteAt(encodeHeader(endRecordMagic, end), 0); errors.Join(err, handle.Close()) == nil {
+		scheduleOnce(&r.isSyncScheduled, endRecordSyncDelay, r.syncFile)
 	}
 }
 
-func (r *endRecord) closeFile() {
-	if r.handle != nil {
-		_ = r.handle.Close()
-		r.handle = nil
+func (r *endRecord) syncFile() {
+	handle, err := r.disk.OpenFile(filepath.Join(r.directory, endRecordName), os.O_WRONLY)
+	if err == nil && errors.Join(handle.SyncData(), handle.Close()) == nil && !r.isDirectorySynced.Load() {
+		r.isDirectorySynced.Store(r.disk.Sync(r.directory) == nil)
+	}
+}
+
+// scheduleOnce calls run after delay, unless such a call is pending.
+func scheduleOnce(isPending *atomic.Bool, delay time.Duration, run func()) {
+	if !isPending.Swap(true) {
+		time.AfterFunc(delay, func() {
+			isPending.Store(false)
+			run()
+		})
 	}
 }

@@ -35,10 +35,10 @@ type Log struct {
 	err       error
 
 	allocator *allocator
+	endRecord *endRecord
 	syncMutex sync.Mutex
-	active    vfs.File  // the last of files once it has been written; guarded by syncMutex
-	synced    uint64    // guarded by syncMutex
-	endRecord endRecord // guarded by syncMutex
+	active    vfs.File // the last of files once it has been written; guarded by syncMutex
+	synced    uint64   // guarded by syncMutex
 }
 
 // Open opens or creates the log in directory and drops a torn tail. An empty
@@ -67,6 +67,7 @@ func Open(disk vfs.FS, directory string, start uint64) (*Log, error) {
 	return &Log{
 		disk: disk, files: files, start: start, tailStart: end, synced: end,
 		allocator: &allocator{disk: disk, directory: directory, nextNumber: nextNumber},
+		endRecord: &endRecord{disk: disk, directory: directory},
 	}, nil
 }
 
@@ -219,7 +220,7 @@ func (l *Log) Close() error {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
 	l.setError(os.ErrClosed)
-	l.endRecord.closeFile()
+	l.endRecord.writeEnd()
 	return errors.Join(l.closeActive(), l.allocator.removeSpare())
 }
 

@@ -3,7 +3,6 @@ package logfile
 import (
 	"errors"
 	"os"
-	"path/filepath"
 )
 
 // Sync writes and fsyncs every frame appended so far, and returns the durable
@@ -63,7 +62,7 @@ func (l *Log) writeToLastFile(frames []byte) (written int, err error) {
 	if err := l.active.SyncData(); err != nil {
 		return 0, err
 	}
-	l.endRecord.writeEnd(l.disk, filepath.Dir(last.path), l.synced+uint64(size))
+	l.endRecord.setEnd(l.synced + uint64(size))
 	return size, nil
 }
 
