@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,9 +15,9 @@ import (
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
-// loseOwnerDiskWithOneCopyLeft commits a row that only the owner and late hold, kills every node, erases
-// the owner's disk, and starts all but late. It returns once the owner reports that it waits for late.
-func (f *fixture) loseOwnerDiskWithOneCopyLeft() (owner, late *devcluster.Process, state exportedState) {
+// damageCommitWithOneCopyLeft commits a row that only the owner and late hold, kills every node, damages
+// the owner's copy of it, and starts all but late. It returns once the owner reports that it waits for late.
+func (f *fixture) damageCommitWithOneCopyLeft() (owner, late *devcluster.Process, state exportedState) {
 	t, ctx := f.t, f.t.Context()
 	f.createTenant("shop")
 	f.syncTenant("shop")
@@ -28,7 +29,7 @@ func (f *fixture) loseOwnerDiskWithOneCopyLeft() (owner, late *devcluster.Proces
 	state, late = f.insertRow("shop", 100), others[1]
 	require.NoError(t, owner.Kill())
 	require.NoError(t, late.Kill())
-	require.NoError(t, owner.EraseDisk())
+	damageLastFrame(t, owner)
 	require.NoError(t, f.Emulator.ClearFaults(ctx))
 	require.NoError(t, owner.Start())
 	require.NoError(t, others[0].Start())
@@ -36,6 +37,16 @@ func (f *fixture) loseOwnerDiskWithOneCopyLeft() (owner, late *devcluster.Proces
 		return strings.Contains(problems, "the copy on "+late.ID+" is unreachable")
 	})
 	return owner, late, state
+}
+
+// damageLastFrame damages the log of a node that has had one epoch and filled less than one file.
+func damageLastFrame(t *testing.T, node *devcluster.Process) {
+	paths, err := filepath.Glob(filepath.Join(node.DataDir, "log", "*", "*.log"))
+	require.NoError(t, err)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	content[len(bytes.TrimRight(content, "\x00"))-1] ^= 0xff
+	require.NoError(t, os.WriteFile(paths[0], content, 0o600))
 }
 
 func (f *fixture) waitForHealth(isExpected func(problems string) bool) {
@@ -51,7 +62,7 @@ func (f *fixture) waitForHealth(isExpected func(problems string) bool) {
 
 func TestLateLogCopyLosesNoCommit(t *testing.T) {
 	f := startFixture(t, 3, nil)
-	owner, late, state := f.loseOwnerDiskWithOneCopyLeft()
+	owner, late, state := f.damageCommitWithOneCopyLeft()
 	require.NoError(t, late.Start())
 	require.NoError(t, owner.WaitReady(t.Context()))
 	f.waitForStatus("shop")
@@ -61,7 +72,7 @@ func TestLateLogCopyLosesNoCommit(t *testing.T) {
 
 func TestLogCopyThatReturnsAfterAnAcceptedLossIsReported(t *testing.T) {
 	f, ctx := startFixture(t, 3, nil), t.Context()
-	owner, late, state := f.loseOwnerDiskWithOneCopyLeft()
+	owner, late, state := f.damageCommitWithOneCopyLeft()
 	f.waitUntil(func() error {
 		_, err := f.admin.AcceptLoss(ctx, owner.ID, adminapi.AcceptLossRequest{Confirm: owner.ID})
 		return err
