@@ -21,8 +21,9 @@ func BindName(ctx context.Context, store objectstore.Store, name string, id chai
 
 // RebindName is BindName for a tenant that has been undeleted. It writes the binding
 // even if that refers to id, which fails any BindName that saw the tenant as deleted.
+// A name means its newest tenant, so it is refused even if the successor is deleted.
 func RebindName(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
-	return binder{store: store, name: name, id: id, alwaysWrites: true}.bindName(ctx)
+	return binder{store: store, name: name, id: id, isUndeletion: true}.bindName(ctx)
 }
 
 // BindNewName is BindName for a name that the caller has just found to be free. It saves a read if the name was never bound.
@@ -41,7 +42,7 @@ type binder struct {
 	store        objectstore.Store
 	name         string
 	id           chain.TenantID
-	alwaysWrites bool
+	isUndeletion bool
 }
 
 func (b binder) bindName(ctx context.Context) error {
@@ -66,8 +67,11 @@ func (b binder) tryBindName(ctx context.Context) error {
 		return err
 	}
 	binding, err := decodeBindingValue(b.name, previous)
-	if err != nil || binding.Tenant == b.id && !b.alwaysWrites {
+	if err != nil || binding.Tenant == b.id && !b.isUndeletion {
 		return err
+	}
+	if binding.Tenant != b.id && b.isUndeletion {
+		return failure.Errorf(failure.TenantExists, "the name %q has been reused by tenant %s", b.name, binding.Tenant)
 	}
 	if binding.Tenant != b.id {
 		current, err := HealManifest(ctx, b.store, binding.Tenant)

@@ -112,6 +112,21 @@ func TestManifestOfALaterReleaseIsNotDamage(t *testing.T) {
 	require.False(t, failure.IsDamage(err))
 }
 
+func TestUndeletedTenantCannotTakeItsNameFromADeletedSuccessor(t *testing.T) {
+	ctx, store := t.Context(), memstore.New()
+	var ids []chain.TenantID
+	for range 2 {
+		deleted := buildManifest()
+		deleted.DeletedAt = chain.Now()
+		_, err := catalog.CreateManifest(ctx, store, deleted)
+		require.NoError(t, err)
+		require.NoError(t, catalog.BindName(ctx, store, "orders", deleted.Tenant))
+		ids = append(ids, deleted.Tenant)
+	}
+	require.Equal(t, failure.TenantExists, failure.CodeOf(catalog.RebindName(ctx, store, "orders", ids[0])))
+	require.NoError(t, catalog.RebindName(ctx, store, "orders", ids[1]))
+}
+
 func TestHolderKeepsANameInUseUntilItsTenantIsDeleted(t *testing.T) {
 	ctx, store := t.Context(), memstore.New()
 	first, err := catalog.CreateManifest(ctx, store, buildManifest())
