@@ -4,11 +4,15 @@ package tenant
 
 import (
 	"context"
+	"iter"
 	"log/slog"
+	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/backup"
@@ -119,17 +123,29 @@ func (m *Manager) Load(ctx context.Context, id chain.TenantID) (*Tenant, error) 
 
 // loadAll reconciles every tenant that the stream, the log or the disk mentions.
 func (m *Manager) loadAll(ctx context.Context) {
+	m.reconcileTenants(ctx, maps.Keys(m.listCandidates()))
+	m.loaded.Store(true)
+	if len(m.host.Stream.Index().Losses) == 0 {
+		return
+	}
+	// A lost log may have held the only entry by which a tenant joined the stream.
+	owned, err := backoff.Retry(ctx, func() ([]chain.TenantID, error) {
+		return cluster.ListStreamTenants(ctx, m.host.Store, m.host.Stream.ID())
+	}, backoff.WithMaxElapsedTime(0))
+	if err == nil {
+		m.reconcileTenants(ctx, slices.Values(owned))
+	}
+}
+
+func (m *Manager) reconcileTenants(ctx context.Context, ids iter.Seq[chain.TenantID]) {
 	var group errgroup.Group
 	group.SetLimit(loadConcurrency)
-	for id := range m.listCandidates() {
+	for id := range ids {
 		group.Go(func() error {
-			return m.host.withExecutor(id, func(executor *executor) error {
-				return executor.reconcile(ctx, cluster.ClaimRequest{})
-			})
+			return m.host.withExecutor(id, func(current *executor) error { return current.reconcile(ctx, cluster.ClaimRequest{}) })
 		})
 	}
 	_ = group.Wait() // The lifecycle retries each failure, and reports it then.
-	m.loaded.Store(true)
 }
 
 func (m *Manager) listCandidates() map[chain.TenantID]bool {
