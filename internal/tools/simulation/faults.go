@@ -185,7 +185,8 @@ func (a actor) stepClock() injection {
 		return injection{}
 	}
 	machine := a.pickMachine()
-	offset := pickOne(a.random, 5*time.Second, time.Minute, time.Hour, a.plan.settings.Retention+24*time.Hour) * pickOne[time.Duration](a.random, 1, 1, -1)
+	offset := pickOne(a.random, 5*time.Second, time.Minute, time.Hour, a.plan.settings.Retention+24*time.Hour)
+	offset = pickOne(a.random, offset, offset, -offset)
 	machine.SetClockOffset(offset)
 	a.hasWrongClock = true
 	return injection{description: fmt.Sprintf("step the clock of %s by %s", machine.ID, offset), heal: func() {

@@ -123,6 +123,9 @@ func (c *Call) String() string {
 	if c.Err != nil {
 		text += fmt.Sprintf(" %s: %s", c.Err.Code, strings.ReplaceAll(c.Err.Message, "\n", "; "))
 	}
+	if c.Err != nil && c.Err.Key != "" {
+		text += " key=" + c.Err.Key
+	}
 	if c.State != nil {
 		text += " " + c.State.String()
 	}

@@ -1,0 +1,213 @@
+package judge
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/tools/simulation/history"
+	"bilberry.dev/bilberry/internal/tools/simulation/ledger"
+)
+
+const (
+	segmentKey = "tenants/01000000000000000000000000000000/segments/1"
+	packKey    = "streams/node-1/1/packs/1"
+	retention  = time.Hour
+)
+
+var firstID, secondID = chain.TenantID{1}, chain.TenantID{2}
+
+// builder writes a history of calls that do not overlap. It starts with the creation
+// of the tenant firstID (call 1), and two writes (calls 2 and 3, txids 1 and 2).
+type builder struct {
+	history.History
+	now time.Time
+}
+
+func newBuilder() *builder {
+	b := &builder{now: time.Unix(1e9, 0)}
+	b.Retentions = map[chain.TenantID]time.Duration{firstID: retention, secondID: retention}
+	b.addStatus(history.Create, firstID, 0)
+	b.addState(history.Write, 1, "2,")
+	b.addState(history.Write, 2, "2,3,")
+	return b
+}
+
+func (b *builder) advance() time.Time {
+	b.now = b.now.Add(10 * time.Second)
+	return b.now
+}
+
+func (b *builder) addCall(kind history.Kind, outcome history.Outcome) *history.Call {
+	call := &history.Call{ID: len(b.Calls) + 1, Kind: kind, Name: "shop", Tenant: firstID, Start: b.advance(), End: b.advance(), Outcome: outcome}
+	b.Calls = append(b.Calls, call)
+	return call
+}
+
+func (b *builder) addState(kind history.Kind, txid chain.Txid, content ledger.Ledger) *history.Call {
+	call := b.addCall(kind, history.Acknowledged)
+	call.State = &history.State{Txid: txid, Ledger: &content}
+	return call
+}
+
+func (b *builder) addStatus(kind history.Kind, id chain.TenantID, txid chain.Txid) *history.Call {
+	call := b.addCall(kind, history.Acknowledged)
+	call.Tenant, call.Status = id, &adminapi.TenantStatus{
+		Name: "shop", ID: id, CommitTxid: txid, BackupTxid: txid, Protected: true, Restorable: []adminapi.Range{{ToTxid: txid}},
+	}
+	return call
+}
+
+func (b *builder) addFailure(kind history.Kind, point chain.Point, code failure.Code, key string, basis *history.Call) {
+	call := b.addCall(kind, history.Refused)
+	call.Point, call.Err, call.Basis = point, &failure.Error{Code: code, Key: key}, basis
+}
+
+// addFailedTxid adds a status that lists lost, and a failed restore of txid 1.
+func (b *builder) addFailedTxid(code failure.Code, key string, restorable, lost []adminapi.Range) {
+	basis := b.addStatus(history.Status, firstID, 2)
+	basis.Status.Restorable, basis.Status.Lost = restorable, lost
+	b.addFailure(history.RestorePublished, chain.AtTxid(1), code, key, basis)
+}
+
+func (b *builder) addDamage(key string, kind history.DamageKind) {
+	b.Damages = append(b.Damages, history.Damage{Time: b.advance(), Key: key, Kind: kind})
+}
+
+func (b *builder) addDiskFault(exceedsBound bool) {
+	b.DiskFaults = append(b.DiskFaults, history.DiskFault{Time: b.advance(), Tenants: []chain.TenantID{firstID}, ExceedsBound: exceedsBound})
+}
+
+func (b *builder) addVerify() {
+	b.addCall(history.Verify, history.Acknowledged).Verification = &adminapi.VerifyResult{Protected: true}
+}
+
+func (b *builder) addAcceptedLoss() {
+	b.addDiskFault(true)
+	b.addCall(history.AcceptLoss, history.Acknowledged).Tenant = chain.TenantID{}
+}
+
+func TestRules(t *testing.T) {
+	all, first, second := []adminapi.Range{{ToTxid: 2}}, []adminapi.Range{{FromTxid: 1, ToTxid: 1}}, []adminapi.Range{{FromTxid: 2, ToTxid: 2}}
+	tests := map[string]struct {
+		extend   func(*builder)
+		expected []string
+	}{
+		"an unanswered write takes effect": {func(b *builder) {
+			b.addCall(history.Write, history.Unknown)
+			b.addState(history.Read, 3, "2,3,4,")
+		}, nil},
+		"a refused write takes effect": {func(b *builder) {
+			b.addCall(history.Write, history.Refused)
+			b.addState(history.Read, 3, "2,3,4,")
+		}, []string{"refused_effect"}},
+		"a write is applied twice": {func(b *builder) { b.addState(history.Read, 3, "2,3,3,") }, []string{"unexplained_txid"}},
+		"a read is stale":          {func(b *builder) { b.addState(history.Read, 1, "2,") }, []string{"lost_write"}},
+		"a txid is reused after an accepted loss": {func(b *builder) {
+			b.addAcceptedLoss()
+			b.addState(history.Write, 2, "2,5,")
+		}, []string{"lost_write", "txid_meaning"}},
+		"txids skip an accepted loss": {func(b *builder) {
+			b.addAcceptedLoss()
+			b.addState(history.Write, 1000, "2,5,")
+		}, nil},
+		"txids skip without an accepted loss": {func(b *builder) { b.addState(history.Write, 1000, "2,4,") }, []string{"unexplained_txid"}},
+		"an accepted loss is not listed": {func(b *builder) {
+			b.addAcceptedLoss()
+			b.addVerify()
+			b.addFailedTxid(failure.ObjectMissing, "", second, nil)
+		}, []string{"unlisted_loss"}},
+		"an unanswered restore takes effect": {func(b *builder) {
+			b.addCall(history.Restore, history.Unknown).Point = chain.AtTxid(1)
+			b.addState(history.Read, 3, "2,")
+		}, nil},
+		"a refused restore takes effect": {func(b *builder) {
+			b.addFailure(history.Restore, chain.AtTxid(1), failure.TenantExists, "", nil)
+			b.addState(history.Read, 3, "2,")
+		}, []string{"refused_effect"}},
+		"the position decreases": {func(b *builder) {
+			b.addStatus(history.Status, firstID, 2)
+			b.addStatus(history.Status, firstID, 2).Status.BackupTxid = 1
+		}, []string{"position"}},
+		"a name is reused after a deletion": {func(b *builder) {
+			b.addCall(history.Delete, history.Acknowledged)
+			b.addStatus(history.Create, secondID, 0)
+		}, nil},
+		"a live tenant's name is reused": {func(b *builder) { b.addStatus(history.Create, secondID, 0) }, []string{"split_name"}},
+		"a deleted tenant answers": {func(b *builder) {
+			b.addCall(history.Delete, history.Acknowledged)
+			b.addState(history.Read, 2, "2,3,")
+		}, []string{"deleted_tenant_served"}},
+		"a live tenant is absent": {func(b *builder) {
+			b.addFailure(history.Status, chain.Point{}, failure.TenantNotFound, "", nil)
+		}, []string{"tenant_vanished"}},
+		"a timestamp selects an earlier state": {func(b *builder) {
+			b.addState(history.RestoreTime, 1, "2,").Point = chain.AtTime(chain.TimeOf(b.now))
+		}, []string{"timestamp_untrue"}},
+		"a retained txid expires": {func(b *builder) { b.addFailedTxid(failure.PointExpired, "", second, nil) }, []string{"early_expiry"}},
+		"an old txid expires": {func(b *builder) {
+			b.now = b.now.Add(retention)
+			b.addFailedTxid(failure.PointExpired, "", second, nil)
+		}, nil},
+		"an intact object fails": {func(b *builder) {
+			b.addDamage(packKey, history.DataObject)
+			b.addFailedTxid(failure.ObjectMissing, segmentKey, all, nil)
+		}, []string{"intact_point_failed"}},
+		"one record copy fails a restore": {func(b *builder) {
+			b.addDamage("names/shop/index.0", history.OneRecordCopy)
+			b.addFailedTxid(failure.ObjectMissing, "names/shop/index.0", all, nil)
+		}, []string{"intact_point_failed"}},
+		"undetected damage fails a restore": {func(b *builder) {
+			b.addDamage(segmentKey, history.DataObject)
+			b.addFailedTxid(failure.ObjectMissing, segmentKey, all, nil)
+		}, nil},
+		"a missing pack is not named": {func(b *builder) {
+			b.addDamage(packKey, history.DataObject)
+			b.addFailedTxid(failure.NotBackedUp, "", all, nil)
+		}, []string{"damage_not_named"}},
+		"a verified txid fails": {func(b *builder) {
+			b.addDamage(segmentKey, history.DataObject)
+			b.addVerify()
+			b.addFailedTxid(failure.ObjectMissing, segmentKey, all, nil)
+		}, []string{"listed_point_failed"}},
+		"a lost segment is listed": {func(b *builder) {
+			b.addDamage(segmentKey, history.DataObject)
+			b.addVerify()
+			b.addFailedTxid(failure.ObjectMissing, segmentKey, second, first)
+		}, nil},
+		"a pack is lost although every log is intact": {func(b *builder) {
+			b.addDamage(packKey, history.DataObject)
+			b.addVerify()
+			b.addFailedTxid(failure.ObjectMissing, packKey, second, first)
+		}, []string{"log_discarded"}},
+		"a loss has no cause": {func(b *builder) { b.addStatus(history.Status, firstID, 2).Status.Lost = first }, []string{"false_damage"}},
+	}
+	for name, test := range tests {
+		t.Run(name, func(t *testing.T) {
+			b := newBuilder()
+			test.extend(b)
+			var kinds []string
+			for _, violation := range New(b.History).FindViolations() {
+				kinds = append(kinds, violation.Kind)
+			}
+			slices.Sort(kinds)
+			assert.Equal(t, test.expected, slices.Compact(kinds))
+		})
+	}
+}
+
+func TestDatabaseIsLostOnlyWithDamageAndADiskFaultBetweenTwoVerifications(t *testing.T) {
+	b := newBuilder()
+	b.addDamage(segmentKey, history.DataObject)
+	assert.False(t, New(b.History).MayHaveLostDatabase(firstID), "with intact disks")
+	b.addVerify()
+	b.addDiskFault(false)
+	assert.False(t, New(b.History).MayHaveLostDatabase(firstID), "after the repair")
+	b.addDamage(segmentKey, history.DataObject)
+	assert.True(t, New(b.History).MayHaveLostDatabase(firstID))
+}
