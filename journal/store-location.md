@@ -42,6 +42,6 @@ A cluster-wide id record was rejected: after the loss of both copies, the first 
 
 ## Measurements
 
-A node-by-node upgrade from the first release under 12 writers, with moves, forks and creates, and one node killed instead of stopped: in two runs 26,027 and 23,777 writes were acknowledged, and all were in the live databases and in restores. Every fork was exact. Before the upgrade, a new node on a copy of the old bucket could not drop a table of the old cluster.
+A node-by-node upgrade from the first release under 12 writers, with moves, forks and creates, and one node killed instead of stopped: in three runs 26,027, 23,777 and 20,637 writes were acknowledged, and all were in the live databases and in restores. Every fork was exact. Before the upgrade, a new node on a copy of the old bucket could not drop a table of the old cluster.
 
 With the emulator's `s3` profile a restart took 1.15 to 1.45 s, against 0.75 to 1.07 s for the first release (three alternating runs). The checks and the handshake are further store requests in sequence.
