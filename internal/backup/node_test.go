@@ -164,7 +164,7 @@ func (n *node) addDatabase(id chain.TenantID, base databaseState, parent *manife
 		return nil, err
 	}
 	defer d.isNameBound.Store(true)
-	return d, catalog.BindName(n.ctx, n.store, d.name, id)
+	return d, catalog.BindNewName(n.ctx, n.store, d.name, id)
 }
 
 func (n *node) createDatabase() *database {

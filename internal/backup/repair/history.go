@@ -3,13 +3,11 @@ package repair
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
@@ -38,7 +36,7 @@ func (r *Repairer) RepairHistory(ctx context.Context, donation Donation) error {
 	compactor, repairer := *r.Compactor, *r
 	compactor.Log, repairer.Compactor = donatedLog{donation, r.Compactor.Log}, &compactor
 	return r.RewriteLock.Run(ctx, func() error {
-		if err := repairer.fillGaps(ctx); err != nil {
+		if err := repairer.fillSkippedRanges(ctx); err != nil {
 			return err
 		}
 		remaining := verify.Findings{}
@@ -50,52 +48,6 @@ func (r *Repairer) RepairHistory(ctx context.Context, donation Donation) error {
 			return err
 		}
 		return remaining.GetFirstError()
-	})
-}
-
-// fillGaps writes what the log has of the start of each range that compaction had to skip.
-func (r *Repairer) fillGaps(ctx context.Context) error {
-	m := r.Committer.Manifest()
-	for _, gap := range m.Damaged {
-		if gap.Kind != manifest.KindPack || gap.Range.FromTxid > m.Compacted.Txid {
-			continue
-		}
-		after := gap.Range.FromTxid - 1
-		through := compaction.FindLogEnd(r.Compactor.Log, after, gap.Range.ToTxid)
-		if through == after {
-			continue
-		}
-		if err := r.fillGap(ctx, gap, through); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (r *Repairer) fillGap(ctx context.Context, gap manifest.Damage, through chain.Txid) error {
-	ref, ok, err := r.Compactor.WriteFromLog(ctx, compaction.TopLevel, gap.Range.FromTxid-1, through)
-	if !ok || err != nil {
-		return err
-	}
-	generations, err := catalog.ReadGenerations(ctx, r.Tenant.DataStore, r.Committer.Manifest())
-	// Of the generations that end where the gap starts, the last one has it.
-	index := slices.IndexFunc(generations, func(generation manifest.Generation) bool { return generation.Base.Txid >= ref.FirstTxid }) - 1
-	if err != nil || index < 0 || generations[index].End().Txid+1 != ref.FirstTxid {
-		return err
-	}
-	appendSegment := func(generation *manifest.Generation) error {
-		generation.Segments = append(generation.Segments, ref)
-		return nil
-	}
-	return r.commitEdit(ctx, generations[index].ID, appendSegment, func(m *manifest.Manifest) {
-		isFilled := func(mark manifest.Damage) bool {
-			return mark.Kind == manifest.KindPack && mark.Range.FromTxid == ref.FirstTxid
-		}
-		if m.Damaged = slices.DeleteFunc(m.Damaged, isFilled); through < gap.Range.ToTxid {
-			rest := gap
-			rest.Range.FromTxid, rest.Range.FromTime = through+1, ref.Last.Time+1
-			m.Damaged = append(m.Damaged, rest)
-		}
 	})
 }
 

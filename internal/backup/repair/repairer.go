@@ -95,7 +95,7 @@ func (r *Repairer) repairChain(ctx context.Context, found scrub.Result) error {
 			return err
 		}
 		// Compaction uploads again what the local log still has of a damaged pack.
-		if err := r.Compactor.CompactTail(ctx, base.Txid, r.recordGap); err != nil {
+		if err := r.Compactor.CompactTail(ctx, base.Txid, r.skipToNextGeneration); err != nil {
 			return err
 		}
 		return r.recordMarks(ctx, nil)
@@ -137,23 +137,11 @@ func (r *Repairer) replaceObjects(ctx context.Context, found scrub.Result) ([]ma
 	return marks, nil
 }
 
-// recordGap continues compaction at the next generation's base, because txid has no intact copy.
-func (r *Repairer) recordGap(ctx context.Context, txid chain.Txid, damage error) error {
-	cause := failure.From(damage)
-	gap := manifest.Damage{Key: cause.Key, Code: cause.Code, Kind: manifest.KindPack, Range: chain.Range{FromTxid: txid}}
-	return r.Committer.Update(ctx, func(m *manifest.Manifest) error {
-		if err := compaction.SkipToNextGeneration(m, gap); err != nil {
-			return err
-		}
-		return r.Chain.RecordDamage(ctx, m, nil)
-	})
-}
-
 // recordLoss records marks and the damaged packs without starting a generation. The pieces
 // after the last snapshot's first gap stay uncompacted, since they have no other copy.
 func (r *Repairer) recordLoss(ctx context.Context, marks []manifest.Damage) error {
 	m := r.Committer.Manifest()
-	if err := r.Compactor.CompactTail(ctx, m.Generations[m.FindLatestSnapshotIndex()].Base.Txid, r.recordGap); err != nil {
+	if err := r.Compactor.CompactTail(ctx, m.Generations[m.FindLatestSnapshotIndex()].Base.Txid, r.skipToNextGeneration); err != nil {
 		return err
 	}
 	head := r.Chain.FindHead(r.Committer.Manifest()).Position
@@ -183,9 +171,15 @@ func (r *Repairer) reviewMarks(ctx context.Context) (verify.Findings, error) {
 	return review.Findings, verify.Findings{}.AddDamage(err)
 }
 
-func (r *Repairer) rebuildOldestSnapshot(ctx context.Context) error {
-	if len(r.Committer.Manifest().Damaged) == 0 {
+// recoverLostRanges rewrites what has a copy outside the chain: skipped transactions, and the oldest snapshot.
+func (r *Repairer) recoverLostRanges(ctx context.Context) error {
+	if m := r.Committer.Manifest(); len(m.Damaged)+len(m.Remnants.Owners) == 0 {
 		return nil
 	}
-	return r.RewriteLock.Run(ctx, func() error { return r.Snapshotter.RebuildOldestSnapshot(ctx) })
+	return r.RewriteLock.Run(ctx, func() error {
+		if err := r.fillSkippedRanges(ctx); err != nil {
+			return err
+		}
+		return r.Snapshotter.RebuildOldestSnapshot(ctx)
+	})
 }

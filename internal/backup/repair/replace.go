@@ -10,11 +10,8 @@ import (
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/parallel"
-	"bilberry.dev/bilberry/internal/format/block"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
-	"bilberry.dev/bilberry/internal/store/segmentstore"
 )
 
 // replaceSegment rewrites ref from the copies of its transactions that remain.
@@ -64,68 +61,16 @@ func (r *Repairer) rewriteSegment(ctx context.Context, ref segment.Ref) (_ segme
 	if replacement, ok, err := r.Compactor.WriteFromLog(ctx, ref.Level, ref.FirstTxid-1, ref.Last.Txid); ok {
 		return replacement, true, err
 	}
-	sources := []segment.Ref{ref}
+	segments := []segment.Ref{ref}
 	for _, garbage := range r.Committer.Manifest().Garbage {
-		sources = append(sources, garbage.ListSegments()...)
+		segments = append(segments, garbage.ListSegments()...)
 	}
-	var parts []chain.Records
-	for after := ref.FirstTxid - 1; after < ref.Last.Txid; {
-		part, through, err := r.findLongestRun(ctx, sources, after, ref.Last.Txid)
-		if err != nil || through == after {
-			return segment.Ref{}, false, err
-		}
-		parts, after = append(parts, part), through
+	records, through, err := r.joinRuns(r.listSegmentSources(ctx, segments), ref.FirstTxid-1, ref.Last.Txid)
+	if err != nil || through < ref.Last.Txid {
+		return segment.Ref{}, false, err
 	}
-	replacement, err := r.Compactor.WriteRecords(ctx, ref.Level, compaction.ConcatRecords(parts), ref.Last.Txid)
+	replacement, err := r.Compactor.WriteRecords(ctx, ref.Level, records, through)
 	return replacement, true, err
-}
-
-// findLongestRun returns the transactions above after that one source has intact, and the txid at which they end.
-func (r *Repairer) findLongestRun(
-	ctx context.Context, sources []segment.Ref, after, limit chain.Txid,
-) (run chain.Records, through chain.Txid, err error) {
-	through = compaction.FindLogEnd(r.Compactor.Log, after, limit)
-	run, ok := r.Compactor.Log.ReadRecords(after, through)
-	if !ok {
-		through = after
-	}
-	for _, source := range sources {
-		if source.FirstTxid > after+1 || min(source.Last.Txid, limit) <= through {
-			continue
-		}
-		last, err := verify.ReadToEnd(r.readBlocks(ctx, source, after, limit))
-		if err != nil && !failure.IsDamage(err) {
-			return nil, after, err
-		}
-		if last.Txid > through {
-			run, through = r.readBlocks(ctx, source, after, last.Txid), last.Txid
-		}
-	}
-	return run, through, nil
-}
-
-// readBlocks yields the transactions of ref above after, up to through. It reads
-// each block by itself, so that damage to one does not hide its neighbours.
-func (r *Repairer) readBlocks(ctx context.Context, ref segment.Ref, after, through chain.Txid) chain.Records {
-	return func(yield func(chain.Record, error) bool) {
-		spans, err := segmentstore.ListSpans(ctx, r.Tenant.DataStore, r.Tenant.ID, ref, block.History)
-		if err != nil {
-			yield(chain.Record{}, err)
-			return
-		}
-		spans = slices.DeleteFunc(spans, func(span segmentstore.Span) bool { return span.LastTxid <= after || span.FirstTxid > through })
-		for batch, err := range segmentstore.ReadSpans(ctx, r.Tenant.DataStore, parallel.FromSlice(spans), segmentstore.ReadOptions{}) {
-			if err != nil {
-				yield(chain.Record{}, err)
-				return
-			}
-			for _, record := range batch.Records {
-				if after < record.Txid && record.Txid <= through && !yield(record, nil) {
-					return
-				}
-			}
-		}
-	}
 }
 
 // replaceArchive rewrites archive from its intact copy, or returns a mark with the extent of the damage.

@@ -132,8 +132,8 @@ func (v *Verifier) CheckEveryObject(ctx context.Context, suspectTxids ...chain.T
 	if err != nil || found.IsPartial {
 		return all, err
 	}
-	// This restores a whole database, so it follows the repair that protects new commits.
-	return all, v.Repairer.rebuildOldestSnapshot(ctx)
+	// This may restore a whole database, so it follows the repair that protects new commits.
+	return all, v.Repairer.recoverLostRanges(ctx)
 }
 
 func (v *Verifier) concludeCheck(ctx context.Context, found scrub.Result, needsRepair bool) (err error) {

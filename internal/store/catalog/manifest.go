@@ -106,5 +106,5 @@ func ReadCompactedTxid(ctx context.Context, store objectstore.Store, id chain.Te
 	if current.Manifest.IsExpired() {
 		return math.MaxUint64, nil
 	}
-	return current.Manifest.Compacted.Txid, nil
+	return current.Manifest.FindFormerStreamReleaseTxid(), nil
 }

@@ -1,0 +1,160 @@
+package backup
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+// copyLog returns the log that d's owner holds now, as a former owner would keep it.
+func (d *database) copyLog() *database {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return &database{records: maps.Clone(d.records)}
+}
+
+func (d *database) supplyRecords(after, through chain.Txid) chain.Records {
+	records, _ := d.ReadRecords(after, through)
+	return records
+}
+
+func TestCoverLogWritesSegmentsAndRepairsThoseThatTheLogStillCovers(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d := n.createDatabaseWithUnreleasedSegment()
+		require.NoError(t, n.store.Damage(n.listKeys("/segments/")[0], memstore.DamageFlip))
+		n.commitTransactions(d, 2)
+		n.store.SetHook(nil)
+		require.NoError(t, d.tenant.CoverLog(n.ctx, 4))
+
+		require.NoError(t, n.store.Delete(n.ctx, n.listKeys("/packs/")...))
+		n.requireExactHistory(d)
+	})
+}
+
+func TestProveRestorableRepairsUndetectedDamageOrFails(t *testing.T) {
+	for _, hasDatabase := range []bool{true, false} {
+		runNode(t, Options{}, func(t *testing.T, n *node) {
+			d := n.createDatabase()
+			n.writeSegments(d, 1, 2)
+			require.NoError(t, d.tenant.Update(n.ctx, markDeleted))
+			key := n.listKeys("/snapshots/")[0]
+			require.NoError(t, n.store.Damage(key, memstore.DamageFlip))
+			if !hasDatabase {
+				d.viewErr = failure.NewCorrupt(key, chain.ErrMalformed)
+			}
+			err := d.tenant.ProveRestorable(n.ctx, d.getHead().position)
+			if !hasDatabase {
+				require.Equal(t, key, failure.From(err).Key)
+				return
+			}
+			require.NoError(t, err)
+			n.requireExactRange(d, 2, 2)
+			report, err := d.tenant.Verify(n.ctx)
+			require.NoError(t, err)
+			require.Equal(t, key, report.Damaged[0].Key, "the proof leaves its findings to a client")
+		})
+	}
+}
+
+func TestProveRedundantNeedsThePositionAndTheLogInTheStore(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d := n.createDatabase()
+		n.commitTransactions(d, 3)
+		log, position := d.copyLog(), d.getHead().position
+		prove := func() failure.Code { return failure.CodeOf(n.service.ProveRedundant(n.ctx, d.id, position, log)) }
+		require.Equal(t, failure.NotBackedUp, prove(), "packs do not cover a log")
+		require.NoError(t, d.tenant.Snapshot(n.ctx))
+		require.NoError(t, d.tenant.Compact(n.ctx))
+		require.Empty(t, prove())
+
+		diverged := position
+		diverged.Checksum.Lo++
+		require.Equal(t, failure.Conflict, failure.CodeOf(n.service.ProveRedundant(n.ctx, d.id, diverged, nil)))
+
+		d.tenant.Close()
+		require.NoError(t, n.store.Damage(n.listKeys("/segments/")[0], memstore.DamageFlip))
+		require.NoError(t, n.service.ProveRedundant(n.ctx, d.id, position, nil), "the position has a snapshot")
+		require.Equal(t, failure.ObjectCorrupt, prove(), "the log is the last copy of txids 1 and 2")
+
+		require.NoError(t, n.store.Delete(n.ctx, register.CopyKeys(catalog.ManifestKey(d.id))...))
+		_, err := catalog.FenceManifest(n.ctx, n.store, d.id, chain.Now())
+		require.NoError(t, err)
+		require.Equal(t, failure.ObjectMissing, prove(), "a fence is no expiry")
+	})
+}
+
+// skipDamagedPack returns a tenant whose new owner lacks txids 3 and 4 of a former one, and has committed 7 and 8.
+func (n *node) skipDamagedPack(action string) (d, formerLog *database, key string) {
+	d = n.createDatabase()
+	for range 3 {
+		n.commitTransactions(d, 2)
+	}
+	formerLog, key = d.copyLog(), n.writer.Tail(d.id).Pieces[1].Key
+	require.NoError(n.t, n.writer.FlushIndex(n.ctx))
+	n.keepsHook = true
+	n.failRequests("PUT", "/segments/")
+	n.failOver()
+	n.commitTransactions(d, 2)
+	require.NoError(n.t, n.store.Damage(key, action))
+	n.store.SetHook(nil)
+	advanceClock(3 * time.Hour)
+	lost := d.tenant.Status().Lost
+	require.Equal(n.t, []chain.Txid{3, 7}, []chain.Txid{lost[0].FromTxid, lost[0].ToTxid})
+	require.Equal(n.t, chain.Txid(8), d.getReleasedTxid())
+	return d, formerLog, key
+}
+
+func TestFormerOwnersLogFillsASkippedRange(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d, formerLog, _ := n.skipDamagedPack(memstore.DamageDelete)
+		require.True(t, failure.IsDamage(n.service.ProveRedundant(n.ctx, d.id, d.getState(6).position, formerLog)))
+		for range 2 {
+			require.NoError(t, d.tenant.RepairHistory(n.ctx, 0, 6, formerLog.supplyRecords))
+			require.Empty(t, d.tenant.Status().Lost)
+		}
+		require.NoError(t, n.service.ProveRedundant(n.ctx, d.id, d.getState(6).position, formerLog))
+		require.Zero(t, d.tenant.Manifest().Remnants)
+		n.requireAccurateStatus(d)
+	})
+}
+
+func TestSkippedRangeIsFilledWhenItsPackBecomesReadable(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d, _, key := n.skipDamagedPack(memstore.DamageUnreadable)
+		advanceClock(15 * day)
+		releaseTxid, err := catalog.ReadCompactedTxid(n.ctx, n.store, d.id)
+		require.NoError(t, err)
+		require.Equal(t, chain.Txid(2), releaseTxid, "the former stream keeps the packs")
+
+		require.NoError(t, n.store.Damage(key, memstore.DamageMakeReadable))
+		report, err := d.tenant.Verify(n.ctx)
+		require.NoError(t, err)
+		require.Empty(t, report.Lost)
+		n.requireAccurateStatus(d)
+	})
+}
+
+func TestFormerOwnersLogReplacesAMarkedSegment(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d := n.createDatabase()
+		n.commitTransactions(d, 4)
+		formerLog := d.copyLog()
+		advanceClock(7 * time.Minute)
+		require.NoError(t, n.store.Damage(n.listKeys("/segments/")[0], memstore.DamageDelete))
+		advanceClock(3 * time.Hour)
+		require.NotEmpty(t, d.tenant.Status().Lost)
+
+		require.True(t, failure.IsDamage(d.tenant.RepairHistory(n.ctx, 2, 4, formerLog.supplyRecords)))
+		require.NoError(t, d.tenant.RepairHistory(n.ctx, 0, 4, formerLog.supplyRecords))
+		require.Empty(t, d.tenant.Status().Lost)
+		n.requireAccurateStatus(d)
+	})
+}

@@ -1,0 +1,112 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"sort"
+
+	"bilberry.dev/bilberry/internal/backup/compaction"
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/store/catalog"
+)
+
+// skipToNextGeneration continues compaction at the next generation's base, because txid has no intact
+// copy. It records where the skipped transactions remain, so that the range can still be filled.
+func (r *Repairer) skipToNextGeneration(ctx context.Context, txid chain.Txid, damage error) error {
+	remnants, err := r.writeLogRemnant(ctx, txid)
+	if err != nil {
+		return err
+	}
+	cause := failure.From(damage)
+	mark := manifest.Damage{Key: cause.Key, Code: cause.Code, Kind: manifest.KindPack, Range: chain.Range{FromTxid: txid}}
+	return r.Committer.Update(ctx, func(m *manifest.Manifest) error {
+		m.Remnants.Segments = append(m.Remnants.Segments, remnants...)
+		m.Remnants.AddOwners(append(slices.Clone(m.FormerOwners), m.Owner)...)
+		if err := compaction.SkipToNextGeneration(m, mark); err != nil {
+			return err
+		}
+		return r.Chain.RecordDamage(ctx, m, nil)
+	})
+}
+
+// writeLogRemnant stores the records that the log has after lostTxid, up to the next generation's base.
+func (r *Repairer) writeLogRemnant(ctx context.Context, lostTxid chain.Txid) ([]segment.Ref, error) {
+	generations := r.Committer.Manifest().Generations
+	next := slices.IndexFunc(generations, func(generation manifest.Generation) bool { return generation.Base.Txid >= lostTxid })
+	if next < 0 {
+		return nil, nil
+	}
+	through := generations[next].Base.Txid
+	after := lostTxid + chain.Txid(sort.Search(int(through-lostTxid), func(index int) bool {
+		_, ok := r.Compactor.Log.ReadRecords(lostTxid+chain.Txid(index), through)
+		return ok
+	}))
+	if after == through {
+		return nil, nil
+	}
+	ref, ok, err := r.Compactor.WriteFromLog(ctx, compaction.TopLevel, after, through)
+	if !ok || err != nil {
+		return nil, err
+	}
+	return []segment.Ref{ref}, nil
+}
+
+// fillSkippedRanges writes what can be read by now of the start of each range that compaction has skipped.
+func (r *Repairer) fillSkippedRanges(ctx context.Context) error {
+	m := r.Committer.Manifest()
+	sources := r.listSegmentSources(ctx, m.Remnants.Segments)
+	if len(m.Remnants.Owners) > 1 {
+		sources = append(sources, r.newFormerStreamSource(ctx, m))
+	}
+	for _, mark := range m.ListSkippedRanges() {
+		after := mark.Range.FromTxid - 1
+		records, through, err := r.joinRuns(sources, after, mark.Range.ToTxid)
+		if err == nil && through > after {
+			err = r.fillRange(ctx, mark, records, through)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return r.Committer.Update(ctx, func(m *manifest.Manifest) error {
+		m.PruneRemnants()
+		return r.Chain.RecordDamage(ctx, m, nil)
+	})
+}
+
+// newFormerStreamSource reads the packs of m.Remnants.Owners, as if compaction had not passed them.
+func (r *Repairer) newFormerStreamSource(ctx context.Context, m *manifest.Manifest) recordSource {
+	owners := m.Remnants.Owners
+	uncompacted := &manifest.Manifest{Tenant: m.Tenant, Name: m.Name, FormerOwners: owners[:len(owners)-1], Owner: owners[len(owners)-1]}
+	return recordSource{lastTxid: uncompacted.Owner.Start.Txid, read: func(after, through chain.Txid) chain.Records {
+		return restore.NewReader(r.Tenant.DataStore, uncompacted, nil).ReadRecords(ctx, after, through)
+	}}
+}
+
+// fillRange commits records, which end at through, as the start of the range of mark.
+func (r *Repairer) fillRange(ctx context.Context, mark manifest.Damage, records chain.Records, through chain.Txid) error {
+	generations, err := catalog.ReadGenerations(ctx, r.Tenant.DataStore, r.Committer.Manifest())
+	index := slices.IndexFunc(generations, func(generation manifest.Generation) bool { return generation.ID == mark.Generation })
+	if err != nil || index < 0 || generations[index].End().Txid+1 != mark.Range.FromTxid {
+		return err
+	}
+	ref, err := r.Compactor.WriteRecords(ctx, compaction.TopLevel, records, through)
+	if err != nil {
+		return err
+	}
+	appendSegment := func(generation *manifest.Generation) error {
+		generation.Segments = append(generation.Segments, ref)
+		return nil
+	}
+	rest := mark
+	rest.Range.FromTxid, rest.Range.FromTime = through+1, ref.Last.Time+1
+	return r.commitEdit(ctx, mark.Generation, appendSegment, func(m *manifest.Manifest) {
+		if m.Damaged = slices.DeleteFunc(m.Damaged, func(other manifest.Damage) bool { return other == mark }); through < mark.Range.ToTxid {
+			m.Damaged = append(m.Damaged, rest)
+		}
+	})
+}

@@ -1,0 +1,53 @@
+package manifest
+
+import (
+	"slices"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/segment"
+)
+
+// Remnants locates transactions that have no path, because a pack before them is damaged. They
+// restore again if that pack becomes readable, or if a former owner supplies its transactions.
+type Remnants struct {
+	// Owners, oldest first, are those that compaction passed. Each one's transactions end at the next one's Start.
+	Owners []Ownership `json:"owners,omitempty"`
+	// Segments hold what the local log had of the skipped transactions.
+	Segments []segment.Ref `json:"segments,omitempty"`
+}
+
+// AddOwners adds those of owners that follow the recorded ones.
+func (r *Remnants) AddOwners(owners ...Ownership) {
+	for _, owner := range owners {
+		if len(r.Owners) == 0 || owner.Epoch > r.Owners[len(r.Owners)-1].Epoch {
+			r.Owners = append(r.Owners, owner)
+		}
+	}
+}
+
+// ListSkippedRanges returns the marks of the packs after which compaction continued at the next generation.
+func (m *Manifest) ListSkippedRanges() []Damage {
+	return slices.DeleteFunc(slices.Clone(m.Damaged), func(mark Damage) bool {
+		return mark.Kind != KindPack || mark.Range.FromTxid > m.Compacted.Txid
+	})
+}
+
+// PruneRemnants removes the remnants of the ranges that have been filled or have expired.
+func (m *Manifest) PruneRemnants() {
+	skipped := m.ListSkippedRanges()
+	m.Remnants.Segments = slices.DeleteFunc(m.Remnants.Segments, func(ref segment.Ref) bool {
+		return !slices.ContainsFunc(skipped, func(mark Damage) bool { return mark.Range.ToTxid == ref.Last.Txid })
+	})
+	if len(skipped) == 0 {
+		m.Remnants = Remnants{}
+	}
+}
+
+// FindFormerStreamReleaseTxid returns the txid through which the streams of former owners need to keep no pack.
+func (m *Manifest) FindFormerStreamReleaseTxid() chain.Txid {
+	txid := m.Compacted.Txid
+	for _, mark := range m.ListSkippedRanges() {
+		txid = min(txid, mark.Range.FromTxid-1)
+	}
+	return txid
+}
