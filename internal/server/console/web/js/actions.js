@@ -1,6 +1,7 @@
 // The actions on a tenant. Each sends the previewed txid, never the typed time.
 /** @import { Operation, Receipt, TenantStatus } from "./types.js" */
 /** @import { ActionKind } from "./outcome.js" */
+import { countCommitsBetween } from "./activity.js";
 import { callApi, getTenantPath, resolvePoint } from "./api.js";
 import { createButton, createErrorNotice } from "./components.js";
 import { confirmRestore, promptForForkName } from "./dialogs.js";
@@ -96,7 +97,7 @@ export function createActions(name, signal, onFinished) {
   async function restoreCommit(commit) {
     /** @type {TenantStatus} */
     const status = await callApi(getTenantPath(name), { query: { include_deleted: "true" }, signal });
-    if (!(await confirmRestore(name, commit, status.commit_txid - commit.txid))) return;
+    if (!(await confirmRestore(name, commit, countCommitsBetween(status, commit.txid, status.commit_txid)))) return;
     await checkCommit(commit);
     await runOperation("restore", { txid: commit.txid });
   }

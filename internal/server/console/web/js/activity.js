@@ -1,10 +1,21 @@
-// Counts commits per interval. Txids are consecutive, so a count is the
-// difference between the txids that the interval's two ends resolve to.
+// Counts commits per interval, from the txids that the interval's two ends resolve to.
 /** @import { Bucket, Interval, TenantStatus, TxidRange } from "./types.js" */
 import { hasErrorCode, resolvePoint } from "./api.js";
 
 const bucketCount = 64;
 const concurrency = 4;
+// An accepted loss skips at least this many txids, which no real history has.
+const gapTxidCount = 1e12;
+
+/**
+ * Returns the number of commits above the txid after, up to through.
+ * @type {(status: TenantStatus, after: number, through: number) => number}
+ */
+export function countCommitsBetween(status, after, through) {
+  const getLength = (/** @type {TxidRange} */ range) => range.to_txid - range.from_txid + 2;
+  const gaps = status.lost.filter((range) => getLength(range) >= gapTxidCount && after < range.from_txid && range.to_txid < through);
+  return gaps.reduce((count, gap) => count - getLength(gap), through - after);
+}
 
 /** @type {(range: TxidRange, time: number) => boolean} */
 export function containsTime(range, time) {
@@ -43,7 +54,7 @@ export async function loadActivity(status, view, signal) {
    * @type {(startIndex: number, endIndex: number) => Promise<Bucket[]>}
    */
   async function countCommits(startIndex, endIndex) {
-    const commitCount = (await getTxid(endIndex)) - (await getTxid(startIndex));
+    const commitCount = countCommitsBetween(status, await getTxid(startIndex), await getTxid(endIndex));
     if (commitCount === 0 || endIndex - startIndex === 1) {
       return commitCount > 0 ? [{ start: getTime(startIndex), end: getTime(endIndex), commitCount }] : [];
     }

@@ -10,7 +10,7 @@ import { formatPreciseTime, formatTime } from "./zone.js";
 /** @type {Record<string, string>} */
 const reasonLabels = {
   create: "Created", import: "Imported", fork: "Forked", restore: "Restored in place", repair: "Repaired after damage",
-  snapshot: "Requested snapshot", replay_cost: "Automatic snapshot", retention: "Retention snapshot",
+  snapshot: "Requested snapshot", replay_cost: "Automatic snapshot", retention: "Retention snapshot", accepted_loss: "Continued after a loss",
 };
 
 /** @param {Generation} generation */
