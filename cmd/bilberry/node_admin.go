@@ -122,13 +122,11 @@ func formatRisks(result adminapi.AcceptLossResult) string {
 		for _, tenant := range result.Tenants {
 			rows = append(rows, []string{cmp.Or(tenant.Name, tenant.ID.String()), fmt.Sprint(tenant.BackupTxid)})
 		}
-		if result.SafeUntil.IsZero() {
-			fmt.Fprintf(&text, "A stream index of %s is lost. Later commits survive only if their packs do.\n", result.Node)
-		} else {
-			fmt.Fprintf(&text, "Commits on %s after %s are at risk, also those of unlisted tenants that were created since.\n",
-				result.Node, formatTime(result.SafeUntil))
+		limit := "these txids"
+		if !result.SafeUntil.IsZero() {
+			limit = formatTime(result.SafeUntil)
 		}
-		text.WriteString(formatTable(rows))
+		fmt.Fprintf(&text, "Commits on %s after %s are at risk.\n%s", result.Node, limit, formatTable(rows))
 	}
 	for _, tenant := range result.DamagedTenants {
 		fmt.Fprintf(&text, "Only %s may have the latest state of %s: %s\n", result.Node, tenant.Name, tenant.Message)

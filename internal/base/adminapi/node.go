@@ -59,7 +59,7 @@ type AcceptLossResult struct {
 	Node   string `json:"node"`
 	DryRun bool   `json:"dry_run"`
 	// SafeUntil is the time at or before which every commit is in the store.
-	// It and Tenants are set if the node's log has fewer than two copies.
+	// It is zero if the log is safe, or if the store proves no such time.
 	SafeUntil      time.Time           `json:"safe_until,omitzero"`
 	Tenants        List[TenantAtRisk]  `json:"tenants"`
 	DamagedTenants List[DamagedTenant] `json:"damaged_tenants"`

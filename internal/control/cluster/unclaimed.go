@@ -53,7 +53,7 @@ func ListStreamTenants(ctx context.Context, store objectstore.Store, id chain.St
 	if !stream.IsIndexLost(err) && len(index.Losses) == 0 {
 		return tenants, err
 	}
-	manifests, err := findOwnedManifests(ctx, store, id)
+	manifests, err := FindOwnedManifests(ctx, store, id)
 	for _, owned := range manifests {
 		if _, isIndexed := index.Tenants[owned.Tenant]; !isIndexed {
 			tenants = append(tenants, owned.Tenant)
@@ -62,18 +62,13 @@ func ListStreamTenants(ctx context.Context, store objectstore.Store, id chain.St
 	return tenants, err
 }
 
-// FindOwnedManifests returns the readable manifests that name the stream id. It reads
-// that of every tenant in the store, so it does not depend on the stream's index.
-func (m *Membership) FindOwnedManifests(ctx context.Context, id chain.StreamID) ([]*manifest.Manifest, error) {
-	return findOwnedManifests(ctx, m.store, id)
-}
-
-func findOwnedManifests(ctx context.Context, store objectstore.Store, id chain.StreamID) ([]*manifest.Manifest, error) {
-	tenants, err := listTenantIDs(ctx, store)
+// FindOwnedManifests reads every manifest in the store, and returns the readable ones that name the stream id.
+func FindOwnedManifests(ctx context.Context, store objectstore.Store, id chain.StreamID) ([]*manifest.Manifest, error) {
+	candidates, err := listTenantIDs(ctx, store)
 	if err != nil {
 		return nil, err
 	}
-	return readOwnedManifests(ctx, store, id, tenants)
+	return readOwnedManifests(ctx, store, id, candidates)
 }
 
 // readOwnedManifests returns those readable manifests of tenants that name the stream id.

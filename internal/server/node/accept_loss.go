@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 
@@ -100,11 +101,24 @@ func (b backend) findTenantsAtRisk(ctx context.Context, id chain.StreamID, resul
 	if err != nil {
 		return err
 	}
-	result.SafeUntil = index.ClosedTime.AsTime()
+	if index.ClosedTime != 0 {
+		result.SafeUntil = index.ClosedTime.AsTime()
+	}
+	// Only the lost log may name a tenant that joined recently, and only the index one whose manifest is damaged.
+	manifests, err := cluster.FindOwnedManifests(ctx, b.store, id)
+	if err != nil {
+		return err
+	}
+	candidates := slices.Collect(maps.Keys(index.Tenants))
+	for _, owned := range manifests {
+		if _, isIndexed := index.Tenants[owned.Tenant]; !isIndexed {
+			candidates = append(candidates, owned.Tenant)
+		}
+	}
 	var mutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readConcurrency)
-	for tenantID := range index.Tenants {
+	for _, tenantID := range candidates {
 		group.Go(func() error {
 			tenant, isAtRisk, err := b.assessTenant(ctx, id, tenantID)
 			if isAtRisk {

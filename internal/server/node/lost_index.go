@@ -43,7 +43,7 @@ func (b backend) acceptLostIndex(ctx context.Context, id chain.StreamID, isObsol
 			return false, failure.Errorf(failure.Conflict, "no loss is at stake: node %s is running, and rewrites the index of stream %s itself", id.Node, id)
 		}
 	}
-	manifests, err := b.membership.FindOwnedManifests(ctx, id)
+	manifests, err := cluster.FindOwnedManifests(ctx, b.store, id)
 	if err != nil || isObsolete && len(manifests) == 0 {
 		return false, err
 	}
