@@ -25,11 +25,14 @@ type Batch struct {
 }
 
 // PlanBatch returns the next batch of pieces, which must be in txid order. It
-// ends at or before through, which must exceed m.Compacted, and never crosses a generation's base.
+// ends at or before through, which must exceed m.Compacted, and never crosses a generation's base or a gap.
 func PlanBatch(m *manifest.Manifest, pieces []stream.Piece, through chain.Txid) Batch {
 	batch := Batch{After: m.Compacted.Txid, Through: through}
 	if next := findGenerationIndex(m) + 1; next < len(m.Generations) {
 		batch.Through = min(through, m.Generations[next].Base.Txid)
+	}
+	if gap, ok := m.FindGap(batch.After, batch.Through); ok {
+		batch.Through = gap.Parent.Txid
 	}
 	var byteCount int64
 	for _, piece := range pieces {
@@ -86,6 +89,9 @@ func SkipToNextGeneration(m *manifest.Manifest, damage manifest.Damage) error {
 		return fmt.Errorf("%w: damage starts at txid %d, compacted txid is %d", ErrStale, damage.Range.FromTxid, m.Compacted.Txid)
 	}
 	base := m.Generations[index+1].Base
+	if gap, ok := m.FindGap(m.Compacted.Txid, base.Txid); ok {
+		base = gap.Parent
+	}
 	damage.Generation = m.Generations[index].ID
 	damage.Range.FromTime, damage.Range.ToTxid, damage.Range.ToTime = m.Compacted.Time+1, base.Txid, base.Time
 	m.Damaged = append(m.Damaged, damage)
@@ -94,7 +100,7 @@ func SkipToNextGeneration(m *manifest.Manifest, damage manifest.Damage) error {
 }
 
 func setCompacted(m *manifest.Manifest, position chain.Position) {
-	m.Compacted = position
+	m.Compacted = m.SkipGaps(position)
 	DropFormerOwners(m)
 }
 

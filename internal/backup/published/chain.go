@@ -4,6 +4,7 @@ package published
 
 import (
 	"context"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/backup/commit"
 	"bilberry.dev/bilberry/internal/backup/resources"
@@ -61,7 +62,8 @@ func (c *Chain) NewReader() *restore.Reader {
 	return restore.NewReader(c.Tenant.Store, m, &tail)
 }
 
-// ListPieces returns the tenant's pieces in the streams of its former owners and of this node.
+// ListPieces returns the tenant's pieces in the streams of its former owners and of this node,
+// except those that reach into a gap.
 func (c *Chain) ListPieces(ctx context.Context, m *manifest.Manifest) ([]stream.Piece, error) {
 	var pieces []stream.Piece
 	for _, owner := range m.FormerOwners {
@@ -71,7 +73,10 @@ func (c *Chain) ListPieces(ctx context.Context, m *manifest.Manifest) ([]stream.
 		}
 		pieces = append(pieces, tail.Pieces...)
 	}
-	return append(pieces, c.Stream.Tail(c.Tenant.ID).Pieces...), nil
+	return slices.DeleteFunc(append(pieces, c.Stream.Tail(c.Tenant.ID).Pieces...), func(piece stream.Piece) bool {
+		_, isRetired := m.FindGap(piece.FirstTxid-1, piece.LastTxid)
+		return isRetired
+	}), nil
 }
 
 // RecordDamage adds marks, which may be empty, to m and recomputes its lost ranges.

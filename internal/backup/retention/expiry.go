@@ -112,6 +112,7 @@ func (e *Expiry) ApplyTo(m *manifest.Manifest, cutoff, now chain.Time) error {
 	}
 	m.AddGarbage(garbage, now)
 	m.Generations = slices.DeleteFunc(m.Generations, func(g manifest.Generation) bool { return slices.Contains(e.removedIDs, g.ID) })
+	m.Gaps = slices.DeleteFunc(m.Gaps, func(gap manifest.Gap) bool { return gap.Base.Txid <= e.Oldest.Base.Txid })
 	m.Lost = slices.DeleteFunc(m.Lost, func(lost manifest.LostRange) bool { return lost.ToTxid < e.Oldest.Base.Txid })
 	m.Damaged = slices.DeleteFunc(m.Damaged, func(damage manifest.Damage) bool {
 		return slices.Contains(e.removedIDs, damage.Generation) ||

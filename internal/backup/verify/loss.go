@@ -30,7 +30,7 @@ func IsMarkOfWrongContent(m *manifest.Manifest, mark manifest.Damage) bool {
 	return mark.Key == register.CopyKeys(catalog.ManifestKey(m.Tenant))[0]
 }
 
-// UpdateLostRanges derives m.Lost from m.Damaged. It must follow every change of the marks or of the snapshots.
+// UpdateLostRanges derives m.Lost from m.Damaged and m.Gaps. It must follow every change of the marks or of the snapshots.
 func UpdateLostRanges(ctx context.Context, store objectstore.Store, m *manifest.Manifest, head chain.Position) error {
 	var generations []manifest.Generation
 	if len(m.Damaged) > 0 {
@@ -53,6 +53,9 @@ func UpdateLostRanges(ctx context.Context, store objectstore.Store, m *manifest.
 // usable snapshot, or at head. A pending snapshot ends none, because its base does not restore yet.
 func computeLostRanges(m *manifest.Manifest, generations []manifest.Generation, head chain.Position) []manifest.LostRange {
 	var ranges []manifest.LostRange
+	for _, gap := range m.Gaps {
+		ranges = append(ranges, gap.ToLostRange())
+	}
 	for _, damage := range m.Damaged {
 		lost := manifest.LostRange{Range: damage.Range, Generation: damage.Generation, Key: damage.Key, Code: damage.Code}
 		if oldest := generations[0]; damage.Kind == manifest.KindSnapshot && damage.Generation == oldest.ID {
