@@ -55,7 +55,7 @@ func (f *fixture) waitForRenumberedState(name string, survivor exportedState) ex
 	f.waitForStatus(name)
 	state := f.export(name)
 	require.Equal(f.t, survivor.hash, state.hash)
-	require.GreaterOrEqual(f.t, state.Txid, survivor.Txid+manifest.GapTxidCount)
+	require.InDelta(f.t, uint64(survivor.Txid+manifest.GapTxidCount+1), uint64(state.Txid), 1, "at most two txids follow the survivor")
 	return state
 }
 

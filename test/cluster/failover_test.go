@@ -170,7 +170,10 @@ func TestLossOfEveryDiskNeedsTheOperatorsConsent(t *testing.T) {
 		}
 	}
 	require.ElementsMatch(t, names, atRisk)
-	f.requireLiveStates(states)
+	for name, state := range states {
+		f.waitForRenumberedState(name, state)
+		f.requireExactRestore(name, state)
+	}
 }
 
 func TestTenantsAtRiskIncludeThoseThatOnlyPacksName(t *testing.T) {

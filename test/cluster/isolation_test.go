@@ -57,7 +57,7 @@ func TestCorruptManifestBlocksNeitherListingNorRecoveryOfOtherTenants(t *testing
 	result, err := f.admin.AcceptLoss(ctx, node.ID, adminapi.AcceptLossRequest{Confirm: node.ID})
 	require.NoError(t, err)
 	require.Contains(t, result.Tenants, adminapi.TenantAtRisk{ID: damagedID})
-	f.requireLiveStates(states)
+	f.waitForRenumberedState(names[1], states[names[1]])
 }
 
 func measureDirectory(directory string) (size int64, err error) {
@@ -126,7 +126,7 @@ func checkBackupAheadOfStream(t *testing.T, advanceManifest func(*client.Client,
 		_, err := f.admin.AcceptLoss(ctx, node.ID, adminapi.AcceptLossRequest{Confirm: node.ID})
 		return err
 	})
-	f.requireLiveStates(map[string]exportedState{"shop": state})
+	f.waitForRenumberedState("shop", state)
 	later := f.insertRow("shop", 100)
 	f.syncTenant("shop")
 	f.requireExactRestore("shop", state)

@@ -44,6 +44,12 @@ func prepareClaim(ctx context.Context, local *localCopy, previous *catalog.Versi
 	if err := stream.Abandon(ctx, store, former.Stream, index.Epoch); err != nil {
 		return nil, err
 	}
+	if len(index.Losses) > 0 {
+		if previous, err = local.applyAcceptedLoss(ctx, previous); err != nil {
+			return nil, err
+		}
+		former = previous.Manifest.Owner
+	}
 	prepared := &claim{local: local, previous: previous, reader: restore.NewReader(store, previous.Manifest, nil)}
 	owner := manifest.Ownership{Stream: local.host.Stream.ID(), Epoch: former.Epoch + 1, Start: previous.Manifest.Compacted}
 	if !previous.Manifest.IsExpired() {

@@ -73,7 +73,10 @@ func (f localFiles) openExisting(ctx context.Context, head chain.Position) (*pag
 	if err != nil {
 		return nil, err
 	}
-	if err = f.replay(ctx, pages, head); err == nil && pages.Position() != head {
+	if err = f.crossGaps(ctx, pages, head); err == nil {
+		err = f.replay(ctx, pages, head)
+	}
+	if err == nil && pages.Position() != head {
 		err = fmt.Errorf("%w: found %+v, expected %+v", errStaleFiles, pages.Position(), head)
 	}
 	if err != nil {

@@ -63,6 +63,9 @@ func (c *localCopy) confirmRecords(
 		if !ok || confirmed.last != nil && local.Txid <= confirmed.last.Txid {
 			return false
 		}
+		if _, isRetired := reader.Manifest().FindGap(local.Txid-1, local.Txid); isRetired {
+			return true
+		}
 		switch stored, resolveErr := reader.Resolve(ctx, chain.AtTxid(local.Txid)); {
 		case resolveErr == nil && stored == local:
 			confirmed.last = &local

@@ -86,7 +86,14 @@ func (r *retainedCopy) findLatestPosition(ctx context.Context) (position chain.P
 	} else if err != nil {
 		return position, err
 	}
-	if position = pages.Position(); r.records.last != nil && r.records.last.Txid > position.Txid {
+	position = pages.Position()
+	if _, isRetired := r.reader.Manifest().FindGap(position.Txid-1, position.Txid); isRetired {
+		if err := pages.Close(); err != nil {
+			return position, err
+		}
+		return *cmp.Or(r.records.last, &head), r.local.setAsideFiles(position.Txid)
+	}
+	if r.records.last != nil && r.records.last.Txid > position.Txid {
 		position = *r.records.last
 	}
 	return position, pages.Close()

@@ -32,7 +32,7 @@ func (s State) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 type Index struct {
 	State State  `json:"state"`
 	Epoch uint64 `json:"epoch"`
-	// WriterID is a random number that identifies the writer of Epoch.
+	// WriterID is a random number that identifies the writer of Epoch. It is zero in a rebuilt index.
 	WriterID uint64   `json:"writer_id"`
 	Replicas []string `json:"replicas,omitempty"`
 	// Mark is the sequence of the last applied pack of Epoch.

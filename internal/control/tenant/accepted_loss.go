@@ -1,0 +1,97 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"bilberry.dev/bilberry/internal/backup/generation"
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+	"bilberry.dev/bilberry/internal/store/catalog"
+)
+
+// applyOwnLoss is applyAcceptedLoss for a manifest that names this node's stream.
+func (c *localCopy) applyOwnLoss(ctx context.Context, current *catalog.Versioned) (*catalog.Versioned, error) {
+	// An attachment in this epoch began after every loss, even if it is not published yet.
+	if c.host.Stream.Loss() == nil || c.getLog().OwnershipEpoch() == current.Manifest.Owner.Epoch {
+		return current, nil
+	}
+	return c.applyAcceptedLoss(ctx, current)
+}
+
+// applyAcceptedLoss commits the gap that a loss of the owner's stream requires, unless current has it.
+// That stream is this node's or is abandoned. One manifest change does it all, so a crash leaves it undone or done.
+func (c *localCopy) applyAcceptedLoss(ctx context.Context, current *catalog.Versioned) (*catalog.Versioned, error) {
+	store, previous := c.host.Store, current.Manifest
+	tail, err := stream.ReadTail(ctx, store, previous.Owner.Stream, c.id, previous.Owner.Epoch)
+	loss := restore.FindPendingLoss(previous, tail)
+	if err != nil || loss == nil || previous.IsExpired() {
+		return current, err
+	}
+	head := previous.FindHead(manifest.StreamEnd{OwnershipEpoch: tail.OwnershipEpoch, Head: tail.Head, ClosedTime: tail.ClosedTime})
+	survivor, err := c.findSurvivor(ctx, restore.NewReader(store, previous, &tail), head.Position)
+	if err != nil {
+		return nil, fmt.Errorf("find the last surviving state of tenant %q: %w", previous.Name, err)
+	}
+	next, now := previous.Clone(), c.host.Clock.Now()
+	gap := manifest.NewGap(survivor, head, loss.EndTime, loss.Slot.Key(previous.Owner.Stream))
+	next.AddGap(gap, loss.Slot.Epoch, generation.NewID(now), now)
+	if err := verify.UpdateLostRanges(ctx, store, next, gap.Base); err != nil {
+		return nil, err
+	}
+	committed, err := catalog.SwapManifest(ctx, store, current, next)
+	if err != nil {
+		return nil, failure.Errorf(failure.Unavailable, "record the accepted loss of tenant %q: %w", next.Name, err)
+	}
+	slog.Error("a tenant continues after an accepted loss",
+		"tenant", next.Name, "surviving_txid", survivor.Txid, "base_txid", gap.Base.Txid)
+	return committed, nil
+}
+
+// findSurvivor returns head if the store or the local copy leads to it, or else the last state that the store does.
+func (c *localCopy) findSurvivor(ctx context.Context, reader *restore.Reader, head chain.Position) (chain.Position, error) {
+	readable, err := reader.FindLastReadable(ctx, head)
+	if err != nil || readable == head {
+		return readable, err
+	}
+	files := localFiles{local: c, openReader: func(context.Context) (*restore.Reader, error) { return reader, nil }}
+	pages, err := files.openExisting(ctx, head)
+	if err == nil {
+		err = errors.Join(pages.Checkpoint(ctx), pages.Verify(ctx), pages.Close())
+	}
+	if needsRestore(err) {
+		return readable, nil
+	}
+	return head, err
+}
+
+// crossGaps replays pages to the parent of each gap before head, and renumbers them as its base.
+// Files that hold a state inside a gap stay as they are, and are set aside when they are replaced.
+func (f localFiles) crossGaps(ctx context.Context, pages *pagestore.Store, head chain.Position) error {
+	if head.Txid < pages.Position().Txid+manifest.GapTxidCount {
+		return nil
+	}
+	reader, err := f.openReader(ctx)
+	if err != nil {
+		return err
+	}
+	for _, gap := range reader.Manifest().Gaps {
+		if pages.Position().Txid > gap.Parent.Txid || gap.Base.Txid > head.Txid {
+			continue
+		}
+		if err := f.replay(ctx, pages, gap.Parent); err != nil {
+			return err
+		}
+		if err := pages.Renumber(ctx, gap.Base); err != nil {
+			return err
+		}
+	}
+	return nil
+}
