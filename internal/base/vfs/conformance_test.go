@@ -62,7 +62,8 @@ func (s *subject) runPathCall(random *rand.Rand) []any {
 		content, err := vfs.ReadFile(s.files, path)
 		return []any{"read file", name, string(content), classifyError(err), classifyError(s.files.Sync(path))}
 	}
-	flags := []int{os.O_RDWR, os.O_WRONLY | os.O_TRUNC, os.O_RDWR | os.O_CREATE, os.O_RDWR | os.O_CREATE | os.O_EXCL, os.O_RDWR | os.O_CREATE | os.O_APPEND}
+	const create = os.O_RDWR | os.O_CREATE
+	flags := []int{os.O_RDWR, os.O_WRONLY | os.O_TRUNC, create, create | os.O_EXCL, create | os.O_APPEND}
 	flag := flags[random.IntN(len(flags))]
 	handle, err := s.files.OpenFile(path, flag)
 	if err == nil {

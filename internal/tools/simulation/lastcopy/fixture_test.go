@@ -102,7 +102,8 @@ func (f *fixture) startGeneration(reason string, txid chain.Txid, stored *manife
 	f.updateManifest(func(m *manifest.Manifest) {
 		base := state(txid).Position()
 		parent := &manifest.Parent{Tenant: f.tenant, Generation: "first", Txid: txid, Checksum: base.Checksum}
-		m.Generations = append(m.Generations, manifest.Generation{ID: "second", Parent: parent, Reason: reason, Base: base, Snapshot: stored})
+		next := manifest.Generation{ID: "second", Parent: parent, Reason: reason, Base: base, Snapshot: stored}
+		m.Generations = append(m.Generations, next)
 	})
 }
 
@@ -132,7 +133,9 @@ func (f *fixture) publishPack(after, through chain.Txid, bulk *segment.Ref) stri
 	}
 	directory := pack.Pack{
 		Stream: chain.StreamID{Node: "owner", Number: 1}, ID: pack.ID{Epoch: 1, Sequence: uint64(through)},
-		Events: []pack.Event{{Kind: pack.EventPiece, Tenant: f.tenant, FirstTxid: after + 1, Head: state(through).Position(), Location: location}},
+		Events: []pack.Event{{
+			Kind: pack.EventPiece, Tenant: f.tenant, FirstTxid: after + 1, Head: state(through).Position(), Location: location,
+		}},
 	}
 	key := directory.Key(directory.Stream)
 	_, err := f.store.Put(f.t.Context(), key, directory.Encode(body), objectstore.PutOptions{})

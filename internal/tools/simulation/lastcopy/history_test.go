@@ -25,7 +25,8 @@ func (s state) encodeFile() []byte {
 }
 
 func (s state) Position() chain.Position {
-	return chain.Position{Txid: chain.Txid(s), Time: chain.Time(s + 1), PageCount: pageCount, Checksum: chain.SumPages(1, s.encodeFile(), pageSize)}
+	checksum := chain.SumPages(1, s.encodeFile(), pageSize)
+	return chain.Position{Txid: chain.Txid(s), Time: chain.Time(s + 1), PageCount: pageCount, Checksum: checksum}
 }
 
 func (state) PageSize() int { return pageSize }

@@ -27,7 +27,7 @@ func (o *Oracle) judgeAction(change action) {
 			}
 		}
 	} else if len(lost) > 0 {
-		o.options.Report(Violation{change.kind, fmt.Sprintf("%s, which destroys the last copy of %s", change.description, formatPoints(lost))})
+		o.reportLoss(change.kind, change.description, formatPoints(lost))
 	}
 }
 
@@ -82,10 +82,14 @@ func (o *Oracle) reportUndoPoints() {
 	for at, description := range o.overwritten {
 		if o.known.undoPoints[at] {
 			delete(o.overwritten, at)
-			o.options.Report(Violation{KindUndoPoint, fmt.Sprintf(
-				"%s, which destroys the last copy of txid %d of tenant %s, the state before an in-place restore", description, at.txid, at.tenant)})
+			lost := fmt.Sprintf("txid %d of tenant %s, the state before an in-place restore", at.txid, at.tenant)
+			o.reportLoss(KindUndoPoint, description, lost)
 		}
 	}
+}
+
+func (o *Oracle) reportLoss(kind Kind, actionDescription, lost string) {
+	o.options.Report(Violation{kind, actionDescription + ", which destroys the last copy of " + lost})
 }
 
 func truncateFile(files *memfs.Process, filePath string, size int64) error {

@@ -105,7 +105,8 @@ func (o *Oracle) BeforeReplace(event emulator.ReplaceEvent) {
 	o.recentDamage = slices.DeleteFunc(o.recentDamage, func(damage *recentDamage) bool { return damage.key == key })
 	if registerKey := getRegisterKey(key); registerKey != "" {
 		change.kind = KindReference
-		if change.objectsBefore.findNewestCopy(registerKey) != absentObject && change.objectsAfter.findNewestCopy(registerKey) == absentObject {
+		hadValidCopy := change.objectsBefore.findNewestCopy(registerKey) != absentObject
+		if hadValidCopy && change.objectsAfter.findNewestCopy(registerKey) == absentObject {
 			o.options.Report(Violation{KindRegister, change.description + ", which leaves the register without a valid copy"})
 		}
 	}
