@@ -103,6 +103,14 @@ var damageScenarios = map[string]damageScenario{
 			f.startGeneration(manifest.ReasonRestore, 3, nil)
 		}
 	}, lastcopy.KindUndoPoint, "txid 2 "},
+	"database of a fork with a damaged snapshot is removed": {func(f *fixture) (damage, action func()) {
+		source := &manifest.Parent{Tenant: f.tenant, Checksum: state(0).Position().Checksum}
+		f.tenant = chain.NewTenantID()
+		first := manifest.Generation{ID: "fork", Parent: source, Base: state(0).Position(), Snapshot: f.uploadSnapshot(0)}
+		f.current = f.createManifest(f.tenant, first)
+		f.installDatabase(f.files, 0)
+		return func() { f.damageObject(f.getFirstChunkKey(), emulator.DamageFlip) }, func() { f.removeDirectory(f.getTenantDirectory()) }
+	}, lastcopy.KindDatabase, "txids 0 to 0 "},
 	"view of a pending snapshot is removed": {func(f *fixture) (damage, action func()) {
 		f.publishPack(0, 3, nil)
 		f.installDatabase(f.files, 1)

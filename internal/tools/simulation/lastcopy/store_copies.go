@@ -60,7 +60,7 @@ func (k *knowledge) scanStore(objects bucket) graph {
 	}
 	for _, current := range k.manifests {
 		for _, generation := range slices.Concat(readArchives(objects, current), current.Generations) {
-			k.scanGeneration(objects, current.Tenant, generation, copies)
+			k.scanGeneration(objects, current, generation, copies)
 		}
 	}
 	for key, pieces := range k.pieces {
@@ -97,13 +97,15 @@ func (k *knowledge) scanPiece(objects bucket, packKey string, piece pack.Event, 
 	}
 }
 
-func (k *knowledge) scanGeneration(objects bucket, tenant chain.TenantID, generation manifest.Generation, copies graph) {
+func (k *knowledge) scanGeneration(objects bucket, owner *manifest.Manifest, generation manifest.Generation, copies graph) {
+	tenant := owner.Tenant
 	base := point{tenant, generation.Base.Txid}
 	k.checksums[base] = generation.Base.Checksum
 	if generation.Reason == manifest.ReasonRestore {
 		k.undoPoints[point{tenant, base.txid - 1}] = true
 	}
-	if parent := generation.Parent; parent != nil && parent.Checksum == generation.Base.Checksum {
+	parent := generation.Parent
+	if parent != nil && parent.Checksum == generation.Base.Checksum && (parent.Tenant == tenant || owner.DependsOnSource()) {
 		copies[edge{point{parent.Tenant, parent.Txid}, base}] = struct{}{}
 	}
 	if generation.Snapshot != nil && isSnapshotIntact(objects, *generation.Snapshot) {
