@@ -52,7 +52,7 @@ func (b backend) acceptLogLoss(ctx context.Context, record cluster.Record, resul
 		return nil
 	case isLogSafe:
 		return failure.Errorf(failure.Conflict,
-			"no loss is at stake: the log of node %s is live, sealed, or recoverable from two copies, and no damaged tenant waits for it", result.Node)
+			"no loss is at stake: the log of node %s is live, sealed, or recoverable, and no damaged tenant waits for it", result.Node)
 	case err != nil && !errors.Is(err, replication.ErrNoQuorum):
 		return err
 	}
