@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
+	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -13,8 +15,12 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// maxDeleteBatchSize is S3's limit on the keys of one DeleteObjects request.
-const maxDeleteBatchSize = 1000
+const (
+	// maxDeleteBatchSize is S3's limit on the keys of one DeleteObjects request.
+	maxDeleteBatchSize = 1000
+	// overwriteAfterFailureCount is the number of partly failed attempts after which overwriteUndeletable runs.
+	overwriteAfterFailureCount = 3
+)
 
 // Delete implements Store, with one request per endpoint and 1,000 keys.
 func (c *Client) Delete(ctx context.Context, keys ...string) error {
@@ -40,6 +46,7 @@ func (c *Client) Delete(ctx context.Context, keys ...string) error {
 
 func (c *Client) deleteBatch(ctx context.Context, target *endpoint, batch []types.ObjectIdentifier) error {
 	options := callOptions{method: MethodDelete, key: fmt.Sprintf("%d keys", len(batch)), class: classWrite, stallAfter: 2 * bulkStallAfter}
+	var partialFailureCount atomic.Int32
 	_, err := executeCall(ctx, target, options, func(ctx context.Context) (struct{}, error) {
 		// The S3 reference requires Content-MD5, and the SDK sends only a CRC32.
 		output, err := target.api.DeleteObjects(ctx, &s3.DeleteObjectsInput{
@@ -49,13 +56,28 @@ func (c *Client) deleteBatch(ctx context.Context, target *endpoint, batch []type
 			return struct{}{}, err
 		}
 		// A 200 response lists the keys that were not deleted.
-		for _, failed := range output.Errors {
-			if code := aws.ToString(failed.Code); code != "NoSuchKey" {
-				cause := &smithy.GenericAPIError{Code: code, Message: aws.ToString(failed.Message)}
-				return struct{}{}, fmt.Errorf("key %s: %w", aws.ToString(failed.Key), cause)
-			}
+		failures := slices.DeleteFunc(output.Errors, func(failed types.Error) bool { return aws.ToString(failed.Code) == "NoSuchKey" })
+		if len(failures) == 0 {
+			return struct{}{}, nil
 		}
-		return struct{}{}, nil
+		if partialFailureCount.Add(1) == overwriteAfterFailureCount {
+			c.overwriteUndeletable(ctx, failures)
+		}
+		cause := &smithy.GenericAPIError{Code: aws.ToString(failures[0].Code), Message: aws.ToString(failures[0].Message)}
+		return struct{}{}, fmt.Errorf("key %s: %w", aws.ToString(failures[0].Key), cause)
 	})
 	return err
+}
+
+// overwriteUndeletable empties the objects whose deletion fails with an internal error. MinIO cannot
+// delete an object with corrupt metadata, but can overwrite it. The next attempt reports any failure.
+func (c *Client) overwriteUndeletable(ctx context.Context, failures []types.Error) {
+	for _, failed := range failures {
+		if aws.ToString(failed.Code) == "InternalError" {
+			key := strings.TrimPrefix(aws.ToString(failed.Key), c.location.Prefix)
+			if _, err := c.Put(ctx, key, nil, PutOptions{IfMatch: UnknownETag}); err != nil {
+				return
+			}
+		}
+	}
 }
