@@ -118,9 +118,9 @@ func (s conditionIgnoringStore) Put(ctx context.Context, key string, data []byte
 	return s.Store.Put(ctx, key, data, options)
 }
 
-func TestProbeRefusesAStoreThatIgnoresACondition(t *testing.T) {
+func TestCheckConditionsRefusesAStoreThatIgnoresACondition(t *testing.T) {
 	for _, header := range []string{"If-Match", "If-None-Match"} {
-		err := objectstore.Probe(t.Context(), conditionIgnoringStore{memstore.New(), header})
+		err := objectstore.CheckConditions(t.Context(), conditionIgnoringStore{memstore.New(), header})
 		require.ErrorIs(t, err, objectstore.ErrUnsupportedStore)
 		assert.ErrorContains(t, err, header)
 	}

@@ -40,7 +40,7 @@ func TestConformance(t *testing.T) {
 		"special keys":      checkSpecialKeys,
 		"list and delete":   checkListAndDelete,
 		"cancelled context": checkCancelledContext,
-		"probe":             checkProbe,
+		"start-up check":    checkStartUpCheck,
 	}
 	for storeName, openStore := range stores {
 		for checkName, check := range checks {
@@ -223,7 +223,7 @@ func checkCancelledContext(t *testing.T, store objectstore.Store) {
 	assert.ErrorIs(t, err, context.Canceled)
 }
 
-func checkProbe(t *testing.T, store objectstore.Store) {
-	require.NoError(t, objectstore.Probe(t.Context(), store))
+func checkStartUpCheck(t *testing.T, store objectstore.Store) {
+	require.NoError(t, objectstore.CheckConditions(t.Context(), store))
 	assert.Empty(t, listKeys(t, store, "", ""))
 }

@@ -71,7 +71,7 @@ func CheckStore(ctx context.Context, store objectstore.Store) []Check {
 			return nil
 		}),
 		timeCheck("store delete", func() error { return store.Delete(ctx, key) }),
-		NewCheck("store conditions", objectstore.Probe(ctx, store), "If-None-Match and If-Match are enforced"),
+		NewCheck("store conditions", objectstore.CheckConditions(ctx, store), "If-None-Match and If-Match are enforced"),
 		NewCheck("store clock", err, "within %s of this machine's", maxClockOffset),
 	}
 }

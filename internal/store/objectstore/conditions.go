@@ -11,21 +11,21 @@ import (
 // ErrUnsupportedStore reports a store that cannot arbitrate between writers.
 var ErrUnsupportedStore = errors.New("unsupported object store")
 
-// Probe checks with a temporary object that store enforces both write
+// CheckConditions checks with a temporary object that store enforces both write
 // conditions and returns what was written. Otherwise it returns ErrUnsupportedStore.
-func Probe(ctx context.Context, store Store) error {
+func CheckConditions(ctx context.Context, store Store) error {
 	key := "probes/" + rand.Text()
 	etag, err := store.Put(ctx, key, []byte("initial "+key), PutOptions{})
 	if err == nil {
-		err = errors.Join(probeConditions(ctx, store, key, etag), store.Delete(ctx, key))
+		err = errors.Join(checkRefusals(ctx, store, key, etag), store.Delete(ctx, key))
 	}
 	if err != nil {
-		return fmt.Errorf("probe the object store: %w", err)
+		return fmt.Errorf("check the object store: %w", err)
 	}
 	return nil
 }
 
-func probeConditions(ctx context.Context, store Store, key, etag string) error {
+func checkRefusals(ctx context.Context, store Store, key, etag string) error {
 	if etag == "" {
 		return fmt.Errorf("%w: PUT returned no ETag", ErrUnsupportedStore)
 	}
@@ -44,11 +44,11 @@ func probeConditions(ctx context.Context, store Store, key, etag string) error {
 			return err
 		}
 	}
-	return probeSwap(ctx, store, key, etag)
+	return checkSwap(ctx, store, key, etag)
 }
 
-// probeSwap makes several attempts because a torn write or a corrupt read can fail one.
-func probeSwap(ctx context.Context, store Store, key, etag string) error {
+// checkSwap makes several attempts because a torn write or a corrupt read can fail one.
+func checkSwap(ctx context.Context, store Store, key, etag string) error {
 	expected := []byte("swapped " + key)
 	for range maxValidatedReadCount {
 		_, err := store.Put(ctx, key, expected, PutOptions{IfMatch: etag})
