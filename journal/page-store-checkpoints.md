@@ -76,8 +76,7 @@ batch's patch buffer was sized once: patches kept every array that `append` had 
 To check the crash tests themselves, six steps were removed one at a time: the durability wait,
 step 4, and the fsyncs of the journal, directory, undo files and database. Each removal failed a test.
 
-## Limit
+## Lost writes
 
-If a disk loses both a synced page write and the write of its hash, but keeps the later header,
-the stale page passes the per-page check. `Verify` detects it by the database checksum and stops
-all reads. A patch made against that page meanwhile makes a restore fail its checksum.
+At first a stale page passed the per-page check if the write of its hash was lost too.
+[Hash digests](hash-digests.md) closed that gap.

@@ -10,7 +10,7 @@ Manifests and stream indexes are overwritten in place. A store can make a trunca
 |-|-|
 | One create-only object per revision | Not built. The newest revision must be found by listing or probing, a lost newest object looks like the end, and collecting old revisions removes the fence against a paused writer. |
 | Two copies written in parallel | Not built. Both can be torn at once, and two racing writers can each win one copy. |
-| Two copies written in order | Chosen. A change costs two sequential PUTs, and a read two parallel GETs. |
+| Two copies written in order | Chosen. A change costs two sequential PUTs, and a read two parallel GETs. [Later](register-overwrite-proof.md) a change gained a read. |
 
 Each change has a random nonce, so that a writer recognises its own write and two writers with equal data cannot both win. The cost is that repeating a failed `Swap` can conflict with its own earlier call.
 

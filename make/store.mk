@@ -1,7 +1,7 @@
 .PHONY: simulate-register bench-store
 
 simulate-register: ## Run 100,000 seeded fault schedules against the two-copy register
-	BILBERRY_REGISTER_SEEDS=100000 $(GO) test -count=1 -run TestSimulatedWritersAgree ./internal/store/register
+	BILBERRY_REGISTER_SEEDS=100000 $(GO) test -count=1 -timeout 2h -run TestSimulated ./internal/store/register
 
 bench-store: ## Measure the store client against the emulator
 	GOGC=1000 $(GO) test -run '^$$' -bench 'Throughput/size=8388608' -benchtime 256x -count 3 ./internal/store/objectstore

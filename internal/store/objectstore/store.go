@@ -25,7 +25,7 @@ var (
 // MaxObjectSize is the largest object that a Client writes or reads whole.
 const MaxObjectSize = 1 << 30
 
-// UnknownETag, as PutOptions.IfMatch, replaces an object whose metadata is unreadable, which makes
+// UnknownETag is the PutOptions.IfMatch that replaces an object whose metadata is unreadable, which makes
 // the store fail every condition. The request has no condition, so a late one can replace a newer object.
 const UnknownETag = "unknown"
 
