@@ -21,7 +21,7 @@ The client took every 5xx and truncated body for an outage. A store that checksu
 
 The verdict needs a score of 16: plus 1 for a round that passes after a failure, minus 2 for one that fails, and back to zero on any success of the read. If errors are independent with probability p, a step up has weight p(1 − p) ≤ 1/4, which gives about 10⁻⁹ for a false verdict. That is calculated; the tests run rates of 0.3 to 0.9. Requiring 16 consecutive passes instead would succeed in only 3% of attempts when 10% of all requests fail.
 
-With 6 random errors in 92 GETs a verdict took 8.9 s of simulated time, and 0.3 s when repeated. On MinIO a restore or verification that meets such an object takes about 4 s longer.
+With 6 random errors in 92 GETs a verdict took 8.9 s of simulated time, and 0.3 s when repeated. On MinIO the five verdicts of one test added 18 s to it.
 
 Wrong guess: control requests can share the retry budget, since each success repays it. With 100 unreadable objects the waiting retries took every token first, and calls timed out after 2 to 5 attempts. Control rounds have their own budget.
 
