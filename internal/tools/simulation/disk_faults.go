@@ -47,6 +47,18 @@ func parseTenantID(keyOrPath string) (id chain.TenantID, found bool) {
 	return id, id.UnmarshalText([]byte(text)) == nil
 }
 
+// pickDiskAndReduceCopies is pickDisk. It often first cuts the machine off from the store and from one
+// other node, since a disk fault matters most while the last commits are in only two logs.
+func (a actor) pickDiskAndReduceCopies() *cluster.Machine {
+	machine := a.pickDisk()
+	if peer := pickOne(a.random, a.cluster.Machines...); a.diskState == disksIntact && peer != machine && a.random.IntN(4) > 0 {
+		a.schedule.add(a.partitionFromStore(machine))
+		a.schedule.add(a.killNode(peer))
+		time.Sleep(drawDuration(a.random, 3*time.Second))
+	}
+	return machine
+}
+
 // crashAndDamageDisk keeps machine down, and lets damage change its disk.
 func (a actor) crashAndDamageDisk(machine *cluster.Machine, damage func() string) injection {
 	crash := pickOne[machineFault](a.random, actor.killNode, actor.cutPower)(a, machine)
@@ -61,7 +73,7 @@ func (a actor) damageOneDisk(machine *cluster.Machine, damage func() string) inj
 		return injection{}
 	}
 	a.diskState = oneDiskDamaged
-	if a.random.IntN(3) == 0 {
+	if a.random.IntN(2) == 0 {
 		a.crashAllNodes()
 	}
 	return a.crashAndDamageDisk(machine, damage)
@@ -75,7 +87,7 @@ func eraseFiles(machine *cluster.Machine) func() string {
 }
 
 func (a actor) eraseDisk() injection {
-	machine := a.pickDisk()
+	machine := a.pickDiskAndReduceCopies()
 	return a.damageOneDisk(machine, eraseFiles(machine))
 }
 
@@ -153,7 +165,7 @@ func (a actor) pickImage(machine *cluster.Machine) diskImage {
 }
 
 func (a actor) rollBackDisk() injection {
-	machine := a.pickDisk()
+	machine := a.pickDiskAndReduceCopies()
 	image := a.pickImage(machine)
 	return a.damageOneDisk(machine, func() string {
 		machine.Disk.RestoreImage(image.Image)
@@ -177,7 +189,7 @@ func (a actor) flipByte(machine *cluster.Machine, files []string) string {
 }
 
 func (a actor) flipLogByte() injection {
-	machine := a.pickDisk()
+	machine := a.pickDiskAndReduceCopies()
 	flip := func() string {
 		a.damagedMachine = machine
 		files := machine.ListFiles(pickOne(a.random, "log/", "log/", "replicas/"))

@@ -49,11 +49,12 @@ func listFaults() []fault {
 		{"store_partition", 0.15, machineFault(actor.partitionFromStore).injectAnywhere},
 		{"store_outage", 0.25, actor.startStoreOutage},
 		{"store_faults", 0.35, actor.addStoreFault},
+		{"torn_uploads", 0.12, actor.tearUploads},
 		{"store_trigger", 0.3, actor.armStoreTrigger},
 		{"file_trigger", 0.15, actor.armFileTrigger},
 		{"damage_data", 0.5, actor.damageDataObject},
 		{"damage_record", 0.25, actor.damageRecordCopy},
-		{"lose_record", 0.08, actor.damageBothCopies},
+		{"lose_record", 0.12, actor.damageBothCopies},
 		{"erase_disk", 0.12, actor.eraseDisk},
 		{"erase_disks", 0.1, actor.eraseSeveralDisks},
 		{"accept_loss_early", 0.05, actor.acceptLossEarly},
@@ -151,6 +152,13 @@ func (a actor) addStoreFault() injection {
 		rule.KeyContains = ""
 	}
 	return a.addStoreRule(rule)
+}
+
+func (a actor) tearUploads() injection {
+	return a.addStoreRule(emulator.Rule{
+		Fault:       pickOne(a.random, emulator.FaultPartial, emulator.FaultFalseSuccess),
+		KeyContains: pickOne(a.random, "", "/manifest", "/index"),
+	})
 }
 
 func (a actor) addStoreRule(rule emulator.Rule) injection {
