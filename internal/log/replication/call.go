@@ -26,7 +26,9 @@ func (s *Service) registerRequest() (uint64, <-chan protocol.Message) {
 }
 
 // callNodes sends request to nodes and returns, by node, the replies that arrive within timeoutTicks.
-func (s *Service) callNodes(ctx context.Context, nodes []string, request protocol.Message, timeoutTicks int) (map[string]protocol.Message, error) {
+func (s *Service) callNodes(
+	ctx context.Context, nodes []string, request protocol.Message, timeoutTicks int,
+) (map[string]protocol.Message, error) {
 	nonce, replies := s.registerRequest()
 	defer s.replyHandlers.Delete(nonce)
 	request.From, request.Request = s.options.NodeID, nonce

@@ -84,7 +84,8 @@ func (n *testNode) waitForCopyRemoval() {
 // commitFiller moves the earlier entries out of the tail that each copy keeps in memory.
 func (c *testCluster) commitFiller() {
 	part := chain.Record{Position: chain.Position{Txid: 1}, Patches: []chain.PagePatch{{Page: 1, Data: make([]byte, 400_000)}}}
-	_, _, err := c.leader.Append(nodelog.AppendEntry(nil, &nodelog.Entry{Kind: nodelog.KindRecord, Tenant: c.acknowledged[0], Record: part}))
+	entry := nodelog.Entry{Kind: nodelog.KindRecord, Tenant: c.acknowledged[0], Record: part}
+	_, _, err := c.leader.Append(nodelog.AppendEntry(nil, &entry))
 	require.NoError(c.t, err)
 	c.commitEntries(1)
 }

@@ -47,7 +47,9 @@ func (s *Service) ChooseReplicas(ctx context.Context, id chain.StreamID, epoch u
 
 // StartLeader starts to acknowledge appends to the epoch, which the caller has opened
 // with replicas. setReplicas changes the index and returns stream.ErrFenced once it cannot.
-func (s *Service) StartLeader(id chain.StreamID, epoch uint64, replicas []string, setReplicas func(context.Context, []string) error) (*Leader, error) {
+func (s *Service) StartLeader(
+	id chain.StreamID, epoch uint64, replicas []string, setReplicas func(context.Context, []string) error,
+) (*Leader, error) {
 	log := protocol.LogID{Stream: id, Epoch: epoch}
 	if len(replicas) == 0 && s.options.ReplicaCount > 0 || slices.Contains(replicas, id.Node) {
 		return nil, fmt.Errorf("%s has replicas %q, expected 1 to %d other nodes", log, replicas, s.options.ReplicaCount)
@@ -95,7 +97,9 @@ func (s *Service) prepareLeader(log protocol.LogID) (*Leader, error) {
 		return nil, err
 	}
 	if file.End() != 0 {
-		return nil, errors.Join(fmt.Errorf("the local log of the new %s already ends at offset %d: the data directory does not match the store", log, file.End()), file.Close())
+		err := fmt.Errorf("the local log of the new %s already ends at offset %d: the data directory does not match the store",
+			log, file.End())
+		return nil, errors.Join(err, file.Close())
 	}
 	s.ownCopies[log] = &ownCopy{file: file, leader: newLeader(s, log, file)}
 	return s.ownCopies[log].leader, nil

@@ -60,12 +60,15 @@ func (s *Service) AssessLoss(ctx context.Context, id chain.StreamID) (Report, er
 	}
 }
 
-func (s *Service) assessIndex(ctx context.Context, id chain.StreamID, index pack.Index, damage protocol.DamageOffsets) (Report, error) {
+func (s *Service) assessIndex(
+	ctx context.Context, id chain.StreamID, index pack.Index, damage protocol.DamageOffsets,
+) (Report, error) {
 	record := protocol.LogRecord{
 		Log: protocol.LogID{Stream: id, Epoch: index.Epoch}, Members: index.Replicas,
 		ResumeOffset: index.ShippedOffset, Proofs: convertToProofs(index.CopyOffsets),
 	}
-	states, err := s.callNodes(ctx, record.ListNodes(), protocol.Message{Kind: protocol.KindQuery, Log: record.Log}, protocol.SuspectTicks/2)
+	query := protocol.Message{Kind: protocol.KindQuery, Log: record.Log}
+	states, err := s.callNodes(ctx, record.ListNodes(), query, protocol.SuspectTicks/2)
 	if err != nil {
 		return Report{}, err
 	}
@@ -107,7 +110,10 @@ func (s *Service) attemptRecovery(ctx context.Context, reader *tailReader, accep
 	if recovery.AlreadySealed {
 		return Report{Stream: log.Stream, Epoch: log.Epoch, Sealed: true, HasQuorum: true}, nil
 	}
-	record := protocol.LogRecord{Log: log, Members: recovery.Replicas, ResumeOffset: recovery.ResumeOffset, Proofs: convertToProofs(recovery.ProvenOffsets)}
+	record := protocol.LogRecord{
+		Log: log, Members: recovery.Replicas,
+		ResumeOffset: recovery.ResumeOffset, Proofs: convertToProofs(recovery.ProvenOffsets),
+	}
 	assessment, err := s.fenceCopies(ctx, record, reader.damage)
 	if err != nil {
 		return Report{}, err
@@ -128,7 +134,9 @@ func (s *Service) attemptRecovery(ctx context.Context, reader *tailReader, accep
 	return report, nil
 }
 
-func (s *Service) fenceCopies(ctx context.Context, record protocol.LogRecord, damage protocol.DamageOffsets) (protocol.Assessment, error) {
+func (s *Service) fenceCopies(
+	ctx context.Context, record protocol.LogRecord, damage protocol.DamageOffsets,
+) (protocol.Assessment, error) {
 	request, replies := s.registerRequest()
 	defer s.replyHandlers.Delete(request)
 	ticker := s.newTicker()

@@ -49,7 +49,8 @@ func (r Report) String() string {
 		parts = append(parts, part)
 	}
 	if !r.HasQuorum {
-		parts = append(parts, fmt.Sprintf("acknowledged transactions above offset %d are at risk (the store holds the log up to offset %d)", r.End, r.StoredOffset))
+		parts = append(parts, fmt.Sprintf(
+			"acknowledged transactions above offset %d are at risk (the store holds the log up to offset %d)", r.End, r.StoredOffset))
 	}
 	return strings.Join(parts, "; ")
 }

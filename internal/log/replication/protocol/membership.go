@@ -162,7 +162,8 @@ func (l *Leader) selectReplacement() []string {
 	if len(learners) == 0 || l.countVacancies() <= 0 {
 		return nil
 	}
-	nodes := slices.Concat(l.selectNodes(l.isRetainedMember), learners, l.selectNodes(l.isMisplacedMember), l.selectNodes(l.isLaggingMember))
+	nodes := slices.Concat(l.selectNodes(l.isRetainedMember), learners,
+		l.selectNodes(l.isMisplacedMember), l.selectNodes(l.isLaggingMember))
 	return nodes[:min(len(nodes), l.options.ReplicaCount)]
 }
 

@@ -90,7 +90,9 @@ func (s *simulation) injectFault(target *node) {
 
 func (s *simulation) restartNode(target *node, duration int) {
 	target.crashProcess()
-	if s.scenario.kind != intactDisks && (target == s.scenario.faultyNode || s.scenario.kind == manyEmptyDisks && s.drawChance(30)) && s.drawChance(60) {
+	isFaulty := s.scenario.kind != intactDisks &&
+		(target == s.scenario.faultyNode || s.scenario.kind == manyEmptyDisks && s.drawChance(30))
+	if isFaulty && s.drawChance(60) {
 		s.replaceDisk(target)
 	}
 	s.scheduleEvent(duration, func() {

@@ -11,7 +11,9 @@ func (p *process) recoverEpoch(epochNumber uint64, complete func()) {
 		}
 		current.state = protocol.EpochRecovering
 		current.revision++
-		record = protocol.LogRecord{Log: buildLogID(epochNumber), Members: current.members, ResumeOffset: current.shipped, Proofs: current.proofs}
+		record = protocol.LogRecord{
+			Log: buildLogID(epochNumber), Members: current.members, ResumeOffset: current.shipped, Proofs: current.proofs,
+		}
 		return true
 	}, func(succeeded bool) {
 		if succeeded {
