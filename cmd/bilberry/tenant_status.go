@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -71,6 +72,7 @@ func formatStatus(status adminapi.TenantStatus) string {
 		{"Backed up", fmt.Sprintf("txid %d, through %s, lag %.3f s", status.BackupTxid, formatTime(status.BackupTime), status.LagSeconds)},
 		{"Generation", status.Generation},
 		{"Verified", formatOptionalTime(status.VerifiedAt, "not yet")},
+		{"Retention", cmp.Or(status.Settings.Retention, "unknown, so nothing expires")},
 	}
 	for _, restorable := range status.Restorable {
 		rows = append(rows, []string{"Restorable", formatRange(restorable)})

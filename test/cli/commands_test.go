@@ -46,6 +46,8 @@ func TestTenantLifecycle(t *testing.T) {
 	s.requireFailure(8, "shop", "tenant", "create", "shop")
 	assert.EqualValues(t, 2, runJSON[adminapi.TenantStatus](s, "tenant", "sync", "shop").BackupTxid)
 	s.run("tenant", "compact", "shop")
+	assert.Contains(t, s.run("tenant", "set-retention", "shop", "1000h"), "1000h")
+	s.requireFailure(2, "--force", "tenant", "set-retention", "shop", "999h")
 	generation := runJSON[adminapi.TenantStatus](s, "tenant", "snapshot", "shop").Generation
 	assert.Contains(t, s.run("tenant", "chain", "shop"), "Generation "+generation)
 	assert.Contains(t, s.run("verify", "shop"), "No damage")

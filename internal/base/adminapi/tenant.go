@@ -38,12 +38,19 @@ type TenantStatus struct {
 	Lost       List[Range] `json:"lost"`
 	VerifiedAt *time.Time  `json:"verified_at"`
 	// Protected is false while the chain is broken and its repair is incomplete.
-	Protected            bool       `json:"protected"`
-	SnapshotPendingSince *time.Time `json:"snapshot_pending_since,omitempty"`
-	PageSize             int        `json:"page_size"`
-	SizeBytes            int64      `json:"size_bytes"`
-	CreatedAt            time.Time  `json:"created_at"`
-	DeletedAt            *time.Time `json:"deleted_at,omitempty"`
+	Protected            bool           `json:"protected"`
+	SnapshotPendingSince *time.Time     `json:"snapshot_pending_since,omitempty"`
+	PageSize             int            `json:"page_size"`
+	SizeBytes            int64          `json:"size_bytes"`
+	CreatedAt            time.Time      `json:"created_at"`
+	DeletedAt            *time.Time     `json:"deleted_at,omitempty"`
+	Settings             TenantSettings `json:"settings,omitzero"`
+}
+
+// TenantSettings are the settings that are stored with a tenant.
+type TenantSettings struct {
+	// Retention is a duration in Go syntax. In a status it is empty while it is unknown, and then nothing expires.
+	Retention string `json:"retention,omitempty"`
 }
 
 // TenantList is one page of tenants, ordered by name + "/".

@@ -47,6 +47,7 @@ func (t *Tenant) LocalStatus() adminapi.TenantStatus {
 		PageSize:             current.PageSize,
 		SizeBytes:            int64(t.log.Head().PageCount) * int64(current.PageSize),
 		CreatedAt:            current.CreatedAt.AsTime(),
+		Settings:             t.getSettings(),
 		DeletedAt:            adminapi.NewOptionalTime(deletedAt),
 	}
 }

@@ -5,6 +5,7 @@ package api
 import (
 	"context"
 	"io"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -99,6 +100,8 @@ type Tenant interface {
 	Snapshot(ctx context.Context) error
 	Compact(ctx context.Context) error
 	Verify(ctx context.Context) (adminapi.VerifyResult, error)
+	// SetRetention durably stores how long each point stays restorable.
+	SetRetention(ctx context.Context, period time.Duration) error
 	Delete(ctx context.Context) error
 	// Move returns once the node with the given id owns the tenant.
 	Move(ctx context.Context, node string) error

@@ -56,6 +56,7 @@ func (h *Handler) listEndpoints() []endpoint {
 
 		{pattern: "PUT " + tenant, name: "create", body: jsonOrDatabaseBody, serve: h.serveCreate},
 		{pattern: "GET " + tenant, name: "get_status", access: owner, query: []string{"include_deleted"}, allowsDeleted: true, serve: onOwner(serveStatus)},
+		{pattern: "PATCH " + tenant, name: "update_settings", body: jsonBody, allowsDeleted: true, serve: onOwner(h.serveUpdateSettings)},
 		{pattern: "DELETE " + tenant, name: "delete", serve: onOwner(h.serveDelete)},
 		{pattern: "GET " + tenant + "/export", name: "export", serve: onOwner(h.limitOperations(serveExport))},
 		{pattern: "GET " + tenant + "/download", name: "download", query: point, allowsDeleted: true, serve: onOwner(h.limitOperations(serveDownload))},

@@ -39,6 +39,8 @@ func (f *fakeTenant) Sync(ctx context.Context) error     { return f.cluster.runJ
 func (f *fakeTenant) Snapshot(ctx context.Context) error { return f.cluster.runJob(ctx) }
 func (f *fakeTenant) Compact(ctx context.Context) error  { return f.cluster.runJob(ctx) }
 
+func (f *fakeTenant) SetRetention(context.Context, time.Duration) error { return nil }
+
 func (f *fakeTenant) Tokens() manifest.Tokens {
 	defer f.cluster.lock()()
 	return f.tokens

@@ -40,6 +40,11 @@ paths:
       summary: Get the status. An owner token suffices.
       parameters: [*include_deleted]
       responses: {"200": *status, default: *error}
+    patch:
+      operationId: update_settings
+      summary: Set the retention, whatever the nodes' settings. History beyond a shorter one expires for good.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TenantSettings"}}}}
+      responses: {"200": *status, default: *error}
     delete:
       operationId: delete
       summary: Delete the tenant. Its backup stays restorable until retention ends.
@@ -308,6 +313,11 @@ components:
         size_bytes: *integer
         created_at: *time
         deleted_at: *time
+        settings: {$ref: "#/components/schemas/TenantSettings"}
+    TenantSettings:
+      type: object
+      properties:
+        retention: {type: string, description: A duration such as 720h. Absent from a status while it is unknown and nothing expires.}
     TenantEntry:
       type: object
       properties: {name: *string, id: *hex, owner: *string, created_at: *time, deleted_at: *time}

@@ -37,6 +37,11 @@ func (c *Client) GetStatusIncludingDeleted(ctx context.Context, name string) (ad
 	return Call[adminapi.TenantStatus](ctx, c, http.MethodGet, getTenantPath(name)+"?include_deleted=true", nil)
 }
 
+// UpdateSettings changes the settings of a tenant, deleted or not.
+func (c *Client) UpdateSettings(ctx context.Context, name string, settings adminapi.TenantSettings) (adminapi.TenantStatus, error) {
+	return Call[adminapi.TenantStatus](ctx, c, http.MethodPatch, getTenantPath(name), settings)
+}
+
 // DeleteTenant deletes a tenant. Its backup stays restorable until retention ends.
 func (c *Client) DeleteTenant(ctx context.Context, name string) (adminapi.DeleteResult, error) {
 	return Call[adminapi.DeleteResult](ctx, c, http.MethodDelete, getTenantPath(name), nil)
