@@ -158,3 +158,20 @@ func TestFormerOwnersLogReplacesAMarkedSegment(t *testing.T) {
 		n.requireAccurateStatus(d)
 	})
 }
+
+func TestPathThroughAnUnpinnedSourceIsNoProof(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		source := n.createDatabase()
+		fork, err := n.forkDatabase(source, 0)
+		require.NoError(t, err)
+		n.writeSegments(fork, 1, 2)
+		require.Empty(t, source.tenant.Manifest().Pins)
+		key, head := fork.tenant.Manifest().Generations[0].Snapshot.Chunks[0].Key, fork.getHead().position
+		require.NoError(t, n.store.Damage(key, memstore.DamageFlip))
+		require.Equal(t, key, failure.From(n.service.ProveRedundant(n.ctx, fork.id, head, nil)).Key)
+
+		require.NoError(t, fork.tenant.ProveRestorable(n.ctx, head))
+		require.NoError(t, n.store.Delete(n.ctx, n.listKeys(source.id.KeyPrefix())...))
+		n.requireExactHistory(fork)
+	})
+}

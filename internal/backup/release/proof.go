@@ -3,6 +3,8 @@ package release
 import (
 	"cmp"
 	"context"
+	"slices"
+	"strings"
 
 	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/restore"
@@ -21,11 +23,31 @@ func ProvePosition(
 	ctx context.Context, reader *restore.Reader, position chain.Position, options restore.Options,
 ) (bypassed []manifest.Damage, err error) {
 	result, err := reader.Verify(ctx, chain.AtTxid(position.Txid), options)
-	if err == nil && result.Position.Checksum != position.Checksum {
-		err = failure.Errorf(failure.Conflict, "txid %d of tenant %q has checksum %s in the store, expected %s",
-			position.Txid, reader.Manifest().Name, result.Position.Checksum, position.Checksum)
+	if err != nil {
+		return nil, err
 	}
-	return result.Damaged, err
+	m := reader.Manifest()
+	if result.Position.Checksum != position.Checksum {
+		return nil, failure.Errorf(failure.Conflict, "txid %d of tenant %q has checksum %s in the store, expected %s",
+			position.Txid, m.Name, result.Position.Checksum, position.Checksum)
+	}
+	return result.Damaged, checkPathIsRetained(m, result)
+}
+
+// checkPathIsRetained returns damage if result started from the source of a fork that no longer pins it.
+func checkPathIsRetained(m *manifest.Manifest, result restore.Result) error {
+	usesSource := slices.ContainsFunc(result.Objects, func(object restore.Object) bool {
+		return object.Kind == manifest.KindSnapshot && !strings.HasPrefix(object.Key, m.Tenant.KeyPrefix())
+	})
+	if !usesSource || m.DependsOnSource() {
+		return nil
+	}
+	cause := manifest.Damage{Key: register.CopyKeys(catalog.ManifestKey(m.Tenant))[0], Code: failure.ObjectMissing}
+	if causes := slices.Concat(result.Damaged, m.Damaged); len(causes) > 0 {
+		cause = causes[0]
+	}
+	return failure.Errorf(cause.Code, "txid %d of fork %q restores only through its source, which may expire: %s: %s",
+		result.Position.Txid, m.Name, cause.Code, cause.Key).WithKey(cause.Key)
 }
 
 // ProveRedundant returns nil if a database at position and log, which may be nil, hold nothing
