@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"bilberry.dev/bilberry/internal/backup/compaction"
@@ -14,6 +15,9 @@ import (
 	"bilberry.dev/bilberry/internal/format/segment"
 )
 
+// errUnreferenced reports that a merge has replaced a damaged segment, whose history it could still read.
+var errUnreferenced = errors.New("the segment is no longer referenced")
+
 // replaceSegment rewrites ref from the copies of its transactions that remain.
 // If there are not enough, it returns a mark with the extent of the damage.
 func (r *Repairer) replaceSegment(ctx context.Context, generationID string, ref segment.Ref) (*manifest.Damage, error) {
@@ -21,14 +25,20 @@ func (r *Repairer) replaceSegment(ctx context.Context, generationID string, ref 
 	if ok && err == nil {
 		err = r.commitEdit(ctx, generationID, func(generation *manifest.Generation) error {
 			index := slices.IndexFunc(generation.Segments, func(other segment.Ref) bool { return slices.Equal(other.Objects, ref.Objects) })
-			if index < 0 || replacement.Last != ref.Last {
-				return compaction.ErrStale
+			if index < 0 {
+				return errUnreferenced
+			}
+			if replacement.Last != ref.Last {
+				return fmt.Errorf("the rewritten segment ends at position %+v, expected %+v", replacement.Last, ref.Last)
 			}
 			generation.Segments[index] = replacement
 			return nil
 		}, func(m *manifest.Manifest) {
 			compaction.AddReplacedSegments(m, []segment.Ref{ref}, r.Tenant.Clock.Now())
 		})
+	}
+	if errors.Is(err, errUnreferenced) {
+		return nil, nil
 	}
 	// An archive of a later release is not rewritten.
 	if (ok || err != nil) && !errors.Is(err, chain.ErrUnsupportedVersion) {

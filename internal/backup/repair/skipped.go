@@ -35,12 +35,16 @@ func (r *Repairer) skipToNextGeneration(ctx context.Context, txid chain.Txid, da
 
 // writeLogRemnant stores the records that the log has after lostTxid, up to the next generation's base.
 func (r *Repairer) writeLogRemnant(ctx context.Context, lostTxid chain.Txid) ([]segment.Ref, error) {
-	generations := r.Committer.Manifest().Generations
+	m := r.Committer.Manifest()
+	generations := m.Generations
 	next := slices.IndexFunc(generations, func(generation manifest.Generation) bool { return generation.Base.Txid >= lostTxid })
 	if next < 0 {
 		return nil, nil
 	}
 	through := generations[next].Base.Txid
+	if gap, ok := m.FindGap(lostTxid, through); ok {
+		through = gap.Parent.Txid
+	}
 	after := lostTxid + chain.Txid(sort.Search(int(through-lostTxid), func(index int) bool {
 		_, ok := r.Compactor.Log.ReadRecords(lostTxid+chain.Txid(index), through)
 		return ok
@@ -62,7 +66,8 @@ func (r *Repairer) fillSkippedRanges(ctx context.Context) error {
 	if len(m.Remnants.Owners) > 1 {
 		sources = append(sources, r.newFormerStreamSource(ctx, m))
 	}
-	for _, mark := range m.ListSkippedRanges() {
+	// Of two marks with one start, the later has the skipped range, and the earlier the tail of its time.
+	for _, mark := range slices.Backward(m.ListSkippedRanges()) {
 		after := mark.Range.FromTxid - 1
 		records, through, err := r.joinRuns(sources, after, mark.Range.ToTxid)
 		if err == nil && through > after {
@@ -105,7 +110,10 @@ func (r *Repairer) fillRange(ctx context.Context, mark manifest.Damage, records 
 	rest := mark
 	rest.Range.FromTxid, rest.Range.FromTime = through+1, ref.Last.Time+1
 	return r.commitEdit(ctx, mark.Generation, appendSegment, func(m *manifest.Manifest) {
-		if m.Damaged = slices.DeleteFunc(m.Damaged, func(other manifest.Damage) bool { return other == mark }); through < mark.Range.ToTxid {
+		m.Damaged = slices.DeleteFunc(m.Damaged, func(other manifest.Damage) bool {
+			return other.Kind == manifest.KindPack && other.Range.FromTxid == ref.FirstTxid
+		})
+		if through < mark.Range.ToTxid {
 			m.Damaged = append(m.Damaged, rest)
 		}
 	})

@@ -109,7 +109,10 @@ func (v *Verifier) CheckEveryObject(ctx context.Context, suspectTxids ...chain.T
 		err = cmp.Or(err, v.Reporter.recordUnreported(ctx, all))
 		// The request has cancelled the background check. If it ended with its client, a
 		// client that retries after a timeout would keep every check from completing.
-		ctx = scheduler.WithClass(v.Lifetime, scheduler.Explicit)
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(context.WithoutCancel(ctx))
+		defer cancel()
+		defer context.AfterFunc(v.Lifetime, cancel)()
 	}
 	if err != nil {
 		return nil, err

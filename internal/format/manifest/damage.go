@@ -62,9 +62,6 @@ func (m *Manifest) FindLostRange(txid chain.Txid) (LostRange, bool) {
 	return LostRange{}, false
 }
 
-// IsUnrepairable reports whether the last repair could neither open nor rebuild the database.
-func (m *Manifest) IsUnrepairable() bool { return m.Protection() == Unrepairable }
-
 // IsSnapshotDamaged reports whether the snapshot of generationID is marked as damaged.
 func (m *Manifest) IsSnapshotDamaged(generationID string) bool {
 	return slices.ContainsFunc(m.Damaged, func(damage Damage) bool {
