@@ -220,6 +220,10 @@ func (r *run) beforeReplace(replace emulator.ReplaceEvent) {
 }
 
 func (r *run) beforeFileCall(machine *cluster.Machine, call memfs.Call) error {
+	// File calls take no simulated time, so only this lets other goroutines run in between.
+	if rand.IntN(4) == 0 {
+		runtime.Gosched()
+	}
 	if !call.Operation.IsMutation() {
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -28,12 +29,20 @@ const coverageSeedCount = 150
 
 var (
 	firstSeed      = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
-	seedCount      = flag.Int("seeds", 200, "the number of seeds of TestSeeds")
+	seedCount      = flag.Int("seeds", getDefaultSeedCount(), "the number of seeds of TestSeeds")
 	concurrency    = flag.Int("concurrency", runtime.GOMAXPROCS(0), "the number of seeds at a time")
 	seedTimeout    = flag.Duration("seed-timeout", 5*time.Minute, "the real time after which a seed counts as a deadlock")
 	traceDirectory = flag.String("traces", filepath.Join(os.TempDir(), "bilberry-simulation"), "the directory for the traces of failing seeds")
 	singleSeed     = flag.Uint64("seed", 0, "the seed of TestOneSeed")
 )
+
+// getDefaultSeedCount allows for the race detector, which multiplies the cost of a seed.
+func getDefaultSeedCount() int {
+	if info, found := debug.ReadBuildInfo(); found && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return 16
+	}
+	return 200
+}
 
 func TestSeeds(t *testing.T) {
 	if *singleSeed != 0 {

@@ -14,6 +14,10 @@ func (j *Judge) checkFailedRestores(t *tenant) {
 	for _, call := range t.calls {
 		switch {
 		case call.Err == nil:
+		case call.Kind == history.RestoreClosedTime && call.Err.Code == failure.NotBackedUp:
+			j.report("time_not_closed", "%s", call)
+		case call.Kind == history.RestoreClosedTime && call.Err.Code != failure.PointExpired:
+			j.report("intact_point_failed", "in a verified and protected tenant: %s", call)
 		case call.Err.Code == failure.PointExpired:
 			if !j.MayHaveExpired(t.id, call.Point, call.End) && !j.mayBeInAcceptedLoss(t, call) {
 				j.report("early_expiry", "with a retention of %s: %s", j.getRetention(t), call)
@@ -24,8 +28,6 @@ func (j *Judge) checkFailedRestores(t *tenant) {
 			if !j.namesDamagedObject(call) && !j.mayBeInAcceptedLoss(t, call) {
 				j.report("intact_point_failed", "no fault damaged the object: %s", call)
 			}
-		case call.Kind == history.RestoreClosedTime && !j.namesDamagedObject(call) && !j.mayBeInAcceptedLoss(t, call):
-			j.report("time_not_closed", "%s", call)
 		}
 	}
 }
@@ -56,7 +58,7 @@ func (j *Judge) checkFailedTxid(t *tenant, call *history.Call) {
 	if status := call.Basis.Status; status != nil && j.mustKnowDamage(t, call) {
 		if containsTxid(status.Restorable, txid) {
 			j.report("listed_point_failed", "%s, after %s", call, call.Basis)
-		} else if !containsTxid(status.Lost, txid) && !j.MayHaveExpired(t.id, call.Point, call.End) {
+		} else if !containsTxid(status.Lost, txid) && j.isVerified(t, call) && !j.MayHaveExpired(t.id, call.Point, call.End) {
 			j.report("unlisted_loss", "%s, after %s", call, call.Basis)
 		}
 	}
