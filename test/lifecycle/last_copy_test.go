@@ -14,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -255,6 +256,28 @@ func TestFormerOwnerKeepsTheOnlyCopyOfALostPoint(t *testing.T) {
 		f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))
 		require.Error(f.t, f.checkTxids(4))
 		require.True(f.t, f.hasDatabaseFile(f.owner))
+	})
+}
+
+func TestTenantThatMovesBackDoesNotOverwriteTheOnlyCopyOfALostPoint(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		snapshotKey := f.listKeys(manifest.KindSnapshot)[0]
+		bringBack := f.takeDown(f.owner)
+		f.waitForFailover(f.owner)
+		f.waitForStatus()
+		f.insertRows(1)
+		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+		f.damageObjects(emulator.DamageDelete, snapshotKey)
+		bringBack()
+
+		f.moveTenant(f.owner)
+		f.requireRowCount(f.admin, 4)
+		salvaged := f.owner.ListFiles("salvaged/")
+		require.Len(f.t, salvaged, 1)
+		file, err := vfs.ReadFile(f.owner.Disk.NewProcess(nil), salvaged[0])
+		require.NoError(f.t, err)
+		require.Equal(f.t, f.checksums[4], chain.SumPages(1, file, chain.DecodePageSize(file)))
 	})
 }
 

@@ -17,7 +17,8 @@ type attachRequest struct {
 
 // incomingMove is the target's side of one step of a move.
 type incomingMove struct {
-	local *localCopy
+	executor *executor
+	local    *localCopy
 	// owner is nil for a step that only catches up.
 	owner *manifest.Ownership
 }
@@ -49,7 +50,7 @@ func runIncomingMove(
 	ctx context.Context, shared *host, id chain.TenantID, request lifecycle.EventKind, owner *manifest.Ownership,
 ) error {
 	return shared.withExecutor(id, func(target *executor) error {
-		task := incomingMove{local: target.local, owner: owner}
+		task := incomingMove{executor: target, local: target.local, owner: owner}
 		return target.runTask(ctx, lifecycle.Event{Kind: request}, nil, handlers{
 			lifecycle.CopyDatabase: task.copyDatabase,
 			lifecycle.JoinStream: reportOutcome(func(ctx context.Context) error {
@@ -72,6 +73,12 @@ func (i incomingMove) copyDatabase(ctx context.Context) (lifecycle.Event, error)
 		head = i.owner.Start
 	} else if head, _, err = reader.Head(ctx); err != nil {
 		return classifyError(err)
+	}
+	// Files that are not yet this move's standby are those of an earlier ownership.
+	if i.owner == nil && i.executor.getState().Copy != lifecycle.CopyStandby {
+		if err := i.local.keepUniqueState(ctx, reader, head); err != nil {
+			return classifyError(err)
+		}
 	}
 	return classifyCopy(i.local.copyFromBackup(ctx, reader, head), reader.Manifest(), head)
 }

@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -113,15 +115,26 @@ func (f localFiles) replay(ctx context.Context, pages *pagestore.Store, head cha
 	return pages.Checkpoint(ctx)
 }
 
-// replaceFromBackup replaces the files only after head is restored and verified.
+// replaceFromBackup replaces the files only after head is restored and verified. Meanwhile
+// it restores the state that they hold, to learn whether they are its only copy.
 func (f localFiles) replaceFromBackup(ctx context.Context, reader *restore.Reader, head chain.Position) error {
 	local := f.local
-	path, _, err := local.host.restoreToTemporaryFile(ctx, reader, head)
-	if err != nil {
+	var existing chain.Position
+	var state lifecycle.LocalCopy
+	var path string
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		existing, state, err = local.compareWithBackup(groupCtx, head)
 		return err
+	})
+	group.Go(func() (err error) {
+		path, _, err = local.host.restoreToTemporaryFile(groupCtx, reader, head)
+		return err
+	})
+	err := group.Wait()
+	if path != "" {
+		defer local.host.removeTemporaryFile(path)
 	}
-	defer local.host.removeTemporaryFile(path)
-	existing, state, err := f.compareWithChain(ctx, reader)
 	if err != nil {
 		return err
 	}
@@ -131,29 +144,38 @@ func (f localFiles) replaceFromBackup(ctx context.Context, reader *restore.Reade
 	})
 }
 
-// compareWithChain returns the position of the files, and CopyUnique if that is retained and the backup lacks it.
-func (f localFiles) compareWithChain(
-	ctx context.Context, reader *restore.Reader,
-) (chain.Position, lifecycle.LocalCopy, error) {
-	pages, err := f.local.openPages()
+// compareWithBackup returns the position of the files, and CopyUnique if that is
+// retained and does not restore from the store. The caller proves head in another way.
+func (c *localCopy) compareWithBackup(ctx context.Context, head chain.Position) (chain.Position, lifecycle.LocalCopy, error) {
+	pages, err := c.openPages()
 	if needsRestore(err) {
 		return chain.Position{}, lifecycle.CopyAbsent, nil
 	} else if err != nil {
 		return chain.Position{}, "", err
 	}
 	position := pages.Position()
-	if err := pages.Close(); err != nil {
-		return position, "", err
+	if err = pages.Close(); err == nil && position != head {
+		err = c.host.Backups.ProveRedundant(ctx, c.id, position, nil)
 	}
-	_, isLost := reader.Manifest().FindLostRange(position.Txid)
-	switch stored, err := reader.Resolve(ctx, chain.AtTxid(position.Txid)); {
-	case failure.CodeOf(err) == failure.PointExpired, err == nil && stored == position && !isLost:
-		return position, lifecycle.CopyPartial, nil
-	case err == nil, failure.IsDamage(err), failure.CodeOf(err) == failure.NotBackedUp:
+	if code := failure.CodeOf(err); failure.IsDamage(err) || code == failure.Conflict || code == failure.NotBackedUp {
 		return position, lifecycle.CopyUnique, nil
-	default:
-		return position, "", err
 	}
+	return position, lifecycle.CopyPartial, err
+}
+
+// keepUniqueState sets the files aside and restores head if they are the only copy of their state, which
+// a replay would overwrite. If head does not restore either, that replay is the only way to the live database.
+func (c *localCopy) keepUniqueState(ctx context.Context, reader *restore.Reader, head chain.Position) error {
+	if err := c.checkpointRecords(ctx, reader, head); err != nil {
+		return err
+	}
+	if _, state, err := c.compareWithBackup(ctx, head); err != nil || state != lifecycle.CopyUnique {
+		return err
+	}
+	if err := (localFiles{local: c}).replaceFromBackup(ctx, reader, head); !failure.IsDamage(err) {
+		return err
+	}
+	return nil
 }
 
 // installFile moves the database file at path, which must be at position, into the directory.

@@ -3,6 +3,7 @@ package tenant
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sort"
 
@@ -12,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/nodelog"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
 // A crashed owner may have logged transactions that the seal of its stream left out. Their txids
@@ -97,6 +99,34 @@ func listRecordedPositions(current *manifest.Manifest, head chain.Position) []ch
 	positions = slices.DeleteFunc(positions, func(position chain.Position) bool { return position.Txid > head.Txid })
 	slices.SortFunc(positions, func(a, b chain.Position) int { return cmp.Compare(b.Txid, a.Txid) })
 	return slices.Compact(positions)
+}
+
+// applyTo replays the records that follow the position of pages, if the log has them all, and checkpoints them.
+func (r confirmedRecords) applyTo(ctx context.Context, pages *pagestore.Store) error {
+	if r.last == nil || r.last.Txid <= pages.Position().Txid {
+		return nil
+	}
+	records, ok := r.ReadRecords(pages.Position().Txid, r.last.Txid)
+	if !ok {
+		return nil
+	}
+	return errors.Join(pages.Replay(ctx, records), pages.Checkpoint(ctx))
+}
+
+// checkpointRecords brings the files, unless they are absent or damaged, to the last record that is on the chain.
+func (c *localCopy) checkpointRecords(ctx context.Context, reader *restore.Reader, head chain.Position) error {
+	confirmed, err := c.confirmRecords(ctx, reader, head)
+	if err != nil {
+		return err
+	}
+	pages, err := c.openPages()
+	if err == nil {
+		err = errors.Join(confirmed.applyTo(ctx, pages), pages.Close())
+	}
+	if needsRestore(err) {
+		return nil
+	}
+	return err
 }
 
 // dropVoidRecords keeps only the local records that are on the chain that ends at head.

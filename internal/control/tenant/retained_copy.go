@@ -140,13 +140,9 @@ func (r *retainedCopy) uploadHistory(ctx context.Context) (*segment.Ref, error) 
 func (r *retainedCopy) verifyFiles(ctx context.Context) (*chain.Position, error) {
 	pages, err := r.local.openPages()
 	if err == nil {
-		if last := r.records.last; last != nil && last.Txid > pages.Position().Txid {
-			if records, ok := r.records.ReadRecords(pages.Position().Txid, last.Txid); ok {
-				err = pages.Replay(ctx, records)
-			}
-		}
+		err = r.records.applyTo(ctx, pages)
 		position := pages.Position()
-		if err = errors.Join(err, pages.Checkpoint(ctx), pages.Verify(ctx), pages.Close()); err == nil {
+		if err = errors.Join(err, pages.Verify(ctx), pages.Close()); err == nil {
 			return &position, nil
 		}
 	}
