@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -20,6 +21,10 @@ func HolderKey(name string) string { return "name-holders/" + name }
 // RecordHolder makes id the holder of name. The caller has just seen name bound to id.
 func RecordHolder(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
 	holder, etag, err := readHolder(ctx, store, name)
+	if errors.Is(err, objectstore.ErrUnreadable) {
+		// The binding that the caller has seen supersedes whatever the object holds.
+		etag, err = objectstore.ReadETag(ctx, store, HolderKey(name))
+	}
 	if err != nil || holder.Tenant == id {
 		return err
 	}
