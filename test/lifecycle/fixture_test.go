@@ -264,6 +264,22 @@ func (f *fixture) runAfterPut(suffix string, action func(*cluster.Machine)) (has
 	return hasRun
 }
 
+// holdSnapshotReads calls action at the owner's next read of the tenant's snapshot, and holds all such reads until it returns.
+func (f *fixture) holdSnapshotReads(action func()) {
+	ended, hasStarted := make(chan struct{}), new(atomic.Bool)
+	f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
+		if machine != f.owner || method != "GET" || !strings.HasPrefix(key, f.id.KeyPrefix()+"snapshots/") {
+			return
+		}
+		if hasStarted.CompareAndSwap(false, true) {
+			defer close(ended)
+			action()
+		} else {
+			<-ended
+		}
+	})))
+}
+
 // takeDown kills the node on machine, and returns a function that starts it again.
 func (f *fixture) takeDown(machine *cluster.Machine) (bringBack func()) {
 	release := machine.KeepDown()

@@ -298,6 +298,21 @@ func TestInPlaceRestoreOverUndetectedDamageCanBeUndone(t *testing.T) {
 	})
 }
 
+func TestInPlaceRestoreCoversACommitThatFollowsItsProof(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(2)
+		f.holdSnapshotReads(func() {
+			f.insertRows(1)
+			packs := f.listKeys(manifest.KindPack)
+			f.damageObjects(emulator.DamageDelete, packs[len(packs)-1])
+		})
+		restored, err := f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(0))
+		require.NoError(f.t, err)
+		require.Equal(f.t, chain.Txid(4), restored.UndoTxid)
+		require.NoError(f.t, f.checkTxids(restored.UndoTxid))
+	})
+}
+
 func TestUnrepairableTenantBlocksNoDrainAndNeedsConsentOnce(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)

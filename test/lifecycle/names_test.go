@@ -2,8 +2,6 @@ package lifecycle_test
 
 import (
 	"errors"
-	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -145,18 +143,7 @@ func TestRefusedUndeletionHasNoEffect(t *testing.T) {
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 		deletedAt := f.readManifest().DeletedAt
 		// The undeletion has passed the check of the name when the creation starts.
-		created, isCreating := make(chan struct{}), new(atomic.Bool)
-		f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
-			if machine != f.owner || method != "GET" || !strings.HasPrefix(key, f.id.KeyPrefix()+"snapshots/") {
-				return
-			}
-			if isCreating.CompareAndSwap(false, true) {
-				defer close(created)
-				f.requireSuccess(f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
-			} else {
-				<-created
-			}
-		})))
+		f.holdSnapshotReads(func() { f.requireSuccess(f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})) })
 		_, err := f.connect(f.owner).RestoreTenant(f.ctx, name, chain.AtTxid(2))
 		f.requireCode(failure.TenantExists, err)
 

@@ -118,10 +118,14 @@ func (r *restoration) overwriteDatabase(ctx context.Context) (lifecycle.Event, e
 	return lifecycle.Event{Kind: result}, err
 }
 
-func (r *restoration) startGeneration(ctx context.Context) error {
-	err := r.tenant.getBackup().StartGeneration(ctx, manifest.ReasonRestore)
-	if err != nil {
-		slog.Warn("an in-place restore continues the current generation", "tenant", r.tenant.name, "error", err)
+// startGeneration first compacts the commits that followed the proof, so that an undo depends on no unread pack.
+func (r *restoration) startGeneration(ctx context.Context) (err error) {
+	tenantBackup := r.tenant.getBackup()
+	if tenantBackup.Manifest().Compacted.Txid < r.undoTxid {
+		err = tenantBackup.CoverLog(ctx, r.undoTxid)
+	}
+	if err = errors.Join(err, tenantBackup.StartGeneration(ctx, manifest.ReasonRestore)); err != nil {
+		slog.Warn("the backup catches up with an in-place restore in the background", "tenant", r.tenant.name, "error", err)
 	}
 	return err
 }
