@@ -41,7 +41,8 @@ func (v *view) describePendingLoss(loaded *tail) error {
 func resolveAtGap(m *manifest.Manifest, point chain.Point) (position chain.Position, isDecided bool, err error) {
 	for _, gap := range m.Gaps {
 		switch {
-		case point.Txid != nil && gap.ContainsTxid(*point.Txid), point.Time != nil && gap.FromTime <= *point.Time && *point.Time < gap.Base.Time:
+		case point.Txid != nil && gap.ContainsTxid(*point.Txid),
+			point.Time != nil && gap.FromTime <= *point.Time && *point.Time < gap.Base.Time:
 			return chain.Position{}, true, gap.Err()
 		case point.Time != nil && gap.Parent.Time <= *point.Time && *point.Time < gap.FromTime:
 			return gap.Parent, true, nil

@@ -72,9 +72,7 @@ func (p *planner) planPath(ctx context.Context, v *view, target chain.Txid) (*pl
 			}
 			break
 		}
-		if through = generation.Base.Txid; generation.Reason == manifest.ReasonAcceptedLoss {
-			through = generation.Parent.Txid // The base is the same database.
-		}
+		through = getPrecedingTxid(generation)
 
 		if generation.Snapshot != nil {
 			candidate := &plan{tenant: v.manifest.Tenant, generation: generation, steps: steps}
@@ -98,6 +96,14 @@ func (p *planner) planPath(ctx context.Context, v *view, target chain.Txid) (*pl
 		return lastResort, nil
 	}
 	return nil, cmp.Or(nearestErr, describeMissingSnapshot(v, target))
+}
+
+// getPrecedingTxid returns the txid under which earlier generations hold the base of generation.
+func getPrecedingTxid(generation manifest.Generation) chain.Txid {
+	if generation.Reason == manifest.ReasonAcceptedLoss {
+		return generation.Parent.Txid
+	}
+	return generation.Base.Txid
 }
 
 func describeMissingSnapshot(v *view, target chain.Txid) error {

@@ -74,7 +74,7 @@ func (v *view) readTail(ctx context.Context) (*tail, error) {
 		}
 	}
 
-	head := m.FindHead(manifest.StreamEnd{OwnershipEpoch: streamTail.OwnershipEpoch, Head: streamTail.Head, ClosedTime: streamTail.ClosedTime})
+	head := m.FindHead(streamTail.GetEnd())
 	loaded := &tail{
 		steps:          v.convertPieces(streamTail.Pieces, m.Owner.Start.Txid, math.MaxUint64),
 		head:           head.Position,

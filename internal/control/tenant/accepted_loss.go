@@ -35,7 +35,7 @@ func (c *localCopy) applyAcceptedLoss(ctx context.Context, current *catalog.Vers
 	if err != nil || loss == nil || previous.IsExpired() {
 		return current, err
 	}
-	head := previous.FindHead(manifest.StreamEnd{OwnershipEpoch: tail.OwnershipEpoch, Head: tail.Head, ClosedTime: tail.ClosedTime})
+	head := previous.FindHead(tail.GetEnd())
 	survivor, err := c.findSurvivor(ctx, restore.NewReader(store, previous, &tail), head.Position)
 	if err != nil {
 		return nil, fmt.Errorf("find the last surviving state of tenant %q: %w", previous.Name, err)

@@ -111,8 +111,7 @@ func (l *load) attachAtHead(ctx context.Context) error {
 
 func (l *load) findHead() manifest.Head {
 	tail := l.executor.host.Stream.Tail(l.executor.id)
-	return l.current.Manifest.FindHead(manifest.StreamEnd{OwnershipEpoch: tail.OwnershipEpoch, Head: tail.Head,
-		ClosedTime: tail.ClosedTime})
+	return l.current.Manifest.FindHead(tail.GetEnd())
 }
 
 func (l *load) swapManifest(ctx context.Context, next *manifest.Manifest) (err error) {

@@ -100,8 +100,7 @@ func (m *Manifest) AddGap(gap Gap, streamEpoch uint64, generationID string, now 
 	m.Gaps = append(m.Gaps, gap)
 	m.Damaged = slices.DeleteFunc(m.Damaged, func(damage Damage) bool { return damage.Range.FromTxid > survivor.Txid })
 	m.Generations = append(m.Generations, Generation{
-		ID: generationID, Reason: ReasonAcceptedLoss, CreatedAt: now, Base: gap.Base,
-		Parent: &Parent{Tenant: m.Tenant, TenantName: m.Name, Generation: gap.Generation, Txid: survivor.Txid, Checksum: survivor.Checksum},
+		ID: generationID, Parent: new(m.NewParent(gap.Generation, survivor)), Reason: ReasonAcceptedLoss, CreatedAt: now, Base: gap.Base,
 	})
 	if m.Compacted = m.SkipGaps(m.Compacted); m.Compacted == gap.Base {
 		m.FormerOwners = nil

@@ -27,8 +27,9 @@ func (x *Index) RecordLoss(loss Loss, closedTimeLimits map[chain.TenantID]chain.
 		}
 		x.Tenants[id] = tenant
 	}
-	earlier := slices.DeleteFunc(slices.Clone(x.Losses), func(other Loss) bool { return other.Slot.Epoch == loss.Slot.Epoch })
-	x.Losses, x.ClosedTime = append(earlier, loss), max(x.ClosedTime, loss.EndTime)
+	x.Losses = slices.DeleteFunc(slices.Clone(x.Losses), func(other Loss) bool { return other.Slot.Epoch == loss.Slot.Epoch })
+	x.Losses = append(x.Losses, loss)
+	x.ClosedTime = max(x.ClosedTime, loss.EndTime)
 }
 
 // FindLoss returns the loss of epoch, or nil.

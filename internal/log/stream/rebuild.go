@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,15 +74,19 @@ func (b *indexBuilder) addSlot(listed listedSlot) {
 	for b.Epoch < listed.id.Epoch {
 		b.OpenEpoch(0, b.Replicas)
 	}
+	if b.IsSealed(listed.id.Epoch) {
+		return // A fenced writer created it.
+	}
+	// Millions of earlier slots may be collected, and must not become a run again. One stands for them.
+	b.Mark = max(b.Mark+2, listed.id.Sequence) - 2
 	switch directory := listed.directory; {
-	case b.IsSealed(listed.id.Epoch):
-		// A fenced writer created it.
 	case directory == nil:
 		// Its content is lost, but the seal must follow it.
 		b.Apply(&pack.Pack{ID: listed.id, Progress: b.Progress})
 	case !listed.isSeal():
 		b.Apply(directory)
-		b.Replicas = slices.DeleteFunc(slices.Sorted(maps.Keys(directory.CopyOffsets)), func(node string) bool { return node == b.owner })
+		nodes := slices.Sorted(maps.Keys(directory.CopyOffsets))
+		b.Replicas = slices.DeleteFunc(nodes, func(node string) bool { return node == b.owner })
 	case isEmptiedSeal(directory):
 		b.ApplySeal(directory, maxInFlight)
 	default:
@@ -97,8 +102,8 @@ func (b *indexBuilder) finish(owned map[chain.TenantID]OwnedTenant) []byte {
 	}
 	b.State = pack.StateRecovering
 	for id, tenant := range owned {
-		known, ok := b.Tenants[id]
-		if !ok || known.OwnershipEpoch < tenant.OwnershipEpoch || known.OwnershipEpoch == tenant.OwnershipEpoch && known.Head.Txid < tenant.Head.Txid {
+		known := b.Tenants[id]
+		if cmp.Or(cmp.Compare(known.OwnershipEpoch, tenant.OwnershipEpoch), cmp.Compare(known.Head.Txid, tenant.Head.Txid)) < 0 {
 			b.Attach(id, tenant.OwnershipEpoch, tenant.Head)
 		}
 	}

@@ -125,7 +125,8 @@ func (s sealer) adoptSeal(index *pack.Index, seal *pack.Pack) error {
 func (s sealer) writeSeal(ctx context.Context, index *pack.Index, found unindexedSlots) error {
 	seal := s.newSeal(index, found.publishedCount)
 	if count := found.applyIntactPrefix(index); count < found.publishedCount {
-		slog.Error("a confirmed pack is damaged and is replaced from the log", "stream", s.id.String(), "error", found.all[count].damage)
+		slog.Error("a confirmed pack is damaged and is replaced from the log",
+			"stream", s.id.String(), "error", found.all[count].damage)
 	}
 	body, err := s.applyLogTail(ctx, index, seal, failSeal)
 	if err != nil {

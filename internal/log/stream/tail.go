@@ -8,6 +8,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -35,6 +36,11 @@ type Tail struct {
 	Seal *SealInfo
 	// Loss, if not nil, may have destroyed the attachment, or transactions after Head.
 	Loss *pack.Loss
+}
+
+// GetEnd returns the argument of manifest.Manifest.FindHead.
+func (t *Tail) GetEnd() manifest.StreamEnd {
+	return manifest.StreamEnd{OwnershipEpoch: t.OwnershipEpoch, Head: t.Head, ClosedTime: t.ClosedTime}
 }
 
 // SealInfo identifies the seal of a stream's last epoch.

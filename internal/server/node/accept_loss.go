@@ -25,34 +25,35 @@ import (
 // verifyConcurrency bounds the restores that look for damaged tenants.
 const verifyConcurrency = 4
 
+var errLogIsSafe = errors.New("its log is live, sealed, or recoverable without loss")
+
 func (b backend) AcceptLoss(ctx context.Context, nodeID string, dryRun bool) (adminapi.AcceptLossResult, error) {
 	result := adminapi.AcceptLossResult{Node: nodeID, DryRun: dryRun}
 	record, err := b.membership.FindNode(ctx, nodeID)
 	if err != nil {
 		return result, err
 	}
-	if isAnyLost, err := b.acceptLostIndexes(ctx, record, &result); err != nil || isAnyLost {
-		slices.SortFunc(result.Tenants, compareTenantsAtRisk)
+	hasLostIndex, err := b.acceptLostIndexes(ctx, record, &result)
+	if err != nil {
 		return result, err
 	}
 	// One tenant that cannot be claimed must not keep the log's other tenants unavailable.
 	claimErr := b.acceptDamagedTenants(ctx, record, &result)
 	err = b.acceptLogLoss(ctx, record, &result)
-	if claimErr != nil && failure.CodeOf(err) == failure.Conflict {
+	hasOtherLoss := hasLostIndex || claimErr != nil || len(result.DamagedTenants) > 0
+	if errors.Is(err, errLogIsSafe) && hasOtherLoss || stream.IsIndexLost(err) && hasLostIndex && dryRun {
 		err = nil
 	}
+	slices.SortFunc(result.Tenants, func(a, b adminapi.TenantAtRisk) int { return cmp.Compare(a.Name, b.Name) })
 	return result, cmp.Or(err, claimErr)
 }
 
 // acceptLogLoss seals the log of the node of record without a quorum, unless result.DryRun is set.
 func (b backend) acceptLogLoss(ctx context.Context, record cluster.Record, result *adminapi.AcceptLossResult) error {
 	report, err := b.replication.AssessLoss(ctx, record.Stream())
-	switch isLogSafe := errors.Is(err, replication.ErrOwnerAlive) || err == nil && (report.Sealed || report.HasQuorum); {
-	case isLogSafe && len(result.DamagedTenants) > 0:
-		return nil
-	case isLogSafe:
-		return failure.Errorf(failure.Conflict,
-			"no loss is at stake: the log of node %s is live, sealed, or recoverable, and no damaged tenant waits for it", result.Node)
+	switch {
+	case errors.Is(err, replication.ErrOwnerAlive) || err == nil && (report.Sealed || report.HasQuorum):
+		return failure.Errorf(failure.Conflict, "no loss is at stake on node %s: %w, and no damaged tenant waits for it", result.Node, errLogIsSafe)
 	case err != nil && !errors.Is(err, replication.ErrNoQuorum):
 		return err
 	}
@@ -62,8 +63,6 @@ func (b backend) acceptLogLoss(ctx context.Context, record cluster.Record, resul
 	_, err = b.replication.Recover(ctx, record.Stream(), true)
 	return err
 }
-
-func compareTenantsAtRisk(a, b adminapi.TenantAtRisk) int { return cmp.Compare(a.Name, b.Name) }
 
 // acceptDamagedTenants adds the tenants that wait for the files on the node of record
 // to result, and gives them other owners unless result.DryRun is set.
@@ -134,9 +133,7 @@ func (b backend) findTenantsAtRisk(ctx context.Context, id chain.StreamID, resul
 			return err
 		})
 	}
-	err = group.Wait()
-	slices.SortFunc(result.Tenants, compareTenantsAtRisk)
-	return err
+	return group.Wait()
 }
 
 // assessTenant reports whether the stream id may own tenantID. With an error, tenant has the fields that are known.

@@ -14,7 +14,9 @@ import (
 
 // acceptLostIndexes rebuilds and seals the streams of the node of record that have lost both copies of
 // their index, unless result.DryRun is set. It adds their tenants to result, and reports whether there were any such streams.
-func (b backend) acceptLostIndexes(ctx context.Context, record cluster.Record, result *adminapi.AcceptLossResult) (isAnyLost bool, err error) {
+func (b backend) acceptLostIndexes(
+	ctx context.Context, record cluster.Record, result *adminapi.AcceptLossResult,
+) (isAnyLost bool, err error) {
 	for id := record.Stream(); id.Number > 0; id.Number-- {
 		isObsolete := id != record.Stream()
 		index, err := stream.ReadIndex(ctx, b.store, id)
@@ -37,10 +39,13 @@ func (b backend) acceptLostIndexes(ctx context.Context, record cluster.Record, r
 }
 
 // acceptLostIndex returns false for an obsolete stream that owns no tenant.
-func (b backend) acceptLostIndex(ctx context.Context, id chain.StreamID, isObsolete bool, result *adminapi.AcceptLossResult) (bool, error) {
+func (b backend) acceptLostIndex(
+	ctx context.Context, id chain.StreamID, isObsolete bool, result *adminapi.AcceptLossResult,
+) (bool, error) {
 	if !isObsolete {
 		if status, err := b.membership.Probe(ctx, id.Node, 0); err == nil && status.Ready {
-			return false, failure.Errorf(failure.Conflict, "no loss is at stake: node %s is running, and rewrites the index of stream %s itself", id.Node, id)
+			return false, failure.Errorf(failure.Conflict,
+				"no loss is at stake: node %s is running, and rewrites the index of stream %s itself", id.Node, id)
 		}
 	}
 	manifests, err := cluster.FindOwnedManifests(ctx, b.store, id)
@@ -52,7 +57,8 @@ func (b backend) acceptLostIndex(ctx context.Context, id chain.StreamID, isObsol
 		head := current.FindHead(manifest.StreamEnd{}).Position
 		owned[current.Tenant] = stream.OwnedTenant{OwnershipEpoch: current.Owner.Epoch, Head: head}
 		if !current.IsExpired() {
-			result.Tenants = append(result.Tenants, adminapi.TenantAtRisk{Name: current.Name, ID: current.Tenant, BackupTxid: head.Txid})
+			atRisk := adminapi.TenantAtRisk{Name: current.Name, ID: current.Tenant, BackupTxid: head.Txid}
+			result.Tenants = append(result.Tenants, atRisk)
 		}
 	}
 	if result.DryRun {

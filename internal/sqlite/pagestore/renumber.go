@@ -16,7 +16,8 @@ func (s *Store) Renumber(ctx context.Context, position chain.Position) error {
 	}
 	defer transaction.Rollback()
 	if base := transaction.Base(); position.Txid <= base.Txid || position.PageCount != base.PageCount {
-		return fmt.Errorf("txid %d with %d pages cannot replace txid %d with %d pages", position.Txid, position.PageCount, base.Txid, base.PageCount)
+		return fmt.Errorf("txid %d with %d pages cannot replace txid %d with %d pages",
+			position.Txid, position.PageCount, base.Txid, base.PageCount)
 	}
 	empty := replayer{store: s, transaction: transaction}
 	if err := empty.publishTransaction(ctx, position); err != nil {

@@ -1,0 +1,142 @@
+package lifecycle_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
+)
+
+// commitUnpublishedRow leaves f.owner cut off from the store, with a commit that its database file holds.
+func (f *fixture) commitUnpublishedRow() (unblock func()) {
+	unblock = f.owner.BlockStore()
+	f.requireSuccess(f.connect(f.owner).ExecuteSQL(f.ctx, name, "INSERT INTO items VALUES (randomblob(100))"))
+	time.Sleep(2 * config.Default().IdleTimeout)
+	return unblock
+}
+
+// loseDisks erases the disks of machines, and accepts the loss of their logs.
+func (f *fixture) loseDisks(machines []*cluster.Machine) {
+	for _, machine := range machines {
+		release := machine.KeepDown()
+		machine.Kill()
+		machine.Disk.Erase()
+		release()
+	}
+	for _, machine := range machines {
+		f.acceptLoss(machine)
+	}
+	for _, machine := range machines {
+		f.waitUntilReady(machine)
+	}
+}
+
+// requireGaps checks a tenant of rowCount rows that has had gapCount losses and no commit since the first.
+func (f *fixture) requireGaps(rowCount, gapCount int) {
+	f.t.Helper()
+	f.requireRowCount(f.admin, rowCount)
+	survivor := chain.Txid(rowCount + 1)
+	f.commit("INSERT INTO items VALUES (randomblob(100))")
+	status := f.waitForStatus()
+	require.Equal(f.t, survivor+chain.Txid(gapCount)*manifest.GapTxidCount+1, status.CommitTxid)
+	require.Len(f.t, status.Lost, gapCount)
+	require.NoError(f.t, f.checkEveryTxid())
+	_, err := f.restorePoint(chain.AtTxid(survivor + 1))
+	f.requireCode(failure.ObjectMissing, err)
+}
+
+func TestCrashWhileCommittingAGapAddsItOnce(t *testing.T) {
+	for copyIndex := range 2 {
+		t.Run(fmt.Sprint("copy-", copyIndex), func(t *testing.T) {
+			runScenario(t, func(f *fixture) {
+				f.createTenant(3)
+				defer f.commitUnpublishedRow()()
+				f.takeDown(f.owner)
+				f.loseDisks(f.Machines[1:])
+				hasCrashed := f.runAfterPut(fmt.Sprint(f.id, "/manifest.", copyIndex), (*cluster.Machine).Kill)
+				f.acceptLoss(f.owner)
+				f.requireGaps(3, 1)
+				require.True(f.t, hasCrashed.Load())
+			})
+		})
+	}
+}
+
+func TestSecondLossDirectlyAfterAGapAddsAnother(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		for range 2 {
+			f.loseDisks(f.Machines)
+			f.waitForStatus()
+		}
+		f.requireGaps(3, 2)
+	})
+}
+
+func TestFormerOwnerSetsAsideAFileWithLostCommits(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		unblock := f.commitUnpublishedRow()
+		bringBack := f.takeDown(f.owner)
+		unblock()
+		f.loseDisks(f.Machines[1:])
+		f.acceptLoss(f.owner)
+		f.requireGaps(3, 1)
+		bringBack()
+		f.waitUntilFilesAreRemoved(f.owner)
+		require.Len(f.t, f.owner.ListFiles("salvaged/"), 1)
+	})
+}
+
+func TestAcceptLossFreesATenantOfAnObsoleteStreamWithoutAnIndex(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		obsolete := f.readManifest().Owner.Stream
+		f.refuseUploads("/manifest")
+		bringBack := f.takeDown(f.owner)
+		time.Sleep(2 * config.Default().FailoverTimeout)
+		bringBack()
+		f.deleteRegister(pack.IndexKey(obsolete))
+		for _, machine := range f.Machines {
+			machine.Kill() // This ends the claims that have read the index.
+		}
+		f.refuseUploads()
+		time.Sleep(time.Minute)
+		require.Equal(f.t, obsolete, f.readManifest().Owner.Stream)
+
+		f.acceptLoss(f.owner)
+		f.requireGaps(3, 1)
+	})
+}
+
+func TestGapExpiresWithTheGenerationBeforeIt(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		settings := config.Default()
+		settings.Retention = time.Minute
+		for _, machine := range f.Machines {
+			machine.SetSettings(settings)
+			f.takeDown(machine)()
+		}
+		f.createTenant(3)
+		f.loseDisks(f.Machines)
+		f.requireGaps(3, 1)
+		f.waitUntil(func() error {
+			if current := f.readManifest(); len(current.Gaps)+len(current.Lost) > 0 {
+				return errors.New("the gap is still recorded")
+			}
+			return nil
+		})
+		_, err := f.restorePoint(chain.AtTxid(5))
+		f.requireCode(failure.PointExpired, err)
+		require.NoError(f.t, f.checkTxids(f.waitForStatus().CommitTxid))
+	})
+}
