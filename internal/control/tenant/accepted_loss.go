@@ -19,8 +19,12 @@ import (
 
 // applyOwnLoss is applyAcceptedLoss for a manifest that names this node's stream.
 func (c *localCopy) applyOwnLoss(ctx context.Context, current *catalog.Versioned) (*catalog.Versioned, error) {
-	// An attachment in this epoch began after every loss, even if it is not published yet.
-	if c.host.Stream.Loss() == nil || c.getLog().OwnershipEpoch() == current.Manifest.Owner.Epoch {
+	tail, epoch := c.host.Stream.Tail(c.id), current.Manifest.Owner.Epoch
+	if tail.OwnershipEpoch != epoch {
+		tail = stream.Tail{Loss: c.host.Stream.Loss()}
+	}
+	// An attachment in this stream epoch began after every loss, even if it is not published yet.
+	if restore.FindPendingLoss(current.Manifest, tail) == nil || c.getLog().OwnershipEpoch() == epoch {
 		return current, nil
 	}
 	return c.applyAcceptedLoss(ctx, current)
