@@ -10,9 +10,9 @@ Only the last was built. The others' request rates are computed.
 
 | Option | Requests/s of an idle node | Result |
 |-|-|-|
-| The closing pack and its index write, every 5 s | 1.0 | Rewrites the whole index each time. |
+| The closing pack and its index write, every 5 s | 1.0 (3 PUTs and 2 GETs) | Rewrites the whole index each time. |
 | One overwritten object with the closed time | 0.2 | Nothing fences it. A former owner could close a time at which the new one commits, unless sealers also swap it, which the first release would not. |
-| An empty pack every 5 s, and the index every 20 packs | 0.22, measured with 1 and with 500 tenants, before swaps read both copies first (0.02 more) and without the batched deletes | Chosen. A seal fences it like any pack, and the first release reads it. |
+| An empty pack every 5 s, and the index every 20 packs | 0.24, measured with 1 and with 500 tenants, plus at most one batched delete a minute | Chosen. A seal fences it like any pack, and the first release reads it. |
 
 Empty packs stay for `gc_grace`: 139 were stored with a grace of 10 min, which means about 740 with the default. A restore reads 32 slots at once either way. A node without tenants writes none, and an outage queues one.
 
