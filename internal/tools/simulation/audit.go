@@ -54,9 +54,12 @@ func (a actor) auditRecoveredCluster() {
 func (a actor) checkPublication() []*history.Call {
 	var writes, statuses []*history.Call
 	for _, name := range a.listNames() {
-		if last := a.recorder.findStatus(name); last != nil && last.Status.DeletedAt == nil && last.Status.ID == a.readBinding(name) {
-			writes = append(writes, a.newOperator().writeEntry(name, last.Status.ID, false))
+		switch status := a.newOperator().getStatus(name); {
+		case status.Err == nil && status.Status.DeletedAt == nil:
+			writes = append(writes, a.newOperator().writeEntry(name, status.Tenant, false))
 			a.checkParentLinks(name)
+		case status.Err != nil && !isAbsent(status):
+			a.recorder.reportViolation("tenant_unavailable", "in a recovered cluster: "+status.String())
 		}
 	}
 	time.Sleep(publicationTimeout)

@@ -97,12 +97,17 @@ func (a actor) findProblems(verifies bool) []problem {
 	return problems
 }
 
+// isAbsent reports whether call found no tenant. The judge decides whether that may be so.
+func isAbsent(call *history.Call) bool {
+	return call.Err != nil && (call.Err.Code == failure.TenantNotFound || call.Err.Code == failure.PointExpired)
+}
+
 func isReplicaProblem(text string) bool { return strings.Contains(text, "replicas keep up") }
 
 func (a actor) findTenantProblem(name string, verifies bool) *problem {
 	newProblem := func(kind string, call *history.Call) *problem {
-		if call.Err != nil && (call.Err.Code == failure.TenantNotFound || call.Err.Code == failure.PointExpired) {
-			return nil // The judge decides whether the tenant may be absent.
+		if isAbsent(call) {
+			return nil
 		}
 		return &problem{kind, call.String(), name, call.Verification != nil || call.Err != nil && failure.IsDamage(call.Err)}
 	}
