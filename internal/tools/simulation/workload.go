@@ -194,9 +194,9 @@ func (a actor) restoreAndUndo(name string) {
 	if restored.Outcome != history.Acknowledged {
 		return
 	}
-	a.restoreFromStore(history.RestoreUndo, restored.Status, chain.AtTxid(restored.UndoTxid), restored)
-	if a.random.IntN(2) == 0 {
-		a.pickCaller().restoreTenant(name, chain.AtTxid(restored.UndoTxid))
+	undoPoint := chain.AtTxid(restored.UndoTxid)
+	if a.restoreFromStore(history.RestoreUndo, restored.Status, undoPoint, restored).Err != nil || a.random.IntN(2) == 0 {
+		a.pickCaller().restoreTenant(name, undoPoint)
 	}
 }
 

@@ -185,6 +185,12 @@ func TestRules(t *testing.T) {
 			b.addVerify()
 			b.addFailedTxid(failure.ObjectMissing, packKey, second, first)
 		}, []string{"log_discarded"}},
+		"an in-place restore ignores damage": {func(b *builder) {
+			b.addDamage(segmentKey, history.DataObject)
+			restored := b.addStatus(history.Restore, firstID, 3)
+			restored.State, restored.UndoTxid = &history.State{Txid: 0}, 2
+			b.addFailure(history.RestoreUndo, chain.AtTxid(2), failure.ObjectMissing, segmentKey, restored)
+		}, []string{"undo_failed"}},
 		"a loss has no cause": {func(b *builder) { b.addStatus(history.Status, firstID, 2).Status.Lost = first }, []string{"false_damage"}},
 	}
 	for name, test := range tests {
