@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
@@ -138,5 +139,40 @@ func TestGapExpiresWithTheGenerationBeforeIt(t *testing.T) {
 		_, err := f.restorePoint(chain.AtTxid(5))
 		f.requireCode(failure.PointExpired, err)
 		require.NoError(f.t, f.checkTxids(f.waitForStatus().CommitTxid))
+	})
+}
+
+// loseLogReplicas makes f.owner, which keeps its disk, continue after a gap that compaction cannot reach yet.
+func (f *fixture) loseLogReplicas() {
+	f.refuseUploads("/segments/")
+	release := f.owner.KeepDown()
+	f.owner.Kill()
+	f.loseDisks(f.Machines[1:])
+	release()
+	f.acceptLoss(f.owner)
+	f.requireGaps(3, 1)
+	require.Equal(f.t, f.owner.ID, f.waitForStatus().Owner)
+	require.Zero(f.t, f.readManifest().Compacted.Txid)
+}
+
+func TestUncompactedTailAcrossAGapIsNotDamage(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		f.loseLogReplicas()
+		report, err := f.admin.VerifyTenant(f.ctx, name)
+		require.NoError(f.t, err)
+		require.True(f.t, report.OK, "%+v", report)
+	})
+}
+
+func TestLogBelowAGapRepairsAPackAfterARestart(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		key := f.listKeys(manifest.KindPack)[1]
+		f.loseLogReplicas()
+		f.damageObjects(emulator.DamageDelete, key)
+		f.takeDown(f.owner)()
+		f.refuseUploads()
+		f.waitUntil(f.checkEveryTxid)
 	})
 }

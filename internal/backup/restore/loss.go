@@ -51,6 +51,24 @@ func resolveAtGap(m *manifest.Manifest, point chain.Point) (position chain.Posit
 	return chain.Position{}, false, nil
 }
 
+// ReadSurvivingRecords is ReadRecords for a range that may span gaps, whose txids it leaves out.
+func (r *Reader) ReadSurvivingRecords(ctx context.Context, after, through chain.Txid) chain.Records {
+	return func(yield func(chain.Record, error) bool) {
+		for from := after; from < through; {
+			to, next := through, through
+			if gap, ok := r.Manifest().FindGap(from, through); ok {
+				to, next = gap.Parent.Txid, gap.Base.Txid
+			}
+			for record, err := range r.ReadRecords(ctx, from, to) {
+				if !yield(record, err) || err != nil {
+					return
+				}
+			}
+			from = next
+		}
+	}
+}
+
 // FindLastReadable returns the last position up to head that the uncompacted transactions lead to.
 // It reads those after the newest snapshot, and assumes that the chain up to them is intact.
 func (r *Reader) FindLastReadable(ctx context.Context, head chain.Position) (chain.Position, error) {

@@ -139,7 +139,7 @@ func (f Findings) checkObjects(ctx context.Context, objects iter.Seq2[Object, er
 // ScrubPieces reads the transactions above after from pieces and records the damaged objects.
 func (f Findings) ScrubPieces(ctx context.Context, reader *restore.Reader, pieces []stream.Piece, after chain.Txid) error {
 	for len(pieces) > 0 && after < pieces[len(pieces)-1].LastTxid {
-		last, readErr := ReadToEnd(reader.ReadRecords(ctx, after, pieces[len(pieces)-1].LastTxid))
+		last, readErr := ReadToEnd(reader.ReadSurvivingRecords(ctx, after, pieces[len(pieces)-1].LastTxid))
 		if err := f.AddDamage(readErr); err != nil || readErr == nil {
 			return err
 		}

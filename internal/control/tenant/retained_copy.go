@@ -192,7 +192,7 @@ func leadsToHead(ctx context.Context, tenant *Tenant, start *chain.Position) (bo
 	reader := tenant.getBackup().NewReader()
 	stored, err := reader.Resolve(ctx, chain.AtTxid(start.Txid))
 	if err == nil && stored == *start {
-		for _, err = range reader.ReadRecords(ctx, start.Txid, head.Txid) {
+		for _, err = range reader.ReadSurvivingRecords(ctx, start.Txid, head.Txid) {
 			if err != nil {
 				break
 			}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/logfile"
 )
 
@@ -63,7 +64,10 @@ func (s *scanState) applyEntry(file *logfile.Log, entry *Entry) {
 	record := &entry.Record
 	switch {
 	case entry.Kind != KindRecord:
-		if entry.Head != s.last {
+		// After an accepted loss the same database continues under a later txid, and a repair may need its records.
+		if isRenumbered := entry.Head.Checksum == s.last.Checksum && entry.Head.Txid >= s.last.Txid+manifest.GapTxidCount; isRenumbered {
+			s.log.head = entry.Head
+		} else if entry.Head != s.last {
 			s.log.TruncateAt(entry.Head)
 		}
 		s.last, s.nextPart = entry.Head, 0
