@@ -78,7 +78,7 @@ func (h *Handler) identifyRevokedToken(request adminapi.RevokeRequest, tenant Te
 	case adminapi.RevokeRequest{All: true}:
 		return auth.Identity{TokenID: "all"}, nil
 	case adminapi.RevokeRequest{ID: request.ID}:
-		return auth.Identity{TokenID: request.ID}, auth.ValidateTokenID(request.ID)
+		return auth.Identity{TokenID: request.ID}, auth.ValidateTokenID(tenant.ID(), request.ID)
 	case adminapi.RevokeRequest{Token: request.Token}:
 		identity, err := h.authenticator.ParseToken(request.Token)
 		if err != nil || identity.Tenant != tenant.ID() {

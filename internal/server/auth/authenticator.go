@@ -2,7 +2,6 @@
 package auth
 
 import (
-	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
@@ -115,7 +114,7 @@ func (c claims) getIdentity() Identity {
 // IssueToken returns a new token for grant. The expiry is rounded down to a second.
 func (a *Authenticator) IssueToken(grant Grant) (adminapi.Token, error) {
 	payload := claims{
-		RegisteredClaims: jwt.RegisteredClaims{Issuer: issuer, Subject: grant.TenantName, ID: rand.Text()},
+		RegisteredClaims: jwt.RegisteredClaims{Issuer: issuer, Subject: grant.TenantName, ID: newTokenID(grant.Tenant)},
 		Tenant:           grant.Tenant, Access: grant.Access, Epoch: grant.Epoch,
 	}
 	if grant.ExpiresAt != nil {

@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"regexp"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -15,16 +14,6 @@ const (
 	// expiryMargin keeps a revocation after its token expires, for owners whose clock is behind.
 	expiryMargin = 24 * time.Hour
 )
-
-var tokenIDPattern = regexp.MustCompile(`^[A-Z2-7]{26,64}$`)
-
-// ValidateTokenID refuses a mistyped id. Its error omits the value, which may be a token.
-func ValidateTokenID(tokenID string) error {
-	if !tokenIDPattern.MatchString(tokenID) {
-		return failure.Errorf(failure.InvalidRequest, "id is not a token id, expected 26 characters from A-Z and 2-7")
-	}
-	return nil
-}
 
 // RevokeToken adds tokenID to tokens and removes the entries of expired tokens.
 // expiresAt is nil if the token does not expire or its expiry is unknown.
