@@ -57,8 +57,11 @@ func (d *readDiagnosis) recordFailure(ctx context.Context, rounds *sync.WaitGrou
 // runControlRound reports whether the store answered both control requests.
 func (d *readDiagnosis) runControlRound(ctx context.Context) bool {
 	client, target := d.client, d.client.selectEndpoint(d.client.BucketKey(d.request.key))
-	controlKey, hasControlKey := client.controlKeys.selectKey(d.request.key)
-	if !hasControlKey || !client.controlBudget.takeTokens(0, false) {
+	if !client.controlBudget.takeTokens(0, false) {
+		return false
+	}
+	controlKey, hasControlKey := client.findControlKey(ctx, d.request.key)
+	if !hasControlKey {
 		return false
 	}
 	startedAt := time.Now()
@@ -102,6 +105,24 @@ func (d *readDiagnosis) isUnreadable() bool {
 func formatAdjacentKey(key string) string {
 	characters := []rune(key)
 	return string(characters[:max(0, len(characters)-1)]) + "~"
+}
+
+// findControlKey returns a key other than failingKey. If the first objects that a client reads are
+// unreadable, as the record of a starting node may be, only a listing can supply one.
+func (c *Client) findControlKey(ctx context.Context, failingKey string) (key string, exists bool) {
+	if key, exists = c.controlKeys.selectKey(failingKey); exists {
+		return key, true
+	}
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	listedCount := 0
+	for object, err := range c.List(ctx, "", "") {
+		if listedCount++; err != nil || listedCount > maxControlKeyCount {
+			break
+		}
+		c.controlKeys.addKey(object.Key)
+	}
+	return c.controlKeys.selectKey(failingKey)
 }
 
 func (c *Client) readControlKey(ctx context.Context, method, key string) error {
