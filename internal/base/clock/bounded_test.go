@@ -147,3 +147,18 @@ func BenchmarkNow(b *testing.B) {
 		})
 	}
 }
+
+func TestMachineWithAPeerAndTheStoreCannotExpireHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		errors := &clockErrors{peers: make([]time.Duration, 1)}
+		bounded := errors.newBounded()
+		errors.exchangeMessages(bounded, func() {})
+		*errors = clockErrors{store: month, peers: []time.Duration{month}}
+		errors.exchangeMessages(bounded, func() { require.Zero(t, measureError(bounded)) })
+
+		// A second peer shows that this machine was suspended, with both of its clocks.
+		errors.peers = append(errors.peers, month)
+		errors.exchangeMessages(bounded, func() {})
+		assert.InDelta(t, month, measureError(bounded), float64(tolerance))
+	})
+}

@@ -11,6 +11,8 @@ const (
 	// maxStoreSkew is the difference from the store's clock at which S3 refuses a request.
 	// No majority moves a node further from the store, since a fleet shares its time servers.
 	maxStoreSkew = 15 * time.Minute
+	// minRemoteJumpVoteCount exceeds the two votes of a machine that runs both a node and the store.
+	minRemoteJumpVoteCount = 3
 )
 
 // An offset is a wall time in nanoseconds less the node's monotonic time. It stays constant while a clock runs evenly.
@@ -57,7 +59,7 @@ type election struct {
 func (e election) decide() decision {
 	best, bestCount := e.store.getMidpoint(), 0
 	for _, candidate := range e.listCandidates() {
-		if count := e.countVotes(candidate); count > bestCount {
+		if count := e.countVotes(candidate); count > bestCount && !e.isUnprovedJump(candidate, count) {
 			best, bestCount = candidate, count
 		}
 	}
@@ -69,6 +71,12 @@ func (e election) decide() decision {
 		return decision{min(e.wall, e.store.getMidpoint()), disputed}
 	}
 	return decision{e.store.getMidpoint(), storeOnly}
+}
+
+// isUnprovedJump reports whether candidate would expire history on what may be the word of one other machine.
+func (e election) isUnprovedJump(candidate offset, voteCount int) bool {
+	return e.previous.confidence == confirmed && candidate-e.previous.offset > maxStoreSkew &&
+		(candidate-e.wall).Abs() > tolerance && voteCount < minRemoteJumpVoteCount
 }
 
 // listCandidates returns the eligible offsets in order of preference.

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
 )
@@ -14,6 +15,9 @@ const (
 	neighborCount = 6
 	// minFleetSize is the number of known nodes below which a node keeps looking for more.
 	minFleetSize = 3
+	// clockSampleInterval is a third of the time for which a reading of a node's clock votes.
+	clockSampleInterval = 20 * time.Second
+	clockSampleSize     = 4
 )
 
 // Join lists the fleet and exchanges records with this node's ring neighbors,
@@ -44,6 +48,22 @@ func (m *Membership) probeNodes(ctx context.Context, nodes []string) {
 		group.Go(func() { _, _ = m.Probe(ctx, node, 0) }) // A neighbor may be down.
 	}
 	group.Wait()
+}
+
+// SampleClocks probes this node's ring successors until ctx ends, so that OnPeerTime has readings of several
+// machines before a clock steps. An idle node otherwise probes one, which may share its clock with the store.
+func (m *Membership) SampleClocks(ctx context.Context) {
+	for contextutil.Sleep(ctx, clockSampleInterval) {
+		answeredCount := 0
+		for _, node := range m.getRing()[1:] {
+			if _, err := m.Probe(ctx, node, clockSampleInterval/2); err == nil {
+				answeredCount++
+			}
+			if answeredCount == clockSampleSize || ctx.Err() != nil {
+				break
+			}
+		}
+	}
 }
 
 // discoverNodes repeats Join, whose listing may have been stale.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
@@ -53,9 +54,10 @@ type Cluster struct {
 	Network  *network.Network
 	Store    *emulator.InProcessServer
 
-	options         Options
-	clientTransport *http.Transport
-	stopSupervisors context.CancelFunc
+	options          Options
+	clientTransport  *http.Transport
+	stopSupervisors  context.CancelFunc
+	storeClockOffset atomic.Int64
 	// goroutines are the supervisors and the nodes, killed ones included.
 	goroutines sync.WaitGroup
 }
@@ -115,6 +117,9 @@ func (c *Cluster) FindMachine(id string) *Machine {
 func (c *Cluster) NewClient(machine *Machine, token string) *client.Client {
 	return client.New(machine.getURL(), token, client.Options{Transport: c.clientTransport})
 }
+
+// SetStoreClockOffset makes the Date header of the store's responses differ from true time by offset.
+func (c *Cluster) SetStoreClockOffset(offset time.Duration) { c.storeClockOffset.Store(int64(offset)) }
 
 // CloneStore returns the readable objects as they are now. Reading the result takes no simulated time.
 func (c *Cluster) CloneStore() *memstore.Store { return c.Store.CloneContents(bucketAndPrefix) }

@@ -1,0 +1,114 @@
+package lifecycle_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
+)
+
+const (
+	// beyondRetention exceeds the default retention.
+	beyondRetention = 31 * 24 * time.Hour
+	// stepDuration spans several rounds of background maintenance.
+	stepDuration = 3 * time.Minute
+)
+
+// runWithClockOffset calls action while the clock of machine is wrong by offset, and keeps it so for stepDuration.
+func runWithClockOffset(machine *cluster.Machine, offset time.Duration, action func()) {
+	machine.SetClockOffset(offset)
+	defer machine.SetClockOffset(0)
+	action()
+	time.Sleep(stepDuration)
+}
+
+// requireCurrentSecond commits a row on each side of a second, and expects that second to restore the first.
+func (f *fixture) requireCurrentSecond() {
+	f.t.Helper()
+	f.insertRows(1)
+	expected := f.waitForStatus().BackupTxid
+	time.Sleep(2 * time.Second)
+	second := chain.TimeOf(time.Now().Truncate(time.Second))
+	time.Sleep(time.Second)
+	f.insertRows(1)
+	result, err := f.restorePoint(chain.AtTime(second))
+	require.NoError(f.t, err)
+	require.Equal(f.t, expected, result.Position.Txid)
+}
+
+func TestTimestampIsExactDuringAndAfterAClockStep(t *testing.T) {
+	for label, offset := range map[string]time.Duration{"forward": time.Hour, "backward": -time.Hour, "small": 20 * time.Second} {
+		t.Run(label, func(t *testing.T) {
+			runScenario(t, func(f *fixture) {
+				f.createTenant(2)
+				runWithClockOffset(f.owner, offset, f.requireCurrentSecond)
+				f.requireCurrentSecond()
+			})
+		})
+	}
+}
+
+func TestHistorySurvivesAClockStepBeyondRetention(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(4)
+		runWithClockOffset(f.owner, beyondRetention, func() {
+			f.insertRows(1)
+			f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+			f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		})
+		require.NoError(f.t, f.checkEveryTxid())
+	})
+}
+
+func TestDeletedTenantSurvivesARestartWithAClockBeyondRetention(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(2)
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		runWithClockOffset(f.owner, beyondRetention, func() {
+			time.Sleep(stepDuration)
+			f.takeDown(f.owner)()
+		})
+		require.NoError(f.t, f.checkEveryTxid())
+		f.requireSuccess(f.admin.ForkTenant(f.ctx, name, "copy", chain.Point{}))
+	})
+}
+
+func TestRevocationSurvivesAClockStepBeyondTheTokensExpiry(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(1)
+		revokeNewToken := func() string {
+			token, err := f.admin.CreateToken(f.ctx, name, adminapi.TokenRequest{Access: adminapi.AccessOwner, ExpiresIn: "48h"})
+			require.NoError(f.t, err)
+			f.requireSuccess(f.admin.RevokeTokens(f.ctx, name, adminapi.RevokeRequest{Token: token.Token}))
+			return token.Token
+		}
+		revoked := revokeNewToken()
+		// A revocation removes the entries of expired tokens.
+		runWithClockOffset(f.owner, beyondRetention, func() { revokeNewToken() })
+		_, err := f.NewClient(f.owner, revoked).ExecuteSQL(f.ctx, name, "SELECT 1")
+		f.requireCode(failure.Unauthorized, err)
+	})
+}
+
+// A store that runs on a node's machine shares its clock, which then has two votes.
+func TestClockStepOfAMachineWithANodeAndTheStoreMovesNoNode(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(2)
+		time.Sleep(stepDuration) // The readings of start-up and placement expire.
+		for _, stepped := range f.Machines {
+			f.SetStoreClockOffset(beyondRetention)
+			runWithClockOffset(stepped, beyondRetention, func() {
+				time.Sleep(time.Minute)
+				f.requireCurrentSecond()
+			})
+			f.SetStoreClockOffset(0)
+			time.Sleep(stepDuration)
+		}
+		require.NoError(f.t, f.checkEveryTxid())
+	})
+}
