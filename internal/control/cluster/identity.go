@@ -60,8 +60,8 @@ func (m *Membership) mayHaveFirstReleaseNode(ctx context.Context) bool {
 
 // Reachability is what the latest probes of the other nodes have found.
 type Reachability struct {
-	// AnsweredCount is the number of nodes that answered, which proves that they use this node's store.
-	AnsweredCount int
+	// AnsweredNodes lists, in ring order, the nodes that answered, which proves that they use this node's store.
+	AnsweredNodes []string
 	// OtherStoreNodes lists the nodes at whose registered address a node of another store answered.
 	OtherStoreNodes []string
 }
@@ -73,7 +73,7 @@ func (m *Membership) GetReachability() (result Reachability) {
 		case errors.Is(known.probeErr, peer.ErrOtherStore):
 			result.OtherStoreNodes = append(result.OtherStoreNodes, node)
 		case known.probeErr == nil && !known.probedAt.IsZero():
-			result.AnsweredCount++
+			result.AnsweredNodes = append(result.AnsweredNodes, node)
 		}
 	}
 	return result

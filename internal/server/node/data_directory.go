@@ -6,19 +6,23 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/control/tenant"
 )
 
 const (
 	identityFileName = "identity"
-	identityFormat   = "bilberry data directory, version 1, node %s\n"
+	identityPrefix   = "bilberry data directory, version "
+	identityFormat   = identityPrefix + "1, node %s\n"
 )
 
 // prepareDataDirectory locks directory for this process until the result is
 // closed, and removes the temporary files of earlier processes.
-func prepareDataDirectory(files vfs.FS, directory, nodeID string) (io.Closer, error) {
+func prepareDataDirectory(files vfs.FS, settings config.Config) (io.Closer, error) {
+	directory := settings.DataDir
 	if err := vfs.CreateDirectory(files, filepath.Join(directory, tenant.TenantsDirectory)); err != nil {
 		return nil, fmt.Errorf("create data_dir: %w", err)
 	}
@@ -27,7 +31,7 @@ func prepareDataDirectory(files vfs.FS, directory, nodeID string) (io.Closer, er
 		return nil, err
 	}
 	temporary := filepath.Join(directory, tenant.TemporaryDirectory)
-	if err = claimIdentity(identity, fmt.Sprintf(identityFormat, nodeID)); err == nil {
+	if err = claimIdentity(files, identity, settings); err == nil {
 		err = errors.Join(files.RemoveAll(temporary), vfs.CreateDirectory(files, temporary))
 	}
 	if err != nil {
@@ -36,17 +40,37 @@ func prepareDataDirectory(files vfs.FS, directory, nodeID string) (io.Closer, er
 	return identity, nil
 }
 
-func claimIdentity(file vfs.File, expected string) error {
+// claimIdentity locks file, and writes it if the directory is new or is proved to be this node's.
+func claimIdentity(files vfs.FS, file vfs.File, settings config.Config) error {
 	if err := file.TryLock(); err != nil {
 		return fmt.Errorf("another process uses it: %w", err)
 	}
+	expected := fmt.Sprintf(identityFormat, settings.NodeID)
 	content, err := io.ReadAll(file)
-	switch {
-	case err != nil || string(content) == expected:
+	if err != nil || string(content) == expected {
 		return err
-	case len(content) > 0:
+	}
+	// The identity has no checksum, and the binding has one.
+	binding, err := loadStoreBinding(files, settings)
+	if err != nil {
+		return err
+	}
+	if boundID := binding.getState().NodeID; boundID != "" && boundID != settings.NodeID {
+		return fmt.Errorf("it belongs to node %q, expected %q", boundID, settings.NodeID)
+	} else if isLaterVersion(content) || boundID == "" && !isTornWrite(content, expected) {
 		return fmt.Errorf("its identity is %.200q, expected %q", content, expected)
 	}
-	_, err = io.WriteString(file, expected)
-	return errors.Join(err, file.Sync())
+	_, err = file.WriteAt([]byte(expected), 0)
+	return errors.Join(err, file.Truncate(int64(len(expected))), file.Sync())
+}
+
+// isTornWrite reports whether a power loss during the first write of expected can leave content.
+func isTornWrite(content []byte, expected string) bool {
+	return strings.HasPrefix(expected, strings.TrimRight(string(content), "\x00"))
+}
+
+func isLaterVersion(content []byte) bool {
+	var version int
+	_, err := fmt.Sscanf(string(content), identityPrefix+"%d,", &version)
+	return err == nil && version > 1
 }

@@ -113,10 +113,12 @@ func (n *node) saveSealedBinding(ctx context.Context, writer *stream.Writer) {
 
 func (n *node) saveStreamPosition(position streamPosition) {
 	err := n.binding.save(bindingState{
+		NodeID:         n.config.NodeID,
 		StoreURL:       n.config.StoreURL,
 		RegistrationID: n.membership.Self().RegistrationID,
 		LocationID:     n.location.GetID(),
 		Stream:         position,
+		PeerNodes:      n.membership.GetReachability().AnsweredNodes,
 	})
 	if err != nil {
 		// An older state still holds. A node with a full disk must go on serving reads.

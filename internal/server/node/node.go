@@ -62,7 +62,7 @@ type node struct {
 // Run serves until ctx ends, then publishes the log's tail and seals it.
 func Run(ctx context.Context, settings config.Config, version string, environment Environment) error {
 	environment = environment.applyDefaults()
-	dataDirectoryLock, err := prepareDataDirectory(environment.FS, settings.DataDir, settings.NodeID)
+	dataDirectoryLock, err := prepareDataDirectory(environment.FS, settings)
 	if err != nil {
 		return err
 	}
@@ -85,6 +85,7 @@ func Run(ctx context.Context, settings config.Config, version string, environmen
 	services.Go(func() { _ = n.replication.Run(lifetime) })
 	services.Go(func() {
 		if n.storeGate.waitUntilOpen(lifetime) == nil {
+			services.Go(func() { n.membership.SampleClocks(lifetime) })
 			n.failover.WatchSuccessors(lifetime)
 		}
 	})

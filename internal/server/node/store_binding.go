@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -27,14 +29,19 @@ const (
 	// bindingHeader is followed by the JSON of a bindingState, whose xxh3-64 it holds.
 	bindingHeader       = "bilberry store binding, version 1, checksum %016x\n"
 	bindingSaveInterval = time.Second
+	// maxPeerNodeCount exceeds the number of neighbors that a starting node probes.
+	maxPeerNodeCount = 32
 )
 
 // bindingState is what a data directory remembers of its store. Any older state is valid too, only less strict.
 type bindingState struct {
+	NodeID         string          `json:"node_id"`
 	StoreURL       string          `json:"store_url"`
 	RegistrationID string          `json:"registration_id"`
 	LocationID     peer.LocationID `json:"location_id"`
 	Stream         streamPosition  `json:"stream"`
+	// PeerNodes lists, in id order, some of the nodes that have proved to use the same store.
+	PeerNodes []string `json:"peer_nodes,omitempty"`
 }
 
 // streamPosition is a state of the node's own stream that the store has confirmed. A mark is a pack's sequence.
@@ -113,17 +120,6 @@ func (b *storeBinding) listDirectory(subdirectory string) (names []string, err e
 	return names, err
 }
 
-func (b *storeBinding) listLocalTenants() (tenants []chain.TenantID, err error) {
-	names, err := b.listDirectory(tenant.TenantsDirectory)
-	for _, name := range names {
-		var id chain.TenantID
-		if id.UnmarshalText([]byte(name)) == nil {
-			tenants = append(tenants, id)
-		}
-	}
-	return tenants, err
-}
-
 func (b *storeBinding) getState() bindingState {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -140,10 +136,18 @@ func (b *storeBinding) restoreRecord(record *cluster.Record) {
 	record.RegistrationID = cmp.Or(record.RegistrationID, state.RegistrationID)
 }
 
+// save replaces the state, but keeps the known peers that are unreachable now.
 func (b *storeBinding) save(state bindingState) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if state == b.saved {
+	for _, node := range b.saved.PeerNodes {
+		if !slices.Contains(state.PeerNodes, node) {
+			state.PeerNodes = append(state.PeerNodes, node)
+		}
+	}
+	state.PeerNodes = state.PeerNodes[:min(len(state.PeerNodes), maxPeerNodeCount)]
+	slices.Sort(state.PeerNodes)
+	if reflect.DeepEqual(state, b.saved) {
 		return nil
 	}
 	content, err := encodeBindingState(state)

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/tenant"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -46,7 +48,7 @@ func (b *storeBinding) checkStore(ctx context.Context, store objectstore.Store, 
 // checkTenants identifies the cluster by its tenants, whose ids are random. The registration cannot
 // if the first release wrote the record or the directory, or if the record has been destroyed.
 func (b *storeBinding) checkTenants(ctx context.Context, store objectstore.Store, state bindingState, stored cluster.Record) error {
-	tenants, err := b.listLocalTenants()
+	tenants, err := tenant.ListCreatedTenants(b.files, b.settings.DataDir)
 	if err != nil {
 		return err
 	}
@@ -109,15 +111,26 @@ func findMark(index pack.Index, epoch uint64) (mark uint64, found bool) {
 	return index.Mark, index.Epoch == epoch
 }
 
-// checkPeers returns errWrongStore for a used data directory whose cluster still runs on another store.
+// checkPeers returns an error for a used data directory whose cluster still runs on another store.
 // No content shows that if the store was copied after this node had stopped.
 func (b *storeBinding) checkPeers(peers cluster.Reachability) error {
-	// A node whose own directory began on the copy, as in a drill, finds the original nodes at every start.
-	if len(peers.OtherStoreNodes) == 0 || peers.AnsweredCount > 0 || b.getState().StoreURL == b.settings.StoreURL {
+	state := b.getState()
+	// A directory that began on the copy, as in a drill, finds original nodes at every start, but never worked with them.
+	formerPeers := slices.DeleteFunc(slices.Clone(peers.OtherStoreNodes), func(node string) bool {
+		return !slices.Contains(state.PeerNodes, node)
+	})
+	if state.StoreURL == b.settings.StoreURL {
+		// Nothing shows which side has changed its store, so the smaller one waits, and so do equal ones.
+		if len(formerPeers) > len(peers.AnsweredNodes) {
+			return fmt.Errorf("nodes %q used this node's store, but store_url now leads them and this node to different stores", formerPeers)
+		}
+		return nil
+	}
+	if len(formerPeers) == 0 && (len(peers.OtherStoreNodes) == 0 || len(peers.AnsweredNodes) > 0) {
 		return nil
 	}
 	logs, err := b.listDirectory("log")
-	if err != nil || len(logs) == 0 && b.getStreamNumber() == 0 {
+	if err != nil || len(logs) == 0 && state.Stream.Number == 0 {
 		return err
 	}
 	return b.newWrongStoreError("nodes %q run on another store, of which this is a copy", peers.OtherStoreNodes)

@@ -229,3 +229,71 @@ func (n *testNode) deleteStream(id chain.StreamID) {
 		require.NoError(t, n.store.client.Delete(t.Context(), object.Key))
 	}
 }
+
+// startHalfOnACopy stops two of four nodes, and starts them together on a copy that lacks nothing of theirs.
+func startHalfOnACopy(t *testing.T, endpoint string) (moved []*testNode, original testStore) {
+	network := newTestNetwork(t)
+	original = network.newStore()
+	nodes := append(network.newCluster("host", original), network.newNode("node-3", "host-3", original, 2))
+	startNodes(nodes...)
+	nodes[0].createShop()
+	moved = nodes[:2]
+	for _, node := range moved { // A restart probes every node.
+		node.stop()
+		startNodes(node)
+	}
+	for _, node := range moved {
+		node.stop()
+	}
+	copied := network.copyStore(original)
+	for _, node := range moved {
+		node.store = copied
+		node.setEndpoint(endpoint)
+	}
+	for _, node := range moved {
+		node.start()
+	}
+	return moved, original
+}
+
+func TestNodesThatMoveToACopyDoNotVouchForEachOther(t *testing.T) {
+	moved, _ := startHalfOnACopy(t, "copy")
+	for _, node := range moved {
+		require.ErrorIs(t, node.waitForExit(), errWrongStore)
+	}
+}
+
+func TestNodesWaitWhileTheirUnchangedURLLeadsToACopy(t *testing.T) {
+	moved, original := startHalfOnACopy(t, "store")
+	for _, node := range moved {
+		node.network.waitUntil(func() error {
+			if health, err := node.getHealth(); !strings.Contains(fmt.Sprint(health.Problems), "to different stores") {
+				return fmt.Errorf("the problems are %q, with error %w", health.Problems, err)
+			}
+			return nil
+		})
+	}
+	for _, node := range moved {
+		node.stop()
+		node.store = original
+	}
+	startNodes(moved...)
+	moved[0].requireRowCount(1)
+}
+
+func TestDataDirectoryRefusesAnotherNodeIDWhateverItsIdentityHolds(t *testing.T) {
+	network := newTestNetwork(t)
+	node := network.newNode("node", "host", network.newStore(), 0)
+	startNodes(node)
+	node.stop()
+	for _, test := range []struct{ nodeID, identity string }{
+		{"other", fmt.Sprintf(identityFormat, "node")},
+		{"other", ""},
+		{"node", identityPrefix + "2, node node\n"},
+	} {
+		node.settings.NodeID = test.nodeID
+		require.NoError(t, os.WriteFile(filepath.Join(node.settings.DataDir, identityFileName), []byte(test.identity), 0o600))
+		_, err := prepareDataDirectory(vfs.OS, node.settings)
+		require.ErrorContains(t, err, "expected")
+	}
+}
