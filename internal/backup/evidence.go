@@ -79,7 +79,9 @@ func (t *Tenant) proveOrRepair(ctx context.Context, txid chain.Txid, prove func(
 
 // RepairHistory takes the transactions above after, up to through, from a former owner that has proved them to be on
 // this chain. It commits a segment for each that has no intact one, and returns the damage that remains among them.
-func (t *Tenant) RepairHistory(ctx context.Context, after, through chain.Txid, read func(after, through chain.Txid) chain.Records) error {
+func (t *Tenant) RepairHistory(
+	ctx context.Context, after, through chain.Txid, read func(after, through chain.Txid) chain.Records,
+) error {
 	// The repair may have made the database restorable again.
 	defer t.RetryRepair()
 	return t.runExplicit(ctx, t.locks.verification, func(ctx context.Context) error {

@@ -93,7 +93,9 @@ func (t *Tenant) connectStorageWorkers() {
 // connectRepairWorkers creates the workers that find and repair damage.
 func (t *Tenant) connectRepairWorkers() {
 	tenant, committer := t.resources, t.committer
-	scrubber := &scrub.Scrubber{Tenant: tenant, Committer: committer, Chain: t.chain, Position: t.position, TailLock: t.locks.tail}
+	scrubber := &scrub.Scrubber{
+		Tenant: tenant, Committer: committer, Chain: t.chain, Position: t.position, TailLock: t.locks.tail,
+	}
 	t.repairer = &repair.Repairer{
 		Tenant: tenant, Committer: committer, Chain: t.chain, Position: t.position,
 		Compactor: t.compactor, Snapshotter: t.snapshotter, Scrubber: scrubber, RewriteLock: t.locks.rewrite,

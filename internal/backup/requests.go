@@ -101,7 +101,9 @@ func (t *Tenant) completeRepair(ctx context.Context) error {
 
 // Pin keeps position, which must be published, restorable until the tenant fork
 // has its own snapshot. It returns the parent link for the fork's first generation.
-func (t *Tenant) Pin(ctx context.Context, fork chain.TenantID, position chain.Position) (parent manifest.Parent, err error) {
+func (t *Tenant) Pin(
+	ctx context.Context, fork chain.TenantID, position chain.Position,
+) (parent manifest.Parent, err error) {
 	err = t.runExplicit(ctx, nil, func(ctx context.Context) (err error) {
 		parent, err = t.pins.Pin(ctx, fork, position)
 		return err

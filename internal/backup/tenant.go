@@ -129,7 +129,9 @@ func (o manifestObserver) OnManifest(previous, current *manifest.Manifest, origi
 		return
 	}
 	if err := current.CheckUnderstood(); err != nil {
-		t.resources.NewLogger().Error("the tenant is not compacted, verified or expired until this node is upgraded", "error", err)
+		t.resources.NewLogger().Error(
+			"the tenant is not compacted, verified or expired until this node is upgraded", "error", err,
+		)
 		return
 	}
 	t.snapshotter.RemoveFinishedViews(previous, current)

@@ -180,7 +180,9 @@ func (c *Compactor) writeBatch(ctx context.Context, batch Batch) (segment.Ref, e
 }
 
 // WriteFromLog stores a segment from the log. ok is false if the log cannot supply the transactions.
-func (c *Compactor) WriteFromLog(ctx context.Context, level int, after, through chain.Txid) (ref segment.Ref, ok bool, err error) {
+func (c *Compactor) WriteFromLog(
+	ctx context.Context, level int, after, through chain.Txid,
+) (ref segment.Ref, ok bool, err error) {
 	records, ok := c.Log.ReadRecords(after, through)
 	if !ok {
 		return segment.Ref{}, false, nil
@@ -204,7 +206,9 @@ func (c *Compactor) WriteFromLog(ctx context.Context, level int, after, through 
 }
 
 // WriteRecords stores records, which end at lastTxid, as a segment that it has read back.
-func (c *Compactor) WriteRecords(ctx context.Context, level int, records chain.Records, lastTxid chain.Txid) (segment.Ref, error) {
+func (c *Compactor) WriteRecords(
+	ctx context.Context, level int, records chain.Records, lastTxid chain.Txid,
+) (segment.Ref, error) {
 	tenant := c.Tenant
 	directory, err := tenant.CreateScratchDirectory()
 	if err != nil {

@@ -92,6 +92,8 @@ func ReplaceSegments(m *manifest.Manifest, merge Merge, output segment.Ref, now 
 // AddReplacedSegments makes the objects of replaced garbage, and drops their damage marks.
 func AddReplacedSegments(m *manifest.Manifest, replaced []segment.Ref, now chain.Time) {
 	garbage := manifest.NewSegmentGarbage(replaced)
-	m.Damaged = slices.DeleteFunc(m.Damaged, func(mark manifest.Damage) bool { return slices.Contains(garbage.Keys, mark.Key) })
+	m.Damaged = slices.DeleteFunc(m.Damaged, func(mark manifest.Damage) bool {
+		return slices.Contains(garbage.Keys, mark.Key)
+	})
 	m.AddGarbage(garbage, now)
 }

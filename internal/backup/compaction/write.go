@@ -31,7 +31,9 @@ type Writer struct {
 
 // WriteSegment stores records, which must end at lastTxid. Its inputs are deleted
 // after the commit, so it also reads the stored segment back and compares it with them.
-func (w Writer) WriteSegment(ctx context.Context, level int, records chain.Records, lastTxid chain.Txid) (segment.Ref, error) {
+func (w Writer) WriteSegment(
+	ctx context.Context, level int, records chain.Records, lastTxid chain.Txid,
+) (segment.Ref, error) {
 	options := w.Options
 	options.Level, options.Merge = level, true
 	inputHash, outputHash := xxh3.New(), xxh3.New()

@@ -47,7 +47,9 @@ func (s *Snapshotter) RebuildOldestSnapshot(ctx context.Context) error {
 }
 
 // readExpiredGenerations returns the generations in the garbage of m, oldest first, without those of a damaged archive.
-func (s *Snapshotter) readExpiredGenerations(ctx context.Context, m *manifest.Manifest) (expired []manifest.Generation, err error) {
+func (s *Snapshotter) readExpiredGenerations(
+	ctx context.Context, m *manifest.Manifest,
+) (expired []manifest.Generation, err error) {
 	for _, garbage := range m.Garbage {
 		for _, archive := range garbage.Archives {
 			generations, err := catalog.ReadArchive(ctx, s.Tenant.DataStore, archive)

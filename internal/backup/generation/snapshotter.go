@@ -67,7 +67,9 @@ func newRandomSuffix() string { return strings.ToLower(rand.Text()[:12]) }
 
 // CommitGeneration appends a generation with a pending snapshot at the latest transaction.
 // change, if not nil, is applied after that in the same compare-and-swap.
-func (s *Snapshotter) CommitGeneration(ctx context.Context, reason string, change func(*manifest.Manifest) error) (string, error) {
+func (s *Snapshotter) CommitGeneration(
+	ctx context.Context, reason string, change func(*manifest.Manifest) error,
+) (string, error) {
 	id := NewID(s.Tenant.Clock.Now())
 	err := s.TailLock.Run(ctx, func() error {
 		view, err := s.Database.CreateSnapshotView(ctx, id)
@@ -168,7 +170,9 @@ func (s *Snapshotter) CompleteSnapshot(ctx context.Context, generationID string)
 			return err
 		}
 		damage := failure.From(err)
-		marks = append(marks, manifest.Damage{Key: damage.Key, Code: damage.Code, Kind: manifest.KindSnapshot, Generation: generationID})
+		marks = append(marks, manifest.Damage{
+			Key: damage.Key, Code: damage.Code, Kind: manifest.KindSnapshot, Generation: generationID,
+		})
 	}
 	successorID, err := s.supersedeGeneration(ctx, generationID, marks)
 	if FindRebuildDamage(err) != nil {
@@ -218,7 +222,9 @@ func (s *Snapshotter) commitSnapshot(ctx context.Context, generationID string, u
 
 // supersedeGeneration cancels a pending snapshot and starts a replacement
 // generation. The superseded generation's points restore through its parent.
-func (s *Snapshotter) supersedeGeneration(ctx context.Context, generationID string, marks []manifest.Damage) (string, error) {
+func (s *Snapshotter) supersedeGeneration(
+	ctx context.Context, generationID string, marks []manifest.Damage,
+) (string, error) {
 	reason := manifest.ReasonSnapshot
 	if len(marks) > 0 || s.Committer.Manifest().Protection() != manifest.Protected {
 		reason = manifest.ReasonRepair

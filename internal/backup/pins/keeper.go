@@ -31,7 +31,9 @@ type Keeper struct {
 
 // Pin keeps position, which must be published, restorable until the tenant fork
 // has its own snapshot. It returns the parent link for the fork's first generation.
-func (k *Keeper) Pin(ctx context.Context, fork chain.TenantID, position chain.Position) (parent manifest.Parent, err error) {
+func (k *Keeper) Pin(
+	ctx context.Context, fork chain.TenantID, position chain.Position,
+) (parent manifest.Parent, err error) {
 	pin := manifest.Pin{Fork: fork, Txid: position.Txid, CreatedAt: k.Tenant.Clock.Now()}
 	k.requested.Store(&pin, nil)
 	defer k.requested.Delete(&pin)
@@ -85,7 +87,9 @@ func (k *Keeper) FindParent(ctx context.Context, m *manifest.Manifest, position 
 			}
 		}
 		if index < 0 {
-			return manifest.Parent{}, failure.Errorf(failure.PointExpired, "txid %d of tenant %q is no longer retained", txid, m.Name)
+			return manifest.Parent{}, failure.Errorf(
+				failure.PointExpired, "txid %d of tenant %q is no longer retained", txid, m.Name,
+			)
 		}
 		if m.Archives[index].Base.Txid <= txid {
 			var err error

@@ -111,7 +111,7 @@ func (k *Keeper) proveIndependent(ctx context.Context, fork *manifest.Manifest) 
 	case oldest == nil || !oldest.IsForkBase(fork.Tenant):
 		return true, nil
 	case !fork.HasUsableSnapshot(*oldest):
-		// The fork's owner rebuilds the snapshot from the pinned point, if that restores before it expires there.
+		// The fork's owner rebuilds the snapshot from the pinned point.
 		return false, nil
 	}
 	err = verify.CheckSnapshot(ctx, k.Tenant.DataStore, *oldest)

@@ -17,8 +17,9 @@ import (
 	"bilberry.dev/bilberry/internal/store/register"
 )
 
-// ProvePosition restores position of tenant from the store alone, without an output file. It returns the damage
+// ProvePosition restores position from the store alone, without an output file. It returns the damage
 // that the restore bypassed. The error is failure.Conflict if the store has other content at that txid.
+// A restore that bypassed the snapshot of a fork through its unpinned source is no proof.
 func ProvePosition(
 	ctx context.Context, reader *restore.Reader, position chain.Position, options restore.Options,
 ) (bypassed []manifest.Damage, err error) {
@@ -53,7 +54,8 @@ func checkPathIsRetained(m *manifest.Manifest, result restore.Result) error {
 // ProveRedundant returns nil if a database at position and log, which may be nil, hold nothing
 // that the tenant retains and the store lacks. It needs no ownership, and writes nothing.
 func ProveRedundant(
-	ctx context.Context, store objectstore.Store, tenant chain.TenantID, position chain.Position, log compaction.Log, options restore.Options,
+	ctx context.Context, store objectstore.Store, tenant chain.TenantID, position chain.Position,
+	log compaction.Log, options restore.Options,
 ) error {
 	reader, err := restore.Open(ctx, store, tenant)
 	if err != nil {
@@ -77,9 +79,13 @@ func ProveRedundant(
 	return err
 }
 
-func proveLogCovered(ctx context.Context, store objectstore.Store, m *manifest.Manifest, log compaction.Log, through chain.Txid) error {
+func proveLogCovered(
+	ctx context.Context, store objectstore.Store, m *manifest.Manifest, log compaction.Log, through chain.Txid,
+) error {
 	if overlapsLog(log, m.Compacted.Txid+1, through, through) {
-		return failure.Errorf(failure.NotBackedUp, "the segments of tenant %q reach txid %d, expected %d", m.Name, m.Compacted.Txid, through)
+		return failure.Errorf(
+			failure.NotBackedUp, "the segments of tenant %q reach txid %d, expected %d", m.Name, m.Compacted.Txid, through,
+		)
 	}
 	for _, mark := range m.Damaged {
 		if mark.Kind == manifest.KindPack && overlapsLog(log, mark.Range.FromTxid, mark.Range.ToTxid, through) {

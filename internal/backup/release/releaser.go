@@ -41,7 +41,8 @@ func (r *Releaser) ReleaseNewSegment(previous, current *manifest.Manifest) {
 		return
 	}
 	for _, generation := range current.Generations {
-		if count := len(generation.Segments); count > 0 && generation.Segments[count-1].FirstTxid == after+1 && generation.End().Txid == through {
+		segments := generation.Segments
+		if len(segments) > 0 && segments[len(segments)-1].FirstTxid == after+1 && generation.End().Txid == through {
 			r.releaseThrough(through)
 		}
 	}

@@ -130,7 +130,8 @@ func (r *Repairer) replaceObjects(ctx context.Context, found scrub.Result) ([]ma
 		}
 		if previous = object; template != nil {
 			mark := *template
-			mark.Key, mark.Kind, mark.Generation, mark.Code = object.Key, object.Kind, object.Generation, found.Findings[object.Key].Code
+			mark.Key, mark.Kind, mark.Generation = object.Key, object.Kind, object.Generation
+			mark.Code = found.Findings[object.Key].Code
 			marks = append(marks, mark)
 		}
 	}
@@ -141,7 +142,8 @@ func (r *Repairer) replaceObjects(ctx context.Context, found scrub.Result) ([]ma
 // after the last snapshot's first gap stay uncompacted, since they have no other copy.
 func (r *Repairer) recordLoss(ctx context.Context, marks []manifest.Damage) error {
 	m := r.Committer.Manifest()
-	if err := r.Compactor.CompactTail(ctx, m.Generations[m.FindLatestSnapshotIndex()].Base.Txid, r.skipToNextGeneration); err != nil {
+	latestBase := m.Generations[m.FindLatestSnapshotIndex()].Base
+	if err := r.Compactor.CompactTail(ctx, latestBase.Txid, r.skipToNextGeneration); err != nil {
 		return err
 	}
 	head := r.Chain.FindHead(r.Committer.Manifest()).Position

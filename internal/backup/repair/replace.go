@@ -24,7 +24,9 @@ func (r *Repairer) replaceSegment(ctx context.Context, generationID string, ref 
 	replacement, ok, err := r.rewriteSegment(ctx, ref)
 	if ok && err == nil {
 		err = r.commitEdit(ctx, generationID, func(generation *manifest.Generation) error {
-			index := slices.IndexFunc(generation.Segments, func(other segment.Ref) bool { return slices.Equal(other.Objects, ref.Objects) })
+			index := slices.IndexFunc(generation.Segments, func(other segment.Ref) bool {
+				return slices.Equal(other.Objects, ref.Objects)
+			})
 			if index < 0 {
 				return errUnreferenced
 			}
@@ -102,5 +104,7 @@ func (r *Repairer) replaceArchive(ctx context.Context, archive manifest.Archive)
 }
 
 func getArchiveRange(archive manifest.Archive) chain.Range {
-	return chain.Range{FromTxid: archive.Base.Txid, FromTime: archive.Base.Time, ToTxid: archive.Last.Txid, ToTime: archive.Last.Time}
+	return chain.Range{
+		FromTxid: archive.Base.Txid, FromTime: archive.Base.Time, ToTxid: archive.Last.Txid, ToTime: archive.Last.Time,
+	}
 }

@@ -80,7 +80,9 @@ func (r *Reporter) recordUnreported(ctx context.Context, findings verify.Finding
 		for _, key := range slices.Sorted(maps.Keys(findings)) {
 			isRecorded := slices.ContainsFunc(m.Unreported, func(finding manifest.Finding) bool { return finding.Key == key })
 			if !isRecorded && len(m.Unreported) < maxUnreportedCount {
-				m.Unreported = append(m.Unreported, manifest.Finding{Key: key, Code: findings[key].Code, Message: findings[key].Message})
+				m.Unreported = append(m.Unreported, manifest.Finding{
+					Key: key, Code: findings[key].Code, Message: findings[key].Message,
+				})
 			}
 		}
 		return nil
@@ -99,12 +101,15 @@ func (r *Reporter) CompleteReport(ctx context.Context, findings verify.Findings)
 	keys := slices.Sorted(maps.Keys(findings))
 	if len(unreported) > 0 {
 		err := r.Committer.Update(ctx, func(m *manifest.Manifest) error {
-			m.Unreported = slices.DeleteFunc(m.Unreported, func(finding manifest.Finding) bool { return findings[finding.Key] != nil })
+			m.Unreported = slices.DeleteFunc(m.Unreported, func(finding manifest.Finding) bool {
+				return findings[finding.Key] != nil
+			})
 			return nil
 		})
 		if err != nil {
 			// The removal may have taken effect, so a repeated call could find nothing.
-			return Report{}, failure.Errorf(failure.OutcomeUnknown, "verification found damage to %s, but could not record its completion: %w",
+			return Report{}, failure.Errorf(failure.OutcomeUnknown,
+				"verification found damage to %s, but could not record its completion: %w",
 				strings.Join(keys[:len(unreported)], ", "), err)
 		}
 	}

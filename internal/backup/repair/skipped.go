@@ -37,7 +37,9 @@ func (r *Repairer) skipToNextGeneration(ctx context.Context, txid chain.Txid, da
 func (r *Repairer) writeLogRemnant(ctx context.Context, lostTxid chain.Txid) ([]segment.Ref, error) {
 	m := r.Committer.Manifest()
 	generations := m.Generations
-	next := slices.IndexFunc(generations, func(generation manifest.Generation) bool { return generation.Base.Txid >= lostTxid })
+	next := slices.IndexFunc(generations, func(generation manifest.Generation) bool {
+		return generation.Base.Txid >= lostTxid
+	})
 	if next < 0 {
 		return nil, nil
 	}
@@ -86,7 +88,9 @@ func (r *Repairer) fillSkippedRanges(ctx context.Context) error {
 // newFormerStreamSource reads the packs of m.Remnants.Owners, as if compaction had not passed them.
 func (r *Repairer) newFormerStreamSource(ctx context.Context, m *manifest.Manifest) recordSource {
 	owners := m.Remnants.Owners
-	uncompacted := &manifest.Manifest{Tenant: m.Tenant, Name: m.Name, FormerOwners: owners[:len(owners)-1], Owner: owners[len(owners)-1]}
+	uncompacted := &manifest.Manifest{
+		Tenant: m.Tenant, Name: m.Name, FormerOwners: owners[:len(owners)-1], Owner: owners[len(owners)-1],
+	}
 	return recordSource{lastTxid: uncompacted.Owner.Start.Txid, read: func(after, through chain.Txid) chain.Records {
 		return restore.NewReader(r.Tenant.DataStore, uncompacted, nil).ReadRecords(ctx, after, through)
 	}}
@@ -95,7 +99,9 @@ func (r *Repairer) newFormerStreamSource(ctx context.Context, m *manifest.Manife
 // fillRange commits records, which end at through, as the start of the range of mark.
 func (r *Repairer) fillRange(ctx context.Context, mark manifest.Damage, records chain.Records, through chain.Txid) error {
 	generations, err := catalog.ReadGenerations(ctx, r.Tenant.DataStore, r.Committer.Manifest())
-	index := slices.IndexFunc(generations, func(generation manifest.Generation) bool { return generation.ID == mark.Generation })
+	index := slices.IndexFunc(generations, func(generation manifest.Generation) bool {
+		return generation.ID == mark.Generation
+	})
 	if err != nil || index < 0 || generations[index].End().Txid+1 != mark.Range.FromTxid {
 		return err
 	}

@@ -77,8 +77,11 @@ func (r *Repairer) readBlocks(ctx context.Context, ref segment.Ref, after, throu
 			yield(chain.Record{}, err)
 			return
 		}
-		spans = slices.DeleteFunc(spans, func(span segmentstore.Span) bool { return span.LastTxid <= after || span.FirstTxid > through })
-		for batch, err := range segmentstore.ReadSpans(ctx, r.Tenant.DataStore, parallel.FromSlice(spans), segmentstore.ReadOptions{}) {
+		spans = slices.DeleteFunc(spans, func(span segmentstore.Span) bool {
+			return span.LastTxid <= after || span.FirstTxid > through
+		})
+		batches := segmentstore.ReadSpans(ctx, r.Tenant.DataStore, parallel.FromSlice(spans), segmentstore.ReadOptions{})
+		for batch, err := range batches {
 			if err != nil {
 				yield(chain.Record{}, err)
 				return

@@ -42,7 +42,9 @@ func CountArchivable(m *manifest.Manifest) int {
 
 // writeArchive stores the count oldest generations of m in an archive,
 // and returns the manifest change that commits it.
-func writeArchive(ctx context.Context, store objectstore.Store, m *manifest.Manifest, count int, wallClock clock.Clock) (func(*manifest.Manifest) error, error) {
+func writeArchive(
+	ctx context.Context, store objectstore.Store, m *manifest.Manifest, count int, wallClock clock.Clock,
+) (func(*manifest.Manifest) error, error) {
 	var extended []manifest.Generation
 	lastIndex := len(m.Archives) - 1
 	if lastIndex >= 0 && m.Archives[lastIndex].Copies[0].Size < maxArchiveBytes {
@@ -119,7 +121,9 @@ func EditGeneration(
 }
 
 // CopyArchive stores the bytes of an intact copy of archive twice, under new keys. It keeps any unknown field.
-func CopyArchive(ctx context.Context, store objectstore.Store, tenant chain.TenantID, archive manifest.Archive) (manifest.Archive, error) {
+func CopyArchive(
+	ctx context.Context, store objectstore.Store, tenant chain.TenantID, archive manifest.Archive,
+) (manifest.Archive, error) {
 	data, err := objectstore.GetVerified(ctx, store, archive.Copies[0])
 	if failure.IsDamage(err) {
 		data, err = objectstore.GetVerified(ctx, store, archive.Copies[1])

@@ -85,7 +85,9 @@ func (c *Collector) deleteEntries(ctx context.Context, entries []manifest.Garbag
 	}
 	return c.Committer.Update(ctx, func(m *manifest.Manifest) error {
 		m.Garbage = slices.DeleteFunc(m.Garbage, func(garbage manifest.Garbage) bool {
-			return slices.ContainsFunc(entries, func(deleted manifest.Garbage) bool { return deleted.RemovedAt == garbage.RemovedAt })
+			return slices.ContainsFunc(entries, func(deleted manifest.Garbage) bool {
+				return deleted.RemovedAt == garbage.RemovedAt
+			})
 		})
 		return nil
 	})
@@ -189,7 +191,8 @@ func (p replacementProof) checkSegmentsHolding(ctx context.Context, txids []chai
 		return errReplacementMarked
 	}
 	for _, ref := range segments {
-		if err := p.runOnce(ref.Objects[0].Key, func() error { return verify.CheckSegments(ctx, p.tenant.DataStore, ref) }); err != nil {
+		checkSegment := func() error { return verify.CheckSegments(ctx, p.tenant.DataStore, ref) }
+		if err := p.runOnce(ref.Objects[0].Key, checkSegment); err != nil {
 			return err
 		}
 	}

@@ -77,7 +77,10 @@ func PlanExpiry(ctx context.Context, store objectstore.Store, m *manifest.Manife
 				return expiry, nil
 			}
 			if listIndex+index > 0 && m.HasUsableSnapshot(generation) {
-				expiry = &Expiry{Oldest: generation, archives: m.Archives, removedArchiveCount: listIndex, removed: generations[:index], removedIDs: visitedIDs}
+				expiry = &Expiry{
+					Oldest: generation, archives: m.Archives, removedArchiveCount: listIndex, removed: generations[:index],
+					removedIDs: visitedIDs,
+				}
 				if isArchived && index > 0 {
 					expiry.remainder = generations[index:]
 				}
@@ -101,7 +104,8 @@ func (e *Expiry) WriteRemainder(ctx context.Context, store objectstore.Store, te
 // ApplyTo moves the expired generations of m to its garbage list, unless a pin
 // or a damage mark that was added since PlanExpiry needs them.
 func (e *Expiry) ApplyTo(m *manifest.Manifest, cutoff, now chain.Time) error {
-	if m.IsExpired() || !slices.Equal(m.Archives, e.archives) || !canBeOldest(m, e.Oldest, cutoff) || !m.HasUsableSnapshot(e.Oldest) {
+	if m.IsExpired() || !slices.Equal(m.Archives, e.archives) ||
+		!canBeOldest(m, e.Oldest, cutoff) || !m.HasUsableSnapshot(e.Oldest) {
 		return ErrStale
 	}
 	garbage := manifest.Garbage{Generations: e.removed, Archives: m.Archives[:e.removedArchiveCount]}
@@ -111,7 +115,9 @@ func (e *Expiry) ApplyTo(m *manifest.Manifest, cutoff, now chain.Time) error {
 		m.Archives = slices.Concat(e.remainderArchive, m.Archives[1:])
 	}
 	m.AddGarbage(garbage, now)
-	m.Generations = slices.DeleteFunc(m.Generations, func(g manifest.Generation) bool { return slices.Contains(e.removedIDs, g.ID) })
+	m.Generations = slices.DeleteFunc(m.Generations, func(g manifest.Generation) bool {
+		return slices.Contains(e.removedIDs, g.ID)
+	})
 	m.Gaps = slices.DeleteFunc(m.Gaps, func(gap manifest.Gap) bool { return gap.Base.Txid <= e.Oldest.Base.Txid })
 	m.Lost = slices.DeleteFunc(m.Lost, func(lost manifest.LostRange) bool { return lost.ToTxid < e.Oldest.Base.Txid })
 	m.Damaged = slices.DeleteFunc(m.Damaged, func(damage manifest.Damage) bool {

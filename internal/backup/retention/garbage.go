@@ -106,8 +106,9 @@ func CheckHasNoHistory(ctx context.Context, store objectstore.Store, tenant chai
 		return err
 	}
 	manifestKey := register.CopyKeys(catalog.ManifestKey(tenant))[0]
-	return failure.Errorf(failure.ObjectMissing, "manifest %s is missing, but %s shows that it existed", manifestKey, keys[index]).
-		WithKey(manifestKey)
+	return failure.Errorf(
+		failure.ObjectMissing, "manifest %s is missing, but %s shows that it existed", manifestKey, keys[index],
+	).WithKey(manifestKey)
 }
 
 // DeleteListedData deletes every listed object of an expired tenant. Its

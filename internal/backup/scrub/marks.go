@@ -69,7 +69,9 @@ func (s *Scrubber) ReviewMarks(ctx context.Context) (MarkReview, error) {
 }
 
 // reviewSnapshot reads the whole snapshot only if its marked object has returned.
-func (s *Scrubber) reviewSnapshot(ctx context.Context, m *manifest.Manifest, marked verify.Object, review MarkReview) error {
+func (s *Scrubber) reviewSnapshot(
+	ctx context.Context, m *manifest.Manifest, marked verify.Object, review MarkReview,
+) error {
 	store := s.Tenant.DataStore
 	if _, err := objectstore.GetVerified(ctx, store, marked.ObjectRef); err != nil {
 		return err

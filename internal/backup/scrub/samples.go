@@ -17,7 +17,9 @@ import (
 
 // RestoreSamplePoints restores the latest txid, a random restorable one and moreTxids from the store alone,
 // and adds the damage that it meets to findings. It returns Result.WrongTxids.
-func (s *Scrubber) RestoreSamplePoints(ctx context.Context, findings verify.Findings, moreTxids ...chain.Txid) (wrongTxids []chain.Txid, err error) {
+func (s *Scrubber) RestoreSamplePoints(
+	ctx context.Context, findings verify.Findings, moreTxids ...chain.Txid,
+) (wrongTxids []chain.Txid, err error) {
 	ranges := s.Position.Status().Restorable
 	options, err := s.Tenant.BuildRestoreOptions(ctx)
 	if err != nil || len(ranges) == 0 {
@@ -30,7 +32,8 @@ func (s *Scrubber) RestoreSamplePoints(ctx context.Context, findings verify.Find
 	sampled := ranges[rand.N(len(ranges))]
 	txids := []chain.Txid{ranges[len(ranges)-1].ToTxid, sampled.FromTxid + rand.N(sampled.ToTxid-sampled.FromTxid+1)}
 	for _, txid := range moreTxids {
-		if slices.ContainsFunc(ranges, func(listed chain.Range) bool { return listed.FromTxid <= txid && txid <= listed.ToTxid }) {
+		containsTxid := func(listed chain.Range) bool { return listed.FromTxid <= txid && txid <= listed.ToTxid }
+		if slices.ContainsFunc(ranges, containsTxid) {
 			txids = append(txids, txid)
 		}
 	}
@@ -62,7 +65,9 @@ func (s *Scrubber) addBypassedDamage(bypassed []manifest.Damage, findings verify
 	for _, damage := range bypassed {
 		object := verify.Object{ObjectRef: chain.ObjectRef{Key: damage.Key}, Kind: damage.Kind, Generation: damage.Generation}
 		if !verify.IsMarked(m, object) {
-			findings[damage.Key] = failure.Errorf(damage.Code, "object %s: an exact restore had to bypass it", damage.Key).WithKey(damage.Key)
+			findings[damage.Key] = failure.Errorf(
+				damage.Code, "object %s: an exact restore had to bypass it", damage.Key,
+			).WithKey(damage.Key)
 		}
 	}
 }

@@ -45,7 +45,9 @@ type Result struct {
 // so the repair does not wait for the whole history. For a client, all parts run concurrently.
 // known is damage to marked objects, which FindDamage does not read, and becomes part of the result.
 // suspectTxids are restored in addition to the samples.
-func (s *Scrubber) FindDamage(ctx context.Context, known verify.Findings, suspectTxids []chain.Txid) (found Result, err error) {
+func (s *Scrubber) FindDamage(
+	ctx context.Context, known verify.Findings, suspectTxids []chain.Txid,
+) (found Result, err error) {
 	group := newCheckGroup(ctx)
 	defer group.close()
 	older, latest := splitAtLatestSnapshot(s.Committer.Manifest())
@@ -61,7 +63,8 @@ func (s *Scrubber) FindDamage(ctx context.Context, known verify.Findings, suspec
 		return found, err
 	}
 	found.IsTailDamaged = len(found.Findings) > 0
-	if err := s.addReferencedDamage(ctx, &found, checkLatest, func() (verify.Findings, error) { return known, nil }); err != nil {
+	getKnown := func() (verify.Findings, error) { return known, nil }
+	if err := s.addReferencedDamage(ctx, &found, checkLatest, getKnown); err != nil {
 		return found, err
 	}
 	// Compaction may have moved pieces into segments between the read of the manifest and that of the tail.
@@ -69,7 +72,8 @@ func (s *Scrubber) FindDamage(ctx context.Context, known verify.Findings, suspec
 	if err := s.addReferencedDamage(ctx, &found, group.addCheck(s.bindScrub(recent))); err != nil {
 		return found, err
 	}
-	if hasOlder := len(older.Archives)+len(older.Generations) > 0; hasOlder && len(found.Findings) > 0 && !scheduler.IsExplicit(ctx) {
+	hasOlder := len(older.Archives)+len(older.Generations) > 0
+	if hasOlder && len(found.Findings) > 0 && !scheduler.IsExplicit(ctx) {
 		// A repair reads every archive to compute the lost ranges, so it must mark a lost one too.
 		_, err := catalog.ReadGenerations(ctx, s.Tenant.DataStore, &older)
 		if found.IsPartial = !failure.IsDamage(err); found.IsPartial {
@@ -102,7 +106,9 @@ func splitAtLatestSnapshot(m *manifest.Manifest) (older, latest manifest.Manifes
 func selectSegmentsAfter(m *manifest.Manifest, txid chain.Txid) *manifest.Manifest {
 	selected := &manifest.Manifest{Damaged: m.Damaged}
 	for _, generation := range m.Generations {
-		segments := slices.DeleteFunc(slices.Clone(generation.Segments), func(ref segment.Ref) bool { return ref.Last.Txid <= txid })
+		segments := slices.DeleteFunc(slices.Clone(generation.Segments), func(ref segment.Ref) bool {
+			return ref.Last.Txid <= txid
+		})
 		selected.Generations = append(selected.Generations, manifest.Generation{ID: generation.ID, Segments: segments})
 	}
 	return selected

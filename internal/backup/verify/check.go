@@ -61,7 +61,9 @@ func (f Findings) ScrubObjects(ctx context.Context, store objectstore.Store, obj
 
 // ScrubGeneration is ScrubObjects for the snapshot and the segments of generation.
 func (f Findings) ScrubGeneration(ctx context.Context, store objectstore.Store, generation manifest.Generation) error {
-	return f.ScrubObjects(ctx, store, ListObjects(ctx, store, &manifest.Manifest{Generations: []manifest.Generation{generation}}))
+	return f.ScrubObjects(
+		ctx, store, ListObjects(ctx, store, &manifest.Manifest{Generations: []manifest.Generation{generation}}),
+	)
 }
 
 // CheckSegments reads every byte of refs, and returns the damage of an object that differs from its reference.
@@ -85,7 +87,9 @@ func checkGeneration(ctx context.Context, store objectstore.Store, generation ma
 
 // AuditObjects records the objects of tenant that are missing or have the wrong
 // size. A listing only saves HEAD requests; it never proves damage.
-func (f Findings) AuditObjects(ctx context.Context, store objectstore.Store, tenant chain.TenantID, objects iter.Seq2[Object, error]) error {
+func (f Findings) AuditObjects(
+	ctx context.Context, store objectstore.Store, tenant chain.TenantID, objects iter.Seq2[Object, error],
+) error {
 	unlisted := func(yield func(Object, error) bool) {
 		var listedSizes map[string]int64
 		objectCount := 0
@@ -98,7 +102,8 @@ func (f Findings) AuditObjects(ctx context.Context, store objectstore.Store, ten
 			}
 		}
 	}
-	return f.checkObjects(ctx, unlisted, parallel.Window[Object]{Capacity: auditConcurrency}, func(ctx context.Context, ref chain.ObjectRef) error {
+	window := parallel.Window[Object]{Capacity: auditConcurrency}
+	return f.checkObjects(ctx, unlisted, window, func(ctx context.Context, ref chain.ObjectRef) error {
 		return checkSize(ctx, store, ref)
 	})
 }
@@ -123,7 +128,10 @@ func checkSize(ctx context.Context, store objectstore.Store, ref chain.ObjectRef
 	return objectstore.ClassifyReadError(ref.Key, err)
 }
 
-func (f Findings) checkObjects(ctx context.Context, objects iter.Seq2[Object, error], window parallel.Window[Object], check func(context.Context, chain.ObjectRef) error) error {
+func (f Findings) checkObjects(
+	ctx context.Context, objects iter.Seq2[Object, error], window parallel.Window[Object],
+	check func(context.Context, chain.ObjectRef) error,
+) error {
 	type outcome struct{ err error }
 	outcomes := parallel.Map(ctx, objects, window, func(ctx context.Context, object Object) (outcome, error) {
 		return outcome{err: check(ctx, object.ObjectRef)}, nil
@@ -144,7 +152,9 @@ func (f Findings) ScrubPieces(ctx context.Context, reader *restore.Reader, piece
 			return err
 		}
 		key := failure.From(readErr).Key
-		index := slices.IndexFunc(pieces, func(piece stream.Piece) bool { return piece.LastTxid > last.Txid && IsKeyOfPiece(piece, key) })
+		index := slices.IndexFunc(pieces, func(piece stream.Piece) bool {
+			return piece.LastTxid > last.Txid && IsKeyOfPiece(piece, key)
+		})
 		if index < 0 {
 			return nil
 		}

@@ -41,7 +41,9 @@ func MeasureSegment(ctx context.Context, store objectstore.Store, tenant chain.T
 	if last, err = readIntactBlocks(ctx, store, tenant, ref, last); err != nil {
 		return Extent{}, err
 	}
-	extent := Extent{Range: chain.Range{FromTxid: ref.FirstTxid, FromTime: ref.FirstTime, ToTxid: ref.Last.Txid, ToTime: ref.Last.Time}}
+	extent := Extent{
+		Range: chain.Range{FromTxid: ref.FirstTxid, FromTime: ref.FirstTime, ToTxid: ref.Last.Txid, ToTime: ref.Last.Time},
+	}
 	if ref.FirstTxid <= last.Txid && last.Txid < ref.Last.Txid {
 		extent.Range.FromTxid, extent.Range.FromTime = last.Txid+1, last.Time+1
 	}
@@ -85,7 +87,8 @@ func readMergedSection(ctx context.Context, store objectstore.Store, tenant chai
 	if err != nil {
 		return err
 	}
-	for _, err := range segmentstore.ReadSpans(ctx, store, parallel.FromSlice(segmentstore.CoalesceSpans(spans)), segmentstore.ReadOptions{}) {
+	spans = segmentstore.CoalesceSpans(spans)
+	for _, err := range segmentstore.ReadSpans(ctx, store, parallel.FromSlice(spans), segmentstore.ReadOptions{}) {
 		if err != nil {
 			return err
 		}

@@ -77,7 +77,9 @@ func listGenerationObjects(ctx context.Context, store objectstore.Store, generat
 		objects = appendObjects(objects, template, refs)
 	}
 	for _, ref := range generation.Segments {
-		objects = appendObjects(objects, Object{Kind: manifest.KindSegment, Generation: generation.ID, Segment: &ref}, ref.Objects)
+		objects = appendObjects(objects, Object{
+			Kind: manifest.KindSegment, Generation: generation.ID, Segment: &ref,
+		}, ref.Objects)
 	}
 	return objects, nil
 }
@@ -128,7 +130,9 @@ func ListSegments(
 }
 
 // ReadOldestGeneration returns the oldest generation of m, or nil if it is in an archive that is marked as lost.
-func ReadOldestGeneration(ctx context.Context, store objectstore.Store, m *manifest.Manifest) (*manifest.Generation, error) {
+func ReadOldestGeneration(
+	ctx context.Context, store objectstore.Store, m *manifest.Manifest,
+) (*manifest.Generation, error) {
 	generations := m.Generations
 	if len(m.Archives) > 0 {
 		var err error

@@ -76,7 +76,9 @@ func computeLostRanges(m *manifest.Manifest, generations []manifest.Generation, 
 	return mergeOverlaps(ranges)
 }
 
-func findNextSnapshotBase(m *manifest.Manifest, generations []manifest.Generation, txid chain.Txid, head chain.Position) chain.Position {
+func findNextSnapshotBase(
+	m *manifest.Manifest, generations []manifest.Generation, txid chain.Txid, head chain.Position,
+) chain.Position {
 	for _, generation := range generations {
 		if generation.Base.Txid >= txid && m.HasUsableSnapshot(generation) {
 			return generation.Base
@@ -99,7 +101,9 @@ func mergeOverlaps(ranges []manifest.LostRange) []manifest.LostRange {
 }
 
 // ListRestorableRanges returns the retained transactions up to headTxid, less the ranges in excluded, which it reorders.
-func ListRestorableRanges(m *manifest.Manifest, excluded []manifest.LostRange, headTxid chain.Txid, headTime chain.Time) []chain.Range {
+func ListRestorableRanges(
+	m *manifest.Manifest, excluded []manifest.LostRange, headTxid chain.Txid, headTime chain.Time,
+) []chain.Range {
 	if m.IsExpired() {
 		return nil
 	}

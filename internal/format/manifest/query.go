@@ -80,7 +80,9 @@ func (m *Manifest) FindGeneration(id string) *Generation {
 
 // NewParent returns the link to position in the generation generationID of m.
 func (m *Manifest) NewParent(generationID string, position chain.Position) Parent {
-	return Parent{Tenant: m.Tenant, TenantName: m.Name, Generation: generationID, Txid: position.Txid, Checksum: position.Checksum}
+	return Parent{
+		Tenant: m.Tenant, TenantName: m.Name, Generation: generationID, Txid: position.Txid, Checksum: position.Checksum,
+	}
 }
 
 // IsSnapshotPending reports whether generationID exists and waits for its snapshot.

@@ -119,6 +119,17 @@ func TestResumedUploadSendsOnlyAbsentChunks(t *testing.T) {
 	requireExactSnapshot(t, store, snapshot, state)
 }
 
+func TestResumedUploadReplacesACorruptChunkOfTheRightSize(t *testing.T) {
+	store, state := memstore.New(), historytest.New(1, 512, 8).GetState(0)
+	options := Options{ChunkSize: 512, Concurrency: 1, ProgressPath: filepath.Join(t.TempDir(), "progress")}
+	uploadPartly(t, store, state, options, 3)
+	require.NoError(t, store.Damage(store.Keys()[1], memstore.DamageFlip))
+
+	snapshot, err := Upload(t.Context(), store, testTenant, "g", state, options)
+	require.NoError(t, err)
+	requireExactSnapshot(t, store, snapshot, state)
+}
+
 func TestProgressOfAnotherStateIsIgnoredAndNoKeyIsReused(t *testing.T) {
 	store, state := memstore.New(), historytest.New(1, 512, 8).GetState(0)
 	options := Options{ChunkSize: 512, Concurrency: 1, ProgressPath: filepath.Join(t.TempDir(), "progress")}
