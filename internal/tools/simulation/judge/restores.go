@@ -66,22 +66,10 @@ func (j *Judge) checkFailedTxid(t *tenant, call *history.Call) {
 
 // checkFailedUndo checks that no damage from before an in-place restore keeps its undo_txid from restoring.
 func (j *Judge) checkFailedUndo(t *tenant, call *history.Call) {
-	restored, failed := call.Basis, call
-	// Until the stream index covers it, a damaged pack hides all later ones from other readers
-	// than the owner, also if it holds nothing of this tenant. Then the undo itself decides.
-	if strings.Contains(call.Err.Key, "/packs/") {
-		index := slices.IndexFunc(t.calls, func(undo *history.Call) bool {
-			return undo.Kind == history.Restore && undo.ID > call.ID && undo.Point.Txid != nil && *undo.Point.Txid == restored.UndoTxid &&
-				undo.Err != nil && failure.IsDamage(undo.Err)
-		})
-		if index < 0 {
-			return
-		}
-		failed = t.calls[index]
-	}
-	hasNewDamage := j.countDamages(failed.End, isAnyDamage) > j.countDamages(restored.Start, isAnyDamage)
+	restored := call.Basis
+	hasNewDamage := j.countDamages(call.End, isAnyDamage) > j.countDamages(restored.Start, isAnyDamage)
 	if !hasNewDamage && restored.Status.CommitTxid > restored.UndoTxid && !j.MayHaveLostDatabase(t.id) {
-		j.report("undo_failed", "%s, after %s", failed, restored)
+		j.report("undo_failed", "%s, after %s", call, restored)
 	}
 }
 
