@@ -137,8 +137,7 @@ func (c *localCopy) dropVoidRecords(ctx context.Context, reader *restore.Reader,
 	}
 	return c.notify(ctx, lifecycle.Event{Kind: lifecycle.ChainEndVerified}, handlers{
 		lifecycle.DropVoidRecords: reportOutcome(func(context.Context) error {
-			confirmed.log.TruncateAt(*cmp.Or(confirmed.last, &head))
-			return nil
+			return confirmed.log.TruncateAt(*cmp.Or(confirmed.last, &head))
 		}),
 	})
 }

@@ -2,9 +2,11 @@ package logfile
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"sort"
 
 	"bilberry.dev/bilberry/internal/base/vfs"
 )
@@ -79,6 +81,44 @@ func (f file) recoverEnd(from uint64) (uint64, error) {
 		frames, end = frames[size:], end+uint64(size)
 	}
 	return end, f.disk.Sync(f.path)
+}
+
+// FindNextFrame returns the offset of the first valid frame after the damaged one at offset, or End.
+// The log must have no unsynced frames.
+func (l *Log) FindNextFrame(offset uint64) (uint64, error) {
+	l.mutex.Lock()
+	files, end := l.files, l.endLocked()
+	l.mutex.Unlock()
+	index := sort.Search(len(files), func(i int) bool { return files[i].start > offset })
+	if index < len(files) {
+		end = files[index].start
+	}
+	if index == 0 {
+		return end, nil
+	}
+	frames, err := files[index-1].readFrom(offset)
+	if errors.Is(err, ErrCorruptFrame) {
+		return end, nil
+	}
+	return min(end, offset+measureDamage(frames, offset, end)), err
+}
+
+// measureDamage returns the distance from the invalid first frame of frames, at offset, to a valid one or to end.
+func measureDamage(frames []byte, offset, end uint64) uint64 {
+	isBoundary := func(distance int) bool {
+		_, _, err := DecodeFrame(frames[distance:], offset+uint64(distance))
+		return err == nil || offset+uint64(distance) == end
+	}
+	// The size field is intact unless the damage is in it.
+	if size := measureFrame(frames); size > 0 && isBoundary(size) {
+		return uint64(size)
+	}
+	for distance := 1; distance < len(frames) && offset+uint64(distance) < end; distance++ {
+		if measureFrame(frames[distance:]) > 0 && isBoundary(distance) {
+			return uint64(distance)
+		}
+	}
+	return end - offset
 }
 
 // mayBeTorn reports whether an interrupted write explains the invalid frame at fileOffset.

@@ -38,6 +38,9 @@ type Entry struct {
 	OwnershipEpoch uint64         // KindAttach and KindDetach
 	Head           chain.Position // KindAttach and KindDetach
 	ClosedTime     chain.Time     // KindDetach
+	// RetainedTime, in KindAttach, is the commit time through which the tenant's earlier records are on its
+	// chain. Unlike a txid, it also tells a record from a void one. Zero states nothing.
+	RetainedTime chain.Time
 }
 
 // Entries yields entries in log order and ends after the first error. An
@@ -51,6 +54,9 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 	if entry.Kind != KindRecord {
 		buffer = binary.AppendUvarint(buffer, entry.OwnershipEpoch)
 		buffer = chain.AppendPosition(buffer, entry.Head)
+		if entry.Kind == KindAttach {
+			return binary.AppendUvarint(buffer, uint64(entry.RetainedTime))
+		}
 		return binary.AppendUvarint(buffer, uint64(entry.ClosedTime))
 	}
 	record := &entry.Record
@@ -82,7 +88,11 @@ func DecodeEntry(payload []byte, entry *Entry) error {
 	case uint64(KindAttach), uint64(KindDetach):
 		entry.OwnershipEpoch = decoder.ReadUvarint()
 		entry.Head = decoder.ReadPosition()
-		entry.ClosedTime = decoder.ReadTime()
+		if entry.Kind == KindAttach {
+			entry.RetainedTime = decoder.ReadTime()
+		} else {
+			entry.ClosedTime = decoder.ReadTime()
+		}
 	default:
 		decoder.Fail()
 	}

@@ -72,7 +72,7 @@ func newTenantModel(t *testing.T, log *Log) *tenantModel {
 func (m *tenantModel) attach(t *testing.T, log *Log, head chain.Txid) {
 	t.Helper()
 	m.log, m.positions = log.OpenTenant(m.id), m.positions[:head+1]
-	m.log.TruncateAt(m.positions[head])
+	require.NoError(t, m.log.TruncateAt(m.positions[head]))
 	require.NoError(t, m.log.Attach(t.Context(), 1, m.positions[head], 0))
 }
 

@@ -1,6 +1,7 @@
 package nodelog
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,7 +14,7 @@ const maxReadGap = 32 << 10
 
 // ReadRecords returns the tenant's transactions above after and up to through.
 // ok is false if the log lacks any of them. A permanent read error drops the
-// unreadable records, so that the next call reports them as absent.
+// unreadable transaction, so that the next call reports it as absent.
 func (t *TenantLog) ReadRecords(after, through chain.Txid) (records chain.Records, ok bool) {
 	if !t.holdsRange(after, through) {
 		return nil, false
@@ -47,9 +48,7 @@ func (t *TenantLog) readEntries(after, through chain.Txid) Entries {
 		cursor := recordCursor{tenant: t, txid: after + 1, through: through}
 		for cursor.txid <= through {
 			if err := cursor.readNext(); err != nil {
-				if !logfile.IsResourceShortage(err) {
-					t.Release(cursor.txid)
-				}
+				t.dropUnreadable(cursor.txid, err)
 				yield(Entry{}, fmt.Errorf("read txid %d of tenant %s from the local log: %w", cursor.txid, t.id, err))
 				return
 			}
@@ -102,6 +101,10 @@ func (c *recordCursor) readBatch() (err error) {
 	first, last := c.extents[0], c.extents[len(c.extents)-1]
 	c.framesStart = first.offset
 	c.frames, err = first.file.ReadFrames(first.offset, int(last.end()-first.offset))
+	if errors.Is(err, logfile.ErrCorruptFrame) && len(c.extents) > 1 {
+		// An unreadable sector anywhere in the batch fails the whole read.
+		c.frames, err = first.file.ReadFrames(first.offset, int(first.size))
+	}
 	return err
 }
 

@@ -23,8 +23,10 @@ func TestDescriptorShortageDoesNotDiscardRecords(t *testing.T) {
 	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
 	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max}))
 	_, err := historytest.CollectRecords(records)
+	truncationErr := tenant.log.TruncateAt(tenant.positions[1])
 	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit))
 
 	require.ErrorIs(t, err, syscall.EMFILE)
+	require.ErrorIs(t, truncationErr, syscall.EMFILE)
 	tenant.requireRecords(t, 0)
 }

@@ -119,7 +119,7 @@ func (r txidRange) isSupersededLocked() bool {
 	return !r.wasAttached && (r.tenant.attachCount != r.attachCount || r.tenant.log.tenants[r.tenant.id] != r.tenant)
 }
 
-// findShippedRanges returns the transactions that lie wholly below shippedOffset.
+// findShippedRanges returns the runs of consecutive transactions that lie wholly below shippedOffset.
 func (l *Log) findShippedRanges(shippedOffset uint64) (ranges []txidRange, size int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -130,8 +130,11 @@ func (l *Log) findShippedRanges(shippedOffset uint64) (ranges []txidRange, size 
 		if count < len(extents) {
 			count = tenant.searchLocked(extents[count].txid, 0)
 		}
-		if count > 0 {
-			ranges = append(ranges, txidRange{tenant, extents[0].txid - 1, extents[count-1].txid, tenant.attached, tenant.attachCount})
+		for index, current := range extents[:count] {
+			if index == 0 || current.txid > extents[index-1].txid+1 {
+				ranges = append(ranges, txidRange{tenant, current.txid - 1, 0, tenant.attached, tenant.attachCount})
+			}
+			ranges[len(ranges)-1].through = current.txid
 		}
 	}
 	return ranges, size
@@ -208,13 +211,12 @@ func (r txidRange) replaceExtents(file *logfile.Log, copies []extent) {
 	if r.isSupersededLocked() {
 		return
 	}
-	// Records may have been released from the start of the range, or truncated from its end.
-	index := 0
+	// Records may have been released, dropped or truncated meanwhile.
 	for _, replacement := range copies {
+		index := t.searchLocked(replacement.txid, replacement.part)
 		if index < len(t.extents) && t.extents[index].txid == replacement.txid && t.extents[index].part == replacement.part {
 			replacement.file = file
 			t.extents[index] = replacement
-			index++
 		}
 	}
 }

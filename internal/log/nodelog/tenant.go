@@ -3,6 +3,7 @@ package nodelog
 import (
 	"context"
 	"errors"
+	"slices"
 	"sort"
 	"sync/atomic"
 
@@ -34,7 +35,8 @@ type TenantLog struct {
 
 	// The remaining fields are guarded by log.mutex.
 
-	// extents is ordered by txid and part. Those above head belong to an unfinished transaction.
+	// extents is ordered by txid and part. Those above head belong to an unfinished transaction. Txids may be
+	// missing between them, but all are of one history: if a record is on the chain, so is every earlier one.
 	extents        []extent
 	head           chain.Position
 	ownershipEpoch uint64
@@ -83,20 +85,28 @@ func (t *TenantLog) VoidUnfinishedParts() error {
 	if !t.attached {
 		return nil
 	}
-	_, _, err := t.log.appendLocked(&Entry{Kind: KindAttach, Tenant: t.id, OwnershipEpoch: t.ownershipEpoch, Head: t.head})
-	if err == nil {
-		t.truncateLocked(t.head.Txid + 1)
-	}
+	_, err := t.appendAttachLocked(t.ownershipEpoch, t.head)
 	return err
+}
+
+// appendAttachLocked logs an attach entry, and forgets the records that it makes void.
+func (t *TenantLog) appendAttachLocked(ownershipEpoch uint64, head chain.Position) (end uint64, err error) {
+	entry := Entry{Kind: KindAttach, Tenant: t.id, OwnershipEpoch: ownershipEpoch, Head: head}
+	if len(t.extents) > 0 && t.head.Txid <= head.Txid {
+		entry.RetainedTime = t.head.Time
+	}
+	if _, end, err = t.log.appendLocked(&entry); err == nil {
+		t.truncateLocked(min(t.head.Txid, head.Txid) + 1)
+	}
+	return end, err
 }
 
 // Attach directs the tenant's transactions after head to this stream, with
 // commit times above closedTime. It returns once that is durable.
 func (t *TenantLog) Attach(ctx context.Context, ownershipEpoch uint64, head chain.Position, closedTime chain.Time) error {
 	t.log.mutex.Lock()
-	_, end, err := t.log.appendLocked(&Entry{Kind: KindAttach, Tenant: t.id, OwnershipEpoch: ownershipEpoch, Head: head})
+	end, err := t.appendAttachLocked(ownershipEpoch, head)
 	if err == nil {
-		t.truncateLocked(min(t.head.Txid, head.Txid) + 1)
 		t.attached, t.ownershipEpoch, t.head, t.minTime = true, ownershipEpoch, head, max(closedTime, head.Time)
 		t.attachCount++
 	}
@@ -218,9 +228,22 @@ func (t *TenantLog) truncateLocked(firstTxid chain.Txid) {
 	if len(t.extents) == 0 || t.extents[len(t.extents)-1].txid < firstTxid {
 		return
 	}
-	count := t.searchLocked(firstTxid, 0)
-	t.size.Add(-sumSizes(t.extents[count:]))
-	t.extents = t.extents[:count]
+	t.removeExtentsLocked(t.searchLocked(firstTxid, 0), len(t.extents))
+}
+
+// dropUnreadable forgets the records of txid, unless the read error err is temporary.
+func (t *TenantLog) dropUnreadable(txid chain.Txid, err error) {
+	if logfile.IsResourceShortage(err) {
+		return
+	}
+	t.log.mutex.Lock()
+	defer t.log.mutex.Unlock()
+	t.removeExtentsLocked(t.searchLocked(txid, 0), t.searchLocked(txid+1, 0))
+}
+
+func (t *TenantLog) removeExtentsLocked(startIndex, endIndex int) {
+	t.size.Add(-sumSizes(t.extents[startIndex:endIndex]))
+	t.extents = slices.Delete(t.extents, startIndex, endIndex)
 }
 
 // searchLocked returns the index of the first extent at or after part of txid.
