@@ -24,7 +24,7 @@ Wrong guess: that the heartbeat was free for tests. Those of `internal/backup` s
 
 A seal closes time at the sealer's clock. That is safe at any skew, because the next epoch and every claimer start above it.
 
-Nobody commits while a stream stays sealed, but a reader needs a clock to say for how long. Its own may be wrong, and the nodes' may differ from the store's by minutes. So it adds the store's own measure of the seal's age (`Date` less `Last-Modified`) to the seal's closed time, takes the minimum with its own clock, and subtracts 5 s.
+Nobody commits while a stream stays sealed, but a reader needs a clock to say for how long. Its own may be wrong, and the nodes' may differ from the store's by minutes. So it adds the store's own measure of the seal's age (`Date` less `Last-Modified`) to the seal's closed time, takes the minimum with its own clock and the store's, and subtracts 5 s.
 
 ## The unconfirmed last pack
 

@@ -54,7 +54,7 @@ func (v *view) readClocks() (localTime, storeTime chain.Time) {
 // findSealedTime returns a time through which nobody can have committed, given that the stream
 // ended with seal after the clocks showed localTime and storeTime. It returns zero without a proof.
 //
-// The nodes' clocks may differ from the store's by minutes, so the store only measures the time since the seal.
+// The next owner's clock may continue the sealer's, or follow the store's, which may differ from it by minutes.
 func (v *view) findSealedTime(ctx context.Context, seal *stream.SealInfo, localTime, storeTime chain.Time) (chain.Time, error) {
 	object, err := v.store.Head(ctx, seal.Key)
 	if err != nil || object.LastModified.IsZero() {
@@ -64,5 +64,6 @@ func (v *view) findSealedTime(ctx context.Context, seal *stream.SealInfo, localT
 	if newer, err := v.readNewerManifest(ctx); err != nil || newer != nil {
 		return 0, cmp.Or[error](err, errStaleManifest)
 	}
-	return min(localTime, seal.ClosedTime+storeTime-chain.TimeOf(object.LastModified)).Add(-sealedTimeMargin), nil
+	sealerTime := seal.ClosedTime + storeTime - chain.TimeOf(object.LastModified)
+	return min(localTime, storeTime, sealerTime).Add(-sealedTimeMargin), nil
 }

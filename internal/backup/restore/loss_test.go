@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 )
 
@@ -108,6 +110,18 @@ func TestMissingUnconfirmedPackBoundsCompletenessAndIsNamed(t *testing.T) {
 	f.requireFailure(chain.AtTime(f.getPosition(11).Time), failure.NotBackedUp, key)
 }
 
+// storeWithWriteTime reports writeTime, by the store's clock, as the time at which each object was written.
+type storeWithWriteTime struct {
+	objectstore.Store
+	writeTime chain.Time
+}
+
+func (s storeWithWriteTime) Head(ctx context.Context, key string) (objectstore.ObjectInfo, error) {
+	info, err := s.Store.Head(ctx, key)
+	info.LastModified = s.writeTime.AsTime()
+	return info, err
+}
+
 func TestTimeSinceASealResolvesOnlyAsFarAsBothClocksProve(t *testing.T) {
 	t.Parallel()
 	const day = 24 * time.Hour
@@ -116,11 +130,12 @@ func TestTimeSinceASealResolvesOnlyAsFarAsBothClocksProve(t *testing.T) {
 		f.shipPack(0, 20)
 		sealTime := f.GetHead().Time
 		f.sealStream(sealTime, isLossy)
+		f.store = storeWithWriteTime{f.store, sealTime}
 		resolve := func(localElapsed, storeElapsed, elapsed time.Duration) error {
 			reader := f.openReader()
 			reader.UseClocks(Clocks{
 				Local: func() chain.Time { return sealTime.Add(localElapsed) },
-				Store: func() chain.Time { return chain.Now().Add(storeElapsed) },
+				Store: func() chain.Time { return sealTime.Add(storeElapsed) },
 			})
 			_, err := f.restorePoint(reader, chain.AtTime(sealTime.Add(elapsed)), 20)
 			return err
@@ -130,4 +145,24 @@ func TestTimeSinceASealResolvesOnlyAsFarAsBothClocksProve(t *testing.T) {
 		require.Error(t, resolve(2*day, day, day+time.Hour))
 		require.Error(t, resolve(day, 2*day, day+time.Hour))
 	}
+}
+
+// A node that starts alone follows the store's clock, so its next commit may have that time.
+func TestTimeSinceASealDoesNotResolveBeyondTheStoreClock(t *testing.T) {
+	t.Parallel()
+	f, _ := newSmallFixture(t)
+	f.shipPack(0, 20)
+	sealTime := f.GetHead().Time
+	f.sealStream(sealTime, false)
+	writeTime := sealTime.Add(-10 * time.Minute)
+	f.store = storeWithWriteTime{f.store, writeTime}
+	storeTime := writeTime.Add(time.Hour)
+	reader := f.openReader()
+	reader.UseClocks(Clocks{
+		Local: func() chain.Time { return sealTime.Add(time.Hour) },
+		Store: func() chain.Time { return storeTime },
+	})
+	completeness, err := reader.FindCompleteness(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, Completeness{Through: storeTime.Add(-sealedTimeMargin), IsSealed: true}, completeness)
 }
