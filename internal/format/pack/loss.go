@@ -11,7 +11,7 @@ import (
 type Loss struct {
 	// Slot is the epoch's first slot that had no intact pack.
 	Slot ID `json:"slot"`
-	// EndOffset is the offset below which the seal had the log.
+	// EndOffset is an offset below which the store lacks no entry of the log.
 	EndOffset uint64 `json:"end_offset"`
 	// EndTime is not exceeded by a commit time or closed time of the epoch.
 	EndTime chain.Time `json:"end_time"`

@@ -91,7 +91,7 @@ func (c *collector) deleteReleasedPacks(ctx context.Context) error {
 	if len(expired) == 0 {
 		return nil
 	}
-	if err := w.collectRuns(ctx, expired, index.Seals); err != nil {
+	if err := w.collectRuns(ctx, expired, &index); err != nil {
 		return err
 	}
 	if stored := w.getStoredIndex(); time.Since(c.lastSweepTime) >= sweepInterval {
@@ -160,7 +160,7 @@ func CollectAbandoned(
 		return false, objects.newStateError(errors.New("only an abandoned stream is collected by other nodes"), &stored.Index)
 	}
 	expired := stored.FindReleased(wallClock.Now().Add(-max(grace, minGrace)))
-	if err := objects.collectRuns(ctx, expired, stored.Seals); err != nil {
+	if err := objects.collectRuns(ctx, expired, &stored.Index); err != nil {
 		return false, err
 	}
 	compactedTxids, tenantErr := readCompactedTxids(ctx, &stored.Index, getCompactedTxid)
@@ -179,13 +179,13 @@ func CollectAbandoned(
 }
 
 // collectRuns deletes the packs of runs and empties the seals among them.
-func (s storage) collectRuns(ctx context.Context, runs []pack.Run, seals []pack.ID) error {
+func (s storage) collectRuns(ctx context.Context, runs []pack.Run, index *pack.Index) error {
 	var keys []string
 	for _, run := range runs {
 		for sequence := run.First; sequence <= run.Last; sequence++ {
-			if id := (pack.ID{Epoch: run.Epoch, Sequence: sequence}); !slices.Contains(seals, id) {
+			if id := (pack.ID{Epoch: run.Epoch, Sequence: sequence}); !slices.Contains(index.Seals, id) {
 				keys = append(keys, id.Key(s.id))
-			} else if err := s.emptySeal(ctx, id); err != nil {
+			} else if err := s.emptySeal(ctx, id, index.FindLoss(id.Epoch)); err != nil {
 				return err
 			}
 		}
@@ -195,8 +195,13 @@ func (s storage) collectRuns(ctx context.Context, runs []pack.Run, seals []pack.
 
 // emptySeal overwrites a recorded seal with one that has no transactions and no
 // tenants. The slot is never free, so it still fences the epoch's writer.
-func (s storage) emptySeal(ctx context.Context, id pack.ID) error {
-	seal := pack.Pack{Stream: s.id, ID: id, SealedIndex: &pack.Index{State: pack.StateSealed, Epoch: id.Epoch, Mark: id.Sequence}}
+// It keeps the epoch's loss, if there is one, for RebuildIndex.
+func (s storage) emptySeal(ctx context.Context, id pack.ID, loss *pack.Loss) error {
+	emptied := pack.Index{State: pack.StateSealed, Epoch: id.Epoch, Mark: id.Sequence}
+	if loss != nil {
+		emptied.Losses = []pack.Loss{*loss}
+	}
+	seal := pack.Pack{Stream: s.id, ID: id, SealedIndex: &emptied}
 	_, err := s.store.Put(ctx, id.Key(s.id), seal.Encode(pack.NewBody()), objectstore.PutOptions{})
 	return err
 }

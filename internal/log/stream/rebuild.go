@@ -72,6 +72,11 @@ type indexBuilder struct {
 
 func (b *indexBuilder) addSlot(listed listedSlot) {
 	for b.Epoch < listed.id.Epoch {
+		if !b.IsSealed(b.Epoch) {
+			// The missing seal may have recorded a loss, so no late copy of this epoch is known to be redundant.
+			slot := pack.ID{Epoch: b.Epoch, Sequence: b.Mark + 1}
+			b.Losses = append(b.Losses, pack.Loss{Slot: slot, EndOffset: b.ShippedOffset, EndTime: b.ClosedTime})
+		}
 		b.OpenEpoch(0, b.Replicas)
 	}
 	if b.IsSealed(listed.id.Epoch) {
@@ -89,6 +94,7 @@ func (b *indexBuilder) addSlot(listed listedSlot) {
 		b.Replicas = slices.DeleteFunc(nodes, func(node string) bool { return node == b.owner })
 	case isEmptiedSeal(directory):
 		b.ApplySeal(directory, maxInFlight)
+		b.Losses = append(b.Losses, directory.SealedIndex.Losses...)
 	default:
 		b.Index = *directory.SealedIndex
 	}

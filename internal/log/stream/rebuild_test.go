@@ -79,3 +79,32 @@ func TestRebuildAfterASealRecoversTheNextEpoch(t *testing.T) {
 		require.EqualValues(f, 2, tail.Loss.Slot.Epoch)
 	})
 }
+
+func TestRebuiltIndexKeepsTheLossOfACollectedEpoch(t *testing.T) {
+	for _, isSealLost := range []bool{false, true} {
+		runWithWriter(t, func(f *fixture) {
+			tenant := f.attachTenant()
+			f.commitPacks(tenant, 1)
+			f.restartWriter()
+			f.commitPacks(tenant, 1)
+			f.sealWithoutQuorum(f.writer.log.End())
+			f.openEpoch()
+			f.writer.SetCompacted(tenant.id, 2)
+			advanceTime(3 * gcGrace)
+			f.writer.stop()
+			original := f.writer.Index()
+			if isSealLost {
+				require.NoError(f, f.store.Damage(original.Seals[1].Key(streamID), memstore.DamageDelete))
+			}
+			f.damageIndex(memstore.DamageDelete)
+
+			f.rebuildIndex(tenant)
+			rebuilt, err := stream.ReadIndex(f.Context(), f.store, streamID)
+			require.NoError(f, err)
+			require.Nil(f, rebuilt.FindLoss(1))
+			require.NotNil(f, rebuilt.FindLoss(2))
+			require.LessOrEqual(f, rebuilt.FindLoss(2).EndOffset, original.FindLoss(2).EndOffset)
+			require.EqualValues(f, 3, rebuilt.FindLatestLoss().Slot.Epoch)
+		})
+	}
+}

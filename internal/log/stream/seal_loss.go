@@ -38,6 +38,9 @@ func (s sealer) writeSealWithLoss(ctx context.Context, index *pack.Index) error 
 	loss := pack.Loss{Slot: pack.ID{Epoch: s.epoch, Sequence: index.Mark + 1}, EndOffset: s.end}
 	var closedTimeLimits map[chain.TenantID]chain.Time
 	if s.end < found.scannedOffset {
+		if intactCount < slotCount {
+			loss.EndOffset = index.ShippedOffset // The log replaces no lost pack, not even one that it covers.
+		}
 		closedTimeLimits = applyAcrossLostPacks(index, found.all[intactCount:slotCount])
 	}
 	body, err := s.applyLogTail(ctx, index, seal, dropRestOfTenant)

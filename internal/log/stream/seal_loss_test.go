@@ -123,3 +123,22 @@ func TestSealWithLossDropsLogEntriesThatFollowALostPack(t *testing.T) {
 		f.checkComplete(other)
 	})
 }
+
+// A copy is discarded unless it has commits above Loss.EndOffset.
+func TestLossStartsAtALostPackThatTheLogDidNotReplace(t *testing.T) {
+	runWithWriter(t, func(f *fixture) {
+		tenant, other := f.attachTenant(), f.attachTenant()
+		f.commit(tenant)
+		mark, intactEnd := f.waitUntilIdle(), f.writer.log.End()
+		f.failPuts("/index")
+		f.commitPacks(tenant, 1)
+		copyEnd := f.writer.log.End()
+		f.commitPacks(other, 3)
+		f.writer.stop()
+		f.store.SetHook(nil)
+		require.NoError(f, f.store.Damage(f.getPackKey(mark+1), memstore.DamageDelete))
+		f.sealWithoutQuorum(copyEnd)
+
+		require.Equal(f, intactEnd, f.requireLossCovers(tenant, 1).Loss.EndOffset)
+	})
+}
