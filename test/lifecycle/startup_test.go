@@ -81,3 +81,21 @@ func TestNodeWithoutABindingStartsWithOnlyTheFilesOfAnInterruptedCreation(t *tes
 		bringBack()
 	})
 }
+
+func TestNodeStartsOnADiskOfAnEarlierEpochAndStream(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(1)
+		image := f.owner.Disk.CaptureImage()
+		f.takeDown(f.owner)()
+		f.requireRowCount(f.admin, 1)
+		f.insertRows(1)
+		bringBack := f.takeDown(f.owner)
+		f.waitForFailover(f.owner)
+		bringBack()
+
+		bringBack = f.takeDown(f.owner)
+		f.owner.Disk.RestoreImage(image)
+		bringBack()
+		f.requireRowCount(f.connect(f.owner), 2)
+	})
+}
