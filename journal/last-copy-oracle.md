@@ -33,6 +33,10 @@ The plans were narrowed to damage of data objects and crashes, with a window of 
 | Before the fixes, unchanged plans, window of 10 s | 200 | 11 early expiries by a wrong clock or setting, 2 databases, 1 log |
 | Before the fixes, one manifest copy lost and falsely successful uploads, scripted | 10 | 10 registers; 0 after the fix |
 | With the lifecycle state machine | 399 | 2, both real: the proof through an unpinned source, and old files replaced because their txid was not listed as lost |
+| With the accepted loss too | 500 | 1, real: log records below the gap were dropped before any segment held them |
+| The same, unchanged plans and plans narrowed to accepted losses | 849 | None |
+
+An accepted loss at first ended the obligation to keep every earlier point. The last row ran without that exemption, so it is gone: consent covers what is unreachable, and the service sets aside what returns. No report at 2 s was a false alarm on the fixed code, and the default window is 5 s to leave room for retry delays.
 
 Random plans narrowed to record damage gave no register report in 300 seeds. The damage must outlast the window with no write to that record, and a store fault stops the window.
 

@@ -125,7 +125,6 @@ func (a actor) acceptLossEarly() injection {
 		injected.heal()
 	}
 	time.Sleep(drawDuration(a.random, operatorDelay))
-	a.recorder.releasePoints()
 	for _, machine := range a.cluster.Machines {
 		caller{a.run, others[0], 10 * time.Second}.acceptLoss(machine.ID)
 	}

@@ -60,13 +60,6 @@ func (r *recorder) notePoints(call *history.Call) {
 	}
 }
 
-// releasePoints ends the obligation to keep the points so far, because an operator is about to accept a loss.
-func (r *recorder) releasePoints() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	clear(r.currentTimes)
-}
-
 // isRetained reports whether a client saw the point as the latest one within the shortest retention of any tenant.
 func (r *recorder) isRetained(tenant chain.TenantID, txid chain.Txid) bool {
 	r.mutex.Lock()

@@ -156,7 +156,6 @@ func (a actor) mayHaveLostDatabase(name string) bool {
 // intervene takes the steps of the manual, but accepts a loss only if faults have exceeded what the promises cover.
 func (a actor) intervene(problems []problem) {
 	if a.diskState == severalDisksErased || slices.ContainsFunc(problems, func(found problem) bool { return a.mayHaveLostDatabase(found.name) }) {
-		a.recorder.releasePoints()
 		for _, machine := range a.cluster.Machines {
 			a.newOperator().acceptLoss(machine.ID)
 		}

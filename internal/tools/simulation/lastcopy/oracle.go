@@ -18,7 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
-const defaultEvidenceWindow = 10 * time.Second
+const defaultEvidenceWindow = 5 * time.Second
 
 // Options connects an Oracle to a simulation. The Oracle calls the functions
 // one at a time from the service's goroutines, so they must not block.
@@ -31,7 +31,7 @@ type Options struct {
 	Disks func() map[string]*memfs.Disk
 	// IsRetained reports whether the service is certainly obliged to keep a point now.
 	IsRetained func(chain.TenantID, chain.Txid) bool
-	// EvidenceWindow is how old a node's check of another copy may be. The default is 10 s.
+	// EvidenceWindow is how old a node's check of another copy may be. The default is 5 s.
 	EvidenceWindow time.Duration
 	Report         func(Violation)
 }
