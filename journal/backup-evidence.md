@@ -46,6 +46,7 @@ So each merge output, bulk segment and fork snapshot is read once more. The rand
 - Garbage first held whole segment references. The 90-day test's largest manifest grew to 16,927 bytes, over its limit of 16,384. It now holds four numbers for each segment, which suffice because blocks carry their own checksums.
 - A test of an unrepairable tenant stopped failing: the segment that it deleted was repaired from the inputs of its merge. It now waits for their collection.
 - The first proof accepted any exact restore. The simulation's last-copy check showed a fork that restored only through an unpinned source, which expired 7 s after the former owner had deleted its files.
+- Two of 4,000 simulation seeds had a `verify` that answered `ok` just before a published txid failed. The owner reads its tail from memory, but a restore finds it through the packs that the stored index does not cover yet, and one of those was damaged. A scrub now ends by flushing the index. This was added after the measurements above, and costs at most one index write for each scrub.
 - Counting a pending snapshot as the end of a loss cannot simply be dropped: its base would be listed as lost for good. The manifest now lists it, and the status shows it in neither list.
 
 ## Structure

@@ -186,3 +186,25 @@ func TestTxidsThatValidObjectsRestoreWronglyAreListedAsLost(t *testing.T) {
 		n.requireAccurateStatus(d)
 	})
 }
+
+// Until the stored index covers a pack, a restore reads its directory to find the later ones.
+func TestVerifyLeavesNoLaterCommitBehindAnUnindexedDamagedPack(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d := n.createDatabase()
+		publishCommit := func() {
+			n.commitResize(d, 4)
+			require.NoError(t, n.writer.WaitPublished(n.ctx, d.id, d.getHead().position.Txid))
+		}
+		require.NoError(t, n.writer.FlushIndex(n.ctx))
+		publishCommit()
+		key := n.writer.Tail(d.id).Pieces[0].Key
+		require.NoError(t, d.tenant.Compact(n.ctx))
+		require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
+		_, err := d.tenant.Verify(n.ctx)
+		require.NoError(t, err)
+
+		publishCommit()
+		require.Equal(t, chain.Txid(2), d.tenant.BackupTxid())
+		n.requireListedPointsRestore(d)
+	})
+}

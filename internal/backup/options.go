@@ -21,7 +21,7 @@ import (
 // Stream is the part of stream.Writer that a Service uses.
 type Stream interface {
 	published.Stream
-	repair.IndexHealer
+	repair.IndexWriter
 	Epoch() uint64
 	SetCompacted(chain.TenantID, chain.Txid)
 }

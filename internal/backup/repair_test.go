@@ -238,8 +238,9 @@ func TestWrongMergedSectionWithValidChecksumsIsRewrittenFromHistory(t *testing.T
 			n.commitResize(other, 4)
 		}
 		var records []chain.Record
+		otherLog := other.copyLog()
 		for txid := range chain.Txid(2000) {
-			record := other.records[txid+1][0]
+			record := otherLog.records[txid+1][0]
 			record.Position = d.getState(txid + 1).position
 			records = append(records, record)
 		}

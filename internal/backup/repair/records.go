@@ -22,8 +22,9 @@ type NameChecker interface {
 	CheckName(ctx context.Context, bound chain.TenantID) (isRepaired bool, err error)
 }
 
-// IndexHealer is the writer of this node's stream.
-type IndexHealer interface {
+// IndexWriter is the writer of this node's stream.
+type IndexWriter interface {
+	FlushIndex(context.Context) error
 	HealIndex(context.Context) error
 }
 
@@ -33,7 +34,7 @@ type RecordHealer struct {
 	Tenant    *resources.Tenant
 	Committer *commit.Committer
 	Names     NameChecker
-	Index     IndexHealer
+	Index     IndexWriter
 }
 
 func (h *RecordHealer) healManifest(ctx context.Context, healed verify.Findings) error {

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"bilberry.dev/bilberry/internal/backup/commit"
 	"bilberry.dev/bilberry/internal/backup/resources"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
@@ -151,13 +153,25 @@ func (v *Verifier) concludeCheck(ctx context.Context, found scrub.Result, needsR
 	}
 	if found.IsPartial {
 		v.RequestScrub()
-	} else if err == nil {
-		err = v.recordVerification(ctx, result)
 	}
-	if err == nil {
-		v.Repairer.Position.Unfreeze()
+	if err != nil {
+		return err
 	}
-	return err
+	// The check has read only this tenant's pieces. A restore also reads the directory of every pack
+	// that the stored index does not cover, so damage to any of those would hide the commits after it.
+	var writes errgroup.Group
+	writes.Go(func() error { return v.Healer.Index.FlushIndex(ctx) })
+	if !found.IsPartial {
+		writes.Go(func() error { return v.recordVerification(ctx, result) })
+	}
+	if err := writes.Wait(); err != nil {
+		if needsRepair {
+			v.RequestScrub()
+		}
+		return err
+	}
+	v.Repairer.Position.Unfreeze()
+	return nil
 }
 
 func (v *Verifier) runRepair(ctx context.Context, found scrub.Result) error {
