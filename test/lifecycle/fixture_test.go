@@ -44,6 +44,9 @@ const (
 // storeHook follows a node's store request, before the node gets the response.
 type storeHook func(machine *cluster.Machine, method, key string)
 
+// fileHook precedes a node's file system call, which fails with its error.
+type fileHook func(*cluster.Machine, memfs.Call) error
+
 type fixture struct {
 	*cluster.Cluster
 	t   *testing.T
@@ -55,6 +58,7 @@ type fixture struct {
 	// checksums has the checksum of the live database after each txid.
 	checksums map[chain.Txid]chain.Checksum
 	hook      atomic.Pointer[storeHook]
+	fileHook  atomic.Pointer[fileHook]
 }
 
 // runScenario runs scenario in a process of its own, because the nodes share the default
@@ -76,7 +80,12 @@ func runScenario(t *testing.T, scenario func(*fixture)) {
 		var err error
 		f.Cluster, err = cluster.Start(f.ctx, cluster.Options{
 			Seed: 1, NodeCount: 4, Settings: config.Default(), Trace: events,
-			BeforeFileCall: func(*cluster.Machine, memfs.Call) error { return nil },
+			BeforeFileCall: func(machine *cluster.Machine, call memfs.Call) error {
+				if hook := f.fileHook.Load(); hook != nil {
+					return (*hook)(machine, call)
+				}
+				return nil
+			},
 			AfterStoreRequest: func(machine *cluster.Machine, method, key string) {
 				if hook := f.hook.Load(); hook != nil {
 					(*hook)(machine, method, key)

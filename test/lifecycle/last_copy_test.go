@@ -14,7 +14,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -253,31 +252,18 @@ func TestFormerOwnerKeepsTheOnlyCopyOfALostPoint(t *testing.T) {
 		f.damageOnlySnapshot()
 		bringBack()
 		f.waitUntil(func() error { return f.checkTxids(5) })
-		f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))
 		require.Error(f.t, f.checkTxids(4))
-		require.True(f.t, f.hasDatabaseFile(f.owner))
+		f.requireDrainWaitsForFile(f.owner, f.owner.ListFiles("tenants/"+f.id.String()+"/database.sqlite")[0], 4)
 	})
 }
 
 func TestTenantThatMovesBackDoesNotOverwriteTheOnlyCopyOfALostPoint(t *testing.T) {
 	runScenario(t, func(f *fixture) {
-		f.createTenant(3)
-		snapshotKey := f.listKeys(manifest.KindSnapshot)[0]
-		bringBack := f.takeDown(f.owner)
-		f.waitForFailover(f.owner)
-		f.waitForStatus()
-		f.insertRows(1)
-		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
-		f.damageObjects(emulator.DamageDelete, snapshotKey)
+		_, bringBack := f.createLostPoint()
 		bringBack()
-
 		f.moveTenant(f.owner)
 		f.requireRowCount(f.admin, 4)
-		salvaged := f.owner.ListFiles("salvaged/")
-		require.Len(f.t, salvaged, 1)
-		file, err := vfs.ReadFile(f.owner.Disk.NewProcess(nil), salvaged[0])
-		require.NoError(f.t, err)
-		require.Equal(f.t, f.checksums[4], chain.SumPages(1, file, chain.DecodePageSize(file)))
+		f.requireDrainWaitsForFile(f.owner, f.requireSalvagedTxid(f.owner, 4), 4)
 	})
 }
 

@@ -40,9 +40,10 @@ const (
 	Preempt ActionKind = "preempt"
 	// ReportError makes the error of the last awaited action the result of the task.
 	ReportError ActionKind = "report error"
-	// RetrySoon, RetryAfterStandby and RetryRarely schedule CleanupRequested.
+	// RetrySoon, RetryAfterStandby, RetryOffer and RetryRarely schedule CleanupRequested.
 	RetrySoon         ActionKind = "retry soon"
 	RetryAfterStandby ActionKind = "retry after standby"
+	RetryOffer        ActionKind = "retry offer"
 	RetryRarely       ActionKind = "retry rarely"
 )
 

@@ -34,7 +34,9 @@ func (t *transition) handleInspection(event Event) {
 		t.finishTask()
 		return
 	}
-	if t.Task == Cleanup || t.Copy != CopyUnique || event.Ownership != Foreign {
+	// Only a cleanup reads the copy back, so a request must not reset what the last one found.
+	isMissingFromBackup := t.Copy == CopyOffered || t.Copy == CopyUnique
+	if t.Task == Cleanup || !isMissingFromBackup || event.Ownership != Foreign {
 		t.Copy = event.Copy
 	}
 	t.Ownership = event.Ownership

@@ -90,7 +90,7 @@ func exploreStates(step stepFunc) (exploration, error) {
 func checkState(previous, next vertex, actions []Action) error {
 	state := next.state
 	isRetryScheduled := slices.ContainsFunc(actions, func(action Action) bool {
-		return action.Kind == RetrySoon || action.Kind == RetryAfterStandby || action.Kind == RetryRarely
+		return slices.Contains([]ActionKind{RetrySoon, RetryAfterStandby, RetryOffer, RetryRarely}, action.Kind)
 	})
 	switch hasTaskEnded := previous.state.Task != NoTask && state.Task == NoTask; {
 	case state.Awaited != next.observer.outstanding || (state.Task == NoTask) != (state.Awaited == ""):

@@ -43,6 +43,9 @@ func (t *transition) continueCopyVerification(event Event) {
 	case t.Awaited == OfferCopy && event.Kind == Succeeded:
 		t.Copy = CopyUnique
 		t.await(VerifyCopy)
+	case t.Awaited == OfferCopy:
+		t.Copy = CopyOffered
+		t.failTask()
 	default:
 		t.Copy = CopyPartial
 		t.failTask()

@@ -50,8 +50,8 @@ func isNotification(kind EventKind) bool {
 
 func hasResult(kind ActionKind) bool {
 	switch kind {
-	case Refuse, Wait, Preempt, ReportError, RetrySoon, RetryAfterStandby, RetryRarely, OpenDatabase, EndSessions,
-		DropLog, ReleaseLog, DropVoidRecords, SetAsideFiles, ReplaceFiles:
+	case Refuse, Wait, Preempt, ReportError, RetrySoon, RetryAfterStandby, RetryOffer, RetryRarely, OpenDatabase,
+		EndSessions, DropLog, ReleaseLog, DropVoidRecords, SetAsideFiles, ReplaceFiles:
 		return false
 	default:
 		return true

@@ -101,6 +101,8 @@ const (
 	CopyStandby LocalCopy = "standby"
 	// CopyDamaged means that the files failed a check, so the next open restores them.
 	CopyDamaged LocalCopy = "damaged"
+	// CopyOffered means that the copy holds a state that the backup lacks, and the owner has not answered its offer.
+	CopyOffered LocalCopy = "offered"
 	// CopyUnique means that the copy holds a state that the backup lacks and the owner could not use.
 	CopyUnique LocalCopy = "unique"
 )

@@ -51,6 +51,8 @@ func (t *transition) finishTask() {
 	case t.IsServed():
 	case t.Copy == CopyUnique:
 		t.emit(RetryRarely)
+	case t.Copy == CopyOffered:
+		t.emit(RetryOffer)
 	case t.Copy == CopyStandby, t.Ownership == Incoming, t.Ownership == Abandoned && t.Copy == CopyAbsent:
 		t.emit(RetryAfterStandby)
 	default:

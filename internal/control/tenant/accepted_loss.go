@@ -66,6 +66,7 @@ func (c *localCopy) findSurvivor(ctx context.Context, reader *restore.Reader, he
 		return readable, err
 	}
 	files := localFiles{local: c, openReader: func(context.Context) (*restore.Reader, error) { return reader, nil }}
+	files.skipsProof = true // The store alone does not lead to head.
 	pages, err := files.openExisting(ctx, head)
 	if err == nil {
 		err = errors.Join(pages.Checkpoint(ctx), pages.Verify(ctx), pages.Close())

@@ -2,8 +2,11 @@ package tenant
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
 const (
@@ -22,6 +26,7 @@ const (
 	// handoffTimeout is how long a drain waits for a move to this node that is attached but not committed.
 	handoffTimeout     = 2 * resumeTimeout
 	evacuationInterval = time.Second
+	maxReportedPaths   = 10
 )
 
 // Drain stops placement on this node until it restarts, and moves all its tenants to other nodes.
@@ -39,9 +44,10 @@ func (m *Manager) Drain(ctx context.Context) (movedCount int, err error) {
 		return 0, errStopped
 	}
 	defer end()
-	task := &drain{host: shared, startTime: time.Now(), expedited: map[chain.TenantID]bool{}}
+	task := &drain{host: shared, startTime: time.Now(), cleanupTimes: map[chain.TenantID]time.Time{}}
 	if err = task.waitUntilEmpty(ctx); err == nil {
 		m.evacuation.Do(func() { shared.tasks.Go((&drain{host: shared}).keepEmpty) })
+		err = task.checkDiskIsRedundant()
 	}
 	return int(task.movedCount.Load()), err
 }
@@ -51,8 +57,10 @@ type drain struct {
 	host       *host
 	startTime  time.Time
 	movedCount atomic.Int64
-	// expedited has the standby copies whose cleanup the drain has started early.
-	expedited map[chain.TenantID]bool
+	// cleanupTimes has the time at which the drain last started a tenant's cleanup ahead of its timer.
+	cleanupTimes map[chain.TenantID]time.Time
+	// uniquePaths has the database files that the last listRemainingTenants found to be missing from their backups.
+	uniquePaths []string
 }
 
 // waitUntilEmpty moves tenants repeatedly, because creations, claims and moves that began earlier may still finish.
@@ -103,14 +111,17 @@ func (d *drain) moveTenants(ctx context.Context) error {
 
 // listRemainingTenants returns the tenants that the drain waits for, or an error if waiting cannot help.
 func (d *drain) listRemainingTenants() (remaining []chain.TenantID, err error) {
+	d.uniquePaths = nil
 	for _, current := range d.host.registry.listExecutors() {
 		state := current.getState()
 		isIdle := state.Task == lifecycle.NoTask
 		switch {
 		case state == lifecycle.State{}:
 			continue
-		case isIdle && state.Copy == lifecycle.CopyUnique:
-			slog.Warn("a drained node keeps files with a state that the backup lists as lost", "tenant_id", current.id)
+		case isIdle && state.Copy == lifecycle.CopyUnique && !d.cleanupTimes[current.id].IsZero():
+			if !current.local.isDatabaseAbsent() {
+				d.uniquePaths = append(d.uniquePaths, current.local.getPath(pagestore.DatabaseFileName))
+			}
 			continue
 		case isIdle && state.Existence == lifecycle.ExistenceUnknown && state.Ownership == lifecycle.OwnerUnknown:
 			return nil, failure.Errorf(failure.Conflict,
@@ -126,8 +137,28 @@ func (d *drain) listRemainingTenants() (remaining []chain.TenantID, err error) {
 }
 
 func (d *drain) expediteCleanup(id chain.TenantID) {
-	if !d.expedited[id] {
-		d.expedited[id] = true
+	if time.Since(d.cleanupTimes[id]) > maxCleanupDelay {
+		d.cleanupTimes[id] = time.Now()
 		d.host.tasks.Go(func(ctx context.Context) { runCleanup(ctx, d.host, id) })
 	}
+}
+
+// checkDiskIsRedundant returns failure.Conflict while a database file holds a state that no backup has.
+func (d *drain) checkDiskIsRedundant() error {
+	directory := filepath.Join(d.host.Config.DataDir, SalvagedDirectory)
+	salvaged, err := d.host.FS.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	paths := d.uniquePaths
+	for _, file := range salvaged {
+		paths = append(paths, filepath.Join(directory, file.Name()))
+	}
+	if len(paths) == 0 {
+		return nil
+	}
+	return failure.Errorf(failure.Conflict,
+		"node %s serves no tenant, but %d of its files hold a state that no backup has; "+
+			"move them off its disk or delete them, and drain it again: %q",
+		d.host.Config.NodeID, len(paths), paths[:min(len(paths), maxReportedPaths)])
 }

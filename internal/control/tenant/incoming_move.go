@@ -74,13 +74,8 @@ func (i incomingMove) copyDatabase(ctx context.Context) (lifecycle.Event, error)
 	} else if head, _, err = reader.Head(ctx); err != nil {
 		return classifyError(err)
 	}
-	// Files that are not yet this move's standby are those of an earlier ownership.
-	if i.owner == nil && i.executor.getState().Copy != lifecycle.CopyStandby {
-		if err := i.local.keepUniqueState(ctx, reader, head); err != nil {
-			return classifyError(err)
-		}
-	}
-	return classifyCopy(i.local.copyFromBackup(ctx, reader, head), reader.Manifest(), head)
+	isStandby := i.executor.getState().Copy == lifecycle.CopyStandby
+	return classifyCopy(i.local.copyFromBackup(ctx, reader, head, isStandby), reader.Manifest(), head)
 }
 
 func (i incomingMove) checkMove(current *manifest.Manifest) error {

@@ -46,15 +46,25 @@ func (c *localCopy) openPages() (*pagestore.Store, error) {
 
 func (c *localCopy) createDirectory() error { return vfs.CreateDirectory(c.host.FS, c.getDirectory()) }
 
-func (c *localCopy) deleteFiles() error { return c.host.FS.RemoveAll(c.getDirectory()) }
+// deleteFiles removes the database first: without the creation marker, nothing would allow a second attempt.
+func (c *localCopy) deleteFiles() error {
+	if err := c.removeDurably(pagestore.DatabaseFileName); err != nil {
+		return err
+	}
+	return c.host.FS.RemoveAll(c.getDirectory())
+}
 
 // findState returns CopyAbsent only if the file system states that there is no database file.
 func (c *localCopy) findState() lifecycle.LocalCopy {
-	_, err := c.host.FS.Stat(c.getPath(pagestore.DatabaseFileName))
-	if errors.Is(err, fs.ErrNotExist) && c.getLog().Size() == 0 {
+	if c.isDatabaseAbsent() && c.getLog().Size() == 0 {
 		return lifecycle.CopyAbsent
 	}
 	return lifecycle.CopyPartial
+}
+
+func (c *localCopy) isDatabaseAbsent() bool {
+	_, err := c.host.FS.Stat(c.getPath(pagestore.DatabaseFileName))
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // inspectFiles removes the snapshot views that a crash left behind, and compares the files with head.
@@ -101,8 +111,10 @@ func (c *localCopy) writeCreationMarker(name string) error {
 }
 
 // removeCreationMarker is durable: a marker that returned after a power loss would state that the creation is unfinished.
-func (c *localCopy) removeCreationMarker() error {
-	if err := c.host.FS.Remove(c.getPath(creationMarker)); errors.Is(err, fs.ErrNotExist) {
+func (c *localCopy) removeCreationMarker() error { return c.removeDurably(creationMarker) }
+
+func (c *localCopy) removeDurably(name string) error {
+	if err := c.host.FS.Remove(c.getPath(name)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err

@@ -21,7 +21,10 @@ import (
 // minReplayLimit is the number of transactions that are always cheaper to replay than a restore.
 const minReplayLimit = 20_000
 
-var errStaleFiles = errors.New("the local files are not a recent state of the chain")
+var (
+	errStaleFiles  = errors.New("the local files are not a recent state of the chain")
+	errUniqueFiles = fmt.Errorf("%w, and the backup lacks their state", errStaleFiles)
+)
 
 // localFiles brings a tenant's directory to a position of its chain.
 type localFiles struct {
@@ -29,13 +32,17 @@ type localFiles struct {
 	openReader func(context.Context) (*restore.Reader, error)
 	// onDamage, if not nil, is called when the returned page store detects damage.
 	onDamage func(context.Context, *pagestore.Store, error) error
+	// skipsProof allows a replay over the state of an earlier ownership without reading that state from the store.
+	skipsProof bool
 }
 
 // open returns the page store at exactly head. With reuse, it keeps the existing
 // files if replaying transactions on them reproduces head's checksum.
 func (f localFiles) open(ctx context.Context, head chain.Position, reuse bool) (*pagestore.Store, error) {
+	isUnique := false
 	if reuse {
 		pages, err := f.openExisting(ctx, head)
+		isUnique = errors.Is(err, errUniqueFiles)
 		if !needsRestore(err) {
 			return pages, err
 		}
@@ -47,7 +54,9 @@ func (f localFiles) open(ctx context.Context, head chain.Position, reuse bool) (
 	if err != nil {
 		return nil, err
 	}
-	if err := f.replaceFromBackup(ctx, reader, head); err != nil {
+	if err := f.replaceFromBackup(ctx, reader, head); isUnique && failure.IsDamage(err) {
+		f.skipsProof = true // A replay is the only way to the live database.
+	} else if err != nil {
 		return nil, err
 	}
 	return f.openExisting(ctx, head)
@@ -101,12 +110,27 @@ func (f localFiles) replay(ctx context.Context, pages *pagestore.Store, head cha
 	if after >= head.Txid {
 		return nil
 	}
-	if head.Txid-after > chain.Txid(max(head.PageCount, minReplayLimit)) {
-		return fmt.Errorf("%w: found txid %d, expected %d", errStaleFiles, after, head.Txid)
-	}
 	reader, err := f.openReader(ctx)
 	if err != nil {
 		return err
+	}
+	// The owner's own transactions overwrite its files like any commit. Older files may be a point's only copy.
+	needsProof := !f.skipsProof && after <= reader.Manifest().Owner.Start.Txid
+	if needsProof {
+		// If the files are set aside, they include the log's records.
+		if err := pages.Checkpoint(ctx); err != nil {
+			return err
+		}
+	}
+	if head.Txid-after > chain.Txid(max(head.PageCount, minReplayLimit)) {
+		return fmt.Errorf("%w: found txid %d, expected %d", errStaleFiles, after, head.Txid)
+	}
+	if needsProof {
+		if state, err := f.local.classifyPosition(ctx, pages.Position()); err != nil {
+			return err
+		} else if state == lifecycle.CopyUnique {
+			return errUniqueFiles
+		}
 	}
 	if err := pages.Replay(ctx, reader.ReadRecords(ctx, after, head.Txid)); err != nil {
 		return err
@@ -144,8 +168,7 @@ func (f localFiles) replaceFromBackup(ctx context.Context, reader *restore.Reade
 	})
 }
 
-// compareWithBackup returns the position of the files, and CopyUnique if that is
-// retained and does not restore from the store. The caller proves head in another way.
+// compareWithBackup is classifyPosition for the files. The caller proves head in another way.
 func (c *localCopy) compareWithBackup(ctx context.Context, head chain.Position) (chain.Position, lifecycle.LocalCopy, error) {
 	pages, err := c.openPages()
 	if needsRestore(err) {
@@ -154,28 +177,20 @@ func (c *localCopy) compareWithBackup(ctx context.Context, head chain.Position) 
 		return chain.Position{}, "", err
 	}
 	position := pages.Position()
-	if err = pages.Close(); err == nil && position != head {
-		err = c.host.Backups.ProveRedundant(ctx, c.id, position, nil)
+	if err = pages.Close(); err != nil || position == head {
+		return position, lifecycle.CopyPartial, err
 	}
-	if code := failure.CodeOf(err); failure.IsDamage(err) || code == failure.Conflict || code == failure.NotBackedUp {
-		return position, lifecycle.CopyUnique, nil
-	}
-	return position, lifecycle.CopyPartial, err
+	state, err := c.classifyPosition(ctx, position)
+	return position, state, err
 }
 
-// keepUniqueState sets the files aside and restores head if they are the only copy of their state, which
-// a replay would overwrite. If head does not restore either, that replay is the only way to the live database.
-func (c *localCopy) keepUniqueState(ctx context.Context, reader *restore.Reader, head chain.Position) error {
-	if err := c.checkpointRecords(ctx, reader, head); err != nil {
-		return err
+// classifyPosition returns CopyUnique if position is retained and does not restore from the store.
+func (c *localCopy) classifyPosition(ctx context.Context, position chain.Position) (lifecycle.LocalCopy, error) {
+	err := c.host.Backups.ProveRedundant(ctx, c.id, position, nil)
+	if code := failure.CodeOf(err); failure.IsDamage(err) || code == failure.Conflict || code == failure.NotBackedUp {
+		return lifecycle.CopyUnique, nil
 	}
-	if _, state, err := c.compareWithBackup(ctx, head); err != nil || state != lifecycle.CopyUnique {
-		return err
-	}
-	if err := (localFiles{local: c}).replaceFromBackup(ctx, reader, head); !failure.IsDamage(err) {
-		return err
-	}
-	return nil
+	return lifecycle.CopyPartial, err
 }
 
 // installFile moves the database file at path, which must be at position, into the directory.
@@ -188,7 +203,8 @@ func (c *localCopy) installFile(ctx context.Context, path string, position chain
 }
 
 // copyFromBackup brings the files of a tenant that this node does not own yet to head.
-func (c *localCopy) copyFromBackup(ctx context.Context, reader *restore.Reader, head chain.Position) error {
+// isStandby states that an earlier step of the same move has already done so.
+func (c *localCopy) copyFromBackup(ctx context.Context, reader *restore.Reader, head chain.Position, isStandby bool) error {
 	// After an attachment the records are confirmed already, and the log's head must stay where the stream has it.
 	if log := c.getLog(); !log.IsAttached(log.OwnershipEpoch()) {
 		if err := c.dropVoidRecords(ctx, reader, head); err != nil {
@@ -196,6 +212,7 @@ func (c *localCopy) copyFromBackup(ctx context.Context, reader *restore.Reader, 
 		}
 	}
 	files := localFiles{local: c, openReader: func(context.Context) (*restore.Reader, error) { return reader, nil }}
+	files.skipsProof = isStandby
 	pages, err := files.open(ctx, head, true)
 	if err != nil {
 		return err

@@ -113,22 +113,6 @@ func (r confirmedRecords) applyTo(ctx context.Context, pages *pagestore.Store) e
 	return errors.Join(pages.Replay(ctx, records), pages.Checkpoint(ctx))
 }
 
-// checkpointRecords brings the files, unless they are absent or damaged, to the last record that is on the chain.
-func (c *localCopy) checkpointRecords(ctx context.Context, reader *restore.Reader, head chain.Position) error {
-	confirmed, err := c.confirmRecords(ctx, reader, head)
-	if err != nil {
-		return err
-	}
-	pages, err := c.openPages()
-	if err == nil {
-		err = errors.Join(confirmed.applyTo(ctx, pages), pages.Close())
-	}
-	if needsRestore(err) {
-		return nil
-	}
-	return err
-}
-
 // dropVoidRecords keeps only the local records that are on the chain that ends at head.
 func (c *localCopy) dropVoidRecords(ctx context.Context, reader *restore.Reader, head chain.Position) error {
 	confirmed, err := c.confirmRecords(ctx, reader, head)

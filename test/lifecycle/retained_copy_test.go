@@ -1,0 +1,147 @@
+package lifecycle_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/base/vfs/memfs"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
+	"bilberry.dev/bilberry/internal/tools/simulation/network"
+)
+
+// createLostPoint leaves the only copy of txid 4 on f.owner, which is down. It returns the node that serves txid 5.
+func (f *fixture) createLostPoint() (successor *cluster.Machine, bringBack func()) {
+	f.createTenant(3)
+	snapshotKey := f.listKeys(manifest.KindSnapshot)[0]
+	bringBack = f.takeDown(f.owner)
+	successor = f.waitForFailover(f.owner)
+	f.useOtherNode(f.owner, successor)
+	f.waitForStatus()
+	f.insertRows(1)
+	f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+	f.damageObjects(emulator.DamageDelete, snapshotKey)
+	return successor, bringBack
+}
+
+func (f *fixture) drainOtherNodes(excluded ...*cluster.Machine) {
+	for _, machine := range f.Machines {
+		if !slices.Contains(excluded, machine) {
+			f.requireSuccess(f.admin.DrainNode(f.ctx, machine.ID))
+		}
+	}
+}
+
+func (f *fixture) requireFileAtTxid(machine *cluster.Machine, path string, txid chain.Txid) {
+	f.t.Helper()
+	file, err := vfs.ReadFile(machine.Disk.NewProcess(nil), path)
+	require.NoError(f.t, err)
+	require.Equal(f.t, f.checksums[txid], chain.SumPages(1, file, chain.DecodePageSize(file)))
+}
+
+func (f *fixture) requireSalvagedTxid(machine *cluster.Machine, txid chain.Txid) (path string) {
+	f.t.Helper()
+	salvaged := machine.ListFiles("salvaged/")
+	require.Len(f.t, salvaged, 1)
+	f.requireFileAtTxid(machine, salvaged[0], txid)
+	return salvaged[0]
+}
+
+// requireDrainWaitsForFile checks that a drain names path, the only copy of txid, and succeeds once that is removed.
+func (f *fixture) requireDrainWaitsForFile(machine *cluster.Machine, path string, txid chain.Txid) {
+	f.t.Helper()
+	_, err := f.admin.DrainNode(f.ctx, machine.ID)
+	f.requireCode(failure.Conflict, err)
+	require.ErrorContains(f.t, err, path)
+	require.NotEqual(f.t, machine.ID, f.waitForStatus().Owner)
+	f.requireFileAtTxid(machine, path, txid)
+	require.NoError(f.t, machine.Disk.NewProcess(nil).Remove(path))
+	f.requireSuccess(f.admin.DrainNode(f.ctx, machine.ID))
+}
+
+func TestClaimDoesNotOverwriteTheOnlyCopyOfALostPoint(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		successor, bringBack := f.createLostPoint()
+		bringBack()
+		f.drainOtherNodes(f.owner, successor)
+		f.takeDown(successor)
+		require.Equal(f.t, f.owner, f.waitForFailover(successor))
+		f.requireRowCount(f.admin, 4)
+		f.requireSalvagedTxid(f.owner, 4)
+	})
+}
+
+func TestUndeletionAfterAMoveDoesNotOverwriteTheOnlyCopyOfALostPoint(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		successor, bringBack := f.createLostPoint()
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		bringBack()
+		f.drainOtherNodes(f.owner, successor)
+		f.requireSuccess(f.admin.DrainNode(f.ctx, successor.ID))
+		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(5)))
+		f.requireRowCount(f.admin, 4)
+		f.requireSalvagedTxid(f.owner, 4)
+	})
+}
+
+func TestInterruptedRemovalOfAnUnfinishedCreationIsFinished(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		var hasFailed atomic.Bool
+		f.fileHook.Store(new(fileHook(func(_ *cluster.Machine, call memfs.Call) error {
+			isRemoval := call.Operation == memfs.Remove && strings.HasSuffix(call.Path, "/database.sqlite")
+			if isRemoval && f.hook.Load() == nil && hasFailed.CompareAndSwap(false, true) {
+				return syscall.EIO
+			}
+			return nil
+		})))
+		f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
+			if method == "PUT" && strings.Contains(key, "/snapshots/") {
+				f.owner = machine
+				machine.Kill()
+				f.hook.Store(nil)
+			}
+		})))
+		_, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+		f.requireCode(failure.OutcomeUnknown, err)
+		f.waitUntil(func() error {
+			if len(f.owner.ListFiles("tenants/")) > 0 {
+				return errors.New("the creation has not been discarded")
+			}
+			return nil
+		})
+		require.True(f.t, hasFailed.Load())
+		f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))
+	})
+}
+
+func TestOfferThatKeepsFailingIsRepeatedLessOften(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		successor, bringBack := f.createLostPoint()
+		unblock := f.Network.Block(slices.DeleteFunc(f.ListLinks(f.owner), func(link network.Link) bool {
+			return link.To != successor.ID
+		})...)
+		defer unblock()
+		var uploadCount atomic.Int64
+		f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
+			if machine == f.owner && method == "PUT" && strings.Contains(key, "/segments/") {
+				uploadCount.Add(1)
+			}
+		})))
+		bringBack()
+		time.Sleep(30 * time.Minute)
+		require.Positive(f.t, uploadCount.Load())
+		require.Less(f.t, uploadCount.Load(), int64(20))
+	})
+}
