@@ -145,3 +145,45 @@ func TestOfferThatKeepsFailingIsRepeatedLessOften(t *testing.T) {
 		require.Less(f.t, uploadCount.Load(), int64(20))
 	})
 }
+
+func TestLogOfAnEarlierOwnershipSurvivesAReturnAndARestart(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(5)
+		f.hideDamagedPack()
+		f.refuseUploads("/segments/")
+		f.moveTenant(f.Machines[1])
+		f.insertRows(2)
+		f.moveTenant(f.owner)
+		f.insertRows(1)
+		f.takeDown(f.owner)()
+
+		f.refuseUploads()
+		f.waitUntilNothingIsLost()
+	})
+}
+
+func TestTenantWhoseAttachmentWasLostIsLoadedWithoutARequest(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.refuseUploads("streams/")
+		status, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+		require.NoError(f.t, err)
+		f.id = status.ID
+		var releases []func()
+		for _, machine := range f.Machines {
+			releases = append(releases, machine.KeepDown())
+			machine.Kill()
+			machine.Disk.Erase()
+		}
+		f.refuseUploads()
+		for _, release := range releases {
+			release()
+		}
+		f.acceptLoss(f.FindMachine(status.Owner))
+		f.waitUntil(func() error {
+			if len(f.readManifest().Gaps) == 0 {
+				return errors.New("the tenant has not been loaded")
+			}
+			return nil
+		})
+	})
+}

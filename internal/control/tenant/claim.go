@@ -28,6 +28,8 @@ type claim struct {
 	reader   *restore.Reader
 	// owner is the ownership that the claim commits.
 	owner manifest.Ownership
+	// wasDetached is set if the former owner stopped during a handoff, deletion or undeletion.
+	wasDetached bool
 }
 
 // prepareClaim returns nil unless previous names an abandoned stream.
@@ -51,6 +53,7 @@ func prepareClaim(ctx context.Context, local *localCopy, previous *catalog.Versi
 		former = previous.Manifest.Owner
 	}
 	prepared := &claim{local: local, previous: previous, reader: restore.NewReader(store, previous.Manifest, nil)}
+	prepared.wasDetached = !index.Tenants[local.id].Attached
 	owner := manifest.Ownership{Stream: local.host.Stream.ID(), Epoch: former.Epoch + 1, Start: previous.Manifest.Compacted}
 	if !previous.Manifest.IsExpired() {
 		if owner.Start, owner.ClosedTime, err = prepared.reader.Head(ctx); err != nil {

@@ -84,7 +84,7 @@ func (n naming) checkName(ctx context.Context, tenant *Tenant, bound chain.Tenan
 	if bound != tenant.id || !n.executor.getState().HoldsName() {
 		err = tenant.runTask(ctx, lifecycle.NameCheckRequested, handlers{
 			lifecycle.BindName: func(ctx context.Context) (lifecycle.Event, error) {
-				result, err := n.bindName(ctx, bindIfStillLive)
+				result, err := n.bindName(ctx, n.bindIfStillLive)
 				isRepaired = err == nil && bound != tenant.id
 				return result, err
 			},
@@ -100,12 +100,22 @@ func (n naming) checkName(ctx context.Context, tenant *Tenant, bound chain.Tenan
 }
 
 // bindIfStillLive reads the manifest first, because a former owner may not know that the tenant was deleted.
-func bindIfStillLive(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
+func (n naming) bindIfStillLive(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
 	switch current, err := catalog.HealManifest(ctx, store, id); {
 	case err != nil:
 		return failure.Errorf(failure.Unavailable, "confirm that tenant %q is not deleted: %w", name, err)
 	case current.Manifest.IsDeleted():
 		return failure.Errorf(failure.NotOwner, "tenant %q was deleted on another node", name)
+	}
+	return n.bindLoadedTenant(ctx, store, name, id)
+}
+
+// bindLoadedTenant binds the name of a tenant that an earlier process created. One without a transaction of its own
+// may be an interrupted creation that the client has repeated, so it must not hide the backup of that repetition.
+func (n naming) bindLoadedTenant(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
+	tenant := n.executor.getTenant()
+	if current := tenant.getBackup().Manifest(); current.PendingName != nil || tenant.log.Head() == current.OldestBase() {
+		return catalog.BindNameIfNewest(ctx, store, name, id)
 	}
 	return catalog.BindName(ctx, store, name, id)
 }

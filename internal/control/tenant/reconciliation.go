@@ -166,12 +166,12 @@ func (r *reconciliation) commitClaim(ctx context.Context, hasDatabase bool) (lif
 }
 
 func (r *reconciliation) loadTenant(ctx context.Context) (lifecycle.Event, error) {
-	task := &load{executor: r.executor, current: r.current}
+	task := &load{executor: r.executor, current: r.current, mayBeUndeleted: r.claim != nil && r.claim.wasDetached}
 	result, err := task.loadTenant(ctx)
 	if err != nil {
 		return classifyError(err)
 	}
-	if r.bind = catalog.BindName; task.mayBeUndeleted {
+	if r.bind = (naming{executor: r.executor}).bindLoadedTenant; task.mayBeUndeleted {
 		r.bind = catalog.RebindName
 	}
 	// A claim that reuses files does not read the backup, whose damage may be why no other node has claimed the tenant.

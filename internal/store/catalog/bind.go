@@ -23,7 +23,12 @@ func BindName(ctx context.Context, store objectstore.Store, name string, id chai
 // even if that refers to id, which fails any BindName that saw the tenant as deleted.
 // A name means its newest tenant, so it is refused even if the successor is deleted.
 func RebindName(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
-	return binder{store: store, name: name, id: id, isUndeletion: true}.bindName(ctx)
+	return binder{store: store, name: name, id: id, rule: replaceOnlyItself}.bindName(ctx)
+}
+
+// BindNameIfNewest is BindName, except that it leaves the name to a deleted tenant that was created after id.
+func BindNameIfNewest(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
+	return binder{store: store, name: name, id: id, rule: replaceOlderDeleted}.bindName(ctx)
 }
 
 // BindNewName is BindName for a name that the caller has just found to be free. It saves a read if the name was never bound.
@@ -38,11 +43,20 @@ func BindNewName(ctx context.Context, store objectstore.Store, name string, id c
 	return BindName(ctx, store, name, id)
 }
 
+// replacementRule states which existing binding a binder writes over.
+type replacementRule int
+
+const (
+	replaceDeleted replacementRule = iota
+	replaceOlderDeleted
+	replaceOnlyItself
+)
+
 type binder struct {
-	store        objectstore.Store
-	name         string
-	id           chain.TenantID
-	isUndeletion bool
+	store objectstore.Store
+	name  string
+	id    chain.TenantID
+	rule  replacementRule
 }
 
 func (b binder) bindName(ctx context.Context) error {
@@ -67,25 +81,40 @@ func (b binder) tryBindName(ctx context.Context) error {
 		return err
 	}
 	binding, err := decodeBindingValue(b.name, previous)
-	if err != nil || binding.Tenant == b.id && !b.isUndeletion {
+	if err != nil || binding.Tenant == b.id && b.rule != replaceOnlyItself {
 		return err
 	}
-	if binding.Tenant != b.id && b.isUndeletion {
-		return failure.Errorf(failure.TenantExists, "the name %q has been reused by tenant %s", b.name, binding.Tenant)
-	}
 	if binding.Tenant != b.id {
-		current, err := HealManifest(ctx, b.store, binding.Tenant)
-		if err != nil {
+		if err := b.checkReplacement(ctx, binding.Tenant); err != nil {
 			return err
-		}
-		if !current.Manifest.IsDeleted() {
-			return b.newExistsError()
 		}
 	}
 	if err := binding.CheckUnderstood(); err != nil {
 		return err
 	}
 	return b.swapBinding(ctx, previous)
+}
+
+// checkReplacement returns failure.TenantExists unless b.rule allows taking the name from the other tenant bound.
+func (b binder) checkReplacement(ctx context.Context, bound chain.TenantID) error {
+	reusedErr := failure.Errorf(failure.TenantExists, "the name %q has been reused by tenant %s", b.name, bound)
+	if b.rule == replaceOnlyItself {
+		return reusedErr
+	}
+	other, err := HealManifest(ctx, b.store, bound)
+	switch {
+	case err != nil:
+		return err
+	case !other.Manifest.IsDeleted():
+		return b.newExistsError()
+	case b.rule == replaceDeleted:
+		return nil
+	}
+	own, err := ReadManifest(ctx, b.store, b.id)
+	if err == nil && own.Manifest.CreatedAt < other.Manifest.CreatedAt {
+		return reusedErr
+	}
+	return err
 }
 
 // createBinding binds a name that has no valid copy, unless its holder shows that it is in use.
