@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -41,7 +40,7 @@ func (a actor) auditRecoveredCluster() {
 		stops.Go(func() {
 			time.Sleep(delay)
 			if !machine.Stop(stopTimeout) {
-				a.recorder.reportViolation("stop_timeout", machine.ID+" did not stop in a healthy cluster within "+stopTimeout.String())
+				a.recorder.reportViolation("stop_timeout", "healthy %s did not stop within %s", machine.ID, stopTimeout)
 			}
 		})
 	}
@@ -59,18 +58,18 @@ func (a actor) checkPublication() []*history.Call {
 			writes = append(writes, a.newOperator().writeEntry(name, status.Tenant, false))
 			a.checkParentLinks(name)
 		case status.Err != nil && !isAbsent(status):
-			a.recorder.reportViolation("tenant_unavailable", "in a recovered cluster: "+status.String())
+			a.recorder.reportViolation("tenant_unavailable", "in a recovered cluster: %s", status)
 		}
 	}
 	time.Sleep(publicationTimeout)
 	for _, write := range writes {
 		status := a.newOperator().getStatus(write.Name)
 		if write.Err != nil || status.Err != nil {
-			a.recorder.reportViolation("tenant_unavailable", fmt.Sprintf("in a recovered cluster: %s, then %s", write, status))
+			a.recorder.reportViolation("tenant_unavailable", "in a recovered cluster: %s, then %s", write, status)
 			continue
 		}
 		if status.Status.BackupTxid < write.State.Txid {
-			a.recorder.reportViolation("publication_lag", fmt.Sprintf("%s, then %s", write, status))
+			a.recorder.reportViolation("publication_lag", "%s, then %s", write, status)
 		}
 		statuses = append(statuses, status)
 	}
@@ -82,12 +81,13 @@ func (a actor) checkParentLinks(name string) {
 	defer cancel()
 	generations, err := a.cluster.NewClient(a.newOperator().machine, cluster.AdminToken).ListGenerations(ctx, name)
 	if err != nil {
-		a.recorder.reportViolation("tenant_unavailable", fmt.Sprintf("in a recovered cluster: list the generations of %s: %v", name, err))
+		a.recorder.reportViolation("tenant_unavailable", "in a recovered cluster: list the generations of %s: %v", name,
+			err)
 	}
 	for index := 1; index < len(generations); index++ {
 		if parent := generations[index].Parent; parent == nil || parent.Generation != generations[index-1].ID {
-			a.recorder.reportViolation("parent_link", fmt.Sprintf("generation %s of %s has the parent %+v, expected %s",
-				generations[index].ID, name, parent, generations[index-1].ID))
+			a.recorder.reportViolation("parent_link", "generation %s of %s has the parent %+v, expected %s",
+				generations[index].ID, name, parent, generations[index-1].ID)
 		}
 	}
 }
@@ -127,7 +127,8 @@ func listKnownTxids(calls []*history.Call, id chain.TenantID) []chain.Txid {
 			known[call.State.Txid] = true
 		}
 		if status := call.Status; status != nil && status.ID == id {
-			for _, span := range append([]adminapi.Range{{FromTxid: status.BackupTxid, ToTxid: status.CommitTxid}}, status.Restorable...) {
+			for _, span := range append([]adminapi.Range{{FromTxid: status.BackupTxid, ToTxid: status.CommitTxid}},
+				status.Restorable...) {
 				known[span.FromTxid], known[span.ToTxid] = true, true
 			}
 		}

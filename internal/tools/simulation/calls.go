@@ -36,7 +36,8 @@ func (c caller) callAsAdministrator(call *history.Call, send func(context.Contex
 	err := send(ctx, c.cluster.NewClient(c.machine, cluster.AdminToken))
 	if err == nil && call.Status != nil && call.Kind != history.Fork {
 		call.Tenant = call.Status.ID
-	} else if call.Tenant == (chain.TenantID{}) && boundID == c.readBinding(call.Name) && call.Kind != history.Create && call.Kind != history.Import {
+	} else if call.Tenant == (chain.TenantID{}) && boundID == c.readBinding(call.Name) && call.Kind != history.Create &&
+		call.Kind != history.Import {
 		call.Tenant = boundID
 	}
 	c.recorder.endCall(call, err)
@@ -85,11 +86,12 @@ func (c caller) createTenant(name string, options adminapi.CreateRequest) *histo
 
 func (c caller) importTenant(name string) *history.Call {
 	call := &history.Call{Kind: history.Import, Name: name}
-	return c.callForStatus(call, func(node *client.Client, ctx context.Context, name string) (adminapi.TenantStatus, error) {
+	return c.callForStatus(call, func(node *client.Client, ctx context.Context, name string) (adminapi.TenantStatus,
+		error) {
 		entry := ledger.Entry{ID: call.ID}
 		file, err := ledger.BuildFile(entry)
 		if err != nil {
-			c.recorder.reportViolation("simulation_error", err.Error())
+			c.recorder.reportViolation("simulation_error", "%v", err)
 		}
 		return node.ImportTenant(ctx, name, bytes.NewReader(file), int64(len(file)))
 	})
@@ -162,20 +164,22 @@ func (c caller) verifyTenant(name string) *history.Call {
 }
 
 func (c caller) drainNode(target string) *history.Call {
-	return c.callAsAdministrator(&history.Call{Kind: history.Drain, Target: target}, func(ctx context.Context, node *client.Client) error {
-		_, err := node.DrainNode(ctx, target)
-		return err
-	})
+	return c.callAsAdministrator(&history.Call{Kind: history.Drain, Target: target},
+		func(ctx context.Context, node *client.Client) error {
+			_, err := node.DrainNode(ctx, target)
+			return err
+		})
 }
 
 func (c caller) acceptLoss(target string) *history.Call {
-	return c.callAsAdministrator(&history.Call{Kind: history.AcceptLoss, Target: target}, func(ctx context.Context, node *client.Client) error {
-		result, err := node.AcceptLoss(ctx, target, adminapi.AcceptLossRequest{Confirm: target})
-		if err == nil {
-			c.trace.Printf("operator", "accepted the loss: %+v", result)
-		}
-		return err
-	})
+	return c.callAsAdministrator(&history.Call{Kind: history.AcceptLoss, Target: target},
+		func(ctx context.Context, node *client.Client) error {
+			result, err := node.AcceptLoss(ctx, target, adminapi.AcceptLossRequest{Confirm: target})
+			if err == nil {
+				c.trace.Printf("operator", "accepted the loss: %+v", result)
+			}
+			return err
+		})
 }
 
 // createToken stores a token of the tenant that has name. SQL with it reaches that tenant or none.
@@ -199,7 +203,9 @@ func (c caller) createToken(name string) *history.Call {
 }
 
 // callSQL records call around send. It returns the call for a token instead if that fails or is for another tenant.
-func (c caller) callSQL(call *history.Call, send func(context.Context, *client.Client) (client.Result, chain.Txid, error)) *history.Call {
+func (c caller) callSQL(
+	call *history.Call, send func(context.Context, *client.Client) (client.Result, chain.Txid, error),
+) *history.Call {
 	token, found := c.tokens.Load(call.Tenant)
 	if !found {
 		tokenCall := c.createToken(call.Name)
@@ -241,7 +247,8 @@ func (c caller) readLedger(name string, id chain.TenantID) *history.Call {
 	return c.callSQL(call, func(ctx context.Context, node *client.Client) (client.Result, chain.Txid, error) {
 		result, err := node.ExecuteSQL(ctx, name, ledger.Query)
 		if refusal, ok := errors.AsType[*failure.Error](err); ok && strings.Contains(refusal.Message, "no such table") {
-			result, err = node.ExecuteSQL(ctx, name, "SELECT '' FROM (SELECT count(*) AS tables FROM sqlite_schema) WHERE tables = 0")
+			result, err = node.ExecuteSQL(ctx, name,
+				"SELECT '' FROM (SELECT count(*) AS tables FROM sqlite_schema) WHERE tables = 0")
 			if err == nil && len(result.Rows) == 0 {
 				err = refusal // A write came between the two queries.
 			}

@@ -119,7 +119,7 @@ func (a actor) recoverLostRecords() {
 			continue
 		}
 		if err := a.putBackVersions(lost); err != nil {
-			a.recorder.reportViolation("simulation_error", err.Error())
+			a.recorder.reportViolation("simulation_error", "%v", err)
 		}
 	}
 	a.lostRecords = nil
@@ -161,10 +161,12 @@ func (a actor) isObsoleteIndex(key string) bool {
 	}
 	hasSuccessor, nodePrefix := false, strings.Join(strings.SplitAfter(key, "/")[:2], "")
 	for _, other := range a.cluster.CloneStore().Keys() {
-		if id, isTenantKey := parseTenantID(other); isTenantKey && strings.HasSuffix(other, "/manifest.0") && a.mayNeedStream(id, key) {
+		if id, isTenantKey := parseTenantID(other); isTenantKey && strings.HasSuffix(other, "/manifest.0") &&
+			a.mayNeedStream(id, key) {
 			return false
 		}
-		hasSuccessor = hasSuccessor || strings.HasPrefix(other, nodePrefix) && strings.HasSuffix(other, "/index.1") && other > key+".1"
+		hasSuccessor = hasSuccessor || strings.HasPrefix(other, nodePrefix) && strings.HasSuffix(other, "/index.1") &&
+			other > key+".1"
 	}
 	return hasSuccessor
 }

@@ -51,7 +51,8 @@ func parseTenantID(keyOrPath string) (id chain.TenantID, found bool) {
 // other node, since a disk fault matters most while the last commits are in only two logs.
 func (a actor) pickDiskAndReduceCopies() *cluster.Machine {
 	machine := a.pickDisk()
-	if peer := pickOne(a.random, a.cluster.Machines...); a.diskState == disksIntact && peer != machine && a.random.IntN(4) > 0 {
+	if peer := pickOne(a.random, a.cluster.Machines...); a.diskState == disksIntact && peer != machine &&
+		a.random.IntN(4) > 0 {
 		a.schedule.add(a.partitionFromStore(machine))
 		a.schedule.add(a.killNode(peer))
 		time.Sleep(drawDuration(a.random, 3*time.Second))
@@ -112,7 +113,8 @@ func (a actor) acceptLossEarly() injection {
 	}
 	a.diskState = severalDisksErased
 	erased := a.pickMachine()
-	others := slices.DeleteFunc(slices.Clone(a.cluster.Machines), func(other *cluster.Machine) bool { return other == erased })
+	others := slices.DeleteFunc(slices.Clone(a.cluster.Machines),
+		func(other *cluster.Machine) bool { return other == erased })
 	a.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	// The third copy is missing while the last commits are made, so that they depend on the returning disk.
 	lagging := a.killNode(others[0])
@@ -184,7 +186,8 @@ func (a actor) flipByte(machine *cluster.Machine, files []string) string {
 	file := pickOne(a.random, pickOne(a.random, files...), files[len(files)-1])
 	end, _ := machine.Disk.FindDataEnd(file)
 	offset := end - 1 - a.random.Int64N(max(1, min(end, pickOne(a.random, 8<<10, end))))
-	return fmt.Sprintf("flip byte %d of %d in %s of %s (error: %v)", offset, end, file, machine.ID, machine.Disk.FlipByte(file, offset))
+	return fmt.Sprintf("flip byte %d of %d in %s of %s (error: %v)", offset, end, file, machine.ID,
+		machine.Disk.FlipByte(file, offset))
 }
 
 func (a actor) flipLogByte() injection {
@@ -220,7 +223,8 @@ func (a actor) loseTenantWrites() injection {
 	files := machine.ListFiles("tenants/")
 	a.recordDiskFault(machine, files)
 	files = slices.DeleteFunc(files, func(file string) bool { return machine.Disk.RestoreFile(image.Image, file) != nil })
-	return injection{description: fmt.Sprintf("roll %d tenant files of %s back by %s", len(files), machine.ID, time.Since(image.time))}
+	return injection{description: fmt.Sprintf("roll %d tenant files of %s back by %s", len(files), machine.ID,
+		time.Since(image.time))}
 }
 
 func (a actor) fillDisk(machine *cluster.Machine) injection {

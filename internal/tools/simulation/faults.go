@@ -108,7 +108,9 @@ func (a actor) resetConnections(machine *cluster.Machine) injection {
 // partitionNetwork blocks one or both directions between a node and some or all others. Clients reach every node.
 func (a actor) partitionNetwork() injection {
 	machine := a.pickMachine()
-	others := slices.DeleteFunc(slices.Clone(a.cluster.Machines), func(other *cluster.Machine) bool { return other == machine })
+	others := slices.DeleteFunc(slices.Clone(a.cluster.Machines), func(other *cluster.Machine) bool {
+		return other == machine
+	})
 	directions := pickOne(a.random, "in", "out", "both", "both")
 	var links []network.Link
 	for _, other := range pickSubset(a.random, others, pickOne(a.random, 0.5, 1)) {
@@ -119,7 +121,8 @@ func (a actor) partitionNetwork() injection {
 			links = append(links, network.Link{From: other.ID, To: machine.ID})
 		}
 	}
-	return injection{description: fmt.Sprintf("block the links %v", links), heal: a.cluster.Network.Block(links...), isStall: true}
+	return injection{description: fmt.Sprintf("block the links %v", links), heal: a.cluster.Network.Block(links...),
+		isStall: true}
 }
 
 func (a actor) partitionFromStore(machine *cluster.Machine) injection {
@@ -127,7 +130,8 @@ func (a actor) partitionFromStore(machine *cluster.Machine) injection {
 }
 
 func (a actor) startStoreOutage() injection {
-	return a.addStoreRule(emulator.Rule{Fault: pickOne(a.random, emulator.FaultUnavailable, emulator.FaultUnavailable, emulator.FaultTimeout)})
+	return a.addStoreRule(emulator.Rule{Fault: pickOne(a.random, emulator.FaultUnavailable, emulator.FaultUnavailable,
+		emulator.FaultTimeout)})
 }
 
 // keyPatterns select the kinds of objects. The empty one selects all.
@@ -165,7 +169,8 @@ func (a actor) addStoreRule(rule emulator.Rule) injection {
 	if rule.Fault == emulator.FaultTimeout {
 		rule.DelayMilliseconds = 20_000
 	}
-	description := fmt.Sprintf("store fault %s method=%q key=%q client=%q delay_ms=%v", rule.Fault, rule.Method, rule.KeyContains, rule.Client, rule.DelayMilliseconds)
+	description := fmt.Sprintf("store fault %s method=%q key=%q client=%q delay_ms=%v", rule.Fault, rule.Method,
+		rule.KeyContains, rule.Client, rule.DelayMilliseconds)
 	if rule.Probability != nil {
 		description += fmt.Sprintf(" probability=%v", *rule.Probability)
 	}
@@ -183,7 +188,7 @@ func (a actor) applyStoreRules() {
 		rules[index] = *rule
 	}
 	if err := a.cluster.Store.SetFaults(a.random.Int64(), rules...); err != nil {
-		a.recorder.reportViolation("simulation_error", err.Error())
+		a.recorder.reportViolation("simulation_error", "%v", err)
 	}
 }
 
@@ -206,11 +211,13 @@ func (a actor) stepClock() injection {
 // changeSettings restarts a node with much shorter periods than the others have.
 func (a actor) changeSettings() injection {
 	machine, settings := a.pickMachine(), a.plan.settings
-	settings.Retention, settings.GCGrace = pickOne(a.random, 4*time.Second, 15*time.Second), pickOne(a.random, time.Second, 5*time.Second)
+	settings.Retention, settings.GCGrace = pickOne(a.random, 4*time.Second, 15*time.Second), pickOne(a.random,
+		time.Second, 5*time.Second)
 	settings.CompactionInterval, settings.PackInterval = 2*time.Second, pickOne(a.random, 100*time.Millisecond, time.Second)
 	machine.SetSettings(settings)
 	machine.Stop(stopTimeout)
-	description := fmt.Sprintf("restart %s with retention=%s gc_grace=%s pack_interval=%s", machine.ID, settings.Retention, settings.GCGrace, settings.PackInterval)
+	description := fmt.Sprintf("restart %s with retention=%s gc_grace=%s pack_interval=%s", machine.ID,
+		settings.Retention, settings.GCGrace, settings.PackInterval)
 	return injection{description: description, heal: func() {
 		machine.SetSettings(a.plan.settings)
 		machine.Stop(stopTimeout)

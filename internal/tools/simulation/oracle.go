@@ -35,7 +35,7 @@ func (r *run) newOracle() *lastcopy.Oracle {
 		},
 		IsRetained: r.recorder.isRetained,
 		Report: func(violation lastcopy.Violation) {
-			r.recorder.reportViolation("last_copy_"+string(violation.Kind), violation.Detail)
+			r.recorder.reportViolation("last_copy_"+string(violation.Kind), "%s", violation.Detail)
 		},
 	})
 }

@@ -54,10 +54,12 @@ func drawPlan(random *rand.Rand) plan {
 	p.settings.Retention = pickOne(random, p.settings.Retention, p.settings.Retention, 40*time.Second, 90*time.Second)
 	p.settings.GCGrace = pickOne(random, p.settings.GCGrace, 2*time.Second, 10*time.Second)
 	p.settings.CompactionInterval = pickOne(random, p.settings.CompactionInterval, 4*time.Second, 15*time.Second)
-	p.settings.VerifyInterval = pickOne(random, p.settings.VerifyInterval, p.settings.VerifyInterval, p.settings.VerifyInterval, 2*time.Minute)
+	p.settings.VerifyInterval = pickOne(random, p.settings.VerifyInterval, p.settings.VerifyInterval,
+		p.settings.VerifyInterval, 2*time.Minute)
 	p.settings.IdleTimeout = pickOne(random, p.settings.IdleTimeout, 3*time.Second)
 	p.settings.FailoverTimeout = pickOne(random, p.settings.FailoverTimeout, 4*time.Second)
-	p.settings.Acknowledge = pickOne(random, config.AcknowledgeReplica, config.AcknowledgeReplica, config.AcknowledgeReplica,
+	p.settings.Acknowledge = pickOne(random, config.AcknowledgeReplica, config.AcknowledgeReplica,
+		config.AcknowledgeReplica,
 		config.AcknowledgeReplica, config.AcknowledgeStore)
 	return p
 }
@@ -79,10 +81,13 @@ func pickFaults(random *rand.Rand) []fault {
 
 func (p plan) String() string {
 	s := p.settings
-	return fmt.Sprintf("nodes=%d rounds=%d names=%v idle=%q bulk_writes=%d operations=%v faults=%v damage_targets=%v damage_actions=%v "+
-		"retention=%s gc_grace=%s compaction_interval=%s verify_interval=%s idle_timeout=%s failover_timeout=%s acknowledge=%s",
-		p.nodeCount, p.roundCount, p.names, p.idleName, p.bulkWrites, p.operations, p.faults, p.damageTargets, p.damageActions,
-		s.Retention, s.GCGrace, s.CompactionInterval, s.VerifyInterval, s.IdleTimeout, s.FailoverTimeout, s.Acknowledge)
+	return fmt.Sprintf("nodes=%d rounds=%d names=%v idle=%q bulk_writes=%d destroys_machine=%t ",
+		p.nodeCount, p.roundCount, p.names, p.idleName, p.bulkWrites, p.destroysMachine) +
+		fmt.Sprintf("operations=%v faults=%v damage_targets=%v damage_actions=%v ",
+			p.operations, p.faults, p.damageTargets, p.damageActions) +
+		fmt.Sprintf("retention=%s gc_grace=%s compaction_interval=%s verify_interval=%s ",
+			s.Retention, s.GCGrace, s.CompactionInterval, s.VerifyInterval) +
+		fmt.Sprintf("idle_timeout=%s failover_timeout=%s acknowledge=%s", s.IdleTimeout, s.FailoverTimeout, s.Acknowledge)
 }
 
 func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }

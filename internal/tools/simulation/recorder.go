@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -95,7 +96,8 @@ func (r *recorder) cloneHistory() history.History {
 	defer r.mutex.Unlock()
 	h := r.history
 	return history.History{
-		Calls: slices.Clone(h.Calls), Damages: slices.Clone(h.Damages), DiskFaults: slices.Clone(h.DiskFaults), Retentions: maps.Clone(h.Retentions),
+		Calls: slices.Clone(h.Calls), Damages: slices.Clone(h.Damages),
+		DiskFaults: slices.Clone(h.DiskFaults), Retentions: maps.Clone(h.Retentions),
 	}
 }
 
@@ -119,7 +121,8 @@ func (r *recorder) addCount(name string) {
 	r.counts[name]++
 }
 
-func (r *recorder) reportViolation(kind, detail string) {
+func (r *recorder) reportViolation(kind, format string, arguments ...any) {
+	detail := fmt.Sprintf(format, arguments...)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	sameKindCount := 0

@@ -48,13 +48,16 @@ func (a actor) waitUntilRecovered(verifies bool) bool {
 			return true
 		}
 		a.trace.Printf("operator", "not recovered: %+v", problems)
-		unexcused := slices.DeleteFunc(slices.Clone(problems), func(found problem) bool { return found.isUnrepairable && a.mayHaveLostDatabase(found.name) })
+		unexcused := slices.DeleteFunc(slices.Clone(problems), func(found problem) bool {
+			return found.isUnrepairable && a.mayHaveLostDatabase(found.name)
+		})
 		if len(unexcused) == 0 && interventionCount > 0 {
 			a.recorder.addCount("unrepairable_tenants")
 			return false
 		}
 		if time.Since(startTime) > livenessTimeout && len(unexcused) > 0 {
-			a.recorder.reportViolation(unexcused[0].kind, fmt.Sprintf("%s after the last fault: %s", time.Since(startTime), unexcused[0].detail))
+			a.recorder.reportViolation(unexcused[0].kind, "%s after the last fault: %s", time.Since(startTime),
+				unexcused[0].detail)
 			return false
 		}
 		if time.Since(startTime) > operatorDelay {
@@ -71,7 +74,9 @@ func (a actor) newOperator() caller {
 
 // listMachines returns the machines that are expected to run.
 func (a actor) listMachines() []*cluster.Machine {
-	return slices.DeleteFunc(slices.Clone(a.cluster.Machines), func(machine *cluster.Machine) bool { return machine == a.destroyedMachine })
+	return slices.DeleteFunc(slices.Clone(a.cluster.Machines), func(machine *cluster.Machine) bool {
+		return machine == a.destroyedMachine
+	})
 }
 
 func (a actor) findProblems(verifies bool) []problem {
@@ -81,8 +86,10 @@ func (a actor) findProblems(verifies bool) []problem {
 		health, err := a.cluster.NewClient(machine, cluster.AdminToken).GetHealth(ctx)
 		cancel()
 		if err != nil || !health.Ready {
-			problems = append(problems, problem{kind: "node_not_ready", detail: fmt.Sprintf("%s: %+v, error: %v", machine.ID, health, err)})
-		} else if len(a.listMachines()) > a.plan.settings.LogReplicas && slices.ContainsFunc(health.Problems, isReplicaProblem) {
+			problems = append(problems, problem{kind: "node_not_ready",
+				detail: fmt.Sprintf("%s: %+v, error: %v", machine.ID, health, err)})
+		} else if len(a.listMachines()) > a.plan.settings.LogReplicas &&
+			slices.ContainsFunc(health.Problems, isReplicaProblem) {
 			problems = append(problems, problem{kind: "node_degraded", detail: fmt.Sprintf("%s: %+v", machine.ID, health)})
 		}
 	}
@@ -109,7 +116,8 @@ func (a actor) findTenantProblem(name string, verifies bool) *problem {
 		if isAbsent(call) {
 			return nil
 		}
-		return &problem{kind, call.String(), name, call.Verification != nil || call.Err != nil && failure.IsDamage(call.Err)}
+		isUnrepairable := call.Verification != nil || call.Err != nil && failure.IsDamage(call.Err)
+		return &problem{kind, call.String(), name, isUnrepairable}
 	}
 	status := a.newOperator().getStatus(name)
 	if status.Err != nil {
@@ -155,7 +163,9 @@ func (a actor) mayHaveLostDatabase(name string) bool {
 
 // intervene takes the steps of the manual, but accepts a loss only if faults have exceeded what the promises cover.
 func (a actor) intervene(problems []problem) {
-	if a.diskState == severalDisksErased || slices.ContainsFunc(problems, func(found problem) bool { return a.mayHaveLostDatabase(found.name) }) {
+	if a.diskState == severalDisksErased || slices.ContainsFunc(problems, func(found problem) bool {
+		return a.mayHaveLostDatabase(found.name)
+	}) {
 		for _, machine := range a.cluster.Machines {
 			a.newOperator().acceptLoss(machine.ID)
 		}

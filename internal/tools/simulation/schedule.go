@@ -79,8 +79,9 @@ func (s *schedule) arm(armed *trigger) injection {
 	defer s.mutex.Unlock()
 	s.triggers = append(s.triggers, armed)
 	return injection{
-		description: fmt.Sprintf("arm a trigger for event %d of %q with %q", armed.skipCount+1, armed.prefix, armed.pattern),
-		heal:        func() { s.disarm(armed) },
+		description: fmt.Sprintf("arm a trigger for event %d of %q with %q", armed.skipCount+1, armed.prefix,
+			armed.pattern),
+		heal: func() { s.disarm(armed) },
 	}
 }
 
@@ -95,7 +96,8 @@ func (s *schedule) handleEvent(happened event) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index, armed := range s.triggers {
-		if !strings.HasPrefix(happened.description, armed.prefix) || !strings.Contains(happened.description, armed.pattern) {
+		if !strings.HasPrefix(happened.description, armed.prefix) ||
+			!strings.Contains(happened.description, armed.pattern) {
 			continue
 		}
 		if armed.skipCount--; armed.skipCount < 0 {
@@ -124,7 +126,8 @@ func (a actor) armStoreTrigger() injection {
 }
 
 func (a actor) armFileTrigger() injection {
-	return a.armTrigger("file ", pickOne(a.random, "/tenants/", "/tenants/", "/log/", "/replicas/", "rename ", "remove ", "fsync "),
+	return a.armTrigger("file ", pickOne(a.random, "/tenants/", "/tenants/", "/log/", "/replicas/", "rename ",
+		"remove ", "fsync "),
 		a.random.IntN(pickOne(a.random, 4, 30)), actor.killNode, actor.cutPower, actor.cutPower, actor.fillDisk)
 }
 
@@ -151,5 +154,6 @@ func (a actor) runFaults() {
 
 // drawPause is mostly short, and sometimes long enough for a failover.
 func (a actor) drawPause() time.Duration {
-	return drawDuration(a.random, pickOne(a.random, 100*time.Millisecond, time.Second, 3*time.Second, 3*time.Second, 16*time.Second))
+	return drawDuration(a.random, pickOne(a.random, 100*time.Millisecond, time.Second, 3*time.Second, 3*time.Second,
+		16*time.Second))
 }

@@ -32,13 +32,15 @@ var (
 	seedCount      = flag.Int("seeds", getDefaultSeedCount(), "the number of seeds of TestSeeds")
 	concurrency    = flag.Int("concurrency", runtime.GOMAXPROCS(0), "the number of seeds at a time")
 	seedTimeout    = flag.Duration("seed-timeout", 5*time.Minute, "the real time after which a seed counts as a deadlock")
-	traceDirectory = flag.String("traces", filepath.Join(os.TempDir(), "bilberry-simulation"), "the directory for the traces of failing seeds")
-	singleSeed     = flag.Uint64("seed", 0, "the seed of TestOneSeed")
+	traceDirectory = flag.String("traces", filepath.Join(os.TempDir(), "bilberry-simulation"),
+		"the directory for the traces of failing seeds")
+	singleSeed = flag.Uint64("seed", 0, "the seed of TestOneSeed")
 )
 
 // getDefaultSeedCount allows for the race detector, which multiplies the cost of a seed.
 func getDefaultSeedCount() int {
-	if info, found := debug.ReadBuildInfo(); found && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if info, found := debug.ReadBuildInfo(); found &&
+		slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		return 16
 	}
 	return 200
@@ -51,15 +53,19 @@ func TestSeeds(t *testing.T) {
 	executable, err := os.Executable()
 	require.NoError(t, err)
 	summary, err := campaign.Run(t.Context(), campaign.Options{
-		FirstSeed: *firstSeed, SeedCount: *seedCount, Concurrency: *concurrency, Timeout: *seedTimeout, TraceDirectory: *traceDirectory,
+		FirstSeed: *firstSeed, SeedCount: *seedCount, Concurrency: *concurrency, Timeout: *seedTimeout,
+		TraceDirectory: *traceDirectory,
 		NewCommand: func(ctx context.Context, seed uint64) *exec.Cmd {
 			command := exec.CommandContext(ctx, executable, "-test.run=^TestOneSeed$", fmt.Sprintf("-seed=%d", seed))
 			command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
 			return command
 		},
 		OnFailure: func(failure campaign.Failure) {
-			for _, violation := range slices.CompactFunc(failure.Violations, func(a, b history.Violation) bool { return a.Kind == b.Kind }) {
-				t.Errorf("%s %s: %.700s", failure.TracePath, violation.Kind, strings.ReplaceAll(violation.Detail, "\n", " "))
+			for _, violation := range slices.CompactFunc(failure.Violations, func(a, b history.Violation) bool {
+				return a.Kind == b.Kind
+			}) {
+				t.Errorf("%s %s: %.700s", failure.TracePath, violation.Kind,
+					strings.ReplaceAll(violation.Detail, "\n", " "))
 			}
 		},
 	})

@@ -5,7 +5,6 @@ package simulation
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -23,7 +22,9 @@ import (
 )
 
 // restoreFromStore restores point of the tenant of status from the store as it is now, and records that.
-func (r *run) restoreFromStore(kind history.Kind, status *adminapi.TenantStatus, point chain.Point, basis *history.Call) *history.Call {
+func (r *run) restoreFromStore(
+	kind history.Kind, status *adminapi.TenantStatus, point chain.Point, basis *history.Call,
+) *history.Call {
 	const path = "/restored.sqlite"
 	call := &history.Call{Kind: kind, Name: status.Name, Tenant: status.ID, Point: point, Basis: basis}
 	r.recorder.beginCall(call)
@@ -40,7 +41,7 @@ func (r *run) restoreFromStore(kind history.Kind, status *adminapi.TenantStatus,
 	if err == nil {
 		call.State = r.inspectFile(call, adminapi.NewReceipt(result.Position), file)
 	} else if entries, _ := files.ReadDir("/"); len(entries) > 0 {
-		r.recorder.reportViolation("partial_file", fmt.Sprintf("%s failed and left %s", call.DescribeRequest(), entries[0].Name()))
+		r.recorder.reportViolation("partial_file", "%s failed and left %s", call.DescribeRequest(), entries[0].Name())
 	}
 	r.recorder.endCall(call, err)
 	return call
@@ -51,7 +52,8 @@ func (r *run) inspectFile(call *history.Call, receipt adminapi.Receipt, file []b
 	state := newState(receipt)
 	r.recorder.addCount("files_compared")
 	if len(file) < chain.PageSizeFieldEnd || chain.SumPages(1, file, chain.DecodePageSize(file)) != receipt.Checksum {
-		r.recorder.reportViolation("wrong_content", fmt.Sprintf("the file of %s lacks the checksum of its receipt", call.DescribeRequest()))
+		r.recorder.reportViolation("wrong_content", "the file of %s lacks the checksum of its receipt",
+			call.DescribeRequest())
 		return state
 	}
 	if cached, found := r.ledgers.Load(receipt.Checksum); found {
@@ -60,7 +62,7 @@ func (r *run) inspectFile(call *history.Call, receipt adminapi.Receipt, file []b
 	}
 	content, err := ledger.ReadFile(file)
 	if err != nil {
-		r.recorder.reportViolation("wrong_content", fmt.Sprintf("%s: %v", call.DescribeRequest(), err))
+		r.recorder.reportViolation("wrong_content", "%s: %v", call.DescribeRequest(), err)
 		return state
 	}
 	state.Ledger = &content
@@ -101,7 +103,8 @@ func isRecordReadable(ctx context.Context, store objectstore.Store, key string) 
 // mayNeedStream reports whether the tenant id may have transactions in the stream whose index is at indexKey.
 func (r *run) mayNeedStream(id chain.TenantID, indexKey string) bool {
 	current := r.readManifest(id)
-	return current == nil || slices.ContainsFunc(append(current.FormerOwners, current.Owner), func(owner manifest.Ownership) bool {
-		return strings.HasPrefix(indexKey, owner.Stream.KeyPrefix())
-	})
+	return current == nil || slices.ContainsFunc(append(current.FormerOwners, current.Owner),
+		func(owner manifest.Ownership) bool {
+			return strings.HasPrefix(indexKey, owner.Stream.KeyPrefix())
+		})
 }

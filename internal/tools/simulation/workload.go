@@ -103,7 +103,8 @@ func (a actor) pickName() string {
 // pickMachine prefers the owner of the first name.
 func (a actor) pickMachine() *cluster.Machine {
 	if last := a.recorder.findStatus(a.plan.names[0]); last != nil && a.random.IntN(3) == 0 {
-		if current := a.readManifest(last.Status.ID); current != nil && a.cluster.FindMachine(current.Owner.Stream.Node) != nil {
+		if current := a.readManifest(last.Status.ID); current != nil &&
+			a.cluster.FindMachine(current.Owner.Stream.Node) != nil {
 			return a.cluster.FindMachine(current.Owner.Stream.Node)
 		}
 	}
@@ -210,7 +211,8 @@ func (a actor) deleteAndRevive(name string) {
 		func(a actor, name string) { a.pickCaller().importTenant(name) },
 		func(a actor, name string) { a.pickCaller().forkTenant(a.pickName(), name, chain.Point{}) })
 	undelete := actor.restoreAndUndo
-	a.raceSteps(name, pickOne(a.random, [][]func(actor, string){{}, {undelete}, {undelete}, {reuse}, {undelete, reuse}, {undelete, reuse}}...)...)
+	a.raceSteps(name, pickOne(a.random, [][]func(actor, string){{}, {undelete}, {undelete}, {reuse}, {undelete, reuse},
+		{undelete, reuse}}...)...)
 }
 
 func (a actor) verifyTenant(name string) {
@@ -237,8 +239,10 @@ func (a actor) drainNode(string) {
 	time.Sleep(drawDuration(a.random, 4*time.Second))
 	if drain.Outcome == history.Acknowledged && processNumber != 0 && machine.GetProcessNumber() == processNumber {
 		for _, last := range a.recorder.listStatuses() {
-			if current := a.readManifest(last.Status.ID); current != nil && current.ExpiredAt == 0 && current.Owner.Stream.Node == machine.ID {
-				a.recorder.reportViolation("drained_node_has_tenant", fmt.Sprintf("%s, but its stream %s owns the tenant of %s", drain, current.Owner.Stream, last))
+			if current := a.readManifest(last.Status.ID); current != nil && current.ExpiredAt == 0 &&
+				current.Owner.Stream.Node == machine.ID {
+				a.recorder.reportViolation("drained_node_has_tenant", "%s, but its stream %s owns the tenant of %s",
+					drain, current.Owner.Stream, last)
 			}
 		}
 	}

@@ -87,7 +87,9 @@ func Run(ctx context.Context, options Options) (*Summary, error) {
 	return summary, group.Wait()
 }
 
-func runSeed(ctx context.Context, options Options, seed uint64) (result simulation.Result, output []byte, cpuTime time.Duration, err error) {
+func runSeed(
+	ctx context.Context, options Options, seed uint64,
+) (result simulation.Result, output []byte, cpuTime time.Duration, err error) {
 	timeoutCtx, cancel := context.WithTimeout(ctx, options.Timeout)
 	defer cancel()
 	command := options.NewCommand(timeoutCtx, seed)

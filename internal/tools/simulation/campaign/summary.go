@@ -48,7 +48,8 @@ func (s *Summary) String() string {
 	for _, name := range slices.Sorted(maps.Keys(s.Counts)) {
 		fmt.Fprintf(&text, "%s=%d ", name, s.Counts[name])
 	}
-	fmt.Fprintf(&text, "\n%d of %d seeds failed; %.2f s of CPU time per seed\n", s.FailureCount, s.SeedCount, s.CPUTime.Seconds()/float64(s.SeedCount))
+	fmt.Fprintf(&text, "\n%d of %d seeds failed; %.2f s of CPU time per seed\n", s.FailureCount, s.SeedCount,
+		s.CPUTime.Seconds()/float64(s.SeedCount))
 	for _, kind := range slices.Sorted(maps.Keys(s.SeedsByKind)) {
 		seeds := slices.Sorted(slices.Values(s.SeedsByKind[kind]))
 		fmt.Fprintf(&text, "%-24s %6d  %v\n", kind, len(seeds), seeds[:min(len(seeds), maxListedSeeds)])

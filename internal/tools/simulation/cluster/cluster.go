@@ -68,7 +68,8 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{Network: network.New(options.Seed), Store: store, options: options, clientTransport: client.NewTransport(nil)}
+	c := &Cluster{Network: network.New(options.Seed), Store: store, options: options,
+		clientTransport: client.NewTransport(nil)}
 	dial := c.Network.NewEndpoint(clientHost).Dial
 	c.clientTransport.DialContext = withDialTimeout(dial)
 	for index := range options.NodeCount {
@@ -140,7 +141,8 @@ func (c *Cluster) ListLinks(machine *Machine) []network.Link {
 	links := []network.Link{{From: machine.ID, To: clientHost}, {From: clientHost, To: machine.ID}}
 	for _, other := range c.Machines {
 		if other != machine {
-			links = append(links, network.Link{From: machine.ID, To: other.ID}, network.Link{From: other.ID, To: machine.ID})
+			links = append(links, network.Link{From: machine.ID, To: other.ID},
+				network.Link{From: other.ID, To: machine.ID})
 		}
 	}
 	return links

@@ -158,7 +158,9 @@ func (m *Machine) readClock() chain.Time {
 
 // ListFiles returns the paths of the files whose path in the data directory starts with prefix.
 func (m *Machine) ListFiles(prefix string) []string {
-	return slices.DeleteFunc(m.Disk.ListFiles(), func(path string) bool { return !strings.HasPrefix(path, DataDirectory+"/"+prefix) })
+	return slices.DeleteFunc(m.Disk.ListFiles(), func(path string) bool {
+		return !strings.HasPrefix(path, DataDirectory+"/"+prefix)
+	})
 }
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)

@@ -87,7 +87,8 @@ func (t *storeTransport) sendRequest(request *http.Request, isMutation bool) (*h
 	if output := machine.cluster.options.Trace; isMutation && err != nil {
 		output.Printf(t.source, "store %s %s failed after %s: %v", request.Method, key, time.Since(startTime), err)
 	} else if isMutation {
-		output.Printf(t.source, "store %s %s size=%d status=%d", request.Method, key, request.ContentLength, response.StatusCode)
+		output.Printf(t.source, "store %s %s size=%d status=%d", request.Method, key, request.ContentLength,
+			response.StatusCode)
 	}
 	if lifetime.Err() == nil {
 		machine.cluster.options.AfterStoreRequest(machine, request.Method, key)

@@ -119,7 +119,8 @@ func (c *Call) DescribeRequest() string {
 
 // String returns the request and the result of c.
 func (c *Call) String() string {
-	text := fmt.Sprintf("%s [%s, %s] %s", c.DescribeRequest(), trace.FormatTime(c.Start), trace.FormatTime(c.End), c.Outcome)
+	text := fmt.Sprintf("%s [%s, %s] %s", c.DescribeRequest(), trace.FormatTime(c.Start), trace.FormatTime(c.End),
+		c.Outcome)
 	if c.Err != nil {
 		text += fmt.Sprintf(" %s: %s", c.Err.Code, strings.ReplaceAll(c.Err.Message, "\n", "; "))
 	}
@@ -133,7 +134,8 @@ func (c *Call) String() string {
 		text += fmt.Sprintf(" undo=%d", c.UndoTxid)
 	}
 	if s := c.Status; s != nil {
-		text += fmt.Sprintf(" {id=%.8s owner=%s commit=%d backup=%d restorable=%s lost=%s protected=%t deleted=%t}", s.ID, s.Owner,
+		text += fmt.Sprintf(" {id=%.8s owner=%s commit=%d backup=%d restorable=%s lost=%s protected=%t deleted=%t}",
+			s.ID, s.Owner,
 			s.CommitTxid, s.BackupTxid, formatRanges(s.Restorable), formatRanges(s.Lost), s.Protected, s.DeletedAt != nil)
 	}
 	if v := c.Verification; v != nil {

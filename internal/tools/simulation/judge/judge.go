@@ -97,7 +97,8 @@ func (j *Judge) report(kind, format string, arguments ...any) {
 func (j *Judge) listEffectiveCalls(t *tenant, kind history.Kind) []*history.Call {
 	var calls []*history.Call
 	for _, call := range j.history.Calls {
-		isCandidate := call.Outcome == history.Unknown && call.Name == t.name || call.Outcome == history.Acknowledged && call.Tenant == t.id
+		isCandidate := call.Outcome == history.Unknown && call.Name == t.name ||
+			call.Outcome == history.Acknowledged && call.Tenant == t.id
 		if call.Kind == kind && isCandidate {
 			calls = append(calls, call)
 		}
@@ -113,5 +114,7 @@ func mayTakeEffectBetween(calls []*history.Call, from, to time.Time) bool {
 }
 
 func containsTxid(ranges []adminapi.Range, txid chain.Txid) bool {
-	return slices.ContainsFunc(ranges, func(span adminapi.Range) bool { return span.FromTxid <= txid && txid <= span.ToTxid })
+	return slices.ContainsFunc(ranges, func(span adminapi.Range) bool {
+		return span.FromTxid <= txid && txid <= span.ToTxid
+	})
 }

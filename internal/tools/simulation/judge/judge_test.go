@@ -44,7 +44,8 @@ func (b *builder) advance() time.Time {
 }
 
 func (b *builder) addCall(kind history.Kind, outcome history.Outcome) *history.Call {
-	call := &history.Call{ID: len(b.Calls) + 1, Kind: kind, Name: "shop", Tenant: firstID, Start: b.advance(), End: b.advance(), Outcome: outcome}
+	call := &history.Call{ID: len(b.Calls) + 1, Kind: kind, Name: "shop", Tenant: firstID, Start: b.advance(),
+		End: b.advance(), Outcome: outcome}
 	b.Calls = append(b.Calls, call)
 	return call
 }
@@ -80,7 +81,8 @@ func (b *builder) addDamage(key string, kind history.DamageKind) {
 }
 
 func (b *builder) addDiskFault(exceedsBound bool) {
-	b.DiskFaults = append(b.DiskFaults, history.DiskFault{Time: b.advance(), Tenants: []chain.TenantID{firstID}, ExceedsBound: exceedsBound})
+	b.DiskFaults = append(b.DiskFaults, history.DiskFault{Time: b.advance(), Tenants: []chain.TenantID{firstID},
+		ExceedsBound: exceedsBound})
 }
 
 func (b *builder) addVerify() {
@@ -93,7 +95,8 @@ func (b *builder) addAcceptedLoss() {
 }
 
 func TestRules(t *testing.T) {
-	all, first, second := []adminapi.Range{{ToTxid: 2}}, []adminapi.Range{{FromTxid: 1, ToTxid: 1}}, []adminapi.Range{{FromTxid: 2, ToTxid: 2}}
+	all, first, second := []adminapi.Range{{ToTxid: 2}}, []adminapi.Range{{FromTxid: 1,
+		ToTxid: 1}}, []adminapi.Range{{FromTxid: 2, ToTxid: 2}}
 	tests := map[string]struct {
 		extend   func(*builder)
 		expected []string
@@ -106,8 +109,10 @@ func TestRules(t *testing.T) {
 			b.addCall(history.Write, history.Refused)
 			b.addState(history.Read, 3, "2,3,4,")
 		}, []string{"refused_effect"}},
-		"a write is applied twice": {func(b *builder) { b.addState(history.Read, 3, "2,3,3,") }, []string{"unexplained_txid"}},
-		"a read is stale":          {func(b *builder) { b.addState(history.Read, 1, "2,") }, []string{"lost_write"}},
+		"a write is applied twice": {func(b *builder) {
+			b.addState(history.Read, 3, "2,3,3,")
+		}, []string{"unexplained_txid"}},
+		"a read is stale": {func(b *builder) { b.addState(history.Read, 1, "2,") }, []string{"lost_write"}},
 		"a txid is reused after an accepted loss": {func(b *builder) {
 			b.addAcceptedLoss()
 			b.addState(history.Write, 2, "2,5,")
@@ -116,7 +121,9 @@ func TestRules(t *testing.T) {
 			b.addAcceptedLoss()
 			b.addState(history.Write, 1000, "2,5,")
 		}, nil},
-		"txids skip without an accepted loss": {func(b *builder) { b.addState(history.Write, 1000, "2,4,") }, []string{"unexplained_txid"}},
+		"txids skip without an accepted loss": {func(b *builder) {
+			b.addState(history.Write, 1000, "2,4,")
+		}, []string{"unexplained_txid"}},
 		"an accepted loss is not listed": {func(b *builder) {
 			b.addAcceptedLoss()
 			b.addVerify()
@@ -138,7 +145,9 @@ func TestRules(t *testing.T) {
 			b.addCall(history.Delete, history.Acknowledged)
 			b.addStatus(history.Create, secondID, 0)
 		}, nil},
-		"a live tenant's name is reused": {func(b *builder) { b.addStatus(history.Create, secondID, 0) }, []string{"split_name"}},
+		"a live tenant's name is reused": {func(b *builder) {
+			b.addStatus(history.Create, secondID, 0)
+		}, []string{"split_name"}},
 		"a deleted tenant answers": {func(b *builder) {
 			b.addCall(history.Delete, history.Acknowledged)
 			b.addState(history.Read, 2, "2,3,")
@@ -149,7 +158,9 @@ func TestRules(t *testing.T) {
 		"a timestamp selects an earlier state": {func(b *builder) {
 			b.addState(history.RestoreTime, 1, "2,").Point = chain.AtTime(chain.TimeOf(b.now))
 		}, []string{"timestamp_untrue"}},
-		"a retained txid expires": {func(b *builder) { b.addFailedTxid(failure.PointExpired, "", second, nil) }, []string{"early_expiry"}},
+		"a retained txid expires": {func(b *builder) {
+			b.addFailedTxid(failure.PointExpired, "", second, nil)
+		}, []string{"early_expiry"}},
 		"an old txid expires": {func(b *builder) {
 			b.now = b.now.Add(retention)
 			b.addFailedTxid(failure.PointExpired, "", second, nil)
@@ -191,7 +202,9 @@ func TestRules(t *testing.T) {
 			restored.State, restored.UndoTxid = &history.State{Txid: 0}, 2
 			b.addFailure(history.RestoreUndo, chain.AtTxid(2), failure.ObjectMissing, segmentKey, restored)
 		}, []string{"undo_failed"}},
-		"a loss has no cause": {func(b *builder) { b.addStatus(history.Status, firstID, 2).Status.Lost = first }, []string{"false_damage"}},
+		"a loss has no cause": {func(b *builder) {
+			b.addStatus(history.Status, firstID, 2).Status.Lost = first
+		}, []string{"false_damage"}},
 	}
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {

@@ -14,7 +14,8 @@ import (
 func isAnyDamage(damage history.Damage) bool { return damage.Kind != history.OneRecordCopy }
 
 func isDataDamage(damage history.Damage) bool {
-	return damage.Kind == history.DataObject || damage.Kind == history.BothRecordCopies && !strings.HasPrefix(damage.Key, "names/")
+	return damage.Kind == history.DataObject ||
+		damage.Kind == history.BothRecordCopies && !strings.HasPrefix(damage.Key, "names/")
 }
 
 func isStreamDamage(damage history.Damage) bool {
@@ -52,7 +53,8 @@ func (j *Judge) namesDamagedObject(call *history.Call) bool {
 // mayLackRecord reports whether both copies of some record were destroyed during call.
 func (j *Judge) mayLackRecord(call *history.Call) bool {
 	return j.countDamages(call.End, func(damage history.Damage) bool {
-		return damage.Kind == history.BothRecordCopies && (damage.RecoveryTime.IsZero() || !damage.RecoveryTime.Before(call.Start))
+		return damage.Kind == history.BothRecordCopies &&
+			(damage.RecoveryTime.IsZero() || !damage.RecoveryTime.Before(call.Start))
 	}) > 0
 }
 

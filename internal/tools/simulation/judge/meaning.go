@@ -39,7 +39,8 @@ func (j *Judge) collectFacts() {
 		}
 		t := j.tenants[call.Tenant]
 		// A restore of the current content takes no txid.
-		if replaced := t.facts[call.UndoTxid]; replaced != nil && replaced.Checksum != (chain.Checksum{}) && replaced.Checksum != copied.Checksum {
+		if replaced := t.facts[call.UndoTxid]; replaced != nil && replaced.Checksum != (chain.Checksum{}) &&
+			replaced.Checksum != copied.Checksum {
 			copied.Txid = call.UndoTxid + 1
 			j.addFact(t, copied, call, "restore_content")
 		}
@@ -67,7 +68,8 @@ func (j *Judge) addFact(t *tenant, state history.State, call *history.Call, viol
 		merged.Ledger = state.Ledger
 	}
 	if hasConflict {
-		j.report(violationKind, "txid %d of %s has two meanings: %s, and earlier %s", state.Txid, t.name, call, known.sources)
+		j.report(violationKind, "txid %d of %s has two meanings: %s, and earlier %s", state.Txid, t.name, call,
+			known.sources)
 	} else if merged != known.State {
 		known.State, known.sources = merged, append(known.sources, call)
 	}
@@ -126,11 +128,13 @@ func (j *Judge) checkTransitions(t *tenant) {
 		}
 		kind := "unexplained_txid"
 		if slices.ContainsFunc(j.history.Calls, func(call *history.Call) bool {
-			return call.Kind == history.Restore && call.Outcome == history.Refused && call.Name == t.name && t.mayBeRestoredBy(call, previous, next)
+			return call.Kind == history.Restore && call.Outcome == history.Refused && call.Name == t.name &&
+				t.mayBeRestoredBy(call, previous, next)
 		}) {
 			kind = "refused_effect"
 		}
-		j.report(kind, "no accepted request leads from txid %d to txid %d of %s: %s, then %s", previous.Txid, next.Txid, t.name, previous.sources, next.sources)
+		j.report(kind, "no accepted request leads from txid %d to txid %d of %s: %s, then %s", previous.Txid, next.Txid,
+			t.name, previous.sources, next.sources)
 	}
 }
 

@@ -40,7 +40,8 @@ func (j *Judge) checkCreations(name string, tenants []*tenant) {
 		}
 	}
 	if len(tenants) > creationCount {
-		j.report("refused_effect", "%d tenants had the name %s, but only %d creations of it were not refused", len(tenants), name, creationCount)
+		j.report("refused_effect", "%d tenants had the name %s, but only %d creations of it were not refused",
+			len(tenants), name, creationCount)
 	}
 }
 
@@ -75,7 +76,8 @@ func (j *Judge) findProofOfLife(t *tenant, call *history.Call) *history.Call {
 func (j *Judge) checkPresence(t *tenant) {
 	for _, call := range j.history.Calls {
 		hasOtherToken := (call.Kind == history.Write || call.Kind == history.Read) && call.Tenant != t.id
-		isAbsent := call.Name == t.name && !hasOtherToken && call.Err != nil && call.Err.Code == failure.TenantNotFound && !j.mayLackRecord(call)
+		isAbsent := call.Name == t.name && !hasOtherToken && call.Err != nil &&
+			call.Err.Code == failure.TenantNotFound && !j.mayLackRecord(call)
 		isDeleted := call.Status != nil && call.Status.ID == t.id && call.Status.DeletedAt != nil
 		if !isAbsent && !isDeleted {
 			continue
@@ -99,7 +101,8 @@ func (j *Judge) checkSuccession(t, successor *tenant) {
 		}
 		for _, later := range t.heads {
 			if served.isLive && later.isLive && later.call.Start.After(served.call.End) {
-				j.report("split_name", "%s has two tenants: %s, then %s, then %s", t.name, t.heads[0].call, served.call, later.call)
+				j.report("split_name", "%s has two tenants: %s, then %s, then %s", t.name, t.heads[0].call, served.call,
+					later.call)
 				return
 			}
 		}

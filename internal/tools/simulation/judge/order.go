@@ -10,7 +10,8 @@ func (j *Judge) checkOrder(t *tenant) {
 				break
 			}
 			if later.txid < earlier.txid || later.txid == earlier.txid && later.call.Kind == history.Write {
-				j.report("lost_write", "%s went back from txid %d to %d: %s, then %s", t.name, earlier.txid, later.txid, earlier.call, later.call)
+				j.report("lost_write", "%s went back from txid %d to %d: %s, then %s", t.name, earlier.txid, later.txid,
+					earlier.call, later.call)
 				return
 			}
 		}
@@ -27,7 +28,8 @@ func (j *Judge) checkPositions(t *tenant) {
 			if !earlier.call.End.Before(later.Start) {
 				break
 			}
-			if status := earlier.call.Status; status != nil && status.ID == t.id && later.Status.BackupTxid < status.BackupTxid {
+			if status := earlier.call.Status; status != nil && status.ID == t.id &&
+				later.Status.BackupTxid < status.BackupTxid {
 				j.report("position", "backup_txid decreased: %s, then %s", earlier.call, later)
 				return
 			}

@@ -39,7 +39,8 @@ func (j *Judge) checkFailedTxid(t *tenant, call *history.Call) {
 	case call.Err.Code == failure.NotBackedUp && call.Kind == history.RestoreUndo:
 		return // The restore does not wait for its publication.
 	case call.Err.Code == failure.NotBackedUp && j.countDamages(call.End, isStreamDamage) > 0:
-		j.report("damage_not_named", "a published txid fails without the key of the damaged object: %s, after %s", call, call.Basis)
+		j.report("damage_not_named", "a published txid fails without the key of the damaged object: %s, after %s", call,
+			call.Basis)
 		return
 	default:
 		j.report("intact_point_failed", "%s, after %s", call, call.Basis)
@@ -55,7 +56,8 @@ func (j *Judge) checkFailedTxid(t *tenant, call *history.Call) {
 	if status := call.Basis.Status; status != nil && j.mustKnowDamage(t, call) {
 		if containsTxid(status.Restorable, txid) {
 			j.report("listed_point_failed", "%s, after %s", call, call.Basis)
-		} else if !containsTxid(status.Lost, txid) && j.isVerified(t, call) && !j.MayHaveExpired(t.id, call.Point, call.End) {
+		} else if !containsTxid(status.Lost, txid) && j.isVerified(t, call) &&
+			!j.MayHaveExpired(t.id, call.Point, call.End) {
 			j.report("unlisted_loss", "%s, after %s", call, call.Basis)
 		}
 	}
@@ -76,7 +78,8 @@ func (j *Judge) checkFailedUndo(t *tenant, call *history.Call) {
 // mustKnowDamage reports whether the status that call tests must reflect all damage up to call.
 func (j *Judge) mustKnowDamage(t *tenant, call *history.Call) bool {
 	status := call.Basis.Status
-	hasDetectedOnlyDamage := !status.Protected && len(status.Lost) > 0 && j.countDamages(call.End, isAnyDamage) == 1 && !j.hasDiskFault(call.End)
+	hasDetectedOnlyDamage := !status.Protected && len(status.Lost) > 0 && j.countDamages(call.End, isAnyDamage) == 1 &&
+		!j.hasDiskFault(call.End)
 	return hasDetectedOnlyDamage || j.isVerified(t, call)
 }
 
@@ -84,7 +87,8 @@ func (j *Judge) mustKnowDamage(t *tenant, call *history.Call) bool {
 func (j *Judge) isVerified(t *tenant, restore *history.Call) bool {
 	damageCount := j.countDamages(restore.End, isAnyDamage)
 	return slices.ContainsFunc(t.calls, func(call *history.Call) bool {
-		return call.Verification != nil && call.End.Before(restore.Basis.Start) && j.countDamages(call.Start, isAnyDamage) == damageCount &&
+		return call.Verification != nil && call.End.Before(restore.Basis.Start) &&
+			j.countDamages(call.Start, isAnyDamage) == damageCount &&
 			!slices.ContainsFunc(j.history.DiskFaults, func(fault history.DiskFault) bool {
 				return fault.ExceedsBound && fault.Time.After(restore.Basis.Start) && fault.Time.Before(restore.End)
 			})
@@ -97,7 +101,8 @@ func (j *Judge) mayBeInAcceptedLoss(t *tenant, call *history.Call) bool {
 	if !j.hasAcceptedLoss(call.End) {
 		return false
 	}
-	return call.Point.Txid == nil || j.countDamages(call.End, isAnyDamage) > 0 || !t.wasListedAsRestorable(*call.Point.Txid, call)
+	return call.Point.Txid == nil || j.countDamages(call.End, isAnyDamage) > 0 ||
+		!t.wasListedAsRestorable(*call.Point.Txid, call)
 }
 
 func (t *tenant) wasListedAsRestorable(txid chain.Txid, before *history.Call) bool {

@@ -13,14 +13,19 @@ func (j *Judge) checkTimestamps(t *tenant) {
 	facts := slices.DeleteFunc(t.listFacts(), func(known *fact) bool { return known.CommitTime.IsZero() })
 	for index := 1; index < len(facts); index++ {
 		if facts[index].CommitTime.Before(facts[index-1].CommitTime) {
-			j.report("timestamp_meaning", "commit times of %s decrease: %s, then %s", t.name, facts[index-1].sources, facts[index].sources)
+			j.report("timestamp_meaning", "commit times of %s decrease: %s, then %s", t.name, facts[index-1].sources,
+				facts[index].sources)
 			break
 		}
 	}
-	answers := slices.DeleteFunc(slices.Clone(t.calls), func(call *history.Call) bool { return call.Point.Time == nil || call.State == nil })
+	answers := slices.DeleteFunc(slices.Clone(t.calls), func(call *history.Call) bool {
+		return call.Point.Time == nil || call.State == nil
+	})
 	for _, answer := range answers {
 		limit, txid := answer.Point.Time.AsTime(), answer.State.Txid
-		if index := slices.IndexFunc(facts, func(known *fact) bool { return (known.Txid <= txid) == known.CommitTime.After(limit) }); index >= 0 {
+		if index := slices.IndexFunc(facts, func(known *fact) bool {
+			return (known.Txid <= txid) == known.CommitTime.After(limit)
+		}); index >= 0 {
 			j.report("timestamp_meaning", "%s contradicts the commit time of %s", answer, facts[index].sources)
 		}
 		if index := slices.IndexFunc(answers, func(other *history.Call) bool {
@@ -30,7 +35,8 @@ func (j *Judge) checkTimestamps(t *tenant) {
 		}
 		if index := slices.IndexFunc(t.heads, func(observed head) bool {
 			return observed.txid > txid && observed.call.End.Before(limit.Add(-ClockTolerance)) ||
-				observed.txid <= txid && observed.call.Kind == history.Write && observed.call.Start.After(limit.Add(ClockTolerance))
+				observed.txid <= txid && observed.call.Kind == history.Write &&
+					observed.call.Start.After(limit.Add(ClockTolerance))
 		}); index >= 0 {
 			j.report("timestamp_untrue", "%s is wrong in true time: %s", answer, t.heads[index].call)
 		}
@@ -48,9 +54,8 @@ func (j *Judge) MayHaveExpired(id chain.TenantID, point chain.Point, now time.Ti
 		return point.Time.AsTime().Before(horizon) || point.Time.AsTime().Before(t.heads[0].call.End.Add(ClockTolerance)) ||
 			mayTakeEffectBetween(j.listEffectiveCalls(t, history.Delete), time.Time{}, horizon)
 	}
-	if point.Txid != nil && !slices.ContainsFunc(t.heads, func(observed head) bool { return observed.txid <= *point.Txid }) &&
-		!slices.ContainsFunc(t.statuses, func(call *history.Call) bool { return containsTxid(call.Status.Restorable, *point.Txid) }) {
-		return true // The txid may precede the base of a fork.
+	if point.Txid != nil && t.mayPrecedeBase(*point.Txid) {
+		return true
 	}
 	// Otherwise the txid must have been replaced, or the tenant deleted, before the horizon.
 	var isReplaced bool
@@ -64,6 +69,13 @@ func (j *Judge) MayHaveExpired(id chain.TenantID, point chain.Point, now time.Ti
 	}
 	isOld := !horizon.Before(j.history.Calls[0].Start)
 	return isOld && (isReplaced || t.hasUnknownChange() || len(j.listEffectiveCalls(t, history.Delete)) > 0)
+}
+
+// mayPrecedeBase reports whether txid may be below the first txid of t, as it can be in a fork.
+func (t *tenant) mayPrecedeBase(txid chain.Txid) bool {
+	isListed := func(call *history.Call) bool { return containsTxid(call.Status.Restorable, txid) }
+	isAtOrBelow := func(observed head) bool { return observed.txid <= txid }
+	return !slices.ContainsFunc(t.statuses, isListed) && !slices.ContainsFunc(t.heads, isAtOrBelow)
 }
 
 func (t *tenant) hasUnknownChange() bool {
@@ -84,8 +96,12 @@ func (j *Judge) getRetention(t *tenant) time.Duration {
 }
 
 func (j *Judge) mayBeFork(t *tenant) bool {
-	if slices.ContainsFunc(t.statuses, func(call *history.Call) bool { return call.Kind == history.Create || call.Kind == history.Import }) {
+	if slices.ContainsFunc(t.statuses, func(call *history.Call) bool {
+		return call.Kind == history.Create || call.Kind == history.Import
+	}) {
 		return false
 	}
-	return slices.ContainsFunc(j.history.Calls, func(call *history.Call) bool { return call.Kind == history.Fork && call.Target == t.name })
+	return slices.ContainsFunc(j.history.Calls, func(call *history.Call) bool {
+		return call.Kind == history.Fork && call.Target == t.name
+	})
 }

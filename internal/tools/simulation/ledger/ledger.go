@@ -98,7 +98,8 @@ func (e Entry) ListStatements() []client.Statement {
 		{SQL: "CREATE TABLE IF NOT EXISTS payload(slot INTEGER PRIMARY KEY, body BLOB)"},
 		{SQL: fmt.Sprintf("INSERT INTO ledger(entry) VALUES('%s')", e)},
 		{SQL: fmt.Sprintf("DELETE FROM payload WHERE slot = %d", bulkSlot)},
-		{SQL: fmt.Sprintf("INSERT OR REPLACE INTO payload VALUES(%d, ?)", e.getSlot()), Arguments: client.Values{e.generateBody()}},
+		{SQL: fmt.Sprintf("INSERT OR REPLACE INTO payload VALUES(%d, ?)", e.getSlot()),
+			Arguments: client.Values{e.generateBody()}},
 		{SQL: Query},
 		{SQL: "COMMIT"},
 	}
@@ -112,7 +113,8 @@ func BuildFile(entry Entry) ([]byte, error) {
 	}
 	defer connection.Close()
 	for _, statement := range entry.ListStatements() {
-		if err := connection.Exec(strings.Replace(statement.SQL, "?", fmt.Sprintf("x'%x'", entry.generateBody()), 1)); err != nil {
+		if err := connection.Exec(strings.Replace(statement.SQL, "?", fmt.Sprintf("x'%x'", entry.generateBody()),
+			1)); err != nil {
 			return nil, err
 		}
 	}
@@ -143,7 +145,9 @@ func ReadFile(file []byte) (Ledger, error) {
 	bodies := map[int][]byte{}
 	err = errors.Join(
 		visitRows(connection, Query, func(row *sqlite3.Stmt) { text = row.ColumnText(0) }),
-		visitRows(connection, "SELECT slot, body FROM payload", func(row *sqlite3.Stmt) { bodies[row.ColumnInt(0)] = row.ColumnBlob(1, nil) }))
+		visitRows(connection, "SELECT slot, body FROM payload", func(row *sqlite3.Stmt) {
+			bodies[row.ColumnInt(0)] = row.ColumnBlob(1, nil)
+		}))
 	if err == nil && !maps.EqualFunc(bodies, Ledger(text).listPayload(), func(body []byte, entry Entry) bool {
 		return bytes.Equal(body, entry.generateBody())
 	}) {

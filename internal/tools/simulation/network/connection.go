@@ -87,7 +87,8 @@ func (c *connection) Write(data []byte) (int, error) {
 	switch {
 	case c.err != nil:
 		return 0, newError("write", c.err)
-	case c.peer.err != nil && !c.isBlocked() && len(c.incoming) > 0 && time.Now().After(c.incoming[len(c.incoming)-1].arrivalTime):
+	case c.peer.err != nil && !c.isBlocked() && len(c.incoming) > 0 &&
+		time.Now().After(c.incoming[len(c.incoming)-1].arrivalTime):
 		return 0, newError("write", syscall.EPIPE)
 	case len(data) > 0:
 		c.sendPacket(bytes.Clone(data))

@@ -1,0 +1,76 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"bilberry.dev/bilberry/internal/tools/simulation/history"
+)
+
+// runRounds alternates faults under load with recovery, and ends with an audit.
+func (a actor) runRounds() {
+	isRecovered := a.waitUntilRecovered(false) && a.createFirstTenants()
+	for round := 1; isRecovered && round <= a.plan.roundCount; round++ {
+		a.trace.Printf("plan", "round %d", round)
+		stopWorkload := a.startWorkload()
+		time.Sleep(drawDuration(a.random, 8*time.Second))
+		a.runFaults()
+		stopWorkload()
+		// Without a verification, damage stays undetected into the next round.
+		isRecovered = a.waitUntilRecovered(round == a.plan.roundCount || a.random.IntN(3) == 0)
+	}
+	if isRecovered && a.plan.destroysMachine && a.damagedMachine == nil {
+		isRecovered = a.destroyMachine()
+	}
+	if isRecovered {
+		a.auditRecoveredCluster()
+	}
+	a.auditStore()
+}
+
+// destroyMachine removes a machine of a healthy cluster for good, and reports whether the others recovered.
+func (a actor) destroyMachine() bool {
+	// This prevents drains. Each ends with a restart, after which a log waits for all of its copies.
+	a.isDraining.Store(true)
+	stopWorkload := a.startWorkload()
+	time.Sleep(drawDuration(a.random, 3*time.Second))
+	a.destroyedMachine = a.pickMachine()
+	a.recorder.addCount("fault.destroy_machine")
+	a.trace.Printf("fault", "%s for good", a.crashAndDamageDisk(a.destroyedMachine,
+		eraseFiles(a.destroyedMachine)).description)
+	time.Sleep(drawDuration(a.random, 10*time.Second))
+	stopWorkload()
+	return a.waitUntilRecovered(true)
+}
+
+func (a actor) createFirstTenants() bool {
+	for _, name := range a.plan.names {
+		var call *history.Call
+		if a.random.IntN(2) == 0 {
+			call = a.newOperator().importTenant(name)
+		} else {
+			call = a.newOperator().createTenant(name, a.drawCreateRequest())
+		}
+		if call.Err != nil {
+			a.recorder.reportViolation("tenant_unavailable", "before any fault: %s", call)
+			return false
+		}
+	}
+	return true
+}
+
+// listNames returns the names of the plan, and those that have a binding or have had a status.
+func (r *run) listNames() []string {
+	names := slices.Clone(r.plan.names)
+	for _, key := range r.cluster.CloneStore().Keys() {
+		if rest, isBinding := strings.CutPrefix(key, "names/"); isBinding {
+			names = append(names, strings.Split(rest, "/")[0])
+		}
+	}
+	for _, last := range r.recorder.listStatuses() {
+		names = append(names, last.Status.Name)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
