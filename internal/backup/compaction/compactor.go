@@ -150,7 +150,7 @@ func (c *Compactor) compactBatch(ctx context.Context, through chain.Txid, onDama
 	})
 }
 
-// writeReadablePrefix stores batch, or the part of it that precedes a damaged piece.
+// writeReadablePrefix stores batch, or the part of it that precedes a transaction without an intact copy.
 func (c *Compactor) writeReadablePrefix(ctx context.Context, m *manifest.Manifest, batch Batch) (segment.Ref, error) {
 	ref, err := c.writeBatch(ctx, batch)
 	if !failure.IsDamage(err) {
@@ -158,10 +158,14 @@ func (c *Compactor) writeReadablePrefix(ctx context.Context, m *manifest.Manifes
 	}
 	key := failure.From(err).Key
 	index := slices.IndexFunc(batch.Pieces, func(piece stream.Piece) bool { return verify.IsKeyOfPiece(piece, key) })
-	if index <= 0 {
-		return ref, err
+	if index > 0 {
+		return c.writeReadablePrefix(ctx, m, PlanBatch(m, batch.Pieces[:index], batch.Pieces[index-1].LastTxid))
 	}
-	return c.writeReadablePrefix(ctx, m, PlanBatch(m, batch.Pieces[:index], batch.Pieces[index-1].LastTxid))
+	// A log that lacks the end of the batch may still hold the damaged piece.
+	if logEnd := FindLogEnd(c.Log, batch.After, batch.Through); batch.After < logEnd && logEnd < batch.Through {
+		return c.writeReadablePrefix(ctx, m, PlanBatch(m, batch.Pieces, logEnd))
+	}
+	return ref, err
 }
 
 func (c *Compactor) writeBatch(ctx context.Context, batch Batch) (segment.Ref, error) {

@@ -75,7 +75,12 @@ func (c *localCopy) confirmRecords(
 		case failure.CodeOf(resolveErr) == failure.PointExpired:
 			return false
 		case failure.IsDamage(resolveErr):
-			confirmed.damage = resolveErr
+			isPublished, offsetErr := c.isPublished(ctx, local.Txid)
+			if isPublished {
+				confirmed.last = &local
+				return false
+			}
+			confirmed.damage, err = resolveErr, cmp.Or(err, offsetErr)
 		default:
 			err = cmp.Or(err, resolveErr)
 		}
@@ -85,6 +90,15 @@ func (c *localCopy) confirmRecords(
 		sort.Search(int(last.Txid), func(txid int) bool { return err != nil || isBeyondChain(txid) })
 	}
 	return confirmed, err
+}
+
+// isPublished confirms the local record of txid by its log offset, which needs no object that holds txid.
+func (c *localCopy) isPublished(ctx context.Context, txid chain.Txid) (bool, error) {
+	directory, end, ok := c.getLog().LocateTransaction(txid)
+	if !ok {
+		return false, nil
+	}
+	return c.host.Leader.IsPublished(ctx, directory, end)
 }
 
 // listRecordedPositions returns head and the positions in current that precede it, latest first.

@@ -71,6 +71,9 @@ func Open(disk vfs.FS, directory string, start uint64) (*Log, error) {
 	}, nil
 }
 
+// Directory returns the directory that was passed to Open.
+func (l *Log) Directory() string { return l.allocator.directory }
+
 // Start returns the offset of the first retained frame.
 func (l *Log) Start() uint64 {
 	l.mutex.Lock()

@@ -37,6 +37,17 @@ func (t *TenantLog) findLastPosition(maxTxid chain.Txid) (position chain.Positio
 	}
 }
 
+// LocateTransaction returns the directory of the log that holds txid, and the offset after its last record.
+func (t *TenantLog) LocateTransaction(txid chain.Txid) (directory string, end uint64, ok bool) {
+	t.log.mutex.Lock()
+	defer t.log.mutex.Unlock()
+	index := t.searchLocked(txid+1, 0) - 1
+	if index < 0 || t.extents[index].txid != txid {
+		return "", 0, false
+	}
+	return t.extents[index].file.Directory(), t.extents[index].end(), true
+}
+
 // TruncateAt keeps the records that lead to position, a point of the tenant's
 // chain. A crashed node may have logged transactions that the seal of its
 // stream does not include, so without that exact transaction no record stays.

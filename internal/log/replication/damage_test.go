@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/logfile"
 	"bilberry.dev/bilberry/internal/log/nodelog"
@@ -247,6 +248,13 @@ func TestCommitsBeyondAnAcceptedLossAreQuarantined(t *testing.T) {
 		require.NoError(t, os.RemoveAll(directory))
 		require.Empty(t, n.service.ListQuarantinedLogs())
 	}
+
+	// The owner may need the records below the seal to repair a pack.
+	kept, err := logfile.Open(vfs.OS, c.nodes[0].service.OwnLogDirectory(c.id, 1), 0)
+	require.NoError(t, err)
+	frames, err := kept.ReadFrames(0, batchBytes)
+	require.NoError(t, errors.Join(err, kept.Close()))
+	require.EqualValues(t, c.readIndex().Losses[0].EndOffset, len(frames))
 }
 
 func TestUnacknowledgedTailIsNotQuarantined(t *testing.T) {

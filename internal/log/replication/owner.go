@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"path/filepath"
 	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/log/logfile"
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
+	"bilberry.dev/bilberry/internal/log/stream"
 )
 
 // ownCopy is the owner's copy of a log. Either this process has led it, or stored describes the disk.
@@ -176,4 +178,15 @@ func (s *Service) closeLeaders() {
 			_ = own.leader.Close() // The leader's user gets the same result from Close.
 		}
 	}
+}
+
+// IsPublished reports whether the store proves that it has published the frames below the offset end
+// of this node's log in directory. It reads none of the packs that hold them, so those may be damaged.
+func (l *Leader) IsPublished(ctx context.Context, directory string, end uint64) (bool, error) {
+	log, isValid := parseLogName(l.service.options.NodeID, filepath.Base(directory))
+	if !isValid {
+		return false, nil
+	}
+	offset, err := stream.ReadPublishedOffset(ctx, l.service.options.Store, log.Stream, log.Epoch)
+	return err == nil && end <= offset, err
 }

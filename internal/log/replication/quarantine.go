@@ -75,19 +75,52 @@ func (s *Service) quarantineOwnLogs(ctx context.Context, next protocol.LogID) er
 			}
 			indexes[log.Stream] = index
 		}
-		if err := s.quarantineLostCommits(&index, log, s.OwnLogDirectory(log.Stream, log.Epoch)); err != nil {
+		directory := s.OwnLogDirectory(log.Stream, log.Epoch)
+		destination, err := s.quarantineLostCommits(&index, log, directory)
+		if err != nil {
 			return err
+		}
+		if destination == "" {
+			continue
+		}
+		// The records below the seal may be needed for a repair. A full disk must not keep the node from starting.
+		if err := copyFrames(s.options.FS, destination, directory, index.FindLoss(log.Epoch).EndOffset); err != nil {
+			slog.Warn("records below the seal remain only in the quarantine", "log", log, "error", err)
 		}
 	}
 	return nil
 }
 
+// copyFrames creates a log in the directory destination with the frames of that in source below the offset end.
+func copyFrames(disk vfs.FS, source, destination string, end uint64) (err error) {
+	original, err := logfile.Open(disk, source, 0)
+	if err != nil {
+		return err
+	}
+	defer original.Close()
+	copied, err := logfile.Open(disk, destination, original.Start())
+	if err != nil {
+		return err
+	}
+	for end = min(end, original.End()); err == nil && copied.End() < end; {
+		var frames []byte
+		if frames, err = original.ReadFrames(copied.End(), int(min(end-copied.End(), batchBytes))); err == nil {
+			err = copied.AppendFrames(frames)
+		}
+		if err == nil {
+			_, err = copied.Sync()
+		}
+	}
+	return errors.Join(err, copied.Close())
+}
+
 // quarantineLostCommits moves directory, which holds the log files of a copy, to the quarantine if it
 // has commits that the seal in index gave up. Beyond a seal with a quorum, no commit was acknowledged.
-func (s *Service) quarantineLostCommits(index *pack.Index, log protocol.LogID, directory string) error {
+// It returns the new path, or "" if it has moved nothing.
+func (s *Service) quarantineLostCommits(index *pack.Index, log protocol.LogID, directory string) (string, error) {
 	loss := index.FindLoss(log.Epoch)
 	if loss == nil {
-		return nil
+		return "", nil
 	}
 	report := quarantineReport{
 		Owner: log.Stream.Node, Stream: log.Stream.Number, Epoch: log.Epoch,
@@ -96,16 +129,16 @@ func (s *Service) quarantineLostCommits(index *pack.Index, log protocol.LogID, d
 	if err := report.addCommits(s.options.FS, directory); errors.Is(err, logfile.ErrCorruptFrame) {
 		report.Damage = err.Error()
 	} else if err != nil || len(report.Tenants) == 0 {
-		return err
+		return "", err
 	}
 	// The nonce separates copies of one log from several images of a disk.
 	destination := filepath.Join(s.getQuarantineDirectory(), fmt.Sprintf("%s-%016x", formatCopyName(log), generateNonce()))
 	if err := moveWithReport(s.options.FS, directory, destination, report); err != nil {
-		return fmt.Errorf("quarantine the copy of %s: %w", log, err)
+		return "", fmt.Errorf("quarantine the copy of %s: %w", log, err)
 	}
 	slog.Error("a log copy holds commits beyond a seal that accepted loss; it is kept until an operator removes it",
 		"log", log, "directory", destination, "tenant_count", len(report.Tenants))
-	return nil
+	return destination, nil
 }
 
 func (r *quarantineReport) addCommits(disk vfs.FS, directory string) error {

@@ -94,7 +94,8 @@ func (r *replica) removeCopy(ctx context.Context) error {
 	}
 	names, err := listSubdirectories(r.storage.disk, r.storage.directory)
 	for _, name := range names {
-		err = errors.Join(err, r.service.quarantineLostCommits(&index, r.log, filepath.Join(r.storage.directory, name)))
+		_, quarantineErr := r.service.quarantineLostCommits(&index, r.log, filepath.Join(r.storage.directory, name))
+		err = errors.Join(err, quarantineErr)
 	}
 	if err != nil {
 		return err

@@ -109,6 +109,31 @@ func ReadPublishedIndex(ctx context.Context, store objectstore.Store, id chain.S
 	return index, err
 }
 
+// ReadPublishedOffset returns an offset below which every commit in the log of epoch was published.
+// It is zero if the index or the epoch's seal is damaged, or if that seal has been emptied.
+func ReadPublishedOffset(ctx context.Context, store objectstore.Store, id chain.StreamID, epoch uint64) (uint64, error) {
+	index, err := ReadIndex(ctx, store, id)
+	switch loss := index.FindLoss(epoch); {
+	case IsIndexLost(err):
+		return 0, nil
+	case err != nil:
+		return 0, err
+	case loss != nil:
+		return loss.EndOffset, nil
+	case index.Epoch == epoch:
+		return index.ShippedOffset, nil
+	}
+	sealIndex := slices.IndexFunc(index.Seals, func(seal pack.ID) bool { return seal.Epoch == epoch })
+	if sealIndex < 0 {
+		return 0, nil
+	}
+	seal, _, err := storage{store, id}.readSlot(ctx, index.Seals[sealIndex])
+	if !seal.isSeal() {
+		return 0, err
+	}
+	return seal.directory.ScannedOffset, nil
+}
+
 // readState returns the index and the slots above its mark.
 func (s storage) readState(ctx context.Context) (pack.Index, unindexedSlots, error) {
 	startTime := time.Now()
