@@ -13,6 +13,8 @@ var (
 	manifestFormat = chain.Format{Name: "manifest", Magic: "BBMF", Version: 1}
 	archiveFormat  = chain.Format{Name: "manifest archive", Magic: "BBMA", Version: 1}
 	bindingFormat  = chain.Format{Name: "name binding", Magic: "BBNM", Version: 1}
+	// gapManifestFormat has the body of manifestFormat. The first release refuses it, where it would drop Manifest.Gaps.
+	gapManifestFormat = chain.Format{Name: manifestFormat.Name, Magic: manifestFormat.Magic, Version: 0x80 | manifestFormat.Version}
 )
 
 // Binding maps a name to its newest tenant.
@@ -28,13 +30,19 @@ func Encode(m *Manifest) ([]byte, error) {
 	if err := cmp.Or(m.CheckUnderstood(), m.Validate()); err != nil {
 		return nil, err
 	}
+	if len(m.Gaps) > 0 {
+		return encodeEnvelope(gapManifestFormat, m), nil
+	}
 	return encodeEnvelope(manifestFormat, m), nil
 }
 
 // Decode parses and validates the output of Encode. It accepts unknown fields, so that a restore still works.
 func Decode(data []byte) (_ *Manifest, err error) {
-	m := new(Manifest)
-	if m.unknown, err = decodeEnvelope(manifestFormat, data, m); err != nil {
+	m, format := new(Manifest), manifestFormat
+	if bytes.HasPrefix(data, gapManifestFormat.EncodeHeader()) {
+		format = gapManifestFormat
+	}
+	if m.unknown, err = decodeEnvelope(format, data, m); err != nil {
 		return nil, err
 	}
 	if err := m.Validate(); err != nil {
