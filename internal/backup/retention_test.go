@@ -2,6 +2,8 @@ package backup
 
 import (
 	"bytes"
+	"context"
+	"math"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/store/register"
 )
 
@@ -164,5 +167,37 @@ func TestArchiveOfALaterReleaseIsCopiedButNeitherRewrittenNorExpired(t *testing.
 		}
 		require.Contains(t, n.store.Keys(), referencedByTheField)
 		require.Zero(t, n.service.Stats().FailedJobCount)
+	})
+}
+
+func TestLongestRetentionExpiresNothing(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d := n.createDatabase()
+		n.writeSegments(d, 1, 2)
+		require.NoError(t, d.tenant.Update(n.ctx, markDeleted))
+		require.NoError(t, d.tenant.SetRetention(n.ctx, math.MaxInt64))
+		advanceClock(day)
+		n.requireExactHistory(d)
+	})
+}
+
+func TestTenantExpiresDuringItsRepair(t *testing.T) {
+	runNode(t, Options{Retention: day, VerifyInterval: 10_000 * day}, func(t *testing.T, n *node) {
+		d := n.createDatabase()
+		n.writeSegments(d, 1, 2)
+		require.NoError(t, d.tenant.Update(n.ctx, markDeleted))
+		advanceClock(day - time.Minute)
+		key := n.listKeys("/segments/")[0]
+		require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
+		d.viewErr = failure.NewMissing(key)
+		n.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
+			if request.Method == objectstore.MethodGet && request.Key == key && !d.tenant.Status().Protected {
+				time.Sleep(2 * time.Minute)
+			}
+			return apply()
+		})
+		d.tenant.RequestVerification()
+		advanceClock(day)
+		require.True(t, d.isExpired.Load())
 	})
 }

@@ -80,7 +80,11 @@ func (c *Chain) ListPieces(ctx context.Context, m *manifest.Manifest) ([]stream.
 }
 
 // RecordDamage adds marks, which may be empty, to m and recomputes its lost ranges.
+// It refuses a tombstone, which a deleted tenant can become at any moment of a verification.
 func (c *Chain) RecordDamage(ctx context.Context, m *manifest.Manifest, marks []manifest.Damage) error {
+	if err := commit.CheckNotExpired(m); err != nil {
+		return err
+	}
 	verify.AddMarks(m, marks)
 	return verify.UpdateLostRanges(ctx, c.Tenant.Store, m, c.FindHead(m).Position)
 }

@@ -142,7 +142,10 @@ func (r *Repairer) replaceObjects(ctx context.Context, found scrub.Result) ([]ma
 // after the last snapshot's first gap stay uncompacted, since they have no other copy.
 func (r *Repairer) recordLoss(ctx context.Context, marks []manifest.Damage) error {
 	m := r.Committer.Manifest()
-	latestBase := m.Generations[m.FindLatestSnapshotIndex()].Base
+	if err := commit.CheckNotExpired(m); err != nil {
+		return err
+	}
+	latestBase, generationID := m.Generations[m.FindLatestSnapshotIndex()].Base, m.CurrentGeneration().ID
 	if err := r.Compactor.CompactTail(ctx, latestBase.Txid, r.skipToNextGeneration); err != nil {
 		return err
 	}
@@ -150,7 +153,7 @@ func (r *Repairer) recordLoss(ctx context.Context, marks []manifest.Damage) erro
 	if err := r.Compactor.CompactTail(ctx, head.Txid, compaction.ReturnDamage); failure.IsDamage(err) {
 		m, cause := r.Committer.Manifest(), failure.From(err)
 		marks = append(marks, manifest.Damage{
-			Key: cause.Key, Code: cause.Code, Kind: manifest.KindPack, Generation: m.CurrentGeneration().ID,
+			Key: cause.Key, Code: cause.Code, Kind: manifest.KindPack, Generation: generationID,
 			Range: chain.Range{FromTxid: m.Compacted.Txid + 1, FromTime: m.Compacted.Time + 1, ToTxid: head.Txid, ToTime: head.Time},
 		})
 	} else if err != nil {

@@ -30,8 +30,13 @@ func TimeOf(t time.Time) Time {
 // AsTime converts t to a time.Time in UTC.
 func (t Time) AsTime() time.Time { return time.Unix(0, int64(t)).UTC() }
 
-// Add returns t + duration.
-func (t Time) Add(duration time.Duration) Time { return t + Time(duration) }
+// Add returns t plus duration. A sum after the year 2262 saturates, so that a distant deadline is never in the past.
+func (t Time) Add(duration time.Duration) Time {
+	if duration > 0 && t > math.MaxInt64-Time(duration) {
+		return math.MaxInt64
+	}
+	return t + Time(duration)
+}
 
 // String returns t in RFC 3339 with nanosecond precision.
 func (t Time) String() string { return t.AsTime().Format(time.RFC3339Nano) }
