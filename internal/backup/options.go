@@ -23,7 +23,7 @@ type Stream interface {
 	published.Stream
 	repair.IndexWriter
 	Epoch() uint64
-	SetCompacted(chain.TenantID, chain.Txid)
+	SetCompacted(tenant chain.TenantID, txid chain.Txid, skipped ...chain.Range)
 }
 
 // Source is a tenant's live database and local log. It must be safe for concurrent use.

@@ -135,8 +135,12 @@ func (o manifestObserver) OnManifest(previous, current *manifest.Manifest, origi
 		return
 	}
 	t.snapshotter.RemoveFinishedViews(previous, current)
+	var skipped []chain.Range
+	for _, mark := range current.ListSkippedRanges() {
+		skipped = append(skipped, mark.Range)
+	}
 	// A segment is read back before its commit, and from then on no restore or repair reads the packs that it covers.
-	t.service.options.Stream.SetCompacted(current.Tenant, current.Compacted.Txid)
+	t.service.options.Stream.SetCompacted(current.Tenant, current.Compacted.Txid, skipped...)
 	if origin == commit.Swapped {
 		t.releaser.ReleaseNewSegment(previous, current)
 	}

@@ -108,7 +108,10 @@ func (k *Keeper) proveIndependent(ctx context.Context, fork *manifest.Manifest) 
 	switch {
 	case err != nil:
 		return false, err
-	case oldest == nil || !oldest.IsForkBase(fork.Tenant):
+	case oldest == nil:
+		// An archive that is marked as lost may return, with a snapshot that needs the pinned point.
+		return fork.IsExpired(), nil
+	case !oldest.IsForkBase(fork.Tenant):
 		return true, nil
 	case !fork.HasUsableSnapshot(*oldest):
 		// The fork's owner rebuilds the snapshot from the pinned point.

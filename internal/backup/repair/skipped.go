@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
@@ -64,7 +65,11 @@ func (r *Repairer) writeLogRemnant(ctx context.Context, lostTxid chain.Txid) ([]
 // fillSkippedRanges writes what can be read by now of the start of each range that compaction has skipped.
 func (r *Repairer) fillSkippedRanges(ctx context.Context) error {
 	m := r.Committer.Manifest()
-	sources := r.listSegmentSources(ctx, m.Remnants.Segments)
+	sources, err := r.listSkippedPieceSources(ctx, m)
+	if err != nil {
+		return err
+	}
+	sources = append(sources, r.listSegmentSources(ctx, m.Remnants.Segments)...)
 	if len(m.Remnants.Owners) > 1 {
 		sources = append(sources, r.newFormerStreamSource(ctx, m))
 	}
@@ -83,6 +88,26 @@ func (r *Repairer) fillSkippedRanges(ctx context.Context) error {
 		m.PruneRemnants()
 		return r.Chain.RecordDamage(ctx, m, nil)
 	})
+}
+
+// listSkippedPieceSources returns the pieces that an owner has kept in its own stream when it skipped them.
+func (r *Repairer) listSkippedPieceSources(ctx context.Context, m *manifest.Manifest) (sources []recordSource, _ error) {
+	for _, owner := range m.Remnants.Owners {
+		tails, err := stream.ReadSkippedTails(ctx, r.Tenant.DataStore, owner.Stream, m.Tenant)
+		if err != nil && !failure.IsDamage(err) {
+			return nil, err
+		}
+		for _, tail := range tails {
+			uncompacted := &manifest.Manifest{
+				Tenant: m.Tenant, Name: m.Name, Owner: manifest.Ownership{Stream: owner.Stream, Epoch: tail.OwnershipEpoch},
+			}
+			read := func(after, through chain.Txid) chain.Records {
+				return restore.NewReader(r.Tenant.DataStore, uncompacted, &tail).ReadRecords(ctx, after, through)
+			}
+			sources = append(sources, recordSource{firstTxid: tail.Pieces[0].FirstTxid, lastTxid: tail.Head.Txid, read: read})
+		}
+	}
+	return sources, nil
 }
 
 // newFormerStreamSource reads the packs of m.Remnants.Owners, as if compaction had not passed them.

@@ -106,7 +106,10 @@ func (e *Expirer) ExpireHistory(ctx context.Context) error {
 		if AdvanceHorizon(m, horizon); expiry == nil {
 			return nil
 		}
-		return expiry.ApplyTo(m, cutoff, e.Tenant.Clock.Now())
+		if err := expiry.ApplyTo(m, cutoff, e.Tenant.Clock.Now()); err != nil {
+			return err
+		}
+		return e.Chain.RecordDamage(ctx, m, nil)
 	}
 	if expiry == nil {
 		return e.Committer.Update(ctx, applyExpiry)

@@ -102,7 +102,7 @@ func (e *Expiry) WriteRemainder(ctx context.Context, store objectstore.Store, te
 }
 
 // ApplyTo moves the expired generations of m to its garbage list, unless a pin
-// or a damage mark that was added since PlanExpiry needs them.
+// or a damage mark that was added since PlanExpiry needs them. The caller recomputes m.Lost.
 func (e *Expiry) ApplyTo(m *manifest.Manifest, cutoff, now chain.Time) error {
 	if m.IsExpired() || !slices.Equal(m.Archives, e.archives) ||
 		!canBeOldest(m, e.Oldest, cutoff) || !m.HasUsableSnapshot(e.Oldest) {
@@ -119,10 +119,11 @@ func (e *Expiry) ApplyTo(m *manifest.Manifest, cutoff, now chain.Time) error {
 		return slices.Contains(e.removedIDs, g.ID)
 	})
 	m.Gaps = slices.DeleteFunc(m.Gaps, func(gap manifest.Gap) bool { return gap.Base.Txid <= e.Oldest.Base.Txid })
-	m.Lost = slices.DeleteFunc(m.Lost, func(lost manifest.LostRange) bool { return lost.ToTxid < e.Oldest.Base.Txid })
 	m.Damaged = slices.DeleteFunc(m.Damaged, func(damage manifest.Damage) bool {
 		return slices.Contains(e.removedIDs, damage.Generation) ||
-			slices.ContainsFunc(garbage.Archives, func(archive manifest.Archive) bool { return archive.Copies[0].Key == damage.Key })
+			slices.ContainsFunc(garbage.Archives, func(archive manifest.Archive) bool {
+				return slices.Contains(listCopyKeys(archive), damage.Key)
+			})
 	})
 	AdvanceHorizon(m, manifest.Horizon{Time: e.Oldest.Base.Time, Txid: e.Oldest.Base.Txid})
 	return nil

@@ -45,8 +45,21 @@ func UpdateLostRanges(ctx context.Context, store objectstore.Store, m *manifest.
 			return generation.Base.Txid < damage.Range.FromTxid && damage.Range.FromTxid <= generation.End().Txid
 		})
 	})
+	dropExpiredMarks(m, generations)
 	m.Lost = computeLostRanges(m, generations, head)
 	return nil
+}
+
+// dropExpiredMarks removes the marks of generations that m no longer has. The expiry of a lost archive
+// cannot name those, and the mark of a pack would keep its stream's later packs for ever.
+func dropExpiredMarks(m *manifest.Manifest, generations []manifest.Generation) {
+	if slices.ContainsFunc(m.Archives, func(archive manifest.Archive) bool { return m.IsKeyDamaged(archive.Copies[0].Key) }) {
+		return
+	}
+	m.Damaged = slices.DeleteFunc(m.Damaged, func(mark manifest.Damage) bool {
+		return mark.Generation != "" &&
+			!slices.ContainsFunc(generations, func(generation manifest.Generation) bool { return generation.ID == mark.Generation })
+	})
 }
 
 // computeLostRanges takes all generations of m, archived ones included. A loss ends before the next

@@ -59,6 +59,10 @@ type Tenant struct {
 	Former []Attachment `json:"former,omitempty"`
 }
 
+// SkippedEpoch, which no owner has, is the ownership epoch of a former attachment that holds
+// pieces which compaction has skipped. Its Head has only a txid and a time.
+const SkippedEpoch = 0
+
 // Attachment holds a tenant's transactions under one ownership epoch.
 type Attachment struct {
 	OwnershipEpoch uint64         `json:"ownership_epoch"`
@@ -203,33 +207,56 @@ func (a *Attachment) addPiece(piece Piece) {
 	a.PieceBytes += piece.Size()
 }
 
-func (a *Attachment) dropPieces(through chain.Txid) {
-	for len(a.Pieces) > 0 && a.Pieces[0].LastTxid <= through {
-		a.PieceBytes -= a.Pieces[0].Size()
-		a.Pieces = a.Pieces[1:]
+// removeLeadingPieces removes and returns the pieces before the first for which isRemoved is false.
+func (a *Attachment) removeLeadingPieces(isRemoved func(Piece) bool) []Piece {
+	pieces, count := a.Pieces, 0
+	for ; count < len(pieces) && isRemoved(pieces[count]); count++ {
+		a.PieceBytes -= pieces[count].Size()
 	}
-	// Copying frees the dropped pieces.
-	a.Pieces = append([]Piece(nil), a.Pieces...)
+	// Copying frees the removed pieces.
+	a.Pieces = append([]Piece(nil), pieces[count:]...)
+	return pieces[:count]
 }
 
-// DropCompacted removes the tenant's pieces that end at or before through, and
-// reports whether there were any.
-func (x *Index) DropCompacted(id chain.TenantID, through chain.Txid) bool {
+// DropCompacted removes the tenant's pieces that end at or before through, and reports whether that changed x.
+// The pieces that hold a txid of skipped stay, because no segment has those transactions.
+func (x *Index) DropCompacted(id chain.TenantID, through chain.Txid, skipped ...chain.Range) bool {
 	tenant := x.Tenants[id]
-	hasCompacted := func(a Attachment) bool { return len(a.Pieces) > 0 && a.Pieces[0].LastTxid <= through }
-	if !hasCompacted(tenant.Attachment) && !slices.ContainsFunc(tenant.Former, hasCompacted) {
+	isSkipped := func(piece Piece) bool {
+		return slices.ContainsFunc(skipped, func(r chain.Range) bool {
+			return piece.FirstTxid <= r.ToTxid && r.FromTxid <= piece.LastTxid
+		})
+	}
+	isCompacted := func(piece Piece) bool { return piece.LastTxid <= through }
+	isDropped := func(piece Piece) bool { return isCompacted(piece) && !isSkipped(piece) }
+	hasDropped := func(a Attachment) bool { return len(a.Pieces) > 0 && isDropped(a.Pieces[0]) }
+	if (len(tenant.Pieces) == 0 || !isCompacted(tenant.Pieces[0])) && !slices.ContainsFunc(tenant.Former, hasDropped) {
 		return false
 	}
 	var remaining []Attachment
 	for _, attachment := range tenant.Former {
-		if attachment.dropPieces(through); len(attachment.Pieces) > 0 {
+		if attachment.removeLeadingPieces(isDropped); len(attachment.Pieces) > 0 {
 			remaining = append(remaining, attachment)
 		}
 	}
-	tenant.dropPieces(through)
-	tenant.Former = remaining
+	// The latest attachment is the tenant's tail, so its skipped pieces cannot stay in it.
+	removed := slices.DeleteFunc(slices.Clone(tenant.removeLeadingPieces(isCompacted)), isDropped)
+	tenant.Former = append(remaining, buildSkippedAttachments(removed)...)
 	x.Tenants[id] = tenant
 	return true
+}
+
+// buildSkippedAttachments returns an attachment under SkippedEpoch for each contiguous run of pieces.
+func buildSkippedAttachments(pieces []Piece) (attachments []Attachment) {
+	for index, piece := range pieces {
+		if index == 0 || piece.FirstTxid != pieces[index-1].LastTxid+1 {
+			attachments = append(attachments, Attachment{OwnershipEpoch: SkippedEpoch})
+		}
+		last := &attachments[len(attachments)-1]
+		last.addPiece(piece)
+		last.Head = chain.Position{Txid: piece.LastTxid, Time: piece.LastTime}
+	}
+	return attachments
 }
 
 // HasPieces reports whether any of the tenant's attachments has a piece.

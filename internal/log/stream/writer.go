@@ -193,11 +193,11 @@ func (w *Writer) flushPack(ctx context.Context) (scannedOffset uint64, err error
 	return scannedOffset, err
 }
 
-// SetCompacted states that the tenant's stored manifest needs no pack through txid.
-func (w *Writer) SetCompacted(tenant chain.TenantID, txid chain.Txid) {
+// SetCompacted states that the tenant's stored manifest needs no pack through txid, except for the txids of skipped.
+func (w *Writer) SetCompacted(tenant chain.TenantID, txid chain.Txid, skipped ...chain.Range) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.index.DropCompacted(tenant, txid) {
+	if w.index.DropCompacted(tenant, txid, skipped...) {
 		w.recordChange(false)
 	}
 }
