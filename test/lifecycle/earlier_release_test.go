@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"time"
@@ -10,19 +11,20 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
-// removePendingName makes the manifest what an earlier release, which has no such field, would have written.
-func (f *fixture) removePendingName() {
+// removeNewerFields makes the manifest what an earlier release would have written.
+func (f *fixture) removeNewerFields() {
 	store, err := f.OpenStore(f.ctx)
 	require.NoError(f.t, err)
 	current, err := catalog.HealManifest(f.ctx, store, f.id)
 	require.NoError(f.t, err)
 	require.NotNil(f.t, current.Manifest.PendingName)
 	next := current.Manifest.Clone()
-	next.PendingName = nil
+	next.PendingName, next.Retention = nil, manifest.Retention{}
 	f.requireSuccess(catalog.SwapManifest(f.ctx, store, current, next))
 }
 
@@ -38,7 +40,7 @@ func TestClaimFencesTheNameOfAnUndeletionThatAnEarlierReleaseLeftUnfinished(t *t
 		})))
 		_, err := f.connect(f.owner).RestoreTenant(f.ctx, name, chain.Point{})
 		f.requireCode(failure.OutcomeUnknown, err)
-		f.removePendingName()
+		f.removeNewerFields()
 		claimer := f.waitForFailover(f.owner)
 		time.Sleep(2 * time.Second)
 
@@ -49,20 +51,41 @@ func TestClaimFencesTheNameOfAnUndeletionThatAnEarlierReleaseLeftUnfinished(t *t
 }
 
 func TestInterruptedCreationDoesNotTakeTheNameOfALaterTenantThatWasDeleted(t *testing.T) {
-	for _, release := range []string{"earlier", "current"} {
-		t.Run(release, func(t *testing.T) {
+	for caseName, testCase := range map[string]struct {
+		reason                              string
+		isEarlierRelease, expectedIsDeleted bool
+	}{
+		"import":                       {manifest.ReasonImport, false, true},
+		"create of an earlier release": {manifest.ReasonCreate, true, true},
+		"fork of an earlier release":   {manifest.ReasonFork, true, true},
+		// Nothing separates it from a finished import that has lost its binding.
+		"import of an earlier release": {manifest.ReasonImport, true, false},
+	} {
+		t.Run(caseName, func(t *testing.T) {
 			runScenario(t, func(f *fixture) {
+				source, err := f.admin.CreateTenant(f.ctx, "source", adminapi.CreateRequest{})
+				require.NoError(f.t, err)
+				var file bytes.Buffer
+				f.requireSuccess(f.admin.ExportTenant(f.ctx, "source", &file))
 				var bringBack func()
 				f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
-					if id, isManifest := strings.CutSuffix(key, "/manifest.1"); isManifest && method == "PUT" && bringBack == nil {
+					if id, isManifest := strings.CutSuffix(key, "/manifest.1"); isManifest && method == "PUT" && bringBack == nil &&
+						!strings.Contains(key, source.ID.String()) {
 						require.NoError(f.t, f.id.UnmarshalText([]byte(strings.TrimPrefix(id, "tenants/"))))
 						f.owner, bringBack = machine, f.takeDown(machine)
 					}
 				})))
-				_, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+				switch testCase.reason {
+				case manifest.ReasonCreate:
+					_, err = f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+				case manifest.ReasonFork:
+					_, err = f.admin.ForkTenant(f.ctx, "source", name, chain.Point{})
+				default:
+					_, err = f.admin.ImportTenant(f.ctx, name, &file, int64(file.Len()))
+				}
 				f.requireCode(failure.OutcomeUnknown, err)
-				if release == "earlier" {
-					f.removePendingName()
+				if testCase.isEarlierRelease {
+					f.removeNewerFields()
 				}
 				f.useOtherNode(f.owner)
 				retried, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
@@ -76,6 +99,7 @@ func TestInterruptedCreationDoesNotTakeTheNameOfALaterTenantThatWasDeleted(t *te
 				bringBack()
 				time.Sleep(2 * time.Minute) // The first tenant's name is audited.
 
+				require.Equal(f.t, testCase.expectedIsDeleted, f.readManifest().IsDeleted())
 				require.Equal(f.t, retried.ID, f.requireOneTenant())
 				f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(1)))
 				f.requireRowCount(f.admin, 0)

@@ -213,24 +213,29 @@ func TestReturningNodeRestoresHistoryThatWasListedAsLost(t *testing.T) {
 	})
 }
 
+// takeDownWithVoidRecord kills f.owner after it has logged a transaction that no other node receives.
+func (f *fixture) takeDownWithVoidRecord() (bringBack func()) {
+	links := slices.DeleteFunc(f.ListLinks(f.owner), func(link network.Link) bool {
+		return link.From == "client" || link.To == "client"
+	})
+	unblock, unblockStore := f.Network.Block(links...), f.owner.BlockStore()
+	wait := startCall(func() (client.Result, error) {
+		return f.connect(f.owner).ExecuteSQL(f.ctx, name, "DELETE FROM items")
+	})
+	time.Sleep(time.Second)
+	bringBack = f.takeDown(f.owner)
+	f.Network.ResetConnections(f.owner.ID)
+	unblock()
+	unblockStore()
+	require.Error(f.t, wait())
+	return bringBack
+}
+
 func TestRecordsThatTheSealLeftOutNeverEnterTheBackup(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(5)
 		f.hideDamagedPack()
-		// The owner logs txid 7, which no other node receives and the next owner uses again.
-		links := slices.DeleteFunc(f.ListLinks(f.owner), func(link network.Link) bool {
-			return link.From == "client" || link.To == "client"
-		})
-		unblock, unblockStore := f.Network.Block(links...), f.owner.BlockStore()
-		wait := startCall(func() (client.Result, error) {
-			return f.connect(f.owner).ExecuteSQL(f.ctx, name, "DELETE FROM items")
-		})
-		time.Sleep(time.Second)
-		bringBack := f.takeDown(f.owner)
-		f.Network.ResetConnections(f.owner.ID)
-		unblock()
-		unblockStore()
-		require.Error(f.t, wait())
+		bringBack := f.takeDownWithVoidRecord()
 		f.waitUntilLossIsListed()
 		f.requireRowCount(f.admin, 5)
 		f.insertRows(1)
@@ -253,7 +258,7 @@ func TestFormerOwnerKeepsTheOnlyCopyOfALostPoint(t *testing.T) {
 		bringBack()
 		f.waitUntil(func() error { return f.checkTxids(5) })
 		require.Error(f.t, f.checkTxids(4))
-		f.requireDrainWaitsForFile(f.owner, f.owner.ListFiles("tenants/"+f.id.String()+"/database.sqlite")[0], 4)
+		f.requireDrainWaitsForFile(f.owner, f.owner.ListFiles("tenants/" + f.id.String() + "/database.sqlite")[0], 4)
 	})
 }
 

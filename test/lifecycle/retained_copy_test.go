@@ -187,3 +187,19 @@ func TestTenantWhoseAttachmentWasLostIsLoadedWithoutARequest(t *testing.T) {
 		})
 	})
 }
+
+func TestDeletedTenantReturnsToANodeWithRecordsThatTheSealLeftOut(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(5)
+		bringBack := f.takeDownWithVoidRecord()
+		f.requireRowCount(f.admin, 5)
+		successor := f.waitForFailover(f.owner)
+		f.useOtherNode(f.owner, successor)
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		f.damageOnlySnapshot()
+		f.takeDown(successor)
+		f.waitForFailover(successor)
+		bringBack()
+		f.waitUntil(func() error { return f.checkTxids(6) })
+	})
+}

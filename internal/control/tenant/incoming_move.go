@@ -65,7 +65,7 @@ func (i incomingMove) copyDatabase(ctx context.Context) (lifecycle.Event, error)
 	if err == nil {
 		err = i.checkMove(reader.Manifest())
 	}
-	if err != nil || reader.Manifest().IsDeleted() {
+	if err != nil || reader.Manifest().IsExpired() || reader.Manifest().IsDeleted() && i.local.getLog().Size() == 0 {
 		return classifyError(err)
 	}
 	var head chain.Position
@@ -73,6 +73,10 @@ func (i incomingMove) copyDatabase(ctx context.Context) (lifecycle.Event, error)
 		head = i.owner.Start
 	} else if head, _, err = reader.Head(ctx); err != nil {
 		return classifyError(err)
+	}
+	if reader.Manifest().IsDeleted() {
+		// It gets no files, but checkMove would take a void record for a later attachment.
+		return classifyError(i.local.dropVoidRecordsIfDetached(ctx, reader, head))
 	}
 	isStandby := i.executor.getState().Copy == lifecycle.CopyStandby
 	return classifyCopy(i.local.copyFromBackup(ctx, reader, head, isStandby), reader.Manifest(), head)

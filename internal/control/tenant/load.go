@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/stream"
@@ -46,9 +47,33 @@ func (l *load) loadTenant(ctx context.Context) (lifecycle.Event, error) {
 			}
 		}
 	}
+	if isUnfinished, err := l.isUnfinishedByEarlierRelease(ctx); err != nil {
+		return lifecycle.Event{}, err
+	} else if isUnfinished {
+		result.Name, l.mayBeUndeleted = lifecycle.NamePending, false
+	}
 	tenant := newTenant(l.executor, current.Name)
 	tenant.backup.Store(shared.Backups.Adopt(l.current, source{tenant}))
 	return result, nil
+}
+
+// isUnfinishedByEarlierRelease recognises the interrupted creation of a release that records neither a pending name
+// nor a retention: the name refers to another tenant, and this one has no data of its own that a deletion could lose.
+func (l *load) isUnfinishedByEarlierRelease(ctx context.Context) (bool, error) {
+	current := l.current.Manifest
+	if current.IsDeleted() || current.Retention.Period != 0 || len(current.Generations) != 1 || len(current.Archives) > 0 {
+		return false, nil
+	}
+	first := current.Generations[0]
+	hasOwnSnapshot := first.Reason != manifest.ReasonCreate && !current.DependsOnSource()
+	if hasOwnSnapshot || l.executor.local.getLog().Head() != first.Base {
+		return false, nil
+	}
+	bound, err := catalog.ResolveName(ctx, l.executor.host.Store, current.Name)
+	if failure.CodeOf(err) == failure.TenantNotFound || failure.IsDamage(err) {
+		return false, nil
+	}
+	return err == nil && bound != current.Tenant, err
 }
 
 // publishEarlierCommits lets the stream's tail stand for the log if the tenant was loaded earlier in this epoch.

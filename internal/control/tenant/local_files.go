@@ -205,11 +205,8 @@ func (c *localCopy) installFile(ctx context.Context, path string, position chain
 // copyFromBackup brings the files of a tenant that this node does not own yet to head.
 // isStandby states that an earlier step of the same move has already done so.
 func (c *localCopy) copyFromBackup(ctx context.Context, reader *restore.Reader, head chain.Position, isStandby bool) error {
-	// After an attachment the records are confirmed already, and the log's head must stay where the stream has it.
-	if log := c.getLog(); !log.IsAttached(log.OwnershipEpoch()) {
-		if err := c.dropVoidRecords(ctx, reader, head); err != nil {
-			return err
-		}
+	if err := c.dropVoidRecordsIfDetached(ctx, reader, head); err != nil {
+		return err
 	}
 	files := localFiles{local: c, openReader: func(context.Context) (*restore.Reader, error) { return reader, nil }}
 	files.skipsProof = isStandby
@@ -218,6 +215,14 @@ func (c *localCopy) copyFromBackup(ctx context.Context, reader *restore.Reader, 
 		return err
 	}
 	return errors.Join(pages.Checkpoint(ctx), pages.Close())
+}
+
+// dropVoidRecordsIfDetached skips an attached log: its records are confirmed, and its head must stay where the stream has it.
+func (c *localCopy) dropVoidRecordsIfDetached(ctx context.Context, reader *restore.Reader, head chain.Position) error {
+	if log := c.getLog(); log.IsAttached(log.OwnershipEpoch()) {
+		return nil
+	}
+	return c.dropVoidRecords(ctx, reader, head)
 }
 
 // classifyCopy reports the result of copyFromBackup as an event.
