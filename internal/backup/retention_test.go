@@ -34,6 +34,7 @@ func (n *node) dropRetention(d *database) {
 }
 
 func TestNodeWithAShortSettingExpiresNoHistory(t *testing.T) {
+	t.Parallel()
 	for _, isRecorded := range []bool{true, false} {
 		runNode(t, Options{}, func(t *testing.T, n *node) {
 			live, deleted := n.createDatabase(), n.createDatabase()
@@ -79,6 +80,7 @@ func TestLongerSettingAppliesAtOnceAndOnlyARequestShortens(t *testing.T) {
 }
 
 func TestUnrecordedRetentionIsNeverInferredBelowTheEarlierOwners(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ earlier, age, minimum, maximum time.Duration }{
 		"history has expired":        {earlier: 40 * day, age: 45 * day, minimum: 40 * day, maximum: 41*day + time.Minute},
 		"a short one has expired":    {earlier: 7 * day, age: 10 * day, minimum: 7 * day, maximum: 8*day + time.Minute},
