@@ -2,8 +2,10 @@ package nodelog
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -156,4 +158,50 @@ func TestVoidRecordIsNotKeptIfTheLogThatReplacesItIsLost(t *testing.T) {
 	require.NoError(t, os.RemoveAll(lost.directory))
 
 	require.Equal(t, []chain.Txid{3}, listReadableTxids(t, openEpoch(t, root, 4).OpenTenant(tenant.id), 2, 3))
+}
+
+// confirmRecords truncates the log at its last record on the chain, and checks that every earlier one is on it too.
+func (m *tenantModel) confirmRecords(t *testing.T, seed uint64) {
+	t.Helper()
+	confirmed := m.positions[len(m.positions)-1]
+	for _, position := range slices.Backward(m.positions[1:]) {
+		if found, _ := m.log.ReadLastPosition(position.Txid); found == position {
+			confirmed = position
+			break
+		}
+	}
+	require.NoError(t, m.log.TruncateAt(confirmed))
+	for _, position := range m.positions {
+		if found, ok := m.log.ReadLastPosition(position.Txid); ok {
+			require.Equal(t, m.positions[found.Txid], found, "seed %d", seed)
+		}
+	}
+}
+
+func TestRandomDamageNeverRevivesAVoidRecord(t *testing.T) {
+	for seed := range uint64(40) {
+		random, root := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
+		tenant := &tenantModel{id: chain.NewTenantID(), positions: []chain.Position{{}}}
+		var logs []*Log
+		for epoch := range 6 {
+			log := openEpoch(t, root, epoch)
+			tenant.log = log.OpenTenant(tenant.id)
+			tenant.confirmRecords(t, seed)
+			require.NoError(t, tenant.log.Attach(t.Context(), 1, tenant.positions[len(tenant.positions)-1], 0))
+			commitCount := random.IntN(4)
+			for range commitCount {
+				tenant.commit(t, 1+random.IntN(2), 10)
+			}
+			closeEpoch(t, log)
+			// The seal excludes some commits, and another node may use their txids.
+			tenant.positions = tenant.positions[:len(tenant.positions)-random.IntN(commitCount+1)]
+			for range random.IntN(3) {
+				tenant.positions = append(tenant.positions, chain.Position{Txid: chain.Txid(len(tenant.positions)), Time: chain.Now()})
+			}
+			logs = append(logs, log)
+			if damaged := logs[random.IntN(len(logs))]; random.IntN(2) == 0 {
+				flipByte(t, damaged, random.Uint64N(damaged.End()), 0)
+			}
+		}
+	}
 }
