@@ -54,7 +54,15 @@ func (r *run) announceStalls(ctx context.Context) {
 func (r *recorder) notePoints(call *history.Call) {
 	switch {
 	case call.Status != nil && call.Status.DeletedAt == nil:
-		r.currentTimes[point{call.Status.ID, call.Status.CommitTxid}] = call.Start
+		// A status has the last durable txid, which a commit of any age may be about to replace.
+		currentTime, selected := r.startTime, point{call.Status.ID, call.Status.CommitTxid}
+		if call.Kind == history.Create || call.Kind == history.Import || call.Kind == history.Fork ||
+			call.Kind == history.Restore && call.Status.CommitTxid > call.UndoTxid {
+			currentTime = call.Start
+		}
+		if _, isKnown := r.currentTimes[selected]; !isKnown {
+			r.currentTimes[selected] = currentTime
+		}
 	case call.State != nil && (call.Kind == history.Write || call.Kind == history.Read):
 		r.currentTimes[point{call.Tenant, call.State.Txid}] = call.Start
 	}

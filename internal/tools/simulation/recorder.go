@@ -18,7 +18,8 @@ import (
 
 // recorder collects the history, the coverage counts and the violations that are found during a run.
 type recorder struct {
-	trace *trace.Trace
+	trace     *trace.Trace
+	startTime time.Time
 
 	mutex      sync.Mutex
 	history    history.History
@@ -35,6 +36,7 @@ type recorder struct {
 func newRecorder(output *trace.Trace) *recorder {
 	return &recorder{
 		trace:        output,
+		startTime:    time.Now(),
 		history:      history.History{Retentions: map[chain.TenantID]time.Duration{}},
 		statuses:     map[chain.TenantID]*history.Call{},
 		latestIDs:    map[string]chain.TenantID{},

@@ -57,12 +57,13 @@ func (j *Judge) MayHaveExpired(id chain.TenantID, point chain.Point, now time.Ti
 	if point.Txid != nil && t.mayPrecedeBase(*point.Txid) {
 		return true
 	}
-	// Otherwise the txid must have been replaced, or the tenant deleted, before the horizon.
+	// Otherwise the txid must have been replaced, or the tenant deleted, before the horizon. A status does not
+	// disprove that: it has the last durable txid, and a later commit may have been waiting for the replicas.
 	var isReplaced bool
 	for _, observed := range t.heads {
 		isLater := point.Txid != nil && observed.txid > *point.Txid
 		isNext := isLater && observed.txid == *point.Txid+1 && observed.call.Kind == history.Write
-		if observed.isLive && (!isLater || isNext) && observed.call.Start.After(horizon) {
+		if observed.isLive && observed.call.Status == nil && (!isLater || isNext) && observed.call.Start.After(horizon) {
 			return false
 		}
 		isReplaced = isReplaced || isLater
