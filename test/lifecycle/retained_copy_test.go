@@ -16,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
+	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
@@ -201,5 +202,26 @@ func TestDeletedTenantReturnsToANodeWithRecordsThatTheSealLeftOut(t *testing.T) 
 		f.waitForFailover(successor)
 		bringBack()
 		f.waitUntil(func() error { return f.checkTxids(6) })
+	})
+}
+
+func TestFormerOwnerKeepsFilesThatAreOlderThanTheOnlyIntactSnapshot(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		time.Sleep(2 * config.Default().IdleTimeout) // The files are checkpointed at txid 4.
+		snapshotKey := f.listKeys(manifest.KindSnapshot)[0]
+		f.insertRows(2)
+		bringBack := f.takeDown(f.owner)
+		f.waitForFailover(f.owner)
+		f.waitForStatus()
+		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+		f.damageObjects(emulator.DamageDelete, snapshotKey)
+		bringBack()
+		time.Sleep(time.Minute)
+
+		require.NoError(f.t, f.checkTxids(6))
+		require.Error(f.t, f.checkTxids(4))
+		require.True(f.t, f.hasDatabaseFile(f.owner))
+		f.requireDrainWaitsForFile(f.owner, f.owner.ListFiles("tenants/" + f.id.String() + "/database.sqlite")[0], 4)
 	})
 }

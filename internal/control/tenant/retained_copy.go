@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/restore"
@@ -13,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/segmentstore"
 )
@@ -23,6 +25,10 @@ type retainedCopy struct {
 	// reader and records are set by verifyCopy.
 	reader  *restore.Reader
 	records confirmedRecords
+	// checkpoint is the position of the files if the log is ahead of them, or else nil.
+	checkpoint *chain.Position
+	// isLatestRedundant is set once the store is shown to hold the log and the latest state.
+	isLatestRedundant bool
 }
 
 // offerRequest describes what a node that is not the owner has of a tenant whose backup is damaged.
@@ -49,6 +55,9 @@ func (r *retainedCopy) verifyCopy(ctx context.Context) (lifecycle.Event, error) 
 	if err = cmp.Or(r.records.damage, r.checkLogIsCovered()); err == nil {
 		err = shared.Backups.ProveRedundant(ctx, r.local.id, position, r.records)
 	}
+	if r.isLatestRedundant = err == nil; err == nil && r.mayHaveSkippedCheckpoint(position) {
+		err = shared.Backups.ProveRedundant(ctx, r.local.id, *r.checkpoint, nil)
+	}
 	protection := convertProtection(r.reader.Manifest())
 	// An owner without a database never completes the backup, and a state beyond the chain never enters it.
 	code := failure.CodeOf(err)
@@ -56,6 +65,19 @@ func (r *retainedCopy) verifyCopy(ctx context.Context) (lifecycle.Event, error) 
 		return lifecycle.Event{Kind: lifecycle.BackupDamaged, Protection: protection}, err
 	}
 	return classifyVerification(err, protection)
+}
+
+// mayHaveSkippedCheckpoint reports whether a restore of latest may start from a snapshot after the state of the files.
+func (r *retainedCopy) mayHaveSkippedCheckpoint(latest chain.Position) bool {
+	if r.checkpoint == nil {
+		return false
+	}
+	generations := r.reader.Manifest().Generations
+	// Archived generations precede the first one.
+	return len(generations) == 0 || generations[0].Base.Txid > r.checkpoint.Txid ||
+		slices.ContainsFunc(generations, func(generation manifest.Generation) bool {
+			return generation.Base.Txid > r.checkpoint.Txid && generation.Base.Txid <= latest.Txid
+		})
 }
 
 // checkLogIsCovered applies the owner's rule for releasing a record: its segment and its generation's snapshot are committed.
@@ -70,6 +92,7 @@ func (r *retainedCopy) checkLogIsCovered() error {
 
 // findLatestPosition returns the latest state that the copy holds. If it has no readable one, that of the chain stands in.
 func (r *retainedCopy) findLatestPosition(ctx context.Context) (position chain.Position, err error) {
+	r.checkpoint = nil
 	if r.reader, err = restore.Open(ctx, r.local.host.Store, r.local.id); err != nil {
 		return position, err
 	}
@@ -94,7 +117,7 @@ func (r *retainedCopy) findLatestPosition(ctx context.Context) (position chain.P
 		return *cmp.Or(r.records.last, &head), r.local.setAsideFiles(position.Txid)
 	}
 	if r.records.last != nil && r.records.last.Txid > position.Txid {
-		position = *r.records.last
+		r.checkpoint, position = new(position), *r.records.last
 	}
 	return position, pages.Close()
 }
@@ -106,8 +129,11 @@ func (r *retainedCopy) offerCopy(ctx context.Context) (err error) {
 	if request.History, err = r.uploadHistory(ctx); err != nil {
 		return err
 	}
-	if request.Database, err = r.verifyFiles(ctx); err != nil {
-		return err
+	// Applying the log would overwrite the one state that the backup lacks.
+	if !r.isLatestRedundant {
+		if request.Database, err = r.verifyFiles(ctx); err != nil {
+			return err
+		}
 	}
 	slog.Warn("the backup of another node's tenant is damaged, so the local copy is offered for its repair",
 		"tenant", current.Name)
