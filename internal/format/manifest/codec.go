@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 )
@@ -13,9 +14,12 @@ var (
 	manifestFormat = chain.Format{Name: "manifest", Magic: "BBMF", Version: 1}
 	archiveFormat  = chain.Format{Name: "manifest archive", Magic: "BBMA", Version: 1}
 	bindingFormat  = chain.Format{Name: "name binding", Magic: "BBNM", Version: 1}
-	// gapManifestFormat has the body of manifestFormat. The first release refuses it, where it would drop Manifest.Gaps.
-	gapManifestFormat = chain.Format{Name: manifestFormat.Name, Magic: manifestFormat.Magic, Version: 0x80 | manifestFormat.Version}
+	// extendedManifestFormat has the body of manifestFormat. The first release refuses it.
+	extendedManifestFormat = chain.Format{Name: "manifest", Magic: manifestFormat.Magic, Version: 0x80 | manifestFormat.Version}
 )
+
+// firstReleaseRetention is the default of the first release, which stores no retention.
+const firstReleaseRetention = 720 * time.Hour
 
 // Binding maps a name to its newest tenant.
 type Binding struct {
@@ -30,17 +34,23 @@ func Encode(m *Manifest) ([]byte, error) {
 	if err := cmp.Or(m.CheckUnderstood(), m.Validate()); err != nil {
 		return nil, err
 	}
-	if len(m.Gaps) > 0 {
-		return encodeEnvelope(gapManifestFormat, m), nil
+	return encodeEnvelope(m.selectFormat(), m), nil
+}
+
+// selectFormat excludes the first release, which drops unknown fields, from a manifest that
+// would then forget its retired txids or expire history that an operator asked to keep.
+func (m *Manifest) selectFormat() chain.Format {
+	if len(m.Gaps) > 0 || (m.Retention.IsExplicit && m.Retention.Period > firstReleaseRetention) {
+		return extendedManifestFormat
 	}
-	return encodeEnvelope(manifestFormat, m), nil
+	return manifestFormat
 }
 
 // Decode parses and validates the output of Encode. It accepts unknown fields, so that a restore still works.
 func Decode(data []byte) (_ *Manifest, err error) {
 	m, format := new(Manifest), manifestFormat
-	if bytes.HasPrefix(data, gapManifestFormat.EncodeHeader()) {
-		format = gapManifestFormat
+	if bytes.HasPrefix(data, extendedManifestFormat.EncodeHeader()) {
+		format = extendedManifestFormat
 	}
 	if m.unknown, err = decodeEnvelope(format, data, m); err != nil {
 		return nil, err
