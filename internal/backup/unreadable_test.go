@@ -1,6 +1,9 @@
 package backup
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -105,4 +108,60 @@ func TestOnlySkippedPacksAreKeptAndOnlyUntilTheyExpire(t *testing.T) {
 		advanceClock(4 * day)
 		require.Empty(t, n.listKeys("/packs/"))
 	})
+}
+
+// No object is ever destroyed here, so whatever the service deletes or marks meanwhile, every txid must return.
+func TestWholeHistoryReturnsAfterRandomObjectsWereUnreadable(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runNode(t, Options{Retention: 300 * day}, func(t *testing.T, n *node) {
+				random, d := rand.New(rand.NewPCG(seed, 0)), n.createDatabase()
+				unreadable := map[string]bool{}
+				for range 60 {
+					n.runRandomStep(random, d, unreadable)
+				}
+				for _, key := range n.store.Keys() {
+					if unreadable[key] {
+						require.NoError(t, n.store.Damage(key, memstore.DamageMakeReadable))
+					}
+				}
+				advanceClock(time.Hour)
+				report, err := d.tenant.Verify(n.ctx)
+				require.NoError(t, err)
+				require.Empty(t, report.Lost, "%+v", d.tenant.Manifest().Damaged)
+				require.True(t, report.Protected)
+				n.requireExactHistory(d)
+			})
+		})
+	}
+}
+
+func (n *node) runRandomStep(random *rand.Rand, d *database, unreadable map[string]bool) {
+	switch random.IntN(12) {
+	case 0, 1:
+		kinds := []string{"/packs/", "/segments/", "/snapshots/", "/manifest-archives/"}
+		// The newest objects are the ones that a job is about to replace.
+		if keys := n.listKeys(kinds[random.IntN(len(kinds))]); len(keys) > 0 {
+			slices.Sort(keys)
+			key := keys[len(keys)-1-random.IntN(min(len(keys), 3))]
+			unreadable[key] = true
+			require.NoError(n.t, n.store.Damage(key, memstore.DamageUnreadable))
+		}
+	case 2:
+		d.eraseLocalState()
+	case 3:
+		// A request that meets an unreadable object fails, and starts a verification.
+		_ = d.tenant.Compact(n.ctx)
+	case 4:
+		_ = d.tenant.Snapshot(n.ctx)
+	case 5:
+		advanceClock([]time.Duration{7 * time.Minute, 3 * time.Hour, 8 * day}[random.IntN(3)])
+	case 6:
+		// Recovery does not pass an unreadable pack above the stored index.
+		require.NoError(n.t, n.writer.FlushIndex(n.ctx))
+		[]func(){n.restartProcess, n.failOver}[random.IntN(2)]()
+	default:
+		n.commitTransactions(d, 1+random.IntN(2))
+	}
 }

@@ -59,8 +59,8 @@ type Tenant struct {
 	Former []Attachment `json:"former,omitempty"`
 }
 
-// SkippedEpoch, which no owner has, is the ownership epoch of a former attachment that holds
-// pieces which compaction has skipped. Its Head has only a txid and a time.
+// SkippedEpoch is the ownership epoch of a former attachment that holds pieces which compaction
+// has skipped. No owner has it. The attachment's Head has only a txid and a time.
 const SkippedEpoch = 0
 
 // Attachment holds a tenant's transactions under one ownership epoch.
@@ -241,7 +241,7 @@ func (x *Index) DropCompacted(id chain.TenantID, through chain.Txid, skipped ...
 	}
 	// The latest attachment is the tenant's tail, so its skipped pieces cannot stay in it.
 	removed := slices.DeleteFunc(slices.Clone(tenant.removeLeadingPieces(isCompacted)), isDropped)
-	tenant.Former = append(remaining, buildSkippedAttachments(removed)...)
+	tenant.Former = slices.Concat(remaining, buildSkippedAttachments(removed))
 	x.Tenants[id] = tenant
 	return true
 }
