@@ -37,6 +37,7 @@ The store checks write and delete small objects under probes/.`,
 	addStoreFlag(command)
 	addClusterFlags(command)
 	command.MarkFlagsMutuallyExclusive("config", "store")
+	command.MarkFlagsMutuallyExclusive("config", "store-ca-file")
 	return command
 }
 

@@ -6,10 +6,13 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-// addStoreFlag adds --store, which openStore reads.
+// addStoreFlag adds --store and --store-ca-file, which openStore reads.
 func addStoreFlag(command *cobra.Command) {
 	command.Flags().String("store", "", "store `URL`, such as s3://bucket/prefix (default: $BILBERRY_STORE_URL, or the dev cluster's)")
 	setFlagCompletions(command, "store")
+	command.Flags().String("store-ca-file", "",
+		"PEM `FILE` of certificates trusted for the store (default: $BILBERRY_STORE_CA_FILE, or the system's)")
+	_ = command.MarkFlagFilename("store-ca-file") // The flag exists.
 }
 
 // openStore opens the selected store: the dev cluster's with its own
@@ -20,6 +23,7 @@ func openStore(command *cobra.Command) (*objectstore.Client, error) {
 
 func openStoreWithOptions(command *cobra.Command, options objectstore.Options) (*objectstore.Client, error) {
 	storeURL := getFlagOrVariable(command, "store", "BILBERRY_STORE_URL")
+	options.CAFile = getFlagOrVariable(command, "store-ca-file", "BILBERRY_STORE_CA_FILE")
 	dev, err := readDevCluster("pass --store or set BILBERRY_STORE_URL")
 	if storeURL != "" && storeURL != dev.Store.URL {
 		if _, err := objectstore.ParseURL(storeURL); err != nil {

@@ -21,6 +21,7 @@ type Config struct {
 	StoreSecretAccessKey string `key:"store_secret_access_key" secret:"true"`
 	StoreEncryption      string `key:"store_encryption"`
 	StoreKMSKeyID        string `key:"store_kms_key_id"`
+	StoreCAFile          string `key:"store_ca_file"`
 
 	AdminToken    string `key:"admin_token" secret:"true"`
 	ClusterSecret string `key:"cluster_secret" secret:"true"`

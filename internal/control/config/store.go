@@ -10,5 +10,6 @@ func (c Config) GetStoreOptions() objectstore.Options {
 		SecretAccessKey:      c.StoreSecretAccessKey,
 		ServerSideEncryption: c.StoreEncryption,
 		KMSKeyID:             c.StoreKMSKeyID,
+		CAFile:               c.StoreCAFile,
 	}
 }

@@ -41,7 +41,7 @@ func (n *node) retryStartupStep(ctx context.Context, step func(context.Context) 
 // joinCluster waits for the store and registers the node. It changes nothing in the data directory.
 func (n *node) joinCluster(ctx context.Context) error {
 	return n.retryStartupStep(ctx, func(ctx context.Context) error {
-		err := objectstore.CheckConditions(ctx, n.store)
+		err := objectstore.CheckRequirements(ctx, n.store)
 		if err != nil && failure.CodeOf(err) != failure.Unavailable {
 			return fmt.Errorf("%w: %w", errUnusableStore, err)
 		}

@@ -38,6 +38,8 @@ type Options struct {
 	// ServerSideEncryption is AES256, aws:kms, or empty for the bucket's default.
 	ServerSideEncryption string
 	KMSKeyID             string
+	// CAFile, if not empty, is a PEM file of the certificates that are trusted for the store in place of the system's.
+	CAFile string
 	// ProgressTimeout is how long a call may make no progress before it returns
 	// failure.Unavailable. The default is 15 s.
 	ProgressTimeout time.Duration
@@ -88,6 +90,14 @@ func Open(ctx context.Context, storeURL string, options Options) (*Client, error
 	if err != nil {
 		return nil, err
 	}
+	httpClient, err := trustCAFile(awsConfig.HTTPClient, options.CAFile)
+	if err != nil {
+		return nil, err
+	}
+	reloadable := newReloadableCredentials(awsConfig.Credentials, func(ctx context.Context) (aws.CredentialsProvider, error) {
+		reloaded, err := loadAWSConfig(ctx, location, options)
+		return reloaded.Credentials, err
+	})
 	client := &Client{location: location, options: options, counters: newCounters(), evidence: newEvidenceTable()}
 	for index := range max(1, len(location.Endpoints)) {
 		api := s3.NewFromConfig(awsConfig, func(s3Options *s3.Options) {
@@ -95,7 +105,9 @@ func Open(ctx context.Context, storeURL string, options Options) (*Client, error
 				s3Options.BaseEndpoint = &location.Endpoints[index]
 			}
 			s3Options.UsePathStyle = s3Options.BaseEndpoint != nil
-			s3Options.HTTPClient = progressClient{selectHTTPClient(awsConfig.HTTPClient, options)}
+			s3Options.HTTPClient = progressClient{selectHTTPClient(httpClient, options)}
+			s3Options.Credentials = reloadable
+			s3Options.APIOptions = append(s3Options.APIOptions, refusalClassifier{reloadable, awsConfig.Region}.addToStack)
 			s3Options.Retryer = aws.NopRetryer{}
 			s3Options.ContinueHeaderThresholdBytes = -1
 			if options.ClientID != "" {

@@ -8,13 +8,15 @@ import (
 	"fmt"
 )
 
-// ErrUnsupportedStore reports a store that cannot arbitrate between writers.
+const probePrefix = "probes/"
+
+// ErrUnsupportedStore reports a store that lacks a feature on which correctness depends.
 var ErrUnsupportedStore = errors.New("unsupported object store")
 
 // CheckConditions checks with a temporary object that store enforces both write
 // conditions and returns what was written. Otherwise it returns ErrUnsupportedStore.
 func CheckConditions(ctx context.Context, store Store) error {
-	key := "probes/" + rand.Text()
+	key := probePrefix + rand.Text()
 	etag, err := store.Put(ctx, key, []byte("initial "+key), PutOptions{})
 	if err == nil {
 		err = errors.Join(checkRefusals(ctx, store, key, etag), store.Delete(ctx, key))
@@ -41,7 +43,7 @@ func checkRefusals(ctx context.Context, store Store, key, etag string) error {
 			return fmt.Errorf("%w: PUT ignores %s", ErrUnsupportedStore, condition.header)
 		}
 		if !errors.Is(err, ErrPreconditionFailed) {
-			return err
+			return fmt.Errorf("PUT with %s: %w", condition.header, err)
 		}
 	}
 	return checkSwap(ctx, store, key, etag)
@@ -50,10 +52,14 @@ func checkRefusals(ctx context.Context, store Store, key, etag string) error {
 // checkSwap makes several attempts because a torn write or a corrupt read can fail one.
 func checkSwap(ctx context.Context, store Store, key, etag string) error {
 	expected := []byte("swapped " + key)
+	cause := "GET does not return the result of a PUT with a matching If-Match"
+	refusalCount := 0
 	for range maxValidatedReadCount {
 		_, err := store.Put(ctx, key, expected, PutOptions{IfMatch: etag})
-		if err != nil && !errors.Is(err, ErrPreconditionFailed) {
-			return err
+		if errors.Is(err, ErrPreconditionFailed) {
+			refusalCount++
+		} else if err != nil {
+			return fmt.Errorf("PUT with If-Match: %w", err)
 		}
 		object, err := store.Get(ctx, key)
 		if err != nil || bytes.Equal(object.Data, expected) {
@@ -61,5 +67,8 @@ func checkSwap(ctx context.Context, store Store, key, etag string) error {
 		}
 		etag = object.ETag
 	}
-	return fmt.Errorf("%w: GET does not return the result of a PUT with a matching If-Match", ErrUnsupportedStore)
+	if refusalCount == maxValidatedReadCount {
+		cause = fmt.Sprintf("PUT is refused with If-Match: %s, the object's current ETag as the store quotes it", etag)
+	}
+	return fmt.Errorf("%w: %s", ErrUnsupportedStore, cause)
 }

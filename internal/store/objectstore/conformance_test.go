@@ -38,6 +38,7 @@ func TestConformance(t *testing.T) {
 		"racing writers":    checkRacingWriters,
 		"ranges":            checkRanges,
 		"special keys":      checkSpecialKeys,
+		"nested listing":    checkNestedListing,
 		"list and delete":   checkListAndDelete,
 		"cancelled context": checkCancelledContext,
 		"start-up check":    checkStartUpCheck,
@@ -189,6 +190,24 @@ func checkSpecialKeys(t *testing.T, store objectstore.Store) {
 	assert.Empty(t, listKeys(t, store, "", ""))
 }
 
+// checkNestedListing pages through names that are prefixes of each other, as the tenant list does.
+// SeaweedFS sorts by path element and S3 by byte; a listing must resume in whichever order the store has.
+func checkNestedListing(t *testing.T, store objectstore.Store) {
+	var keys []string
+	for _, name := range []string{"shop", "shop-2", "shop-2-b", "shop.eu", "shop0", "shop_a", "shoq"} {
+		keys = append(keys, "names/"+name+"/index.0", "names/"+name+"/index.1")
+	}
+	for _, key := range keys {
+		putObject(t, store, key, []byte(key))
+	}
+	listed := listKeys(t, store, "names/", "")
+	require.ElementsMatch(t, keys, listed)
+	for index, key := range listed[:len(listed)-1] {
+		assert.Equal(t, listed[index+1:], listKeys(t, store, "names/", key), "after %s", key)
+	}
+	assert.Empty(t, listKeys(t, store, "names/", "names/shoq/~"))
+}
+
 func checkListAndDelete(t *testing.T, store objectstore.Store) {
 	keys := make([]string, 1030) // More than one listing page and one delete batch.
 	var group errgroup.Group
@@ -224,6 +243,6 @@ func checkCancelledContext(t *testing.T, store objectstore.Store) {
 }
 
 func checkStartUpCheck(t *testing.T, store objectstore.Store) {
-	require.NoError(t, objectstore.CheckConditions(t.Context(), store))
+	require.NoError(t, objectstore.CheckRequirements(t.Context(), store))
 	assert.Empty(t, listKeys(t, store, "", ""))
 }

@@ -1,10 +1,10 @@
 package objectstore
 
 import (
-	"crypto/tls"
 	"errors"
 	"net/http"
 
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
@@ -50,11 +50,22 @@ func ClassifyReadError(key string, err error) error {
 
 func isArchived(err error) bool { return getErrorCode(err) == "InvalidObjectState" }
 
-// mayBeCausedByObject excludes the failures that only the request rate or the configuration explains.
+// mayBeCausedByObject excludes the failures that only the request rate, the signature or the configuration explains.
 func mayBeCausedByObject(err error) bool {
 	status := getStatusCode(err)
-	return status != http.StatusTooManyRequests && status != http.StatusNotImplemented &&
-		(status >= http.StatusBadRequest || isRetryable(err))
+	switch {
+	case errors.Is(err, errStaleSignature), errors.Is(err, errNoCredentials), errors.Is(err, errWrongRegion):
+		return false
+	case isThrottled(err):
+		// Stores also send this for other failures. If it is throttling, it fails the control rounds too.
+		return getErrorCode(err) == "SlowDown" && status == http.StatusServiceUnavailable
+	}
+	return status != http.StatusNotImplemented && (status >= http.StatusBadRequest || isRetryable(err))
+}
+
+func isThrottled(err error) bool {
+	return getStatusCode(err) == http.StatusTooManyRequests ||
+		retry.IsErrorThrottles(retry.DefaultThrottles).IsErrorThrottle(err).Bool()
 }
 
 // isDefiniteResult reports whether a translated error is the response of a working store.
@@ -63,24 +74,26 @@ func isDefiniteResult(err error) bool {
 }
 
 func isRetryable(err error) bool {
-	_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
-	if isCertificateError || errors.Is(err, ErrUnsupportedStore) || failure.CodeOf(err) == failure.TooLarge {
+	if isCertificateError(err) || errors.Is(err, ErrUnsupportedStore) || failure.CodeOf(err) == failure.TooLarge {
 		return false
 	}
+	return retry.IsErrorRetryables(retry.DefaultRetryables).IsErrorRetryable(err).Bool() || isThrottled(err) ||
+		errors.Is(err, errStaleSignature) || isTransientBeyondSDK(err)
+}
+
+// isTransientBeyondSDK covers what the SDK leaves to its caller: a body that was damaged in either direction,
+// a conflict between conditional writes, a key that a batch did not delete, a host name that does not
+// resolve during an outage, and the statuses of proxies and of a full disk.
+func isTransientBeyondSDK(err error) bool {
 	switch getErrorCode(err) {
-	case "RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentChecksumMismatch":
+	case "IncompleteBody", "BadDigest", "XAmzContentChecksumMismatch":
 		return true
 	case "AccessDenied":
 		return false
 	}
-	switch status := getStatusCode(err); status {
-	case http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests:
-		return true
-	case http.StatusNotImplemented:
-		return false
-	default:
-		return status < http.StatusMultipleChoices || status >= http.StatusInternalServerError
-	}
+	status := getStatusCode(err)
+	return status < http.StatusMultipleChoices || status == http.StatusRequestTimeout || status == http.StatusConflict ||
+		status > http.StatusNotImplemented
 }
 
 func getErrorCode(err error) string {

@@ -62,7 +62,7 @@ func TestConfirmedPutIsWholeUnderEveryFault(t *testing.T) {
 				})
 			}
 			writers.Wait()
-			require.NoError(t, objectstore.CheckConditions(t.Context(), client))
+			require.NoError(t, objectstore.CheckRequirements(t.Context(), client))
 			require.NotEmpty(t, emulated.ReadStats(t).Faults)
 			emulated.SetFaults(t)
 			for key, data := range contents {

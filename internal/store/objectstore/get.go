@@ -134,8 +134,12 @@ func (c *Client) Head(ctx context.Context, key string) (ObjectInfo, error) {
 	})
 }
 
+func (c *Client) buildHeadInput(key string) *s3.HeadObjectInput {
+	return &s3.HeadObjectInput{Bucket: &c.location.Bucket, Key: aws.String(c.BucketKey(key))}
+}
+
 func (c *Client) sendHead(ctx context.Context, target *endpoint, key string) (ObjectInfo, error) {
-	output, err := target.api.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &c.location.Bucket, Key: aws.String(c.BucketKey(key))})
+	output, err := target.api.HeadObject(ctx, c.buildHeadInput(key))
 	if err != nil {
 		return ObjectInfo{}, err
 	}

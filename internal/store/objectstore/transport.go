@@ -1,8 +1,11 @@
 package objectstore
 
 import (
+	"crypto/x509"
+	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +26,25 @@ func newHTTPClient() *awshttp.BuildableClient {
 		transport.Protocols = new(http.Protocols)
 		transport.Protocols.SetHTTP1(true)
 	})
+}
+
+// trustCAFile replaces client if path is set. It does not modify client, so that
+// the credential providers keep the system's certificates.
+func trustCAFile(client aws.HTTPClient, path string) (aws.HTTPClient, error) {
+	if path == "" {
+		return client, nil
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the store's CA file: %w", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("the store's CA file %s contains no PEM certificate", path)
+	}
+	return newHTTPClient().WithTransportOptions(func(transport *http.Transport) {
+		transport.TLSClientConfig.RootCAs = roots
+	}), nil
 }
 
 // selectHTTPClient applies options.Transport and options.OnServerTime to the network client.

@@ -1,0 +1,88 @@
+package objectstore
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/base/contextutil"
+)
+
+const (
+	// listingProbeCount keys in an arbitrary order are sorted in 1 of 40,320 cases.
+	listingProbeCount      = 8
+	maxListingAttemptCount = 3
+	listingRetryInterval   = 200 * time.Millisecond
+)
+
+// CheckRequirements runs CheckConditions and CheckListing.
+func CheckRequirements(ctx context.Context, store Store) error {
+	var group errgroup.Group
+	group.Go(func() error { return CheckConditions(ctx, store) })
+	group.Go(func() error { return CheckListing(ctx, store) })
+	return group.Wait()
+}
+
+// CheckListing checks with temporary objects that store lists keys in ascending order and
+// applies StartAfter. Otherwise it returns ErrUnsupportedStore.
+func CheckListing(ctx context.Context, store Store) error {
+	prefix := probePrefix + rand.Text() + "-"
+	keys := make([]string, listingProbeCount)
+	var group errgroup.Group
+	for index := range slices.Backward(keys) {
+		keys[index] = fmt.Sprint(prefix, index)
+		group.Go(func() error {
+			_, err := store.Put(ctx, keys[index], []byte(keys[index]), PutOptions{})
+			return err
+		})
+	}
+	err := group.Wait()
+	if err == nil {
+		err = errors.Join(checkListedKeys(ctx, store, prefix, keys), store.Delete(ctx, keys...))
+	}
+	if err != nil {
+		return fmt.Errorf("check the object store: %w", err)
+	}
+	return nil
+}
+
+// checkListedKeys repeats an incomplete listing, and then accepts it, because listings may be stale.
+func checkListedKeys(ctx context.Context, store Store, prefix string, keys []string) error {
+	for range maxListingAttemptCount {
+		totalCount, err := countOrderedKeys(ctx, store, prefix, "")
+		if err != nil {
+			return err
+		}
+		laterCount, err := countOrderedKeys(ctx, store, prefix, keys[1])
+		if err != nil {
+			return fmt.Errorf("LIST with StartAfter: %w", err)
+		}
+		if totalCount == len(keys) && laterCount == len(keys[2:]) {
+			return nil
+		}
+		contextutil.Sleep(ctx, listingRetryInterval)
+	}
+	return ctx.Err()
+}
+
+func countOrderedKeys(ctx context.Context, store Store, prefix, startAfter string) (keyCount int, err error) {
+	previousKey := ""
+	for object, err := range store.List(ctx, prefix, startAfter) {
+		switch {
+		case err != nil:
+			return 0, err
+		case object.Key <= startAfter:
+			return 0, fmt.Errorf("%w: it ignores StartAfter=%s and returns %s", ErrUnsupportedStore, startAfter, object.Key)
+		case object.Key <= previousKey:
+			return 0, fmt.Errorf("%w: LIST is not sorted: %s follows %s", ErrUnsupportedStore, object.Key, previousKey)
+		}
+		previousKey = object.Key
+		keyCount++
+	}
+	return keyCount, nil
+}
