@@ -41,8 +41,8 @@ func NewCheck(name string, err error, format string, arguments ...any) Check {
 	return Check{Name: name, OK: true, Detail: fmt.Sprintf(format, arguments...)}
 }
 
-// CheckStore checks each permission, the write conditions and the local clock,
-// with temporary objects under probes/.
+// CheckStore checks each permission, the write conditions, listings, the lifecycle rules
+// and the local clock, with temporary objects under probes/.
 func CheckStore(ctx context.Context, store objectstore.Store) []Check {
 	key := "probes/" + rand.Text()
 	startTime := time.Now()
@@ -58,7 +58,11 @@ func CheckStore(ctx context.Context, store objectstore.Store) []Check {
 	if err == nil {
 		err = CompareClock("the store", info.LastModified, startTime, endTime)
 	}
-	return []Check{
+	var bucketChecks []Check
+	if bucket, ok := store.(bucketStore); ok {
+		bucketChecks = append(bucketChecks, checkLifecycle(ctx, bucket, key))
+	}
+	return append([]Check{
 		write,
 		timeCheck("store read", func() error {
 			_, err := objectstore.GetVerified(ctx, store, chain.NewObjectRef(key, []byte(key)))
@@ -72,8 +76,9 @@ func CheckStore(ctx context.Context, store objectstore.Store) []Check {
 		}),
 		timeCheck("store delete", func() error { return store.Delete(ctx, key) }),
 		NewCheck("store conditions", objectstore.CheckConditions(ctx, store), "If-None-Match and If-Match are enforced"),
+		NewCheck("store listing", objectstore.CheckListing(ctx, store), "sorted, and StartAfter is applied"),
 		NewCheck("store clock", err, "within %s of this machine's", maxClockOffset),
-	}
+	}, bucketChecks...)
 }
 
 func timeCheck(name string, action func() error) Check {
