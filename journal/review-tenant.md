@@ -5,7 +5,7 @@ The review read `control/lifecycle`, `control/tenant` and `store/catalog`, and c
 | Finding | Fix |
 |-|-|
 | A claim, and the undeletion of a tenant that had moved back, replayed the backup onto files that were the only copy of a lost point. Only a move checked. | The replay itself reads the files' state back. It does so only at or below the owner's first txid, so a restart whose log lacks a few commits reads nothing more. |
-| A former owner read back only the end of its log. If a later snapshot served that read, it deleted older files that no backup had. The simulation found this too. | It also reads the files' state if a generation starts between the two. |
+| A former owner read back only the end of its log. If a later snapshot served that read, it deleted older files that no backup had. The simulation found this too. | It also reads the files' state if a generation starts between the two, and so does a replay after a return. |
 | A drain succeeded while the disk held such a file. | It moves every tenant, then fails and names the file. |
 | An interrupted removal of an unfinished creation deleted the marker before the database. The rest stayed for ever and failed every drain. | The database is removed first, durably. |
 | An offer that kept failing read the backup and uploaded a segment 67 times in 30 minutes. | Its own backoff, up to 30 minutes. |
@@ -23,7 +23,7 @@ Recording a new tenant's name after the reply would save one manifest swap. It w
 ## What remains
 
 - A replay, and setting aside a file with commits of an accepted loss, are decided in handlers and not by `lifecycle.Step`.
-- Applying a node's own log to its files, on a return or before an offer, overwrites the checkpointed state without reading it back, as the owner's checkpoints do.
+- A node applies its own log to its files without keeping the checkpointed state, as the owner's checkpoints do, if that log reaches the head or its end is lost too.
 - The backup is not repaired from a file that holds a lost point below the head. Nothing removes `salvaged/`, and no metric counts it.
 - An import that the released version left unfinished, and that the client repeated, stays displaced and does not expire.
 - If the claimer is the released version, or crashes between its claim and the binding, the last race above remains until the upgrade is complete.

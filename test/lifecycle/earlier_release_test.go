@@ -33,20 +33,27 @@ func TestClaimFencesTheNameOfAnUndeletionThatAnEarlierReleaseLeftUnfinished(t *t
 		f.createTenant(3)
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 		finishCreation := f.createHeldTenant()
+		var bringBack func()
 		f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
 			if machine == f.owner && method == "PUT" && key == catalog.ManifestKey(f.id)+".1" && !f.readManifest().IsDeleted() {
-				f.takeDown(machine)
+				bringBack = f.takeDown(machine)
 			}
 		})))
 		_, err := f.connect(f.owner).RestoreTenant(f.ctx, name, chain.Point{})
 		f.requireCode(failure.OutcomeUnknown, err)
 		f.removeNewerFields()
-		claimer := f.waitForFailover(f.owner)
+		f.waitForFailover(f.owner)
 		time.Sleep(2 * time.Second)
 
+		// The creation may win only if its node is also the claimer, whose write of the binding is then held too.
 		err = finishCreation()
-		f.requireRowCount(f.connect(claimer), 3)
-		f.requireCode(failure.TenantExists, err)
+		bringBack()
+		if f.requireOneTenant() == f.id {
+			f.requireCode(failure.TenantExists, err)
+		} else {
+			require.NoError(f.t, err)
+			require.False(f.t, f.readManifest().IsDeleted(), "its backup would expire")
+		}
 	})
 }
 

@@ -205,23 +205,37 @@ func TestDeletedTenantReturnsToANodeWithRecordsThatTheSealLeftOut(t *testing.T) 
 	})
 }
 
+// createLostCheckpoint leaves the only copy of txid 4 in the files of f.owner, whose log reaches the restorable txid 6.
+func (f *fixture) createLostCheckpoint() {
+	f.createTenant(3)
+	time.Sleep(2 * config.Default().IdleTimeout) // The files are checkpointed.
+	snapshotKey := f.listKeys(manifest.KindSnapshot)[0]
+	f.insertRows(2)
+	bringBack := f.takeDown(f.owner)
+	f.waitForFailover(f.owner)
+	f.waitForStatus()
+	f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+	f.damageObjects(emulator.DamageDelete, snapshotKey)
+	bringBack()
+	time.Sleep(time.Minute)
+	require.NoError(f.t, f.checkTxids(6))
+	require.Error(f.t, f.checkTxids(4))
+	require.True(f.t, f.hasDatabaseFile(f.owner))
+}
+
 func TestFormerOwnerKeepsFilesThatAreOlderThanTheOnlyIntactSnapshot(t *testing.T) {
 	runScenario(t, func(f *fixture) {
-		f.createTenant(3)
-		time.Sleep(2 * config.Default().IdleTimeout) // The files are checkpointed at txid 4.
-		snapshotKey := f.listKeys(manifest.KindSnapshot)[0]
-		f.insertRows(2)
-		bringBack := f.takeDown(f.owner)
-		f.waitForFailover(f.owner)
-		f.waitForStatus()
-		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
-		f.damageObjects(emulator.DamageDelete, snapshotKey)
-		bringBack()
-		time.Sleep(time.Minute)
-
-		require.NoError(f.t, f.checkTxids(6))
-		require.Error(f.t, f.checkTxids(4))
-		require.True(f.t, f.hasDatabaseFile(f.owner))
+		f.createLostCheckpoint()
 		f.requireDrainWaitsForFile(f.owner, f.owner.ListFiles("tenants/" + f.id.String() + "/database.sqlite")[0], 4)
+	})
+}
+
+func TestReturningTenantDoesNotOverwriteFilesThatAreOlderThanTheOnlyIntactSnapshot(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createLostCheckpoint()
+		f.insertRows(1)
+		f.moveTenant(f.owner)
+		f.requireRowCount(f.admin, 6)
+		f.requireSalvagedTxid(f.owner, 4)
 	})
 }

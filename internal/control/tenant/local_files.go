@@ -102,6 +102,11 @@ func (f localFiles) replay(ctx context.Context, pages *pagestore.Store, head cha
 	log := f.local.getLog()
 	last, _ := log.ReadLastPosition(head.Txid)
 	if records, ok := log.ReadRecords(pages.Position().Txid, last.Txid); ok {
+		if !f.skipsProof && pages.Position().Txid < last.Txid && last.Txid < head.Txid {
+			if err := f.checkCheckpoint(ctx, pages.Position(), last); err != nil {
+				return err
+			}
+		}
 		if err := pages.Replay(ctx, records); err != nil {
 			slog.Warn("replaying the local log failed", "tenant_id", f.local.id, "error", err)
 		}
@@ -137,6 +142,25 @@ func (f localFiles) replay(ctx context.Context, pages *pagestore.Store, head cha
 	}
 	// The log lacks these transactions, so without a checkpoint the disk would depend on the backup.
 	return pages.Checkpoint(ctx)
+}
+
+// checkCheckpoint returns errUniqueFiles if the backup has last, the end of an earlier ownership's log, but lacks
+// checkpoint. If it lacks both, the files are set aside at last.
+func (f localFiles) checkCheckpoint(ctx context.Context, checkpoint, last chain.Position) error {
+	reader, err := f.openReader(ctx)
+	if err != nil {
+		return err
+	}
+	if current := reader.Manifest(); last.Txid > current.Owner.Start.Txid || !maySkipState(current, checkpoint.Txid, last.Txid) {
+		return nil
+	}
+	if state, err := f.local.classifyPosition(ctx, checkpoint); err != nil || state != lifecycle.CopyUnique {
+		return err
+	}
+	if state, err := f.local.classifyPosition(ctx, last); err != nil || state == lifecycle.CopyUnique {
+		return err
+	}
+	return errUniqueFiles
 }
 
 // replaceFromBackup replaces the files only after head is restored and verified. Meanwhile

@@ -55,7 +55,8 @@ func (r *retainedCopy) verifyCopy(ctx context.Context) (lifecycle.Event, error) 
 	if err = cmp.Or(r.records.damage, r.checkLogIsCovered()); err == nil {
 		err = shared.Backups.ProveRedundant(ctx, r.local.id, position, r.records)
 	}
-	if r.isLatestRedundant = err == nil; err == nil && r.mayHaveSkippedCheckpoint(position) {
+	r.isLatestRedundant = err == nil
+	if err == nil && r.checkpoint != nil && maySkipState(r.reader.Manifest(), r.checkpoint.Txid, position.Txid) {
 		err = shared.Backups.ProveRedundant(ctx, r.local.id, *r.checkpoint, nil)
 	}
 	protection := convertProtection(r.reader.Manifest())
@@ -67,16 +68,13 @@ func (r *retainedCopy) verifyCopy(ctx context.Context) (lifecycle.Event, error) 
 	return classifyVerification(err, protection)
 }
 
-// mayHaveSkippedCheckpoint reports whether a restore of latest may start from a snapshot after the state of the files.
-func (r *retainedCopy) mayHaveSkippedCheckpoint(latest chain.Position) bool {
-	if r.checkpoint == nil {
-		return false
-	}
-	generations := r.reader.Manifest().Generations
+// maySkipState reports whether a restore of later may start from a snapshot after earlier.
+func maySkipState(current *manifest.Manifest, earlier, later chain.Txid) bool {
+	generations := current.Generations
 	// Archived generations precede the first one.
-	return len(generations) == 0 || generations[0].Base.Txid > r.checkpoint.Txid ||
+	return len(generations) == 0 || generations[0].Base.Txid > earlier ||
 		slices.ContainsFunc(generations, func(generation manifest.Generation) bool {
-			return generation.Base.Txid > r.checkpoint.Txid && generation.Base.Txid <= latest.Txid
+			return generation.Base.Txid > earlier && generation.Base.Txid <= later
 		})
 }
 
