@@ -1,11 +1,15 @@
 package main
 
 import (
+	"errors"
+	"fmt"
 	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"bilberry.dev/bilberry/internal/base/literal"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
@@ -42,12 +46,25 @@ func validateNames(command *cobra.Command, arguments []string) error {
 	return nil
 }
 
-// rejectEmptyFlags keeps an unset shell variable from selecting the default cluster, store or token.
-func rejectEmptyFlags(command *cobra.Command) error {
-	for _, name := range []string{"url", "store", "token-file", "config", "cluster"} {
-		if command.Flags().Changed(name) && command.Flag(name).Value.String() == "" {
-			return newUsageError("--%s is empty; give it a value or omit it", name)
+// pathFlagPattern matches the names of the flags whose value is a local path.
+var pathFlagPattern = regexp.MustCompile(`^(config|cluster|output|binary|fault-log|dir|.*-dir|.*-file)$`)
+
+// checkLocationFlags refuses a path that a shell has not expanded. It also refuses an empty path or URL, so that an
+// unset shell variable does not select the default cluster, store, token or directory.
+func checkLocationFlags(command *cobra.Command) error {
+	var problems []error
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		value, isPath := flag.Value.String(), pathFlagPattern.MatchString(flag.Name)
+		switch {
+		case value == "" && flag.Changed && flag.Name == "output":
+			problems = append(problems, errors.New("--output must name a file"))
+		case value == "" && flag.Changed && (isPath || flag.Name == "url" || flag.Name == "store"):
+			problems = append(problems, fmt.Errorf("--%s is empty; give it a value or omit it", flag.Name))
+		case value != "" && isPath:
+			if err := literal.CheckPath(value); err != nil {
+				problems = append(problems, fmt.Errorf("--%s %w", flag.Name, err))
+			}
 		}
-	}
-	return nil
+	})
+	return markUsageError(errors.Join(problems...))
 }

@@ -107,5 +107,8 @@ func (f *benchFlags) completeOptions() (err error) {
 		return err
 	}
 	f.options.Cluster = new(devcluster.Info)
-	return readBenchInput(f.clusterPath, f.options.Cluster)
+	if err := readBenchInput(f.clusterPath, f.options.Cluster); err != nil {
+		return err
+	}
+	return markUsageError(f.options.Cluster.CheckValues())
 }

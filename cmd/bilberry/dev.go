@@ -39,7 +39,7 @@ A child that exits is not restarted.`,
 	}
 	flags := command.Flags()
 	flags.IntVar(&options.NodeCount, "nodes", devcluster.DefaultNodeCount, "number of nodes; with fewer than 3 the log is not replicated")
-	flags.StringVar(&options.Directory, "dir", devcluster.DefaultDirectory, "directory of the cluster's data, configuration and logs")
+	flags.StringVar(&options.Directory, "dir", getDevDirectory(), "directory of the cluster's data, configuration and logs")
 	flags.IntVar(&options.Port, "port", defaultDevPort, "first of the consecutive ports of the nodes and the emulator; 0 picks free ports")
 	flags.StringVar(&options.StoreProfile, "store-profile", emulator.ProfileS3, "latency and limits of the emulator: s3 or none")
 	flags.IntVar(&options.StoreShardCount, "store-shards", 1, "number of emulator processes")

@@ -72,7 +72,7 @@ func executeCommand(ctx context.Context, root *cobra.Command, arguments []string
 	argumentsValid := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
 		argumentsValid = command.ValidateRequiredFlags() == nil && command.ValidateFlagGroups() == nil
-		return rejectEmptyFlags(command)
+		return checkLocationFlags(command)
 	}
 	addBuiltInCommands(root)
 	root.SetArgs(arguments)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"net/url"
 	"os"
 	"regexp"
 	"slices"
@@ -15,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/literal"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
@@ -37,11 +37,11 @@ func addClusterFlags(command *cobra.Command) {
 
 // getFlagOrVariable returns the flag's value if it was given, and else the environment variable's.
 func getFlagOrVariable(command *cobra.Command, flagName, variableName string) string {
-	return cmp.Or(command.Flag(flagName).Value.String(), os.Getenv(variableName))
+	return cmp.Or(command.Flag(flagName).Value.String(), strings.TrimSpace(os.Getenv(variableName)))
 }
 
 func getDevDirectory() string {
-	return cmp.Or(os.Getenv("BILBERRY_DEV_DIR"), devcluster.DefaultDirectory)
+	return cmp.Or(strings.TrimSpace(os.Getenv("BILBERRY_DEV_DIR")), devcluster.DefaultDirectory)
 }
 
 // readDevCluster returns the running dev cluster. Without one, its error suggests alternative.
@@ -102,25 +102,39 @@ func findCluster(command *cobra.Command) (nodeURLs []string, token string, err e
 func readToken(command *cobra.Command) (string, error) {
 	path := command.Flag("token-file").Value.String()
 	if path == "" {
-		return trimToken(os.Getenv("BILBERRY_TOKEN")), nil
+		return parseToken("BILBERRY_TOKEN", os.Getenv("BILBERRY_TOKEN"))
 	}
 	content, err := os.ReadFile(path)
-	token := trimToken(string(content))
+	// The error omits a path that may be the token.
+	if errors.Is(err, fs.ErrNotExist) && len(path) >= config.MinSecretLength && !strings.Contains(path, "/") {
+		return "", newUsageError("--token-file names no existing file; it takes a path, and BILBERRY_TOKEN the token itself")
+	} else if err != nil {
+		return "", markUsageError(err)
+	}
+	token, err := parseToken("the token in "+path, string(content))
 	if err == nil && token == "" {
 		err = newUsageError("--token-file %s is empty", path)
 	}
-	return token, markUsageError(err)
+	return token, err
 }
 
 // trimToken removes a byte order mark and surrounding white space.
 func trimToken(text string) string { return strings.TrimSpace(strings.TrimPrefix(text, "\ufeff")) }
 
-func validateNodeURL(command *cobra.Command, nodeURL string) error {
-	parsed, err := url.Parse(nodeURL)
-	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-		return newUsageError("the node URL is %q, expected https://HOST:PORT", nodeURL)
+func parseToken(source, text string) (string, error) {
+	token := trimToken(text)
+	if err := literal.CheckSecret(token); err != nil {
+		return "", newUsageError("%s %w", source, err)
 	}
-	if strings.ContainsAny(nodeURL, "?#") || nodeRoutePattern.MatchString(parsed.Path) {
+	return token, nil
+}
+
+func validateNodeURL(command *cobra.Command, nodeURL string) error {
+	parsed, err := literal.ParseHTTPURL(nodeURL)
+	if err != nil {
+		return newUsageError("the node URL %w", err)
+	}
+	if nodeRoutePattern.MatchString(parsed.Path) {
 		return newUsageError("the node URL is %q, expected %s://%s", nodeURL, parsed.Scheme, parsed.Host)
 	}
 	if allowed, _ := command.Flags().GetBool("allow-plaintext"); parsed.Scheme == "http" && !allowed && !config.IsLoopback(parsed.Hostname()) {

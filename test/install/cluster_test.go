@@ -47,7 +47,7 @@ func startCluster(t *testing.T, binary string, store devcluster.StoreInfo) *inst
 	settings := map[string]string{
 		"tls_cert_file": "node.crt", "tls_key_file": "node.key", "tls_ca_file": "node.crt",
 		"store_url": store.URL, "store_access_key_id": store.AccessKeyID, "store_secret_access_key": store.SecretAccessKey,
-		"admin_token": rand.Text(), "cluster_secret": rand.Text(), "token_keys": "[" + rand.Text() + "]",
+		"admin_token": rand.Text(), "cluster_secret": rand.Text(), "token_keys": "[" + rand.Text() + rand.Text() + "]",
 	}
 	c.environment = []string{"AWS_EC2_METADATA_DISABLED=true"}
 	for index, address := range c.addresses {

@@ -17,6 +17,7 @@ const examples = `"2026-03-01T14:03:07Z", "2026-03-01 14:03:07 +01:00", "yesterd
 
 var (
 	absolutePattern   = regexp.MustCompile(`^(\d{4}[-/]\d\d[-/]\d\d|today|yesterday)(?:t| at | )(\d\d?:\d\d)(:\d\d(?:[.,]\d{1,9})?)? ?(\D.*)?$`)
+	timeOfDayPattern  = regexp.MustCompile(`^\d\d?:\d\d`)
 	datePattern       = regexp.MustCompile(`^(\d{4}[-/]\d\d[-/]\d\d|today|yesterday)$`)
 	yearLastPattern   = regexp.MustCompile(`^\d\d?[-/.]\d\d?[-/.]\d{2,4}`)
 	offsetPattern     = regexp.MustCompile(`^(?:utc|gmt)?([+-])(0?\d|1[0-4])(?::?([0-5]\d))?(?: [a-z]{3,5})?$`)
@@ -55,6 +56,15 @@ func parseNormalized(original string, now time.Time) (time.Time, error) {
 			return time.Time{}, errors.New("is ambiguous: M could mean minutes or months; write m for minutes, or d for days")
 		}
 		return subtractAge(now, age)
+	}
+	if match := unixPattern.FindStringSubmatch(text); match != nil {
+		return parseUnixSeconds(match[1], match[2], now)
+	}
+	if match := dateOutputPattern.FindStringSubmatch(text); match != nil {
+		return parseDateOutput(match, original, now)
+	}
+	if timeOfDayPattern.MatchString(text) {
+		text = "today " + text
 	}
 	if match := absolutePattern.FindStringSubmatch(text); match != nil {
 		if match[3] == "" {
@@ -105,6 +115,7 @@ func parseAbsolute(date, clock, zone string, now time.Time) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, err
 	}
+	isToday := date == "today"
 	switch date {
 	case "today":
 		date = now.In(location).Format(time.DateOnly)
@@ -115,7 +126,12 @@ func parseAbsolute(date, clock, zone string, now time.Time) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, fmt.Errorf("is invalid: %w", err)
 	}
-	return resolveWallClock(wallClock, location)
+	instant, err := resolveWallClock(wallClock, location)
+	if err == nil && isToday && instant.After(now) {
+		return time.Time{}, fmt.Errorf("is in the future: it is now %s in that zone; give the date, or write %q",
+			now.In(location).Format(time.DateTime), "yesterday "+clock+" "+zone)
+	}
+	return instant, err
 }
 
 func parseZone(zone string, local *time.Location) (*time.Location, error) {

@@ -29,10 +29,10 @@ func TestPrecedenceIsFileThenEnvironmentThenOverride(t *testing.T) {
 }
 
 func TestListElementsAreTrimmed(t *testing.T) {
-	t.Setenv("BILBERRY_TOKEN_KEYS", "secret-that-is-new, secret-that-is-old")
+	t.Setenv("BILBERRY_TOKEN_KEYS", "secret-that-is-new-and-has-32-bytes, secret-that-is-old")
 	settings, err := Load(samplePath, nil)
 	require.NoError(t, err)
-	assert.Equal(t, []string{"secret-that-is-new", "secret-that-is-old"}, settings.TokenKeys)
+	assert.Equal(t, []string{"secret-that-is-new-and-has-32-bytes", "secret-that-is-old"}, settings.TokenKeys)
 }
 
 func TestMisspelledVariablesAreFound(t *testing.T) {

@@ -1,15 +1,11 @@
 package config
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"strings"
-
-	"go.yaml.in/yaml/v3"
 )
 
 const environmentPrefix = "BILBERRY_"
@@ -27,6 +23,7 @@ func Load(path string, overrides []string) (Config, error) {
 			return Config{}, fmt.Errorf("%s: %w", path, err)
 		}
 	}
+	fromFile := config
 	if err := errors.Join(config.applyEnvironment(), config.ApplyOverrides(overrides)); err != nil {
 		return Config{}, err
 	}
@@ -34,7 +31,7 @@ func Load(path string, overrides []string) (Config, error) {
 		config.AdvertiseURL = config.getScheme() + "://" + config.Listen
 	}
 	config.AdvertiseURL = strings.TrimSuffix(config.AdvertiseURL, "/")
-	return config, config.Validate()
+	return config, errors.Join(config.Validate(), config.checkRelativePaths(&fromFile, path))
 }
 
 // ApplyOverrides assigns KEY=VALUE pairs. It refuses secrets, because other
@@ -82,6 +79,9 @@ func (c *Config) applyEnvironment() error {
 		slog.Warn("ignoring an unknown environment variable", "name", name, "suggestion", suggestion)
 	}
 	for _, setting := range c.listSettings() {
+		if name := setting.getVariableName(); setting.secret && os.Getenv(name+"_FILE") != "" && os.Getenv(name) == "" {
+			return fmt.Errorf("%s_FILE is not read; put the secret itself in %s or in the configuration file", name, name)
+		}
 		text := strings.TrimSpace(os.Getenv(setting.getVariableName()))
 		if text == "" {
 			continue
@@ -91,56 +91,4 @@ func (c *Config) applyEnvironment() error {
 		}
 	}
 	return nil
-}
-
-func (c *Config) applyYAML(data []byte) error {
-	decoder := yaml.NewDecoder(bytes.NewReader(data))
-	var document yaml.Node
-	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
-		return errors.New("the file has more than one YAML document")
-	}
-	mapping := document.Content[0]
-	if mapping.Kind != yaml.MappingNode {
-		return fmt.Errorf(`line %d: expected lines of the form "key: value"`, mapping.Line)
-	}
-	var problems []error
-	firstLines := map[string]int{}
-	for index := 0; index < len(mapping.Content); index += 2 {
-		key, value := mapping.Content[index], mapping.Content[index+1]
-		if firstLine, found := firstLines[key.Value]; found {
-			problems = append(problems, fmt.Errorf("line %d: %s is already set on line %d", key.Line, key.Value, firstLine))
-		} else if err := c.assignNode(key.Value, value); err != nil {
-			problems = append(problems, fmt.Errorf("line %d: %w", key.Line, err))
-		}
-		firstLines[key.Value] = key.Line
-	}
-	return errors.Join(problems...)
-}
-
-func (c *Config) assignNode(key string, node *yaml.Node) error {
-	setting, err := c.findSetting(key)
-	if err != nil {
-		return err
-	}
-	if node.Kind == yaml.AliasNode {
-		node = node.Alias
-	}
-	list, isList := setting.value.Addr().Interface().(*[]string)
-	switch {
-	case isList && node.Kind == yaml.SequenceNode:
-		if node.Decode(list) != nil {
-			return fmt.Errorf("%s must be a list of strings", key)
-		}
-		return nil
-	case node.Kind != yaml.ScalarNode:
-		return fmt.Errorf("%s must be a single value, not a list or mapping", key)
-	case node.Tag == "!!null":
-		return fmt.Errorf("%s has no value; give one or remove the line", key)
-	}
-	return setting.assignText(strings.TrimSpace(node.Value))
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"reflect"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +14,8 @@ import (
 	"github.com/agnivade/levenshtein"
 	"github.com/dustin/go-humanize"
 )
+
+var keyPattern = regexp.MustCompile(`^[A-Za-z_ .<-]{0,32}$`)
 
 // setting is one assignable field of a Config.
 type setting struct {
@@ -35,12 +38,21 @@ func (c *Config) listSettings() []setting {
 	return settings
 }
 
+func (s setting) isPath() bool {
+	return strings.HasSuffix(s.key, "_dir") || strings.HasSuffix(s.key, "_file")
+}
+
+// isOpaque reports whether a part of the setting's value is also a valid value, with another meaning.
+func (s setting) isOpaque() bool { return s.secret || s.isPath() || strings.HasSuffix(s.key, "_url") }
+
 // findSetting returns the setting of key, or an error that suggests the most similar key.
 func (c *Config) findSetting(key string) (setting, error) {
 	nearest, distance := c.findNearestSetting(key)
 	switch {
 	case nearest.key == key:
 		return nearest, nil
+	case !keyPattern.MatchString(key):
+		return setting{}, errors.New(`unknown key, not shown because it may contain a secret; expected "key: value"`)
 	case distance <= 3:
 		return setting{}, fmt.Errorf("unknown key %q; did you mean %q?", key, nearest.key)
 	}
@@ -66,6 +78,9 @@ func (s setting) assignText(text string) error {
 	case *string:
 		*target = text
 	case *[]string:
+		if strings.HasPrefix(text, "[") && strings.HasSuffix(text, "]") {
+			return fmt.Errorf("%s is text in brackets, which would be part of the values; write FIRST,SECOND", s.key)
+		}
 		*target = strings.Split(text, ",")
 		for index, element := range *target {
 			(*target)[index] = strings.TrimSpace(element)

@@ -103,7 +103,7 @@ func TestParsePastTime(t *testing.T) {
 		require.Equal(t, expected, actual.Format(time.RFC3339Nano), text)
 	}
 	for text, expected := range map[string]string{
-		"2026-10-25 02:30:00": "occurs 2 times", "2026-03-29 02:30:00": "occurs 0 times", "today 14:00": "future", "yesterday": "no time of day",
+		"2026-10-25 02:30:00": "occurs 2 times", "2026-03-29 02:30:00": "occurs 0 times", "today 14:00": "future", "14:00": "future", "yesterday": "no time of day",
 	} {
 		_, err := parsePastTime(text, "Europe/Berlin", now)
 		require.ErrorContains(t, err, expected)

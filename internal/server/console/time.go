@@ -14,7 +14,7 @@ import (
 
 var (
 	dayLastPattern  = regexp.MustCompile(`(?i)^(\S+) +(today|yesterday)\b`)
-	zonelessPattern = regexp.MustCompile(`(?i)[ t]\d\d?:[\d:.,]+$`)
+	zonelessPattern = regexp.MustCompile(`(?i)(^|[ t])\d\d?:[\d:.,]+$`)
 )
 
 // serveTime converts the query parameters text and zone, an IANA name, to a point.

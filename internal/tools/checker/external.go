@@ -26,6 +26,9 @@ func readClusterFile(path string) (cluster devcluster.Info, err error) {
 	if len(cluster.Nodes) == 0 || cluster.AdminToken == "" || cluster.Store.URL == "" {
 		return cluster, fmt.Errorf("%s must set nodes, admin_token and store.url", path)
 	}
+	if err := cluster.CheckValues(); err != nil {
+		return cluster, fmt.Errorf("%s: %w", path, err)
+	}
 	indexes := map[string]int{}
 	for index, node := range cluster.Nodes {
 		if node.ID == "" {

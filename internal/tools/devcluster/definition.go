@@ -12,7 +12,6 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/config"
-	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
@@ -108,8 +107,7 @@ func (d *definition) validate() error {
 			return err
 		}
 	}
-	_, err := objectstore.ParseURL(d.getStoreURL())
-	return cmp.Or(err, emulator.ValidateProfile(d.StoreProfile), nodeConfig.Validate())
+	return cmp.Or(emulator.ValidateProfile(d.StoreProfile), nodeConfig.Validate())
 }
 
 func formatNodeID(index int) string { return fmt.Sprintf("node-%d", index+1) }

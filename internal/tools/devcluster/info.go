@@ -3,12 +3,15 @@ package devcluster
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
 
+	"bilberry.dev/bilberry/internal/base/literal"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
@@ -52,6 +55,30 @@ type NodeInfo struct {
 	URL     string `json:"url"`
 	DataDir string `json:"data_dir"`
 	ProcessInfo
+}
+
+// CheckValues refuses the secrets and URLs of a handwritten cluster.json that would be misread. It skips absent ones.
+func (i Info) CheckValues() error {
+	var problems []error
+	checkField := func(name, value string, check func(string) error) {
+		if err := check(value); value != "" && err != nil {
+			problems = append(problems, fmt.Errorf("%s: %w", name, err))
+		}
+	}
+	checkField("admin_token", i.AdminToken, literal.CheckSecret)
+	checkField("store.access_key_id", i.Store.AccessKeyID, literal.CheckText)
+	checkField("store.secret_access_key", i.Store.SecretAccessKey, literal.CheckSecret)
+	checkField("store.url", i.Store.URL, func(text string) error {
+		_, err := objectstore.ParseURL(text)
+		return err
+	})
+	for index, node := range i.Nodes {
+		checkField(fmt.Sprintf("nodes[%d].url", index), node.URL, func(text string) error {
+			_, err := literal.ParseHTTPURL(text)
+			return err
+		})
+	}
+	return errors.Join(problems...)
 }
 
 // ReadInfo reads cluster.json in directory. The error is fs.ErrNotExist if no cluster is ready there.

@@ -4,7 +4,7 @@ store_url: s3://backups/production
 admin_token: secret-admin-token
 cluster_secret: secret-cluster-value
 token_keys:
-  - secret-token-key-new
+  - secret-token-key-new-of-32-bytes
   - secret-token-key-old
 retention: 48h
 max_log_bytes: 4GiB
