@@ -24,11 +24,11 @@ func TestUnexpandedArgumentsAreRefused(t *testing.T) {
 		"tenant list --token-file quoted":          "quotation marks",
 		"tenant list --token-file 0123456789abcde": "open 0123456789abcde",
 
-		"tenant list --token-file 0123456789abcdef":     "--token-file names no existing file",
-		"tenant list --url http://id:token@127.0.0.1:1": "without credentials",
-		"tenant list --url " + nodeURL + "/${PREFIX}":   "the node URL contains a placeholder",
-		"check --cluster cluster.json":                  "admin_token: contains a placeholder",
-		"bench fleet --cluster cluster.json":            "nodes[0].url: contains a placeholder",
+		"tenant list --token-file 0123456789abcdef":                "--token-file names no existing file",
+		"tenant list --url http://id:token@127.0.0.1:1":            "without credentials",
+		"tenant list --url " + nodeURL + "/${PREFIX}":              "the node URL contains a placeholder",
+		"check --cluster cluster.json --min-faults 0 --dir output": "admin_token: contains a placeholder",
+		"bench fleet --cluster cluster.json":                       "nodes[0].url: contains a placeholder",
 
 		"restore shop --dry-run --store s3://b?endpoint=" + nodeURL + "?region=a": "second ?",
 	} {

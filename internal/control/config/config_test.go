@@ -47,6 +47,8 @@ func TestFileErrorsNameTheLine(t *testing.T) {
 		"retention: 30d":              `line 1: retention is "30d", expected a duration`,
 		"retention: 30":               `line 1: retention is "30", expected a duration`,
 		"max_log_bytes: 1,5GB":        `line 1: max_log_bytes is "1,5GB", expected a size`,
+		"```yaml\nnode_id: a\n```":    "Markdown fences",
+		"node_id:\u00a0a\nlisten: b":  "no-break spaces",
 		"retention:":                  "line 1: retention has no value",
 		"listen: [a]":                 "line 1: listen must be a single value",
 		"node_id=a":                   `line 1: expected lines of the form "key: value"`,

@@ -24,16 +24,26 @@ func decodeDocument(data []byte) (*yaml.Node, error) {
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	var document yaml.Node
 	if err := decoder.Decode(&document); err != nil {
-		// The library's message quotes the anchor's name, which is the secret if an unquoted one starts with *.
-		if strings.Contains(err.Error(), "anchor") {
-			return nil, errors.New("a value starts with *, but names no YAML anchor; put it in single quotes")
-		}
-		return nil, err
+		return nil, explainSyntaxError(err, data)
 	}
 	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
 		return nil, errors.New("the file has more than one YAML document")
 	}
 	return document.Content[0], nil
+}
+
+// explainSyntaxError names the causes that the library's message does not.
+func explainSyntaxError(err error, data []byte) error {
+	switch {
+	case strings.Contains(err.Error(), "anchor"):
+		// The message quotes the anchor's name, which is the secret if an unquoted one starts with *.
+		return errors.New("a value starts with *, but names no YAML anchor; put it in single quotes")
+	case bytes.Contains(data, []byte("```")):
+		return fmt.Errorf("%w; remove the Markdown fences (```)", err)
+	case bytes.Contains(data, []byte("\u00a0")):
+		return fmt.Errorf("%w; replace the no-break spaces (U+00A0) with spaces", err)
+	}
+	return err
 }
 
 func (c *Config) applyYAML(data []byte) error {
