@@ -104,6 +104,7 @@ func CheckPath(path string) error {
 func trimExistingPrefix(path string) string {
 	path = filepath.Clean(path)
 	for prefix := path; prefix != filepath.Dir(prefix); prefix = filepath.Dir(prefix) {
+		//nolint:forbidigo // Paths are checked before a node starts.
 		if _, err := os.Lstat(prefix); err == nil {
 			return path[len(prefix):]
 		}

@@ -110,7 +110,7 @@ func (s setting) checkScalar(node *yaml.Node, source []byte) error {
 	case node.Tag == "!!null":
 		return errors.New("has no value; give one, in quotes if it is null or starts with # or &, or remove the line")
 	case !slices.Contains(untransformedTags, node.Tag):
-		return errors.New("has a YAML tag, which is not evaluated; write the value itself, in quotes if it starts with !")
+		return errors.New("has a YAML tag, which is not evaluated; write the value itself, in quotes if ! is part of it")
 	case isPlain && s.isOpaque() && attachedCommentPattern.MatchString(node.LineComment):
 		return errors.New(`is cut off by " #"; put the value in quotes, or a space after the # of a comment`)
 	case isPlain && utf8.Valid(source) && !bytes.Contains(source, []byte(node.Value)):

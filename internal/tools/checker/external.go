@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/tools/checker/fault"
 	"bilberry.dev/bilberry/internal/tools/checker/history"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
@@ -27,7 +28,7 @@ func readClusterFile(path string) (cluster devcluster.Info, err error) {
 		return cluster, fmt.Errorf("%s must set nodes, admin_token and store.url", path)
 	}
 	if err := cluster.CheckValues(); err != nil {
-		return cluster, fmt.Errorf("%s: %w", path, err)
+		return cluster, failure.Errorf(failure.InvalidRequest, "%s: %w", path, err)
 	}
 	indexes := map[string]int{}
 	for index, node := range cluster.Nodes {
