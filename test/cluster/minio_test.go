@@ -24,7 +24,7 @@ type minIOServer struct {
 }
 
 // startMinIO skips the test if minio is not in PATH.
-func startMinIO(t *testing.T) minIOServer {
+func startMinIO(t *testing.T, environment ...string) minIOServer {
 	t.Helper()
 	binary, err := exec.LookPath("minio")
 	if err != nil {
@@ -43,6 +43,7 @@ func startMinIO(t *testing.T) minIOServer {
 	command := exec.CommandContext(t.Context(), binary, "server", directory, "--address", address, "--certs-dir", t.TempDir())
 	command.Env = append(os.Environ(), "MINIO_ROOT_USER="+server.AccessKeyID, "MINIO_ROOT_PASSWORD="+server.SecretAccessKey,
 		"MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CALLHOME_ENABLE=off")
+	command.Env = append(command.Env, environment...)
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context kills it.
 	store := clustertest.OpenStore(t, server.StoreInfo)

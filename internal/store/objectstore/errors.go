@@ -93,7 +93,7 @@ func isTransientBeyondSDK(err error) bool {
 	}
 	status := getStatusCode(err)
 	return status < http.StatusMultipleChoices || status == http.StatusRequestTimeout || status == http.StatusConflict ||
-		status > http.StatusNotImplemented
+		status >= http.StatusInternalServerError && status != http.StatusNotImplemented
 }
 
 func getErrorCode(err error) string {

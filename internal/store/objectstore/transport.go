@@ -34,7 +34,7 @@ func trustCAFile(client aws.HTTPClient, path string) (aws.HTTPClient, error) {
 	if path == "" {
 		return client, nil
 	}
-	content, err := os.ReadFile(path)
+	content, err := os.ReadFile(path) //nolint:forbidigo // Configuration is read before the node starts.
 	if err != nil {
 		return nil, fmt.Errorf("read the store's CA file: %w", err)
 	}
