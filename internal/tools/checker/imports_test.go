@@ -26,5 +26,9 @@ func TestCheckerImportsNoFormatCaptureOrRestoreCode(t *testing.T) {
 	direct := []string{"base/contextutil", "base/failure", "tools/devcluster", "tools/emulator"}
 	assert.Subset(t, direct, listProductPackages(t, "-f", `{{join .Imports " "}}`, "./..."))
 	// These come with devcluster and emulator.
-	assert.Subset(t, append(direct, "base/adminapi", "base/chain", "base/vfs", "control/config", "store/objectstore", "store/objectstore/memstore", "tools/emulator/diskstore"), listProductPackages(t, "-deps", "./..."))
+	indirect := []string{
+		"base/adminapi", "base/chain", "base/literal", "base/vfs", "control/config",
+		"store/objectstore", "store/objectstore/memstore", "tools/emulator/diskstore",
+	}
+	assert.Subset(t, append(direct, indirect...), listProductPackages(t, "-deps", "./..."))
 }
