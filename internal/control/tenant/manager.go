@@ -19,6 +19,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
@@ -42,6 +43,9 @@ const loadConcurrency = 64
 
 // Options holds the parts of a node that its tenants share.
 type Options struct {
+	// Resources is the account of the node, which outlives the Manager.
+	Resources resource.Account
+
 	Config     *config.Config
 	Clock      clock.Clock
 	FS         vfs.FS

@@ -16,6 +16,7 @@ func (c snapshotCollector) Collect(metrics chan<- prometheus.Metric) {
 	snapshot, output := c(), metricWriter(metrics)
 	output.writeNodeGauges(snapshot)
 	output.writeCounters(snapshot)
+	output.writeResources(snapshot)
 	output.writeTenantGauges(summarizeTenants(snapshot, snapshot.Clock.Now().AsTime()))
 }
 
@@ -75,6 +76,17 @@ func (w metricWriter) writeCounters(snapshot Snapshot) {
 	w.writeCounter("store_received_bytes_total", "Bytes received from the object store.", snapshot.StoreBytesReceived)
 	for method, count := range snapshot.StoreRequests {
 		w.writeMetric(prometheus.CounterValue, "store_requests_total", "Requests to the object store.", float64(count), prometheus.Labels{"method": method})
+	}
+}
+
+func (w metricWriter) writeResources(snapshot Snapshot) {
+	for _, usage := range snapshot.Resources {
+		labels := prometheus.Labels{"resource": usage.Name}
+		w.writeMetric(prometheus.GaugeValue, "resource_capacity", "What work may reserve, in bytes or as a count.",
+			float64(usage.Capacity), labels)
+		w.writeMetric(prometheus.GaugeValue, "resource_reserved", "What work has reserved.", float64(usage.Reserved), labels)
+		w.writeMetric(prometheus.CounterValue, "resource_refusals_total", "Refused reservations.",
+			float64(usage.RefusedCount), labels)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/resource"
 )
 
 // Snapshot is the state of a node at one scrape. Its uint64 fields are counters.
@@ -22,6 +23,8 @@ type Snapshot struct {
 
 	// OwnerlessTenants is the number of tenants of failed nodes that this node could not reassign because of damage.
 	OwnerlessTenants int
+
+	Resources []resource.Usage
 
 	MinFreeDiskBytes  int64
 	OpenTenants       int

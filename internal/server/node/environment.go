@@ -6,11 +6,12 @@ import (
 	"net/http"
 
 	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/peer"
 )
 
-// Environment is what a node uses of its machine. A simulation replaces it. A nil field is the real thing.
+// Environment is what a node uses of its machine. A simulation replaces it. A zero field is the real thing.
 type Environment struct {
 	// Clock is the machine's wall clock, which may be wrong.
 	Clock clock.Clock
@@ -21,10 +22,13 @@ type Environment struct {
 	Dial   peer.DialFunc
 	// StoreTransport carries the requests to the object store.
 	StoreTransport http.RoundTripper
+	// Capacities sizes the resource account. Disk space is measured through FS.
+	Capacities resource.Capacities
 }
 
 func (e Environment) applyDefaults() Environment {
 	e.FS = vfs.OrOS(e.FS)
+	e.Capacities = e.Capacities.ApplyDefaults()
 	if e.Listen == nil {
 		e.Listen = new(net.ListenConfig).Listen
 	}

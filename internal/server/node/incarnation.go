@@ -70,6 +70,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 		current.cancel(leader.Err())
 	})
 	current.tenants = tenant.Start(current.lifetime, tenant.Options{
+		Resources:  n.resources,
 		Config:     &n.config,
 		Clock:      n.clock.Now,
 		FS:         n.files,

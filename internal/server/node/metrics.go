@@ -20,6 +20,7 @@ func (n *node) collectMetrics() metrics.Snapshot {
 		QuarantinedLogs:    len(n.replication.ListQuarantinedLogs()),
 		OwnerlessTenants:   n.failover.CountDamagedTenants(),
 		Failovers:          n.failover.Count(),
+		Resources:          n.resources.ListUsage(),
 		StoreRequests:      map[string]uint64{},
 		StoreBytesSent:     uint64(storeStats.BytesSent),
 		StoreBytesReceived: uint64(storeStats.BytesReceived),

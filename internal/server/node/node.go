@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
@@ -43,6 +44,7 @@ type node struct {
 	// machineClock is what this node tells its peers, so that each of their readings is independent.
 	machineClock clock.Clock
 	files        vfs.FS
+	resources    resource.Account
 	startedAt    time.Time
 	store        *objectstore.Client
 	storeGate    *storeGate
@@ -113,6 +115,7 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	n := &node{
 		config: settings, version: version, files: environment.FS, startedAt: time.Now(),
 		clock: clock.NewBounded(environment.Clock), machineClock: environment.Clock,
+		resources: resource.NewAccount(environment.Capacities),
 	}
 	n.startupProblem.Store(new("the node is starting"))
 	storeOptions := settings.GetStoreOptions()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/server/node"
@@ -37,6 +38,8 @@ func (m *Machine) startProcess(ctx context.Context, number int, settings config.
 		endLifetime()
 	})
 	environment := node.Environment{
+		// A seed must not depend on the machine that runs it.
+		Capacities:     resource.Capacities{CPUs: 4, MemoryBytes: 8 << 30, Descriptors: 1 << 16},
 		Clock:          m.readClock,
 		Listen:         endpoint.Listen,
 		Dial:           withDialTimeout(endpoint.Dial),

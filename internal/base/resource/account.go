@@ -1,0 +1,68 @@
+// Package resource is the account of a node's CPU, memory, connections, file descriptors and disk space.
+// Work reserves an amount from a Pool before it uses the resource, and is refused if its owner's share is exhausted.
+package resource
+
+import "bilberry.dev/bilberry/internal/base/failure"
+
+// Account has one Pool for each resource of a node. The zero Account limits nothing.
+type Account struct {
+	// Machine is what the pools' capacities are derived from.
+	Machine Capacities
+
+	CPU, Memory, Connections, Descriptors *Pool
+	// Disk has no capacity until its user has measured the file system and called SetCapacity.
+	Disk *Pool
+}
+
+const (
+	// Half of the memory is left for the garbage collector and for work that has a fixed bound.
+	memoryDivisor = 2
+	// Inbound connections get half of the descriptors. Files and outbound connections get the other half.
+	connectionDivisor = 2
+	// connectionMemoryBytes limits the connections so that their buffers and stacks use a small part of the memory.
+	connectionMemoryBytes = 256 << 10
+)
+
+// NewAccount returns the account of a node that runs on machine.
+func NewAccount(machine Capacities) Account {
+	connectionCount := min(machine.Descriptors/connectionDivisor, machine.MemoryBytes/connectionMemoryBytes)
+	return Account{
+		Machine:     machine,
+		CPU:         NewPool(CPU, machine.CPUs),
+		Memory:      NewPool(Memory, machine.MemoryBytes/memoryDivisor),
+		Connections: NewPool(Connections, connectionCount),
+		Descriptors: NewPool(Descriptors, machine.Descriptors-connectionCount),
+		Disk:        NewPool(Disk, 0),
+	}
+}
+
+// ListUsage returns the state of every pool.
+func (a Account) ListUsage() []Usage {
+	var usages []Usage
+	for _, pool := range []*Pool{a.CPU, a.Memory, a.Connections, a.Descriptors, a.Disk} {
+		if pool != nil {
+			usages = append(usages, pool.GetUsage())
+		}
+	}
+	return usages
+}
+
+// Kind describes a resource.
+type Kind struct {
+	// Name and Unit appear in errors, and Name is the label of metrics.
+	Name, Unit string
+	// Code is the code of a refusal.
+	Code failure.Code
+	// ShareRatio bounds an owner's total to this multiple of what remains free.
+	// At 1, the only owner gets half of the capacity, and at 3 it gets three quarters.
+	ShareRatio int64
+}
+
+// The resources of a node.
+var (
+	CPU         = Kind{Name: "cpu", Unit: "cores", Code: failure.RateLimited, ShareRatio: 1}
+	Memory      = Kind{Name: "memory", Unit: "bytes", Code: failure.RateLimited, ShareRatio: 1}
+	Connections = Kind{Name: "connections", Unit: "connections", Code: failure.RateLimited, ShareRatio: 1}
+	Descriptors = Kind{Name: "descriptors", Unit: "descriptors", Code: failure.RateLimited, ShareRatio: 1}
+	Disk        = Kind{Name: "disk", Unit: "bytes", Code: failure.BacklogFull, ShareRatio: 7}
+)
