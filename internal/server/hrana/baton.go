@@ -6,14 +6,24 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"fmt"
 	"strconv"
 	"sync"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"bilberry.dev/bilberry/internal/base/failure"
 )
 
 const (
 	serialBytes    = 8
 	signatureBytes = 16
+	// inTransactionBit is set in the serial of a stream with an open transaction. A node that cannot verify the
+	// signature still reads it, but only to choose an error code.
+	inTransactionBit = 1 << 63
+	// maxExpiredSerials bounds the record of expired batons. A forgotten one counts as used.
+	maxExpiredSerials = 1 << 16
 )
 
 // streamTable holds the streams that are between requests.
@@ -23,6 +33,8 @@ const (
 type streamTable struct {
 	timeout time.Duration
 	key     []byte
+	// expiredSerials holds the batons that are known to have expired without being used.
+	expiredSerials *lru.Cache[uint64, struct{}]
 
 	mutex      sync.Mutex
 	lastSerial uint64
@@ -30,7 +42,10 @@ type streamTable struct {
 }
 
 func newStreamTable(timeout time.Duration) *streamTable {
-	return &streamTable{timeout: timeout, key: []byte(rand.Text()), streams: map[uint64]*stream{}}
+	expiredSerials, _ := lru.New[uint64, struct{}](maxExpiredSerials) // fails only for a size below 1
+	return &streamTable{
+		timeout: timeout, key: []byte(rand.Text()), expiredSerials: expiredSerials, streams: map[uint64]*stream{},
+	}
 }
 
 func (t *streamTable) signSerial(serial uint64, target Target) []byte {
@@ -42,13 +57,17 @@ func (t *streamTable) signSerial(serial uint64, target Target) []byte {
 
 // suspendStream keeps suspended until its timeout and returns the baton that resumes it.
 func (t *streamTable) suspendStream(suspended *stream, target Target) string {
+	inTransaction := !suspended.session.IsAutocommit()
 	t.mutex.Lock()
 	t.lastSerial++
 	serial, isClosed := t.lastSerial, t.streams == nil
+	if inTransaction {
+		serial |= inTransactionBit
+	}
 	if !isClosed {
 		t.streams[serial] = suspended
 		suspended.expiry = time.AfterFunc(t.timeout, func() {
-			if expired := t.takeStream(serial); expired != nil {
+			if expired := t.takeStream(serial, true); expired != nil {
 				expired.close()
 			}
 		})
@@ -60,26 +79,48 @@ func (t *streamTable) suspendStream(suspended *stream, target Target) string {
 	return base64.RawURLEncoding.EncodeToString(t.signSerial(serial, target))
 }
 
-func (t *streamTable) resumeStream(baton string, target Target) (*stream, error) {
-	decoded, err := base64.RawURLEncoding.DecodeString(baton)
-	if err != nil || len(decoded) < serialBytes || !hmac.Equal(decoded, t.signSerial(binary.BigEndian.Uint64(decoded), target)) {
-		return nil, newProtocolError(codeStreamExpired,
-			"the baton is not valid for this database and token, or the database has moved or restarted; open a new stream")
+// resumeStream takes the stream of body's baton.
+func (t *streamTable) resumeStream(body *requestBody, target Target) (*stream, error) {
+	decoded, err := base64.RawURLEncoding.DecodeString(body.baton)
+	if err != nil || len(decoded) < serialBytes+signatureBytes {
+		return nil, newProtocolError(codeStreamExpired, "the baton is malformed; open a new stream")
 	}
-	resumed := t.takeStream(binary.BigEndian.Uint64(decoded))
-	if resumed == nil {
-		return nil, newProtocolError(codeStreamExpired, "the baton was already used, or its stream expired after %s without a request", t.timeout)
+	serial := binary.BigEndian.Uint64(decoded)
+	inTransaction := serial&inTransactionBit != 0
+	if !hmac.Equal(decoded, t.signSerial(serial, target)) {
+		return nil, newStaleBatonError(!target.ReadOnly && body.mayHaveCommitted(inTransaction),
+			"the database has moved or restarted, or the baton is not valid for this database and token")
 	}
-	return resumed, nil
+	if resumed := t.takeStream(serial, false); resumed != nil {
+		return resumed, nil
+	}
+	if t.expiredSerials.Contains(serial) {
+		return nil, newStaleBatonError(false, fmt.Sprintf("the stream expired after %s without a request", t.timeout))
+	}
+	// The request that used the baton may have ended the transaction, whatever this one contains.
+	return nil, newStaleBatonError(!target.ReadOnly && (inTransaction || body.mayHaveCommitted(false)),
+		"the baton was already used")
 }
 
-func (t *streamTable) takeStream(serial uint64) *stream {
+// newStaleBatonError uses STREAM_EXPIRED, on which clients repeat their transaction, only if nothing can have committed.
+func newStaleBatonError(mayHaveCommitted bool, reason string) error {
+	if mayHaveCommitted {
+		return failure.Errorf(failure.OutcomeUnknown,
+			"%s; this request did not run, but an earlier one with the same baton may have committed", reason)
+	}
+	return newProtocolError(codeStreamExpired, "%s; open a new stream", reason)
+}
+
+func (t *streamTable) takeStream(serial uint64, isExpired bool) *stream {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	taken := t.streams[serial]
 	if taken != nil {
 		taken.expiry.Stop()
 		delete(t.streams, serial)
+		if isExpired {
+			t.expiredSerials.Add(serial, struct{}{})
+		}
 	}
 	return taken
 }

@@ -22,7 +22,7 @@ func TestBatonIsSingleUseAndBoundToTenantAndAccess(t *testing.T) {
 		require.Equal(t, codeStreamExpired, s.postPipeline(invalid, closeRequest).Code)
 	}
 	next := s.postPipeline(baton, buildExecute("INSERT INTO items VALUES (1, 1)")).Baton
-	require.Equal(t, codeStreamExpired, s.postPipeline(baton, closeRequest).Code)
+	require.Equal(t, codeOutcomeUnknown, s.postPipeline(baton, closeRequest).Code)
 	s.postPipeline(next, buildExecute("COMMIT"), closeRequest).requireCodes(t, "", "")
 	require.EqualValues(t, 2, s.Store.Position().Txid)
 	require.Zero(t, s.server.Stats().IdleStreams)

@@ -185,15 +185,17 @@ func (d *decoder) readCondition(stepIndex, depth int) (result condition) {
 		d.addErrorf("conditions are nested more than %d deep", maxConditionDepth)
 		return result
 	}
+	var hasStep, hasOperandList bool
 	for name := range d.iterateFields {
 		switch name {
 		case "type":
 			result.kind = d.UnsafeString()
 		case "step":
-			result.step = d.Uint32()
+			result.step, hasStep = d.Uint32(), true
 		case "cond":
 			result.operands = []condition{d.readCondition(stepIndex, depth+1)}
 		case "conds":
+			hasOperandList = true
 			for range d.iterateElements {
 				result.operands = append(result.operands, d.readCondition(stepIndex, depth+1))
 			}
@@ -203,12 +205,15 @@ func (d *decoder) readCondition(stepIndex, depth int) (result condition) {
 	}
 	switch result.kind {
 	case "ok", "error":
+		d.requireField(hasStep, "condition", "step")
 		if int64(result.step) >= int64(stepIndex) {
 			d.addErrorf("the condition of step %d refers to step %d, which does not precede it", stepIndex, result.step)
 		}
 	case "not":
 		d.requireField(len(result.operands) == 1, "condition", "cond")
-	case "and", "or", "is_autocommit":
+	case "and", "or":
+		d.requireField(hasOperandList, "condition", "conds")
+	case "is_autocommit":
 	default:
 		d.addErrorf("unknown condition type %.40q", result.kind)
 	}

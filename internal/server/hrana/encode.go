@@ -5,9 +5,11 @@ import (
 	"math"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
@@ -164,7 +166,7 @@ func (e *encoder) writeFloat(value float64) {
 }
 
 // writeResult completes the statement whose columns and rows were written.
-func (e *encoder) writeResult(result engine.Result) {
+func (e *encoder) writeResult(result engine.Result, duration time.Duration) {
 	if e.isCursor {
 		e.writeRaw(`{"type":"step_end"`)
 	} else {
@@ -172,19 +174,40 @@ func (e *encoder) writeResult(result engine.Result) {
 	}
 	e.writeRaw(`,"affected_row_count":`)
 	e.writeInteger(result.AffectedRowCount)
-	if result.AffectedRowCount == 0 {
+	if !result.IsInsert {
 		e.writeRaw(`,"last_insert_rowid":null`)
 	} else {
 		e.writeRaw(`,"last_insert_rowid":"`)
 		e.writeInteger(result.LastInsertRowID)
 		e.writeRaw(`"`)
 	}
-	e.writeRaw(`,"replication_index":"`)
-	e.buffer = strconv.AppendUint(e.buffer, uint64(result.Txid), 10)
-	e.writeRaw(`"}`)
+	e.writeReplicationIndex(result.Txid)
 	if e.isCursor {
-		e.writeRaw("\n")
+		e.writeRaw("}\n")
+		return
 	}
+	e.writeRaw(`,"rows_read":`)
+	e.writeInteger(result.RowsRead)
+	e.writeRaw(`,"rows_written":`)
+	e.writeInteger(result.RowsWritten)
+	e.writeRaw(`,"query_duration_ms":`)
+	e.writeFloat(float64(duration.Microseconds()) / 1000)
+	e.writeRaw("}")
+}
+
+func (e *encoder) writeReplicationIndex(txid chain.Txid) {
+	e.writeRaw(`,"replication_index":"`)
+	e.buffer = strconv.AppendUint(e.buffer, uint64(txid), 10)
+	e.writeRaw(`"`)
+}
+
+// replaceWithError replaces the pipeline result at buffer[start:end] with err.
+func (e *encoder) replaceWithError(start, end int, err error) {
+	following := string(e.buffer[end:])
+	e.buffer = e.buffer[:start]
+	e.writeRaw(`{"type":"error","error":`)
+	e.writeError(err)
+	e.writeRaw("}" + following)
 }
 
 func (e *encoder) writeDescription(description engine.Description) {

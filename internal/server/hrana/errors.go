@@ -15,6 +15,7 @@ const (
 	codeStreamExpired    = "STREAM_EXPIRED"
 	codeResponseTooLarge = "RESPONSE_TOO_LARGE"
 	codeSQLNotFound      = "SQL_NOT_FOUND"
+	codeSQLTooLarge      = "SQL_STORE_TOO_LARGE"
 	codeSQLStoreFull     = "SQL_STORE_TOO_MANY"
 )
 

@@ -2,9 +2,13 @@ package hrana
 
 import (
 	"context"
+	"fmt"
 	"strconv"
+	"time"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
 // requestHandler runs the requests of one HTTP body on a stream.
@@ -13,6 +17,9 @@ type requestHandler struct {
 	output *encoder
 	// refusal is the first error that came from the node rather than from SQL, such as backlog_full.
 	refusal error
+	// transactionError is the retryable error that prevented or rolled back the transaction in which
+	// the client expects its next statements to run.
+	transactionError error
 }
 
 // runBody runs body, encodes its results and confirms them.
@@ -39,22 +46,40 @@ func (h *requestHandler) recordRefusal(err error) {
 func (h *requestHandler) runPipeline(ctx context.Context, requests []streamRequest) {
 	output := h.output
 	output.writeRaw(`{"results":[`)
+	var pragma resultRange // of the request that turned foreign keys off, while no later one has made use of it
 	for index := range requests {
+		if requests[index].kind == "close" && pragma.end != 0 {
+			output.replaceWithError(pragma.start, pragma.end, h.explainUnusedPragma())
+		}
 		output.writeSeparator()
 		start := len(output.buffer)
 		output.writeRaw(`{"type":"ok","response":{"type":`)
 		output.writeString(requests[index].kind)
 		if err := h.runRequest(ctx, &requests[index]); err != nil {
 			h.recordRefusal(err)
-			output.buffer = output.buffer[:start]
-			output.writeRaw(`{"type":"error","error":`)
-			output.writeError(err)
-			output.writeRaw("}")
+			output.replaceWithError(start, len(output.buffer), err)
 		} else {
 			output.writeRaw("}}")
 		}
+		if !h.stream.session.HasUnusedForeignKeysPragma() {
+			pragma = resultRange{}
+		} else if pragma.end == 0 {
+			pragma = resultRange{start, len(output.buffer)}
+		}
 	}
 	output.writeRaw("]")
+}
+
+// resultRange is the position of one pipeline result in the response.
+type resultRange struct{ start, end int }
+
+// explainUnusedPragma returns the error for a stream that closes with an unused PRAGMA foreign_keys=OFF.
+// It becomes the pragma's result, because drivers ignore that of close.
+func (h *requestHandler) explainUnusedPragma() error {
+	if h.stream.session.HasCommitted() {
+		return engine.NewPartialCommitError(engine.ErrUnusedForeignKeysPragma)
+	}
+	return engine.ErrUnusedForeignKeysPragma
 }
 
 // runRequest runs request and writes the fields of its response that follow the type.
@@ -65,7 +90,8 @@ func (h *requestHandler) runRequest(ctx context.Context, request *streamRequest)
 	switch request.kind {
 	case "execute":
 		h.output.writeRaw(`,"result":`)
-		return h.runStatement(ctx, &request.statement)
+		_, err := h.runStatement(ctx, &request.statement, false)
+		return err
 	case "batch":
 		h.runBatch(ctx, request.steps)
 	case "sequence":
@@ -90,7 +116,13 @@ func (h *requestHandler) runSequence(ctx context.Context, reference sqlReference
 	if err != nil {
 		return err
 	}
-	return h.stream.session.ExecuteScript(ctx, sql)
+	if err := h.checkTransaction(sql); err != nil {
+		return err
+	}
+	wasAutocommit := h.stream.session.IsAutocommit()
+	err = h.stream.session.ExecuteScript(ctx, sql)
+	h.recordLostTransaction(sql, wasAutocommit, err)
+	return err
 }
 
 func (h *requestHandler) runDescribe(ctx context.Context, reference sqlReference) error {
@@ -112,46 +144,89 @@ func (h *requestHandler) resolveQuery(reference sqlReference) (string, error) {
 	return h.stream.resolveSQL(reference)
 }
 
-// runStatement writes the statement's whole result, or nothing if it fails.
-func (h *requestHandler) runStatement(ctx context.Context, statement *statement) (err error) {
-	if statement.SQL, err = h.resolveQuery(statement.sql); err != nil {
-		return err
+// recordLostTransaction notes that sql, which ended with err, failed to begin a transaction or rolled one back.
+func (h *requestHandler) recordLostTransaction(sql string, wasAutocommit bool, err error) {
+	if err == nil || !engine.IsRetryable(err) || !h.stream.session.IsAutocommit() {
+		return
 	}
-	start := len(h.output.buffer)
+	effect := engine.ClassifyStatement(sql)
+	if effect == engine.EffectBegin || !wasAutocommit && effect != engine.EffectFinish {
+		h.transactionError = err
+	}
+}
+
+// checkTransaction refuses the writes of a lost transaction. They would commit one by one,
+// and then again when the client repeats the transaction.
+func (h *requestHandler) checkTransaction(sql string) error {
+	if h.transactionError == nil || !h.stream.session.IsAutocommit() {
+		h.transactionError = nil
+		return nil
+	}
+	switch engine.ClassifyStatement(sql) {
+	case engine.EffectWrite:
+		return fmt.Errorf("the statement was not run, because its transaction failed: %w", h.transactionError)
+	case engine.EffectFinish:
+		h.transactionError = nil
+	case engine.EffectRead, engine.EffectBegin:
+	}
+	return nil
+}
+
+// runStatement writes the statement's whole result, or nothing if it fails.
+// The client of a conditional statement has decided for itself what follows an error.
+func (h *requestHandler) runStatement(ctx context.Context, statement *statement, isConditional bool) (_ engine.Result, err error) {
+	if statement.SQL, err = h.resolveQuery(statement.sql); err != nil {
+		return engine.Result{}, err
+	}
+	if err := h.checkTransaction(statement.SQL); err != nil && !isConditional {
+		return engine.Result{}, err
+	}
+	start, startTime, wasAutocommit := len(h.output.buffer), time.Now(), h.stream.session.IsAutocommit()
 	h.output.discardRows = statement.discardRows
 	result, err := h.stream.session.Execute(ctx, &statement.Statement, h.output)
 	if err != nil {
 		h.recordRefusal(err)
+		h.recordLostTransaction(statement.SQL, wasAutocommit, err)
 		h.output.buffer = h.output.buffer[:start]
-		return err
+		return result, err
 	}
-	h.output.writeResult(result)
-	return nil
+	h.output.writeResult(result, time.Since(startTime))
+	return result, nil
 }
 
 // runSteps runs each step whose condition holds. For a step that writes no
 // result it calls onNoResult, with the step's error or nil if it was skipped.
-func (h *requestHandler) runSteps(ctx context.Context, steps []batchStep, onNoResult func(index int, err error)) {
-	outcomes := make([]stepOutcome, len(steps))
+// It returns the highest txid of the steps.
+func (h *requestHandler) runSteps(ctx context.Context, steps []batchStep, onNoResult func(index int, err error)) (txid chain.Txid) {
+	outcomes, hasCommitted := make([]stepOutcome, len(steps)), false
 	for index := range steps {
 		step := &steps[index]
 		h.output.step = index
 		if step.condition != nil && !step.condition.evaluate(outcomes, h.stream.session) {
 			onNoResult(index, nil)
-		} else if err := h.runStatement(ctx, &step.statement); err != nil {
-			outcomes[index] = stepFailed
-			onNoResult(index, err)
-		} else {
-			outcomes[index] = stepSucceeded
+			continue
 		}
+		result, err := h.runStatement(ctx, &step.statement, step.condition != nil)
+		txid, hasCommitted = max(txid, result.Txid), hasCommitted || result.HasCommitted
+		if err == nil {
+			outcomes[index] = stepSucceeded
+			continue
+		}
+		// Drivers report a step's error as that of the whole batch.
+		if hasCommitted && engine.IsRetryable(err) {
+			err = engine.NewPartialCommitError(err)
+		}
+		outcomes[index] = stepFailed
+		onNoResult(index, err)
 	}
+	return txid
 }
 
 func (h *requestHandler) runBatch(ctx context.Context, steps []batchStep) {
 	output := h.output
 	stepErrors := make([]error, len(steps))
 	output.writeRaw(`,"result":{"step_results":[`)
-	h.runSteps(ctx, steps, func(index int, err error) {
+	txid := h.runSteps(ctx, steps, func(index int, err error) {
 		if err != nil {
 			stepErrors[index] = newProtocolError(getErrorCode(err), "%s", getErrorMessage(err))
 		}
@@ -166,7 +241,9 @@ func (h *requestHandler) runBatch(ctx context.Context, steps []batchStep) {
 			output.writeError(err)
 		}
 	}
-	output.writeRaw("]}")
+	output.writeRaw("]")
+	output.writeReplicationIndex(txid)
+	output.writeRaw("}")
 }
 
 func (h *requestHandler) runCursor(ctx context.Context, steps []batchStep) {

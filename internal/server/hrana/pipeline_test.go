@@ -23,7 +23,7 @@ func TestValuesRoundTrip(t *testing.T) {
 	} {
 		response := s.postPipeline("", `{"type":"execute","stmt":{"sql":"SELECT ? AS a","replication_index":1,"args":[`+value+`]}}`, closeRequest)
 		require.JSONEq(t, `{"cols":[{"name":"a","decltype":null}],"rows":[[`+strings.ReplaceAll(value, "=", "")+`]],
-			"affected_row_count":0,"last_insert_rowid":null,"replication_index":"1"}`, response.getResult(0))
+			"affected_row_count":0,"last_insert_rowid":null,"replication_index":"1"}`, removeStatistics(response.getResult(0)))
 		require.Empty(t, response.Baton)
 	}
 	result := s.postPipeline("", buildExecute("SELECT -1e999, CAST(x'ff' AS TEXT)")).getResult(0)
@@ -53,7 +53,8 @@ func TestBatchFollowsItsConditions(t *testing.T) {
 	const summary = `"affected_row_count":0,"last_insert_rowid":null,"replication_index":"1"`
 	require.JSONEq(t, `{"step_results":[{"cols":[],"rows":[],`+summary+`},null,null,
 		{"cols":[{"name":"a","decltype":null}],"rows":[[{"type":"null"}]],`+summary+`}],
-		"step_errors":[null,{"message":"no such column: absent","code":"SQLITE_ERROR"},null,null]}`, response.getResult(0))
+		"step_errors":[null,{"message":"no such column: absent","code":"SQLITE_ERROR"},null,null],
+		"replication_index":"1"}`, removeStatistics(response.getResult(0)))
 }
 
 func TestCursorEmitsOneEntryPerLine(t *testing.T) {
@@ -77,8 +78,9 @@ func TestStoredSQLServesSequenceAndDescribe(t *testing.T) {
 	s := startServer(t, Options{}, engine.Limits{})
 	response := s.postPipeline("", `{"type":"store_sql","sql_id":0,"sql":"CREATE TABLE a(b TEXT); SELECT absent; DROP TABLE a"}`,
 		`{"type":"store_sql","sql_id":1,"sql":"SELECT b FROM a WHERE ? = :c"}`, `{"type":"store_sql","sql_id":1,"sql":""}`,
-		`{"type":"store_sql","sql_id":2,"sql":"`+strings.Repeat(" ", maxStoredSQLBytes)+`"}`)
-	response.requireCodes(t, "", "", codeProtocolError, codeSQLStoreFull)
+		`{"type":"store_sql","sql_id":2,"sql":"`+strings.Repeat(" ", maxStoredSQLBytes)+`"}`,
+		`{"type":"store_sql","sql_id":2,"sql":"`+strings.Repeat(" ", maxStoredSQLBytes+1)+`"}`)
+	response.requireCodes(t, "", "", codeProtocolError, codeSQLStoreFull, codeSQLTooLarge)
 	response = s.postPipeline(response.Baton, `{"type":"sequence","sql_id":0}`, `{"type":"describe","sql_id":1}`,
 		`{"type":"close_sql","sql_id":1}`, `{"type":"execute","stmt":{"sql_id":1}}`, closeRequest, buildExecute("SELECT 1"))
 	response.requireCodes(t, "SQLITE_ERROR", "", "", codeSQLNotFound, "", codeProtocolError)
@@ -136,7 +138,8 @@ func TestMalformedBodyRunsNothing(t *testing.T) {
 		`{"type":"execute","stmt":{"sql":"SELECT ?","args":[{"type":"blob","base64":"*"}]}}`,
 		`{"type":"execute","stmt":{"sql":"SELECT ?","args":[{"type":"text","value":"a\ud83d"}]}}`,
 		`{"type":"execute","stmt":{"sql":"SELECT '\uDE00'"}}`,
-		buildStep(`{"type":"ok","step":0}`), buildStep(`{"type":"not"}`),
+		buildStep(`{"type":"ok","step":0}`), buildStep(`{"type":"not"}`), buildStep(`{"type":"and"}`),
+		`{"type":"batch","batch":{"steps":[{"stmt":{"sql":"SELECT 1"}},{"stmt":{"sql":"SELECT 1"},"condition":{"type":"ok"}}]}}`,
 		buildStep(strings.Repeat(`{"type":"not","cond":`, 100) + `{"type":"is_autocommit"}` + strings.Repeat("}", 100)),
 	} {
 		response := s.postPipeline("", buildExecute("DROP TABLE items"), request)

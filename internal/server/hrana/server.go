@@ -67,7 +67,8 @@ func NewServer(options Options) *Server {
 //
 // If the request fails as a whole, ServePipeline writes nothing, closes the
 // stream and returns the error, for the caller to retry or pass to WriteError.
-// Nothing was committed then, unless the error's code is failure.OutcomeUnknown.
+// Neither it nor an earlier delivery with its baton committed anything then,
+// unless the error's code is failure.OutcomeUnknown.
 func (s *Server) ServePipeline(writer http.ResponseWriter, request *http.Request, target Target) error {
 	return s.serve(writer, request, target, false)
 }
@@ -92,7 +93,7 @@ func (s *Server) serve(writer http.ResponseWriter, request *http.Request, target
 	if err != nil {
 		return err
 	}
-	current, err := s.openStream(request.Context(), body.baton, target)
+	current, err := s.openStream(request.Context(), &body, target)
 	if err != nil {
 		return err
 	}
@@ -118,9 +119,9 @@ func (s *Server) serve(writer http.ResponseWriter, request *http.Request, target
 	return nil
 }
 
-func (s *Server) openStream(ctx context.Context, baton string, target Target) (*stream, error) {
-	if baton != "" {
-		return s.streams.resumeStream(baton, target)
+func (s *Server) openStream(ctx context.Context, body *requestBody, target Target) (*stream, error) {
+	if body.baton != "" {
+		return s.streams.resumeStream(body, target)
 	}
 	session, err := target.OpenSession(ctx)
 	return &stream{session: session}, err

@@ -31,6 +31,9 @@ func (s *stream) storeSQL(sql sqlReference) error {
 	if _, found := s.storedSQL[sql.id]; found {
 		return newProtocolError(codeProtocolError, "sql_id %d is already in use", sql.id)
 	}
+	if len(sql.text) > maxStoredSQLBytes {
+		return newProtocolError(codeSQLTooLarge, "the SQL text has %d bytes; a stream stores at most %d", len(sql.text), maxStoredSQLBytes)
+	}
 	if len(s.storedSQL) >= maxStoredSQLCount || s.storedBytes+len(sql.text) > maxStoredSQLBytes {
 		return newProtocolError(codeSQLStoreFull, "a stream stores at most %d SQL texts of %d bytes in total", maxStoredSQLCount, maxStoredSQLBytes)
 	}

@@ -59,11 +59,22 @@ func (c *connection) authorize(action sqlite3.AuthorizerActionCode, first, secon
 		}
 	case sqlite3.AUTH_PRAGMA:
 		return c.authorizePragma(strings.ToLower(first), strings.ToLower(second))
+	case sqlite3.AUTH_DROP_TABLE:
+		statement.droppedTable = first
+	case sqlite3.AUTH_READ:
+		c.hasSessionState = c.hasSessionState || isWord(first, "pragma_data_version") // as PRAGMA data_version
 	case sqlite3.AUTH_FUNCTION:
 		if trigger != "" && second == "changes" {
 			statement.hasNestedChangesCall = true
 		}
 	case sqlite3.AUTH_INSERT, sqlite3.AUTH_UPDATE, sqlite3.AUTH_DELETE:
+		if action != sqlite3.AUTH_INSERT {
+			statement.recordRowChange(first)
+		}
+		// A running statement compiles this write when it sets an option of an FTS5 table.
+		if strings.HasSuffix(first, "_config") && statement.sqlite != nil && statement.sqlite.Busy() {
+			c.hasChangedSearchOption = true
+		}
 		// Schema changes are reported as changes to the schema table.
 		if schema == "temp" {
 			statement.writesTemp, c.hasSessionState = true, true
@@ -77,6 +88,9 @@ func (c *connection) authorize(action sqlite3.AuthorizerActionCode, first, secon
 
 func (c *connection) authorizePragma(name, value string) sqlite3.AuthorizerReturnCode {
 	policy := pragmaPolicies[name]
+	if name == "foreign_keys" {
+		c.current.foreignKeysPragma = parseForeignKeysPragma(value)
+	}
 	switch {
 	case policy == pragmaRefused:
 		return c.deny("PRAGMA %s is not supported", name)

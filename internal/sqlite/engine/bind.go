@@ -24,6 +24,9 @@ func (p *preparedStatement) bindArguments(statement *Statement) error {
 		if value == nil && index < len(statement.Arguments) {
 			value = &statement.Arguments[index]
 		}
+		if value == nil && p.keyword == keywordExplain {
+			continue // the plan does not need the argument
+		}
 		if value == nil {
 			return newError(CodeInvalidArguments, "parameter %d (%s) has no argument", index+1, cmp.Or(name, "?"))
 		}

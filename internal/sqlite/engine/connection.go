@@ -32,6 +32,8 @@ type connection struct {
 	hasSessionState bool // a pragma or temporary object ties the connection to its session
 	isBroken        bool // SQLite's state is undefined after a panic
 	isAborting      bool // the commit hook must turn a commit into a rollback
+
+	hasChangedSearchOption bool // in the current transaction
 }
 
 func openConnection(database *Database) (opened *connection, err error) {
@@ -99,6 +101,20 @@ func (c *connection) pinSnapshot() (chain.Txid, error) {
 // resetSchema drops the cached schema and disconnects the virtual tables.
 // Prepared statements notice that and compile themselves again.
 func (c *connection) resetSchema() error { return c.executeInternal("PRAGMA writable_schema=RESET") }
+
+// isolateState keeps from other sessions what the last statement left in the connection.
+func (c *connection) isolateState() {
+	if c.isBroken {
+		return
+	}
+	// FTS5 keeps an option in memory even if its transaction rolls back.
+	if c.hasChangedSearchOption && c.sqlite.GetAutocommit() {
+		c.hasChangedSearchOption = false
+		_ = c.resetSchema() // a failure discards the connection
+	}
+	// Pragmas and ANALYZE change the temporary database without the authorizer's knowledge, but must open it.
+	c.hasSessionState = c.hasSessionState || c.sqlite.Filename("temp") != nil
+}
 
 // refreshSchema reloads the schema if another connection changed it. SQLite
 // checks that only when it runs a statement, not when it compiles one.

@@ -93,7 +93,8 @@ type Database struct {
 	pool    pool
 	commits commitTracker
 
-	heapBudgets []*HeapBudget
+	heapBudgets   []*HeapBudget
+	unusedPragmas unusedPragmas
 
 	// writerSlot is a FIFO semaphore in front of the store's write lock. It is
 	// held until the writer's connection is back in the pool, so that the next

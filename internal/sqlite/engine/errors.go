@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -23,6 +24,7 @@ const (
 	CodeInterrupt          = "SQLITE_INTERRUPT"
 	CodeNoMemory           = "SQLITE_NOMEM"
 	CodeReadOnly           = "SQLITE_READONLY"
+	CodeTooBig             = "SQLITE_TOOBIG"
 	CodeInvalidArguments   = "ARGS_INVALID"
 	CodeInvalidSQL         = "SQL_INPUT_ERROR"
 	CodeNoStatement        = "SQL_NO_STATEMENT"
@@ -35,7 +37,7 @@ var resultCodeNames = map[sqlite3.ErrorCode]string{
 	sqlite3.BUSY: CodeBusy, sqlite3.LOCKED: "SQLITE_LOCKED", sqlite3.READONLY: CodeReadOnly,
 	sqlite3.INTERRUPT: CodeInterrupt, sqlite3.IOERR: "SQLITE_IOERR", sqlite3.CORRUPT: "SQLITE_CORRUPT",
 	sqlite3.FULL: CodeFull, sqlite3.CANTOPEN: "SQLITE_CANTOPEN", sqlite3.SCHEMA: "SQLITE_SCHEMA",
-	sqlite3.TOOBIG: "SQLITE_TOOBIG", sqlite3.CONSTRAINT: "SQLITE_CONSTRAINT", sqlite3.MISMATCH: "SQLITE_MISMATCH",
+	sqlite3.TOOBIG: CodeTooBig, sqlite3.CONSTRAINT: "SQLITE_CONSTRAINT", sqlite3.MISMATCH: "SQLITE_MISMATCH",
 	sqlite3.MISUSE: "SQLITE_MISUSE", sqlite3.AUTH: CodeAuth, sqlite3.RANGE: "SQLITE_RANGE", sqlite3.NOTADB: "SQLITE_NOTADB",
 }
 
@@ -57,6 +59,42 @@ func (e *Error) Error() string { return e.Message }
 
 func newError(code, format string, arguments ...any) error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// transientCodes are the codes of statement errors that a later attempt may not have.
+var transientCodes = []string{
+	CodeBusy, CodeBusySnapshot, CodeFull, CodeInterrupt, CodeNoMemory, CodeTransactionTimeout, "SQLITE_IOERR", "SQLITE_LOCKED",
+}
+
+// IsRetryable reports whether the code of err invites a client to repeat what failed.
+func IsRetryable(err error) bool {
+	if statementError, ok := errors.AsType[*Error](err); ok {
+		return slices.Contains(transientCodes, statementError.Code)
+	}
+	code := failure.CodeOf(err)
+	return code != failure.Internal && code != failure.OutcomeUnknown
+}
+
+// NewPartialCommitError replaces err, which stopped a script or batch after earlier statements had committed.
+// It does not wrap err, whose code would tell the client to repeat those statements too.
+func NewPartialCommitError(err error) error {
+	return failure.Errorf(failure.OutcomeUnknown, "earlier statements had committed when this one failed: %s", err.Error())
+}
+
+// explainCompileError adds advice to the error err for syntax that only libSQL has.
+func explainCompileError(sql string, err error) error {
+	if !errors.Is(err, sqlite3.ERROR) || !strings.HasSuffix(err.Error(), "syntax error") || !isAlterColumn(sql) {
+		return err
+	}
+	return newError(resultCodeNames[sqlite3.ERROR], "%s: ALTER COLUMN can only SET or DROP NOT NULL; libSQL's "+
+		`ALTER COLUMN ... TO is not supported. Rebuild the table instead: with Drizzle, set dialect: "sqlite" `+
+		"and use drizzle-kit generate and migrate", convertError(err).Error())
+}
+
+// isNameTooLong recognizes the binding's panic for a C string of more than 1,000,000 bytes.
+func isNameTooLong(recovered any) bool {
+	err, ok := recovered.(error)
+	return ok && strings.Contains(err.Error(), "missing NUL terminator")
 }
 
 // convertError turns an error of the SQLite binding, or a full disk, into an
@@ -92,6 +130,9 @@ func convertPanic(recovered any, limits Limits) error {
 	}
 	if strings.Contains(fmt.Sprint(recovered), "out of memory") {
 		return newError(CodeNoMemory, "the statement exceeds the memory limit of %d bytes", limits.MemoryBytes)
+	}
+	if isNameTooLong(recovered) {
+		return newError(CodeTooBig, "a name, declared type or pragma value exceeds the limit of 1,000,000 bytes")
 	}
 	slog.Warn("discarding a SQLite connection after a panic", "panic", recovered)
 	return newError(CodeInternal, "SQLite aborted the statement, which may be nested too deeply: %v", recovered)

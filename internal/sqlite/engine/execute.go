@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/failure"
 )
 
 var errManyStatements = newError(CodeManyStatements, "the SQL text contains more than one statement")
@@ -29,13 +28,12 @@ func (s *Session) ExecuteScript(ctx context.Context, sql string) error {
 	for sql = skipSeparators(sql); sql != ""; {
 		call := execution{session: s, statement: &Statement{SQL: sql}, allowsTail: true}
 		if err := s.runGuarded(ctx, call.execute); err != nil {
-			if hasCommitted && failure.CodeOf(err) != failure.Internal {
-				// The code of a refusal would tell the client to repeat the whole script.
-				return failure.Errorf(failure.OutcomeUnknown, "the script stopped after earlier statements had committed: %w", err)
+			if hasCommitted && IsRetryable(err) {
+				return NewPartialCommitError(err)
 			}
 			return err
 		}
-		sql, hasCommitted = call.tail, hasCommitted || call.hasCommitted
+		sql, hasCommitted = call.tail, hasCommitted || call.result.HasCommitted
 	}
 	return nil
 }
@@ -67,15 +65,18 @@ type execution struct {
 	output     RowWriter
 	allowsTail bool
 
-	tail         string
-	result       Result
-	hasCommitted bool
+	tail   string
+	result Result
 }
 
 // execute runs the statement under ctx, which is requestContext with the query timeout.
 func (e *execution) execute(ctx, requestContext context.Context) error {
 	s := e.session
 	keyword, mode := parsePrefix(e.statement.SQL)
+	if s.hasUnusedPragma && keyword != keywordPragma {
+		effect := ClassifyStatement(e.statement.SQL)
+		s.setUnusedPragma(effect == EffectRead || effect == EffectBegin)
+	}
 	if (mode == beginDeferred || mode == beginReadOnly) && !s.transaction.isOpen {
 		return e.deferBegin(mode)
 	}
@@ -92,6 +93,9 @@ func (e *execution) execute(ctx, requestContext context.Context) error {
 		return err
 	}
 	if err := e.lockIfWrite(ctx); err != nil {
+		return err
+	}
+	if err := s.guardForeignKeys(); err != nil {
 		return err
 	}
 	if keyword == keywordVacuum && !containsInto(e.statement.SQL[:len(e.statement.SQL)-len(e.tail)]) {
@@ -209,14 +213,19 @@ func (e *execution) lockIfWrite(ctx context.Context) error {
 func (e *execution) run() error {
 	s, c := e.session, e.session.connection
 	s.database.statementCount.Add(1)
+	previousTotalChanges := s.counters.totalChanges
 	s.counters.beginStatement(c.sqlite)
 	err := c.run(e.output)
 	s.counters.endStatement(c.sqlite, c.current.changesRows)
 	if c.current.changesRows {
 		e.result.AffectedRowCount = s.counters.changes
 	}
-	e.result.LastInsertRowID = s.counters.lastInsertRowID
+	e.result.LastInsertRowID, e.result.IsInsert = s.counters.lastInsertRowID, c.current.isInsert
+	e.result.RowsRead, e.result.RowsWritten = c.current.countRowsRead(), s.counters.totalChanges-previousTotalChanges
+	if !e.result.IsInsert {
+		e.result.RowsRead = max(e.result.RowsRead, e.result.AffectedRowCount)
+	}
 	e.result.Txid = max(e.result.Txid, c.files.main.committedTxid)
-	e.hasCommitted = c.files.main.committedTxid != 0
+	e.result.HasCommitted = c.files.main.committedTxid != 0
 	return err
 }

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"strconv"
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
@@ -21,10 +22,16 @@ type preparedStatement struct {
 	isCached       bool
 	isReadOnly     bool
 	changesRows    bool // INSERT, UPDATE or DELETE
+	isInsert       bool
 	hasEmptyString bool // determined only for pragmas
 
 	// Recorded by the authorizer.
 	writesMain, writesTemp, hasNestedChangesCall bool
+	changesExistingRows                          bool
+	droppedTable                                 string
+	foreignKeysPragma                            foreignKeysPragma
+
+	returnedRowCount int64 // of the latest run
 
 	columns        []Column
 	reprepareCount int // SQLite's count when columns was read
@@ -51,12 +58,12 @@ func (c *connection) prepare(sql string, keyword keyword) (tail string, err erro
 	statement := &preparedStatement{keyword: keyword, hasEmptyString: actsWhenCompiled && hasEmptyString(sql)}
 	c.current = statement
 	if statement.sqlite, tail, err = c.compile(sql); err != nil {
-		return "", err
+		return "", explainCompileError(sql, err)
 	}
 	if statement.sqlite == nil {
 		return "", newError(CodeNoStatement, "the SQL text contains no statement")
 	}
-	statement.inspect()
+	statement.inspect(sql)
 	if isCacheable && skipSeparators(tail) == "" {
 		statement.isCached = true
 		c.statements.Add(sql, statement)
@@ -97,9 +104,13 @@ func (c *connection) compile(sql string) (*sqlite3.Stmt, string, error) {
 	return statement, tail, err
 }
 
-func (p *preparedStatement) inspect() {
+func (p *preparedStatement) inspect(sql string) {
 	p.isReadOnly = p.sqlite.ReadOnly()
 	p.changesRows = p.keyword == keywordChange || p.keyword == keywordWith && !p.isReadOnly
+	if p.changesRows {
+		verb := findVerb(sql)
+		p.isInsert = verb == "insert" || verb == "replace"
+	}
 	p.parameterNames = make([]string, p.sqlite.BindCount())
 	for index := range p.parameterNames {
 		p.parameterNames[index] = p.sqlite.BindName(index + 1)
@@ -120,14 +131,37 @@ func (p *preparedStatement) getColumns() []Column {
 	if p.columns == nil || reprepareCount != p.reprepareCount {
 		p.columns, p.reprepareCount = make([]Column, p.sqlite.ColumnCount()), reprepareCount
 		for index := range p.columns {
-			p.columns[index] = Column{Name: p.sqlite.ColumnName(index), DeclaredType: p.sqlite.ColumnDeclType(index)}
+			p.columns[index] = Column{Name: p.getColumnName(index), DeclaredType: p.sqlite.ColumnDeclType(index)}
 		}
 	}
 	return p.columns
 }
 
+// getColumnName numbers a column whose name the binding cannot read. An expression
+// without an alias is named by its text, which a literal can make arbitrarily long.
+func (p *preparedStatement) getColumnName(index int) (name string) {
+	defer func() {
+		if recovered := recover(); isNameTooLong(recovered) {
+			name = "column" + strconv.Itoa(index+1)
+		} else if recovered != nil {
+			panic(recovered)
+		}
+	}()
+	return p.sqlite.ColumnName(index)
+}
+
+// countRowsRead returns a lower bound for the latest run, and resets SQLite's counter.
+func (p *preparedStatement) countRowsRead() int64 {
+	scannedRowCount := int64(p.sqlite.Status(sqlite3.STMTSTATUS_FULLSCAN_STEP, true))
+	if scannedRowCount > 0 {
+		scannedRowCount++ // the first row of a scan takes no step
+	}
+	return max(scannedRowCount, p.returnedRowCount)
+}
+
 // writeRows runs the statement to its end and passes the result to output, if that is not nil.
 func (p *preparedStatement) writeRows(output RowWriter) error {
+	p.returnedRowCount = 0
 	hasRow := p.sqlite.Step()
 	if output == nil || p.sqlite.Err() != nil {
 		for hasRow {
@@ -139,6 +173,7 @@ func (p *preparedStatement) writeRows(output RowWriter) error {
 	output.WriteColumns(columns)
 	row := make([]Value, len(columns))
 	for ; hasRow; hasRow = p.sqlite.Step() {
+		p.returnedRowCount++
 		for index := range row {
 			row[index] = readColumn(p.sqlite, index)
 		}
@@ -181,6 +216,7 @@ func (c *connection) finishStatement() {
 	} else if statement != nil {
 		finalizeStatement(statement.sqlite)
 	}
+	c.isolateState()
 	c.current, c.files.cause = nil, nil
 	c.sqlite.SetInterrupt(context.Background())
 	c.files.main.unpinView()

@@ -31,6 +31,7 @@ type Session struct {
 	idleTimer       *time.Timer
 	unconfirmed     observations
 	hasCommitted    bool
+	hasUnusedPragma bool // see HasUnusedForeignKeysPragma
 }
 
 // transactionState describes an explicit transaction. The zero value is autocommit mode.
@@ -42,6 +43,8 @@ type transactionState struct {
 	isReadOnly   bool
 	deadline     time.Time
 	idleDeadline time.Time
+	// hasIgnoredPragma means that SQLite ignored PRAGMA foreign_keys=OFF, as it does in any transaction.
+	hasIgnoredPragma bool
 }
 
 // observations is what a session has read and committed since its last Confirm.
@@ -76,7 +79,8 @@ func (s *Session) Confirm(ctx context.Context) error {
 		err = gate.Confirm(ctx, seen.committedTxid, true)
 	}
 	if err != nil && hasCommitted && failure.CodeOf(err) != failure.OutcomeUnknown {
-		return failure.Errorf(failure.OutcomeUnknown, "the transaction may or may not have been committed: %w", err)
+		// The cause is not wrapped, because a caller repeats a request whose error says that it was not sent.
+		return failure.Errorf(failure.OutcomeUnknown, "the transaction may or may not have been committed: %s", err.Error())
 	}
 	return err
 }
@@ -116,6 +120,7 @@ func (s *Session) closeLocked(reason error) {
 		return
 	}
 	s.closedError = reason
+	s.abandonUnusedPragma()
 	s.endTransaction()
 	s.releaseConnection()
 	s.releaseWriterSlot()

@@ -57,7 +57,15 @@ type Result struct {
 	// Txid is the txid that the statement committed, or else that of the committed state it started from.
 	Txid             chain.Txid
 	AffectedRowCount int64
-	LastInsertRowID  int64
+	// LastInsertRowID is the session's last_insert_rowid(), which concerns the statement only if IsInsert.
+	LastInsertRowID int64
+	IsInsert        bool
+	// RowsRead is a lower bound: SQLite counts the rows of full scans, but not those of index searches.
+	RowsRead int64
+	// RowsWritten includes the rows that triggers and foreign key actions changed.
+	RowsWritten int64
+	// HasCommitted means that the statement committed Txid. It is also set together with an error.
+	HasCommitted bool
 }
 
 // Description describes a statement without running it.

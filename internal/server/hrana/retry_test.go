@@ -1,0 +1,93 @@
+package hrana
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/delivery"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
+	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
+)
+
+const (
+	codeOutcomeUnknown = string(failure.OutcomeUnknown)
+	insertSQL          = "INSERT INTO items(value) VALUES (1)"
+)
+
+func buildSequence(sql string) string { return fmt.Sprintf(`{"type":"sequence","sql":%q}`, sql) }
+
+func buildBatch(first, second string) string {
+	return fmt.Sprintf(`{"type":"batch","batch":{"steps":[{"stmt":{"sql":%q}},{"stmt":{"sql":%q}}]}}`, first, second)
+}
+
+func TestRepeatedRequestIsNeverReportedAsRolledBack(t *testing.T) {
+	for _, testCase := range []struct{ first, repeated, expected, expectedAfterRestart string }{
+		{"BEGIN", buildExecute("COMMIT"), codeOutcomeUnknown, codeOutcomeUnknown},
+		{"BEGIN", buildExecute("/**/ end"), codeOutcomeUnknown, codeOutcomeUnknown},
+		{"BEGIN", buildExecute("ROLLBACK"), codeOutcomeUnknown, codeOutcomeUnknown},
+		{"SAVEPOINT s", buildExecute("RELEASE s"), codeOutcomeUnknown, codeOutcomeUnknown},
+		{"BEGIN", buildBatch(insertSQL, "COMMIT"), codeOutcomeUnknown, codeOutcomeUnknown},
+		{"BEGIN", buildSequence("SELECT 1; COMMIT"), codeOutcomeUnknown, codeOutcomeUnknown},
+		{"BEGIN", `{"type":"execute","stmt":{"sql_id":1}}`, codeOutcomeUnknown, codeOutcomeUnknown},
+		{"BEGIN", buildExecute(insertSQL), codeOutcomeUnknown, codeStreamExpired},
+		{"SELECT 1", buildExecute(insertSQL), codeOutcomeUnknown, codeOutcomeUnknown},
+		{"SELECT 1", buildExecute("WITH a(b) AS (SELECT ')'), c AS (SELECT 1) " + insertSQL), codeOutcomeUnknown, codeOutcomeUnknown},
+		{"SELECT 1", buildExecute("WITH a AS (SELECT 1) SELECT * FROM a"), codeStreamExpired, codeStreamExpired},
+	} {
+		s := startServer(t, Options{}, engine.Limits{TransactionTimeout: time.Hour})
+		baton := s.postPipeline("", `{"type":"store_sql","sql_id":1,"sql":"COMMIT"}`, buildExecute(testCase.first)).Baton
+		s.postPipeline(baton, testCase.repeated).requireCodes(t, "")
+		require.Equal(t, testCase.expected, s.postPipeline(baton, testCase.repeated).Code, testCase)
+		s.server = NewServer(Options{})
+		require.Equal(t, testCase.expectedAfterRestart, s.postPipeline(baton, testCase.repeated).Code, testCase)
+	}
+}
+
+func TestCommitOnAnExpiredStreamIsReportedAsRolledBack(t *testing.T) {
+	s := startServer(t, Options{StreamTimeout: time.Millisecond}, engine.Limits{})
+	baton := s.postPipeline("", buildExecute("BEGIN"), buildExecute(insertSQL)).Baton
+	s.waitUntilNoSessions()
+	require.Equal(t, codeStreamExpired, s.postPipeline(baton, buildExecute("COMMIT")).Code)
+}
+
+func TestPartlyCommittedRequestHasNoRetryableError(t *testing.T) {
+	for _, refusal := range []error{failure.Errorf(failure.BacklogFull, "full"), &engine.Error{Code: engine.CodeBusy}} {
+		s, writeCount := startServer(t, Options{}, engine.Limits{}), 0
+		s.SetHooks(enginetest.Hooks{AdmitWrite: func() error {
+			if writeCount++; writeCount%2 == 0 {
+				return refusal
+			}
+			return nil
+		}})
+		s.postPipeline("", buildSequence(insertSQL+";"+insertSQL)).requireCodes(t, codeOutcomeUnknown)
+		require.Contains(t, s.postPipeline("", buildBatch(insertSQL, insertSQL)).getResult(0), `"code":"outcome_unknown"`)
+	}
+}
+
+func TestWritesOfAFailedTransactionDoNotCommitOneByOne(t *testing.T) {
+	s, writeCount := startServer(t, Options{}, engine.Limits{}), 0
+	s.SetHooks(enginetest.Hooks{AdmitWrite: func() error {
+		if writeCount++; writeCount == 1 {
+			return &engine.Error{Code: engine.CodeBusy}
+		}
+		return nil
+	}})
+	s.postPipeline("", buildExecute("BEGIN IMMEDIATE"), buildExecute(insertSQL), buildSequence(insertSQL), buildExecute("COMMIT"),
+		buildExecute(insertSQL)).requireCodes(t, engine.CodeBusy, engine.CodeBusy, engine.CodeBusy, "SQLITE_ERROR", "")
+	require.EqualValues(t, 2, s.Store.Position().Txid)
+}
+
+func TestUnconfirmedCommitDoesNotLookUnsent(t *testing.T) {
+	s := startServer(t, Options{}, engine.Limits{})
+	s.SetHooks(enginetest.Hooks{Confirm: func(chain.Txid, bool) error { return delivery.ErrNotSent }})
+	session := s.OpenSession(t)
+	require.NoError(t, session.ExecuteScript(t.Context(), insertSQL))
+	err := session.Confirm(t.Context())
+	require.Equal(t, failure.OutcomeUnknown, failure.CodeOf(err))
+	require.NotErrorIs(t, err, delivery.ErrNotSent)
+}
