@@ -6,6 +6,6 @@ test-sql-long: ## Compare the engine with stock SQLite on 1,000 seeds of random 
 bench-sql: ## Measure the engine against stock WAL mode, and the Hrana request path
 	$(GO) test -p 1 ./internal/sqlite/engine ./internal/server/hrana -run NONE -bench . -benchtime 30000x
 
-test-clients: ## Run the Go and JavaScript libSQL drivers against a cluster (needs Node.js)
+test-clients: ## Run the Go and JavaScript libSQL drivers, Drizzle and Prisma against a cluster (needs Node.js)
 	cd test/clients/js && npm ci
 	BILBERRY_TEST_JAVASCRIPT=1 $(GO) test ./test/clients -count=1

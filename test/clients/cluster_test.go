@@ -22,24 +22,29 @@ type endpoint struct {
 // runThroughEachRoute runs test on one tenant through its owner, and on another through a proxying node.
 func runThroughEachRoute(t *testing.T, test func(*testing.T, endpoint)) {
 	cluster := clustertest.Start(t, devcluster.Options{})
-	admin := client.New(cluster.Nodes[0].URL, cluster.Info.AdminToken, client.Options{})
 	for name, throughOwner := range map[string]bool{"owner": true, "non-owner": false} {
 		t.Run(name, func(t *testing.T) {
-			status, err := admin.CreateTenant(t.Context(), name, adminapi.CreateRequest{})
-			require.NoError(t, err)
-			createToken := func(access adminapi.Access) string {
-				token, err := admin.CreateToken(t.Context(), name, adminapi.TokenRequest{Access: access})
-				require.NoError(t, err)
-				return token.Token
-			}
-			target := endpoint{writeToken: createToken(adminapi.AccessReadWrite), readToken: createToken(adminapi.AccessReadOnly)}
-			for _, node := range cluster.Nodes {
-				if (node.ID == status.Owner) == throughOwner {
-					target.url = node.URL + "/db/" + name + "/"
-				}
-			}
-			require.NotEmpty(t, target.url)
-			test(t, target)
+			test(t, createEndpoint(t, cluster, name, throughOwner))
 		})
 	}
+}
+
+// createEndpoint creates the tenant name.
+func createEndpoint(t *testing.T, cluster *devcluster.Cluster, name string, throughOwner bool) endpoint {
+	admin := client.New(cluster.Nodes[0].URL, cluster.Info.AdminToken, client.Options{})
+	status, err := admin.CreateTenant(t.Context(), name, adminapi.CreateRequest{})
+	require.NoError(t, err)
+	createToken := func(access adminapi.Access) string {
+		token, err := admin.CreateToken(t.Context(), name, adminapi.TokenRequest{Access: access})
+		require.NoError(t, err)
+		return token.Token
+	}
+	target := endpoint{writeToken: createToken(adminapi.AccessReadWrite), readToken: createToken(adminapi.AccessReadOnly)}
+	for _, node := range cluster.Nodes {
+		if (node.ID == status.Owner) == throughOwner {
+			target.url = node.URL + "/db/" + name + "/"
+		}
+	}
+	require.NotEmpty(t, target.url)
+	return target
 }

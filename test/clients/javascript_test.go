@@ -6,17 +6,37 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/tools/devcluster"
+	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
 )
 
 func TestJavaScriptDriver(t *testing.T) {
+	skipWithoutJavaScript(t)
+	runThroughEachRoute(t, func(t *testing.T, target endpoint) { runScript(t, target, "client.test.js") })
+}
+
+func TestORMMigrationsKeepEveryRow(t *testing.T) {
+	skipWithoutJavaScript(t)
+	cluster := clustertest.Start(t, devcluster.Options{})
+	for _, name := range []string{"drizzle", "prisma"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runScript(t, createEndpoint(t, cluster, name, false), name+".test.js")
+		})
+	}
+}
+
+func skipWithoutJavaScript(t *testing.T) {
 	if os.Getenv("BILBERRY_TEST_JAVASCRIPT") == "" {
 		t.Skip("needs Node.js and npm: run `make test-clients`")
 	}
-	runThroughEachRoute(t, func(t *testing.T, target endpoint) {
-		command := exec.CommandContext(t.Context(), "node", "client.test.js")
-		command.Dir = "js"
-		command.Env = append(os.Environ(), "DATABASE_URL="+target.url, "WRITE_TOKEN="+target.writeToken, "READ_TOKEN="+target.readToken)
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, "%s", output)
-	})
+}
+
+func runScript(t *testing.T, target endpoint, fileName string) {
+	command := exec.CommandContext(t.Context(), "node", fileName)
+	command.Dir = "js"
+	command.Env = append(os.Environ(), "DATABASE_URL="+target.url, "WRITE_TOKEN="+target.writeToken, "READ_TOKEN="+target.readToken)
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
 }
