@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
@@ -82,6 +84,30 @@ func TestDrainWaitsForAHandoffToTheNode(t *testing.T) {
 		require.NoError(f.t, waitForMove())
 		require.NoError(f.t, waitForDrain())
 		f.requireEmptyNode(target)
+		f.requireRowCount(f.admin, 3)
+	})
+}
+
+func TestDrainReassignsTheTenantsOfAnAbandonedStream(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		abandoned := f.readManifest().Owner.Stream
+		f.refuseUploads("/manifest")
+		bringBack := f.takeDown(f.owner)
+		f.owner.Disk.Erase() // The node has nothing of the tenant, so it does not load it.
+		time.Sleep(2 * config.Default().FailoverTimeout)
+		bringBack()
+		require.Equal(f.t, abandoned, f.readManifest().Owner.Stream)
+
+		waitForDrain := startCall(func() (adminapi.DrainResult, error) {
+			result, err := f.admin.DrainNode(f.ctx, f.owner.ID)
+			assert.NotEqual(f.t, f.owner.ID, f.readManifest().Owner.Stream.Node)
+			return result, err
+		})
+		time.Sleep(5 * time.Second)
+		f.refuseUploads()
+		require.NoError(f.t, waitForDrain())
+		f.requireEmptyNode(f.owner)
 		f.requireRowCount(f.admin, 3)
 	})
 }

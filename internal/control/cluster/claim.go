@@ -3,6 +3,10 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -40,6 +44,26 @@ func (m *Membership) ClaimDamagedTenant(ctx context.Context, unclaimed *manifest
 	owner := unclaimed.Owner
 	consent := &LossConsent{Stream: owner.Stream, OwnershipEpoch: owner.Epoch}
 	return m.reassignTenant(ctx, ClaimRequest{Tenant: unclaimed.Tenant, Stream: owner.Stream, LossConsent: consent})
+}
+
+// ReassignUnclaimedTenants gives owners to the tenants that still name an abandoned stream of this node.
+func (m *Membership) ReassignUnclaimedTenants(ctx context.Context) error {
+	manifests, err := m.ListUnclaimedTenants(ctx, m.Self())
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(claimConcurrency)
+	for _, unclaimed := range slices.DeleteFunc(manifests, (*manifest.Manifest).IsExpired) {
+		group.Go(func() error {
+			previous := unclaimed.Owner.Stream
+			if err := m.reassignTenant(ctx, ClaimRequest{Tenant: unclaimed.Tenant, Stream: previous}); err != nil {
+				return fmt.Errorf("tenant %q still belongs to the abandoned stream %s: %w", unclaimed.Name, previous, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 // reassignTenant finds an owner for the tenant of request if its manifest names the request's stream.

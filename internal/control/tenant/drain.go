@@ -45,7 +45,7 @@ func (m *Manager) Drain(ctx context.Context) (movedCount int, err error) {
 	}
 	defer end()
 	task := &drain{host: shared, startTime: time.Now(), cleanupTimes: map[chain.TenantID]time.Time{}}
-	if err = task.waitUntilEmpty(ctx); err == nil {
+	if err = task.emptyNode(ctx); err == nil {
 		m.evacuation.Do(func() { shared.tasks.Go((&drain{host: shared}).keepEmpty) })
 		err = task.checkDiskIsRedundant()
 	}
@@ -61,6 +61,17 @@ type drain struct {
 	cleanupTimes map[chain.TenantID]time.Time
 	// uniquePaths has the database files that the last listRemainingTenants found to be missing from their backups.
 	uniquePaths []string
+}
+
+// emptyNode also covers the tenants of abandoned streams, which are not in the registry if the node has no files of them.
+func (d *drain) emptyNode(ctx context.Context) error {
+	if err := d.waitUntilEmpty(ctx); err != nil {
+		return err
+	}
+	if err := d.host.Membership.ReassignUnclaimedTenants(ctx); err != nil {
+		return err
+	}
+	return d.waitUntilEmpty(ctx) // This node may have claimed one of them meanwhile.
 }
 
 // waitUntilEmpty moves tenants repeatedly, because creations, claims and moves that began earlier may still finish.
