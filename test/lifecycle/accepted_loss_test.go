@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/config"
@@ -174,5 +175,27 @@ func TestLogBelowAGapRepairsAPackAfterARestart(t *testing.T) {
 		f.takeDown(f.owner)()
 		f.refuseUploads()
 		f.waitUntil(f.checkEveryTxid)
+	})
+}
+
+func TestGenerationAfterAGapNamesTheOneThatHoldsTheSurvivor(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		key := f.listKeys(manifest.KindPack)[2]
+		f.refuseUploads("/snapshots/", "/segments/")
+		waitForSnapshot := startCall(func() (adminapi.TenantStatus, error) { return f.admin.SnapshotTenant(f.ctx, name) })
+		time.Sleep(time.Second)
+		f.damageObjects(emulator.DamageDelete, key)
+		f.loseDisks(f.Machines)
+		require.Error(f.t, waitForSnapshot())
+		f.refuseUploads()
+		f.requireRowCount(f.admin, 1)
+
+		generations, err := f.admin.ListGenerations(f.ctx, name)
+		require.NoError(f.t, err)
+		require.True(f.t, generations[1].Superseded, "its base, txid 4, is lost")
+		require.Equal(f.t, manifest.ReasonAcceptedLoss, generations[2].Reason)
+		require.Equal(f.t, adminapi.Parent{Tenant: name, TenantID: f.id, Generation: generations[0].ID, Txid: 2},
+			*generations[2].Parent)
 	})
 }

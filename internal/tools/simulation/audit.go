@@ -9,6 +9,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 	"bilberry.dev/bilberry/internal/tools/simulation/history"
 	"bilberry.dev/bilberry/internal/tools/simulation/judge"
@@ -85,11 +86,30 @@ func (a actor) checkParentLinks(name string) {
 			err)
 	}
 	for index := 1; index < len(generations); index++ {
-		if parent := generations[index].Parent; parent == nil || parent.Generation != generations[index-1].ID {
-			a.recorder.reportViolation("parent_link", "generation %s of %s has the parent %+v, expected %s",
-				generations[index].ID, name, parent, generations[index-1].ID)
+		if !hasExpectedParent(generations[index], generations[:index]) {
+			a.recorder.reportViolation("parent_link", "generation %s of %s has the parent %+v, but the list is %+v",
+				generations[index].ID, name, generations[index].Parent, generations)
 		}
 	}
+}
+
+// hasExpectedParent reports whether generation names the last of earlier, at its own base txid. After an accepted loss
+// it names the last surviving txid instead, and the generations that start above that txid must be superseded.
+func hasExpectedParent(generation adminapi.Generation, earlier []adminapi.Generation) bool {
+	parent := generation.Parent
+	if parent == nil || parent.Txid > generation.BaseTxid ||
+		(parent.Txid < generation.BaseTxid) != (generation.Reason == manifest.ReasonAcceptedLoss) {
+		return false
+	}
+	for _, candidate := range slices.Backward(earlier) {
+		if candidate.BaseTxid <= parent.Txid {
+			return candidate.ID == parent.Generation
+		}
+		if !candidate.Superseded {
+			return false
+		}
+	}
+	return false
 }
 
 func (a actor) restoreClosedTime(statuses []*history.Call, instant time.Time) {
