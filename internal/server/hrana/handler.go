@@ -144,9 +144,10 @@ func (h *requestHandler) resolveQuery(reference sqlReference) (string, error) {
 	return h.stream.resolveSQL(reference)
 }
 
-// recordLostTransaction notes that sql, which ended with err, failed to begin a transaction or rolled one back.
+// recordLostTransaction notes that sql, which ended with err, failed to begin a transaction,
+// rolled one back, or was the first write of one and did not get the write lock.
 func (h *requestHandler) recordLostTransaction(sql string, wasAutocommit bool, err error) {
-	if err == nil || !engine.IsRetryable(err) || !h.stream.session.IsAutocommit() {
+	if err == nil || !engine.IsRetryable(err) || !h.stream.session.IsAutocommit() && !engine.IsRefusal(err) {
 		return
 	}
 	effect := engine.ClassifyStatement(sql)
@@ -155,11 +156,10 @@ func (h *requestHandler) recordLostTransaction(sql string, wasAutocommit bool, e
 	}
 }
 
-// checkTransaction refuses the writes of a lost transaction. They would commit one by one,
-// and then again when the client repeats the transaction.
+// checkTransaction refuses the writes of a lost transaction. They would commit,
+// and then commit again when the client repeats the transaction.
 func (h *requestHandler) checkTransaction(sql string) error {
-	if h.transactionError == nil || !h.stream.session.IsAutocommit() {
-		h.transactionError = nil
+	if h.transactionError == nil {
 		return nil
 	}
 	switch engine.ClassifyStatement(sql) {
@@ -167,7 +167,11 @@ func (h *requestHandler) checkTransaction(sql string) error {
 		return fmt.Errorf("the statement was not run, because its transaction failed: %w", h.transactionError)
 	case engine.EffectFinish:
 		h.transactionError = nil
-	case engine.EffectRead, engine.EffectBegin:
+	case engine.EffectBegin:
+		if h.stream.session.IsAutocommit() {
+			h.transactionError = nil
+		}
+	case engine.EffectRead:
 	}
 	return nil
 }

@@ -82,6 +82,19 @@ func TestWritesOfAFailedTransactionDoNotCommitOneByOne(t *testing.T) {
 	require.EqualValues(t, 2, s.Store.Position().Txid)
 }
 
+func TestTransactionDoesNotCommitWithoutItsRefusedWrite(t *testing.T) {
+	s, writeCount := startServer(t, Options{}, engine.Limits{}), 0
+	s.SetHooks(enginetest.Hooks{AdmitWrite: func() error {
+		if writeCount++; writeCount == 1 {
+			return &engine.Error{Code: engine.CodeBusy}
+		}
+		return nil
+	}})
+	s.postPipeline("", buildExecute("BEGIN"), buildExecute(insertSQL), buildExecute(insertSQL), buildExecute("COMMIT")).
+		requireCodes(t, "", engine.CodeBusy, engine.CodeBusy, "")
+	require.EqualValues(t, 1, s.Store.Position().Txid)
+}
+
 func TestUnconfirmedCommitDoesNotLookUnsent(t *testing.T) {
 	s := startServer(t, Options{}, engine.Limits{})
 	s.SetHooks(enginetest.Hooks{Confirm: func(chain.Txid, bool) error { return delivery.ErrNotSent }})

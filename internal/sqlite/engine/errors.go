@@ -61,18 +61,22 @@ func newError(code, format string, arguments ...any) error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// transientCodes are the codes of statement errors that a later attempt may not have.
-var transientCodes = []string{
-	CodeBusy, CodeBusySnapshot, CodeFull, CodeInterrupt, CodeNoMemory, CodeTransactionTimeout, "SQLITE_IOERR", "SQLITE_LOCKED",
+// transientCodes are the codes of errors in a running statement that a later attempt may not have.
+var transientCodes = []string{CodeFull, CodeInterrupt, CodeNoMemory, CodeTransactionTimeout, "SQLITE_IOERR", "SQLITE_LOCKED"}
+
+// IsRefusal reports whether a statement failed with err because it got no connection or no write lock.
+func IsRefusal(err error) bool {
+	if statementError, ok := errors.AsType[*Error](err); ok {
+		return statementError.Code == CodeBusy || statementError.Code == CodeBusySnapshot
+	}
+	code := failure.CodeOf(err)
+	return code != failure.Internal && code != failure.OutcomeUnknown
 }
 
 // IsRetryable reports whether the code of err invites a client to repeat what failed.
 func IsRetryable(err error) bool {
-	if statementError, ok := errors.AsType[*Error](err); ok {
-		return slices.Contains(transientCodes, statementError.Code)
-	}
-	code := failure.CodeOf(err)
-	return code != failure.Internal && code != failure.OutcomeUnknown
+	statementError, ok := errors.AsType[*Error](err)
+	return ok && slices.Contains(transientCodes, statementError.Code) || IsRefusal(err)
 }
 
 // NewPartialCommitError replaces err, which stopped a script or batch after earlier statements had committed.
