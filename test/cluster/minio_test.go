@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,6 +26,10 @@ type minIOServer struct {
 
 // startMinIO skips the test if minio is not in PATH.
 func startMinIO(t *testing.T, environment ...string) minIOServer {
+	return startMinIOInRegion(t, "us-east-1", environment...)
+}
+
+func startMinIOInRegion(t *testing.T, region string, environment ...string) minIOServer {
 	t.Helper()
 	binary, err := exec.LookPath("minio")
 	if err != nil {
@@ -35,14 +40,14 @@ func startMinIO(t *testing.T, environment ...string) minIOServer {
 	address, directory := listener.Addr().String(), t.TempDir()
 	require.NoError(t, listener.Close())
 	server := minIOServer{bucketDirectory: filepath.Join(directory, "bucket"), StoreInfo: devcluster.StoreInfo{
-		URL:         emulator.FormatStoreURL("bucket/prefix", "http://"+address),
+		URL:         emulator.FormatStoreURL("bucket/prefix", "http://"+address) + "&region=" + region,
 		Credentials: emulator.Credentials{AccessKeyID: "bilberry", SecretAccessKey: "bilberry-secret"},
 	}}
 	require.NoError(t, os.Mkdir(server.bucketDirectory, 0o700))
 
 	command := exec.CommandContext(t.Context(), binary, "server", directory, "--address", address, "--certs-dir", t.TempDir())
 	command.Env = append(os.Environ(), "MINIO_ROOT_USER="+server.AccessKeyID, "MINIO_ROOT_PASSWORD="+server.SecretAccessKey,
-		"MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CALLHOME_ENABLE=off")
+		"MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CALLHOME_ENABLE=off", "MINIO_SITE_REGION="+region)
 	command.Env = append(command.Env, environment...)
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context kills it.
@@ -75,4 +80,16 @@ func flipFileBit(t *testing.T, path string, selectOffset func(size int) int) {
 	require.NoError(t, err)
 	content[selectOffset(len(content))] ^= 1
 	require.NoError(t, os.WriteFile(path, content, 0o600))
+}
+
+func TestWrongRegionOnMinIONamesTheRightOne(t *testing.T) {
+	t.Parallel()
+	server := startMinIOInRegion(t, "eu-west-3")
+	server.URL = strings.Replace(server.URL, "eu-west-3", "us-west-2", 1)
+	store := clustertest.OpenStore(t, server.StoreInfo)
+	_, getErr := store.Get(t.Context(), "ready")
+	_, headErr := store.Head(t.Context(), "ready")
+	for _, err := range []error{getErr, headErr, objectstore.CheckRequirements(t.Context(), store)} {
+		assert.ErrorContains(t, err, "set region=eu-west-3")
+	}
 }
