@@ -129,3 +129,21 @@ func TestStatementBoundaries(t *testing.T) {
 	require.NoError(t, session.ExecuteScript(t.Context(), script))
 	requireValue(t, session, "SELECT sum(length(value)) FROM items", 9499)
 }
+
+func TestErrorInAStoredDefinitionKeepsItsMessageAndTransaction(t *testing.T) {
+	_, session := openWithTable(t, engine.Limits{})
+	padding := strings.Repeat(" ", 200)
+	for definition, sql := range map[string]string{
+		"CREATE VIEW v1 AS SELECT" + padding + "absent FROM items":                           "SELECT * FROM v1",
+		"CREATE VIEW v2 AS SELECT" + padding + "absent(1)":                                   "SELECT * FROM v2",
+		"CREATE TRIGGER t1 AFTER DELETE ON items BEGIN SELECT" + padding + "absent(1); END":  "DELETE FROM items",
+		"CREATE TRIGGER t2 AFTER UPDATE ON items BEGIN SELECT" + padding + "new.absent; END": "UPDATE items SET id = 1",
+		"CREATE TABLE defaults(a, b DEFAULT (" + padding + "absent(1)))":                     "INSERT INTO defaults(a) VALUES (1)",
+		"CREATE TEMP VIEW v3 AS SELECT" + padding + "absent(1)":                              "SELECT * FROM v3",
+	} {
+		executeAll(t, session, "BEGIN", definition)
+		_, err := session.Query(t.Context(), sql)
+		require.ErrorContains(t, err, "absent", sql)
+		executeAll(t, session, "ROLLBACK")
+	}
+}
