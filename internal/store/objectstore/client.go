@@ -28,6 +28,12 @@ const (
 	defaultProgressTimeout = 15 * time.Second
 )
 
+// errImplicitEndpoint is a refusal because either choice could be another store than the intended one,
+// and an endpoint outside the URL escapes the check for plaintext.
+var errImplicitEndpoint = errors.New("the store URL has no endpoint, but AWS_ENDPOINT_URL, AWS_ENDPOINT_URL_S3 or " +
+	"endpoint_url in the AWS configuration sets one; add it to the URL as endpoint=URL, " +
+	"or set AWS_IGNORE_CONFIGURED_ENDPOINT_URLS=true to use AWS")
+
 // Options configures a Client.
 type Options struct {
 	// ClientID identifies this process to the emulator's fault rules and statistics.
@@ -114,6 +120,9 @@ func Open(ctx context.Context, storeURL string, options Options) (*Client, error
 				s3Options.APIOptions = append(s3Options.APIOptions, smithyhttp.SetHeaderValue(ClientIDHeader, options.ClientID))
 			}
 		})
+		if len(location.Endpoints) == 0 && api.Options().BaseEndpoint != nil {
+			return nil, errImplicitEndpoint
+		}
 		client.endpoints = append(client.endpoints, &endpoint{
 			api: api, counters: client.counters, retryBudgets: &client.retryBudgets, rangeReads: newRangeReadLimit(len(location.Endpoints)),
 			progressTimeout: cmp.Or(options.ProgressTimeout, defaultProgressTimeout),

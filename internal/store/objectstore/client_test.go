@@ -8,6 +8,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -36,6 +38,32 @@ func TestParseURL(t *testing.T) {
 		_, err := objectstore.ParseURL(storeURL)
 		require.ErrorContains(t, err, expected, storeURL)
 		assert.NotContains(t, err.Error(), "hidden")
+	}
+}
+
+func TestEndpointOutsideTheURLIsNeverUsed(t *testing.T) {
+	other := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		t.Error("the endpoint of the AWS configuration received a request")
+	}))
+	t.Cleanup(other.Close)
+	configPath := filepath.Join(t.TempDir(), "config")
+	require.NoError(t, os.WriteFile(configPath, []byte("[default]\nendpoint_url="+other.URL), 0o600))
+	for name, value := range map[string]string{
+		"AWS_ENDPOINT_URL": other.URL, "AWS_ENDPOINT_URL_S3": other.URL, "AWS_CONFIG_FILE": configPath,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Setenv(name, value)
+			_, err := objectstore.Open(t.Context(), "s3://bucket", staticKeys)
+			assert.ErrorContains(t, err, "add it to the URL")
+			client := openMockStore(t, objectstore.Options{}, func(writer http.ResponseWriter, _ *http.Request) {
+				fmt.Fprint(writer, "content")
+			})
+			requireContent(t, client, "key", []byte("content"))
+
+			t.Setenv("AWS_IGNORE_CONFIGURED_ENDPOINT_URLS", "true")
+			_, err = objectstore.Open(t.Context(), "s3://bucket", staticKeys) // Open sends no request.
+			assert.NoError(t, err)
+		})
 	}
 }
 
