@@ -1,9 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -96,15 +98,27 @@ func checkDatabaseOutputPath(path string, force bool) error {
 	return checkOutputPath(path, force)
 }
 
-// findJournal returns the path of a database's non-empty WAL or rollback journal, or "".
+// findJournal returns the path of a WAL or rollback journal that SQLite would apply to a database, or "".
 func findJournal(databasePath string) string {
 	if target, err := filepath.EvalSymlinks(databasePath); err == nil {
 		databasePath = target
 	}
 	for _, path := range []string{databasePath + "-wal", databasePath + "-journal"} {
-		if info, err := os.Stat(path); err == nil && info.Size() > 0 {
+		if info, err := os.Stat(path); err == nil && info.Size() > 0 && !hasZeroedHeader(path) {
 			return path
 		}
 	}
 	return ""
+}
+
+// hasZeroedHeader recognises an inactive journal: journal_mode=PERSIST commits by zeroing its header.
+func hasZeroedHeader(journalPath string) bool {
+	const headerSize = 28
+	file, err := os.Open(journalPath)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = file.Close() }()
+	header, err := io.ReadAll(io.LimitReader(file, headerSize))
+	return err == nil && len(bytes.Trim(header, "\x00")) == 0
 }

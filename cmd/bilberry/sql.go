@@ -2,13 +2,10 @@ package main
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/server/client"
 )
 
@@ -20,7 +17,8 @@ func newSQLCommand() *cobra.Command {
 		Short: "Run SQL on a tenant",
 		Long: `Run SQL on a tenant: from the argument, from standard input, or at a prompt.
 
-A script must be UTF-8, and stops at its first error. With --json the output is a list
+A script must be UTF-8, and stops at its first error. One of more than 100 statements
+prints only its queries' rows and a summary. With --json the output is a list
 with one result per statement, in which a blob is {"base64": "..."}.`,
 		Example: `  bilberry sql shop "SELECT count(*), bilberry_txid() FROM orders"
   bilberry sql shop < migration.sql
@@ -63,26 +61,4 @@ func closeStream(ctx context.Context, stream *client.Stream) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), streamCloseTimeout)
 	defer cancel()
 	_ = stream.Close(ctx) // After a failure the stream expires.
-}
-
-func runScript(command *cobra.Command, stream *client.Stream, script string) error {
-	if err := client.ValidateText(script); err != nil {
-		return fmt.Errorf("no statement was run: %w", err)
-	}
-	texts, _ := splitStatements(script)
-	statements := make([]client.Statement, len(texts))
-	for index, text := range texts {
-		statements[index].SQL = text
-	}
-	results, err := stream.ExecuteBatch(command.Context(), statements)
-	if err != nil && results == nil {
-		return err
-	}
-	if err != nil && len(statements) > 1 {
-		err = fmt.Errorf("statement %d (%.60q): %w", len(results)+1, texts[len(results)], err)
-	}
-	if len(results) > 0 && exitCodes[failure.CodeOf(err)] == exitCodes[failure.Unavailable] {
-		err = failure.Errorf(failure.OutcomeUnknown, "earlier statements may have committed: %w", err)
-	}
-	return errors.Join(err, printSQLResults(command, results))
 }

@@ -21,12 +21,51 @@ type sqlResultDocument struct {
 	Txid             chain.Txid `json:"txid"`
 }
 
-func printSQLResults(command *cobra.Command, results []client.Result) error {
-	if isJSONOutput(command) {
-		return printJSON(command, convertEach(results, newSQLResultDocument))
+// maxVerboseStatements is the length up to which a script prints a line for each statement.
+const maxVerboseStatements = 100
+
+// sqlResultPrinter prints the results of one script.
+type sqlResultPrinter struct {
+	command *cobra.Command
+	// isQuiet replaces the lines of statements without rows by one summary.
+	isQuiet bool
+
+	documents       []sqlResultDocument // nil until the node has answered
+	statementCount  int
+	changedRowCount int64
+	txid            chain.Txid
+}
+
+func (p *sqlResultPrinter) printResults(results []client.Result) error {
+	if isJSONOutput(p.command) {
+		if p.documents == nil {
+			p.documents = []sqlResultDocument{}
+		}
+		p.documents = append(p.documents, convertEach(results, newSQLResultDocument)...)
+		return nil
 	}
-	_, err := fmt.Fprint(command.OutOrStdout(), strings.Join(convertEach(results, formatSQLResult), ""))
+	var text strings.Builder
+	for _, result := range results {
+		p.statementCount, p.changedRowCount = p.statementCount+1, p.changedRowCount+result.AffectedRowCount
+		p.txid = max(p.txid, result.Txid)
+		if !p.isQuiet || len(result.Columns) > 0 {
+			text.WriteString(formatSQLResult(result))
+		}
+	}
+	_, err := fmt.Fprint(p.command.OutOrStdout(), text.String())
 	return err
+}
+
+// finishOutput prints no summary after a failure, which may have rolled back the counted rows.
+func (p *sqlResultPrinter) finishOutput(hasSucceeded bool) error {
+	switch {
+	case p.documents != nil:
+		return printJSON(p.command, p.documents)
+	case !p.isQuiet || !hasSucceeded:
+		return nil
+	}
+	return printResult(p.command, nil, "Ran %s, %s changed, txid %d\n",
+		formatCount(p.statementCount, "statement"), formatCount(int(p.changedRowCount), "row"), p.txid)
 }
 
 func convertEach[Source, Target any](sources []Source, convert func(Source) Target) []Target {

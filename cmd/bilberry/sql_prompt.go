@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"bilberry.dev/bilberry/internal/server/client"
+	"bilberry.dev/bilberry/internal/sqlite/sqlscript"
 )
 
 var (
@@ -65,7 +66,7 @@ func readEntry(command *cobra.Command, input *bufio.Reader, prompt string) (stri
 		if script += line; quitPattern.MatchString(script) {
 			return "", io.EOF
 		}
-		if _, isComplete := splitStatements(script); isComplete {
+		if sqlscript.IsComplete(script) {
 			return script, nil
 		}
 	}

@@ -9,7 +9,7 @@ import (
 // writeFile lets produce fill a temporary file of size bytes, and renames it to
 // path once it is durable. After an error no temporary file remains.
 func writeFile(ctx context.Context, files vfs.FS, path string, size int64, produce func(writeFunc) error) error {
-	return vfs.ReplaceFile(files, path, func(file vfs.File) error {
+	return vfs.ReplaceOutputFile(files, path, func(file vfs.File) error {
 		if err := file.Truncate(size); err != nil {
 			return err
 		}

@@ -3,8 +3,6 @@ package tenant
 import (
 	"context"
 	"errors"
-	"io"
-	"os"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,10 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-const (
-	firstOwnershipEpoch = 1
-	importStep          = 16 << 20
-)
+const firstOwnershipEpoch = 1
 
 // NameRequest is the name of a new tenant.
 type NameRequest struct {
@@ -37,51 +32,6 @@ func (m *Manager) Create(ctx context.Context, name string, pageSize, autoVacuum 
 		return pageSize, errors.Join(m.host.admission.checkDiskSpace(int64(pageSize)),
 			engine.CreateFile(m.host.FS, path, pageSize, autoVacuum))
 	})
-}
-
-// Import makes a tenant on this node from the bytes of a SQLite file.
-func (m *Manager) Import(ctx context.Context, name string, database io.Reader) (*Tenant, error) {
-	shared := m.host
-	if shared.isDraining() {
-		return nil, shared.newDrainingError(failure.NotOwner)
-	}
-	if err := checkNameIsFree(ctx, shared.Store, NameRequest{Name: name, MayReuse: true}); err != nil {
-		return nil, err
-	}
-	// The upload is no task, so a slow client delays neither the node's recovery nor its drain.
-	upload := shared.newTemporaryPath()
-	defer shared.removeTemporaryFile(upload)
-	if err := receiveFile(shared, upload, database); err != nil {
-		return nil, err
-	}
-	writeFile := func(ctx context.Context, path string) (int, error) {
-		if err := shared.FS.Rename(upload, path); err != nil {
-			return 0, err
-		}
-		return engine.ValidateFile(ctx, shared.FS, path)
-	}
-	tenant, err := createFromFile(ctx, shared, name, manifest.ReasonImport, writeFile)
-	if failure.CodeOf(err) == failure.NotOwner {
-		// The body is consumed, so only the client can send it to another node.
-		err = failure.Errorf(failure.Unavailable, "%w", err)
-	}
-	return tenant, err
-}
-
-func receiveFile(shared *host, path string, content io.Reader) error {
-	file, err := shared.FS.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
-	if err != nil {
-		return err
-	}
-	for err == nil {
-		if err = shared.admission.checkDiskSpace(importStep); err == nil {
-			_, err = io.CopyN(file, content, importStep)
-		}
-	}
-	if errors.Is(err, io.EOF) {
-		err = nil
-	}
-	return errors.Join(err, file.Close())
 }
 
 func createFromFile(

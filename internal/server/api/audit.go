@@ -50,7 +50,7 @@ func (l auditLog) runAudited(c *call, details auditDetails, action func() error)
 // writeRecord falls back to the process log: a full disk must not prevent a revocation or a move.
 func (l auditLog) writeRecord(c *call, outcome string, details auditDetails) {
 	line, err := json.Marshal(auditRecord{
-		Time: time.Now().UTC(), Node: l.node, Action: c.endpoint.name, Actor: c.identity.String(),
+		Time: time.Now().UTC(), Node: l.node, Action: getAuditAction(c), Actor: c.identity.String(),
 		Client: c.getClientAddress(), Tenant: c.tenantName, Outcome: outcome, Details: details,
 	})
 	if err == nil {
@@ -59,6 +59,14 @@ func (l auditLog) writeRecord(c *call, outcome string, details auditDetails) {
 	if err != nil {
 		slog.Error("cannot write the audit log", "record", string(line), "error", err)
 	}
+}
+
+// getAuditAction tells apart the two calls that share a route.
+func getAuditAction(c *call) string {
+	if c.isImport() {
+		return "import"
+	}
+	return c.endpoint.name
 }
 
 func (l auditLog) appendLine(line []byte) error {

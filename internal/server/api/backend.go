@@ -28,8 +28,10 @@ type Backend interface {
 	IsDraining() bool
 	// Create makes an empty tenant on this node. The options are valid and PageSize is set.
 	Create(ctx context.Context, name string, options adminapi.CreateRequest) (Tenant, error)
-	// Import makes a tenant on this node from the bytes of a SQLite file.
-	Import(ctx context.Context, name string, database io.Reader) (Tenant, error)
+	// Import makes a tenant on this node from a SQLite file or a SQL dump. A dry run has only a report.
+	Import(
+		ctx context.Context, name string, input io.Reader, options adminapi.ImportOptions,
+	) (Tenant, adminapi.ImportReport, error)
 	// Fork makes a tenant on this node from a source that any node may own. It also
 	// returns the position that the point resolved to.
 	Fork(ctx context.Context, request ForkRequest) (Tenant, chain.Position, error)

@@ -43,12 +43,19 @@ func (c *call) getClientAddress() string {
 	return c.request.RemoteAddr
 }
 
-func (c *call) isImport() bool {
+var importFormats = map[string]adminapi.ImportFormat{
+	adminapi.SQLiteMediaType: adminapi.FormatDatabase, adminapi.DumpMediaType: adminapi.FormatDump,
+}
+
+func (c *call) isImport() bool { return c.getImportFormat() != "" }
+
+// getImportFormat returns "" for a call that is no import.
+func (c *call) getImportFormat() adminapi.ImportFormat {
 	if c.endpoint.body != jsonOrDatabaseBody {
-		return false
+		return ""
 	}
 	mediaType, _, _ := mime.ParseMediaType(c.request.Header.Get("Content-Type"))
-	return mediaType == adminapi.SQLiteMediaType
+	return importFormats[mediaType]
 }
 
 func (c *call) prefersAsync() bool {

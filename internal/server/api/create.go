@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"io"
 	"slices"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
@@ -19,6 +20,10 @@ const (
 func (h *Handler) serveCreate(c *call) error {
 	if limit := h.options.Config.MaxImportBytes; c.isImport() && c.request.ContentLength > limit {
 		return newTooLargeError(limit)
+	}
+	if c.query.Has("dry_run") && !c.isImport() {
+		return failure.Errorf(failure.InvalidRequest, "dry_run applies to an import, which has the Content-Type %s or %s",
+			adminapi.SQLiteMediaType, adminapi.DumpMediaType)
 	}
 	if c.fromPeer {
 		return h.createLocally(c)
@@ -81,7 +86,14 @@ func (h *Handler) createTenant(c *call) error {
 		return err
 	}
 	return h.runOperation(c, nil, func(ctx context.Context) (any, error) {
-		tenant, err := h.backend.Create(ctx, c.tenantName, options)
+		var tenant Tenant
+		details := auditDetails{"request": options}
+		err := h.auditLog.runAudited(c, details, func() (err error) {
+			if tenant, err = h.backend.Create(ctx, c.tenantName, options); err == nil {
+				details["tenant_id"] = tenant.ID()
+			}
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -90,13 +102,18 @@ func (h *Handler) createTenant(c *call) error {
 }
 
 func (h *Handler) importTenant(c *call) error {
-	database := &bodyReader{call: c, limit: h.options.Config.MaxImportBytes, ended: make(chan struct{})}
+	isDryRun, err := c.getBoolParameter("dry_run")
+	if err != nil {
+		return err
+	}
+	input := &bodyReader{call: c, limit: h.options.Config.MaxImportBytes, ended: make(chan struct{})}
+	options := adminapi.ImportOptions{Format: c.getImportFormat(), DryRun: isDryRun}
 	work := func(ctx context.Context) (any, error) {
-		tenant, err := h.backend.Import(ctx, c.tenantName, database)
-		if err != nil {
-			return nil, err
+		if isDryRun {
+			_, report, err := h.backend.Import(ctx, c.tenantName, input, options)
+			return report, err
 		}
-		return h.getStatusAfterChange(ctx, c.tenantName, tenant)
+		return h.runImport(ctx, c, input, options)
 	}
 	if !c.prefersAsync() {
 		return h.runOperation(c, nil, work)
@@ -107,8 +124,25 @@ func (h *Handler) importTenant(c *call) error {
 	}
 	// The body is readable only until this handler returns.
 	select {
-	case <-database.ended:
+	case <-input.ended:
 	case <-started.done:
 	}
 	return c.writeAccepted(started)
+}
+
+func (h *Handler) runImport(
+	ctx context.Context, c *call, input io.Reader, options adminapi.ImportOptions,
+) (result adminapi.ImportResult, err error) {
+	var tenant Tenant
+	details := auditDetails{"format": options.Format}
+	err = h.auditLog.runAudited(c, details, func() (err error) {
+		if tenant, result.Report, err = h.backend.Import(ctx, c.tenantName, input, options); err == nil {
+			details["tenant_id"], details["changes"] = tenant.ID(), result.Report.Changes
+		}
+		return err
+	})
+	if err == nil {
+		result.TenantStatus, err = h.getStatusAfterChange(ctx, c.tenantName, tenant)
+	}
+	return result, err
 }

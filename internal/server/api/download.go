@@ -8,6 +8,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 // exportChunkBytes is a multiple of every page size.
@@ -26,13 +27,17 @@ func (h *Handler) limitOperations(serve tenantHandler) tenantHandler {
 	}
 }
 
-func serveExport(c *call, tenant Tenant) error {
-	view, err := tenant.Export(c.getContext())
-	if err != nil {
-		return err
-	}
-	defer func() { _ = view.Close() }()
-	return c.writePages(view)
+func (h *Handler) serveExport(c *call, tenant Tenant) error {
+	details := auditDetails{"tenant_id": tenant.ID()}
+	return h.auditLog.runAudited(c, details, func() error {
+		view, err := tenant.Export(c.getContext())
+		if err != nil {
+			return err
+		}
+		defer func() { _ = view.Close() }()
+		details["txid"] = view.Position().Txid
+		return c.writePages(view)
+	})
 }
 
 // writePages withholds the last chunk unless the pages sum to the database
@@ -62,16 +67,24 @@ func (c *call) writePages(source chain.PageSource) error {
 	return nil
 }
 
-func serveDownload(c *call, tenant Tenant) error {
+func (h *Handler) serveDownload(c *call, tenant Tenant) error {
 	point, err := c.getPointParameter()
 	if err != nil {
 		return err
 	}
-	file, position, err := tenant.RestoreToFile(c.getContext(), point)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Close() }()
+	details := auditDetails{"tenant_id": tenant.ID(), "point": point.String()}
+	return h.auditLog.runAudited(c, details, func() error {
+		file, position, err := tenant.RestoreToFile(c.getContext(), point)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Close() }()
+		details["txid"] = position.Txid
+		return c.writeRestoredFile(file, position)
+	})
+}
+
+func (c *call) writeRestoredFile(file vfs.File, position chain.Position) error {
 	size, err := file.Size()
 	if err != nil {
 		return err

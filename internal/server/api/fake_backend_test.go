@@ -11,8 +11,10 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
+	"bilberry.dev/bilberry/internal/sqlite/importer"
 )
 
 // Route caches remote routes until a refresh, as a real node does.
@@ -58,16 +60,23 @@ func (n *fakeNode) Create(_ context.Context, name string, options adminapi.Creat
 	return n.addTenant(name, enginetest.Options{PageSize: options.PageSize, AutoVacuum: options.AutoVacuum})
 }
 
-func (n *fakeNode) Import(_ context.Context, name string, database io.Reader) (Tenant, error) {
-	content, err := io.ReadAll(database)
+func (n *fakeNode) Import(
+	ctx context.Context, name string, input io.Reader, options adminapi.ImportOptions,
+) (_ Tenant, report adminapi.ImportReport, err error) {
+	content, err := io.ReadAll(input)
 	if err != nil {
-		return nil, err
+		return nil, report, err
 	}
 	path := filepath.Join(n.cluster.t.TempDir(), "import.db")
 	if err := os.WriteFile(path, content, 0o600); err != nil {
-		return nil, err
+		return nil, report, err
 	}
-	return n.addTenant(name, enginetest.Options{ImportPath: path})
+	report, err = importer.PrepareDatabase(ctx, path, options.Format, importer.Options{FS: vfs.OS, MemoryBytes: 64 << 20})
+	if err != nil || options.DryRun {
+		return nil, report, err
+	}
+	tenant, err := n.addTenant(name, enginetest.Options{ImportPath: path})
+	return tenant, report, err
 }
 
 func (n *fakeNode) Fork(ctx context.Context, request ForkRequest) (Tenant, chain.Position, error) {

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
-	"os"
 	"strings"
 	"testing"
 
@@ -179,17 +178,7 @@ func TestAuditLogRecordsEachChangeWithoutSecrets(t *testing.T) {
 	require.NoError(t, getError(admin.MoveTenant(ctx, "shop", "node-0")))
 	require.NoError(t, getError(nodes[1].admin.AcceptLoss(ctx, "node-0", adminapi.AcceptLossRequest{Confirm: "node-0"})))
 
-	content, err := os.ReadFile(nodes[1].handler.auditLog.path)
-	require.NoError(t, err)
-	var events []string
-	for line := range bytes.Lines(content) {
-		var record auditRecord
-		require.NoError(t, json.Unmarshal(line, &record))
-		assert.Contains(t, record.Client, "127.0.0.1:")
-		if record.Outcome != "started" {
-			events = append(events, record.Action+" "+record.Actor+" "+record.Outcome)
-		}
-	}
+	content, events := readAuditLog(t, nodes[1])
 	assert.Equal(t, []string{
 		"create_token admin ok", "fork token:" + token.ID + " ok", "fork admin tenant_exists", "restore admin ok",
 		"revoke_tokens admin ok", "delete admin ok", "move admin ok", "accept_loss admin ok",

@@ -25,21 +25,28 @@ paths:
     parameters: &tenant [{$ref: "#/components/parameters/name"}]
     put:
       operationId: create
-      summary: Create an empty tenant or import a SQLite file. The result is txid 0.
-      parameters: &async [{$ref: "#/components/parameters/prefer"}]
+      summary: Create an empty tenant, or import a SQLite file or a SQL dump. The result is txid 0.
+      parameters:
+        - {$ref: "#/components/parameters/prefer"}
+        - {name: dry_run, in: query, description: Check an import and create nothing., schema: {type: boolean}}
       requestBody:
         content:
           application/json: {schema: {$ref: "#/components/schemas/CreateRequest"}}
           application/vnd.sqlite3: &file {schema: {type: string, format: binary}}
-      responses: &status_or_operation
-        "200": &status {$ref: "#/components/responses/Status"}
+          application/sql: *file
+      responses:
+        "200":
+          description: The status, with the report of an import. A dry run returns the report alone.
+          content:
+            application/json:
+              schema: {anyOf: [{$ref: "#/components/schemas/ImportResult"}, {$ref: "#/components/schemas/ImportReport"}]}
         "202": &operation {$ref: "#/components/responses/Operation"}
         default: *error
     get:
       operationId: get_status
       summary: Get the status. An owner token suffices.
       parameters: [*include_deleted]
-      responses: {"200": *status, default: *error}
+      responses: {"200": &status {$ref: "#/components/responses/Status"}, default: *error}
     patch:
       operationId: update_settings
       summary: Set the retention, whatever the nodes' settings. History beyond a shorter one expires for good.
@@ -83,7 +90,7 @@ paths:
         default: *error
   /v1/tenants/{name}/sync:
     parameters: *tenant
-    post: {operationId: sync, summary: Publish all commits so far., parameters: *async, responses: *status_or_operation}
+    post: {operationId: sync, summary: Publish all commits so far., parameters: &async [{$ref: "#/components/parameters/prefer"}], responses: &status_or_operation {"200": *status, "202": *operation, default: *error}}
   /v1/tenants/{name}/snapshot:
     parameters: *tenant
     post: {operationId: snapshot, summary: Start a generation and upload its snapshot., parameters: *async, responses: *status_or_operation}
@@ -292,6 +299,23 @@ components:
       properties:
         page_size: {type: integer, enum: [512, 1024, 2048, 4096, 8192, 16384, 32768, 65536], default: 4096}
         auto_vacuum: {type: integer, enum: [0, 1, 2], default: 0}
+    ImportResult:
+      allOf:
+        - {$ref: "#/components/schemas/TenantStatus"}
+        - {type: object, properties: {import: {$ref: "#/components/schemas/ImportReport"}}}
+    ImportReport:
+      type: object
+      required: [format, size_bytes, page_size, changes, differences]
+      properties:
+        format: {type: string, enum: [database, dump]}
+        size_bytes: {type: integer}
+        page_size: {type: integer}
+        changes: {type: array, items: {$ref: "#/components/schemas/ImportNote"}, description: Empty if the tenant has a file's bytes.}
+        differences: {type: array, items: {$ref: "#/components/schemas/ImportNote"}, description: Behaviour that stock SQLite may lack.}
+    ImportNote:
+      type: object
+      required: [code, message]
+      properties: {code: {type: string}, message: {type: string}}
     TenantStatus:
       type: object
       required: [name, id, owner, commit_txid, backup_txid, backup_time, lag_seconds, generation, restorable, lost, verified_at]

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -14,20 +15,64 @@ import (
 	"bilberry.dev/bilberry/internal/base/progress"
 )
 
+// Upload is the input of an import.
+type Upload struct {
+	Format  adminapi.ImportFormat
+	Content io.Reader
+	// Size is the length of Content in bytes, or -1 if that is unknown.
+	Size int64
+}
+
 // ImportTenant creates a tenant from a SQLite file of size bytes, or of unknown size if that is -1.
 func (c *Client) ImportTenant(ctx context.Context, name string, database io.Reader, size int64) (adminapi.TenantStatus, error) {
-	var status adminapi.TenantStatus
-	request, err := c.newRequest(ctx, http.MethodPut, getTenantPath(name), nil)
+	result, err := c.ImportUpload(ctx, name, Upload{Format: adminapi.FormatDatabase, Content: database, Size: size})
+	return result.TenantStatus, err
+}
+
+// ImportUpload creates a tenant from a SQLite file or a SQL dump.
+func (c *Client) ImportUpload(ctx context.Context, name string, upload Upload) (result adminapi.ImportResult, err error) {
+	err = c.sendUpload(ctx, getTenantPath(name), upload, &result)
+	return result, err
+}
+
+// CheckImport is the dry run of ImportUpload.
+func (c *Client) CheckImport(ctx context.Context, name string, upload Upload) (report adminapi.ImportReport, err error) {
+	err = c.sendUpload(ctx, getTenantPath(name)+"?dry_run=true", upload, &report)
+	return report, err
+}
+
+func (c *Client) sendUpload(ctx context.Context, path string, upload Upload, result any) error {
+	request, err := c.newRequest(ctx, http.MethodPut, path, nil)
 	if err != nil {
-		return status, err
+		return err
 	}
-	request.Body = io.NopCloser(io.TeeReader(database, &progressWriter{ctx: ctx, phase: "upload", totalBytes: size}))
-	request.ContentLength, request.GetBody = size, nil
+	body := &uploadBody{content: io.TeeReader(upload.Content, &progressWriter{ctx: ctx, phase: "upload", totalBytes: upload.Size})}
+	request.Body, request.ContentLength, request.GetBody = io.NopCloser(body), upload.Size, nil
 	request.Header.Set("Content-Type", adminapi.SQLiteMediaType)
+	if upload.Format == adminapi.FormatDump {
+		request.Header.Set("Content-Type", adminapi.DumpMediaType)
+	}
 	// A refusal then arrives as a response, and not as a connection reset during the upload.
 	request.Header.Set("Expect", "100-continue")
-	err = c.executeRequest(request, &status)
-	return status, err
+	err = c.executeRequest(request, result)
+	if readError := body.readError.Load(); err != nil && readError != nil {
+		return *readError // The node received an incomplete body, so the request had no effect.
+	}
+	return err
+}
+
+// uploadBody keeps the error of its content, which the transport reports as a lost connection.
+type uploadBody struct {
+	content   io.Reader
+	readError atomic.Pointer[error]
+}
+
+func (b *uploadBody) Read(buffer []byte) (int, error) {
+	count, err := b.content.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) {
+		b.readError.Store(&err)
+	}
+	return count, err
 }
 
 // ExportTenant writes the live database to output.

@@ -110,13 +110,15 @@ func (b backend) Create(ctx context.Context, name string, options adminapi.Creat
 	return apiTenant{created}, err
 }
 
-func (b backend) Import(ctx context.Context, name string, database io.Reader) (api.Tenant, error) {
+func (b backend) Import(
+	ctx context.Context, name string, input io.Reader, options adminapi.ImportOptions,
+) (api.Tenant, adminapi.ImportReport, error) {
 	manager, err := b.getManager()
 	if err != nil {
-		return nil, err
+		return nil, adminapi.ImportReport{}, err
 	}
-	imported, err := manager.Import(ctx, name, database)
-	return apiTenant{imported}, err
+	imported, report, err := manager.Import(ctx, name, input, options)
+	return apiTenant{imported}, report, err
 }
 
 func (b backend) Fork(ctx context.Context, request api.ForkRequest) (api.Tenant, chain.Position, error) {

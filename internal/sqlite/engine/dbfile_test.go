@@ -3,7 +3,6 @@ package engine_test
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,34 +18,16 @@ func TestCreateFileHonoursItsParameters(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "new?.db")
 		require.NoError(t, engine.CreateFile(vfs.OS, path, 512<<shift, shift%3))
 		require.ErrorIs(t, engine.CreateFile(vfs.OS, path, 4096, 0), os.ErrExist)
-		pageSize, err := engine.ValidateFile(t.Context(), vfs.OS, path)
-		require.NoError(t, err)
-		require.Equal(t, 512<<shift, pageSize)
+		require.Len(t, readFile(t, path), 512<<shift)
 		requireValue(t, enginetest.Open(t, enginetest.Options{ImportPath: path}).OpenSession(t), "PRAGMA auto_vacuum", shift%3)
 	}
 	require.Equal(t, failure.InvalidRequest, failure.CodeOf(engine.CreateFile(vfs.OS, "unused", 1000, 0)))
 	require.Equal(t, failure.InvalidRequest, failure.CodeOf(engine.CreateFile(vfs.OS, "unused", 4096, 3)))
 }
 
-func TestValidateFileRejectsDamage(t *testing.T) {
-	intact := readFile(t, createStockFile(t, "CREATE TABLE items AS SELECT value FROM generate_series(1, 5000)"))
-	replaceByte := func(offset int, value byte) []byte {
-		return slices.Replace(slices.Clone(intact), offset, offset+1, value)
-	}
-	for name, content := range map[string][]byte{
-		"empty": {}, "magic": replaceByte(0, 'x'), "page size": replaceByte(16, 3), "format version": replaceByte(19, 3),
-		"partial page": intact[:len(intact)-1], "missing page": intact[:len(intact)-4096], "page type": replaceByte(2*4096, 0x77),
-	} {
-		_, err := engine.ValidateFile(t.Context(), vfs.OS, writeFile(t, content))
-		require.Equal(t, failure.InvalidRequest, failure.CodeOf(err), name)
-	}
-}
-
 func TestImportedWALFileKeepsItsBytesAndMode(t *testing.T) {
 	path := createStockFile(t, "PRAGMA journal_mode=WAL; CREATE TABLE items(value); INSERT INTO items VALUES (1)")
 	original := readFile(t, path)
-	_, err := engine.ValidateFile(t.Context(), vfs.OS, path)
-	require.NoError(t, err)
 	fixture := enginetest.Open(t, enginetest.Options{ImportPath: path})
 	session := fixture.OpenSession(t)
 	require.Zero(t, executeAll(t, session, "SELECT * FROM items", "PRAGMA user_version=0").Txid)

@@ -1,13 +1,10 @@
 package engine
 
 import (
-	"bytes"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"bilberry.dev/bilberry/internal/base/chain"
 )
 
 func FuzzParseStatementPrefix(f *testing.F) {
@@ -25,16 +22,6 @@ func FuzzParseStatementPrefix(f *testing.F) {
 		if actualMode == beginDeferred || actualMode == beginReadOnly {
 			rest := skipDeferredBegin(sql)
 			require.True(t, strings.HasSuffix(sql, rest) && (rest == "" || rest[0] == ';'), "rest is %q", rest)
-		}
-	})
-}
-
-func FuzzValidateHeader(f *testing.F) {
-	f.Add(append([]byte(chain.SQLiteMagic+"\x00\x01\x02\x02"), make([]byte, headerSize)...), int64(1<<20))
-	f.Fuzz(func(t *testing.T, header []byte, fileSize int64) {
-		if pageSize, err := validateHeader(bytes.NewReader(header), fileSize); err == nil {
-			require.True(t, chain.IsValidPageSize(pageSize))
-			require.Zero(t, fileSize%int64(pageSize))
 		}
 	})
 }

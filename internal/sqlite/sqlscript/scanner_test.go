@@ -1,7 +1,9 @@
-package main
+package sqlscript
 
 import (
+	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -26,8 +28,21 @@ func TestSplitStatements(t *testing.T) {
 	}
 }
 
-func TestStoredControlCharactersAreQuoted(t *testing.T) {
-	assert.Equal(t, `"\x1b[2J"`, formatSQLValue("\x1b[2J"))
+func TestStatementsHaveLineNumbers(t *testing.T) {
+	scanner := NewScanner(strings.NewReader(".mode csv\n/*\n*/ SELECT '\n';\r\n\nSELECT 2"), 100)
+	var lines []int
+	for scanner.Scan() {
+		lines = append(lines, scanner.Statement().Line)
+	}
+	assert.Equal(t, []int{1, 3, 6}, lines)
+}
+
+// splitStatements reads one byte at a time, so that a read ends inside every token.
+func splitStatements(script string) (statements []string, isComplete bool) {
+	for scanner := NewScanner(iotest.OneByteReader(strings.NewReader(script)), len(script)+1); scanner.Scan(); {
+		statements = append(statements, scanner.Statement().Text)
+	}
+	return statements, IsComplete(script)
 }
 
 func FuzzSplitStatements(f *testing.F) {

@@ -1,0 +1,45 @@
+package importer
+
+import (
+	"errors"
+	"regexp"
+	"slices"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+)
+
+// schemaDifferences lists the behaviour that matters only to a schema that matches the pattern.
+var schemaDifferences = []struct {
+	pattern *regexp.Regexp
+	note    adminapi.ImportNote
+}{
+	{regexp.MustCompile(`(?i)\bREFERENCES\b`), newNote("foreign_keys_on",
+		"foreign keys are enforced; stock SQLite ignores them by default, and PRAGMA foreign_keys=OFF lasts for one stream")},
+	{regexp.MustCompile(`(?i)\bON\s+(DELETE|UPDATE)\s+(CASCADE|SET)\b`), newNote("foreign_key_actions",
+		"ON DELETE and ON UPDATE actions run, so DELETE, REPLACE and DROP TABLE on a parent table change its child rows")},
+	{regexp.MustCompile(`(?i)\b(LIKE|GLOB)\b`), newNote("like_ignores_blobs",
+		"LIKE and GLOB never match a blob; some SQLite builds, libSQL among them, compare it as text")},
+	{regexp.MustCompile(`(?i)'(localtime|utc)'`), newNote("node_time_zone",
+		"the date modifiers 'localtime' and 'utc' use the node's time zone")},
+	{regexp.MustCompile(`(?i)\b(F(LOAT)?(1BIT|8|16|B16|32|64))(_BLOB)?\s*\(`), newNote("no_vector_functions",
+		"libSQL vector columns are plain blobs: vector(), vector_distance_cos() and the other vector functions are absent")},
+}
+
+// listDifferences returns how the database may behave differently as a tenant.
+func listDifferences(c *connection, objects []schemaObject) ([]adminapi.ImportNote, error) {
+	notes := []adminapi.ImportNote{}
+	for _, difference := range schemaDifferences {
+		if slices.ContainsFunc(objects, func(object schemaObject) bool { return difference.pattern.MatchString(object.sql) }) {
+			notes = append(notes, difference.note)
+		}
+	}
+	violations, err := c.queryRows(`SELECT "table", parent, count(*) FROM pragma_foreign_key_check GROUP BY 1, 2`)
+	if err != nil {
+		return nil, errors.Join(newRefusal("the foreign keys cannot be checked; correct or remove them"), err)
+	}
+	for _, row := range violations {
+		notes = append(notes, newNote("foreign_key_violations",
+			"table %q has rows without a parent in %q (%s in all); they are kept, but no more can be added", row[0], row[1], row[2]))
+	}
+	return notes, nil
+}

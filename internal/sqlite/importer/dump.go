@@ -1,0 +1,166 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/sqlite/sqlscript"
+)
+
+var (
+	// ignoredLinePattern matches the sqlite3 shell's comments, and its commands that cannot change the result.
+	ignoredLinePattern = regexp.MustCompile(`^(#|\.(dbconfig defensive|bail|changes|echo|headers?|mode|print|timeout|timer)\b)`)
+	binaryPattern      = regexp.MustCompile(`[\x00-\x08\x0e-\x1f]`)
+	// ignoredPragmas concern the loading connection's files. With journal_mode=OFF a ROLLBACK would damage the result.
+	ignoredPragmas = []string{"journal_mode", "locking_mode", "cache_size", "temp_store"}
+)
+
+// convertDump replaces the SQL text at path by the database that it builds.
+func convertDump(ctx context.Context, path string, options Options) error {
+	outputPath := path + ".loading"
+	defer func() { _ = options.FS.Remove(outputPath) }() // It is absent after the rename.
+	err := withFile(options.FS, path, func(dump vfs.File) error {
+		return withFile(options.FS, outputPath, func(output vfs.File) error {
+			return withConnection(ctx, output, options, func(c *connection) error {
+				return (&dumpLoader{connection: c, maxStatementBytes: options.MemoryBytes}).loadDump(dump)
+			})
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return options.FS.Rename(outputPath, path)
+}
+
+// dumpLoader runs a script with the settings of stock SQLite.
+type dumpLoader struct {
+	*connection
+	maxStatementBytes int64
+	// isBatching is set while the loader's own transaction groups INSERT statements.
+	isBatching bool
+	// current is the running statement, and last is the latest one that succeeded.
+	current, last sqlscript.Statement
+}
+
+func (l *dumpLoader) loadDump(dump vfs.File) error {
+	prefix, err := readPrefix(dump)
+	if err != nil {
+		return err
+	}
+	if bytes.HasPrefix(prefix, []byte(chain.SQLiteMagic)) {
+		return newRefusal("the body is a SQLite file, not a SQL dump; send it as application/vnd.sqlite3")
+	}
+	if err := errors.Join(l.setRestricted(false), l.SetAuthorizer(l.authorize)); err != nil {
+		return err
+	}
+	err = l.runStatements(dump)
+	if l.last.Line == 0 && binaryPattern.Match(prefix) {
+		return newUnknownFormatError(prefix)
+	}
+	if err != nil {
+		return err
+	}
+	return l.finishDump()
+}
+
+func (l *dumpLoader) runStatements(dump io.Reader) error {
+	scanner := sqlscript.NewScanner(dump, int(l.maxStatementBytes))
+	for scanner.Scan() {
+		statement := scanner.Statement()
+		if isShellLine(statement) && ignoredLinePattern.MatchString(statement.Text) {
+			continue
+		}
+		if err := l.runStatement(statement); err != nil {
+			return explainStatementError(statement, err)
+		}
+		l.last = statement
+	}
+	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+		return newMemoryError(l.maxStatementBytes, scanner.Err())
+	}
+	return scanner.Err()
+}
+
+func isShellLine(statement sqlscript.Statement) bool {
+	return statement.Text[0] == '.' || statement.Text[0] == '#'
+}
+
+func (l *dumpLoader) runStatement(statement sqlscript.Statement) error {
+	switch {
+	case isShellLine(statement):
+		return errors.New("this command of the sqlite3 shell is not supported; run the script there and import its file")
+	case strings.Contains(statement.Text, "\x00"):
+		return errors.New("it has a NUL byte, at which SQLite would stop reading")
+	}
+	if err := l.setBatching(statement.HasKeyword("insert", "replace")); err != nil {
+		return err
+	}
+	l.current = statement
+	return l.executeStatement(statement.Text)
+}
+
+// setBatching saves a commit for each row of a dump that has no transaction. Any error discards the whole result.
+func (l *dumpLoader) setBatching(isInsert bool) error {
+	switch {
+	case isInsert && l.GetAutocommit():
+		l.isBatching = true
+		return l.Exec("BEGIN")
+	case !isInsert && l.isBatching:
+		l.isBatching = false
+		return l.Exec("COMMIT")
+	}
+	return nil
+}
+
+// finishDump refuses the endings at which the sqlite3 shell silently discards data.
+func (l *dumpLoader) finishDump() error {
+	if err := l.setBatching(false); err != nil {
+		return explainStatementError(l.last, err)
+	}
+	switch {
+	case l.last.Line == 0:
+		return newUnknownFormatError(nil)
+	case !l.GetAutocommit():
+		return newRefusal("the dump ends inside a transaction after line %d, so it may be truncated; "+
+			"make it again, or end it with COMMIT", l.last.Line)
+	case strings.EqualFold(l.last.Text, "ROLLBACK"):
+		return newRefusal(`the dump ends with ROLLBACK, as that of a damaged database does; ` +
+			`import the output of "sqlite3 FILE .recover"`)
+	}
+	if size, err := l.file.Size(); err != nil || size > 0 {
+		return err
+	}
+	return l.Exec("PRAGMA user_version=0") // SQLite writes no header until the first change.
+}
+
+func (l *dumpLoader) authorize(action sqlite3.AuthorizerActionCode, first, _, _, _ string) sqlite3.AuthorizerReturnCode {
+	switch {
+	// Plain VACUUM attaches an anonymous database. The name is empty too if ATTACH computes it.
+	case action == sqlite3.AUTH_ATTACH && (first != "" || !l.current.HasKeyword("vacuum")):
+		return sqlite3.AUTH_DENY
+	case action == sqlite3.AUTH_PRAGMA && slices.Contains(ignoredPragmas, strings.ToLower(first)):
+		return sqlite3.AUTH_IGNORE
+	}
+	return sqlite3.AUTH_OK
+}
+
+func explainStatementError(statement sqlscript.Statement, err error) error {
+	cause := getMessage(err)
+	if feature := findUnsupportedFeature(statement.Text, err); feature != "" {
+		cause = "a tenant does not support " + feature
+	} else if errors.Is(err, sqlite3.AUTH) {
+		cause = "ATTACH and VACUUM INTO are not supported; import each database as its own tenant"
+	}
+	return newRefusal("the input has no SQLite header, and as a SQL dump it fails at line %d (%.60q): %s",
+		statement.Line, statement.Text, cause)
+}

@@ -1,0 +1,75 @@
+package importer_test
+
+import (
+	"context"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/sqlite/importer"
+)
+
+func TestHandWrittenScriptsLoad(t *testing.T) {
+	const table = "CREATE TABLE t (v);"
+	for script, expected := range map[string]string{
+		table + "INSERT INTO t VALUES ('a\r\nb\xe9')":                                                             "610D0A62E9",
+		"# note\n.bail on\n" + table + "INSERT INTO t VALUES (1); VACUUM; /* open":                                "31",
+		"PRAGMA journal_mode=WAL; PRAGMA encoding='UTF-16be';" + table + "INSERT INTO t VALUES ('a');":            "0061",
+		"PRAGMA journal_mode=OFF;" + table + "INSERT INTO t VALUES (1); BEGIN; DELETE FROM t; ROLLBACK; SELECT 1": "31",
+		table + "CREATE TEMP TABLE u AS SELECT 2; SAVEPOINT s; INSERT INTO t SELECT * FROM u; RELEASE s":          "32",
+	} {
+		path, _, err := prepareInput(t, adminapi.FormatDump, []byte(script))
+		require.NoError(t, err, script)
+		_, session := openTenant(t, path)
+		require.Equal(t, expected, queryText(t, session, "SELECT hex(v) FROM t"), script)
+	}
+	_, report, err := prepareInput(t, adminapi.FormatDump, []byte("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\nCOMMIT;\n"))
+	require.NoError(t, err, "the dump of an empty database")
+	require.EqualValues(t, 4096, report.SizeBytes)
+}
+
+func TestIncompleteDumpsAreRefused(t *testing.T) {
+	outside := t.TempDir()
+	for script, cause := range map[string]string{
+		"":                           "empty",
+		"BEGIN; CREATE TABLE t (v);": "truncated",
+		"BEGIN; CREATE TABLE t (v); ROLLBACK; -- due to errors\n":      ".recover",
+		"CREATE TABLE t (v);\nINSERT INTO t VALUES ('a":                "line 2",
+		"CREATE TABLE t (v);\nINSERT INTO t VALUES (1)\x00, (2);":      "NUL",
+		".import rows.csv t\n":                                         "shell",
+		"ATTACH '" + outside + "/a.db' AS a;":                          "ATTACH and VACUUM INTO",
+		"CREATE TABLE t (v); VACUUM INTO '" + outside + "/b.db';":      "ATTACH and VACUUM INTO",
+		"ATTACH '" + outside + "/' || 'c.db' AS a;":                    "ATTACH and VACUUM INTO",
+		"ATTACH 'file:" + outside + "/d.db?vfs=os' || '' AS a;":        "ATTACH and VACUUM INTO",
+		"\x1f\x8b\x08\x00":                                             "decompress",
+		"\xff\xfeB\x00E\x00":                                           "UTF-16",
+		"CREATE TABLE t AS SELECT randomblob(100000000)":               "sql_memory_limit",
+		"SELECT '" + strings.Repeat("a", int(testOptions.MemoryBytes)): "sql_memory_limit",
+	} {
+		_, _, err := prepareInput(t, adminapi.FormatDump, []byte(script))
+		requireRefusal(t, err, cause)
+	}
+	entries, err := os.ReadDir(outside)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
+func TestFaultOfTheNodeIsNotBlamedOnTheDump(t *testing.T) {
+	const endless = "CREATE TABLE t AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT "
+	options := importer.Options{FS: vfs.OS, MemoryBytes: 16 << 20, CheckDiskSpace: func(int64) error { return syscall.ENOSPC }}
+	_, err := importer.PrepareDatabase(t.Context(), writeFile(t, []byte(endless+"zeroblob(9000) FROM n")), adminapi.FormatDump, options)
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.NotEqual(t, failure.InvalidRequest, failure.CodeOf(err))
+
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	_, err = importer.PrepareDatabase(ctx, writeFile(t, []byte(endless+"max(i) FROM n")), adminapi.FormatDump, options)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+}

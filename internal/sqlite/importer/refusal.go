@@ -1,0 +1,94 @@
+package importer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"regexp"
+
+	"github.com/ncruces/go-sqlite3"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+)
+
+const dumpRemedy = `import the output of "sqlite3 FILE .dump"`
+
+// unsupportedFeatures maps SQLite's error message to a feature and its remedy. The first match applies.
+var unsupportedFeatures = []struct {
+	pattern     *regexp.Regexp
+	description string
+}{
+	{regexp.MustCompile(`(?i)no such module: (fts[34]\w*)`),
+		"the module ${1} (FTS3 and FTS4 full-text search); copy its rows to an FTS5 table and drop it"},
+	{regexp.MustCompile(`no such module: (.+)`),
+		"the virtual table module ${1}; copy its rows to an ordinary table and drop it"},
+	{regexp.MustCompile(`no such tokenizer: (.+)`),
+		"the FTS5 tokenizer ${1}; recreate the table with unicode61, ascii, porter or trigram"},
+	{regexp.MustCompile(`no such collation sequence: (.+)`),
+		"the collation ${1}; recreate the column or index with BINARY, NOCASE or RTRIM"},
+	{regexp.MustCompile(`(?i)(?:no such|unknown) function: libsql_vector_idx`),
+		"a libSQL vector index (libsql_vector_idx); drop the index, which keeps the vectors"},
+	{regexp.MustCompile(`(?:no such function:|unknown function:|wrong number of arguments to function) ([^(]+)`),
+		"the function ${1}(); remove it from the index, constraint, default, generated column, trigger or view"},
+	{regexp.MustCompile(`(?i)no such table: (?:main\.)?(dbstat|sqlite_dbpage|sqlite_stmt|bytecode|fsdir|vector_top_k)$`),
+		"the table-valued function ${1}; drop the view or trigger"},
+	{regexp.MustCompile(`(?i)no such column: (?:.+\.)?(rowid|_rowid_|oid)$`),
+		"the ${1} of a view or subquery; select a key column instead"},
+}
+
+var randomRowIDPattern = regexp.MustCompile(`(?i)\)[^)]*\bRANDOM\s+ROWID\b[^)]*$`)
+
+// findUnsupportedFeature describes the feature whose absence made sql fail with err, or returns "".
+func findUnsupportedFeature(sql string, err error) string {
+	if randomRowIDPattern.MatchString(sql) {
+		return "libSQL's RANDOM ROWID; copy its rows to a table without that option and drop it"
+	}
+	message := getMessage(err)
+	for _, feature := range unsupportedFeatures {
+		if match := feature.pattern.FindStringSubmatchIndex(message); match != nil {
+			return string(feature.pattern.ExpandString(nil, feature.description, message, match))
+		}
+	}
+	return ""
+}
+
+func newRefusal(format string, arguments ...any) error {
+	return failure.Errorf(failure.InvalidRequest, format, arguments...)
+}
+
+// newInvalidError is only for a file that stock SQLite rejects too.
+func newInvalidError(format string, arguments ...any) error {
+	return newRefusal("the file is not a valid SQLite database: %s", fmt.Sprintf(format, arguments...))
+}
+
+// newDamageError explains why SQLite could not read the file.
+func newDamageError(err error) error {
+	if errors.Is(err, sqlite3.IOERR_DATA) {
+		return newChecksumError()
+	}
+	return newInvalidError(`%s; copy it again, or import the output of "sqlite3 FILE .recover"`, getMessage(err))
+}
+
+func newChecksumError() error {
+	return newRefusal("the file has 8 reserved bytes per page, which select the checksum VFS, "+
+		"but it is in WAL mode or a checksum does not match; %s", dumpRemedy)
+}
+
+func newMemoryError(limit int64, cause any) error {
+	return newRefusal("a statement, row or schema is too large or too deeply nested for sql_memory_limit of %d bytes "+
+		"(%v); raise that setting", limit, cause)
+}
+
+// newUnknownFormatError explains an input that starts with prefix, and is neither a database nor SQL.
+func newUnknownFormatError(prefix []byte) error {
+	hasSignature := func(signature string) bool { return bytes.HasPrefix(prefix, []byte(signature)) }
+	switch {
+	case len(prefix) == 0:
+		return newRefusal(`the input is empty; "bilberry tenant create" makes an empty tenant`)
+	case hasSignature("\x1f\x8b"), hasSignature("\x28\xb5\x2f\xfd"), hasSignature("PK\x03\x04"), hasSignature("\xfd7zXZ"):
+		return newRefusal("the input is compressed (gzip, zstd, zip or xz); decompress it first")
+	case hasSignature("\xff\xfe"), hasSignature("\xfe\xff"):
+		return newRefusal(`the input is UTF-16 text; convert it with "iconv -f UTF-16 -t UTF-8"`)
+	}
+	return newInvalidError("it has no SQLite header; if it is encrypted (SQLCipher, SEE or libSQL), import a decrypted copy")
+}

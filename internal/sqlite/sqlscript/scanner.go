@@ -1,0 +1,86 @@
+// Package sqlscript splits SQL text into statements, by the rule of sqlite3_complete.
+package sqlscript
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"strings"
+)
+
+const initialBufferBytes = 64 << 10
+
+// Statement is one statement without its semicolon, or one line of the sqlite3 shell that starts with "." or "#".
+type Statement struct {
+	Text string
+	// Line is the number of the line on which Text starts, from 1.
+	Line int
+}
+
+// HasKeyword reports whether the statement starts with one of keywords, ignoring case.
+func (s Statement) HasKeyword(keywords ...string) bool {
+	end := 0
+	for end < len(s.Text) && isWordByte(s.Text[end]) {
+		end++
+	}
+	for _, keyword := range keywords {
+		if strings.EqualFold(s.Text[:end], keyword) {
+			return true
+		}
+	}
+	return false
+}
+
+// Scanner reads statements from a stream and holds only the current one in memory.
+// It keeps invalid text, for SQLite to report.
+type Scanner struct {
+	input      *bufio.Scanner
+	startLine  int
+	nextLine   int
+	isComplete bool
+}
+
+// NewScanner returns a Scanner that fails with bufio.ErrTooLong at a statement of more than maxBytes.
+func NewScanner(input io.Reader, maxBytes int) *Scanner {
+	scanner := &Scanner{input: bufio.NewScanner(input), nextLine: 1, isComplete: true}
+	scanner.input.Buffer(make([]byte, min(initialBufferBytes, maxBytes)), maxBytes)
+	scanner.input.Split(scanner.splitStatement)
+	return scanner
+}
+
+// Scan advances to the next statement. It returns false at the end of the input and after an error.
+func (s *Scanner) Scan() bool { return s.input.Scan() }
+
+// Statement returns the statement that Scan found.
+func (s *Scanner) Statement() Statement { return Statement{Text: s.input.Text(), Line: s.startLine} }
+
+// Err returns the error that ended the scan, or nil.
+func (s *Scanner) Err() error { return s.input.Err() }
+
+// IsComplete reports whether script ends outside any statement and comment.
+func IsComplete(script string) bool {
+	scanner := NewScanner(strings.NewReader(script), len(script)+1)
+	for scanner.Scan() {
+		continue
+	}
+	return scanner.isComplete
+}
+
+func (s *Scanner) splitStatement(data []byte, isAtEOF bool) (advance int, text []byte, err error) {
+	start, isCommentOpen := skipSeparators(data)
+	end, isTerminated := findStatementEnd(data, start)
+	switch {
+	case isTerminated:
+		advance = end + 1
+	case !isAtEOF:
+		return 0, nil, nil
+	case start == len(data):
+		s.isComplete = s.isComplete && !isCommentOpen
+		return len(data), nil, nil
+	default:
+		advance, s.isComplete = end, false
+	}
+	s.startLine = s.nextLine + bytes.Count(data[:start], []byte("\n"))
+	s.nextLine += bytes.Count(data[:advance], []byte("\n"))
+	return advance, data[start:end], nil
+}
