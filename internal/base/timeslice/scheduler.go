@@ -1,0 +1,164 @@
+// Package timeslice shares a node's cores among tenants. Goroutines have no priorities, so the log, the heartbeats
+// and the network poller are prompt only while few others are runnable. A long Task therefore needs one of
+// fewer slots than there are cores, and passes it on after each time slice. A short one runs without a slot.
+package timeslice
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/resource"
+)
+
+const (
+	// sliceDuration is how long a Task keeps its slot while others wait.
+	sliceDuration = 2 * time.Millisecond
+	// overrunTimeout is how long a Task that does not poll keeps its slot while others wait.
+	overrunTimeout = 20 * time.Millisecond
+)
+
+// Scheduler gives each free slot to the waiting Group that has used the least time.
+type Scheduler struct {
+	slotCount int
+	// maxUnslotted bounds the Tasks of one Group that run without a slot, because some never poll.
+	maxUnslotted int32
+	usage        *resource.Reservation
+
+	mutex   sync.Mutex
+	holders []*Task
+	waiting []*Group
+	// virtualTime is the usedTime at which an idle Group resumes, so that idle time earns no credit.
+	virtualTime  time.Duration
+	overrunTimer *time.Timer // not nil while a check is scheduled
+}
+
+// NewScheduler returns a Scheduler that leaves a quarter of coreCount, rounded up, to other work.
+// It records the slots in use in pool, which may be nil.
+func NewScheduler(coreCount int, pool *resource.Pool) *Scheduler {
+	return &Scheduler{
+		slotCount: max(1, coreCount*3/4), maxUnslotted: int32(max(2, coreCount)),
+		usage: pool.NewReservation(resource.Node),
+	}
+}
+
+// NewGroup returns the share of one tenant. A nil Scheduler returns nil, which never delays a Task.
+func (s *Scheduler) NewGroup() *Group {
+	if s == nil {
+		return nil
+	}
+	return &Group{scheduler: s}
+}
+
+// acquireSlot releases what t has, and waits in its Group's queue. It returns false if t's context ends first.
+func (s *Scheduler) acquireSlot(t *Task, class queueClass) bool {
+	s.mutex.Lock()
+	s.releaseLocked(t)
+	s.enqueue(t, class)
+	s.dispatch()
+	s.mutex.Unlock()
+	select {
+	case <-t.granted:
+		return true
+	case <-t.ctx.Done():
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	select {
+	case <-t.granted:
+		return true
+	default:
+		s.dequeue(t, class)
+		return false
+	}
+}
+
+func (s *Scheduler) release(t *Task) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.releaseLocked(t)
+	s.dispatch()
+}
+
+func (s *Scheduler) releaseLocked(t *Task) {
+	switch t.state {
+	case stateReleased:
+	case stateUnslotted:
+		t.group.unslottedCount.Add(-1)
+	case stateSlotted:
+		t.group.usedTime += time.Since(t.grantTime)
+		if index := slices.Index(s.holders, t); index >= 0 {
+			s.holders = slices.Delete(s.holders, index, index+1)
+		} else {
+			t.group.unslottedCount.Add(-1) // revokeOverrunSlots counted it
+		}
+	}
+	t.state = stateReleased
+}
+
+func (s *Scheduler) enqueue(t *Task, class queueClass) {
+	g := t.group
+	if g.waitingCount.Add(1) == 1 {
+		g.usedTime = max(g.usedTime, s.virtualTime)
+		s.waiting = append(s.waiting, g)
+	}
+	g.queues[class] = append(g.queues[class], t)
+}
+
+func (s *Scheduler) dequeue(t *Task, class queueClass) {
+	g := t.group
+	g.queues[class] = removeElement(g.queues[class], t)
+	if g.waitingCount.Add(-1) == 0 {
+		s.waiting = removeElement(s.waiting, g)
+	}
+}
+
+func removeElement[T comparable](elements []T, element T) []T {
+	index := slices.Index(elements, element)
+	return slices.Delete(elements, index, index+1)
+}
+
+// dispatch fills the free slots. It requires s.mutex.
+func (s *Scheduler) dispatch() {
+	for len(s.holders) < s.slotCount {
+		g := s.selectGroup()
+		if g == nil {
+			break
+		}
+		t, class := g.selectTask()
+		s.dequeue(t, class)
+		s.virtualTime = max(s.virtualTime, g.usedTime)
+		t.grantTime = time.Now()
+		s.holders = append(s.holders, t)
+		t.granted <- struct{}{}
+	}
+	s.usage.ForceResize(int64(len(s.holders)))
+	if len(s.waiting) > 0 && s.overrunTimer == nil {
+		s.overrunTimer = time.AfterFunc(overrunTimeout, s.revokeOverrunSlots)
+	}
+}
+
+func (s *Scheduler) selectGroup() (selected *Group) {
+	for _, g := range s.waiting {
+		if g.unslottedCount.Load() < s.maxUnslotted && (selected == nil || g.usedTime < selected.usedTime) {
+			selected = g
+		}
+	}
+	return selected
+}
+
+// revokeOverrunSlots frees the slots of Tasks that are in one long instruction or a slow read.
+// Nothing can suspend them, so they count against their own Group's maxUnslotted instead.
+func (s *Scheduler) revokeOverrunSlots() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.holders = slices.DeleteFunc(s.holders, func(t *Task) bool {
+		isOverrun := time.Since(t.grantTime) >= overrunTimeout
+		if isOverrun {
+			t.group.unslottedCount.Add(1)
+		}
+		return isOverrun
+	})
+	s.overrunTimer = nil
+	s.dispatch()
+}

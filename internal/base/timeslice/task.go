@@ -1,0 +1,141 @@
+package timeslice
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// shortDuration is the run time after which a Task is long.
+	shortDuration = 300 * time.Microsecond
+	// A short Task reads the clock once in pollsPerSample polls, so most never do.
+	pollsPerSample = 8
+	// maxSampleDuration keeps one disk read or preemption from making a Task long.
+	maxSampleDuration = shortDuration / 2
+)
+
+type taskState int
+
+const (
+	stateReleased taskState = iota
+	stateUnslotted
+	// stateSlotted lasts until the Task's next call, even if the scheduler has revoked the slot.
+	stateSlotted
+)
+
+// Task is a computation on one goroutine. It may be started again after Finish. The zero Task never waits.
+type Task struct {
+	group        *Group // nil unless started
+	ctx          context.Context
+	isLockHolder bool
+	state        taskState
+
+	pollCount  int
+	sampleTime time.Time
+	runTime    time.Duration // measured only up to shortDuration
+
+	granted   chan struct{}
+	grantTime time.Time
+}
+
+// Start begins a computation in group, without waiting. The end of ctx ends every wait.
+func (t *Task) Start(ctx context.Context, group *Group) {
+	*t = Task{group: group, ctx: ctx, granted: t.granted}
+}
+
+// SetContext replaces the context of Start.
+func (t *Task) SetContext(ctx context.Context) { t.ctx = ctx }
+
+// MarkLockHolder records that other Tasks of the Group wait for a lock that only this one holds.
+func (t *Task) MarkLockHolder() { t.isLockHolder = true }
+
+// Poll waits until the Task may run, or its context ends. The Task calls it before it computes, and often meanwhile.
+func (t *Task) Poll() {
+	if t.group == nil {
+		return
+	}
+	switch t.state {
+	case stateReleased:
+		if t.isLong() || !t.isLockHolder && !t.group.mayRunUnslotted() {
+			t.waitForSlot()
+		} else {
+			t.runUnslotted()
+		}
+	case stateUnslotted:
+		if t.sampleRunTime(); t.isLong() {
+			t.waitForSlot()
+		}
+	case stateSlotted:
+		if time.Since(t.grantTime) >= sliceDuration {
+			t.runTime = shortDuration
+			t.waitForSlot()
+		}
+	}
+}
+
+// Release must precede a wait for anything but the disk. The next Poll resumes the Task.
+func (t *Task) Release() {
+	if t.state == stateUnslotted && t.group.waitingCount.Load() == 0 {
+		// If a Task starts to wait at this moment, the overrun timer dispatches it at the latest.
+		t.group.unslottedCount.Add(-1)
+		t.state = stateReleased
+	} else if t.state != stateReleased {
+		t.group.scheduler.release(t)
+	}
+}
+
+// Finish releases the Task, and makes Poll return at once until the next Start.
+func (t *Task) Finish() {
+	t.Release()
+	t.group, t.ctx = nil, nil
+}
+
+// BeginRead must be followed by EndRead. In between, a short Task does not count against
+// its Group, so that the lookups of a database that is not cached overlap on the disk.
+func (t *Task) BeginRead() {
+	if t.Poll(); t.state == stateUnslotted {
+		t.group.unslottedCount.Add(-1)
+	}
+}
+
+// EndRead ends the read of BeginRead.
+func (t *Task) EndRead() {
+	if t.state == stateUnslotted {
+		t.group.unslottedCount.Add(1)
+	}
+}
+
+func (t *Task) isLong() bool { return t.runTime >= shortDuration }
+
+func (t *Task) sampleRunTime() {
+	if t.pollCount++; t.pollCount%pollsPerSample != 0 {
+		return
+	}
+	now := time.Now()
+	if t.pollCount > pollsPerSample {
+		t.runTime += min(now.Sub(t.sampleTime), maxSampleDuration)
+	}
+	t.sampleTime = now
+}
+
+func (t *Task) runUnslotted() {
+	t.group.unslottedCount.Add(1)
+	t.state = stateUnslotted
+}
+
+func (t *Task) waitForSlot() {
+	if t.granted == nil {
+		t.granted = make(chan struct{}, 1)
+	}
+	class := classNew
+	if t.isLockHolder {
+		class = classLockHolder
+	} else if t.isLong() {
+		class = classLong
+	}
+	if t.group.scheduler.acquireSlot(t, class) {
+		t.state = stateSlotted
+	} else {
+		t.Finish() // It only has to notice the end of its context and roll back.
+	}
+}
