@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/task"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
@@ -35,6 +36,7 @@ type host struct {
 	admission     admission
 	pageBudget    *pagestore.Budget
 	heapBudget    *engine.HeapBudget
+	sqlScheduler  *timeslice.Scheduler
 	restoreBudget *restore.Budget
 	// recoveries bounds the databases that open in the background, and readBacks the verifications of other nodes' tenants.
 	recoveries, readBacks *semaphore.Weighted
@@ -47,6 +49,7 @@ func newHost(ctx context.Context, options Options) *host {
 		registry:      newRegistry(),
 		admission:     admission{files: options.FS, config: options.Config, log: options.Log},
 		pageBudget:    pagestore.NewBudget(dirtyMemoryLimit),
+		sqlScheduler:  timeslice.NewScheduler(int(options.Resources.Machine.CPUs), options.Resources.CPU),
 		heapBudget:    engine.NewHeapBudget(engine.Limits{MemoryBytes: options.Config.SQLMemoryLimit}),
 		restoreBudget: restore.NewBudget(),
 		recoveries:    semaphore.NewWeighted(recoveryConcurrency),

@@ -41,6 +41,7 @@ func (t *Tenant) newEngineOptions() engine.Options {
 		Gate:          commitGate{t},
 		FS:            t.host.FS,
 		TempDirectory: filepath.Join(settings.DataDir, TemporaryDirectory),
+		Scheduler:     t.host.sqlScheduler,
 		HeapBudget:    t.host.heapBudget,
 		Limits: engine.Limits{
 			QueryTimeout:       settings.QueryTimeout,

@@ -74,6 +74,7 @@ func (f *mainFile) CommitPhaseTwo() error {
 		return f.files.recordError(errors.New("unexpected commit without the write lock"))
 	}
 	defer f.rollback()
+	f.files.getTask().Finish() // The commit may wait for the log.
 	// A statement that commits must not be aborted afterwards and report a failure.
 	if !f.files.watchdog.disarm() {
 		return sqlite3.IOERR

@@ -16,6 +16,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 )
 
 // connection is one SQLite connection, with its own heap and VFS.
@@ -25,6 +26,7 @@ type connection struct {
 	sqlite     *sqlite3.Conn
 	statements *simplelru.LRU[string, *preparedStatement]
 
+	idleTask   timeslice.Task     // never started
 	session    *Session           // nil while idle
 	current    *preparedStatement // the client's statement being prepared or run
 	schemaTxid chain.Txid         // the txid at which the cached schema was last valid
@@ -43,7 +45,8 @@ func openConnection(database *Database) (opened *connection, err error) {
 			c.close()
 		}
 	}()
-	c.files.main.lockForWrite = func() error { return c.session.lockForWrite(c.sqlite.GetInterrupt()) }
+	c.files.main.lockForWrite = func() error { return c.session.lockForWrite(c.getContext()) }
+	c.files.getTask = c.getTask
 	c.files.main.ignoreInterruption = func() { c.sqlite.SetInterrupt(context.Background()) }
 	c.statements, err = simplelru.NewLRU(statementCacheSize, func(_ string, evicted *preparedStatement) { finalizeStatement(evicted.sqlite) })
 	if err != nil {

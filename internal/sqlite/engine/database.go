@@ -17,6 +17,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
@@ -78,6 +79,8 @@ type Options struct {
 	FS vfs.FS
 	// HeapBudget, if not nil, is shared with other Databases.
 	HeapBudget *HeapBudget
+	// Scheduler, if not nil, shares the cores with other Databases.
+	Scheduler *timeslice.Scheduler
 }
 
 // Stats holds a Database's counters.
@@ -95,6 +98,7 @@ type Database struct {
 
 	heapBudgets   []*HeapBudget
 	unusedPragmas unusedPragmas
+	cpuShare      *timeslice.Group
 
 	// writerSlot is a FIFO semaphore in front of the store's write lock. It is
 	// held until the writer's connection is back in the pool, so that the next
@@ -115,6 +119,7 @@ func Open(store *pagestore.Store, options Options) *Database {
 	return &Database{
 		store:      store,
 		options:    options,
+		cpuShare:   options.Scheduler.NewGroup(),
 		pool:       pool{permits: make(chan struct{}, options.Limits.MaxConnections)},
 		writerSlot: make(chan struct{}, 1),
 		sessions:   map[*Session]struct{}{},

@@ -105,7 +105,7 @@ func (e *execution) execute(ctx, requestContext context.Context) error {
 		if s.cancel.Store(&cancel); s.database.isClosed.Load() {
 			return errDatabaseClosed
 		}
-		s.connection.sqlite.SetInterrupt(untimed)
+		s.replaceContext(untimed)
 	}
 	return e.run()
 }
@@ -148,13 +148,14 @@ func (e *execution) pinSnapshot() error {
 func (e *execution) connect(ctx context.Context) error {
 	s := e.session
 	if s.connection == nil {
-		acquired, err := s.database.acquireConnection(ctx, s.holdsWriterSlot)
+		acquired, err := s.database.acquireConnection(ctx, s.holdsWriterSlot, &s.running.task)
 		if err != nil {
 			return err
 		}
 		s.connection, acquired.session = acquired, s
 	}
-	s.connection.sqlite.SetInterrupt(ctx)
+	s.running.task.Poll()
+	s.connection.sqlite.SetInterrupt(&s.running)
 	if err := e.pinSnapshot(); err != nil || !s.transaction.isPending {
 		return err
 	}

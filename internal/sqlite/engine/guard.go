@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -16,13 +17,20 @@ import (
 func (s *Session) runGuarded(requestContext context.Context, action func(ctx, requestContext context.Context) error) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	ctx, cancel := context.WithTimeout(requestContext, s.database.options.Limits.QueryTimeout)
+	timeout, isOverridden := s.database.selectQueryTimeout(requestContext)
+	ctx, cancel := context.WithTimeout(requestContext, timeout)
 	defer cancel()
 	s.cancel.Store(&cancel)
 	if err := s.checkOpen(); err != nil {
 		return err
 	}
+	if isOverridden {
+		defer s.excludeFromLifetime(time.Now())
+	}
+	s.queryTimeout = timeout
+	s.startTask(ctx)
 	defer func() {
+		s.finishTask()
 		if recovered := recover(); recovered != nil {
 			err = s.translateError(requestContext, convertPanic(recovered, s.database.options.Limits))
 			if s.connection != nil {
@@ -49,7 +57,7 @@ func (s *Session) translateError(requestContext context.Context, err error) erro
 	}
 	isContextError := errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
 	if errors.Is(err, sqlite3.INTERRUPT) || isContextError && failure.CodeOf(err) == failure.Internal {
-		err = newError(CodeInterrupt, "the statement exceeded the query timeout of %s", s.database.options.Limits.QueryTimeout)
+		err = newError(CodeInterrupt, "the statement exceeded the query timeout of %s", s.queryTimeout)
 		if cause := context.Cause(requestContext); cause != nil {
 			err = newError(CodeInterrupt, "the statement was interrupted: %v", cause)
 		}

@@ -124,6 +124,10 @@ func (f *mainFile) Close() error {
 func (f *mainFile) Size() (int64, error) { return f.getByteCount(), nil }
 
 func (f *mainFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	// One instruction, such as that of count(*), can read the whole database.
+	task := f.files.getTask()
+	task.BeginRead()
+	defer task.EndRead()
 	if !f.files.watchdog.lockHeap() {
 		return 0, sqlite3.IOERR
 	}

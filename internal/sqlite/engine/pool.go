@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 )
 
 const (
@@ -26,10 +27,11 @@ type pool struct {
 }
 
 // acquireConnection returns an idle or new connection, waiting at Limits.MaxConnections.
-func (d *Database) acquireConnection(ctx context.Context, forWriter bool) (*connection, error) {
+func (d *Database) acquireConnection(ctx context.Context, forWriter bool, task *timeslice.Task) (*connection, error) {
 	if !acquirePermit(ctx, d.pool.permits) {
 		return nil, failure.Errorf(failure.RateLimited, "all %d connections of the database are in use", cap(d.pool.permits))
 	}
+	task.Poll() // Opening a connection takes longer than a short statement.
 	if idle := d.pool.takeIdle(forWriter); idle != nil {
 		return idle, nil
 	}

@@ -194,7 +194,7 @@ func finalizeStatement(statement *sqlite3.Stmt) {
 // run runs the current statement and resets it.
 func (c *connection) run(output RowWriter) error {
 	statement := c.current
-	err := c.files.watchdog.runWatched(c.sqlite.GetInterrupt(), func() error { return statement.writeRows(output) })
+	err := c.files.watchdog.runWatched(c.getContext(), func() error { return statement.writeRows(output) })
 	if err == nil {
 		return statement.sqlite.Reset()
 	}

@@ -26,6 +26,8 @@ type Session struct {
 	closedError     error       // why the session is closed, or nil
 	connection      *connection // nil between statements, unless the session has state in it
 	holdsWriterSlot bool
+	running         pollingContext // of the running statement
+	queryTimeout    time.Duration  // of the latest statement
 	counters        changeCounters
 	transaction     transactionState
 	idleTimer       *time.Timer

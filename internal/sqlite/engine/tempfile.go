@@ -46,6 +46,7 @@ func (f *tempFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (f *tempFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.files.getTask().Poll() // The sorter merges its runs within one instruction.
 	if end := offset + int64(len(data)); end > f.size {
 		if err := f.grow(end); err != nil {
 			return 0, f.files.recordError(err)

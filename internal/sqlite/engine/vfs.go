@@ -6,6 +6,8 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/vfs"
+
+	"bilberry.dev/bilberry/internal/base/timeslice"
 )
 
 const mainFileName = "main"
@@ -18,6 +20,7 @@ type fileSystem struct {
 	name      string
 	main      mainFile
 	watchdog  watchdog
+	getTask   func() *timeslice.Task
 	journal   tempFile // reused by every transaction, with its buffer
 	tempBytes int64    // total size of the open temporary files
 	// cause is the first error of the current statement, which SQLite reduces to a result code.

@@ -18,13 +18,15 @@ func (s *Session) acquireWriterSlot(ctx context.Context) error {
 	if err := s.checkWritable(); err != nil || s.holdsWriterSlot {
 		return err
 	}
+	s.releaseCPU()
 	if err := s.database.options.Gate.AdmitWrite(ctx); err != nil {
 		return err
 	}
 	if !acquirePermit(ctx, s.database.writerSlot) {
-		return newError(CodeBusy, "database is locked: the write lock was not available within %s", s.database.options.Limits.QueryTimeout)
+		return newError(CodeBusy, "database is locked: the write lock was not available within %s", s.queryTimeout)
 	}
 	s.holdsWriterSlot = true
+	s.running.task.MarkLockHolder()
 	return nil
 }
 

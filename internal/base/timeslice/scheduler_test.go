@@ -1,0 +1,167 @@
+package timeslice_test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/base/timeslice"
+)
+
+// pollInterval is the simulated computation between two polls.
+const pollInterval = 20 * time.Microsecond
+
+type fixture struct {
+	*timeslice.Scheduler
+	ctx            context.Context
+	workers        sync.WaitGroup
+	computingCount atomic.Int64
+}
+
+// runWithScheduler also checks that the end of the context ends every wait and frees every slot.
+func runWithScheduler(t *testing.T, coreCount int, test func(*testing.T, *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		pool := resource.NewPool(resource.CPU, int64(coreCount))
+		f := &fixture{Scheduler: timeslice.NewScheduler(coreCount, pool), ctx: ctx}
+		defer func() {
+			cancel()
+			f.workers.Wait()
+			assert.Zero(t, pool.GetUsage().Reserved)
+		}()
+		test(t, f)
+	})
+}
+
+// compute runs a Task for duration, and returns how long it waited in addition.
+func (f *fixture) compute(group *timeslice.Group, duration time.Duration, isLockHolder bool) time.Duration {
+	var task timeslice.Task
+	startTime := time.Now()
+	task.Start(f.ctx, group)
+	defer task.Finish()
+	if isLockHolder {
+		task.MarkLockHolder()
+	}
+	for range duration / pollInterval {
+		if task.Poll(); f.ctx.Err() != nil {
+			break
+		}
+		f.computingCount.Add(1)
+		time.Sleep(pollInterval)
+		f.computingCount.Add(-1)
+	}
+	return time.Since(startTime) - duration
+}
+
+func (f *fixture) startScans(count int) *timeslice.Group {
+	group := f.NewGroup()
+	for range count {
+		f.workers.Go(func() { f.compute(group, time.Hour, false) })
+	}
+	time.Sleep(10 * time.Millisecond)
+	return group
+}
+
+func TestLongTasksLeaveCoresFree(t *testing.T) {
+	for coreCount, expectedSlotCount := range map[int]int64{1: 1, 2: 1, 4: 3, 8: 6} {
+		runWithScheduler(t, coreCount, func(t *testing.T, f *fixture) {
+			for range 4 {
+				f.startScans(128)
+			}
+			for range 100 {
+				time.Sleep(time.Millisecond)
+				synctest.Wait()
+				require.Equal(t, expectedSlotCount, f.computingCount.Load())
+			}
+		})
+	}
+}
+
+func TestShortTaskOfAQuietGroupNeverWaits(t *testing.T) {
+	runWithScheduler(t, 2, func(t *testing.T, f *fixture) {
+		f.startScans(128)
+		require.Zero(t, f.compute(f.NewGroup(), 300*time.Microsecond, false))
+	})
+}
+
+func TestShareDependsOnNeitherTaskCountNorIdleTime(t *testing.T) {
+	runWithScheduler(t, 2, func(t *testing.T, f *fixture) {
+		quiet := f.NewGroup()
+		f.startScans(128)
+		time.Sleep(time.Second)
+		require.InEpsilon(t, 200*time.Millisecond, f.compute(quiet, 200*time.Millisecond, false), 0.05)
+	})
+}
+
+func TestLongTasksDelayNeitherTheLockHolderNorShortTasksOfTheirGroup(t *testing.T) {
+	runWithScheduler(t, 2, func(t *testing.T, f *fixture) {
+		group := f.startScans(128)
+		time.Sleep(time.Second)
+		require.Zero(t, f.compute(group, 300*time.Microsecond, true))
+		require.LessOrEqual(t, f.compute(group, 300*time.Microsecond, false), 2*time.Millisecond)
+		require.LessOrEqual(t, f.compute(group, 100*time.Millisecond, true), 102*time.Millisecond)
+	})
+}
+
+func TestTasksThatNeverPollAreBoundedAndKeepNoSlot(t *testing.T) {
+	runWithScheduler(t, 2, func(t *testing.T, f *fixture) {
+		group := f.startScans(1) // Its queue makes the others start with a slot.
+		f.startScans(1)
+		var startedCount atomic.Int64
+		for range 128 {
+			f.workers.Go(func() {
+				var task timeslice.Task
+				task.Start(f.ctx, group)
+				defer task.Finish()
+				task.Poll()
+				startedCount.Add(1)
+				<-f.ctx.Done()
+			})
+		}
+		time.Sleep(time.Second)
+		require.InDelta(t, 2, startedCount.Load(), 1)
+		require.LessOrEqual(t, f.compute(f.NewGroup(), 100*time.Millisecond, false), 104*time.Millisecond)
+	})
+}
+
+func TestReleasedTaskHoldsNoSlot(t *testing.T) {
+	runWithScheduler(t, 2, func(t *testing.T, f *fixture) {
+		var task timeslice.Task
+		task.Start(f.ctx, f.NewGroup())
+		defer task.Finish()
+		for range 100 {
+			task.Poll()
+			time.Sleep(pollInterval)
+		}
+		task.Release()
+		require.Zero(t, f.compute(f.NewGroup(), 10*time.Millisecond, false))
+	})
+}
+
+func TestDiskReadsOfShortTasksOverlap(t *testing.T) {
+	runWithScheduler(t, 2, func(t *testing.T, f *fixture) {
+		group, startTime := f.NewGroup(), time.Now()
+		for range 64 {
+			f.workers.Go(func() {
+				var task timeslice.Task
+				task.Start(f.ctx, group)
+				defer task.Finish()
+				for range 10 {
+					task.BeginRead()
+					time.Sleep(time.Millisecond)
+					task.EndRead()
+				}
+			})
+			synctest.Wait()
+		}
+		f.workers.Wait()
+		require.Equal(t, 10*time.Millisecond, time.Since(startTime))
+	})
+}

@@ -1,0 +1,29 @@
+package engine
+
+import (
+	"context"
+	"time"
+)
+
+type queryTimeoutKey struct{}
+
+// WithQueryTimeout returns a context whose statements have timeout in place of Limits.QueryTimeout.
+// Their run time does not count against the lifetime of their transaction.
+func WithQueryTimeout(ctx context.Context, timeout time.Duration) context.Context {
+	return context.WithValue(ctx, queryTimeoutKey{}, timeout)
+}
+
+// selectQueryTimeout returns the timeout of a statement that runs under ctx.
+func (d *Database) selectQueryTimeout(ctx context.Context) (timeout time.Duration, isOverridden bool) {
+	if timeout, isOverridden = ctx.Value(queryTimeoutKey{}).(time.Duration); isOverridden {
+		return timeout, true
+	}
+	return d.options.Limits.QueryTimeout, false
+}
+
+// excludeFromLifetime postpones the end of the open transaction by the time since startTime.
+func (s *Session) excludeFromLifetime(startTime time.Time) {
+	if s.transaction.isOpen {
+		s.transaction.deadline = s.transaction.deadline.Add(time.Since(startTime))
+	}
+}
