@@ -128,6 +128,8 @@ func (f *fixture) runClients(clientCount int, duration time.Duration, send func(
 type offender struct {
 	name, token, nodeURL string
 	transport            *http.Transport
+	// queryTimeout is the header Bilberry-Query-Timeout, unless it is empty.
+	queryTimeout string
 }
 
 func (f *fixture) newOffender(tenant string, access adminapi.Access) offender {
@@ -153,6 +155,9 @@ func (o offender) sendRequest(ctx context.Context, method, path string, body []b
 	}
 	request.Header.Set("Authorization", "Bearer "+o.token)
 	request.Header.Set("Content-Type", "application/json")
+	if o.queryTimeout != "" {
+		request.Header.Set("Bilberry-Query-Timeout", o.queryTimeout)
+	}
 	response, err := o.transport.RoundTrip(request)
 	if err != nil {
 		return outcome{code: outcomeConnectionError, message: err.Error()}

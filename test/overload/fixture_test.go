@@ -154,14 +154,18 @@ func (f *fixture) checkCall(name string, timeout time.Duration, call func(contex
 	f.checkFigure(err == nil, "%s: %.2f s (below %g), error %v", name, time.Since(startTime).Seconds(), timeout.Seconds(), err)
 }
 
-func (f *fixture) checkNoNodeFenced() {
-	var events [][]byte
+func (f *fixture) listFencingEvents() (events [][]byte) {
 	for _, node := range f.Cluster.Nodes {
 		events = append(events, fencingPattern.FindAll(f.readLog(node)[f.logOffsets[node]:], -1)...)
 		if !node.IsRunning() {
 			events = append(events, []byte(node.ID+" exited"))
 		}
 	}
+	return events
+}
+
+func (f *fixture) checkNoNodeFenced() {
+	events := f.listFencingEvents()
 	f.checkFigure(len(events) == 0, "fencing events and exits: %d %.400s", len(events), bytes.Join(events, []byte("; ")))
 }
 
