@@ -122,6 +122,7 @@ func ListRestorableRanges(
 	}
 	oldest := m.OldestBase()
 	next := chain.Range{FromTxid: max(oldest.Txid, m.Horizon.Txid), FromTime: max(oldest.Time, m.Horizon.Time)}
+	hasExpiredTimes := m.Horizon.Time > max(m.CreatedAt, oldest.Time) // A fork's first horizon is its creation.
 	var ranges []chain.Range
 	appendRange := func(toTxid chain.Txid, toTime chain.Time) {
 		if next.ToTxid, next.ToTime = toTxid, max(toTime, next.FromTime); next.FromTxid <= toTxid {
@@ -129,7 +130,8 @@ func ListRestorableRanges(
 		}
 	}
 	for _, lost := range mergeOverlaps(excluded) {
-		if lost.FromTxid > next.FromTxid {
+		// No retained time selects a txid before a lost range that starts at or before the horizon.
+		if lost.FromTxid > next.FromTxid && (!hasExpiredTimes || lost.FromTime > m.Horizon.Time) {
 			appendRange(min(lost.FromTxid-1, headTxid), min(lost.FromTime-1, headTime))
 		}
 		next.FromTxid, next.FromTime = max(next.FromTxid, lost.ToTxid+1), max(next.FromTime, lost.ToTime+1)
