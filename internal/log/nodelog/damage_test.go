@@ -205,3 +205,25 @@ func TestRandomDamageNeverRevivesAVoidRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestDamagedFirstEntryOfAnEpochKeepsTheRecordsOfEarlierEpochs(t *testing.T) {
+	for _, field := range []int{sizeField, payloadField} {
+		root := t.TempDir()
+		first := openEpoch(t, root, 1)
+		tenant := newTenantModel(t, first)
+		for range 3 {
+			tenant.commit(t, 1, 100)
+		}
+		closeEpoch(t, first)
+		second := openEpoch(t, root, 2)
+		tenant.attach(t, second, 2) // The seal excludes txid 3.
+		committed := tenant.commit(t, 1, 100)
+		closeEpoch(t, second)
+		flipByte(t, second, 0, field)
+
+		log := openEpoch(t, root, 3).OpenTenant(tenant.id)
+		require.Equal(t, []chain.Txid{1, 2, 3}, listReadableTxids(t, log, 1, 2, 3))
+		last, _ := log.ReadLastPosition(3)
+		require.Equal(t, committed, last)
+	}
+}

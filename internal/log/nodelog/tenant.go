@@ -106,6 +106,10 @@ func (t *TenantLog) appendAttachLocked(ownershipEpoch uint64, head chain.Positio
 func (t *TenantLog) Attach(ctx context.Context, ownershipEpoch uint64, head chain.Position, closedTime chain.Time) error {
 	t.log.mutex.Lock()
 	end, err := t.appendAttachLocked(ownershipEpoch, head)
+	if err == nil && t.attachCount == 0 && len(t.extents) > 0 {
+		// Only this entry links the records of earlier epochs to the next ones, so one damaged frame must not hide it.
+		end, err = t.appendAttachLocked(ownershipEpoch, head)
+	}
 	if err == nil {
 		t.attached, t.ownershipEpoch, t.head, t.minTime = true, ownershipEpoch, head, max(closedTime, head.Time)
 		t.attachCount++
