@@ -2,6 +2,7 @@ package lifecycle_test
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -110,6 +111,50 @@ func TestInterruptedCreationDoesNotTakeTheNameOfALaterTenantThatWasDeleted(t *te
 				require.Equal(f.t, retried.ID, f.requireOneTenant())
 				f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(1)))
 				f.requireRowCount(f.admin, 0)
+			})
+		})
+	}
+}
+
+func TestForkThatAnEarlierReleaseLeftWithoutAPinIsPinned(t *testing.T) {
+	for caseName, isNameBound := range map[string]bool{"without a name": false, "with a name": true} {
+		t.Run(caseName, func(t *testing.T) {
+			runScenario(t, func(f *fixture) {
+				f.createTenant(3)
+				source := f.id
+				var bringBack func()
+				// The source refuses the pin, and the fork cannot store a snapshot of its own.
+				f.refuseUploads(catalog.ManifestKey(source), "/snapshots/")
+				f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
+					if id, isManifest := strings.CutSuffix(key, "/manifest.1"); isManifest && method == "PUT" && bringBack == nil &&
+						!strings.Contains(key, source.String()) {
+						require.NoError(f.t, f.id.UnmarshalText([]byte(strings.TrimPrefix(id, "tenants/"))))
+						bringBack = f.takeDown(machine)
+						if machine != f.owner {
+							f.owner.Kill() // This ends the call that adds the pin.
+						}
+					}
+				})))
+				_, err := f.admin.ForkTenant(f.ctx, name, "copy", chain.Point{})
+				require.Error(f.t, err)
+				f.removeNewerFields()
+				fork := f.id
+				if isNameBound {
+					store, err := f.OpenStore(f.ctx)
+					require.NoError(f.t, err)
+					require.NoError(f.t, catalog.BindName(f.ctx, store, "copy", fork))
+				}
+				f.id = source
+				require.Empty(f.t, f.readManifest().Pins)
+				f.refuseUploads("/snapshots/")
+				bringBack()
+
+				f.waitUntil(func() error {
+					if pins := f.readManifest().Pins; len(pins) != 1 || pins[0].Fork != fork {
+						return fmt.Errorf("the source has the pins %+v, expected one of %s", pins, fork)
+					}
+					return nil
+				})
 			})
 		})
 	}

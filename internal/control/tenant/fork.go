@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -87,6 +88,25 @@ func pinParent(ctx context.Context, shared *host, fork chain.TenantID, parent ma
 	request := pinRequest{parent.Tenant, fork, chain.Position{Txid: parent.Txid, Checksum: parent.Checksum}}
 	_, err := callOwner(ctx, shared, ForkSource{parent.TenantName, parent.Tenant, owner}, pinMethod, request)
 	return err
+}
+
+// renewPin pins the source of a loaded fork, because an earlier release finishes an interrupted fork without
+// its pin. Such a fork may have been served, so it neither waits for the pin nor is deleted without one.
+func renewPin(ctx context.Context, fork *Tenant) {
+	_, err := backoff.Retry(ctx, func() (struct{}, error) {
+		current := fork.getBackup().Manifest()
+		if !current.DependsOnSource() {
+			return struct{}{}, nil
+		}
+		err := pinParent(ctx, fork.host, fork.id, *current.Generations[0].Parent, "")
+		if result, _ := classifyPin(err, fork.name); result.Kind == lifecycle.SourceLost {
+			err = backoff.Permanent(err)
+		}
+		return struct{}{}, err
+	}, backoff.WithMaxElapsedTime(0))
+	if err != nil && ctx.Err() == nil {
+		slog.Warn("the pin of a fork without a snapshot cannot be confirmed", "tenant", fork.name, "error", err)
+	}
 }
 
 // classifyPin reports the result of pinParent as an event. After an error that is

@@ -174,6 +174,9 @@ func (r *reconciliation) loadTenant(ctx context.Context) (lifecycle.Event, error
 	if r.bind = (naming{executor: r.executor}).bindLoadedTenant; task.mayBeUndeleted {
 		r.bind = catalog.RebindName
 	}
+	if tenant := r.executor.getTenant(); result.Name != lifecycle.NamePending && task.current.Manifest.DependsOnSource() {
+		tenant.host.tasks.Go(func(ctx context.Context) { renewPin(ctx, tenant) })
+	}
 	// A claim that reuses files does not read the backup, whose damage may be why no other node has claimed the tenant.
 	if r.claim != nil && r.hadCopy {
 		r.executor.getTenant().getBackup().RequestVerification()
