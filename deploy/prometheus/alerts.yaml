@@ -82,12 +82,12 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} cannot hold a log of max_log_bytes."
           runbook: docs/runbook.md#bilberrydiskspacelow
-      - alert: BilberryLogQuarantined
-        expr: bilberry_log_copies_quarantined > 0
+      - alert: BilberryCopyQuarantined
+        expr: bilberry_copies_quarantined > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} holds commits that accept-loss gave up."
-          runbook: docs/runbook.md#bilberrylogquarantined
+          summary: "{{ $labels.instance }} holds commits that no backup has."
+          runbook: docs/runbook.md#bilberrycopyquarantined
       - alert: BilberryReplicaMissing
         expr: bilberry_log_replicas_connected < bilberry_log_replicas_expected and bilberry_ready == 1
         for: 2m

@@ -148,16 +148,16 @@ tests:
               runbook: docs/runbook.md#bilberrydiskspacelow
   - interval: 1m
     input_series:
-      - {series: 'bilberry_log_copies_quarantined{job="bilberry",instance="node1"}', values: 0 0 1}
+      - {series: 'bilberry_copies_quarantined{job="bilberry",instance="node1"}', values: 0 0 1}
     alert_rule_test:
-      - {eval_time: 1m, alertname: BilberryLogQuarantined, exp_alerts: []}
+      - {eval_time: 1m, alertname: BilberryCopyQuarantined, exp_alerts: []}
       - eval_time: 2m
-        alertname: BilberryLogQuarantined
+        alertname: BilberryCopyQuarantined
         exp_alerts:
           - exp_labels: {severity: warning, job: bilberry, instance: node1}
             exp_annotations:
-              summary: node1 holds commits that accept-loss gave up.
-              runbook: docs/runbook.md#bilberrylogquarantined
+              summary: node1 holds commits that no backup has.
+              runbook: docs/runbook.md#bilberrycopyquarantined
   - interval: 1m
     input_series:
       - {series: 'bilberry_ready{job="bilberry",instance="starting"}', values: 0+0x40}

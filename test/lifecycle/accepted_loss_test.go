@@ -3,6 +3,7 @@ package lifecycle_test
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/logfile"
+	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -56,6 +59,14 @@ func (f *fixture) requireGaps(rowCount, gapCount int) {
 	f.requireCode(failure.ObjectMissing, err)
 }
 
+func (f *fixture) requireQuarantineProblem(machine *cluster.Machine, expectedCount int) {
+	f.t.Helper()
+	health, err := f.connect(machine).GetHealth(f.ctx)
+	require.NoError(f.t, err)
+	require.Contains(f.t, health.Problems,
+		fmt.Sprintf("%d copies in data_dir/quarantine or data_dir/salvaged hold commits that no backup has", expectedCount))
+}
+
 func TestCrashWhileCommittingAGapAddsItOnce(t *testing.T) {
 	for copyIndex := range 2 {
 		t.Run(fmt.Sprint("copy-", copyIndex), func(t *testing.T) {
@@ -96,6 +107,7 @@ func TestFormerOwnerSetsAsideAFileWithLostCommits(t *testing.T) {
 		bringBack()
 		f.waitUntilFilesAreRemoved(f.owner)
 		require.Len(f.t, f.owner.ListFiles("salvaged/"), 1)
+		f.requireQuarantineProblem(f.owner, 2) // The other one is the log.
 	})
 }
 
@@ -197,5 +209,35 @@ func TestGenerationAfterAGapNamesTheOneThatHoldsTheSurvivor(t *testing.T) {
 		require.Equal(f.t, manifest.ReasonAcceptedLoss, generations[2].Reason)
 		require.Equal(f.t, adminapi.Parent{Tenant: name, TenantID: f.id, Generation: generations[0].ID, Txid: 2},
 			*generations[2].Parent)
+	})
+}
+
+func TestFormerOwnerSetsAsideTheRecordsThatALostPackRetired(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		key := f.listKeys(manifest.KindPack)[2]
+		f.refuseUploads("/segments/")
+		time.Sleep(30 * time.Second) // The stream index covers the packs.
+		bringBack := f.takeDown(f.owner)
+		f.damageObjects(emulator.DamageDelete, key)
+		f.loseDisks(f.Machines[1:])
+		f.acceptLoss(f.owner)
+		f.refuseUploads()
+		f.requireRowCount(f.admin, 1)
+		bringBack()
+		f.waitUntilFilesAreRemoved(f.owner)
+
+		paths := f.owner.ListFiles("salvaged/")
+		require.NotEmpty(f.t, paths)
+		f.requireQuarantineProblem(f.owner, 1)
+		salvaged, err := logfile.Open(f.owner.Disk.NewProcess(nil), filepath.Dir(paths[0]), 0)
+		require.NoError(f.t, err)
+		defer salvaged.Close()
+		checksums := map[chain.Txid]chain.Checksum{}
+		for entry, err := range nodelog.ReadEntries(salvaged.ReadFrames, salvaged.Start(), salvaged.End()) {
+			require.NoError(f.t, err)
+			checksums[entry.Record.Txid] = entry.Record.Checksum
+		}
+		require.Equal(f.t, map[chain.Txid]chain.Checksum{3: f.checksums[3], 4: f.checksums[4]}, checksums)
 	})
 }

@@ -2,11 +2,9 @@ package tenant
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
-	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -154,17 +152,13 @@ func (d *drain) expediteCleanup(id chain.TenantID) {
 	}
 }
 
-// checkDiskIsRedundant returns failure.Conflict while a database file holds a state that no backup has.
+// checkDiskIsRedundant returns failure.Conflict while a file holds a state that no backup has.
 func (d *drain) checkDiskIsRedundant() error {
-	directory := filepath.Join(d.host.Config.DataDir, SalvagedDirectory)
-	salvaged, err := d.host.FS.ReadDir(directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	salvaged, err := ListSalvagedPaths(d.host.FS, d.host.Config.DataDir)
+	if err != nil {
 		return err
 	}
-	paths := d.uniquePaths
-	for _, file := range salvaged {
-		paths = append(paths, filepath.Join(directory, file.Name()))
-	}
+	paths := slices.Concat(d.uniquePaths, salvaged)
 	if len(paths) == 0 {
 		return nil
 	}

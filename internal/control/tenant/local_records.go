@@ -130,6 +130,9 @@ func (r confirmedRecords) applyTo(ctx context.Context, pages *pagestore.Store) e
 // dropVoidRecords keeps only the local records that are on the chain that ends at head.
 func (c *localCopy) dropVoidRecords(ctx context.Context, reader *restore.Reader, head chain.Position) error {
 	confirmed, err := c.confirmRecords(ctx, reader, head)
+	if err == nil {
+		err = c.setAsideRetiredRecords(ctx, reader.Manifest(), head)
+	}
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ import (
 const (
 	TenantsDirectory   = "tenants"
 	TemporaryDirectory = "tmp"
-	// SalvagedDirectory receives database files that hold a state that the backup lacks.
+	// SalvagedDirectory receives database files and log records that hold a state that the backup lacks.
 	SalvagedDirectory = "salvaged"
 )
 

@@ -98,6 +98,9 @@ func (r *retainedCopy) findLatestPosition(ctx context.Context) (position chain.P
 	if err == nil {
 		r.records, err = r.local.confirmRecords(ctx, r.reader, head)
 	}
+	if err == nil {
+		err = r.local.setAsideRetiredRecords(ctx, r.reader.Manifest(), head)
+	}
 	if err != nil {
 		return position, err
 	}

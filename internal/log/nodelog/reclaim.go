@@ -130,14 +130,20 @@ func (l *Log) findShippedRanges(shippedOffset uint64) (ranges []txidRange, size 
 		if count < len(extents) {
 			count = tenant.searchLocked(extents[count].txid, 0)
 		}
-		for index, current := range extents[:count] {
-			if index == 0 || current.txid > extents[index-1].txid+1 {
-				ranges = append(ranges, txidRange{tenant, current.txid - 1, 0, tenant.attached, tenant.attachCount})
-			}
-			ranges[len(ranges)-1].through = current.txid
-		}
+		ranges = append(ranges, tenant.listRangesLocked(extents[:count])...)
 	}
 	return ranges, size
+}
+
+// listRangesLocked returns the runs of consecutive transactions in extents.
+func (t *TenantLog) listRangesLocked(extents []extent) (ranges []txidRange) {
+	for index, current := range extents {
+		if index == 0 || current.txid > extents[index-1].txid+1 {
+			ranges = append(ranges, txidRange{t, current.txid - 1, 0, t.attached, t.attachCount})
+		}
+		ranges[len(ranges)-1].through = current.txid
+	}
+	return ranges
 }
 
 // relocateRanges copies ranges to a new log and points their extents at it.

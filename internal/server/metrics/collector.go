@@ -55,7 +55,8 @@ func (w metricWriter) writeNodeGauges(snapshot Snapshot) {
 	w.writeGauge("disk_min_free_bytes", "The min_free_disk_bytes setting.", float64(snapshot.MinFreeDiskBytes))
 	w.writeGauge("log_replicas_expected", "The log_replicas setting.", float64(snapshot.ReplicasExpected))
 	w.writeGauge("log_replicas_connected", "Replicas that receive the node log.", float64(snapshot.ReplicasConnected))
-	w.writeGauge("log_copies_quarantined", "Log copies that hold commits beyond an accepted loss.", float64(snapshot.QuarantinedLogs))
+	w.writeGauge("copies_quarantined", "Logs and database files with commits that no backup has.",
+		float64(snapshot.QuarantinedCopies))
 	w.writeGauge("tenants_open", "Tenants whose database is open.", float64(snapshot.OpenTenants))
 }
 

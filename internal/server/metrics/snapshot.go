@@ -27,7 +27,7 @@ type Snapshot struct {
 	OpenTenants       int
 	ReplicasExpected  int
 	ReplicasConnected int
-	QuarantinedLogs   int
+	QuarantinedCopies int
 
 	Commits              uint64
 	WritesThrottled      uint64

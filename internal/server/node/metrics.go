@@ -17,7 +17,7 @@ func (n *node) collectMetrics() metrics.Snapshot {
 		VerifyInterval:     n.config.VerifyInterval,
 		MinFreeDiskBytes:   n.config.MinFreeDiskBytes,
 		ReplicasExpected:   n.config.LogReplicas,
-		QuarantinedLogs:    len(n.replication.ListQuarantinedLogs()),
+		QuarantinedCopies:  n.countQuarantinedCopies(),
 		OwnerlessTenants:   n.failover.CountDamagedTenants(),
 		Failovers:          n.failover.Count(),
 		StoreRequests:      map[string]uint64{},

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/tenant"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -53,9 +55,9 @@ func (b backend) Health(ctx context.Context) adminapi.Health {
 	if nodes := b.membership.GetReachability().OtherStoreNodes; len(nodes) > 0 {
 		health.Problems = append(health.Problems, fmt.Sprintf("the processes at the addresses of nodes %q use another store", nodes))
 	}
-	if directories := b.replication.ListQuarantinedLogs(); len(directories) > 0 {
+	if count := b.countQuarantinedCopies(); count > 0 {
 		health.Problems = append(health.Problems,
-			fmt.Sprintf("%d log copies in data_dir/quarantine hold commits beyond an accepted loss", len(directories)))
+			fmt.Sprintf("%d copies in data_dir/quarantine or data_dir/salvaged hold commits that no backup has", count))
 	}
 	current := b.current.Load()
 	if current == nil {
@@ -73,6 +75,15 @@ func (b backend) Health(ctx context.Context) adminapi.Health {
 		health.Problems = append(health.Problems, fmt.Sprintf("%d of %d log replicas keep up", count, b.config.LogReplicas))
 	}
 	return health
+}
+
+// countQuarantinedCopies counts the logs and database files that wait for an operator.
+func (n *node) countQuarantinedCopies() int {
+	salvaged, err := tenant.ListSalvagedPaths(n.files, n.config.DataDir)
+	if err != nil {
+		slog.Warn("listing the salvaged files failed", "error", err)
+	}
+	return len(n.replication.ListQuarantinedLogs()) + len(salvaged)
 }
 
 func (b backend) NodeStatus() adminapi.NodeStatus {
