@@ -21,6 +21,7 @@ A script must be UTF-8, and stops at its first error. One of more than 100 state
 prints only its queries' rows and a summary. With --json the output is a list
 with one result per statement, in which a blob is {"base64": "..."}.`,
 		Example: `  bilberry sql shop "SELECT count(*), bilberry_txid() FROM orders"
+  bilberry sql shop --timeout 2h "CREATE INDEX orders_by_date ON orders(date)"
   bilberry sql shop < migration.sql
   bilberry sql shop`,
 		Args:              checkArgumentCount,
@@ -28,6 +29,7 @@ with one result per statement, in which a blob is {"base64": "..."}.`,
 		PreRunE:           validateNames,
 		RunE:              runSQL,
 	}
+	command.Flags().Duration("timeout", 0, "time limit of each statement, such as 2h; needs the admin token (default: query_timeout)")
 	addClusterFlags(command)
 	return command
 }
@@ -36,6 +38,10 @@ func runSQL(command *cobra.Command, arguments []string) error {
 	cluster, err := connectCluster(command)
 	if err != nil {
 		return err
+	}
+	if command.Flags().Changed("timeout") {
+		timeout, _ := command.Flags().GetDuration("timeout") // It fails only for an undefined flag.
+		cluster = cluster.WithQueryTimeout(timeout)
 	}
 	stream := cluster.OpenStream(arguments[0])
 	defer closeStream(command.Context(), stream)

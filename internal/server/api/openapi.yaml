@@ -212,14 +212,19 @@ paths:
     post:
       operationId: pipeline_v2
       summary: Hrana 2 pipeline.
+      parameters: &hrana_parameters
+        - name: Bilberry-Query-Timeout
+          in: header
+          description: Replaces query_timeout for each statement of the request, such as 2h. Admin token only.
+          schema: *string
       requestBody: &hrana_request {required: true, content: {application/json: {schema: {type: object}}}}
       responses: &hrana_response {default: {description: See the Hrana specification.}}
   /db/{name}/v3/pipeline:
     parameters: *tenant
-    post: {operationId: pipeline_v3, summary: Hrana 3 pipeline., requestBody: *hrana_request, responses: *hrana_response}
+    post: {operationId: pipeline_v3, summary: Hrana 3 pipeline., parameters: *hrana_parameters, requestBody: *hrana_request, responses: *hrana_response}
   /db/{name}/v3/cursor:
     parameters: *tenant
-    post: {operationId: cursor_v3, summary: Hrana 3 cursor., requestBody: *hrana_request, responses: *hrana_response}
+    post: {operationId: cursor_v3, summary: Hrana 3 cursor., parameters: *hrana_parameters, requestBody: *hrana_request, responses: *hrana_response}
   /db/{name}/v2:
     parameters: *tenant
     get: {operationId: probe_v2, summary: Hrana version probe., security: [], responses: {"200": {description: Supported.}}}

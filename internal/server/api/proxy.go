@@ -16,7 +16,7 @@ import (
 const clientAddressHeader = "Bilberry-Client-Address"
 
 // forwardedHeaders must not include Idempotency-Key, with which http.Transport repeats a POST.
-var forwardedHeaders = []string{"Authorization", "Content-Type", "Prefer"}
+var forwardedHeaders = []string{"Authorization", "Content-Type", "Prefer", client.QueryTimeoutHeader}
 
 type copyBuffer [64 << 10]byte
 

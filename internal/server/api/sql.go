@@ -24,7 +24,11 @@ func (h *Handler) serveSQL(c *call, tenant Tenant, serve func(http.ResponseWrite
 		return err
 	}
 	readOnly := c.identity.Access == adminapi.AccessReadOnly
-	request := *c.request
+	ctx, err := c.applyQueryTimeout(c.getContext())
+	if err != nil {
+		return err
+	}
+	request := *c.request.WithContext(ctx)
 	request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(c.body)), int64(len(c.body))
 	return serve(&c.writer, &request, hrana.Target{
 		Tenant:      tenant.ID(),

@@ -33,6 +33,7 @@ type Options struct {
 type Client struct {
 	baseURL       string
 	authorization string
+	queryTimeout  string
 	options       Options
 }
 
@@ -71,6 +72,9 @@ func (c *Client) newRequest(ctx context.Context, method, path string, body any) 
 	request.Header.Set("Authorization", c.authorization)
 	if body != nil {
 		request.Header.Set("Content-Type", "application/json")
+	}
+	if c.queryTimeout != "" {
+		request.Header.Set(QueryTimeoutHeader, c.queryTimeout)
 	}
 	if c.options.PollOperations {
 		request.Header.Set("Prefer", "respond-async")

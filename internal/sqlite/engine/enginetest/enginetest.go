@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
@@ -22,6 +23,7 @@ type Options struct {
 	AutoVacuum int
 	ImportPath string // a database file that is moved into the store, instead of an empty one
 	Limits     engine.Limits
+	Scheduler  *timeslice.Scheduler
 	HeapBudget *engine.HeapBudget
 }
 
@@ -55,7 +57,10 @@ func Open(t testing.TB, options Options) *Fixture {
 	fixture.SetHooks(Hooks{})
 	fixture.Store, err = pagestore.Open(directory, pagestore.Options{Log: fixture})
 	require.NoError(t, err)
-	fixture.Database = engine.Open(fixture.Store, engine.Options{Gate: fixture, Limits: options.Limits, HeapBudget: options.HeapBudget, TempDirectory: fixture.TempDirectory})
+	fixture.Database = engine.Open(fixture.Store, engine.Options{
+		Gate: fixture, Limits: options.Limits, Scheduler: options.Scheduler,
+		HeapBudget: options.HeapBudget, TempDirectory: fixture.TempDirectory,
+	})
 	t.Cleanup(func() {
 		fixture.Database.Close()
 		require.NoError(t, fixture.Store.Close())

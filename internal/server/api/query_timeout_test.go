@@ -1,0 +1,34 @@
+package api
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/server/client"
+)
+
+func TestOnlyTheAdminTokenReplacesTheQueryTimeout(t *testing.T) {
+	const infiniteQuery = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT max(i) FROM n"
+	nodes := startCluster(t, 2).nodes
+	nodes[0].createTenant("shop")
+	ownerToken := nodes[0].createToken("shop", adminapi.AccessOwner).Token
+	for _, entry := range nodes {
+		_, err := entry.admin.WithQueryTimeout(123*time.Millisecond).ExecuteSQL(t.Context(), "shop", infiniteQuery)
+		require.ErrorContains(t, err, "query timeout of 123ms")
+
+		_, err = entry.newClient(ownerToken).WithQueryTimeout(time.Hour).ExecuteSQL(t.Context(), "shop", "SELECT 1")
+		requireCode(t, failure.Forbidden, err)
+
+		for _, value := range []string{"10", "0s", "-1h", "169h", "forever"} {
+			response, body := entry.sendRequest(adminToken, "POST /db/shop/v2/pipeline", `{"requests":[]}`,
+				client.QueryTimeoutHeader+": "+value)
+			require.Equal(t, http.StatusBadRequest, response.StatusCode, value)
+			require.Contains(t, body, client.QueryTimeoutHeader)
+		}
+	}
+}
