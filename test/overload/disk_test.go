@@ -95,13 +95,13 @@ func TestUnboundedStatements(t *testing.T) {
 	}
 }
 
-// fillDisk inserts rows of 1 MB into tables, and then smaller ones, until each size has been refused for two seconds.
+// fillDisk inserts rows of 4 MB into tables, and then of 1 MB, until each size has been refused for two seconds.
 func (f *fixture) fillDisk(tenant offender, tables ...string) (rowCount int64) {
 	const refusalCount = int(2 * time.Second / retryDelay)
 	ctx, cancel := context.WithTimeout(f.t.Context(), fillTimeout)
 	defer cancel()
 	tally := newOutcomeTally()
-	for _, rowBytes := range []int{1e6, 50e3} {
+	for _, rowBytes := range []int{4e6, 1e6} {
 		for failureCount := 0; failureCount < refusalCount && ctx.Err() == nil; {
 			sql := fmt.Sprintf("INSERT INTO %s VALUES (randomblob(%d))", tables[rowCount%int64(len(tables))], rowBytes)
 			if tally.recordRequest(func() outcome { return tenant.executeSQL(ctx, sql) }).code == outcomeSuccess {

@@ -54,11 +54,12 @@ func TestLargeBatches(t *testing.T) {
 	const batchPrefix, batchSuffix = `{"requests":[{"type":"batch","batch":{"steps":[`, `]}},{"type":"close"}]}`
 	for _, scenario := range []struct{ name, route, prefix, element, suffix string }{
 		{"select", "pipeline", batchPrefix, `{"stmt":{"sql":"SELECT 1"}}`, batchSuffix},
-		{"empty_steps", "pipeline", batchPrefix, `{}`, batchSuffix},
+		{"empty_steps", "pipeline", batchPrefix, `{"stmt":{}}`, batchSuffix},
+		{"malformed", "pipeline", batchPrefix, `{}`, batchSuffix},
 		{"cursor", "cursor", `{"batch":{"steps":[`, `{"stmt":{}}`, `]}}`},
 		{"requests", "pipeline", `{"requests":[`, `{"type":"get_autocommit"}`, `,{"type":"close"}]}`},
 		{"arguments", "pipeline", batchPrefix + `{"stmt":{"sql":"SELECT ?","args":[`, `{"type":"null"}`, `]}}` + batchSuffix},
-		{"conditions", "pipeline", batchPrefix + `{"stmt":{"sql":"SELECT 1"},"condition":{"type":"and","conds":[`, `{}`, `]}}` + batchSuffix},
+		{"conditions", "pipeline", batchPrefix + `{"stmt":{"sql":"SELECT 1"},"condition":{"type":"and","conds":[`, `{"type":"is_autocommit"}`, `]}}` + batchSuffix},
 	} {
 		t.Run(scenario.name, func(t *testing.T) {
 			f := startFixture(t, clusterOptions{})
@@ -70,7 +71,7 @@ func TestLargeBatches(t *testing.T) {
 					tenant := offenders[index%len(offenders)]
 					return tenant.sendRequest(ctx, http.MethodPost, tenant.getSQLPath(scenario.route), body, 0)
 				})
-				f.checkOutcomes(tally, "invalid_request", "RESPONSE_TOO_LARGE", "ARGS_INVALID")
+				f.checkOutcomes(tally, "PROTOCOL_ERROR", "SQL_NO_STATEMENT", "RESPONSE_TOO_LARGE", "ARGS_INVALID")
 				f.checkAtLeast("answered requests", tally.countOutcomes()-tally.countOutcomes(outcomeCanceled, outcomeConnectionError), clientCount)
 			})
 			f.checkStatement(offenders[0], time.Second, "SELECT 1")
