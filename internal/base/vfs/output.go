@@ -56,5 +56,6 @@ func copyPermissions(files FS, path string, file File) error {
 	if length, err := unix.Getxattr(path, aclAttribute, acl); err == nil {
 		return unix.Setxattr(file.Name(), aclAttribute, acl[:length], 0)
 	}
+	_ = unix.Removexattr(file.Name(), aclAttribute) // It exists only if the directory has a default ACL.
 	return nil
 }
