@@ -62,7 +62,7 @@ func TestContentThatCannotWorkIsRefused(t *testing.T) {
 		"cannot be evaluated":   table + "CREATE INDEX i ON items (hex('{' || a));" + editSchema("hex(", "json("),
 		"checksum VFS":          table + "\n.filectrl reserve_bytes 8\nVACUUM;",
 		"internal table": table + `CREATE VIRTUAL TABLE search USING fts5(a);
-			CREATE TRIGGER t AFTER DELETE ON items BEGIN DELETE FROM search_docsize; END;`,
+			CREATE TRIGGER t AFTER DELETE ON items BEGIN DELETE FROM marker; END;` + editSchema("marker", "search_docsize"),
 	} {
 		_, _, err := prepareInput(t, adminapi.FormatDatabase, makeStockFile(t, script))
 		requireRefusal(t, err, cause)

@@ -65,7 +65,7 @@ func TestGeneratedInputsWorkAsInStockSQLite(t *testing.T) {
 			runStock(t, source, script)
 			format, input := generateInput(t, random, source)
 			if format == adminapi.FormatDump {
-				source = writeFile(t, makeStockFile(t, "PRAGMA synchronous=OFF;\n.dbconfig dqs_ddl on\n"+
+				source = writeFile(t, makeStockFile(t, "PRAGMA synchronous=OFF;\n.dbconfig dqs_ddl on\n.dbconfig defensive off\n"+
 					strings.TrimPrefix(string(input), "\ufeff")))
 			}
 			path, report, err := prepareInput(t, format, input)
@@ -96,7 +96,7 @@ func TestUnsupportedFeaturesAreRefusedByName(t *testing.T) {
 			file := makeStockFile(t, script+unsupportedFeatures[cause])
 			_, _, err := prepareInput(t, adminapi.FormatDatabase, file)
 			requireRefusal(t, err, cause)
-			if cause == "collation of_key" {
+			if cause == "collation of_key" || cause == "RANDOM ROWID" {
 				return // Stock SQLite cannot read that table, and so cannot dump it.
 			}
 			_, _, err = prepareInput(t, adminapi.FormatDump, []byte(runStock(t, writeFile(t, file), ".dump")))
