@@ -34,4 +34,5 @@ The file is four to five times slower, because each row is looked up in each ind
 - The authorizer was expected to see the file name of `ATTACH`. For a computed name it sees an empty string, as it does for `VACUUM`. So the loader allows an attachment only inside a `VACUUM` statement.
 - `SELECT * FROM view ORDER BY ...` was expected to cover a view's collations. SQLite drops the view's own `ORDER BY`, so the plain form is compiled too.
 - An unknown function in a `CHECK` or index made the Go binding panic: it slices the statement at an offset into the stored definition. The importer compiles a padded copy to get the message.
+- A failed `.dump` was expected to end with `ROLLBACK`. Given a table that it cannot parse, sqlite3 3.53 writes an error comment and then `COMMIT`, which loads as an empty database. Such a comment now refuses the dump.
 - The first oracle compared an imported dump with the file that was dumped. A dump of a UTF-16 file loads as UTF-8 and sorts differently, in stock SQLite too. The oracle is now stock SQLite's load of the same dump.

@@ -96,10 +96,14 @@ func TestUnsupportedFeaturesAreRefusedByName(t *testing.T) {
 			file := makeStockFile(t, script+unsupportedFeatures[cause])
 			_, _, err := prepareInput(t, adminapi.FormatDatabase, file)
 			requireRefusal(t, err, cause)
-			if cause == "collation of_key" || cause == "RANDOM ROWID" {
-				return // Stock SQLite cannot read that table, and so cannot dump it.
+			if cause == "collation of_key" {
+				return // Newer shells exit with an error instead of dumping that table.
 			}
-			_, _, err = prepareInput(t, adminapi.FormatDump, []byte(runStock(t, writeFile(t, file), ".dump")))
+			dump := runStock(t, writeFile(t, file), ".dump")
+			_, _, err = prepareInput(t, adminapi.FormatDump, []byte(dump))
+			if strings.Contains(dump, "**** ERROR: ") && err != nil && !strings.Contains(err.Error(), cause) {
+				cause = "omits data" // The shell could not read the table.
+			}
 			requireRefusal(t, err, cause)
 		})
 	}

@@ -15,6 +15,8 @@ type Statement struct {
 	Text string
 	// Line is the number of the line on which Text starts, from 1.
 	Line int
+	// Preamble is the white space and the comments between the previous statement and this one.
+	Preamble string
 }
 
 // HasKeyword reports whether the statement starts with one of keywords, ignoring case.
@@ -35,6 +37,7 @@ func (s Statement) HasKeyword(keywords ...string) bool {
 // It keeps invalid text, for SQLite to report.
 type Scanner struct {
 	input      *bufio.Scanner
+	preamble   string
 	startLine  int
 	nextLine   int
 	isComplete bool
@@ -52,7 +55,9 @@ func NewScanner(input io.Reader, maxBytes int) *Scanner {
 func (s *Scanner) Scan() bool { return s.input.Scan() }
 
 // Statement returns the statement that Scan found.
-func (s *Scanner) Statement() Statement { return Statement{Text: s.input.Text(), Line: s.startLine} }
+func (s *Scanner) Statement() Statement {
+	return Statement{Text: s.input.Text(), Line: s.startLine, Preamble: s.preamble}
+}
 
 // Err returns the error that ended the scan, or nil.
 func (s *Scanner) Err() error { return s.input.Err() }
@@ -80,6 +85,7 @@ func (s *Scanner) splitStatement(data []byte, isAtEOF bool) (advance int, text [
 	default:
 		advance, s.isComplete = end, false
 	}
+	s.preamble = string(data[:start])
 	s.startLine = s.nextLine + bytes.Count(data[:start], []byte("\n"))
 	s.nextLine += bytes.Count(data[:advance], []byte("\n"))
 	return advance, data[start:end], nil
