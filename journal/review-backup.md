@@ -31,4 +31,3 @@ The first release drops `gaps` and an explicit `retention` when it rewrites a ma
 
 - A fork whose manifest is lost keeps its pin for ever, and its source then expires nothing from the pinned generation on. An unrepairable fork without a snapshot does the same until it is deleted and expires.
 - A node of the first release applies its own setting to a tenant with an explicit retention of at most 720 h.
-- While the horizon is inside a lost range, the txids before that range are listed as restorable with the horizon as their time, although that timestamp fails.

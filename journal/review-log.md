@@ -26,7 +26,6 @@ Wrong guess: that a txid would do. If the log in between is lost, a void record 
 ## What remains
 
 - Without replicas, damage that zeroes a frame or hits its size field looks like a torn write if that frame is above the recorded end: the last 20 ms before a crash, or second before a power loss. Closing that costs a second fsync for each commit.
-- A damaged first entry of a tenant in an epoch drops its records of earlier epochs.
 - A relocated record, or one whose seal is damaged or emptied, cannot be confirmed by offset.
-- If a pack below the index's mark is lost and `accept-loss` runs without the owner's disk, the later txids are retired. The returning owner sets its database file aside, but not its log.
+- If a pack below the index's mark is lost and `accept-loss` runs without the owner's disk, the later txids are retired.
 - If most machines' clocks step back by over 5 s while a stream is sealed, a commit can precede a time that `bilberry restore` has resolved.

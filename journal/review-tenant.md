@@ -24,6 +24,6 @@ Recording a new tenant's name after the reply would save one manifest swap. It w
 
 - A replay, and setting aside a file with commits of an accepted loss, are decided in handlers and not by `lifecycle.Step`.
 - A node applies its own log to its files without keeping the checkpointed state, as the owner's checkpoints do, if that log reaches the head or its end is lost too.
-- The backup is not repaired from a file that holds a lost point below the head. Nothing removes `salvaged/`, and no metric counts it.
+- The backup is not repaired from a file that holds a lost point below the head. Nothing removes `salvaged/`.
 - An import that the released version left unfinished, and that the client repeated, stays displaced and does not expire.
 - If the claimer is the released version, or crashes between its claim and the binding, the last race above remains until the upgrade is complete.

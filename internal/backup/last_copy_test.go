@@ -105,11 +105,15 @@ func TestExpiredGenerationsRebuildTheSnapshotThatReplacedThem(t *testing.T) {
 		for d.tenant.Manifest().OldestBase().Txid == 0 {
 			advanceClock(time.Minute)
 		}
-		require.NoError(t, n.store.Damage(d.tenant.Manifest().Generations[0].Snapshot.Chunks[0].Key, memstore.DamageFlip))
+		damagedKey := d.tenant.Manifest().Generations[0].Snapshot.Chunks[0].Key
+		require.NoError(t, n.store.Damage(damagedKey, memstore.DamageFlip))
 		advanceClock(4 * time.Hour)
 		n.requireExactRange(d, 2, 4)
 		require.Empty(t, d.tenant.Status().Lost)
-		require.Empty(t, d.tenant.Manifest().Garbage)
+		// The orphan sweep, whose phase is random, may just have found the replaced chunk.
+		for _, garbage := range d.tenant.Manifest().Garbage {
+			require.Equal(t, manifest.Garbage{RemovedAt: garbage.RemovedAt, Keys: []string{damagedKey}}, garbage)
+		}
 	})
 }
 
