@@ -55,7 +55,8 @@ func (r *recorder) notePoints(call *history.Call) {
 	switch {
 	case call.Status != nil && call.Status.DeletedAt == nil:
 		// A status has the last durable txid, which a commit of any age may be about to replace.
-		currentTime, selected := r.startTime, point{call.Status.ID, call.Status.CommitTxid}
+		selected := point{call.Status.ID, call.Status.CommitTxid}
+		currentTime := r.findEarlierCurrentTime(selected)
 		if call.Kind == history.Create || call.Kind == history.Import || call.Kind == history.Fork ||
 			call.Kind == history.Restore && call.Status.CommitTxid > call.UndoTxid {
 			currentTime = call.Start
@@ -66,6 +67,17 @@ func (r *recorder) notePoints(call *history.Call) {
 	case call.State != nil && (call.Kind == history.Write || call.Kind == history.Read):
 		r.currentTimes[point{call.Tenant, call.State.Txid}] = call.Start
 	}
+}
+
+// findEarlierCurrentTime returns the last time at which a txid below selected was the latest, so selected was not replaced yet.
+func (r *recorder) findEarlierCurrentTime(selected point) time.Time {
+	latest := r.startTime
+	for other, currentTime := range r.currentTimes {
+		if other.tenant == selected.tenant && other.txid < selected.txid && currentTime.After(latest) {
+			latest = currentTime
+		}
+	}
+	return latest
 }
 
 // isRetained reports whether a client saw the point as the latest one within the shortest retention of any tenant.

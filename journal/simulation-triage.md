@@ -1,0 +1,28 @@
+# The last failing seeds, and the reviews' open findings
+
+Three of 7,200 seeds failed at 6b927cd. Each was diagnosed from its trace.
+
+| Seed | Cause | Change |
+|-|-|-|
+| 126449, `last_copy_database` | A former owner read back only the end of its log, which a newer snapshot served, and deleted older files. | None: 1622ea1 reads those files back too. |
+| 121799, `drained_node_has_tenant` | The node had lost its disk, and no node had accepted a tenant of its abandoned stream. A drain looked only at what the node held. | The drain gives such tenants owners, or fails. |
+| 123131, `parent_link` | The rule was wrong. An accepted loss retired the base of a pending generation, so the next one rightly named an earlier parent. | The rule expects the generation that holds the parent's txid. It now checks that txid too, and that every skipped generation is superseded. |
+
+## Open findings of the reviews
+
+| Finding | Fix | Rejected |
+|-|-|-|
+| With the horizon inside a lost range, `restorable` had a time that fails. | The txids before that range are left out. They still restore by txid. | Resolving the horizon's time to its txid: that txid is only a lower bound after damage, so the answer could be wrong. |
+| Damage to a tenant's first entry of an epoch dropped its earlier records. | The entry is written twice. | Inferring it from consecutive txids: another owner may have reused the txids of void records. |
+| A returning owner dropped the records of a lost pack that an accepted loss had retired. | It copies them to `salvaged/`. | Quarantining the whole log: only the manifest says which records are retired. |
+| The first release may finish an interrupted fork without its pin. | Every load of a fork without a snapshot pins again, in the background. | Treating it as unfinished: a served fork would be deleted once its source's name is reused. |
+| Nothing reported `salvaged/`. | The quarantine's health problem, metric and alert count it. | |
+
+## What remains
+
+- The two attach entries are adjacent, so a lost sector takes both. The records are then read from the store, as before.
+- A fork's first horizon is its creation time. If its first commits are lost, its base stays listed with that time, which may not resolve.
+
+## Review of the loosened rules
+
+A status no longer proves that its txid was the latest, which is right. But the last-copy oracle then dated a txid that only a status had shown to the start of the run, and with a short retention never protected it. It now uses the last time at which an earlier txid was the latest.
