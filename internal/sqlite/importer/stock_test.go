@@ -65,7 +65,7 @@ func TestGeneratedInputsWorkAsInStockSQLite(t *testing.T) {
 			runStock(t, source, script)
 			format, input := generateInput(t, random, source)
 			if format == adminapi.FormatDump {
-				source = writeFile(t, makeStockFile(t, "PRAGMA synchronous=OFF;\n.dbconfig dqs_ddl on\n"+
+				source = writeFile(t, makeStockFile(t, "PRAGMA synchronous=OFF;\n.dbconfig dqs_ddl on\n.dbconfig defensive off\n"+
 					strings.TrimPrefix(string(input), "\ufeff")))
 			}
 			path, report, err := prepareInput(t, format, input)
@@ -97,9 +97,13 @@ func TestUnsupportedFeaturesAreRefusedByName(t *testing.T) {
 			_, _, err := prepareInput(t, adminapi.FormatDatabase, file)
 			requireRefusal(t, err, cause)
 			if cause == "collation of_key" {
-				return // Stock SQLite cannot read that table, and so cannot dump it.
+				return // Newer shells exit with an error instead of dumping that table.
 			}
-			_, _, err = prepareInput(t, adminapi.FormatDump, []byte(runStock(t, writeFile(t, file), ".dump")))
+			dump := runStock(t, writeFile(t, file), ".dump")
+			_, _, err = prepareInput(t, adminapi.FormatDump, []byte(dump))
+			if strings.Contains(dump, "**** ERROR: ") && err != nil && !strings.Contains(err.Error(), cause) {
+				cause = "omits data" // The shell could not read the table.
+			}
 			requireRefusal(t, err, cause)
 		})
 	}
