@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -23,6 +24,8 @@ import (
 
 const (
 	claimConcurrency = 64
+	// abandonTimeout is how long the store may stall before the wait for the owner starts again.
+	abandonTimeout = 3 * time.Second
 	// maxRestartWaitCount bounds how often a failover waits for an owner that answers but is not ready.
 	// Failing over the slow nodes of a cold start would add to the load that slows them.
 	maxRestartWaitCount = 4
@@ -81,7 +84,7 @@ func (f *Failover) waitAndProbeOwner(ctx context.Context, id chain.StreamID, wai
 }
 
 func (f *Failover) abandonStream(ctx context.Context, id chain.StreamID, epoch uint64) error {
-	attemptCtx, cancel := context.WithTimeout(ctx, 3*refreshTimeout)
+	attemptCtx, cancel := progress.WithStallTimeout(ctx, abandonTimeout)
 	defer cancel()
 	switch err := stream.Abandon(attemptCtx, f.Membership.store, id, epoch); {
 	case errors.Is(err, stream.ErrReopened):

@@ -143,11 +143,18 @@ func (m *Membership) refreshRing(ctx context.Context, maxAge time.Duration) erro
 	return err
 }
 
-// loadRing returns the ring, refreshed if it is old and the store answers promptly.
+// loadRing returns the ring, refreshed if it is old and the store answers promptly. A slow listing serves later calls.
 func (m *Membership) loadRing(ctx context.Context, maxAge time.Duration) []string {
-	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
-	defer cancel()
-	_ = m.refreshRing(ctx, maxAge) // A listing only adds candidates.
+	refreshed := make(chan struct{})
+	go func() {
+		defer close(refreshed)
+		_ = m.refreshRing(context.WithoutCancel(ctx), maxAge) // A listing only adds candidates.
+	}()
+	select {
+	case <-refreshed:
+	case <-time.After(refreshTimeout):
+	case <-ctx.Done():
+	}
 	return m.getRing()
 }
 
@@ -175,7 +182,12 @@ func (m *Membership) reloadRecord(ctx context.Context, node string) (Record, err
 
 // FindNode returns the current record of node, an id that a user supplied.
 func (m *Membership) FindNode(ctx context.Context, node string) (Record, error) {
-	if !slices.Contains(m.getRing(), node) && !slices.Contains(m.loadRing(ctx, 0), node) {
+	if !slices.Contains(m.getRing(), node) {
+		if err := m.refreshRing(ctx, 0); err != nil {
+			return Record{}, err
+		}
+	}
+	if !slices.Contains(m.getRing(), node) {
 		return Record{}, failure.Errorf(failure.NotFound, "node %q is not registered", node)
 	}
 	return readOrRebuildRecord(ctx, m.store, node)

@@ -9,6 +9,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/delivery"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/progress"
 )
 
 const maxRequestBytes = 1 << 20
@@ -32,6 +33,9 @@ func (m Method[Request, Response]) callRepeatable(
 	}
 	// This makes the transport retry when a pooled connection turns out to be closed.
 	httpRequest.Header["Idempotency-Key"] = nil
+	if progress.HasStallTimeout(ctx) {
+		httpRequest = subscribeToProgress(httpRequest)
+	}
 	response, err := send(httpRequest)
 	if remote, ok := errors.AsType[*failure.Error](err); ok && remote.Code == failure.Unauthorized {
 		return result, remote

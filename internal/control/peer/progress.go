@@ -16,7 +16,9 @@ import (
 
 const (
 	// progressHeader asks for progress in a request, and carries it in responses with status 102.
-	progressHeader   = "Bilberry-Progress"
+	progressHeader = "Bilberry-Progress"
+	// stepHeader, in such a response, states that the handler has called progress.RecordStep since the last one.
+	stepHeader       = "Bilberry-Step"
 	progressInterval = 200 * time.Millisecond
 )
 
@@ -32,6 +34,9 @@ func subscribeToProgress(request *http.Request) *http.Request {
 	request.Header.Set(progressHeader, "subscribe")
 	return request.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
+			if header.Get(stepHeader) != "" {
+				progress.RecordStep(ctx)
+			}
 			var report progressReport
 			if json.Unmarshal([]byte(header.Get(progressHeader)), &report) == nil {
 				progress.Report(ctx, report.Phase, report.CompletedBytes, report.TotalBytes)
@@ -48,20 +53,29 @@ func runWithProgress(writer http.ResponseWriter, request *http.Request, work fun
 		return
 	}
 	var unsent atomic.Pointer[progressReport]
+	var hasAdvanced atomic.Bool
 	var sender sync.WaitGroup
 	defer sender.Wait()
 	sending, stopSending := context.WithCancel(request.Context())
 	defer stopSending()
 	sender.Go(func() {
 		for contextutil.Sleep(sending, progressInterval) {
-			if report := unsent.Swap(nil); report != nil {
+			report, isStep := unsent.Swap(nil), hasAdvanced.Swap(false)
+			if report != nil {
 				encoded, _ := json.Marshal(report) // Strings and integers always encode.
 				writer.Header().Set(progressHeader, string(encoded))
+			}
+			if isStep {
+				writer.Header().Set(stepHeader, "1")
+			}
+			if report != nil || isStep {
 				writer.WriteHeader(http.StatusProcessing)
+				writer.Header().Del(stepHeader)
 			}
 		}
 	})
-	work(progress.WithFunc(request.Context(), func(phase string, completedBytes, totalBytes int64) {
+	ctx := progress.WithStepFunc(request.Context(), func() { hasAdvanced.Store(true) })
+	work(progress.WithFunc(ctx, func(phase string, completedBytes, totalBytes int64) {
 		unsent.Store(&progressReport{phase, completedBytes, totalBytes})
 	}))
 }

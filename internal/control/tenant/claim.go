@@ -35,15 +35,11 @@ type claim struct {
 // prepareClaim returns nil unless previous names an abandoned stream.
 func prepareClaim(ctx context.Context, local *localCopy, previous *catalog.Versioned) (*claim, error) {
 	store, former := local.host.Store, previous.Manifest.Owner
-	index, err := stream.ReadIndex(ctx, store, former.Stream)
+	index, err := stream.ReadAbandonedIndex(ctx, store, former.Stream)
 	if err != nil || index.State != pack.StateAbandoned {
 		return nil, err
 	}
 	if err := previous.Manifest.CheckUnderstood(); err != nil {
-		return nil, err
-	}
-	// ReadIndex may have seen a change that only one copy holds.
-	if err := stream.Abandon(ctx, store, former.Stream, index.Epoch); err != nil {
 		return nil, err
 	}
 	if len(index.Losses) > 0 {

@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -17,6 +19,10 @@ const (
 	// caughtUpDuration is the length of a catch-up round below which requests are paused for the last one.
 	caughtUpDuration = 700 * time.Millisecond
 	maxCatchUpRounds = 10
+	// minCatchUpGain is the fraction by which a round must be shorter than the previous one for another to follow.
+	minCatchUpGain = 0.2
+	// attachTimeout is how long the target may make no progress while requests are paused.
+	attachTimeout = 5 * time.Second
 	// coverTimeout and pausedCoverTimeout bound the compaction of the log before and during the pause.
 	coverTimeout       = 5 * time.Second
 	pausedCoverTimeout = 600 * time.Millisecond
@@ -67,13 +73,19 @@ func (h *handoff) verifyBackup(ctx context.Context) (lifecycle.Event, error) {
 func (h *handoff) copyToTarget(ctx context.Context) (lifecycle.Event, error) {
 	tenant := h.tenant
 	err, isCovered := tenant.publishTail(ctx), true
+	previousDuration := time.Duration(math.MaxInt64)
 	for round := 0; err == nil && round < maxCatchUpRounds; round++ {
 		isCovered = isCovered && h.coverLog(ctx, coverTimeout)
+		copied, _ := tenant.getBackup().StoredHead()
 		startTime := time.Now()
 		h.owner.Stream, err = cluster.Call(ctx, tenant.host.Membership, h.node, copyMethod, tenant.id)
-		if time.Since(startTime) < caughtUpDuration {
+		// On a slow store no round is short, so the rounds also end once another would not shorten the pause.
+		duration := time.Since(startTime)
+		hasConverged := duration.Seconds() > (1-minCatchUpGain)*previousDuration.Seconds()
+		if duration < caughtUpDuration || hasConverged || tenant.log.Head().Txid == copied.Txid {
 			break
 		}
+		previousDuration = duration
 	}
 	if err == nil {
 		return classifyError(nil)
@@ -111,8 +123,9 @@ func (h *handoff) attachTarget(ctx context.Context) error {
 	var covering sync.WaitGroup
 	defer covering.Wait()
 	covering.Go(func() { h.coverLog(ctx, pausedCoverTimeout) })
-	attachCtx, cancel := context.WithTimeout(ctx, resumeTimeout)
+	attachCtx, cancel := progress.WithStallTimeout(ctx, attachTimeout)
 	defer cancel()
+	progress.ExpectStepDuration(attachCtx, h.tenant.host.Stream.PackLatency())
 	_, err := cluster.Call(attachCtx, h.tenant.host.Membership, h.node, attachMethod, attachRequest{h.tenant.id, h.owner})
 	return err
 }

@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
@@ -31,8 +32,7 @@ func (t *Tenant) ResolvePoint(ctx context.Context, point chain.Point) (chain.Pos
 }
 
 func (t *Tenant) waitUntilPublished(ctx context.Context, point chain.Point) error {
-	ctx, cancel := context.WithTimeout(ctx, publicationTimeout)
-	defer cancel()
+	deadline := time.Now().Add(publicationTimeout)
 	for {
 		head, closed := t.getBackup().StoredHead()
 		if isAtOrBefore(point, head.Txid, closed) {
@@ -41,10 +41,11 @@ func (t *Tenant) waitUntilPublished(ctx context.Context, point chain.Point) erro
 		if err := t.requests.getClosedError(); err != nil {
 			return err
 		}
-		if isAtOrBefore(point, t.log.Head().Txid, t.host.Clock.Now()) && t.host.Stream.Flush(ctx, t.id) == nil {
+		isCommitted := isAtOrBefore(point, t.log.Head().Txid, t.host.Clock.Now())
+		if isCommitted && time.Now().Before(deadline) && t.publishTail(ctx) == nil {
 			continue
 		}
-		if !contextutil.Sleep(ctx, pollInterval) {
+		if !time.Now().Before(deadline) || !contextutil.Sleep(ctx, pollInterval) {
 			return failure.Errorf(failure.NotBackedUp,
 				"%s of tenant %q is not backed up after %s: the backup reaches txid %d and time %s",
 				point, t.name, publicationTimeout, head.Txid, closed)

@@ -8,12 +8,13 @@ import (
 	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 )
 
-// publicationTimeout is how long a request waits for its point to be published.
+// publicationTimeout is how long a request waits for its point to be published while the stream makes no progress.
 const publicationTimeout = 5 * time.Second
 
 // Tenant is a tenant that this node owns, from its load to its unload.
@@ -101,12 +102,12 @@ func (t *Tenant) commitChange(change func(*manifest.Manifest) error) error {
 	return t.host.retryUntilDefinite(func(ctx context.Context) error { return t.getBackup().Update(ctx, change) })
 }
 
-// publishTail publishes the tenant's log entries so far, or fails after publicationTimeout.
+// publishTail publishes the tenant's log entries so far, or fails once the stream stalls.
 func (t *Tenant) publishTail(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, publicationTimeout)
+	ctx, cancel := progress.WithStallTimeout(ctx, publicationTimeout)
 	defer cancel()
 	if err := t.host.Stream.Flush(ctx, t.id); err != nil {
-		return failure.Errorf(failure.Unavailable, "the log of tenant %q was not published within %s: %w",
+		return failure.Errorf(failure.Unavailable, "the log of tenant %q was not published: no progress for %s: %w",
 			t.name, publicationTimeout, err)
 	}
 	return nil

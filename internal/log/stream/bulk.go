@@ -12,6 +12,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -112,12 +113,15 @@ type bulkUploader struct {
 	log                   Log
 	group                 *errgroup.Group
 	finished              contextutil.Signal
+	onStep                func()
 	rangeLimit, openLimit *semaphore.Weighted
 }
 
-func newBulkUploader(store objectstore.Store, log Log, group *errgroup.Group, finished contextutil.Signal) *bulkUploader {
+func newBulkUploader(
+	store objectstore.Store, log Log, group *errgroup.Group, finished contextutil.Signal, onStep func(),
+) *bulkUploader {
 	return &bulkUploader{
-		store: retryingStore{store}, log: log, group: group, finished: finished,
+		store: retryingStore{store}, log: log, group: group, finished: finished, onStep: onStep,
 		rangeLimit: semaphore.NewWeighted(maxRangeUploads), openLimit: semaphore.NewWeighted(maxOpenUploads),
 	}
 }
@@ -141,7 +145,7 @@ func (u *bulkUploader) startUploads(ctx context.Context, queues map[chain.Tenant
 
 // startUpload releases one unit of limit when the upload ends.
 func (u *bulkUploader) startUpload(ctx context.Context, tenant chain.TenantID, limit *semaphore.Weighted, read func(context.Context) chain.Records) *upload {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(progress.WithStepFunc(ctx, u.onStep))
 	started := &upload{cancel: cancel}
 	u.group.Go(func() error {
 		defer cancel()

@@ -62,6 +62,30 @@ func (s storage) swapIndex(ctx context.Context, previous register.Value, next pa
 	return storedIndex{Index: next, value: value}, err
 }
 
+// changeIndex is updateIndex for a change that does not wait, which saves a read.
+func (s storage) changeIndex(ctx context.Context, change func(*pack.Index) (changed bool, err error)) (storedIndex, error) {
+	for {
+		var stored storedIndex
+		var changeErr error
+		value, err := register.Update(ctx, s.store, pack.IndexKey(s.id), func(current register.Value) ([]byte, error) {
+			changed := false
+			if stored, changeErr = s.decodeIndex(current, nil); changeErr == nil {
+				changed, changeErr = change(&stored.Index)
+			}
+			if changeErr != nil || !changed {
+				return nil, nil
+			}
+			return stored.Encode(), nil
+		})
+		if err == nil {
+			stored.value = value
+			return stored, changeErr
+		} else if !errors.Is(err, register.ErrConflict) {
+			return s.decodeIndex(value, err)
+		}
+	}
+}
+
 // updateIndex applies change to the stored index, again after each conflict.
 func (s storage) updateIndex(ctx context.Context, change func(*pack.Index) (changed bool, err error)) (storedIndex, error) {
 	for {
@@ -102,7 +126,7 @@ func OpenEpoch(ctx context.Context, store objectstore.Store, id chain.StreamID, 
 }
 
 func (s storage) openEpoch(ctx context.Context, writerID uint64, replicas []string) (storedIndex, error) {
-	stored, err := s.updateIndex(ctx, func(index *pack.Index) (bool, error) {
+	stored, err := s.changeIndex(ctx, func(index *pack.Index) (bool, error) {
 		switch {
 		case index.State == pack.StateSealed:
 			index.OpenEpoch(writerID, replicas)
@@ -129,11 +153,21 @@ func (s storage) openEpoch(ctx context.Context, writerID uint64, replicas []stri
 	return s.swapIndex(ctx, register.Value{}, index)
 }
 
+// ReadAbandonedIndex is ReadIndex. If the result is abandoned, both copies hold that state, so tenants may be claimed.
+func ReadAbandonedIndex(ctx context.Context, store objectstore.Store, id chain.StreamID) (pack.Index, error) {
+	value, isCommitted, err := register.ReadCommitted(ctx, store, pack.IndexKey(id))
+	stored, err := storage{store, id}.decodeIndex(value, err)
+	if err == nil && stored.State == pack.StateAbandoned && !isCommitted {
+		err = Abandon(ctx, store, id, stored.Epoch)
+	}
+	return stored.Index, err
+}
+
 // Abandon ends the stream permanently after its sealed epoch, so that other nodes
 // may claim its tenants. It returns ErrReopened if the owner was first.
 func Abandon(ctx context.Context, store objectstore.Store, id chain.StreamID, epoch uint64) error {
 	objects := storage{store, id}
-	_, err := objects.updateIndex(ctx, func(index *pack.Index) (bool, error) {
+	_, err := objects.changeIndex(ctx, func(index *pack.Index) (bool, error) {
 		switch {
 		case index.Epoch > epoch:
 			return false, objects.newStateError(ErrReopened, index)

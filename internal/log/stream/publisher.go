@@ -13,13 +13,6 @@ import (
 	"bilberry.dev/bilberry/internal/format/pack"
 )
 
-// A pack that is unconfirmed after stallTimeout, plus stallTimePerByte for its
-// size, gets a second series of attempts that each have that timeout.
-const (
-	stallTimeout     = 2 * time.Second
-	stallTimePerByte = 10 * transferTimePerByte
-)
-
 // pendingPack is a pack that is cut but not published.
 type pendingPack struct {
 	kind      packKind
@@ -27,6 +20,7 @@ type pendingPack struct {
 	encoded   []byte
 	// flushCount is the number of flush requests that its publication serves.
 	flushCount uint64
+	submitTime time.Time
 	confirmed  contextutil.Signal
 }
 
@@ -39,39 +33,18 @@ type publisher struct {
 	pending chan *pendingPack
 }
 
-// submitPack starts the upload of next. The first series of attempts has no
-// timeout, so a slow upload finishes; the second replaces requests that an
-// outage left unanswered.
+// submitPack starts the upload of next. The store client replaces unanswered requests, within its retry budget.
 func (p *publisher) submitPack(ctx context.Context, next *pendingPack) {
-	next.confirmed = contextutil.NewSignal()
+	next.submitTime, next.confirmed = time.Now(), contextutil.NewSignal()
 	p.pending <- next
-	ctx, cancel := context.WithCancel(ctx)
-	write := func(ctx context.Context) error {
-		return p.writer.writeSlot(ctx, next.directory.ID, next.encoded, pack.StateOpen, p.options.HedgeAfter)
-	}
-	p.group.Go(func() error {
-		defer cancel()
-		return p.uploadPack(ctx, next, write)
-	})
-	p.group.Go(func() error {
-		defer cancel()
-		timeout := stallTimeout + time.Duration(len(next.encoded))*stallTimePerByte
-		if !contextutil.Sleep(ctx, timeout) {
-			return nil
-		}
-		return p.uploadPack(ctx, next, func(ctx context.Context) error {
-			ctx, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
-			return write(ctx)
-		})
-	})
+	p.group.Go(func() error { return p.uploadPack(ctx, next) })
 }
 
-// uploadPack repeats write until next is confirmed or ctx ends. Its only error is ErrFenced.
-func (p *publisher) uploadPack(ctx context.Context, next *pendingPack, write func(context.Context) error) error {
+// uploadPack repeats the write until next is confirmed or ctx ends. Its only error is ErrFenced.
+func (p *publisher) uploadPack(ctx context.Context, next *pendingPack) error {
 	key := next.directory.Key(p.writer.id)
 	_, err := retryForever(ctx, key, func() (struct{}, error) {
-		err := write(ctx)
+		err := p.writer.writeSlot(ctx, next.directory.ID, next.encoded, pack.StateOpen, p.options.HedgeAfter)
 		if errors.Is(err, errSlotTaken) {
 			err = backoff.Permanent(err)
 		}
@@ -113,7 +86,7 @@ func (w *Writer) publishPack(confirmed *pendingPack) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.index.Apply(confirmed.directory)
-	w.servedFlushCount = confirmed.flushCount
+	w.servedFlushCount, w.packLatency = confirmed.flushCount, time.Since(confirmed.submitTime)
 	w.stats.addPack(confirmed)
 	w.recordPack(confirmed)
 	w.cutterSignal.Notify()

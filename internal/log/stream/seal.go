@@ -32,7 +32,7 @@ type Recovery struct {
 // writer cannot change the index. It is idempotent and safe when raced.
 func BeginRecovery(ctx context.Context, store objectstore.Store, id chain.StreamID, epoch uint64) (Recovery, error) {
 	objects := storage{store, id}
-	stored, err := objects.updateIndex(ctx, func(index *pack.Index) (bool, error) {
+	stored, err := objects.changeIndex(ctx, func(index *pack.Index) (bool, error) {
 		if index.Epoch < epoch {
 			return false, objects.newStateError(fmt.Errorf("epoch %d does not exist", epoch), index)
 		}

@@ -10,8 +10,12 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/format/pack"
 )
+
+// maxExpectedPackLatency keeps a pack that waited out an outage from lengthening the next timeouts by as much.
+const maxExpectedPackLatency = 5 * time.Second
 
 // Writer ships one epoch's log and knows what is published. It is safe for
 // concurrent use. Methods that take a context make progress only during Run,
@@ -36,6 +40,10 @@ type Writer struct {
 	// isRecreated is set once the writer has begun to replace a lost index.
 	isRecreated bool
 	stats       Stats
+	// segmentStepCount counts the steps of segment uploads.
+	segmentStepCount uint64
+	// packLatency is the time from the cut of the last published pack to its publication.
+	packLatency time.Duration
 	stopErr     error
 	// changed is notified when a waiter's condition may have changed.
 	changed contextutil.Broadcast
@@ -58,7 +66,7 @@ func (w *Writer) Run(ctx context.Context, log Log, options Options) error {
 	packPublisher := &publisher{writer: w, options: options, group: group, pending: make(chan *pendingPack, maxInFlight)}
 	packCutter := &cutter{
 		writer: w, log: log, interval: options.PackInterval, heartbeatInterval: options.HeartbeatInterval, publisher: packPublisher,
-		batcher: newBatcher(&index), bulk: newBulkUploader(w.store, log, group, w.cutterSignal),
+		batcher: newBatcher(&index), bulk: newBulkUploader(w.store, log, group, w.cutterSignal, w.recordSegmentStep),
 		scanFinished: contextutil.NewSignal(), closure: timeClosure{closedTime: index.ClosedTime},
 		lastCutTime: time.Now().Add(-options.PackInterval), lastPackTime: time.Now(),
 	}
@@ -95,6 +103,33 @@ func (w *Writer) waitUntil(ctx context.Context, condition func() bool) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// waitWithProgress is waitUntil, and records a step of ctx for each change of *counter, which the mutex guards.
+func (w *Writer) waitWithProgress(ctx context.Context, counter *uint64, condition func() bool) error {
+	progress.ExpectStepDuration(ctx, w.PackLatency())
+	var lastCount uint64
+	return w.waitUntil(ctx, func() bool {
+		if *counter != lastCount {
+			lastCount = *counter
+			progress.RecordStep(ctx)
+		}
+		return condition()
+	})
+}
+
+func (w *Writer) recordSegmentStep() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.segmentStepCount++
+	w.changed.NotifyAll()
+}
+
+// PackLatency returns how long the store took to confirm the last published pack, up to maxExpectedPackLatency.
+func (w *Writer) PackLatency() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return min(w.packLatency, maxExpectedPackLatency)
 }
 
 // cutterInput is the part of a Writer's state on which the cutter's schedule depends.
@@ -168,12 +203,13 @@ func (w *Writer) WaitPublished(ctx context.Context, tenant chain.TenantID, txid 
 // Flush cuts a pack that closes time, and waits until the tenant's earlier log
 // entries are published, except the parts of a transaction that has not
 // committed. Concurrent calls share a pack, at most four per pack interval.
+// Each upload that it waits for counts as a step of ctx.
 func (w *Writer) Flush(ctx context.Context, tenant chain.TenantID) error {
 	scannedOffset, err := w.flushPack(ctx)
 	if err != nil {
 		return err
 	}
-	return w.waitUntil(ctx, func() bool {
+	return w.waitWithProgress(ctx, &w.segmentStepCount, func() bool {
 		lag, ok := w.index.Lagging[tenant]
 		return !ok || lag.Offset >= scannedOffset || lag.ClosedTime == pack.NoException
 	})
@@ -186,7 +222,7 @@ func (w *Writer) flushPack(ctx context.Context) (scannedOffset uint64, err error
 	flushCount := w.flushCount
 	w.mutex.Unlock()
 	w.cutterSignal.Notify()
-	err = w.waitUntil(ctx, func() bool {
+	err = w.waitWithProgress(ctx, &w.index.Mark, func() bool {
 		scannedOffset = w.index.ScannedOffset
 		return w.servedFlushCount >= flushCount
 	})

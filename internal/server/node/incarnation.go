@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/control/tenant"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/log/replication"
@@ -20,7 +21,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
-// sealTimeout is how long a stopping node tries to publish its log.
+// sealTimeout is how long a stopping node tries to publish its log without progress.
 const sealTimeout = 15 * time.Second
 
 // incarnation is everything that lasts for one stream epoch.
@@ -129,7 +130,7 @@ func (i *incarnation) stop() {
 // shutDown publishes the tail of the log and seals it, so that the store alone holds every commit.
 func (n *node) shutDown(ctx context.Context, current *incarnation) error {
 	current.stop()
-	ctx, cancel := context.WithTimeout(ctx, sealTimeout)
+	ctx, cancel := progress.WithStallTimeout(ctx, sealTimeout)
 	defer cancel()
 	if _, err := n.replication.Recover(ctx, current.writer.ID(), false); err != nil {
 		return fmt.Errorf("the tail of the log stays on this node and its replicas until it can be published: %w", err)

@@ -73,15 +73,13 @@ func (o Options) validate() error {
 // Client is a Store on an S3-compatible service. It retries transient errors and
 // hedges slow requests. It does not use a caller's buffer after a call returns.
 type Client struct {
-	location     Location
-	options      Options
-	endpoints    []*endpoint
-	counters     *counters
-	retryBudgets [classCount]retryBudget
-	evidence     *evidenceTable
-	// controlBudget is separate, because waiting retries would take every token before a control round.
-	controlBudget retryBudget
-	controlKeys   controlKeyList
+	location    Location
+	options     Options
+	endpoints   []*endpoint
+	counters    *counters
+	retryBudget retryBudget
+	evidence    *evidenceTable
+	controlKeys controlKeyList
 }
 
 var _ Store = (*Client)(nil)
@@ -124,7 +122,7 @@ func Open(ctx context.Context, storeURL string, options Options) (*Client, error
 			return nil, errImplicitEndpoint
 		}
 		client.endpoints = append(client.endpoints, &endpoint{
-			api: api, counters: client.counters, retryBudgets: &client.retryBudgets, rangeReads: newRangeReadLimit(len(location.Endpoints)),
+			api: api, counters: client.counters, retryBudget: &client.retryBudget, rangeReads: newRangeReadLimit(len(location.Endpoints)),
 			progressTimeout: cmp.Or(options.ProgressTimeout, defaultProgressTimeout),
 		})
 	}

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"bilberry.dev/bilberry/internal/base/contextutil"
 )
 
 const (
@@ -49,17 +51,31 @@ func (d *readDiagnosis) recordFailure(ctx context.Context, rounds *sync.WaitGrou
 	if d.failureCount >= minDiagnosedFailureCount && d.isRoundRunning.CompareAndSwap(false, true) {
 		rounds.Go(func() {
 			defer d.isRoundRunning.Store(false)
-			d.runControlRound(ctx)
+			if d.waitForToken(ctx) {
+				d.runControlRound(ctx)
+			}
 		})
 	}
 }
 
-// runControlRound reports whether the store answered both control requests.
+// waitForToken reports false if ctx ends first.
+func (d *readDiagnosis) waitForToken(ctx context.Context) bool {
+	for !d.client.retryBudget.takeTokens(classControl, 0, false) {
+		if !contextutil.Sleep(ctx, drawTokenPollDelay()) {
+			return false
+		}
+	}
+	return true
+}
+
+// tryControlRound is runControlRound if the budget has a token now.
+func (d *readDiagnosis) tryControlRound(ctx context.Context) bool {
+	return d.client.retryBudget.takeTokens(classControl, 0, false) && d.runControlRound(ctx)
+}
+
+// runControlRound reports whether the store answered both control requests. The caller has taken a token.
 func (d *readDiagnosis) runControlRound(ctx context.Context) bool {
 	client, target := d.client, d.client.selectEndpoint(d.client.BucketKey(d.request.key))
-	if !client.controlBudget.takeTokens(0, false) {
-		return false
-	}
 	controlKey, hasControlKey := client.findControlKey(ctx, d.request.key)
 	if !hasControlKey {
 		return false
@@ -76,9 +92,7 @@ func (d *readDiagnosis) runControlRound(ctx context.Context) bool {
 		return false
 	}
 	// The success repays the tokens of the failed attempt, and shows that there is no outage.
-	isLate := time.Since(startedAt) > 2*readHedgeAfter
-	target.recordSuccess(classRead, isLate)
-	client.controlBudget.recordSuccess(isLate)
+	target.recordSuccess(classRead, time.Since(startedAt) <= 2*readHedgeAfter)
 	score := client.evidence.recordRound(d.request, true)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -17,14 +17,16 @@ const (
 	contradictedOutageExpiry = 3 * time.Second
 )
 
-// requestClass separates retry budgets and health, so that failing bulk uploads
-// cannot starve latency-critical ones and successful reads cannot hide failing writes.
+// requestClass separates latency, health and turns at the retry budget, so that failing bulk
+// uploads cannot starve latency-critical ones and successful reads cannot hide failing writes.
 type requestClass int
 
 const (
 	classRead requestClass = iota
 	classWrite
 	classUrgentWrite
+	// classControl is the control rounds of a readDiagnosis.
+	classControl
 	classCount
 )
 
@@ -32,27 +34,27 @@ type classState struct {
 	firstFailed time.Time
 	lastFailed  time.Time
 	// lastErr is nil if the latest result was a success.
-	lastErr error
+	lastErr     error
+	meanLatency time.Duration
 }
 
-// endpoint is one server, with its health. A client's endpoints share counters and retryBudgets.
+// endpoint is one server, with its health. A client's endpoints share counters and retryBudget.
 type endpoint struct {
 	api             *s3.Client
 	counters        *counters
-	retryBudgets    *[classCount]retryBudget
+	retryBudget     *retryBudget
 	progressTimeout time.Duration
 	rangeReads      *semaphore.Weighted
 
-	mutex           sync.Mutex
-	classes         [classCount]classState
-	lastSucceeded   time.Time
-	meanReadLatency time.Duration
+	mutex         sync.Mutex
+	classes       [classCount]classState
+	lastSucceeded time.Time
 }
 
-func (e *endpoint) recordSuccess(class requestClass, isLate bool) {
+func (e *endpoint) recordSuccess(class requestClass, isUseful bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.retryBudgets[class].recordSuccess(isLate)
+	e.retryBudget.recordSuccess(isUseful)
 	e.classes[class].lastErr = nil
 	e.lastSucceeded = time.Now()
 }
@@ -75,11 +77,22 @@ func (e *endpoint) isFailing(state *classState) bool {
 	return state.lastErr != nil && time.Since(state.lastFailed) < expiry
 }
 
+func (e *endpoint) isInOutage(state *classState) bool {
+	return e.isFailing(state) && state.lastFailed.Sub(state.firstFailed) >= outageThreshold
+}
+
+// isDown reports whether class has an outage, and no request of any class has succeeded for as long.
+func (e *endpoint) isDown(class requestClass) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.isInOutage(&e.classes[class]) && time.Since(e.lastSucceeded) >= outageThreshold
+}
+
 func (e *endpoint) hasOutage() bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, state := range e.classes {
-		if e.isFailing(&state) && state.lastFailed.Sub(state.firstFailed) >= outageThreshold {
+		if e.isInOutage(&state) {
 			return true
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,14 +12,14 @@ import (
 	"github.com/cenkalti/backoff/v5"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/progress"
 )
 
 const (
-	initialBackoff    = 10 * time.Millisecond
-	maxBackoff        = 250 * time.Millisecond
-	tokenPollInterval = 40 * time.Millisecond
-	urgentStallAfter  = 400 * time.Millisecond
-	bulkStallAfter    = 2 * time.Second
+	initialBackoff   = 10 * time.Millisecond
+	maxBackoff       = 250 * time.Millisecond
+	urgentStallAfter = 400 * time.Millisecond
+	bulkStallAfter   = 2 * time.Second
 	// maxLiveAttemptCount bounds the concurrent attempts of one call.
 	maxLiveAttemptCount = 4
 	// maxHedgedResponseSize is the largest response that is requested again while it is arriving.
@@ -47,12 +46,15 @@ type callOptions struct {
 type attempt struct {
 	counters     *counters
 	cancel       context.CancelFunc
+	done         <-chan struct{}
 	startedAt    time.Time
 	activeAfter  atomic.Int64 // Nanoseconds from startedAt to the latest progress.
 	byteCount    atomic.Int64
 	responseSize atomic.Int64
 	// isLate is set once a hedge of this attempt is due. Only the call's goroutine uses it.
 	isLate bool
+	// hasToken is set if the retry budget has paid for the attempt.
+	hasToken bool
 }
 
 func (a *attempt) recordProgress(byteCount int) {
@@ -92,8 +94,10 @@ type call[T any] struct {
 // executeCall runs send, concurrently if it is slow, until one attempt has a definite
 // result or the endpoint's progress timeout expires. All attempts have ended when it returns.
 func executeCall[T any](ctx context.Context, target *endpoint, options callOptions, send func(context.Context) (T, error)) (T, error) {
+	meanLatency := target.getMeanLatency(options.class)
+	progress.ExpectStepDuration(ctx, meanLatency)
 	current := &call[T]{
-		callOptions: options, endpoint: target, send: send, lastErr: errStalled,
+		callOptions: options.adaptToLatency(meanLatency), endpoint: target, send: send, lastErr: errStalled,
 		results: make(chan attemptResult[T]), startedAt: time.Now(), progressedAt: time.Now(),
 		backoff: backoff.ExponentialBackOff{InitialInterval: initialBackoff, MaxInterval: maxBackoff, Multiplier: 2, RandomizationFactor: 0.5},
 	}
@@ -111,11 +115,14 @@ func (c *call[T]) runAttempts(ctx context.Context) (none T, err error) {
 	if err := ctx.Err(); err != nil {
 		return none, err
 	}
-	c.startAttempt(ctx)
-	for {
+	for reportedByteCount := int64(0); ; {
 		delay, err := c.scheduleAttempt(ctx)
 		if err != nil {
 			return none, err
+		}
+		if c.maxByteCount > max(reportedByteCount, maxHedgedResponseSize) {
+			reportedByteCount = c.maxByteCount
+			progress.RecordStep(ctx)
 		}
 		select {
 		case <-ctx.Done():
@@ -139,10 +146,11 @@ func (c *call[T]) recordResult(ctx context.Context, result *attemptResult[T]) bo
 	}
 	c.removeAttempt(index)
 	if isDefiniteResult(result.err) {
-		c.endpoint.recordSuccess(c.class, result.attempt.isLate)
-		if c.class == classRead && result.attempt.responseSize.Load() <= maxHedgedResponseSize {
-			c.endpoint.recordReadLatency(time.Since(result.attempt.startedAt))
+		c.endpoint.recordSuccess(c.class, result.attempt.hasToken && !result.attempt.isLate)
+		if result.attempt.byteCount.Load() <= maxHedgedResponseSize {
+			c.endpoint.recordLatency(c.class, time.Since(result.attempt.startedAt))
 		}
+		progress.RecordStep(ctx)
 		return true
 	}
 	c.lastErr = result.err
@@ -161,13 +169,13 @@ func (c *call[T]) recordResult(ctx context.Context, result *attemptResult[T]) bo
 		return false
 	default:
 		// A refusal is final unless it concerns only this object, as after the loss of its encryption key.
-		return !c.diagnosis.runControlRound(ctx)
+		return !c.diagnosis.tryControlRound(ctx)
 	}
 }
 
 // concludeUnreadable ends the call with a verdict on the object, which is no sign of an outage.
 func (c *call[T]) concludeUnreadable() error {
-	c.endpoint.recordSuccess(c.class, false)
+	c.endpoint.recordSuccess(c.class, true)
 	return NewUnreadableError(c.key, c.lastErr)
 }
 
@@ -190,6 +198,9 @@ func (c *call[T]) scheduleAttempt(ctx context.Context) (time.Duration, error) {
 		}
 		return time.Until(c.activeAt.Add(c.stallAfter)), nil
 	}
+	if c.attemptCount == 0 {
+		return c.scheduleFirstAttempt(ctx), nil
+	}
 	if delay := time.Until(c.getNextAttemptTime()); delay > 0 {
 		return delay, nil
 	}
@@ -197,8 +208,8 @@ func (c *call[T]) scheduleAttempt(ctx context.Context) (time.Duration, error) {
 	for _, live := range c.live {
 		live.isLate = live.isLate || isHedge
 	}
-	if !c.endpoint.retryBudgets[c.class].takeTokens(c.maxByteCount, isHedge) {
-		return tokenPollInterval/2 + rand.N(tokenPollInterval), nil
+	if !c.endpoint.retryBudget.takeTokens(c.class, c.maxByteCount, isHedge) {
+		return drawTokenPollDelay(), nil
 	}
 	if isHedge {
 		c.endpoint.counters.hedges.Add(1)
@@ -211,8 +222,18 @@ func (c *call[T]) scheduleAttempt(ctx context.Context) (time.Duration, error) {
 			c.diagnosis.recordFailure(ctx, &c.running)
 		}
 	}
-	c.startAttempt(ctx)
+	c.startAttempt(ctx, true)
 	return time.Until(c.getNextAttemptTime()), nil
+}
+
+// scheduleFirstAttempt needs a token while the endpoint is down, because callers repeat the calls that fail.
+func (c *call[T]) scheduleFirstAttempt(ctx context.Context) time.Duration {
+	needsToken := c.endpoint.isDown(c.class)
+	if needsToken && !c.endpoint.retryBudget.takeTokens(c.class, 0, false) {
+		return drawTokenPollDelay()
+	}
+	c.startAttempt(ctx, needsToken)
+	return time.Until(c.getNextAttemptTime())
 }
 
 func (c *call[T]) getNextAttemptTime() time.Time {
@@ -250,13 +271,13 @@ func (c *call[T]) collectProgress() {
 	}
 }
 
-func (c *call[T]) startAttempt(ctx context.Context) {
+func (c *call[T]) startAttempt(ctx context.Context, hasToken bool) {
 	if len(c.live) == maxLiveAttemptCount {
 		// The oldest attempt stays, so that a store that is slow for every request still answers.
 		c.removeAttempt(1)
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	started := &attempt{counters: c.endpoint.counters, cancel: cancel, startedAt: time.Now()}
+	started := &attempt{counters: c.endpoint.counters, cancel: cancel, done: ctx.Done(), startedAt: time.Now(), hasToken: hasToken}
 	c.live = append(c.live, started)
 	c.attemptCount++
 	c.retryAt, c.activeAt = time.Time{}, started.startedAt

@@ -26,7 +26,7 @@ var (
 const simulatedLatency = 70 * time.Millisecond
 
 func newSimulatedEndpoint() *endpoint {
-	return &endpoint{counters: newCounters(), retryBudgets: new([classCount]retryBudget), progressTimeout: defaultProgressTimeout}
+	return &endpoint{counters: newCounters(), retryBudget: new(retryBudget), progressTimeout: defaultProgressTimeout}
 }
 
 // simulateCall runs a call whose attempts, numbered from 1, take the latency and result that respond returns.

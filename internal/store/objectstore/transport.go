@@ -1,9 +1,11 @@
 package objectstore
 
 import (
+	"context"
 	"crypto/x509"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"sync/atomic"
@@ -22,10 +24,32 @@ func newHTTPClient() *awshttp.BuildableClient {
 		transport.MaxIdleConns = 0
 		transport.MaxIdleConnsPerHost = maxIdleConnections
 		transport.DisableCompression = true
+		transport.DialContext = bindDialToAttempt(transport.DialContext)
 		// Bandwidth is limited per connection, and a hedge needs a connection of its own.
 		transport.Protocols = new(http.Protocols)
 		transport.Protocols.SetHTTP1(true)
 	})
+}
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// bindDialToAttempt ends a dial with the attempt that started it. http.Transport lets it continue
+// for a later request, so on a store that accepts no connection the dials would accumulate.
+func bindDialToAttempt(dial dialFunc) dialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if current, ok := ctx.Value(attemptContextKey{}).(*attempt); ok {
+			go func() {
+				select {
+				case <-current.done:
+					cancel()
+				case <-ctx.Done():
+				}
+			}()
+		}
+		return dial(ctx, network, address)
+	}
 }
 
 // trustCAFile replaces client if path is set. It does not modify client, so that

@@ -64,6 +64,12 @@ func formatCopyKey(key string, index int) string { return key + "." + strconv.It
 // if the register was never created, and failure.ObjectCorrupt if no copy is valid.
 // That error wraps objectstore.ErrUnreadable if a copy could not be read.
 func Read(ctx context.Context, store objectstore.Store, key string) (Value, error) {
+	value, _, err := ReadCommitted(ctx, store, key)
+	return value, err
+}
+
+// ReadCommitted is Read, and also reports whether both copies hold the result, so that Heal would add nothing.
+func ReadCommitted(ctx context.Context, store objectstore.Store, key string) (_ Value, isCommitted bool, _ error) {
 	copies, isSettled, err := observeCopies(ctx, store, key)
 	if err == nil {
 		err = copies.findDamage(key)
@@ -74,7 +80,8 @@ func Read(ctx context.Context, store objectstore.Store, key string) (Value, erro
 	if isSettled && !copies.isRegular() {
 		value.Degraded = []string{formatCopyKey(key, 1-copies.getNewestIndex())}
 	}
-	return requireCreated(key, value, err)
+	value, err = requireCreated(key, value, err)
+	return value, err == nil && !copies.needsRepair(), err
 }
 
 func requireCreated(key string, value Value, err error) (Value, error) {

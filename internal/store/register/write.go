@@ -24,6 +24,34 @@ var ErrConflict = errors.New("register was changed concurrently")
 
 // Heal is Read, and also makes both copies hold the result, which commits it.
 func Heal(ctx context.Context, store objectstore.Store, key string) (Value, error) {
+	value, _, err := healCopies(ctx, store, key)
+	return value, err
+}
+
+// Update is Heal and then Swap, with one read for both. change returns nil to keep the value.
+// It must not wait, because that read is the proof that the overwrite relies on. Errors are as for Swap.
+func Update(
+	ctx context.Context, store objectstore.Store, key string, change func(Value) ([]byte, error),
+) (Value, error) {
+	previous, copies, err := healCopies(ctx, store, key)
+	if err != nil {
+		return Value{}, err
+	}
+	data, err := change(previous)
+	if data == nil || err != nil {
+		return previous, err
+	}
+	next := newRecord(previous.id.revision+1, data)
+	if !copies.needsRepair() {
+		if value, err := writeChange(ctx, store, key, copies, next); !isPreempted(err) {
+			return value, err
+		}
+	}
+	return replaceRecord(ctx, store, key, previous, next)
+}
+
+// healCopies is Heal, and also returns the copies as they were before any repair.
+func healCopies(ctx context.Context, store objectstore.Store, key string) (Value, observation, error) {
 	for range maxWriteRoundCount {
 		copies, err := observeSettledCopies(ctx, store, key)
 		if err == nil {
@@ -33,10 +61,11 @@ func Heal(ctx context.Context, store objectstore.Store, key string) (Value, erro
 			err = repairCopy(ctx, store, key, copies)
 		}
 		if !isPreempted(err) {
-			return requireCreated(key, newValue(copies.getNewest()), err)
+			value, err := requireCreated(key, newValue(copies.getNewest()), err)
+			return value, copies, err
 		}
 	}
-	return Value{}, newContentionError(key)
+	return Value{}, observation{}, newContentionError(key)
 }
 
 // Swap replaces previous with data; a zero previous creates the register. Of the
@@ -50,6 +79,10 @@ func Swap(ctx context.Context, store objectstore.Store, key string, previous Val
 			return value, err
 		}
 	}
+	return replaceRecord(ctx, store, key, previous, next)
+}
+
+func replaceRecord(ctx context.Context, store objectstore.Store, key string, previous Value, next record) (Value, error) {
 	return commitRecord(ctx, store, key, next, func(copies observation) error {
 		switch current := copies.getNewest(); {
 		case current.changeID == previous.id:
