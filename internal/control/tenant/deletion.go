@@ -14,6 +14,7 @@ func (t *Tenant) Delete(ctx context.Context) error {
 		return err
 	}
 	detached := &detachment{tenant: t}
+	defer t.startNameMarkerUpdate()
 	return t.runTask(ctx, lifecycle.DeleteRequested, handlers{
 		lifecycle.Detach:      reportOutcome(detached.detach),
 		lifecycle.MarkDeleted: reportOutcome(naming{executor: t.executor}.markDeleted),

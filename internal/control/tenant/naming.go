@@ -9,13 +9,14 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-// holderTimeout bounds the write of a name's holder, which the next audit repeats if it fails.
+// holderTimeout bounds a stall of the write of a name's holder, which the next audit repeats if it fails.
 const holderTimeout = 5 * time.Second
 
 type bindFunc func(context.Context, objectstore.Store, string, chain.TenantID) error
@@ -59,12 +60,21 @@ func (n naming) recordName(ctx context.Context) error {
 }
 
 func recordHolder(ctx context.Context, tenant *Tenant) {
-	ctx, cancel := context.WithTimeout(ctx, holderTimeout)
+	ctx, cancel := progress.WithStallTimeout(ctx, holderTimeout)
 	defer cancel()
 	err := catalog.RecordHolder(ctx, tenant.host.Store, tenant.name, tenant.id)
 	if err != nil && tenant.host.tasks.Context().Err() == nil {
 		slog.Warn("the holder of a tenant name is recorded at the next audit", "tenant", tenant.name, "error", err)
 	}
+}
+
+// startNameMarkerUpdate follows a deletion, undeletion or expiry. If it fails, the next listing does its work.
+func (t *Tenant) startNameMarkerUpdate() {
+	t.host.tasks.Go(func(ctx context.Context) {
+		if err := catalog.UpdateNameMarker(ctx, t.host.Store, t.name); err != nil {
+			slog.Debug("the marker of a tenant name is not updated", "tenant", t.name, "error", err)
+		}
+	})
 }
 
 // markDeleted deletes the tenant. After an undeletion that did not finish, it restores the earlier time of deletion.

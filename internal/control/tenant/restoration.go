@@ -21,6 +21,9 @@ import (
 // undeletes the tenant. undoTxid is the last txid before that transaction.
 func (t *Tenant) Restore(ctx context.Context, point chain.Point) (restored chain.Position, undoTxid chain.Txid, err error) {
 	task, names := &restoration{detachment: detachment{tenant: t}, point: point}, naming{executor: t.executor}
+	if t.Deleted() {
+		defer t.startNameMarkerUpdate()
+	}
 	err = t.runTask(ctx, lifecycle.RestoreRequested, handlers{
 		lifecycle.VerifyBackup:    task.restoreAndVerify,
 		lifecycle.Detach:          reportOutcome(task.detach),

@@ -65,6 +65,7 @@ func (s source) OnOwnershipLost() { s.requestUnload(lifecycle.OwnershipLost) }
 
 func (s source) OnExpired() {
 	if current := s.getBackup().Manifest(); current.IsExpired() && !current.IsFence() {
+		s.startNameMarkerUpdate()
 		s.requestUnload(lifecycle.ExpiryFinished)
 	} else {
 		s.requestUnload(lifecycle.OwnershipLost)

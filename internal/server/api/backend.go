@@ -36,9 +36,11 @@ type Backend interface {
 	// returns the position that the point resolved to.
 	Fork(ctx context.Context, request ForkRequest) (Tenant, chain.Position, error)
 
-	// ListTenants returns the tenants whose names sort after the given one, deleted ones
-	// included, and the name to continue after, which is "" at the end.
-	ListTenants(ctx context.Context, after string, limit int) (tenants []adminapi.TenantEntry, next string, err error)
+	// ListTenants returns the tenants whose names sort after the given one,
+	// and the name to continue after, which is "" at the end.
+	ListTenants(
+		ctx context.Context, after string, limit int, includeDeleted bool,
+	) (tenants []adminapi.TenantEntry, next string, err error)
 	// ListNodes returns every registered node. The result may come from a cache.
 	ListNodes(ctx context.Context) ([]adminapi.Node, error)
 	// LocalStatuses returns the status of each tenant of this node, without I/O.

@@ -27,7 +27,7 @@ func (h *Handler) serveTenantList(c *call) error {
 		}
 		cursor = advanceCursor(cursor, prefix)
 	}
-	tenants, next, err := h.backend.ListTenants(c.getContext(), cursor, limit)
+	tenants, next, err := h.backend.ListTenants(c.getContext(), cursor, limit, includeDeleted)
 	if !strings.HasPrefix(next, prefix) {
 		next = ""
 	}

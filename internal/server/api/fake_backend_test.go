@@ -90,7 +90,7 @@ func (n *fakeNode) Fork(ctx context.Context, request ForkRequest) (Tenant, chain
 	return fork, resolveFakePoint(request.Point), err
 }
 
-func (n *fakeNode) ListTenants(_ context.Context, after string, limit int) (entries []adminapi.TenantEntry, next string, _ error) {
+func (n *fakeNode) ListTenants(_ context.Context, after string, limit int, _ bool) (entries []adminapi.TenantEntry, next string, _ error) {
 	defer n.cluster.lock()()
 	for _, name := range slices.Sorted(maps.Keys(n.cluster.tenants)) {
 		if len(entries) == limit {

@@ -3,14 +3,12 @@ package node
 import (
 	"context"
 	"io"
-	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/control/tenant"
 	"bilberry.dev/bilberry/internal/server/api"
@@ -71,7 +69,7 @@ func (b backend) waitUntilJoined(ctx context.Context) error {
 // checkNameBinding returns failure.NotOwner if name has been reused. A location
 // cannot show that: it may be cached, or come from a lookup that began before the request.
 func (b backend) checkNameBinding(ctx context.Context, name string, id chain.TenantID) error {
-	ctx, cancel := context.WithTimeout(ctx, bindingTimeout)
+	ctx, cancel := progress.WithStallTimeout(ctx, bindingTimeout)
 	defer cancel()
 	switch bound, err := catalog.ResolveName(ctx, b.store, name); {
 	case failure.CodeOf(err) == failure.Internal:
@@ -131,50 +129,32 @@ func (b backend) Fork(ctx context.Context, request api.ForkRequest) (api.Tenant,
 	return apiTenant{fork}, position, err
 }
 
-func (b backend) ListTenants(ctx context.Context, after string, limit int) ([]adminapi.TenantEntry, string, error) {
+func (b backend) ListTenants(
+	ctx context.Context, after string, limit int, includeDeleted bool,
+) ([]adminapi.TenantEntry, string, error) {
 	if err := b.waitUntilJoined(ctx); err != nil {
 		return nil, "", err
 	}
-	names, err := catalog.ListNames(ctx, b.store, after, limit+1)
-	if err != nil {
-		return nil, "", err
+	tenants, next, err := catalog.ListTenants(ctx, b.store, after, limit, includeDeleted)
+	entries := make([]adminapi.TenantEntry, len(tenants))
+	for index, listed := range tenants {
+		entries[index] = describeListedTenant(listed)
 	}
-	next := ""
-	if len(names) > limit {
-		names, next = names[:limit], names[limit-1]
-	}
-	entries := make([]adminapi.TenantEntry, len(names))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(readConcurrency)
-	for index, name := range names {
-		group.Go(func() (err error) {
-			entries[index], err = b.readTenantEntry(ctx, name)
-			return err
-		})
-	}
-	err = group.Wait()
-	return slices.DeleteFunc(entries, func(entry adminapi.TenantEntry) bool { return entry.Name == "" }), next, err
+	return entries, next, err
 }
 
-// readTenantEntry returns the zero entry for a name whose tenant has expired.
-func (b backend) readTenantEntry(ctx context.Context, name string) (adminapi.TenantEntry, error) {
-	current, err := catalog.ReadManifestByName(ctx, b.store, name)
-	if failure.CodeOf(err) == failure.TenantNotFound {
-		return adminapi.TenantEntry{}, nil
-	}
-	if failure.IsDamage(err) {
-		return adminapi.TenantEntry{Name: name}, nil // The tenant's status names the damaged object.
-	}
-	if err != nil {
-		return adminapi.TenantEntry{}, err
+func describeListedTenant(listed catalog.ListedTenant) adminapi.TenantEntry {
+	current := listed.Manifest
+	if current == nil {
+		return adminapi.TenantEntry{Name: listed.Name} // The tenant's status names the damaged object.
 	}
 	return adminapi.TenantEntry{
-		Name:      name,
+		Name:      listed.Name,
 		ID:        current.Tenant,
 		Owner:     current.Owner.Stream.Node,
 		CreatedAt: current.CreatedAt.AsTime(),
 		DeletedAt: adminapi.NewOptionalTime(current.DeletedAt),
-	}, nil
+	}
 }
 
 func (b backend) ListNodes(ctx context.Context) ([]adminapi.Node, error) {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"strings"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -78,27 +77,4 @@ func decodeBinding(name string, data []byte) (manifest.Binding, error) {
 		err = fmt.Errorf("name is %q, expected %q", binding.Name, name)
 	}
 	return binding, err
-}
-
-// ListNames returns up to limit names that follow after in key order, those of
-// deleted tenants included. It is a listing, so it may omit recent names.
-func ListNames(ctx context.Context, store objectstore.Store, after string, limit int) ([]string, error) {
-	startAfter := ""
-	if after != "" {
-		startAfter = register.CopyKeys(NameKey(after))[1]
-	}
-	var names []string
-	for object, err := range store.List(ctx, namePrefix, startAfter) {
-		if err != nil {
-			return nil, fmt.Errorf("list tenant names: %w", err)
-		}
-		if len(names) >= limit {
-			break
-		}
-		name, _, _ := strings.Cut(strings.TrimPrefix(object.Key, namePrefix), "/")
-		if len(names) == 0 || names[len(names)-1] != name {
-			names = append(names, name)
-		}
-	}
-	return names, nil
 }

@@ -1,0 +1,152 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+const (
+	listingConcurrency = 64
+	// maxScannedNameCount bounds the duration of a page that skips marked names.
+	maxScannedNameCount = 20_000
+	// markingTimeout is the most that a store which refuses writes adds to a page.
+	markingTimeout = time.Second
+)
+
+// ListedTenant is the newest tenant of a name.
+type ListedTenant struct {
+	Name string
+	// Manifest is nil if it, or the binding of Name, is damaged.
+	Manifest *manifest.Manifest
+}
+
+// ListTenants returns up to limit tenants whose names follow after in key order, and the value of after for the
+// next page, which is empty at the end. It omits expired tenants. It is a listing, so it may omit recent changes.
+func ListTenants(
+	ctx context.Context, store objectstore.Store, after string, limit int, includeDeleted bool,
+) (tenants []ListedTenant, next string, err error) {
+	var candidates []listedName
+	scannedCount, lastName := 0, ""
+	for listed, err := range scanNames(ctx, store, namePrefix, after) {
+		if err != nil {
+			return nil, "", err
+		}
+		isOmitted := listed.hasMarker(markerExpired) || !includeDeleted && listed.hasMarker(markerDeleted)
+		if scannedCount++; scannedCount > maxScannedNameCount || !isOmitted && len(candidates) == limit {
+			next = lastName
+			break
+		}
+		if lastName = listed.name; !isOmitted {
+			candidates = append(candidates, listed)
+		}
+	}
+	tenants = make([]ListedTenant, len(candidates))
+	group, ctx := errgroup.WithContext(ctx)
+	page := &pageReader{store: store, includeDeleted: includeDeleted}
+	group.SetLimit(listingConcurrency)
+	for index, listed := range candidates {
+		group.Go(func() (err error) {
+			tenants[index], err = page.readTenant(ctx, listed)
+			return err
+		})
+	}
+	err = group.Wait()
+	return slices.DeleteFunc(tenants, func(tenant ListedTenant) bool { return tenant.Name == "" }), next, err
+}
+
+// pageReader reads the tenants of one page.
+type pageReader struct {
+	store            objectstore.Store
+	includeDeleted   bool
+	hasMarkingFailed atomic.Bool
+}
+
+// repairMarkers marks a name that an earlier release or a crash left unmarked. That only saves later
+// reads, so after one failure the page goes on without it.
+func (p *pageReader) repairMarkers(ctx context.Context, listed listedName, kind markerKind, id chain.TenantID) {
+	ctx, cancel := progress.WithStallTimeout(ctx, markingTimeout)
+	defer cancel()
+	if !p.hasMarkingFailed.Load() && listed.updateMarkers(ctx, p.store, kind, id) != nil {
+		p.hasMarkingFailed.Store(true)
+	}
+}
+
+// readTenant returns the zero value for a name that the listing omits.
+func (p *pageReader) readTenant(ctx context.Context, listed listedName) (ListedTenant, error) {
+	current, kind, err := readMarkedState(ctx, p.store, listed.name)
+	switch {
+	case failure.CodeOf(err) == failure.TenantNotFound:
+		return ListedTenant{}, nil
+	case failure.IsDamage(err):
+		return ListedTenant{Name: listed.name}, nil
+	case err != nil:
+		return ListedTenant{}, err
+	}
+	p.repairMarkers(ctx, listed, kind, current.Tenant)
+	if current.IsExpired() || current.IsDeleted() && !p.includeDeleted {
+		return ListedTenant{}, nil
+	}
+	return ListedTenant{Name: listed.name, Manifest: current}, nil
+}
+
+// ListNames returns up to limit names that follow after in key order, those of
+// deleted tenants included. It is a listing, so it may omit recent names.
+func ListNames(ctx context.Context, store objectstore.Store, after string, limit int) (names []string, _ error) {
+	for listed, err := range scanNames(ctx, store, namePrefix, after) {
+		if err != nil {
+			return nil, err
+		}
+		if len(names) >= limit {
+			break
+		}
+		names = append(names, listed.name)
+	}
+	return names, nil
+}
+
+// listedName is the objects of one name in a listing.
+type listedName struct {
+	name    string
+	objects []objectstore.ObjectInfo
+}
+
+// scanNames yields the names that follow after and whose keys start with prefix.
+func scanNames(ctx context.Context, store objectstore.Store, prefix, after string) iter.Seq2[listedName, error] {
+	startAfter := ""
+	if after != "" {
+		startAfter = register.CopyKeys(NameKey(after))[1] // Markers sort before the binding.
+	}
+	return func(yield func(listedName, error) bool) {
+		var current listedName
+		for object, err := range store.List(ctx, prefix, startAfter) {
+			if err != nil {
+				yield(listedName{}, fmt.Errorf("list tenant names: %w", err))
+				return
+			}
+			if name, _, _ := strings.Cut(strings.TrimPrefix(object.Key, namePrefix), "/"); name != current.name {
+				if current.name != "" && !yield(current, nil) {
+					return
+				}
+				current = listedName{name: name}
+			}
+			current.objects = append(current.objects, object)
+		}
+		if current.name != "" {
+			yield(current, nil)
+		}
+	}
+}
