@@ -185,11 +185,16 @@ func (r *replica) handleTimeout(ctx context.Context, round uint64) {
 	state, members := r.service.readEpochState(ctx, r.log)
 	r.mutex.Lock()
 	suspected := r.watcher.CompleteIndexRead(round, state, members)
+	silentTicks, graceTicks := r.watcher.GetSilence()
 	r.mutex.Unlock()
 	if state == protocol.EpochSealed {
 		r.service.recordSealed(r.log)
 	} else if suspected {
 		r.service.suspicionCount.Add(1)
+		if state == protocol.EpochOpen {
+			slog.Warn("fencing a silent owner", "log", r.log,
+				"silence", r.service.convertTicks(silentTicks), "grace", r.service.convertTicks(graceTicks))
+		}
 		if _, err := r.service.recoverEpoch(ctx, r.log, false); err != nil && ctx.Err() == nil {
 			slog.Warn("recovery of a suspected owner's log failed", "log", r.log, "error", err)
 		}

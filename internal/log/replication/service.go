@@ -7,8 +7,10 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -98,7 +100,7 @@ func NewService(options Options) (*Service, error) {
 		return nil, fmt.Errorf("list replica copies: %w", err)
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.transport = newTransport(s.ctx, options, s.receiveMessage)
+	s.transport = newTransport(s.ctx, options, s.receiveMessage, s.cancelGrace)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, name := range names {
@@ -182,6 +184,20 @@ func (s *Service) answerRequest(request protocol.Message, reply sendFunc) {
 	}
 }
 
+// cancelGrace lets the replicas of node's logs suspect it after the plain suspect timeout.
+func (s *Service) cancelGrace(node string) {
+	s.mutex.Lock()
+	replicas := slices.Collect(maps.Values(s.replicas))
+	s.mutex.Unlock()
+	for _, r := range replicas {
+		if r.log.Stream.Node == node {
+			r.mutex.Lock()
+			r.watcher.CancelGrace()
+			r.mutex.Unlock()
+		}
+	}
+}
+
 // isSealed requires s.mutex.
 func (s *Service) isSealed(log protocol.LogID) bool {
 	epoch, found := s.sealedEpochs[log.Stream]
@@ -201,8 +217,10 @@ func (s *Service) recordSealed(log protocol.LogID) {
 	s.dropOwnCopies(log)
 }
 
-func (s *Service) newTicker() *time.Ticker {
-	return time.NewTicker(s.options.SuspectTimeout / protocol.SuspectTicks)
+func (s *Service) newTicker() *time.Ticker { return time.NewTicker(s.convertTicks(1)) }
+
+func (s *Service) convertTicks(tickCount int) time.Duration {
+	return time.Duration(tickCount) * (s.options.SuspectTimeout / protocol.SuspectTicks)
 }
 
 // generateNonce returns a nonzero random number.

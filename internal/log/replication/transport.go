@@ -29,13 +29,17 @@ type transport struct {
 	ctx     context.Context
 	options Options
 	receive func(protocol.Message, sendFunc)
+	// onRefused runs after a dial that failed without a timeout. A node that is only busy refuses none.
+	onRefused func(node string)
 
 	mutex  sync.Mutex
 	queues map[string]*sendQueue
 }
 
-func newTransport(ctx context.Context, options Options, receive func(protocol.Message, sendFunc)) *transport {
-	return &transport{ctx: ctx, options: options, receive: receive, queues: map[string]*sendQueue{}}
+func newTransport(
+	ctx context.Context, options Options, receive func(protocol.Message, sendFunc), onRefused func(node string),
+) *transport {
+	return &transport{ctx: ctx, options: options, receive: receive, onRefused: onRefused, queues: map[string]*sendQueue{}}
 }
 
 // sendMessages is a sendFunc. A message to this node is handled before it returns.
@@ -76,11 +80,19 @@ func (t *transport) runConnection(node string, queue *sendQueue) {
 		t.serveConn(conn, queue)
 	} else {
 		slog.Debug("replication dial failed", "peer", node, "error", err)
+		if ctx.Err() == nil && !isTimeout(err) {
+			t.onRefused(node)
+		}
 		contextutil.Sleep(t.ctx, t.options.SuspectTimeout/16)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	delete(t.queues, node)
+}
+
+func isTimeout(err error) bool {
+	networkError, isNetworkError := errors.AsType[net.Error](err)
+	return isNetworkError && networkError.Timeout() || errors.Is(err, context.DeadlineExceeded)
 }
 
 // serveConn closes conn after two suspect timeouts without a message, whether it is broken or unused.

@@ -19,6 +19,8 @@ type Watcher struct {
 	waitTicks    int // Ticks until the timeout.
 	agreeing     []string
 	readingIndex bool
+	lateness     lateness
+	hasHeartbeat bool
 }
 
 // NewWatcher returns the watcher of node's copy. request identifies it in replies.
@@ -29,12 +31,25 @@ func NewWatcher(log LogID, node string, request uint64) *Watcher {
 	}
 }
 
-// IsOwnerAlive reports whether the leader sent a message within the last half suspect timeout.
-func (w *Watcher) IsOwnerAlive() bool { return w.silentTicks < SuspectTicks/2 }
+// IsOwnerAlive reports whether the leader sent a message within the last half suspect timeout, plus its grace.
+func (w *Watcher) IsOwnerAlive() bool {
+	return w.silentTicks < SuspectTicks/2+w.lateness.getGraceTicks()
+}
+
+// GetSilence returns the ticks since the leader's last message, and the extension of the timeout for a busy owner.
+func (w *Watcher) GetSilence() (silentTicks, graceTicks int) {
+	return w.silentTicks, w.lateness.getGraceTicks()
+}
+
+// CancelGrace records that the owner's process has ended, so its silence is not that of a busy node.
+func (w *Watcher) CancelGrace() { w.lateness = lateness{} }
 
 // ReceiveAppend records a message from the leader and cancels any suspicion.
 func (w *Watcher) ReceiveAppend(request Message) {
-	w.silentTicks, w.peers = 0, w.peers[:1]
+	if w.hasHeartbeat {
+		w.lateness.recordHeartbeat(w.silentTicks)
+	}
+	w.silentTicks, w.hasHeartbeat, w.peers = 0, true, w.peers[:1]
 	for _, proof := range request.Proofs {
 		w.addPeer(proof.Node)
 	}
@@ -58,14 +73,24 @@ func (w *Watcher) restartTimeout(waitTicks int) {
 func (w *Watcher) Tick() []Message {
 	w.silentTicks++
 	w.waitTicks--
+	nodes := w.peers
 	if w.waitTicks >= replyTicks {
-		return nil
+		if w.silentTicks < replyTicks || !w.isWithinGrace() {
+			return nil
+		}
+		// A refused connection must cancel the grace before other members ask whether the owner is alive.
+		nodes = nodes[:1]
 	}
-	queries := make([]Message, len(w.peers))
-	for index, node := range w.peers {
+	queries := make([]Message, len(nodes))
+	for index, node := range nodes {
 		queries[index] = Message{Kind: KindQuery, From: w.node, To: node, Log: w.log, Request: w.request, Round: w.round}
 	}
 	return queries
+}
+
+func (w *Watcher) isWithinGrace() bool {
+	graceTicks := w.lateness.getGraceTicks()
+	return graceTicks > 0 && w.silentTicks < SuspectTicks+graceTicks
 }
 
 // ReceiveState handles the reply to a query. It returns the offset for Copy.Release,
@@ -73,6 +98,9 @@ func (w *Watcher) Tick() []Message {
 func (w *Watcher) ReceiveState(state Message) (released uint64) {
 	if state.Request != w.request || state.Round != w.round {
 		return 0
+	}
+	if state.From == w.log.Stream.Node && state.Has(FlagFenced) {
+		w.CancelGrace()
 	}
 	switch {
 	case !state.Has(FlagAlive):
@@ -83,7 +111,7 @@ func (w *Watcher) ReceiveState(state Message) (released uint64) {
 		w.restartTimeout(nonMemberTicks)
 		return state.Start
 	default:
-		w.restartTimeout(SuspectTicks / 2)
+		w.restartTimeout(max(w.waitTicks, SuspectTicks/2))
 	}
 	return 0
 }
@@ -91,7 +119,7 @@ func (w *Watcher) ReceiveState(state Message) (released uint64) {
 // TakeIndexRead reports whether the timeout ended without any sign of the
 // leader, so that the driver should read the index. CompleteIndexRead must follow.
 func (w *Watcher) TakeIndexRead() (round uint64, due bool) {
-	if w.waitTicks > 0 || w.readingIndex {
+	if w.waitTicks > 0 || w.readingIndex || w.isWithinGrace() {
 		return 0, false
 	}
 	w.readingIndex = true
