@@ -10,8 +10,11 @@ import (
 type queueClass int
 
 const (
-	classLockHolder queueClass = iota
-	classNew
+	classNew queueClass = iota
+	classLockHolder
+	// classFavored has at most one long Task for each slot, which stays in it until it ends. With round robin
+	// alone, an overloaded tenant's statements would all advance together, and all reach their timeout.
+	classFavored
 	classLong
 	classCount
 )
@@ -23,17 +26,42 @@ type Group struct {
 	unslottedCount, waitingCount atomic.Int32
 
 	// The scheduler's mutex guards the rest.
-	usedTime  time.Duration
-	queues    [classCount][]*Task
-	lastClass queueClass
+	usedTime     time.Duration
+	queues       [classCount][]*Task
+	lastClass    queueClass
+	favoredCount int
+}
+
+// assignClass chooses the queue in which t waits next.
+func (g *Group) assignClass(t *Task) {
+	switch {
+	case t.class == classFavored:
+	case t.isLockHolder:
+		t.class = classLockHolder
+	case !t.isLong():
+		t.class = classNew
+	case g.favoredCount < g.scheduler.slotCount:
+		t.class = classFavored
+		g.favoredCount++
+	default:
+		t.class = classLong
+	}
+}
+
+// resetClass records that t no longer competes for a slot.
+func (g *Group) resetClass(t *Task) {
+	if t.class == classFavored {
+		g.favoredCount--
+	}
+	t.class = classNew
 }
 
 // selectTask returns the first Task of the next queue that has one. It requires a waiting Task.
-func (g *Group) selectTask() (*Task, queueClass) {
+func (g *Group) selectTask() *Task {
 	for {
 		g.lastClass = (g.lastClass + 1) % classCount
 		if queue := g.queues[g.lastClass]; len(queue) > 0 {
-			return queue[0], g.lastClass
+			return queue[0]
 		}
 	}
 }

@@ -51,10 +51,11 @@ func (s *Scheduler) NewGroup() *Group {
 }
 
 // acquireSlot releases what t has, and waits in its Group's queue. It returns false if t's context ends first.
-func (s *Scheduler) acquireSlot(t *Task, class queueClass) bool {
+func (s *Scheduler) acquireSlot(t *Task) bool {
 	s.mutex.Lock()
 	s.releaseLocked(t)
-	s.enqueue(t, class)
+	t.group.assignClass(t)
+	s.enqueue(t)
 	s.dispatch()
 	s.mutex.Unlock()
 	select {
@@ -68,7 +69,8 @@ func (s *Scheduler) acquireSlot(t *Task, class queueClass) bool {
 	case <-t.granted:
 		return true
 	default:
-		s.dequeue(t, class)
+		s.dequeue(t)
+		t.group.resetClass(t)
 		return false
 	}
 }
@@ -77,6 +79,7 @@ func (s *Scheduler) release(t *Task) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.releaseLocked(t)
+	t.group.resetClass(t)
 	s.dispatch()
 }
 
@@ -96,18 +99,18 @@ func (s *Scheduler) releaseLocked(t *Task) {
 	t.state = stateReleased
 }
 
-func (s *Scheduler) enqueue(t *Task, class queueClass) {
+func (s *Scheduler) enqueue(t *Task) {
 	g := t.group
 	if g.waitingCount.Add(1) == 1 {
 		g.usedTime = max(g.usedTime, s.virtualTime)
 		s.waiting = append(s.waiting, g)
 	}
-	g.queues[class] = append(g.queues[class], t)
+	g.queues[t.class] = append(g.queues[t.class], t)
 }
 
-func (s *Scheduler) dequeue(t *Task, class queueClass) {
+func (s *Scheduler) dequeue(t *Task) {
 	g := t.group
-	g.queues[class] = removeElement(g.queues[class], t)
+	g.queues[t.class] = removeElement(g.queues[t.class], t)
 	if g.waitingCount.Add(-1) == 0 {
 		s.waiting = removeElement(s.waiting, g)
 	}
@@ -125,8 +128,8 @@ func (s *Scheduler) dispatch() {
 		if g == nil {
 			break
 		}
-		t, class := g.selectTask()
-		s.dequeue(t, class)
+		t := g.selectTask()
+		s.dequeue(t)
 		s.virtualTime = max(s.virtualTime, g.usedTime)
 		t.grantTime = time.Now()
 		s.holders = append(s.holders, t)

@@ -105,8 +105,23 @@ func TestLongTasksDelayNeitherTheLockHolderNorShortTasksOfTheirGroup(t *testing.
 		group := f.startScans(128)
 		time.Sleep(time.Second)
 		require.Zero(t, f.compute(group, 300*time.Microsecond, true))
-		require.LessOrEqual(t, f.compute(group, 300*time.Microsecond, false), 2*time.Millisecond)
-		require.LessOrEqual(t, f.compute(group, 100*time.Millisecond, true), 102*time.Millisecond)
+		require.LessOrEqual(t, f.compute(group, 300*time.Microsecond, false), 4*time.Millisecond)
+		require.LessOrEqual(t, f.compute(group, 100*time.Millisecond, true), 204*time.Millisecond)
+	})
+}
+
+func TestOverloadedGroupFinishesSomeTasksEarly(t *testing.T) {
+	runWithScheduler(t, 2, func(t *testing.T, f *fixture) {
+		group := f.NewGroup()
+		var finishedCount atomic.Int64
+		for range 128 {
+			f.workers.Go(func() {
+				f.compute(group, 50*time.Millisecond, false)
+				finishedCount.Add(1)
+			})
+		}
+		time.Sleep(2 * time.Second) // Round robin would finish none.
+		require.GreaterOrEqual(t, finishedCount.Load(), int64(16))
 	})
 }
 

@@ -34,6 +34,7 @@ type Task struct {
 	sampleTime time.Time
 	runTime    time.Duration // measured only up to shortDuration
 
+	class     queueClass
 	granted   chan struct{}
 	grantTime time.Time
 }
@@ -127,13 +128,7 @@ func (t *Task) waitForSlot() {
 	if t.granted == nil {
 		t.granted = make(chan struct{}, 1)
 	}
-	class := classNew
-	if t.isLockHolder {
-		class = classLockHolder
-	} else if t.isLong() {
-		class = classLong
-	}
-	if t.group.scheduler.acquireSlot(t, class) {
+	if t.group.scheduler.acquireSlot(t) {
 		t.state = stateSlotted
 	} else {
 		t.Finish() // It only has to notice the end of its context and roll back.

@@ -88,7 +88,7 @@ func TestQueuedStatementsEndAtTheirTimeout(t *testing.T) {
 		for range 8 {
 			session := fixture.OpenSession(t)
 			scans.Go(func() {
-				assert.ErrorContains(t, runForDuration(t.Context(), session, 100*time.Millisecond), "query timeout of 200ms")
+				assert.ErrorContains(t, runForDuration(t.Context(), session, 300*time.Millisecond), "query timeout of 200ms")
 			})
 		}
 		scans.Wait()
