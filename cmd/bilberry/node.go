@@ -5,8 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/server/node"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -26,7 +28,9 @@ func newNodeCommand() *cobra.Command {
 			}
 			handler := slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: settings.LogLevel})
 			slog.SetDefault(slog.New(handler).With("node", settings.NodeID))
-			return node.Run(command.Context(), settings, getVersion(), node.Environment{})
+			machine := resource.Capacities{}.ApplyDefaults()
+			go resource.LimitRuntimeMemory(command.Context(), machine.MemoryBytes, engine.GetMappedHeapBytes)
+			return node.Run(command.Context(), settings, getVersion(), node.Environment{Capacities: machine})
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", "", "YAML `FILE` with the node's settings")

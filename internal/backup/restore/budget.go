@@ -9,19 +9,23 @@ import (
 const (
 	// A restore is short if its database and its uncompressed log have at most shortRestoreBytes together.
 	shortRestoreBytes = 256 << 20
-	shortMemoryLimit  = 160 << 20
-	longMemoryLimit   = 400 << 20
 )
 
 // Budget bounds the memory of the restores that share it. They start in FIFO
 // order, except that a short one never waits for a long one.
 type Budget struct {
-	short, long *semaphore.Weighted
+	short, long                     *semaphore.Weighted
+	shortLimitBytes, longLimitBytes int64
 }
 
-// NewBudget returns a Budget of 560 MiB.
-func NewBudget() *Budget {
-	return &Budget{short: semaphore.NewWeighted(shortMemoryLimit), long: semaphore.NewWeighted(longMemoryLimit)}
+// NewBudget returns a Budget of limitBytes, of which 2/7 are for short restores.
+func NewBudget(limitBytes int64) *Budget {
+	shortBytes := limitBytes * 2 / 7
+	longBytes := limitBytes - shortBytes
+	return &Budget{
+		short: semaphore.NewWeighted(shortBytes), long: semaphore.NewWeighted(longBytes),
+		shortLimitBytes: shortBytes, longLimitBytes: longBytes,
+	}
 }
 
 // reserveMemory waits until a restore of inputBytes may use memoryBytes. A nil Budget admits everything.
@@ -29,9 +33,9 @@ func (b *Budget) reserveMemory(ctx context.Context, inputBytes, memoryBytes int6
 	if b == nil {
 		return func() {}, nil
 	}
-	pool, weight := b.short, min(memoryBytes, shortMemoryLimit)
+	pool, weight := b.short, min(memoryBytes, b.shortLimitBytes)
 	if inputBytes > shortRestoreBytes {
-		pool, weight = b.long, min(memoryBytes, longMemoryLimit)
+		pool, weight = b.long, min(memoryBytes, b.longLimitBytes)
 	}
 	if err := pool.Acquire(ctx, weight); err != nil {
 		return nil, err

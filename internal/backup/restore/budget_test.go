@@ -18,13 +18,13 @@ import (
 func TestBudgetLimitsConcurrentShortRestoresWhileALongOneRuns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const databaseSize, restoreCount = 1 << 20, 8
-		store, budget := memstore.New(), NewBudget()
+		store, budget := memstore.New(), NewBudget(560<<20)
 		f := newFixture(t, store, historytest.New(1, 4096, databaseSize/4096))
 		f.addSnapshot()
 		restoreMemory := databaseSize + f.manifest.CurrentGeneration().Snapshot.StoredBytes
-		_, err := budget.reserveMemory(t.Context(), shortRestoreBytes+1, 2*longMemoryLimit)
+		_, err := budget.reserveMemory(t.Context(), shortRestoreBytes+1, 2*budget.longLimitBytes)
 		require.NoError(t, err)
-		_, err = budget.reserveMemory(t.Context(), 0, shortMemoryLimit-3*restoreMemory)
+		_, err = budget.reserveMemory(t.Context(), 0, budget.shortLimitBytes-3*restoreMemory)
 		require.NoError(t, err)
 
 		var startedCount atomic.Int32

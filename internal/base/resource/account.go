@@ -15,8 +15,6 @@ type Account struct {
 }
 
 const (
-	// Half of the memory is left for the garbage collector and for work that has a fixed bound.
-	memoryDivisor = 2
 	// Inbound connections get half of the descriptors. Files and outbound connections get the other half.
 	connectionDivisor = 2
 	// connectionMemoryBytes limits the connections so that their buffers and stacks use a small part of the memory.
@@ -29,7 +27,7 @@ func NewAccount(machine Capacities) Account {
 	return Account{
 		Machine:     machine,
 		CPU:         NewPool(CPU, machine.CPUs),
-		Memory:      NewPool(Memory, machine.MemoryBytes/memoryDivisor),
+		Memory:      NewPool(Memory, machine.PlanMemory().RequestBytes),
 		Connections: NewPool(Connections, connectionCount),
 		Descriptors: NewPool(Descriptors, machine.Descriptors-connectionCount),
 		Disk:        NewPool(Disk, 0),

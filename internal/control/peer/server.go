@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/inbound"
+	"bilberry.dev/bilberry/internal/base/resource"
 )
 
 // Server answers other nodes. Every request to a node's listener passes through it.
@@ -56,6 +58,8 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	case location == "" && needsLocation && !s.admitsFirstRelease(request.Context()):
 		refuseRequest(writer, "the caller runs the first release, but no node of the store of node %s does", s.node)
 	case isPeerCall:
+		release, _ := inbound.Protect(request.Context(), resource.Node) // The node is never refused.
+		defer release()
 		s.mux.ServeHTTP(writer, request)
 	default:
 		s.public.ServeHTTP(writer, request)

@@ -21,7 +21,6 @@ import (
 )
 
 const (
-	dirtyMemoryLimit    = 512 << 20
 	recoveryConcurrency = 8
 	readBackConcurrency = 4
 	reclaimInterval     = time.Second
@@ -43,15 +42,16 @@ type host struct {
 }
 
 func newHost(ctx context.Context, options Options) *host {
+	memory := options.Resources.Machine.PlanMemory()
 	return &host{
 		Options:       options,
 		tasks:         task.NewGroup(ctx),
 		registry:      newRegistry(),
 		admission:     admission{files: options.FS, config: options.Config, log: options.Log},
-		pageBudget:    pagestore.NewBudget(dirtyMemoryLimit),
+		pageBudget:    pagestore.NewBudget(memory.DirtyPageBytes),
 		sqlScheduler:  timeslice.NewScheduler(int(options.Resources.Machine.CPUs), options.Resources.CPU),
-		heapBudget:    engine.NewHeapBudget(engine.Limits{MemoryBytes: options.Config.SQLMemoryLimit}),
-		restoreBudget: restore.NewBudget(),
+		heapBudget:    engine.NewHeapBudget(options.Resources.Memory, memory.IdleHeapBytes),
+		restoreBudget: restore.NewBudget(memory.RestoreBytes),
 		recoveries:    semaphore.NewWeighted(recoveryConcurrency),
 		readBacks:     semaphore.NewWeighted(readBackConcurrency),
 	}

@@ -43,6 +43,7 @@ func (t *Tenant) newEngineOptions() engine.Options {
 		TempDirectory: filepath.Join(settings.DataDir, TemporaryDirectory),
 		Scheduler:     t.host.sqlScheduler,
 		HeapBudget:    t.host.heapBudget,
+		Name:          t.name,
 		Limits: engine.Limits{
 			QueryTimeout:       settings.QueryTimeout,
 			TransactionTimeout: settings.TransactionTimeout,

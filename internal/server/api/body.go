@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	// smallBodyBytes is the limit of an admin call's JSON, and the size up to
-	// which a SQL request needs no reservation of buffer memory.
+	// smallBodyBytes is the limit of an admin call's JSON.
 	smallBodyBytes = 64 << 10
+	// initialBodyBytes bounds the first buffer of a SQL request's body.
+	initialBodyBytes = 16 << 10
 	// transferTimeout ends a request whose body or response makes no progress.
 	transferTimeout = time.Minute
 )
@@ -90,19 +91,25 @@ func (h *Handler) bufferSQLBody(c *call) error {
 	if length > limit {
 		return newTooLargeError(limit)
 	}
-	reader := &bodyReader{call: c, limit: limit}
-	buffer := bytes.NewBuffer(make([]byte, 0, min(length, smallBodyBytes)+bytes.MinRead))
-	_, err := buffer.ReadFrom(io.LimitReader(reader, smallBodyBytes))
-	if reader.err == nil {
-		if length < 0 {
-			length = limit
-		}
-		if err := c.reserve(h.limits.bufferedBytes, length); err != nil {
-			return err
-		}
-		buffer.Grow(int(max(c.request.ContentLength, 0)))
-		_, err = buffer.ReadFrom(reader)
+	if length < 0 {
+		length = limit
 	}
-	c.body = buffer.Bytes()
-	return err
+	// The buffer grows with what has arrived, so that a stalled upload holds little.
+	// Its last byte lets a read report the end of the body, or that it is too long.
+	reader := &bodyReader{call: c, limit: limit}
+	for reader.err == nil {
+		if len(c.body) == cap(c.body) {
+			capacity := min(max(2*int64(cap(c.body)), initialBodyBytes), length+1)
+			if err := c.memory.Charge(capacity - int64(cap(c.body))); err != nil {
+				return err
+			}
+			c.body = append(make([]byte, 0, capacity), c.body...)
+		}
+		byteCount, _ := reader.Read(c.body[len(c.body):cap(c.body)])
+		c.body = c.body[:len(c.body)+byteCount]
+	}
+	if errors.Is(reader.err, io.EOF) {
+		return nil
+	}
+	return reader.err
 }

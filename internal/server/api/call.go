@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/server/auth"
 )
 
@@ -29,12 +30,19 @@ type call struct {
 	// isBodyConsumed is set once reading an import has begun, after which it cannot go to another node.
 	isBodyConsumed atomic.Bool
 	reservations   []reservation
+	// memory counts what a SQL request holds until its response is written.
+	memory resource.Allowance
 }
 
 func (c *call) getContext() context.Context { return c.request.Context() }
 
 // getScope returns the name of the tenant to which access checks and limits apply, or "".
 func (c *call) getScope() string { return cmp.Or(c.tenantName, c.identity.TenantName) }
+
+// getOwner returns whose share of the node's resources the call uses.
+func (c *call) getOwner() resource.Owner {
+	return resource.SelectOwner(c.getScope(), c.identity.Access == adminapi.AccessReadOnly)
+}
 
 func (c *call) getClientAddress() string {
 	if c.fromPeer {
@@ -77,6 +85,7 @@ func (c *call) reserve(limiter *limiter, amount int64) error {
 }
 
 func (c *call) releaseReservations() {
+	c.memory.Release()
 	for _, reserved := range c.reservations {
 		reserved.release()
 	}

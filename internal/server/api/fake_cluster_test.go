@@ -15,6 +15,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -75,6 +76,7 @@ func startCluster(t testing.TB, nodeCount int, overrides ...string) *fakeCluster
 		require.NoError(t, getError(membership.Register(t.Context(), func(*cluster.Record) {})))
 		node.handler = NewHandler(Options{
 			Backend: node, Config: settings, Membership: membership,
+			Resources: resource.Account{Memory: resource.NewPool(resource.Memory, 1<<30)},
 			BucketKey: func(key string) string { return "prefix/" + key },
 			Metrics:   metrics.NewExporter(func() metrics.Snapshot { return metrics.Snapshot{} }),
 		})

@@ -10,6 +10,8 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/inbound"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
@@ -27,6 +29,8 @@ type Options struct {
 	Clock clock.Clock
 	// FS holds the audit log. The default is vfs.OS.
 	FS vfs.FS
+	// Resources provides the memory and connections of requests.
+	Resources resource.Account
 	// Membership carries requests to other nodes.
 	Membership *cluster.Membership
 	// BucketKey converts a prefix-relative object key to the form that users see.
@@ -68,8 +72,8 @@ func NewHandler(options Options) *Handler {
 		backend:       options.Backend,
 		mux:           http.NewServeMux(),
 		authenticator: auth.NewAuthenticator(settings.AdminToken, settings.ClusterSecret, settings.TokenKeys, options.Clock),
-		sqlServer:     hrana.NewServer(hrana.Options{MaxRequestBytes: settings.MaxRequestBytes}),
-		limits:        newLimits(settings),
+		sqlServer:     hrana.NewServer(hrana.Options{Memory: options.Resources.Memory}),
+		limits:        newLimits(settings, options.Resources),
 		operations:    newOperationTable(settings.NodeID),
 		auditLog:      auditLog{files: vfs.OrOS(options.FS), path: filepath.Join(settings.DataDir, "audit.log"), node: settings.NodeID},
 		routeTimeout:  defaultRouteTimeout,
@@ -151,6 +155,11 @@ func (h *Handler) serveCall(c *call) error {
 	if err := c.parseQuery(); err != nil {
 		return err
 	}
+	releaseConnection, err := inbound.Protect(c.getContext(), c.getOwner())
+	if err != nil {
+		return err
+	}
+	defer releaseConnection()
 	defer c.releaseReservations()
 	if err := h.limits.admitCall(c); err != nil {
 		return err

@@ -8,15 +8,18 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/config"
 )
 
 const (
 	maxAdminRequests       = 4096
 	maxTenantAdminRequests = 512
-	// maxLargestBodies is how many bodies of max_request_bytes a node buffers at once.
-	maxLargestBodies = 16
-	maxRateLimiters  = 16384
+	maxRateLimiters        = 16384
+	// requestOverheadBytes is the charge for a SQL request's stack, headers and pooled buffers.
+	requestOverheadBytes = 32 << 10
+	// bulkRequestBytes is the memory above which a SQL request is refused earlier than smaller ones.
+	bulkRequestBytes = 1 << 20
 )
 
 // limits refuses work beyond the node's capacity instead of queueing it. SQL and
@@ -25,20 +28,20 @@ type limits struct {
 	sqlRequests   *limiter
 	adminRequests *limiter
 	operations    *limiter
-	bufferedBytes *limiter
+	resources     resource.Account
 	scheduling    schedulingMonitor
 	requestRate   int
 	rateLimiters  *lru.Cache[chain.TenantID, *rate.Limiter]
 }
 
-func newLimits(settings config.Config) *limits {
-	maxOperations, maxBufferedBytes := int64(settings.MaxOperations), maxLargestBodies*settings.MaxRequestBytes
+func newLimits(settings config.Config, resources resource.Account) *limits {
+	maxOperations := int64(settings.MaxOperations)
 	rateLimiters, _ := lru.New[chain.TenantID, *rate.Limiter](maxRateLimiters) // Fails only for a size below 1.
 	return &limits{
 		sqlRequests:   newLimiter("concurrent SQL requests", int64(settings.MaxRequests), int64(settings.MaxTenantRequests)),
 		adminRequests: newLimiter("concurrent admin requests", maxAdminRequests, maxTenantAdminRequests),
 		operations:    newLimiter("concurrent operations", maxOperations, (maxOperations+1)/2),
-		bufferedBytes: newLimiter("bytes of buffered requests", maxBufferedBytes, maxBufferedBytes/2),
+		resources:     resources,
 		requestRate:   settings.TenantRequestRate,
 		rateLimiters:  rateLimiters,
 	}
@@ -51,7 +54,11 @@ func (l *limits) admitCall(c *call) error {
 	if l.sqlRequests.exceedsFairShare(c.getScope(), overloadRequestCount) && l.scheduling.isDelayed() {
 		return errOverloaded
 	}
-	return c.reserve(l.sqlRequests, 1)
+	if err := c.reserve(l.sqlRequests, 1); err != nil {
+		return err
+	}
+	c.memory = l.resources.Memory.NewAllowance(c.getOwner(), bulkRequestBytes)
+	return c.memory.Charge(requestOverheadBytes)
 }
 
 // checkRate applies tenant_request_rate, with a burst of one second. Only the owner calls it.
@@ -72,7 +79,7 @@ func (l *limits) checkRate(tenant chain.TenantID) error {
 
 // limiter bounds the use of a resource, in total and by each tenant.
 type limiter struct {
-	resource    string
+	unit        string
 	nodeLimit   int64
 	tenantLimit int64
 
@@ -81,8 +88,8 @@ type limiter struct {
 	tenantUsage map[string]int64
 }
 
-func newLimiter(resource string, nodeLimit, tenantLimit int64) *limiter {
-	return &limiter{resource: resource, nodeLimit: nodeLimit, tenantLimit: tenantLimit, tenantUsage: map[string]int64{}}
+func newLimiter(unit string, nodeLimit, tenantLimit int64) *limiter {
+	return &limiter{unit: unit, nodeLimit: nodeLimit, tenantLimit: tenantLimit, tenantUsage: map[string]int64{}}
 }
 
 // exceedsFairShare reports whether the node uses more than total, and tenant at least an equal share of total.
@@ -97,10 +104,10 @@ func (l *limiter) reserve(tenant string, amount int64) (reservation, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if tenant != "" && l.tenantUsage[tenant]+amount > l.tenantLimit {
-		return reservation{}, failure.Errorf(failure.RateLimited, "tenant %q is at its limit of %d %s", tenant, l.tenantLimit, l.resource)
+		return reservation{}, failure.Errorf(failure.RateLimited, "tenant %q is at its limit of %d %s", tenant, l.tenantLimit, l.unit)
 	}
 	if l.nodeUsage+amount > l.nodeLimit {
-		return reservation{}, failure.Errorf(failure.RateLimited, "the node is at its limit of %d %s", l.nodeLimit, l.resource)
+		return reservation{}, failure.Errorf(failure.RateLimited, "the node is at its limit of %d %s", l.nodeLimit, l.unit)
 	}
 	l.nodeUsage += amount
 	l.tenantUsage[tenant] += amount

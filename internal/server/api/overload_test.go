@@ -7,12 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/config"
 )
 
 func TestSQLIsRefusedOnlyWithManyRequestsAndACPUBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		nodeLimits := newLimits(config.Default())
+		nodeLimits := newLimits(config.Default(), resource.Account{})
 		admitSQL := func() error { return nodeLimits.admitCall(&call{endpoint: &endpoint{body: hranaBody}}) }
 		nodeLimits.scheduling.startTime = time.Now().Add(-2 * maxSchedulingDelay)
 		for range overloadRequestCount + 1 {

@@ -18,6 +18,9 @@ const clientAddressHeader = "Bilberry-Client-Address"
 // forwardedHeaders must not include Idempotency-Key, with which http.Transport repeats a POST.
 var forwardedHeaders = []string{"Authorization", "Content-Type", "Prefer", client.QueryTimeoutHeader}
 
+// maxSocketBufferBytes is how much of a relayed response Linux may hold for this node, by default.
+const maxSocketBufferBytes = 6 << 20
+
 type copyBuffer [64 << 10]byte
 
 var copyBuffers = sync.Pool{New: func() any { return new(copyBuffer) }}
@@ -29,6 +32,12 @@ func (h *Handler) forwardCall(c *call, target peer.Address) error {
 	if c.fromPeer {
 		return failure.Errorf(failure.NotOwner, "node %s is not the owner", h.options.Config.NodeID)
 	}
+	// The response is charged first, because a refusal after the request was sent could hide a commit.
+	usedBytes := c.memory.GetUsedBytes()
+	if err := c.memory.Charge(int64(len(copyBuffer{}))); err != nil {
+		return err
+	}
+	defer c.memory.ForceResize(usedBytes)
 	request, err := h.newForwardedRequest(c, target.URL)
 	if err != nil {
 		return err
@@ -45,6 +54,7 @@ func (h *Handler) forwardCall(c *call, target peer.Address) error {
 		_, _ = io.Copy(io.Discard, response.Body) // Lets the transport reuse the connection.
 		return failure.Errorf(failure.NotOwner, "node %s is not the owner", target.Node)
 	}
+	c.memory.ForceResize(c.memory.GetUsedBytes() + min(max(0, response.ContentLength), maxSocketBufferBytes))
 	if err := c.relayResponse(response); err != nil {
 		return delivery.NewLostResponseError(request, err)
 	}

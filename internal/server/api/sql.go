@@ -1,15 +1,15 @@
 package api
 
 import (
-	"bytes"
 	"context"
-	"io"
 	"net/http"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/server/hrana"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
+
+type hranaMethod func(context.Context, http.ResponseWriter, []byte, hrana.Target) error
 
 func (h *Handler) servePipeline(c *call, tenant Tenant) error {
 	return h.serveSQL(c, tenant, h.sqlServer.ServePipeline)
@@ -19,7 +19,7 @@ func (h *Handler) serveCursor(c *call, tenant Tenant) error {
 	return h.serveSQL(c, tenant, h.sqlServer.ServeCursor)
 }
 
-func (h *Handler) serveSQL(c *call, tenant Tenant, serve func(http.ResponseWriter, *http.Request, hrana.Target) error) error {
+func (h *Handler) serveSQL(c *call, tenant Tenant, serve hranaMethod) error {
 	if err := h.limits.checkRate(tenant.ID()); err != nil {
 		return err
 	}
@@ -28,9 +28,9 @@ func (h *Handler) serveSQL(c *call, tenant Tenant, serve func(http.ResponseWrite
 	if err != nil {
 		return err
 	}
-	request := *c.request.WithContext(ctx)
-	request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(c.body)), int64(len(c.body))
-	return serve(&c.writer, &request, hrana.Target{
+	return serve(ctx, &c.writer, c.body, hrana.Target{
+		Memory:      &c.memory,
+		Owner:       c.getOwner(),
 		Tenant:      tenant.ID(),
 		ReadOnly:    readOnly,
 		OpenSession: func(ctx context.Context) (*engine.Session, error) { return tenant.OpenSession(ctx, readOnly) },

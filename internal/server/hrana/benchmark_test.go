@@ -2,12 +2,10 @@ package hrana
 
 import (
 	"bytes"
-	"io"
-	"net/http"
 	"net/http/httptest"
-	"strings"
 	"testing"
 
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
@@ -27,13 +25,14 @@ func BenchmarkPipeline(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			s := startServer(b, Options{}, engine.Limits{})
 			s.postPipeline("", buildExecute("INSERT INTO items VALUES (7, 0)"), closeRequest)
-			reader, recorder := strings.NewReader(body), httptest.NewRecorder()
-			request := (&http.Request{Body: io.NopCloser(reader), ContentLength: reader.Size()}).WithContext(b.Context())
+			pool := resource.NewPool(resource.Memory, 1<<30)
+			s.target.Memory = new(pool.NewAllowance(s.target.Owner, 1<<20))
+			recorder := httptest.NewRecorder()
 			b.ReportAllocs()
 			for b.Loop() {
-				reader.Reset(body)
+				s.target.Memory.Release()
 				recorder.Body.Reset()
-				if err := s.server.ServePipeline(recorder, request, s.target); err != nil || bytes.Contains(recorder.Body.Bytes(), []byte("message")) {
+				if err := s.server.ServePipeline(b.Context(), recorder, []byte(body), s.target); err != nil || bytes.Contains(recorder.Body.Bytes(), []byte("message")) {
 					b.Fatal(err, recorder.Body)
 				}
 			}

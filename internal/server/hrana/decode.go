@@ -10,19 +10,44 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/mailru/easyjson/jlexer"
 
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
-const maxConditionDepth = 64
+const (
+	maxConditionDepth = 64
+	// maxElementCount bounds each array of a body, and its requests and steps together.
+	// The results of more statements than this would exceed the response limit.
+	maxElementCount = 250_000
+	// elementBytes is the charge for a decoded element, with the spare capacity of its slice.
+	elementBytes   = 256
+	conditionBytes = 64
+	// resultBytes is charged in advance for each request and step. It covers a result without rows, or
+	// the error of a step that is not run, so a batch of writes is refused before it starts or not at all.
+	resultBytes = 384
+)
 
 // decoder reads and validates a request without reflection. It stops at the
 // first invalid element, so its memory use is proportional to the input.
-type decoder struct{ jlexer.Lexer }
+type decoder struct {
+	jlexer.Lexer
+	memory      *resource.Allowance
+	resultCount int
+	limitError  error
+}
 
 // decodeBody decodes data, which must not change while the result is in use.
-func decodeBody(data []byte, isCursor bool) (requestBody, error) {
+func decodeBody(data []byte, isCursor bool, memory *resource.Allowance) (requestBody, error) {
+	if len(bytes.TrimSpace(data)) == 0 {
+		return requestBody{}, newProtocolError(codeProtocolError, "the request body is empty")
+	}
+	// Strings with escapes, blobs and stored SQL are copied.
+	if err := memory.Charge(int64(len(data))); err != nil {
+		return requestBody{}, err
+	}
 	var body requestBody
-	d := decoder{jlexer.Lexer{Data: data}}
+	d := decoder{Lexer: jlexer.Lexer{Data: data}, memory: memory}
 	required, found := "requests", false
 	if isCursor {
 		required = "batch"
@@ -43,6 +68,10 @@ func decodeBody(data []byte, isCursor bool) (requestBody, error) {
 			}
 		}
 	}
+	if d.limitError != nil {
+		return requestBody{}, d.limitError
+	}
+	body.resultCount = d.resultCount
 	d.Consumed()
 	d.requireField(found, "body", required)
 	if err := d.Error(); err != nil {
@@ -71,10 +100,35 @@ func (d *decoder) iterateFields(yield func(string) bool) {
 
 // iterateElements yields once before each element of an array.
 func (d *decoder) iterateElements(yield func() bool) {
-	for d.Delim('['); !d.IsDelim(']') && yield(); {
+	d.Delim('[')
+	for count := 1; !d.IsDelim(']'); count++ {
+		if d.chargeElement(count, elementBytes); d.limitError != nil || !yield() {
+			break
+		}
 		d.WantComma()
 	}
 	d.Delim(']')
+}
+
+// chargeElement stops the decoder if count exceeds maxElementCount or if byteCount is refused.
+func (d *decoder) chargeElement(count int, byteCount int64) {
+	if d.limitError != nil {
+		return
+	}
+	if count > maxElementCount {
+		d.limitError = failure.Errorf(failure.TooLarge,
+			"the request exceeds the limit of %d requests and steps, or of as many elements in one array", maxElementCount)
+	} else {
+		d.limitError = d.memory.Charge(byteCount)
+	}
+	if d.limitError != nil {
+		d.AddError(d.limitError)
+	}
+}
+
+func (d *decoder) chargeResult() {
+	d.resultCount++
+	d.chargeElement(d.resultCount, resultBytes)
 }
 
 func (d *decoder) addErrorf(format string, arguments ...any) {
@@ -88,6 +142,7 @@ func (d *decoder) requireField(isPresent bool, object, field string) {
 }
 
 func (d *decoder) readRequest() (request streamRequest) {
+	d.chargeResult()
 	var hasStatement, hasBatch bool
 	for name := range d.iterateFields {
 		switch name {
@@ -156,6 +211,7 @@ func (d *decoder) readBatch() (steps []batchStep) {
 			continue
 		}
 		found, steps = true, make([]batchStep, 0, 5)
+		d.chargeElement(1, int64(cap(steps))*elementBytes/2)
 		for range d.iterateElements {
 			steps = append(steps, d.readStep(len(steps)))
 		}
@@ -165,6 +221,7 @@ func (d *decoder) readBatch() (steps []batchStep) {
 }
 
 func (d *decoder) readStep(stepIndex int) (step batchStep) {
+	d.chargeResult()
 	hasStatement := false
 	for name := range d.iterateFields {
 		switch name {
@@ -185,6 +242,7 @@ func (d *decoder) readCondition(stepIndex, depth int) (result condition) {
 		d.addErrorf("conditions are nested more than %d deep", maxConditionDepth)
 		return result
 	}
+	d.chargeElement(depth, conditionBytes)
 	var hasStep, hasOperandList bool
 	for name := range d.iterateFields {
 		switch name {

@@ -3,49 +3,71 @@ package hrana
 import (
 	"encoding/base64"
 	"math"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
-const maxPooledBufferBytes = 1 << 20
+const (
+	maxPooledBufferBytes = 2 * chunkBytes
+	// pieceBytes is how much of a value is encoded between two checks of the limits. Escapes make text
+	// up to six times as long. It is a multiple of 3, so that pieces of base64 can be concatenated.
+	pieceBytes = 3 << 10
+	// maxUncheckedColumnBytes bounds a column's name and type that are written without a check of the limits.
+	maxUncheckedColumnBytes = 256
+)
 
 var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
 
 // encoder builds a response in memory, because nothing may be sent before the session is confirmed.
 // As an engine.RowWriter it writes a statement result or, for a cursor, its entries.
 type encoder struct {
-	buffer   []byte
+	responseBuffer
 	maxBytes int
 	isCursor bool
+	// deferredBytes is the size of the step errors that follow the results of the current batch.
+	deferredBytes int
 
-	// The current statement's batch step, and whether its want_rows is false.
-	step        int
-	discardRows bool
+	// memory has a charge of chargedBytes for the buffer.
+	memory       *resource.Allowance
+	chargedBytes int
+
+	// The current statement's batch step, whether its want_rows is false, and why its columns are incomplete.
+	step         int
+	discardRows  bool
+	columnsError error
 }
 
-func newEncoder(maxBytes int, isCursor bool) *encoder {
+// newEncoder returns an encoder for whose first prepaidBytes memory already has a charge.
+func newEncoder(maxBytes int, isCursor bool, memory *resource.Allowance, prepaidBytes int) *encoder {
 	e := encoderPool.Get().(*encoder)
-	*e = encoder{buffer: e.buffer[:0], maxBytes: maxBytes, isCursor: isCursor}
+	*e = encoder{
+		responseBuffer: responseBuffer{tail: e.tail[:0]}, maxBytes: maxBytes, isCursor: isCursor,
+		memory: memory, chargedBytes: prepaidBytes,
+	}
 	return e
 }
 
 func (e *encoder) release() {
-	if cap(e.buffer) <= maxPooledBufferBytes {
+	if len(e.chunks) == 0 && cap(e.tail) <= maxPooledBufferBytes {
+		e.memory = nil
 		encoderPool.Put(e)
 	}
 }
 
-func (e *encoder) writeRaw(text string) { e.buffer = append(e.buffer, text...) }
+func (e *encoder) writeRaw(text string) { e.tail = append(e.tail, text...) }
 
-func (e *encoder) writeInteger(value int64) { e.buffer = strconv.AppendInt(e.buffer, value, 10) }
+func (e *encoder) writeInteger(value int64) { e.tail = strconv.AppendInt(e.tail, value, 10) }
 
-func (e *encoder) writeString(text string) { e.buffer = appendQuoted(e.buffer, text) }
+func (e *encoder) writeString(text string) { e.tail = appendQuoted(e.tail, text) }
 
 func appendQuoted[Text string | []byte](buffer []byte, text Text) []byte {
 	buffer, _ = jsontext.AppendQuote(buffer, text) // the error reports that invalid UTF-8 became U+FFFD
@@ -62,30 +84,92 @@ func (e *encoder) writeStringOrNull(text string) {
 
 // writeSeparator writes a comma if the next value follows another one.
 func (e *encoder) writeSeparator() {
-	if last := e.buffer[len(e.buffer)-1]; last != '[' && last != ':' {
+	e.rotateTail(0)
+	if last := e.getLastByte(); last != '[' && last != ':' {
 		e.writeRaw(",")
 	}
 }
 
-// checkSpace fails if byteCount more bytes would exceed the response limit.
+// checkSpace fails if byteCount more bytes would exceed the response limit, or if their memory is refused.
 func (e *encoder) checkSpace(byteCount int) error {
-	if len(e.buffer)+byteCount > e.maxBytes {
+	if e.getLength()+e.deferredBytes+byteCount > e.maxBytes {
 		return newProtocolError(codeResponseTooLarge, "the response exceeds the limit of %d bytes; select fewer rows per request", e.maxBytes)
+	}
+	if growth := e.chunkCapacity + len(e.tail) + e.deferredBytes + byteCount - e.chargedBytes; growth > 0 {
+		if err := e.memory.Charge(int64(growth)); err != nil {
+			return err
+		}
+		e.chargedBytes += growth
+	}
+	e.rotateTail(byteCount)
+	return nil
+}
+
+// writeText writes text as a JSON string, and checks the limits as it goes.
+func writeText[Text string | []byte](e *encoder, text Text) error {
+	for isFirst := true; isFirst || len(text) > 0; isFirst = false {
+		length := findPieceEnd(text)
+		if err := e.checkSpace(length); err != nil {
+			return err
+		}
+		start := len(e.tail)
+		if e.tail, text = appendQuoted(e.tail, text[:length]), text[length:]; !isFirst {
+			e.tail = slices.Delete(e.tail, start, start+1)
+		}
+		if len(text) > 0 {
+			e.tail = e.tail[:len(e.tail)-1]
+		}
 	}
 	return nil
 }
 
+// findPieceEnd returns the length of the first piece of text, which never ends inside a valid UTF-8 sequence.
+func findPieceEnd[Text string | []byte](text Text) int {
+	if len(text) <= pieceBytes {
+		return len(text)
+	}
+	for end := pieceBytes; end > pieceBytes-utf8.UTFMax; end-- {
+		if utf8.RuneStart(text[end]) {
+			return end
+		}
+	}
+	return pieceBytes
+}
+
+// writeBlob writes unpadded base64, because libsql-client-go reads a padded blob as nil.
+func (e *encoder) writeBlob(blob []byte) error {
+	for piece := range slices.Chunk(blob, pieceBytes) {
+		if err := e.checkSpace(base64.RawStdEncoding.EncodedLen(len(piece))); err != nil {
+			return err
+		}
+		e.tail = base64.RawStdEncoding.AppendEncode(e.tail, piece)
+	}
+	return nil
+}
+
+// writeColumnsField sets columnsError if a long name or type does not fit.
 func (e *encoder) writeColumnsField(columns []engine.Column) {
 	e.writeRaw(`"cols":[`)
 	for _, column := range columns {
 		e.writeSeparator()
 		e.writeRaw(`{"name":`)
-		e.writeString(column.Name)
-		e.writeRaw(`,"decltype":`)
-		e.writeStringOrNull(column.DeclaredType)
+		e.writeColumnText(column.Name)
+		if e.writeRaw(`,"decltype":`); column.DeclaredType == "" {
+			e.writeRaw("null")
+		} else {
+			e.writeColumnText(column.DeclaredType)
+		}
 		e.writeRaw("}")
 	}
 	e.writeRaw("]")
+}
+
+func (e *encoder) writeColumnText(text string) {
+	if len(text) <= maxUncheckedColumnBytes {
+		e.writeString(text)
+	} else if e.columnsError == nil {
+		e.columnsError = writeText(e, text)
+	}
 }
 
 // WriteColumns implements engine.RowWriter.
@@ -106,8 +190,8 @@ func (e *encoder) WriteColumns(columns []engine.Column) {
 
 // WriteRow implements engine.RowWriter.
 func (e *encoder) WriteRow(row []engine.Value) error {
-	if e.discardRows {
-		return nil
+	if e.discardRows || e.columnsError != nil {
+		return e.columnsError
 	}
 	if e.isCursor {
 		e.writeRaw(`{"type":"row","row":`)
@@ -116,11 +200,10 @@ func (e *encoder) WriteRow(row []engine.Value) error {
 	}
 	e.writeRaw("[")
 	for index := range row {
-		if err := e.checkSpace(len(row[index].Bytes)); err != nil {
+		e.writeSeparator()
+		if err := e.writeValue(&row[index]); err != nil {
 			return err
 		}
-		e.writeSeparator()
-		e.writeValue(&row[index])
 	}
 	e.writeRaw("]")
 	if e.isCursor {
@@ -129,7 +212,7 @@ func (e *encoder) WriteRow(row []engine.Value) error {
 	return e.checkSpace(0)
 }
 
-func (e *encoder) writeValue(value *engine.Value) {
+func (e *encoder) writeValue(value *engine.Value) (err error) {
 	switch value.Type {
 	case engine.Null:
 		e.writeRaw(`{"type":"null"}`)
@@ -143,14 +226,14 @@ func (e *encoder) writeValue(value *engine.Value) {
 		e.writeRaw("}")
 	case engine.Text:
 		e.writeRaw(`{"type":"text","value":`)
-		e.buffer = appendQuoted(e.buffer, value.Bytes)
+		err = writeText(e, value.Bytes)
 		e.writeRaw("}")
 	case engine.Blob:
-		// Unpadded, because libsql-client-go reads a padded blob as nil.
 		e.writeRaw(`{"type":"blob","base64":"`)
-		e.buffer = base64.RawStdEncoding.AppendEncode(e.buffer, value.Bytes)
+		err = e.writeBlob(value.Bytes)
 		e.writeRaw(`"}`)
 	}
+	return err
 }
 
 // writeFloat writes an infinity as SQLite's JSON functions do. SQLite has no NaN.
@@ -161,7 +244,7 @@ func (e *encoder) writeFloat(value float64) {
 	case math.IsInf(value, -1):
 		e.writeRaw("-9e999")
 	default:
-		e.buffer = strconv.AppendFloat(e.buffer, value, 'g', -1, 64)
+		e.tail = strconv.AppendFloat(e.tail, value, 'g', -1, 64)
 	}
 }
 
@@ -197,17 +280,13 @@ func (e *encoder) writeResult(result engine.Result, duration time.Duration) {
 
 func (e *encoder) writeReplicationIndex(txid chain.Txid) {
 	e.writeRaw(`,"replication_index":"`)
-	e.buffer = strconv.AppendUint(e.buffer, uint64(txid), 10)
+	e.tail = strconv.AppendUint(e.tail, uint64(txid), 10)
 	e.writeRaw(`"`)
 }
 
-// replaceWithError replaces the pipeline result at buffer[start:end] with err.
+// replaceWithError replaces the pipeline result from start to end with err.
 func (e *encoder) replaceWithError(start, end int, err error) {
-	following := string(e.buffer[end:])
-	e.buffer = e.buffer[:start]
-	e.writeRaw(`{"type":"error","error":`)
-	e.writeError(err)
-	e.writeRaw("}" + following)
+	e.replaceRange(start, end, append(appendError([]byte(`{"type":"error","error":`), err), '}'))
 }
 
 func (e *encoder) writeDescription(description engine.Description) {
@@ -224,10 +303,8 @@ func (e *encoder) writeDescription(description engine.Description) {
 	e.writeRaw(`,"is_readonly":` + strconv.FormatBool(description.IsReadOnly) + "}")
 }
 
-func (e *encoder) writeError(err error) {
-	e.writeRaw(`{"message":`)
-	e.writeString(getErrorMessage(err))
-	e.writeRaw(`,"code":`)
-	e.writeString(getErrorCode(err))
-	e.writeRaw("}")
+func appendError(buffer []byte, err error) []byte {
+	buffer = appendQuoted(append(buffer, `{"message":`...), getErrorMessage(err))
+	buffer = appendQuoted(append(buffer, `,"code":`...), getErrorCode(err))
+	return append(buffer, '}')
 }

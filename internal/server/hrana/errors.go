@@ -49,5 +49,6 @@ func WriteError(writer http.ResponseWriter, err error) {
 		status = http.StatusBadRequest
 	}
 	message := appendQuoted(nil, getErrorMessage(err))
-	writeResponse(writer, status, fmt.Appendf(nil, `{"code":%s,"message":%s,"error":%[2]s}`, appendQuoted(nil, getErrorCode(err)), message))
+	body := fmt.Appendf(nil, `{"code":%s,"message":%s,"error":%[2]s}`, appendQuoted(nil, getErrorCode(err)), message)
+	writeResponse(writer, status, &responseBuffer{tail: body})
 }

@@ -1,13 +1,16 @@
 package hrana
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
@@ -20,6 +23,11 @@ type requestHandler struct {
 	// transactionError is the retryable error that prevented or rolled back the transaction in which
 	// the client expects its next statements to run.
 	transactionError error
+	// memoryError is set once memory was refused. No later statement of the body runs, except
+	// ROLLBACK, because a commit would follow an error that invites the client to repeat the body.
+	memoryError error
+	// hasRolledBackAtLimit allows only one ROLLBACK beyond a limit, because its error takes space too.
+	hasRolledBackAtLimit bool
 }
 
 // runBody runs body, encodes its results and confirms them.
@@ -43,6 +51,20 @@ func (h *requestHandler) recordRefusal(err error) {
 	}
 }
 
+// recordMemoryError returns the error to report for err, with which a statement or description failed.
+func (h *requestHandler) recordMemoryError(err error) error {
+	if !errors.Is(err, resource.ErrExhausted) || failure.CodeOf(err) != resource.Memory.Code {
+		return err
+	}
+	if h.memoryError == nil {
+		if h.memoryError = err; h.stream.session.HasUnconfirmedCommit() {
+			h.memoryError = engine.NewPartialCommitError(err)
+		}
+		h.recordRefusal(h.memoryError)
+	}
+	return h.memoryError
+}
+
 func (h *requestHandler) runPipeline(ctx context.Context, requests []streamRequest) {
 	output := h.output
 	output.writeRaw(`{"results":[`)
@@ -52,19 +74,20 @@ func (h *requestHandler) runPipeline(ctx context.Context, requests []streamReque
 			output.replaceWithError(pragma.start, pragma.end, h.explainUnusedPragma())
 		}
 		output.writeSeparator()
-		start := len(output.buffer)
+		start := output.getLength()
 		output.writeRaw(`{"type":"ok","response":{"type":`)
 		output.writeString(requests[index].kind)
 		if err := h.runRequest(ctx, &requests[index]); err != nil {
+			err = h.recordMemoryError(err)
 			h.recordRefusal(err)
-			output.replaceWithError(start, len(output.buffer), err)
+			output.replaceWithError(start, output.getLength(), err)
 		} else {
 			output.writeRaw("}}")
 		}
 		if !h.stream.session.HasUnusedForeignKeysPragma() {
 			pragma = resultRange{}
 		} else if pragma.end == 0 {
-			pragma = resultRange{start, len(output.buffer)}
+			pragma = resultRange{start, output.getLength()}
 		}
 	}
 	output.writeRaw("]")
@@ -112,9 +135,12 @@ func (h *requestHandler) runRequest(ctx context.Context, request *streamRequest)
 }
 
 func (h *requestHandler) runSequence(ctx context.Context, reference sqlReference) error {
-	sql, err := h.stream.resolveSQL(reference)
+	sql, err := h.resolveQuery(reference)
 	if err != nil {
 		return err
+	}
+	if h.memoryError != nil {
+		return h.memoryError // The script may continue after its ROLLBACK.
 	}
 	if err := h.checkTransaction(sql); err != nil {
 		return err
@@ -132,16 +158,26 @@ func (h *requestHandler) runDescribe(ctx context.Context, reference sqlReference
 	}
 	description, err := h.stream.session.Describe(ctx, sql)
 	h.output.writeRaw(`,"result":`)
+	h.output.columnsError = nil
 	h.output.writeDescription(description)
-	return err
+	return cmp.Or(err, h.output.columnsError)
 }
 
 // resolveQuery returns the text of a statement whose result must fit in the response.
 func (h *requestHandler) resolveQuery(reference sqlReference) (string, error) {
-	if err := h.output.checkSpace(0); err != nil {
-		return "", err
+	sql, err := h.stream.resolveSQL(reference)
+	limitError := h.memoryError
+	if limitError == nil {
+		limitError = h.recordMemoryError(h.output.checkSpace(0))
 	}
-	return h.stream.resolveSQL(reference)
+	if limitError == nil {
+		return sql, err
+	}
+	if !h.hasRolledBackAtLimit && engine.IsRollback(sql) {
+		h.hasRolledBackAtLimit = true
+		return sql, nil
+	}
+	return "", limitError
 }
 
 // recordLostTransaction notes that sql, which ended with err, failed to begin a transaction,
@@ -185,13 +221,19 @@ func (h *requestHandler) runStatement(ctx context.Context, statement *statement,
 	if err := h.checkTransaction(statement.SQL); err != nil && !isConditional {
 		return engine.Result{}, err
 	}
-	start, startTime, wasAutocommit := len(h.output.buffer), time.Now(), h.stream.session.IsAutocommit()
-	h.output.discardRows = statement.discardRows
+	start, startTime, wasAutocommit := h.output.getLength(), time.Now(), h.stream.session.IsAutocommit()
+	h.output.discardRows, h.output.columnsError = statement.discardRows, nil
 	result, err := h.stream.session.Execute(ctx, &statement.Statement, h.output)
+	if err == nil && h.output.columnsError != nil {
+		if err = h.output.columnsError; result.HasCommitted {
+			err = engine.NewPartialCommitError(err)
+		}
+	}
 	if err != nil {
+		err = h.recordMemoryError(err)
 		h.recordRefusal(err)
 		h.recordLostTransaction(statement.SQL, wasAutocommit, err)
-		h.output.buffer = h.output.buffer[:start]
+		h.output.truncate(start)
 		return result, err
 	}
 	h.output.writeResult(result, time.Since(startTime))
@@ -228,21 +270,23 @@ func (h *requestHandler) runSteps(ctx context.Context, steps []batchStep, onNoRe
 
 func (h *requestHandler) runBatch(ctx context.Context, steps []batchStep) {
 	output := h.output
-	stepErrors := make([]error, len(steps))
+	stepErrors := make([][]byte, len(steps))
 	output.writeRaw(`,"result":{"step_results":[`)
 	txid := h.runSteps(ctx, steps, func(index int, err error) {
 		if err != nil {
-			stepErrors[index] = newProtocolError(getErrorCode(err), "%s", getErrorMessage(err))
+			stepErrors[index] = appendError(nil, err)
+			output.deferredBytes += cap(stepErrors[index])
 		}
 		output.writeSeparator()
 		output.writeRaw("null")
 	})
 	output.writeRaw(`],"step_errors":[`)
-	for _, err := range stepErrors {
-		if output.writeSeparator(); err == nil {
+	output.deferredBytes = 0
+	for index, encoded := range stepErrors {
+		if output.writeSeparator(); encoded == nil {
 			output.writeRaw("null")
 		} else {
-			output.writeError(err)
+			output.tail, stepErrors[index] = append(output.tail, encoded...), nil
 		}
 	}
 	output.writeRaw("]")
@@ -253,8 +297,9 @@ func (h *requestHandler) runBatch(ctx context.Context, steps []batchStep) {
 func (h *requestHandler) runCursor(ctx context.Context, steps []batchStep) {
 	h.runSteps(ctx, steps, func(index int, err error) {
 		if err != nil {
+			h.output.rotateTail(0)
 			h.output.writeRaw(`{"type":"step_error","step":` + strconv.Itoa(index) + `,"error":`)
-			h.output.writeError(err)
+			h.output.tail = appendError(h.output.tail, err)
 			h.output.writeRaw("}\n")
 		}
 	})

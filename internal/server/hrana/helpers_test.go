@@ -4,7 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net/http"
+	"math"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -42,7 +42,7 @@ type pipelineResponse struct {
 func startServer(t testing.TB, options Options, limits engine.Limits) *testServer {
 	s := &testServer{Fixture: enginetest.Open(t, enginetest.Options{Limits: limits}), t: t, server: NewServer(options)}
 	t.Cleanup(s.server.Close)
-	s.target = Target{Tenant: chain.NewTenantID(), OpenSession: func(ctx context.Context) (*engine.Session, error) {
+	s.target = Target{Tenant: chain.NewTenantID(), Owner: "tenant", OpenSession: func(ctx context.Context) (*engine.Session, error) {
 		return s.Database.OpenSession(ctx, s.target.ReadOnly)
 	}}
 	s.postPipeline("", buildExecute("CREATE TABLE items(id INTEGER PRIMARY KEY, value)"), closeRequest).requireCodes(t, "", "")
@@ -56,7 +56,10 @@ func (s *testServer) postBody(body string, isCursor bool) *httptest.ResponseReco
 	if isCursor {
 		serve = s.server.ServeCursor
 	}
-	if err := serve(recorder, httptest.NewRequestWithContext(s.t.Context(), http.MethodPost, "/", strings.NewReader(body)), s.target); err != nil {
+	target := s.target
+	target.Memory = new(s.server.options.Memory.NewAllowance(target.Owner, math.MaxInt64))
+	defer target.Memory.Release()
+	if err := serve(s.t.Context(), recorder, []byte(body), target); err != nil {
 		require.Zero(s.t, recorder.Body.Len())
 		WriteError(recorder, err)
 	}

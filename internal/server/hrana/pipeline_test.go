@@ -10,6 +10,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
 )
@@ -117,9 +118,8 @@ func TestRefusalFailsTheWholeRequestOnlyIfNothingCommitted(t *testing.T) {
 	require.Equal(t, pipelineResponse{Status: http.StatusInsufficientStorage, Code: "backlog_full"}, s.postPipeline("", insert))
 }
 
-func TestRequestAndResponseSizesAreBounded(t *testing.T) {
-	s := startServer(t, Options{MaxRequestBytes: 1000, MaxResponseBytes: 2000}, engine.Limits{})
-	require.Equal(t, http.StatusRequestEntityTooLarge, s.postPipeline("", buildExecute(strings.Repeat(" ", 1000))).Status)
+func TestResponseSizeIsBounded(t *testing.T) {
+	s := startServer(t, Options{MaxResponseBytes: 2000}, engine.Limits{})
 	s.postPipeline("", buildExecute("SELECT value FROM generate_series(1)"),
 		buildExecute("INSERT INTO items VALUES (1, zeroblob(3000)) RETURNING value"), buildExecute("SELECT 1"),
 	).requireCodes(t, codeResponseTooLarge, codeResponseTooLarge, "")
@@ -156,7 +156,7 @@ func FuzzDecodeBody(f *testing.F) {
 	f.Add([]byte(readBenchmarkBody), false)
 	f.Add([]byte(writeBenchmarkBody), false)
 	f.Fuzz(func(t *testing.T, data []byte, isCursor bool) {
-		body, err := decodeBody(data, isCursor)
+		body, err := decodeBody(data, isCursor, new(resource.Allowance))
 		if err != nil {
 			require.Equal(t, codeProtocolError, getErrorCode(err))
 		}

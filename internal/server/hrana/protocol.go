@@ -8,6 +8,8 @@ type requestBody struct {
 	baton    string
 	requests []streamRequest
 	steps    []batchStep
+	// resultCount is the number of requests and steps.
+	resultCount int
 }
 
 // streamRequest is one element of a pipeline.

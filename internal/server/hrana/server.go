@@ -5,23 +5,16 @@
 package hrana
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
-	"io"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
-
-// maxPreallocatedBodyBytes bounds what is allocated on the word of a Content-Length header.
-const maxPreallocatedBodyBytes = 64 << 10
 
 // jsonContentType has no charset, because @libsql/client compares it exactly.
 var jsonContentType = []string{"application/json"}
@@ -30,16 +23,20 @@ var jsonContentType = []string{"application/json"}
 type Options struct {
 	// StreamTimeout is how long a stream stays open without a request. Default 30 s.
 	StreamTimeout time.Duration
-	// MaxRequestBytes bounds a request body. Default 16 MiB.
-	MaxRequestBytes int64
 	// MaxResponseBytes bounds the results in a response. Default 32 MiB.
 	MaxResponseBytes int
+	// Memory, if not nil, provides the memory of the streams that wait for their next request.
+	Memory *resource.Pool
 }
 
 // Target is the authorized database of one request.
 type Target struct {
 	Tenant   chain.TenantID
 	ReadOnly bool
+	// Memory is charged for the decoded request and its response. The caller releases it after the call.
+	Memory *resource.Allowance
+	// Owner is charged for the stream between its requests.
+	Owner resource.Owner
 	// OpenSession opens a session that enforces ReadOnly. It is called only for a request without a baton.
 	OpenSession func(ctx context.Context) (*engine.Session, error)
 }
@@ -58,7 +55,6 @@ type Server struct {
 
 // NewServer returns a Server.
 func NewServer(options Options) *Server {
-	options.MaxRequestBytes = cmp.Or(options.MaxRequestBytes, 16<<20)
 	options.MaxResponseBytes = cmp.Or(options.MaxResponseBytes, 32<<20)
 	return &Server{options: options, streams: newStreamTable(cmp.Or(options.StreamTimeout, 30*time.Second))}
 }
@@ -69,13 +65,13 @@ func NewServer(options Options) *Server {
 // stream and returns the error, for the caller to retry or pass to WriteError.
 // Neither it nor an earlier delivery with its baton committed anything then,
 // unless the error's code is failure.OutcomeUnknown.
-func (s *Server) ServePipeline(writer http.ResponseWriter, request *http.Request, target Target) error {
-	return s.serve(writer, request, target, false)
+func (s *Server) ServePipeline(ctx context.Context, writer http.ResponseWriter, data []byte, target Target) error {
+	return s.serve(ctx, writer, data, target, false)
 }
 
 // ServeCursor serves v3/cursor. It reports errors as ServePipeline does.
-func (s *Server) ServeCursor(writer http.ResponseWriter, request *http.Request, target Target) error {
-	return s.serve(writer, request, target, true)
+func (s *Server) ServeCursor(ctx context.Context, writer http.ResponseWriter, data []byte, target Target) error {
+	return s.serve(ctx, writer, data, target, true)
 }
 
 // Stats returns the current gauges.
@@ -84,23 +80,19 @@ func (s *Server) Stats() Stats { return Stats{IdleStreams: s.streams.countStream
 // Close closes the idle streams, and each other stream when its request ends.
 func (s *Server) Close() { s.streams.close() }
 
-func (s *Server) serve(writer http.ResponseWriter, request *http.Request, target Target, isCursor bool) error {
-	data, err := s.readBody(writer, request)
+func (s *Server) serve(ctx context.Context, writer http.ResponseWriter, data []byte, target Target, isCursor bool) error {
+	body, err := decodeBody(data, isCursor, target.Memory)
 	if err != nil {
 		return err
 	}
-	body, err := decodeBody(data, isCursor)
+	current, err := s.openStream(ctx, &body, target)
 	if err != nil {
 		return err
 	}
-	current, err := s.openStream(request.Context(), &body, target)
-	if err != nil {
-		return err
-	}
-	output := newEncoder(s.options.MaxResponseBytes, isCursor)
+	output := newEncoder(s.options.MaxResponseBytes, isCursor, target.Memory, body.resultCount*resultBytes)
 	defer output.release()
 	handler := requestHandler{stream: current, output: output}
-	if err := handler.runBody(request.Context(), &body); err != nil {
+	if err := handler.runBody(ctx, &body); err != nil {
 		current.close()
 		return err
 	}
@@ -108,14 +100,15 @@ func (s *Server) serve(writer http.ResponseWriter, request *http.Request, target
 	// @libsql/client would continue its transaction on a new stream.
 	baton := "null"
 	if !current.isClosed {
+		current.recordMemory(s.options.Memory, target.Owner)
 		baton = `"` + s.streams.suspendStream(current, target) + `"`
 	}
 	if isCursor {
-		output.buffer = slices.Insert(output.buffer, 0, []byte(`{"baton":`+baton+`,"base_url":null}`+"\n")...)
+		output.replaceRange(0, 0, []byte(`{"baton":`+baton+`,"base_url":null}`+"\n"))
 	} else {
 		output.writeRaw(`,"baton":` + baton + `,"base_url":null}`)
 	}
-	writeResponse(writer, http.StatusOK, output.buffer)
+	writeResponse(writer, http.StatusOK, &output.responseBuffer)
 	return nil
 }
 
@@ -127,30 +120,10 @@ func (s *Server) openStream(ctx context.Context, body *requestBody, target Targe
 	return &stream{session: session}, err
 }
 
-func (s *Server) readBody(writer http.ResponseWriter, request *http.Request) (data []byte, err error) {
-	limit := s.options.MaxRequestBytes
-	if length := request.ContentLength; length > 0 && length <= min(limit, maxPreallocatedBodyBytes) {
-		data = make([]byte, length)
-		_, err = io.ReadFull(request.Body, data)
-	} else {
-		data, err = io.ReadAll(http.MaxBytesReader(writer, request.Body, limit))
-	}
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return nil, failure.Errorf(failure.TooLarge, "the request body exceeds the limit of %d bytes", limit)
-	}
-	if err != nil {
-		return nil, failure.Errorf(failure.InvalidRequest, "read the request body: %w", err)
-	}
-	if len(bytes.TrimSpace(data)) == 0 {
-		return nil, newProtocolError(codeProtocolError, "the request body is empty")
-	}
-	return data, nil
-}
-
-func writeResponse(writer http.ResponseWriter, status int, body []byte) {
+func writeResponse(writer http.ResponseWriter, status int, body *responseBuffer) {
 	header := writer.Header()
 	header["Content-Type"] = jsonContentType
-	header["Content-Length"] = []string{strconv.Itoa(len(body))}
+	header["Content-Length"] = []string{strconv.Itoa(body.getLength())}
 	writer.WriteHeader(status)
-	_, _ = writer.Write(body) // fails only if the client has disconnected
+	_ = body.writeTo(writer) // fails only if the client has disconnected
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
@@ -13,18 +14,35 @@ const (
 	maxStoredSQLBytes = 1 << 20
 )
 
+// The memory of a stream with its session, and of an entry of its stored SQL without the text.
+const (
+	streamBytes    = 2 << 10
+	storedSQLBytes = 64
+)
+
 // stream is an engine session and its stored SQL. One request uses it at a time.
 type stream struct {
 	session     *engine.Session
 	isClosed    bool
 	storedSQL   map[int32]string
 	storedBytes int
-	expiry      *time.Timer // runs while the stream waits for its next request
+	memory      *resource.Reservation // nil until the stream outlives a request
+	expiry      *time.Timer           // runs while the stream waits for its next request
 }
 
 func (s *stream) close() {
 	s.isClosed = true
 	s.session.Close()
+	s.memory.Release()
+}
+
+// recordMemory charges what the stream keeps after its request. It cannot refuse, because the request
+// may have committed. The request's own charge has covered the growth.
+func (s *stream) recordMemory(pool *resource.Pool, owner resource.Owner) {
+	if s.memory == nil {
+		s.memory = pool.NewReservation(owner)
+	}
+	s.memory.ForceResize(int64(streamBytes + s.storedBytes + len(s.storedSQL)*storedSQLBytes))
 }
 
 func (s *stream) storeSQL(sql sqlReference) error {

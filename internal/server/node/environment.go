@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/inbound"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -30,7 +31,7 @@ func (e Environment) applyDefaults() Environment {
 	e.FS = vfs.OrOS(e.FS)
 	e.Capacities = e.Capacities.ApplyDefaults()
 	if e.Listen == nil {
-		e.Listen = new(net.ListenConfig).Listen
+		e.Listen = inbound.Listen
 	}
 	if e.Dial == nil {
 		e.Dial = new(net.Dialer).DialContext

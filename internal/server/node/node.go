@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/inbound"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
@@ -30,6 +31,8 @@ import (
 )
 
 const (
+	// maxHeaderBytes bounds the memory that a connection takes before it is authenticated.
+	maxHeaderBytes    = 32 << 10
 	readHeaderTimeout = 10 * time.Second
 	idleTimeout       = 5 * time.Minute
 	// requestDrainTimeout is how long running requests may continue after a shutdown signal.
@@ -178,16 +181,20 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 		Backend:    backend{n},
 		Clock:      n.clock.Now,
 		Config:     n.config,
+		Resources:  n.resources,
 		Membership: n.membership,
 		BucketKey:  n.store.BucketKey,
 		Metrics:    metrics.NewExporter(n.collectMetrics),
 		Console:    console.NewHandler(console.Options{API: serveAPI, AdminToken: n.config.AdminToken, ClusterSecret: n.config.ClusterSecret}),
 	})
 	defer publicHandler.Close()
-	server := &http.Server{Handler: n.addPeerRoutes(publicHandler), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout}
+	server := &http.Server{
+		Handler: n.addPeerRoutes(publicHandler), MaxHeaderBytes: maxHeaderBytes,
+		ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
+	}
 	defer server.Close()
 	server.RegisterOnShutdown(n.router.Close)
-	closeUnusedConnectionsOnShutdown(server)
+	inbound.Attach(server, n.resources.Connections)
 
 	serving, stopServing := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stopServing(nil)
@@ -207,23 +214,6 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	return context.Cause(serving)
-}
-
-// closeUnusedConnectionsOnShutdown closes the connections that have sent no request, for which Shutdown would wait.
-func closeUnusedConnectionsOnShutdown(server *http.Server) {
-	var unused sync.Map
-	server.ConnState = func(connection net.Conn, state http.ConnState) {
-		if state == http.StateNew {
-			unused.Store(connection, nil)
-		} else {
-			unused.Delete(connection)
-		}
-	}
-	server.RegisterOnShutdown(func() {
-		for connection := range unused.Range {
-			_ = connection.(net.Conn).Close()
-		}
-	})
 }
 
 func (n *node) addPeerRoutes(publicHandler *api.Handler) http.Handler {

@@ -30,6 +30,7 @@ type connection struct {
 	session    *Session           // nil while idle
 	current    *preparedStatement // the client's statement being prepared or run
 	schemaTxid chain.Txid         // the txid at which the cached schema was last valid
+	idleBytes  int64              // the connection's memory when it was last pooled
 
 	hasSessionState bool // a pragma or temporary object ties the connection to its session
 	isBroken        bool // SQLite's state is undefined after a panic
@@ -58,7 +59,6 @@ func openConnection(database *Database) (opened *connection, err error) {
 		return nil, c.translateError(err)
 	}
 	c.files.watchdog.attachHeap(c.sqlite)
-	c.files.watchdog.meter.budgets = database.heapBudgets
 	if err := c.configure(); err != nil {
 		return nil, c.translateError(err)
 	}
@@ -163,7 +163,7 @@ func (c *connection) isReusable() bool {
 // close rolls back any transaction and frees the connection's memory.
 func (c *connection) close() {
 	defer vfs.Unregister(c.files.name)
-	defer c.files.watchdog.releaseBudget()
+	defer c.files.watchdog.stopCharging(0)
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if recovered := recover(); recovered != nil {

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,10 +45,10 @@ type Limits struct {
 	MaxTempBytes int64
 	// MinFreeDiskBytes is the free space that temporary files must leave on their disk. Default none.
 	MinFreeDiskBytes int64
-	// MaxSessions bounds the open sessions. Default 4096.
+	// MaxSessions bounds the open sessions, and separately the read-only ones. Default 4096.
 	MaxSessions int
-	// MaxConnections bounds the sessions that are running a statement, are
-	// inside a transaction or hold connection state. Default 128.
+	// MaxConnections bounds the running statements that borrowed a connection from the pool,
+	// and separately those of read-only sessions. Default 128.
 	MaxConnections int
 }
 
@@ -79,6 +80,8 @@ type Options struct {
 	FS vfs.FS
 	// HeapBudget, if not nil, is shared with other Databases.
 	HeapBudget *HeapBudget
+	// Name is the tenant whose share of HeapBudget the Database uses.
+	Name string
 	// Scheduler, if not nil, shares the cores with other Databases.
 	Scheduler *timeslice.Scheduler
 }
@@ -96,7 +99,8 @@ type Database struct {
 	pool    pool
 	commits commitTracker
 
-	heapBudgets   []*HeapBudget
+	readWriteClass, readOnlyClass accessClass
+
 	unusedPragmas unusedPragmas
 	cpuShare      *timeslice.Group
 
@@ -116,18 +120,21 @@ type Database struct {
 func Open(store *pagestore.Store, options Options) *Database {
 	options.FS = vfs.OrOS(options.FS)
 	options.Limits = options.Limits.applyDefaults()
-	return &Database{
-		store:      store,
-		options:    options,
-		cpuShare:   options.Scheduler.NewGroup(),
-		pool:       pool{permits: make(chan struct{}, options.Limits.MaxConnections)},
-		writerSlot: make(chan struct{}, 1),
-		sessions:   map[*Session]struct{}{},
-		heapBudgets: []*HeapBudget{
-			{limitBytes: databaseHeapFactor * options.Limits.MemoryBytes},
-			cmp.Or(options.HeapBudget, NewHeapBudget(options.Limits)),
-		},
+	if options.HeapBudget == nil {
+		options.HeapBudget = NewHeapBudget(nil, math.MaxInt64)
 	}
+	d := &Database{
+		store:          store,
+		options:        options,
+		cpuShare:       options.Scheduler.NewGroup(),
+		pool:           pool{budget: options.HeapBudget},
+		writerSlot:     make(chan struct{}, 1),
+		sessions:       map[*Session]struct{}{},
+		readWriteClass: newAccessClass(options, false),
+		readOnlyClass:  newAccessClass(options, true),
+	}
+	options.HeapBudget.addPool(&d.pool)
+	return d
 }
 
 // OpenSession starts a Session. With readOnly, the session refuses every write.
@@ -137,11 +144,13 @@ func (d *Database) OpenSession(_ context.Context, readOnly bool) (*Session, erro
 	if d.isClosed.Load() {
 		return nil, errDatabaseClosed
 	}
-	if limit := d.options.Limits.MaxSessions; len(d.sessions) >= limit {
+	class := d.selectClass(readOnly)
+	if limit := d.options.Limits.MaxSessions; class.sessionCount >= limit {
 		return nil, failure.Errorf(failure.RateLimited, "the database has reached its limit of %d open sessions", limit)
 	}
 	session := &Session{database: d, isReadOnly: readOnly}
 	d.sessions[session] = struct{}{}
+	class.sessionCount++
 	return session, nil
 }
 
@@ -149,6 +158,7 @@ func (d *Database) removeSession(session *Session) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	delete(d.sessions, session)
+	d.selectClass(session.isReadOnly).sessionCount--
 }
 
 // SessionCount returns the number of open sessions.

@@ -21,6 +21,9 @@ var effects = map[string]Effect{
 // ClassifyStatement returns the effect of the first statement of sql without compiling it.
 func ClassifyStatement(sql string) Effect { return effects[findVerb(sql)] }
 
+// IsRollback reports whether the first statement of sql is a ROLLBACK.
+func IsRollback(sql string) bool { return findVerb(sql) == "rollback" }
+
 // findVerb returns the lower-case first word of the first statement of sql that is not part of a WITH clause.
 func findVerb(sql string) string {
 	token, rest := cutToken(skipSeparators(sql))

@@ -11,6 +11,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 )
 
 // The codes of errors that the engine raises itself. Errors from SQLite carry
@@ -129,8 +130,8 @@ func convertPanic(recovered any, limits Limits) error {
 	if recovered == sqlite3.INTERRUPT { // from the watchdog
 		return sqlite3.INTERRUPT
 	}
-	if budgetError, ok := recovered.(*Error); ok {
-		return budgetError
+	if refusal, ok := recovered.(error); ok && errors.Is(refusal, resource.ErrExhausted) {
+		return refusal
 	}
 	if strings.Contains(fmt.Sprint(recovered), "out of memory") {
 		return newError(CodeNoMemory, "the statement exceeds the memory limit of %d bytes", limits.MemoryBytes)

@@ -148,11 +148,9 @@ func (e *execution) pinSnapshot() error {
 func (e *execution) connect(ctx context.Context) error {
 	s := e.session
 	if s.connection == nil {
-		acquired, err := s.database.acquireConnection(ctx, s.holdsWriterSlot, &s.running.task)
-		if err != nil {
+		if err := s.acquireConnection(ctx); err != nil {
 			return err
 		}
-		s.connection, acquired.session = acquired, s
 	}
 	s.running.task.Poll()
 	s.connection.sqlite.SetInterrupt(&s.running)

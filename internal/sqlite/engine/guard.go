@@ -70,6 +70,7 @@ func (s *Session) translateError(requestContext context.Context, err error) erro
 
 // updateState brings the session in line with its connection after a statement that ended with err.
 func (s *Session) updateState(err error) {
+	defer s.releasePermit()
 	inTransaction, isWriting := s.transaction.isPending, false
 	if c := s.connection; c != nil {
 		s.recordCommit(&c.files.main)
@@ -80,6 +81,7 @@ func (s *Session) updateState(err error) {
 		if c.isBroken || c.isReusable() {
 			s.releaseConnection()
 		} else {
+			c.files.watchdog.forceCharge()
 			inTransaction, isWriting = inTransaction || !c.sqlite.GetAutocommit(), c.files.main.transaction != nil
 		}
 	}

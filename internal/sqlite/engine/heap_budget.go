@@ -1,49 +1,94 @@
 package engine
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"bilberry.dev/bilberry/internal/base/resource"
 )
 
 const (
 	// heapSampleInterval is how often a running statement's heap is measured.
-	// The binding reports no growth, so a budget can be exceeded for that long.
+	// The binding reports no growth, so a reservation can be exceeded for that long.
 	heapSampleInterval = 10 * time.Millisecond
-	// The budgets of a Database and of a node, as multiples of Limits.MemoryBytes.
-	databaseHeapFactor = 4
-	nodeHeapFactor     = 8
+	// connectionOverheadBytes is the charge for a connection's memory outside its heap.
+	connectionOverheadBytes = 128 << 10
+	// initialHeapBytes is reserved before a connection is opened.
+	initialHeapBytes = 512 << 10
+	// bulkHeapBytes exceeds a heap with a full page cache of the default size.
+	bulkHeapBytes = 4 << 20
 )
 
-// HeapBudget bounds the total by which connections' heaps exceed maxIdleHeapBytes.
+var mappedHeapBytes atomic.Int64
+
+// GetMappedHeapBytes returns the size of all SQLite heaps of this process, which the Go runtime does not see.
+func GetMappedHeapBytes() int64 { return mappedHeapBytes.Load() }
+
+// HeapBudget bounds the heaps of all Databases of a node. A connection in use has a
+// reservation. Idle connections have none, and are closed when their total is too large.
 type HeapBudget struct {
-	limitBytes int64
-	usedBytes  atomic.Int64
+	memory       *resource.Pool
+	maxIdleBytes int64
+	idleBytes    atomic.Int64
+
+	mutex sync.Mutex // acquired before pool.mutex
+	pools map[*pool]struct{}
 }
 
-// NewHeapBudget returns the budget for all Databases of a node that have limits.
-func NewHeapBudget(limits Limits) *HeapBudget {
-	return &HeapBudget{limitBytes: nodeHeapFactor * limits.applyDefaults().MemoryBytes}
+// NewHeapBudget returns a budget that reserves from memory, which may be nil.
+func NewHeapBudget(memory *resource.Pool, maxIdleBytes int64) *HeapBudget {
+	return &HeapBudget{memory: memory, maxIdleBytes: maxIdleBytes, pools: map[*pool]struct{}{}}
 }
 
-// heapMeter charges one connection's heap to its budgets. It is guarded by watchdog.mutex.
-type heapMeter struct {
-	budgets      []*HeapBudget
-	chargedBytes int64
+func (b *HeapBudget) addPool(added *pool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.pools[added] = struct{}{}
 }
 
-// chargeHeap records that the heap has heapBytes. It returns an error if that is growth beyond a budget.
-func (m *heapMeter) chargeHeap(heapBytes int) (err error) {
-	growth := int64(max(0, heapBytes-maxIdleHeapBytes)) - m.chargedBytes
-	if growth == 0 {
-		return nil
+func (b *HeapBudget) removePool(removed *pool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	delete(b.pools, removed)
+}
+
+// evictIdle closes idle connections of random Databases while their total exceeds the limit.
+// An order by last use would need a node-wide lock in every statement.
+func (b *HeapBudget) evictIdle() {
+	for b.idleBytes.Load() > b.maxIdleBytes {
+		idle := b.takeAnyIdle()
+		if idle == nil {
+			return
+		}
+		idle.close()
 	}
-	m.chargedBytes += growth
-	for _, budget := range m.budgets {
-		if budget.usedBytes.Add(growth) > budget.limitBytes && growth > 0 {
-			err = newError(CodeNoMemory, "concurrent connections exceed their shared memory limit of %d bytes", budget.limitBytes)
+}
+
+func (b *HeapBudget) takeAnyIdle() *connection {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for candidate := range b.pools {
+		if idle := candidate.takeIdle(false); idle != nil {
+			return idle
 		}
 	}
-	return err
+	return nil
+}
+
+// heapMeter accounts for one connection's heap. It is guarded by watchdog.mutex.
+type heapMeter struct {
+	allowance resource.Allowance
+	heapBytes int64
+}
+
+// recordHeap notes that the heap has heapBytes, and returns the memory of the connection.
+func (m *heapMeter) recordHeap(heapBytes int) int64 {
+	if growth := int64(heapBytes) - m.heapBytes; growth != 0 {
+		m.heapBytes += growth
+		mappedHeapBytes.Add(growth)
+	}
+	return m.heapBytes + connectionOverheadBytes
 }
 
 // measureHeap reads a length that SQLite may be increasing. A stale value only delays the charge.
@@ -51,11 +96,37 @@ func (m *heapMeter) chargeHeap(heapBytes int) (err error) {
 //go:norace
 func (w *watchdog) measureHeap() int { return len(*w.heap) }
 
+func (w *watchdog) chargeHeapLocked() error {
+	return w.meter.allowance.Resize(w.meter.recordHeap(w.measureHeap()))
+}
+
+// startCharging charges the heap to allowance, which the watchdog now owns, until stopCharging.
+func (w *watchdog) startCharging(allowance resource.Allowance) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.meter.allowance = allowance
+}
+
+// forceCharge records the growth since the last sample, for a connection that its session keeps.
+func (w *watchdog) forceCharge() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.meter.allowance.ForceResize(w.meter.recordHeap(w.measureHeap()))
+}
+
+// stopCharging releases the reservation and records that the heap has heapBytes.
+func (w *watchdog) stopCharging(heapBytes int) (connectionBytes int64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.meter.allowance.Release()
+	return w.meter.recordHeap(heapBytes)
+}
+
 // startSampling charges the heap now, and periodically until the watchdog is disarmed.
 func (w *watchdog) startSampling() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if err := w.meter.chargeHeap(w.measureHeap()); err != nil {
+	if err := w.chargeHeapLocked(); err != nil {
 		return err
 	}
 	if w.isSampling = true; w.sampleTimer == nil {
@@ -69,15 +140,9 @@ func (w *watchdog) sampleHeap() {
 	defer w.mutex.Unlock()
 	if !w.isSampling {
 		w.sampleTimer = nil
-	} else if err := w.meter.chargeHeap(w.measureHeap()); err != nil {
+	} else if err := w.chargeHeapLocked(); err != nil {
 		w.revokeHeapLocked(err)
 	} else {
 		w.sampleTimer.Reset(heapSampleInterval)
 	}
-}
-
-func (w *watchdog) releaseBudget() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	_ = w.meter.chargeHeap(0) // Only growth fails.
 }

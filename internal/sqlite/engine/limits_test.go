@@ -133,20 +133,6 @@ func TestWriteThatStopsBetweenRowsIsRolledBack(t *testing.T) {
 	}
 }
 
-func TestSessionAndConnectionCountsAreBounded(t *testing.T) {
-	fixture, first := openWithTable(t, engine.Limits{MaxSessions: 2, MaxConnections: 1})
-	second := fixture.OpenSession(t)
-	_, err := fixture.Database.OpenSession(t.Context(), false)
-	require.Equal(t, failure.RateLimited, failure.CodeOf(err))
-	executeAll(t, first, pinConnection)
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
-	defer cancel()
-	_, err = second.Query(ctx, "SELECT 1")
-	require.Equal(t, failure.RateLimited, failure.CodeOf(err))
-	first.Close()
-	requireValue(t, fixture.OpenSession(t), "SELECT 1", 1)
-}
-
 func TestRefusedWriteLeavesReadsWorking(t *testing.T) {
 	fixture, session := openWithTable(t, engine.Limits{})
 	fixture.SetHooks(enginetest.Hooks{AdmitWrite: func() error { return failure.Errorf(failure.BacklogFull, "full") }})
@@ -188,32 +174,4 @@ func TestDatabaseGrowsAndShrinksAcrossTheLockBytePage(t *testing.T) {
 	require.Less(t, fixture.Store.Position().PageCount, lockBytePage)
 	requireValue(t, session, "SELECT sum(length(value)) FROM items", 100_000_000)
 	require.NoError(t, fixture.Store.Verify(t.Context()))
-}
-
-func TestConnectionsShareAMemoryBudget(t *testing.T) {
-	const cacheRows = "CREATE TEMP TABLE cached AS SELECT zeroblob(100000) FROM generate_series(1, 440)"
-	limits := engine.Limits{MemoryBytes: 64 << 20, QueryTimeout: time.Hour}
-	budget := engine.NewHeapBudget(limits)
-	fillBudget := func() (fixture *enginetest.Fixture, sessionCount int) {
-		fixture = enginetest.Open(t, enginetest.Options{Limits: limits, HeapBudget: budget})
-		for ; sessionCount < 20; sessionCount++ {
-			if err := fixture.OpenSession(t).ExecuteScript(t.Context(), "PRAGMA temp.cache_size=-60000;"+cacheRows+";SELECT 1"); err != nil {
-				require.ErrorContains(t, err, "shared memory limit")
-				break
-			}
-		}
-		return fixture, sessionCount
-	}
-	first, sessionCount := fillBudget()
-	require.InDelta(t, 7, sessionCount, 2, "each session is charged 26 to 48 MiB of 256 MiB")
-	fillBudget()
-	third, sessionCount := fillBudget()
-	require.Less(t, sessionCount, 3)
-
-	const growsAndNeverEnds = "SELECT length(randomblob(55000000)), (" + infiniteQuery + ")"
-	session := third.OpenSession(t)
-	requireErrorCode(t, session, growsAndNeverEnds, engine.CodeNoMemory)
-	requireValue(t, session, "SELECT length(randomblob(1000000))", 1_000_000)
-	first.Database.Close()
-	requireValue(t, session, "SELECT length(randomblob(55000000))", 55_000_000)
 }

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/timeslice"
+	"bilberry.dev/bilberry/internal/base/resource"
 )
 
 const (
@@ -19,35 +19,92 @@ const (
 // A commit invalidates the page cache of every connection but the one that
 // made it, so that connection is reserved for the next writer.
 type pool struct {
-	permits chan struct{} // one element per connection in use
+	budget *HeapBudget
 
 	mutex   sync.Mutex
 	writer  *connection
 	readers []*connection // most recently used last
 }
 
-// acquireConnection returns an idle or new connection, waiting at Limits.MaxConnections.
-func (d *Database) acquireConnection(ctx context.Context, forWriter bool, task *timeslice.Task) (*connection, error) {
-	if !acquirePermit(ctx, d.pool.permits) {
-		return nil, failure.Errorf(failure.RateLimited, "all %d connections of the database are in use", cap(d.pool.permits))
+// accessClass separates read-only sessions from the others, so that they cannot take what a write needs.
+type accessClass struct {
+	owner resource.Owner
+	// permits has an element for each statement that is running on a connection that it acquired.
+	permits      chan struct{}
+	sessionCount int // guarded by Database.mutex
+}
+
+func newAccessClass(options Options, isReadOnly bool) accessClass {
+	return accessClass{
+		owner: resource.SelectOwner(options.Name, isReadOnly), permits: make(chan struct{}, options.Limits.MaxConnections),
 	}
-	task.Poll() // Opening a connection takes longer than a short statement.
-	if idle := d.pool.takeIdle(forWriter); idle != nil {
-		return idle, nil
+}
+
+func (d *Database) selectClass(isReadOnly bool) *accessClass {
+	if isReadOnly {
+		return &d.readOnlyClass
 	}
-	opened, err := openConnection(d)
-	if err != nil {
-		<-d.pool.permits
+	return &d.readWriteClass
+}
+
+// acquireConnection gives the session a connection, waiting at Limits.MaxConnections.
+// The holder of the writer slot never waits, because the holders of permits may be waiting for it.
+func (s *Session) acquireConnection(ctx context.Context) error {
+	class := s.database.selectClass(s.isReadOnly)
+	if !s.holdsWriterSlot {
+		if s.holdsPermit = acquirePermit(ctx, class.permits); !s.holdsPermit {
+			return failure.Errorf(failure.RateLimited, "all %d connections of the database are in use", cap(class.permits))
+		}
 	}
-	return opened, err
+	s.running.task.Poll() // Opening a connection takes longer than a short statement.
+	acquired, err := s.database.obtainConnection(class.owner, s.holdsWriterSlot)
+	if err == nil {
+		s.connection, acquired.session = acquired, s
+	}
+	return err
+}
+
+// releasePermit runs after each statement. A session that keeps its connection holds only memory, and delays nobody.
+func (s *Session) releasePermit() {
+	if s.holdsPermit {
+		s.holdsPermit = false
+		<-s.database.selectClass(s.isReadOnly).permits
+	}
+}
+
+// obtainConnection returns an idle or new connection whose memory is reserved for owner.
+func (d *Database) obtainConnection(owner resource.Owner, forWriter bool) (*connection, error) {
+	allowance := d.pool.budget.memory.NewAllowance(owner, bulkHeapBytes)
+	if err := allowance.Resize(initialHeapBytes + connectionOverheadBytes); err != nil {
+		return nil, err
+	}
+	c := d.pool.takeIdle(forWriter)
+	if c != nil && allowance.Resize(c.idleBytes) != nil {
+		c.close() // A new connection is smaller.
+		c = nil
+	}
+	if c == nil {
+		var err error
+		if c, err = openConnection(d); err != nil {
+			allowance.Release()
+			return nil, err
+		}
+	}
+	c.files.watchdog.startCharging(allowance)
+	return c, nil
 }
 
 // releaseConnection pools c, or closes it if it carries state of its session or has grown large.
 func (d *Database) releaseConnection(c *connection, fromWriter bool) {
-	if !c.isReusable() || c.files.watchdog.measureHeap() > maxIdleHeapBytes || !d.pool.putIdle(c, fromWriter) {
+	if !c.isReusable() || c.files.watchdog.measureHeap() > maxIdleHeapBytes {
+		c.close()
+		return
+	}
+	c.idleBytes = c.files.watchdog.stopCharging(c.files.watchdog.measureHeap())
+	if !d.pool.putIdle(c, fromWriter) {
 		c.close()
 	}
-	<-d.pool.permits
+	d.pool.budget.evictIdle()
 }
 
 // acquirePermit adds an element to semaphore. It returns false if ctx ends first.
@@ -68,6 +125,11 @@ func acquirePermit(ctx context.Context, semaphore chan<- struct{}) bool {
 func (p *pool) takeIdle(forWriter bool) (idle *connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	defer func() {
+		if idle != nil {
+			p.budget.idleBytes.Add(-idle.idleBytes)
+		}
+	}()
 	if len(p.readers) == 0 || forWriter && p.writer != nil {
 		idle, p.writer = p.writer, nil
 		return idle
@@ -81,21 +143,22 @@ func (p *pool) takeIdle(forWriter bool) (idle *connection) {
 func (p *pool) putIdle(c *connection, fromWriter bool) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if fromWriter && p.writer == nil {
-		p.writer = c
-		return true
-	}
-	if len(p.readers) >= maxIdleReaders {
+	isFirstWriter := fromWriter && p.writer == nil
+	if !isFirstWriter && len(p.readers) >= maxIdleReaders {
 		return false
 	}
+	p.budget.idleBytes.Add(c.idleBytes)
 	if fromWriter {
 		c, p.writer = p.writer, c
 	}
-	p.readers = append(p.readers, c)
+	if c != nil {
+		p.readers = append(p.readers, c)
+	}
 	return true
 }
 
 func (p *pool) closeIdle() {
+	p.budget.removePool(p)
 	for range maxIdleReaders + 1 {
 		if idle := p.takeIdle(true); idle != nil {
 			idle.close()

@@ -26,6 +26,7 @@ type Session struct {
 	closedError     error       // why the session is closed, or nil
 	connection      *connection // nil between statements, unless the session has state in it
 	holdsWriterSlot bool
+	holdsPermit     bool
 	running         pollingContext // of the running statement
 	queryTimeout    time.Duration  // of the latest statement
 	counters        changeCounters
@@ -99,6 +100,13 @@ func (s *Session) HasCommitted() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.hasCommitted
+}
+
+// HasUnconfirmedCommit reports whether the session has committed a change since its last Confirm.
+func (s *Session) HasUnconfirmedCommit() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.unconfirmed.committedTxid != 0
 }
 
 // Err returns nil while the session is open, and afterwards the reason why it was closed.

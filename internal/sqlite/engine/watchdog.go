@@ -40,7 +40,7 @@ func (w *watchdog) attachHeap(sqlite *sqlite3.Conn) {
 	w.mapping = (*w.heap)[:cap(*w.heap)]
 }
 
-// runWatched runs action, and makes it panic if it outlasts ctx by abortGracePeriod or exceeds a HeapBudget.
+// runWatched runs action, and makes it panic if it outlasts ctx by abortGracePeriod or its memory is refused.
 func (w *watchdog) runWatched(ctx context.Context, action func() error) error {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	if err := w.startSampling(); err != nil {

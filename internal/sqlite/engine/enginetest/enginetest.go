@@ -25,6 +25,7 @@ type Options struct {
 	Limits     engine.Limits
 	Scheduler  *timeslice.Scheduler
 	HeapBudget *engine.HeapBudget
+	Name       string // default "tenant"
 }
 
 // Hooks replace the node log and the gate. A nil hook succeeds.
@@ -59,7 +60,7 @@ func Open(t testing.TB, options Options) *Fixture {
 	require.NoError(t, err)
 	fixture.Database = engine.Open(fixture.Store, engine.Options{
 		Gate: fixture, Limits: options.Limits, Scheduler: options.Scheduler,
-		HeapBudget: options.HeapBudget, TempDirectory: fixture.TempDirectory,
+		HeapBudget: options.HeapBudget, Name: cmp.Or(options.Name, "tenant"), TempDirectory: fixture.TempDirectory,
 	})
 	t.Cleanup(func() {
 		fixture.Database.Close()

@@ -1,0 +1,59 @@
+package api
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
+)
+
+func waitUntilReserved(t *testing.T, memory *resource.Pool, minBytes, maxBytes int64) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		reserved := memory.GetUsage().Reserved
+		return minBytes <= reserved && reserved <= maxBytes
+	}, 30*time.Second, time.Millisecond)
+}
+
+func TestStalledUploadsHoldOnlyWhatHasArrived(t *testing.T) {
+	const uploadCount, sentBytes = 16, 68_000
+	node := startCluster(t, 1).nodes[0]
+	memory := node.handler.options.Resources.Memory
+	node.createTenant("other")
+	var connections []net.Conn
+	for index := range uploadCount {
+		connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", node.server.Listener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+		connections = append(connections, connection)
+		framing := []string{"Content-Length: 33000000\r\n\r\n", "Transfer-Encoding: chunked\r\n\r\nffffff\r\n"}[index%2]
+		_, err = fmt.Fprintf(connection, "POST /db/busy%d/v3/pipeline HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\n%s%s",
+			index%2, adminToken, framing, strings.Repeat(" ", sentBytes))
+		require.NoError(t, err)
+	}
+	waitUntilReserved(t, memory, uploadCount*2*sentBytes, uploadCount*3*sentBytes)
+	require.NoError(t, getError(node.admin.ExecuteSQL(t.Context(), "other", "SELECT length(?)", make([]byte, 1<<20))))
+	for _, connection := range connections {
+		require.NoError(t, connection.Close())
+	}
+	waitUntilReserved(t, memory, 0, 0)
+}
+
+func TestEntryNodeAndOwnerEachChargeARequest(t *testing.T) {
+	nodes := startCluster(t, 2).nodes
+	nodes[1].createTenant("shop")
+	for _, node := range nodes {
+		memory := node.handler.options.Resources.Memory
+		memory.SetCapacity(1 << 20)
+		requireCode(t, failure.RateLimited, getError(nodes[0].admin.ExecuteSQL(t.Context(), "shop", "SELECT ?", make([]byte, 400_000))))
+		memory.SetCapacity(1 << 30)
+		require.NoError(t, getError(nodes[0].admin.ExecuteSQL(t.Context(), "shop", "SELECT ?", make([]byte, 400_000))))
+		waitUntilReserved(t, memory, 0, 0)
+	}
+}
