@@ -10,7 +10,7 @@ type Account struct {
 	Machine Capacities
 
 	CPU, Memory, Connections, Descriptors *Pool
-	// Disk has no capacity until its user has measured the file system and called SetCapacity.
+	// Disk is nil until the node sets it to a metered pool of its data directory.
 	Disk *Pool
 }
 
@@ -30,7 +30,6 @@ func NewAccount(machine Capacities) Account {
 		Memory:      NewPool(Memory, machine.PlanMemory().RequestBytes),
 		Connections: NewPool(Connections, connectionCount),
 		Descriptors: NewPool(Descriptors, machine.Descriptors-connectionCount),
-		Disk:        NewPool(Disk, 0),
 	}
 }
 
@@ -54,6 +53,8 @@ type Kind struct {
 	// ShareRatio bounds an owner's total to this multiple of what remains free.
 	// At 1, the only owner gets half of the capacity, and at 3 it gets three quarters.
 	ShareRatio int64
+	// IsLasting keeps small owners out of the headroom at Normal priority, since they would use it up for good.
+	IsLasting bool
 }
 
 // The resources of a node.
@@ -62,5 +63,5 @@ var (
 	Memory      = Kind{Name: "memory", Unit: "bytes", Code: failure.RateLimited, ShareRatio: 1}
 	Connections = Kind{Name: "connections", Unit: "connections", Code: failure.RateLimited, ShareRatio: 1}
 	Descriptors = Kind{Name: "descriptors", Unit: "descriptors", Code: failure.RateLimited, ShareRatio: 1}
-	Disk        = Kind{Name: "disk", Unit: "bytes", Code: failure.BacklogFull, ShareRatio: 7}
+	Disk        = Kind{Name: "disk", Unit: "bytes", Code: failure.BacklogFull, ShareRatio: 15, IsLasting: true}
 )

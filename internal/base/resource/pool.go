@@ -16,22 +16,26 @@ type Owner string
 // Node owns the node's own work. It has no share, and may use the whole capacity.
 const Node Owner = ""
 
-// The last 1/headroomDivisor of a pool is for owners that hold at most 1/smallOwnerDivisor of it.
-// Without it, each further large owner would leave only a fraction of what the previous one left.
-const (
-	headroomDivisor   = 8
-	smallOwnerDivisor = 256
-)
-
 // Pool is the capacity of one resource. It is safe for concurrent use. A nil Pool grants everything.
 type Pool struct {
-	kind Kind
+	kind  Kind
+	meter Meter
 
 	mutex        sync.Mutex
 	capacity     int64
 	reserved     int64
 	totals       map[Owner]int64
 	refusedCount uint64
+	// written is the part of reserved that the meter sees. settled is the sum of all decreases of the other part.
+	written, settled int64
+}
+
+// Meter measures a resource that is also used without reservations, such as a file system's space.
+type Meter struct {
+	// ReadFree returns the amount that is not in use.
+	ReadFree func() (int64, error)
+	// Floor is the free amount that is not part of the capacity.
+	Floor int64
 }
 
 // Usage is the state of a Pool.
@@ -46,18 +50,38 @@ func NewPool(kind Kind, capacity int64) *Pool {
 	return &Pool{kind: kind, capacity: capacity, totals: map[Owner]int64{}}
 }
 
-// SetCapacity changes the capacity. Existing reservations stay valid, even if they exceed it.
-func (p *Pool) SetCapacity(capacity int64) {
+// NewMeteredPool returns a pool whose capacity is what meter finds free above its floor, plus
+// what the reservations have written. It measures before each growth.
+func NewMeteredPool(kind Kind, meter Meter) *Pool {
+	pool := NewPool(kind, 0)
+	pool.meter = meter
+	return pool
+}
+
+// lockAndMeasure locks the mutex and updates the capacity. If the meter fails, the capacity stays.
+func (p *Pool) lockAndMeasure() {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.capacity = capacity
+	if p.meter.ReadFree == nil {
+		return
+	}
+	settled := p.settled
+	p.mutex.Unlock()
+	free, err := p.meter.ReadFree()
+	p.mutex.Lock()
+	if err == nil {
+		// The measurement may have missed what was written meanwhile.
+		p.capacity = free - (p.settled - settled) - p.meter.Floor + p.written
+	}
 }
 
 // GetUsage returns the current state.
 func (p *Pool) GetUsage() Usage {
-	p.mutex.Lock()
+	if p == nil {
+		return Usage{}
+	}
+	p.lockAndMeasure()
 	defer p.mutex.Unlock()
-	return Usage{Name: p.kind.Name, Capacity: p.capacity, Reserved: p.reserved, RefusedCount: p.refusedCount}
+	return Usage{Name: p.kind.Name, Capacity: max(0, p.capacity), Reserved: p.reserved, RefusedCount: p.refusedCount}
 }
 
 // NewReservation returns an empty reservation of owner.
@@ -74,31 +98,23 @@ func (p *Pool) Reserve(owner Owner, amount int64) (*Reservation, error) {
 	return reservation, nil
 }
 
-// computeLimit returns the highest total that owner may reach now. The caller holds the mutex.
-func (p *Pool) computeLimit(owner Owner) int64 {
-	available := max(0, p.capacity-p.reserved+p.totals[owner])
-	if owner == Node {
-		return available
-	}
-	share := min(available-available/(p.kind.ShareRatio+1), available-p.capacity/headroomDivisor)
-	return max(share, min(available, max(1, p.capacity/smallOwnerDivisor)))
-}
-
-// checkGrowth refuses an amount that would take owner above its limit. The caller holds the mutex.
-func (p *Pool) checkGrowth(owner Owner, amount int64) error {
-	total, limit := p.totals[owner], p.computeLimit(owner)
+// checkGrowth refuses an amount that would take the owner of growing above its limit. The caller holds the mutex.
+func (p *Pool) checkGrowth(growing *Reservation, priority Priority, amount int64) error {
+	total, limit := p.totals[growing.owner], p.computeLimit(growing, priority)
 	if amount <= limit-total {
 		return nil
 	}
 	p.refusedCount++
 	return failure.Errorf(p.kind.Code,
 		"%w: %s: %d more %s are needed, but %d of a share of %d are in use (the node has reserved %d of %d)",
-		ErrExhausted, p.kind.Name, amount, p.kind.Unit, total, limit, p.reserved, p.capacity)
+		ErrExhausted, p.kind.Name, amount, p.kind.Unit, total, limit, p.reserved, max(0, p.capacity))
 }
 
 // add changes the total of owner. The caller holds the mutex.
-func (p *Pool) add(owner Owner, amount int64) {
+func (p *Pool) add(owner Owner, amount, written int64) {
 	p.reserved += amount
+	p.written += written
+	p.settled += max(0, written-amount)
 	if total := p.totals[owner] + amount; total == 0 {
 		delete(p.totals, owner)
 	} else {

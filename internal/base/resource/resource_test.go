@@ -38,7 +38,7 @@ func TestOwnerIsLimitedToItsShare(t *testing.T) {
 }
 
 func TestLargeOwnersLeaveHeadroomForSmallOwners(t *testing.T) {
-	pool := NewPool(Disk, 1024)
+	pool := NewPool(Memory, 1024)
 	for index := range 20 {
 		growUntilRefused(pool.NewReservation(Owner(fmt.Sprint(index))))
 	}

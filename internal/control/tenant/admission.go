@@ -8,6 +8,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/log/nodelog"
@@ -22,6 +23,13 @@ const (
 
 	maxThrottleDelay = 100 * time.Millisecond
 	rateWindow       = 5 * time.Second
+
+	// For disk space, a tenant is heavy only if its log holds 1/heavyLogDivisor of min_free_disk_bytes.
+	heavyLogDivisor = 32
+	// A refused tenant's deletions may log 1/deletionLogDivisor of max_log_bytes or of min_free_disk_bytes.
+	deletionLogDivisor = 4
+	// Disk space counts as low for refusalWindow after a refused reservation.
+	refusalWindow = 10 * time.Minute
 )
 
 // spaceSample is one measurement of log and disk space.
@@ -31,11 +39,15 @@ type spaceSample struct {
 	logEnd            uint64
 	logBytesPerSecond float64
 	diskFreeBytes     int64
+	disk              resource.Usage
+	// lastRefusal is when disk.RefusedCount last increased.
+	lastRefusal time.Time
 }
 
 // admission applies backpressure to write transactions.
 type admission struct {
 	files  vfs.FS
+	disk   *resource.Pool
 	config *config.Config
 	log    interface {
 		End() uint64
@@ -46,7 +58,7 @@ type admission struct {
 }
 
 func (a *admission) measureSpace() *spaceSample {
-	sample := &spaceSample{time: time.Now(), logEnd: a.log.End()}
+	sample := &spaceSample{time: time.Now(), logEnd: a.log.End(), disk: a.disk.GetUsage()}
 	// One transaction may exceed the limit. The cap keeps that from refusing the other tenants.
 	sample.Usage = a.log.MeasureUsage(int64(refuseHeavyThreshold * float64(a.config.MaxLogBytes)))
 	var err error
@@ -54,6 +66,9 @@ func (a *admission) measureSpace() *spaceSample {
 		slog.Error("free disk space is unknown, so writes are refused", "error", err)
 	}
 	if previous := a.latest.Load(); previous != nil {
+		if sample.lastRefusal = previous.lastRefusal; sample.disk.RefusedCount > previous.disk.RefusedCount {
+			sample.lastRefusal = sample.time
+		}
 		decay := max(0, 1-sample.time.Sub(previous.time).Seconds()/rateWindow.Seconds())
 		sample.logBytesPerSecond = previous.logBytesPerSecond*decay + float64(sample.logEnd-previous.logEnd)/rateWindow.Seconds()
 	}
@@ -62,24 +77,54 @@ func (a *admission) measureSpace() *spaceSample {
 }
 
 func (a *admission) computeUtilization(sample *spaceSample) float64 {
+	return max(a.computeLogUtilization(sample), a.computeDiskUtilization(sample))
+}
+
+func (a *admission) computeLogUtilization(sample *spaceSample) float64 {
 	logBytes := sample.CappedBytes
 	if sample.CappedBytes == sample.Bytes {
 		logBytes += min(int64(a.log.End()-sample.logEnd),
 			max(0, int64(refuseHeavyThreshold*float64(a.config.MaxLogBytes))-logBytes))
 	}
-	utilization := float64(logBytes+1) / float64(a.config.MaxLogBytes)
-	if reserve := a.config.MinFreeDiskBytes; reserve > 0 {
-		// Throttling starts at twice the reserve.
-		utilization = max(utilization, 1-(1-throttleThreshold)*float64(sample.diskFreeBytes-reserve)/float64(reserve))
+	return float64(logBytes+1) / float64(a.config.MaxLogBytes)
+}
+
+func (a *admission) computeDiskUtilization(sample *spaceSample) float64 {
+	reserve := a.config.MinFreeDiskBytes
+	if reserve == 0 {
+		return 0
 	}
-	return utilization
+	// Throttling starts at twice the reserve.
+	return 1 - (1-throttleThreshold)*float64(sample.diskFreeBytes-reserve)/float64(reserve)
+}
+
+// admitDeletion admits a deletion whatever the utilization, until the tenant's log reaches logLimit. The first
+// deletion after an admitted write sets that limit: a trigger could otherwise log without bound.
+func (a *admission) admitDeletion(ctx context.Context, tenantBytes int64, logLimit *atomic.Int64) error {
+	sample := a.latest.Load()
+	if a.computeUtilization(sample) < refuseHeavyThreshold {
+		logLimit.Store(0)
+		return a.admitWrite(ctx, tenantBytes)
+	}
+	spaceBytes := a.config.MaxLogBytes
+	if a.computeDiskUtilization(sample) >= refuseHeavyThreshold {
+		spaceBytes = min(spaceBytes, a.config.MinFreeDiskBytes)
+	}
+	if logLimit.CompareAndSwap(0, tenantBytes+spaceBytes/deletionLogDivisor) || tenantBytes < logLimit.Load() {
+		return nil
+	}
+	return a.admitWrite(ctx, tenantBytes)
 }
 
 // admitWrite delays or refuses a write of a tenant that holds tenantBytes of the log.
 // A tenant is heavy if it holds at least the mean.
 func (a *admission) admitWrite(ctx context.Context, tenantBytes int64) error {
 	sample := a.latest.Load()
-	utilization := a.computeUtilization(sample)
+	utilization, diskUtilization := a.computeLogUtilization(sample), a.computeDiskUtilization(sample)
+	// If databases fill the disk, the largest log may be that of a quiet tenant.
+	if diskUtilization >= 1 || tenantBytes >= a.config.MinFreeDiskBytes/heavyLogDivisor {
+		utilization = max(utilization, diskUtilization)
+	}
 	heavy := tenantBytes > 0 && tenantBytes*int64(sample.TenantCount) >= sample.Bytes
 	switch {
 	case utilization >= 1 || heavy && utilization >= refuseHeavyThreshold:
@@ -96,17 +141,10 @@ func (a *admission) admitWrite(ctx context.Context, tenantBytes int64) error {
 	return nil
 }
 
-// isDiskSpaceLow reports whether free space alone gives a utilization of at least reduceThreshold.
+// isDiskSpaceLow reports whether free space alone gives a utilization of at least
+// reduceThreshold, three quarters of the disk are reserved, or a reservation was refused lately.
 func (a *admission) isDiskSpaceLow() bool {
-	return a.latest.Load().diskFreeBytes <= 3*a.config.MinFreeDiskBytes
-}
-
-// checkDiskSpace refuses to store a database of sizeBytes that would use the disk's reserve.
-func (a *admission) checkDiskSpace(sizeBytes int64) error {
-	if free := a.latest.Load().diskFreeBytes; free-sizeBytes < a.config.MinFreeDiskBytes {
-		return failure.Errorf(failure.BacklogFull,
-			"node %s cannot store %d more bytes: its disk has %d bytes free (min_free_disk_bytes %d)",
-			a.config.NodeID, sizeBytes, free, a.config.MinFreeDiskBytes)
-	}
-	return nil
+	sample := a.latest.Load()
+	return sample.diskFreeBytes <= 3*a.config.MinFreeDiskBytes || sample.disk.Reserved > sample.disk.Capacity/4*3 ||
+		sample.time.Sub(sample.lastRefusal) < refusalWindow
 }

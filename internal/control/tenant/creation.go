@@ -2,13 +2,13 @@ package tenant
 
 import (
 	"context"
-	"errors"
 
 	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
@@ -28,25 +28,20 @@ type NameRequest struct {
 
 // Create makes an empty tenant on this node.
 func (m *Manager) Create(ctx context.Context, name string, pageSize, autoVacuum int) (*Tenant, error) {
-	return createFromFile(ctx, m.host, name, manifest.ReasonCreate, func(_ context.Context, path string) (int, error) {
-		return pageSize, errors.Join(m.host.admission.checkDiskSpace(int64(pageSize)),
-			engine.CreateFile(m.host.FS, path, pageSize, autoVacuum))
-	})
+	file := m.host.newTemporaryFile(creationShare, resource.Elevated)
+	defer file.remove()
+	if err := engine.CreateFile(file.files, file.path, pageSize, autoVacuum); err != nil {
+		return nil, err
+	}
+	return createFromFile(ctx, file, name, manifest.ReasonCreate, pageSize)
 }
 
-func createFromFile(
-	ctx context.Context, shared *host, name, reason string,
-	writeFile func(ctx context.Context, path string) (pageSize int, err error),
-) (*Tenant, error) {
+func createFromFile(ctx context.Context, file *temporaryFile, name, reason string, pageSize int) (*Tenant, error) {
+	shared := file.host
 	task := &creation{name: NameRequest{Name: name, MayReuse: true}}
 	task.install = func(ctx context.Context, local *localCopy, request *backup.CreateRequest) (err error) {
-		path := shared.newTemporaryPath()
-		defer shared.removeTemporaryFile(path)
-		request.Reason = reason
-		if request.PageSize, err = writeFile(ctx, path); err != nil {
-			return err
-		}
-		request.Owner.Start, err = pagestore.Install(ctx, shared.FS, local.getDirectory(), path, 0, shared.Clock.Now())
+		request.Reason, request.PageSize = reason, pageSize
+		request.Owner.Start, err = pagestore.Install(ctx, shared.FS, local.getDirectory(), file.path, 0, shared.Clock.Now())
 		return err
 	}
 	return task.createTenant(ctx, shared)
@@ -101,6 +96,10 @@ func (c *creation) createTenant(ctx context.Context, shared *host) (*Tenant, err
 			lifecycle.MarkDeleted: reportOutcome(names.markDeleted),
 		})
 	})
+	if err == nil {
+		// The reservation of the temporary file ends next.
+		shared.storedSpace.recordTenant(c.tenant)
+	}
 	return c.tenant, err
 }
 

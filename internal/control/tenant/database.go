@@ -196,14 +196,14 @@ func (d *database) isClosedButUsable() bool {
 	return d.pages == nil && d.closedErr == nil
 }
 
-func (d *database) isIdle() bool {
+func (d *database) isIdle(timeout time.Duration) bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.isIdleLocked()
+	return d.isIdleLocked(timeout)
 }
 
-func (d *database) isIdleLocked() bool {
-	return d.pages != nil && d.userCount == 0 && time.Since(d.lastUsed) > d.executor.host.Config.IdleTimeout &&
+func (d *database) isIdleLocked(timeout time.Duration) bool {
+	return d.pages != nil && d.userCount == 0 && time.Since(d.lastUsed) >= timeout &&
 		(d.engine == nil || d.engine.SessionCount() == 0)
 }
 

@@ -31,14 +31,30 @@ func (e eviction) isDue() bool {
 	}
 	state := e.tenant.executor.getState()
 	return state.Existence == lifecycle.Deleted && state.Copy != lifecycle.CopyAbsent && state.Task == lifecycle.NoTask &&
-		e.areFilesUnused()
+		e.isBackupComplete()
+}
+
+// isBackupComplete reports whether no repair or snapshot depends on the files.
+func (e eviction) isBackupComplete() bool {
+	status := e.tenant.getBackup().Status()
+	return status.Protected && status.SnapshotPendingSince == 0
 }
 
 // areFilesUnused reports whether no log record, repair or snapshot depends on the files.
 func (e eviction) areFilesUnused() bool {
-	status := e.tenant.getBackup().Status()
-	return e.tenant.log.Size() == 0 && status.Protected && status.SnapshotPendingSince == 0 &&
-		e.tenant.database.isClosedButUsable()
+	return e.tenant.log.Size() == 0 && e.isBackupComplete() && e.tenant.database.isClosedButUsable()
+}
+
+// endUse compacts the log and closes the database without waiting for their intervals. Maintenance releases the log.
+func (e eviction) endUse(ctx context.Context) error {
+	tenant := e.tenant
+	if head := tenant.log.Head().Txid; tenant.getBackup().Manifest().Compacted.Txid < head {
+		return tenant.getBackup().CoverLog(ctx, head)
+	}
+	if tenant.log.Size() > 0 {
+		return nil
+	}
+	return tenant.retention.closeIdleDatabase(ctx, 0)
 }
 
 func (e eviction) evictIfDue(ctx context.Context) error {
@@ -50,6 +66,9 @@ func (e eviction) evictIfDue(ctx context.Context) error {
 		return err
 	}
 	defer readBacks.Release(1)
+	if err := e.endUse(ctx); err != nil || !e.areFilesUnused() {
+		return err
+	}
 	return ignoreRefusal(e.tenant.runTask(ctx, lifecycle.EvictRequested, handlers{
 		lifecycle.VerifyBackup: e.tenant.verifyBackup,
 		lifecycle.DeleteFiles:  reportOutcome(e.deleteFiles),

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -29,6 +31,8 @@ type ForkSource struct {
 	ID   chain.TenantID
 	// Owner, if not empty, is the node to try first, which saves two reads of the store.
 	Owner string
+	// SharesLimits makes the fork use the source's share of a node's resources.
+	SharesLimits bool
 }
 
 type resolveRequest struct {
@@ -42,6 +46,8 @@ type resolveResponse struct {
 	Parent   manifest.Parent
 	Manifest *manifest.Manifest
 	Tail     stream.Tail
+	// Share is empty if the owner runs an earlier release.
+	Share resource.Owner
 }
 
 type pinRequest struct {
@@ -58,6 +64,12 @@ func (m *Manager) Fork(
 	if err != nil {
 		return nil, chain.Position{}, err
 	}
+	share := creationShare
+	if original.SharesLimits {
+		share = cmp.Or(resolved.Share, resource.Owner(original.ID.String()))
+	}
+	file := shared.newTemporaryFile(share, resource.Normal)
+	defer file.remove()
 	task := &creation{name: name}
 	task.pin = func(ctx context.Context, fork chain.TenantID) error {
 		return pinParent(ctx, shared, fork, resolved.Parent, original.Owner)
@@ -68,12 +80,15 @@ func (m *Manager) Fork(
 		request.PageSize, request.Owner.Start = resolved.Manifest.PageSize, resolved.Position
 		reader := restore.NewReader(shared.Store, resolved.Manifest, &resolved.Tail)
 		reader.AddPositions(resolved.Position)
-		path, _, err := shared.restoreToTemporaryFile(ctx, reader, resolved.Position)
-		if err != nil {
+		if _, err := file.restorePosition(ctx, reader, resolved.Position); err != nil {
 			return err
 		}
-		defer shared.removeTemporaryFile(path)
-		return local.installFile(ctx, path, resolved.Position)
+		if original.SharesLimits {
+			if err := local.writeShare(share); err != nil {
+				return err
+			}
+		}
+		return local.installFile(ctx, file.path, resolved.Position)
 	}
 	fork, err := task.createTenant(ctx, shared)
 	if failure.IsDamage(err) {
@@ -86,7 +101,7 @@ func (m *Manager) Fork(
 // pinParent pins the point of fork in its source. owner is ForkSource.Owner.
 func pinParent(ctx context.Context, shared *host, fork chain.TenantID, parent manifest.Parent, owner string) error {
 	request := pinRequest{parent.Tenant, fork, chain.Position{Txid: parent.Txid, Checksum: parent.Checksum}}
-	_, err := callOwner(ctx, shared, ForkSource{parent.TenantName, parent.Tenant, owner}, pinMethod, request)
+	_, err := callOwner(ctx, shared, ForkSource{Name: parent.TenantName, ID: parent.Tenant, Owner: owner}, pinMethod, request)
 	return err
 }
 
@@ -160,7 +175,7 @@ func (m *Manager) resolveForFork(ctx context.Context, request resolveRequest) (r
 	response.Parent, err = tenant.getBackup().FindParent(ctx, response.Position)
 	// The tail is read first: a compaction in between then leaves an overlap and not a gap.
 	response.Tail = m.host.Stream.Tail(tenant.id)
-	response.Manifest = tenant.getBackup().Manifest()
+	response.Manifest, response.Share = tenant.getBackup().Manifest(), tenant.share
 	return response, err
 }
 

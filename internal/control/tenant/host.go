@@ -2,9 +2,7 @@ package tenant
 
 import (
 	"context"
-	"crypto/rand"
 	"log/slog"
-	"path/filepath"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -33,6 +31,7 @@ type host struct {
 	tasks         *task.Group
 	registry      *registry
 	admission     admission
+	storedSpace   *storedSpace
 	pageBudget    *pagestore.Budget
 	heapBudget    *engine.HeapBudget
 	sqlScheduler  *timeslice.Scheduler
@@ -47,8 +46,9 @@ func newHost(ctx context.Context, options Options) *host {
 		Options:       options,
 		tasks:         task.NewGroup(ctx),
 		registry:      newRegistry(),
-		admission:     admission{files: options.FS, config: options.Config, log: options.Log},
 		pageBudget:    pagestore.NewBudget(memory.DirtyPageBytes),
+		admission:     admission{files: options.FS, disk: options.Resources.Disk, config: options.Config, log: options.Log},
+		storedSpace:   newStoredSpace(options.Resources.Disk),
 		sqlScheduler:  timeslice.NewScheduler(int(options.Resources.Machine.CPUs), options.Resources.CPU),
 		heapBudget:    engine.NewHeapBudget(options.Resources.Memory, memory.IdleHeapBytes),
 		restoreBudget: restore.NewBudget(memory.RestoreBytes),
@@ -72,24 +72,6 @@ func (h *host) newNotOwnerError(id chain.TenantID) error {
 
 func (h *host) newDrainingError(code failure.Code) error {
 	return failure.Errorf(code, "node %s is draining and accepts no tenant until it restarts", h.Config.NodeID)
-}
-
-func (h *host) newTemporaryPath() string {
-	return filepath.Join(h.Config.DataDir, TemporaryDirectory, rand.Text()+".sqlite")
-}
-
-// removeTemporaryFile ignores errors: the file may have been moved, and the next start removes what remains.
-func (h *host) removeTemporaryFile(path string) { _ = h.FS.Remove(path) }
-
-func (h *host) restoreToTemporaryFile(
-	ctx context.Context, reader *restore.Reader, position chain.Position,
-) (string, restore.Result, error) {
-	if err := h.admission.checkDiskSpace(int64(position.PageCount) * int64(reader.Manifest().PageSize)); err != nil {
-		return "", restore.Result{}, err
-	}
-	path, options := h.newTemporaryPath(), restore.Options{FS: h.FS, IgnoreRetention: true, Budget: h.restoreBudget}
-	result, err := reader.ToFile(ctx, chain.AtTxid(position.Txid), path, options)
-	return path, result, err
 }
 
 // retryUntilDefinite repeats attempt until its outcome is known or the incarnation ends.

@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
@@ -79,6 +80,7 @@ func (f localFiles) openExisting(ctx context.Context, head chain.Position) (*pag
 	}
 	options := pagestore.Options{
 		FS: f.local.host.FS, Log: f.local.getLog(), Budget: f.local.host.pageBudget, OnDamage: onDamage,
+		Disk: f.local.host.Resources.Disk, Owner: f.local.readShare(),
 	}
 	pages, err := pagestore.Open(f.local.getDirectory(), options)
 	if err != nil {
@@ -169,26 +171,24 @@ func (f localFiles) replaceFromBackup(ctx context.Context, reader *restore.Reade
 	local := f.local
 	var existing chain.Position
 	var state lifecycle.LocalCopy
-	var path string
+	// The tenant is unavailable without this file, so it goes before forks and the growth of other tenants.
+	file := local.host.newTemporaryFile(local.readShare(), resource.High)
+	defer file.remove()
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		existing, state, err = local.compareWithBackup(groupCtx, head)
 		return err
 	})
 	group.Go(func() (err error) {
-		path, _, err = local.host.restoreToTemporaryFile(groupCtx, reader, head)
+		_, err = file.restorePosition(groupCtx, reader, head)
 		return err
 	})
-	err := group.Wait()
-	if path != "" {
-		defer local.host.removeTemporaryFile(path)
-	}
-	if err != nil {
+	if err := group.Wait(); err != nil {
 		return err
 	}
 	return local.notify(ctx, lifecycle.Event{Kind: lifecycle.ReplacementVerified, Copy: state}, handlers{
 		lifecycle.SetAsideFiles: reportOutcome(func(context.Context) error { return local.setAsideFiles(existing.Txid) }),
-		lifecycle.ReplaceFiles:  reportOutcome(func(ctx context.Context) error { return local.installFile(ctx, path, head) }),
+		lifecycle.ReplaceFiles:  reportOutcome(func(ctx context.Context) error { return local.installFile(ctx, file.path, head) }),
 	})
 }
 

@@ -3,6 +3,7 @@ package tenant
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
@@ -51,16 +52,16 @@ func (r *logRetention) releaseCoveredRecords(ctx context.Context, getProtection 
 }
 
 // closeIdleDatabase checkpoints first, so that a later release of records need not open the database again.
-func (r *logRetention) closeIdleDatabase(ctx context.Context) error {
+func (r *logRetention) closeIdleDatabase(ctx context.Context, timeout time.Duration) error {
 	pages := r.database.getOpenPages()
-	if pages == nil || !r.database.isIdle() {
+	if pages == nil || !r.database.isIdle(timeout) {
 		return nil
 	}
 	if err := pages.Checkpoint(ctx); err != nil {
 		return err
 	}
 	r.checkpointedTxid.Store(uint64(pages.CheckpointedTxid()))
-	r.database.closeIf(r.database.isIdleLocked)
+	r.database.closeIf(func() bool { return r.database.isIdleLocked(timeout) })
 	return nil
 }
 

@@ -35,17 +35,20 @@ func newMaintenance(shared *host) *maintenance {
 func (m *maintenance) maintainTenants(ctx context.Context) {
 	admission, maxLogBytes := &m.host.admission, m.host.Config.MaxLogBytes
 	lastReduction := new(spaceSample)
+	defer m.host.storedSpace.releaseAll()
 	for contextutil.Sleep(ctx, maintenanceInterval) {
 		sample := admission.measureSpace()
-		isLogLarge := admission.computeUtilization(sample) >= reduceThreshold &&
-			sample.Bytes > min(maxLogBytes, sample.diskFreeBytes)/10
+		isLogLarge := (admission.computeUtilization(sample) >= reduceThreshold || admission.isDiskSpaceLow()) &&
+			sample.Bytes > min(maxLogBytes, sample.diskFreeBytes, max(0, sample.disk.Capacity-sample.disk.Reserved))/10
 		isDue := int64(sample.logEnd-lastReduction.logEnd) > maxLogBytes/10 ||
 			sample.time.Sub(lastReduction.time) > reduceInterval
 		if isLogLarge && isDue {
 			m.host.Backups.ReduceLog()
 			lastReduction = sample
 		}
+		m.host.storedSpace.releaseUnloaded()
 		for _, tenant := range m.host.registry.listTenants() {
+			m.host.storedSpace.recordTenant(tenant)
 			if !needsMaintenance(tenant) {
 				continue
 			}
@@ -58,7 +61,7 @@ func (m *maintenance) maintainTenants(ctx context.Context) {
 
 func needsMaintenance(tenant *Tenant) bool {
 	hasAbortedParts := tenant.database.isOpen() && tenant.log.HasUnfinishedParts()
-	return hasReleasableLog(tenant) || tenant.database.isIdle() || hasAbortedParts || eviction{tenant}.isDue()
+	return hasReleasableLog(tenant) || tenant.database.isIdle(tenant.host.Config.IdleTimeout) || hasAbortedParts || eviction{tenant}.isDue()
 }
 
 func hasReleasableLog(tenant *Tenant) bool {
@@ -74,7 +77,7 @@ func (m *maintenance) maintainTenant(ctx context.Context, tenant *Tenant) {
 	if hasReleasableLog(tenant) {
 		err = tenant.retention.releaseCoveredRecords(ctx, tenant.getProtection)
 	}
-	err = errors.Join(err, tenant.retention.closeIdleDatabase(ctx))
+	err = errors.Join(err, tenant.retention.closeIdleDatabase(ctx, m.host.Config.IdleTimeout))
 	m.checkpoints.Release(1)
 	err = errors.Join(err, tenant.retention.voidAbortedParts(ctx), eviction{tenant}.evictIfDue(ctx))
 	if err != nil && tenant.requests.getClosedError() == nil && contextutil.Sleep(ctx, reduceInterval) {

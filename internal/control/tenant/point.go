@@ -7,6 +7,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
@@ -60,13 +61,13 @@ func isAtOrBefore(point chain.Point, txid chain.Txid, timestamp chain.Time) bool
 	return *point.Time <= timestamp
 }
 
-// restorePosition restores position from the backup into a temporary file, which the caller removes.
-func (t *Tenant) restorePosition(ctx context.Context, position chain.Position) (string, error) {
-	path, result, err := t.host.restoreToTemporaryFile(ctx, t.getBackup().NewReader(), position)
+// restorePosition restores position from the backup into output.
+func (t *Tenant) restorePosition(ctx context.Context, position chain.Position, output *temporaryFile) error {
+	result, err := output.restorePosition(ctx, t.getBackup().NewReader(), position)
 	if failure.IsDamage(err) || len(result.Damaged) > 0 {
 		t.getBackup().ReportRestoreDamage()
 	}
-	return path, markTransient(err)
+	return markTransient(err)
 }
 
 // RestoreToFile restores point into an unlinked file, which the caller closes.
@@ -75,11 +76,13 @@ func (t *Tenant) RestoreToFile(ctx context.Context, point chain.Point) (vfs.File
 	if err != nil {
 		return nil, position, err
 	}
-	path, err := t.restorePosition(ctx, position)
-	if err != nil {
-		return nil, position, err
+	var file vfs.File
+	output := t.host.newTemporaryFile(t.share, resource.Normal)
+	if err = t.restorePosition(ctx, position, output); err == nil {
+		file, err = output.openUnlinked()
 	}
-	defer t.host.removeTemporaryFile(path)
-	file, err := vfs.Open(t.host.FS, path)
+	if err != nil {
+		output.remove()
+	}
 	return file, position, err
 }

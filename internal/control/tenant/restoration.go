@@ -10,6 +10,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
@@ -24,6 +25,9 @@ func (t *Tenant) Restore(ctx context.Context, point chain.Point) (restored chain
 	if t.Deleted() {
 		defer t.startNameMarkerUpdate()
 	}
+	// A tenant that may no longer grow can still go back to a smaller state.
+	task.file = t.host.newTemporaryFile(t.share, resource.High)
+	defer task.file.remove()
 	err = t.runTask(ctx, lifecycle.RestoreRequested, handlers{
 		lifecycle.VerifyBackup:    task.restoreAndVerify,
 		lifecycle.Detach:          reportOutcome(task.detach),
@@ -37,9 +41,6 @@ func (t *Tenant) Restore(ctx context.Context, point chain.Point) (restored chain
 		lifecycle.MarkDeleted:       reportOutcome(names.markDeleted),
 		lifecycle.StartGeneration:   reportOutcome(task.startGeneration),
 	})
-	if task.path != "" {
-		t.host.removeTemporaryFile(task.path)
-	}
 	return task.position, task.undoTxid, err
 }
 
@@ -48,8 +49,8 @@ type restoration struct {
 	detachment
 	point chain.Point
 
-	// path is the temporary file that holds position.
-	path     string
+	// file holds position.
+	file     *temporaryFile
 	position chain.Position
 	undoTxid chain.Txid
 }
@@ -61,10 +62,7 @@ func (r *restoration) restoreAndVerify(ctx context.Context) (result lifecycle.Ev
 		return classifyError(err)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) {
-		r.path, err = r.tenant.restorePosition(ctx, r.position)
-		return err
-	})
+	group.Go(func() error { return r.tenant.restorePosition(ctx, r.position, r.file) })
 	group.Go(func() (err error) {
 		if result, err = r.tenant.verifyBackup(ctx); err != nil {
 			return fmt.Errorf("the restore could not be undone, because the current state does not restore: %w", err)
@@ -101,10 +99,10 @@ func (r *restoration) rebindName(_ context.Context, store objectstore.Store, nam
 
 func (r *restoration) overwriteDatabase(ctx context.Context) (lifecycle.Event, error) {
 	result, commits := lifecycle.Refused, commitGate{r.tenant}
-	err := commits.AdmitWrite(ctx)
+	err := commits.AdmitWrite(ctx, false)
 	if err == nil {
 		err = r.tenant.database.withPages(ctx, func(pages *pagestore.Store) error {
-			before, after, err := pages.Replace(ctx, r.path)
+			before, after, err := pages.Replace(ctx, r.file.path)
 			if err != nil && !errors.Is(err, pagestore.ErrClosed) {
 				return err
 			}

@@ -40,6 +40,8 @@ func (t *Tenant) newEngineOptions() engine.Options {
 	return engine.Options{
 		Gate:          commitGate{t},
 		FS:            t.host.FS,
+		Disk:          t.host.Resources.Disk,
+		Owner:         t.share,
 		TempDirectory: filepath.Join(settings.DataDir, TemporaryDirectory),
 		Scheduler:     t.host.sqlScheduler,
 		HeapBudget:    t.host.heapBudget,
@@ -48,7 +50,6 @@ func (t *Tenant) newEngineOptions() engine.Options {
 			QueryTimeout:       settings.QueryTimeout,
 			TransactionTimeout: settings.TransactionTimeout,
 			MemoryBytes:        settings.SQLMemoryLimit,
-			MinFreeDiskBytes:   settings.MinFreeDiskBytes,
 		},
 	}
 }
@@ -73,8 +74,15 @@ func (t *Tenant) Export(ctx context.Context) (View, error) {
 // commitGate implements engine.Gate.
 type commitGate struct{ *Tenant }
 
-func (g commitGate) AdmitWrite(ctx context.Context) error {
-	return g.host.admission.admitWrite(ctx, g.log.Size())
+func (g commitGate) AdmitWrite(ctx context.Context, isDeletion bool) error {
+	if isDeletion {
+		return g.host.admission.admitDeletion(ctx, g.log.Size(), &g.deletionLogLimit)
+	}
+	err := g.host.admission.admitWrite(ctx, g.log.Size())
+	if err == nil {
+		g.deletionLogLimit.Store(0)
+	}
+	return err
 }
 
 // Confirm holds a response until the state that it saw is durable and current.

@@ -9,6 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/nodelog"
@@ -24,6 +25,10 @@ type Tenant struct {
 	id       chain.TenantID
 	name     string
 	log      *nodelog.TenantLog
+	// share is the owner of the tenant's reservations.
+	share resource.Owner
+	// deletionLogLimit is zero unless the tenant has deleted data since its writes were refused.
+	deletionLogLimit atomic.Int64
 	// backup is set before the tenant serves a request, but its jobs may start earlier.
 	backup atomic.Pointer[backup.Tenant]
 
@@ -36,7 +41,7 @@ type Tenant struct {
 func newTenant(owner *executor, name string) *Tenant {
 	tenant := &Tenant{
 		host: owner.host, executor: owner, id: owner.id, name: name, log: owner.local.getLog(),
-		requests: &requestGate{name: name},
+		requests: &requestGate{name: name}, share: owner.local.readShare(),
 	}
 	tenant.database = &database{executor: owner, name: name, getBackup: tenant.getBackup}
 	tenant.retention = &logRetention{executor: owner, log: tenant.log, database: tenant.database}

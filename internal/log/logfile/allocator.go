@@ -6,13 +6,19 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
-// ErrNoSpace reports that the log's next file cannot be allocated.
-var ErrNoSpace = errors.New("no space for the next log file")
+// ErrAllocation reports that the log cannot get its next file. The log stays usable, and tries again.
+var ErrAllocation = errors.New("the next log file is not available")
+
+// IsNoSpace reports whether err is caused by a full file system or quota.
+func IsNoSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
 
 const (
 	minFileSize        = 1 << 20
@@ -70,7 +76,7 @@ func (a *allocator) prepareSpareLocked() error {
 	}
 	spare, err := allocateFile(a.disk, filepath.Join(a.directory, fmt.Sprintf(fileNameFormat, a.nextNumber)), size, !a.bulk)
 	if err != nil {
-		err = fmt.Errorf("%w: %w", ErrNoSpace, err)
+		err = fmt.Errorf("%w: %w", ErrAllocation, err)
 		a.lastFailure.Store(&err)
 		if !a.retryScheduled {
 			a.retryScheduled = true

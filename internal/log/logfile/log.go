@@ -98,7 +98,7 @@ func (l *Log) Size() int64 {
 }
 
 // Append adds a frame in memory. While the next file cannot be allocated it
-// returns ErrNoSpace, which leaves the log usable.
+// returns ErrAllocation, which leaves the log usable.
 func (l *Log) Append(payload []byte) (offset, end uint64, err error) {
 	if len(payload) == 0 || len(payload) > MaxPayloadSize {
 		return 0, 0, fmt.Errorf("log payload has %d bytes, expected 1 to %d", len(payload), MaxPayloadSize)

@@ -122,9 +122,9 @@ func TestFailedAllocationRefusesAppendsUntilItSucceeds(t *testing.T) {
 	_, _, err := log.Append([]byte("accepted"))
 	require.NoError(t, err)
 	_, err = log.Sync()
-	require.ErrorIs(t, err, ErrNoSpace)
+	require.ErrorIs(t, err, ErrAllocation)
 	_, _, err = log.Append([]byte("refused"))
-	require.ErrorIs(t, err, ErrNoSpace)
+	require.ErrorIs(t, err, ErrAllocation)
 
 	require.NoError(t, os.Remove(conflictingPath))
 	require.Eventually(t, func() bool { return log.allocator.checkSpace() == nil }, time.Minute, 10*time.Millisecond)

@@ -2,11 +2,12 @@ package logfile
 
 import (
 	"errors"
+	"fmt"
 	"os"
 )
 
 // Sync writes and fsyncs every frame appended so far, and returns the durable
-// end. After ErrNoSpace it may be called again; any other error is permanent.
+// end. After ErrAllocation it may be called again; any other error is permanent.
 func (l *Log) Sync() (uint64, error) {
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
@@ -21,7 +22,7 @@ func (l *Log) Sync() (uint64, error) {
 		pending = pending[written:]
 		l.synced += uint64(written)
 	}
-	if err != nil && !errors.Is(err, ErrNoSpace) {
+	if err != nil && !errors.Is(err, ErrAllocation) {
 		l.setError(err)
 	}
 	l.mutex.Lock()
@@ -47,7 +48,9 @@ func (l *Log) writeToLastFile(frames []byte) (written int, err error) {
 		return 0, nil
 	}
 	if l.active == nil {
-		if l.active, err = l.disk.OpenFile(last.path, os.O_WRONLY); err != nil {
+		if l.active, err = l.disk.OpenFile(last.path, os.O_WRONLY); IsResourceShortage(err) {
+			return 0, fmt.Errorf("%w: %w", ErrAllocation, err)
+		} else if err != nil {
 			return 0, err
 		}
 	}

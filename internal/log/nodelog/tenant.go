@@ -185,7 +185,7 @@ func (t *TenantLog) indexLocked(file *logfile.Log, entry *Entry) {
 }
 
 func describeAppendError(err error) error {
-	if errors.Is(err, logfile.ErrNoSpace) {
+	if errors.Is(err, logfile.ErrAllocation) && logfile.IsNoSpace(err) {
 		return failure.Errorf(failure.BacklogFull, "the node's disk is full: %w", err)
 	}
 	return failure.Errorf(failure.Unavailable, "the node log refused the entry: %w", err)

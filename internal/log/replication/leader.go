@@ -78,7 +78,7 @@ func newLeader(s *Service, log protocol.LogID, file *logfile.Log) *Leader {
 // File returns the owner's copy, for reading and trimming.
 func (l *Leader) File() *logfile.Log { return l.file }
 
-// Append adds a frame without waiting for I/O. After logfile.ErrNoSpace the leader remains usable.
+// Append adds a frame without waiting for I/O. After logfile.ErrAllocation the leader remains usable.
 func (l *Leader) Append(payload []byte) (offset, end uint64, err error) {
 	if err := l.Err(); err != nil {
 		return 0, 0, err

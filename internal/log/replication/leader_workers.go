@@ -33,7 +33,7 @@ func (l *Leader) syncAppendedFrames() {
 		l.syncUrgent.Reset()
 		l.updateMachine(func() { l.machine.RecordAppended(l.file.End()) })
 		end, err := l.file.Sync()
-		if err != nil && !errors.Is(err, logfile.ErrNoSpace) {
+		if err != nil && !errors.Is(err, logfile.ErrAllocation) {
 			l.stopWithError(fmt.Errorf("fsync the log of %s: %w", l.log, err))
 			return
 		}

@@ -106,7 +106,7 @@ func (c *copyStorage) performWork(work protocol.DiskWork) error {
 		}
 	}
 	_, err := file.Sync()
-	if !errors.Is(err, logfile.ErrNoSpace) && !logfile.IsResourceShortage(err) {
+	if !errors.Is(err, logfile.ErrAllocation) && !logfile.IsResourceShortage(err) {
 		c.syncFailure = err
 	}
 	return err

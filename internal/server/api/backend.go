@@ -74,6 +74,8 @@ type ForkRequest struct {
 	Point       chain.Point    `json:"point"`
 	// MayReuseName allows Name to be that of a deleted tenant, which may be another customer's.
 	MayReuseName bool `json:"may_reuse_name"`
+	// SharesLimits makes the fork use the source's share of a node's resources.
+	SharesLimits bool `json:"shares_limits,omitempty"`
 }
 
 // Tenant is a tenant that this node owns. Any method may fail with

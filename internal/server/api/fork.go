@@ -31,7 +31,7 @@ func (h *Handler) serveFork(c *call, source Tenant) error {
 	}
 	request := ForkRequest{
 		SourceName: c.tenantName, SourceID: source.ID(), SourceOwner: h.options.Config.NodeID,
-		Name: body.Name, Point: point, MayReuseName: c.identity.Admin,
+		Name: body.Name, Point: point, MayReuseName: c.identity.Admin, SharesLimits: !c.identity.Admin,
 	}
 	return h.runOperation(c, source, func(ctx context.Context) (any, error) {
 		var result adminapi.ForkResult

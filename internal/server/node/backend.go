@@ -124,7 +124,9 @@ func (b backend) Fork(ctx context.Context, request api.ForkRequest) (api.Tenant,
 	if err != nil {
 		return nil, chain.Position{}, err
 	}
-	original := tenant.ForkSource{Name: request.SourceName, ID: request.SourceID, Owner: request.SourceOwner}
+	original := tenant.ForkSource{
+		Name: request.SourceName, ID: request.SourceID, Owner: request.SourceOwner, SharesLimits: request.SharesLimits,
+	}
 	fork, position, err := manager.Fork(ctx, original, tenant.NameRequest{Name: request.Name, MayReuse: request.MayReuseName}, request.Point)
 	return apiTenant{fork}, position, err
 }

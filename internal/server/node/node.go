@@ -120,6 +120,9 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 		clock: clock.NewBounded(environment.Clock), machineClock: environment.Clock,
 		resources: resource.NewAccount(environment.Capacities),
 	}
+	n.resources.Disk = resource.NewMeteredPool(resource.Disk, resource.Meter{
+		ReadFree: func() (int64, error) { return n.files.ReadFreeBytes(settings.DataDir) }, Floor: settings.MinFreeDiskBytes,
+	})
 	n.startupProblem.Store(new("the node is starting"))
 	storeOptions := settings.GetStoreOptions()
 	storeOptions.Transport, storeOptions.OnServerTime = environment.StoreTransport, n.clock.ObserveStore

@@ -16,6 +16,7 @@ import (
 type writeState struct {
 	writtenPages []uint32 // in write order, with repeats
 	basePage     []byte
+	isDeleting   bool
 }
 
 // retainedPageNumbers bounds the capacity of writtenPages between transactions.

@@ -164,6 +164,7 @@ func (c *connection) isReusable() bool {
 func (c *connection) close() {
 	defer vfs.Unregister(c.files.name)
 	defer c.files.watchdog.stopCharging(0)
+	defer c.files.tempSpace.Release()
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if recovered := recover(); recovered != nil {

@@ -18,6 +18,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
@@ -25,8 +26,9 @@ import (
 
 // Gate connects a Database to backpressure, durability and ownership.
 type Gate interface {
-	// AdmitWrite is called before each write transaction. It may delay or refuse it.
-	AdmitWrite(ctx context.Context) error
+	// AdmitWrite may delay or refuse a write. It is called before each write transaction. If that began with
+	// isDeletion, it is called again before the first statement that does something else.
+	AdmitWrite(ctx context.Context, isDeletion bool) error
 	// Confirm returns once a response that depends on txid may be sent.
 	// committed is true if the same request committed txid.
 	Confirm(ctx context.Context, txid chain.Txid, committed bool) error
@@ -43,8 +45,6 @@ type Limits struct {
 	// MaxTempBytes bounds one connection's temporary files, beyond the space
 	// that VACUUM needs. Default 1 GiB.
 	MaxTempBytes int64
-	// MinFreeDiskBytes is the free space that temporary files must leave on their disk. Default none.
-	MinFreeDiskBytes int64
 	// MaxSessions bounds the open sessions, and separately the read-only ones. Default 4096.
 	MaxSessions int
 	// MaxConnections bounds the running statements that borrowed a connection from the pool,
@@ -64,7 +64,6 @@ func (l Limits) applyDefaults() Limits {
 		TransactionTimeout: cmp.Or(l.TransactionTimeout, 5*time.Second),
 		MemoryBytes:        min(max(cmp.Or(l.MemoryBytes, 256<<20), minMemoryBytes), maxMemoryBytes),
 		MaxTempBytes:       cmp.Or(l.MaxTempBytes, 1<<30),
-		MinFreeDiskBytes:   l.MinFreeDiskBytes,
 		MaxSessions:        cmp.Or(l.MaxSessions, 4096),
 		MaxConnections:     cmp.Or(l.MaxConnections, 128),
 	}
@@ -74,6 +73,9 @@ func (l Limits) applyDefaults() Limits {
 type Options struct {
 	Gate   Gate
 	Limits Limits
+	// Disk, if not nil, provides the space of temporary files, in the share of Owner.
+	Disk  *resource.Pool
+	Owner resource.Owner
 	// TempDirectory receives the journals and temporary files that exceed their memory buffer.
 	TempDirectory string
 	// FS holds TempDirectory. The default is vfs.OS.

@@ -80,6 +80,7 @@ func (e *execution) execute(ctx, requestContext context.Context) error {
 	if (mode == beginDeferred || mode == beginReadOnly) && !s.transaction.isOpen {
 		return e.deferBegin(mode)
 	}
+	s.neededAdmission = classifyWrite(e.statement.SQL, keyword)
 	// An evident writer queues without a connection, then takes the previous writer's.
 	if s.connection == nil && (keyword == keywordChange || mode == beginWrite) {
 		if err := s.acquireWriterSlot(ctx); err != nil {

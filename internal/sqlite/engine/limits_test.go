@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
 )
@@ -101,7 +102,8 @@ func TestTemporaryFilesAreBounded(t *testing.T) {
 }
 
 func TestTemporaryFilesLeaveTheDiskReserve(t *testing.T) {
-	_, session := openWithTable(t, engine.Limits{MinFreeDiskBytes: 1 << 60})
+	session := enginetest.Open(t, enginetest.Options{TempDisk: resource.NewPool(resource.Disk, 0)}).OpenSession(t)
+	executeAll(t, session, "CREATE TABLE items(id INTEGER PRIMARY KEY, value)")
 	const rows = "SELECT zeroblob(100000) AS content FROM generate_series(1, 100)"
 	requireErrorCode(t, session, "CREATE TEMP TABLE big AS "+rows, engine.CodeFull)
 	requireErrorCode(t, session, "WITH big AS MATERIALIZED ("+rows+") SELECT sum(length(content)) FROM big", engine.CodeFull)

@@ -29,6 +29,8 @@ type Session struct {
 	holdsPermit     bool
 	running         pollingContext // of the running statement
 	queryTimeout    time.Duration  // of the latest statement
+	admitted        admission
+	neededAdmission admission // by the current statement
 	counters        changeCounters
 	transaction     transactionState
 	idleTimer       *time.Timer

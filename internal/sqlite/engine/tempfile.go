@@ -7,6 +7,7 @@ import (
 
 	sqlitevfs "github.com/ncruces/go-sqlite3/vfs"
 
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
@@ -15,6 +16,8 @@ const (
 	tempMemoryBytes = 2 << 20
 	// retainedJournalBytes bounds the buffer that an idle connection keeps.
 	retainedJournalBytes = 256 << 10
+	// smallTempBytes of temporary files are available to a tenant that may no longer grow.
+	smallTempBytes = 8 << 20
 	// tempBytesPerDatabaseByte covers VACUUM: a copy, a journal and sorter runs.
 	tempBytesPerDatabaseByte = 4
 )
@@ -66,6 +69,11 @@ func (f *tempFile) grow(size int64) error {
 	if f != &f.files.journal && f.files.tempBytes+size-f.size > limit {
 		return newError(CodeFull, "temporary files exceed the limit of %d bytes", limit)
 	}
+	if f.disk != nil || size > tempMemoryBytes {
+		if err := f.files.reserveTempSpace(size - f.getDiskSize()); err != nil {
+			return err
+		}
+	}
 	if f.disk == nil && size > tempMemoryBytes {
 		if err := f.spill(main.database.options.FS, main.database.options.TempDirectory); err != nil {
 			return fmt.Errorf("create a temporary file: %w", err)
@@ -73,25 +81,45 @@ func (f *tempFile) grow(size int64) error {
 	}
 	if f.disk == nil {
 		f.memory = append(f.memory, make([]byte, size-f.size)...)
-	} else if err := f.checkFreeSpace(size); err != nil {
-		return err
 	}
 	f.setSize(size)
 	return nil
 }
 
-// checkFreeSpace measures the disk once for each tempMemoryBytes by which the file grows.
-func (f *tempFile) checkFreeSpace(size int64) error {
-	options := &f.files.main.database.options
-	reserve := options.Limits.MinFreeDiskBytes
-	if reserve == 0 || (size-1)/tempMemoryBytes == (f.size-1)/tempMemoryBytes {
+func (f *tempFile) getDiskSize() int64 {
+	if f.disk == nil {
+		return 0
+	}
+	return f.size
+}
+
+// reserveTempSpace reserves addedBytes more on disk, in steps of tempMemoryBytes.
+func (s *fileSystem) reserveTempSpace(addedBytes int64) error {
+	if s.diskBytes+addedBytes <= s.reservedBytes {
 		return nil
 	}
-	freeBytes, err := options.FS.ReadFreeBytes(options.TempDirectory)
-	if err == nil && freeBytes-tempMemoryBytes < reserve {
-		return newError(CodeFull, "a temporary file cannot grow: the node's disk has %d bytes free (min_free_disk_bytes %d)", freeBytes, reserve)
+	main, neededBytes, priority := &s.main, s.diskBytes+addedBytes+tempMemoryBytes, resource.Normal
+	switch isWriting := main.transaction != nil; {
+	case isWriting && main.isDeleting:
+		priority = resource.Critical
+	case neededBytes <= smallTempBytes, isWriting && neededBytes <= 2*main.getByteCount():
+		// A journal or the copy that VACUUM makes is bounded by the database, and ends with the transaction.
+		priority = resource.High
 	}
-	return err
+	s.tempSpace.Record(s.reservedBytes, s.diskBytes)
+	if err := s.tempSpace.ResizeWithPriority(priority, neededBytes); err != nil {
+		return newError(CodeFull, "a temporary file cannot grow: %s", err.Error())
+	}
+	s.reservedBytes = neededBytes
+	return nil
+}
+
+// releaseTempSpace releases what the files on disk do not occupy.
+func (s *fileSystem) releaseTempSpace() {
+	if s.reservedBytes != s.diskBytes {
+		s.reservedBytes = s.diskBytes
+		s.tempSpace.Record(s.diskBytes, s.diskBytes)
+	}
 }
 
 func (f *tempFile) spill(files vfs.FS, directory string) error {
@@ -106,17 +134,22 @@ func (f *tempFile) spill(files vfs.FS, directory string) error {
 		return errors.Join(err, disk.Close())
 	}
 	f.disk, f.memory = disk, nil
+	f.files.diskBytes += f.size
 	return nil
 }
 
 func (f *tempFile) setSize(size int64) {
 	f.files.tempBytes += size - f.size
+	if f.disk != nil {
+		f.files.diskBytes += size - f.size
+	}
 	f.size = size
 }
 
 // Truncate only shrinks: SQLite extends its temporary files by writing.
 func (f *tempFile) Truncate(size int64) error {
 	f.setSize(min(size, f.size))
+	defer f.files.releaseTempSpace()
 	if f.disk != nil {
 		return f.files.recordError(f.disk.Truncate(f.size))
 	}
@@ -127,6 +160,7 @@ func (f *tempFile) Truncate(size int64) error {
 func (f *tempFile) Close() error {
 	if f.disk != nil {
 		_ = f.disk.Close() // the content is discarded, so a write-back error does not matter
+		f.setSize(0)
 		f.disk = nil
 	}
 	if cap(f.memory) > retainedJournalBytes {

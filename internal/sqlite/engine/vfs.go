@@ -7,6 +7,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/vfs"
 
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/timeslice"
 )
 
@@ -23,6 +24,9 @@ type fileSystem struct {
 	getTask   func() *timeslice.Task
 	journal   tempFile // reused by every transaction, with its buffer
 	tempBytes int64    // total size of the open temporary files
+	// tempSpace covers the temporary files that are on disk, whose total size is diskBytes.
+	tempSpace                *resource.Reservation
+	diskBytes, reservedBytes int64
 	// cause is the first error of the current statement, which SQLite reduces to a result code.
 	cause     error
 	hasFailed bool // an I/O error occurred in the current write transaction
@@ -32,6 +36,7 @@ func registerFileSystem(database *Database) *fileSystem {
 	files := &fileSystem{name: "bilberry-" + strconv.FormatUint(fileSystemCount.Add(1), 10)}
 	files.main = newMainFile(database, files)
 	files.journal.files = files
+	files.tempSpace = database.options.Disk.NewReservation(database.options.Owner)
 	vfs.Register(files.name, files)
 	return files
 }

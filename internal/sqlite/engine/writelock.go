@@ -13,15 +13,51 @@ func (s *Session) checkWritable() error {
 	return nil
 }
 
+// admission is what the Gate has allowed the holder of the writer slot to do.
+type admission uint8
+
+const (
+	admittedNothing admission = iota
+	admittedDeletions
+	admittedEverything
+)
+
+// classifyWrite returns the admission that sql needs if it writes. BEGIN
+// changes nothing, and needs the lesser one so that deletions can follow it.
+func classifyWrite(sql string, keyword keyword) admission {
+	verb, _ := cutWord(skipSeparators(sql))
+	if keyword == keywordWith {
+		verb = findVerb(sql)
+	}
+	if keyword == keywordBegin || isWord(verb, "delete") || isWord(verb, "drop") ||
+		keyword == keywordPragma && parsePragmaName(sql) == "incremental_vacuum" {
+		return admittedDeletions
+	}
+	return admittedEverything
+}
+
+// admitStatement passes the gate unless the transaction is already admitted for the current statement.
+func (s *Session) admitStatement(ctx context.Context) error {
+	if s.admitted >= s.neededAdmission {
+		return nil
+	}
+	s.releaseCPU()
+	if err := s.database.options.Gate.AdmitWrite(ctx, s.neededAdmission == admittedDeletions); err != nil {
+		return err
+	}
+	s.admitted = s.neededAdmission
+	return nil
+}
+
 // acquireWriterSlot passes the gate and waits for the earlier writers.
 func (s *Session) acquireWriterSlot(ctx context.Context) error {
-	if err := s.checkWritable(); err != nil || s.holdsWriterSlot {
+	if err := s.checkWritable(); err != nil {
+		return err
+	}
+	if err := s.admitStatement(ctx); err != nil || s.holdsWriterSlot {
 		return err
 	}
 	s.releaseCPU()
-	if err := s.database.options.Gate.AdmitWrite(ctx); err != nil {
-		return err
-	}
 	if !acquirePermit(ctx, s.database.writerSlot) {
 		return newError(CodeBusy, "database is locked: the write lock was not available within %s", s.queryTimeout)
 	}
@@ -31,6 +67,7 @@ func (s *Session) acquireWriterSlot(ctx context.Context) error {
 }
 
 func (s *Session) releaseWriterSlot() {
+	s.admitted = admittedNothing
 	if s.holdsWriterSlot {
 		s.holdsWriterSlot = false
 		<-s.database.writerSlot
@@ -41,9 +78,20 @@ func (s *Session) releaseWriterSlot() {
 // yet, the view moves to the latest state; otherwise it must be the latest.
 func (s *Session) lockForWrite(ctx context.Context) error {
 	main := &s.connection.files.main
-	if main.transaction != nil {
-		return nil
+	var err error
+	if main.transaction == nil {
+		err = s.beginWrite(ctx, main)
+	} else {
+		err = s.admitStatement(ctx)
 	}
+	if err == nil {
+		main.isDeleting = s.admitted == admittedDeletions
+		main.transaction.SetDeleting(main.isDeleting)
+	}
+	return err
+}
+
+func (s *Session) beginWrite(ctx context.Context, main *mainFile) error {
 	if err := s.checkWritable(); err != nil {
 		return err
 	}

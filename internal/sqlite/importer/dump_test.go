@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/sqlite/importer"
 )
@@ -67,11 +67,13 @@ func TestIncompleteDumpsAreRefused(t *testing.T) {
 
 func TestFaultOfTheNodeIsNotBlamedOnTheDump(t *testing.T) {
 	const endless = "CREATE TABLE t AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT "
-	options := importer.Options{FS: vfs.OS, MemoryBytes: 16 << 20, CheckDiskSpace: func(int64) error { return syscall.ENOSPC }}
+	space := resource.NewPool(resource.Disk, 16<<20).NewReservation("tenant")
+	options := importer.Options{FS: resource.NewFS(vfs.OS, space, resource.Normal), MemoryBytes: 16 << 20}
 	_, err := importer.PrepareDatabase(t.Context(), writeFile(t, []byte(endless+"zeroblob(9000) FROM n")), adminapi.FormatDump, options)
-	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.ErrorIs(t, err, resource.ErrExhausted)
 	require.NotEqual(t, failure.InvalidRequest, failure.CodeOf(err))
 
+	options.FS = vfs.OS
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
 	_, err = importer.PrepareDatabase(ctx, writeFile(t, []byte(endless+"max(i) FROM n")), adminapi.FormatDump, options)

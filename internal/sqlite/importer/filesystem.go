@@ -14,8 +14,6 @@ import (
 
 const (
 	readWriteFlags = os.O_RDWR | os.O_CREATE
-	// diskCheckBytes is the number of bytes written between two checks of the free space.
-	diskCheckBytes = 16 << 20
 )
 
 // fileSystem is a SQLite VFS with one database. It resolves no path, so SQL reaches
@@ -24,8 +22,7 @@ type fileSystem struct {
 	database vfs.File
 	options  Options
 	// cause is the first I/O error, which SQLite reduces to a result code.
-	cause        error
-	writtenBytes int64
+	cause error
 }
 
 func (s *fileSystem) Open(name string, flags sqlitevfs.OpenFlag) (sqlitevfs.File, sqlitevfs.OpenFlag, error) {
@@ -56,15 +53,6 @@ func (s *fileSystem) recordError(err error) error {
 	return sqlite3.IOERR
 }
 
-func (s *fileSystem) admitWrite(byteCount int) error {
-	previous := s.writtenBytes
-	s.writtenBytes += int64(byteCount)
-	if s.options.CheckDiskSpace == nil || previous/diskCheckBytes == s.writtenBytes/diskCheckBytes {
-		return nil
-	}
-	return s.recordError(s.options.CheckDiskSpace(diskCheckBytes))
-}
-
 // volatileFile needs no lock and no fsync: it has one user, and a crash discards it.
 type volatileFile struct {
 	file  vfs.File
@@ -77,9 +65,6 @@ func (f *volatileFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (f *volatileFile) WriteAt(data []byte, offset int64) (int, error) {
-	if err := f.files.admitWrite(len(data)); err != nil {
-		return 0, err
-	}
 	count, err := f.file.WriteAt(data, offset)
 	return count, f.files.recordError(err)
 }

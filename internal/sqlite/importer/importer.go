@@ -17,8 +17,6 @@ type Options struct {
 	FS vfs.FS
 	// MemoryBytes bounds SQLite's heap and the length of a dump's statement.
 	MemoryBytes int64
-	// CheckDiskSpace, if not nil, is called before files grow by byteCount, and may refuse that.
-	CheckDiskSpace func(byteCount int64) error
 }
 
 // PrepareDatabase replaces the upload at path by the tenant's database file. It creates temporary

@@ -45,6 +45,7 @@ func (t *Transaction) encodeSpilledPages(ctx context.Context) error {
 		}
 		defer oldest.encoder.resetOutput()
 		oldest.runs, oldest.pageCount = oldest.runs[:0], 0
+		defer t.store.space.writer.AddWritten(int64(len(oldest.encoder.data)))
 		return t.work.records.addPatches(&oldest.encoder)
 	}
 	for run := range changes.spilledPages.iterateRuns(t.store.pageSize) {

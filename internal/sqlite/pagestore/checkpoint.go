@@ -37,6 +37,7 @@ func (s *Store) withCheckpointLock(ctx context.Context, action func(context.Cont
 
 // runCheckpoint needs checkpointLock.
 func (s *Store) runCheckpoint(ctx context.Context) error {
+	defer s.resetCheckpointSpace()
 	// A journal that the header may name must be applied before it is replaced.
 	err := s.applyJournaled(ctx)
 	if err == nil {
@@ -83,8 +84,11 @@ func (s *Store) journalCurrentState(ctx context.Context) error {
 	plan.pages.removeAbove(target.PageCount)
 	// Undo images come last, so that short views have ended and need none.
 	err := runSteps(
-		func() error { return s.database.allocatePages(s.checkpointed.PageCount, target.PageCount, s.pageSize) },
-		func() error { return writeJournal(ctx, s.directory, plan) },
+		func() error {
+			defer s.space.checkpoint.AddWritten(s.computeStoredSize(max(0, int64(target.PageCount)-int64(s.checkpointed.PageCount))))
+			return s.database.allocatePages(s.checkpointed.PageCount, target.PageCount, s.pageSize)
+		},
+		func() error { return writeJournal(ctx, s.directory, plan, s.space.checkpoint) },
 		func() error { return s.saveUndoImages(ctx, target) },
 	)
 	if err != nil {

@@ -84,8 +84,8 @@ func (t *Transaction) fillHoles() error {
 func (t *Transaction) sealOverlay(ctx context.Context) (chain.Checksum, error) {
 	base := t.Base()
 	if t.work.overlay.spill != nil {
-		if err := t.work.overlay.spillPages(t.store.directory, t.store.pageSize); err != nil {
-			return chain.Checksum{}, t.store.reportDamage(err)
+		if err := t.spillPages(); err != nil {
+			return chain.Checksum{}, err
 		}
 	}
 	if t.pageCount >= base.PageCount {

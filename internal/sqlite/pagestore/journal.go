@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
@@ -16,7 +17,7 @@ import (
 const journalRunHeaderSize = 8
 
 // writeJournal durably stores the pages of plan and sets the journal fields of its header.
-func writeJournal(ctx context.Context, location directory, plan *checkpoint) error {
+func writeJournal(ctx context.Context, location directory, plan *checkpoint, space *resource.Reservation) error {
 	journal, err := location.openFile(journalFileName, os.O_CREATE|os.O_TRUNC)
 	if err != nil {
 		return err
@@ -31,6 +32,7 @@ func writeJournal(ctx context.Context, location directory, plan *checkpoint) err
 			return err
 		}
 		plan.header.journalSize += int64(byteCount)
+		space.AddWritten(int64(byteCount))
 		buffer = buffer[:0]
 		return pacer.recordWrite(journal, byteCount)
 	}

@@ -38,6 +38,7 @@ func openStore(location directory, options Options, limits limits) (*Store, erro
 		checkpointed:   stored.position,
 		durableTxid:    stored.position.Txid,
 	}
+	s.space.writer, s.space.checkpoint = options.Disk.NewReservation(options.Owner), options.Disk.NewReservation(options.Owner)
 	s.lifetime, s.cancelLifetime = context.WithCancelCause(context.Background())
 	err = runSteps(
 		func() error { return recoverCheckpoint(location, database, stored) },

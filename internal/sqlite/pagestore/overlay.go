@@ -17,6 +17,8 @@ type overlay struct {
 	spill        *pageFile
 	spilledPages pageSet
 	spilledBytes int64
+	// spilledCount is the number of pages that the spill file holds, including truncated ones.
+	spilledCount int
 }
 
 // sortPages returns the numbers of the pages in memory, valid until the next call.
@@ -53,6 +55,11 @@ func (o *overlay) spillPages(location directory, pageSize int) error {
 		return fmt.Errorf("write the transaction's spill file: %w", err)
 	}
 	o.spilledBytes += int64(len(o.pages) * pageSize)
+	for page := range o.pages {
+		if !o.spilledPages.hasPage(page) {
+			o.spilledCount++
+		}
+	}
 	o.spilledPages.addSet(numbers)
 	o.dropMemoryAbove(0)
 	return nil

@@ -57,6 +57,7 @@ func (r *replayer) applyRecord(ctx context.Context, record chain.Record) error {
 		if err != nil {
 			return err
 		}
+		transaction.isReplay = true
 		*r = replayer{store: r.store, page: r.page, transaction: transaction}
 		if err := transaction.Truncate(record.PageCount); err != nil {
 			return err

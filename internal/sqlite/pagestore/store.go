@@ -21,6 +21,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
@@ -50,6 +51,9 @@ type Options struct {
 	Log Log
 	// Budget, if not nil, bounds the dirty memory of all stores that share it.
 	Budget *Budget
+	// Disk, if not nil, provides the space of transactions, checkpoints and undo images, in the share of Owner.
+	Disk  *resource.Pool
+	Owner resource.Owner
 	// OnDamage, if not nil, is called in a new goroutine with the first
 	// ErrDamaged that the open Store detects.
 	OnDamage func(error)
@@ -81,6 +85,7 @@ type Store struct {
 	limits    limits
 	pageSize  int
 	database  *pageFile
+	space     diskSpace
 
 	lifetime       context.Context // cancelled by Close
 	cancelLifetime context.CancelCauseFunc
@@ -214,6 +219,8 @@ func (s *Store) Close() error {
 			state.closeUndoFile()
 		}
 		s.database.closeFiles()
+		s.space.writer.Release()
+		s.resetCheckpointSpace()
 	})
 	return nil
 }

@@ -42,8 +42,9 @@ type Transaction struct {
 	work      *workspace // nil once the transaction has ended
 	pageCount uint32
 	// retainedCount is the lowest pageCount so far. Base pages above it were truncated.
-	retainedCount uint32
-	writeCount    int
+	retainedCount        uint32
+	writeCount           int
+	isDeleting, isReplay bool
 }
 
 // BeginWrite waits for the write lock, in FIFO order, and returns a Transaction
@@ -143,9 +144,12 @@ func (t *Transaction) WritePage(page uint32, data []byte) error {
 	changes := &t.work.overlay
 	written := changes.pages[page]
 	if written == nil {
+		if err := t.reserveSpace(1, max(t.pageCount, page)); err != nil {
+			return err
+		}
 		if len(changes.pages)*len(data) >= t.store.limits.overlayBytes {
-			if err := changes.spillPages(t.store.directory, len(data)); err != nil {
-				return t.store.reportDamage(err)
+			if err := t.spillPages(); err != nil {
+				return err
 			}
 		}
 		written = allocateVersion(len(data))
@@ -186,6 +190,7 @@ func (t *Transaction) endTransaction(publishLocked func()) {
 	s.mutex.Lock()
 	wasLast := t.base.releaseReferenceLocked()
 	publishLocked()
+	s.settleSpaceLocked()
 	s.mutex.Unlock()
 	<-s.writeLock
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/resource"
 )
 
 // errStateUnused stops saving undo images for a state whose readers have finished.
@@ -73,6 +74,9 @@ func (v *viewState) saveUndoImages(ctx context.Context, target chain.Position) e
 }
 
 func (v *viewState) writeUndoImages(ctx context.Context, pages pageSet) error {
+	if err := v.reserveUndoSpace(pages.countPages()); err != nil {
+		return err
+	}
 	if v.undoFile == nil {
 		created, err := createTemporaryPageFile(v.store.directory)
 		if err != nil {
@@ -87,6 +91,7 @@ func (v *viewState) writeUndoImages(ctx context.Context, pages pageSet) error {
 			if !v.hasOtherReference() {
 				return errStateUnused
 			}
+			defer v.undoSpace.AddWritten(v.store.computeStoredSize(int64(images.count)))
 			return writeBlock(images)
 		})
 		if err != nil || v.snapshotName == "" {
@@ -95,6 +100,8 @@ func (v *viewState) writeUndoImages(ctx context.Context, pages pageSet) error {
 		return v.undoFile.syncFiles()
 	})
 	if err != nil {
+		storedBytes := v.store.computeStoredSize(int64(v.undoPages.countPages()))
+		v.undoSpace.Record(storedBytes, storedBytes)
 		return err
 	}
 	pageCount := pages.countPages()
@@ -102,4 +109,23 @@ func (v *viewState) writeUndoImages(ctx context.Context, pages pageSet) error {
 	defer v.store.mutex.Unlock()
 	v.store.counters.UndoPages += uint64(pageCount)
 	return nil
+}
+
+// reserveUndoSpace reserves addedCount more undo images. A refusal fails the checkpoint, which is retried
+// until the view ends or space is free. Meanwhile only this Store's writers may be refused.
+func (v *viewState) reserveUndoSpace(addedCount int) error {
+	s := v.store
+	if v.undoSpace == nil {
+		v.mutex.Lock()
+		v.undoSpace = s.options.Disk.NewReservation(s.options.Owner)
+		v.mutex.Unlock()
+	}
+	storedBytes, addedBytes := s.computeStoredSize(int64(v.undoPages.countPages())), s.computeStoredSize(int64(addedCount))
+	v.undoSpace.Record(storedBytes, storedBytes)
+	priority := resource.High
+	if storedBytes+addedBytes <= smallGrowthBytes {
+		// Overlapping short reads must not keep a checkpoint from freeing space.
+		priority = resource.Critical
+	}
+	return v.undoSpace.GrowWithPriority(priority, addedBytes)
 }

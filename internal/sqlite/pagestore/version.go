@@ -45,10 +45,12 @@ func (v *version) findVisible(txid chain.Txid) *version {
 
 // layer holds the page versions of one committed transaction that spilled to disk.
 type layer struct {
-	txid    chain.Txid
-	pages   pageSet
-	file    *pageFile
-	readers sync.WaitGroup // reads in progress; added to under Store.mutex
+	txid  chain.Txid
+	pages pageSet
+	file  *pageFile
+	// storedCount is the number of pages in file, including those that the transaction left unchanged.
+	storedCount int
+	readers     sync.WaitGroup // reads in progress; added to under Store.mutex
 }
 
 // locatePageLocked returns the version or the layer that holds page as of txid.
@@ -76,7 +78,9 @@ func (s *Store) publishLocked(position chain.Position, changes *overlay) {
 		return
 	}
 	if changes.spill != nil {
-		s.layers = append(s.layers, &layer{txid: position.Txid, pages: changes.spilledPages, file: changes.spill})
+		s.layers = append(s.layers, &layer{
+			txid: position.Txid, pages: changes.spilledPages, file: changes.spill, storedCount: changes.spilledCount,
+		})
 		changes.spill, changes.spilledPages = nil, nil
 		s.counters.SpilledCommits++
 	}

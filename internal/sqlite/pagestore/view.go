@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/resource"
 )
 
 // View reads the database as of one txid. It implements chain.PageSource and is
@@ -66,6 +67,7 @@ type viewState struct {
 	mutex     sync.RWMutex
 	undoFile  *pageFile
 	undoPages pageSet
+	undoSpace *resource.Reservation
 }
 
 // acquireState returns a reference to the state of the last committed transaction.
@@ -117,6 +119,7 @@ func (v *viewState) closeUndoFile() {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.undoFile.closeFiles()
+	v.undoSpace.Release()
 }
 
 // readBlock fills the data and hashes of pages, which lie within the position.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
@@ -26,13 +27,17 @@ type Options struct {
 	Scheduler  *timeslice.Scheduler
 	HeapBudget *engine.HeapBudget
 	Name       string // default "tenant"
+	// Disk provides the space of the page store, and TempDisk that of temporary files.
+	Disk, TempDisk *resource.Pool
 }
 
 // Hooks replace the node log and the gate. A nil hook succeeds.
 type Hooks struct {
 	Append     func(chain.Record) error
 	AdmitWrite func() error
-	Confirm    func(txid chain.Txid, committed bool) error
+	// AdmitsDeletions admits a deletion without calling AdmitWrite.
+	AdmitsDeletions bool
+	Confirm         func(txid chain.Txid, committed bool) error
 }
 
 // Fixture is a Database whose log discards its records and is always durable.
@@ -56,11 +61,12 @@ func Open(t testing.TB, options Options) *Fixture {
 	require.NoError(t, err)
 	fixture := &Fixture{TempDirectory: t.TempDir()}
 	fixture.SetHooks(Hooks{})
-	fixture.Store, err = pagestore.Open(directory, pagestore.Options{Log: fixture})
+	fixture.Store, err = pagestore.Open(directory, pagestore.Options{Log: fixture, Disk: options.Disk, Owner: "tenant"})
 	require.NoError(t, err)
 	fixture.Database = engine.Open(fixture.Store, engine.Options{
 		Gate: fixture, Limits: options.Limits, Scheduler: options.Scheduler,
 		HeapBudget: options.HeapBudget, Name: cmp.Or(options.Name, "tenant"), TempDirectory: fixture.TempDirectory,
+		Disk: options.TempDisk, Owner: "tenant",
 	})
 	t.Cleanup(func() {
 		fixture.Database.Close()
@@ -102,7 +108,10 @@ func (f *Fixture) Append(record chain.Record) (chain.Time, error) {
 func (*Fixture) WaitDurable(context.Context, chain.Txid) error { return nil }
 
 // AdmitWrite implements engine.Gate.
-func (f *Fixture) AdmitWrite(context.Context) error {
+func (f *Fixture) AdmitWrite(_ context.Context, isDeletion bool) error {
+	if isDeletion && f.hooks.Load().AdmitsDeletions {
+		return nil
+	}
 	if hook := f.hooks.Load().AdmitWrite; hook != nil {
 		return hook()
 	}

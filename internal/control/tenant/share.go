@@ -1,0 +1,114 @@
+package tenant
+
+import (
+	"io"
+	"sync"
+
+	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+)
+
+// shareFile is in the directory of a fork that an owner token made. It holds the id of
+// the tenant whose share of the node the fork uses, so that forking gains no resources.
+const shareFile = "share"
+
+// creationShare owns the files that the administrator's creations, imports and forks write before their tenants exist.
+const creationShare resource.Owner = "creation"
+
+// readShare returns the owner of the tenant's reservations, which is its own id unless shareFile is readable.
+func (c *localCopy) readShare() resource.Owner {
+	if content, err := vfs.ReadFile(c.host.FS, c.getPath(shareFile)); err == nil && len(content) > 0 {
+		return resource.Owner(content)
+	}
+	return resource.Owner(c.id.String())
+}
+
+func (c *localCopy) writeShare(share resource.Owner) error {
+	return vfs.ReplaceFile(c.host.FS, c.getPath(shareFile), func(file vfs.File) error {
+		_, err := io.WriteString(file, string(share))
+		return err
+	})
+}
+
+// storedSpace counts each loaded tenant's database file and log records against its share of the disk.
+// The pool measures the free space itself, so a late update shifts the shares but never overcommits the disk.
+type storedSpace struct {
+	disk *resource.Pool
+
+	mutex sync.Mutex
+	// entries is nil after releaseAll.
+	entries map[*Tenant]*storedEntry
+}
+
+type storedEntry struct {
+	reservation *resource.Reservation
+	fileBytes   int64
+}
+
+func newStoredSpace(disk *resource.Pool) *storedSpace {
+	return &storedSpace{disk: disk, entries: map[*Tenant]*storedEntry{}}
+}
+
+// recordTenant updates what tenant holds.
+func (s *storedSpace) recordTenant(tenant *Tenant) {
+	fileBytes, isKnown := s.measureFile(tenant)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.entries == nil {
+		return
+	}
+	entry := s.entries[tenant]
+	if entry == nil {
+		entry = &storedEntry{reservation: s.disk.NewReservation(tenant.share)}
+		s.entries[tenant] = entry
+	}
+	if isKnown {
+		entry.fileBytes = fileBytes
+	}
+	storedBytes := entry.fileBytes + tenant.log.Size()
+	entry.reservation.Record(storedBytes, storedBytes)
+}
+
+// measureFile returns the size of tenant's database file, unless it is closed and was measured before.
+func (s *storedSpace) measureFile(tenant *Tenant) (fileBytes int64, isKnown bool) {
+	if pages := tenant.database.getOpenPages(); pages != nil {
+		return pages.MeasureFileSize(), true
+	}
+	if tenant.executor.getState().Copy == lifecycle.CopyAbsent {
+		return 0, true
+	}
+	s.mutex.Lock()
+	_, wasMeasured := s.entries[tenant]
+	s.mutex.Unlock()
+	if wasMeasured {
+		return 0, false
+	}
+	info, err := tenant.host.FS.Stat(tenant.executor.local.getPath(pagestore.DatabaseFileName))
+	if err != nil {
+		return 0, false
+	}
+	return info.Size(), true
+}
+
+// releaseUnloaded forgets the tenants that have been closed.
+func (s *storedSpace) releaseUnloaded() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for tenant, entry := range s.entries {
+		if tenant.requests.getClosedError() != nil {
+			entry.reservation.Release()
+			delete(s.entries, tenant)
+		}
+	}
+}
+
+func (s *storedSpace) releaseAll() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, entry := range s.entries {
+		entry.reservation.Release()
+	}
+	s.entries = nil
+}
