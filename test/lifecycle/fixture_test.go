@@ -61,9 +61,13 @@ type fixture struct {
 	fileHook  atomic.Pointer[fileHook]
 }
 
-// runScenario runs scenario in a process of its own, because the nodes share the default
-// logger, and libraries keep channels of the bubble. A failure shows that process's trace.
 func runScenario(t *testing.T, scenario func(*fixture)) {
+	runWithSettings(t, config.Default(), scenario)
+}
+
+// runWithSettings runs scenario in a process of its own, because the nodes share the default
+// logger, and libraries keep channels of the bubble. A failure shows that process's trace.
+func runWithSettings(t *testing.T, settings config.Config, scenario func(*fixture)) {
 	if os.Getenv(childVariable) == "" {
 		t.Parallel()
 		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$",
@@ -79,7 +83,7 @@ func runScenario(t *testing.T, scenario func(*fixture)) {
 		slog.SetDefault(events.NewLogger())
 		var err error
 		f.Cluster, err = cluster.Start(f.ctx, cluster.Options{
-			Seed: 1, NodeCount: 4, Settings: config.Default(), Trace: events,
+			Seed: 1, NodeCount: 4, Settings: settings, Trace: events,
 			BeforeFileCall: func(machine *cluster.Machine, call memfs.Call) error {
 				if hook := f.fileHook.Load(); hook != nil {
 					return (*hook)(machine, call)

@@ -12,9 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
-const (
-	readWriteFlags = os.O_RDWR | os.O_CREATE
-)
+const readWriteFlags = os.O_RDWR | os.O_CREATE
 
 // fileSystem is a SQLite VFS with one database. It resolves no path, so SQL reaches
 // only that file and unlinked temporary ones.
