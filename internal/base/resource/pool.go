@@ -50,6 +50,13 @@ func NewPool(kind Kind, capacity int64) *Pool {
 	return &Pool{kind: kind, capacity: capacity, totals: map[Owner]int64{}}
 }
 
+// SetCapacity changes the capacity of a pool without a Meter. Existing reservations stay valid, even if they exceed it.
+func (p *Pool) SetCapacity(capacity int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.capacity = capacity
+}
+
 // NewMeteredPool returns a pool whose capacity is what meter finds free above its floor, plus
 // what the reservations have written. It measures before each growth.
 func NewMeteredPool(kind Kind, meter Meter) *Pool {
