@@ -39,6 +39,8 @@ type Call struct {
 	NewPath string
 	// Length is the new size for Truncate.
 	Offset, Length int64
+	// Data is the caller's buffer for WriteAt. It is valid only during the call.
+	Data []byte
 }
 
 // Interceptor runs before each call of a live process, with no lock held. It may

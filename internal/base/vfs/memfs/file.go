@@ -33,7 +33,10 @@ func (f *file) checkAccess(call Call) error {
 }
 
 func (f *file) runCall(operation Operation, offset, length int64, action func() error) error {
-	call := Call{Operation: operation, Path: f.path, Offset: offset, Length: length}
+	return f.runCheckedCall(Call{Operation: operation, Path: f.path, Offset: offset, Length: length}, action)
+}
+
+func (f *file) runCheckedCall(call Call, action func() error) error {
 	return f.process.runCall(call, func() error {
 		if err := f.checkAccess(call); err != nil {
 			return err
@@ -91,7 +94,8 @@ func (f *file) WriteAt(data []byte, offset int64) (count int, err error) {
 	if f.flag&os.O_APPEND != 0 {
 		return 0, describeError(Call{Operation: Write, Path: f.path}, syscall.EINVAL)
 	}
-	err = f.runCall(Write, offset, int64(len(data)), func() (err error) {
+	call := Call{Operation: Write, Path: f.path, Offset: offset, Length: int64(len(data)), Data: data}
+	err = f.runCheckedCall(call, func() (err error) {
 		count, err = f.writeBlocks(data, offset)
 		return err
 	})

@@ -29,6 +29,7 @@ func (o *Oracle) BeforeObjectDamage(bucketKey string) {
 	objects := o.observeStore()
 	o.recordDamage(recentDamage{key: key, object: objects.getObject(key)})
 	delete(o.objectCache, key)
+	o.damagedKeys[key] = true
 }
 
 // BeforeDiskDamage must be called just before the simulation damages, erases, rolls back or removes

@@ -17,14 +17,10 @@ func (o *Oracle) judgeAction(change action) {
 		return
 	}
 	o.addDiskCopies(change, before, after)
-	reconstructible := before.findReconstructible()
-	lost := o.listRetainedLosses(reconstructible, after.findReconstructible())
+	lost := o.listRetainedLosses(before.findReconstructible(), after.findReconstructible())
 	if change.kind == KindUndoPoint {
 		for _, at := range lost {
-			// The checkpoint passes a point only if the next transaction exists.
-			if reconstructible[point{at.tenant, at.txid + 1}] {
-				o.overwritten[at] = change.description
-			}
+			o.overwritten[at] = change.description
 		}
 	} else if len(lost) > 0 {
 		o.reportLoss(change.kind, change.description, formatPoints(lost))
@@ -90,6 +86,15 @@ func (o *Oracle) reportUndoPoints() {
 
 func (o *Oracle) reportLoss(kind Kind, actionDescription, lost string) {
 	o.options.Report(Violation{kind, actionDescription + ", which destroys the last copy of " + lost})
+}
+
+func overwriteFileStart(files *memfs.Process, filePath string, data []byte) error {
+	file, err := files.OpenFile(filePath, os.O_WRONLY)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, 0)
+	return errors.Join(err, file.Close())
 }
 
 func truncateFile(files *memfs.Process, filePath string, size int64) error {

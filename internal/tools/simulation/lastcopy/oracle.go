@@ -59,9 +59,11 @@ type Violation struct {
 type Oracle struct {
 	options Options
 
-	mutex        sync.Mutex
-	known        *knowledge
-	objectCache  bucket
+	mutex       sync.Mutex
+	known       *knowledge
+	objectCache bucket
+	// damagedKeys is never cleared. Damage keeps an object's ETag, and so does a new upload of the intact bytes.
+	damagedKeys  map[string]bool
 	recentDamage []*recentDamage
 	stallEnd     time.Time
 	hasDamage    bool
@@ -72,7 +74,10 @@ type Oracle struct {
 // New returns an Oracle for a simulation that has not started.
 func New(options Options) *Oracle {
 	options.EvidenceWindow = cmp.Or(options.EvidenceWindow, defaultEvidenceWindow)
-	return &Oracle{options: options, known: newKnowledge(), objectCache: bucket{}, overwritten: map[point]string{}}
+	return &Oracle{
+		options: options, known: newKnowledge(), objectCache: bucket{}, damagedKeys: map[string]bool{},
+		overwritten: map[point]string{},
+	}
 }
 
 // action is a destructive action, with the state before and after it.
@@ -161,9 +166,9 @@ func describeFileCall(node string, call memfs.Call) (change action, isDestructiv
 	case call.Operation == memfs.Truncate:
 		change.apply = func(files *memfs.Process) { _ = truncateFile(files, target, call.Length) }
 	case call.Operation == memfs.Write && call.Offset == 0 && path.Base(target) == databaseHashFileName:
-		// A checkpoint starts with the header. Its effect on the old state is that of losing the file.
+		// A checkpoint starts with the header. It names the journal, which the scan then applies.
 		change.kind = KindUndoPoint
-		change.apply = func(files *memfs.Process) { _ = files.Remove(target) }
+		change.apply = func(files *memfs.Process) { _ = overwriteFileStart(files, target, call.Data) }
 	default:
 		return change, false
 	}
@@ -175,16 +180,14 @@ func describeFileCall(node string, call memfs.Call) (change action, isDestructiv
 	return change, change.kind == KindLog || databaseFilePattern.MatchString(target)
 }
 
-// readStore returns the readable objects. Each content is fetched once.
+// readStore returns the readable objects. Each content is fetched once, unless its key was ever damaged.
 func (o *Oracle) readStore() bucket {
 	store, objects := o.options.CloneStore(), bucket{}
 	for info, err := range store.List(context.Background(), "", "") {
 		if err != nil {
 			panic(fmt.Sprintf("list a private clone of the store: %v", err))
 		}
-		// Damage at rest keeps the ETag, and may have followed the caching.
-		isDamaged := slices.ContainsFunc(o.recentDamage, func(damage *recentDamage) bool { return damage.key == info.Key })
-		if cached := o.objectCache[info.Key]; cached != nil && cached.etag == info.ETag && !isDamaged {
+		if cached := o.objectCache[info.Key]; cached != nil && cached.etag == info.ETag && !o.damagedKeys[info.Key] {
 			objects[info.Key] = cached
 			continue
 		}

@@ -217,3 +217,37 @@ func TestExpiredSourceIsACopyOfAForkWithoutSnapshot(t *testing.T) {
 		})
 	}
 }
+
+func TestObjectThatIsUploadedAgainAfterDamageIsACopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.installDatabase(f.files, 0)
+		key := f.getFirstChunkKey()
+		intact, err := f.store.Get(t.Context(), key)
+		require.NoError(t, err)
+		f.damageObject(key, emulator.DamageFlip)
+		time.Sleep(2 * evidenceWindow)
+
+		_, err = f.store.Put(t.Context(), key, intact.Data, objectstore.PutOptions{})
+		require.NoError(t, err)
+		f.removeDirectory(f.getTenantDirectory())
+		require.Empty(t, f.violations)
+	})
+}
+
+func TestCheckpointThatEndsAtAnUndoPointKeepsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.publishPack(0, 3, nil)
+		f.startGeneration(manifest.ReasonRestore, 3, nil)
+		f.installDatabase(f.files, 1)
+		f.damageObject(f.getFirstChunkKey(), emulator.DamageFlip)
+		time.Sleep(2 * evidenceWindow)
+
+		f.checkpointThrough(2, "")
+		require.Empty(t, f.violations)
+		f.checkpointThrough(3, "")
+		require.Len(t, f.violations, 1)
+		require.Contains(t, f.violations[0].Detail, "txid 2 ")
+	})
+}
