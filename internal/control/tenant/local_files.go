@@ -55,11 +55,25 @@ func (f localFiles) open(ctx context.Context, head chain.Position, reuse bool) (
 		return nil, err
 	}
 	if err := f.replaceFromBackup(ctx, reader, head); isUnique && failure.IsDamage(err) {
-		f.skipsProof = true // A replay is the only way to the live database.
+		return f.replayWithoutProof(ctx, head, err)
 	} else if err != nil {
 		return nil, err
 	}
 	return f.openExisting(ctx, head)
+}
+
+// replayWithoutProof is the only way to the live database once a restore has failed with backupDamage.
+// If the files are unusable too, it returns backupDamage, from which a verification records the loss.
+func (f localFiles) replayWithoutProof(
+	ctx context.Context, head chain.Position, backupDamage error,
+) (*pagestore.Store, error) {
+	f.skipsProof = true
+	pages, err := f.openExisting(ctx, head)
+	if !needsRestore(err) {
+		return pages, err
+	}
+	slog.Warn("the local files cannot replace a damaged backup", "tenant_id", f.local.id, "error", err)
+	return nil, backupDamage
 }
 
 func needsRestore(err error) bool {
