@@ -90,3 +90,14 @@ The first schedule found neither of the two late-replica faults in 2,000 seeds. 
 | `early_expiry` after a partition | A status has the last durable txid, while later commits, which already have their times, wait for a replica | Only SQL and exports prove that a txid was still the latest |
 
 A wrong guess: the `undo_failed` above was first taken for a false alarm, because the undo through the API worked, and the rule got an exception for packs. The service could keep the strict promise, so the exception was removed.
+
+## Five failures in 20,000 seeds
+
+| Seed | Cause | Change |
+|-|-|-|
+| 2236 | A node had a cached route and an open connection to an owner that lost power. Nothing had made it probe that owner, so a request after the failover waited 12 s and failed. | A request is forwarded only to a node that has answered within `suspect_timeout`. Retrying reads was rejected: a write would still have had an unknown outcome. |
+| 19315 | The backup was damaged, and the last-resort replay hit a damaged page. That error looked transient, so `verify` never finished. | The backup's damage is returned for every such failure. The regression test showed that a move failed in the same way. |
+| 9895, 14056 | False alarm. A damaged chunk was uploaded again, which gave it its old ETag, and the oracle kept the damaged bytes in its cache. | The oracle never caches a key that was damaged. |
+| 6515 | False alarm. The oracle took a checkpoint for the loss of the file, although this one ended at the undo point. | It applies the real header write and scans the result. |
+
+A test of seed 2236 on four whole nodes passed without the fix, probably because each survivor there probes the owner, as its monitor or to replace it as a replica. The regression test uses the forwarder alone.

@@ -49,9 +49,9 @@ func (m *Membership) Dial(ctx context.Context, node string) (net.Conn, error) {
 // outcome is unknown if it is abandoned, so none is sent to a node that has stopped answering probes.
 type Forwarder struct {
 	Membership *Membership
-	// SuspectTimeout is how long a node must leave probes unanswered to receive no new request.
+	// SuspectTimeout is how recently a node must have answered a probe to receive a new request.
 	SuspectTimeout time.Duration
-	// AbandonTimeout is how long it must do so for the requests that wait for it to fail.
+	// AbandonTimeout is how long it must leave probes unanswered for the requests that wait for it to fail.
 	AbandonTimeout time.Duration
 }
 
@@ -68,19 +68,36 @@ func CallOnce[Request, Response any](
 }
 
 func (f Forwarder) beginRequest(ctx context.Context, address peer.Address) (context.Context, func(), error) {
-	if f.Membership.getUnansweredDuration(address.Node) > f.SuspectTimeout {
-		// The node may have returned since anything probed it.
-		select {
-		case <-f.Membership.startSharedProbe(address.Node):
-		case <-time.After(watchInterval):
-		}
-		if duration := f.Membership.getUnansweredDuration(address.Node); duration > f.SuspectTimeout {
-			cause := fmt.Errorf("node %s has not answered a probe for %s", address.Node, duration.Round(time.Millisecond))
-			return nil, nil, failure.Errorf(failure.Unavailable, "%w: %w", delivery.ErrNotSent, cause)
-		}
+	if err := f.confirmAlive(ctx, address.Node); err != nil {
+		return nil, nil, failure.Errorf(failure.Unavailable, "%w: %w", delivery.ErrNotSent, err)
 	}
 	ctx, stopWatching := f.Membership.watchNode(ctx, address, f.AbandonTimeout)
 	return ctx, stopWatching, nil
+}
+
+// confirmAlive returns nil if node has answered within SuspectTimeout. That is shorter than a failover, so
+// a route that was cached before one never sends a request into an open connection to a powered-off machine.
+func (f Forwarder) confirmAlive(ctx context.Context, node string) error {
+	getSilence := func() time.Duration { return time.Since(f.Membership.getMember(node).answeredAt) }
+	if getSilence() <= f.SuspectTimeout/2 {
+		return nil
+	}
+	// The probe starts early, so that a steady flow of requests never waits for one.
+	probe := f.Membership.startSharedProbe(node)
+	if getSilence() <= f.SuspectTimeout {
+		return nil
+	}
+	select {
+	case <-probe:
+	case <-time.After(max(f.SuspectTimeout-f.Membership.getUnansweredDuration(node), watchInterval)):
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	if getSilence() <= f.SuspectTimeout {
+		return nil
+	}
+	return fmt.Errorf("node %s has not answered a probe for %s", node,
+		f.Membership.getUnansweredDuration(node).Round(time.Millisecond))
 }
 
 // NewTransport returns a transport to the public API of the node at address. It adds headers to the request itself.

@@ -58,6 +58,8 @@ type member struct {
 	status   Status
 	probeErr error
 	probedAt time.Time
+	// answeredAt is when the node last answered or sent a probe.
+	answeredAt time.Time
 	// unansweredSince is the start of the first probe after the node's last answer, or zero.
 	unansweredSince time.Time
 }

@@ -64,7 +64,9 @@ func (m *Membership) learnRecord(ctx context.Context, caller Record) error {
 		}
 	}
 	if caller.Node != m.nodeID {
-		m.updateMember(caller.Node, func(known *member) { *known = member{record: caller, readAt: time.Now()} })
+		m.updateMember(caller.Node, func(known *member) {
+			*known = member{record: caller, readAt: time.Now(), answeredAt: time.Now()}
+		})
 	}
 	return nil
 }
@@ -98,7 +100,7 @@ func (m *Membership) sendProbe(ctx context.Context, node string, timeout time.Du
 	m.updateMember(node, func(known *member) {
 		known.status, known.probeErr, known.probedAt = status, err, receivedAt
 		if err == nil {
-			known.unansweredSince = time.Time{}
+			known.answeredAt, known.unansweredSince = receivedAt, time.Time{}
 		}
 	})
 	if err == nil && node != m.nodeID {

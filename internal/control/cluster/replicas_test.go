@@ -25,6 +25,8 @@ type memoryFleet struct {
 	// callCount excludes handshakes, of which a pair of nodes makes one.
 	callCount  atomic.Int64
 	isStarting bool
+	// isPoweredOff leaves every request without a response.
+	isPoweredOff atomic.Bool
 }
 
 func newMemoryFleet() *memoryFleet {
@@ -34,6 +36,10 @@ func newMemoryFleet() *memoryFleet {
 func (f *memoryFleet) RoundTrip(request *http.Request) (*http.Response, error) {
 	if !strings.HasSuffix(request.URL.Path, "/handshake") {
 		f.callCount.Add(1)
+	}
+	if f.isPoweredOff.Load() {
+		<-request.Context().Done()
+		return nil, context.Cause(request.Context())
 	}
 	recorder := httptest.NewRecorder()
 	f.servers[request.URL.Host].ServeHTTP(recorder, request)

@@ -1,0 +1,44 @@
+package cluster
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/delivery"
+	"bilberry.dev/bilberry/internal/control/peer"
+)
+
+const countMethod peer.Method[string, int64] = "count"
+
+func TestForwarderSendsNothingToANodeThatWasPoweredOffUnnoticed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := newMemoryFleet()
+		owner := fleet.addNode(t, "").Self().Address
+		var requestCount atomic.Int64
+		countMethod.Handle(fleet.servers[owner.Node], func(context.Context, string) (int64, error) {
+			return requestCount.Add(1), nil
+		})
+		forwarder := Forwarder{Membership: fleet.addNode(t, ""), SuspectTimeout: 2 * time.Second, AbandonTimeout: 12 * time.Second}
+		time.Sleep(time.Minute)
+		_, err := CallOnce(t.Context(), forwarder, owner, countMethod, "")
+		require.NoError(t, err)
+
+		fleet.isPoweredOff.Store(true)
+		time.Sleep(10 * time.Second)
+		startTime := time.Now()
+		_, err = CallOnce(t.Context(), forwarder, owner, countMethod, "")
+		require.ErrorIs(t, err, delivery.ErrNotSent)
+		require.Equal(t, forwarder.SuspectTimeout, time.Since(startTime))
+
+		fleet.isPoweredOff.Store(false)
+		time.Sleep(watchProbeTimeout)
+		count, err := CallOnce(t.Context(), forwarder, owner, countMethod, "")
+		require.NoError(t, err)
+		require.EqualValues(t, 2, count)
+	})
+}
