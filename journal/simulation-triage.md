@@ -8,6 +8,15 @@ Three of 7,200 seeds failed at 6b927cd. Each was diagnosed from its trace.
 | 121799, `drained_node_has_tenant` | The node had lost its disk, and no node had accepted a tenant of its abandoned stream. A drain looked only at what the node held. | The drain gives such tenants owners, or fails. |
 | 123131, `parent_link` | The rule was wrong. An accepted loss retired the base of a pending generation, so the next one rightly named an earlier parent. | The rule expects the generation that holds the parent's txid. It now checks that txid too, and that every skipped generation is superseded. |
 
+Nine of 20,000 seeds failed at b3c87b1. These four had one kind of cause: a node read back only the latest state, and then deleted an older one.
+
+| Seed | What was deleted | Change |
+|-|-|-|
+| 10236 | Records that an accepted loss had retired | See the third finding below. |
+| 11045 | Records of a rolled-back log that neither the damaged segment nor the emptied seal could confirm | They are copied to `salvaged/`. |
+| 7137 | The rolled-back files of a deleted tenant, on a full disk | An eviction reads their state back too, and sets them aside if the backup lacks it. |
+| 17062 | The view of a generation whose commit a crash had prevented | Likewise, unless the files or a committed snapshot have its state. |
+
 ## Open findings of the reviews
 
 | Finding | Fix | Rejected |

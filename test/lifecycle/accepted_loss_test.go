@@ -227,17 +227,26 @@ func TestFormerOwnerSetsAsideTheRecordsThatALostPackRetired(t *testing.T) {
 		bringBack()
 		f.waitUntilFilesAreRemoved(f.owner)
 
-		paths := f.owner.ListFiles("salvaged/")
-		require.NotEmpty(f.t, paths)
 		f.requireQuarantineProblem(f.owner, 1)
-		salvaged, err := logfile.Open(f.owner.Disk.NewProcess(nil), filepath.Dir(paths[0]), 0)
+		checksums := f.readSalvagedRecords(f.owner)
+		require.Equal(f.t, map[chain.Txid]chain.Checksum{3: f.checksums[3], 4: f.checksums[4]}, checksums)
+	})
+}
+
+// readSalvagedRecords returns the checksum after each transaction that machine has set aside.
+func (f *fixture) readSalvagedRecords(machine *cluster.Machine) map[chain.Txid]chain.Checksum {
+	checksums := map[chain.Txid]chain.Checksum{}
+	for _, path := range machine.ListFiles("salvaged/") {
+		if filepath.Ext(path) != ".log" {
+			continue
+		}
+		salvaged, err := logfile.Open(machine.Disk.NewProcess(nil), filepath.Dir(path), 0)
 		require.NoError(f.t, err)
-		defer salvaged.Close()
-		checksums := map[chain.Txid]chain.Checksum{}
 		for entry, err := range nodelog.ReadEntries(salvaged.ReadFrames, salvaged.Start(), salvaged.End()) {
 			require.NoError(f.t, err)
 			checksums[entry.Record.Txid] = entry.Record.Checksum
 		}
-		require.Equal(f.t, map[chain.Txid]chain.Checksum{3: f.checksums[3], 4: f.checksums[4]}, checksums)
-	})
+		require.NoError(f.t, salvaged.Close())
+	}
+	return checksums
 }

@@ -239,3 +239,72 @@ func TestReturningTenantDoesNotOverwriteFilesThatAreOlderThanTheOnlyIntactSnapsh
 		f.requireSalvagedTxid(f.owner, 4)
 	})
 }
+
+func TestEvictionSetsAsideRolledBackFilesThatTheBackupLacks(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		time.Sleep(2 * config.Default().IdleTimeout) // The files are checkpointed at txid 4.
+		image := f.owner.Disk.CaptureImage()
+		f.insertRows(2)
+		snapshotKey := f.listKeys(manifest.KindSnapshot)[0]
+		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		f.takeDown(f.owner)()
+		time.Sleep(2 * config.Default().IdleTimeout) // The log of the first epoch is removed.
+		paths := f.owner.ListFiles("tenants/" + f.id.String())
+		f.damageObjects(emulator.DamageDelete, snapshotKey)
+		bringBack := f.takeDown(f.owner)
+		for _, path := range paths {
+			require.NoError(f.t, f.owner.Disk.RestoreFile(image, path))
+		}
+		bringBack()
+		f.owner.Disk.SetCapacity(f.owner.Disk.UsedBytes() + 1<<20)
+		f.waitUntilFilesAreRemoved(f.owner)
+		f.requireSalvagedTxid(f.owner, 4)
+	})
+}
+
+func TestViewOfAnUncommittedGenerationIsSetAsideIfTheBackupLacksIt(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		snapshotKey := f.listKeys(manifest.KindSnapshot)[0]
+		f.refuseUploads("/manifest")
+		waitForSnapshot := startCall(func() (adminapi.TenantStatus, error) { return f.admin.SnapshotTenant(f.ctx, name) })
+		time.Sleep(100 * time.Millisecond)
+		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, "INSERT INTO items VALUES (randomblob(100))"))
+		bringBack := f.takeDown(f.owner)
+		require.Error(f.t, waitForSnapshot())
+		f.damageObjects(emulator.DamageDelete, snapshotKey)
+		f.refuseUploads()
+		time.Sleep(2 * config.Default().FailoverTimeout)
+		bringBack()
+		f.requireRowCount(f.admin, 4)
+		f.requireSalvagedTxid(f.owner, 4)
+	})
+}
+
+func TestRecordsThatNothingConfirmsAreSetAside(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		image, obsolete := f.owner.Disk.CaptureImage(), f.readManifest().Owner.Stream
+		f.insertRows(2)
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		segmentKey := f.listKeys(manifest.KindSegment)[0]
+		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+		settings := f.owner.GetSettings()
+		settings.GCGrace = 10 * time.Second
+		f.owner.SetSettings(settings)
+		f.takeDown(f.owner)()
+		time.Sleep(3 * time.Minute) // The seal of the first epoch is emptied.
+		require.Equal(f.t, obsolete, f.readManifest().Owner.Stream)
+		bringBack := f.takeDown(f.owner)
+		f.owner.Disk.RestoreImage(image)
+		f.damageObjects(emulator.DamageDelete, segmentKey)
+		bringBack()
+		f.requireRowCount(f.admin, 5)
+		time.Sleep(time.Minute)
+		require.Error(f.t, f.checkTxids(4))
+		require.Equal(f.t, f.checksums[4], f.readSalvagedRecords(f.owner)[4])
+	})
+}

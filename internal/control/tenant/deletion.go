@@ -55,12 +55,15 @@ func (e eviction) evictIfDue(ctx context.Context) error {
 	}))
 }
 
-func (e eviction) deleteFiles(context.Context) error {
+func (e eviction) deleteFiles(ctx context.Context) error {
 	local := e.tenant.executor.local
 	e.tenant.database.filesMutex.Lock()
 	defer e.tenant.database.filesMutex.Unlock()
 	if !e.areFilesUnused() {
 		return errors.New("the files were opened during the verification of the backup")
+	}
+	if err := local.setAsideUniqueFiles(ctx, e.tenant.log.Head()); err != nil {
+		return err
 	}
 	return errors.Join(local.deleteFiles(), local.createDirectory())
 }

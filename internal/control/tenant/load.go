@@ -35,7 +35,7 @@ func (l *load) loadTenant(ctx context.Context) (lifecycle.Event, error) {
 	}
 	current, head := l.current.Manifest, local.getLog().Head()
 	result := lifecycle.Event{
-		Kind: lifecycle.Loaded, Existence: convertExistence(current), Copy: local.inspectFiles(current, head),
+		Kind: lifecycle.Loaded, Existence: convertExistence(current), Copy: local.inspectFiles(ctx, current, head),
 	}
 	if pending := current.PendingName; pending != nil && result.Existence == lifecycle.Live {
 		isUndeletion := pending.DeletedAt != 0

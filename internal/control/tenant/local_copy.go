@@ -68,15 +68,20 @@ func (c *localCopy) isDatabaseAbsent() bool {
 }
 
 // inspectFiles removes the snapshot views that a crash left behind, and compares the files with head.
-func (c *localCopy) inspectFiles(current *manifest.Manifest, head chain.Position) lifecycle.LocalCopy {
+func (c *localCopy) inspectFiles(ctx context.Context, current *manifest.Manifest, head chain.Position) lifecycle.LocalCopy {
 	pages, err := c.openPages()
 	if err != nil {
 		return c.findState()
 	}
 	for _, name := range pages.SnapshotViewNames() {
-		if !current.IsSnapshotPending(name) {
-			err = errors.Join(err, pages.RemoveSnapshotView(name))
+		if current.IsSnapshotPending(name) {
+			continue
 		}
+		viewErr := c.setAsideUniqueView(ctx, current, pages, name)
+		if viewErr == nil {
+			viewErr = pages.RemoveSnapshotView(name)
+		}
+		err = errors.Join(err, viewErr)
 	}
 	position := pages.Position()
 	if err := errors.Join(err, pages.Close()); err != nil {
@@ -90,14 +95,23 @@ func (c *localCopy) inspectFiles(current *manifest.Manifest, head chain.Position
 
 // setAsideFiles moves the database file, which is at txid, to SalvagedDirectory.
 func (c *localCopy) setAsideFiles(txid chain.Txid) error {
+	path, err := c.prepareSalvagePath(txid)
+	if err != nil {
+		return err
+	}
+	return errors.Join(c.host.FS.Rename(c.getPath(pagestore.DatabaseFileName), path), c.host.FS.Sync(filepath.Dir(path)))
+}
+
+// prepareSalvagePath returns, and logs, a new path in SalvagedDirectory for a database at txid.
+func (c *localCopy) prepareSalvagePath(txid chain.Txid) (string, error) {
 	directory := filepath.Join(c.host.Config.DataDir, SalvagedDirectory)
 	path := filepath.Join(directory, fmt.Sprintf("%s-%d-%s.sqlite", c.id, txid, strings.ToLower(rand.Text()[:8])))
 	if err := vfs.CreateDirectory(c.host.FS, directory); err != nil {
-		return err
+		return "", err
 	}
 	slog.Error("a database file holds a state that the backup lacks, and is set aside",
 		"tenant_id", c.id, "txid", txid, "path", path)
-	return errors.Join(c.host.FS.Rename(c.getPath(pagestore.DatabaseFileName), path), c.host.FS.Sync(directory))
+	return path, nil
 }
 
 func (c *localCopy) writeCreationMarker(name string) error {

@@ -131,7 +131,8 @@ func (r confirmedRecords) applyTo(ctx context.Context, pages *pagestore.Store) e
 func (c *localCopy) dropVoidRecords(ctx context.Context, reader *restore.Reader, head chain.Position) error {
 	confirmed, err := c.confirmRecords(ctx, reader, head)
 	if err == nil {
-		err = c.setAsideRetiredRecords(ctx, reader.Manifest(), head)
+		err = errors.Join(c.setAsideUnconfirmedRecords(ctx, confirmed, head),
+			c.setAsideRetiredRecords(ctx, reader.Manifest(), head))
 	}
 	if err != nil {
 		return err

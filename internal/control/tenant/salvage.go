@@ -1,16 +1,20 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
 // ListSalvagedPaths returns the entries of SalvagedDirectory, which stay until an operator removes them.
@@ -34,6 +38,22 @@ func (c *localCopy) setAsideRetiredRecords(ctx context.Context, current *manifes
 	if !hasRecords || !isRetired {
 		return nil
 	}
+	return c.setAsideRecords(ctx, gap.Parent.Txid, last)
+}
+
+// setAsideUnconfirmedRecords copies the records up to head that damage kept from being confirmed to SalvagedDirectory.
+// They may be on the chain, and then they are the only copy of their txids.
+func (c *localCopy) setAsideUnconfirmedRecords(ctx context.Context, confirmed confirmedRecords, head chain.Position) error {
+	last, hasRecords := c.getLog().ReadLastPosition(head.Txid)
+	after := cmp.Or(confirmed.last, &chain.Position{}).Txid
+	if confirmed.damage == nil || !hasRecords || last.Txid <= after {
+		return nil
+	}
+	return c.setAsideRecords(ctx, after, last)
+}
+
+// setAsideRecords copies the records above after to a directory that is named after last, unless that exists.
+func (c *localCopy) setAsideRecords(ctx context.Context, after chain.Txid, last chain.Position) error {
 	files, dataDirectory := c.host.FS, c.host.Config.DataDir
 	name := fmt.Sprintf("%s-%d-%d.records", c.id, last.Txid, int64(last.Time))
 	directory := filepath.Join(dataDirectory, SalvagedDirectory)
@@ -43,13 +63,64 @@ func (c *localCopy) setAsideRetiredRecords(ctx context.Context, current *manifes
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := c.getLog().ExportRecords(ctx, temporary, gap.Parent.Txid); err != nil {
-		return errors.Join(fmt.Errorf("copy the retired records of tenant %s: %w", c.id, err), files.RemoveAll(temporary))
+	if err := c.getLog().ExportRecords(ctx, temporary, after); err != nil {
+		return errors.Join(fmt.Errorf("copy the records of tenant %s: %w", c.id, err), files.RemoveAll(temporary))
 	}
 	if err := vfs.CreateDirectory(files, directory); err != nil {
 		return err
 	}
-	slog.Error("log records hold commits that an accepted loss retired, and are set aside",
+	slog.Error("log records hold commits that the backup lacks, and are set aside",
 		"tenant_id", c.id, "last_txid", last.Txid, "path", path)
 	return errors.Join(files.Rename(temporary, path), files.Sync(directory))
+}
+
+// setAsideUniqueFiles moves the database file to SalvagedDirectory if it is not at head, which the caller
+// has read back, and the backup lacks its state.
+func (c *localCopy) setAsideUniqueFiles(ctx context.Context, head chain.Position) error {
+	position, state, err := c.compareWithBackup(ctx, head)
+	if err != nil || state != lifecycle.CopyUnique {
+		return err
+	}
+	return c.setAsideFiles(position.Txid)
+}
+
+// setAsideUniqueView writes the snapshot view of generationID to SalvagedDirectory if neither
+// the files nor the backup have its state. A crash before the generation's commit leaves such a view.
+func (c *localCopy) setAsideUniqueView(
+	ctx context.Context, current *manifest.Manifest, pages *pagestore.Store, generationID string,
+) error {
+	if slices.ContainsFunc(current.Generations, func(generation manifest.Generation) bool {
+		return generation.ID == generationID && current.HasUsableSnapshot(generation)
+	}) {
+		return nil
+	}
+	view, err := pages.OpenSnapshotView(generationID)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	position := view.Position()
+	if position == pages.Position() {
+		return nil
+	}
+	if state, err := c.classifyPosition(ctx, position); err != nil || state != lifecycle.CopyUnique {
+		return err
+	}
+	path, err := c.prepareSalvagePath(position.Txid)
+	if err != nil {
+		return err
+	}
+	err = vfs.ReplaceFile(c.host.FS, path, func(file vfs.File) (err error) {
+		page := make([]byte, view.PageSize())
+		for number := uint32(1); err == nil && number <= position.PageCount; number++ {
+			if err = view.ReadPages(number, page); err == nil {
+				_, err = file.Write(page)
+			}
+		}
+		return err
+	})
+	if errors.Is(err, pagestore.ErrDamaged) {
+		return nil // A damaged view is no copy.
+	}
+	return err
 }
