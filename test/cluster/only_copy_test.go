@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -113,9 +112,17 @@ func TestDamagedLocalPageDoesNotCancelARepairWhoseViewIsIntact(t *testing.T) {
 	f.startBlockedRepair()
 	latest := f.insertRow("shop", 1<<20)
 	// A second generation checkpoints the new pages, which the repair's view does not contain.
-	snapshotCtx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	repairGeneration, admin := f.waitForStatus("shop").Generation, f.admin
+	snapshotCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	_, _ = f.admin.SnapshotTenant(snapshotCtx, "shop")
+	go func() { _, _ = admin.SnapshotTenant(snapshotCtx, "shop") }()
+	f.waitUntil(func() error {
+		if f.waitForStatus("shop").Generation == repairGeneration {
+			return errors.New("the second generation is not committed yet")
+		}
+		return nil
+	})
+	cancel()
 	require.NoError(t, owner.Kill())
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
