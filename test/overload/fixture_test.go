@@ -67,6 +67,7 @@ type fixture struct {
 	*service.Service
 	t          *testing.T
 	node       *devcluster.Process
+	cores      coreSets
 	logOffsets map[*devcluster.Process]int
 }
 
@@ -92,7 +93,7 @@ func startFixture(t *testing.T, options clusterOptions) *fixture {
 		Binary:    writeLauncher(t, binary, cgroup, cores, cmp.Or(options.descriptorLimit, defaultDescriptorLimit)),
 		Directory: directory, NodeCount: nodeCount, StoreProfile: emulator.ProfileS3,
 	})
-	f := &fixture{t: t, node: cluster.Nodes[0], logOffsets: map[*devcluster.Process]int{}}
+	f := &fixture{t: t, node: cluster.Nodes[0], cores: cores, logOffsets: map[*devcluster.Process]int{}}
 	members, err := os.ReadFile(filepath.Join(cgroup, "cgroup.procs"))
 	require.NoError(t, err)
 	require.Equal(t, fmt.Sprintln(f.node.PID()), string(members), "processes in the cgroup")

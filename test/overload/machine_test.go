@@ -57,6 +57,19 @@ var reserveCores = sync.OnceValues(func() (sets coreSets, err error) {
 	return sets, err
 })
 
+// readBusySeconds returns the CPU time of all processes on cores.
+func readBusySeconds(t *testing.T, cores []int) (seconds float64) {
+	filesystem, err := procfs.NewDefaultFS()
+	require.NoError(t, err)
+	statistics, err := filesystem.Stat()
+	require.NoError(t, err)
+	for _, core := range cores {
+		times := statistics.CPU[int64(core)]
+		seconds += times.User + times.Nice + times.System + times.SoftIRQ + times.Steal
+	}
+	return seconds
+}
+
 func formatCores(cores []int) string {
 	return strings.ReplaceAll(strings.Trim(fmt.Sprint(cores), "[]"), " ", ",")
 }

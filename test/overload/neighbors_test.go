@@ -102,6 +102,7 @@ func (f *fixture) measureNeighbors(overload func()) {
 	var peakMemoryBytes uint64
 	var cpuSeconds, healthErrorCount float64
 	startCPUSeconds, _ := process.ReadCPUSeconds(f.node.PID())
+	startBusySeconds := readBusySeconds(f.t, f.cores.node)
 	stopSampling := f.startSampling(100*time.Millisecond, func() {
 		// Both reads fail once the node has been killed, which checkNoNodeFenced reports.
 		memoryBytes, _ := process.ReadPeakMemory(f.node.PID())
@@ -115,9 +116,11 @@ func (f *fixture) measureNeighbors(overload func()) {
 	overload()
 	time.Sleep(time.Second) // The release of the overload's resources is measured too.
 	stopSampling()
+	otherCPUSeconds := readBusySeconds(f.t, f.cores.node) - startBusySeconds - cpuSeconds
 	histories, duration := running.finishLoad(f.t.Context())
 
-	f.logFigure("node: peak resident memory %.0f MB, %.2f cores", float64(peakMemoryBytes)/1e6, cpuSeconds/duration.Seconds())
+	f.logFigure("node: peak resident memory %.0f MB, %.2f cores; other processes used %.2f of its cores",
+		float64(peakMemoryBytes)/1e6, cpuSeconds/duration.Seconds(), max(0, otherCPUSeconds)/duration.Seconds())
 	f.checkFigure(healthErrorCount == 0, "failed health checks: %.0f", healthErrorCount)
 	f.checkQuietService(histories, duration)
 	f.checkNoNodeFenced()
