@@ -44,6 +44,18 @@ func (t *Task) Start(ctx context.Context, group *Group) {
 	*t = Task{group: group, ctx: ctx, granted: t.granted}
 }
 
+// Continue is Start for a Task that has finished, and SetContext for any other.
+func (t *Task) Continue(ctx context.Context, group *Group) {
+	if t.group == nil {
+		t.Start(ctx, group)
+	} else {
+		t.ctx = ctx
+	}
+}
+
+// MarkLong makes the Task run only in a slot.
+func (t *Task) MarkLong() { t.runTime = shortDuration }
+
 // SetContext replaces the context of Start.
 func (t *Task) SetContext(ctx context.Context) { t.ctx = ctx }
 

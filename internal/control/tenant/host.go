@@ -13,7 +13,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/task"
-	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
@@ -34,7 +33,6 @@ type host struct {
 	storedSpace   *storedSpace
 	pageBudget    *pagestore.Budget
 	heapBudget    *engine.HeapBudget
-	sqlScheduler  *timeslice.Scheduler
 	restoreBudget *restore.Budget
 	// recoveries bounds the databases that open in the background, and readBacks the verifications of other nodes' tenants.
 	recoveries, readBacks *semaphore.Weighted
@@ -49,7 +47,6 @@ func newHost(ctx context.Context, options Options) *host {
 		pageBudget:    pagestore.NewBudget(memory.DirtyPageBytes),
 		admission:     admission{files: options.FS, disk: options.Resources.Disk, config: options.Config, log: options.Log},
 		storedSpace:   newStoredSpace(options.Resources.Disk),
-		sqlScheduler:  timeslice.NewScheduler(int(options.Resources.Machine.CPUs), options.Resources.CPU),
 		heapBudget:    engine.NewHeapBudget(options.Resources.Memory, memory.IdleHeapBytes),
 		restoreBudget: restore.NewBudget(memory.RestoreBytes),
 		recoveries:    semaphore.NewWeighted(recoveryConcurrency),

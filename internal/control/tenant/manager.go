@@ -20,6 +20,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
@@ -45,6 +46,8 @@ const loadConcurrency = 64
 type Options struct {
 	// Resources is the account of the node, which outlives the Manager.
 	Resources resource.Account
+	// Scheduler, if not nil, shares the cores among the tenants' statements.
+	Scheduler *timeslice.Scheduler
 
 	Config     *config.Config
 	Clock      clock.Clock

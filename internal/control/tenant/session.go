@@ -43,7 +43,7 @@ func (t *Tenant) newEngineOptions() engine.Options {
 		Disk:          t.host.Resources.Disk,
 		Owner:         t.share,
 		TempDirectory: filepath.Join(settings.DataDir, TemporaryDirectory),
-		Scheduler:     t.host.sqlScheduler,
+		Scheduler:     t.host.Scheduler,
 		HeapBudget:    t.host.heapBudget,
 		Name:          t.name,
 		Limits: engine.Limits{

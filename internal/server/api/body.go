@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
@@ -17,6 +18,8 @@ const (
 	smallBodyBytes = 64 << 10
 	// initialBodyBytes bounds the first buffer of a SQL request's body.
 	initialBodyBytes = 16 << 10
+	// bodyPieceBytes is the size above which a SQL request is copied and decoded under the scheduler.
+	bodyPieceBytes = 256 << 10
 	// transferTimeout ends a request whose body or response makes no progress.
 	transferTimeout = time.Minute
 )
@@ -94,22 +97,64 @@ func (h *Handler) bufferSQLBody(c *call) error {
 	if length < 0 {
 		length = limit
 	}
-	// The buffer grows with what has arrived, so that a stalled upload holds little.
-	// Its last byte lets a read report the end of the body, or that it is too long.
-	reader := &bodyReader{call: c, limit: limit}
-	for reader.err == nil {
-		if len(c.body) == cap(c.body) {
-			capacity := min(max(2*int64(cap(c.body)), initialBodyBytes), length+1)
-			if err := c.memory.Charge(capacity - int64(cap(c.body))); err != nil {
-				return err
-			}
-			c.body = append(make([]byte, 0, capacity), c.body...)
+	// One more byte lets a read report the end of the body, or that it is too long.
+	reader, maxCapacity := &bodyReader{call: c, limit: limit}, int(length)+1
+	for reader.err == nil && len(c.body) < bodyPieceBytes {
+		if err := c.growBody(1, maxCapacity); err != nil {
+			return err
 		}
 		byteCount, _ := reader.Read(c.body[len(c.body):cap(c.body)])
 		c.body = c.body[:len(c.body)+byteCount]
+	}
+	if reader.err == nil {
+		c.decoding.Start(c.getContext(), h.limits.getCPUShare(c.getScope()))
+		c.decoding.MarkLong()
+		if err := c.readLargeBody(reader, maxCapacity); err != nil {
+			return err
+		}
 	}
 	if errors.Is(reader.err, io.EOF) {
 		return nil
 	}
 	return reader.err
+}
+
+// readLargeBody reads the rest of the body. Touching new memory costs more than
+// reading the socket, so each piece is received first and then copied in a CPU slot.
+func (c *call) readLargeBody(reader *bodyReader, maxCapacity int) error {
+	if err := c.memory.Charge(bodyPieceBytes); err != nil {
+		return err
+	}
+	piece := make([]byte, bodyPieceBytes)
+	for reader.err == nil {
+		byteCount, _ := io.ReadFull(reader, piece[:min(len(piece), maxCapacity-len(c.body))]) // reader keeps its error.
+		c.decoding.Poll()
+		if err := c.growBody(byteCount, maxCapacity); err != nil {
+			return err
+		}
+		c.body = append(c.body, piece[:byteCount]...)
+		c.decoding.Release()
+	}
+	return nil
+}
+
+// growBody makes room for byteCount more bytes. The buffer follows what has arrived, so that a stalled upload holds little.
+func (c *call) growBody(byteCount, maxCapacity int) error {
+	if len(c.body)+byteCount <= cap(c.body) {
+		return nil
+	}
+	capacity := min(max(2*cap(c.body), initialBodyBytes), maxCapacity)
+	if capacity > maxCapacity/4*3 {
+		capacity = maxCapacity // A body of exactly the limit would otherwise be copied for its last byte.
+	}
+	if err := c.memory.Charge(int64(capacity - cap(c.body))); err != nil {
+		return err
+	}
+	grown := make([]byte, 0, capacity)
+	for piece := range slices.Chunk(c.body, bodyPieceBytes) {
+		c.decoding.Poll()
+		grown = append(grown, piece...)
+	}
+	c.body = grown
+	return nil
 }

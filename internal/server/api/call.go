@@ -11,6 +11,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/server/auth"
 )
 
@@ -32,6 +33,8 @@ type call struct {
 	reservations   []reservation
 	// memory counts what a SQL request holds until its response is written.
 	memory resource.Allowance
+	// decoding schedules the copying and decoding of a large SQL request.
+	decoding timeslice.Task
 }
 
 func (c *call) getContext() context.Context { return c.request.Context() }
@@ -85,6 +88,7 @@ func (c *call) reserve(limiter *limiter, amount int64) error {
 }
 
 func (c *call) releaseReservations() {
+	c.decoding.Finish()
 	c.memory.Release()
 	for _, reserved := range c.reservations {
 		reserved.release()

@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/inbound"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
@@ -31,6 +32,8 @@ type Options struct {
 	FS vfs.FS
 	// Resources provides the memory and connections of requests.
 	Resources resource.Account
+	// Scheduler, if not nil, shares the cores between large request bodies and SQL.
+	Scheduler *timeslice.Scheduler
 	// Membership carries requests to other nodes.
 	Membership *cluster.Membership
 	// BucketKey converts a prefix-relative object key to the form that users see.
@@ -73,7 +76,7 @@ func NewHandler(options Options) *Handler {
 		mux:           http.NewServeMux(),
 		authenticator: auth.NewAuthenticator(settings.AdminToken, settings.ClusterSecret, settings.TokenKeys, options.Clock),
 		sqlServer:     hrana.NewServer(hrana.Options{Memory: options.Resources.Memory}),
-		limits:        newLimits(settings, options.Resources),
+		limits:        newLimits(settings, options.Resources, options.Scheduler),
 		operations:    newOperationTable(settings.NodeID),
 		auditLog:      auditLog{files: vfs.OrOS(options.FS), path: filepath.Join(settings.DataDir, "audit.log"), node: settings.NodeID},
 		routeTimeout:  defaultRouteTimeout,

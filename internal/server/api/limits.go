@@ -9,6 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/control/config"
 )
 
@@ -16,6 +17,7 @@ const (
 	maxAdminRequests       = 4096
 	maxTenantAdminRequests = 512
 	maxRateLimiters        = 16384
+	maxCPUShares           = 1024
 	// requestOverheadBytes is the charge for a SQL request's stack, headers and pooled buffers.
 	requestOverheadBytes = 32 << 10
 	// bulkRequestBytes is the memory above which a SQL request is refused earlier than smaller ones.
@@ -30,14 +32,19 @@ type limits struct {
 	operations    *limiter
 	resources     resource.Account
 	scheduling    schedulingMonitor
+	scheduler     *timeslice.Scheduler
+	cpuShares     *lru.Cache[string, *timeslice.Group]
 	requestRate   int
 	rateLimiters  *lru.Cache[chain.TenantID, *rate.Limiter]
 }
 
-func newLimits(settings config.Config, resources resource.Account) *limits {
+func newLimits(settings config.Config, resources resource.Account, scheduler *timeslice.Scheduler) *limits {
 	maxOperations := int64(settings.MaxOperations)
 	rateLimiters, _ := lru.New[chain.TenantID, *rate.Limiter](maxRateLimiters) // Fails only for a size below 1.
+	cpuShares, _ := lru.New[string, *timeslice.Group](maxCPUShares)
 	return &limits{
+		scheduler:     scheduler,
+		cpuShares:     cpuShares,
 		sqlRequests:   newLimiter("concurrent SQL requests", int64(settings.MaxRequests), int64(settings.MaxTenantRequests)),
 		adminRequests: newLimiter("concurrent admin requests", maxAdminRequests, maxTenantAdminRequests),
 		operations:    newLimiter("concurrent operations", maxOperations, (maxOperations+1)/2),
@@ -59,6 +66,16 @@ func (l *limits) admitCall(c *call) error {
 	}
 	c.memory = l.resources.Memory.NewAllowance(c.getOwner(), bulkRequestBytes)
 	return c.memory.Charge(requestOverheadBytes)
+}
+
+// getCPUShare returns the group in which the large bodies of a tenant are decoded.
+func (l *limits) getCPUShare(tenantName string) *timeslice.Group {
+	group, found := l.cpuShares.Get(tenantName)
+	if !found {
+		group = l.scheduler.NewGroup()
+		l.cpuShares.ContainsOrAdd(tenantName, group)
+	}
+	return group
 }
 
 // checkRate applies tenant_request_rate, with a burst of one second. Only the owner calls it.

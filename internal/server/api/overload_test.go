@@ -13,7 +13,7 @@ import (
 
 func TestSQLIsRefusedOnlyWithManyRequestsAndACPUBacklog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		nodeLimits := newLimits(config.Default(), resource.Account{})
+		nodeLimits := newLimits(config.Default(), resource.Account{}, nil)
 		admitSQL := func() error { return nodeLimits.admitCall(&call{endpoint: &endpoint{body: hranaBody}}) }
 		nodeLimits.scheduling.startTime = time.Now().Add(-2 * maxSchedulingDelay)
 		for range overloadRequestCount + 1 {

@@ -30,6 +30,7 @@ func (h *Handler) serveSQL(c *call, tenant Tenant, serve hranaMethod) error {
 	}
 	return serve(ctx, &c.writer, c.body, hrana.Target{
 		Memory:      &c.memory,
+		Decoding:    &c.decoding,
 		Owner:       c.getOwner(),
 		Tenant:      tenant.ID(),
 		ReadOnly:    readOnly,

@@ -12,6 +12,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
@@ -33,12 +34,15 @@ const (
 type decoder struct {
 	jlexer.Lexer
 	memory      *resource.Allowance
+	task        *timeslice.Task
 	resultCount int
 	limitError  error
 }
 
 // decodeBody decodes data, which must not change while the result is in use.
-func decodeBody(data []byte, isCursor bool, memory *resource.Allowance) (requestBody, error) {
+func decodeBody(data []byte, isCursor bool, memory *resource.Allowance, task *timeslice.Task) (requestBody, error) {
+	task.Poll()
+	defer task.Release()
 	if len(bytes.TrimSpace(data)) == 0 {
 		return requestBody{}, newProtocolError(codeProtocolError, "the request body is empty")
 	}
@@ -47,7 +51,7 @@ func decodeBody(data []byte, isCursor bool, memory *resource.Allowance) (request
 		return requestBody{}, err
 	}
 	var body requestBody
-	d := decoder{Lexer: jlexer.Lexer{Data: data}, memory: memory}
+	d := decoder{Lexer: jlexer.Lexer{Data: data}, memory: memory, task: task}
 	required, found := "requests", false
 	if isCursor {
 		required = "batch"
@@ -88,6 +92,7 @@ func decodeBody(data []byte, isCursor bool, memory *resource.Allowance) (request
 // iterateFields yields the names of an object's fields. A null field counts as absent.
 func (d *decoder) iterateFields(yield func(string) bool) {
 	for d.Delim('{'); !d.IsDelim('}'); d.WantComma() {
+		d.task.Poll()
 		name := d.UnsafeFieldName(false)
 		if d.WantColon(); d.IsNull() {
 			d.Skip()

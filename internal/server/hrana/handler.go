@@ -14,10 +14,14 @@ import (
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
+// maxShortResultCount is the number of requests and steps above which a body is scheduled as one computation.
+const maxShortResultCount = 64
+
 // requestHandler runs the requests of one HTTP body on a stream.
 type requestHandler struct {
 	stream *stream
 	output *encoder
+	isLong bool
 	// refusal is the first error that came from the node rather than from SQL, such as backlog_full.
 	refusal error
 	// transactionError is the retryable error that prevented or rolled back the transaction in which
@@ -32,17 +36,31 @@ type requestHandler struct {
 
 // runBody runs body, encodes its results and confirms them.
 func (h *requestHandler) runBody(ctx context.Context, body *requestBody) error {
-	if h.output.isCursor {
-		h.runCursor(ctx, body.steps)
-	} else {
-		h.runPipeline(ctx, body.requests)
-	}
+	h.runRequests(ctx, body)
 	// A refused request without any effect fails as a whole, so that it can be
 	// repeated. Its results are discarded, which leaves nothing to confirm.
 	if h.refusal != nil && body.baton == "" && !h.stream.session.HasCommitted() {
 		return h.refusal
 	}
 	return h.stream.session.Confirm(ctx)
+}
+
+func (h *requestHandler) runRequests(ctx context.Context, body *requestBody) {
+	if h.isLong = body.resultCount > maxShortResultCount; h.isLong {
+		defer h.stream.session.EndBatch()
+	}
+	if h.output.isCursor {
+		h.runCursor(ctx, body.steps)
+	} else {
+		h.runPipeline(ctx, body.requests)
+	}
+}
+
+// waitForCPU precedes each request and step.
+func (h *requestHandler) waitForCPU(ctx context.Context) {
+	if h.isLong {
+		h.stream.session.ContinueBatch(ctx)
+	}
 }
 
 func (h *requestHandler) recordRefusal(err error) {
@@ -70,6 +88,7 @@ func (h *requestHandler) runPipeline(ctx context.Context, requests []streamReque
 	output.writeRaw(`{"results":[`)
 	var pragma resultRange // of the request that turned foreign keys off, while no later one has made use of it
 	for index := range requests {
+		h.waitForCPU(ctx)
 		if requests[index].kind == "close" && pragma.end != 0 {
 			output.replaceWithError(pragma.start, pragma.end, h.explainUnusedPragma())
 		}
@@ -246,6 +265,7 @@ func (h *requestHandler) runStatement(ctx context.Context, statement *statement,
 func (h *requestHandler) runSteps(ctx context.Context, steps []batchStep, onNoResult func(index int, err error)) (txid chain.Txid) {
 	outcomes, hasCommitted := make([]stepOutcome, len(steps)), false
 	for index := range steps {
+		h.waitForCPU(ctx)
 		step := &steps[index]
 		h.output.step = index
 		if step.condition != nil && !step.condition.evaluate(outcomes, h.stream.session) {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
 )
@@ -42,7 +43,7 @@ type pipelineResponse struct {
 func startServer(t testing.TB, options Options, limits engine.Limits) *testServer {
 	s := &testServer{Fixture: enginetest.Open(t, enginetest.Options{Limits: limits}), t: t, server: NewServer(options)}
 	t.Cleanup(s.server.Close)
-	s.target = Target{Tenant: chain.NewTenantID(), Owner: "tenant", OpenSession: func(ctx context.Context) (*engine.Session, error) {
+	s.target = Target{Tenant: chain.NewTenantID(), Owner: "tenant", Decoding: new(timeslice.Task), OpenSession: func(ctx context.Context) (*engine.Session, error) {
 		return s.Database.OpenSession(ctx, s.target.ReadOnly)
 	}}
 	s.postPipeline("", buildExecute("CREATE TABLE items(id INTEGER PRIMARY KEY, value)"), closeRequest).requireCodes(t, "", "")

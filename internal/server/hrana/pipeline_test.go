@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
 )
@@ -156,7 +157,7 @@ func FuzzDecodeBody(f *testing.F) {
 	f.Add([]byte(readBenchmarkBody), false)
 	f.Add([]byte(writeBenchmarkBody), false)
 	f.Fuzz(func(t *testing.T, data []byte, isCursor bool) {
-		body, err := decodeBody(data, isCursor, new(resource.Allowance))
+		body, err := decodeBody(data, isCursor, new(resource.Allowance), new(timeslice.Task))
 		if err != nil {
 			require.Equal(t, codeProtocolError, getErrorCode(err))
 		}

@@ -13,6 +13,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
@@ -35,6 +36,8 @@ type Target struct {
 	ReadOnly bool
 	// Memory is charged for the decoded request and its response. The caller releases it after the call.
 	Memory *resource.Allowance
+	// Decoding schedules the decoding of the body. The zero Task never waits.
+	Decoding *timeslice.Task
 	// Owner is charged for the stream between its requests.
 	Owner resource.Owner
 	// OpenSession opens a session that enforces ReadOnly. It is called only for a request without a baton.
@@ -81,7 +84,7 @@ func (s *Server) Stats() Stats { return Stats{IdleStreams: s.streams.countStream
 func (s *Server) Close() { s.streams.close() }
 
 func (s *Server) serve(ctx context.Context, writer http.ResponseWriter, data []byte, target Target, isCursor bool) error {
-	body, err := decodeBody(data, isCursor, target.Memory)
+	body, err := decodeBody(data, isCursor, target.Memory, target.Decoding)
 	if err != nil {
 		return err
 	}

@@ -72,6 +72,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	})
 	current.tenants = tenant.Start(current.lifetime, tenant.Options{
 		Resources:  n.resources,
+		Scheduler:  n.scheduler,
 		Config:     &n.config,
 		Clock:      n.clock.Now,
 		FS:         n.files,

@@ -17,6 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/inbound"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
@@ -48,6 +49,7 @@ type node struct {
 	machineClock clock.Clock
 	files        vfs.FS
 	resources    resource.Account
+	scheduler    *timeslice.Scheduler
 	startedAt    time.Time
 	store        *objectstore.Client
 	storeGate    *storeGate
@@ -123,6 +125,7 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	n.resources.Disk = resource.NewMeteredPool(resource.Disk, resource.Meter{
 		ReadFree: func() (int64, error) { return n.files.ReadFreeBytes(settings.DataDir) }, Floor: settings.MinFreeDiskBytes,
 	})
+	n.scheduler = timeslice.NewScheduler(int(n.resources.Machine.CPUs), n.resources.CPU)
 	n.startupProblem.Store(new("the node is starting"))
 	storeOptions := settings.GetStoreOptions()
 	storeOptions.Transport, storeOptions.OnServerTime = environment.StoreTransport, n.clock.ObserveStore
@@ -185,6 +188,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 		Clock:      n.clock.Now,
 		Config:     n.config,
 		Resources:  n.resources,
+		Scheduler:  n.scheduler,
 		Membership: n.membership,
 		BucketKey:  n.store.BucketKey,
 		Metrics:    metrics.NewExporter(n.collectMetrics),

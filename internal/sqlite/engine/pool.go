@@ -52,6 +52,9 @@ func (d *Database) selectClass(isReadOnly bool) *accessClass {
 func (s *Session) acquireConnection(ctx context.Context) error {
 	class := s.database.selectClass(s.isReadOnly)
 	if !s.holdsWriterSlot {
+		if len(class.permits) >= cap(class.permits)/2 {
+			s.releaseCPU()
+		}
 		if s.holdsPermit = acquirePermit(ctx, class.permits); !s.holdsPermit {
 			return failure.Errorf(failure.RateLimited, "all %d connections of the database are in use", cap(class.permits))
 		}

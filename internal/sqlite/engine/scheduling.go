@@ -21,7 +21,7 @@ func (c *pollingContext) Err() error {
 // startTask begins the scheduling of a statement that ends with ctx.
 func (s *Session) startTask(ctx context.Context) {
 	s.running.Context = ctx
-	s.running.task.Start(ctx, s.database.cpuShare)
+	s.running.task.Continue(ctx, s.database.cpuShare)
 	if s.holdsWriterSlot {
 		s.running.task.MarkLockHolder()
 	}
@@ -29,8 +29,28 @@ func (s *Session) startTask(ctx context.Context) {
 
 // finishTask also drops the statement's context, which refers to its request.
 func (s *Session) finishTask() {
-	s.running.task.Finish()
+	if !s.isInBatch {
+		s.running.task.Finish()
+	}
 	s.running.Context = context.Background()
+}
+
+// ContinueBatch schedules the session's statements as one computation until EndBatch, because a long series of short
+// statements would never queue for a core. The caller calls it before each step, and waits for nothing in between.
+func (s *Session) ContinueBatch(ctx context.Context) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isInBatch = true
+	s.running.task.Continue(ctx, s.database.cpuShare)
+	s.running.task.Poll()
+}
+
+// EndBatch releases the core of ContinueBatch. It works on a closed session.
+func (s *Session) EndBatch() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isInBatch = false
+	s.finishTask()
 }
 
 // replaceContext changes the context that ends the running statement.

@@ -26,6 +26,7 @@ type Session struct {
 	closedError     error       // why the session is closed, or nil
 	connection      *connection // nil between statements, unless the session has state in it
 	holdsWriterSlot bool
+	isInBatch       bool // see ContinueBatch
 	holdsPermit     bool
 	running         pollingContext // of the running statement
 	queryTimeout    time.Duration  // of the latest statement
