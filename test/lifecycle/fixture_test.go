@@ -65,9 +65,13 @@ func runScenario(t *testing.T, scenario func(*fixture)) {
 	runWithSettings(t, config.Default(), scenario)
 }
 
-// runWithSettings runs scenario in a process of its own, because the nodes share the default
-// logger, and libraries keep channels of the bubble. A failure shows that process's trace.
 func runWithSettings(t *testing.T, settings config.Config, scenario func(*fixture)) {
+	runWithOptions(t, cluster.Options{Settings: settings}, scenario)
+}
+
+// runWithOptions runs scenario in a process of its own, because the nodes share the default
+// logger, and libraries keep channels of the bubble. A failure shows that process's trace.
+func runWithOptions(t *testing.T, options cluster.Options, scenario func(*fixture)) {
 	if os.Getenv(childVariable) == "" {
 		t.Parallel()
 		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$",
@@ -83,7 +87,7 @@ func runWithSettings(t *testing.T, settings config.Config, scenario func(*fixtur
 		slog.SetDefault(events.NewLogger())
 		var err error
 		f.Cluster, err = cluster.Start(f.ctx, cluster.Options{
-			Seed: 1, NodeCount: 4, Settings: settings, Trace: events,
+			Seed: 1, NodeCount: 4, Settings: options.Settings, Descriptors: options.Descriptors, Trace: events,
 			BeforeFileCall: func(machine *cluster.Machine, call memfs.Call) error {
 				if hook := f.fileHook.Load(); hook != nil {
 					return (*hook)(machine, call)

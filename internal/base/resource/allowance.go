@@ -1,7 +1,5 @@
 package resource
 
-import "bilberry.dev/bilberry/internal/base/failure"
-
 const (
 	// Bulk work leaves 1/bulkFloorDivisor of a pool free, whoever owns it.
 	// Many small owners with large requests would otherwise fill the headroom.
@@ -10,6 +8,9 @@ const (
 	// its share, if that is at most 1/freeShareDivisor of what is free.
 	minimumShareDivisor = 64
 	freeShareDivisor    = 4
+	// The last advancedShare of an owner's share opens in proportion to the size of the work, up to maxAdvancedBytes.
+	advancedShare    = 0.375
+	maxAdvancedBytes = 32 << 20
 )
 
 // allowanceStepBytes is the unit in which an Allowance reserves.
@@ -30,11 +31,11 @@ func (p *Pool) NewAllowance(owner Owner, bulkBytes int64) Allowance {
 
 // SelectOwner returns the owner of the memory and connections of a tenant's requests. Read-only access has
 // its own share, so that it cannot take what the tenant's writes need.
-func SelectOwner(tenantName string, isReadOnly bool) Owner {
+func SelectOwner(tenant string, isReadOnly bool) Owner {
 	if isReadOnly {
-		return Owner(tenantName + "/read-only")
+		return Owner(tenant + "/read-only")
 	}
-	return Owner(tenantName)
+	return Owner(tenant)
 }
 
 // GetUsedBytes returns the sum of the charges.
@@ -72,24 +73,29 @@ func (a *Allowance) growReservation(reservedBytes int64) error {
 	if pool == nil {
 		return nil
 	}
-	growth, isBulk := reservedBytes-a.reservedBytes, reservedBytes > a.bulkBytes
 	pool.mutex.Lock()
-	free, floor := pool.capacity-pool.reserved, pool.capacity/bulkFloorDivisor
-	isWithinMinimum := pool.totals[a.reservation.owner]+growth <= min(pool.capacity/minimumShareDivisor, free/freeShareDivisor)
-	isBelowFloor := isBulk && free-growth < floor
-	if isBelowFloor {
-		pool.refusedCount++
+	defer pool.mutex.Unlock()
+	total, growth := pool.totals[a.reservation.owner], reservedBytes-a.reservedBytes
+	if limit := a.computeLimit(reservedBytes); total+growth > limit {
+		return pool.recordRefusal(growth, total, limit)
 	}
-	pool.mutex.Unlock()
-	switch {
-	case isBelowFloor:
-		return failure.Errorf(pool.kind.Code, "%w: %s: %d more bytes are needed, but %d are free and %d are kept for small requests",
-			ErrExhausted, pool.kind.Name, growth, max(0, free), floor)
-	case !isBulk && isWithinMinimum:
-		a.reservation.ForceResize(reservedBytes)
-		return nil
+	a.reservation.set(reservedBytes, 0)
+	a.reservedBytes = reservedBytes
+	return nil
+}
+
+// computeLimit returns the highest total of the owner at which the Allowance may have
+// reservedBytes. The caller holds the pool's mutex.
+func (a *Allowance) computeLimit(reservedBytes int64) int64 {
+	pool := a.reservation.pool
+	free, share := pool.capacity-pool.reserved, pool.computeLimit(&a.reservation, Normal)
+	// New work is refused before advanced work, which would otherwise all be refused just before it ends.
+	advancedBytes := max(1, min(maxAdvancedBytes, share/2))
+	share -= int64(float64(share) * advancedShare * max(0, 1-float64(reservedBytes)/float64(advancedBytes)))
+	if reservedBytes > a.bulkBytes {
+		return min(share, pool.totals[a.reservation.owner]+free-pool.capacity/bulkFloorDivisor)
 	}
-	return a.reservation.Resize(reservedBytes)
+	return max(share, min(pool.capacity/minimumShareDivisor, free/freeShareDivisor))
 }
 
 func roundUpToStep(byteCount int64) int64 {

@@ -29,6 +29,15 @@ func TestBulkWorkOfManyOwnersLeavesRoomForSmallWork(t *testing.T) {
 	require.Equal(t, before, pool.GetUsage().Reserved)
 }
 
+func TestNewWorkIsRefusedBeforeAdvancedWork(t *testing.T) {
+	pool := NewPool(Memory, 1<<30)
+	advanced := pool.NewAllowance("tenant", 1<<20)
+	require.NoError(t, advanced.Charge(400<<20))
+	require.ErrorIs(t, new(pool.NewAllowance("tenant", 1<<20)).Charge(1), ErrExhausted)
+	require.NoError(t, advanced.Charge(112<<20))
+	require.ErrorIs(t, advanced.Charge(1), ErrExhausted)
+}
+
 func TestRuntimeLimitLeavesRoomForExternalMemory(t *testing.T) {
 	for externalBytes, expected := range map[int64]int64{0: 3 << 30, 1 << 20: 3 << 30, 1 << 30: 2 << 30, 4 << 30: 1 << 30} {
 		require.Equal(t, expected, computeRuntimeLimit(4<<30, externalBytes))

@@ -111,6 +111,11 @@ func (p *Pool) checkGrowth(growing *Reservation, priority Priority, amount int64
 	if amount <= limit-total {
 		return nil
 	}
+	return p.recordRefusal(amount, total, limit)
+}
+
+// recordRefusal returns the error for an owner that has total and may have limit. The caller holds the mutex.
+func (p *Pool) recordRefusal(amount, total, limit int64) error {
 	p.refusedCount++
 	return failure.Errorf(p.kind.Code,
 		"%w: %s: %d more %s are needed, but %d of a share of %d are in use (the node has reserved %d of %d)",

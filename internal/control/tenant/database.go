@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
@@ -33,12 +34,13 @@ type database struct {
 	openGroup  singleflight.Group
 	filesMutex contextutil.Mutex // held while the page store opens or closes; taken before mutex
 
-	mutex     sync.Mutex
-	pages     *pagestore.Store
-	engine    *engine.Database
-	userCount int
-	lastUsed  time.Time
-	closedErr error
+	mutex       sync.Mutex
+	pages       *pagestore.Store
+	engine      *engine.Database
+	descriptors *resource.Reservation // of pages
+	userCount   int
+	lastUsed    time.Time
+	closedErr   error
 }
 
 // acquirePages opens the page store if necessary, and keeps it from being closed as idle until releasePages.
@@ -104,6 +106,11 @@ func (d *database) openInBackground(ctx context.Context) {
 }
 
 func (d *database) openPages(ctx context.Context) error {
+	descriptors, err := d.executor.host.reserveDescriptors(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { descriptors.Release() }()
 	d.filesMutex.Lock()
 	defer d.filesMutex.Unlock()
 	if !d.isClosedButUsable() {
@@ -124,6 +131,7 @@ func (d *database) openPages(ctx context.Context) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.pages, d.lastUsed = pages, time.Now()
+	d.descriptors, descriptors = descriptors, nil
 	return nil
 }
 
@@ -165,6 +173,7 @@ func (d *database) closeIf(condition func() bool) {
 		return
 	}
 	d.pages, d.engine = nil, nil
+	defer d.descriptors.Release()
 	d.mutex.Unlock()
 	if sessions != nil {
 		sessions.Close()

@@ -30,9 +30,7 @@ func (m *Manager) Import(
 	if err := receiveFile(upload, input); err != nil {
 		return nil, report, err
 	}
-	report, err = importer.PrepareDatabase(ctx, upload.path, options.Format, importer.Options{
-		FS: upload.files, MemoryBytes: shared.Config.SQLMemoryLimit,
-	})
+	report, err = prepareUpload(ctx, shared, upload, options)
 	if err != nil || options.DryRun {
 		return nil, report, err
 	}
@@ -42,6 +40,17 @@ func (m *Manager) Import(
 		err = failure.Errorf(failure.Unavailable, "%w", err)
 	}
 	return tenant, report, err
+}
+
+// prepareUpload waits until the importer's SQLite connection has its memory, because a refusal would waste the upload.
+func prepareUpload(ctx context.Context, shared *host, upload *temporaryFile, options adminapi.ImportOptions) (adminapi.ImportReport, error) {
+	memory, heapBytes := shared.Resources.Memory, shared.Config.SQLMemoryLimit
+	reservation, err := waitForReservation(ctx, memory, creationShare, min(heapBytes, memory.GetUsage().Capacity/8))
+	if err != nil {
+		return adminapi.ImportReport{}, err
+	}
+	defer reservation.Release()
+	return importer.PrepareDatabase(ctx, upload.path, options.Format, importer.Options{FS: upload.files, MemoryBytes: heapBytes})
 }
 
 func receiveFile(upload *temporaryFile, content io.Reader) error {

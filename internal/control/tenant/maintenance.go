@@ -61,7 +61,8 @@ func (m *maintenance) maintainTenants(ctx context.Context) {
 
 func needsMaintenance(tenant *Tenant) bool {
 	hasAbortedParts := tenant.database.isOpen() && tenant.log.HasUnfinishedParts()
-	return hasReleasableLog(tenant) || tenant.database.isIdle(tenant.host.Config.IdleTimeout) || hasAbortedParts || eviction{tenant}.isDue()
+	isIdle := tenant.database.isOpen() && tenant.database.isIdle(tenant.host.selectIdleTimeout())
+	return hasReleasableLog(tenant) || isIdle || hasAbortedParts || eviction{tenant}.isDue()
 }
 
 func hasReleasableLog(tenant *Tenant) bool {
@@ -77,7 +78,7 @@ func (m *maintenance) maintainTenant(ctx context.Context, tenant *Tenant) {
 	if hasReleasableLog(tenant) {
 		err = tenant.retention.releaseCoveredRecords(ctx, tenant.getProtection)
 	}
-	err = errors.Join(err, tenant.retention.closeIdleDatabase(ctx, m.host.Config.IdleTimeout))
+	err = errors.Join(err, tenant.retention.closeIdleDatabase(ctx, m.host.selectIdleTimeout()))
 	m.checkpoints.Release(1)
 	err = errors.Join(err, tenant.retention.voidAbortedParts(ctx), eviction{tenant}.evictIfDue(ctx))
 	if err != nil && tenant.requests.getClosedError() == nil && contextutil.Sleep(ctx, reduceInterval) {

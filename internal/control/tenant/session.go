@@ -45,7 +45,6 @@ func (t *Tenant) newEngineOptions() engine.Options {
 		TempDirectory: filepath.Join(settings.DataDir, TemporaryDirectory),
 		Scheduler:     t.host.Scheduler,
 		HeapBudget:    t.host.heapBudget,
-		Name:          t.name,
 		Limits: engine.Limits{
 			QueryTimeout:       settings.QueryTimeout,
 			TransactionTimeout: settings.TransactionTimeout,

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
@@ -27,6 +28,7 @@ func BenchmarkPipeline(b *testing.B) {
 			s.postPipeline("", buildExecute("INSERT INTO items VALUES (7, 0)"), closeRequest)
 			pool := resource.NewPool(resource.Memory, 1<<30)
 			s.target.Memory = new(pool.NewAllowance(s.target.Owner, 1<<20))
+			s.target.Decoding = new(timeslice.Task)
 			recorder := httptest.NewRecorder()
 			b.ReportAllocs()
 			for b.Loop() {

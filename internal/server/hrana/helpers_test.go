@@ -43,7 +43,7 @@ type pipelineResponse struct {
 func startServer(t testing.TB, options Options, limits engine.Limits) *testServer {
 	s := &testServer{Fixture: enginetest.Open(t, enginetest.Options{Limits: limits}), t: t, server: NewServer(options)}
 	t.Cleanup(s.server.Close)
-	s.target = Target{Tenant: chain.NewTenantID(), Owner: "tenant", Decoding: new(timeslice.Task), OpenSession: func(ctx context.Context) (*engine.Session, error) {
+	s.target = Target{Tenant: chain.NewTenantID(), Owner: "tenant", OpenSession: func(ctx context.Context) (*engine.Session, error) {
 		return s.Database.OpenSession(ctx, s.target.ReadOnly)
 	}}
 	s.postPipeline("", buildExecute("CREATE TABLE items(id INTEGER PRIMARY KEY, value)"), closeRequest).requireCodes(t, "", "")
@@ -59,6 +59,7 @@ func (s *testServer) postBody(body string, isCursor bool) *httptest.ResponseReco
 	}
 	target := s.target
 	target.Memory = new(s.server.options.Memory.NewAllowance(target.Owner, math.MaxInt64))
+	target.Decoding = new(timeslice.Task)
 	defer target.Memory.Release()
 	if err := serve(s.t.Context(), recorder, []byte(body), target); err != nil {
 		require.Zero(s.t, recorder.Body.Len())

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
@@ -64,6 +65,7 @@ func TestUnreadResponseHoldsItsShare(t *testing.T) {
 	request := buildExecute("SELECT zeroblob(2000000)")
 	target, writeCount := s.target, 0
 	target.Memory = new(memory.NewAllowance(target.Owner, math.MaxInt64))
+	target.Decoding = new(timeslice.Task)
 	writer := observingWriter{httptest.NewRecorder(), func() {
 		writeCount++
 		require.Equal(t, http.StatusTooManyRequests, s.postPipeline("", request, closeRequest).Status)

@@ -55,6 +55,7 @@ func (f *mainFile) WriteAt(image []byte, offset int64) (int, error) {
 	if err := f.transaction.WritePage(page, image); err != nil {
 		return 0, f.files.recordError(err)
 	}
+	f.files.watchdog.meter.addWrittenPage(len(image))
 	f.pageCount = max(f.pageCount, page)
 	return len(image), nil
 }

@@ -80,10 +80,8 @@ type Options struct {
 	TempDirectory string
 	// FS holds TempDirectory. The default is vfs.OS.
 	FS vfs.FS
-	// HeapBudget, if not nil, is shared with other Databases.
+	// HeapBudget, if not nil, is shared with other Databases. The heaps count against the share of Owner.
 	HeapBudget *HeapBudget
-	// Name is the tenant whose share of HeapBudget the Database uses.
-	Name string
 	// Scheduler, if not nil, shares the cores with other Databases.
 	Scheduler *timeslice.Scheduler
 }

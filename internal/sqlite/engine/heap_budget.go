@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
 const (
@@ -80,6 +81,12 @@ func (b *HeapBudget) takeAnyIdle() *connection {
 type heapMeter struct {
 	allowance resource.Allowance
 	heapBytes int64
+	// writtenBytes is what the page store may keep in memory for the connection's transaction.
+	writtenBytes int64
+}
+
+func (m *heapMeter) addWrittenPage(pageSize int) {
+	m.writtenBytes = min(m.writtenBytes+int64(pageSize), pagestore.MaxOverlayBytes)
 }
 
 // recordHeap notes that the heap has heapBytes, and returns the memory of the connection.
@@ -88,7 +95,7 @@ func (m *heapMeter) recordHeap(heapBytes int) int64 {
 		m.heapBytes += growth
 		mappedHeapBytes.Add(growth)
 	}
-	return m.heapBytes + connectionOverheadBytes
+	return m.heapBytes + m.writtenBytes + connectionOverheadBytes
 }
 
 // measureHeap reads a length that SQLite may be increasing. A stale value only delays the charge.
@@ -119,6 +126,7 @@ func (w *watchdog) stopCharging(heapBytes int) (connectionBytes int64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.meter.allowance.Release()
+	w.meter.writtenBytes = 0
 	return w.meter.recordHeap(heapBytes)
 }
 

@@ -12,8 +12,10 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
 // openPinnedSessions runs script in new sessions until one is refused, and returns the number of the others.
@@ -40,10 +42,10 @@ func TestConnectionsShareAMemoryBudget(t *testing.T) {
 	var fixtures []*enginetest.Fixture
 	var sessionCounts []int
 	for index := range 4 {
-		fixture := enginetest.Open(t, enginetest.Options{Limits: limits, HeapBudget: budget, Name: fmt.Sprint(index)})
+		fixture := enginetest.Open(t, enginetest.Options{Limits: limits, HeapBudget: budget, Owner: resource.Owner(fmt.Sprint(index))})
 		fixtures, sessionCounts = append(fixtures, fixture), append(sessionCounts, openPinnedSessions(t, fixture, false, cacheRows))
 	}
-	require.InDelta(t, 5, sessionCounts[0], 1, "each session is charged 42 to 64 MiB of 256 MiB")
+	require.Contains(t, []int{3, 4}, sessionCounts[0], "each session is charged 42 to 64 MiB, and none starts above 160 MiB")
 	require.Less(t, sessionCounts[2], 3)
 
 	session := fixtures[3].OpenSession(t)
@@ -118,4 +120,26 @@ func TestSessionAndConnectionCountsAreBounded(t *testing.T) {
 	require.NoError(t, err)
 	first.Close()
 	requireValue(t, fixture.OpenSession(t), "SELECT 1", 1)
+}
+
+func TestOpenTransactionIsChargedForItsPages(t *testing.T) {
+	memory := resource.NewPool(resource.Memory, 1<<30)
+	session := enginetest.Open(t, enginetest.Options{HeapBudget: engine.NewHeapBudget(memory, math.MaxInt64)}).OpenSession(t)
+	executeAll(t, session, "BEGIN", "CREATE TABLE items AS SELECT randomblob(1000) FROM generate_series(1, 20000)")
+	require.Greater(t, memory.GetUsage().Reserved, int64(pagestore.MaxOverlayBytes))
+	executeAll(t, session, "COMMIT")
+	require.Zero(t, memory.GetUsage().Reserved)
+}
+
+func TestBatchKeepsItsCPUSlotBetweenStatements(t *testing.T) {
+	slots := resource.NewPool(resource.CPU, 2)
+	session := enginetest.Open(t, enginetest.Options{Scheduler: timeslice.NewScheduler(2, slots)}).OpenSession(t)
+	for range 2000 {
+		session.ContinueBatch(t.Context())
+		requireValue(t, session, "SELECT 1", 1)
+	}
+	require.EqualValues(t, 1, slots.GetUsage().Reserved)
+	session.Close()
+	session.EndBatch()
+	require.Zero(t, slots.GetUsage().Reserved)
 }

@@ -36,7 +36,7 @@ type accessClass struct {
 
 func newAccessClass(options Options, isReadOnly bool) accessClass {
 	return accessClass{
-		owner: resource.SelectOwner(options.Name, isReadOnly), permits: make(chan struct{}, options.Limits.MaxConnections),
+		owner: resource.SelectOwner(string(options.Owner), isReadOnly), permits: make(chan struct{}, options.Limits.MaxConnections),
 	}
 }
 

@@ -68,8 +68,11 @@ type limits struct {
 	retryInterval          time.Duration // delay after a failed background checkpoint
 }
 
+// MaxOverlayBytes is how much of an open transaction stays in memory. The rest goes to a spill file.
+const MaxOverlayBytes = 8 << 20
+
 var defaultLimits = limits{
-	overlayBytes:           8 << 20,
+	overlayBytes:           MaxOverlayBytes,
 	checkpointBytes:        64 << 20,
 	checkpointTransactions: 100_000,
 	dirtyBytes:             224 << 20,

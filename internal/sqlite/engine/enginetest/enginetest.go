@@ -26,7 +26,7 @@ type Options struct {
 	Limits     engine.Limits
 	Scheduler  *timeslice.Scheduler
 	HeapBudget *engine.HeapBudget
-	Name       string // default "tenant"
+	Owner      resource.Owner // default "tenant"
 	// Disk provides the space of the page store, and TempDisk that of temporary files.
 	Disk, TempDisk *resource.Pool
 }
@@ -65,8 +65,8 @@ func Open(t testing.TB, options Options) *Fixture {
 	require.NoError(t, err)
 	fixture.Database = engine.Open(fixture.Store, engine.Options{
 		Gate: fixture, Limits: options.Limits, Scheduler: options.Scheduler,
-		HeapBudget: options.HeapBudget, Name: cmp.Or(options.Name, "tenant"), TempDirectory: fixture.TempDirectory,
-		Disk: options.TempDisk, Owner: "tenant",
+		HeapBudget: options.HeapBudget, TempDirectory: fixture.TempDirectory,
+		Disk: options.TempDisk, Owner: cmp.Or(options.Owner, "tenant"),
 	})
 	t.Cleanup(func() {
 		fixture.Database.Close()

@@ -40,6 +40,8 @@ type Options struct {
 	// Settings are those of every node, except for its identity, its secrets and the store.
 	Settings config.Config
 	Trace    *trace.Trace
+	// Descriptors is the descriptor limit of each node. The default is 65,536.
+	Descriptors int64
 	// StoreHooks see keys that start with KeyPrefix.
 	StoreHooks emulator.Hooks
 	// BeforeFileCall precedes each file call of a node and must not wait. An error fails the call.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -39,7 +40,7 @@ func (m *Machine) startProcess(ctx context.Context, number int, settings config.
 	})
 	environment := node.Environment{
 		// A seed must not depend on the machine that runs it.
-		Capacities:     resource.Capacities{CPUs: 4, MemoryBytes: 8 << 30, Descriptors: 1 << 16},
+		Capacities:     resource.Capacities{CPUs: 4, MemoryBytes: 8 << 30, Descriptors: cmp.Or(m.cluster.options.Descriptors, 1<<16)},
 		Clock:          m.readClock,
 		Listen:         endpoint.Listen,
 		Dial:           withDialTimeout(endpoint.Dial),
