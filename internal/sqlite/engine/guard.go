@@ -80,8 +80,11 @@ func (s *Session) updateState(err error) {
 		}
 		if c.isBroken || c.isReusable() {
 			s.releaseConnection()
+		} else if refusal := c.files.watchdog.chargeHeap(); refusal != nil {
+			// The statement's own result stands, because it may have committed.
+			s.closeLocked(fmt.Errorf("the session was closed and its transaction rolled back: %w", refusal))
+			return
 		} else {
-			c.files.watchdog.forceCharge()
 			inTransaction, isWriting = inTransaction || !c.sqlite.GetAutocommit(), c.files.main.transaction != nil
 		}
 	}

@@ -114,11 +114,11 @@ func (w *watchdog) startCharging(allowance resource.Allowance) {
 	w.meter.allowance = allowance
 }
 
-// forceCharge records the growth since the last sample, for a connection that its session keeps.
-func (w *watchdog) forceCharge() {
+// chargeHeap charges the growth since the last sample, for a connection that its session keeps.
+func (w *watchdog) chargeHeap() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.meter.allowance.ForceResize(w.meter.recordHeap(w.measureHeap()))
+	return w.chargeHeapLocked()
 }
 
 // stopCharging releases the reservation and records that the heap has heapBytes.
