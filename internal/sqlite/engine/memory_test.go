@@ -41,14 +41,14 @@ func TestConnectionsShareAMemoryBudget(t *testing.T) {
 	budget := engine.NewHeapBudget(memory, math.MaxInt64)
 	var fixtures []*enginetest.Fixture
 	var sessionCounts []int
-	for index := range 4 {
+	for index := 0; index == 0 || sessionCounts[index-1] > 0; index++ {
 		fixture := enginetest.Open(t, enginetest.Options{Limits: limits, HeapBudget: budget, Owner: resource.Owner(fmt.Sprint(index))})
 		fixtures, sessionCounts = append(fixtures, fixture), append(sessionCounts, openPinnedSessions(t, fixture, false, cacheRows))
 	}
 	require.Contains(t, []int{3, 4}, sessionCounts[0], "each session is charged 42 to 64 MiB, and none starts above 160 MiB")
 	require.Less(t, sessionCounts[2], 3)
 
-	session := fixtures[3].OpenSession(t)
+	session := fixtures[len(fixtures)-1].OpenSession(t)
 	_, err := session.Query(t.Context(), "SELECT length(randomblob(55000000)), ("+infiniteQuery+")")
 	require.ErrorIs(t, err, resource.ErrExhausted)
 	requireValue(t, session, "SELECT length(randomblob(1000000))", 1_000_000)
