@@ -13,6 +13,11 @@ const (
 	// a CPU backlog causes refusals of the busiest tenants. Shorter bursts are queued.
 	overloadRequestCount = 1024
 	maxSchedulingDelay   = 25 * time.Millisecond
+	// minBacklogDuration is how long excessive delays must have lasted. The requests that queued
+	// during a disk stall or a restart all become runnable at once, but a node with spare cores drains them.
+	minBacklogDuration = time.Second
+	// backlogDecayDivisor makes a backlog last while the delay is excessive for a third of the time.
+	backlogDecayDivisor = 2
 )
 
 var errOverloaded = failure.Errorf(failure.RateLimited,
@@ -26,9 +31,13 @@ type schedulingMonitor struct {
 	startTime time.Time
 	// delayedUntil extends an excessive delay by its own length, which covers the next probe's wait.
 	delayedUntil time.Time
+	// backlogDuration is the sum of the excessive delays up to backlogTime, less its decay.
+	backlogDuration time.Duration
+	backlogTime     time.Time
 }
 
-// isDelayed reports whether the wait exceeds maxSchedulingDelay. It starts a probe unless one is waiting.
+// isDelayed reports whether the wait exceeds maxSchedulingDelay, and has for minBacklogDuration.
+// It starts a probe unless one is waiting.
 func (p *schedulingMonitor) isDelayed() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -37,7 +46,14 @@ func (p *schedulingMonitor) isDelayed() bool {
 		p.startTime = now
 		go p.runProbe()
 	}
-	return now.Sub(p.startTime) > maxSchedulingDelay || now.Before(p.delayedUntil)
+	delay := now.Sub(p.startTime)
+	return (delay > maxSchedulingDelay || now.Before(p.delayedUntil)) && p.computeBacklog(delay) >= minBacklogDuration
+}
+
+// computeBacklog returns backlogDuration after a wait of delay since startTime.
+func (p *schedulingMonitor) computeBacklog(delay time.Duration) time.Duration {
+	decay := p.startTime.Sub(p.backlogTime) / backlogDecayDivisor
+	return min(max(0, p.backlogDuration-decay)+delay, 2*minBacklogDuration)
 }
 
 func (p *schedulingMonitor) runProbe() {
@@ -46,6 +62,7 @@ func (p *schedulingMonitor) runProbe() {
 	defer p.mutex.Unlock()
 	if delay := time.Since(p.startTime); delay > maxSchedulingDelay {
 		p.delayedUntil = time.Now().Add(min(delay, time.Second))
+		p.backlogDuration, p.backlogTime = p.computeBacklog(delay), time.Now()
 	}
 	p.startTime = time.Time{}
 }

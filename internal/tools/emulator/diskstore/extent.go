@@ -91,6 +91,7 @@ func (s *Store) publishExtents(extents []Extent) error {
 		if err := cmp.Or(os.Rename(s.getStagingPath(extent.ID), path), s.syncDirectory(filepath.Dir(path))); err != nil {
 			return err
 		}
+		s.writeback.addFile(path, extent.Size)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ package diskstore
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -60,6 +61,9 @@ type Store struct {
 	directory string
 	options   Options
 	index     *bolt.DB
+
+	writeback     *writebackQueue
+	stopWriteback context.CancelFunc
 }
 
 // Open opens or creates the store in directory, which one process may use at a time.
@@ -81,11 +85,16 @@ func Open(directory string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, index.Close())
 	}
+	ctx, cancel := context.WithCancel(context.Background())
+	store.writeback, store.stopWriteback = startWriteback(ctx, vfs.OS), cancel
 	return store, nil
 }
 
 // Close releases the directory.
-func (s *Store) Close() error { return s.index.Close() }
+func (s *Store) Close() error {
+	s.stopWriteback()
+	return s.index.Close()
+}
 
 // readEntry returns nil if name is absent.
 func readEntry[T any](table *bolt.Bucket, name string) (*T, error) {
