@@ -3,6 +3,8 @@ package timeslice
 import (
 	"sync/atomic"
 	"time"
+
+	"bilberry.dev/bilberry/internal/base/resource"
 )
 
 // queueClass selects one of a Group's FIFO queues. They take turns, so a tenant's
@@ -19,17 +21,31 @@ const (
 	classCount
 )
 
-// Group is the Tasks of one tenant.
+// Group is the Tasks of one owner: a tenant, and the forks that share its resources.
 type Group struct {
 	scheduler *Scheduler
+	owner     resource.Owner
 	// These are atomic so that a short Task never takes the scheduler's mutex.
 	unslottedCount, waitingCount atomic.Int32
 
 	// The scheduler's mutex guards the rest.
+	openCount    int
 	usedTime     time.Duration
 	queues       [classCount][]*Task
 	lastClass    queueClass
 	favoredCount int
+}
+
+// Close undoes one call of OpenGroup.
+func (g *Group) Close() {
+	if g == nil {
+		return
+	}
+	g.scheduler.mutex.Lock()
+	defer g.scheduler.mutex.Unlock()
+	if g.openCount--; g.openCount == 0 {
+		delete(g.scheduler.groups, g.owner)
+	}
 }
 
 // assignClass chooses the queue in which t waits next.

@@ -26,6 +26,7 @@ type Scheduler struct {
 	usage        *resource.Reservation
 
 	mutex   sync.Mutex
+	groups  map[resource.Owner]*Group
 	holders []*Task
 	waiting []*Group
 	// virtualTime is the usedTime at which an idle Group resumes, so that idle time earns no credit.
@@ -38,16 +39,30 @@ type Scheduler struct {
 func NewScheduler(coreCount int, pool *resource.Pool) *Scheduler {
 	return &Scheduler{
 		slotCount: max(1, coreCount*3/4), maxUnslotted: int32(max(2, coreCount)),
-		usage: pool.NewReservation(resource.Node),
+		usage: pool.NewReservation(resource.Node), groups: map[resource.Owner]*Group{},
 	}
 }
 
-// NewGroup returns the share of one tenant. A nil Scheduler returns nil, which never delays a Task.
+// NewGroup returns a share that has no owner. A nil Scheduler returns nil, which never delays a Task.
 func (s *Scheduler) NewGroup() *Group {
 	if s == nil {
 		return nil
 	}
 	return &Group{scheduler: s}
+}
+
+// OpenGroup is NewGroup, except that all callers with one owner get the same share until they Close it.
+func (s *Scheduler) OpenGroup(owner resource.Owner) *Group {
+	if s == nil {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.groups[owner] == nil {
+		s.groups[owner] = &Group{scheduler: s, owner: owner}
+	}
+	s.groups[owner].openCount++
+	return s.groups[owner]
 }
 
 // acquireSlot releases what t has, and waits in its Group's queue. It returns false if t's context ends first.

@@ -180,3 +180,14 @@ func TestDiskReadsOfShortTasksOverlap(t *testing.T) {
 		require.Equal(t, 10*time.Millisecond, time.Since(startTime))
 	})
 }
+
+func TestDatabasesOfOneOwnerShareAGroupUntilAllHaveClosedIt(t *testing.T) {
+	scheduler := timeslice.NewScheduler(2, nil)
+	source := scheduler.OpenGroup("owner")
+	require.Same(t, source, scheduler.OpenGroup("owner"))
+	source.Close()
+	require.Same(t, source, scheduler.OpenGroup("owner"))
+	source.Close()
+	source.Close()
+	require.NotSame(t, source, scheduler.OpenGroup("owner"))
+}

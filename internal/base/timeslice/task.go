@@ -23,10 +23,14 @@ const (
 	stateSlotted
 )
 
+// Observer is told when a Task starts and ends a wait for a slot.
+type Observer interface{ SetWaiting(isWaiting bool) }
+
 // Task is a computation on one goroutine. It may be started again after Finish. The zero Task never waits.
 type Task struct {
 	group        *Group // nil unless started
 	ctx          context.Context
+	observer     Observer
 	isLockHolder bool
 	state        taskState
 
@@ -58,6 +62,9 @@ func (t *Task) MarkLong() { t.runTime = shortDuration }
 
 // SetContext replaces the context of Start.
 func (t *Task) SetContext(ctx context.Context) { t.ctx = ctx }
+
+// SetObserver applies until Finish.
+func (t *Task) SetObserver(observer Observer) { t.observer = observer }
 
 // MarkLockHolder records that other Tasks of the Group wait for a lock that only this one holds.
 func (t *Task) MarkLockHolder() { t.isLockHolder = true }
@@ -100,7 +107,7 @@ func (t *Task) Release() {
 // Finish releases the Task, and makes Poll return at once until the next Start.
 func (t *Task) Finish() {
 	t.Release()
-	t.group, t.ctx = nil, nil
+	t.group, t.ctx, t.observer = nil, nil, nil
 }
 
 // BeginRead must be followed by EndRead. In between, a short Task does not count against
@@ -139,6 +146,10 @@ func (t *Task) runUnslotted() {
 func (t *Task) waitForSlot() {
 	if t.granted == nil {
 		t.granted = make(chan struct{}, 1)
+	}
+	if t.observer != nil {
+		t.observer.SetWaiting(true)
+		defer t.observer.SetWaiting(false)
 	}
 	if t.group.scheduler.acquireSlot(t) {
 		t.state = stateSlotted

@@ -126,7 +126,7 @@ func Open(store *pagestore.Store, options Options) *Database {
 	d := &Database{
 		store:          store,
 		options:        options,
-		cpuShare:       options.Scheduler.NewGroup(),
+		cpuShare:       options.Scheduler.OpenGroup(options.Owner),
 		pool:           pool{budget: options.HeapBudget},
 		writerSlot:     make(chan struct{}, 1),
 		sessions:       map[*Session]struct{}{},
@@ -180,7 +180,9 @@ func (d *Database) Stats() Stats {
 // transactions. Later calls on the Database or its sessions give failure.Unavailable.
 func (d *Database) Close() {
 	d.mutex.Lock()
-	d.isClosed.Store(true)
+	if !d.isClosed.Swap(true) {
+		defer d.cpuShare.Close()
+	}
 	sessions := slices.Collect(maps.Keys(d.sessions))
 	d.mutex.Unlock()
 	for _, session := range sessions {

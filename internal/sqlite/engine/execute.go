@@ -153,6 +153,7 @@ func (e *execution) connect(ctx context.Context) error {
 			return err
 		}
 	}
+	s.running.task.SetObserver(&s.connection.files.watchdog)
 	s.running.task.Poll()
 	s.connection.sqlite.SetInterrupt(&s.running)
 	if err := e.pinSnapshot(); err != nil || !s.transaction.isPending {

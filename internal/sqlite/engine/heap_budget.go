@@ -150,7 +150,18 @@ func (w *watchdog) sampleHeap() {
 		w.sampleTimer = nil
 	} else if err := w.chargeHeapLocked(); err != nil {
 		w.revokeHeapLocked(err)
+	} else if w.isWaiting {
+		w.sampleTimer = nil
 	} else {
 		w.sampleTimer.Reset(heapSampleInterval)
+	}
+}
+
+// SetWaiting implements timeslice.Observer. The samples of hundreds of queued statements would use the free core.
+func (w *watchdog) SetWaiting(isWaiting bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isWaiting = isWaiting; !isWaiting && w.isSampling && w.sampleTimer == nil {
+		w.sampleTimer = time.AfterFunc(heapSampleInterval, w.sampleHeap)
 	}
 }

@@ -35,8 +35,9 @@ func runForDuration(ctx context.Context, session *engine.Session, duration time.
 
 func TestScansShareOneOfTwoCoresWithANeighbor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		options := enginetest.Options{Scheduler: timeslice.NewScheduler(2, nil)}
-		busy, quiet := enginetest.Open(t, options), enginetest.Open(t, options)
+		scheduler := timeslice.NewScheduler(2, nil)
+		busy := enginetest.Open(t, enginetest.Options{Scheduler: scheduler, Owner: "busy"})
+		quiet := enginetest.Open(t, enginetest.Options{Scheduler: scheduler, Owner: "quiet"})
 		startTime := time.Now()
 		var scans sync.WaitGroup
 		for range 16 {

@@ -31,6 +31,7 @@ type watchdog struct {
 
 	meter       heapMeter
 	isSampling  bool
+	isWaiting   bool        // for a core, so the heap cannot grow
 	sampleTimer *time.Timer // not nil while a sample is scheduled
 }
 
