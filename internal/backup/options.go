@@ -14,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -73,6 +74,8 @@ type Options struct {
 	Workers int
 	// BytesPerSecond limits the store traffic of background jobs. The default is no limit.
 	BytesPerSecond int64
+	// CPUShare schedules the work that a client has asked for. The default competes with nothing.
+	CPUShare *timeslice.Group
 }
 
 const (

@@ -52,7 +52,7 @@ type Stats struct {
 // NewService returns a Service. Background jobs run only during Run.
 func NewService(options Options) *Service {
 	options = options.applyDefaults()
-	budget := scheduler.NewBudget(options.Workers, options.BytesPerSecond)
+	budget := scheduler.NewBudget(options.Workers, options.BytesPerSecond, options.CPUShare)
 	return &Service{
 		options: options,
 		resources: &resources.Node{

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -46,17 +47,19 @@ func IsExplicit(ctx context.Context) bool { return GetClass(ctx) == Explicit }
 type Budget struct {
 	slots     [classCount]*semaphore.Weighted
 	bandwidth *rate.Limiter
+	// explicitShare makes Explicit work take turns with long SQL statements, so that together they leave cores free.
+	explicitShare *timeslice.Group
 }
 
 // NewBudget gives Background workerCount cores and LogCompaction half as many.
-// They share bytesPerSecond of store traffic; zero is unlimited.
-func NewBudget(workerCount int, bytesPerSecond int64) *Budget {
+// They share bytesPerSecond of store traffic; zero is unlimited. explicitShare may be nil.
+func NewBudget(workerCount int, bytesPerSecond int64, explicitShare *timeslice.Group) *Budget {
 	limit := rate.Inf
 	if bytesPerSecond > 0 {
 		limit = rate.Limit(bytesPerSecond)
 	}
 	return &Budget{
-		bandwidth: rate.NewLimiter(limit, bandwidthBurstBytes),
+		bandwidth: rate.NewLimiter(limit, bandwidthBurstBytes), explicitShare: explicitShare,
 		slots: [classCount]*semaphore.Weighted{
 			Background:    semaphore.NewWeighted(int64(workerCount)),
 			LogCompaction: semaphore.NewWeighted(int64(workerCount+1) / 2),
@@ -71,7 +74,18 @@ func (b *Budget) AcquireCPU(ctx context.Context, _ int) (release func(), err err
 	if err := slots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	return func() { slots.Release(1) }, nil
+	if !IsExplicit(ctx) {
+		return func() { slots.Release(1) }, nil
+	}
+	releaseShare, err := b.explicitShare.AcquireSlot(ctx)
+	if err != nil {
+		slots.Release(1)
+		return nil, err
+	}
+	return func() {
+		releaseShare()
+		slots.Release(1)
+	}, nil
 }
 
 // waitForBandwidth reserves one burst at a time, so concurrent transfers get equal shares.

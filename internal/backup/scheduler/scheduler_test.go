@@ -11,6 +11,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 )
@@ -30,9 +31,27 @@ func TestQueueBoundsConcurrencyAndKeepsOrder(t *testing.T) {
 	})
 }
 
+func TestExplicitWorkTakesTurnsWithLongStatements(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cores := timeslice.NewScheduler(2, nil)
+		budget := scheduler.NewBudget(1, 0, cores.OpenGroup("backup"))
+		releaseStatement, err := cores.OpenGroup("tenant").AcquireSlot(t.Context())
+		require.NoError(t, err)
+		startTime := time.Now()
+		time.AfterFunc(2*time.Millisecond, releaseStatement)
+		for _, class := range []scheduler.Class{scheduler.LogCompaction, scheduler.Explicit} {
+			require.Zero(t, time.Since(startTime))
+			release, err := budget.AcquireCPU(scheduler.WithClass(t.Context(), class), 0)
+			require.NoError(t, err)
+			release()
+		}
+		require.Equal(t, 2*time.Millisecond, time.Since(startTime))
+	})
+}
+
 func TestBackgroundWorkCannotTakeTheCPUOfOtherClasses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := scheduler.NewBudget(1, 0)
+		budget := scheduler.NewBudget(1, 0, nil)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		for _, class := range []scheduler.Class{scheduler.Background, scheduler.LogCompaction, scheduler.Explicit} {
@@ -46,7 +65,7 @@ func TestBackgroundWorkCannotTakeTheCPUOfOtherClasses(t *testing.T) {
 
 func TestBandwidthIsLimitedAndSharedEqually(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store := scheduler.NewBudget(1, 1<<20).LimitStore(memstore.New())
+		store := scheduler.NewBudget(1, 1<<20, nil).LimitStore(memstore.New())
 		measurePut := func(class scheduler.Class, key string, mebibytes int) time.Duration {
 			start := time.Now()
 			_, err := store.Put(scheduler.WithClass(t.Context(), class), key, make([]byte, mebibytes<<20), objectstore.PutOptions{})

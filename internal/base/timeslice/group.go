@@ -1,6 +1,7 @@
 package timeslice
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +47,19 @@ func (g *Group) Close() {
 	if g.openCount--; g.openCount == 0 {
 		delete(g.scheduler.groups, g.owner)
 	}
+}
+
+// AcquireSlot waits for a slot for one step of a long job, which should not exceed a time slice.
+func (g *Group) AcquireSlot(ctx context.Context) (release func(), err error) {
+	if g == nil {
+		return func() {}, nil
+	}
+	task := new(Task)
+	task.Start(ctx, g)
+	if task.waitForSlot(); task.state != stateSlotted {
+		return nil, ctx.Err()
+	}
+	return task.Finish, nil
 }
 
 // assignClass chooses the queue in which t waits next.

@@ -102,6 +102,7 @@ func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
 		CompactionInterval: n.config.CompactionInterval,
 		Workers:            n.config.BackgroundWorkers,
 		BytesPerSecond:     n.config.BackgroundBandwidth,
+		CPUShare:           n.scheduler.NewGroup(),
 	}
 }
 

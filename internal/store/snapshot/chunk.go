@@ -34,12 +34,16 @@ func (e *chunkEncoder) encodeChunk(ctx context.Context, u *upload, firstPage, pa
 				return fmt.Errorf("read source pages from %d: %w", page, err)
 			}
 			lastPage := uint64(page) + uint64(len(pages)/pageSize) - 1
-			return e.appendBlock(block.Header{Kind: block.Pages, Tenant: u.tenant, First: uint64(page), Last: lastPage}, pages)
+			header := block.Header{Kind: block.Pages, Tenant: u.tenant, First: uint64(page), Last: lastPage}
+			if err := e.appendBlock(header, pages); err != nil {
+				return err
+			}
+			checksum = checksum.Add(chain.SumPages(page, e.decoded, pageSize))
+			return nil
 		})
 		if err != nil {
 			return nil, checksum, err
 		}
-		checksum = checksum.Add(chain.SumPages(page, e.decoded, pageSize))
 		if offset == 0 {
 			e.chunk = slices.Grow(e.chunk, len(e.chunk)*(chunkSize/blockSize))
 		}
