@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -20,7 +21,8 @@ const (
 	maxConditionDepth = 64
 	// maxElementCount bounds each array of a body, and its requests and steps together.
 	// The results of more statements than this would exceed the response limit.
-	maxElementCount = 250_000
+	maxElementCount    = 250_000
+	copiedElementCount = 1024
 	// elementBytes is the charge for a decoded element, with the spare capacity of its slice.
 	elementBytes   = 256
 	conditionBytes = 64
@@ -68,7 +70,7 @@ func decodeBody(data []byte, isCursor bool, memory *resource.Allowance, task *ti
 		default:
 			body.requests = make([]streamRequest, 0, 2)
 			for range d.iterateElements {
-				body.requests = append(body.requests, d.readRequest())
+				body.requests = appendElement(&d, body.requests, d.readRequest())
 			}
 		}
 	}
@@ -113,6 +115,20 @@ func (d *decoder) iterateElements(yield func() bool) {
 		d.WantComma()
 	}
 	d.Delim(']')
+}
+
+// appendElement is append that copies a large slice in pieces. One copy cannot be
+// preempted, so it would hold up a garbage collection and with it every goroutine.
+func appendElement[Element any](d *decoder, elements []Element, added Element) []Element {
+	if len(elements) < copiedElementCount || len(elements) < cap(elements) {
+		return append(elements, added)
+	}
+	grown := make([]Element, 0, min(2*len(elements), maxElementCount+1))
+	for piece := range slices.Chunk(elements, copiedElementCount) {
+		d.task.Poll()
+		grown = append(grown, piece...)
+	}
+	return append(grown, added)
 }
 
 // chargeElement stops the decoder if count exceeds maxElementCount or if byteCount is refused.
@@ -193,11 +209,11 @@ func (d *decoder) readStatement() (result statement) {
 		switch name {
 		case "args":
 			for range d.iterateElements {
-				result.Arguments = append(result.Arguments, d.readValue())
+				result.Arguments = appendElement(d, result.Arguments, d.readValue())
 			}
 		case "named_args":
 			for range d.iterateElements {
-				result.NamedArguments = append(result.NamedArguments, d.readNamedValue())
+				result.NamedArguments = appendElement(d, result.NamedArguments, d.readNamedValue())
 			}
 		case "want_rows":
 			result.discardRows = !d.Bool()
@@ -218,7 +234,7 @@ func (d *decoder) readBatch() (steps []batchStep) {
 		found, steps = true, make([]batchStep, 0, 5)
 		d.chargeElement(1, int64(cap(steps))*elementBytes/2)
 		for range d.iterateElements {
-			steps = append(steps, d.readStep(len(steps)))
+			steps = appendElement(d, steps, d.readStep(len(steps)))
 		}
 	}
 	d.requireField(found, "batch", "steps")
@@ -260,7 +276,7 @@ func (d *decoder) readCondition(stepIndex, depth int) (result condition) {
 		case "conds":
 			hasOperandList = true
 			for range d.iterateElements {
-				result.operands = append(result.operands, d.readCondition(stepIndex, depth+1))
+				result.operands = appendElement(d, result.operands, d.readCondition(stepIndex, depth+1))
 			}
 		default:
 			d.SkipRecursive()
