@@ -15,6 +15,8 @@ import (
 type requestHandler struct {
 	stream *stream
 	output *encoder
+	// errorCount is the number of errors of requests and statements.
+	errorCount int
 	// refusal is the first error that came from the node rather than from SQL, such as backlog_full.
 	refusal error
 	// transactionError is the retryable error that prevented or rolled back the transaction in which
@@ -37,7 +39,9 @@ func (h *requestHandler) runBody(ctx context.Context, body *requestBody) error {
 	return h.stream.session.Confirm(ctx)
 }
 
+// recordRefusal counts err, and keeps it if it is the first refusal.
 func (h *requestHandler) recordRefusal(err error) {
+	h.errorCount++
 	if h.refusal == nil && failure.CodeOf(err) != failure.Internal {
 		h.refusal = err
 	}
@@ -48,11 +52,11 @@ func (h *requestHandler) runPipeline(ctx context.Context, requests []streamReque
 	output.writeRaw(`{"results":[`)
 	var pragma resultRange // of the request that turned foreign keys off, while no later one has made use of it
 	for index := range requests {
-		if requests[index].kind == "close" && pragma.end != 0 {
+		if requests[index].kind == "close" && pragma.end != 0 && !pragma.hasError {
 			output.replaceWithError(pragma.start, pragma.end, h.explainUnusedPragma())
 		}
 		output.writeSeparator()
-		start := len(output.buffer)
+		start, errorCount := len(output.buffer), h.errorCount
 		output.writeRaw(`{"type":"ok","response":{"type":`)
 		output.writeString(requests[index].kind)
 		if err := h.runRequest(ctx, &requests[index]); err != nil {
@@ -64,14 +68,17 @@ func (h *requestHandler) runPipeline(ctx context.Context, requests []streamReque
 		if !h.stream.session.HasUnusedForeignKeysPragma() {
 			pragma = resultRange{}
 		} else if pragma.end == 0 {
-			pragma = resultRange{start, len(output.buffer)}
+			pragma = resultRange{start, len(output.buffer), h.errorCount > errorCount}
 		}
 	}
 	output.writeRaw("]")
 }
 
 // resultRange is the position of one pipeline result in the response.
-type resultRange struct{ start, end int }
+type resultRange struct {
+	start, end int
+	hasError   bool // of the request or one of its steps
+}
 
 // explainUnusedPragma returns the error for a stream that closes with an unused PRAGMA foreign_keys=OFF.
 // It becomes the pragma's result, because drivers ignore that of close.

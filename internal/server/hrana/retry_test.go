@@ -104,3 +104,13 @@ func TestUnconfirmedCommitDoesNotLookUnsent(t *testing.T) {
 	require.Equal(t, failure.OutcomeUnknown, failure.CodeOf(err))
 	require.NotErrorIs(t, err, delivery.ErrNotSent)
 }
+
+func TestUnusedPragmaDoesNotHideTheErrorOfItsRequest(t *testing.T) {
+	s := startServer(t, Options{}, engine.Limits{})
+	s.postPipeline("", `{"type":"sequence","sql":"PRAGMA foreign_keys=OFF; SELECT absent"}`, closeRequest).
+		requireCodes(t, "SQLITE_ERROR", "")
+	response := s.postPipeline("", `{"type":"batch","batch":{"steps":[{"stmt":{"sql":"PRAGMA foreign_keys=OFF"}},
+		{"stmt":{"sql":"SELECT absent"}}]}}`, closeRequest)
+	response.requireCodes(t, "", "")
+	require.Contains(t, response.getResult(0), "no such column: absent")
+}

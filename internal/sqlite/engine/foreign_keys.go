@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,7 +14,8 @@ import (
 )
 
 // A migration turns foreign keys off before it rebuilds a table, because DROP TABLE would otherwise run the
-// ON DELETE actions of the child tables. This file refuses what would cascade when that pragma had no effect.
+// ON DELETE actions of the child tables. This file refuses what would cascade when that pragma had no effect,
+// or when the migration relies on the default of stock SQLite and never sends it.
 
 // lostPragmaWindow is how long DROP TABLE is guarded after a session ended without using its pragma.
 const lostPragmaWindow = 5 * time.Minute
@@ -114,10 +116,36 @@ func (s *Session) guardForeignKeys() error {
 		s.setUnusedPragma(false)
 	case statement.changesExistingRows && s.transaction.hasIgnoredPragma:
 		return s.checkIgnoredPragma()
-	case statement.droppedTable != "" && c.enforcesForeignKeys() && s.database.unusedPragmas.hasRecent():
-		return c.checkDropKeepsChildRows(statement.droppedTable)
+	case statement.droppedTable != "" && c.enforcesForeignKeys():
+		return s.checkDrop(statement.droppedTable)
 	}
 	return nil
+}
+
+// checkDrop fails if dropping the table parent would cascade, and is probably a step of a rebuild.
+func (s *Session) checkDrop(parent string) error {
+	c := s.connection
+	if s.database.unusedPragmas.hasRecent() {
+		return c.checkDropKeepsChildRows(parent, "a recent PRAGMA foreign_keys=OFF was sent on another stream")
+	}
+	tables, err := c.queryInternal("SELECT name FROM main.sqlite_schema WHERE type = 'table'")
+	for _, table := range tables {
+		if isRebuildName(table[0], parent) || isRebuildName(parent, table[0]) {
+			return c.checkDropKeepsChildRows(parent, fmt.Sprintf("table %.100q suggests a rebuild", table[0]))
+		}
+	}
+	return err
+}
+
+// rebuildAffixPattern matches what migration tools, and SQLite's own procedure, add to the name of a table's copy.
+var rebuildAffixPattern = regexp.MustCompile(`^_*(new|old|copy|backup|temporary|(alembic_|ef_)?te?mp)_*$`)
+
+// isRebuildName reports whether name is that of a temporary copy of table.
+func isRebuildName(name, table string) bool {
+	name, table = strings.ToLower(name), strings.ToLower(table)
+	prefix, hasPrefix := strings.CutSuffix(name, "_"+table)
+	suffix, hasSuffix := strings.CutPrefix(name, table+"_")
+	return hasPrefix && rebuildAffixPattern.MatchString(prefix) || hasSuffix && rebuildAffixPattern.MatchString(suffix)
 }
 
 // checkIgnoredPragma fails if SQLite ignored the transaction's pragma and some foreign key has an action.
@@ -138,7 +166,7 @@ func (s *Session) checkIgnoredPragma() error {
 const changingActions = `('CASCADE', 'SET NULL', 'SET DEFAULT')`
 
 // checkDropKeepsChildRows fails if dropping the table parent would delete or change rows of another table.
-func (c *connection) checkDropKeepsChildRows(parent string) error {
+func (c *connection) checkDropKeepsChildRows(parent, evidence string) error {
 	references, err := c.queryInternal(`SELECT t.name, k."from" FROM main.sqlite_schema t, pragma_foreign_key_list(t.name) k
 		WHERE t.type = 'table' AND k."table" = ?1 COLLATE NOCASE AND t.name <> ?1 AND k.on_delete IN `+changingActions, parent)
 	if err != nil {
@@ -153,9 +181,9 @@ func (c *connection) checkDropKeepsChildRows(parent string) error {
 			return err
 		}
 		if len(rows) > 0 {
-			return newError(CodeAuth, "DROP TABLE %.100q would delete or change rows of %.100q, because a recent "+
-				"PRAGMA foreign_keys=OFF was sent on another stream and has no effect here: %s. "+
-				"If the cascade is intended, delete the table's rows first", parent, child, migrationAdvice)
+			return newError(CodeAuth, "DROP TABLE %.100q would delete or change rows of %.100q, because foreign keys are on, "+
+				"and %s. A rebuild needs PRAGMA foreign_keys=OFF: %s. "+
+				"If the cascade is intended, delete the table's rows first", parent, child, evidence, migrationAdvice)
 		}
 	}
 	return nil

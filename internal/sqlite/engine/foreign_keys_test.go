@@ -91,3 +91,24 @@ func TestAlterColumnErrorSaysWhatToDo(t *testing.T) {
 	}
 	executeAll(t, session, "ALTER TABLE items ALTER COLUMN value SET NOT NULL")
 }
+
+func TestRebuildWithForeignKeysOnNeverCascades(t *testing.T) {
+	_, session := openWithTable(t, engine.Limits{})
+	require.NoError(t, session.ExecuteScript(t.Context(), createChild))
+	for _, name := range []string{
+		"new_items", "__new_items", "new__items", "Items_NEW", "items__temp", "_alembic_tmp_items", "temporary_items",
+		"ef_temp_items", "items_backup",
+	} {
+		executeAll(t, session, "CREATE TABLE "+name+" AS SELECT * FROM items")
+		requireErrorCode(t, session, "DROP TABLE items", engine.CodeAuth)
+		executeAll(t, session, "DROP TABLE "+name)
+	}
+	// The rename also changes the child's reference.
+	executeAll(t, session, "ALTER TABLE items RENAME TO items_old", "CREATE TABLE items AS SELECT * FROM items_old")
+	requireErrorCode(t, session, "DROP TABLE items_old", engine.CodeAuth)
+	requireValue(t, session, "SELECT parent FROM child", 1)
+
+	executeAll(t, session, "DROP TABLE items", "ALTER TABLE items_old RENAME TO items",
+		"CREATE TABLE items_news(a)", "CREATE TABLE new_lineitems(a)", "CREATE TABLE new_line_items(a)", "DROP TABLE items")
+	requireValue(t, session, "SELECT count(*) FROM child", 0)
+}
