@@ -37,7 +37,7 @@ func (c *storeCheck) isReachable(ctx context.Context, store objectstore.Store, n
 	if time.Since(c.checkedAt) > storeCheckInterval {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storeCheckTimeout)
 		defer cancel()
-		_, err := store.Head(ctx, storeCheckPrefix+nodeID)
+		_, err := store.Get(ctx, storeCheckPrefix+nodeID) // Head needs two requests for an absent key.
 		c.checkedAt, c.reachable = time.Now(), err == nil || errors.Is(err, objectstore.ErrNotFound)
 	}
 	return c.reachable

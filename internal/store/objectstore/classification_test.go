@@ -267,3 +267,30 @@ func TestCAFileMakesAPrivateAuthorityTrusted(t *testing.T) {
 	require.NoError(t, err)
 	requireContent(t, client, "key", []byte("content"))
 }
+
+func TestHeadTakesOnlyNoSuchKeyForAbsence(t *testing.T) {
+	for _, code := range []string{"NoSuchKey", "NoSuchBucket", ""} {
+		synctest.Test(t, func(t *testing.T) {
+			store := openInterceptedStore(t, staticKeys, func(writer http.ResponseWriter, request *http.Request) {
+				writeS3Error(writer, request, http.StatusNotFound, code)
+			})
+			_, err := store.Head(t.Context(), targetKey)
+			require.Error(t, err)
+			assert.Equal(t, code == "NoSuchKey", failure.IsDamage(objectstore.ClassifyReadError(targetKey, err)), "%q: %v", code, err)
+		})
+	}
+}
+
+func TestHeadIsRepeatedIfTheObjectExists(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hasFailed atomic.Bool
+		store := openInterceptedStore(t, staticKeys, func(writer http.ResponseWriter, _ *http.Request) {
+			if !hasFailed.Swap(true) {
+				writer.WriteHeader(http.StatusNotFound)
+			}
+		})
+		info, err := store.Head(t.Context(), targetKey)
+		require.NoError(t, err)
+		assert.EqualValues(t, len("content"), info.Size)
+	})
+}

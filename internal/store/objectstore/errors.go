@@ -18,7 +18,7 @@ func translateError(method string, err error) error {
 	switch {
 	case status == http.StatusPreconditionFailed, code == "NoSuchKey" && method == MethodPut:
 		return ErrPreconditionFailed
-	case code == "NoSuchKey", status == http.StatusNotFound && method == MethodHead:
+	case code == "NoSuchKey":
 		return ErrNotFound
 	case status == http.StatusRequestedRangeNotSatisfiable:
 		return ErrInvalidRange

@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -140,10 +141,28 @@ func (c *Client) buildHeadInput(key string) *s3.HeadObjectInput {
 
 func (c *Client) sendHead(ctx context.Context, target *endpoint, key string) (ObjectInfo, error) {
 	output, err := target.api.HeadObject(ctx, c.buildHeadInput(key))
+	if getStatusCode(err) == http.StatusNotFound {
+		err = c.explainNotFound(ctx, target, key)
+	}
 	if err != nil {
 		return ObjectInfo{}, err
 	}
 	return ObjectInfo{
 		Key: key, Size: aws.ToInt64(output.ContentLength), ETag: aws.ToString(output.ETag), LastModified: aws.ToTime(output.LastModified),
 	}, nil
+}
+
+// errHeadContradicted has no status, so the HEAD request is retried.
+var errHeadContradicted = errors.New("HEAD returned status 404 for an object that GET finds")
+
+// explainNotFound returns the error of a GET after a HEAD with status 404. That response has no body,
+// so it does not tell an absent key from an absent bucket or a proxy without a route.
+func (c *Client) explainNotFound(ctx context.Context, target *endpoint, key string) error {
+	output, err := target.api.GetObject(ctx, c.buildGetInput(key, aws.String(formatByteRange(0, 1))))
+	if err == nil {
+		_ = output.Body.Close()
+	} else if getStatusCode(err) != http.StatusRequestedRangeNotSatisfiable { // The object is empty.
+		return err
+	}
+	return errHeadContradicted
 }
