@@ -44,11 +44,16 @@ func getDevDirectory() string {
 	return cmp.Or(strings.TrimSpace(os.Getenv("BILBERRY_DEV_DIR")), devcluster.DefaultDirectory)
 }
 
-// readDevCluster returns the running dev cluster. Without one, its error suggests alternative.
-func readDevCluster(alternative string) (devcluster.Info, error) {
+// readDevCluster returns the running dev cluster, which is the default for a flag and its variable.
+// The error says why it cannot be the default.
+func readDevCluster(flagName, variableName string) (devcluster.Info, error) {
 	info, err := devcluster.ReadInfo(getDevDirectory())
+	if value, isSet := os.LookupEnv(variableName); isSet && strings.TrimSpace(value) == "" {
+		return info, newUsageError("%s is empty; give it a value, or unset it to use the dev cluster", variableName)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
-		return info, newUsageError("no dev cluster runs in %s; start one with `bilberry dev`, or %s", getDevDirectory(), alternative)
+		return info, newUsageError("no dev cluster runs in %s; start one with `bilberry dev`, or pass --%s or set %s",
+			getDevDirectory(), flagName, variableName)
 	}
 	return info, err
 }
@@ -82,11 +87,12 @@ func findCluster(command *cobra.Command) (nodeURLs []string, token string, err e
 	if token, err = readToken(command); err != nil {
 		return nil, "", err
 	}
-	dev, devError := readDevCluster("pass --url or set BILBERRY_URL")
+	dev, devError := readDevCluster("url", "BILBERRY_URL")
 	for _, node := range dev.Nodes {
 		nodeURLs = append(nodeURLs, node.URL)
 	}
-	nodeURL := strings.TrimSuffix(getFlagOrVariable(command, "url", "BILBERRY_URL"), "/")
+	nodeURL := getFlagOrVariable(command, "url", "BILBERRY_URL")
+	nodeURL = cmp.Or(strings.TrimSuffix(nodeURL, "/"), nodeURL) // A lone slash is invalid, not absent.
 	if nodeURL == "" || slices.Contains(nodeURLs, nodeURL) {
 		token = cmp.Or(token, dev.AdminToken)
 	}

@@ -24,14 +24,14 @@ func openStore(command *cobra.Command) (*objectstore.Client, error) {
 func openStoreWithOptions(command *cobra.Command, options objectstore.Options) (*objectstore.Client, error) {
 	storeURL := getFlagOrVariable(command, "store", "BILBERRY_STORE_URL")
 	options.CAFile = getFlagOrVariable(command, "store-ca-file", "BILBERRY_STORE_CA_FILE")
-	dev, err := readDevCluster("pass --store or set BILBERRY_STORE_URL")
+	dev, err := readDevCluster("store", "BILBERRY_STORE_URL")
 	if storeURL != "" && storeURL != dev.Store.URL {
 		if _, err := objectstore.ParseURL(storeURL); err != nil {
 			return nil, markUsageError(err)
 		}
 		return objectstore.Open(command.Context(), storeURL, options)
 	}
-	if err != nil {
+	if storeURL == "" && err != nil {
 		return nil, err
 	}
 	options.AccessKeyID, options.SecretAccessKey = dev.Store.AccessKeyID, dev.Store.SecretAccessKey

@@ -38,3 +38,10 @@ func TestUnexpandedArgumentsAreRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestEmptyURLDoesNotSelectTheDevCluster(t *testing.T) {
+	s := newShell(t)
+	s.requireFailure(2, "the node URL is not", "tenant", "list", "--url", "/")
+	s.withEnvironment("BILBERRY_URL=").requireFailure(2, "BILBERRY_URL is empty", "tenant", "list")
+	s.withEnvironment("BILBERRY_STORE_URL= ").requireFailure(2, "BILBERRY_STORE_URL is empty", "restore", "shop", "--dry-run")
+}

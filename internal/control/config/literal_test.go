@@ -50,6 +50,9 @@ func TestValueThatWouldBeMisreadIsRefusedWithoutTheSecret(t *testing.T) {
 		"admin_token: !!binary aGlkZGVuLWFkbWluLXRva2Vu":    "YAML tag",
 		"admin_token: *hidden-admin-token":                  "single quotes",
 		"admin_token: &hidden-admin-token":                  "no value",
+		"admin_token: &hidden hidden-second-part":           "YAML anchor",
+		"token_keys: [&hidden " + signingKey + "]":          "YAML anchor",
+		"admin_token: ! hidden-second-part":                 "YAML tag",
 		"admin_token: #hidden-admin-token":                  "no value",
 		"admin_token: {{ hidden }}":                         "placeholder",
 		"admin_token: “hidden-admin-token”":                 "quotation marks",
@@ -131,4 +134,10 @@ func TestExampleSecretsOfTheDocumentationAreRefused(t *testing.T) {
 		_, err := Load(writeSample(t, line), nil)
 		assert.ErrorContains(t, err, "is example text", line)
 	}
+}
+
+func TestAnchorWithAnAliasIsAccepted(t *testing.T) {
+	settings, err := Load(writeSample(t, "node_id: &name a\nfailure_domain: *name"), nil)
+	require.NoError(t, err)
+	assert.Equal(t, "a", settings.FailureDomain)
 }

@@ -109,8 +109,10 @@ func (s setting) checkScalar(node *yaml.Node, source []byte) error {
 		return errors.New("must be a single value, not a list, a mapping or a {{ placeholder }}")
 	case node.Tag == "!!null":
 		return errors.New("has no value; give one, in quotes if it is null or starts with # or &, or remove the line")
-	case !slices.Contains(untransformedTags, node.Tag):
+	case !slices.Contains(untransformedTags, node.Tag) || s.isOpaque() && bytes.Contains(source, []byte(" ! "+node.Value)):
 		return errors.New("has a YAML tag, which is not evaluated; write the value itself, in quotes if ! is part of it")
+	case s.isOpaque() && node.Anchor != "" && !bytes.Contains(source, []byte("*"+node.Anchor)):
+		return errors.New("starts with a YAML anchor that no alias uses; remove it, or use quotes if & is part of the value")
 	case isPlain && s.isOpaque() && attachedCommentPattern.MatchString(node.LineComment):
 		return errors.New(`is cut off by " #"; put the value in quotes, or a space after the # of a comment`)
 	case isPlain && utf8.Valid(source) && !bytes.Contains(source, []byte(node.Value)):
