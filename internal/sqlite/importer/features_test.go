@@ -75,8 +75,10 @@ var unsupportedFeatures = map[string]string{
 	"function sHa3()":   `CREATE TABLE unsupported (a); CREATE INDEX unsupported_a ON unsupported (sHa3(a));`,
 	"function on_write": `CREATE TABLE unsupported (a, b); CREATE TRIGGER b AFTER UPDATE OF b ON unsupported BEGIN SELECT on_write(); END;`,
 	"function on_read":  `CREATE VIEW unsupported AS SELECT on_read(1);`,
-	"tokenizer words":   `CREATE VIRTUAL TABLE unsupported USING fts5(a, tokenize=ascii);` + editSchema("=ascii", "=words"),
-	"RANDOM ROWID":      `CREATE TABLE unsupported (marker);` + editSchema("(marker)", "(a) RANDOM ROWID"),
+	"function of_module": `CREATE TABLE unsupported (a);
+		CREATE TRIGGER b AFTER INSERT ON unsupported BEGIN SELECT * FROM of_module(new.a); END;`,
+	"tokenizer words": `CREATE VIRTUAL TABLE unsupported USING fts5(a, tokenize=ascii);` + editSchema("=ascii", "=words"),
+	"RANDOM ROWID":    `CREATE TABLE unsupported (marker);` + editSchema("(marker)", "(a) RANDOM ROWID"),
 	"vector index": `CREATE TABLE unsupported (a); CREATE INDEX unsupported_a ON unsupported (typeof(a));` +
 		editSchema("typeof(", "libsql_vector_idx("),
 	"foreign key mismatch":       `CREATE TABLE unsupported (a, b REFERENCES unsupported (a));`,

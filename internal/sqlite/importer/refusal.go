@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -52,6 +53,22 @@ func findUnsupportedFeature(sql string, err error) string {
 	return ""
 }
 
+var absentTablePattern = regexp.MustCompile(`no such table: (?:main\.)?(\w+)$`)
+
+// findTableFunction describes the absent table of err if a definition passes it arguments, or returns "".
+// SQLite reports an application's table-valued function as it does a dropped table.
+func findTableFunction(objects []schemaObject, err error) string {
+	match := absentTablePattern.FindStringSubmatch(getMessage(err))
+	if match == nil {
+		return ""
+	}
+	callPattern := regexp.MustCompile(`(?i)(\bFROM|\bJOIN|\bIN|,)\s*` + match[1] + `\s*\(`)
+	if !slices.ContainsFunc(objects, func(object schemaObject) bool { return callPattern.MatchString(object.sql) }) {
+		return ""
+	}
+	return "the table-valued function " + match[1] + "; drop the view or trigger"
+}
+
 func newRefusal(format string, arguments ...any) error {
 	return failure.Errorf(failure.InvalidRequest, format, arguments...)
 }
@@ -76,7 +93,7 @@ func newChecksumError() error {
 
 func newMemoryError(limit int64, cause any) error {
 	return newRefusal("a statement, row or schema is too large or too deeply nested for sql_memory_limit of %d bytes "+
-		"(%v); raise that setting", limit, cause)
+		"(%v); simplify a nested expression, or raise that setting", limit, cause)
 }
 
 // newUnknownFormatError explains an input that starts with prefix, and is neither a database nor SQL.

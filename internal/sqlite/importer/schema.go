@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -68,7 +69,8 @@ func checkFeatures(c *connection, objects []schemaObject) (notes []adminapi.Impo
 	unrestricted := probeObjects(c, objects)
 	var problems []string
 	for _, failed := range unrestricted {
-		if feature := findUnsupportedFeature("", failed.err); feature != "" {
+		feature := cmp.Or(findUnsupportedFeature("", failed.err), findTableFunction(objects, failed.err))
+		if feature != "" {
 			problems = append(problems, fmt.Sprintf("%s uses %s", failed.object, feature))
 		} else if errors.Is(failed.err, sqlite3.ERROR) {
 			notes = append(notes, newNote("unusable_object", "statements on %s fail: %s", failed.object, getMessage(failed.err)))
