@@ -1,12 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/server/client"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
 const streamCloseTimeout = 2 * time.Second
@@ -38,7 +41,6 @@ func runSQL(command *cobra.Command, arguments []string) error {
 		return err
 	}
 	stream := cluster.OpenStream(arguments[0])
-	defer closeStream(command.Context(), stream)
 	switch {
 	case len(arguments) == 2:
 		err = runScript(command, stream, arguments[1])
@@ -51,14 +53,18 @@ func runSQL(command *cobra.Command, arguments []string) error {
 		}
 	}
 	if err == nil && stream.InTransaction() {
-		return newUsageError("the input ended inside a transaction, which is rolled back; end it with COMMIT")
+		err = newUsageError("the input ended inside a transaction, which is rolled back; end it with COMMIT")
 	}
-	return err
+	return cmp.Or(err, closeStream(command.Context(), stream))
 }
 
 // closeStream releases the write lock of an open transaction, also after Ctrl-C.
-func closeStream(ctx context.Context, stream *client.Stream) {
+// It fails only if the stream turned foreign keys off and wrote nothing.
+func closeStream(ctx context.Context, stream *client.Stream) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), streamCloseTimeout)
 	defer cancel()
-	_ = stream.Close(ctx) // After a failure the stream expires.
+	if err := stream.Close(ctx); failure.CodeOf(err) == engine.CodeAuth {
+		return err
+	}
+	return nil // After any other failure the stream expires.
 }

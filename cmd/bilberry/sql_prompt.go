@@ -27,7 +27,10 @@ func runPrompt(command *cobra.Command, stream *client.Stream, tenant string) err
 	input := bufio.NewReader(command.InOrStdin())
 	for {
 		if !stream.InTransaction() {
-			closeStream(command.Context(), stream) // An open stream would expire while the prompt waits.
+			// An open stream would expire while the prompt waits.
+			if err := closeStream(command.Context(), stream); err != nil {
+				command.PrintErrln("Error:", err)
+			}
 		}
 		script, err := readEntry(command, input, tenant+"> ")
 		if errors.Is(err, io.EOF) {
@@ -47,7 +50,7 @@ func runEntry(command *cobra.Command, stream *client.Stream, script string) {
 	case !stream.InTransaction():
 		command.PrintErrln("Error:", err)
 	case rollbackPattern.MatchString(script):
-		closeStream(command.Context(), stream)
+		_ = closeStream(command.Context(), stream) // The rollback makes an unused pragma harmless.
 		command.PrintErrln("The transaction has ended. The next statement opens a new connection.")
 	default:
 		command.PrintErrf("Error: %v\nEnter ROLLBACK; by itself to leave the transaction.\n", err)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +31,7 @@ type scriptRunner struct {
 }
 
 func runScript(command *cobra.Command, stream *client.Stream, script string) error {
-	if err := client.ValidateText(script); err != nil {
+	if err := cmp.Or(client.ValidateText(script), checkDumpErrors(script)); err != nil {
 		return fmt.Errorf("no statement was run: %w", err)
 	}
 	printer := sqlResultPrinter{command: command, isQuiet: isLongScript(script)}
@@ -44,6 +45,15 @@ func runScript(command *cobra.Command, stream *client.Stream, script string) err
 
 func newScriptScanner(script string) *sqlscript.Scanner {
 	return sqlscript.NewScanner(strings.NewReader(script), len(script)+1)
+}
+
+func checkDumpErrors(script string) error {
+	for scanner := newScriptScanner(script); scanner.Scan(); {
+		if err := scanner.Statement().CheckDumpError(); err != nil {
+			return markUsageError(err)
+		}
+	}
+	return nil
 }
 
 func isLongScript(script string) bool {

@@ -58,3 +58,16 @@ func TestScriptLargerThanTheRequestLimitLoadsQuietly(t *testing.T) {
 	assert.Equal(t, "total\n40000\nRan 40,003 statements, 40,000 rows changed, txid 4\n",
 		s.withInput(inserts+"COMMIT; SELECT count(*) total FROM numbers;").run("sql", "shop"))
 }
+
+func TestScriptFailsAtTheShellsErrorComment(t *testing.T) {
+	s, _ := startShop(t)
+	s.withInput("BEGIN;\nCREATE TABLE part (a);\n/****** CORRUPTION ERROR *******/\nCOMMIT;\n").
+		requireFailure(2, "omits data", "sql", "shop")
+	s.requireFailure(1, "no such table", "sql", "shop", "SELECT * FROM part")
+}
+
+func TestScriptFailsIfItsForeignKeysPragmaHasNoEffect(t *testing.T) {
+	s, _ := startShop(t)
+	s.requireFailure(1, "has no effect", "sql", "shop", "PRAGMA foreign_keys=OFF")
+	s.run("sql", "shop", "PRAGMA foreign_keys=OFF; DELETE FROM orders")
+}

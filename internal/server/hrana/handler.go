@@ -15,6 +15,8 @@ import (
 type requestHandler struct {
 	stream *stream
 	output *encoder
+	// closesFirst is set if the body's first request is close.
+	closesFirst bool
 	// errorCount is the number of errors of requests and statements.
 	errorCount int
 	// refusal is the first error that came from the node rather than from SQL, such as backlog_full.
@@ -50,6 +52,7 @@ func (h *requestHandler) recordRefusal(err error) {
 func (h *requestHandler) runPipeline(ctx context.Context, requests []streamRequest) {
 	output := h.output
 	output.writeRaw(`{"results":[`)
+	h.closesFirst = len(requests) > 0 && requests[0].kind == "close"
 	var pragma resultRange // of the request that turned foreign keys off, while no later one has made use of it
 	for index := range requests {
 		if requests[index].kind == "close" && pragma.end != 0 && !pragma.hasError {
@@ -113,7 +116,11 @@ func (h *requestHandler) runRequest(ctx context.Context, request *streamRequest)
 		h.output.writeRaw(`,"is_autocommit":` + strconv.FormatBool(h.stream.session.IsAutocommit()))
 		return h.stream.session.Err()
 	case "close":
-		h.stream.close()
+		defer h.stream.close()
+		// A pragma of an earlier body has no result left that could report it.
+		if h.closesFirst && h.stream.session.HasUnusedForeignKeysPragma() {
+			return engine.ErrUnusedForeignKeysPragma
+		}
 	}
 	return nil
 }

@@ -20,9 +20,7 @@ import (
 var (
 	// ignoredLinePattern matches the sqlite3 shell's comments, and its commands that cannot change the result.
 	ignoredLinePattern = regexp.MustCompile(`^(#|\.(dbconfig defensive|bail|changes|echo|headers?|mode|print|timeout|timer)\b)`)
-	// dumpErrorPattern matches the comment that .dump writes in place of what it cannot read. It may still COMMIT.
-	dumpErrorPattern = regexp.MustCompile(`(?m)^/\*{4,} ((?:CORRUPTION )?ERROR.*?) \*{4,}/`)
-	binaryPattern    = regexp.MustCompile(`[\x00-\x08\x0e-\x1f]`)
+	binaryPattern      = regexp.MustCompile(`[\x00-\x08\x0e-\x1f]`)
 	// ignoredPragmas concern the loading connection's files. With journal_mode=OFF a ROLLBACK would damage the result.
 	ignoredPragmas = []string{"journal_mode", "locking_mode", "cache_size", "temp_store"}
 )
@@ -79,9 +77,8 @@ func (l *dumpLoader) runStatements(dump io.Reader) error {
 	scanner := sqlscript.NewScanner(dump, int(l.maxStatementBytes))
 	for scanner.Scan() {
 		statement := scanner.Statement()
-		if match := dumpErrorPattern.FindStringSubmatch(statement.Preamble); match != nil {
-			return newRefusal(`the dump omits data that the sqlite3 shell could not read (%.200s, before line %d); `+
-				`import the file itself, or the output of "sqlite3 FILE .recover" if that is damaged`, match[1], statement.Line)
+		if err := statement.CheckDumpError(); err != nil {
+			return newRefusal("%s", err)
 		}
 		if isShellLine(statement) && ignoredLinePattern.MatchString(statement.Text) {
 			continue

@@ -20,6 +20,7 @@ func TestHandWrittenScriptsLoad(t *testing.T) {
 	const table = "CREATE TABLE t (v);"
 	for script, expected := range map[string]string{
 		table + "INSERT INTO t VALUES ('a\r\nb\xe9')":                                                             "610D0A62E9",
+		"/**** ERROR LOG ****/\n" + table + "INSERT INTO t VALUES (1)":                                            "31",
 		"# note\n.bail on\n" + table + "INSERT INTO t VALUES (1); VACUUM; /* open":                                "31",
 		"PRAGMA journal_mode=WAL; PRAGMA encoding='UTF-16be';" + table + "INSERT INTO t VALUES ('a');":            "0061",
 		"PRAGMA journal_mode=OFF;" + table + "INSERT INTO t VALUES (1); BEGIN; DELETE FROM t; ROLLBACK; SELECT 1": "31",

@@ -4,7 +4,9 @@ package sqlscript
 import (
 	"bufio"
 	"bytes"
+	"fmt"
 	"io"
+	"regexp"
 	"strings"
 )
 
@@ -31,6 +33,18 @@ func (s Statement) HasKeyword(keywords ...string) bool {
 		}
 	}
 	return false
+}
+
+// dumpErrorPattern matches the comment that .dump writes in place of what it cannot read. It may still COMMIT.
+var dumpErrorPattern = regexp.MustCompile(`(?m)^/\*{4,} (CORRUPTION ERROR|ERROR: .*?) \*{4,}/`)
+
+// CheckDumpError fails if the sqlite3 shell reported an error just before the statement.
+func (s Statement) CheckDumpError() error {
+	if match := dumpErrorPattern.FindStringSubmatch(s.Preamble); match != nil {
+		return fmt.Errorf(`the dump omits data that the sqlite3 shell could not read (%.200s, before line %d); `+
+			`import the file itself, or the output of "sqlite3 FILE .recover" if that is damaged`, match[1], s.Line)
+	}
+	return nil
 }
 
 // Scanner reads statements from a stream and holds only the current one in memory.
