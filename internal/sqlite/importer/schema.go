@@ -69,12 +69,12 @@ func checkFeatures(c *connection, objects []schemaObject) (notes []adminapi.Impo
 	unrestricted := probeObjects(c, objects)
 	var problems []string
 	for _, failed := range unrestricted {
-		feature := cmp.Or(findUnsupportedFeature("", failed.err), findTableFunction(objects, failed.err))
-		if feature != "" {
+		switch feature := cmp.Or(findUnsupportedFeature("", failed.err), findTableFunction(objects, failed.err)); {
+		case feature != "":
 			problems = append(problems, fmt.Sprintf("%s uses %s", failed.object, feature))
-		} else if errors.Is(failed.err, sqlite3.ERROR) {
+		case errors.Is(failed.err, sqlite3.ERROR):
 			notes = append(notes, newNote("unusable_object", "statements on %s fail: %s", failed.object, getMessage(failed.err)))
-		} else {
+		default:
 			return nil, newDamageError(failed.err)
 		}
 	}
