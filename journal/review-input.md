@@ -29,5 +29,7 @@ client that only checks the setting, so I reverted it.
 - The 5-minute guard crosses streams, but it only causes an error with a remedy, and read-only sessions do not set it.
 - `data_version` is defined only within a connection, and using it ties the connection to the stream. `module_list`
   shows which built-in modules a connection has loaded, and no data.
+- The conformance suite passed 3 times on SeaweedFS with 32 racing writers instead of 16. That does not explain the
+  empty reads of the earlier trial.
 - The last of two equal keys in `cluster.json` wins. Only `check` and `bench` read a handwritten one.
 - A check of 400 `OR` terms imports. A view that sums 900 terms is refused, although stock SQLite accepts it.
