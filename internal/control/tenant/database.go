@@ -111,6 +111,9 @@ func (d *database) openPages(ctx context.Context) error {
 	}
 	local := d.executor.local
 	files := localFiles{local: local, openReader: d.openCompleteReader, onDamage: d.rebuild}
+	if tenantBackup := d.getBackup(); tenantBackup != nil {
+		files.current = tenantBackup.Manifest()
+	}
 	pages, err := files.open(ctx, local.getLog().Head(), d.executor.getState().Copy != lifecycle.CopyDamaged)
 	if tenantBackup := d.getBackup(); tenantBackup != nil && failure.IsDamage(err) {
 		tenantBackup.ReportRebuildFailure()

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -73,18 +74,12 @@ func (c *localCopy) inspectFiles(ctx context.Context, current *manifest.Manifest
 	if err != nil {
 		return c.findState()
 	}
-	for _, name := range pages.SnapshotViewNames() {
-		if current.IsSnapshotPending(name) {
-			continue
-		}
-		viewErr := c.setAsideUniqueView(ctx, current, pages, name)
-		if viewErr == nil {
-			viewErr = pages.RemoveSnapshotView(name)
-		}
-		err = errors.Join(err, viewErr)
+	position, obsoleteViews := pages.Position(), slices.DeleteFunc(pages.SnapshotViewNames(), current.IsSnapshotPending)
+	err = pages.Close()
+	for _, name := range obsoleteViews {
+		err = errors.Join(err, c.removeView(ctx, name))
 	}
-	position := pages.Position()
-	if err := errors.Join(err, pages.Close()); err != nil {
+	if err != nil {
 		slog.Warn("removing an obsolete snapshot view failed", "tenant", current.Name, "error", err)
 	}
 	if position == head {

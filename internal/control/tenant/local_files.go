@@ -30,6 +30,8 @@ var (
 type localFiles struct {
 	local      *localCopy
 	openReader func(context.Context) (*restore.Reader, error)
+	// current is the tenant's manifest, or nil while the tenant is being created.
+	current *manifest.Manifest
 	// onDamage, if not nil, is called when the returned page store detects damage.
 	onDamage func(context.Context, *pagestore.Store, error) error
 	// skipsProof allows a replay over the state of an earlier ownership without reading that state from the store.
@@ -116,7 +118,7 @@ func (f localFiles) replay(ctx context.Context, pages *pagestore.Store, head cha
 	log := f.local.getLog()
 	last, _ := log.ReadLastPosition(head.Txid)
 	if records, ok := log.ReadRecords(pages.Position().Txid, last.Txid); ok {
-		if !f.skipsProof && pages.Position().Txid < last.Txid && last.Txid < head.Txid {
+		if !f.skipsProof && pages.Position().Txid < last.Txid {
 			if err := f.checkCheckpoint(ctx, pages.Position(), last); err != nil {
 				return err
 			}
@@ -134,7 +136,8 @@ func (f localFiles) replay(ctx context.Context, pages *pagestore.Store, head cha
 		return err
 	}
 	// The owner's own transactions overwrite its files like any commit. Older files may be a point's only copy.
-	needsProof := !f.skipsProof && after <= reader.Manifest().Owner.Start.Txid
+	current := reader.Manifest()
+	needsProof := !f.skipsProof && (after <= current.Owner.Start.Txid || maySkipState(current, after, head.Txid))
 	if needsProof {
 		// If the files are set aside, they include the log's records.
 		if err := pages.Checkpoint(ctx); err != nil {
@@ -158,14 +161,11 @@ func (f localFiles) replay(ctx context.Context, pages *pagestore.Store, head cha
 	return pages.Checkpoint(ctx)
 }
 
-// checkCheckpoint returns errUniqueFiles if the backup has last, the end of an earlier ownership's log, but lacks
-// checkpoint. If it lacks both, the files are set aside at last.
+// checkCheckpoint returns errUniqueFiles if the backup has last, the end of the log, but lacks checkpoint.
+// An owner checkpoints before it starts a generation, so only files that were rolled back, or that
+// another owner has overtaken, cost a proof.
 func (f localFiles) checkCheckpoint(ctx context.Context, checkpoint, last chain.Position) error {
-	reader, err := f.openReader(ctx)
-	if err != nil {
-		return err
-	}
-	if current := reader.Manifest(); last.Txid > current.Owner.Start.Txid || !maySkipState(current, checkpoint.Txid, last.Txid) {
+	if f.current == nil || !maySkipState(f.current, checkpoint.Txid, last.Txid) {
 		return nil
 	}
 	if state, err := f.local.classifyPosition(ctx, checkpoint); err != nil || state != lifecycle.CopyUnique {
@@ -198,6 +198,9 @@ func (f localFiles) replaceFromBackup(ctx context.Context, reader *restore.Reade
 		defer local.host.removeTemporaryFile(path)
 	}
 	if err != nil {
+		return err
+	}
+	if err := local.removeViews(ctx); err != nil {
 		return err
 	}
 	return local.notify(ctx, lifecycle.Event{Kind: lifecycle.ReplacementVerified, Copy: state}, handlers{
@@ -247,7 +250,7 @@ func (c *localCopy) copyFromBackup(ctx context.Context, reader *restore.Reader, 
 		return err
 	}
 	files := localFiles{local: c, openReader: func(context.Context) (*restore.Reader, error) { return reader, nil }}
-	files.skipsProof = isStandby
+	files.current, files.skipsProof = reader.Manifest(), isStandby
 	pages, err := files.open(ctx, head, true)
 	if err != nil {
 		return err

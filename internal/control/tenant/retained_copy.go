@@ -56,8 +56,11 @@ func (r *retainedCopy) verifyCopy(ctx context.Context) (lifecycle.Event, error) 
 		err = shared.Backups.ProveRedundant(ctx, r.local.id, position, r.records)
 	}
 	r.isLatestRedundant = err == nil
-	if err == nil && r.checkpoint != nil && maySkipState(r.reader.Manifest(), r.checkpoint.Txid, position.Txid) {
+	if err == nil && r.checkpoint != nil && r.maySkipCheckpoint(position.Txid) {
 		err = shared.Backups.ProveRedundant(ctx, r.local.id, *r.checkpoint, nil)
+	}
+	if err == nil {
+		err = r.local.removeViews(ctx)
 	}
 	protection := convertProtection(r.reader.Manifest())
 	// An owner without a database never completes the backup, and a state beyond the chain never enters it.
@@ -66,6 +69,13 @@ func (r *retainedCopy) verifyCopy(ctx context.Context) (lifecycle.Event, error) 
 		return lifecycle.Event{Kind: lifecycle.BackupDamaged, Protection: protection}, err
 	}
 	return classifyVerification(err, protection)
+}
+
+// maySkipCheckpoint reports whether the proof of latest and of the log may not cover r.checkpoint.
+// Without the records in between, the restore may have used the merged pages of a damaged segment.
+func (r *retainedCopy) maySkipCheckpoint(latest chain.Txid) bool {
+	_, hasRecords := r.records.ReadRecords(r.checkpoint.Txid, latest)
+	return !hasRecords || maySkipState(r.reader.Manifest(), r.checkpoint.Txid, latest)
 }
 
 // maySkipState reports whether a restore of later may start from a snapshot after earlier.
@@ -112,7 +122,7 @@ func (r *retainedCopy) findLatestPosition(ctx context.Context) (position chain.P
 	}
 	position = pages.Position()
 	if _, isRetired := r.reader.Manifest().FindGap(position.Txid-1, position.Txid); isRetired {
-		if err := pages.Close(); err != nil {
+		if err := errors.Join(pages.Close(), r.local.removeViews(ctx)); err != nil {
 			return position, err
 		}
 		return *cmp.Or(r.records.last, &head), r.local.setAsideFiles(position.Txid)

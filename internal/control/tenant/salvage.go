@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
-	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/vfs"
@@ -74,9 +73,12 @@ func (c *localCopy) setAsideRecords(ctx context.Context, after chain.Txid, last 
 	return errors.Join(files.Rename(temporary, path), files.Sync(directory))
 }
 
-// setAsideUniqueFiles moves the database file to SalvagedDirectory if it is not at head, which the caller
-// has read back, and the backup lacks its state.
+// setAsideUniqueFiles moves each state of the files that the backup lacks to SalvagedDirectory.
+// The caller has read head back.
 func (c *localCopy) setAsideUniqueFiles(ctx context.Context, head chain.Position) error {
+	if err := c.removeViews(ctx); err != nil {
+		return err
+	}
 	position, state, err := c.compareWithBackup(ctx, head)
 	if err != nil || state != lifecycle.CopyUnique {
 		return err
@@ -84,17 +86,43 @@ func (c *localCopy) setAsideUniqueFiles(ctx context.Context, head chain.Position
 	return c.setAsideFiles(position.Txid)
 }
 
-// setAsideUniqueView writes the snapshot view of generationID to SalvagedDirectory if neither
-// the files nor the backup have its state. A crash before the generation's commit leaves such a view.
-func (c *localCopy) setAsideUniqueView(
-	ctx context.Context, current *manifest.Manifest, pages *pagestore.Store, generationID string,
-) error {
-	if slices.ContainsFunc(current.Generations, func(generation manifest.Generation) bool {
-		return generation.ID == generationID && current.HasUsableSnapshot(generation)
-	}) {
+// removeViews leaves the checkpoint as the only state of the files. It must precede their deletion, replacement
+// or setting aside, since a snapshot view shares pages with the database file.
+func (c *localCopy) removeViews(ctx context.Context) error {
+	pages, err := c.openPages()
+	if needsRestore(err) {
 		return nil
+	} else if err != nil {
+		return err
 	}
-	view, err := pages.OpenSnapshotView(generationID)
+	names := pages.SnapshotViewNames()
+	err = pages.Close()
+	for _, name := range names {
+		err = errors.Join(err, c.removeView(ctx, name))
+	}
+	return err
+}
+
+// removeView opens the files for one view, because a damaged page fails the whole page store.
+func (c *localCopy) removeView(ctx context.Context, name string) error {
+	pages, err := c.openPages()
+	if err != nil {
+		return err
+	}
+	if err = c.setAsideUniqueView(ctx, pages, name); err == nil {
+		err = pages.RemoveSnapshotView(name)
+	}
+	closeErr := pages.Close()
+	if errors.Is(err, pagestore.ErrDamaged) {
+		return nil // A damaged view is no copy.
+	}
+	return errors.Join(err, closeErr)
+}
+
+// setAsideUniqueView writes the snapshot view name to SalvagedDirectory if neither the checkpoint
+// nor the backup has its state.
+func (c *localCopy) setAsideUniqueView(ctx context.Context, pages *pagestore.Store, name string) error {
+	view, err := pages.OpenSnapshotView(name)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package lastcopy
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"path"
 	"regexp"
@@ -88,8 +89,29 @@ func (s diskScan) scanDatabase(directory string) {
 		at := point{tenant, view.Position().Txid}
 		if !s.snapshotted[at] && !s.contradictsStore(tenant, view.Position()) && isSourceIntact(view) {
 			s.copies.addDatabase(at)
+			s.viewChecksums[at] = view.Position().Checksum
 		}
 		_ = view.Close() // It only releases a reference.
+	}
+}
+
+// addSalvagedViews adds the snapshot views of which disk has an intact file in salvaged/.
+func (k *knowledge) addSalvagedViews(disk *memfs.Disk, copies graph) {
+	clone := disk.Clone()
+	for at, checksum := range k.viewChecksums {
+		for _, filePath := range clone.ListFiles() {
+			if !strings.Contains(filePath, fmt.Sprintf("/salvaged/%s-%d-", at.tenant, at.txid)) || path.Ext(filePath) != ".sqlite" {
+				continue
+			}
+			file, err := vfs.ReadFile(clone.NewProcess(nil), filePath)
+			if err != nil || len(file) < chain.PageSizeFieldEnd {
+				continue
+			}
+			pageSize := chain.DecodePageSize(file)
+			if chain.IsValidPageSize(pageSize) && len(file)%pageSize == 0 && chain.SumPages(1, file, pageSize) == checksum {
+				copies.addDatabase(at)
+			}
+		}
 	}
 }
 

@@ -56,7 +56,9 @@ func (o *Oracle) scanAction(change action, disk *memfs.Disk, directory string) (
 func (o *Oracle) addDiskCopies(change action, before, after graph) {
 	scanNode := func(node string, disk *memfs.Disk) (diskBefore, diskAfter graph) {
 		if node == change.node {
-			return o.scanAction(change, disk, "/")
+			diskBefore, diskAfter = o.scanAction(change, disk, "/")
+			o.known.addSalvagedViews(disk, diskAfter)
+			return diskBefore, diskAfter
 		}
 		unchanged := o.known.scanDisk(disk, "/")
 		return unchanged, unchanged

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -250,4 +251,21 @@ func TestCheckpointThatEndsAtAnUndoPointKeepsIt(t *testing.T) {
 		require.Len(t, f.violations, 1)
 		require.Contains(t, f.violations[0].Detail, "txid 2 ")
 	})
+}
+
+func TestSalvagedFileReplacesAViewOnlyIfItHasItsState(t *testing.T) {
+	for salvagedTxid, expectedViolationCount := range map[chain.Txid]int{1: 0, 2: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			damage, removeView := damageScenarios["view of a pending snapshot is removed"].prepare(f)
+			damage()
+			time.Sleep(2 * evidenceWindow)
+
+			require.NoError(t, vfs.CreateDirectory(f.files, "/data/salvaged"))
+			path := "/data/salvaged/" + f.tenant.String() + "-1-random.sqlite"
+			require.NoError(t, vfs.WriteFile(f.files, path, state(salvagedTxid).encodeFile()))
+			removeView()
+			require.Len(t, f.violations, expectedViolationCount)
+		})
+	}
 }

@@ -1,0 +1,99 @@
+package lifecycle_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
+)
+
+// createLostView leaves the only copy of txid 4 in a snapshot view of f.owner, which is down and whose
+// checkpoint is the restorable txid 5. It returns the node that serves the tenant.
+func (f *fixture) createLostView() (successor *cluster.Machine, bringBack func()) {
+	f.createTenant(3)
+	snapshotKey := f.listKeys(manifest.KindSnapshot)[0]
+	f.refuseUploads("/snapshots/")
+	waitForSnapshot := startCall(func() (adminapi.TenantStatus, error) { return f.admin.SnapshotTenant(f.ctx, name) })
+	time.Sleep(time.Second)
+	f.commit("INSERT INTO items VALUES (zeroblob(9000000))") // A spilled transaction is checkpointed at once.
+	bringBack = f.takeDown(f.owner)
+	require.Error(f.t, waitForSnapshot())
+	f.refuseUploads()
+	successor = f.waitForFailover(f.owner)
+	f.useOtherNode(f.owner, successor)
+	f.waitForStatus()
+	f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+	f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+	f.damageObjects(emulator.DamageDelete, snapshotKey)
+	require.NoError(f.t, f.checkTxids(5))
+	require.Error(f.t, f.checkTxids(4))
+	return successor, bringBack
+}
+
+func TestFormerOwnerSetsAsideAViewThatTheBackupLacks(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		_, bringBack := f.createLostView()
+		bringBack()
+		f.waitUntilFilesAreRemoved(f.owner)
+		f.requireSalvagedTxid(f.owner, 4)
+	})
+}
+
+func TestReplacementSetsAsideAViewThatTheBackupLacks(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		successor, bringBack := f.createLostView()
+		// The segment of txid 6 is lost, so the files cannot be replayed to txid 7.
+		f.insertRows(1)
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		segmentKeys := f.listKeys(manifest.KindSegment)
+		f.insertRows(1)
+		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		f.drainOtherNodes(f.owner, successor)
+		f.takeDown(successor)
+		f.damageObjects(emulator.DamageDelete, segmentKeys...)
+		time.Sleep(2 * config.Default().FailoverTimeout)
+		bringBack()
+		require.Equal(f.t, f.owner, f.waitForFailover(successor))
+		f.requireRowCount(f.admin, 6)
+		f.requireSalvagedTxid(f.owner, 4)
+	})
+}
+
+func TestReplayToTheHeadSetsAsideACheckpointThatTheBackupLacks(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createLostCheckpoint()
+		f.moveTenant(f.owner)
+		f.requireRowCount(f.admin, 5)
+		f.requireSalvagedTxid(f.owner, 4)
+	})
+}
+
+func TestOwnerSetsAsideRolledBackFilesThatTheBackupLacks(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		time.Sleep(2 * config.Default().IdleTimeout) // The files are checkpointed at txid 4.
+		image := f.owner.Disk.CaptureImage()
+		f.insertRows(2)
+		snapshotKey := f.listKeys(manifest.KindSnapshot)[0]
+		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		f.takeDown(f.owner)()
+		time.Sleep(2 * config.Default().IdleTimeout) // The log of the first epoch is removed.
+		paths := f.owner.ListFiles("tenants/" + f.id.String() + "/database")
+		bringBack := f.takeDown(f.owner)
+		f.damageObjects(emulator.DamageDelete, snapshotKey)
+		for _, path := range paths {
+			require.NoError(f.t, f.owner.Disk.RestoreFile(image, path))
+		}
+		bringBack()
+		f.requireRowCount(f.admin, 5)
+		f.requireSalvagedTxid(f.owner, 4)
+	})
+}
