@@ -22,6 +22,10 @@ type requestHandler struct {
 	stream *stream
 	output *encoder
 	isLong bool
+	// closesFirst is set if the body's first request is close.
+	closesFirst bool
+	// errorCount is the number of errors of requests and statements.
+	errorCount int
 	// refusal is the first error that came from the node rather than from SQL, such as backlog_full.
 	refusal error
 	// transactionError is the retryable error that prevented or rolled back the transaction in which
@@ -63,7 +67,9 @@ func (h *requestHandler) waitForCPU(ctx context.Context) {
 	}
 }
 
+// recordRefusal counts err, and keeps it if it is the first refusal.
 func (h *requestHandler) recordRefusal(err error) {
+	h.errorCount++
 	if h.refusal == nil && failure.CodeOf(err) != failure.Internal {
 		h.refusal = err
 	}
@@ -86,14 +92,15 @@ func (h *requestHandler) recordMemoryError(err error) error {
 func (h *requestHandler) runPipeline(ctx context.Context, requests []streamRequest) {
 	output := h.output
 	output.writeRaw(`{"results":[`)
+	h.closesFirst = len(requests) > 0 && requests[0].kind == "close"
 	var pragma resultRange // of the request that turned foreign keys off, while no later one has made use of it
 	for index := range requests {
 		h.waitForCPU(ctx)
-		if requests[index].kind == "close" && pragma.end != 0 {
+		if requests[index].kind == "close" && pragma.end != 0 && !pragma.hasError {
 			output.replaceWithError(pragma.start, pragma.end, h.explainUnusedPragma())
 		}
 		output.writeSeparator()
-		start := output.getLength()
+		start, errorCount := output.getLength(), h.errorCount
 		output.writeRaw(`{"type":"ok","response":{"type":`)
 		output.writeString(requests[index].kind)
 		if err := h.runRequest(ctx, &requests[index]); err != nil {
@@ -106,14 +113,17 @@ func (h *requestHandler) runPipeline(ctx context.Context, requests []streamReque
 		if !h.stream.session.HasUnusedForeignKeysPragma() {
 			pragma = resultRange{}
 		} else if pragma.end == 0 {
-			pragma = resultRange{start, output.getLength()}
+			pragma = resultRange{start, output.getLength(), h.errorCount > errorCount}
 		}
 	}
 	output.writeRaw("]")
 }
 
 // resultRange is the position of one pipeline result in the response.
-type resultRange struct{ start, end int }
+type resultRange struct {
+	start, end int
+	hasError   bool // of the request or one of its steps
+}
 
 // explainUnusedPragma returns the error for a stream that closes with an unused PRAGMA foreign_keys=OFF.
 // It becomes the pragma's result, because drivers ignore that of close.
@@ -148,7 +158,11 @@ func (h *requestHandler) runRequest(ctx context.Context, request *streamRequest)
 		h.output.writeRaw(`,"is_autocommit":` + strconv.FormatBool(h.stream.session.IsAutocommit()))
 		return h.stream.session.Err()
 	case "close":
-		h.stream.close()
+		defer h.stream.close()
+		// A pragma of an earlier body has no result left that could report it.
+		if h.closesFirst && h.stream.session.HasUnusedForeignKeysPragma() {
+			return engine.ErrUnusedForeignKeysPragma
+		}
 	}
 	return nil
 }
