@@ -13,7 +13,8 @@ import (
 
 // TestScans has 512 clients run statements that need only the CPU.
 func TestScans(t *testing.T) {
-	const clientCount = 512
+	// duration exceeds query_timeout, so that the outcome of a statement that waits is seen.
+	const clientCount, duration = 512, 35 * time.Second
 	const scan = "SELECT count(*) FROM items WHERE body LIKE '%absent text%'"
 	for _, scenario := range []struct {
 		name, sql       string
@@ -33,13 +34,13 @@ func TestScans(t *testing.T) {
 			offenders := f.importOffenders(scenario.tenantCount, scenario.sizeBytes, adminapi.AccessReadOnly)
 			f.measureNeighbors(func() {
 				startCPUSeconds, _ := process.ReadCPUSeconds(f.node.PID())
-				tally := f.runClients(clientCount, loadDuration, func(ctx context.Context, index int) outcome {
+				tally := f.runClients(clientCount, duration, func(ctx context.Context, index int) outcome {
 					return offenders[index%len(offenders)].executeSQL(ctx, scenario.sql)
 				})
 				endCPUSeconds, _ := process.ReadCPUSeconds(f.node.PID()) // It is zero for a node that was killed.
 				f.checkOutcomes(tally, "SQLITE_INTERRUPT", "SQLITE_NOMEM")
 				f.checkAtLeast("completed statements", tally.countOutcomes(outcomeSuccess), scenario.minSuccessCount)
-				f.checkAtLeast("cores used by the node", (endCPUSeconds-startCPUSeconds)/loadDuration.Seconds(), 0.9)
+				f.checkAtLeast("cores used by the node", (endCPUSeconds-startCPUSeconds)/duration.Seconds(), 0.9)
 			})
 			f.checkStatement(offenders[0], 2*time.Second, scan)
 		})

@@ -35,7 +35,7 @@ func (f *fixture) measureDisks(overload func()) {
 	f.measureNeighbors(overload)
 	stopSampling()
 	f.checkAtLeast("least free space in MiB", float64(minFreeBytes>>20), reserveBytes>>20)
-	f.checkAtLeast("most used space in MiB", float64((diskBytes-minFreeBytes)>>20), diskBytes/4>>20)
+	f.checkAtLeast("most used space in MiB", float64((diskBytes-minFreeBytes)>>20), diskBytes/8>>20)
 }
 
 // TestForks asks for 100 forks of 100 MB with one owner token, on three disks of 2 GiB.

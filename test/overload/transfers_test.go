@@ -20,7 +20,7 @@ import (
 	"bilberry.dev/bilberry/internal/tools/workload"
 )
 
-// TestTransfers has one owner token export or download its tenant of 20 MB from 200 clients.
+// TestTransfers has 200 clients export or download one tenant of 20 MB.
 func TestTransfers(t *testing.T) {
 	const clientCount, sizeBytes = 200, 20e6
 	for _, scenario := range []struct {
@@ -30,6 +30,7 @@ func TestTransfers(t *testing.T) {
 		t.Run(scenario.name, func(t *testing.T) {
 			f := startFixture(t, clusterOptions{})
 			tenant := f.importOffenders(1, sizeBytes, adminapi.AccessOwner)[0]
+			tenant.token = f.Cluster.Info.AdminToken
 			f.measureNeighbors(func() {
 				tally := f.runClients(clientCount, loadDuration, func(ctx context.Context, _ int) outcome {
 					return tenant.sendRequest(ctx, http.MethodGet, "/v1/tenants/"+tenant.name+"/"+scenario.route, nil, scenario.bytesPerSecond)
