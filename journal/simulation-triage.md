@@ -27,10 +27,23 @@ Nine of 20,000 seeds failed at b3c87b1. These four had one kind of cause: a node
 | The first release may finish an interrupted fork without its pin. | Every load of a fork without a snapshot pins again, in the background. | Treating it as unfinished: a served fork would be deleted once its source's name is reused. |
 | Nothing reported `salvaged/`. | The quarantine's health problem, metric and alert count it. | |
 
+## An audit of local deletions
+
+Instead of waiting for further seeds, each delete and overwrite of local files was compared with the last-copy rule. The files hold a checkpoint and any number of snapshot views. Each row with a test name failed before its fix.
+
+| Finding | Fix | Test |
+|-|-|-|
+| A former owner's cleanup, an eviction and a replacement removed views unread. | All call `removeViews`, as a load does. | `TestFormerOwnerSetsAsideAView…`, `TestReplacementSetsAsideAView…` |
+| A replay dropped a lost checkpoint if the log reached the head, or if the owner's own files were rolled back. | The checkpoint is read back whenever a generation starts above it. An owner checkpoints before each generation, so a normal restart pays nothing. | `TestReplayToTheHead…`, `TestOwnerSetsAsideRolledBack…` |
+| A former owner's proof could skip its checkpoint through merged pages, if the log did not continue the files. | That checkpoint is read back too. | None |
+| The oracle did not count a salvaged view, so seed 17062 would have failed again. | It does after a disk action, if the file has the view's checksum. | `TestSalvagedFileReplacesAView…` |
+| The end time of a range before a lost pack did not restore, and neither did a fork's creation time. | A time before the recorded start of a lost range selects the commit before it. | `TestTimesOfTheRangeBeforeALostPackRestore` |
+
+Reading back the checkpoint before every replay was rejected: it costs a restore of each database at each restart. A wrong guess: only forks were thought to list a failing time, but the test's control case failed too. Resolving a commit's own time to that commit was tried first. The format allows equal times, and four tests refused it.
+
 ## What remains
 
 - The two attach entries are adjacent, so a lost sector takes both. The records are then read from the store, as before.
-- A fork's first horizon is its creation time. If its first commits are lost, its base stays listed with that time, which may not resolve.
 
 ## Review of the loosened rules
 

@@ -16,6 +16,31 @@ func (v *view) resolvePoint(ctx context.Context, point chain.Point, ignoreRetent
 	if err := checkPoint(v.manifest, point, ignoreRetention); err != nil {
 		return chain.Position{}, err
 	}
+	position, err := v.resolveRetainedPoint(ctx, point)
+	if point.Time != nil && failure.IsDamage(err) {
+		return v.resolveBeforeLoss(ctx, *point.Time, err)
+	}
+	return position, err
+}
+
+// resolveBeforeLoss returns the commit before a recorded lost range if limit lies between the two, or else damageErr.
+func (v *view) resolveBeforeLoss(ctx context.Context, limit chain.Time, damageErr error) (chain.Position, error) {
+	m := v.manifest
+	index := slices.IndexFunc(m.Lost, func(lost manifest.LostRange) bool {
+		// A fork's base precedes its creation, but none of its own commits does.
+		return lost.FromTxid > m.OldestBase().Txid && (limit < lost.FromTime || limit <= m.CreatedAt)
+	})
+	if index < 0 {
+		return chain.Position{}, damageErr
+	}
+	position, err := v.resolveRetainedPoint(ctx, chain.AtTxid(m.Lost[index].FromTxid-1))
+	if failure.IsDamage(err) || err == nil && position.Time > limit {
+		return chain.Position{}, damageErr
+	}
+	return position, err
+}
+
+func (v *view) resolveRetainedPoint(ctx context.Context, point chain.Point) (chain.Position, error) {
 	if position, isDecided, err := resolveAtGap(v.manifest, point); isDecided {
 		return position, err
 	}
