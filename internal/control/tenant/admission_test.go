@@ -9,8 +9,10 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/log/nodelog"
+	"bilberry.dev/bilberry/internal/sync/atomic"
 )
 
 // tenantSizes is a log that holds the given number of bytes for each tenant.
@@ -57,4 +59,25 @@ func TestHeavyWritersAreThrottledAndRefusedFirst(t *testing.T) {
 			require.Equal(t, scenario.expected, outcomes, name)
 		})
 	}
+}
+
+func TestRefusedTenantMayLogAFixedAmountOfDeletions(t *testing.T) {
+	control := admission{files: vfs.OS, config: &config.Config{DataDir: t.TempDir(), MaxLogBytes: 1000}, log: tenantSizes{5000, 200}}
+	control.measureSpace()
+	var logLimit atomic.Int64
+	require.Error(t, control.admitWrite(t.Context(), 5000))
+	require.NoError(t, control.admitDeletion(t.Context(), 5000, &logLimit))
+	require.NoError(t, control.admitDeletion(t.Context(), 5249, &logLimit))
+	require.Equal(t, failure.BacklogFull, failure.CodeOf(control.admitDeletion(t.Context(), 5250, &logLimit)))
+}
+
+func TestSmallLogIsNotBlamedForAFullDisk(t *testing.T) {
+	const reserveBytes = 64 << 20
+	control := admission{
+		files: memfs.NewDisk(reserveBytes * 5 / 4).NewProcess(nil), log: tenantSizes{1000},
+		config: &config.Config{DataDir: "/", MaxLogBytes: 1 << 30, MinFreeDiskBytes: reserveBytes},
+	}
+	control.measureSpace()
+	require.NoError(t, control.admitWrite(t.Context(), 1000))
+	require.Equal(t, failure.BacklogFull, failure.CodeOf(control.admitWrite(t.Context(), reserveBytes/4)))
 }
