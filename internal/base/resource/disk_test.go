@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 )
 
@@ -70,4 +71,15 @@ func TestFilesAreRefusedBeforeTheyReachTheFloor(t *testing.T) {
 	}
 	require.ErrorIs(t, err, ErrExhausted)
 	assert.InDelta(t, 29<<20, disk.UsedBytes(), 1<<20)
+}
+
+func TestScratchFileIsReservedUntilItIsClosed(t *testing.T) {
+	pool := NewPool(Disk, 32<<20)
+	files := ScratchFS{FS: memfs.NewDisk(0).NewProcess(nil), Pool: pool, Owner: "backup"}
+	file, err := vfs.CreateUnlinkedFile(files, "/", "spill-")
+	require.NoError(t, err)
+	require.NoError(t, file.Allocate(vfs.ExtendSize, 0, 20<<20))
+	require.ErrorIs(t, file.Allocate(vfs.ExtendSize, 0, 40<<20), ErrExhausted)
+	require.NoError(t, file.Close())
+	assert.Zero(t, pool.GetUsage().Reserved)
 }

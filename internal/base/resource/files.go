@@ -1,13 +1,18 @@
 package resource
 
 import (
+	"os"
 	"sync"
 
 	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
-// fileGrowthStep is how far a reservation grows ahead of a file, so that few writes measure the disk.
-const fileGrowthStep = 1 << 20
+const (
+	// fileGrowthStep is how far a reservation grows ahead of a file, so that few writes measure the disk.
+	fileGrowthStep = 1 << 20
+	// allocationStep bounds the space that counts twice, as reserved and as used, while an allocation runs.
+	allocationStep = 8 << 20
+)
 
 // FS is a file system whose files reserve disk space before they grow. It suits temporary files: it counts
 // each path from zero to its highest written offset, and the caller releases the Reservation.
@@ -81,5 +86,42 @@ func (f *reservingFile) WriteAt(data []byte, offset int64) (count int, err error
 }
 
 func (f *reservingFile) Allocate(mode vfs.AllocateMode, offset, length int64) error {
-	return f.extendTo(offset+length, func() error { return f.File.Allocate(mode, offset, length) })
+	for start, end := offset, offset+length; start < end; start += allocationStep {
+		size := min(allocationStep, end-start)
+		if err := f.extendTo(start+size, func() error { return f.File.Allocate(mode, start, size) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ScratchFS is a file system in which each file that O_EXCL creates reserves disk space as it grows, until it is closed.
+type ScratchFS struct {
+	vfs.FS
+	Pool     *Pool
+	Owner    Owner
+	Priority Priority
+}
+
+// OpenFile implements vfs.FS.
+func (s ScratchFS) OpenFile(path string, flag int) (vfs.File, error) {
+	if flag&os.O_EXCL == 0 {
+		return s.FS.OpenFile(path, flag)
+	}
+	reservation := s.Pool.NewReservation(s.Owner)
+	file, err := NewFS(s.FS, reservation, s.Priority).OpenFile(path, flag)
+	if err != nil {
+		return nil, err
+	}
+	return scratchFile{file, reservation}, nil
+}
+
+type scratchFile struct {
+	vfs.File
+	reservation *Reservation
+}
+
+func (f scratchFile) Close() error {
+	defer f.reservation.Release()
+	return f.File.Close()
 }

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,7 +13,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/log/nodelog"
-	"bilberry.dev/bilberry/internal/sync/atomic"
 )
 
 // tenantSizes is a log that holds the given number of bytes for each tenant.

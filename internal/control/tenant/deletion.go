@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 )
 
@@ -69,10 +70,16 @@ func (e eviction) evictIfDue(ctx context.Context) error {
 	if err := e.endUse(ctx); err != nil || !e.areFilesUnused() {
 		return err
 	}
-	return ignoreRefusal(e.tenant.runTask(ctx, lifecycle.EvictRequested, handlers{
+	err := ignoreRefusal(e.tenant.runTask(ctx, lifecycle.EvictRequested, handlers{
 		lifecycle.VerifyBackup: e.tenant.verifyBackup,
 		lifecycle.DeleteFiles:  reportOutcome(e.deleteFiles),
 	}))
+	tenantBackup := e.tenant.getBackup()
+	if errors.Is(err, resource.ErrExhausted) && tenantBackup.Manifest().CurrentGeneration().Base.Txid < e.tenant.log.Head().Txid {
+		// Replaying a long history spills to the disk. From a snapshot of the last state, the next attempt needs no space.
+		return tenantBackup.Snapshot(ctx)
+	}
+	return err
 }
 
 func (e eviction) deleteFiles(ctx context.Context) error {

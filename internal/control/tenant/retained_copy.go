@@ -166,7 +166,7 @@ func (r *retainedCopy) uploadHistory(ctx context.Context) (*segment.Ref, error) 
 		return nil, nil
 	}
 	writer := compaction.Writer{Store: shared.Store, Tenant: r.local.id, Options: segmentstore.UploadOptions{
-		FS: shared.FS, PageSize: r.reader.Manifest().PageSize,
+		FS: NewScratchFS(shared.FS, shared.Resources.Disk), PageSize: r.reader.Manifest().PageSize,
 		TempDirectory: filepath.Join(shared.Config.DataDir, TemporaryDirectory),
 	}}
 	uploaded, err := writer.WriteSegment(ctx, 1, records, through)

@@ -11,6 +11,12 @@ import (
 	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
+// NewScratchFS returns files for the spill files and scratch databases of backup jobs. A verification may be
+// what allows the node to delete files, so it has a higher priority than forks and large transactions.
+func NewScratchFS(files vfs.FS, disk *resource.Pool) vfs.FS {
+	return resource.ScratchFS{FS: files, Pool: disk, Owner: "backup", Priority: resource.Elevated}
+}
+
 // temporaryFile is the path of a database in TemporaryDirectory, and the disk space of the files that make it.
 type temporaryFile struct {
 	host     *host

@@ -91,7 +91,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 
 func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
 	return backup.Options{
-		FS:                 n.files,
+		FS:                 tenant.NewScratchFS(n.files, n.resources.Disk),
 		Clock:              n.clock.Now,
 		Store:              n.store,
 		Stream:             writer,

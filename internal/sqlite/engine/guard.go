@@ -10,6 +10,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 )
 
 // runGuarded runs action with the query timeout, contains SQLite's panics, and
@@ -74,7 +75,9 @@ func (s *Session) updateState(err error) {
 	inTransaction, isWriting := s.transaction.isPending, false
 	if c := s.connection; c != nil {
 		s.recordCommit(&c.files.main)
-		if c.isBroken && (c.hasSessionState || s.transaction.isOpen) {
+		// A client repeats a refused statement, which must not run without the rest of its transaction.
+		wasRefused := errors.Is(err, resource.ErrExhausted) && !s.transaction.isPending
+		if c.isBroken && c.hasSessionState || s.transaction.isOpen && (c.isBroken || wasRefused && c.sqlite.GetAutocommit()) {
 			s.closeLocked(fmt.Errorf("the session was closed and its transaction rolled back: %w", err))
 			return
 		}

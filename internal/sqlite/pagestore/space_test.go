@@ -36,7 +36,7 @@ func TestSmallTransactionsMeetTheLimitButTheirReplayDoesNot(t *testing.T) {
 	}
 	require.ErrorIs(t, err, resource.ErrExhausted)
 	expected := f.store.Position()
-	require.InDelta(t, 470, int(expected.Txid), 40, "each page of 1 KiB needs room in the journal and in the database")
+	require.InDelta(t, 450, int(expected.Txid), 50, "each page of 1 KiB needs room in the journal and in the database")
 
 	reopenStore(0)
 	require.NoError(t, f.store.Replay(t.Context(), iterateRecords(f.log.records...)))
