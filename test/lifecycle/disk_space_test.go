@@ -169,3 +169,19 @@ func TestDeletingATenantAtItsDiskLimitFreesItsSpaceAndKeepsItsBackup(t *testing.
 		require.NoError(f.t, f.insertBytes(neighbor, 20<<20))
 	})
 }
+
+func TestDeletedTenantIsEvictedAlthoughItsHistoryCannotSpill(t *testing.T) {
+	runOnSmallDisks(t, func(f *fixture) {
+		// The history of random rows exceeds both a restore's memory and the space that stays free.
+		for range 32 {
+			f.waitUntil(func() error {
+				_, err := f.admin.ExecuteSQL(f.ctx, name, "INSERT INTO items VALUES (randomblob(5e6))")
+				return err
+			})
+		}
+		require.Error(f.t, f.insertBytes(name, 50e6))
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		f.waitUntilFilesAreRemoved(f.owner)
+		f.requireSuccess(f.restorePoint(chain.Point{}))
+	})
+}

@@ -6,6 +6,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
 // Delete marks the tenant as deleted. Its backup stays restorable until retention ends.
@@ -77,7 +78,7 @@ func (e eviction) evictIfDue(ctx context.Context) error {
 	tenantBackup := e.tenant.getBackup()
 	if errors.Is(err, resource.ErrExhausted) && tenantBackup.Manifest().CurrentGeneration().Base.Txid < e.tenant.log.Head().Txid {
 		// Replaying a long history spills to the disk. From a snapshot of the last state, the next attempt needs no space.
-		return tenantBackup.Snapshot(ctx)
+		return tenantBackup.StartGeneration(ctx, manifest.ReasonSnapshot)
 	}
 	return err
 }
