@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -171,17 +172,17 @@ func TestDeletingATenantAtItsDiskLimitFreesItsSpaceAndKeepsItsBackup(t *testing.
 }
 
 func TestDeletedTenantIsEvictedAlthoughItsHistoryCannotSpill(t *testing.T) {
-	runOnSmallDisks(t, func(f *fixture) {
+	runScenario(t, func(f *fixture) {
 		// The history of random rows exceeds both a restore's memory and the space that stays free.
-		for range 32 {
-			f.waitUntil(func() error {
-				_, err := f.admin.ExecuteSQL(f.ctx, name, "INSERT INTO items VALUES (randomblob(5e6))")
-				return err
-			})
+		f.createTenant(0)
+		for range 24 {
+			f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, "INSERT INTO items VALUES (randomblob(5e6))"))
 		}
-		require.Error(f.t, f.insertBytes(name, 50e6))
+		time.Sleep(2 * time.Minute) // The log is released.
+		f.owner.Disk.SetCapacity(f.owner.Disk.UsedBytes() + config.Default().MinFreeDiskBytes)
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 		f.waitUntilFilesAreRemoved(f.owner)
+		require.Equal(f.t, manifest.ReasonSnapshot, f.readManifest().CurrentGeneration().Reason)
 		f.requireSuccess(f.restorePoint(chain.Point{}))
 	})
 }

@@ -16,14 +16,14 @@ func newDiskPool(free *int64, floor int64) *Pool {
 }
 
 func TestEachPriorityLeavesRoomForTheNext(t *testing.T) {
-	pool := newDiskPool(new(int64(6400+400)), 400)
+	pool := newDiskPool(new(int64(6400)), 0)
 	reservation := pool.NewReservation("a")
 	for priority, expected := range []int64{Normal: 6000, Elevated: 6200, High: 6300} {
 		require.NoError(t, reservation.ResizeWithPriority(Priority(priority), expected))
 		require.ErrorIs(t, reservation.GrowWithPriority(Priority(priority), 1), ErrExhausted)
 	}
 	deletion := pool.NewReservation("a")
-	require.NoError(t, deletion.ResizeWithPriority(Critical, 100))
+	require.NoError(t, deletion.ResizeWithPriority(Critical, 50))
 	require.ErrorIs(t, deletion.GrowWithPriority(Critical, 1), ErrExhausted)
 }
 
@@ -70,7 +70,7 @@ func TestFilesAreRefusedBeforeTheyReachTheFloor(t *testing.T) {
 		_, err = file.Write(chunk)
 	}
 	require.ErrorIs(t, err, ErrExhausted)
-	assert.InDelta(t, 29<<20, disk.UsedBytes(), 1<<20)
+	assert.InDelta(t, 25<<20, disk.UsedBytes(), 1<<20)
 }
 
 func TestScratchFileIsReservedUntilItIsClosed(t *testing.T) {
@@ -82,4 +82,15 @@ func TestScratchFileIsReservedUntilItIsClosed(t *testing.T) {
 	require.ErrorIs(t, file.Allocate(vfs.ExtendSize, 0, 40<<20), ErrExhausted)
 	require.NoError(t, file.Close())
 	assert.Zero(t, pool.GetUsage().Reserved)
+}
+
+func TestLargeOwnersLeaveRoomForAnUnreservedLogFile(t *testing.T) {
+	free := int64(2048)
+	pool := newDiskPool(&free, 512)
+	reservations := []*Reservation{pool.NewReservation("a"), pool.NewReservation("b"), pool.NewReservation("c")}
+	for index := range 3 * 2048 {
+		_ = reservations[index%3].GrowWithPriority(High, 1)
+	}
+	free -= 128
+	require.NoError(t, pool.NewReservation("neighbor").GrowWithPriority(Elevated, 10))
 }

@@ -25,6 +25,9 @@ const (
 	floorDivisor = 4
 )
 
+// marginEighths is the part of its total or of Meter.Floor, whichever is less, that an owner also leaves free.
+var marginEighths = [...]int64{Normal: 5, Elevated: 4, High: 3, Critical: 2}
+
 // computeLimit returns the highest total that the owner of growing may reach now. The caller holds the mutex.
 func (p *Pool) computeLimit(growing *Reservation, priority Priority) int64 {
 	free, total := p.capacity-p.reserved, p.totals[growing.owner]
@@ -32,7 +35,10 @@ func (p *Pool) computeLimit(growing *Reservation, priority Priority) int64 {
 	if growing.owner == Node {
 		return available
 	}
-	limit := available - available/((p.kind.ShareRatio+1)<<priority)
+	// What the floor is for, such as a log file, is allocated in large steps. Those must not take the smaller owners' room.
+	eighths := marginEighths[priority]
+	limit := max(available-p.meter.Floor/8*eighths, available/(8+eighths)*8)
+	limit -= limit / ((p.kind.ShareRatio + 1) << priority)
 	switch priority {
 	case Normal:
 		limit = min(limit, available-p.capacity/max(headroomDivisor, p.kind.ShareRatio+1))

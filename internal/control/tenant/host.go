@@ -3,6 +3,7 @@ package tenant
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -34,6 +35,8 @@ type host struct {
 	pageBudget    *pagestore.Budget
 	heapBudget    *engine.HeapBudget
 	restoreBudget *restore.Budget
+	// serialRestores maps a resource.Owner to the *semaphore.Weighted of its large restores.
+	serialRestores sync.Map
 	// recoveries bounds the databases that open in the background, and readBacks the verifications of other nodes' tenants.
 	recoveries, readBacks *semaphore.Weighted
 }

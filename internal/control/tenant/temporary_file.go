@@ -5,11 +5,16 @@ import (
 	"crypto/rand"
 	"path/filepath"
 
+	"golang.org/x/sync/semaphore"
+
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs"
 )
+
+// serialRestoreBytes is the size above which the forks and downloads of one share run one at a time.
+const serialRestoreBytes = 16 << 20
 
 // NewScratchFS returns files for the spill files and scratch databases of backup jobs. A verification may be
 // what allows the node to delete files, so it has a higher priority than forks and large transactions.
@@ -21,6 +26,7 @@ func NewScratchFS(files vfs.FS, disk *resource.Pool) vfs.FS {
 type temporaryFile struct {
 	host     *host
 	path     string
+	share    resource.Owner
 	priority resource.Priority
 	// files reserves space for whatever is written through it.
 	files *resource.FS
@@ -28,7 +34,8 @@ type temporaryFile struct {
 
 func (h *host) newTemporaryFile(share resource.Owner, priority resource.Priority) *temporaryFile {
 	return &temporaryFile{
-		host: h, priority: priority, path: filepath.Join(h.Config.DataDir, TemporaryDirectory, rand.Text()+".sqlite"),
+		host: h, share: share, priority: priority,
+		path:  filepath.Join(h.Config.DataDir, TemporaryDirectory, rand.Text()+".sqlite"),
 		files: resource.NewFS(h.FS, h.Resources.Disk.NewReservation(share), priority),
 	}
 }
@@ -46,6 +53,20 @@ func (f *temporaryFile) restorePosition(ctx context.Context, reader *restore.Rea
 		return restore.Result{}, err
 	}
 	options := restore.Options{FS: f.files, IgnoreRetention: true, Budget: f.host.restoreBudget}
+	// A claim or an in-place restore has a higher priority, since a tenant waits for it.
+	if f.priority == resource.Normal {
+		cpuShare := f.host.Scheduler.OpenGroup(f.share)
+		defer cpuShare.Close()
+		options.Throttle = func(ctx context.Context, _ int) (func(), error) { return cpuShare.AcquireSlot(ctx) }
+	}
+	if f.priority == resource.Normal && f.share != creationShare && sizeBytes > serialRestoreBytes {
+		stored, _ := f.host.serialRestores.LoadOrStore(f.share, semaphore.NewWeighted(1))
+		slot := stored.(*semaphore.Weighted)
+		if err := slot.Acquire(ctx, 1); err != nil {
+			return restore.Result{}, err
+		}
+		defer slot.Release(1)
+	}
 	return reader.ToFile(ctx, chain.AtTxid(position.Txid), f.path, options)
 }
 
