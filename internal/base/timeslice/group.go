@@ -8,6 +8,15 @@ import (
 	"bilberry.dev/bilberry/internal/base/resource"
 )
 
+const (
+	// maxLongTasks is the length of classLong at which new Tasks wait. A statement
+	// that has started keeps its memory, and more of them would not finish sooner.
+	maxLongTasks = 32
+	// maxOrderedWait is the wait after which the newest Task starts first. In a
+	// queue that never drains, the oldest one would start just before its timeout.
+	maxOrderedWait = time.Second
+)
+
 // queueClass selects one of a Group's FIFO queues. They take turns, so a tenant's
 // long statements delay neither its short ones nor the one that has its write lock.
 type queueClass int
@@ -86,11 +95,16 @@ func (g *Group) resetClass(t *Task) {
 	t.class = classNew
 }
 
-// selectTask returns the first Task of the next queue that has one. It requires a waiting Task.
+// selectTask returns a Task of the next queue that has one to run. It requires a waiting Task.
 func (g *Group) selectTask() *Task {
 	for {
 		g.lastClass = (g.lastClass + 1) % classCount
-		if queue := g.queues[g.lastClass]; len(queue) > 0 {
+		queue, isNew := g.queues[g.lastClass], g.lastClass == classNew
+		switch {
+		case len(queue) == 0, isNew && len(g.queues[classLong]) >= maxLongTasks:
+		case isNew && time.Since(queue[0].enqueueTime) > maxOrderedWait:
+			return queue[len(queue)-1]
+		default:
 			return queue[0]
 		}
 	}

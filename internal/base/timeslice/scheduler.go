@@ -120,6 +120,7 @@ func (s *Scheduler) enqueue(t *Task) {
 		g.usedTime = max(g.usedTime, s.virtualTime)
 		s.waiting = append(s.waiting, g)
 	}
+	t.enqueueTime = time.Now()
 	g.queues[t.class] = append(g.queues[t.class], t)
 }
 

@@ -102,7 +102,7 @@ func TestShareDependsOnNeitherTaskCountNorIdleTime(t *testing.T) {
 
 func TestLongTasksDelayNeitherTheLockHolderNorShortTasksOfTheirGroup(t *testing.T) {
 	runWithScheduler(t, 2, func(t *testing.T, f *fixture) {
-		group := f.startScans(128)
+		group := f.startScans(32)
 		time.Sleep(time.Second)
 		require.Zero(t, f.compute(group, 300*time.Microsecond, true))
 		require.LessOrEqual(t, f.compute(group, 300*time.Microsecond, false), 4*time.Millisecond)
@@ -122,6 +122,32 @@ func TestOverloadedGroupFinishesSomeTasksEarly(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second) // Round robin would finish none.
 		require.GreaterOrEqual(t, finishedCount.Load(), int64(16))
+	})
+}
+
+func TestOverloadedGroupStartsFewTasksAndTheNewestFirst(t *testing.T) {
+	runWithScheduler(t, 2, func(t *testing.T, f *fixture) {
+		group := f.NewGroup()
+		ctx, cancelRunning := context.WithCancel(f.ctx)
+		defer cancelRunning()
+		var startedCount atomic.Int64
+		for range 512 {
+			f.workers.Go(func() {
+				var task timeslice.Task
+				task.Start(f.ctx, group)
+				defer task.Finish()
+				task.Poll()
+				for isFirst := startedCount.Add(1) == 1; f.ctx.Err() == nil && (!isFirst || ctx.Err() == nil); task.Poll() {
+					time.Sleep(pollInterval)
+				}
+			})
+			synctest.Wait()
+		}
+		time.Sleep(2 * time.Second)
+		require.InDelta(t, 33, startedCount.Load(), 1)
+		require.Zero(t, f.compute(group, 300*time.Microsecond, true), "the lock holder")
+		time.AfterFunc(time.Millisecond, cancelRunning)
+		require.Less(t, f.compute(group, 300*time.Microsecond, false), 200*time.Millisecond)
 	})
 }
 

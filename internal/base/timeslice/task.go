@@ -38,9 +38,10 @@ type Task struct {
 	sampleTime time.Time
 	runTime    time.Duration // measured only up to shortDuration
 
-	class     queueClass
-	granted   chan struct{}
-	grantTime time.Time
+	class       queueClass
+	granted     chan struct{}
+	enqueueTime time.Time
+	grantTime   time.Time
 }
 
 // Start begins a computation in group, without waiting. The end of ctx ends every wait.
