@@ -2,6 +2,7 @@ package main
 
 import (
 	"log/slog"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -30,6 +31,7 @@ func newNodeCommand() *cobra.Command {
 			slog.SetDefault(slog.New(handler).With("node", settings.NodeID))
 			machine := resource.Capacities{}.ApplyDefaults()
 			go resource.LimitRuntimeMemory(command.Context(), machine.MemoryBytes, engine.GetMappedHeapBytes)
+			go resource.AdjustProcessors(command.Context(), machine.CPUs, engine.CountUnyieldingStatements, runtime.GOMAXPROCS)
 			return node.Run(command.Context(), settings, getVersion(), node.Environment{Capacities: machine})
 		},
 	}

@@ -153,6 +153,7 @@ func (w *watchdog) sampleHeap() {
 	} else if w.isWaiting {
 		w.sampleTimer = nil
 	} else {
+		w.yields.recordSample()
 		w.sampleTimer.Reset(heapSampleInterval)
 	}
 }
@@ -161,6 +162,7 @@ func (w *watchdog) sampleHeap() {
 func (w *watchdog) SetWaiting(isWaiting bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.yields.recordYield()
 	if w.isWaiting = isWaiting; !isWaiting && w.isSampling && w.sampleTimer == nil {
 		w.sampleTimer = time.AfterFunc(heapSampleInterval, w.sampleHeap)
 	}

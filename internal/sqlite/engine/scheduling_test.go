@@ -108,3 +108,32 @@ func TestLongerQueryTimeoutCoversOneStatementAndItsTransaction(t *testing.T) {
 		require.ErrorContains(t, runForDuration(t.Context(), session, time.Minute), "query timeout of 30s")
 	})
 }
+
+// countingRows takes rowDuration for each row, and records the most unyielding statements that it saw.
+type countingRows struct {
+	timedRows
+	maxCount int64
+}
+
+func (r *countingRows) WriteRow(row []engine.Value) error {
+	err := r.timedRows.WriteRow(row)
+	r.maxCount = max(r.maxCount, engine.CountUnyieldingStatements())
+	return err
+}
+
+func TestOnlyAStatementInOneLongInstructionCountsAsUnyielding(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		session := enginetest.Open(t, enginetest.Options{Scheduler: timeslice.NewScheduler(2, nil)}).OpenSession(t)
+		for _, test := range []struct {
+			sql           string
+			rowDuration   time.Duration
+			expectedCount int64
+		}{{thousandRows, time.Millisecond, 0}, {"SELECT 1", time.Second, 1}} {
+			rows := &countingRows{timedRows: timedRows{test.rowDuration}}
+			_, err := session.Execute(t.Context(), &engine.Statement{SQL: test.sql}, rows)
+			require.NoError(t, err)
+			require.Equal(t, test.expectedCount, rows.maxCount, test.sql)
+			require.Zero(t, engine.CountUnyieldingStatements())
+		}
+	})
+}

@@ -30,6 +30,7 @@ type watchdog struct {
 	abortCause error  // not nil once the heap is revoked
 
 	meter       heapMeter
+	yields      yieldMeter
 	isSampling  bool
 	isWaiting   bool        // for a core, so the heap cannot grow
 	sampleTimer *time.Timer // not nil while a sample is scheduled
@@ -65,6 +66,7 @@ func (w *watchdog) disarm() bool {
 	defer w.mutex.Unlock()
 	w.generation++
 	w.isSampling = false
+	w.yields.recordYield()
 	return w.abortCause == nil
 }
 
