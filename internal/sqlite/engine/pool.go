@@ -59,7 +59,10 @@ func (s *Session) acquireConnection(ctx context.Context) error {
 			return failure.Errorf(failure.RateLimited, "all %d connections of the database are in use", cap(class.permits))
 		}
 	}
-	s.running.task.Poll() // Opening a connection takes longer than a short statement.
+	// Opening a connection takes longer than a short statement, and a whole queue can time out at once.
+	if err := s.running.Err(); err != nil {
+		return err
+	}
 	acquired, err := s.database.obtainConnection(class.owner, s.holdsWriterSlot)
 	if err == nil {
 		s.connection, acquired.session = acquired, s

@@ -86,14 +86,16 @@ func TestQueuedStatementsEndAtTheirTimeout(t *testing.T) {
 		})
 		startTime := time.Now()
 		var scans sync.WaitGroup
-		for range 8 {
+		for range 64 {
 			session := fixture.OpenSession(t)
 			scans.Go(func() {
 				assert.ErrorContains(t, runForDuration(t.Context(), session, 300*time.Millisecond), "query timeout of 200ms")
 			})
+			synctest.Wait()
 		}
 		scans.Wait()
 		require.Less(t, time.Since(startTime), 201*time.Millisecond)
+		require.Less(t, fixture.Database.Stats().ConnectionsOpened, uint64(64), "the statements that never started")
 		require.NoError(t, runForDuration(t.Context(), fixture.OpenSession(t), 100*time.Millisecond))
 	})
 }
