@@ -35,3 +35,17 @@ func TestFailedReplayOnDamagedFilesReportsTheDamageOfTheBackup(t *testing.T) {
 		require.Error(f.t, f.checkTxids(5))
 	})
 }
+
+func TestVerificationHealsAPageOfTheFileThatMemoryHides(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		path := f.owner.ListFiles("tenants/" + f.id.String() + "/database.sqlite")[0]
+		require.NoError(f.t, f.owner.Disk.FlipByte(path, 3)) // Page 1 has changed since the checkpoint.
+		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
+
+		bringBack := f.takeDown(f.owner)
+		f.damageOnlySnapshot()
+		bringBack()
+		f.requireRowCount(f.admin, 3)
+	})
+}

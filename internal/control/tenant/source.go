@@ -47,9 +47,14 @@ func (s source) ReleaseLog(through chain.Txid) { s.retention.coveredTxid.Store(u
 
 func (s source) Directory() string { return s.executor.local.getDirectory() }
 
+// VerifyLocal checkpoints first: a page in memory hides damage to the stored one, which a replay of the log needs.
 func (s source) VerifyLocal(ctx context.Context) error {
 	return s.database.withPages(ctx, func(pages *pagestore.Store) error {
-		err := pages.Verify(ctx)
+		err := pages.Checkpoint(ctx)
+		if !errors.Is(err, pagestore.ErrDamaged) {
+			// The page store retries a checkpoint that fails for another reason, such as a full disk.
+			err = pages.Verify(ctx)
+		}
 		if errors.Is(err, pagestore.ErrDamaged) {
 			return s.database.rebuild(ctx, pages, err)
 		}
