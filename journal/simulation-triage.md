@@ -34,6 +34,7 @@ Instead of waiting for further seeds, each delete and overwrite of local files w
 | Finding | Fix | Test |
 |-|-|-|
 | A former owner's cleanup, an eviction and a replacement removed views unread. | All call `removeViews`, as a load does. | `TestFormerOwnerSetsAsideAView…`, `TestReplacementSetsAsideAView…` |
+| A failed generation removed its view although a checkpoint had passed it. | A background task reads its state back first. | `TestFailedGenerationSetsAsideAView…` |
 | A replay dropped a lost checkpoint if the log reached the head, or if the owner's own files were rolled back. | The checkpoint is read back whenever a generation starts above it. An owner checkpoints before each generation, so a normal restart pays nothing. | `TestReplayToTheHead…`, `TestOwnerSetsAsideRolledBack…` |
 | A former owner's proof could skip its checkpoint through merged pages, if the log did not continue the files. | That checkpoint is read back too. | None |
 | The oracle did not count a salvaged view, so seed 17062 would have failed again. | It does after a disk action, if the file has the view's checksum. | `TestSalvagedFileReplacesAView…` |

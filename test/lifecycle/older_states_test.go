@@ -1,6 +1,8 @@
 package lifecycle_test
 
 import (
+	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -13,6 +15,9 @@ import (
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
+// spillingInsert spills to disk, so it is checkpointed at once.
+const spillingInsert = "INSERT INTO items VALUES (zeroblob(9000000))"
+
 // createLostView leaves the only copy of txid 4 in a snapshot view of f.owner, which is down and whose
 // checkpoint is the restorable txid 5. It returns the node that serves the tenant.
 func (f *fixture) createLostView() (successor *cluster.Machine, bringBack func()) {
@@ -21,7 +26,7 @@ func (f *fixture) createLostView() (successor *cluster.Machine, bringBack func()
 	f.refuseUploads("/snapshots/")
 	waitForSnapshot := startCall(func() (adminapi.TenantStatus, error) { return f.admin.SnapshotTenant(f.ctx, name) })
 	time.Sleep(time.Second)
-	f.commit("INSERT INTO items VALUES (zeroblob(9000000))") // A spilled transaction is checkpointed at once.
+	f.commit(spillingInsert)
 	bringBack = f.takeDown(f.owner)
 	require.Error(f.t, waitForSnapshot())
 	f.refuseUploads()
@@ -95,5 +100,29 @@ func TestOwnerSetsAsideRolledBackFilesThatTheBackupLacks(t *testing.T) {
 		bringBack()
 		f.requireRowCount(f.admin, 5)
 		f.requireSalvagedTxid(f.owner, 4)
+	})
+}
+
+func TestFailedGenerationSetsAsideAViewThatTheBackupLacks(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		f.damageOnlySnapshot()
+		f.refuseUploads("/manifest")
+		ctx, cancel := context.WithCancel(f.ctx)
+		waitForSnapshot := startCall(func() (adminapi.TenantStatus, error) { return f.admin.SnapshotTenant(ctx, name) })
+		time.Sleep(100 * time.Millisecond)
+		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, spillingInsert))
+		time.Sleep(100 * time.Millisecond)
+		cancel()
+		require.Error(f.t, waitForSnapshot())
+		time.Sleep(time.Minute)
+		f.refuseUploads()
+		f.requireSalvagedTxid(f.owner, 4)
+		f.waitUntil(func() error {
+			if paths := f.owner.ListFiles("tenants/" + f.id.String() + "/pages-view-"); len(paths) > 0 {
+				return fmt.Errorf("the view files %q remain", paths)
+			}
+			return nil
+		})
 	})
 }

@@ -3,9 +3,12 @@ package tenant
 import (
 	"context"
 	"errors"
+	"io/fs"
+	"log/slog"
 
 	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
@@ -32,10 +35,45 @@ func (s source) OpenSnapshotView(ctx context.Context, generationID string) (back
 	return view, err
 }
 
+// RemoveSnapshotView leaves a view that may be the last copy of its state to a background task,
+// because the caller may hold the manifest's lock, and the proof waits for the store.
 func (s source) RemoveSnapshotView(generationID string) error {
 	return s.database.withPages(s.host.tasks.Context(), func(pages *pagestore.Store) error {
-		return pages.RemoveSnapshotView(generationID)
+		if !s.mayBeLastCopy(pages, generationID) {
+			return pages.RemoveSnapshotView(generationID)
+		}
+		s.host.tasks.Go(func(ctx context.Context) { s.removeViewWithProof(ctx, pages, generationID) })
+		return nil
 	})
+}
+
+// mayBeLastCopy reports whether neither the checkpoint nor a committed snapshot has the state of a view.
+func (s source) mayBeLastCopy(pages *pagestore.Store, generationID string) bool {
+	view, err := pages.OpenSnapshotView(generationID)
+	if err != nil {
+		return false
+	}
+	defer view.Close()
+	tenantBackup := s.getBackup()
+	if tenantBackup == nil || view.Position().Txid == pages.CheckpointedTxid() {
+		return false
+	}
+	generation := tenantBackup.Manifest().FindGeneration(generationID)
+	return generation == nil || generation.Snapshot == nil
+}
+
+// removeViewWithProof retries while pages is open. A view that outlasts it is removed at the next load.
+func (s source) removeViewWithProof(ctx context.Context, pages *pagestore.Store, generationID string) {
+	for s.database.getOpenPages() == pages {
+		err := s.executor.local.setAsideUniqueView(ctx, pages, generationID)
+		if err == nil {
+			err = pages.RemoveSnapshotView(generationID)
+		}
+		if err == nil || errors.Is(err, fs.ErrNotExist) || !contextutil.Sleep(ctx, maxCleanupDelay) {
+			return
+		}
+		slog.Warn("removing an obsolete snapshot view failed", "tenant", s.name, "error", err)
+	}
 }
 
 func (s source) ReadRecords(after, through chain.Txid) (chain.Records, bool) {
