@@ -113,6 +113,8 @@ func TestExpiredGenerationsRebuildTheSnapshotThatReplacedThem(t *testing.T) {
 		// The orphan sweep, whose phase is random, may just have found the replaced chunk.
 		for _, garbage := range d.tenant.Manifest().Garbage {
 			require.Equal(t, manifest.Garbage{RemovedAt: garbage.RemovedAt, Keys: []string{damagedKey}}, garbage)
+			advanceClock(2 * options.GCGrace)
+			require.Empty(t, d.tenant.Manifest().Garbage)
 		}
 	})
 }
