@@ -34,12 +34,15 @@ Instead of waiting for further seeds, each delete and overwrite of local files w
 | Finding | Fix | Test |
 |-|-|-|
 | A former owner's cleanup, an eviction and a replacement removed views unread. | All call `removeViews`, as a load does. | `TestFormerOwnerSetsAsideAView…`, `TestReplacementSetsAsideAView…` |
+| A failed generation removed its view although a checkpoint had passed it. | A background task reads its state back first. | `TestFailedGenerationSetsAsideAView…` |
 | A replay dropped a lost checkpoint if the log reached the head, or if the owner's own files were rolled back. | The checkpoint is read back whenever a generation starts above it. An owner checkpoints before each generation, so a normal restart pays nothing. | `TestReplayToTheHead…`, `TestOwnerSetsAsideRolledBack…` |
 | A former owner's proof could skip its checkpoint through merged pages, if the log did not continue the files. | That checkpoint is read back too. | None |
 | The oracle did not count a salvaged view, so seed 17062 would have failed again. | It does after a disk action, if the file has the view's checksum. | `TestSalvagedFileReplacesAView…` |
 | The end time of a range before a lost pack did not restore, and neither did a fork's creation time. | A time before the recorded start of a lost range selects the commit before it. | `TestTimesOfTheRangeBeforeALostPackRestore` |
 
 Reading back the checkpoint before every replay was rejected: it costs a restore of each database at each restart. A wrong guess: only forks were thought to list a failing time, but the test's control case failed too. Resolving a commit's own time to that commit was tried first. The format allows equal times, and four tests refused it.
+
+Seed 222307 (`tenant_unprotected`) flipped page 1 of a database file while memory held a later version. Two verifications passed, since they hashed the live state. After a crash the log could not be replayed on that page, and the only snapshot was damaged too. A verification now checkpoints first. Hashing the checkpointed state instead would find the damage, but would then rebuild from the backup what memory still has.
 
 ## What remains
 
