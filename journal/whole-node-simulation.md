@@ -101,3 +101,11 @@ A wrong guess: the `undo_failed` above was first taken for a false alarm, becaus
 | 6515 | False alarm. The oracle took a checkpoint for the loss of the file, although this one ended at the undo point. | It applies the real header write and scans the result. |
 
 A test of seed 2236 on four whole nodes passed without the fix, probably because each survivor there probes the owner, as its monitor or to replace it as a replica. The regression test uses the forwarder alone.
+
+## Rolled-back disks and undo points
+
+| Seed | Cause | Change |
+|-|-|-|
+| 2460, 14789 | A rollback brought back files from before an in-place restore, whose earlier history was damaged in the store. The owner replayed over them without a proof. | Covered by the read-back of files that precede a generation, which landed after that run. |
+| 10838 | The same, but every snapshot was damaged, so the read-back leads to the last-resort replay, which overwrote the undo point. | The files are copied to `salvaged/` first. So is a checkpoint if the backup lacks both it and the end of the log. The oracle counts that copy by its checksum. |
+| 223811 | False alarm. A torn upload was deleted by a fault and uploaded again. Undoing that recent damage put the torn bytes over the intact segment. | The oracle counts the store as it is and after each step of the undoing. |

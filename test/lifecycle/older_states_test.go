@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/tools/emulator"
@@ -125,4 +126,34 @@ func TestFailedGenerationSetsAsideAViewThatTheBackupLacks(t *testing.T) {
 			return nil
 		})
 	})
+}
+
+func TestReplayThatNoSnapshotCanReplaceSetsAsideTheStateBeforeAnInPlaceRestore(t *testing.T) {
+	for _, source := range []string{"segments", "log"} {
+		t.Run(source, func(t *testing.T) {
+			runScenario(t, func(f *fixture) {
+				f.createTenant(3)
+				time.Sleep(2 * config.Default().IdleTimeout) // The files are checkpointed at txid 4.
+				image, snapshotKeys := f.owner.Disk.CaptureImage(), f.listKeys(manifest.KindSnapshot)
+				f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(2)))
+				f.insertRows(1)
+				time.Sleep(time.Second) // The new generation's snapshot is committed.
+				snapshotKeys = append(snapshotKeys, f.listKeys(manifest.KindSnapshot)...)
+				if source == "segments" {
+					f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+					f.takeDown(f.owner)()
+					time.Sleep(2 * config.Default().IdleTimeout) // The log of the first epoch is removed.
+				}
+				paths := f.owner.ListFiles("tenants/" + f.id.String() + "/database")
+				bringBack := f.takeDown(f.owner)
+				f.damageObjects(emulator.DamageDelete, snapshotKeys...)
+				for _, path := range paths {
+					require.NoError(f.t, f.owner.Disk.RestoreFile(image, path))
+				}
+				bringBack()
+				f.requireRowCount(f.admin, 2)
+				f.requireSalvagedTxid(f.owner, 4)
+			})
+		})
+	}
 }

@@ -99,8 +99,12 @@ func (c *localCopy) setAsideFiles(txid chain.Txid) error {
 
 // prepareSalvagePath returns, and logs, a new path in SalvagedDirectory for a database at txid.
 func (c *localCopy) prepareSalvagePath(txid chain.Txid) (string, error) {
+	return c.prepareSalvagePathWithSuffix(txid, strings.ToLower(rand.Text()[:8]))
+}
+
+func (c *localCopy) prepareSalvagePathWithSuffix(txid chain.Txid, suffix string) (string, error) {
 	directory := filepath.Join(c.host.Config.DataDir, SalvagedDirectory)
-	path := filepath.Join(directory, fmt.Sprintf("%s-%d-%s.sqlite", c.id, txid, strings.ToLower(rand.Text()[:8])))
+	path := filepath.Join(directory, fmt.Sprintf("%s-%d-%s.sqlite", c.id, txid, suffix))
 	if err := vfs.CreateDirectory(c.host.FS, directory); err != nil {
 		return "", err
 	}

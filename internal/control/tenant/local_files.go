@@ -69,6 +69,9 @@ func (f localFiles) open(ctx context.Context, head chain.Position, reuse bool) (
 func (f localFiles) replayWithoutProof(
 	ctx context.Context, head chain.Position, backupDamage error,
 ) (*pagestore.Store, error) {
+	if err := f.copyFilesBeforeGeneration(ctx, head); err != nil {
+		return nil, err
+	}
 	f.skipsProof = true
 	pages, err := f.openExisting(ctx, head)
 	if !needsRestore(err) {
@@ -76,6 +79,21 @@ func (f localFiles) replayWithoutProof(
 	}
 	slog.Warn("the local files cannot replace a damaged backup", "tenant_id", f.local.id, "error", err)
 	return nil, backupDamage
+}
+
+// copyFilesBeforeGeneration copies the checkpoint to SalvagedDirectory if a generation starts between it and head.
+// The replay may then pass an in-place restore, whose undo would have no other copy.
+func (f localFiles) copyFilesBeforeGeneration(ctx context.Context, head chain.Position) error {
+	pages, err := f.local.openPages()
+	if needsRestore(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if f.current != nil && maySkipState(f.current, pages.Position().Txid, head.Txid) {
+		err = f.local.copyCheckpoint(ctx, pages)
+	}
+	return errors.Join(err, pages.Close())
 }
 
 func needsRestore(err error) bool {
@@ -119,7 +137,7 @@ func (f localFiles) replay(ctx context.Context, pages *pagestore.Store, head cha
 	last, _ := log.ReadLastPosition(head.Txid)
 	if records, ok := log.ReadRecords(pages.Position().Txid, last.Txid); ok {
 		if !f.skipsProof && pages.Position().Txid < last.Txid {
-			if err := f.checkCheckpoint(ctx, pages.Position(), last); err != nil {
+			if err := f.checkCheckpoint(ctx, pages, last); err != nil {
 				return err
 			}
 		}
@@ -161,18 +179,22 @@ func (f localFiles) replay(ctx context.Context, pages *pagestore.Store, head cha
 	return pages.Checkpoint(ctx)
 }
 
-// checkCheckpoint returns errUniqueFiles if the backup has last, the end of the log, but lacks checkpoint.
+// checkCheckpoint returns errUniqueFiles if the backup has last, the end of the log, but lacks the
+// checkpoint of pages. If it lacks both, the checkpoint is copied to SalvagedDirectory.
 // An owner checkpoints before it starts a generation, so only files that were rolled back, or that
 // another owner has overtaken, cost a proof.
-func (f localFiles) checkCheckpoint(ctx context.Context, checkpoint, last chain.Position) error {
+func (f localFiles) checkCheckpoint(ctx context.Context, pages *pagestore.Store, last chain.Position) error {
+	checkpoint := pages.Position()
 	if f.current == nil || !maySkipState(f.current, checkpoint.Txid, last.Txid) {
 		return nil
 	}
 	if state, err := f.local.classifyPosition(ctx, checkpoint); err != nil || state != lifecycle.CopyUnique {
 		return err
 	}
-	if state, err := f.local.classifyPosition(ctx, last); err != nil || state == lifecycle.CopyUnique {
+	if state, err := f.local.classifyPosition(ctx, last); err != nil {
 		return err
+	} else if state == lifecycle.CopyUnique {
+		return f.local.copyCheckpoint(ctx, pages)
 	}
 	return errUniqueFiles
 }

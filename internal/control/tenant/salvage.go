@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"path/filepath"
@@ -84,6 +85,29 @@ func (c *localCopy) setAsideUniqueFiles(ctx context.Context, head chain.Position
 		return err
 	}
 	return c.setAsideFiles(position.Txid)
+}
+
+// copyCheckpoint copies the database file of pages, to which nothing was applied, to SalvagedDirectory.
+// The name ends with its checksum, so that a load that fails repeatedly leaves one copy.
+func (c *localCopy) copyCheckpoint(ctx context.Context, pages *pagestore.Store) error {
+	if err := pages.Verify(ctx); errors.Is(err, pagestore.ErrDamaged) {
+		return nil // A damaged file is no copy.
+	} else if err != nil {
+		return err
+	}
+	path, err := c.prepareSalvagePathWithSuffix(pages.Position().Txid, pages.Position().Checksum.String())
+	if err != nil {
+		return err
+	}
+	source, err := vfs.Open(c.host.FS, c.getPath(pagestore.DatabaseFileName))
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	return vfs.ReplaceFile(c.host.FS, path, func(file vfs.File) error {
+		_, err := io.Copy(file, source)
+		return err
+	})
 }
 
 // removeViews leaves the checkpoint as the only state of the files. It must precede their deletion, replacement

@@ -80,6 +80,7 @@ func (s diskScan) scanDatabase(directory string) {
 	if position := pages.Position(); !s.contradictsStore(tenant, position) && pages.Verify(context.Background()) == nil {
 		s.checkpoints[tenant] = position.Txid
 		s.copies.addDatabase(point{tenant, position.Txid})
+		s.fileChecksums[point{tenant, position.Txid}] = position.Checksum
 	}
 	for _, name := range pages.SnapshotViewNames() {
 		view, err := pages.OpenSnapshotView(name)
@@ -89,18 +90,21 @@ func (s diskScan) scanDatabase(directory string) {
 		at := point{tenant, view.Position().Txid}
 		if !s.snapshotted[at] && !s.contradictsStore(tenant, view.Position()) && isSourceIntact(view) {
 			s.copies.addDatabase(at)
-			s.viewChecksums[at] = view.Position().Checksum
+			s.fileChecksums[at] = view.Position().Checksum
 		}
 		_ = view.Close() // It only releases a reference.
 	}
 }
 
-// addSalvagedViews adds the snapshot views of which disk has an intact file in salvaged/.
-func (k *knowledge) addSalvagedViews(disk *memfs.Disk, copies graph) {
+// addSalvagedFiles adds the states of databases and snapshot views of which disk has an intact file in salvaged/.
+func (k *knowledge) addSalvagedFiles(disk *memfs.Disk, copies graph) {
 	clone := disk.Clone()
-	for at, checksum := range k.viewChecksums {
-		for _, filePath := range clone.ListFiles() {
-			if !strings.Contains(filePath, fmt.Sprintf("/salvaged/%s-%d-", at.tenant, at.txid)) || path.Ext(filePath) != ".sqlite" {
+	for _, filePath := range clone.ListFiles() {
+		if !strings.Contains(filePath, "/salvaged/") || path.Ext(filePath) != ".sqlite" {
+			continue
+		}
+		for at, checksum := range k.fileChecksums {
+			if !strings.HasPrefix(path.Base(filePath), fmt.Sprintf("%s-%d-", at.tenant, at.txid)) {
 				continue
 			}
 			file, err := vfs.ReadFile(clone.NewProcess(nil), filePath)

@@ -30,8 +30,9 @@
 //	source of a fork          while the fork's manifest depends on it, which keeps it pinned
 //	database file             always, at its checkpoint, if every page matches its checksum
 //
-// An action on a disk may leave the state of a view in a file in salvaged/, if
-// that has the view's checksum. Memory is no copy. If no copy of a manifest is valid, its last known content applies.
+// An action on a disk may leave the state of a view or database in salvaged/, if
+// that has the state's checksum. Memory is no copy. If no copy of a manifest is
+// valid, its last known content applies.
 //
 // # Actions
 //

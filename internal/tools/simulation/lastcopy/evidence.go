@@ -69,14 +69,17 @@ func (o *Oracle) listRecentDamage() []*recentDamage {
 	return o.recentDamage
 }
 
-// undoObjectDamage returns objects as they would be without the recent damage.
-func (o *Oracle) undoObjectDamage(objects bucket) bucket {
-	undone := maps.Clone(objects)
+// undoObjectDamage returns a copy of objects, and one more after each recent damage is undone, latest first.
+// Each counts: what a damage replaced may be a torn upload, which a later upload has made whole.
+func (o *Oracle) undoObjectDamage(objects bucket) []bucket {
+	states := []bucket{maps.Clone(objects)}
 	for _, damage := range slices.Backward(o.listRecentDamage()) {
 		// A register copy that is valid now was rewritten after the damage.
 		if damage.object != nil && damage.object != absentObject && objects.getObject(damage.key).getRevision() == 0 {
+			undone := maps.Clone(states[len(states)-1])
 			undone[damage.key] = damage.object
+			states = append(states, undone)
 		}
 	}
-	return undone
+	return states
 }

@@ -11,7 +11,10 @@ import (
 )
 
 func (o *Oracle) judgeAction(change action) {
-	before, after := o.known.scanStore(change.objectsBefore), o.known.scanStore(change.objectsAfter)
+	before, after := o.known.scanStore(change.objectsBefore), graph{}
+	for _, objects := range change.objectsAfter {
+		maps.Copy(after, o.known.scanStore(objects))
+	}
 	defer o.reportUndoPoints()
 	if !o.mayLosePoints(change, before, after) {
 		return
@@ -57,7 +60,7 @@ func (o *Oracle) addDiskCopies(change action, before, after graph) {
 	scanNode := func(node string, disk *memfs.Disk) (diskBefore, diskAfter graph) {
 		if node == change.node {
 			diskBefore, diskAfter = o.scanAction(change, disk, "/")
-			o.known.addSalvagedViews(disk, diskAfter)
+			o.known.addSalvagedFiles(disk, diskAfter)
 			return diskBefore, diskAfter
 		}
 		unchanged := o.known.scanDisk(disk, "/")

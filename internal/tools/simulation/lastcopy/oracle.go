@@ -82,10 +82,11 @@ func New(options Options) *Oracle {
 
 // action is a destructive action, with the state before and after it.
 type action struct {
-	kind        Kind
-	description string
-	// objectsAfter has the recent damage undone.
-	objectsBefore, objectsAfter bucket
+	kind          Kind
+	description   string
+	objectsBefore bucket
+	// objectsAfter holds the store after the action: as it is, then with more and more of the recent damage undone.
+	objectsAfter []bucket
 	// An action on a disk has its node, the directory that it changes, its effect, and the points of the copies that it destroys.
 	node, directory string
 	apply           func(*memfs.Process)
@@ -106,12 +107,14 @@ func (o *Oracle) BeforeReplace(event emulator.ReplaceEvent) {
 	}
 	change := action{kind: KindObject, description: fmt.Sprintf("%s %s %s", event.Client, verb, key), objectsBefore: o.readStore()}
 	change.objectsAfter = o.undoObjectDamage(change.objectsBefore)
-	change.objectsAfter[key] = next
+	for _, objects := range change.objectsAfter {
+		objects[key] = next
+	}
 	o.recentDamage = slices.DeleteFunc(o.recentDamage, func(damage *recentDamage) bool { return damage.key == key })
 	if registerKey := getRegisterKey(key); registerKey != "" {
 		change.kind = KindReference
-		hadValidCopy := change.objectsBefore.findNewestCopy(registerKey) != absentObject
-		if hadValidCopy && change.objectsAfter.findNewestCopy(registerKey) == absentObject {
+		hasValidCopy := func(objects bucket) bool { return objects.findNewestCopy(registerKey) != absentObject }
+		if hasValidCopy(change.objectsBefore) && !slices.ContainsFunc(change.objectsAfter, hasValidCopy) {
 			o.options.Report(Violation{KindRegister, change.description + ", which leaves the register without a valid copy"})
 		}
 	}

@@ -269,3 +269,58 @@ func TestSalvagedFileReplacesAViewOnlyIfItHasItsState(t *testing.T) {
 		})
 	}
 }
+
+func TestUndoingDamageDoesNotReplaceALaterUploadWithATornOne(t *testing.T) {
+	for _, isDamagedAgain := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			f.installDatabase(f.files, 0)
+			key := f.getFirstChunkKey()
+			intact, err := f.store.Get(t.Context(), key)
+			require.NoError(t, err)
+			f.damageObject(key, emulator.DamageTruncate)
+			time.Sleep(2 * evidenceWindow)
+			f.damageObject(key, emulator.DamageDelete)
+			_, err = f.store.Put(t.Context(), key, intact.Data, objectstore.PutOptions{})
+			require.NoError(t, err)
+			if isDamagedAgain {
+				f.damageObject(key, emulator.DamageFlip)
+			}
+
+			f.removeDirectory(f.getTenantDirectory())
+			require.Empty(t, f.violations)
+		})
+	}
+}
+
+func TestRecentDamageDoesNotExcuseOlderDamageOfTheSameObject(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.installDatabase(f.files, 0)
+		f.damageObject(f.getFirstChunkKey(), emulator.DamageTruncate)
+		time.Sleep(2 * evidenceWindow)
+		f.damageObject(f.getFirstChunkKey(), emulator.DamageDelete)
+
+		f.removeDirectory(f.getTenantDirectory())
+		require.Len(t, f.violations, 1)
+	})
+}
+
+func TestSalvagedFileKeepsAnUndoPointOnlyIfItHasTheOverwrittenState(t *testing.T) {
+	for salvagedTxid, expectedViolationCount := range map[chain.Txid]int{1: 0, 3: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t)
+			f.publishPack(0, 3, nil)
+			f.startGeneration(manifest.ReasonRestore, 3, nil)
+			f.installDatabase(f.files, 1)
+			f.damageObject(f.getFirstChunkKey(), emulator.DamageFlip)
+			time.Sleep(2 * evidenceWindow)
+
+			require.NoError(t, vfs.CreateDirectory(f.files, "/data/salvaged"))
+			path := "/data/salvaged/" + f.tenant.String() + "-1-random.sqlite"
+			require.NoError(t, vfs.WriteFile(f.files, path, state(salvagedTxid).encodeFile()))
+			f.checkpointThrough(3, "")
+			require.Len(t, f.violations, expectedViolationCount)
+		})
+	}
+}

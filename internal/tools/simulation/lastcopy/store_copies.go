@@ -20,8 +20,8 @@ type knowledge struct {
 	checksums map[point]chain.Checksum
 	// These hold the points that an intact piece, a committed segment or a committed snapshot has held.
 	published, compacted, snapshotted map[point]bool
-	// viewChecksums identifies the states of the intact snapshot views that a disk has held.
-	viewChecksums map[point]chain.Checksum
+	// fileChecksums identifies the states of the intact databases and snapshot views that a disk has held.
+	fileChecksums map[point]chain.Checksum
 	// undoPoints holds the point before each in-place restore.
 	undoPoints map[point]bool
 }
@@ -30,7 +30,7 @@ func newKnowledge() *knowledge {
 	return &knowledge{
 		manifests: map[string]*manifest.Manifest{}, pieces: map[string][]pack.Event{}, checksums: map[point]chain.Checksum{},
 		published: map[point]bool{}, compacted: map[point]bool{}, snapshotted: map[point]bool{}, undoPoints: map[point]bool{},
-		viewChecksums: map[point]chain.Checksum{},
+		fileChecksums: map[point]chain.Checksum{},
 	}
 }
 
