@@ -49,7 +49,7 @@ func sendRequest(t *testing.T, connection net.Conn, target string) int {
 	t.Helper()
 	_, err := fmt.Fprintf(connection, "GET %s HTTP/1.1\r\nHost: node\r\n\r\n", target)
 	require.NoError(t, err)
-	response, err := http.ReadResponse(bufio.NewReader(connection), nil) //nolint:bodyclose // A held body never ends.
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
 	require.NoError(t, err)
 	return response.StatusCode
 }

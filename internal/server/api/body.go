@@ -113,10 +113,30 @@ func (h *Handler) bufferSQLBody(c *call) error {
 			return err
 		}
 	}
-	if errors.Is(reader.err, io.EOF) {
+	if c.hasWholeBody = errors.Is(reader.err, io.EOF); c.hasWholeBody {
 		return nil
 	}
 	return reader.err
+}
+
+// discardRefusedBody reads the rest of a SQL request that was refused with err. Closing the connection
+// with unread data would reset it, and the client could not tell that the request had no effect.
+func (h *Handler) discardRefusedBody(c *call, err error) {
+	if c.endpoint.body != hranaBody || c.hasWholeBody || failure.CodeOf(err) != failure.RateLimited {
+		return
+	}
+	if c.body = nil; c.request.Header.Get("Expect") != "" {
+		return // The client may be waiting for permission to send the body.
+	}
+	reader := &bodyReader{call: c, limit: h.options.Config.MaxRequestBytes}
+	for reader.err == nil {
+		if _, err := io.CopyN(io.Discard, reader, bodyPieceBytes); err == nil {
+			c.decoding.Start(c.getContext(), h.limits.getCPUShare(c.getScope()))
+			c.decoding.MarkLong()
+			c.decoding.Poll() // Each piece waits for its tenant's turn.
+			c.decoding.Finish()
+		}
+	}
 }
 
 // readLargeBody reads the rest of the body. Touching new memory costs more than

@@ -28,6 +28,8 @@ type call struct {
 	query    url.Values
 	// body is the whole request body, except for an import, which streams.
 	body []byte
+	// hasWholeBody is set once the body of a SQL request has been read.
+	hasWholeBody bool
 	// isBodyConsumed is set once reading an import has begun, after which it cannot go to another node.
 	isBodyConsumed atomic.Bool
 	reservations   []reservation

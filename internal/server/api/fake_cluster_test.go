@@ -76,7 +76,7 @@ func startCluster(t testing.TB, nodeCount int, overrides ...string) *fakeCluster
 		require.NoError(t, getError(membership.Register(t.Context(), func(*cluster.Record) {})))
 		node.handler = NewHandler(Options{
 			Backend: node, Config: settings, Membership: membership,
-			Resources: resource.Account{Memory: resource.NewPool(resource.Memory, 1<<30)},
+			Resources: resource.NewAccount(resource.Capacities{CPUs: 2, MemoryBytes: 4 << 30, Descriptors: 1 << 16}),
 			BucketKey: func(key string) string { return "prefix/" + key },
 			Metrics:   metrics.NewExporter(func() metrics.Snapshot { return metrics.Snapshot{} }),
 		})

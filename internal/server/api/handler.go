@@ -134,6 +134,7 @@ func (h *Handler) registerEndpoint(route endpoint) {
 		startTime := time.Now()
 		c := &call{writer: responseWriter{ResponseWriter: writer}, request: request, endpoint: &route, tenantName: request.PathValue("name")}
 		if err := h.serveCall(c); err != nil {
+			h.discardRefusedBody(c, err)
 			h.writeError(c, err)
 		}
 		if h.options.Metrics != nil && !c.fromPeer {

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"bufio"
 	"fmt"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -56,4 +58,28 @@ func TestEntryNodeAndOwnerEachChargeARequest(t *testing.T) {
 		require.NoError(t, getError(nodes[0].admin.ExecuteSQL(t.Context(), "shop", "SELECT ?", make([]byte, 400_000))))
 		waitUntilReserved(t, memory, 0, 0)
 	}
+}
+
+func TestForwardingReservesADescriptor(t *testing.T) {
+	nodes := startCluster(t, 2).nodes
+	nodes[0].createTenant("local")
+	nodes[1].createTenant("remote")
+	nodes[0].handler.options.Resources.Descriptors.SetCapacity(0)
+	requireCode(t, failure.RateLimited, getError(nodes[0].admin.ExecuteSQL(t.Context(), "remote", "SELECT 1")))
+	require.NoError(t, getError(nodes[0].admin.ExecuteSQL(t.Context(), "local", "SELECT 1")))
+}
+
+func TestRefusalReachesAClientThatWritesItsWholeBodyFirst(t *testing.T) {
+	const bodyBytes = 30 << 20
+	node := startCluster(t, 1).nodes[0]
+	node.handler.options.Resources.Memory.SetCapacity(8 << 20)
+	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", node.server.Listener.Addr().String())
+	require.NoError(t, err)
+	defer connection.Close()
+	_, err = fmt.Fprintf(connection, "POST /db/shop/v3/pipeline HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\n"+
+		"Content-Length: %d\r\n\r\n%s", adminToken, bodyBytes, strings.Repeat(" ", bodyBytes))
+	require.NoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusTooManyRequests, response.StatusCode)
 }

@@ -32,6 +32,11 @@ func (h *Handler) forwardCall(c *call, target peer.Address) error {
 	if c.fromPeer {
 		return failure.Errorf(failure.NotOwner, "node %s is not the owner", h.options.Config.NodeID)
 	}
+	descriptor, err := h.options.Resources.Descriptors.Reserve(c.getOwner(), 1)
+	if err != nil {
+		return err
+	}
+	defer descriptor.Release()
 	// The response is charged first, because a refusal after the request was sent could hide a commit.
 	usedBytes := c.memory.GetUsedBytes()
 	if err := c.memory.Charge(int64(len(copyBuffer{}))); err != nil {

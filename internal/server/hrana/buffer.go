@@ -3,10 +3,17 @@ package hrana
 import (
 	"io"
 	"slices"
+	"sync"
 )
 
 // chunkBytes is the size at which a responseBuffer starts a new chunk.
 const chunkBytes = 60 << 10
+
+// pooledChunk has room for what is written between two calls of rotateTail.
+type pooledChunk [chunkBytes + 4<<10]byte
+
+// chunkPool keeps refused and sent responses from doubling the heap as garbage.
+var chunkPool = sync.Pool{New: func() any { return new(pooledChunk) }}
 
 // responseBuffer holds a response in chunks, so that growth neither copies it nor needs twice its size.
 type responseBuffer struct {
@@ -33,7 +40,7 @@ func (b *responseBuffer) getLastByte() byte {
 // rotateTail turns the tail into a chunk if byteCount more bytes would take it beyond chunkBytes.
 func (b *responseBuffer) rotateTail(byteCount int) {
 	if len(b.tail) > 0 && len(b.tail)+byteCount > chunkBytes {
-		b.appendChunk(make([]byte, 0, chunkBytes+4<<10)) // The excess is for what is written between two calls.
+		b.appendChunk(chunkPool.Get().(*pooledChunk)[:0])
 	}
 }
 
@@ -54,6 +61,9 @@ func (b *responseBuffer) removeTail() {
 // truncate discards everything after length bytes.
 func (b *responseBuffer) truncate(length int) {
 	for length < b.chunkLength {
+		if cap(b.tail) == len(pooledChunk{}) {
+			chunkPool.Put((*pooledChunk)(b.tail[:cap(b.tail)]))
+		}
 		b.removeTail()
 	}
 	b.tail = b.tail[:length-b.chunkLength]

@@ -57,7 +57,7 @@ func newEncoder(maxBytes int, isCursor bool, memory *resource.Allowance, prepaid
 }
 
 func (e *encoder) release() {
-	if len(e.chunks) == 0 && cap(e.tail) <= maxPooledBufferBytes {
+	if e.truncate(0); cap(e.tail) <= maxPooledBufferBytes {
 		e.memory = nil
 		encoderPool.Put(e)
 	}

@@ -128,5 +128,7 @@ func writeResponse(writer http.ResponseWriter, status int, body *responseBuffer)
 	header["Content-Type"] = jsonContentType
 	header["Content-Length"] = []string{strconv.Itoa(body.getLength())}
 	writer.WriteHeader(status)
-	_ = body.writeTo(writer) // fails only if the client has disconnected
+	if body.writeTo(writer) != nil {
+		*body = responseBuffer{} // The client has disconnected, but HTTP/2 may still be reading a chunk.
+	}
 }

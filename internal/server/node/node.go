@@ -112,6 +112,14 @@ func openListener(ctx context.Context, settings config.Config, environment Envir
 	return tls.NewListener(listener, serverTLS), nil
 }
 
+func newAccount(settings config.Config, environment Environment) resource.Account {
+	account := resource.NewAccount(environment.Capacities)
+	account.Disk = resource.NewMeteredPool(resource.Disk, resource.Meter{
+		ReadFree: func() (int64, error) { return environment.FS.ReadFreeBytes(settings.DataDir) }, Floor: settings.MinFreeDiskBytes,
+	})
+	return account
+}
+
 func newNode(lifetime context.Context, settings config.Config, version string, environment Environment) (*node, error) {
 	peerTLS, err := settings.LoadPeerTLS()
 	if err != nil {
@@ -120,11 +128,8 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	n := &node{
 		config: settings, version: version, files: environment.FS, startedAt: time.Now(),
 		clock: clock.NewBounded(environment.Clock), machineClock: environment.Clock,
-		resources: resource.NewAccount(environment.Capacities),
+		resources: newAccount(settings, environment),
 	}
-	n.resources.Disk = resource.NewMeteredPool(resource.Disk, resource.Meter{
-		ReadFree: func() (int64, error) { return n.files.ReadFreeBytes(settings.DataDir) }, Floor: settings.MinFreeDiskBytes,
-	})
 	n.scheduler = timeslice.NewScheduler(int(n.resources.Machine.CPUs), n.resources.CPU)
 	n.startupProblem.Store(new("the node is starting"))
 	storeOptions := settings.GetStoreOptions()
