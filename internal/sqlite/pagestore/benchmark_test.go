@@ -11,6 +11,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/base/vfs"
 )
 
 const (
@@ -26,6 +29,10 @@ func rewriteDatabase(b *testing.B, store *Store, pageCount uint32) {
 
 func openFilledStore(b *testing.B, pageCount uint32) *Store {
 	store := openSparseStore(b, benchmarkPageSize, 1, discardingLog{})
+	disk := resource.NewMeteredPool(resource.Disk, resource.Meter{
+		ReadFree: func() (int64, error) { return vfs.OS.ReadFreeBytes(store.directory.path) },
+	})
+	store.space.writer, store.space.checkpoint = disk.NewReservation("tenant"), disk.NewReservation("tenant")
 	rewriteDatabase(b, store, pageCount)
 	return store
 }
