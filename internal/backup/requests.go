@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/backup/commit"
+	"bilberry.dev/bilberry/internal/backup/repair"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -13,6 +14,10 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
+
+// scanDelay is how long a request waits for an earlier check before its own reads start.
+// Requests that arrive within it share those reads.
+const scanDelay = 500 * time.Millisecond
 
 // runExplicit runs a client's request on the caller's goroutine, outside the
 // queues. It cancels the background jobs that use lock; they are retried later.
@@ -74,9 +79,18 @@ func (t *Tenant) Verify(ctx context.Context) (Report, error) {
 // checkAndRepair leaves its findings in the manifest, for the next Verify that completes.
 func (t *Tenant) checkAndRepair(ctx context.Context, suspectTxids ...chain.Txid) (findings verify.Findings, err error) {
 	earlierCount := t.reporter.CountStartedChecks()
+	// Without a scan, a check of more than half a client's timeout could make each retry time out in the queue.
+	scanTimer := time.AfterFunc(scanDelay, func() {
+		_ = t.runExplicit(context.WithoutCancel(ctx), nil, func(ctx context.Context) error {
+			t.verifier.RunScan(ctx, earlierCount)
+			return nil
+		})
+	})
+	defer scanTimer.Stop()
 	err = t.runExplicit(ctx, t.locks.verification, func(ctx context.Context) (err error) {
-		findings, err = t.reporter.ShareCheck(earlierCount, func() (verify.Findings, error) {
-			return t.verifier.CheckEveryObject(ctx, suspectTxids...)
+		scanTimer.Stop()
+		findings, err = t.reporter.ShareCheck(earlierCount, func(scan *repair.Scan) (verify.Findings, error) {
+			return t.verifier.CheckEveryObject(ctx, scan, suspectTxids...)
 		})
 		return err
 	})

@@ -39,9 +39,10 @@ type Reporter struct {
 
 	// hasRestoreDamage is set from ExpectDamage until the next report.
 	hasRestoreDamage atomic.Bool
-	// startedCheckCount counts the checks that ShareCheck has started. Its caller's lock guards lastCheck.
+	// startedCheckCount counts the checks and scans that have started. The caller of ShareCheck guards lastCheck.
 	startedCheckCount atomic.Uint64
 	lastCheck         completedCheck
+	scanList          scanList
 }
 
 type completedCheck struct {
@@ -57,11 +58,14 @@ func (r *Reporter) ExpectDamage() { r.hasRestoreDamage.Store(true) }
 func (r *Reporter) CountStartedChecks() uint64 { return r.startedCheckCount.Load() }
 
 // ShareCheck returns the findings of a check that started after CountStartedChecks returned
-// earlierCount. It calls runCheck only if no such check has completed. The caller makes one call at a time.
-func (r *Reporter) ShareCheck(earlierCount uint64, runCheck func() (verify.Findings, error)) (verify.Findings, error) {
+// earlierCount. It calls runCheck only if no such check has completed, with such a scan or nil.
+// The caller makes one call at a time.
+func (r *Reporter) ShareCheck(
+	earlierCount uint64, runCheck func(*Scan) (verify.Findings, error),
+) (verify.Findings, error) {
 	if r.lastCheck.sequence <= earlierCount {
-		sequence := r.startedCheckCount.Add(1)
-		findings, err := runCheck()
+		scan, sequence := r.startCheck(earlierCount)
+		findings, err := runCheck(scan)
 		if err != nil {
 			return nil, err
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,7 +26,7 @@ type Schedule struct {
 }
 
 // Verifier runs the checks of one tenant, and hands what they find to the Repairer.
-// Except for RunAudit, the caller runs one of them at a time.
+// Except for RunAudit and RunScan, the caller runs one of them at a time.
 type Verifier struct {
 	Tenant    *resources.Tenant
 	Committer *commit.Committer
@@ -42,6 +43,9 @@ type Verifier struct {
 	AdvanceIdleHorizon func(*manifest.Manifest)
 	// RequestScrub runs RunScrub in the background.
 	RequestScrub func()
+
+	// repairCount counts the repairs that have started.
+	repairCount atomic.Uint64
 }
 
 // FindAuditTime is the due time of RunAudit.
@@ -75,7 +79,7 @@ func (v *Verifier) RunSamples(ctx context.Context) error {
 	wrongTxids, err := v.Scrubber.RestoreSamplePoints(ctx, findings)
 	// A published txid that the store does not show means that its pack is lost.
 	if len(findings) > 0 || failure.CodeOf(err) == failure.NotBackedUp {
-		_, err := v.CheckEveryObject(ctx, wrongTxids...)
+		_, err := v.CheckEveryObject(ctx, nil, wrongTxids...)
 		return err
 	}
 	if err != nil {
@@ -98,13 +102,15 @@ func (v *Verifier) FindScrubTime(m *manifest.Manifest, _ chain.Time) chain.Time 
 
 // RunScrub is CheckEveryObject as a job.
 func (v *Verifier) RunScrub(ctx context.Context) error {
-	_, err := v.CheckEveryObject(ctx)
+	_, err := v.CheckEveryObject(ctx, nil)
 	return err
 }
 
 // CheckEveryObject finds all damage and commits its repair, except for the repair's snapshot.
-// It restores suspectTxids in addition to its own samples.
-func (v *Verifier) CheckEveryObject(ctx context.Context, suspectTxids ...chain.Txid) (verify.Findings, error) {
+// It restores suspectTxids in addition to its own samples. If scan is not nil and clean, it is not repeated.
+func (v *Verifier) CheckEveryObject(
+	ctx context.Context, scan *Scan, suspectTxids ...chain.Txid,
+) (verify.Findings, error) {
 	all, isExplicit := verify.Findings{}, scheduler.IsExplicit(ctx)
 	err := scrub.RunChecks(ctx, all, v.Healer.healManifest, v.Healer.healName, v.Healer.healIndex)
 	if isExplicit {
@@ -123,9 +129,11 @@ func (v *Verifier) CheckEveryObject(ctx context.Context, suspectTxids ...chain.T
 	if err != nil {
 		return nil, err
 	}
-	found, err := v.Scrubber.FindDamage(ctx, known, suspectTxids)
-	if err != nil {
-		return nil, err
+	found := scrub.Result{Findings: verify.Findings{}}
+	if len(all)+len(known)+len(suspectTxids) > 0 || !v.waitForCleanScan(ctx, scan) {
+		if found, err = v.Scrubber.FindDamage(ctx, known, suspectTxids); err != nil {
+			return nil, err
+		}
 	}
 	// An explicit request starts a generation after any damage; a healed copy alone needs none.
 	needsRepair := len(found.Findings) > 0 || (len(all) > 0 && isExplicit) ||
@@ -175,6 +183,7 @@ func (v *Verifier) concludeCheck(ctx context.Context, found scrub.Result, needsR
 }
 
 func (v *Verifier) runRepair(ctx context.Context, found scrub.Result) error {
+	v.repairCount.Add(1)
 	if err := v.Repairer.freezePosition(ctx, found); err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ type Scrubber struct {
 	Committer *commit.Committer
 	Chain     *published.Chain
 	Position  *published.Position
-	// TailLock is held while the tail is read, so that no piece is compacted and collected meanwhile.
+	// TailLock is held while damage to the tail is confirmed, so that no piece is compacted and collected meanwhile.
 	TailLock scheduler.Lock
 }
 
@@ -153,18 +153,27 @@ func (s *Scrubber) addReferencedDamage(ctx context.Context, found *Result, resul
 	return err
 }
 
+// scrubTail makes a client wait for compaction only to confirm a failure, which a collected piece also causes.
+// FindDamage afterwards reads the segments that have replaced pieces meanwhile.
 func (s *Scrubber) scrubTail(ctx context.Context, findings verify.Findings) error {
-	return s.TailLock.Run(ctx, func() error {
-		m := s.Committer.Manifest()
-		if m.IsTailLost() {
+	if unconfirmed := (verify.Findings{}); scheduler.IsExplicit(ctx) {
+		if err := s.readTail(ctx, unconfirmed); err == nil && len(unconfirmed) == 0 {
 			return nil
 		}
-		pieces, err := s.Chain.ListPieces(ctx, m)
-		if err != nil {
-			return findings.AddDamage(err)
-		}
-		return findings.ScrubPieces(ctx, s.Chain.NewReader(), pieces, m.Compacted.Txid)
-	})
+	}
+	return s.TailLock.Run(ctx, func() error { return s.readTail(ctx, findings) })
+}
+
+func (s *Scrubber) readTail(ctx context.Context, findings verify.Findings) error {
+	m := s.Committer.Manifest()
+	if m.IsTailLost() {
+		return nil
+	}
+	pieces, err := s.Chain.ListPieces(ctx, m)
+	if err != nil {
+		return findings.AddDamage(err)
+	}
+	return findings.ScrubPieces(ctx, s.Chain.NewReader(), pieces, m.Compacted.Txid)
 }
 
 // locateObjects returns the objects of findings that the current manifest references.

@@ -1,0 +1,87 @@
+package backup
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
+)
+
+// delayScrub makes each scrub of d take 10 s after its read of the returned key.
+func (n *node) delayScrub(d *database) (key string, readCount *atomic.Int64) {
+	key, readCount = d.tenant.Manifest().Archives[0].Copies[1].Key, new(atomic.Int64) // Only a scrub reads it.
+	n.store.SetHook(func(ctx context.Context, request memstore.Request, apply func() error) error {
+		err := apply()
+		if request.Key == key {
+			readCount.Add(1)
+			contextutil.Sleep(ctx, 10*time.Second)
+		}
+		return err
+	})
+	return key, readCount
+}
+
+func TestOverlappingVerifyCallsDoNotTimeOutInTheQueue(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d := n.createArchivedDatabase()
+		n.delayScrub(d)
+		var calls sync.WaitGroup
+		for range 10 {
+			calls.Go(func() {
+				ctx, cancel := context.WithTimeout(n.ctx, 15*time.Second)
+				defer cancel()
+				report, err := d.tenant.Verify(ctx)
+				assert.NoError(t, err)
+				assert.True(t, report.OK)
+			})
+			advanceClock(6 * time.Second)
+		}
+		calls.Wait()
+	})
+}
+
+func TestVerifyUsesNoScanThatStartedBeforeIt(t *testing.T) {
+	for earlierCallCount := 1; earlierCallCount <= 4; earlierCallCount++ {
+		runNode(t, Options{}, func(t *testing.T, n *node) {
+			d := n.createArchivedDatabase()
+			key, readCount := n.delayScrub(d)
+			var calls sync.WaitGroup
+			defer calls.Wait()
+			for range earlierCallCount {
+				calls.Go(func() {
+					_, err := d.tenant.Verify(n.ctx)
+					assert.NoError(t, err)
+				})
+				advanceClock(time.Second)
+			}
+			require.EqualValues(t, min(earlierCallCount, 3), readCount.Load())
+			require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
+			report, err := d.tenant.Verify(n.ctx)
+			require.NoError(t, err)
+			require.Len(t, report.Damaged, 1)
+			require.Equal(t, key, report.Damaged[0].Key)
+		})
+	}
+}
+
+func TestVerifyOfAnIntactTailDoesNotWaitForCompaction(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d := n.createDatabase()
+		n.commitTransactions(d, 3)
+		require.True(t, d.tenant.locks.tail.TryAcquire())
+		defer d.tenant.locks.tail.Release()
+		ctx, cancel := context.WithTimeout(n.ctx, time.Second)
+		defer cancel()
+		time.AfterFunc(2*time.Second, d.tenant.tasks.Cancel) // The check outlives ctx.
+		report, err := d.tenant.Verify(ctx)
+		require.NoError(t, err)
+		require.True(t, report.OK)
+	})
+}
