@@ -85,3 +85,21 @@ func TestVerifyOfAnIntactTailDoesNotWaitForCompaction(t *testing.T) {
 		require.True(t, report.OK)
 	})
 }
+
+func TestVerifyOfATenantWithALostRangeDoesNotWaitForMerges(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d := n.createDatabase()
+		n.writeSegments(d, 1, 1)
+		require.NoError(t, n.store.Damage(n.listKeys("/snapshots/")[0], memstore.DamageDelete))
+		report, err := d.tenant.Verify(n.ctx)
+		require.NoError(t, err)
+		require.NotEmpty(t, report.Lost)
+
+		require.True(t, d.tenant.locks.rewrite.TryAcquire())
+		defer d.tenant.locks.rewrite.Release()
+		time.AfterFunc(time.Second, d.tenant.tasks.Cancel)
+		repeated, err := d.tenant.Verify(n.ctx)
+		require.NoError(t, err)
+		require.Equal(t, report.Lost, repeated.Lost)
+	})
+}

@@ -17,15 +17,8 @@ import (
 // The caller excludes the orphan sweep and the jobs that write archives.
 func (s *Snapshotter) RebuildOldestSnapshot(ctx context.Context) error {
 	m := s.Committer.Manifest()
-	if !slices.ContainsFunc(m.Damaged, func(mark manifest.Damage) bool { return mark.Kind == manifest.KindSnapshot }) {
-		return nil
-	}
-	oldest, err := verify.ReadOldestGeneration(ctx, s.Tenant.DataStore, m)
-	if err != nil || oldest == nil || oldest.IsPending() || !m.IsSnapshotDamaged(oldest.ID) {
-		return err
-	}
-	expired, err := s.readExpiredGenerations(ctx, m)
-	if err != nil || (len(expired) == 0 && !oldest.IsForkBase(m.Tenant)) {
+	oldest, expired, err := s.findRebuildInputs(ctx, m)
+	if oldest == nil {
 		return err
 	}
 	path := manifest.Manifest{
@@ -44,6 +37,30 @@ func (s *Snapshotter) RebuildOldestSnapshot(ctx context.Context) error {
 		return err
 	}
 	return s.replaceSnapshot(ctx, *oldest, uploaded)
+}
+
+// MayRebuildOldestSnapshot is false if RebuildOldestSnapshot would do nothing. It needs no lock.
+func (s *Snapshotter) MayRebuildOldestSnapshot(ctx context.Context) bool {
+	oldest, _, err := s.findRebuildInputs(ctx, s.Committer.Manifest())
+	return oldest != nil || err != nil
+}
+
+// findRebuildInputs returns a nil generation unless the oldest one has a damaged snapshot and another path to its base.
+func (s *Snapshotter) findRebuildInputs(
+	ctx context.Context, m *manifest.Manifest,
+) (*manifest.Generation, []manifest.Generation, error) {
+	if !slices.ContainsFunc(m.Damaged, func(mark manifest.Damage) bool { return mark.Kind == manifest.KindSnapshot }) {
+		return nil, nil, nil
+	}
+	oldest, err := verify.ReadOldestGeneration(ctx, s.Tenant.DataStore, m)
+	if err != nil || oldest == nil || oldest.IsPending() || !m.IsSnapshotDamaged(oldest.ID) {
+		return nil, nil, err
+	}
+	expired, err := s.readExpiredGenerations(ctx, m)
+	if err != nil || (len(expired) == 0 && !oldest.IsForkBase(m.Tenant)) {
+		return nil, nil, err
+	}
+	return oldest, expired, nil
 }
 
 // readExpiredGenerations returns the generations in the garbage of m, oldest first, without those of a damaged archive.

@@ -178,7 +178,9 @@ func (r *Repairer) reviewMarks(ctx context.Context) (verify.Findings, error) {
 
 // recoverLostRanges rewrites what has a copy outside the chain: skipped transactions, and the oldest snapshot.
 func (r *Repairer) recoverLostRanges(ctx context.Context) error {
-	if m := r.Committer.Manifest(); len(m.Damaged)+len(m.Remnants.Owners) == 0 {
+	// A mark stays until it expires, and must not make each verification wait for the merges that hold RewriteLock.
+	m := r.Committer.Manifest()
+	if len(m.ListSkippedRanges())+len(m.Remnants.Owners) == 0 && !r.Snapshotter.MayRebuildOldestSnapshot(ctx) {
 		return nil
 	}
 	return r.RewriteLock.Run(ctx, func() error {
