@@ -76,7 +76,8 @@ func (e eviction) evictIfDue(ctx context.Context) error {
 		lifecycle.DeleteFiles:  reportOutcome(e.deleteFiles),
 	}))
 	tenantBackup := e.tenant.getBackup()
-	if errors.Is(err, resource.ErrExhausted) && tenantBackup.Manifest().CurrentGeneration().Base.Txid < e.tenant.log.Head().Txid {
+	if current := tenantBackup.Manifest(); errors.Is(err, resource.ErrExhausted) && !current.IsExpired() &&
+		current.CurrentGeneration().Base.Txid < e.tenant.log.Head().Txid {
 		// Replaying a long history spills to the disk. From a snapshot of the last state, the next attempt needs no space.
 		return tenantBackup.StartGeneration(ctx, manifest.ReasonSnapshot)
 	}

@@ -47,7 +47,9 @@ func (f *temporaryFile) remove() {
 }
 
 // restorePosition reserves the whole database and its hashes before it downloads anything.
-func (f *temporaryFile) restorePosition(ctx context.Context, reader *restore.Reader, position chain.Position) (restore.Result, error) {
+func (f *temporaryFile) restorePosition(
+	ctx context.Context, reader *restore.Reader, position chain.Position,
+) (restore.Result, error) {
 	sizeBytes := int64(position.PageCount) * int64(reader.Manifest().PageSize+chain.ChecksumSize)
 	if err := f.files.ResizeWithPriority(f.priority, sizeBytes); err != nil {
 		return restore.Result{}, err

@@ -85,7 +85,8 @@ func (s *Store) journalCurrentState(ctx context.Context) error {
 	// Undo images come last, so that short views have ended and need none.
 	err := runSteps(
 		func() error {
-			defer s.space.checkpoint.AddWritten(s.computeStoredSize(max(0, int64(target.PageCount)-int64(s.checkpointed.PageCount))))
+			growthCount := max(0, int64(target.PageCount)-int64(s.checkpointed.PageCount))
+			defer s.space.checkpoint.AddWritten(s.computeStoredSize(growthCount))
 			return s.database.allocatePages(s.checkpointed.PageCount, target.PageCount, s.pageSize)
 		},
 		func() error { return writeJournal(ctx, s.directory, plan, s.space.checkpoint) },
