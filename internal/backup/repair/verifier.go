@@ -19,6 +19,14 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
+const (
+	// Audits start auditSpacingFactor times their duration apart. On a slow store they would
+	// otherwise run back to back, and take its capacity from repairs and clients.
+	auditSpacingFactor = 5
+	// minAuditsPerSample bounds that spacing.
+	minAuditsPerSample = 4
+)
+
 // Schedule holds the periods of the three kinds of verification.
 type Schedule struct {
 	// Audit checks that objects exist, Sample restores two points, and Scrub reads every byte.
@@ -46,15 +54,19 @@ type Verifier struct {
 
 	// repairCount counts the repairs that have started.
 	repairCount atomic.Uint64
+
+	lastAuditDuration atomic.Int64
 }
 
 // FindAuditTime is the due time of RunAudit.
 func (v *Verifier) FindAuditTime(m *manifest.Manifest, lastRun chain.Time) chain.Time {
-	return scheduler.FindNextRun(m.Tenant, v.Schedule.Audit, lastRun)
+	spacing := min(auditSpacingFactor*time.Duration(v.lastAuditDuration.Load()), v.Schedule.Sample/minAuditsPerSample)
+	return max(scheduler.FindNextRun(m.Tenant, v.Schedule.Audit, lastRun), lastRun.Add(spacing))
 }
 
 // RunAudit checks that every referenced object exists. It writes nothing unless one is damaged.
 func (v *Verifier) RunAudit(ctx context.Context) error {
+	defer func(startTime time.Time) { v.lastAuditDuration.Store(int64(time.Since(startTime))) }(time.Now())
 	healed := verify.Findings{}
 	if err := scrub.RunChecks(ctx, healed, v.Healer.healManifest, v.Healer.healName); err != nil {
 		return err
