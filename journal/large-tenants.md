@@ -43,3 +43,22 @@ Encoding is not the limit. zstd takes 70% of its CPU time and the check of each 
 | **4 MiB for the first 64, then 32 MiB** | 0.52, 0.27, 0.47 |
 
 That costs at most 56 more PUTs a segment. Small objects throughout would put thousands of references in the manifest for a 60 GB VACUUM. The neighbours' lag was 0.46 to 0.59 s in all six runs.
+
+## Refused commits during the snapshot
+
+A later 60 GB run on an idle machine failed with 0.38% of commits refused for a CPU backlog, and a p99 of 0.3 to 5.5 s. So the attribution to an oversubscribed machine above was incomplete. There was no space to repeat it at full size.
+
+**Shown at 5 and 8 GB, on 8 cores:**
+
+- The refusals follow a restart. The 2.5 s of transactions that queued during it arrive on 2,048 connections at once, one scheduling probe is over 25 ms late, and the node refuses although it can drain the queue. It now refuses only after a second of such delays.
+- The same queue makes the p99 of a restarted process. It was 1,008 and 817 ms over the two processes' lifetimes, and 19 and 15 ms in their second halves.
+- The emulator left its objects to the kernel, which writes gigabytes at once to the disk that holds the logs. Beside such a flush of 1.7 GB, a 4 KiB `fdatasync` had a median of 112 and 44 ms. Beside the same bytes in steps of 1 MiB it had 1.6 and 1.0 ms, with a p99 of 9 ms. The emulator now writes large objects back in steps.
+
+| | Load average | Failed commits |
+|-|-|-|
+| Before, 8 GB | 200 to 400 | 6.45% of 106,186 |
+| After, 5 GB | about 150 | 0.00% of 61,821 |
+
+These two runs differ in size and in background load, so they do not measure the changes. In the second, commits during the 5 s of the requested snapshot still had a p99 of 538 ms: compression, the load generator, the emulator and the replicas together filled the 8 cores, and a trace showed woken commits waiting for a processor.
+
+**Suspected:** that at 60 GB the kernel's flushes lasted seconds and built the same queue as a restart. A store that really shares the log's disk can still do that; commits are then slow, but not refused.

@@ -1,0 +1,34 @@
+# Telling a busy owner from a failed one
+
+## Problem
+
+`bilberry check` with the flags of `check-long` on 2 cores fenced a node 72 s after the last fault. Long statements were not the cause: five nodes, the emulator, the checker and its restore processes share the cores, and each node got 11 to 16% of one. No scheduler inside the process helps then.
+
+To find such a fence, take each `fencing a silent owner` or `log sealed` line that names another node's stream, and look in `history.jsonl` for a process or network fault on that node, a link or the whole cluster, that was active then or ended within 5 s. A fence without one hit a node that was only busy. The test is lenient while faults are dense.
+
+## Evidence
+
+An instrumented build logged the gaps between heartbeats, which are sent every tick of 35 ms. In 80 s one member saw these from one owner:
+
+| Gap in ticks | 3 to 4 | 5 to 9 | 10 to 19 | 20, the timeout, or more (restarts included) |
+|-|-|-|-|-|
+| Count | 132 | 57 | 22 | 4 |
+
+So a starved node gives much warning before it misses the timeout. A failed one gives none.
+
+## Options
+
+| Option | Verdict |
+|-|-|
+| A longer `suspect_timeout` | Slows every failover |
+| Trust the kernel's TCP acknowledgements | A stopped process and a proxy acknowledge too |
+| The owner reports its load | Changes the wire format, and misses a starved path |
+| **Extend the timeout after repeated late heartbeats; cancel that on a refused connection or a restart** | Only a busy machine that disappears is failed over later, by up to 5 timeouts |
+
+Timeouts affect only liveness in this protocol, so the change cannot lose a commit.
+
+## Results
+
+The machine was shared and had a load average of 100 to 400.
+
+CHECKS

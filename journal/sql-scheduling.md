@@ -1,0 +1,42 @@
+# Sharing the cores among tenants
+
+## Problem
+
+With 128 scanning clients on each of four databases and 2 cores, a neighbour's commit took 9 s and the node was fenced. Goroutines have no priorities, so each step of a commit or a heartbeat waited behind 512 runnable statements.
+
+## Design
+
+A limit on running statements is not enough: one statement would keep its slot for 30 s. A statement must yield. The binding has no progress callback, but it calls `Err` on the interrupt context for each row and each 1,000 instructions, so that context polls the scheduler. So do page reads and temporary file writes, because `count(*)` and a sort are single instructions.
+
+A short statement takes no slot, lock or clock reading. With a slot for each, two cores would have run all SQL on one, and lookups of an uncached database would not overlap on the disk. Both are reasoned, not measured.
+
+## Steps
+
+`TestScans` in `test/overload`, one run of 30 s each, on a machine with a load average of about 100. Other processes took up to 0.2 of the node's cores.
+
+| `four_tenants` | Scans completed | Node memory | Neighbour's p99 | Lag |
+|-|-|-|-|-|
+| Equal time for tenants, round robin within each | **0** | 1,314 MB | 48 ms | 0.54 s |
+| Half of the turns for one statement until it ends | 91, and 2,338 refused for memory | 1,089 MB | 47 ms | 0.48 s |
+| At most 32 long statements in progress, newest waiter first | 127 | 416 MB | **730 ms** | 0.59 s |
+ROW4
+
+**Wrong guess.** Round robin looked fair, but 512 scans of 0.2 s then advance together and all reach the timeout. Arrival order fails in the same way in a queue that never drains: each statement starts just before its timeout.
+
+The 730 ms came with the third step. When the queued statements timed out together, each went on to open a connection outside the scheduler.
+
+## Statements that cannot yield
+
+A quadratic `LIKE` is one instruction that reads no page. Each tenant may run as many as there are cores, so four tenants filled both of the runtime's processors.
+
+| `one_instruction` | Neighbour's p50 | p99 | Lag |
+|-|-|-|-|
+| `GOMAXPROCS` of 2 | 177 ms | 341 ms | 0.98 s |
+| Fixed at 16, as an experiment | 13 ms | 79 ms | 0.42 s |
+ROW5
+
+A fixed higher value would change the collector and every pool for all loads, so the node adds one processor for each such statement while it runs. Two options were not built. Aborting a statement that has not polled for 100 ms would also abort correct ones on a starved machine. Lowering a thread's priority needs the statement locked to its thread, and cannot be undone without privileges.
+
+## Cost for short statements
+
+BENCH
