@@ -14,6 +14,10 @@ import (
 const (
 	// sliceDuration is how long a Task keeps its slot while others wait.
 	sliceDuration = 2 * time.Millisecond
+	// maxSliceCharge keeps a pause of the process from costing a Group a turn of that length for every other Group.
+	maxSliceCharge = 2 * sliceDuration
+	// idleCredit lets a Group that was idle run a few slices in a row, however many Groups wait.
+	idleCredit = 3 * sliceDuration
 	// overrunTimeout is how long a Task that does not poll keeps its slot while others wait.
 	overrunTimeout = 20 * time.Millisecond
 )
@@ -29,7 +33,7 @@ type Scheduler struct {
 	groups  map[resource.Owner]*Group
 	holders []*Task
 	waiting []*Group
-	// virtualTime is the usedTime at which an idle Group resumes, so that idle time earns no credit.
+	// virtualTime follows the lowest usedTime of the waiting Groups. Idle time earns at most idleCredit.
 	virtualTime  time.Duration
 	overrunTimer *time.Timer // not nil while a check is scheduled
 }
@@ -104,7 +108,7 @@ func (s *Scheduler) releaseLocked(t *Task) {
 	case stateUnslotted:
 		t.group.unslottedCount.Add(-1)
 	case stateSlotted:
-		t.group.usedTime += time.Since(t.grantTime)
+		t.group.usedTime += min(time.Since(t.grantTime), maxSliceCharge)
 		if index := slices.Index(s.holders, t); index >= 0 {
 			s.holders = slices.Delete(s.holders, index, index+1)
 		} else {
@@ -117,7 +121,7 @@ func (s *Scheduler) releaseLocked(t *Task) {
 func (s *Scheduler) enqueue(t *Task) {
 	g := t.group
 	if g.waitingCount.Add(1) == 1 {
-		g.usedTime = max(g.usedTime, s.virtualTime)
+		g.usedTime = max(g.usedTime, s.virtualTime-idleCredit)
 		s.waiting = append(s.waiting, g)
 	}
 	t.enqueueTime = time.Now()

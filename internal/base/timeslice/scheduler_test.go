@@ -151,6 +151,21 @@ func TestOverloadedGroupStartsFewTasksAndTheNewestFirst(t *testing.T) {
 	})
 }
 
+func TestQuietGroupDoesNotWaitForAllBusyOnesAfterAPause(t *testing.T) {
+	runWithScheduler(t, 2, func(t *testing.T, f *fixture) {
+		for range 40 {
+			f.startScans(1)
+		}
+		time.Sleep(time.Second)
+		quiet := f.NewGroup()
+		release, err := quiet.AcquireSlot(f.ctx)
+		require.NoError(t, err)
+		time.Sleep(15 * time.Millisecond)
+		release()
+		require.LessOrEqual(t, f.compute(quiet, time.Millisecond, false), 2*time.Millisecond)
+	})
+}
+
 func TestTasksThatNeverPollAreBoundedAndKeepNoSlot(t *testing.T) {
 	runWithScheduler(t, 2, func(t *testing.T, f *fixture) {
 		group := f.startScans(1) // Its queue makes the others start with a slot.
