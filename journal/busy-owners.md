@@ -31,4 +31,15 @@ Timeouts affect only liveness in this protocol, so the change cannot lose a comm
 
 The machine was shared and had a load average of 100 to 400.
 
-CHECKS
+| Cores | Build | Seed | Fences without a fault | `liveness` |
+|-|-|-|-|-|
+| 2 | Before | 1, twice | 1; 0 | Failed; not read |
+| 2 | After | 1, twice | 0; 0 | Not read; failed |
+| 2 | After | 4, stopped after 200 s | 0 | |
+| 4 | Before | 2 | Not counted | Passed |
+| 4 | After | 3, with another test on one of the cores | 0 of 29 | **Failed** |
+| 4 | After | 3 | 0 of 30 | Passed, but `coverage` failed with 76 of 77 faults |
+
+One false fence in two runs is a weak baseline; the unit tests are the firmer evidence. The first run had a second candidate, 5.1 s after its node's connections were reset.
+
+The failures are those of `verify`. On 4 cores the busiest tenant's took over 15 s for a minute, while moves restarted it. Goroutine samples showed verifications waiting for the store, and about 45% of the attributed store requests belonging to audits, which ran back to back once they outlasted their period of 1 s. Audits now start at least five times their duration apart.

@@ -19,11 +19,10 @@ A short statement takes no slot, lock or clock reading. With a slot for each, tw
 | Equal time for tenants, round robin within each | **0** | 1,314 MB | 48 ms | 0.54 s |
 | Half of the turns for one statement until it ends | 91, and 2,338 refused for memory | 1,089 MB | 47 ms | 0.48 s |
 | At most 32 long statements in progress, newest waiter first | 127 | 416 MB | **730 ms** | 0.59 s |
-ROW4
 
 **Wrong guess.** Round robin looked fair, but 512 scans of 0.2 s then advance together and all reach the timeout. Arrival order fails in the same way in a queue that never drains: each statement starts just before its timeout.
 
-The 730 ms came with the third step. When the queued statements timed out together, each went on to open a connection outside the scheduler.
+The 730 ms came with the third step. By the code, the queued statements that timed out together each went on to open a connection outside the scheduler. They no longer do.
 
 ## Statements that cannot yield
 
@@ -33,10 +32,16 @@ A quadratic `LIKE` is one instruction that reads no page. Each tenant may run as
 |-|-|-|-|
 | `GOMAXPROCS` of 2 | 177 ms | 341 ms | 0.98 s |
 | Fixed at 16, as an experiment | 13 ms | 79 ms | 0.42 s |
-ROW5
 
 A fixed higher value would change the collector and every pool for all loads, so the node adds one processor for each such statement while it runs. Two options were not built. Aborting a statement that has not polled for 100 ms would also abort correct ones on a starved machine. Lowering a thread's priority needs the statement locked to its thread, and cannot be undone without privileges.
 
 ## Cost for short statements
 
-BENCH
+`BenchmarkPipeline` in `server/hrana` on 2 shared cores, alternating, in µs for a request:
+
+| | Without a scheduler | With one |
+|-|-|-|
+| Point read | 10.7, 9.8, 9.4 | 11.7, 10.8, 10.4 |
+| Write transaction | 42.0, 41.2, 42.8 | 40.2, 42.2, 39.6 |
+
+The read was 1 µs slower in each pair, of the 200 µs that a request costs a real node. A profile puts only 0.9% of the read in `Poll`, so most of that difference is unexplained. Allocations are equal. Statements over about 0.5 ms lose a quarter of the cores, or one of two.
