@@ -33,8 +33,8 @@ The machine was shared and had a load average of 100 to 400.
 
 | Cores | Build | Seed | Fences without a fault | `liveness` |
 |-|-|-|-|-|
-| 2 | Before | 1, twice | 1; 0 | Failed; not read |
-| 2 | After | 1, twice | 0; 0 | Not read; failed |
+| 2 | Before | 1, twice | 1; 0 | Failed |
+| 2 | After | 1, twice | 0; 0 | Failed |
 | 2 | After | 4, stopped after 200 s | 0 | |
 | 4 | Before | 2 | Not counted | Passed |
 | 4 | After | 3, with another test on one of the cores | 0 of 29 | **Failed** |
