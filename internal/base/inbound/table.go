@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/resource"
 )
@@ -23,6 +24,11 @@ const (
 	// Up to 1/anonymousDivisor of the connections may be anonymous before they are
 	// closed in preference to others, which gives a new connection time to send its request.
 	anonymousDivisor = 8
+	// minEvictionAge lets a connection send its first request, or receive its last response.
+	minEvictionAge     = 250 * time.Millisecond
+	evictionRetryDelay = 2 * time.Millisecond
+	// maxKeptConnections is how many idle connections an owner keeps while the table is crowded.
+	maxKeptConnections = 4
 )
 
 // table tracks the connections of one server. It is safe for concurrent use.
@@ -42,6 +48,7 @@ type entry struct {
 	owner        resource.Owner
 	requestCount int
 	element      *list.Element // nil unless the entry is evictable
+	linkTime     time.Time
 	isRemoved    bool
 	isUnused     bool // no request has begun
 }
@@ -82,22 +89,50 @@ func Protect(ctx context.Context, owner resource.Owner) (release func(), err err
 	}, nil
 }
 
+// ShouldClose reports whether the response to the request with ctx should close its connection, after Protect.
+// That frees connections before they must be evicted, which can race with the client's next request.
+func ShouldClose(ctx context.Context) bool {
+	e, found := ctx.Value(entryKey{}).(*entry)
+	if !found {
+		return false
+	}
+	t := e.table
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	idle := t.evictable[e.owner]
+	return len(t.connections) > t.capacity-t.capacity/reserveDivisor && idle != nil && idle.Len() >= maxKeptConnections
+}
+
 // addConnection runs in the accept loop, so the server never has more than one connection above the capacity.
 func (t *table) addConnection(ctx context.Context, connection net.Conn) context.Context {
 	added := &entry{table: t, connection: connection, owner: anonymous, isUnused: true}
 	t.mutex.Lock()
 	t.connections[connection] = added
 	t.linkLocked(added)
-	var evicted *entry
-	if len(t.connections) > t.capacity {
-		evicted = t.selectEvictedLocked()
+	t.mutex.Unlock()
+	for !t.tryMakeRoom() {
+		time.Sleep(evictionRetryDelay) // Further connections wait in the listener's backlog.
+	}
+	return context.WithValue(ctx, entryKey{}, added)
+}
+
+// tryMakeRoom evicts a connection if there are too many. It returns false if that one is too young.
+func (t *table) tryMakeRoom() bool {
+	t.mutex.Lock()
+	if len(t.connections) <= t.capacity {
+		t.mutex.Unlock()
+		return true
+	}
+	evicted := t.selectEvictedLocked()
+	isOld := time.Since(evicted.linkTime) >= minEvictionAge
+	if isOld {
 		t.removeLocked(evicted)
 	}
 	t.mutex.Unlock()
-	if evicted != nil {
+	if isOld {
 		closeSocket(evicted.connection)
 	}
-	return context.WithValue(ctx, entryKey{}, added)
+	return isOld
 }
 
 // selectEvictedLocked returns the oldest evictable entry of the owner that has the most.
@@ -147,7 +182,7 @@ func (t *table) linkLocked(e *entry) {
 		entries = list.New()
 		t.evictable[e.owner] = entries
 	}
-	e.element = entries.PushBack(e)
+	e.element, e.linkTime = entries.PushBack(e), time.Now()
 }
 
 func (t *table) unlinkLocked(e *entry) {

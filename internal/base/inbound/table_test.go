@@ -18,6 +18,7 @@ import (
 const testCapacity = 32
 
 // startServer serves /OWNER. With the query "hold", a request stays protected after its header is sent.
+// With "yield", the status 410 reports ShouldClose.
 func startServer(t *testing.T) string {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		release, err := Protect(request.Context(), resource.Owner(request.URL.Path[1:]))
@@ -26,6 +27,9 @@ func startServer(t *testing.T) string {
 			return
 		}
 		defer release()
+		if request.URL.RawQuery == "yield" && ShouldClose(request.Context()) {
+			writer.WriteHeader(http.StatusGone)
+		}
 		if request.URL.RawQuery == "hold" {
 			writer.(http.Flusher).Flush()
 			<-request.Context().Done()
@@ -91,4 +95,13 @@ func TestRequestsOfAnOwnerHoldOnlyItsShare(t *testing.T) {
 	}
 	require.Equal(t, testCapacity*3/8, heldCount)
 	require.Equal(t, http.StatusOK, sendRequest(t, dialServer(t, address), "/other"))
+}
+
+func TestOnlyAnOwnerWithSpareConnectionsIsAskedToClose(t *testing.T) {
+	address := startServer(t)
+	for range testCapacity * 3 / 4 {
+		require.Equal(t, http.StatusOK, sendRequest(t, dialServer(t, address), "/busy?yield"))
+	}
+	require.Equal(t, http.StatusGone, sendRequest(t, dialServer(t, address), "/busy?yield"))
+	require.Equal(t, http.StatusOK, sendRequest(t, dialServer(t, address), "/quiet?yield"))
 }

@@ -160,6 +160,9 @@ func (h *Handler) serveCall(c *call) error {
 		return err
 	}
 	releaseConnection, err := inbound.Protect(c.getContext(), c.getOwner())
+	if inbound.ShouldClose(c.getContext()) {
+		c.writer.Header().Set("Connection", "close")
+	}
 	if err != nil {
 		return err
 	}
