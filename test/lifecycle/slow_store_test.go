@@ -8,7 +8,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -87,5 +90,33 @@ func TestCleanStopSealsTheLogOnASlowStore(t *testing.T) {
 		index, err := stream.ReadIndex(f.ctx, f.CloneStore(), f.readManifest().Owner.Stream)
 		require.NoError(f.t, err)
 		require.True(f.t, index.IsSealed(index.Epoch), "the index is %s", index.State)
+	})
+}
+
+func TestRestartAndDrainCompleteOnASlowStore(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		f.delayStoreResponses(slowRequestLatency)
+		f.takeDown(f.owner)()
+		f.requireRowCount(f.admin, 3)
+		drained := f.FindMachine(f.readManifest().Owner.Stream.Node)
+		f.useOtherNode(drained)
+		f.requireSuccess(f.admin.DrainNode(f.ctx, drained.ID))
+		require.NotEqual(f.t, drained.ID, f.readManifest().Owner.Stream.Node)
+		f.requireRowCount(f.admin, 3)
+		require.NoError(f.t, f.checkEveryTxid())
+	})
+}
+
+func TestTenantIsCreatedDeletedAndUndeletedOnASlowStore(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.delayStoreResponses(slowRequestLatency)
+		f.requireSuccess(f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
+		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, "CREATE TABLE items AS SELECT 1"))
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.Point{}))
+		f.requireRowCount(f.admin, 1)
+		_, err := f.admin.GetStatus(f.ctx, "absent")
+		f.requireCode(failure.TenantNotFound, err)
 	})
 }

@@ -99,8 +99,11 @@ func followTransaction(ctx context.Context, log Log, tenant chain.TenantID, star
 	}
 }
 
-func uploadSegment(ctx context.Context, store objectstore.Store, tenant chain.TenantID, records chain.Records) (*segment.Ref, error) {
-	ref, err := segmentstore.Upload(ctx, store, tenant, records, segmentstore.UploadOptions{})
+func uploadSegment(
+	ctx context.Context, store objectstore.Store, tenant chain.TenantID, records chain.Records,
+	options segmentstore.UploadOptions,
+) (*segment.Ref, error) {
+	ref, err := segmentstore.Upload(ctx, store, tenant, records, options)
 	if err != nil {
 		return nil, fmt.Errorf("upload a segment of tenant %s: %w", tenant, err)
 	}
@@ -164,7 +167,7 @@ func (u *bulkUploader) startUpload(ctx context.Context, tenant chain.TenantID, l
 
 func (u *bulkUploader) runUpload(ctx context.Context, tenant chain.TenantID, records chain.Records) (*segment.Ref, error) {
 	return retryForever(ctx, tenant.KeyPrefix(), func() (*segment.Ref, error) {
-		ref, err := uploadSegment(ctx, u.store, tenant, records)
+		ref, err := uploadSegment(ctx, u.store, tenant, records, segmentstore.UploadOptions{})
 		if errors.Is(err, errTransactionAborted) || errors.Is(err, errLogRead) {
 			return nil, backoff.Permanent(err)
 		}

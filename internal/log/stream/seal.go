@@ -14,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/segmentstore"
 )
 
 // Recovery is what the store knows about the log of an epoch.
@@ -210,7 +211,9 @@ func (s sealer) uploadSegments(ctx context.Context, tail *batcher) error {
 			if piece.needsUpload() {
 				piece.upload = &upload{}
 				group.Go(func() error {
-					ref, err := uploadSegment(ctx, s.store, tenant, piece.readRecords(s.read))
+					// Every tenant of the stream waits for this upload.
+					options := segmentstore.UploadOptions{ObjectSize: segmentstore.ChooseFastestObjectSize(piece.to - piece.from)}
+					ref, err := uploadSegment(ctx, s.store, tenant, piece.readRecords(s.read), options)
 					piece.upload.result.Store(ref)
 					return err
 				})

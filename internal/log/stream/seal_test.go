@@ -192,3 +192,22 @@ func TestWriterTakesAnUnreadableSlotForASeal(t *testing.T) {
 		f.checkComplete(tenant)
 	})
 }
+
+// Bandwidth is limited per connection, and all tenants wait for the seal.
+func TestSealUploadsALargeBacklogInSmallObjects(t *testing.T) {
+	const transactionBytes, transactionCount = 1 << 20, 300
+	runWithWriter(t, func(f *fixture) {
+		tenant := f.attachTenant()
+		f.writer.stop()
+		for range transactionCount {
+			f.appendPart(tenant, transactionBytes, true)
+		}
+		f.sealEpoch()
+		pieces := f.readTail(tenant).Pieces
+		require.Len(f, pieces, 1)
+		require.EqualValues(f, transactionCount, pieces[0].LastTxid)
+		for _, object := range pieces[0].Segment.Objects {
+			require.Less(f, object.Size, int64(8<<20))
+		}
+	})
+}

@@ -22,6 +22,13 @@ const (
 	maxUploadBytes = 136 << 20
 )
 
+// ChooseFastestObjectSize returns the UploadOptions.ObjectSize that spreads up to byteCount bytes
+// over the most connections, while the Ref stays small enough for a stream index.
+func ChooseFastestObjectSize(byteCount uint64) int {
+	const targetObjectCount = 512
+	return int(min(max(byteCount/targetObjectCount, urgentObjectSize), defaultObjectSize))
+}
+
 // objectWriter groups whole blocks into objects and uploads them concurrently.
 type objectWriter struct {
 	store   objectstore.Store
