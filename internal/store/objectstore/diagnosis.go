@@ -61,7 +61,7 @@ func (d *readDiagnosis) recordFailure(ctx context.Context, rounds *sync.WaitGrou
 // waitForToken reports false if ctx ends first.
 func (d *readDiagnosis) waitForToken(ctx context.Context) bool {
 	for !d.client.retryBudget.takeTokens(classControl, 0, false) {
-		if !contextutil.Sleep(ctx, drawTokenPollDelay()) {
+		if !contextutil.Sleep(ctx, d.client.retryBudget.drawPollDelay()) {
 			return false
 		}
 	}

@@ -44,6 +44,7 @@ type endpoint struct {
 	counters        *counters
 	retryBudget     *retryBudget
 	progressTimeout time.Duration
+	windows         [classCount]callWindow
 	rangeReads      *semaphore.Weighted
 
 	mutex         sync.Mutex
@@ -81,11 +82,14 @@ func (e *endpoint) isInOutage(state *classState) bool {
 	return e.isFailing(state) && state.lastFailed.Sub(state.firstFailed) >= outageThreshold
 }
 
-// isDown reports whether class has an outage, and no request of any class has succeeded for as long.
-func (e *endpoint) isDown(class requestClass) bool {
+// recordTimeout slows the calls of class, unless other requests show that the store works.
+func (e *endpoint) recordTimeout(class requestClass) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.isInOutage(&e.classes[class]) && time.Since(e.lastSucceeded) >= outageThreshold
+	if time.Since(e.lastSucceeded) >= outageThreshold {
+		e.windows[class].recordTimeout()
+		e.retryBudget.recordTimeout()
+	}
 }
 
 func (e *endpoint) hasOutage() bool {

@@ -29,10 +29,18 @@ func newRangeReadLimit(endpointCount int) *semaphore.Weighted {
 
 // recordLatency adds a small request that succeeded to the mean of its class.
 func (e *endpoint) recordLatency(class requestClass, latency time.Duration) {
+	e.retryBudget.recordLatency(latency)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	mean := &e.classes[class].meanLatency
-	*mean += (min(latency, maxLatencySample) - *mean) / latencySmoothing
+	e.classes[class].meanLatency = updateMeanLatency(e.classes[class].meanLatency, latency)
+}
+
+// updateMeanLatency falls quickly after a slow period, because the backoff leaves few samples.
+func updateMeanLatency(mean, sample time.Duration) time.Duration {
+	if mean > urgentStallAfter && sample < mean/2 {
+		return (mean + sample) / 2
+	}
+	return mean + (min(sample, maxLatencySample)-mean)/latencySmoothing
 }
 
 func (e *endpoint) getMeanLatency(class requestClass) time.Duration {

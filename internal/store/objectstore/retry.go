@@ -105,6 +105,9 @@ func executeCall[T any](ctx context.Context, target *endpoint, options callOptio
 	value, err := current.runAttempts(ctx)
 	cancel()
 	current.running.Wait()
+	if current.attemptCount > 0 {
+		target.windows[options.class].leave()
+	}
 	if err != nil {
 		err = fmt.Errorf("%s %s: %w", options.method, options.key, err)
 	}
@@ -146,10 +149,7 @@ func (c *call[T]) recordResult(ctx context.Context, result *attemptResult[T]) bo
 	}
 	c.removeAttempt(index)
 	if isDefiniteResult(result.err) {
-		c.endpoint.recordSuccess(c.class, result.attempt.hasToken && !result.attempt.isLate)
-		if result.attempt.byteCount.Load() <= maxHedgedResponseSize {
-			c.endpoint.recordLatency(c.class, time.Since(result.attempt.startedAt))
-		}
+		c.recordSuccess(result.attempt)
 		progress.RecordStep(ctx)
 		return true
 	}
@@ -173,6 +173,16 @@ func (c *call[T]) recordResult(ctx context.Context, result *attemptResult[T]) bo
 	}
 }
 
+func (c *call[T]) recordSuccess(finished *attempt) {
+	latency, isSmall := time.Since(finished.startedAt), finished.byteCount.Load() <= maxHedgedResponseSize
+	isPrompt := !finished.isLate && (latency <= maxUsefulLatency || !isSmall)
+	c.endpoint.recordSuccess(c.class, finished.hasToken && isPrompt)
+	c.endpoint.windows[c.class].recordSuccess(isPrompt)
+	if isSmall {
+		c.endpoint.recordLatency(c.class, latency)
+	}
+}
+
 // concludeUnreadable ends the call with a verdict on the object, which is no sign of an outage.
 func (c *call[T]) concludeUnreadable() error {
 	c.endpoint.recordSuccess(c.class, true)
@@ -182,6 +192,9 @@ func (c *call[T]) concludeUnreadable() error {
 func (c *call[T]) newTimeoutError() error {
 	if c.diagnosis != nil && c.diagnosis.isUnreadable() {
 		return c.concludeUnreadable()
+	}
+	if c.attemptCount > 0 {
+		c.endpoint.recordTimeout(c.class)
 	}
 	// The cause is not wrapped: callers would take a dial timeout for their own deadline.
 	return failure.Errorf(failure.Unavailable, "object store made no progress for %s in %d attempts: %s",
@@ -208,8 +221,10 @@ func (c *call[T]) scheduleAttempt(ctx context.Context) (time.Duration, error) {
 	for _, live := range c.live {
 		live.isLate = live.isLate || isHedge
 	}
-	if !c.endpoint.retryBudget.takeTokens(c.class, c.maxByteCount, isHedge) {
-		return drawTokenPollDelay(), nil
+	// While first attempts take tokens they drain the reserve, which would starve the calls that wait for an answer.
+	keepsReserve := isHedge && !c.endpoint.windows[c.class].isLimited()
+	if !c.endpoint.retryBudget.takeTokens(c.class, c.maxByteCount, keepsReserve) {
+		return c.endpoint.retryBudget.drawPollDelay(), nil
 	}
 	if isHedge {
 		c.endpoint.counters.hedges.Add(1)
@@ -226,11 +241,12 @@ func (c *call[T]) scheduleAttempt(ctx context.Context) (time.Duration, error) {
 	return time.Until(c.getNextAttemptTime()), nil
 }
 
-// scheduleFirstAttempt needs a token while the endpoint is down, because callers repeat the calls that fail.
+// scheduleFirstAttempt needs room in the window of its class, or else a token.
 func (c *call[T]) scheduleFirstAttempt(ctx context.Context) time.Duration {
-	needsToken := c.endpoint.isDown(c.class)
-	if needsToken && !c.endpoint.retryBudget.takeTokens(c.class, 0, false) {
-		return drawTokenPollDelay()
+	window, budget := &c.endpoint.windows[c.class], c.endpoint.retryBudget
+	needsToken := !window.tryEnter(false)
+	if needsToken && !window.tryEnter(budget.takeTokens(c.class, 0, false)) {
+		return budget.drawPollDelay()
 	}
 	c.startAttempt(ctx, needsToken)
 	return time.Until(c.getNextAttemptTime())

@@ -34,6 +34,7 @@ func TestWaitingClassesShareOneBudgetEqually(t *testing.T) {
 		budget := new(retryBudget)
 		for budget.takeTokens(classRead, 0, false) {
 		}
+		const tokenPollInterval = minRefillInterval / pollsPerRefill
 		var counts [classCount]int
 		for range time.Minute / tokenPollInterval {
 			for class := range classCount {
@@ -69,7 +70,9 @@ func TestRepeatedCallsStayWithinTheBudgetDuringAnOutage(t *testing.T) {
 			})
 		}
 		callers.Wait()
-		assert.LessOrEqual(t, int(failedCount.Load()), callerCount+maxRetryTokens+outageSeconds*retryTokensPerSecond)
+		// The window halves from callerCount to one call, which is repeated after each timeout.
+		freeCount := callerCount + int(outageSeconds*time.Second/defaultProgressTimeout)
+		assert.LessOrEqual(t, int(failedCount.Load()), freeCount+maxRetryTokens+outageSeconds*retryTokensPerSecond)
 		assert.Less(t, time.Since(outageEnd), time.Second)
 	})
 }
@@ -108,5 +111,31 @@ func TestDialEndsWithItsAttempt(t *testing.T) {
 		assert.Error(t, err)
 		synctest.Wait()
 		assert.Zero(t, pendingDialCount.Load())
+	})
+}
+
+// The simulated store answers one request in twenty after 5 s, and drops the others.
+func TestRareSlowAnswersLowerTheRequestRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		target, overloadEnd := newSimulatedEndpoint(), time.Now().Add(4*time.Minute)
+		var callers sync.WaitGroup
+		var requestCount atomic.Int64
+		respond := func(int32) (time.Duration, error) {
+			if requestCount.Add(1)%20 == 0 {
+				return 5 * time.Second, nil
+			}
+			return time.Hour, nil
+		}
+		for range 100 {
+			callers.Go(func() {
+				for time.Now().Before(overloadEnd) {
+					_ = simulateCall(t, target, urgentWrite, respond)
+				}
+			})
+		}
+		time.Sleep(2 * time.Minute)
+		startCount := requestCount.Load()
+		callers.Wait()
+		assert.Less(t, requestCount.Load()-startCount, int64(2*120), "requests in the last 120 s")
 	})
 }
