@@ -44,6 +44,7 @@ type callOptions struct {
 
 // attempt is one HTTP request of a call.
 type attempt struct {
+	budget       *retryBudget
 	counters     *counters
 	cancel       context.CancelFunc
 	done         <-chan struct{}
@@ -293,7 +294,10 @@ func (c *call[T]) startAttempt(ctx context.Context, hasToken bool) {
 		c.removeAttempt(1)
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	started := &attempt{counters: c.endpoint.counters, cancel: cancel, done: ctx.Done(), startedAt: time.Now(), hasToken: hasToken}
+	started := &attempt{
+		budget: c.endpoint.retryBudget, counters: c.endpoint.counters,
+		cancel: cancel, done: ctx.Done(), startedAt: time.Now(), hasToken: hasToken,
+	}
 	c.live = append(c.live, started)
 	c.attemptCount++
 	c.retryAt, c.activeAt = time.Time{}, started.startedAt

@@ -106,9 +106,11 @@ func (b *retryBudget) recordTimeout() {
 	}
 }
 
-// getRefillInterval allows one token per round trip. Slow answers show that requests queue instead of being lost,
+// getRefillInterval allows one token per two round trips. Slow answers show that requests queue instead of being lost,
 // so more of them would not help. A store that was fast and is now silent is probed at the full rate.
-func (b *retryBudget) getRefillInterval() time.Duration { return max(minRefillInterval, b.meanLatency) }
+func (b *retryBudget) getRefillInterval() time.Duration {
+	return max(minRefillInterval, 2*b.meanLatency)
+}
 
 func (b *retryBudget) drawPollDelay() time.Duration {
 	b.mutex.Lock()

@@ -37,18 +37,25 @@ type dialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 // for a later request, so on a store that accepts no connection the dials would accumulate.
 func bindDialToAttempt(dial dialFunc) dialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		current, ok := ctx.Value(attemptContextKey{}).(*attempt)
+		if !ok {
+			return dial(ctx, network, address)
+		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		if current, ok := ctx.Value(attemptContextKey{}).(*attempt); ok {
-			go func() {
-				select {
-				case <-current.done:
-					cancel()
-				case <-ctx.Done():
-				}
-			}()
+		go func() {
+			select {
+			case <-current.done:
+				cancel()
+			case <-ctx.Done():
+			}
+		}()
+		connection, err := dial(ctx, network, address)
+		if latency := time.Since(current.startedAt); err == nil && latency > maxUsefulLatency {
+			// A full accept queue may be the only sign that the store is overloaded, and not unreachable.
+			current.budget.recordLatency(latency)
 		}
-		return dial(ctx, network, address)
+		return connection, err
 	}
 }
 
