@@ -19,6 +19,6 @@ A marker needs no coordination. The ETags are listed before the manifest is read
 
 The owner writes the marker after a deletion and after an expiry. A listing writes those that are missing, so the first listing of an older bucket is as slow as before, plus one write for each name.
 
-LISTING_RESULT
+In `TestListingReadsNothingOfDeletedAndExpiredTenantsAfterItHasMarkedThem`, a listing sends four GET requests for each tenant that it returns, and none for the others.
 
 If an operator puts back a manifest from before a deletion and leaves the binding, the marker still matches. The tenant is served and restorable, and a listing with deleted tenants removes a `deleted` marker.

@@ -25,7 +25,7 @@ About 26 serial round trips remain in a failover, besides 8 s of waiting for the
 
 ## A backlog in the seal: not solved
 
-A seal uploads every tenant's unshipped log before it ends the epoch, so after a restart or failover a tiny tenant waits for a neighbour's backlog. With 2.7 GB on two cores it was writable after 25 s. Four objects of 32 MiB in flight had limited the upload to four connections. The seal now divides a backlog into about 512 objects. BACKLOG_RESULT
+A seal uploads every tenant's unshipped log before it ends the epoch, so after a restart or failover a tiny tenant waits for a neighbour's backlog. With 2.7 GB on two cores it was writable after 25 s. Four objects of 32 MiB in flight had limited the upload to four connections. The seal now divides a backlog into about 512 objects. Its gain on real processes has not been measured.
 
 Two designs would remove the wait. Neither was built, because each changes what a seal proves.
 

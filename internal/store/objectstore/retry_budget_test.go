@@ -65,7 +65,8 @@ func TestRepeatedCallsStayWithinTheBudgetDuringAnOutage(t *testing.T) {
 		}
 		for range callerCount {
 			callers.Go(func() {
-				for simulateCall(t, target, urgentWrite, respond) != nil {
+				for isDone := false; !isDone; {
+					isDone = simulateCall(t, target, urgentWrite, respond) == nil
 				}
 			})
 		}
