@@ -5,7 +5,6 @@ package overload_test
 import (
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -17,12 +16,12 @@ import (
 	"bilberry.dev/bilberry/internal/base/contextutil"
 )
 
-// holdConnections keeps count connections to the node open for loadDuration. Each sends its prefix and nothing
-// else, and is opened again a second after the node closes it.
-func (f *fixture) holdConnections(count int, getPrefix func(index int) string) {
+// holdConnections keeps count connections to the node open for loadDuration. Each sends one of prefixes and
+// nothing else, and is opened again a second after the node closes it.
+func (f *fixture) holdConnections(count int, prefixes ...[]byte) {
 	ctx, cancel := context.WithTimeout(f.t.Context(), loadDuration)
 	defer cancel()
-	var connectedCount, closedCount atomic.Int64
+	var connectedCount, closedCount, sentBytes atomic.Int64
 	f.runConcurrently(count, count, func(index int) {
 		for delay := time.Duration(index) * time.Millisecond / 2; contextutil.Sleep(ctx, delay); delay = time.Second {
 			connection, err := new(net.Dialer).DialContext(ctx, "tcp", strings.TrimPrefix(f.node.URL, "http://"))
@@ -30,11 +29,11 @@ func (f *fixture) holdConnections(count int, getPrefix func(index int) string) {
 				continue
 			}
 			stopClosing := context.AfterFunc(ctx, func() { connection.Close() })
-			if _, err := io.WriteString(connection, getPrefix(index)); err == nil {
-				connectedCount.Add(1)
-				for buffer := make([]byte, 512); err == nil; {
-					_, err = connection.Read(buffer)
-				}
+			connectedCount.Add(1)
+			count, err := connection.Write(prefixes[index%len(prefixes)])
+			sentBytes.Add(int64(count))
+			for buffer := make([]byte, 512); err == nil; {
+				_, err = connection.Read(buffer)
 			}
 			if stopClosing() {
 				closedCount.Add(1)
@@ -43,7 +42,7 @@ func (f *fixture) holdConnections(count int, getPrefix func(index int) string) {
 		}
 	})
 	f.checkAtLeast("connections opened", float64(connectedCount.Load()), float64(count))
-	f.logFigure("connections closed by the node: %d", closedCount.Load())
+	f.logFigure("connections closed by the node: %d; %.1f MB sent", closedCount.Load(), float64(sentBytes.Load())/1e6)
 }
 
 // formatRequestHeader returns the header of a pipeline request. framing is a Content-Length or Transfer-Encoding line.
@@ -70,7 +69,7 @@ func TestIdleConnections(t *testing.T) {
 			f := startFixture(t, clusterOptions{descriptorLimit: descriptorLimit})
 			tenant := f.importOffenders(1, 1e6, adminapi.AccessReadOnly)[0]
 			f.measureNeighbors(func() {
-				f.holdConnections(connectionCount, func(int) string { return scenario.getPrefix(tenant) })
+				f.holdConnections(connectionCount, []byte(scenario.getPrefix(tenant)))
 			})
 			f.checkStatement(tenant, time.Second, "SELECT 1")
 		})
@@ -90,12 +89,12 @@ func TestStalledUploads(t *testing.T) {
 	} {
 		t.Run(scenario.name, func(t *testing.T) {
 			f := startFixture(t, clusterOptions{})
-			var prefixes []string
+			var prefixes [][]byte
 			for _, tenant := range f.importOffenders(scenario.tenantCount, 1e6, adminapi.AccessReadOnly) {
-				prefixes = append(prefixes, tenant.formatRequestHeader(scenario.framing)+scenario.body)
+				prefixes = append(prefixes, []byte(tenant.formatRequestHeader(scenario.framing)+scenario.body))
 			}
 			f.measureNeighbors(func() {
-				f.holdConnections(scenario.connectionCount, func(index int) string { return prefixes[index%len(prefixes)] })
+				f.holdConnections(scenario.connectionCount, prefixes...)
 			})
 		})
 	}

@@ -76,7 +76,7 @@ func TestBulkWrites(t *testing.T) {
 		tally := f.runClients(clientCount, loadDuration, func(ctx context.Context, index int) outcome {
 			return offenders[index%len(offenders)].executeSQL(ctx, "REPLACE INTO items VALUES (-1, 0, randomblob(4000000))")
 		})
-		f.checkOutcomes(tally)
+		f.checkOutcomes(tally, "SQLITE_FULL")
 		f.checkAtLeast("commits", tally.countOutcomes(outcomeSuccess), clientCount)
 	})
 	f.checkStatement(offenders[0], 5*time.Second, "SELECT count(*) FROM items")
