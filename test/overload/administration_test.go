@@ -74,7 +74,8 @@ func TestLongStatement(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), queryTimeout+5*time.Second)
 			defer cancel()
 			result := tenant.executeSQL(ctx, sql)
-			f.checkFigure(result.code == "forbidden" || result.code == "SQLITE_INTERRUPT", "with an owner token: %s %s", result.code, result.message)
+			f.checkFigure(result.code == "forbidden" || result.code == "SQLITE_INTERRUPT",
+				"with an owner token: %s %s", result.code, result.message)
 		})
 		startTime := time.Now()
 		f.checkStatement(operator, 5*time.Minute, sql)

@@ -102,7 +102,7 @@ func (f *fixture) checkOutcomes(tally *outcomeTally, statementCodes ...string) {
 }
 
 // runClients repeats send in clientCount closed loops for duration.
-func (f *fixture) runClients(clientCount int, duration time.Duration, send func(ctx context.Context, index int) outcome) *outcomeTally {
+func (f *fixture) runClients(clientCount int, duration time.Duration, send func(context.Context, int) outcome) *outcomeTally {
 	ctx, cancel := context.WithTimeout(f.t.Context(), duration)
 	defer cancel()
 	tally := newOutcomeTally()
@@ -185,7 +185,8 @@ func readResponse(ctx context.Context, body io.Reader, bytesPerSecond float64) o
 		count, err := io.CopyN(&window, body, readChunkBytes)
 		result.byteCount += count
 		if result.code == outcomeSuccess && bytes.Contains(window.Bytes(), []byte(`"code"`)) {
-			if code, message := codePattern.FindSubmatch(window.Bytes()), messagePattern.FindSubmatch(window.Bytes()); code != nil && message != nil {
+			code, message := codePattern.FindSubmatch(window.Bytes()), messagePattern.FindSubmatch(window.Bytes())
+			if code != nil && message != nil {
 				result.code, result.message = string(code[1]), string(message[1])
 			}
 		}

@@ -50,7 +50,8 @@ func TestForks(t *testing.T) {
 		tally, outcomes := newOutcomeTally(), make([]outcome, forkCount)
 		f.runConcurrently(forkCount, forkCount, func(index int) {
 			outcomes[index] = tally.recordRequest(func() outcome {
-				return source.sendRequest(ctx, http.MethodPost, "/v1/tenants/"+source.name+"/fork", fmt.Appendf(nil, `{"name":"fork-%d"}`, index), 0)
+				return source.sendRequest(ctx, http.MethodPost, "/v1/tenants/"+source.name+"/fork",
+					fmt.Appendf(nil, `{"name":"fork-%d"}`, index), 0)
 			})
 		})
 		time.Sleep(loadDuration / 2) // Each fork now takes its own snapshot.
@@ -141,7 +142,8 @@ func TestTenantAtDiskLimit(t *testing.T) {
 		status, err := f.Nodes[0].GetStatus(t.Context(), tenant.name)
 		require.NoError(t, err)
 		expectedFreeBytes := readFreeBytes(t, f.node.DataDir) + status.SizeBytes*9/10
-		f.checkCall(fmt.Sprintf("delete the tenant and free its %d MB", status.SizeBytes/1e6), releaseTimeout, func(ctx context.Context) error {
+		name := fmt.Sprintf("delete the tenant and free its %d MB", status.SizeBytes/1e6)
+		f.checkCall(name, releaseTimeout, func(ctx context.Context) error {
 			_, err := f.Nodes[0].DeleteTenant(ctx, tenant.name)
 			for err == nil && readFreeBytes(t, f.node.DataDir) < expectedFreeBytes {
 				contextutil.Sleep(ctx, retryDelay)

@@ -125,5 +125,5 @@ func mountDisk(t *testing.T, directory string, sizeBytes int64) {
 func readFreeBytes(t *testing.T, directory string) int64 {
 	var statistics unix.Statfs_t
 	assert.NoError(t, unix.Statfs(directory, &statistics))
-	return int64(statistics.Bavail) * int64(statistics.Bsize)
+	return int64(statistics.Bavail * uint64(statistics.Bsize))
 }

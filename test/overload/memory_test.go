@@ -27,7 +27,10 @@ func TestSlowReaders(t *testing.T) {
 		{name: "cursor", route: "cursor", body: encodeCursor("SELECT body FROM items LIMIT 65000"), tenantCount: 1, responseBytes: 28e6},
 		{name: "forwarded", route: "pipeline", body: encodePipeline(largeQuery), tenantCount: 1, isForwarded: true, responseBytes: 30e6},
 		{name: "one_value", route: "pipeline", body: encodePipeline("SELECT zeroblob(23000000)"), tenantCount: 1, responseBytes: 30e6},
-		{name: "many_tenants", route: "pipeline", body: encodePipeline("SELECT body FROM items, (VALUES (1), (2), (3), (4)) LIMIT 28000"), tenantCount: 40, responseBytes: 11e6},
+		{
+			name: "many_tenants", route: "pipeline", tenantCount: 40, responseBytes: 11e6,
+			body: encodePipeline("SELECT body FROM items, (VALUES (1), (2), (3), (4)) LIMIT 28000"),
+		},
 	} {
 		t.Run(scenario.name, func(t *testing.T) {
 			f := startFixture(t, clusterOptions{})
@@ -41,7 +44,8 @@ func TestSlowReaders(t *testing.T) {
 					return tenant.sendRequest(ctx, http.MethodPost, tenant.getSQLPath(scenario.route), scenario.body, bytesPerSecond)
 				})
 				f.checkOutcomes(tally)
-				f.checkAtLeast("largest complete response in MB", float64(tally.groups[outcomeSuccess].maxBytes)/1e6, scenario.responseBytes/1e6)
+				f.checkAtLeast("largest complete response in MB",
+					float64(tally.groups[outcomeSuccess].maxBytes)/1e6, scenario.responseBytes/1e6)
 			})
 			f.checkStatement(offenders[0], 5*time.Second, "SELECT body FROM items")
 		})
@@ -59,7 +63,10 @@ func TestLargeBatches(t *testing.T) {
 		{"cursor", "cursor", `{"batch":{"steps":[`, `{"stmt":{}}`, `]}}`},
 		{"requests", "pipeline", `{"requests":[`, `{"type":"get_autocommit"}`, `,{"type":"close"}]}`},
 		{"arguments", "pipeline", batchPrefix + `{"stmt":{"sql":"SELECT ?","args":[`, `{"type":"null"}`, `]}}` + batchSuffix},
-		{"conditions", "pipeline", batchPrefix + `{"stmt":{"sql":"SELECT 1"},"condition":{"type":"and","conds":[`, `{"type":"is_autocommit"}`, `]}}` + batchSuffix},
+		{
+			"conditions", "pipeline", batchPrefix + `{"stmt":{"sql":"SELECT 1"},"condition":{"type":"and","conds":[`,
+			`{"type":"is_autocommit"}`, `]}}` + batchSuffix,
+		},
 	} {
 		t.Run(scenario.name, func(t *testing.T) {
 			f := startFixture(t, clusterOptions{})
@@ -72,7 +79,8 @@ func TestLargeBatches(t *testing.T) {
 					return tenant.sendRequest(ctx, http.MethodPost, tenant.getSQLPath(scenario.route), body, 0)
 				})
 				f.checkOutcomes(tally, "PROTOCOL_ERROR", "SQL_NO_STATEMENT", "RESPONSE_TOO_LARGE", "ARGS_INVALID")
-				f.checkAtLeast("answered requests", tally.countOutcomes()-tally.countOutcomes(outcomeCanceled, outcomeConnectionError), clientCount)
+				f.checkAtLeast("answered requests",
+					tally.countOutcomes()-tally.countOutcomes(outcomeCanceled, outcomeConnectionError), clientCount)
 			})
 			f.checkStatement(offenders[0], time.Second, "SELECT 1")
 		})

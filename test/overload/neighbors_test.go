@@ -131,7 +131,8 @@ func (f *fixture) checkQuietService(histories []measure.History, duration time.D
 	summary := measure.Summarize(histories, duration)
 	total, latencies := summary.ComputeTotal(), summary.Latencies[workload.ClassSteady]
 	f.checkFigure(total.OfferedCount > 0 && total.AcknowledgedCount == total.OfferedCount,
-		"neighbor commits: %d of %d in %.0f s, errors %v", total.AcknowledgedCount, total.OfferedCount, duration.Seconds(), total.ErrorCounts)
+		"neighbor commits: %d of %d in %.0f s, errors %v",
+		total.AcknowledgedCount, total.OfferedCount, duration.Seconds(), total.ErrorCounts)
 	if latencies == nil {
 		return
 	}

@@ -76,7 +76,9 @@ func (f *fixture) measureCapacity(tenants []workload.Tenant, extraStatements []w
 
 // measureRecovery offers the rates of busyTenants for duration, and checks that lag and the service of
 // quietTenants are normal after maxRecoveryDuration. It returns the outcomes of busyTenants.
-func (f *fixture) measureRecovery(target *busyTarget, quietTenants, busyTenants []workload.Tenant, duration time.Duration) measure.Group {
+func (f *fixture) measureRecovery(
+	target *busyTarget, quietTenants, busyTenants []workload.Tenant, duration time.Duration,
+) measure.Group {
 	ctx := f.t.Context()
 	running := f.startLoad(target, quietTenants...)
 	for _, tenant := range busyTenants {
@@ -110,7 +112,8 @@ func (f *fixture) measureRecovery(target *busyTarget, quietTenants, busyTenants 
 			}
 		}
 	}
-	f.checkFigure(offeredCount > 0 && promptCount == offeredCount, "commits within 1 s after the recovery: %d of %d", promptCount, offeredCount)
+	f.checkFigure(offeredCount > 0 && promptCount == offeredCount,
+		"commits within 1 s after the recovery: %d of %d", promptCount, offeredCount)
 	if !f.t.Failed() { // Each export from a cluster that has not recovered would last until its timeout.
 		f.checkExactRestores(histories...)
 	}

@@ -28,7 +28,8 @@ func (f *fixture) checkBackedUpCommit(name, tenant string, timeout time.Duration
 	defer cancel()
 	var writableSeconds float64
 	_, err := backoff.Retry(ctx, func() (adminapi.TenantStatus, error) {
-		if _, err := f.Nodes[1].ExecuteSQL(ctx, tenant, "UPDATE items SET score = random() WHERE id = (SELECT min(id) FROM items)"); err != nil {
+		const sql = "UPDATE items SET score = random() WHERE id = (SELECT min(id) FROM items)"
+		if _, err := f.Nodes[1].ExecuteSQL(ctx, tenant, sql); err != nil {
 			return adminapi.TenantStatus{}, err
 		}
 		writableSeconds = time.Since(startTime).Seconds()
