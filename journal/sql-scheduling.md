@@ -19,10 +19,13 @@ A short statement takes no slot, lock or clock reading. With a slot for each, tw
 | Equal time for tenants, round robin within each | **0** | 1,314 MB | 48 ms | 0.54 s |
 | Half of the turns for one statement until it ends | 91, and 2,338 refused for memory | 1,089 MB | 47 ms | 0.48 s |
 | At most 32 long statements in progress, newest waiter first | 127 | 416 MB | **730 ms** | 0.59 s |
+| No connection after a timeout, bounded charge for a slice; the cores were otherwise idle | 176 | 415 MB | 17 ms | 0.48 s |
 
 **Wrong guess.** Round robin looked fair, but 512 scans of 0.2 s then advance together and all reach the timeout. Arrival order fails in the same way in a queue that never drains: each statement starts just before its timeout.
 
 The 730 ms came with the third step. By the code, the queued statements that timed out together each went on to open a connection outside the scheduler. They no longer do.
+
+**Not solved:** with the 512 clients on 64 tenants (`many_tenants`), p99 was 124 ms, with a median of 4.7 ms, no error and a lag of 0.44 s. The untested guess is the start, when each tenant may open two connections without a slot.
 
 ## Statements that cannot yield
 
@@ -32,8 +35,9 @@ A quadratic `LIKE` is one instruction that reads no page. Each tenant may run as
 |-|-|-|-|
 | `GOMAXPROCS` of 2 | 177 ms | 341 ms | 0.98 s |
 | Fixed at 16, as an experiment | 13 ms | 79 ms | 0.42 s |
+| One more for each such statement, after 0.2 s | 14 ms | 224 ms | 0.60 s |
 
-A fixed higher value would change the collector and every pool for all loads, so the node adds one processor for each such statement while it runs. Two options were not built. Aborting a statement that has not polled for 100 ms would also abort correct ones on a starved machine. Lowering a thread's priority needs the statement locked to its thread, and cannot be undone without privileges.
+A fixed higher value would change the collector and every pool for all loads, so the node adds one processor for each such statement while it runs. **That misses the target of 50 ms.** Two options were not built. Aborting a statement that has not polled for 100 ms would also abort correct ones on a starved machine. Lowering a thread's priority needs the statement locked to its thread, and cannot be undone without privileges.
 
 ## Cost for short statements
 
