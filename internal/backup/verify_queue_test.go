@@ -40,6 +40,7 @@ func TestOverlappingVerifyCallsDoNotTimeOutInTheQueue(t *testing.T) {
 				report, err := d.tenant.Verify(ctx)
 				assert.NoError(t, err)
 				assert.True(t, report.OK)
+				assert.NoError(t, ctx.Err()) // The call that runs a check returns its result even after the timeout.
 			})
 			advanceClock(6 * time.Second)
 		}
