@@ -38,6 +38,6 @@ With one limit, all responses grew together and were refused together, just befo
 
 - **Wrong guess:** that the garbage collector caused the tail under large batches. `gctrace` showed no pause above 10 ms, and the two execution traces, which missed the slow episodes, showed no stall.
 - A refused upload was closed with unread data, and clients saw a reset instead of `rate_limited`. The node now discards the rest first.
-- Eviction alone raced with requests. With 9,000 busy connections against a capacity of 8,192, 14,229 commits got an unexpected EOF. A crowded node now sends `Connection: close`, and evicts nothing younger than 250 ms.
+- Eviction alone raced with requests. With 9,000 busy connections against a capacity of 8,192, 14,229 commits got an unexpected EOF. A crowded node now sends `Connection: close`, and evicts nothing younger than 250 ms. One later run had 674 such commits, one of them of a quiet tenant, so the race is rarer but remains.
 - 512 simultaneous uploads of 8 MB by 16 tenants gave the neighbours a p99 of 2.7 s and one failed health check. The load generator was itself 0.8 s late, and the cause was not found.
 - With 40 busy tenants on one CPU slot the neighbours' p99 is far above 50 ms. The trace shows waits of up to 1.7 s for the slot, and at most 77 ms in the log.
