@@ -51,3 +51,7 @@ Seed 222307 (`tenant_unprotected`) flipped page 1 of a database file while memor
 ## Review of the loosened rules
 
 A status no longer proves that its txid was the latest, which is right. But the last-copy oracle then dated a txid that only a status had shown to the start of the run, and with a short retention never protected it. It now uses the last time at which an earlier txid was the latest.
+
+## A proof that meets an expiry
+
+Three of 20,000 seeds answered SQL with `point_expired`. The files had been rolled back, and the node was reading their old state from the store before replacing them. That state expired during the read, and the error reached the client. The fix for rolled-back files had made this path common. The proof now starts again from the manifest. Taking `point_expired` itself as proof would be simpler, but a fork's expired source could give that code too.

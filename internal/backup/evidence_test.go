@@ -1,7 +1,10 @@
 package backup
 
 import (
+	"context"
 	"maps"
+	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -173,5 +176,25 @@ func TestPathThroughAnUnpinnedSourceIsNoProof(t *testing.T) {
 		require.NoError(t, fork.tenant.ProveRestorable(n.ctx, head))
 		require.NoError(t, n.store.Delete(n.ctx, n.listKeys(source.id.KeyPrefix())...))
 		n.requireExactHistory(fork)
+	})
+}
+
+func TestProveRedundantAcceptsAPositionThatExpiresMeanwhile(t *testing.T) {
+	options := withoutVerification
+	options.Retention, options.GCGrace = time.Hour, time.Minute
+	runNode(t, options, func(t *testing.T, n *node) {
+		d := n.createDatabase()
+		position, snapshotKey := d.getHead().position, n.listKeys("/snapshots/")[0]
+		n.writeSegments(d, 1, 2)
+		require.NoError(t, d.tenant.Snapshot(n.ctx))
+		var delayOnce sync.Once
+		n.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
+			if request.Method == http.MethodGet && request.Key == snapshotKey {
+				delayOnce.Do(func() { time.Sleep(2 * options.Retention) })
+			}
+			return apply()
+		})
+		require.NoError(t, n.service.ProveRedundant(n.ctx, d.id, position, nil))
+		require.NotContains(t, n.store.Keys(), snapshotKey, "the proof met the expiry")
 	})
 }

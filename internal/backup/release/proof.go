@@ -57,6 +57,18 @@ func ProveRedundant(
 	ctx context.Context, store objectstore.Store, tenant chain.TenantID, position chain.Position,
 	log compaction.Log, options restore.Options,
 ) error {
+	err := proveAgainstManifest(ctx, store, tenant, position, log, options)
+	if failure.CodeOf(err) == failure.PointExpired {
+		// The position may have expired during the proof. Only the tenant's own manifest is evidence of that.
+		return proveAgainstManifest(ctx, store, tenant, position, log, options)
+	}
+	return err
+}
+
+func proveAgainstManifest(
+	ctx context.Context, store objectstore.Store, tenant chain.TenantID, position chain.Position,
+	log compaction.Log, options restore.Options,
+) error {
 	reader, err := restore.Open(ctx, store, tenant)
 	if err != nil {
 		return err
