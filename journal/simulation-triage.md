@@ -42,6 +42,8 @@ Instead of waiting for further seeds, each delete and overwrite of local files w
 
 Reading back the checkpoint before every replay was rejected: it costs a restore of each database at each restart. A wrong guess: only forks were thought to list a failing time, but the test's control case failed too. Resolving a commit's own time to that commit was tried first. The format allows equal times, and four tests refused it.
 
+In a later campaign, seed 22024 decided that a checkpoint needed no proof from a manifest that was older than the snapshot which the proof of the latest state had used. The manifest is now read again. In seed 28466 a move brought a tenant back before the offered log was committed, and the owner released the records of a skipped range. It now fills the range first.
+
 Seed 222307 (`tenant_unprotected`) flipped page 1 of a database file while memory held a later version. Two verifications passed, since they hashed the live state. After a crash the log could not be replayed on that page, and the only snapshot was damaged too. A verification now checkpoints first. Hashing the checkpointed state instead would find the damage, but would then rebuild from the backup what memory still has.
 
 ## What remains

@@ -100,6 +100,7 @@ func (t *Tenant) connectRepairWorkers() {
 		Tenant: tenant, Committer: committer, Chain: t.chain, Position: t.position,
 		Compactor: t.compactor, Snapshotter: t.snapshotter, Scrubber: scrubber, RewriteLock: t.locks.rewrite,
 	}
+	t.releaser.FillSkippedRanges = t.repairer.FillSkippedRanges
 	t.reporter = &repair.Reporter{Committer: committer, Position: t.position}
 	t.verifier = &repair.Verifier{
 		Tenant: tenant, Committer: committer, Schedule: &t.service.schedule,

@@ -3,6 +3,7 @@ package lifecycle_test
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -156,4 +157,47 @@ func TestReplayThatNoSnapshotCanReplaceSetsAsideTheStateBeforeAnInPlaceRestore(t
 			})
 		})
 	}
+}
+
+func TestReturningOwnerFillsASkippedRangeBeforeItReleasesItsLog(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(5)
+		f.hideDamagedPack()
+		bringBack := f.takeDown(f.owner)
+		f.useOtherNode(f.owner, f.waitForFailover(f.owner))
+		f.waitForStatus()
+		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
+		f.waitUntilLossIsListed()
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		f.refuseUploads("/segments/") // The offer of the log fails.
+		bringBack()
+		f.moveTenant(f.owner)
+		time.Sleep(10 * time.Second)
+		f.refuseUploads()
+		f.waitUntilNothingIsLost()
+	})
+}
+
+func TestFormerOwnerKeepsFilesThatASnapshotOvertakesDuringItsProof(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		time.Sleep(2 * config.Default().IdleTimeout) // The files are checkpointed at txid 4.
+		snapshotKey := f.listKeys(manifest.KindSnapshot)[0]
+		f.insertRows(2)
+		bringBack := f.takeDown(f.owner)
+		f.useOtherNode(f.owner, f.waitForFailover(f.owner))
+		f.waitForStatus()
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		f.damageObjects(emulator.DamageDelete, snapshotKey)
+		var hasSnapshot atomic.Bool
+		f.holdSnapshotReads(func() {
+			_, err := f.admin.SnapshotTenant(f.ctx, name)
+			hasSnapshot.Store(err == nil)
+		})
+		bringBack()
+		time.Sleep(time.Minute)
+		require.True(f.t, hasSnapshot.Load())
+		require.Error(f.t, f.checkTxids(4))
+		require.True(f.t, f.hasDatabaseFile(f.owner))
+	})
 }

@@ -28,6 +28,8 @@ type Releaser struct {
 	Tenant    *resources.Tenant
 	Committer *commit.Committer
 	Log       Log
+	// FillSkippedRanges writes segments for what Log has of the ranges that compaction has skipped.
+	FillSkippedRanges func(context.Context) error
 
 	mutex        sync.Mutex
 	releasedTxid chain.Txid
@@ -57,6 +59,15 @@ func (r *Releaser) FindReleaseTime(m *manifest.Manifest, _ chain.Time) chain.Tim
 func (r *Releaser) ReleaseLog(ctx context.Context) error {
 	m := r.Committer.Manifest()
 	through := findReleasableTxid(m)
+	// The log of an earlier ownership may have what another owner had to skip.
+	if slices.ContainsFunc(m.ListSkippedRanges(), func(mark manifest.Damage) bool {
+		return overlapsLog(r.Log, mark.Range.FromTxid, mark.Range.ToTxid, through)
+	}) {
+		if err := r.FillSkippedRanges(ctx); err != nil {
+			return err
+		}
+		m = r.Committer.Manifest()
+	}
 	err := r.CheckCoveringSegments(ctx, m, through)
 	if err == nil {
 		r.releaseThrough(through)

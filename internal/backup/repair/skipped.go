@@ -62,6 +62,11 @@ func (r *Repairer) writeLogRemnant(ctx context.Context, lostTxid chain.Txid) ([]
 	return []segment.Ref{ref}, nil
 }
 
+// FillSkippedRanges is fillSkippedRanges for a caller that does not hold RewriteLock.
+func (r *Repairer) FillSkippedRanges(ctx context.Context) error {
+	return r.RewriteLock.Run(ctx, func() error { return r.fillSkippedRanges(ctx) })
+}
+
 // fillSkippedRanges writes what can be read by now of the start of each range that compaction has skipped.
 func (r *Repairer) fillSkippedRanges(ctx context.Context) error {
 	m := r.Committer.Manifest()

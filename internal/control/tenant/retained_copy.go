@@ -16,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/segmentstore"
 )
 
@@ -56,8 +57,8 @@ func (r *retainedCopy) verifyCopy(ctx context.Context) (lifecycle.Event, error) 
 		err = shared.Backups.ProveRedundant(ctx, r.local.id, position, r.records)
 	}
 	r.isLatestRedundant = err == nil
-	if err == nil && r.checkpoint != nil && r.maySkipCheckpoint(position.Txid) {
-		err = shared.Backups.ProveRedundant(ctx, r.local.id, *r.checkpoint, nil)
+	if err == nil && r.checkpoint != nil {
+		err = r.proveCheckpoint(ctx, position.Txid)
 	}
 	if err == nil {
 		err = r.local.removeViews(ctx)
@@ -71,11 +72,19 @@ func (r *retainedCopy) verifyCopy(ctx context.Context) (lifecycle.Event, error) 
 	return classifyVerification(err, protection)
 }
 
-// maySkipCheckpoint reports whether the proof of latest and of the log may not cover r.checkpoint.
-// Without the records in between, the restore may have used the merged pages of a damaged segment.
-func (r *retainedCopy) maySkipCheckpoint(latest chain.Txid) bool {
+// proveCheckpoint restores r.checkpoint, unless the proof of latest and of the log has covered it. That proof may
+// have used a snapshot that r.reader predates, or, without the records in between, the merged pages of a damaged segment.
+func (r *retainedCopy) proveCheckpoint(ctx context.Context, latest chain.Txid) error {
+	shared := r.local.host
+	current, err := catalog.ReadManifest(ctx, shared.Store, r.local.id)
+	if err != nil {
+		return err
+	}
 	_, hasRecords := r.records.ReadRecords(r.checkpoint.Txid, latest)
-	return !hasRecords || maySkipState(r.reader.Manifest(), r.checkpoint.Txid, latest)
+	if hasRecords && !maySkipState(current.Manifest, r.checkpoint.Txid, latest) {
+		return nil
+	}
+	return shared.Backups.ProveRedundant(ctx, r.local.id, *r.checkpoint, nil)
 }
 
 // maySkipState reports whether a restore of later may start from a snapshot after earlier.
