@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/backup/commit"
+	"bilberry.dev/bilberry/internal/backup/generation"
 	"bilberry.dev/bilberry/internal/backup/resources"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/backup/scrub"
@@ -170,6 +171,9 @@ func (v *Verifier) concludeCheck(ctx context.Context, found scrub.Result, needsR
 		}
 	} else if err = v.verifyLiveDatabase(ctx); v.Committer.Manifest().Protection() == manifest.Protected {
 		result.VerifiedAt = v.Tenant.Clock.Now()
+	} else if damage := generation.FindRebuildDamage(err); damage != nil {
+		// The repair's snapshot follows: its view either makes the database restorable, or the loss is recorded.
+		found.Findings[damage.Key], err = damage, nil
 	}
 	if found.IsPartial {
 		v.RequestScrub()

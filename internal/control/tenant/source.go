@@ -27,12 +27,18 @@ func (s source) OpenSnapshotView(ctx context.Context, generationID string) (back
 	view, err := s.database.openView(ctx, func(pages *pagestore.Store) (*pagestore.View, error) {
 		return pages.OpenSnapshotView(generationID)
 	})
-	if failure.IsDamage(err) {
-		if view, err := s.database.openViewOfDamagedFiles(generationID); err == nil {
-			return view, nil
-		}
+	if !failure.IsDamage(err) {
+		return view, err
 	}
-	return view, err
+	view, viewErr := s.database.openViewOfDamagedFiles(generationID)
+	if errors.Is(viewErr, fs.ErrNotExist) || errors.Is(viewErr, pagestore.ErrDamaged) {
+		// No retry can open the view, and the base of a pending repair is not listed as lost meanwhile.
+		return view, errors.Join(fs.ErrNotExist, viewErr)
+	}
+	if viewErr != nil {
+		return view, err
+	}
+	return view, nil
 }
 
 // RemoveSnapshotView leaves a view that may be the last copy of its state to a background task,
