@@ -76,6 +76,18 @@ func (b *builder) addFailedTxid(code failure.Code, key string, restorable, lost 
 	b.addFailure(history.RestorePublished, chain.AtTxid(1), code, key, basis)
 }
 
+// addExpiredFork adds an unanswered fork that is only seen deleted, and whose txid has expired after delay.
+func (b *builder) addExpiredFork(delay time.Duration) {
+	b.addCall(history.Fork, history.Unknown).Target = "copy"
+	basis := b.addStatus(history.Status, secondID, 0)
+	deletedAt := b.now
+	basis.Name, basis.Status.Name, basis.Status.DeletedAt = "copy", "copy", &deletedAt
+	b.now = b.now.Add(delay)
+	b.addFailure(history.RestorePublished, chain.AtTxid(0), failure.PointExpired, "", basis)
+	restore := b.Calls[len(b.Calls)-1]
+	restore.Name, restore.Tenant = "copy", secondID
+}
+
 func (b *builder) addDamage(key string, kind history.DamageKind) {
 	b.Damages = append(b.Damages, history.Damage{Time: b.advance(), Key: key, Kind: kind})
 }
@@ -161,6 +173,8 @@ func TestRules(t *testing.T) {
 		"a retained txid expires": {func(b *builder) {
 			b.addFailedTxid(failure.PointExpired, "", second, nil)
 		}, []string{"early_expiry"}},
+		"an interrupted fork expires after its retention": {func(b *builder) { b.addExpiredFork(retention) }, nil},
+		"an interrupted fork expires early":               {func(b *builder) { b.addExpiredFork(0) }, []string{"early_expiry"}},
 		"an old txid expires": {func(b *builder) {
 			b.now = b.now.Add(retention)
 			b.addFailedTxid(failure.PointExpired, "", second, nil)

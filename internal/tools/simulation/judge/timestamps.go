@@ -50,6 +50,9 @@ func (j *Judge) MayHaveExpired(id chain.TenantID, point chain.Point, now time.Ti
 		return true
 	}
 	horizon := now.Add(ClockTolerance - j.getRetention(t))
+	if mayTakeEffectBetween(j.listInterruptedCreations(t), time.Time{}, horizon) {
+		return true
+	}
 	if point.Time != nil {
 		return point.Time.AsTime().Before(horizon) || point.Time.AsTime().Before(t.heads[0].call.End.Add(ClockTolerance)) ||
 			mayTakeEffectBetween(j.listEffectiveCalls(t, history.Delete), time.Time{}, horizon)
@@ -70,6 +73,19 @@ func (j *Judge) MayHaveExpired(id chain.TenantID, point chain.Point, now time.Ti
 	}
 	isOld := !horizon.Before(j.history.Calls[0].Start)
 	return isOld && (isReplaced || t.hasUnknownChange() || len(j.listEffectiveCalls(t, history.Delete)) > 0)
+}
+
+// listInterruptedCreations returns the unanswered calls that may have created t, unless t was ever seen live.
+// Recovery deletes such a tenant without a request.
+func (j *Judge) listInterruptedCreations(t *tenant) []*history.Call {
+	if slices.ContainsFunc(t.heads, func(observed head) bool { return observed.isLive }) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(j.history.Calls), func(call *history.Call) bool {
+		isCreation := (call.Kind == history.Create || call.Kind == history.Import) && call.Name == t.name ||
+			call.Kind == history.Fork && call.Target == t.name
+		return !isCreation || call.Outcome != history.Unknown
+	})
 }
 
 // mayPrecedeBase reports whether txid may be below the first txid of t, as it can be in a fork.
