@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
@@ -109,5 +110,33 @@ func TestDrainReassignsTheTenantsOfAnAbandonedStream(t *testing.T) {
 		require.NoError(f.t, waitForDrain())
 		f.requireEmptyNode(f.owner)
 		f.requireRowCount(f.admin, 3)
+	})
+}
+
+// A deleted tenant moves without files, so only the stream's index ties it to its owner while its manifest is missing.
+func TestDrainMovesATenantWhoseManifestWasMissingAtStartup(t *testing.T) {
+	settings := config.Default()
+	settings.GCGrace = 10 * time.Second
+	runWithSettings(t, settings, func(f *fixture) {
+		f.createTenant(3)
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))
+		original := f.readManifest()
+		owner := f.FindMachine(original.Owner.Stream.Node)
+		require.False(f.t, f.hasDatabaseFile(owner))
+		f.takeDown(f.owner)()
+
+		f.deleteRegister(catalog.ManifestKey(f.id))
+		// The second restart finds the tenant only if the first one kept it in the index.
+		for range 2 {
+			f.takeDown(owner)()
+			time.Sleep(3 * time.Minute)
+		}
+		store, err := f.OpenStore(f.ctx)
+		require.NoError(f.t, err)
+		f.requireSuccess(catalog.CreateManifest(f.ctx, store, original))
+
+		f.requireSuccess(f.admin.DrainNode(f.ctx, owner.ID))
+		require.NotEqual(f.t, owner.ID, f.readManifest().Owner.Stream.Node)
 	})
 }

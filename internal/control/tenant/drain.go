@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 const (
@@ -63,6 +65,9 @@ type drain struct {
 
 // emptyNode also covers the tenants of abandoned streams, which are not in the registry if the node has no files of them.
 func (d *drain) emptyNode(ctx context.Context) error {
+	if err := d.loadUninspectedTenants(ctx); err != nil {
+		return err
+	}
 	if err := d.waitUntilEmpty(ctx); err != nil {
 		return err
 	}
@@ -70,6 +75,27 @@ func (d *drain) emptyNode(ctx context.Context) error {
 		return err
 	}
 	return d.waitUntilEmpty(ctx) // This node may have claimed one of them meanwhile.
+}
+
+// loadUninspectedTenants retries the stream's tenants that have no local copy and whose manifests could not be read.
+// One whose manifest is still damaged does not block the drain, because this disk holds nothing of it.
+func (d *drain) loadUninspectedTenants(ctx context.Context) error {
+	indexed := d.host.Stream.Index().Tenants
+	for _, current := range d.host.registry.listExecutors() {
+		state := current.getState()
+		state.Task, state.Awaited = lifecycle.NoTask, ""
+		if _, isIndexed := indexed[current.id]; !isIndexed || state != (lifecycle.State{}) {
+			continue
+		}
+		err := d.host.withExecutor(current.id, func(acquired *executor) error {
+			return acquired.reconcile(ctx, cluster.ClaimRequest{})
+		})
+		if err != nil && !failure.IsDamage(err) && !errors.Is(err, objectstore.ErrNotFound) {
+			return failure.Errorf(failure.Unavailable, "node %s may own tenant %s, which it cannot load: %w",
+				d.host.Config.NodeID, current.id, err)
+		}
+	}
+	return nil
 }
 
 // waitUntilEmpty moves tenants repeatedly, because creations, claims and moves that began earlier may still finish.

@@ -152,6 +152,21 @@ func (c *localCopy) isCreationUnfinished(ctx context.Context) (bool, error) {
 	return err == nil && bound != c.id, err
 }
 
+// mayOwnCreatedTenant reports whether the tenant is attached to this node's stream and has changed its owner,
+// committed or stored an object. A creation that was interrupted before its manifest has done none of these.
+func (c *localCopy) mayOwnCreatedTenant(ctx context.Context) (bool, error) {
+	tail := c.host.Stream.Tail(c.id)
+	if !tail.Attached || tail.OwnershipEpoch > firstOwnershipEpoch || len(tail.Pieces) > 0 {
+		return tail.Attached, nil
+	}
+	for object, err := range c.host.Store.List(ctx, c.id.KeyPrefix(), "") {
+		if err != nil || !strings.HasPrefix(object.Key, catalog.ManifestKey(c.id)+".") {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
 // leaveStream detaches a tenant that is not loaded.
 func (c *localCopy) leaveStream(ctx context.Context) error {
 	if !c.host.Stream.Tail(c.id).Attached && c.getLog().OwnershipEpoch() == 0 {

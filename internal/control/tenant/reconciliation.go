@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -140,6 +141,11 @@ func (r *reconciliation) inspectWithoutManifest(ctx context.Context, missingErr 
 	}
 	if isUnfinished {
 		result.Existence = lifecycle.Creating
+	} else if r.executor.local.findState() == lifecycle.CopyAbsent {
+		// A failed inspection is retried, and leaves the tenant in the index, where a restart or failover finds it.
+		if mayOwn, err := r.executor.local.mayOwnCreatedTenant(ctx); err != nil || mayOwn {
+			return classifyError(cmp.Or(err, missingErr))
+		}
 	}
 	return result, missingErr
 }
