@@ -273,11 +273,21 @@ func (h *requestHandler) runStatement(ctx context.Context, statement *statement,
 	return result, nil
 }
 
+// stepFailure is the error of a step, and the range of the response that was written for it.
+type stepFailure struct {
+	index, start, end int
+	err               error
+}
+
 // runSteps runs each step whose condition holds. For a step that writes no
 // result it calls onNoResult, with the step's error or nil if it was skipped.
-// It returns the highest txid of the steps.
-func (h *requestHandler) runSteps(ctx context.Context, steps []batchStep, onNoResult func(index int, err error)) (txid chain.Txid) {
+// It returns the highest txid of the steps. If a step committed after the first
+// retryable error, it also returns the failure that must replace that error.
+func (h *requestHandler) runSteps(
+	ctx context.Context, steps []batchStep, onNoResult func(index int, err error),
+) (txid chain.Txid, replacement *stepFailure) {
 	outcomes, hasCommitted := make([]stepOutcome, len(steps)), false
+	var firstRetryable *stepFailure
 	for index := range steps {
 		h.waitForCPU(ctx)
 		step := &steps[index]
@@ -297,16 +307,25 @@ func (h *requestHandler) runSteps(ctx context.Context, steps []batchStep, onNoRe
 			err = engine.NewPartialCommitError(err)
 		}
 		outcomes[index] = stepFailed
+		start := h.output.getLength()
 		onNoResult(index, err)
+		if firstRetryable == nil && engine.IsRetryable(err) {
+			firstRetryable = &stepFailure{index: index, start: start, end: h.output.getLength(), err: err}
+		}
 	}
-	return txid
+	if firstRetryable == nil || !hasCommitted {
+		return txid, nil
+	}
+	firstRetryable.err = failure.Errorf(failure.OutcomeUnknown,
+		"later statements committed after this one failed: %s", firstRetryable.err.Error())
+	return txid, firstRetryable
 }
 
 func (h *requestHandler) runBatch(ctx context.Context, steps []batchStep) {
 	output := h.output
 	stepErrors := make([][]byte, len(steps))
 	output.writeRaw(`,"result":{"step_results":[`)
-	txid := h.runSteps(ctx, steps, func(index int, err error) {
+	txid, replacement := h.runSteps(ctx, steps, func(index int, err error) {
 		if err != nil {
 			stepErrors[index] = appendError(nil, err)
 			output.deferredBytes += cap(stepErrors[index])
@@ -314,6 +333,9 @@ func (h *requestHandler) runBatch(ctx context.Context, steps []batchStep) {
 		output.writeSeparator()
 		output.writeRaw("null")
 	})
+	if replacement != nil {
+		stepErrors[replacement.index] = appendError(nil, replacement.err)
+	}
 	output.writeRaw(`],"step_errors":[`)
 	output.deferredBytes = 0
 	for index, encoded := range stepErrors {
@@ -329,12 +351,19 @@ func (h *requestHandler) runBatch(ctx context.Context, steps []batchStep) {
 }
 
 func (h *requestHandler) runCursor(ctx context.Context, steps []batchStep) {
-	h.runSteps(ctx, steps, func(index int, err error) {
+	_, replacement := h.runSteps(ctx, steps, func(index int, err error) {
 		if err != nil {
 			h.output.rotateTail(0)
-			h.output.writeRaw(`{"type":"step_error","step":` + strconv.Itoa(index) + `,"error":`)
-			h.output.tail = appendError(h.output.tail, err)
-			h.output.writeRaw("}\n")
+			h.output.tail = appendStepError(h.output.tail, index, err)
 		}
 	})
+	if replacement != nil {
+		h.output.replaceRange(replacement.start, replacement.end, appendStepError(nil, replacement.index, replacement.err))
+	}
+}
+
+// appendStepError appends the cursor entry for the step at index.
+func appendStepError(buffer []byte, index int, err error) []byte {
+	buffer = fmt.Appendf(buffer, `{"type":"step_error","step":%d,"error":`, index)
+	return append(appendError(buffer, err), "}\n"...)
 }

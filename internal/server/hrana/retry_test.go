@@ -2,6 +2,7 @@ package hrana
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,6 +67,41 @@ func TestPartlyCommittedRequestHasNoRetryableError(t *testing.T) {
 		}})
 		s.postPipeline("", buildSequence(insertSQL+";"+insertSQL)).requireCodes(t, codeOutcomeUnknown)
 		require.Contains(t, s.postPipeline("", buildBatch(insertSQL, insertSQL)).getResult(0), `"code":"outcome_unknown"`)
+	}
+}
+
+func TestBatchThatCommitsAfterARefusalHasNoRetryableFirstError(t *testing.T) {
+	for _, refusal := range []error{failure.Errorf(failure.BacklogFull, "full"), &engine.Error{Code: engine.CodeBusy}} {
+		s, writeCount := startServer(t, Options{}, engine.Limits{}), 0
+		s.SetHooks(enginetest.Hooks{AdmitWrite: func() error {
+			if writeCount++; writeCount%2 == 1 {
+				return refusal
+			}
+			return nil
+		}})
+		result := s.postPipeline("", buildBatch(insertSQL, insertSQL)).getResult(0)
+		require.Contains(t, result, `"code":"outcome_unknown"},null]`)
+
+		body := fmt.Sprintf(`{"batch":{"steps":[{"stmt":{"sql":%q}},{"stmt":{"sql":%[1]q}}]}}`, insertSQL)
+		entries := strings.Split(strings.TrimSpace(s.postBody(body, true).Body.String()), "\n")
+		require.Len(t, entries, 4)
+		require.Regexp(t, `^\{"type":"step_error","step":0,"error":\{.*"code":"outcome_unknown"\}\}$`, entries[1])
+		require.Regexp(t, `^\{"type":"step_begin","step":1,`, entries[2])
+		require.EqualValues(t, 3, s.Store.Position().Txid)
+	}
+}
+
+func TestDeletionDoesNotCommitWithoutTheRefusedWriteOfItsTransaction(t *testing.T) {
+	for _, begin := range []string{"BEGIN", "BEGIN IMMEDIATE", "SAVEPOINT s"} {
+		s := startServer(t, Options{}, engine.Limits{})
+		baton := s.postPipeline("", buildExecute(insertSQL)).Baton
+		s.SetHooks(enginetest.Hooks{
+			AdmitsDeletions: true, AdmitWrite: func() error { return failure.Errorf(failure.BacklogFull, "full") },
+		})
+		response := s.postPipeline(baton,
+			buildExecute(begin), buildExecute("DELETE FROM items"), buildExecute(insertSQL), buildExecute("COMMIT"))
+		require.EqualValues(t, 2, s.Store.Position().Txid, begin)
+		response.requireCodes(t, "", "", string(failure.BacklogFull), string(failure.BacklogFull))
 	}
 }
 

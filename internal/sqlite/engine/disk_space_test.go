@@ -34,9 +34,12 @@ func TestRefusedWriterCanDeleteAndDrop(t *testing.T) {
 	executeAll(t, session, "WITH old(id) AS (VALUES (1)) DELETE FROM items WHERE id IN old")
 	requireDiskRefusal(t, session, "WITH new(id) AS (VALUES (4)) INSERT INTO items(id) SELECT id FROM new")
 
-	executeAll(t, session, "BEGIN IMMEDIATE", "/* comment */ delete FROM items WHERE id = 2")
+	executeAll(t, session, "BEGIN IMMEDIATE", "/* comment */ delete FROM items WHERE id = 2", "COMMIT")
+
+	executeAll(t, session, "BEGIN IMMEDIATE", "DELETE FROM items")
 	requireDiskRefusal(t, session, "INSERT INTO items VALUES (4, 4)")
-	executeAll(t, session, "COMMIT")
+	requireDiskRefusal(t, session, "COMMIT")
+	session = fixture.OpenSession(t)
 	requireValue(t, session, "SELECT sum(id) FROM items", 3)
 	executeAll(t, session, "DROP TABLE items")
 }

@@ -77,7 +77,9 @@ func (s *Session) updateState(err error) {
 		s.recordCommit(&c.files.main)
 		// A client repeats a refused statement, which must not run without the rest of its transaction.
 		wasRefused := errors.Is(err, resource.ErrExhausted) && !s.transaction.isPending
-		if c.isBroken && c.hasSessionState || s.transaction.isOpen && (c.isBroken || wasRefused && c.sqlite.GetAutocommit()) {
+		// A broken connection's heap may be revoked, so GetAutocommit comes last.
+		isIncomplete := c.isBroken || s.transaction.hasRefusedWrite || wasRefused && c.sqlite.GetAutocommit()
+		if c.isBroken && c.hasSessionState || s.transaction.isOpen && isIncomplete {
 			s.closeLocked(fmt.Errorf("the session was closed and its transaction rolled back: %w", err))
 			return
 		}

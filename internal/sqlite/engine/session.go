@@ -51,6 +51,8 @@ type transactionState struct {
 	idleDeadline time.Time
 	// hasIgnoredPragma means that SQLite ignored PRAGMA foreign_keys=OFF, as it does in any transaction.
 	hasIgnoredPragma bool
+	// hasRefusedWrite is set if the gate refused a statement after it had admitted deletions, which must not commit alone.
+	hasRefusedWrite bool
 }
 
 // observations is what a session has read and committed since its last Confirm.

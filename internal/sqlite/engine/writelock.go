@@ -83,6 +83,7 @@ func (s *Session) lockForWrite(ctx context.Context) error {
 		err = s.beginWrite(ctx, main)
 	} else {
 		err = s.admitStatement(ctx)
+		s.transaction.hasRefusedWrite = err != nil
 	}
 	if err == nil {
 		main.isDeleting = s.admitted == admittedDeletions
