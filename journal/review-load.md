@@ -1,7 +1,7 @@
 # Safety review of the overload work
 
 The review read the change for errors that invite a harmful retry, leaked reservations, deadlocks and listing gaps.
-It found two faults. Each has a test in `hrana/retry_test.go` that failed before the fix.
+It found three faults. Each has a test in `hrana` that failed before the fix.
 
 ## Half a transaction committed at a disk or log limit
 
@@ -20,6 +20,11 @@ Drivers report a batch's first error as that of the whole batch. Only errors aft
 so a refused step followed by a committed one invited a duplicate. The previous release has this fault too.
 The first retryable error is now replaced if any step commits. Skipping the later steps was rejected: a skipped `COMMIT`
 leaves a transaction open, and the repeated batch would add its writes to it.
+
+## A transaction left open by a memory refusal
+
+After a memory refusal no later statement runs, so `BEGIN; INSERT; SELECT; COMMIT` on a kept stream left its transaction
+open and returned `rate_limited`. The retry joined that transaction and committed the row twice. The session now ends.
 
 ## Read, and not changed
 

@@ -36,11 +36,17 @@ type requestHandler struct {
 	memoryError error
 	// hasRolledBackAtLimit allows only one ROLLBACK beyond a limit, because its error takes space too.
 	hasRolledBackAtLimit bool
+	// hasSkippedFinish is set if memoryError prevented a statement that ends a transaction.
+	hasSkippedFinish bool
 }
 
 // runBody runs body, encodes its results and confirms them.
 func (h *requestHandler) runBody(ctx context.Context, body *requestBody) error {
 	h.runRequests(ctx, body)
+	if h.hasSkippedFinish && !h.stream.session.IsAutocommit() {
+		// A repetition of the body would add its writes to the open transaction, and commit them twice.
+		h.stream.session.Close()
+	}
 	// A refused request without any effect fails as a whole, so that it can be
 	// repeated. Its results are discarded, which leaves nothing to confirm.
 	if h.refusal != nil && body.baton == "" && !h.stream.session.HasCommitted() {
@@ -209,6 +215,9 @@ func (h *requestHandler) resolveQuery(reference sqlReference) (string, error) {
 	if !h.hasRolledBackAtLimit && engine.IsRollback(sql) {
 		h.hasRolledBackAtLimit = true
 		return sql, nil
+	}
+	if h.memoryError != nil && engine.ClassifyStatement(sql) == engine.EffectFinish {
+		h.hasSkippedFinish = true
 	}
 	return "", limitError
 }

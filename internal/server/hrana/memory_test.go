@@ -99,6 +99,16 @@ func TestRefusedMemoryNeverInvitesARetryOfACommit(t *testing.T) {
 	require.EqualValues(t, 3, s.Store.Position().Txid)
 }
 
+func TestRepeatedBatchDoesNotJoinTheTransactionWhoseCommitWasRefused(t *testing.T) {
+	s, _ := startLimitedServer(t)
+	response := s.postPipeline(s.postPipeline("", buildExecute("SELECT 1")).Baton,
+		buildUnconditionalBatch("BEGIN", insertItem, selectLarge, "COMMIT"))
+	require.Equal(t, []string{"", "", "rate_limited", "rate_limited"}, getStepCodes(t, response))
+	response = s.postPipeline(response.Baton, buildUnconditionalBatch("BEGIN", insertItem, "SELECT 1", "COMMIT"))
+	require.EqualValues(t, 1, s.Store.Position().Txid)
+	require.Equal(t, slices.Repeat([]string{"unavailable"}, 4), getStepCodes(t, response))
+}
+
 func TestDecodedFormIsChargedBeforeAnythingRuns(t *testing.T) {
 	s, _ := startLimitedServer(t)
 	repeat := func(element string) string { return strings.Repeat(element+",", 20_000) + element }
