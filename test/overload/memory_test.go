@@ -58,6 +58,8 @@ func TestLargeBatches(t *testing.T) {
 	const batchPrefix, batchSuffix = `{"requests":[{"type":"batch","batch":{"steps":[`, `]}},{"type":"close"}]}`
 	for _, scenario := range []struct{ name, route, prefix, element, suffix string }{
 		{"select", "pipeline", batchPrefix, `{"stmt":{"sql":"SELECT 1"}}`, batchSuffix},
+		// The padding leaves few enough steps for the batch to be executed.
+		{"accepted", "pipeline", batchPrefix, `{"stmt":{"sql":"SELECT 1"}}` + strings.Repeat(" ", 110), batchSuffix},
 		{"empty_steps", "pipeline", batchPrefix, `{"stmt":{}}`, batchSuffix},
 		{"malformed", "pipeline", batchPrefix, `{}`, batchSuffix},
 		{"cursor", "cursor", `{"batch":{"steps":[`, `{"stmt":{}}`, `]}}`},
