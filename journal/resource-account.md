@@ -39,6 +39,8 @@ The neighbours' latency missed its limit in these runs: p99 was 573 ms during th
 
 A refusal inside a transaction makes SQLite roll it back, while `backlog_full` invites the client to repeat only that statement. The session now ends instead.
 
+`TestForksOfOneOwnerTokenShareItsDiskSpace` failed in 8 of 24 runs. A refused insert had first rewritten a page at a higher priority, and its store kept those 74 KB for the next transaction. 14 refused forks so took 1 MB beyond their limit, out of the 3 MB that they leave to the neighbour. A refusal now releases that amount: 48 of 48 runs passed, each with more than 1.1 MB of the neighbour's share left.
+
 ## Cost
 
 `BenchmarkSmallCommitInMemory` in µs, alternately on the same loaded machine: 14.4, 16.7, 15.4, 16.1 and 12.8 before, and 15.4, 13.8, 15.3, 14.6 and 15.1 with a metered pool. The difference is below the noise. A store keeps 64 KiB or more reserved, so a commit that rewrites pages that are already dirty does not touch the pool.

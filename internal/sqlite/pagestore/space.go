@@ -23,6 +23,9 @@ type diskSpace struct {
 	writer         *resource.Reservation
 	writerBytes    int64
 	writerPriority resource.Priority
+	// wasWriterRefused keeps that amount from staying. It was granted at a higher priority than the refused
+	// growth, so each Store of an owner at its limit would otherwise hold some of the other owners' space.
+	wasWriterRefused bool
 
 	// checkpoint covers the committed transactions. It and its fields are guarded by Store.mutex.
 	checkpoint                    *resource.Reservation
@@ -85,6 +88,7 @@ func (t *Transaction) reserveSpace(addedCount int, pageCount uint32) error {
 		// The transaction is durable, so refusing it would only keep the database from opening.
 		space.writer.ForceResize(reservedBytes)
 	} else if err := space.writer.ResizeWithPriority(priority, reservedBytes); err != nil {
+		space.wasWriterRefused = true
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.requestCheckpointLocked() // It releases the space of the earlier transactions.
@@ -109,9 +113,9 @@ func (s *Store) settleSpaceLocked() {
 	neededBytes, spilledBytes := s.computeCheckpointSpaceLocked()
 	isExceeded := neededBytes > space.checkpointBytes
 	// After a release the next transaction asks the pool again, so a series of small ones meets the limit too.
-	if isExceeded || space.writerBytes > 4*minSlackBytes || s.fatalErr != nil {
+	if isExceeded || space.wasWriterRefused || space.writerBytes > 4*minSlackBytes || s.fatalErr != nil {
 		space.writer.Release()
-		space.writerBytes = 0
+		space.writerBytes, space.wasWriterRefused = 0, false
 	}
 	if isExceeded {
 		addedBytes := max(0, spilledBytes-space.spilledBytes)

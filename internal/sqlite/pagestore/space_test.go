@@ -42,3 +42,27 @@ func TestSmallTransactionsMeetTheLimitButTheirReplayDoesNot(t *testing.T) {
 	require.NoError(t, f.store.Replay(t.Context(), iterateRecords(f.log.records...)))
 	require.Equal(t, expected, f.store.Position())
 }
+
+func TestRefusedTransactionLeavesNoReservation(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, appendPage(t, f.store))
+	f.closeStore()
+	pool := resource.NewPool(resource.Disk, 64<<20)
+	var err error
+	f.store, err = openStore(f.getDirectory(), Options{Log: f.log, Disk: pool, Owner: "tenant"}, f.limits)
+	require.NoError(t, err)
+	f.disableAutomaticCheckpoints()
+	require.NoError(t, f.store.Replay(t.Context(), iterateRecords(f.log.records...)))
+	require.NoError(t, f.store.Checkpoint(t.Context()))
+	// The owner is at the limit of Elevated priority, and 1 MiB below that of High.
+	const ownerBytes = 62 << 20
+	pool.NewReservation("tenant").ForceResize(ownerBytes)
+
+	transaction, err := f.store.BeginWrite(t.Context())
+	require.NoError(t, err)
+	page := make([]byte, f.store.PageSize())
+	require.NoError(t, transaction.WritePage(1, page))
+	require.ErrorIs(t, transaction.WritePage(transaction.PageCount()+1, page), resource.ErrExhausted)
+	transaction.Rollback()
+	require.EqualValues(t, ownerBytes, pool.GetUsage().Reserved)
+}
