@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/format/pack"
@@ -180,14 +182,41 @@ func CollectAbandoned(
 
 // collectRuns deletes the packs of runs and empties the seals among them.
 func (s storage) collectRuns(ctx context.Context, runs []pack.Run, index *pack.Index) error {
-	var keys []string
+	var ids []pack.ID
 	for _, run := range runs {
 		for sequence := run.First; sequence <= run.Last; sequence++ {
 			if id := (pack.ID{Epoch: run.Epoch, Sequence: sequence}); !slices.Contains(index.Seals, id) {
-				keys = append(keys, id.Key(s.id))
+				ids = append(ids, id)
 			} else if err := s.emptySeal(ctx, id, index.FindLoss(id.Epoch)); err != nil {
 				return err
 			}
+		}
+	}
+	return s.deletePacks(ctx, ids, index)
+}
+
+// deletePacks deletes ids, except the objects without an intact directory in an epoch with a loss. No piece
+// refers to their transactions and no log has replaced them, so their intact blocks may be the last copy.
+func (s storage) deletePacks(ctx context.Context, ids []pack.ID, index *pack.Index) error {
+	var keys []string
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(slotBatchSize)
+	isKept := make([]bool, len(ids))
+	for idIndex, id := range ids {
+		if index.FindLoss(id.Epoch) != nil {
+			group.Go(func() error {
+				content, _, err := s.readSlot(groupCtx, id)
+				isKept[idIndex] = content.hasUnknownContent()
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for idIndex, id := range ids {
+		if !isKept[idIndex] {
+			keys = append(keys, id.Key(s.id))
 		}
 	}
 	return s.store.Delete(ctx, keys...)
@@ -211,14 +240,14 @@ func isEmptiedSeal(seal *pack.Pack) bool { return len(seal.SealedIndex.Seals) ==
 
 // deleteVoidPacks deletes the listed packs that the stored index does not account for.
 func (s storage) deleteVoidPacks(ctx context.Context, stored *pack.Index) error {
-	var keys []string
+	var ids []pack.ID
 	for id, err := range s.listPacks(ctx, "") {
 		if err != nil {
 			return err
 		}
 		if stored.IsVoid(id) {
-			keys = append(keys, id.Key(s.id))
+			ids = append(ids, id)
 		}
 	}
-	return s.store.Delete(ctx, keys...)
+	return s.deletePacks(ctx, ids, stored)
 }

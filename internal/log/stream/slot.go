@@ -38,6 +38,8 @@ func (s slot) isSeal() bool { return s.directory != nil && s.directory.SealedInd
 
 func (s slot) isIntactSeal() bool { return s.isSeal() && s.damage == nil }
 
+func (s slot) hasUnknownContent() bool { return s.exists() && s.directory == nil }
+
 func (s slot) mayHoldPack() bool { return s.isUnreadable || s.directory != nil && !s.isSeal() }
 
 // listPacks yields the listed slots whose keys sort after startAfter.

@@ -118,9 +118,10 @@ func (u *unindexedSlots) getEnd() slot { return u.all[u.publishedCount] }
 
 // countThroughLastPack returns the number of slots up to the last one that may hold a pack. It exceeds
 // publishedCount if an upload is unfinished, or if a pack was lost before a later one could confirm it.
+// An object without an intact directory counts, so that a seal with a loss does not overwrite it.
 func (u *unindexedSlots) countThroughLastPack() int {
 	count := len(u.all)
-	for count > u.publishedCount && !u.all[count-1].mayHoldPack() {
+	for count > u.publishedCount && !u.all[count-1].mayHoldPack() && !u.all[count-1].hasUnknownContent() {
 		count--
 	}
 	return count
