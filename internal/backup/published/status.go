@@ -14,7 +14,7 @@ type Status struct {
 	BackupTxid chain.Txid
 	BackupTime chain.Time
 	Generation string
-	// Restorable and Lost do not overlap. A txid whose repair is under way is in neither.
+	// Restorable and Lost do not overlap. A txid whose repair is under way is in neither, unless it was lost before.
 	Restorable []chain.Range
 	Lost       []chain.Range
 	// VerifiedAt is zero before the first restore verification.
@@ -68,15 +68,20 @@ func listRestorable(m *manifest.Manifest, state positionState) []chain.Range {
 	return verify.ListRestorableRanges(m, excluded, state.txid, state.time)
 }
 
-// listLost leaves out what the pending snapshot of a repair will make restorable.
+// listLost leaves out what the pending snapshot of a repair will make restorable. A txid that was
+// listed before the repair started stays listed until that snapshot is committed, since the repair can fail.
 func listLost(m *manifest.Manifest) (ranges []chain.Range) {
 	repair := m.RepairGeneration()
 	for _, lost := range m.Lost {
-		if repair != nil && lost.ToTxid >= repair.Base.Txid {
-			if lost.FromTxid >= repair.Base.Txid {
+		if repair != nil && lost.ToTxid >= max(repair.Base.Txid, m.Hold.ListedLossEnd) {
+			end := repair.Base
+			if m.Hold.ListedLossEnd > end.Txid {
+				end.Txid, end.Time = m.Hold.ListedLossEnd, end.Time+1
+			}
+			if lost.FromTxid >= end.Txid {
 				continue
 			}
-			lost.ToTxid, lost.ToTime = repair.Base.Txid-1, max(lost.FromTime, repair.Base.Time-1)
+			lost.ToTxid, lost.ToTime = end.Txid-1, max(lost.FromTime, end.Time-1)
 		}
 		if lost.ToTxid >= m.Horizon.Txid {
 			ranges = append(ranges, lost.Range)

@@ -22,6 +22,8 @@ type Hold struct {
 	Time chain.Time `json:"time"`
 	// Generation is the stored form of Protection and RepairGeneration. Use those instead.
 	Generation string `json:"generation"`
+	// ListedLossEnd is the txid after the last one that was listed as lost before the repair started, or zero.
+	ListedLossEnd chain.Txid `json:"listed_loss_end,omitempty"`
 }
 
 // Protection returns the recorded state of the chain.
@@ -47,8 +49,15 @@ func (m *Manifest) RepairGeneration() *Generation {
 func (m *Manifest) MarkProtected() { m.Hold = nil }
 
 // MarkRepairing freezes the published position at txid and time until generationID has its snapshot.
+// Call it before m.Lost includes the damage that starts the repair.
 func (m *Manifest) MarkRepairing(txid chain.Txid, time chain.Time, generationID string) {
-	m.Hold = &Hold{Txid: txid, Time: time, Generation: generationID}
+	hold := &Hold{Txid: txid, Time: time, Generation: generationID}
+	if m.Protection() == Repairing {
+		hold.ListedLossEnd = m.Hold.ListedLossEnd
+	} else if len(m.Lost) > 0 {
+		hold.ListedLossEnd = m.Lost[len(m.Lost)-1].ToTxid + 1
+	}
+	m.Hold = hold
 }
 
 // MarkUnrepairable freezes the published position at txid and time until a repair becomes possible.
