@@ -1,4 +1,4 @@
-// Package scrub searches an owned tenant's backup for damage. It changes nothing.
+// Package scrub searches an owned tenant's backup for damage. It proposes no change to the manifest.
 package scrub
 
 import (
@@ -50,7 +50,8 @@ func (s *Scrubber) FindDamage(
 ) (found Result, err error) {
 	group := newCheckGroup(ctx)
 	defer group.close()
-	older, latest := splitAtLatestSnapshot(s.Committer.Manifest())
+	initial := s.Committer.Manifest()
+	older, latest := splitAtLatestSnapshot(initial)
 	var wrongTxids []chain.Txid
 	checkTail := group.addCheck(s.scrubTail)
 	checkRestores := group.addCheck(func(ctx context.Context, findings verify.Findings) (err error) {
@@ -67,8 +68,14 @@ func (s *Scrubber) FindDamage(
 	if err := s.addReferencedDamage(ctx, &found, checkLatest, getKnown); err != nil {
 		return found, err
 	}
-	// Compaction may have moved pieces into segments between the read of the manifest and that of the tail.
-	recent := selectSegmentsAfter(s.Committer.Manifest(), latest.Compacted.Txid)
+	// A swap that is in flight may reference an object that was damaged before the client's request.
+	if scheduler.IsExplicit(ctx) {
+		if err := s.Committer.ResolveSwap(ctx); err != nil && len(found.Findings) == 0 {
+			return found, err
+		}
+	}
+	// Compaction may also have moved pieces into segments between the read of the manifest and that of the tail.
+	recent := selectAddedObjects(initial, s.Committer.Manifest())
 	if err := s.addReferencedDamage(ctx, &found, group.addCheck(s.bindScrub(recent))); err != nil {
 		return found, err
 	}
@@ -102,14 +109,26 @@ func splitAtLatestSnapshot(m *manifest.Manifest) (older, latest manifest.Manifes
 	return older, latest
 }
 
-// selectSegmentsAfter returns a manifest that references only the unarchived segments of m that end after txid.
-func selectSegmentsAfter(m *manifest.Manifest, txid chain.Txid) *manifest.Manifest {
-	selected := &manifest.Manifest{Damaged: m.Damaged}
-	for _, generation := range m.Generations {
-		segments := slices.DeleteFunc(slices.Clone(generation.Segments), func(ref segment.Ref) bool {
-			return ref.Last.Txid <= txid
+// selectAddedObjects returns a manifest with only the unarchived segments and snapshots of current that initial lacks.
+func selectAddedObjects(initial, current *manifest.Manifest) *manifest.Manifest {
+	segmentKeys, hasSnapshot := map[string]bool{}, map[string]bool{}
+	for _, generation := range initial.Generations {
+		hasSnapshot[generation.ID] = generation.Snapshot != nil
+		for _, ref := range generation.Segments {
+			for _, object := range ref.Objects {
+				segmentKeys[object.Key] = true
+			}
+		}
+	}
+	selected := &manifest.Manifest{Damaged: current.Damaged}
+	for _, generation := range current.Generations {
+		generation.Segments = slices.DeleteFunc(slices.Clone(generation.Segments), func(ref segment.Ref) bool {
+			return !slices.ContainsFunc(ref.Objects, func(object chain.ObjectRef) bool { return !segmentKeys[object.Key] })
 		})
-		selected.Generations = append(selected.Generations, manifest.Generation{ID: generation.ID, Segments: segments})
+		if hasSnapshot[generation.ID] {
+			generation.Snapshot = nil
+		}
+		selected.Generations = append(selected.Generations, generation)
 	}
 	return selected
 }
