@@ -99,7 +99,8 @@ func TestAbortedTransactionIsNeverPublished(t *testing.T) {
 }
 
 // slowStore gives a PUT the median latency and the bandwidth of S3, and never answers during an outage.
-// Like objectstore.Client, it gives up after 15 s, and replaces the unanswered request of a hedged PUT within 2 s.
+// Like objectstore.Client, it gives up after 15 s, and replaces the unanswered request of a hedged PUT within 2 s
+// plus the time that it allows for draining the socket buffer.
 type slowStore struct {
 	objectstore.Store
 	outageEnd     atomic.Int64
@@ -109,7 +110,8 @@ type slowStore struct {
 func (s *slowStore) Put(ctx context.Context, key string, data []byte, options objectstore.PutOptions) (string, error) {
 	delay := 70*time.Millisecond + time.Duration(len(data))*time.Second/45e6
 	if remaining := time.Duration(s.outageEnd.Load() - int64(chain.Now())); remaining > 0 {
-		if delay += remaining + 2*time.Second; options.HedgeAfter == 0 || delay > 15*time.Second {
+		drainTime := time.Duration(min(len(data), 4<<20)) * time.Microsecond
+		if delay += remaining + 2*time.Second + drainTime; options.HedgeAfter == 0 || delay > 15*time.Second {
 			return "", errors.Join(errInjected, sleepContext(ctx, 15*time.Second))
 		}
 	}

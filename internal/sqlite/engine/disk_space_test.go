@@ -42,6 +42,7 @@ func TestRefusedWriterCanDeleteAndDrop(t *testing.T) {
 	session = fixture.OpenSession(t)
 	requireValue(t, session, "SELECT sum(id) FROM items", 3)
 	executeAll(t, session, "DROP TABLE items")
+	requireValue(t, session, "SELECT count(*) FROM sqlite_schema WHERE name = 'items'", 0)
 }
 
 func TestTriggerOfADeletionCannotFillTheDisk(t *testing.T) {

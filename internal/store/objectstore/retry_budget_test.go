@@ -78,6 +78,32 @@ func TestRepeatedCallsStayWithinTheBudgetDuringAnOutage(t *testing.T) {
 	})
 }
 
+// The lag test of package stream relies on this bound in its fake store.
+func TestUrgentWritesResumeWithinTwoSecondsOfALongSilentOutage(t *testing.T) {
+	for _, outageSeconds := range []int{16, 44, 61, 120} {
+		synctest.Test(t, func(t *testing.T) {
+			const callerCount = 8
+			target, outageEnd := newSimulatedEndpoint(), time.Now().Add(time.Duration(outageSeconds)*time.Second)
+			respond := func(int32) (time.Duration, error) {
+				if time.Now().After(outageEnd) {
+					return simulatedLatency, nil
+				}
+				return time.Hour, errRefused
+			}
+			var callers sync.WaitGroup
+			for range callerCount {
+				callers.Go(func() {
+					for isDone := false; !isDone; {
+						isDone = simulateCall(t, target, urgentWrite, respond) == nil
+					}
+				})
+			}
+			callers.Wait()
+			assert.Less(t, time.Since(outageEnd), 2*time.Second, "after an outage of %d s", outageSeconds)
+		})
+	}
+}
+
 func TestUniformlySlowWritesAreNotHedged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		target := newSimulatedEndpoint()

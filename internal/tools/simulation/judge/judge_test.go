@@ -175,6 +175,11 @@ func TestRules(t *testing.T) {
 		}, []string{"early_expiry"}},
 		"an interrupted fork expires after its retention": {func(b *builder) { b.addExpiredFork(retention) }, nil},
 		"an interrupted fork expires early":               {func(b *builder) { b.addExpiredFork(0) }, []string{"early_expiry"}},
+		"an unanswered fork that was seen live expires": {func(b *builder) {
+			live := b.addStatus(history.Status, secondID, 0)
+			live.Name, live.Status.Name = "copy", "copy"
+			b.addExpiredFork(retention)
+		}, []string{"early_expiry", "tenant_vanished"}},
 		"an old txid expires": {func(b *builder) {
 			b.now = b.now.Add(retention)
 			b.addFailedTxid(failure.PointExpired, "", second, nil)

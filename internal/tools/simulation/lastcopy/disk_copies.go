@@ -31,6 +31,7 @@ const (
 var (
 	logFilePattern      = regexp.MustCompile(`/\d+\.log$`)
 	databaseFilePattern = regexp.MustCompile(`/(database\.sqlite|pages-view-)[^/]*$`)
+	salvagedFilePattern = regexp.MustCompile(`/salvaged/[^/]*\.sqlite$`)
 	tenantIDPattern     = regexp.MustCompile(`[0-9a-f]{32}`)
 )
 
@@ -100,7 +101,7 @@ func (s diskScan) scanDatabase(directory string) {
 func (k *knowledge) addSalvagedFiles(disk *memfs.Disk, copies graph) {
 	clone := disk.Clone()
 	for _, filePath := range clone.ListFiles() {
-		if !strings.Contains(filePath, "/salvaged/") || path.Ext(filePath) != ".sqlite" {
+		if !salvagedFilePattern.MatchString(filePath) {
 			continue
 		}
 		for at, checksum := range k.fileChecksums {

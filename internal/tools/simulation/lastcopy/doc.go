@@ -31,8 +31,8 @@
 //	database file             always, at its checkpoint, if every page matches its checksum
 //
 // An action on a disk may leave the state of a view or database in salvaged/, if
-// that has the state's checksum. Memory is no copy. If no copy of a manifest is
-// valid, its last known content applies.
+// that has the state's checksum. The rule then applies to that file. Memory is no
+// copy. If no copy of a manifest is valid, its last known content applies.
 //
 // # Actions
 //

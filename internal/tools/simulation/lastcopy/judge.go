@@ -52,15 +52,24 @@ func (o *Oracle) mayLosePoints(change action, storeBefore, storeAfter graph) boo
 func (o *Oracle) scanAction(change action, disk *memfs.Disk, directory string) (before, after graph) {
 	clone := disk.Clone()
 	before = o.known.scanDisk(clone, directory)
+	if change.targetsSalvagedFile {
+		o.known.addSalvagedFiles(clone, before)
+	}
 	change.apply(clone.NewProcess(nil))
-	return before, o.known.scanDisk(clone, directory)
+	after = o.known.scanDisk(clone, directory)
+	if change.targetsSalvagedFile {
+		o.known.addSalvagedFiles(clone, after)
+	}
+	return before, after
 }
 
 func (o *Oracle) addDiskCopies(change action, before, after graph) {
 	scanNode := func(node string, disk *memfs.Disk) (diskBefore, diskAfter graph) {
 		if node == change.node {
 			diskBefore, diskAfter = o.scanAction(change, disk, "/")
-			o.known.addSalvagedFiles(disk, diskAfter)
+			if !change.targetsSalvagedFile {
+				o.known.addSalvagedFiles(disk, diskAfter)
+			}
 			return diskBefore, diskAfter
 		}
 		unchanged := o.known.scanDisk(disk, "/")

@@ -91,6 +91,8 @@ type action struct {
 	node, directory string
 	apply           func(*memfs.Process)
 	diskTargets     []point
+	// targetsSalvagedFile makes the files in salvaged/ count before the action too, since it may destroy one.
+	targetsSalvagedFile bool
 }
 
 // BeforeReplace is the emulator's hook of that name.
@@ -180,7 +182,8 @@ func describeFileCall(node string, call memfs.Call) (change action, isDestructiv
 	}
 	change.directory = path.Dir(target) + "/"
 	change.description = fmt.Sprintf("%s calls %s on %s", node, call.Operation, target)
-	return change, change.kind == KindLog || databaseFilePattern.MatchString(target)
+	change.targetsSalvagedFile = salvagedFilePattern.MatchString(target)
+	return change, change.kind == KindLog || change.targetsSalvagedFile || databaseFilePattern.MatchString(target)
 }
 
 // readStore returns the readable objects. Each content is fetched once, unless its key was ever damaged.

@@ -324,3 +324,22 @@ func TestSalvagedFileKeepsAnUndoPointOnlyIfItHasTheOverwrittenState(t *testing.T
 		})
 	}
 }
+
+func TestRemovingTheLastCopyFromSalvagedIsAViolation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		damage, removeView := damageScenarios["view of a pending snapshot is removed"].prepare(f)
+		damage()
+		time.Sleep(2 * evidenceWindow)
+
+		require.NoError(t, vfs.CreateDirectory(f.files, "/data/salvaged"))
+		prefix := "/data/salvaged/" + f.tenant.String()
+		require.NoError(t, vfs.WriteFile(f.files, prefix+"-1-first.sqlite", state(1).encodeFile()))
+		require.NoError(t, vfs.WriteFile(f.files, prefix+"-1-second.sqlite", state(1).encodeFile()))
+		removeView()
+		require.NoError(t, f.files.Remove(prefix+"-1-first.sqlite"))
+		require.Empty(t, f.violations)
+		require.NoError(t, f.files.Remove(prefix+"-1-second.sqlite"))
+		require.Len(t, f.violations, 1)
+	})
+}
