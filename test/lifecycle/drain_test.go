@@ -3,15 +3,20 @@ package lifecycle_test
 import (
 	"bytes"
 	"io"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -138,5 +143,50 @@ func TestDrainMovesATenantWhoseManifestWasMissingAtStartup(t *testing.T) {
 
 		f.requireSuccess(f.admin.DrainNode(f.ctx, owner.ID))
 		require.NotEqual(f.t, owner.ID, f.readManifest().Owner.Stream.Node)
+	})
+}
+
+// Placement has probed the target before its drain, and then waits for the probe of a paused node.
+func TestDrainedNodeRefusesADelayedClaim(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		abandoned := f.readManifest().Owner.Stream
+		recoverers := make(chan *cluster.Machine, 1)
+		f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
+			if method != "PUT" || !strings.HasSuffix(key, pack.IndexKey(abandoned)+".1") {
+				return
+			}
+			index, err := stream.ReadAbandonedIndex(f.ctx, f.CloneStore(), abandoned)
+			if err == nil && index.State == pack.StateAbandoned && len(recoverers) == 0 {
+				recoverers <- machine
+			}
+		})))
+		bringBack := f.takeDown(f.owner)
+		recoverer := <-recoverers
+		f.hook.Store(new(storeHook(func(*cluster.Machine, string, string) {})))
+		others := slices.DeleteFunc(slices.Clone(f.Machines[1:]), func(m *cluster.Machine) bool { return m == recoverer })
+		// Placement samples nodes in this order, so the paused node is in its first sample.
+		hashNode := func(m *cluster.Machine) uint64 { return xxh3.HashStringSeed(m.ID, xxh3.Hash(f.id[:])) }
+		if hashNode(others[0]) > hashNode(others[1]) {
+			slices.Reverse(others)
+		}
+		resume := others[0].Pause()
+		time.Sleep(400 * time.Millisecond)
+		var drainWaits []func() error
+		for _, target := range []*cluster.Machine{recoverer, others[1]} {
+			drainWaits = append(drainWaits, startCall(func() (adminapi.DrainResult, error) {
+				return f.connect(target).DrainNode(f.ctx, target.ID)
+			}))
+		}
+		for _, waitForDrain := range drainWaits {
+			require.NoError(f.t, waitForDrain())
+		}
+		time.Sleep(3 * time.Second)
+		require.Equal(f.t, abandoned, f.readManifest().Owner.Stream)
+
+		resume()
+		require.Equal(f.t, others[0].ID, f.waitForFailover(f.owner).ID)
+		bringBack()
+		f.requireRowCount(f.admin, 3)
 	})
 }

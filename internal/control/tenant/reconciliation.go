@@ -28,14 +28,21 @@ type reconciliation struct {
 	hadCopy bool
 	// claim is set while current names an abandoned stream.
 	claim *claim
+	// isClaimRefused is set if the last inspection skipped the claim because this node is draining.
+	isClaimRefused bool
 	// bind is how Load found that the name must be bound.
 	bind bindFunc
 }
 
 // reconcile returns nil if the tenant is served, or belongs to another node.
+// It fails for a request that this node refuses, so that the caller tries another node.
 func (e *executor) reconcile(ctx context.Context, request cluster.ClaimRequest) error {
 	task := &reconciliation{executor: e, request: request}
-	return ignoreRefusal(e.runTask(ctx, lifecycle.Event{Kind: lifecycle.ReconcileRequested}, nil, task.listHandlers()))
+	err := ignoreRefusal(e.runTask(ctx, lifecycle.Event{Kind: lifecycle.ReconcileRequested}, nil, task.listHandlers()))
+	if err == nil && request.Tenant == e.id && task.isClaimRefused {
+		return e.host.newDrainingError(failure.Conflict)
+	}
+	return err
 }
 
 // runCleanup is reconcile in the background. The lifecycle schedules it again for as long as it is needed.
@@ -112,6 +119,10 @@ func (r *reconciliation) inspectManifest(ctx context.Context) (lifecycle.Event, 
 	if current.Manifest.Owner.Stream == shared.Stream.ID() {
 		return result, nil
 	}
+	if r.isClaimRefused = !r.mayClaim(); r.isClaimRefused {
+		result.Ownership = lifecycle.Foreign
+		return result, nil
+	}
 	if r.claim, err = prepareClaim(ctx, r.executor.local, current); err != nil {
 		return classifyError(err)
 	}
@@ -119,6 +130,19 @@ func (r *reconciliation) inspectManifest(ctx context.Context) (lifecycle.Event, 
 		result.Ownership = lifecycle.Abandoned
 	}
 	return result, nil
+}
+
+// mayClaim is false if this node is draining and holds nothing of the tenant. It runs inside the task, so a drain
+// that begins later waits for the claim. A node that holds something may have the only copy, or a claim in flight.
+func (r *reconciliation) mayClaim() bool {
+	shared := r.executor.host
+	if !shared.isDraining() {
+		return true
+	}
+	state := r.executor.getState()
+	state.Task, state.Awaited = lifecycle.NoTask, ""
+	isAttached := shared.Stream.Index().Tenants[r.executor.id].Attached
+	return isAttached || state != (lifecycle.State{}) || r.executor.local.findState() != lifecycle.CopyAbsent
 }
 
 func convertExistence(current *manifest.Manifest) lifecycle.Existence {
