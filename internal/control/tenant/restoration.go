@@ -81,6 +81,7 @@ func (r *restoration) beginUndeletion(context.Context) (lifecycle.Event, error) 
 			return failure.Errorf(failure.PointExpired, "the backup of the deleted tenant %q has expired", next.Name)
 		}
 		if next.DeletedAt != 0 {
+			r.tenant.previousDeletedAt.Store(int64(next.DeletedAt))
 			next.PendingName, next.DeletedAt = &manifest.PendingName{Txid: r.end.Start.Txid, DeletedAt: next.DeletedAt}, 0
 		}
 		return nil

@@ -29,6 +29,9 @@ func (t *Tenant) LocalStatus() adminapi.TenantStatus {
 	commitTxid, deletedAt := t.log.DurableTxid(), current.DeletedAt
 	if current.PendingName != nil {
 		deletedAt = current.PendingName.DeletedAt
+	} else if deletedAt == 0 && t.executor.getState().Existence == lifecycle.Undeleting {
+		// The manifest can show the last write of an undeletion long before its task ends and admits SQL.
+		deletedAt = chain.Time(t.previousDeletedAt.Load())
 	}
 	return adminapi.TenantStatus{
 		Name:                 t.name,

@@ -35,6 +35,9 @@ type Tenant struct {
 	requests  *requestGate
 	database  *database
 	retention *logRetention
+
+	// previousDeletedAt is the chain.Time that the latest undeletion removed from the manifest.
+	previousDeletedAt atomic.Int64
 }
 
 // newTenant returns the Tenant that owner runs from now on.
