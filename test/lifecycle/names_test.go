@@ -2,6 +2,8 @@ package lifecycle_test
 
 import (
 	"errors"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -226,5 +228,37 @@ func TestInterruptedCreationThatLostItsNameIsDeleted(t *testing.T) {
 		})
 		bringBack()
 		require.NotEqual(f.t, f.id, f.requireOneTenant())
+	})
+}
+
+func TestRequestPausedByDeletionReachesTheNewTenantOfTheName(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		f.useOtherNode(f.owner)
+		// Advances the placement cursor past the owner.
+		f.requireSuccess(f.admin.CreateTenant(f.ctx, "other", adminapi.CreateRequest{}))
+		stored, released := make(chan struct{}), make(chan struct{})
+		markStored := sync.OnceFunc(func() { close(stored) })
+		f.hook.Store(new(storeHook(func(machine *cluster.Machine, _, key string) {
+			if machine == f.owner && strings.HasPrefix(key, catalog.ManifestKey(f.id)) && f.readManifest().IsDeleted() {
+				markStored()
+				<-released
+			}
+		})))
+		owner := f.connect(f.owner)
+		waitForDeletion := startCall(func() (any, error) { return owner.DeleteTenant(f.ctx, name) })
+		<-stored
+		time.AfterFunc(4*time.Second, func() { close(released) })
+		created, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+		require.NoError(f.t, err)
+		require.NotEqual(f.t, f.owner.ID, created.Owner)
+		expected, err := f.admin.ResolvePoint(f.ctx, name, chain.AtTxid(0))
+		require.NoError(f.t, err)
+
+		receipt, err := owner.ResolvePoint(f.ctx, name, chain.AtTxid(0))
+		require.NoError(f.t, err)
+		require.Equal(f.t, expected, receipt)
+		require.NoError(f.t, waitForDeletion())
+		require.Equal(f.t, created.ID, f.requireOneTenant())
 	})
 }

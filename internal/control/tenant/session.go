@@ -55,7 +55,7 @@ func (t *Tenant) newEngineOptions() engine.Options {
 
 // Export returns the live database at its latest commit, once that is durable.
 func (t *Tenant) Export(ctx context.Context) (View, error) {
-	if err := t.requests.waitUntilOpen(ctx); err != nil {
+	if err := t.waitUntilResumed(ctx); err != nil {
 		return View{}, err
 	}
 	view, err := t.database.openView(ctx, func(pages *pagestore.Store) (*pagestore.View, error) {

@@ -6,15 +6,27 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 )
 
 // confirmServing keeps a former owner from answering with an outdated position.
 func (t *Tenant) confirmServing(ctx context.Context) error {
-	if err := t.requests.waitUntilOpen(ctx); err != nil {
+	if err := t.waitUntilResumed(ctx); err != nil {
 		return err
 	}
 	return commitGate{t}.Confirm(ctx, 0, false)
+}
+
+// waitUntilResumed returns failure.NotOwner if the tenant was deleted during the wait, so that the request
+// is routed again: the deletion may have reached the store, and the name been reused, before the request began.
+func (t *Tenant) waitUntilResumed(ctx context.Context) error {
+	wasDeleted := t.Deleted()
+	err := t.requests.waitUntilOpen(ctx)
+	if err == nil && !wasDeleted && t.Deleted() {
+		return failure.Errorf(failure.NotOwner, "tenant %q (%s) was deleted while the request waited", t.name, t.id)
+	}
+	return err
 }
 
 // Status returns the current state of the tenant and its backup.
