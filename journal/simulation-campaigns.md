@@ -1,6 +1,6 @@
 # Campaigns of the whole-node simulation
 
-Seeds do not replay exactly, so each campaign samples new interleavings. No campaign was repeated on unchanged code. The triage entries beside this one have the causes.
+Seeds do not replay exactly, so each campaign samples new interleavings. No failed campaign was repeated on unchanged code. The triage entries beside this one have the causes.
 
 | Commit | Seeds | Failed | Kinds |
 |-|-|-|-|
@@ -14,6 +14,8 @@ Seeds do not replay exactly, so each campaign samples new interleavings. No camp
 | 04ef064 | 20,016 | 4 | A damaged pack after an accepted loss, verify beside a commit, unlisted loss |
 | 16b52ad | 20,000 | 2 | A claim on a draining node |
 | 48d5207 | 20,000 | 3 | Reused names, a status during an undeletion |
+| 6e03ad4 | 20,032 | 0 | |
+| 6e03ad4, unused seeds | 10,016 | 1 | An import was refused with `tenant_exists`, its node stopped before marking it deleted, and recovery finished it once the name was free. It now has an unknown outcome. |
 
 We expected the failures to end after two or three rounds. They stayed near one in 5,000 to 10,000 seeds instead, with new kinds each time, and at least two were caused or exposed by an earlier fix. A clean campaign therefore bounds the rate and does not show that no fault is left.
 
