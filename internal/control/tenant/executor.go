@@ -1,7 +1,6 @@
 package tenant
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -98,7 +97,10 @@ func (e *executor) runTask(ctx context.Context, request lifecycle.Event, request
 	for len(actions) > 0 {
 		action := actions[0]
 		if actions = actions[1:]; action.Kind == lifecycle.ReportError {
-			err = cmp.Or(err, lastErr)
+			// A refusal holds only if the step that undoes the request's work is known to have taken effect.
+			if err == nil || failure.CodeOf(lastErr) == failure.OutcomeUnknown {
+				err = lastErr
+			}
 			continue
 		}
 		result, actionErr := e.performAction(ctx, action, available)

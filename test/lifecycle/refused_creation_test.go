@@ -1,0 +1,39 @@
+package lifecycle_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
+)
+
+// Recovery finishes such a creation if the name is free by then, so its client must not be told that it was refused.
+func TestCreationThatLosesItsNameButIsNotMarkedDeletedHasAnUnknownOutcome(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		winner, err := f.admin.CreateTenant(f.ctx, "winner", adminapi.CreateRequest{})
+		require.NoError(f.t, err)
+		store, err := f.OpenStore(f.ctx)
+		require.NoError(f.t, err)
+		losers := make(chan *cluster.Machine, 1)
+		f.runAfterPut("manifest.0", func(machine *cluster.Machine) {
+			f.refuseUploads("/manifest.0", "names/")
+			losers <- machine
+		})
+		waitForCreation := startCall(func() (adminapi.TenantStatus, error) {
+			return f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+		})
+		loser := <-losers
+		unblock := loser.BlockStore()
+		f.refuseUploads("/manifest.0")
+		require.NoError(f.t, catalog.BindName(f.ctx, store, name, winner.ID))
+		unblock()
+		time.Sleep(3 * time.Second)
+		require.True(f.t, loser.Stop(time.Minute))
+		f.requireCode(failure.OutcomeUnknown, waitForCreation())
+	})
+}
