@@ -16,6 +16,7 @@ Seeds do not replay exactly, so each campaign samples new interleavings. No fail
 | 48d5207 | 20,000 | 3 | Reused names, a status during an undeletion |
 | 6e03ad4 | 20,032 | 0 | |
 | 6e03ad4, unused seeds | 10,016 | 1 | An import was refused with `tenant_exists`, its node stopped before marking it deleted, and recovery finished it once the name was free. It now has an unknown outcome. |
+| 1953776 | 20,032 | 2 | **Open.** Seed 1611: a removal destroyed the last copy of txids 17 to 47. Seed 16547: `compact` reported a missing segment that no fault had damaged. Their traces are in `traces/`. |
 
 We expected the failures to end after two or three rounds. They stayed near one in 5,000 to 10,000 seeds instead, with new kinds each time, and at least two were caused or exposed by an earlier fix. A clean campaign therefore bounds the rate and does not show that no fault is left.
 
