@@ -35,7 +35,10 @@ func (m *Membership) Dial(ctx context.Context, node string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	connection, err := m.client.Dial(ctx, record.Address)
+	var connection net.Conn
+	if err = m.checkFormat(record); err == nil {
+		connection, err = m.client.Dial(ctx, record.Address)
+	}
 	m.updateMember(node, func(known *member) {
 		if err == nil && known.probeErr != nil {
 			known.probedAt = time.Time{} // The failed probe left no status to reuse.

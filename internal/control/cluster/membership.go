@@ -16,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -34,6 +35,8 @@ type Membership struct {
 	// OnPeerTime, if set before the first probe, receives the wall clock of each other node that
 	// answers one. The node read peerTime between sent and received. Calls may be concurrent.
 	OnPeerTime func(node string, sent, received time.Time, peerTime chain.Time)
+	// FormatGate is opened by a FormatUpgrade.
+	FormatGate *formatgate.Gate
 
 	store  objectstore.Store
 	client *peer.Client
@@ -66,7 +69,10 @@ type member struct {
 
 // NewMembership returns the Membership of the node that self describes.
 func NewMembership(store objectstore.Store, client *peer.Client, self Record) *Membership {
-	membership := &Membership{store: store, client: client, nodeID: self.Node, members: map[string]*member{}}
+	membership := &Membership{
+		FormatGate: new(formatgate.Gate), store: store, client: client, nodeID: self.Node, members: map[string]*member{},
+	}
+	self.MaxFormat = formatgate.CurrentFormat
 	membership.storeRecord(self)
 	return membership
 }

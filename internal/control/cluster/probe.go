@@ -97,6 +97,10 @@ func (m *Membership) sendProbe(ctx context.Context, node string, timeout time.Du
 	if err != nil && ctx.Err() != nil {
 		return status, err
 	}
+	if err == nil && node != m.nodeID {
+		m.storeRecord(status.Record)
+		err = m.checkFormat(status.Record)
+	}
 	m.updateMember(node, func(known *member) {
 		known.status, known.probeErr, known.probedAt = status, err, receivedAt
 		if err == nil {
@@ -104,7 +108,6 @@ func (m *Membership) sendProbe(ctx context.Context, node string, timeout time.Du
 		}
 	})
 	if err == nil && node != m.nodeID {
-		m.storeRecord(status.Record)
 		if status.Time != 0 && m.OnPeerTime != nil {
 			m.OnPeerTime(node, sentAt, receivedAt, status.Time)
 		}

@@ -26,6 +26,9 @@ import (
 const (
 	recordPrefix  = "nodes/"
 	recordVersion = 1
+	// upgradedRecordVersion marks a node that may have written format 2. An earlier release
+	// cannot rewrite such a record, so it never starts on data that it cannot read.
+	upgradedRecordVersion = 2
 	// streamLookahead is the number of consecutive absent indexes that ends the search for a node's streams.
 	streamLookahead = 3
 )
@@ -44,6 +47,8 @@ type Record struct {
 	// RegistrationID is chosen at random when the node first joins. It tells this cluster from
 	// another whose nodes have the same ids.
 	RegistrationID string `json:"registration_id,omitempty"`
+	// MaxFormat is the highest format that the node reads. Releases that read only format 1 omit it.
+	MaxFormat int `json:"max_format,omitempty"`
 }
 
 // Stream returns the node's newest stream.
@@ -65,9 +70,9 @@ func readRecord(ctx context.Context, store objectstore.Store, node string) (Reco
 }
 
 func decodeRecord(node string, data []byte) (record Record, err error) {
-	if err = json.Unmarshal(data, &record); record.Version > recordVersion {
-		err = fmt.Errorf("%w %d, expected %d", chain.ErrUnsupportedVersion, record.Version, recordVersion)
-	} else if err == nil && (record.Version != recordVersion || record.Node != node) {
+	if err = json.Unmarshal(data, &record); record.Version > upgradedRecordVersion {
+		err = fmt.Errorf("%w %d, expected %d", chain.ErrUnsupportedVersion, record.Version, upgradedRecordVersion)
+	} else if err == nil && (record.Version < recordVersion || record.Node != node) {
 		err = fmt.Errorf("found version %d of node %q, expected version %d", record.Version, record.Node, recordVersion)
 	}
 	if err != nil {
@@ -101,7 +106,7 @@ func writeRecord(ctx context.Context, store objectstore.Store, record Record, ch
 	if err != nil {
 		return Record{}, err
 	}
-	record.Version = recordVersion
+	record.Version = max(record.Version, stored.Version, recordVersion)
 	record.StreamNumber = max(record.StreamNumber, stored.StreamNumber, 1)
 	record.CreatedStreamNumber = max(record.CreatedStreamNumber, stored.CreatedStreamNumber)
 	record.RegistrationID = cmp.Or(stored.RegistrationID, record.RegistrationID, rand.Text())

@@ -55,6 +55,9 @@ func (n *node) joinCluster(ctx context.Context) error {
 			err = cmp.Or(n.binding.checkPeers(n.membership.GetReachability()), n.clock.CheckUndisputed())
 		}
 		if err == nil {
+			err = n.upgrade.Check(ctx)
+		}
+		if err == nil {
 			n.location.SetInheritedID("")
 			n.storeGate.open()
 		}

@@ -56,6 +56,7 @@ type node struct {
 	location     *peer.Location
 	binding      *storeBinding
 	membership   *cluster.Membership
+	upgrade      cluster.FormatUpgrade
 	router       *cluster.Router
 	failover     *cluster.Failover
 	replication  *replication.Service
@@ -93,6 +94,7 @@ func Run(ctx context.Context, settings config.Config, version string, environmen
 	services.Go(func() {
 		if n.storeGate.waitUntilOpen(lifetime) == nil {
 			services.Go(func() { n.membership.SampleClocks(lifetime) })
+			services.Go(func() { n.upgrade.Run(lifetime) })
 			n.failover.WatchSuccessors(lifetime)
 		}
 	})
@@ -150,6 +152,7 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 		Secret:    settings.ClusterSecret,
 	}), self)
 	n.membership.OnPeerTime = n.clock.ObservePeer
+	n.upgrade.Membership = n.membership
 	n.router = cluster.NewRouter(n.membership, settings.FailoverTimeout)
 	n.failover = &cluster.Failover{
 		Membership:      n.membership,

@@ -1,0 +1,89 @@
+package cluster
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/formatgate"
+)
+
+func registerMaxFormat(t *testing.T, membership *Membership, format int) {
+	_, err := membership.Register(t.Context(), func(record *Record) { record.MaxFormat = format })
+	require.NoError(t, err)
+}
+
+func checkUpgrade(t *testing.T, membership *Membership) *FormatUpgrade {
+	upgrade := &FormatUpgrade{Membership: membership}
+	require.NoError(t, upgrade.Check(t.Context()))
+	return upgrade
+}
+
+func TestFormatGateWaitsForTheLastNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := newMemoryFleet()
+		outdated := fleet.addNode(t, "")
+		registerMaxFormat(t, outdated, 0)
+		upgraded := fleet.addNode(t, "")
+		upgrade := checkUpgrade(t, upgraded)
+		require.False(t, upgraded.FormatGate.IsOpen())
+		require.Equal(t, outdated.nodeID, upgrade.GetAwaitedNode())
+
+		fleet.isPoweredOff.Store(true)
+		time.Sleep(time.Minute)
+		require.NoError(t, upgrade.Check(t.Context()))
+		require.False(t, upgraded.FormatGate.IsOpen(), "a stopped node may return with its release")
+
+		fleet.isPoweredOff.Store(false)
+		registerMaxFormat(t, outdated, formatgate.CurrentFormat)
+		upgrade.Run(t.Context())
+		require.True(t, upgraded.FormatGate.IsOpen())
+		require.Empty(t, upgrade.GetAwaitedNode())
+		stored, err := upgraded.ReadOwnRecord(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, upgradedRecordVersion, stored.Version)
+	})
+}
+
+func TestRolledBackNodeKeepsTheFormatGateClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := newMemoryFleet()
+		rolledBack := fleet.addNode(t, "")
+		rolledBack.updateMember(rolledBack.nodeID, func(self *member) { self.record.MaxFormat = 0 })
+		require.Equal(t, rolledBack.nodeID, checkUpgrade(t, fleet.addNode(t, "")).GetAwaitedNode())
+	})
+}
+
+func TestDrainedAndStoppedNodeDoesNotKeepTheFormatGateClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := newMemoryFleet()
+		_, err := fleet.addNode(t, "").Register(t.Context(), func(record *Record) { record.MaxFormat, record.Draining = 0, true })
+		require.NoError(t, err)
+		upgraded := fleet.addNode(t, "")
+		require.NotEmpty(t, checkUpgrade(t, upgraded).GetAwaitedNode())
+		fleet.isPoweredOff.Store(true)
+		time.Sleep(time.Minute)
+		checkUpgrade(t, upgraded)
+		require.True(t, upgraded.FormatGate.IsOpen())
+	})
+}
+
+func TestOutdatedNodeIsRefusedOnceTheFormatGateIsOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := newMemoryFleet()
+		first := fleet.addNode(t, "")
+		checkUpgrade(t, first)
+		outdated := fleet.addNode(t, "")
+		registerMaxFormat(t, outdated, 0)
+		_, err := first.Probe(t.Context(), outdated.nodeID, 0)
+		require.ErrorContains(t, err, "cannot read format 2")
+		_, err = first.Dial(t.Context(), outdated.nodeID)
+		require.ErrorContains(t, err, "cannot read format 2")
+
+		later := fleet.addNode(t, "")
+		checkUpgrade(t, later)
+		require.True(t, later.FormatGate.IsOpen())
+	})
+}
