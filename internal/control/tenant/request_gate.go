@@ -6,10 +6,38 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
-// resumeTimeout is how long a request waits for a paused tenant.
-const resumeTimeout = 5 * time.Second
+const (
+	// resumeTimeout is how long a request waits for a paused tenant.
+	resumeTimeout  = 5 * time.Second
+	bindingTimeout = 5 * time.Second
+)
+
+// AdmitRequest waits while requests are paused, and returns failure.NotOwner if the tenant's name refers to another
+// tenant. A route cannot show that: a deletion reaches the store, and frees the name, before this node learns of it.
+func (t *Tenant) AdmitRequest(ctx context.Context) error {
+	if err := t.requests.waitUntilOpen(ctx); err != nil || !t.Deleted() {
+		return err
+	}
+	ctx, cancel := progress.WithStallTimeout(ctx, bindingTimeout)
+	defer cancel()
+	switch bound, err := catalog.ResolveName(ctx, t.host.Store, t.name); {
+	case failure.CodeOf(err) == failure.Internal:
+		return failure.Errorf(failure.Unavailable, "resolve the name %q: %w", t.name, err)
+	case err == nil && bound != t.id:
+		return failure.Errorf(failure.NotOwner, "the name %q now refers to tenant %s, expected %s", t.name, bound, t.id)
+	default:
+		return err
+	}
+}
+
+// newDeletedWhileWaitingError makes the API route a request again, which then meets AdmitRequest.
+func (t *Tenant) newDeletedWhileWaitingError() error {
+	return failure.Errorf(failure.NotOwner, "tenant %q (%s) was deleted while the request waited", t.name, t.id)
+}
 
 // requestGate makes a tenant's requests wait while it is detached, and fails them once it is unloaded.
 type requestGate struct {

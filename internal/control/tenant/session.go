@@ -23,7 +23,7 @@ func (t *Tenant) OpenSession(ctx context.Context, readOnly bool) (session *engin
 			return nil, err
 		}
 		if t.Deleted() {
-			return nil, failure.Errorf(failure.TenantNotFound, "tenant %q is deleted", t.name)
+			return nil, t.newDeletedWhileWaitingError()
 		}
 		err = t.database.withPages(ctx, func(pages *pagestore.Store) (err error) {
 			session, err = t.database.tryOpenSession(ctx, pages, readOnly, t.admitsSessions, t.newEngineOptions)

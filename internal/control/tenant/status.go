@@ -6,7 +6,6 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 )
 
@@ -18,13 +17,12 @@ func (t *Tenant) confirmServing(ctx context.Context) error {
 	return commitGate{t}.Confirm(ctx, 0, false)
 }
 
-// waitUntilResumed returns failure.NotOwner if the tenant was deleted during the wait, so that the request
-// is routed again: the deletion may have reached the store, and the name been reused, before the request began.
+// waitUntilResumed waits out a pause that began after AdmitRequest.
 func (t *Tenant) waitUntilResumed(ctx context.Context) error {
 	wasDeleted := t.Deleted()
 	err := t.requests.waitUntilOpen(ctx)
 	if err == nil && !wasDeleted && t.Deleted() {
-		return failure.Errorf(failure.NotOwner, "tenant %q (%s) was deleted while the request waited", t.name, t.id)
+		return t.newDeletedWhileWaitingError()
 	}
 	return err
 }

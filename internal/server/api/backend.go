@@ -83,6 +83,8 @@ type ForkRequest struct {
 type Tenant interface {
 	ID() chain.TenantID
 	Deleted() bool
+	// AdmitRequest waits out a move or deletion, and returns nil if the tenant's name still refers to it.
+	AdmitRequest(ctx context.Context) error
 	// Tokens returns the revocation state, without I/O. The caller does not modify it.
 	Tokens() manifest.Tokens
 	// UpdateTokens durably applies update to a copy of the revocation state.

@@ -127,3 +127,5 @@ func (n *fakeNode) Drain(ctx context.Context) (adminapi.DrainResult, error) {
 func (n *fakeNode) AcceptLoss(_ context.Context, node string, dryRun bool) (adminapi.AcceptLossResult, error) {
 	return adminapi.AcceptLossResult{Node: node, DryRun: dryRun}, nil
 }
+
+func (t *fakeTenant) AdmitRequest(context.Context) error { return nil }

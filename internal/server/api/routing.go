@@ -30,7 +30,7 @@ func (h *Handler) routeToOwner(serve tenantHandler) func(*call) error {
 			if route.Local == nil {
 				return h.forwardCall(c, route.Owner)
 			}
-			if err := c.authorizeTenant(route.Local); err != nil {
+			if err := c.admitToTenant(route.Local); err != nil {
 				return err
 			}
 			return serve(c, route.Local)
@@ -45,6 +45,24 @@ func (h *Handler) routeToOwner(serve tenantHandler) func(*call) error {
 		}
 		return err
 	}
+}
+
+// admitToTenant is the gate through which every request reaches a tenant.
+func (c *call) admitToTenant(tenant Tenant) error {
+	// An open transaction may finish during a pause, so SQL waits only where it opens a session.
+	if c.endpoint.body == hranaBody && c.authorizeTenant(tenant) == nil {
+		return nil
+	}
+	if err := tenant.AdmitRequest(c.getContext()); err != nil {
+		return err
+	}
+	// A fenced owner may not know that the tenant was undeleted, or that its name was reused.
+	if tenant.Deleted() || (!c.identity.Admin && c.identity.Tenant != tenant.ID()) {
+		if err := c.confirmOwnership(tenant); err != nil {
+			return err
+		}
+	}
+	return c.authorizeTenant(tenant)
 }
 
 func (c *call) authorizeTenant(tenant Tenant) error {
@@ -135,10 +153,10 @@ func (h *Handler) getStatusAfterChange(ctx context.Context, name string, tenant 
 
 func (h *Handler) fetchStatusAfterChange(ctx context.Context, name string) (status adminapi.TenantStatus, err error) {
 	err = h.retryRoute(ctx, name, func(route Route) (err error) {
-		if route.Local != nil {
-			status, err = route.Local.Status(ctx)
-		} else {
+		if route.Local == nil {
 			status, err = h.newPeerClient(route.Owner).GetStatusIncludingDeleted(ctx, name)
+		} else if err = route.Local.AdmitRequest(ctx); err == nil {
+			status, err = route.Local.Status(ctx)
 		}
 		return err
 	})

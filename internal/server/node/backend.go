@@ -7,8 +7,6 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/control/tenant"
 	"bilberry.dev/bilberry/internal/server/api"
@@ -19,7 +17,6 @@ const (
 	readConcurrency  = 64
 	positionsTimeout = time.Second
 	joinTimeout      = 2 * time.Second
-	bindingTimeout   = 5 * time.Second
 )
 
 // backend implements api.Backend.
@@ -44,9 +41,6 @@ func (b backend) Route(ctx context.Context, name string, refresh bool) (api.Rout
 		return api.Route{Owner: location.Address}, err
 	}
 	local, err := b.loadTenant(ctx, location.Tenant)
-	if err == nil && local.Deleted() {
-		err = b.checkNameBinding(ctx, name, local.ID())
-	}
 	if err != nil && !refresh && ctx.Err() == nil {
 		return b.Route(ctx, name, true)
 	}
@@ -64,21 +58,6 @@ func (b backend) waitUntilJoined(ctx context.Context) error {
 		return b.newNotReadyError()
 	}
 	return nil
-}
-
-// checkNameBinding returns failure.NotOwner if name has been reused. A location
-// cannot show that: it may be cached, or come from a lookup that began before the request.
-func (b backend) checkNameBinding(ctx context.Context, name string, id chain.TenantID) error {
-	ctx, cancel := progress.WithStallTimeout(ctx, bindingTimeout)
-	defer cancel()
-	switch bound, err := catalog.ResolveName(ctx, b.store, name); {
-	case failure.CodeOf(err) == failure.Internal:
-		return failure.Errorf(failure.Unavailable, "resolve the name %q: %w", name, err)
-	case err == nil && bound != id:
-		return failure.Errorf(failure.NotOwner, "the name %q now refers to tenant %s, expected %s", name, bound, id)
-	default:
-		return err
-	}
 }
 
 func (b backend) loadTenant(ctx context.Context, id chain.TenantID) (*tenant.Tenant, error) {

@@ -1,0 +1,60 @@
+package lifecycle_test
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
+)
+
+func TestEveryRequestDuringTheReuseOfANameReachesTheNewTenant(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		// Advances the placement cursor past the owner.
+		f.requireSuccess(f.admin.CreateTenant(f.ctx, "other", adminapi.CreateRequest{}))
+		stored, released := make(chan struct{}), make(chan struct{})
+		markStored := sync.OnceFunc(func() { close(stored) })
+		f.hook.Store(new(storeHook(func(machine *cluster.Machine, _, key string) {
+			if machine == f.owner && strings.HasPrefix(key, catalog.ManifestKey(f.id)) && f.readManifest().IsDeleted() {
+				markStored()
+				<-released
+			}
+		})))
+		owner := f.connect(f.owner)
+		waitForDeletion := startCall(func() (any, error) { return owner.DeleteTenant(f.ctx, name) })
+		<-stored
+		time.AfterFunc(4*time.Second, func() { close(released) })
+		created, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+		require.NoError(f.t, err)
+		require.NotEqual(f.t, f.owner.ID, created.Owner)
+		createToken := func() string {
+			request := adminapi.TokenRequest{Access: adminapi.AccessReadWrite}
+			token, err := f.connect(f.FindMachine(created.Owner)).CreateToken(f.ctx, name, request)
+			require.NoError(f.t, err)
+			return token.Token
+		}
+		revoked, valid := createToken(), createToken()
+
+		for label, wait := range map[string]func() error{
+			"revocation": startCall(func() (any, error) {
+				return owner.RevokeTokens(f.ctx, name, adminapi.RevokeRequest{Token: revoked})
+			}),
+			"SQL": startCall(func() (any, error) { return owner.ExecuteSQL(f.ctx, name, "SELECT 1") }),
+			"SQL with a new token": startCall(func() (any, error) {
+				return f.NewClient(f.owner, valid).ExecuteSQL(f.ctx, name, "SELECT 1")
+			}),
+			"deletion": waitForDeletion,
+		} {
+			require.NoError(f.t, wait(), label)
+		}
+		_, err = f.NewClient(f.owner, revoked).ExecuteSQL(f.ctx, name, "SELECT 1")
+		f.requireCode(failure.Unauthorized, err)
+	})
+}
