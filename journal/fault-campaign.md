@@ -89,7 +89,7 @@ The first run on separate virtual machines, with six servers and lost unsynced w
 
 ## The final check
 
-At commit 0efb934, with the flags and seeds of `make/check.mk` and the clusters spread over virtual machines that ran nothing else. [Guarantees](../docs/guarantees.md#results) has the counts.
+At commit 0efb934, with the flags and seeds of `make/check.mk` and the clusters spread over virtual machines that ran nothing else. [A later entry](simulation-campaigns.md) has the counts.
 
 - **`check-long` and `check-endurance` passed at the first attempt.** Endurance had 8 cores for each cluster, twice what the target asks for. The hedge fix and the idle machines came together, so this does not show which one ended the earlier failures.
 - **Restores slow down a little as history accumulates.** A cluster's median went from 44 to 67 ms in the first minute to 64 to 115 ms in the tenth. The earlier 1.2 s and 5 s were therefore mostly load.

@@ -1,6 +1,6 @@
 # What broke on the way to 400 nodes
 
-[docs/fleet.md](../docs/fleet.md) has the final figures. On separate machines, steady load worked at every size at the first attempt. Everything that broke was in a fault path, and had one cause: work that is harmless with three nodes was done by every node, or for every tenant, at once. Each run below was made once, and several changes went into each, so their separate gains are not known unless stated.
+[Another entry](first-release-fleet-figures.md) has the final figures. On separate machines, steady load worked at every size at the first attempt. Everything that broke was in a fault path, and had one cause: work that is harmless with three nodes was done by every node, or for every tenant, at once. Each run below was made once, and several changes went into each, so their separate gains are not known unless stated.
 
 ## Replica choice (found by reading; measured in `cluster/replicas_test.go`)
 

@@ -36,7 +36,7 @@ Before is the tree just before the first fix. After is cef7672 or d3c1cf7, excep
 - The first scheduler gave all 512 scans equal slices, so none completed in 30 s. Fixed.
 - `BulkWrites` got neighbors refused with `backlog_full`. Fixed, but their latency still misses the limit.
 - At the connection limit, eviction raced with the next request: 14,229 commits, 42 of them quiet tenants', had an unknown outcome. After be6a3d6: 453 and 1.
-- Still over a limit, without neighbor errors: the bold rows of [the benchmarks](../docs/benchmarks.md#overload). On earlier commits, and not repeated: `Scans/many_tenants` 58 ms, `Scans/sorts` 91 ms with refusals after 7.3 s, `Transfers/slow_exports` 103 ms, `IdleConnections/keep_alive` 694 ms (789 ms before its load began), and lag of 0.60 and 0.61 s in `Imports` and `UnboundedStatements/eight_tenants`.
+- Still over a limit, without neighbor errors: the bold rows of [the benchmarks](../docs/performance.md#overload). On earlier commits, and not repeated: `Scans/many_tenants` 58 ms, `Scans/sorts` 91 ms with refusals after 7.3 s, `Transfers/slow_exports` 103 ms, `IdleConnections/keep_alive` 694 ms (789 ms before its load began), and lag of 0.60 and 0.61 s in `Imports` and `UnboundedStatements/eight_tenants`.
 - Never run: `SlowReaders/one_value`, `LargeBatches/{cursor,requests,conditions}`, `StalledUploads/declared_length`, `Transfers/exports`, `LargeBacklog/same_node`.
 
 ## Errors in the scenarios
@@ -44,3 +44,41 @@ Before is the tree just before the first fix. After is cef7672 or d3c1cf7, excep
 - Offering 74,000 txn/s saturated the generator: it dispatched 14 s late. It now drops arrivals while 9,000 requests are unanswered. A node cannot read ten times its capacity of cheap requests, so `costly_transactions` was added, which delivers all of them.
 - The proof that a disk scenario applied its load was 512 MiB used. A transaction now reserves four times its pages and is refused after 301 to 418 MiB, so the proof is 256 MiB, with the refusal itself. The limit on free space is unchanged.
 - `PROTOCOL_ERROR` for a malformed batch and `SQLITE_FULL` in `BulkWrites` are documented answers that the first version rejected.
+
+## Figures at 8b00272
+
+The figures are from a shared AMD EPYC virtual machine on which two scenarios ran at a time. Each value is one run,
+and bold ones miss a limit. In none of these runs did a quiet tenant get an error, and no node was fenced.
+
+| Scenario | Load | p99 (ms) | Lag (s) | Peak memory (MB) |
+|-|-|-|-|-|
+| `NoOverload` | None | 12 | 0.49 | 66 |
+| `SlowReaders/pipeline` | 400 clients read 31 MB at 1 MB/s | 22 | 0.46 | 1,478 |
+| `SlowReaders/many_tenants` | The same with 12 MB, on 40 tenants | **99** | **0.61** | 2,330 |
+| `LargeBatches/select` | 8 clients send 33 MB of steps, which is refused | 35 | 0.44 | 670 |
+| `LargeBatches/accepted` | The same with 239,000 steps, which run | **143** | 0.47 | 1,120 |
+| `Scans/four_tenants` | 512 clients scan 50 MB | 25 | 0.53 | 414 |
+| `Scans/one_instruction` | 512 clients run a quadratic `LIKE` | **250** | 0.47 | 142 |
+| `Forks` | 100 forks of 100 MB | 47 | 0.52 | 306 |
+| `UnboundedStatements/insert` | An endless `INSERT` | 12 | 0.48 | 90 |
+| `TenantAtDiskLimit` | Fills the disk, then `DELETE`, `DROP` and deletion | 47; 45 | **0.70**; 0.55 | 477 |
+| `BulkWrites` | 64 clients commit 4 MB | **116** | **0.88** | 819 |
+| `IdleConnections/silent` | 5,000 connections for 4,096 descriptors | 49.95 | 0.51 | 118 |
+| `UnclosedStreams/pragma` | 128 clients abandon streams | 19 | 0.51 | 325 |
+| `StalledUploads/chunked` | 16 bodies stop after 68 KB | **1,032**; 17 | 0.50; 0.54 | 73 |
+| `StalledUploads/many_tenants` | 512 bodies stop after 8 MB; one health check failed | **2,632** | **3.24** | 2,297 |
+| `Transfers/downloads` | 200 clients download 20 MB | **156** | **0.61** | 109 |
+
+The remaining scenarios measure a duration, and also check the restores.
+
+| Scenario | Measures | Limit | Result |
+|-|-|-|-|
+| `TenTimesCapacity` | Time until lag is under 2 s, after 60 s at ten times the measured capacity | 30 s | 0 s |
+| `FiftyNodesOnOneCore` | The same, after bursts on 50 nodes that share one core with the emulator | 30 s | 23 s |
+| `SlowStore` | A move, and a failover, at 2 s for each store request | 120 s | 61 s, 70 s |
+| `LargeBacklog/failover` | Time until a tiny tenant is backed up again, beside a backlog of 2.7 GB | 20 s | **37 s** |
+| `ListingAfterDeletions` | A listing of 4 tenants after 3,180 deletions | 1 s | 0.56 to 0.83 s |
+| `LongStatement` | An index build that the admin token allows to exceed `query_timeout` | completes | 46 s |
+
+`TenTimesCapacity` drops an arrival while 9,000 requests are unanswered, so only `costly_transactions` delivers all
+of its load; `two_cores` delivers about twice the capacity. Quiet tenants can be refused during that overload.

@@ -31,7 +31,7 @@ Acknowledged txn/s in steps of 6 s with `--size-scale 0.05`, on 32 cores at a lo
 | 44,000 | 24,741 | 43,991; 43,967 | | 43,744; 41,406 |
 | 60,000 | | 54,153 | | 18,869 |
 
-Neither further change showed a gain, so neither was kept. In the run with 18,869 the generator was itself 167 ms late at p99. [Performance](../docs/performance.md#maximum-throughput) has the current capacity.
+Neither further change showed a gain, so neither was kept. In the run with 18,869 the generator was itself 167 ms late at p99. [Performance](first-release-figures.md#maximum-throughput) has the current capacity.
 
 ## Options
 

@@ -39,3 +39,16 @@ At commit 427dbc8, **all 41 runs passed with no violation**. They used AMD EPYC 
 | Timestamp answers proved exact | 32,501 | 37,585 | 3,472 |
 
 The `--cluster` faults were 11 power losses that discard unsynced writes (four of all servers, also during a store partition and on slow disks), six partitions, six clock steps of up to 90 s, two periods of slow disks, a pause and a destroyed machine.
+
+## The checker at 6e03ad4
+
+With the flags of `check-long`, **all 32 seeds passed with no violation** at commit 6e03ad4. Each cluster had an 8-core AMD EPYC virtual machine, and the emulator as the store.
+
+| Count | Total |
+|-|-|
+| Process and network faults | 2,566 |
+| Acknowledged writes | 370,937 |
+| Tenants | 2,396 |
+| Restores equal to the replayed SQL | 164,088 |
+| Restores without an expected content | 0 |
+| Timestamp answers proved exact | 32,460 |

@@ -1,0 +1,97 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, and what failed. Entries describe the code of their time; the [manual](../README.md#documentation) describes the present. Reviews and run reports follow the decisions that they changed.
+
+## Commits and pages
+
+- [A page store instead of SQLite's WAL](page-store-instead-of-wal.md)
+- [Page store and checkpoints](page-store-checkpoints.md)
+- [Page patches instead of full pages](page-patches.md)
+- [Digests of the page hashes](hash-digests.md)
+- [CPU, bytes and lag of a commit](commit-path.md)
+- [Trade-offs of the write path](write-path-trade-offs.md)
+
+Reviews and runs: [Large tenants: 60 GB, VACUUM, moves and bulk segments](large-tenants.md).
+
+## SQL and input
+
+- [Connections, timeouts and the Hrana request path](sql-request-path.md)
+- [Ineffective pragmas, repeated requests and pooled state](sql-retries-and-migrations.md)
+- [Forwarding and authorisation](request-forwarding.md)
+- [What an import checks](import-checks.md)
+- [Paths, URLs and secrets: refuse, do not expand](configuration-literals.md)
+- [Console](console.md)
+
+Reviews and runs: [Review of imports, configuration, SQL replies and store errors](review-input.md); [Operations trial](operations-trial.md).
+
+## Log and streams
+
+- [Log replication protocol](replication.md)
+- [A late log copy, damaged frames, and commits beyond a seal](late-log-copy.md)
+- [Telling a busy owner from a failed one](busy-owners.md)
+- [One index per stream](stream-index.md)
+- [The seal](stream-seal.md)
+- [Bulk transactions, backlogs and outages](stream-bulk.md)
+- [Txids after an accepted loss](accepted-loss.md)
+
+Reviews and runs: [Review of the log, the stream and the accepted loss](review-log.md); [A damaged pack after an accepted loss](damaged-pack-after-loss.md).
+
+## Time
+
+- [A clock that one machine cannot move](bounded-clock.md)
+- [Closing time on an idle node](idle-closed-time.md)
+- [Retention belongs to the tenant](stored-retention.md)
+
+## Object store
+
+- [Two-copy register](two-copy-register.md)
+- [Proof before a register copy is overwritten](register-overwrite-proof.md)
+- [Retries, hedging and confirmation of store requests](store-retries.md)
+- [One retry budget, and when it backs off](retry-budget.md)
+- [Moves and failovers on a slow store](slow-store.md)
+- [Store errors, start-up checks and versioned buckets](store-errors-and-versioning.md)
+- [Binding peers and disks to one store location](store-location.md)
+- [Telling an unreadable object from an outage](unreadable-objects.md)
+- [Listing tenants after many deletions](listing-markers.md)
+
+Reviews and runs: [Review of the store, clock and start-up code](review-store.md).
+
+## Backups, restores and forks
+
+- [Snapshot codec, block size and chunk size](snapshot-chunks.md)
+- [Merged sections against history alone](merged-sections.md)
+- [When a generation ends](generation-replay-budget.md)
+- [Restore: partition the log, then write each page once](restore-pipeline.md)
+- [One commit path per tenant](manifest-commit-path.md)
+- [Fork and create: serial store round trips](fork-latency.md)
+- [Reading the replacement before destroying a copy](backup-evidence.md)
+- [Verify on a saturated machine](verify-queueing.md)
+- [What other tools' failures mean for this design](other-tools-failures.md)
+
+Reviews and runs: [Review of compaction, retention, collection and repair](review-backup.md); [A repair removed a txid from `lost` before it restored](listed-loss-during-repair.md); [A repair without a source hid a lost txid](loss-listing-triage.md); [Verify during a manifest swap](verify-during-commit.md); [Damage during other faults](overlapping-damage.md).
+
+## Tenants and owners
+
+- [Restart, failover and moves](ownership.md)
+- [Tenant lifecycle](tenant-lifecycle.md)
+
+Reviews and runs: [Review of the tenant lifecycle](review-tenant.md); [A request paused by a deletion was answered by the deleted tenant](deletion-name-reuse.md); [A failover claim that reached a drained node](drain-claims.md); [A drain that missed a tenant, and the expiry of an interrupted fork](drain-triage.md); [Status during an undeletion](status-during-undeletion.md).
+
+## Overload
+
+- [Maximum throughput, and overload](overload.md)
+- [One account of a node's resources, and disk space](resource-account.md)
+- [The memory and connections of requests](request-memory.md)
+- [Sharing the cores among tenants](sql-scheduling.md)
+
+Reviews and runs: [Overload scenarios](overload-scenarios.md); [Safety review of the overload work](review-load.md).
+
+## Testing and measuring
+
+- [How the benchmark measures](benchmark-method.md)
+- [Emulator storage and request rate](emulator-storage.md)
+- [One file system interface, and a disk in memory](file-system-seam.md)
+- [Simulating whole nodes](whole-node-simulation.md)
+- [The last-copy oracle](last-copy-oracle.md)
+
+Reviews and runs: [Baseline](baseline.md); [Figures of the first release: one server](first-release-figures.md); [Figures of the first release: the fleet](first-release-fleet-figures.md); [What broke on the way to 400 nodes](fleet.md); [What the safety work cost](cost-of-evidence.md); [The fault campaign](fault-campaign.md); [Campaigns of the whole-node simulation](simulation-campaigns.md); [The last failing seeds, and the reviews' open findings](simulation-triage.md); [Review of relaxed rules and replaced tests](rule-review.md); [Design review](design-review.md); [Safety review](safety-review.md).
