@@ -4,9 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"bilberry.dev/bilberry/internal/base/timestamp"
 	"bilberry.dev/bilberry/internal/server/console"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 	"bilberry.dev/bilberry/internal/tools/emulator"
@@ -53,6 +55,13 @@ A child that exits is not restarted.`,
 func completeDevOptions(command *cobra.Command, options *devcluster.Options) (err error) {
 	if options.NodeCount < 1 || options.StoreShardCount < 1 {
 		return newUsageError("--nodes and --store-shards must be at least 1")
+	}
+	// A node refuses the ambiguous unit. Short retentions are common in a local cluster, so it is only spelled out.
+	if _, err := timestamp.ParseRetention(options.Settings["retention"]); errors.Is(err, timestamp.ErrMinutesOrMonths) {
+		if period, err := time.ParseDuration(options.Settings["retention"]); err == nil {
+			printNotice(command, "bilberry: warning: retention is %g minutes; write d for days", period.Minutes())
+			options.Settings["retention"] = period.String()
+		}
 	}
 	// Zero values make a reopened cluster keep its configuration.
 	clearUnlessSet(command, "nodes", &options.NodeCount)

@@ -115,7 +115,8 @@ func (f restoreFlags) restoreTenant(
 		return restoreReceipt{}, fmt.Errorf("restore %q: %w", name, err)
 	}
 	reader.UseClocks(clocks)
-	result, err := reader.ToFile(ctx, point, f.output, restore.Options{DryRun: f.dryRun})
+	// The second check covers a file that was created or opened during a long restore.
+	result, err := reader.ToFile(ctx, point, f.output, restore.Options{DryRun: f.dryRun, BeforeRename: f.checkOutput})
 	if err != nil {
 		return restoreReceipt{}, err
 	}

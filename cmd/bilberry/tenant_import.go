@@ -8,12 +8,16 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/server/client"
+	"bilberry.dev/bilberry/internal/sqlite/importer"
 )
 
 const snapshotRemedy = `import a copy made with: sqlite3 FILE "VACUUM INTO 'copy.db'"`
@@ -32,28 +36,39 @@ lists how the tenant behaves differently from stock SQLite.`,
 		Args: checkArgumentCount,
 	}
 	isDryRun := command.Flags().Bool("dry-run", false, "upload and check the input, but create nothing")
+	allowed := command.Flags().StringSlice("allow", nil,
+		"accept a `SIGN` of lost data: empty, unterminated, invalid_utf8, new_rowids or missing_wal")
 	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
 		name, path := arguments[0], arguments[1]
-		input, size := io.NopCloser(command.InOrStdin()), int64(-1)
-		if path != "-" {
-			var err error
-			if input, size, err = openImportFile(path); err != nil {
-				return commandOutput{}, err
-			}
-		}
-		defer func() { _ = input.Close() }()
-		upload, err := newUpload(ctx, input, size)
+		allowList := strings.Join(*allowed, ",")
+		overrides, err := adminapi.ParseImportOverrides(allowList)
 		if err != nil {
 			return commandOutput{}, err
 		}
+		input, size, err := openImportInput(command.InOrStdin(), path)
+		if err != nil {
+			return commandOutput{}, err
+		}
+		defer func() { _ = input.Close() }()
+		_, isJournalChecked := input.(*stableFileReader)
+		upload, err := newUpload(ctx, input, size, isJournalChecked || slices.Contains(overrides, adminapi.AllowMissingWAL))
+		if err != nil {
+			return commandOutput{}, err
+		}
+		upload.Allow = allowList
 		if *isDryRun {
 			report, err := cluster.CheckImport(ctx, name, upload)
-			return newOutput(report, "Would import %s (%s).\n%s", name, formatBytes(report.SizeBytes), formatImportNotes(report)), err
+			return newOutput(report, "Would import %s (%s).\n%s", name, formatImportSize(report), formatImportNotes(report)), err
 		}
 		result, err := cluster.ImportUpload(ctx, name, upload)
 		return newOutput(result, "Imported %s (%s) on %s.\n%s",
-			result.Name, formatBytes(result.SizeBytes), result.Owner, formatImportNotes(result.Report)), err
+			result.Name, formatImportSize(result.Report), result.Owner, formatImportNotes(result.Report)), err
 	})
+}
+
+func formatImportSize(report adminapi.ImportReport) string {
+	return fmt.Sprintf("%s, %s, %s",
+		formatBytes(report.SizeBytes), formatCount(report.TableCount, "table"), formatCount(int(report.RowCount), "row"))
 }
 
 func formatImportNotes(report adminapi.ImportReport) (text string) {
@@ -67,20 +82,41 @@ func formatImportNotes(report adminapi.ImportReport) (text string) {
 }
 
 // newUpload detects the format from the first bytes of input.
-func newUpload(ctx context.Context, input io.Reader, size int64) (client.Upload, error) {
+func newUpload(ctx context.Context, input io.Reader, size int64, allowsWALMode bool) (client.Upload, error) {
 	buffered := bufio.NewReader(input)
 	prefix, err := readInterruptibly(ctx, func() (string, error) {
-		prefix, err := buffered.Peek(len(chain.SQLiteMagic))
+		prefix, err := buffered.Peek(importer.HeaderSize)
 		return string(prefix), err
 	})
 	if err != nil && !errors.Is(err, io.EOF) {
 		return client.Upload{}, err
 	}
 	upload := client.Upload{Format: adminapi.FormatDump, Content: buffered, Size: size}
-	if prefix == chain.SQLiteMagic {
+	if strings.HasPrefix(prefix, chain.SQLiteMagic) {
 		upload.Format = adminapi.FormatDatabase
 	}
+	if importer.IsWALMode([]byte(prefix)) && !allowsWALMode {
+		return client.Upload{}, newUsageError("the database is in WAL mode, and a pipe does not carry its -wal file, so it "+
+			"may lack transactions; name the file, or %s; if it has no -wal file, pass --allow %s",
+			snapshotRemedy, adminapi.AllowMissingWAL)
+	}
 	return upload, nil
+}
+
+// openImportInput checks a file that is redirected to standard input as it does a named one.
+func openImportInput(standardInput io.Reader, path string) (_ io.ReadCloser, size int64, err error) {
+	if path != "-" {
+		return openImportFile(path)
+	}
+	if file, ok := standardInput.(*os.File); ok {
+		info, statErr := file.Stat()
+		offset, seekErr := file.Seek(0, io.SeekCurrent)
+		target, linkErr := filepath.EvalSymlinks(file.Name())
+		if errors.Join(statErr, seekErr, linkErr) == nil && info.Mode().IsRegular() && offset == 0 {
+			return &stableFileReader{ReadCloser: file, path: target, info: info}, info.Size(), checkUnchanged(target, info)
+		}
+	}
+	return io.NopCloser(standardInput), -1, nil
 }
 
 // openImportFile returns a size of -1 for a pipe.

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/timestamp"
 	"bilberry.dev/bilberry/internal/server/client"
 )
 
@@ -14,15 +15,15 @@ func newTenantSetRetentionCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "set-retention TENANT DURATION",
 		Short:   "Set how long a tenant's transactions stay restorable",
-		Example: "  bilberry tenant set-retention shop 2160h\n  bilberry tenant set-retention shop 168h --force",
+		Example: "  bilberry tenant set-retention shop 90d\n  bilberry tenant set-retention shop 7d --force",
 		Args:    checkArgumentCount,
 	}
 	force := command.Flags().Bool("force", false, "confirm a shorter retention")
 	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
 		name := arguments[0]
-		period, err := time.ParseDuration(arguments[1])
+		period, err := timestamp.ParseRetention(arguments[1])
 		if err != nil {
-			return commandOutput{}, newUsageError("DURATION is %q, expected a duration such as 720h", arguments[1])
+			return commandOutput{}, newUsageError("DURATION is %q, %w", arguments[1], err)
 		}
 		status, err := cluster.GetStatusIncludingDeleted(ctx, name)
 		if err != nil {

@@ -29,6 +29,8 @@ type Options struct {
 	TempDirectory string
 	// FS holds the output and TempDirectory. The default is vfs.OS.
 	FS vfs.FS
+	// BeforeRename, if not nil, is called once every page is written. Its error discards the output.
+	BeforeRename func() error
 }
 
 // Object is a data object of a restore. Key is relative to the store's prefix.
@@ -57,7 +59,10 @@ func (r *Reader) ToFile(ctx context.Context, point chain.Point, path string, opt
 	options.TempDirectory = cmp.Or(options.TempDirectory, filepath.Dir(path))
 	return r.restorePoint(ctx, point, options, func(current *execution) error {
 		return writeFile(ctx, vfs.OrOS(options.FS), path, current.getTargetSize(), func(write writeFunc) error {
-			return current.producePages(ctx, write)
+			if err := current.producePages(ctx, write); err != nil || options.BeforeRename == nil {
+				return err
+			}
+			return options.BeforeRename()
 		})
 	})
 }

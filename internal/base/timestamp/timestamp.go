@@ -4,10 +4,8 @@ package timestamp
 import (
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"regexp"
-	"strconv"
 	"strings"
 	"time"
 	_ "time/tzdata" // A server may have no time zone database.
@@ -55,7 +53,8 @@ func parseNormalized(original string, now time.Time) (time.Time, error) {
 		if upperCaseMPattern.MatchString(original) {
 			return time.Time{}, errors.New("is ambiguous: M could mean minutes or months; write m for minutes, or d for days")
 		}
-		return subtractAge(now, age)
+		duration, err := sumTerms(age)
+		return now.Add(-duration), err
 	}
 	if match := unixPattern.FindStringSubmatch(text); match != nil {
 		return parseUnixSeconds(match[1], match[2], now)
@@ -91,23 +90,6 @@ func restoreCase(word, original string) string {
 		}
 	}
 	return word
-}
-
-func subtractAge(now time.Time, age string) (time.Time, error) {
-	for age != "" {
-		match := termPattern.FindStringSubmatch(age)
-		if match == nil || unitDurations[match[2]] == 0 {
-			return time.Time{}, fmt.Errorf("has the invalid duration %q, expected up to 5 digits and one of ms, s, m, h, d or w", age)
-		}
-		count, _ := strconv.ParseFloat(match[1], 64) // The pattern admits only valid numbers.
-		nanoseconds := count * float64(unitDurations[match[2]])
-		if nanoseconds >= math.MaxInt64 {
-			return time.Time{}, fmt.Errorf("has the duration %q, which is out of range", age)
-		}
-		now = now.Add(-time.Duration(nanoseconds))
-		age = age[len(match[0]):]
-	}
-	return now, nil
 }
 
 func parseAbsolute(date, clock, zone string, now time.Time) (time.Time, error) {

@@ -44,7 +44,7 @@ func TestFileErrorsNameTheLine(t *testing.T) {
 	for content, expected := range map[string]string{
 		"node_id: a\n\nretension: 1h": `line 3: unknown key "retension"; did you mean "retention"?`,
 		"node_id: a\nnode_id: b":      "line 2: node_id is already set on line 1",
-		"retention: 30d":              `line 1: retention is "30d", expected a duration`,
+		"retention: 12m":              `line 1: retention is "12m", which could mean minutes or months`,
 		"retention: 30":               `line 1: retention is "30", expected a duration`,
 		"max_log_bytes: 1,5GB":        `line 1: max_log_bytes is "1,5GB", expected a size`,
 		"```yaml\nnode_id: a\n```":    "Markdown fences",

@@ -13,6 +13,8 @@ import (
 
 	"github.com/agnivade/levenshtein"
 	"github.com/dustin/go-humanize"
+
+	"bilberry.dev/bilberry/internal/base/timestamp"
 )
 
 var keyPattern = regexp.MustCompile(`^[A-Za-z_ .<-]{0,32}$`)
@@ -95,8 +97,13 @@ func (s setting) assignText(text string) error {
 		expected = "a size such as 4GiB, 500MB or 65536"
 		*target, err = parseByteCount(text)
 	case *time.Duration:
-		expected = "a duration such as 250ms, 10s or 720h (the largest unit is h)"
-		*target, err = time.ParseDuration(text)
+		parse := timestamp.ParseDuration
+		if s.key == "retention" {
+			parse = timestamp.ParseRetention
+		}
+		if *target, err = parse(text); err != nil {
+			return fmt.Errorf("%s is %q, %w", s.key, text, err)
+		}
 	case *slog.Level:
 		expected = "debug, info, warn or error"
 		err = target.UnmarshalText([]byte(text))

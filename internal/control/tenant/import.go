@@ -50,7 +50,9 @@ func prepareUpload(ctx context.Context, shared *host, upload *temporaryFile, opt
 		return adminapi.ImportReport{}, err
 	}
 	defer reservation.Release()
-	return importer.PrepareDatabase(ctx, upload.path, options.Format, importer.Options{FS: upload.files, MemoryBytes: heapBytes})
+	return importer.PrepareDatabase(ctx, upload.path, options.Format, importer.Options{
+		FS: upload.files, MemoryBytes: heapBytes, Overrides: options.Overrides,
+	})
 }
 
 func receiveFile(upload *temporaryFile, content io.Reader) error {

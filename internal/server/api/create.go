@@ -106,8 +106,12 @@ func (h *Handler) importTenant(c *call) error {
 	if err != nil {
 		return err
 	}
+	overrides, err := adminapi.ParseImportOverrides(c.query.Get("allow"))
+	if err != nil {
+		return err
+	}
 	input := &bodyReader{call: c, limit: h.options.Config.MaxImportBytes, ended: make(chan struct{})}
-	options := adminapi.ImportOptions{Format: c.getImportFormat(), DryRun: isDryRun}
+	options := adminapi.ImportOptions{Format: c.getImportFormat(), DryRun: isDryRun, Overrides: overrides}
 	work := func(ctx context.Context) (any, error) {
 		if isDryRun {
 			_, report, err := h.backend.Import(ctx, c.tenantName, input, options)

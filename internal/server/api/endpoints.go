@@ -54,7 +54,7 @@ func (h *Handler) listEndpoints() []endpoint {
 		{pattern: "GET /db/{name}/v2", name: "probe_v2", public: true, serve: serveHranaVersion},
 		{pattern: "GET /db/{name}/v3", name: "probe_v3", public: true, serve: serveHranaVersion},
 
-		{pattern: "PUT " + tenant, name: "create", query: []string{"dry_run"}, body: jsonOrDatabaseBody, serve: h.serveCreate},
+		{pattern: "PUT " + tenant, name: "create", query: []string{"dry_run", "allow"}, body: jsonOrDatabaseBody, serve: h.serveCreate},
 		{pattern: "GET " + tenant, name: "get_status", access: owner, query: []string{"include_deleted"}, allowsDeleted: true, serve: onOwner(serveStatus)},
 		{pattern: "PATCH " + tenant, name: "update_settings", body: jsonBody, allowsDeleted: true, serve: onOwner(h.serveUpdateSettings)},
 		{pattern: "DELETE " + tenant, name: "delete", serve: onOwner(h.serveDelete)},

@@ -29,6 +29,10 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/prefer"}
         - {name: dry_run, in: query, description: Check an import and create nothing., schema: {type: boolean}}
+        - name: allow
+          in: query
+          description: Accept a dump that is `empty` or `unterminated`, or has `invalid_utf8` or `new_rowids`. Separate by commas.
+          schema: {type: string}
       requestBody:
         content:
           application/json: {schema: {$ref: "#/components/schemas/CreateRequest"}}
@@ -315,6 +319,8 @@ components:
         format: {type: string, enum: [database, dump]}
         size_bytes: {type: integer}
         page_size: {type: integer}
+        table_count: {type: integer}
+        row_count: {type: integer, description: Without the rows of virtual tables.}
         changes: {type: array, items: {$ref: "#/components/schemas/ImportNote"}, description: Empty if the tenant has a file's bytes.}
         differences: {type: array, items: {$ref: "#/components/schemas/ImportNote"}, description: Behaviour that stock SQLite may lack.}
     ImportNote:

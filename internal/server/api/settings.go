@@ -1,10 +1,12 @@
 package api
 
 import (
+	"errors"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/timestamp"
 )
 
 func (h *Handler) serveUpdateSettings(c *call, tenant Tenant) error {
@@ -12,9 +14,12 @@ func (h *Handler) serveUpdateSettings(c *call, tenant Tenant) error {
 	if err := c.decodeBody(&body); err != nil {
 		return err
 	}
-	period, err := time.ParseDuration(body.Retention)
-	if err != nil || period < time.Second {
-		return failure.Errorf(failure.InvalidRequest, "retention is %.100q, expected a duration of at least 1s, such as 720h", body.Retention)
+	period, err := timestamp.ParseRetention(body.Retention)
+	if err == nil && period < time.Second {
+		err = errors.New("expected a duration of at least 1s, such as 30d")
+	}
+	if err != nil {
+		return failure.Errorf(failure.InvalidRequest, "retention is %.100q, %w", body.Retention, err)
 	}
 	ctx := c.getContext()
 	if err := h.auditLog.runAudited(c, auditDetails{"request": body}, func() error { return tenant.SetRetention(ctx, period) }); err != nil {

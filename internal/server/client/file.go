@@ -21,6 +21,8 @@ type Upload struct {
 	Content io.Reader
 	// Size is the length of Content in bytes, or -1 if that is unknown.
 	Size int64
+	// Allow lists values of adminapi.ImportOverride, separated by commas.
+	Allow string
 }
 
 // ImportTenant creates a tenant from a SQLite file of size bytes, or of unknown size if that is -1.
@@ -45,6 +47,10 @@ func (c *Client) sendUpload(ctx context.Context, path string, upload Upload, res
 	request, err := c.newRequest(ctx, http.MethodPut, path, nil)
 	if err != nil {
 		return err
+	}
+	if query := request.URL.Query(); upload.Allow != "" {
+		query.Set("allow", upload.Allow)
+		request.URL.RawQuery = query.Encode()
 	}
 	body := &uploadBody{content: io.TeeReader(upload.Content, &progressWriter{ctx: ctx, phase: "upload", totalBytes: upload.Size})}
 	request.Body, request.ContentLength, request.GetBody = io.NopCloser(body), upload.Size, nil

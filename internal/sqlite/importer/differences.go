@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/ncruces/go-sqlite3"
+
 	"bilberry.dev/bilberry/internal/base/adminapi"
 )
 
@@ -33,13 +35,19 @@ func listDifferences(c *connection, objects []schemaObject) ([]adminapi.ImportNo
 			notes = append(notes, difference.note)
 		}
 	}
-	violations, err := c.queryRows(`SELECT "table", parent, count(*) FROM pragma_foreign_key_check GROUP BY 1, 2`)
-	if err != nil {
-		return nil, errors.Join(newRefusal("the foreign keys cannot be checked; correct or remove them"), err)
-	}
-	for _, row := range violations {
-		notes = append(notes, newNote("foreign_key_violations",
-			"table %q has rows without a parent in %q (%s in all); they are kept, but no more can be added", row[0], row[1], row[2]))
+	for _, object := range objects {
+		if object.kind != "table" {
+			continue
+		}
+		violations, err := c.queryRows(
+			"SELECT parent, count(*) FROM pragma_foreign_key_check(" + sqlite3.Quote(object.name) + ") GROUP BY 1")
+		if err != nil && !errors.Is(err, sqlite3.ERROR) { // checkFeatures reports a foreign key that has no parent key.
+			return nil, newDamageError(err)
+		}
+		for _, row := range violations {
+			notes = append(notes, newNote("foreign_key_violations", "table %q has rows without a parent in %q (%s in all); "+
+				"they are kept, but no more can be added", object.name, row[0], row[1]))
+		}
 	}
 	return notes, nil
 }

@@ -9,9 +9,11 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/ncruces/go-sqlite3"
 
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/sqlite/sqlscript"
@@ -26,26 +28,29 @@ var (
 )
 
 // convertDump replaces the SQL text at path by the database that it builds.
-func convertDump(ctx context.Context, path string, options Options) error {
+// It returns the lower-case names of the tables whose INSERT statements state the rowid.
+func convertDump(ctx context.Context, path string, options Options) (numberedTables map[string]bool, err error) {
+	numberedTables = map[string]bool{}
 	outputPath := path + ".loading"
 	defer func() { _ = options.FS.Remove(outputPath) }() // It is absent after the rename.
-	err := withFile(options.FS, path, func(dump vfs.File) error {
+	err = withFile(options.FS, path, func(dump vfs.File) error {
 		return withFile(options.FS, outputPath, func(output vfs.File) error {
 			return withConnection(ctx, output, options, func(c *connection) error {
-				return (&dumpLoader{connection: c, maxStatementBytes: options.MemoryBytes}).loadDump(dump)
+				return (&dumpLoader{connection: c, options: options, numberedTables: numberedTables}).loadDump(dump)
 			})
 		})
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return options.FS.Rename(outputPath, path)
+	return numberedTables, options.FS.Rename(outputPath, path)
 }
 
 // dumpLoader runs a script with the settings of stock SQLite.
 type dumpLoader struct {
 	*connection
-	maxStatementBytes int64
+	options        Options
+	numberedTables map[string]bool
 	// isBatching is set while the loader's own transaction groups INSERT statements.
 	isBatching bool
 	// current is the running statement, and last is the latest one that succeeded.
@@ -74,7 +79,7 @@ func (l *dumpLoader) loadDump(dump vfs.File) error {
 }
 
 func (l *dumpLoader) runStatements(dump io.Reader) error {
-	scanner := sqlscript.NewScanner(dump, int(l.maxStatementBytes))
+	scanner := sqlscript.NewScanner(dump, int(l.options.MemoryBytes))
 	for scanner.Scan() {
 		statement := scanner.Statement()
 		if err := statement.CheckDumpError(); err != nil {
@@ -87,11 +92,28 @@ func (l *dumpLoader) runStatements(dump io.Reader) error {
 			return explainStatementError(statement, err)
 		}
 		l.last = statement
+		if err := l.checkEncoding(statement); err != nil {
+			return err
+		}
 	}
 	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-		return newMemoryError(l.maxStatementBytes, scanner.Err())
+		return newMemoryError(l.options.MemoryBytes, scanner.Err())
+	}
+	// A statement that is cut short can be valid, and then lacks rows or a clause.
+	if scanner.Err() == nil && !scanner.IsComplete() && !l.last.HasKeyword("commit", "end", "rollback") {
+		return l.options.refuseUnlessAllowed(adminapi.AllowUnterminated, "the dump ends without a semicolon or inside a "+
+			"comment, at or after line %d, so it may be truncated; make it again", l.last.Line)
 	}
 	return scanner.Err()
+}
+
+// checkEncoding refuses text that SQLite would store unchanged, and that no query in UTF-8 would match.
+func (l *dumpLoader) checkEncoding(statement sqlscript.Statement) error {
+	if utf8.ValidString(statement.Text) {
+		return nil
+	}
+	return l.options.refuseUnlessAllowed(adminapi.AllowInvalidUTF8, "the statement at line %d (%.60q) is not UTF-8; "+
+		`convert the dump from its code page, as in "iconv -f WINDOWS-1252 -t UTF-8"`, statement.Line, statement.Text)
 }
 
 func isShellLine(statement sqlscript.Statement) bool {
@@ -140,6 +162,14 @@ func (l *dumpLoader) finishDump() error {
 		return newRefusal(`the dump ends with ROLLBACK, as that of a damaged database does; ` +
 			`import the output of "sqlite3 FILE .recover"`)
 	}
+	// checkContent explains a schema that cannot be read.
+	objects, err := l.queryColumn("SELECT name FROM sqlite_schema WHERE name NOT GLOB 'sqlite_*' LIMIT 1")
+	if err == nil && len(objects) == 0 {
+		const cause = "the dump is empty: it defines no table, as when sqlite3 is given a path that does not exist"
+		if err := l.options.refuseUnlessAllowed(adminapi.AllowEmpty, cause); err != nil {
+			return err
+		}
+	}
 	if size, err := l.file.Size(); err != nil || size > 0 {
 		return err
 	}
@@ -153,6 +183,8 @@ func (l *dumpLoader) authorize(action sqlite3.AuthorizerActionCode, first, _, _,
 		return sqlite3.AUTH_DENY
 	case action == sqlite3.AUTH_PRAGMA && slices.Contains(ignoredPragmas, strings.ToLower(first)):
 		return sqlite3.AUTH_IGNORE
+	case action == sqlite3.AUTH_INSERT && numberedInsertPattern.MatchString(l.current.Text):
+		l.numberedTables[strings.ToLower(first)] = true
 	}
 	return sqlite3.AUTH_OK
 }

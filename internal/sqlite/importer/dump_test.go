@@ -19,21 +19,66 @@ import (
 func TestHandWrittenScriptsLoad(t *testing.T) {
 	const table = "CREATE TABLE t (v);"
 	for script, expected := range map[string]string{
-		table + "INSERT INTO t VALUES ('a\r\nb\xe9')":                                                             "610D0A62E9",
-		"/**** ERROR LOG ****/\n" + table + "INSERT INTO t VALUES (1)":                                            "31",
-		"# note\n.bail on\n" + table + "INSERT INTO t VALUES (1); VACUUM; /* open":                                "31",
-		"PRAGMA journal_mode=WAL; PRAGMA encoding='UTF-16be';" + table + "INSERT INTO t VALUES ('a');":            "0061",
-		"PRAGMA journal_mode=OFF;" + table + "INSERT INTO t VALUES (1); BEGIN; DELETE FROM t; ROLLBACK; SELECT 1": "31",
-		table + "CREATE TEMP TABLE u AS SELECT 2; SAVEPOINT s; INSERT INTO t SELECT * FROM u; RELEASE s":          "32",
+		table + "INSERT INTO t VALUES ('a\r\nb\u00e9');":                                                           "610D0A62C3A9",
+		"/**** ERROR LOG ****/\n" + table + "INSERT INTO t VALUES (1); -- end":                                     "31",
+		"# note\n.bail on\n" + table + "INSERT INTO t VALUES (1); VACUUM;":                                         "31",
+		"PRAGMA journal_mode=WAL; PRAGMA encoding='UTF-16be';" + table + "INSERT INTO t VALUES ('a');":             "0061",
+		"PRAGMA journal_mode=OFF;" + table + "INSERT INTO t VALUES (1); BEGIN; DELETE FROM t; ROLLBACK; SELECT 1;": "31",
+		table + "CREATE TEMP TABLE u AS SELECT 2; SAVEPOINT s; INSERT INTO t SELECT * FROM u; RELEASE s;":          "32",
 	} {
 		path, _, err := prepareInput(t, adminapi.FormatDump, []byte(script))
 		require.NoError(t, err, script)
 		_, session := openTenant(t, path)
 		require.Equal(t, expected, queryText(t, session, "SELECT hex(v) FROM t"), script)
 	}
-	_, report, err := prepareInput(t, adminapi.FormatDump, []byte("PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\nCOMMIT;\n"))
-	require.NoError(t, err, "the dump of an empty database")
-	require.EqualValues(t, 4096, report.SizeBytes)
+}
+
+func TestSignsOfLostDataNeedTheirOverride(t *testing.T) {
+	const table = "CREATE TABLE t (v);"
+	for script, override := range map[string]adminapi.ImportOverride{
+		"PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\nCOMMIT;\n": adminapi.AllowEmpty,
+		table + "INSERT INTO t VALUES (1)":                        adminapi.AllowUnterminated,
+		table + "CREATE UNIQUE INDEX i ON t (v)":                  adminapi.AllowUnterminated,
+		table + "/* open":                                         adminapi.AllowUnterminated,
+		table + "INSERT INTO t VALUES ('caf\xe9');":               adminapi.AllowInvalidUTF8,
+		table + `INSERT INTO t VALUES (1); CREATE VIRTUAL TABLE search USING fts5(v, content='');
+			CREATE TRIGGER a AFTER INSERT ON t BEGIN INSERT INTO search (rowid, v) VALUES (new.rowid, new.v); END;
+		`: adminapi.AllowNewRowIDs,
+	} {
+		_, _, err := prepareInput(t, adminapi.FormatDump, []byte(script))
+		requireRefusal(t, err, "--allow "+string(override))
+		options := testOptions
+		options.Overrides = []adminapi.ImportOverride{override}
+		report, err := importer.PrepareDatabase(t.Context(), writeFile(t, []byte(script)), adminapi.FormatDump, options)
+		require.NoError(t, err, script)
+		require.GreaterOrEqual(t, report.SizeBytes, int64(4096))
+	}
+}
+
+func TestFullTextIndexFollowsTheNewRowIDsOfADump(t *testing.T) {
+	for _, test := range []struct {
+		key, options, command string
+		expectedChanges       []string
+	}{
+		{"TEXT", "content=notes", ".dump", []string{"fts5_rebuilt"}},
+		{"TEXT", "CONTENT = 'Notes', content_rowid='rowid'", ".dump", []string{"fts5_rebuilt"}},
+		{"TEXT", "content=numbered, content_rowid=number", ".dump", []string{"fts5_rebuilt"}},
+		{"TEXT", "content=notes", ".dump --preserve-rowids", nil},
+		{"INTEGER", "content=notes", ".dump", nil},
+	} {
+		source := writeFile(t, makeStockFile(t, `CREATE TABLE notes (id `+test.key+` PRIMARY KEY, body);
+			CREATE VIEW numbered AS SELECT rowid number, body FROM notes;
+			CREATE VIRTUAL TABLE search USING fts5(body, `+test.options+`);
+			INSERT INTO notes VALUES (1, 'apple'), (2, 'banana'), (3, 'cherry'); DELETE FROM notes WHERE id = 1;
+			CREATE TRIGGER a AFTER INSERT ON notes BEGIN INSERT INTO search (rowid, body) VALUES (new.rowid, new.body); END;
+			INSERT INTO search (search) VALUES ('rebuild');`))
+		path, report, err := prepareInput(t, adminapi.FormatDump, []byte(runStock(t, source, test.command)))
+		require.NoError(t, err, test)
+		_, session := openTenant(t, path)
+		require.Equal(t, "banana", queryText(t, session, "SELECT body FROM search('banana')"), test)
+		require.Equal(t, test.expectedChanges, listCodes(report.Changes), test)
+		require.Equal(t, []int64{2, 2}, []int64{int64(report.TableCount), report.RowCount})
+	}
 }
 
 func TestIncompleteDumpsAreRefused(t *testing.T) {

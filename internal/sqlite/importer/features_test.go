@@ -63,24 +63,32 @@ var unsupportedFeatures = map[string]string{
 	"module fts3":         `CREATE VIRTUAL TABLE unsupported USING fts3(a);`,
 	"module fts4":         `CREATE VIRTUAL TABLE unsupported USING fts4(a); INSERT INTO unsupported VALUES ('a');`,
 	"module dbstat":       `CREATE VIRTUAL TABLE unsupported USING dbstat;`,
-	"function dbstat":     `CREATE VIEW unsupported AS SELECT * FROM dbstat;`,
 	"collation of_column": `CREATE TABLE unsupported (a COLLATE rtrim);` + editSchema("rtrim", "of_column"),
 	"collation of_index": `CREATE TABLE unsupported (a); CREATE INDEX unsupported_a ON unsupported (a COLLATE rtrim);` +
 		editSchema("rtrim", "of_index"),
-	"collation of_key":  `CREATE TABLE unsupported (a PRIMARY KEY COLLATE rtrim) WITHOUT ROWID;` + editSchema("rtrim", "of_key"),
+	"collation of_key": `CREATE TABLE unsupported (a PRIMARY KEY COLLATE rtrim) WITHOUT ROWID;` + editSchema("rtrim", "of_key"),
+	"function sha3()":  `CREATE TABLE unsupported (a CHECK (sha3(a) <> ''));`,
+	"function Sha3()":  `CREATE TABLE unsupported (a, b AS (Sha3(a)) STORED);`,
+	"function sHa3()":  `CREATE TABLE unsupported (a); CREATE INDEX unsupported_a ON unsupported (sHa3(a));`,
+	"tokenizer words":  `CREATE VIRTUAL TABLE unsupported USING fts5(a, tokenize=ascii);` + editSchema("=ascii", "=words"),
+	"RANDOM ROWID":     `CREATE TABLE unsupported (marker);` + editSchema("(marker)", "(a) RANDOM ROWID"),
+	"vector index": `CREATE TABLE unsupported (a); CREATE INDEX unsupported_a ON unsupported (typeof(a));` +
+		editSchema("typeof(", "libsql_vector_idx("),
+}
+
+// unusableObjects maps the text that a difference must have to a script.
+var unusableObjects = map[string]string{
+	"function dbstat":   `CREATE VIEW unsupported AS SELECT * FROM dbstat;`,
 	"collation of_view": `CREATE VIEW unsupported AS SELECT name FROM sqlite_schema ORDER BY name COLLATE of_view;`,
-	"function sha3()":   `CREATE TABLE unsupported (a CHECK (sha3(a) <> ''));`,
 	"function SHA3()":   `CREATE TABLE unsupported (a DEFAULT (SHA3(1)));`,
-	"function Sha3()":   `CREATE TABLE unsupported (a, b AS (Sha3(a)) STORED);`,
-	"function sHa3()":   `CREATE TABLE unsupported (a); CREATE INDEX unsupported_a ON unsupported (sHa3(a));`,
 	"function on_write": `CREATE TABLE unsupported (a, b); CREATE TRIGGER b AFTER UPDATE OF b ON unsupported BEGIN SELECT on_write(); END;`,
 	"function on_read":  `CREATE VIEW unsupported AS SELECT on_read(1);`,
 	"function of_module": `CREATE TABLE unsupported (a);
 		CREATE TRIGGER b AFTER INSERT ON unsupported BEGIN SELECT * FROM of_module(new.a); END;`,
-	"tokenizer words": `CREATE VIRTUAL TABLE unsupported USING fts5(a, tokenize=ascii);` + editSchema("=ascii", "=words"),
-	"RANDOM ROWID":    `CREATE TABLE unsupported (marker);` + editSchema("(marker)", "(a) RANDOM ROWID"),
-	"vector index": `CREATE TABLE unsupported (a); CREATE INDEX unsupported_a ON unsupported (typeof(a));` +
-		editSchema("typeof(", "libsql_vector_idx("),
 	"foreign key mismatch":       `CREATE TABLE unsupported (a, b REFERENCES unsupported (a));`,
 	"no such table: main.absent": `CREATE TABLE unsupported (a REFERENCES absent);`,
+	"violate a constraint":       `PRAGMA ignore_check_constraints=ON; CREATE TABLE t (a CHECK (a)); INSERT INTO t VALUES (0);`,
+	"internal table": `CREATE TABLE items (a); CREATE VIRTUAL TABLE search USING fts5(a);
+		CREATE TRIGGER t AFTER DELETE ON items BEGIN DELETE FROM marker; END;` + editSchema("marker", "search_docsize"),
+	"-wal file": `PRAGMA journal_mode=WAL;`,
 }

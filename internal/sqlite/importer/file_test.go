@@ -3,6 +3,7 @@ package importer_test
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -56,16 +57,27 @@ func TestIndexesThatEvaluateDifferentlyAreRebuilt(t *testing.T) {
 func TestContentThatCannotWorkIsRefused(t *testing.T) {
 	const table = "CREATE TABLE items (a, b); INSERT INTO items VALUES (1, 5), (2, 5);"
 	for cause, script := range map[string]string{
-		"cannot be rebuilt":     table + "CREATE UNIQUE INDEX i ON items (a * 1);" + editSchema("* 1", "* 0"),
-		"disagrees with its":    table + "CREATE INDEX i ON items (a);" + editSchema("(a)", "(b)"),
-		"violates a constraint": "PRAGMA ignore_check_constraints=ON; CREATE TABLE items (a CHECK (a)); INSERT INTO items VALUES (0);",
-		"cannot be evaluated":   table + "CREATE INDEX i ON items (hex('{' || a));" + editSchema("hex(", "json("),
-		"checksum VFS":          table + "\n.filectrl reserve_bytes 8\nVACUUM;",
-		"internal table": table + `CREATE VIRTUAL TABLE search USING fts5(a);
-			CREATE TRIGGER t AFTER DELETE ON items BEGIN DELETE FROM marker; END;` + editSchema("marker", "search_docsize"),
+		"cannot be rebuilt":  table + "CREATE UNIQUE INDEX i ON items (a * 1);" + editSchema("* 1", "* 0"),
+		"disagrees with its": table + "CREATE INDEX i ON items (a);" + editSchema("(a)", "(b)"),
+		"disagrees with its table": `PRAGMA ignore_check_constraints=ON; CREATE TABLE items (a CHECK (a < 0), b);
+			INSERT INTO items SELECT value, min(value, 499) FROM generate_series(1, 500);
+			CREATE INDEX i ON items (a);` + editSchema("(a)", "(b)"),
+		"cannot be evaluated": table + "CREATE INDEX i ON items (hex('{' || a));" + editSchema("hex(", "json("),
+		"checksum VFS":        table + "\n.filectrl reserve_bytes 8\nVACUUM;",
 	} {
 		_, _, err := prepareInput(t, adminapi.FormatDatabase, makeStockFile(t, script))
 		requireRefusal(t, err, cause)
+	}
+}
+
+func TestObjectsThatATenantCanHoldAreImportedAndReported(t *testing.T) {
+	for cause, script := range unusableObjects {
+		file := makeStockFile(t, "CREATE TABLE kept AS SELECT 7 value;"+script)
+		path, report, err := prepareInput(t, adminapi.FormatDatabase, file)
+		require.NoError(t, err, cause)
+		require.Contains(t, fmt.Sprint(report.Differences), cause)
+		_, session := openTenant(t, path)
+		require.Equal(t, "7", queryText(t, session, "SELECT value FROM kept"), cause)
 	}
 }
 

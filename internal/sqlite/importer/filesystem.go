@@ -92,7 +92,7 @@ type databaseFile struct {
 
 func (f *databaseFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	count, err := f.volatileFile.ReadAt(buffer, offset)
-	if offset == 0 && count >= headerSize {
+	if offset == 0 && count >= HeaderSize {
 		f.storedVersions = []byte{buffer[writeVersionOffset], buffer[readVersionOffset]}
 		buffer[writeVersionOffset], buffer[readVersionOffset] = rollbackVersion, rollbackVersion
 	}

@@ -18,15 +18,23 @@ const (
 	changeCounterOffset   = 24
 	pageCountOffset       = 28
 	versionValidForOffset = 92
-	headerSize            = 100
 
 	rollbackVersion = 1
 	walVersion      = 2
 )
 
-// readPrefix returns the first headerSize bytes of file, or all of a shorter one.
+// HeaderSize is the length of a database's header in bytes.
+const HeaderSize = 100
+
+// IsWALMode reports whether prefix starts a database whose latest transactions may be in a -wal file.
+func IsWALMode(prefix []byte) bool {
+	return len(prefix) >= HeaderSize && bytes.HasPrefix(prefix, []byte(chain.SQLiteMagic)) &&
+		prefix[readVersionOffset] == walVersion
+}
+
+// readPrefix returns the first HeaderSize bytes of file, or all of a shorter one.
 func readPrefix(file io.ReaderAt) ([]byte, error) {
-	prefix := make([]byte, headerSize)
+	prefix := make([]byte, HeaderSize)
 	count, err := file.ReadAt(prefix, 0)
 	if errors.Is(err, io.EOF) {
 		err = nil
@@ -45,6 +53,10 @@ func checkHeader(file vfs.File, report *adminapi.ImportReport) error {
 		return err
 	}
 	report.PageSize = chain.DecodePageSize(header)
+	if IsWALMode(header) {
+		report.Differences = append(report.Differences, newNote("wal_not_imported",
+			"the file is in WAL mode; if it had a -wal file when it was copied, those transactions are absent"))
+	}
 	excessBytes := size % int64(report.PageSize)
 	expectedBytes := decodePageCount(header) * int64(report.PageSize)
 	switch {
@@ -61,7 +73,7 @@ func checkHeader(file vfs.File, report *adminapi.ImportReport) error {
 
 func validateHeader(header []byte) error {
 	switch {
-	case len(header) < headerSize || !bytes.HasPrefix(header, []byte(chain.SQLiteMagic)):
+	case len(header) < HeaderSize || !bytes.HasPrefix(header, []byte(chain.SQLiteMagic)):
 		return newUnknownFormatError(header)
 	case !chain.IsValidPageSize(chain.DecodePageSize(header)):
 		return newInvalidError("its page size is %d", chain.DecodePageSize(header))

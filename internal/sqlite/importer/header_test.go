@@ -14,7 +14,7 @@ import (
 )
 
 func FuzzCheckHeader(f *testing.F) {
-	header := append([]byte(chain.SQLiteMagic+"\x02\x00\x02\x02"), make([]byte, headerSize)...)
+	header := append([]byte(chain.SQLiteMagic+"\x02\x00\x02\x02"), make([]byte, HeaderSize)...)
 	f.Add(header, uint32(1024))
 	f.Add(header, uint32(1025))
 	header = append([]byte(nil), header...)

@@ -6,6 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/ncruces/go-sqlite3"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/progress"
@@ -17,6 +21,16 @@ type Options struct {
 	FS vfs.FS
 	// MemoryBytes bounds SQLite's heap and the length of a dump's statement.
 	MemoryBytes int64
+	Overrides   []adminapi.ImportOverride
+}
+
+// refuseUnlessAllowed returns nil if the options have override.
+func (o Options) refuseUnlessAllowed(override adminapi.ImportOverride, format string, arguments ...any) error {
+	if slices.Contains(o.Overrides, override) {
+		return nil
+	}
+	return newRefusal("%s; to import it as it is, pass --allow %s (in the API, allow=%[2]s)",
+		fmt.Sprintf(format, arguments...), override)
 }
 
 // PrepareDatabase replaces the upload at path by the tenant's database file. It creates temporary
@@ -24,10 +38,12 @@ type Options struct {
 func PrepareDatabase(
 	ctx context.Context, path string, format adminapi.ImportFormat, options Options,
 ) (adminapi.ImportReport, error) {
-	report := adminapi.ImportReport{Format: format, Changes: []adminapi.ImportNote{}}
+	report := adminapi.ImportReport{Format: format, Changes: []adminapi.ImportNote{}, Differences: []adminapi.ImportNote{}}
+	var numberedTables map[string]bool
 	if format == adminapi.FormatDump {
 		progress.Report(ctx, "load", 0, 0)
-		if err := convertDump(ctx, path, options); err != nil {
+		var err error
+		if numberedTables, err = convertDump(ctx, path, options); err != nil {
 			return report, err
 		}
 	}
@@ -36,7 +52,12 @@ func PrepareDatabase(
 		if err := checkHeader(file, &report); err != nil {
 			return err
 		}
-		err := withConnection(ctx, file, options, func(c *connection) error { return checkContent(c, &report) })
+		err := withConnection(ctx, file, options, func(c *connection) error {
+			if err := checkContent(c, &report); err != nil || format != adminapi.FormatDump {
+				return err
+			}
+			return checkNewRowIDs(c, numberedTables, options, &report)
+		})
 		if err == nil {
 			report.SizeBytes, err = file.Size()
 		}
@@ -55,14 +76,36 @@ func checkContent(c *connection, report *adminapi.ImportReport) error {
 	if err != nil {
 		return err
 	}
-	rebuilt, err := checkIntegrity(c)
+	if err := checkIntegrity(c, report); err != nil {
+		return err
+	}
+	differences, err := listDifferences(c, objects)
 	if err != nil {
 		return err
 	}
-	report.Differences, err = listDifferences(c, objects)
-	report.Changes = append(report.Changes, rebuilt...)
-	report.Differences = append(report.Differences, unusable...)
-	return err
+	report.Differences = slices.Concat(report.Differences, differences, unusable)
+	return countContent(c, report)
+}
+
+func countContent(c *connection, report *adminapi.ImportReport) error {
+	tables, err := c.queryRows(`SELECT name, type FROM pragma_table_list
+		WHERE schema = 'main' AND type IN ('table', 'virtual') AND name NOT GLOB 'sqlite_*'`)
+	if err != nil {
+		return newDamageError(err)
+	}
+	report.TableCount = len(tables)
+	for _, table := range tables {
+		if table[1] == "virtual" {
+			continue
+		}
+		counts, err := c.queryColumn("SELECT count(*) FROM main." + sqlite3.QuoteIdentifier(table[0]))
+		if err != nil {
+			return newDamageError(err)
+		}
+		rowCount, _ := strconv.ParseInt(counts[0], 10, 64) // A count is an integer.
+		report.RowCount += rowCount
+	}
+	return nil
 }
 
 func withFile(files vfs.FS, path string, use func(vfs.File) error) error {

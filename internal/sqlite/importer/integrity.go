@@ -2,6 +2,8 @@ package importer
 
 import (
 	"errors"
+	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -11,6 +13,8 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 )
+
+const maxProblemCount = 100
 
 // The kinds of messages of PRAGMA integrity_check.
 var (
@@ -28,34 +32,64 @@ const computedIndexesQuery = `
 
 // checkIntegrity requires intact b-trees, and indexes that agree with their tables. It rebuilds
 // computed indexes if any disagrees. A plain index that disagrees is damage, which may be in the table.
-func checkIntegrity(c *connection) (changes []adminapi.ImportNote, err error) {
-	problems, err := listProblems(c)
+func checkIntegrity(c *connection, report *adminapi.ImportReport) error {
+	problems, violations, err := listProblems(c)
 	if err == nil && len(problems) > 0 && !slices.ContainsFunc(problems, isOutsideIndexes) {
-		if changes, err = rebuildComputedIndexes(c); err != nil {
-			return nil, err
+		changes, rebuildErr := rebuildComputedIndexes(c)
+		if rebuildErr != nil {
+			return rebuildErr
 		}
-		problems, err = listProblems(c)
+		report.Changes = append(report.Changes, changes...)
+		problems, violations, err = listProblems(c)
 	}
 	switch {
 	case errors.Is(err, sqlite3.ERROR):
-		return nil, newRefusal("an index, constraint or generated column cannot be evaluated for a stored row (%s); "+
+		return newRefusal("an index, constraint or generated column cannot be evaluated for a stored row (%s); "+
 			"correct the row or remove the expression", getMessage(err))
 	case err != nil:
-		return nil, newDamageError(err)
+		return newDamageError(err)
 	case len(problems) > 0:
-		return nil, explainProblem(problems[0])
+		return explainProblem(problems[0])
 	}
-	return changes, nil
+	for _, violation := range violations {
+		report.Differences = append(report.Differences, newNote("constraint_violations",
+			"stored rows violate a constraint (%s); they are kept, but no more can be added", violation))
+	}
+	return nil
 }
 
 func isOutsideIndexes(problem string) bool { return !indexProblemPattern.MatchString(problem) }
 
-func listProblems(c *connection) ([]string, error) {
-	messages, err := c.queryColumn("PRAGMA integrity_check")
-	if err != nil || !slices.Equal(messages, []string{"ok"}) {
-		return messages, err
+// listProblems separates damage from the constraints that stored rows violate.
+func listProblems(c *connection) (problems, violations []string, err error) {
+	problems, violations, err = runIntegrityCheck(c, maxProblemCount)
+	if err == nil && len(problems) == 0 && len(violations) > 0 {
+		// Each violating row counts towards the limit, so they may have hidden damage.
+		problems, violations, err = runIntegrityCheck(c, math.MaxInt32)
 	}
-	return listPartialIndexProblems(c)
+	if err != nil || len(problems) > 0 {
+		return problems, violations, err
+	}
+	problems, err = listPartialIndexProblems(c)
+	return problems, violations, err
+}
+
+func runIntegrityCheck(c *connection, messageLimit int) (problems, violations []string, err error) {
+	statement, _, err := c.Prepare(fmt.Sprintf("PRAGMA integrity_check(%d)", messageLimit))
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() { _ = statement.Close() }() // It repeats the error of Step.
+	for len(problems) < maxProblemCount && statement.Step() {
+		switch message := statement.ColumnText(0); {
+		case message == "ok", slices.Contains(violations, message):
+		case constraintProblemPattern.MatchString(message):
+			violations = append(violations, message)
+		default:
+			problems = append(problems, message)
+		}
+	}
+	return problems, violations, statement.Err()
 }
 
 func rebuildComputedIndexes(c *connection) (changes []adminapi.ImportNote, err error) {

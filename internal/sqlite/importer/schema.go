@@ -16,7 +16,7 @@ import (
 const maxListedProblems = 20
 
 // schemaObject is a row of sqlite_schema.
-type schemaObject struct{ kind, name, sql string }
+type schemaObject struct{ kind, name, sql, table string }
 
 func (o schemaObject) String() string { return fmt.Sprintf("%s %q", o.kind, o.name) }
 
@@ -43,9 +43,10 @@ func explainSchemaError(c *connection, err error) error {
 }
 
 func listObjects(c *connection) (objects []schemaObject, err error) {
-	rows, err := c.queryRows("SELECT type, name, sql FROM sqlite_schema WHERE name NOT LIKE 'sqlite\\_%' ESCAPE '\\'")
+	rows, err := c.queryRows(
+		"SELECT type, name, sql, tbl_name FROM sqlite_schema WHERE name NOT LIKE 'sqlite\\_%' ESCAPE '\\'")
 	for _, row := range rows {
-		objects = append(objects, schemaObject{kind: row[0], name: row[1], sql: row[2]})
+		objects = append(objects, schemaObject{kind: row[0], name: row[1], sql: row[2], table: row[3]})
 	}
 	return objects, err
 }
@@ -56,37 +57,57 @@ type probeFailure struct {
 	err    error
 }
 
-// checkFeatures refuses a schema with a part that works in some other SQLite but not in a tenant.
-// It returns a note for each object that is unusable everywhere, such as a view of a dropped table.
+type probeScope int
+
+const (
+	probeEverything probeScope = iota
+	probeWithoutDefaults
+)
+
+// checkFeatures refuses a table whose own definition works in some other SQLite but not in a tenant. A view,
+// trigger, default or foreign key that fails only gets a note: a tenant can create one too, and can drop it.
 func checkFeatures(c *connection, objects []schemaObject) (notes []adminapi.ImportNote, err error) {
-	failures := probeObjects(c, objects)
+	failures := probeObjects(c, objects, probeEverything)
 	if len(failures) == 0 {
 		return nil, nil
 	}
 	if err := c.setRestricted(false); err != nil {
 		return nil, err
 	}
-	unrestricted := probeObjects(c, objects)
-	var problems []string
-	for _, failed := range unrestricted {
-		switch feature := cmp.Or(findUnsupportedFeature("", failed.err), findTableFunction(objects, failed.err)); {
-		case feature != "":
-			problems = append(problems, fmt.Sprintf("%s uses %s", failed.object, feature))
-		case errors.Is(failed.err, sqlite3.ERROR):
-			notes = append(notes, newNote("unusable_object", "statements on %s fail: %s", failed.object, getMessage(failed.err)))
-		default:
-			return nil, newDamageError(failed.err)
-		}
+	unrestricted := probeObjects(c, objects, probeEverything)
+	if err := checkTableDefinitions(c, objects); err != nil {
+		return nil, err
 	}
 	for _, failed := range failures {
-		if !slices.ContainsFunc(unrestricted, func(other probeFailure) bool { return other.object == failed.object }) {
-			problems = append(problems, describeRestriction(failed))
+		description := fmt.Sprintf("statements on %s fail: %s", failed.object, getMessage(failed.err))
+		switch feature := cmp.Or(findUnsupportedFeature("", failed.err), findTableFunction(objects, failed.err)); {
+		case !slices.ContainsFunc(unrestricted, func(other probeFailure) bool { return other.object == failed.object }):
+			description = describeRestriction(failed)
+		case feature != "":
+			description = fmt.Sprintf("statements on %s fail, because a tenant does not support %s", failed.object, feature)
+		case !errors.Is(failed.err, sqlite3.ERROR):
+			return nil, newDamageError(failed.err)
+		}
+		notes = append(notes, newNote("unusable_object", "%s", description))
+	}
+	return slices.Compact(notes), c.setRestricted(true)
+}
+
+func checkTableDefinitions(c *connection, objects []schemaObject) error {
+	if _, err := c.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, false); err != nil {
+		return err
+	}
+	var problems []string
+	for _, failed := range probeObjects(c, objects, probeWithoutDefaults) {
+		if feature := findUnsupportedFeature("", failed.err); feature != "" && failed.object.kind == "table" {
+			problems = append(problems, fmt.Sprintf("%s uses %s", failed.object, feature))
 		}
 	}
 	if len(problems) > 0 {
-		return nil, newFeatureError(slices.Compact(problems))
+		return newFeatureError(slices.Compact(problems))
 	}
-	return slices.Compact(notes), c.setRestricted(true)
+	_, err := c.Config(sqlite3.DBCONFIG_ENABLE_TRIGGER, true)
+	return err
 }
 
 func describeRestriction(failed probeFailure) string {
@@ -106,12 +127,12 @@ func newFeatureError(problems []string) error {
 		"that wrote it:\n- %s", strings.Join(problems, "\n- "))
 }
 
-func probeObjects(c *connection, objects []schemaObject) (failures []probeFailure) {
+func probeObjects(c *connection, objects []schemaObject, scope probeScope) (failures []probeFailure) {
 	for _, object := range objects {
 		if object.kind != "table" && object.kind != "view" {
 			continue // Their table's statements compile indexes and triggers.
 		}
-		for _, err := range probeObject(c, object) {
+		for _, err := range probeObject(c, object, scope) {
 			if err != nil && !isReadOnlyByDesign(object, err) {
 				failures = append(failures, probeFailure{object, err})
 			}
@@ -121,7 +142,7 @@ func probeObjects(c *connection, objects []schemaObject) (failures []probeFailur
 }
 
 // probeObject compiles a statement of each kind. SQLite looks up a module, collation or function only then.
-func probeObject(c *connection, object schemaObject) []error {
+func probeObject(c *connection, object schemaObject, scope probeScope) []error {
 	table := sqlite3.QuoteIdentifier(object.name)
 	columns, err := c.queryRows("PRAGMA table_xinfo(" + table + ")")
 	if err != nil {
@@ -141,10 +162,14 @@ func probeObject(c *connection, object schemaObject) []error {
 			errs = append(errs, c.executeStatement("SELECT 1 FROM "+table+"('importprobe') ORDER BY rank LIMIT 1"))
 		}
 	}
+	values := "DEFAULT VALUES"
+	if scope == probeWithoutDefaults {
+		values = "VALUES (" + strings.Join(slices.Repeat([]string{"?"}, len(assignments)), ",") + ")"
+	}
 	for _, sql := range []string{
 		"SELECT * FROM " + table, // An outer ORDER BY replaces that of a view.
 		"SELECT * FROM " + table + " ORDER BY " + strings.Join(sortKeys, ","),
-		"INSERT INTO " + table + " DEFAULT VALUES",
+		"INSERT INTO " + table + " " + values,
 		"UPDATE " + table + " SET " + strings.Join(assignments, ","),
 		"DELETE FROM " + table + " WHERE random()",
 	} {

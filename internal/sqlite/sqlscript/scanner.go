@@ -76,6 +76,9 @@ func (s *Scanner) Statement() Statement {
 // Err returns the error that ended the scan, or nil.
 func (s *Scanner) Err() error { return s.input.Err() }
 
+// IsComplete reports whether the text so far ends outside any statement and comment.
+func (s *Scanner) IsComplete() bool { return s.isComplete }
+
 // IsComplete reports whether script ends outside any statement and comment.
 func IsComplete(script string) bool {
 	scanner := NewScanner(strings.NewReader(script), len(script)+1)

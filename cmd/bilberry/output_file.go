@@ -1,0 +1,105 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+)
+
+// checkOutputPath requires a file name in an existing directory. It refuses to replace an existing file unless force is set.
+func checkOutputPath(path string, force bool) error {
+	if path == "" || path == "-" {
+		return newUsageError("--output must name a file; a database is not written to standard output")
+	}
+	if _, err := os.Stat(filepath.Dir(path) + "/"); err != nil {
+		return newUsageError("cannot create the output file %s: %w", path, err)
+	}
+	info, err := os.Lstat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular():
+		return failure.Errorf(failure.Conflict, "output %s exists and is not a regular file", path)
+	case !force:
+		return failure.Errorf(failure.Conflict, "output file %s already exists; pass --force to replace it", path)
+	}
+	return nil
+}
+
+// checkDatabaseOutputPath is checkOutputPath for a SQLite file. It also refuses a path with a
+// journal beside it, because SQLite would apply that journal to the new file, and a database
+// in use, because its application would write such a journal later.
+func checkDatabaseOutputPath(path string, force bool) error {
+	if journal := findJournal(path); journal != "" {
+		return failure.Errorf(failure.Conflict, "%s exists and SQLite would apply it to the output; remove it or choose another path", journal)
+	}
+	if err := checkOutputPath(path, force); err != nil {
+		return err
+	}
+	if isInUse(path) {
+		return failure.Errorf(failure.Conflict,
+			"another process has %s open, and its next write would damage the output; stop it or choose another path", path)
+	}
+	return nil
+}
+
+// isInUse reports whether another process has a lock on the file at path, or has it open.
+func isInUse(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		// Without read access, only the WAL index shows a connection.
+		_, indexErr := os.Stat(path + "-shm")
+		return !errors.Is(err, fs.ErrNotExist) && indexErr == nil
+	}
+	defer func() { _ = file.Close() }() // It also ends the lease.
+	// In WAL mode a connection holds a shared lock from its first read until it closes.
+	lock := unix.Flock_t{Type: unix.F_WRLCK}
+	if unix.FcntlFlock(file.Fd(), unix.F_GETLK, &lock) == nil && lock.Type != unix.F_UNLCK {
+		return true
+	}
+	// Any other descriptor prevents a write lease. Only the file's owner may request one.
+	_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+	return errors.Is(err, unix.EAGAIN) && !isOnNetworkFileSystem(file)
+}
+
+// isOnNetworkFileSystem recognises the file systems that also refuse a lease which their server has not delegated.
+func isOnNetworkFileSystem(file *os.File) bool {
+	var status unix.Statfs_t
+	types := []uint32{unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC}
+	return unix.Fstatfs(int(file.Fd()), &status) == nil && slices.Contains(types, uint32(status.Type))
+}
+
+// findJournal returns the path of a WAL or rollback journal that SQLite would apply to a database, or "".
+func findJournal(databasePath string) string {
+	if target, err := filepath.EvalSymlinks(databasePath); err == nil {
+		databasePath = target
+	}
+	for _, path := range []string{databasePath + "-wal", databasePath + "-journal"} {
+		if info, err := os.Stat(path); err == nil && info.Size() > 0 && !hasZeroedHeader(path) {
+			return path
+		}
+	}
+	return ""
+}
+
+// hasZeroedHeader recognises an inactive journal: journal_mode=PERSIST commits by zeroing its header.
+func hasZeroedHeader(journalPath string) bool {
+	const headerSize = 28
+	file, err := os.Open(journalPath)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = file.Close() }()
+	header, err := io.ReadAll(io.LimitReader(file, headerSize))
+	return err == nil && len(bytes.Trim(header, "\x00")) == 0
+}
