@@ -12,9 +12,6 @@ const (
 	// maxLongTasks is the length of classLong at which new Tasks wait. A statement
 	// that has started keeps its memory, and more of them would not finish sooner.
 	maxLongTasks = 32
-	// maxOrderedWait is the wait after which the newest Task starts first. In a
-	// queue that never drains, the oldest one would start just before its timeout.
-	maxOrderedWait = time.Second
 )
 
 // queueClass selects one of a Group's FIFO queues. They take turns, so a tenant's
@@ -102,12 +99,24 @@ func (g *Group) selectTask() *Task {
 		queue, isNew := g.queues[g.lastClass], g.lastClass == classNew
 		switch {
 		case len(queue) == 0, isNew && len(g.queues[classLong]) >= maxLongTasks:
-		case isNew && time.Since(queue[0].enqueueTime) > maxOrderedWait:
-			return queue[len(queue)-1]
+		case isNew:
+			return selectNewTask(queue)
 		default:
 			return queue[0]
 		}
 	}
+}
+
+// selectNewTask returns the oldest Task that has a quarter of its time left. In a queue that
+// never drains, the oldest of all would start just before its deadline, and none would finish.
+func selectNewTask(queue []*Task) *Task {
+	now := time.Now()
+	for _, t := range queue {
+		if deadline, ok := t.ctx.Deadline(); !ok || deadline.Sub(now) >= deadline.Sub(t.enqueueTime)/4 {
+			return t
+		}
+	}
+	return queue[0]
 }
 
 // mayRunUnslotted reports whether a short Task may start without a slot.

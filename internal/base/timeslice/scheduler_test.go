@@ -125,11 +125,9 @@ func TestOverloadedGroupFinishesSomeTasksEarly(t *testing.T) {
 	})
 }
 
-func TestOverloadedGroupStartsFewTasksAndTheNewestFirst(t *testing.T) {
+func TestOverloadedGroupStartsFewTasks(t *testing.T) {
 	runWithScheduler(t, 2, func(t *testing.T, f *fixture) {
 		group := f.NewGroup()
-		ctx, cancelRunning := context.WithCancel(f.ctx)
-		defer cancelRunning()
 		var startedCount atomic.Int64
 		for range 512 {
 			f.workers.Go(func() {
@@ -137,7 +135,7 @@ func TestOverloadedGroupStartsFewTasksAndTheNewestFirst(t *testing.T) {
 				task.Start(f.ctx, group)
 				defer task.Finish()
 				task.Poll()
-				for isFirst := startedCount.Add(1) == 1; f.ctx.Err() == nil && (!isFirst || ctx.Err() == nil); task.Poll() {
+				for startedCount.Add(1); f.ctx.Err() == nil; task.Poll() {
 					time.Sleep(pollInterval)
 				}
 			})
@@ -146,8 +144,49 @@ func TestOverloadedGroupStartsFewTasksAndTheNewestFirst(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		require.InDelta(t, 33, startedCount.Load(), 1)
 		require.Zero(t, f.compute(group, 300*time.Microsecond, true), "the lock holder")
-		time.AfterFunc(time.Millisecond, cancelRunning)
-		require.Less(t, f.compute(group, 300*time.Microsecond, false), 200*time.Millisecond)
+	})
+}
+
+// repeatQueries lets each client of one Group repeat a Task of 20 ms for a minute, in which one slot can finish 3,000.
+func (f *fixture) repeatQueries(clientCount int, timeout time.Duration) (finishedCount, timeoutCount *atomic.Int64) {
+	group, endTime := f.NewGroup(), time.Now().Add(time.Minute)
+	finishedCount, timeoutCount = new(atomic.Int64), new(atomic.Int64)
+	for range clientCount {
+		f.workers.Go(func() {
+			for time.Now().Before(endTime) {
+				ctx, cancel := context.WithTimeout(f.ctx, timeout)
+				var task timeslice.Task
+				task.Start(ctx, group)
+				counter := finishedCount
+				for range 20 {
+					if task.Poll(); ctx.Err() != nil {
+						counter = timeoutCount
+						break
+					}
+					time.Sleep(time.Millisecond)
+				}
+				counter.Add(1)
+				task.Finish()
+				cancel()
+			}
+		})
+		time.Sleep(timeout / time.Duration(clientCount))
+	}
+	f.workers.Wait()
+	return finishedCount, timeoutCount
+}
+
+func TestNoTaskTimesOutIfAllCanFinishInArrivalOrder(t *testing.T) {
+	runWithScheduler(t, 2, func(t *testing.T, f *fixture) {
+		_, timeoutCount := f.repeatQueries(200, 15*time.Second)
+		require.Zero(t, timeoutCount.Load())
+	})
+}
+
+func TestQueueThatNeverDrainsStillFinishesTasks(t *testing.T) {
+	runWithScheduler(t, 2, func(t *testing.T, f *fixture) {
+		finishedCount, _ := f.repeatQueries(512, 5*time.Second)
+		require.Greater(t, finishedCount.Load(), int64(2500))
 	})
 }
 
