@@ -23,6 +23,8 @@ A short statement takes no slot, lock or clock reading. With a slot for each, tw
 
 **Wrong guess.** Round robin looked fair, but 512 scans of 0.2 s then advance together and all reach the timeout. Arrival order fails in the same way in a queue that never drains: each statement starts just before its timeout.
 
+**Wrong guess.** Starting the newest waiter after one second starved the oldest although all could have finished: of 200 clients that repeat a 20 ms query, 94 timed out. The queue is now in arrival order, and skips only a statement that has used three quarters of its time. With 150 such clients on two cores of a busy machine, none of 998 timed out and the longest took 4.9 s. `TestQueueThatNeverDrainsStillFinishesTasks` keeps the gain under real overload.
+
 The 730 ms came with the third step. By the code, the queued statements that timed out together each went on to open a connection outside the scheduler. They no longer do.
 
 **Not solved:** with the 512 clients on 64 tenants (`many_tenants`), p99 was 124 ms, with a median of 4.7 ms, no error and a lag of 0.44 s. The untested guess is the start, when each tenant may open two connections without a slot.

@@ -98,7 +98,7 @@ func storesRowID(object schemaObject, externalIndexes []string) bool {
 
 // normalizeName converts a match of namePattern to lower case, without its quotes.
 func normalizeName(name string) string {
-	if quote := name[:1]; len(name) >= 2 && strings.Contains("'\"`[", quote) {
+	if quote := name[:1]; len(name) >= 2 && strings.ContainsAny(quote, "'\"`[") {
 		name = strings.ReplaceAll(name[1:len(name)-1], quote+quote, quote)
 	}
 	return strings.ToLower(name)
