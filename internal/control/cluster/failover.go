@@ -191,7 +191,7 @@ func (f *Failover) superviseNode(ctx context.Context, node string) (done bool, e
 		f.Membership.storeRecord(record)
 	}
 	id := record.Stream()
-	switch index, err := stream.ReadIndex(ctx, f.Membership.store, id); {
+	switch index, err := stream.ReadRepairedIndex(ctx, f.Membership.store, id); {
 	case stream.IsIndexLost(err):
 		// Whether or not the node created the stream, it had abandoned the earlier ones.
 		// The index may be restored, or its creation may land late, so it is read again.

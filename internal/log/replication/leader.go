@@ -112,13 +112,15 @@ func (l *Leader) ConfirmOwnership(ctx context.Context) error {
 	return l.waitForWatermark(ctx, l.confirmedRound, round)
 }
 
-// CopyOffsets returns the highest fsynced offset of each copy, the owner's included.
+// CopyOffsets returns the highest fsynced offset of the owner and of each current or proposed member.
 func (l *Leader) CopyOffsets() map[string]uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	offsets := map[string]uint64{}
 	for _, proof := range l.machine.ListProofs() {
-		offsets[proof.Node] = proof.Offset
+		if proof.Node == l.log.Stream.Node || l.machine.MayBeMember(proof.Node) {
+			offsets[proof.Node] = proof.Offset
+		}
 	}
 	return offsets
 }

@@ -160,6 +160,9 @@ func (s *Service) fenceCopies(
 
 func (s *Service) readEpochState(ctx context.Context, log protocol.LogID) (state protocol.EpochState, members []string) {
 	index, err := stream.ReadIndex(ctx, s.options.Store, log.Stream)
+	if err == nil && index.Epoch < log.Epoch {
+		index, err = stream.ReadRepairedIndex(ctx, s.options.Store, log.Stream)
+	}
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return protocol.EpochUnopened, nil
 	}

@@ -167,9 +167,13 @@ func ReadAbandonedIndex(ctx context.Context, store objectstore.Store, id chain.S
 // may claim its tenants. It returns ErrReopened if the owner was first.
 func Abandon(ctx context.Context, store objectstore.Store, id chain.StreamID, epoch uint64) error {
 	objects := storage{store, id}
-	_, err := objects.changeIndex(ctx, func(index *pack.Index) (bool, error) {
+	isReopened, err := objects.hasLaterEpoch(ctx, epoch)
+	if err != nil {
+		return err
+	}
+	_, err = objects.changeIndex(ctx, func(index *pack.Index) (bool, error) {
 		switch {
-		case index.Epoch > epoch:
+		case index.Epoch > epoch, isReopened && index.State != pack.StateAbandoned:
 			return false, objects.newStateError(ErrReopened, index)
 		case !index.IsSealed(epoch):
 			return false, objects.newStateError(ErrNotSealed, index)

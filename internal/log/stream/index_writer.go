@@ -10,7 +10,6 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
-	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -86,6 +85,10 @@ func (w *Writer) FlushIndex(ctx context.Context) error {
 // It returns ErrFenced if the writer has recreated a lost index: that index may
 // have recorded a recovery, which relies on the replica set that it read.
 func (w *Writer) SetReplicas(ctx context.Context, replicas []string) error {
+	// The pack names the new replicas, so that a recovery finds them even if the index is rolled back.
+	if err := w.PublishPack(ctx); err != nil {
+		return err
+	}
 	w.mutex.Lock()
 	if w.isRecreated {
 		w.index.State = pack.StateRecovering
@@ -136,7 +139,7 @@ func (w *Writer) maintainIndex(ctx context.Context, log Log, options Options) er
 		}
 		isRetry := false
 		stored, err := retryForever(ctx, pack.IndexKey(w.id), func() (storedIndex, error) {
-			stored, err := w.writeIndex(ctx, options.Clock, isRetry)
+			stored, err := w.writeIndex(ctx, options, isRetry)
 			if isRetry = true; errors.Is(err, ErrFenced) {
 				err = backoff.Permanent(err)
 			}
@@ -151,10 +154,10 @@ func (w *Writer) maintainIndex(ctx context.Context, log Log, options Options) er
 }
 
 // writeIndex stores the published state and releases the packs that it does not refer to.
-func (w *Writer) writeIndex(ctx context.Context, wallClock clock.Clock, isRetry bool) (stored storedIndex, err error) {
+func (w *Writer) writeIndex(ctx context.Context, options Options, isRetry bool) (stored storedIndex, err error) {
 	previous, write := w.getStoredIndex().value, register.Swap
 	if isRetry {
-		if previous, write, err = w.reloadIndex(ctx); err != nil {
+		if previous, write, err = w.reloadIndex(ctx, options.OnIndexLost); err != nil {
 			return stored, err
 		}
 	}
@@ -163,7 +166,7 @@ func (w *Writer) writeIndex(ctx context.Context, wallClock clock.Clock, isRetry 
 	w.changes = indexChanges{}
 	w.mutex.Unlock()
 
-	unreferenced, now := next.FindUnreferenced(), wallClock.Now()
+	unreferenced, now := next.FindUnreferenced(), options.Clock.Now()
 	next.Release(unreferenced, now)
 	stored.Index = next
 	if stored.value, err = write(ctx, w.store, pack.IndexKey(w.id), previous, next.Encode()); err != nil {
@@ -175,7 +178,7 @@ func (w *Writer) writeIndex(ctx context.Context, wallClock clock.Clock, isRetry 
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	// The write may have been slow, and the grace period starts at its end.
-	w.index.Release(unreferenced, max(now, wallClock.Now()))
+	w.index.Release(unreferenced, max(now, options.Clock.Now()))
 	w.stored, w.storedVersion = stored, version
 	w.stats.IndexWriteCount++
 	w.changed.NotifyAll()
@@ -186,14 +189,21 @@ func (w *Writer) writeIndex(ctx context.Context, wallClock clock.Clock, isRetry 
 type registerWriteFunc = func(context.Context, objectstore.Store, string, register.Value, []byte) (register.Value, error)
 
 // reloadIndex returns the register value to replace after a failed write and how to do so, or ErrFenced.
-func (w *Writer) reloadIndex(ctx context.Context) (register.Value, registerWriteFunc, error) {
+func (w *Writer) reloadIndex(ctx context.Context, onLost func()) (register.Value, registerWriteFunc, error) {
 	current, err := w.healIndex(ctx)
+	isRolledBack := err == nil && current.value.Revision < w.getStoredIndex().value.Revision
+	if onLost != nil && (isRolledBack || IsIndexLost(err)) {
+		onLost()
+	}
 	switch {
 	case IsIndexLost(err):
 		slog.Error("both copies of the stream index are lost", "stream", w.id.String(), "error", err)
 		return w.getStoredIndex().value, register.Recreate, w.prepareRecreation(ctx)
 	case err == nil && (current.State != pack.StateOpen || current.WriterID != w.getStoredIndex().WriterID):
 		err = w.newStateError(ErrFenced, &current.Index)
+	case isRolledBack:
+		slog.Error("both copies of the stream index were rolled back", "stream", w.id.String())
+		err = w.prepareRecreation(ctx)
 	}
 	return current.value, register.Swap, err
 }

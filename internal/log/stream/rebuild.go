@@ -24,15 +24,23 @@ type OwnedTenant struct {
 	Head           chain.Position
 }
 
-// RebuildIndex replaces an index that has no valid copy with one made from the listed packs,
-// and leaves its last epoch recovering. It does nothing if a valid copy exists.
+// RebuildIndex replaces an index that ReadRepairedIndex finds lost with one made from the listed packs,
+// and leaves its last epoch recovering. It does nothing to any other index.
 //
 // A pack that was collected cannot be told from one that was lost, and a listing proves nothing.
 // So the result records a loss, and only an operator's acceptance of one may lead to this call.
 func RebuildIndex(ctx context.Context, store objectstore.Store, id chain.StreamID, owned map[chain.TenantID]OwnedTenant) error {
 	objects := storage{store, id}
-	if _, err := objects.healIndex(ctx); !IsIndexLost(err) {
+	stored, err := objects.healIndex(ctx)
+	if err == nil {
+		_, err = objects.advanceToLastEpoch(ctx, &stored.Index)
+	}
+	if !IsIndexLost(err) {
 		return err
+	}
+	writeValue := register.Recreate
+	if stored.value.Revision > 0 {
+		writeValue = register.Swap
 	}
 	rebuilt := indexBuilder{owner: id.Node}
 	rebuilt.OpenEpoch(0, nil)
@@ -47,7 +55,7 @@ func RebuildIndex(ctx context.Context, store objectstore.Store, id chain.StreamI
 	if _, err := pack.DecodeIndex(encoded); err != nil {
 		return fmt.Errorf("the packs of stream %s do not form a valid index: %w", id, err)
 	}
-	_, err := register.Recreate(ctx, store, pack.IndexKey(id), register.Value{}, encoded)
+	_, err = writeValue(ctx, store, pack.IndexKey(id), stored.value, encoded)
 	if errors.Is(err, register.ErrConflict) {
 		return nil
 	}

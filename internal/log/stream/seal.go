@@ -53,8 +53,9 @@ func BeginRecovery(ctx context.Context, store objectstore.Store, id chain.Stream
 	if err != nil {
 		return Recovery{}, err
 	}
+	replicas := found.listReplicas(&stored.Index, id.Node)
 	found.applyIntactPrefix(&stored.Index)
-	return Recovery{Replicas: stored.Replicas, ResumeOffset: stored.ShippedOffset, ProvenOffsets: found.copyOffsets}, nil
+	return Recovery{Replicas: replicas, ResumeOffset: stored.ShippedOffset, ProvenOffsets: found.copyOffsets}, nil
 }
 
 // SealOptions describes the recovery that calls Seal.
@@ -114,7 +115,7 @@ func (s sealer) sealEpoch(ctx context.Context) error {
 }
 
 // adoptSeal replaces index with the one in another sealer's seal.
-func (s sealer) adoptSeal(index *pack.Index, seal *pack.Pack) error {
+func (s storage) adoptSeal(index *pack.Index, seal *pack.Pack) error {
 	if isEmptiedSeal(seal) {
 		return failure.NewCorrupt(s.getIndexKeys()[0], fmt.Errorf("it is older than the collection of the seal %s", seal.Key(s.id)))
 	}

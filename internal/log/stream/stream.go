@@ -48,7 +48,7 @@ type Log interface {
 	WaitDurable(ctx context.Context, offset uint64) error
 	// ReadEntries yields the entries between two entry boundaries.
 	ReadEntries(from, to uint64) nodelog.Entries
-	// CopyOffsets returns a new map with the offset that each node has fsynced.
+	// CopyOffsets returns a new map with the fsynced offset of the owner and of each current or proposed replica.
 	CopyOffsets() map[string]uint64
 	// ReleaseReplicas states that the stored index covers every entry below offset.
 	ReleaseReplicas(offset uint64)
@@ -74,6 +74,8 @@ type Options struct {
 	GCGrace time.Duration
 	// OnPublished, if set, is called after a tenant's entries are published. It must not block.
 	OnPublished func(chain.TenantID)
+	// OnIndexLost, if set, is called before the writer replaces a lost or rolled-back index. It must not block.
+	OnIndexLost func()
 	// CompactedTxid is polled for detached tenants. If nil, only SetCompacted releases their pieces.
 	CompactedTxid CompactedTxidFunc
 }

@@ -64,6 +64,15 @@ type Piece struct {
 func ReadTail(ctx context.Context, store objectstore.Store, id chain.StreamID, tenant chain.TenantID, ownershipEpoch uint64) (Tail, error) {
 	objects := storage{store, id}
 	index, found, err := objects.readState(ctx)
+	if err == nil && (index.State == pack.StateSealed || found.endsWithSeal()) {
+		var isAdvanced bool
+		if isAdvanced, err = objects.advanceToLastEpoch(ctx, &index); isAdvanced {
+			found = unindexedSlots{}
+		}
+		if isAdvanced && err == nil && !index.IsSealed(index.Epoch) {
+			found, err = objects.readUnindexedSlots(ctx, &index, 0)
+		}
+	}
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return Tail{}, failure.NewMissing(objects.getIndexKeys()[0])
 	} else if err != nil {

@@ -116,6 +116,8 @@ func (u *unindexedSlots) getPublished() []slot { return u.all[:u.publishedCount]
 // getEnd returns the slot after the published ones.
 func (u *unindexedSlots) getEnd() slot { return u.all[u.publishedCount] }
 
+func (u *unindexedSlots) endsWithSeal() bool { return len(u.all) > 0 && u.getEnd().isSeal() }
+
 // countThroughLastPack returns the number of slots up to the last one that may hold a pack. It exceeds
 // publishedCount if an upload is unfinished, or if a pack was lost before a later one could confirm it.
 // An object without an intact directory counts, so that a seal with a loss does not overwrite it.

@@ -215,7 +215,13 @@ func (w *Writer) Flush(ctx context.Context, tenant chain.TenantID) error {
 	})
 }
 
-// flushPack waits for the publication of a pack that is cut after the call.
+// PublishPack waits for the publication of a pack that is cut after the call.
+func (w *Writer) PublishPack(ctx context.Context) error {
+	_, err := w.flushPack(ctx)
+	return err
+}
+
+// flushPack is PublishPack, and returns how far that pack has scanned the log.
 func (w *Writer) flushPack(ctx context.Context) (scannedOffset uint64, err error) {
 	w.mutex.Lock()
 	w.flushCount++

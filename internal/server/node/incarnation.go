@@ -84,6 +84,11 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 		Stream:     writer,
 		Backups:    current.backups,
 	})
+	// Only a pack shows that this epoch exists if the index is rolled back, so one precedes the first request.
+	if err := writer.PublishPack(ctx); err != nil && ctx.Err() == nil {
+		current.stop()
+		return nil, err
+	}
 	// The delay lets this node first reclaim the tenants whose files it still has.
 	time.AfterFunc(n.config.FailoverTimeout, func() { n.failover.AdoptStreams(ctx, chain.StreamID{Node: id.Node, Number: id.Number - 1}) })
 	return current, nil

@@ -19,7 +19,7 @@ func (b backend) acceptLostIndexes(
 ) (isAnyLost bool, err error) {
 	for id := record.Stream(); id.Number > 0; id.Number-- {
 		isObsolete := id != record.Stream()
-		index, err := stream.ReadIndex(ctx, b.store, id)
+		index, err := stream.ReadRepairedIndex(ctx, b.store, id)
 		switch {
 		case stream.IsIndexLost(err):
 			var isLost bool

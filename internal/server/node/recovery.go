@@ -65,7 +65,7 @@ func (n *node) reportStartupProblem(err error) {
 func (n *node) openNextEpoch(ctx context.Context) (*stream.Writer, error) {
 	for {
 		id := n.membership.Self().Stream()
-		index, err := stream.ReadIndex(ctx, n.store, id)
+		index, err := stream.ReadRepairedIndex(ctx, n.store, id)
 		switch {
 		case errors.Is(err, objectstore.ErrNotFound):
 			if err = n.checkStreamIsUnused(ctx, id); err == nil {

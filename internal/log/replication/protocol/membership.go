@@ -52,6 +52,11 @@ func (l *Leader) ListMembers() (members, healthy []string) {
 	return slices.Clone(l.members), l.selectNodes(l.isHealthyMember)
 }
 
+// MayBeMember reports whether node is in a member set that the index may hold.
+func (l *Leader) MayBeMember(node string) bool {
+	return slices.Contains(l.members, node) || slices.Contains(l.proposal, node)
+}
+
 func (l *Leader) selectNodes(matches func(*peer) bool) []string {
 	var nodes []string
 	for _, p := range l.peers {

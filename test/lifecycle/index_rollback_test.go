@@ -1,0 +1,95 @@
+package lifecycle_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+)
+
+// saveOwnerIndex returns a function that puts both copies of the owner's stream index back to their current content.
+func (f *fixture) saveOwnerIndex() (rollBack func()) {
+	saved, key := f.CloneStore(), pack.IndexKey(f.readManifest().Owner.Stream)
+	return func() {
+		store, err := f.OpenStore(f.ctx)
+		require.NoError(f.t, err)
+		for _, copyKey := range register.CopyKeys(key) {
+			object, err := saved.Get(f.ctx, copyKey)
+			require.NoError(f.t, err)
+			f.requireSuccess(store.Put(f.ctx, copyKey, object.Data, objectstore.PutOptions{}))
+		}
+	}
+}
+
+// commitAcrossRestarts adds 2 rows in each of two new epochs, and returns a rollback to the earlier index in state.
+func (f *fixture) commitAcrossRestarts(state pack.State) (rollBack func()) {
+	rollBack = f.saveOwnerIndex()
+	for restartIndex := range 2 {
+		release := f.owner.KeepDown()
+		require.True(f.t, f.owner.Stop(time.Minute))
+		if state == pack.StateSealed && restartIndex == 0 {
+			rollBack = f.saveOwnerIndex()
+		}
+		release()
+		f.waitUntilReady(f.owner)
+		f.insertRows(2)
+	}
+	require.Equal(f.t, f.owner.ID, f.waitForStatus().Owner)
+	return rollBack
+}
+
+func TestIndexRolledBackAcrossRestartsLosesNothing(t *testing.T) {
+	for _, state := range []pack.State{pack.StateOpen, pack.StateSealed} {
+		for _, ownerState := range []string{"down", "erased"} {
+			t.Run(state.String()+"-"+ownerState, func(t *testing.T) {
+				runScenario(t, func(f *fixture) {
+					f.createTenant(2)
+					rollBack := f.commitAcrossRestarts(state)
+					unblock := f.commitUnpublishedRow()
+					bringBack := f.takeDown(f.owner)
+					unblock()
+					rollBack()
+					require.NoError(f.t, f.checkEveryTxid(), "a restore from the store alone")
+					if ownerState == "erased" {
+						f.owner.Disk.Erase()
+						bringBack()
+					}
+					f.requireRowCount(f.admin, 7)
+					f.insertRows(1)
+					status := f.waitForStatus()
+					require.EqualValues(f.t, 9, status.CommitTxid)
+					require.Empty(f.t, status.Lost)
+					require.NoError(f.t, f.checkEveryTxid())
+				})
+			})
+		}
+	}
+}
+
+func TestIndexRolledBackBeyondItsPacksNeedsAnAcceptedLoss(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(2)
+		id := f.readManifest().Owner.Stream
+		rollBack := f.commitAcrossRestarts(pack.StateSealed)
+		f.takeDown(f.owner)
+		rollBack()
+		for _, key := range f.CloneStore().Keys() {
+			if slot, isPack := pack.ParseKey(id, key); isPack && slot.Epoch == 2 {
+				f.damageObjects(emulator.DamageDelete, key)
+			}
+		}
+		time.Sleep(time.Minute)
+		require.Equal(f.t, id, f.readManifest().Owner.Stream)
+		f.acceptLoss(f.owner)
+		status := f.waitForStatus()
+		require.NotEmpty(f.t, status.Lost)
+		require.Greater(f.t, status.CommitTxid, chain.Txid(manifest.GapTxidCount))
+	})
+}
