@@ -4,3 +4,13 @@ compatibility-fixture: ## Record the current formats in test/compatibility/testd
 	$(if $(FIXTURE),,$(error FIXTURE is required, for example FIXTURE=v2))
 	$(GO) test -count=1 ./test/compatibility -run TestGenerateFixture -generate "$(FIXTURE)"
 	$(GO) test -count=1 ./test/compatibility
+
+RELEASED_COMMIT ?= 8b00272
+
+.PHONY: test-upgrade
+test-upgrade: ## Upgrade a cluster node by node under load, from RELEASED_COMMIT of this repository
+	rm -rf bin/_released && mkdir -p bin/_released
+	git archive $(RELEASED_COMMIT) | tar -x -C bin/_released
+	$(GO) build -C bin/_released -o ../bilberry-released ./cmd/bilberry
+	rm -rf bin/_released
+	$(GO) test $(TEST_FLAGS) -v ./test/compatibility -run UpgradesNodeByNode -released-binary "$(CURDIR)/bin/bilberry-released"

@@ -1,0 +1,140 @@
+package compatibility_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/server/client"
+	"bilberry.dev/bilberry/internal/store/register"
+	"bilberry.dev/bilberry/internal/tools/devcluster"
+	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
+)
+
+var releasedBinary = flag.String("released-binary", "", "path of the executable of the previous release")
+
+// loadedTenant has a client that inserts numbered rows through random nodes.
+type loadedTenant struct {
+	name string
+	// acknowledgedTxids maps the id of each acknowledged row to its txid. It is complete once the load has ended.
+	acknowledgedTxids map[int64]chain.Txid
+	acknowledgedCount atomic.Int64
+	states            []expectedState
+}
+
+func (l *loadedTenant) insertRows(ctx context.Context, nodes []*client.Client) {
+	for id := int64(1); contextutil.Sleep(ctx, 10*time.Millisecond); id++ {
+		result, err := nodes[rand.IntN(len(nodes))].ExecuteSQL(ctx, l.name,
+			"INSERT INTO items VALUES (?, bilberry_txid() + 1, hex(randomblob(200)))", id)
+		if err == nil {
+			l.acknowledgedTxids[id] = result.Txid
+			l.acknowledgedCount.Add(1)
+		}
+	}
+}
+
+func (l *loadedTenant) requireAcknowledgedRows(cluster testCluster) {
+	result, err := cluster.admin.ExecuteSQL(cluster.t.Context(), l.name, "SELECT id, txid FROM items")
+	require.NoError(cluster.t, err)
+	storedTxids := map[int64]chain.Txid{}
+	for _, row := range result.Rows {
+		storedTxids[row[0].(int64)] = chain.Txid(row[1].(int64))
+	}
+	require.Len(cluster.t, storedTxids, len(result.Rows), "a write was applied twice")
+	require.Subset(cluster.t, storedTxids, l.acknowledgedTxids)
+}
+
+// exerciseOperations moves the tenant to node, and makes that node write and read each kind of object.
+func (l *loadedTenant) exerciseOperations(cluster testCluster, node string) {
+	t, ctx := cluster.t, cluster.t.Context()
+	minCount := l.acknowledgedCount.Load() + 20
+	require.Eventually(t, func() bool { return l.acknowledgedCount.Load() >= minCount }, time.Minute, 10*time.Millisecond)
+	cluster.requireSuccess(cluster.admin.MoveTenant(ctx, l.name, node))
+	l.states = append(l.states, cluster.exportState(l.name))
+	cluster.requireSuccess(cluster.admin.CompactTenant(ctx, l.name))
+	cluster.requireSuccess(cluster.admin.SnapshotTenant(ctx, l.name))
+	for index, expected := range l.states {
+		fork := fmt.Sprintf("%s-%d-%d", l.name, len(l.states), index)
+		cluster.requireSuccess(cluster.admin.ForkTenant(ctx, l.name, fork, chain.AtTxid(expected.Txid)))
+		first := cluster.exportState(fork)
+		require.Equal(t, expected.SHA256, first.SHA256)
+		cluster.requireSuccess(cluster.admin.ExecuteSQL(ctx, fork, "DROP TABLE items"))
+		cluster.requireSuccess(cluster.admin.RestoreTenant(ctx, fork, chain.AtTxid(first.Txid)))
+		require.Equal(t, expected.SHA256, cluster.exportState(fork).SHA256)
+	}
+	report, err := cluster.admin.VerifyTenant(ctx, l.name)
+	require.NoError(t, err)
+	require.True(t, report.OK, "%+v", report)
+}
+
+func countNodesWithOpenGate(cluster testCluster) (count int) {
+	store := clustertest.OpenStore(cluster.t, cluster.Info.Store)
+	for _, node := range cluster.Nodes {
+		record, err := register.Read(cluster.t.Context(), store, "nodes/"+node.ID+"/index")
+		require.NoError(cluster.t, err)
+		count += strings.Count(string(record.Data), `"version":2`)
+	}
+	return count
+}
+
+func TestClusterUpgradesNodeByNodeUnderLoad(t *testing.T) {
+	if *releasedBinary == "" {
+		t.Skip("run make test-upgrade")
+	}
+	currentBinary := clustertest.BuildBinary(t)
+	processes := clustertest.Start(t, devcluster.Options{
+		Binary: *releasedBinary, Settings: map[string]string{"compaction_interval": "1s"},
+	})
+	var nodes []*client.Client
+	for _, node := range processes.Nodes {
+		nodes = append(nodes, client.New(node.URL, processes.Info.AdminToken, client.Options{}))
+	}
+	cluster := testCluster{processes, t, nodes[0]}
+	var clients sync.WaitGroup
+	loadCtx, stopLoad := context.WithCancel(t.Context())
+	defer stopLoad()
+	var tenants []*loadedTenant
+	for index := range nodes {
+		tenant := &loadedTenant{name: fmt.Sprint("shop", index), acknowledgedTxids: map[int64]chain.Txid{}}
+		cluster.requireSuccess(cluster.admin.CreateTenant(t.Context(), tenant.name, adminapi.CreateRequest{}))
+		cluster.requireSuccess(cluster.admin.ExecuteSQL(t.Context(), tenant.name, "CREATE TABLE items(id, txid, payload)"))
+		clients.Go(func() { tenant.insertRows(loadCtx, nodes) })
+		tenants = append(tenants, tenant)
+	}
+
+	// The first node is also rolled back once, which must work until the last one is upgraded.
+	for stepIndex, step := range []struct {
+		nodeIndex int
+		binary    string
+	}{{0, currentBinary}, {0, *releasedBinary}, {1, currentBinary}, {2, currentBinary}, {0, currentBinary}} {
+		require.Zero(t, countNodesWithOpenGate(cluster))
+		node := cluster.Nodes[step.nodeIndex]
+		require.NoError(t, node.Stop())
+		node.Command[0] = step.binary
+		require.NoError(t, node.Restart(t.Context()))
+		for index, tenant := range tenants {
+			tenant.exerciseOperations(cluster, cluster.Nodes[(stepIndex+index)%len(nodes)].ID)
+		}
+	}
+	require.Eventually(t, func() bool { return countNodesWithOpenGate(cluster) == len(nodes) }, time.Minute, time.Second)
+	for index, tenant := range tenants {
+		tenant.exerciseOperations(cluster, cluster.Nodes[index].ID)
+	}
+	stopLoad()
+	clients.Wait()
+	for _, tenant := range tenants {
+		tenant.requireAcknowledgedRows(cluster)
+		t.Logf("%s has all of its %d acknowledged writes", tenant.name, len(tenant.acknowledgedTxids))
+	}
+}
