@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -36,6 +37,7 @@ func (f *benchFlags) register(flags *pflag.FlagSet, scenario bench.Scenario) {
 	flags.BoolVar(&o.KeepsData, "keep", false, "keep the temporary data and logs")
 	flags.IntVar(&o.NodeCount, "nodes", o.NodeCount, "number of nodes to start")
 	flags.StringVar(&o.StoreProfile, "store-profile", o.StoreProfile, "latency and limits of the emulator to start: s3 or none")
+	flags.StringVar(&o.Binary, "binary", "", "`PATH` of the bilberry executable to measure (default this one)")
 	addSettingsFlag(flags, &o.Settings)
 	if scenario.SupportsLitestream {
 		flags.StringArrayVar(&o.LitestreamPaths, "litestream", nil, "also measure the Litestream executable at `PATH`; may be repeated")
@@ -46,7 +48,7 @@ func (f *benchFlags) register(flags *pflag.FlagSet, scenario bench.Scenario) {
 	}
 	if scenario.Name == "workloads" {
 		flags.BoolVar(&o.IncludesHeldOut, "held-out", false, "include the held-out workloads, which tuning must not use")
-	} else {
+	} else if scenario.Name != "point-in-time" {
 		flags.StringVar(&o.Workload, "workload", o.Workload, "oltp, append, indexed, queue or large-values; held out: search or counters")
 	}
 	f.registerScenarioFlags(flags, scenario.Name)
@@ -64,6 +66,15 @@ func (f *benchFlags) registerScenarioFlags(flags *pflag.FlagSet, scenarioName st
 		registerSize("size", "the bulk transaction")
 	case "restore":
 		registerSize("size", "the database")
+	case "point-in-time":
+		registerSize("size", "the database")
+		flags.Lookup("tenants").Usage = "number of expiring forks"
+		flags.Int64Var(&o.TransactionCount, "transactions", 0,
+			"transactions to commit first (default one for each 3 KB of --size, at least 10,000)")
+		flags.IntVar(&o.SampleCount, "samples", o.SampleCount, "number of queries, of forks and of rewinds")
+		flags.StringSliceVar(&o.Operations, "operations", o.Operations, "operations to measure")
+		flags.StringVar(&o.ClusterDirectory, "cluster-dir", "",
+			"directory that keeps the cluster, so that a run with the same --seed and --size continues its history")
 	case "outage":
 		flags.DurationVar(&o.OutageDuration, "outage", o.OutageDuration, "length of the outage, which is added to --duration")
 	case "cpu-starvation":
@@ -103,7 +114,12 @@ func (f *benchFlags) parseShard(text string) error {
 }
 
 func (f *benchFlags) completeOptions() (err error) {
-	if f.options.Binary, err = os.Executable(); err != nil || f.clusterPath == "" {
+	if f.options.Binary == "" {
+		f.options.Binary, err = os.Executable()
+	} else {
+		f.options.Binary, err = filepath.Abs(f.options.Binary)
+	}
+	if err != nil || f.clusterPath == "" {
 		return err
 	}
 	f.options.Cluster = new(devcluster.Info)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"bilberry.dev/bilberry/internal/tools/bench/process"
@@ -48,6 +49,9 @@ type Parameters struct {
 	ForkRate        float64 `json:"fork_rate,omitempty"`
 	CreateRate      float64 `json:"create_rate,omitempty"`
 	IncludesHeldOut bool    `json:"includes_held_out,omitempty"`
+	// TransactionCount is the length of the history that precedes the measured points. Zero derives it from the size.
+	TransactionCount int64 `json:"transaction_count,omitempty"`
+	SampleCount      int   `json:"sample_count,omitempty"`
 }
 
 // Options configures a run. Start from Scenario.GetDefaults.
@@ -58,6 +62,10 @@ type Options struct {
 	// Directory receives a temporary subdirectory with all data, which is removed unless KeepsData is set.
 	Directory string
 	KeepsData bool
+	// ClusterDirectory, if set, holds the cluster instead of Directory, so that a later run can reuse its tenants.
+	ClusterDirectory string
+	// Operations selects from PointOperations.
+	Operations []string
 	// OutputDirectory receives restored files instead of Directory, if set.
 	OutputDirectory string
 	// ProfileDirectory receives the nodes' CPU profiles, if set.
@@ -89,6 +97,10 @@ func (o Options) validate() error {
 		return errors.New("--rate-scale, --size-scale and --duration must be positive")
 	case o.WarmUp < 0 || o.OutageDuration < 0 || o.ForkRate < 0 || o.CreateRate < 0:
 		return errors.New("--warm-up, --outage, --fork-rate and --create-rate must not be negative")
+	case o.TransactionCount < 0 || o.SampleCount < 0:
+		return errors.New("--transactions and --samples must not be negative")
+	case slices.ContainsFunc(o.Operations, func(name string) bool { return !slices.Contains(PointOperations, name) }):
+		return fmt.Errorf("--operations is %q, expected some of %q", o.Operations, PointOperations)
 	case o.CoreCount < 0:
 		return fmt.Errorf("--cores is %d, expected at least 0", o.CoreCount)
 	case o.Cluster != nil && (len(o.Settings) > 0 || o.CoreCount > 0):

@@ -58,6 +58,9 @@ func ListScenarios() []Scenario {
 			defaults: Parameters{TenantCount: 1, Duration: 10 * time.Minute}, runTrial: (*trial).runWorstPoint},
 		{Name: "fork", Description: "Time from a fork request to the fork's first acknowledged write",
 			defaults: Parameters{TenantCount: 100, Duration: 20 * time.Second}, runTrial: (*trial).runFork},
+		{Name: "point-in-time", Description: "Query, fork and rewind of a past point of one tenant, with empty caches",
+			NeedsOwnCluster: true, defaults: Parameters{SizeBytes: 4e9, TenantCount: 500, SampleCount: 20},
+			runTrial: (*trial).runPointInTime},
 		{Name: "idle", Description: "Memory, descriptors, requests and restart time with 2,500 idle tenants",
 			NeedsOwnCluster: true, defaults: Parameters{TenantCount: 2500, WarmUp: 8 * time.Minute}, runTrial: (*trial).runIdle},
 		{Name: "throughput", Description: "The highest rate with lag under 2 s, and the behaviour at twice that rate",
@@ -76,7 +79,7 @@ func (s Scenario) GetDefaults() Options {
 	parameters.Duration = cmp.Or(parameters.Duration, time.Minute)
 	return Options{
 		Parameters: parameters, Directory: os.TempDir(), NodeCount: devcluster.DefaultNodeCount, StoreProfile: emulator.ProfileS3,
-		VerifyCount: 64, Shard: Shard{Number: 1, Count: 1}, Phase: PhaseAll,
+		VerifyCount: 64, Shard: Shard{Number: 1, Count: 1}, Phase: PhaseAll, Operations: PointOperations,
 	}
 }
 

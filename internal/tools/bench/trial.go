@@ -91,7 +91,10 @@ func (t *trial) execute(ctx context.Context, runScenario func(*trial, context.Co
 }
 
 func (t *trial) startSystem(ctx context.Context) (err error) {
-	cluster := devcluster.Options{Binary: t.Binary, Directory: t.Directory, NodeCount: t.NodeCount, StoreProfile: t.StoreProfile, Settings: t.Settings}
+	cluster := devcluster.Options{
+		Binary: t.Binary, Directory: cmp.Or(t.ClusterDirectory, t.Directory),
+		NodeCount: t.NodeCount, StoreProfile: t.StoreProfile, Settings: t.Settings,
+	}
 	switch {
 	case t.litestreamPath != "":
 		t.system, err = litestream.Start(ctx, litestream.Options{
