@@ -20,6 +20,36 @@ refuses a drop that would change child rows. This is the one case in which a str
 an error, and a read-only token cannot trigger it. A pragma whose stream also wrote something is not remembered,
 because every correct migration looks like that.
 
+### The guesses were replaced
+
+Those refusals, and a later one that recognized a rebuild by table names such as `new_users`, failed both ways. Knex,
+MikroORM, a copy named `users2` and a TEMP copy still lost child rows, while five tools' harmless migrations were refused.
+No guess can work, because a rebuild differs from an intended cascade only by statements that have not been sent yet.
+
+`DROP TABLE` now runs with enforcement off, which is what every tool gets from stock SQLite's default. Three details came
+from trying it:
+
+- A check for any orphan at commit would refuse rebuilds in a database that already has some. The counts before the drop
+  and at the commit are compared instead.
+- Dropping a child table with enforcement off keeps its deferred violations, which then fail the commit. A table without
+  children is dropped with enforcement on.
+- A `RELEASE` whose commit fails discards the changes and leaves SQLite's transaction open, so later writes could commit
+  without them. That held for a full disk too. The engine now ends such a transaction.
+
+## Half a transaction
+
+The Hrana handler refused the writes after a failed transaction, but only for retryable errors, within one request, by a
+script's first statement, and until any savepoint statement. The engine's session now compares its transaction state before
+and after each failed statement, which needs no list of error codes and covers scripts and later requests.
+
+## Page caches of idle streams
+
+24 idle streams with `cache_size=-20000` used their tenant's whole share of memory. `sqlite3_db_release_memory` cannot help,
+because a connection's heap never shrinks. Ignoring `cache_size` would slow its users, and 200 default caches are as large.
+A callback that reclaims at a refusal would close connections under another one's heap lock. Instead, a session whose
+only state is settings parks its connection in the idle budget, and repeats the pragmas if it was closed. A session with a
+temporary table or a transaction still holds its reservation.
+
 ## Stale batons
 
 A used baton and an expired one both gave `STREAM_EXPIRED`, so a repeated `COMMIT` was reported as rolled back.

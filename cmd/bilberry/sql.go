@@ -1,15 +1,12 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/server/client"
-	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
 const streamCloseTimeout = 2 * time.Second
@@ -61,16 +58,13 @@ func runSQL(command *cobra.Command, arguments []string) error {
 	if err == nil && stream.InTransaction() {
 		err = newUsageError("the input ended inside a transaction, which is rolled back; end it with COMMIT")
 	}
-	return cmp.Or(err, closeStream(command.Context(), stream))
+	closeStream(command.Context(), stream)
+	return err
 }
 
 // closeStream releases the write lock of an open transaction, also after Ctrl-C.
-// It fails only if the stream turned foreign keys off and wrote nothing.
-func closeStream(ctx context.Context, stream *client.Stream) error {
+func closeStream(ctx context.Context, stream *client.Stream) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), streamCloseTimeout)
 	defer cancel()
-	if err := stream.Close(ctx); failure.CodeOf(err) == engine.CodeAuth {
-		return err
-	}
-	return nil // After any other failure the stream expires.
+	_ = stream.Close(ctx) // After a failure the stream expires.
 }

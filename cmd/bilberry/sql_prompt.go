@@ -25,12 +25,9 @@ func runPrompt(command *cobra.Command, stream *client.Stream, tenant string) err
 	}
 	command.PrintErrln("End each statement with a semicolon. Exit with .quit or Ctrl-D.")
 	input := bufio.NewReader(command.InOrStdin())
-	for {
-		if !stream.InTransaction() {
-			// An open stream would expire while the prompt waits.
-			if err := closeStream(command.Context(), stream); err != nil {
-				command.PrintErrln("Error:", err)
-			}
+	for inTransaction := false; ; {
+		if !inTransaction {
+			closeStream(command.Context(), stream) // An open stream would expire while the prompt waits.
 		}
 		script, err := readEntry(command, input, tenant+"> ")
 		if errors.Is(err, io.EOF) {
@@ -38,22 +35,26 @@ func runPrompt(command *cobra.Command, stream *client.Stream, tenant string) err
 		} else if err != nil {
 			return err
 		}
-		runEntry(command, stream, script)
+		inTransaction = runEntry(command, stream, script, inTransaction)
 	}
 }
 
 // runEntry keeps a stream that failed inside a transaction until the user enters
 // ROLLBACK, so that the rest of that transaction cannot run in autocommit mode.
-func runEntry(command *cobra.Command, stream *client.Stream, script string) {
+func runEntry(command *cobra.Command, stream *client.Stream, script string, wasInTransaction bool) (inTransaction bool) {
+	wasRolledBack := wasInTransaction && !stream.InTransaction()
 	switch err := runScript(command, stream, script); {
 	case err == nil:
-	case !stream.InTransaction():
+		return stream.InTransaction() || wasRolledBack
+	case !wasInTransaction && !stream.InTransaction():
 		command.PrintErrln("Error:", err)
+		return false
 	case rollbackPattern.MatchString(script):
-		_ = closeStream(command.Context(), stream) // The rollback makes an unused pragma harmless.
 		command.PrintErrln("The transaction has ended. The next statement opens a new connection.")
+		return false
 	default:
 		command.PrintErrf("Error: %v\nEnter ROLLBACK; by itself to leave the transaction.\n", err)
+		return true
 	}
 }
 

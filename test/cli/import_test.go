@@ -66,8 +66,8 @@ func TestScriptFailsAtTheShellsErrorComment(t *testing.T) {
 	s.requireFailure(1, "no such table", "sql", "shop", "SELECT * FROM part")
 }
 
-func TestScriptFailsIfItsForeignKeysPragmaHasNoEffect(t *testing.T) {
+func TestScriptMaySetForeignKeysWithoutAWrite(t *testing.T) {
 	s, _ := startShop(t)
-	s.requireFailure(1, "has no effect", "sql", "shop", "PRAGMA foreign_keys=OFF")
-	s.run("sql", "shop", "PRAGMA foreign_keys=OFF; DELETE FROM orders")
+	assert.Contains(t, s.run("sql", "shop", "PRAGMA foreign_keys=OFF; SELECT 'enforced=' || foreign_keys FROM pragma_foreign_keys"),
+		"enforced=0")
 }

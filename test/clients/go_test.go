@@ -62,24 +62,15 @@ func checkValues(t *testing.T, database *sql.DB) {
 	require.ErrorContains(t, err, "UNIQUE constraint failed: items.id")
 }
 
-// checkRebuild turns foreign keys off on the pool, which gives each call a new stream, and then on one connection.
+// checkRebuild turns foreign keys off on the pool, which gives each call a new stream.
 func checkRebuild(t *testing.T, database *sql.DB) {
-	const pragma = "PRAGMA foreign_keys=OFF"
 	_, err := database.ExecContext(t.Context(), `CREATE TABLE parent(id INTEGER PRIMARY KEY); INSERT INTO parent VALUES (1);
 		CREATE TABLE child(id REFERENCES parent ON DELETE CASCADE); INSERT INTO child VALUES (1)`)
 	require.NoError(t, err)
-	_, err = database.ExecContext(t.Context(), pragma)
-	require.NoError(t, err)
-	_, err = database.ExecContext(t.Context(), "DROP TABLE parent")
-	require.ErrorContains(t, err, "was sent on another stream")
-
-	connection, err := database.Conn(t.Context())
-	require.NoError(t, err)
-	for _, statement := range []string{pragma, "DROP TABLE parent"} {
-		_, err = connection.ExecContext(t.Context(), statement)
+	for _, statement := range []string{"PRAGMA foreign_keys=OFF", "DROP TABLE parent"} {
+		_, err = database.ExecContext(t.Context(), statement)
 		require.NoError(t, err)
 	}
-	require.NoError(t, connection.Close())
 	require.Equal(t, 1, queryInteger(t, database, "SELECT count(*) FROM child"))
 }
 

@@ -19,7 +19,7 @@ func TestJavaScriptDriver(t *testing.T) {
 func TestORMMigrationsKeepEveryRow(t *testing.T) {
 	skipWithoutJavaScript(t)
 	cluster := clustertest.Start(t, devcluster.Options{})
-	for _, name := range []string{"drizzle", "prisma"} {
+	for _, name := range []string{"drizzle", "knex", "prisma"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runScript(t, createEndpoint(t, cluster, name, false), name+".test.js")

@@ -257,7 +257,7 @@ func (e *encoder) writeResult(result engine.Result, duration time.Duration) {
 	}
 	e.writeRaw(`,"affected_row_count":`)
 	e.writeInteger(result.AffectedRowCount)
-	if !result.IsInsert {
+	if !result.HasInsertedRowID {
 		e.writeRaw(`,"last_insert_rowid":null`)
 	} else {
 		e.writeRaw(`,"last_insert_rowid":"`)

@@ -22,15 +22,8 @@ type requestHandler struct {
 	stream *stream
 	output *encoder
 	isLong bool
-	// closesFirst is set if the body's first request is close.
-	closesFirst bool
-	// errorCount is the number of errors of requests and statements.
-	errorCount int
 	// refusal is the first error that came from the node rather than from SQL, such as backlog_full.
 	refusal error
-	// transactionError is the retryable error that prevented or rolled back the transaction in which
-	// the client expects its next statements to run.
-	transactionError error
 	// memoryError is set once memory was refused. No later statement of the body runs, except
 	// ROLLBACK, because a commit would follow an error that invites the client to repeat the body.
 	memoryError error
@@ -73,9 +66,8 @@ func (h *requestHandler) waitForCPU(ctx context.Context) {
 	}
 }
 
-// recordRefusal counts err, and keeps it if it is the first refusal.
+// recordRefusal keeps err if it is the first refusal.
 func (h *requestHandler) recordRefusal(err error) {
-	h.errorCount++
 	if h.refusal == nil && failure.CodeOf(err) != failure.Internal {
 		h.refusal = err
 	}
@@ -98,15 +90,10 @@ func (h *requestHandler) recordMemoryError(err error) error {
 func (h *requestHandler) runPipeline(ctx context.Context, requests []streamRequest) {
 	output := h.output
 	output.writeRaw(`{"results":[`)
-	h.closesFirst = len(requests) > 0 && requests[0].kind == "close"
-	var pragma resultRange // of the request that turned foreign keys off, while no later one has made use of it
 	for index := range requests {
 		h.waitForCPU(ctx)
-		if requests[index].kind == "close" && pragma.end != 0 && !pragma.hasError {
-			output.replaceWithError(pragma.start, pragma.end, h.explainUnusedPragma())
-		}
 		output.writeSeparator()
-		start, errorCount := output.getLength(), h.errorCount
+		start := output.getLength()
 		output.writeRaw(`{"type":"ok","response":{"type":`)
 		output.writeString(requests[index].kind)
 		if err := h.runRequest(ctx, &requests[index]); err != nil {
@@ -116,28 +103,8 @@ func (h *requestHandler) runPipeline(ctx context.Context, requests []streamReque
 		} else {
 			output.writeRaw("}}")
 		}
-		if !h.stream.session.HasUnusedForeignKeysPragma() {
-			pragma = resultRange{}
-		} else if pragma.end == 0 {
-			pragma = resultRange{start, output.getLength(), h.errorCount > errorCount}
-		}
 	}
 	output.writeRaw("]")
-}
-
-// resultRange is the position of one pipeline result in the response.
-type resultRange struct {
-	start, end int
-	hasError   bool // of the request or one of its steps
-}
-
-// explainUnusedPragma returns the error for a stream that closes with an unused PRAGMA foreign_keys=OFF.
-// It becomes the pragma's result, because drivers ignore that of close.
-func (h *requestHandler) explainUnusedPragma() error {
-	if h.stream.session.HasCommitted() {
-		return engine.NewPartialCommitError(engine.ErrUnusedForeignKeysPragma)
-	}
-	return engine.ErrUnusedForeignKeysPragma
 }
 
 // runRequest runs request and writes the fields of its response that follow the type.
@@ -148,7 +115,7 @@ func (h *requestHandler) runRequest(ctx context.Context, request *streamRequest)
 	switch request.kind {
 	case "execute":
 		h.output.writeRaw(`,"result":`)
-		_, err := h.runStatement(ctx, &request.statement, false)
+		_, err := h.runStatement(ctx, &request.statement)
 		return err
 	case "batch":
 		h.runBatch(ctx, request.steps)
@@ -164,11 +131,7 @@ func (h *requestHandler) runRequest(ctx context.Context, request *streamRequest)
 		h.output.writeRaw(`,"is_autocommit":` + strconv.FormatBool(h.stream.session.IsAutocommit()))
 		return h.stream.session.Err()
 	case "close":
-		defer h.stream.close()
-		// A pragma of an earlier body has no result left that could report it.
-		if h.closesFirst && h.stream.session.HasUnusedForeignKeysPragma() {
-			return engine.ErrUnusedForeignKeysPragma
-		}
+		h.stream.close()
 	}
 	return nil
 }
@@ -181,13 +144,7 @@ func (h *requestHandler) runSequence(ctx context.Context, reference sqlReference
 	if h.memoryError != nil {
 		return h.memoryError // The script may continue after its ROLLBACK.
 	}
-	if err := h.checkTransaction(sql); err != nil {
-		return err
-	}
-	wasAutocommit := h.stream.session.IsAutocommit()
-	err = h.stream.session.ExecuteScript(ctx, sql)
-	h.recordLostTransaction(sql, wasAutocommit, err)
-	return err
+	return h.stream.session.ExecuteScript(ctx, sql)
 }
 
 func (h *requestHandler) runDescribe(ctx context.Context, reference sqlReference) error {
@@ -216,54 +173,18 @@ func (h *requestHandler) resolveQuery(reference sqlReference) (string, error) {
 		h.hasRolledBackAtLimit = true
 		return sql, nil
 	}
-	if h.memoryError != nil && engine.ClassifyStatement(sql) == engine.EffectFinish {
+	if h.memoryError != nil && engine.ClassifyStatement(sql).IsFinish() {
 		h.hasSkippedFinish = true
 	}
 	return "", limitError
 }
 
-// recordLostTransaction notes that sql, which ended with err, failed to begin a transaction,
-// rolled one back, or was the first write of one and did not get the write lock.
-func (h *requestHandler) recordLostTransaction(sql string, wasAutocommit bool, err error) {
-	if err == nil || !engine.IsRetryable(err) || !h.stream.session.IsAutocommit() && !engine.IsRefusal(err) {
-		return
-	}
-	effect := engine.ClassifyStatement(sql)
-	if effect == engine.EffectBegin || !wasAutocommit && effect != engine.EffectFinish {
-		h.transactionError = err
-	}
-}
-
-// checkTransaction refuses the writes of a lost transaction. They would commit,
-// and then commit again when the client repeats the transaction.
-func (h *requestHandler) checkTransaction(sql string) error {
-	if h.transactionError == nil {
-		return nil
-	}
-	switch engine.ClassifyStatement(sql) {
-	case engine.EffectWrite:
-		return fmt.Errorf("the statement was not run, because its transaction failed: %w", h.transactionError)
-	case engine.EffectFinish:
-		h.transactionError = nil
-	case engine.EffectBegin:
-		if h.stream.session.IsAutocommit() {
-			h.transactionError = nil
-		}
-	case engine.EffectRead:
-	}
-	return nil
-}
-
 // runStatement writes the statement's whole result, or nothing if it fails.
-// The client of a conditional statement has decided for itself what follows an error.
-func (h *requestHandler) runStatement(ctx context.Context, statement *statement, isConditional bool) (_ engine.Result, err error) {
+func (h *requestHandler) runStatement(ctx context.Context, statement *statement) (_ engine.Result, err error) {
 	if statement.SQL, err = h.resolveQuery(statement.sql); err != nil {
 		return engine.Result{}, err
 	}
-	if err := h.checkTransaction(statement.SQL); err != nil && !isConditional {
-		return engine.Result{}, err
-	}
-	start, startTime, wasAutocommit := h.output.getLength(), time.Now(), h.stream.session.IsAutocommit()
+	start, startTime := h.output.getLength(), time.Now()
 	h.output.discardRows, h.output.columnsError = statement.discardRows, nil
 	result, err := h.stream.session.Execute(ctx, &statement.Statement, h.output)
 	if err == nil && h.output.columnsError != nil {
@@ -274,7 +195,6 @@ func (h *requestHandler) runStatement(ctx context.Context, statement *statement,
 	if err != nil {
 		err = h.recordMemoryError(err)
 		h.recordRefusal(err)
-		h.recordLostTransaction(statement.SQL, wasAutocommit, err)
 		h.output.truncate(start)
 		return result, err
 	}
@@ -305,7 +225,7 @@ func (h *requestHandler) runSteps(
 			onNoResult(index, nil)
 			continue
 		}
-		result, err := h.runStatement(ctx, &step.statement, step.condition != nil)
+		result, err := h.runStatement(ctx, &step.statement)
 		txid, hasCommitted = max(txid, result.Txid), hasCommitted || result.HasCommitted
 		if err == nil {
 			outcomes[index] = stepSucceeded

@@ -8,7 +8,7 @@ func (b *requestBody) mayHaveCommitted(inTransaction bool) bool {
 	isFirst := true
 	for sql, isKnown := range b.iterateStatements {
 		switch effect := engine.ClassifyStatement(sql); {
-		case !isKnown || effect == engine.EffectFinish:
+		case !isKnown || effect.IsFinish():
 			return true
 		case effect == engine.EffectWrite && (!inTransaction || !isFirst):
 			return true // the failure of an earlier statement can end the transaction

@@ -24,7 +24,11 @@ func TestResultSummaryDescribesOnlyItsStatement(t *testing.T) {
 	}{
 		{"INSERT INTO items VALUES (5, 1), (6, 1), (7, 1)", "7", 3, 0, 3},
 		{"UPDATE items SET value = 2 WHERE id = 5", nil, 1, 1, 1},
-		{"INSERT OR IGNORE INTO items VALUES (5, 1)", "7", 0, 0, 0},
+		{"INSERT OR IGNORE INTO items VALUES (5, 1)", nil, 0, 0, 0},
+		{"INSERT INTO items VALUES (5, 1) ON CONFLICT DO UPDATE SET value = 4", nil, 1, 0, 1},
+		{"CREATE TABLE names(name PRIMARY KEY) WITHOUT ROWID", nil, 0, 0, 0},
+		{"INSERT INTO names VALUES ('a')", nil, 1, 0, 1},
+		{"REPLACE INTO items VALUES (last_insert_rowid(), 1)", "7", 1, 0, 1},
 		{"WITH replace(a) AS (SELECT 'insert') UPDATE items SET value = 3", nil, 3, 3, 3},
 		{"WITH a AS (SELECT 1) REPLACE INTO items VALUES (0, 1)", "0", 1, 0, 1},
 		{"SELECT sum(value) FROM items", nil, 0, 4, 0},
@@ -57,18 +61,17 @@ func TestLongLiteralsWorkAndLongNamesAreTooBig(t *testing.T) {
 	require.True(t, strings.Contains(response.getResult(0), `"value":"`+text+`"`))
 }
 
-func TestForeignKeysPragmaFailsIfItsStreamClosesUnused(t *testing.T) {
-	s, pragma := startServer(t, Options{}, engine.Limits{}), "PRAGMA foreign_keys=OFF"
-	for _, request := range []string{
-		buildExecute(pragma), buildSequence(pragma + "; PRAGMA defer_foreign_keys=ON"), buildBatch(pragma, "BEGIN"),
-	} {
-		s.postPipeline("", buildExecute("SELECT 1"), request, buildExecute("SELECT 1"), closeRequest).requireCodes(t, "", engine.CodeAuth, "", "")
+func TestPragmaThatDoesNotRunHasNoEffect(t *testing.T) {
+	s := startServer(t, Options{}, engine.Limits{})
+	for _, pragma := range []string{"PRAGMA foreign_keys=OFF", "PRAGMA query_only=ON"} {
+		response := s.postPipeline("", `{"type":"describe","sql":"`+pragma+`"}`,
+			buildExecute(pragma+"; SELECT 1"), buildExecute(insertSQL), buildExecute("PRAGMA foreign_keys"))
+		response.requireCodes(t, "", engine.CodeManyStatements, "", "")
+		require.Contains(t, response.getResult(3), `"value":"1"`)
 	}
-	s.postPipeline("", buildSequence(insertSQL+";"+pragma), closeRequest).requireCodes(t, codeOutcomeUnknown, "")
-	for _, next := range []string{insertSQL, "PRAGMA foreign_keys", "PRAGMA foreign_keys=ON"} {
-		s.postPipeline("", buildExecute(pragma), buildExecute(next), closeRequest).requireCodes(t, "", "", "")
-	}
-	response := s.postPipeline("", buildExecute(pragma))
-	response.requireCodes(t, "")
-	s.postPipeline(response.Baton, buildExecute(insertSQL), closeRequest).requireCodes(t, "", "")
+}
+
+func TestForeignKeysPragmaMayBeTheOnlyStatementOfAStream(t *testing.T) {
+	startServer(t, Options{}, engine.Limits{}).
+		postPipeline("", buildExecute("PRAGMA foreign_keys=OFF"), closeRequest).requireCodes(t, "", "")
 }

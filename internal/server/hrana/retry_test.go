@@ -141,12 +141,34 @@ func TestUnconfirmedCommitDoesNotLookUnsent(t *testing.T) {
 	require.NotErrorIs(t, err, delivery.ErrNotSent)
 }
 
-func TestUnusedPragmaDoesNotHideTheErrorOfItsRequest(t *testing.T) {
-	s := startServer(t, Options{}, engine.Limits{})
-	s.postPipeline("", `{"type":"sequence","sql":"PRAGMA foreign_keys=OFF; SELECT absent"}`, closeRequest).
-		requireCodes(t, "SQLITE_ERROR", "")
-	response := s.postPipeline("", `{"type":"batch","batch":{"steps":[{"stmt":{"sql":"PRAGMA foreign_keys=OFF"}},
-		{"stmt":{"sql":"SELECT absent"}}]}}`, closeRequest)
-	response.requireCodes(t, "", "")
-	require.Contains(t, response.getResult(0), "no such column: absent")
+func TestImplicitRollbackFailsLaterWrites(t *testing.T) {
+	const infiniteInsert = "INSERT INTO items(value) " +
+		"WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT max(i) FROM n"
+	conditionalInsert := fmt.Sprintf(`{"type":"batch","batch":{"steps":[{"stmt":{"sql":"SELECT 1"}},
+		{"condition":{"type":"ok","step":0},"stmt":{"sql":%q}}]}}`, insertSQL)
+	for _, testCase := range []struct{ failing, expectedCode, finish string }{
+		{buildExecute(insertSQL + " RETURNING zeroblob(200000)"), codeResponseTooLarge, "COMMIT"},
+		{buildExecute(infiniteInsert), engine.CodeInterrupt, "END"},
+		{buildExecute("INSERT OR ROLLBACK INTO items VALUES (1, 1)"), "SQLITE_CONSTRAINT", "ROLLBACK"},
+		{buildSequence("RELEASE s; INSERT OR ROLLBACK INTO items VALUES (1, 1)"), "SQLITE_CONSTRAINT", "ROLLBACK"},
+	} {
+		limits := engine.Limits{TransactionTimeout: time.Hour}
+		if testCase.expectedCode == engine.CodeInterrupt {
+			limits.QueryTimeout = time.Second
+		}
+		s := startServer(t, Options{MaxResponseBytes: 100_000}, limits)
+		insert, code := buildExecute(insertSQL), testCase.expectedCode
+		response := s.postPipeline("", buildExecute("BEGIN"), insert, buildExecute("SAVEPOINT s"), testCase.failing, insert)
+		response.requireCodes(t, "", "", "", code, code)
+		for _, request := range []string{
+			buildExecute("ROLLBACK TRANSACTION TO s"), buildExecute("RELEASE s"), buildExecute("SAVEPOINT other"),
+			buildExecute("RELEASE other"), buildSequence("SELECT 1;" + insertSQL), conditionalInsert,
+		} {
+			response = s.postPipeline(response.Baton, request, insert)
+			require.Equal(t, code, response.Results[1].Error.Code, request)
+		}
+		require.EqualValues(t, 1, s.Store.Position().Txid)
+		s.postPipeline(response.Baton, buildExecute("SELECT * FROM items"), buildExecute(testCase.finish), insert).
+			requireCodes(t, "", "SQLITE_ERROR", "")
+	}
 }

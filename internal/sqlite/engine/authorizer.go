@@ -8,11 +8,15 @@ import (
 	"github.com/ncruces/go-sqlite3"
 )
 
+// maxSettingBytes bounds a value that a session stores, because no budget covers it.
+const maxSettingBytes = 32
+
 type pragmaPolicy int
 
 const (
 	pragmaRefused    pragmaPolicy = iota // every pragma that is not listed
 	pragmaStateless                      // keeps no state in the connection
+	pragmaSetting                        // a value can be repeated on another connection
 	pragmaConnection                     // a value ties the connection to its session
 	pragmaIgnored                        // a value is accepted and has no effect
 	pragmaQueryOnly                      // a value is refused
@@ -23,10 +27,10 @@ var pragmaPolicies = indexPragmas(map[pragmaPolicy]string{
 		freelist_count function_list incremental_vacuum index_info index_list index_xinfo integrity_check module_list
 		optimize page_count pragma_list quick_check shrink_memory table_info table_list table_xinfo user_version
 		wal_checkpoint data_version`,
-	pragmaConnection: `analysis_limit auto_vacuum automatic_index cache_size cache_spill case_sensitive_like
-		cell_size_check count_changes defer_foreign_keys encoding foreign_keys full_column_names
-		ignore_check_constraints legacy_alter_table max_page_count query_only recursive_triggers
+	pragmaSetting: `analysis_limit automatic_index cache_size case_sensitive_like cell_size_check count_changes
+		foreign_keys full_column_names ignore_check_constraints legacy_alter_table query_only recursive_triggers
 		reverse_unordered_selects secure_delete short_column_names trusted_schema`,
+	pragmaConnection: `auto_vacuum cache_spill defer_foreign_keys encoding max_page_count`,
 	pragmaIgnored: `busy_timeout checkpoint_fullfsync fullfsync journal_size_limit legacy_file_format mmap_size
 		read_uncommitted synchronous temp_store threads wal_autocheckpoint`,
 	pragmaQueryOnly: `hard_heap_limit journal_mode locking_mode page_size schema_version soft_heap_limit writable_schema`,
@@ -59,8 +63,6 @@ func (c *connection) authorize(action sqlite3.AuthorizerActionCode, first, secon
 		}
 	case sqlite3.AUTH_PRAGMA:
 		return c.authorizePragma(strings.ToLower(first), strings.ToLower(second))
-	case sqlite3.AUTH_DROP_TABLE:
-		statement.droppedTable = first
 	case sqlite3.AUTH_READ:
 		c.hasSessionState = c.hasSessionState || isWord(first, "pragma_data_version") // as PRAGMA data_version
 	case sqlite3.AUTH_FUNCTION:
@@ -68,9 +70,6 @@ func (c *connection) authorize(action sqlite3.AuthorizerActionCode, first, secon
 			statement.hasNestedChangesCall = true
 		}
 	case sqlite3.AUTH_INSERT, sqlite3.AUTH_UPDATE, sqlite3.AUTH_DELETE:
-		if action != sqlite3.AUTH_INSERT {
-			statement.recordRowChange(first)
-		}
 		// A running statement compiles this write when it sets an option of an FTS5 table.
 		if strings.HasSuffix(first, "_config") && statement.sqlite != nil && statement.sqlite.Busy() {
 			c.hasChangedSearchOption = true
@@ -88,9 +87,6 @@ func (c *connection) authorize(action sqlite3.AuthorizerActionCode, first, secon
 
 func (c *connection) authorizePragma(name, value string) sqlite3.AuthorizerReturnCode {
 	policy := pragmaPolicies[name]
-	if name == "foreign_keys" {
-		c.current.foreignKeysPragma = parseForeignKeysPragma(value)
-	}
 	switch {
 	case policy == pragmaRefused:
 		return c.deny("PRAGMA %s is not supported", name)
@@ -100,8 +96,14 @@ func (c *connection) authorizePragma(name, value string) sqlite3.AuthorizerRetur
 	case name == "data_version" && c.current.keyword == keywordPragma:
 		c.hasSessionState = true // its values are comparable only within one connection
 	case value == "":
-	case name == "foreign_keys" && (value == "on" || value == "1"): // the default
-	case policy == pragmaConnection:
+	case (policy == pragmaSetting || policy == pragmaConnection) && c.current.isDescribed:
+		return sqlite3.AUTH_IGNORE
+	case policy == pragmaSetting && len(value) <= maxSettingBytes:
+		c.session.recordSetting(name, value)
+		if name == foreignKeysPragmaName {
+			c.current.foreignKeysPragma = parseForeignKeysPragma(value)
+		}
+	case policy == pragmaSetting || policy == pragmaConnection:
 		c.hasSessionState = true
 	case policy == pragmaIgnored:
 		return sqlite3.AUTH_IGNORE

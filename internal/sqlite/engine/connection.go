@@ -36,7 +36,9 @@ type connection struct {
 	isBroken        bool // SQLite's state is undefined after a panic
 	isAborting      bool // the commit hook must turn a commit into a rollback
 
-	hasChangedSearchOption bool // in the current transaction
+	hasChangedSearchOption  bool  // in the current transaction
+	hasSuspendedForeignKeys bool  // for the current statement
+	commitError             error // if not nil, it fails a commit by the current statement
 }
 
 func openConnection(database *Database) (opened *connection, err error) {
@@ -80,7 +82,12 @@ func configureDialect(sqlite *sqlite3.Conn) error {
 }
 
 func (c *connection) configure() error {
-	c.sqlite.CommitHook(func() bool { return !c.isAborting })
+	c.sqlite.CommitHook(func() bool {
+		if c.commitError != nil {
+			c.files.cause = c.commitError
+		}
+		return !c.isAborting && c.commitError == nil
+	})
 	return errors.Join(
 		configureDialect(c.sqlite),
 		c.sqlite.Exec("PRAGMA synchronous=OFF"),
@@ -110,6 +117,7 @@ func (c *connection) isolateState() {
 	if c.isBroken {
 		return
 	}
+	c.resumeForeignKeys()
 	// FTS5 keeps an option in memory even if its transaction rolls back.
 	if c.hasChangedSearchOption && c.sqlite.GetAutocommit() {
 		c.hasChangedSearchOption = false

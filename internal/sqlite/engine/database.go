@@ -101,8 +101,7 @@ type Database struct {
 
 	readWriteClass, readOnlyClass accessClass
 
-	unusedPragmas unusedPragmas
-	cpuShare      *timeslice.Group
+	cpuShare *timeslice.Group
 
 	// writerSlot is a FIFO semaphore in front of the store's write lock. It is
 	// held until the writer's connection is back in the pool, so that the next

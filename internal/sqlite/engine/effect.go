@@ -7,28 +7,95 @@ type Effect uint8
 
 // The effects. Text that is not recognized counts as a write.
 const (
-	EffectWrite  Effect = iota
-	EffectRead          // SELECT, VALUES or EXPLAIN
-	EffectBegin         // BEGIN or SAVEPOINT
-	EffectFinish        // COMMIT, END, RELEASE or ROLLBACK
+	EffectWrite      Effect = iota
+	EffectRead              // SELECT, VALUES or EXPLAIN
+	EffectBegin             // BEGIN
+	EffectCommit            // COMMIT or END
+	EffectRollback          // ROLLBACK without TO
+	EffectSavepoint         // SAVEPOINT, which may begin a transaction
+	EffectRelease           // RELEASE, which may commit
+	EffectRollbackTo        // ROLLBACK TO
 )
 
-var effects = map[string]Effect{
-	"select": EffectRead, "values": EffectRead, "explain": EffectRead, "begin": EffectBegin, "savepoint": EffectBegin,
-	"commit": EffectFinish, "end": EffectFinish, "release": EffectFinish, "rollback": EffectFinish,
+var effects = []struct {
+	verb   string
+	effect Effect
+}{
+	{"select", EffectRead}, {"values", EffectRead}, {"explain", EffectRead}, {"begin", EffectBegin},
+	{"commit", EffectCommit}, {"end", EffectCommit}, {"rollback", EffectRollback},
+	{"savepoint", EffectSavepoint}, {"release", EffectRelease},
+}
+
+func (e Effect) endsTransaction() bool { return e == EffectCommit || e == EffectRollback }
+
+// IsFinish reports whether the statement commits or rolls back a transaction or a savepoint.
+func (e Effect) IsFinish() bool {
+	return e.endsTransaction() || e == EffectRelease || e == EffectRollbackTo
 }
 
 // ClassifyStatement returns the effect of the first statement of sql without compiling it.
-func ClassifyStatement(sql string) Effect { return effects[findVerb(sql)] }
+func ClassifyStatement(sql string) Effect {
+	verb := findVerb(sql)
+	if isWord(verb, "rollback") && hasWord(sql, "to") {
+		return EffectRollbackTo
+	}
+	for _, candidate := range effects {
+		if isWord(verb, candidate.verb) {
+			return candidate.effect
+		}
+	}
+	return EffectWrite
+}
+
+// hasWord reports whether the unquoted word precedes the first semicolon of the first statement of sql.
+func hasWord(sql, word string) bool {
+	for token, rest := cutToken(skipSeparators(sql)); token != "" && token != ";"; token, rest = cutToken(rest) {
+		if isWord(token, word) {
+			return true
+		}
+	}
+	return false
+}
+
+// skipPragma returns the text after the PRAGMA statement that starts sql.
+func skipPragma(sql string) string {
+	token, rest := cutToken(skipSeparators(sql))
+	for token != "" && token != ";" {
+		token, rest = cutToken(rest)
+	}
+	return rest
+}
+
+// parseDroppedTable returns the unquoted name if sql starts with "DROP TABLE [IF EXISTS] [schema.]name".
+// The authorizer cannot provide it: SQLite compiles IF EXISTS against a schema that may be outdated.
+func parseDroppedTable(sql string) (name string, isDrop bool) {
+	verb, rest := cutWord(skipSeparators(sql))
+	if !isWord(verb, "drop") {
+		return "", false
+	}
+	object, rest := cutWord(rest)
+	name, rest = cutToken(rest)
+	if next, after := cutToken(rest); isWord(name, "if") && isWord(next, "exists") {
+		name, rest = cutToken(after)
+	}
+	if next, after := cutToken(rest); next == "." {
+		name, _ = cutToken(after)
+	}
+	if len(name) > 1 && !isWordByte(name[0]) {
+		quote := name[len(name)-1:]
+		name = strings.ReplaceAll(name[1:len(name)-1], quote+quote, quote)
+	}
+	return name, isWord(object, "table")
+}
 
 // IsRollback reports whether the first statement of sql is a ROLLBACK.
-func IsRollback(sql string) bool { return findVerb(sql) == "rollback" }
+func IsRollback(sql string) bool { return isWord(findVerb(sql), "rollback") }
 
-// findVerb returns the lower-case first word of the first statement of sql that is not part of a WITH clause.
+// findVerb returns the first word of the first statement of sql that is not part of a WITH clause.
 func findVerb(sql string) string {
 	token, rest := cutToken(skipSeparators(sql))
 	if !isWord(token, "with") {
-		return strings.ToLower(token)
+		return token
 	}
 	// The clause ends at the first closing parenthesis that is followed by neither AS nor a comma.
 	for depth := 0; token != ""; {
@@ -38,7 +105,7 @@ func findVerb(sql string) string {
 		case ")":
 			depth--
 			if next, _ := cutToken(rest); depth == 0 && next != "," && !isWord(next, "as") {
-				return strings.ToLower(next)
+				return next
 			}
 		}
 	}
@@ -47,7 +114,7 @@ func findVerb(sql string) string {
 
 // isAlterColumn reports whether sql starts with "ALTER TABLE [schema.]name ALTER".
 func isAlterColumn(sql string) bool {
-	if findVerb(sql) != "alter" {
+	if !isWord(findVerb(sql), "alter") {
 		return false
 	}
 	token, rest := "", skipSeparators(sql)

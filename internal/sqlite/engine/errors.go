@@ -92,8 +92,8 @@ func explainCompileError(sql string, err error) error {
 		return err
 	}
 	return newError(resultCodeNames[sqlite3.ERROR], "%s: ALTER COLUMN can only SET or DROP NOT NULL; libSQL's "+
-		`ALTER COLUMN ... TO is not supported. Rebuild the table instead: with Drizzle, set dialect: "sqlite" `+
-		"and use drizzle-kit generate and migrate", convertError(err).Error())
+		`ALTER COLUMN ... TO is not supported. Rebuild the table instead: with Drizzle, set dialect: "sqlite"`,
+		convertError(err).Error())
 }
 
 // isNameTooLong recognizes the binding's panic for a C string of more than 1,000,000 bytes.

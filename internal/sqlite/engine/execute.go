@@ -15,7 +15,7 @@ func (s *Session) Execute(ctx context.Context, statement *Statement, output RowW
 		return Result{}, err
 	}
 	call := execution{session: s, statement: statement, output: output}
-	err := s.runGuarded(ctx, call.execute)
+	err := call.runStatement(ctx)
 	return call.result, err
 }
 
@@ -27,7 +27,7 @@ func (s *Session) ExecuteScript(ctx context.Context, sql string) error {
 	hasCommitted := false
 	for sql = skipSeparators(sql); sql != ""; {
 		call := execution{session: s, statement: &Statement{SQL: sql}, allowsTail: true}
-		if err := s.runGuarded(ctx, call.execute); err != nil {
+		if err := call.runStatement(ctx); err != nil {
 			if hasCommitted && IsRetryable(err) {
 				return NewPartialCommitError(err)
 			}
@@ -43,8 +43,8 @@ func (s *Session) Describe(ctx context.Context, sql string) (description Descrip
 	if err := checkText(sql); err != nil {
 		return description, err
 	}
-	call := execution{session: s, statement: &Statement{SQL: sql}}
-	err = s.runGuarded(ctx, func(ctx, _ context.Context) error {
+	call := execution{session: s, statement: &Statement{SQL: sql}, isDescribed: true}
+	err = s.runGuarded(ctx, EffectRead, func(ctx, _ context.Context) error {
 		description, err = call.describe(ctx)
 		return err
 	})
@@ -60,22 +60,31 @@ func checkText(sql string) error {
 
 // execution is the state of one statement in one session.
 type execution struct {
-	session    *Session
-	statement  *Statement
-	output     RowWriter
-	allowsTail bool
+	session     *Session
+	statement   *Statement
+	output      RowWriter
+	allowsTail  bool
+	isDescribed bool
 
+	effect Effect
 	tail   string
 	result Result
+}
+
+func (e *execution) runStatement(ctx context.Context) error {
+	e.effect = ClassifyStatement(e.statement.SQL)
+	return e.session.runGuarded(ctx, e.effect, e.execute)
 }
 
 // execute runs the statement under ctx, which is requestContext with the query timeout.
 func (e *execution) execute(ctx, requestContext context.Context) error {
 	s := e.session
 	keyword, mode := parsePrefix(e.statement.SQL)
-	if s.hasUnusedPragma && keyword != keywordPragma {
-		effect := ClassifyStatement(e.statement.SQL)
-		s.setUnusedPragma(effect == EffectRead || effect == EffectBegin)
+	// A pragma acts while it is compiled, so a second statement must be refused before that.
+	if keyword == keywordPragma {
+		if err := e.setTail(skipPragma(e.statement.SQL)); err != nil {
+			return err
+		}
 	}
 	if (mode == beginDeferred || mode == beginReadOnly) && !s.transaction.isOpen {
 		return e.deferBegin(mode)
@@ -87,7 +96,14 @@ func (e *execution) execute(ctx, requestContext context.Context) error {
 			return err
 		}
 	}
-	if err := e.prepare(ctx, keyword); err != nil {
+	if err := e.connect(ctx); err != nil {
+		return err
+	}
+	droppedTable, isDrop := parseDroppedTable(e.statement.SQL)
+	if isDrop {
+		s.connection.suspendForeignKeys()
+	}
+	if err := e.prepare(keyword); err != nil {
 		return err
 	}
 	if err := s.connection.current.bindArguments(e.statement); err != nil {
@@ -96,7 +112,7 @@ func (e *execution) execute(ctx, requestContext context.Context) error {
 	if err := e.lockIfWrite(ctx); err != nil {
 		return err
 	}
-	if err := s.guardForeignKeys(); err != nil {
+	if err := s.applyForeignKeyRules(e.effect, droppedTable); err != nil {
 		return err
 	}
 	if keyword == keywordVacuum && !containsInto(e.statement.SQL[:len(e.statement.SQL)-len(e.tail)]) {
@@ -163,11 +179,8 @@ func (e *execution) connect(ctx context.Context) error {
 	return s.connection.executeInternal("BEGIN")
 }
 
-func (e *execution) prepare(ctx context.Context, keyword keyword) error {
-	if err := e.connect(ctx); err != nil {
-		return err
-	}
-	tail, err := e.session.connection.prepare(e.statement.SQL, keyword)
+func (e *execution) prepare(keyword keyword) error {
+	tail, err := e.session.connection.prepare(e.statement.SQL, keyword, e.isDescribed)
 	if err != nil {
 		return err
 	}
@@ -184,7 +197,7 @@ func (e *execution) describe(ctx context.Context) (Description, error) {
 		return Description{}, err
 	}
 	keyword, _ := parsePrefix(e.statement.SQL)
-	if err := e.prepare(ctx, keyword); err != nil {
+	if err := e.prepare(keyword); err != nil {
 		return Description{}, err
 	}
 	return Description{
@@ -217,13 +230,13 @@ func (e *execution) run() error {
 	previousTotalChanges := s.counters.totalChanges
 	s.counters.beginStatement(c.sqlite)
 	err := c.run(e.output)
-	s.counters.endStatement(c.sqlite, c.current.changesRows)
+	hasNewRowID := s.counters.endStatement(c.sqlite, c.current.changesRows)
 	if c.current.changesRows {
 		e.result.AffectedRowCount = s.counters.changes
 	}
-	e.result.LastInsertRowID, e.result.IsInsert = s.counters.lastInsertRowID, c.current.isInsert
+	e.result.LastInsertRowID, e.result.HasInsertedRowID = s.counters.lastInsertRowID, c.current.isInsert && hasNewRowID
 	e.result.RowsRead, e.result.RowsWritten = c.current.countRowsRead(), s.counters.totalChanges-previousTotalChanges
-	if !e.result.IsInsert {
+	if !c.current.isInsert {
 		e.result.RowsRead = max(e.result.RowsRead, e.result.AffectedRowCount)
 	}
 	e.result.Txid = max(e.result.Txid, c.files.main.committedTxid)

@@ -2,196 +2,149 @@ package engine
 
 import (
 	"errors"
-	"fmt"
-	"regexp"
+	"maps"
 	"slices"
 	"strconv"
-	"strings"
-	"sync"
-	"time"
 
 	"github.com/ncruces/go-sqlite3"
 )
 
-// A migration turns foreign keys off before it rebuilds a table, because DROP TABLE would otherwise run the
-// ON DELETE actions of the child tables. This file refuses what would cascade when that pragma had no effect,
-// or when the migration relies on the default of stock SQLite and never sends it.
+// A migration rebuilds a table by copying and dropping it. It relies on foreign keys being off: by the default
+// of stock SQLite, or by a pragma that it may send inside a transaction or on another stream. The engine enforces
+// them by default, so it differs from SQLite in three rules:
+//
+//   - DROP TABLE runs no foreign-key action.
+//   - A transaction that drops and recreates a parent table cannot commit new orphans.
+//   - PRAGMA foreign_keys also works inside a transaction.
 
-// lostPragmaWindow is how long DROP TABLE is guarded after a session ended without using its pragma.
-const lostPragmaWindow = 5 * time.Minute
+const foreignKeysPragmaName = "foreign_keys"
 
-const migrationAdvice = "send it outside a transaction and on the same stream as the statements that need it, " +
-	"as migrate() and executeMultiple() of @libsql/client do; with Drizzle or Prisma, apply migration files instead of push"
-
-// ErrUnusedForeignKeysPragma is the error for a client that closes its session while HasUnusedForeignKeysPragma holds.
-var ErrUnusedForeignKeysPragma = newError(CodeAuth,
-	"PRAGMA foreign_keys=OFF has no effect, because its stream closes before any write: %s", migrationAdvice)
-
-var errForeignKeysPragmaInTransaction = newError(CodeAuth,
-	"PRAGMA foreign_keys=OFF has no effect inside a transaction, so ON DELETE and ON UPDATE actions would run: %s",
-	migrationAdvice)
-
-// foreignKeysPragma is what a statement does with PRAGMA foreign_keys.
+// foreignKeysPragma is what a statement sets with PRAGMA foreign_keys.
 type foreignKeysPragma uint8
 
 const (
-	foreignKeysUntouched foreignKeysPragma = iota
-	foreignKeysReadOrEnabled
+	foreignKeysUnchanged foreignKeysPragma = iota
+	foreignKeysEnabled
 	foreignKeysDisabled
 )
 
 // parseForeignKeysPragma reads the lower-case value. SQLite takes every value that it does not know as false.
 func parseForeignKeysPragma(value string) foreignKeysPragma {
 	number, err := strconv.ParseUint(value, 10, 8)
-	if err == nil && number != 0 || slices.Contains([]string{"", "on", "yes", "true"}, value) {
-		return foreignKeysReadOrEnabled
+	if (err == nil && number != 0) || slices.Contains([]string{"on", "yes", "true"}, value) {
+		return foreignKeysEnabled
 	}
 	return foreignKeysDisabled
 }
 
-// unusedPragmas tracks the sessions of a Database that turned foreign keys off and wrote nothing.
-// A driver with a connection pool closes such a stream in a later request and ignores the reply,
-// so only the DROP TABLE that follows on another stream can report the mistake.
-type unusedPragmas struct {
-	mutex        sync.Mutex
-	sessionCount int
-	lastLossTime time.Time
+// setForeignKeys also works inside a transaction. Prepared statements compile themselves again after a change.
+func (c *connection) setForeignKeys(isEnforced bool) {
+	_, _ = c.sqlite.Config(sqlite3.DBCONFIG_ENABLE_FKEY, isEnforced) // fails only for an unknown option
 }
 
-func (u *unusedPragmas) addSessions(count int) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	u.sessionCount += count
+// suspendForeignKeys turns enforcement off until resumeForeignKeys.
+func (c *connection) suspendForeignKeys() {
+	c.hasSuspendedForeignKeys, _ = c.sqlite.Config(sqlite3.DBCONFIG_ENABLE_FKEY)
+	c.setForeignKeys(false)
 }
 
-func (u *unusedPragmas) recordLoss() {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	u.lastLossTime = time.Now()
-}
-
-func (u *unusedPragmas) hasRecent() bool {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	return u.sessionCount > 0 || !u.lastLossTime.IsZero() && time.Since(u.lastLossTime) < lostPragmaWindow
-}
-
-// HasUnusedForeignKeysPragma reports whether the session turned foreign keys off, and has since run
-// only queries, BEGIN and other pragmas.
-func (s *Session) HasUnusedForeignKeysPragma() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.hasUnusedPragma
-}
-
-func (s *Session) setUnusedPragma(isUnused bool) {
-	if isUnused == s.hasUnusedPragma || s.isReadOnly {
-		return
-	}
-	if s.hasUnusedPragma = isUnused; isUnused {
-		s.database.unusedPragmas.addSessions(1)
-	} else {
-		s.database.unusedPragmas.addSessions(-1)
+func (c *connection) resumeForeignKeys() {
+	if c.hasSuspendedForeignKeys {
+		c.hasSuspendedForeignKeys = false
+		c.setForeignKeys(true)
 	}
 }
 
-func (s *Session) abandonUnusedPragma() {
-	if s.hasUnusedPragma {
-		s.database.unusedPragmas.recordLoss()
-		s.setUnusedPragma(false)
-	}
-}
-
-// guardForeignKeys runs before the current statement. It fails if the client believes that foreign keys
-// are off, and the statement could run their actions.
-func (s *Session) guardForeignKeys() error {
+// applyForeignKeyRules runs before the current statement, which has effect and may drop droppedTable.
+func (s *Session) applyForeignKeyRules(effect Effect, droppedTable string) error {
 	c, statement := s.connection, s.connection.current
 	switch {
-	case statement.foreignKeysPragma == foreignKeysDisabled && c.sqlite.GetAutocommit():
-		s.setUnusedPragma(!c.enforcesForeignKeys())
 	case statement.foreignKeysPragma == foreignKeysDisabled:
-		s.transaction.hasIgnoredPragma = c.enforcesForeignKeys()
-		return s.checkIgnoredPragma()
-	case statement.foreignKeysPragma == foreignKeysReadOrEnabled:
-		s.setUnusedPragma(false)
-	case statement.changesExistingRows && s.transaction.hasIgnoredPragma:
-		return s.checkIgnoredPragma()
-	case statement.droppedTable != "" && c.enforcesForeignKeys():
-		return s.checkDrop(statement.droppedTable)
+		c.setForeignKeys(false)
+	case statement.foreignKeysPragma == foreignKeysEnabled:
+		c.setForeignKeys(true)
+		delete(s.settings, foreignKeysPragmaName) // the default
+	case c.hasSuspendedForeignKeys && s.transaction.isOpen:
+		return s.recordDrop(droppedTable)
+	case effect == EffectCommit:
+		return s.checkOrphans()
+	case effect == EffectRelease:
+		// Only SQLite knows whether the savepoint is the outermost, so the commit hook reports a violation.
+		err := s.checkOrphans()
+		if _, isViolation := errors.AsType[*Error](err); !isViolation {
+			return err
+		}
+		c.commitError = err
 	}
 	return nil
 }
 
-// checkDrop fails if dropping the table parent would cascade, and is probably a step of a rebuild.
-func (s *Session) checkDrop(parent string) error {
-	c := s.connection
-	if s.database.unusedPragmas.hasRecent() {
-		return c.checkDropKeepsChildRows(parent, "a recent PRAGMA foreign_keys=OFF was sent on another stream")
-	}
-	tables, err := c.queryInternal("SELECT name FROM main.sqlite_schema WHERE type = 'table'")
-	for _, table := range tables {
-		if isRebuildName(table[0], parent) || isRebuildName(parent, table[0]) {
-			return c.checkDropKeepsChildRows(parent, fmt.Sprintf("table %.100q suggests a rebuild", table[0]))
-		}
-	}
-	return err
-}
-
-// rebuildAffixPattern matches what migration tools, and SQLite's own procedure, add to the name of a table's copy.
-var rebuildAffixPattern = regexp.MustCompile(`^_*(new|old|copy|backup|temporary|(alembic_|ef_)?te?mp)_*$`)
-
-// isRebuildName reports whether name is that of a temporary copy of table.
-func isRebuildName(name, table string) bool {
-	name, table = strings.ToLower(name), strings.ToLower(table)
-	prefix, hasPrefix := strings.CutSuffix(name, "_"+table)
-	suffix, hasSuffix := strings.CutPrefix(name, table+"_")
-	return hasPrefix && rebuildAffixPattern.MatchString(prefix) || hasSuffix && rebuildAffixPattern.MatchString(suffix)
-}
-
-// checkIgnoredPragma fails if SQLite ignored the transaction's pragma and some foreign key has an action.
-// Without actions, enforcement can only fail a statement, so a dump that starts with the pragma still loads.
-func (s *Session) checkIgnoredPragma() error {
-	if !s.transaction.hasIgnoredPragma {
-		return nil
-	}
-	rows, err := s.connection.queryInternal(`SELECT 1 FROM main.sqlite_schema t, pragma_foreign_key_list(t.name) k
-		WHERE t.type = 'table' AND (k.on_delete IN ` + changingActions + ` OR k.on_update IN ` + changingActions + `)
-		LIMIT 1`)
-	if err == nil && len(rows) > 0 {
-		return errForeignKeysPragmaInTransaction
-	}
-	return err
-}
-
-const changingActions = `('CASCADE', 'SET NULL', 'SET DEFAULT')`
-
-// checkDropKeepsChildRows fails if dropping the table parent would delete or change rows of another table.
-func (c *connection) checkDropKeepsChildRows(parent, evidence string) error {
-	references, err := c.queryInternal(`SELECT t.name, k."from" FROM main.sqlite_schema t, pragma_foreign_key_list(t.name) k
-		WHERE t.type = 'table' AND k."table" = ?1 COLLATE NOCASE AND t.name <> ?1 AND k.on_delete IN `+changingActions, parent)
+// recordDrop prepares checkOrphans for the drop of table. Orphans that exist already must not fail a migration.
+func (s *Session) recordDrop(table string) error {
+	children, err := s.connection.listChildTables(table)
 	if err != nil {
 		return err
 	}
-	for _, reference := range references {
-		child, column := reference[0], reference[1]
-		rows, err := c.queryInternal(fmt.Sprintf(
-			"SELECT 1 FROM main.%s WHERE %s IS NOT NULL AND EXISTS (SELECT 1 FROM main.%s) LIMIT 1",
-			sqlite3.QuoteIdentifier(child), sqlite3.QuoteIdentifier(column), sqlite3.QuoteIdentifier(parent)))
+	// Only an enforced drop clears the table's own deferred violations. A temporary table may have unlisted children.
+	if len(children) == 0 && !s.connection.current.writesTemp {
+		s.connection.resumeForeignKeys()
+		return nil
+	}
+	if _, found := s.transaction.orphanCounts[table]; found {
+		return nil
+	}
+	orphanCount, err := s.connection.countOrphans(table)
+	if err != nil {
+		return err
+	}
+	if s.transaction.orphanCounts == nil {
+		s.transaction.orphanCounts = map[string]int{}
+	}
+	s.transaction.orphanCounts[table] = orphanCount
+	return nil
+}
+
+// checkOrphans fails if the transaction has recreated a parent table without rows that its children refer to.
+func (s *Session) checkOrphans() error {
+	if len(s.transaction.orphanCounts) == 0 {
+		return nil
+	}
+	for _, parent := range slices.Sorted(maps.Keys(s.transaction.orphanCounts)) {
+		orphanCount, err := s.connection.countOrphans(parent)
 		if err != nil {
 			return err
 		}
-		if len(rows) > 0 {
-			return newError(CodeAuth, "DROP TABLE %.100q would delete or change rows of %.100q, because foreign keys are on, "+
-				"and %s. A rebuild needs PRAGMA foreign_keys=OFF: %s. "+
-				"If the cascade is intended, delete the table's rows first", parent, child, evidence, migrationAdvice)
+		if addedCount := orphanCount - s.transaction.orphanCounts[parent]; addedCount > 0 {
+			return newError(resultCodeNames[sqlite3.CONSTRAINT], "FOREIGN KEY constraint failed: table %.100q was "+
+				"dropped and recreated without the parents of %d rows; PRAGMA foreign_key_check lists them",
+				parent, addedCount)
 		}
 	}
 	return nil
 }
 
-func (c *connection) enforcesForeignKeys() bool {
-	isEnforced, _ := c.sqlite.Config(sqlite3.DBCONFIG_ENABLE_FKEY) // fails only for an unknown option
-	return isEnforced
+// listChildTables returns one row with the name of each table that refers to parent, or none if parent does not exist.
+func (c *connection) listChildTables(parent string) ([][]string, error) {
+	return c.queryInternal(`SELECT DISTINCT t.name FROM main.sqlite_schema t, pragma_foreign_key_list(t.name, 'main') k
+		WHERE t.type = 'table' AND k."table" = ?1 COLLATE NOCASE
+		AND EXISTS (SELECT 1 FROM main.sqlite_schema WHERE type = 'table' AND name = ?1 COLLATE NOCASE)`, parent)
+}
+
+// countOrphans returns the number of references to rows that the table parent lacks.
+func (c *connection) countOrphans(parent string) (orphanCount int, err error) {
+	children, err := c.listChildTables(parent)
+	for _, child := range children {
+		rows, err := c.queryInternal(
+			"SELECT count(*) FROM pragma_foreign_key_check(?1, 'main') WHERE parent = ?2 COLLATE NOCASE", child[0], parent)
+		if errors.Is(err, sqlite3.ERROR) {
+			continue // A foreign key of the child matches no unique key, so SQLite cannot check it.
+		} else if err != nil {
+			return 0, err
+		}
+		rowCount, _ := strconv.Atoi(rows[0][0])
+		orphanCount += rowCount
+	}
+	return orphanCount, err
 }
 
 // queryInternal returns the rows of the engine's own sql as text, without authorization.
@@ -215,9 +168,4 @@ func (c *connection) queryInternal(sql string, arguments ...string) (rows [][]st
 		rows = append(rows, row)
 	}
 	return rows, errors.Join(err, statement.Err())
-}
-
-// recordRowChange notes an UPDATE or DELETE of table, which may be the action of a foreign key.
-func (p *preparedStatement) recordRowChange(table string) {
-	p.changesExistingRows = p.changesExistingRows || !strings.HasPrefix(table, "sqlite_")
 }

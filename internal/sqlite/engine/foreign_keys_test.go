@@ -2,8 +2,6 @@ package engine_test
 
 import (
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,37 +14,31 @@ const createChild = `CREATE TABLE child(parent REFERENCES Items ON DELETE CASCAD
 const rebuildParent = `CREATE TABLE rebuilt(id INTEGER PRIMARY KEY, value NOT NULL); INSERT INTO rebuilt SELECT * FROM items;
 	DROP TABLE items; ALTER TABLE rebuilt RENAME TO items;`
 
-func TestIgnoredForeignKeysPragmaNeverCascades(t *testing.T) {
+func TestForeignKeysPragmaWorksInsideATransaction(t *testing.T) {
 	_, session := openWithTable(t, engine.Limits{})
 	require.NoError(t, session.ExecuteScript(t.Context(), createChild))
 	for _, begin := range []string{"BEGIN", "BEGIN IMMEDIATE", "SAVEPOINT s"} {
 		for _, value := range []string{"=OFF", "=0", "('no')", "=false", "=-1", "=256", "=disabled"} {
-			executeAll(t, session, begin)
-			for _, sql := range []string{
-				"PRAGMA main.Foreign_Keys" + value, "DROP TABLE items", "DELETE FROM items", "UPDATE items SET id = 2",
-				"REPLACE INTO items VALUES (1, 2)",
-			} {
-				requireErrorCode(t, session, sql, engine.CodeAuth)
-			}
-			executeAll(t, session, "COMMIT")
+			executeAll(t, session, begin, "PRAGMA main.Foreign_Keys"+value, "UPDATE items SET id = 2", "DELETE FROM items")
 			requireValue(t, session, "SELECT parent FROM child", 1)
+			requireValue(t, session, "PRAGMA foreign_keys", 0)
+			executeAll(t, session, "INSERT INTO items VALUES (1, 1)", "PRAGMA foreign_keys=true", "DELETE FROM items")
+			requireValue(t, session, "SELECT count(*) FROM child", 0)
+			executeAll(t, session, "ROLLBACK")
 		}
 	}
-	executeAll(t, session, "BEGIN", "PRAGMA foreign_keys=true", "DELETE FROM items", "COMMIT")
-	requireValue(t, session, "SELECT count(*) FROM child", 0)
 }
 
-func TestDumpLoadsInsideATransactionButCannotCascade(t *testing.T) {
-	_, session := openWithTable(t, engine.Limits{})
-	require.NoError(t, session.ExecuteScript(t.Context(), "BEGIN; PRAGMA foreign_keys=OFF;"+createChild))
-	require.ErrorContains(t, session.ExecuteScript(t.Context(), rebuildParent), "no effect inside a transaction")
-	requireValue(t, session, "SELECT parent FROM child", 1)
-}
-
-func TestCorrectMigrationsKeepChildRows(t *testing.T) {
+func TestMigrationsKeepChildRows(t *testing.T) {
 	fixture, session := openWithTable(t, engine.Limits{})
 	require.NoError(t, session.ExecuteScript(t.Context(), createChild))
 	for _, script := range []string{
+		rebuildParent,
+		"BEGIN;" + rebuildParent + "COMMIT",
+		"SAVEPOINT s;" + rebuildParent + "RELEASE s",
+		"BEGIN; PRAGMA foreign_keys=OFF;" + rebuildParent + "COMMIT",
+		`BEGIN; CREATE TEMP TABLE saved AS SELECT * FROM items; SAVEPOINT s; DROP TABLE items;
+			CREATE TABLE items(id INTEGER PRIMARY KEY, value); RELEASE s; INSERT INTO items SELECT * FROM saved; COMMIT`,
 		"PRAGMA foreign_keys=OFF; BEGIN;" + rebuildParent + "COMMIT",
 		"PRAGMA foreign_keys=off; BEGIN; PRAGMA foreign_keys=OFF;" + rebuildParent + "PRAGMA foreign_keys=ON;" + rebuildParent + "COMMIT",
 		"PRAGMA defer_foreign_keys=ON; PRAGMA foreign_keys=OFF;" + rebuildParent + "PRAGMA foreign_keys=ON",
@@ -54,31 +46,33 @@ func TestCorrectMigrationsKeepChildRows(t *testing.T) {
 	} {
 		migration := fixture.OpenSession(t)
 		require.NoError(t, migration.ExecuteScript(t.Context(), script), script)
-		require.False(t, migration.HasUnusedForeignKeysPragma(), script)
 		migration.Close()
 		requireValue(t, session, "SELECT parent FROM child", 1)
 	}
-	executeAll(t, session, "DROP TABLE items")
+	executeAll(t, session, "DELETE FROM items")
 	requireValue(t, session, "SELECT count(*) FROM child", 0)
 }
 
-func TestDropAfterAPragmaOnAnotherSessionNeverCascades(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		fixture, session := openWithTable(t, engine.Limits{})
-		require.NoError(t, session.ExecuteScript(t.Context(), createChild))
-		other := fixture.OpenSession(t)
-		executeAll(t, other, "PRAGMA foreign_keys=OFF", "SELECT 1")
-		requireErrorCode(t, session, "DROP TABLE items", engine.CodeAuth)
-		other.Close()
-		requireErrorCode(t, session, "DROP TABLE items", engine.CodeAuth)
-		requireValue(t, session, "SELECT parent FROM child", 1)
+func TestDropTableRunsNoForeignKeyAction(t *testing.T) {
+	for _, action := range []string{"CASCADE", "SET NULL", "SET DEFAULT", "RESTRICT", "NO ACTION"} {
+		for _, script := range []string{"DROP TABLE items", "BEGIN; /**/ drop table if exists main.[ITEMS]; COMMIT"} {
+			_, session := openWithTable(t, engine.Limits{})
+			executeAll(t, session, "CREATE TABLE child(parent REFERENCES items ON DELETE "+action+")",
+				"INSERT INTO items VALUES (1, 1)", "INSERT INTO child VALUES (1)")
+			require.NoError(t, session.ExecuteScript(t.Context(), script))
+			requireValue(t, session, "SELECT parent FROM child", 1)
+			requireErrorCode(t, session, "DROP TABLE items", "SQLITE_ERROR")
+			requireValue(t, session, "PRAGMA foreign_keys", 1)
+		}
+	}
+}
 
-		executeAll(t, session, "CREATE TABLE empty(id PRIMARY KEY)", "ALTER TABLE child ADD other REFERENCES empty ON DELETE CASCADE",
-			"DROP TABLE empty", "CREATE TABLE empty(id PRIMARY KEY)")
-		time.Sleep(5 * time.Minute)
-		executeAll(t, session, "DROP TABLE items")
-		requireValue(t, session, "SELECT count(*) FROM child", 0)
-	})
+func TestDropOfATemporaryTableRunsNoForeignKeyAction(t *testing.T) {
+	_, session := openWithTable(t, engine.Limits{})
+	require.NoError(t, session.ExecuteScript(t.Context(), `BEGIN; CREATE TEMP TABLE parent(id PRIMARY KEY);
+		CREATE TEMP TABLE child(id REFERENCES parent ON DELETE CASCADE);
+		INSERT INTO parent VALUES (1); INSERT INTO child VALUES (1); DROP TABLE parent; COMMIT`))
+	requireValue(t, session, "SELECT id FROM child", 1)
 }
 
 func TestAlterColumnErrorSaysWhatToDo(t *testing.T) {
@@ -92,23 +86,24 @@ func TestAlterColumnErrorSaysWhatToDo(t *testing.T) {
 	executeAll(t, session, "ALTER TABLE items ALTER COLUMN value SET NOT NULL")
 }
 
-func TestRebuildWithForeignKeysOnNeverCascades(t *testing.T) {
+func TestRebuildThatLeavesNewOrphansDoesNotCommit(t *testing.T) {
 	_, session := openWithTable(t, engine.Limits{})
-	require.NoError(t, session.ExecuteScript(t.Context(), createChild))
-	for _, name := range []string{
-		"new_items", "__new_items", "new__items", "Items_NEW", "items__temp", "_alembic_tmp_items", "temporary_items",
-		"ef_temp_items", "items_backup",
-	} {
-		executeAll(t, session, "CREATE TABLE "+name+" AS SELECT * FROM items")
-		requireErrorCode(t, session, "DROP TABLE items", engine.CodeAuth)
-		executeAll(t, session, "DROP TABLE "+name)
-	}
-	// The rename also changes the child's reference.
-	executeAll(t, session, "ALTER TABLE items RENAME TO items_old", "CREATE TABLE items AS SELECT * FROM items_old")
-	requireErrorCode(t, session, "DROP TABLE items_old", engine.CodeAuth)
-	requireValue(t, session, "SELECT parent FROM child", 1)
+	require.NoError(t, session.ExecuteScript(t.Context(), createChild+
+		"PRAGMA foreign_keys=OFF; INSERT INTO child VALUES (7); PRAGMA foreign_keys=ON; BEGIN;"+rebuildParent+"COMMIT"))
+	const drop, create = `DROP TABLE IF EXISTS "main"."Items"`, "CREATE TABLE items(id INTEGER PRIMARY KEY, value)"
 
-	executeAll(t, session, "DROP TABLE items", "ALTER TABLE items_old RENAME TO items",
-		"CREATE TABLE items_news(a)", "CREATE TABLE new_lineitems(a)", "CREATE TABLE new_line_items(a)", "DROP TABLE items")
-	requireValue(t, session, "SELECT count(*) FROM child", 0)
+	executeAll(t, session, "SAVEPOINT s", drop, create)
+	requireErrorCode(t, session, "RELEASE s", "SQLITE_CONSTRAINT")
+	requireValue(t, session, "SELECT count(*) FROM items", 1)
+
+	executeAll(t, session, "BEGIN", drop, create)
+	requireErrorCode(t, session, "COMMIT", "SQLITE_CONSTRAINT")
+	executeAll(t, session, "INSERT INTO items VALUES (1, 2)", "COMMIT")
+	requireValue(t, session, "SELECT count(*) FROM child", 2)
+}
+
+func TestDropOfAChildTableClearsItsDeferredViolations(t *testing.T) {
+	_, session := openWithTable(t, engine.Limits{})
+	require.NoError(t, session.ExecuteScript(t.Context(), createChild+
+		"BEGIN; PRAGMA defer_foreign_keys=ON; INSERT INTO child VALUES (7); DROP TABLE child; COMMIT"))
 }

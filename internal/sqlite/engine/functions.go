@@ -7,6 +7,10 @@ import (
 	"github.com/ncruces/go-sqlite3/vfs"
 )
 
+// unsetRowID is the connection's last rowid at the start of each statement. Only a change of that value shows
+// whether an INSERT set a rowid: an upsert or a table without rowids changes rows and sets none.
+const unsetRowID = -0x5bd1_e995_9e37_79b9
+
 // changeCounters holds a session's values of SQLite's per-connection counters.
 // SQLite cannot set changes() or total_changes(), so the engine replaces those
 // functions: a pooled connection would otherwise report another session's work.
@@ -20,16 +24,24 @@ type changeCounters struct {
 }
 
 func (n *changeCounters) beginStatement(sqlite *sqlite3.Conn) {
-	sqlite.SetLastInsertRowID(n.lastInsertRowID)
+	sqlite.SetLastInsertRowID(unsetRowID)
 	n.initialChanges, n.initialTotalChanges = sqlite.Changes(), sqlite.TotalChanges()
 }
 
-func (n *changeCounters) endStatement(sqlite *sqlite3.Conn, changesRows bool) {
-	n.lastInsertRowID = sqlite.LastInsertRowID()
+func (n *changeCounters) endStatement(sqlite *sqlite3.Conn, changesRows bool) (hasNewRowID bool) {
+	n.lastInsertRowID = n.getLastInsertRowID(sqlite)
 	n.totalChanges = n.getTotalChanges(sqlite)
 	if changesRows {
 		n.changes = sqlite.Changes()
 	}
+	return sqlite.LastInsertRowID() != unsetRowID
+}
+
+func (n *changeCounters) getLastInsertRowID(sqlite *sqlite3.Conn) int64 {
+	if rowID := sqlite.LastInsertRowID(); rowID != unsetRowID {
+		return rowID
+	}
+	return n.lastInsertRowID
 }
 
 func (n *changeCounters) getTotalChanges(sqlite *sqlite3.Conn) int64 {
@@ -55,6 +67,7 @@ func (c *connection) registerFunctions() error {
 	}
 	return errors.Join(
 		c.sqlite.CreateFunction("bilberry_txid", 0, sqlite3.INNOCUOUS, c.computeTxid),
+		registerFunction("last_insert_rowid", func() int64 { return c.session.counters.getLastInsertRowID(c.sqlite) }),
 		registerFunction("total_changes", func() int64 { return c.session.counters.getTotalChanges(c.sqlite) }),
 		registerFunction("changes", func() int64 {
 			return c.session.counters.getChanges(c.sqlite, c.current.changesRows && c.current.hasNestedChangesCall)

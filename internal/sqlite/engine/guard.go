@@ -15,7 +15,9 @@ import (
 
 // runGuarded runs action with the query timeout, contains SQLite's panics, and
 // afterwards releases whatever the session no longer needs.
-func (s *Session) runGuarded(requestContext context.Context, action func(ctx, requestContext context.Context) error) (err error) {
+func (s *Session) runGuarded(
+	requestContext context.Context, effect Effect, action func(ctx, requestContext context.Context) error,
+) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	timeout, isOverridden := s.database.selectQueryTimeout(requestContext)
@@ -29,6 +31,8 @@ func (s *Session) runGuarded(requestContext context.Context, action func(ctx, re
 		defer s.excludeFromLifetime(time.Now())
 	}
 	s.queryTimeout = timeout
+	wasOpen := s.transaction.isOpen
+	s.failure.beginStatement(effect, wasOpen)
 	s.startTask(ctx)
 	defer func() {
 		s.finishTask()
@@ -38,7 +42,9 @@ func (s *Session) runGuarded(requestContext context.Context, action func(ctx, re
 				s.connection.isBroken = true
 			}
 		}
-		s.updateState(err)
+		if s.updateState(err); err != nil {
+			s.failure.recordError(err, effect, wasOpen, s.transaction.isOpen)
+		}
 	}()
 	if err = action(ctx, requestContext); err != nil {
 		err = s.translateError(requestContext, err)

@@ -73,6 +73,9 @@ func (b *HeapBudget) takeAnyIdle() *connection {
 		if idle := candidate.takeIdle(false); idle != nil {
 			return idle
 		}
+		if parked := candidate.takeAnyParked(); parked != nil {
+			return parked
+		}
 	}
 	return nil
 }

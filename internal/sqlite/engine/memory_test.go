@@ -67,6 +67,33 @@ func TestPinnedReadOnlyConnectionsLeaveMemoryForWrites(t *testing.T) {
 	executeAll(t, fixture.OpenSession(t), "CREATE TABLE items(value)", "INSERT INTO items VALUES (1)")
 }
 
+func TestPageCachesOfIdleSessionsRefuseNoWork(t *testing.T) {
+	const maxIdleBytes = 16 << 20
+	budget, initialBytes := engine.NewHeapBudget(resource.NewPool(resource.Memory, 64<<20), maxIdleBytes), engine.GetMappedHeapBytes()
+	fixture := enginetest.Open(t, enginetest.Options{HeapBudget: budget, Owner: "tenant"})
+	writer := fixture.OpenSession(t)
+	executeAll(t, writer, "CREATE TABLE items AS SELECT value, zeroblob(1000) FROM generate_series(1, 4000)")
+	var sessions []*engine.Session
+	for range 16 {
+		session := fixture.OpenSession(t)
+		executeAll(t, session, "PRAGMA cache_size=-20000", "PRAGMA foreign_keys=OFF", "PRAGMA case_sensitive_like=ON",
+			"SELECT sum(value) FROM items")
+		sessions = append(sessions, session)
+	}
+	executeAll(t, writer, "INSERT INTO items VALUES (0, 0)")
+	require.LessOrEqual(t, engine.GetMappedHeapBytes()-initialBytes, int64(maxIdleBytes))
+
+	const readSettings = "SELECT concat_ws(' ', cache_size, foreign_keys, 'a' LIKE 'A') FROM pragma_cache_size, pragma_foreign_keys"
+	for _, session := range sessions {
+		requireValue(t, session, readSettings, "-20000 0 0")
+		openedCount := fixture.Database.Stats().ConnectionsOpened
+		requireValue(t, session, readSettings, "-20000 0 0")
+		require.Equal(t, openedCount, fixture.Database.Stats().ConnectionsOpened)
+		session.Close()
+		requireValue(t, writer, readSettings, "-2000 1 1")
+	}
+}
+
 func TestIdleConnectionsOfAllDatabasesAreBounded(t *testing.T) {
 	const maxIdleBytes = 4 << 20
 	budget, initialBytes := engine.NewHeapBudget(nil, maxIdleBytes), engine.GetMappedHeapBytes()

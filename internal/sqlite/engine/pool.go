@@ -24,6 +24,7 @@ type pool struct {
 	mutex   sync.Mutex
 	writer  *connection
 	readers []*connection // most recently used last
+	parked  map[*Session]*connection
 }
 
 // accessClass separates read-only sessions from the others, so that they cannot take what a write needs.
@@ -63,11 +64,7 @@ func (s *Session) acquireConnection(ctx context.Context) error {
 	if err := s.running.Err(); err != nil {
 		return err
 	}
-	acquired, err := s.database.obtainConnection(class.owner, s.holdsWriterSlot)
-	if err == nil {
-		s.connection, acquired.session = acquired, s
-	}
-	return err
+	return s.obtainConnection(class.owner)
 }
 
 // releasePermit runs after each statement. A session that keeps its connection holds only memory, and delays nobody.
@@ -78,13 +75,18 @@ func (s *Session) releasePermit() {
 	}
 }
 
-// obtainConnection returns an idle or new connection whose memory is reserved for owner.
-func (d *Database) obtainConnection(owner resource.Owner, forWriter bool) (*connection, error) {
+// obtainConnection takes the session's parked connection, or an idle or new one, and reserves its memory for owner.
+func (s *Session) obtainConnection(owner resource.Owner) error {
+	d := s.database
 	allowance := d.pool.budget.memory.NewAllowance(owner, bulkHeapBytes)
 	if err := allowance.Resize(initialHeapBytes + connectionOverheadBytes); err != nil {
-		return nil, err
+		return err
 	}
-	c := d.pool.takeIdle(forWriter)
+	parked := s.takeParked()
+	c := parked
+	if c == nil {
+		c = d.pool.takeIdle(s.holdsWriterSlot)
+	}
 	if c != nil && allowance.Resize(c.idleBytes) != nil {
 		c.close() // A new connection is smaller.
 		c = nil
@@ -93,11 +95,15 @@ func (d *Database) obtainConnection(owner resource.Owner, forWriter bool) (*conn
 		var err error
 		if c, err = openConnection(d); err != nil {
 			allowance.Release()
-			return nil, err
+			return err
 		}
 	}
 	c.files.watchdog.startCharging(allowance)
-	return c, nil
+	s.connection, c.session = c, s
+	if c == parked || len(s.settings) == 0 {
+		return nil
+	}
+	return c.applySettings(s.settings)
 }
 
 // releaseConnection pools c, or closes it if it carries state of its session or has grown large.

@@ -24,11 +24,10 @@ type preparedStatement struct {
 	changesRows    bool // INSERT, UPDATE or DELETE
 	isInsert       bool
 	hasEmptyString bool // determined only for pragmas
+	isDescribed    bool // it does not run, so a pragma must not take effect
 
 	// Recorded by the authorizer.
 	writesMain, writesTemp, hasNestedChangesCall bool
-	changesExistingRows                          bool
-	droppedTable                                 string
 	foreignKeysPragma                            foreignKeysPragma
 
 	returnedRowCount int64 // of the latest run
@@ -39,7 +38,7 @@ type preparedStatement struct {
 
 // prepare compiles the first statement of sql, or takes it from the cache, and
 // makes it current. It returns the text after that statement.
-func (c *connection) prepare(sql string, keyword keyword) (tail string, err error) {
+func (c *connection) prepare(sql string, keyword keyword, isDescribed bool) (tail string, err error) {
 	if cached, found := c.statements.Get(sql); found {
 		c.current = cached
 		return "", nil
@@ -55,7 +54,11 @@ func (c *connection) prepare(sql string, keyword keyword) (tail string, err erro
 	if isCacheable {
 		sql = strings.Clone(sql) // sql may be part of a large request buffer
 	}
-	statement := &preparedStatement{keyword: keyword, hasEmptyString: actsWhenCompiled && hasEmptyString(sql)}
+	statement := &preparedStatement{
+		keyword:        keyword,
+		hasEmptyString: actsWhenCompiled && hasEmptyString(sql),
+		isDescribed:    isDescribed,
+	}
 	c.current = statement
 	if statement.sqlite, tail, err = c.compile(sql); err != nil {
 		return "", explainCompileError(sql, err)
@@ -75,7 +78,7 @@ func (c *connection) prepare(sql string, keyword keyword) (tail string, err erro
 func (c *connection) updateSchemaFor(sql string) error {
 	name := parsePragmaName(sql)
 	switch policy := pragmaPolicies[name]; {
-	case policy == pragmaConnection || policy == pragmaIgnored:
+	case policy == pragmaSetting || policy == pragmaConnection || policy == pragmaIgnored:
 		return nil // a read would start the snapshot of a deferred transaction
 	case name == "integrity_check" || name == "quick_check":
 		// FTS5 checks its index against a cached structure that it does not
@@ -109,7 +112,7 @@ func (p *preparedStatement) inspect(sql string) {
 	p.changesRows = p.keyword == keywordChange || p.keyword == keywordWith && !p.isReadOnly
 	if p.changesRows {
 		verb := findVerb(sql)
-		p.isInsert = verb == "insert" || verb == "replace"
+		p.isInsert = isWord(verb, "insert") || isWord(verb, "replace")
 	}
 	p.parameterNames = make([]string, p.sqlite.BindCount())
 	for index := range p.parameterNames {
@@ -193,7 +196,7 @@ func finalizeStatement(statement *sqlite3.Stmt) {
 
 // run runs the current statement and resets it.
 func (c *connection) run(output RowWriter) error {
-	statement := c.current
+	statement, wasWriting := c.current, c.files.main.transaction != nil
 	err := c.files.watchdog.runWatched(c.getContext(), func() error { return statement.writeRows(output) })
 	if err == nil {
 		return statement.sqlite.Reset()
@@ -202,7 +205,9 @@ func (c *connection) run(output RowWriter) error {
 	// would keep its changes. Roll the transaction back, as SQLite does for any other interrupted write.
 	c.isAborting = statement.isWrite() && (statement.sqlite.Busy() || errors.Is(err, sqlite3.INTERRUPT))
 	_ = statement.sqlite.Reset() // repeats err, or reports the rollback
-	if c.isAborting && !c.sqlite.GetAutocommit() {
+	// A RELEASE whose commit fails discards the changes, but SQLite leaves the transaction open.
+	hasLostChanges := wasWriting && c.files.main.transaction == nil
+	if (c.isAborting || hasLostChanges) && !c.sqlite.GetAutocommit() {
 		_ = c.executeInternal("ROLLBACK") // a failure discards the connection, which rolls back too
 	}
 	c.isAborting = false
@@ -217,7 +222,7 @@ func (c *connection) finishStatement() {
 		finalizeStatement(statement.sqlite)
 	}
 	c.isolateState()
-	c.current, c.files.cause = nil, nil
+	c.current, c.files.cause, c.commitError = nil, nil, nil
 	c.sqlite.SetInterrupt(context.Background())
 	c.files.main.unpinView()
 }

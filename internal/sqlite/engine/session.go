@@ -31,13 +31,14 @@ type Session struct {
 	running         pollingContext // of the running statement
 	queryTimeout    time.Duration  // of the latest statement
 	admitted        admission
-	neededAdmission admission // by the current statement
+	neededAdmission admission         // by the current statement
+	settings        map[string]string // values by pragma name
 	counters        changeCounters
 	transaction     transactionState
+	failure         transactionFailure
 	idleTimer       *time.Timer
 	unconfirmed     observations
 	hasCommitted    bool
-	hasUnusedPragma bool // see HasUnusedForeignKeysPragma
 }
 
 // transactionState describes an explicit transaction. The zero value is autocommit mode.
@@ -49,8 +50,8 @@ type transactionState struct {
 	isReadOnly   bool
 	deadline     time.Time
 	idleDeadline time.Time
-	// hasIgnoredPragma means that SQLite ignored PRAGMA foreign_keys=OFF, as it does in any transaction.
-	hasIgnoredPragma bool
+	// orphanCounts has the number of orphans that each dropped parent table had before its drop.
+	orphanCounts map[string]int
 	// hasRefusedWrite is set if the gate refused a statement after it had admitted deletions, which must not commit alone.
 	hasRefusedWrite bool
 }
@@ -73,6 +74,7 @@ func (s *Session) Confirm(ctx context.Context) error {
 	s.mutex.Lock()
 	seen := s.unconfirmed
 	s.unconfirmed = observations{}
+	s.failure.markReported()
 	s.mutex.Unlock()
 	if !seen.hasRead {
 		return nil
@@ -135,9 +137,11 @@ func (s *Session) closeLocked(reason error) {
 		return
 	}
 	s.closedError = reason
-	s.abandonUnusedPragma()
 	s.endTransaction()
 	s.releaseConnection()
+	if parked := s.takeParked(); parked != nil {
+		parked.close()
+	}
 	s.releaseWriterSlot()
 	s.database.removeSession(s)
 }
@@ -149,9 +153,18 @@ func (s *Session) interrupt() {
 }
 
 func (s *Session) releaseConnection() {
-	if c := s.connection; c != nil {
-		s.connection, c.session = nil, nil
+	c := s.connection
+	if c == nil {
+		return
+	}
+	s.connection, c.session = nil, nil
+	switch {
+	case len(s.settings) == 0:
 		s.database.releaseConnection(c, s.holdsWriterSlot)
+	case s.closedError == nil && c.isReusable():
+		s.database.pool.parkConnection(s, c)
+	default:
+		c.close()
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 )
 
 // pinConnection is a statement that gives its session a connection, and so a page cache, of its own.
-const pinConnection = "PRAGMA cache_size=500"
+const pinConnection = "PRAGMA max_page_count=1000000"
 
 func TestStatementsReportTheirTxid(t *testing.T) {
 	_, session := openWithTable(t, engine.Limits{})
@@ -101,6 +101,7 @@ func TestFailedCommitLeavesNoTrace(t *testing.T) {
 	for _, script := range []string{
 		"INSERT INTO items VALUES (9, 'lost')", "INSERT INTO items VALUES (9, 'lost') RETURNING id", "VACUUM", "DROP TABLE items",
 		"INSERT INTO search VALUES ('lost')", "CREATE TABLE other(lost)",
+		"SAVEPOINT s; INSERT INTO items VALUES (9, 'lost'); RELEASE s",
 		"BEGIN; INSERT INTO items SELECT value + 10, zeroblob(9000) FROM generate_series(1, 400); COMMIT",
 	} {
 		fixture, session := openWithTable(t, engine.Limits{})

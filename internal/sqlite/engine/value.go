@@ -57,9 +57,9 @@ type Result struct {
 	// Txid is the txid that the statement committed, or else that of the committed state it started from.
 	Txid             chain.Txid
 	AffectedRowCount int64
-	// LastInsertRowID is the session's last_insert_rowid(), which concerns the statement only if IsInsert.
-	LastInsertRowID int64
-	IsInsert        bool
+	// LastInsertRowID is the session's last_insert_rowid(), which concerns the statement only if HasInsertedRowID.
+	LastInsertRowID  int64
+	HasInsertedRowID bool
 	// RowsRead is a lower bound: SQLite counts the rows of full scans, but not those of index searches.
 	RowsRead int64
 	// RowsWritten includes the rows that triggers and foreign key actions changed.

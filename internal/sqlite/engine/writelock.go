@@ -10,7 +10,7 @@ func (s *Session) checkWritable() error {
 	if s.isReadOnly || s.transaction.isReadOnly {
 		return errReadOnly
 	}
-	return nil
+	return s.failure.checkWritable()
 }
 
 // admission is what the Gate has allowed the holder of the writer slot to do.

@@ -30,15 +30,6 @@ test("generate and migrate create the tables", async () => {
   project.replaceText("schema.js", "name: text()", "name: text().notNull()");
 });
 
-test("push refuses to rebuild the parent table", async () => {
-  const { status, output } = project.runProgram("drizzle-kit", "push", "--force");
-  assert.match(output, /PRAGMA foreign_keys=OFF has no effect/);
-  assert.doesNotMatch(output, /Changes applied/);
-  assert.notEqual(status, 0);
-  await requireAllRows();
-  assert.equal(await isNameRequired(), false);
-});
-
 test("push with the turso dialect explains ALTER COLUMN", async () => {
   project.replaceText("drizzle.config.ts", '"sqlite"', '"turso"');
   const { output } = project.runProgram("drizzle-kit", "push", "--force"); // exits with 0 after any SQL error
@@ -53,6 +44,16 @@ test("generate and migrate rebuild the parent table and keep every row", async (
   project.requireSuccess("drizzle-kit", "migrate");
   assert.equal(await isNameRequired(), true);
   await requireAllRows();
+});
+
+test("push rebuilds the parent table and keeps every row", async () => {
+  project.replaceText("schema.js", "name: text().notNull()", "name: text()");
+  project.requireSuccess("drizzle-kit", "push", "--force");
+  assert.equal(await isNameRequired(), false);
+  await requireAllRows();
+});
+
+test("foreign keys still cascade", async () => {
   await database.delete(users).where(eq(users.id, 1));
   assert.deepEqual(await database.select().from(posts), [{ id: 2, authorId: 2, editorId: null }]);
 });

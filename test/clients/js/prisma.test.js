@@ -46,12 +46,10 @@ test("migrate deploy rebuilds the parent table and keeps every row", async () =>
   await requireAllRows();
 });
 
-test("db push refuses to rebuild the parent table", async () => {
+test("db push rebuilds the parent table and keeps every row", async () => {
   project.replaceText("schema.prisma", "name  String", "name  String?");
-  const { status, output } = project.runProgram("prisma", "db", "push", "--skip-generate");
-  assert.match(output, /PRAGMA foreign_keys=OFF has no effect/);
-  assert.notEqual(status, 0);
-  assert.equal(await isNameRequired(), true);
+  project.requireSuccess("prisma", "db", "push", "--skip-generate");
+  assert.equal(await isNameRequired(), false);
   await requireAllRows();
 });
 
