@@ -38,7 +38,7 @@ func (e *execution) withBuffers(ctx context.Context, rangeCount int, use func(bu
 	imageSize := max(1, e.getRangeSize(0, max(e.generation.Base.PageCount, e.target.PageCount)))
 	workerCount := max(1, min(e.options.Concurrency, rangeCount, chunkMemoryLimit/chunkSize))
 	imageCount := max(min(workerCount, minImageCount), workerCount/workersPerImage)
-	imagesSize, logSize := imageCount*imageSize, e.estimateLogSize()
+	imagesSize, logSize := imageCount*imageSize, estimateLogSize(e.steps)
 	totalSize := imagesSize + workerCount*chunkSize
 
 	memoryBytes := int64(totalSize) + min(2*logSize, patchMemoryLimit) + min(logSize, logReadAheadBytes)
@@ -60,9 +60,9 @@ func (e *execution) withBuffers(ctx context.Context, rangeCount int, use func(bu
 	return use(allocated)
 }
 
-// estimateLogSize returns the uncompressed size in bytes of the sections and pieces of the steps.
-func (p *plan) estimateLogSize() (size int64) {
-	for _, current := range p.steps {
+// estimateLogSize returns the uncompressed size in bytes of the sections and pieces of steps.
+func estimateLogSize(steps []step) (size int64) {
+	for _, current := range steps {
 		switch {
 		case current.segment == nil:
 			size += current.piece.Size * pieceCompressionRatio

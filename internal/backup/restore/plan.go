@@ -9,7 +9,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
-	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
 // plan is a snapshot and the steps that lead from it to a target txid.
@@ -128,19 +127,4 @@ func (p *planner) prependSteps(ctx context.Context, v *view, after, through chai
 		}
 	}
 	return append(steps, later...), nil
-}
-
-// planSource plans the base of a fork's first generation in the fork's source, followed by later.
-func (p *planner) planSource(ctx context.Context, fork *view, generation manifest.Generation, later []step) (*plan, error) {
-	parent := generation.Parent
-	var result *plan
-	source, err := catalog.ReadManifest(ctx, fork.store, parent.Tenant)
-	if err == nil {
-		result, err = p.planPath(ctx, newView(fork.store, source.Manifest, nil), parent.Txid)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("generation %s starts from txid %d of tenant %q: %w", generation.ID, parent.Txid, parent.TenantName, err)
-	}
-	result.steps = slices.Concat(result.steps, later)
-	return result, nil
 }

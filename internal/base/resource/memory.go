@@ -11,12 +11,12 @@ import (
 
 const runtimeLimitInterval = 100 * time.Millisecond
 
-// MemoryPlan divides a machine's memory. A quarter remains for garbage, connections and the kernel.
+// MemoryPlan divides a machine's memory. The rest remains for garbage, connections and the kernel.
 type MemoryPlan struct {
 	// RequestBytes is the capacity of Account.Memory: requests, responses, streams and the SQLite heaps in use.
 	RequestBytes int64
 	// The users of the other parts wait or evict at their limit, instead of refusing work.
-	IdleHeapBytes, DirtyPageBytes, RestoreBytes int64
+	IdleHeapBytes, DirtyPageBytes, RestoreBytes, BlockCacheBytes int64
 }
 
 // PlanMemory returns the division of the machine's memory.
@@ -26,8 +26,9 @@ func (c Capacities) PlanMemory() MemoryPlan {
 		RequestBytes:  3 * eighth,
 		IdleHeapBytes: eighth,
 		// More dirty pages only lengthen the replay after a crash, and more restores only share the same bandwidth.
-		DirtyPageBytes: min(eighth, 512<<20),
-		RestoreBytes:   min(eighth, 560<<20),
+		DirtyPageBytes:  min(eighth, 512<<20),
+		RestoreBytes:    min(eighth, 560<<20),
+		BlockCacheBytes: min(eighth/2, 1<<30),
 	}
 }
 

@@ -1,0 +1,82 @@
+package restore
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math/bits"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/segmentstore"
+)
+
+// minListableBytes is the size of txid-major history that ListChangedPages reads however small the database is.
+const minListableBytes = 4 << 20
+
+// ListChangedPages returns, ascending, the pages that the transactions after txid after, up to through, have
+// patched. A truncation patches no page. It returns ErrNeedsFullRestore if that history is incomplete, or
+// if reading it would cost more than comparing every page.
+func (r *Reader) ListChangedPages(ctx context.Context, after, through chain.Txid) (iter.Seq[uint32], error) {
+	if _, hasGap := r.Manifest().FindGap(after, through); hasGap {
+		return nil, ErrNeedsFullRestore
+	}
+	var changed pageBitmap
+	err := r.runWithReload(ctx, &damageSet{}, func(current *view) error {
+		return current.addChangedPages(ctx, after, through, &changed)
+	})
+	if failure.IsDamage(err) {
+		return nil, fmt.Errorf("%w: %s", ErrNeedsFullRestore, err.Error())
+	} else if err != nil {
+		return nil, r.describeError(fmt.Sprintf("list the pages of txids %d to %d", after+1, through), err)
+	}
+	return changed.visitPages, nil
+}
+
+func (v *view) addChangedPages(ctx context.Context, after, through chain.Txid, changed *pageBitmap) error {
+	steps, err := v.listSteps(ctx, after, through)
+	if err != nil {
+		return err
+	}
+	databaseBytes := int64(v.manifest.Compacted.PageCount) * int64(v.manifest.PageSize)
+	if estimateLogSize(steps) > max(databaseBytes, minListableBytes) {
+		return ErrNeedsFullRestore
+	}
+	for batch, err := range readSteps(ctx, v.store, steps) {
+		if err != nil {
+			return err
+		}
+		for _, record := range batch.Records {
+			for _, pagePatch := range record.Patches {
+				changed.addPage(pagePatch.Page)
+			}
+		}
+	}
+	return nil
+}
+
+// readSteps yields the records of steps that are not layers.
+func readSteps(ctx context.Context, store objectstore.Store, steps []step) iter.Seq2[segmentstore.Batch, error] {
+	options := segmentstore.ReadOptions{Concurrency: maxLogConcurrency}
+	return readSpans(ctx, store, steps, listStepSpans(ctx, store, steps, nil), options)
+}
+
+type pageBitmap []uint64
+
+func (b *pageBitmap) addPage(page uint32) {
+	if missingCount := int(page/64) + 1 - len(*b); missingCount > 0 {
+		*b = append(*b, make([]uint64, missingCount)...)
+	}
+	(*b)[page/64] |= 1 << (page % 64)
+}
+
+func (b *pageBitmap) visitPages(visit func(uint32) bool) {
+	for index, word := range *b {
+		for ; word != 0; word &= word - 1 {
+			if !visit(uint32(index*64 + bits.TrailingZeros64(word))) {
+				return
+			}
+		}
+	}
+}

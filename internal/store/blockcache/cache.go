@@ -1,0 +1,203 @@
+// Package blockcache keeps decoded parts of immutable objects in bounded memory, and merges concurrent misses.
+package blockcache
+
+import (
+	"container/list"
+	"context"
+	"sync"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+)
+
+// entryOverheadBytes approximates the memory of an entry and its key.
+const entryOverheadBytes = 384
+
+// Kind selects the eviction order of an entry.
+type Kind uint8
+
+// Every read needs all Index entries of its database, so a scan of Block entries never evicts them.
+const (
+	Block Kind = iota
+	Index
+	kindCount
+)
+
+// Key identifies a value that never changes.
+type Key struct {
+	Kind Kind
+	// Object is an object's key, and Part distinguishes the values that are derived from it.
+	Object string
+	Part   int64
+}
+
+type entry struct {
+	key Key
+	// loaded is closed once the load has ended. The entry then has a value, or has left the cache.
+	loaded    chan struct{}
+	value     any
+	sizeBytes int64
+	element   *list.Element // nil until the entry has a value
+	// sharedErr is a failure of the load that every waiter would meet too.
+	sharedErr error
+}
+
+// Stats describes a Cache. A request that joins a running load is a hit.
+type Stats struct {
+	SizeBytes, CapacityBytes int64
+	HitCount, MissCount      uint64
+}
+
+// Cache evicts the least recently used entry. It is safe for concurrent use. Callers must not modify a value.
+type Cache struct {
+	mutex     sync.Mutex
+	entries   map[Key]*entry
+	recency   [kindCount]list.List
+	sizeBytes [kindCount]int64
+	stats     Stats
+}
+
+// New returns an empty Cache.
+func New(capacityBytes int64) *Cache {
+	return &Cache{entries: map[Key]*entry{}, stats: Stats{CapacityBytes: capacityBytes}}
+}
+
+// GetIndexCapacity returns the bytes that Index entries may always use.
+func (c *Cache) GetIndexCapacity() int64 { return c.stats.CapacityBytes - c.GetBlockCapacity() }
+
+// GetBlockCapacity returns the bytes that Block entries may always use.
+func (c *Cache) GetBlockCapacity() int64 { return c.stats.CapacityBytes / 4 }
+
+// GetStats returns the current size and the counts so far.
+func (c *Cache) GetStats() Stats {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.stats
+}
+
+// Peek returns the value of key if it is loaded.
+func Peek[V any](c *Cache, key Key) (value V, ok bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if found := c.entries[key]; found != nil && found.element != nil {
+		return found.value.(V), true
+	}
+	return value, false
+}
+
+// Add stores a value that the caller already has, unless key is present or being loaded.
+func (c *Cache) Add(key Key, value any, sizeBytes int64) {
+	if entries, missing := c.acquireEntries([]Key{key}); len(missing) > 0 {
+		c.storeValue(entries[0], value, sizeBytes)
+	}
+}
+
+// Load is LoadAll for one key.
+func Load[V any](ctx context.Context, c *Cache, key Key, load func() (_ V, sizeBytes int64, _ error)) (V, error) {
+	values, err := LoadAll(ctx, c, []Key{key}, func(_ []int, store StoreFunc[V]) error {
+		value, sizeBytes, err := load()
+		if err == nil {
+			store(0, value, sizeBytes)
+		}
+		return err
+	})
+	return values[0], err
+}
+
+// StoreFunc receives the value of the key at keyIndex. Calls for different keys may be concurrent.
+type StoreFunc[V any] func(keyIndex int, value V, sizeBytes int64)
+
+// LoadAll returns the value of each key. It calls load with the indexes of the keys that no other
+// call is loading. Unless load fails, it must store each of them once. Errors are not cached.
+func LoadAll[V any](
+	ctx context.Context, c *Cache, keys []Key, load func(missing []int, store StoreFunc[V]) error,
+) ([]V, error) {
+	values := make([]V, len(keys))
+	entries, missing := c.acquireEntries(keys)
+	if len(missing) > 0 {
+		// It loads before it waits, so two calls never wait for each other.
+		err := c.runLoad(ctx, entries, missing, func() error {
+			return load(missing, func(index int, value V, sizeBytes int64) { c.storeValue(entries[index], value, sizeBytes) })
+		})
+		if err != nil {
+			return values, err
+		}
+	}
+	for index, current := range entries {
+		select {
+		case <-current.loaded:
+		case <-ctx.Done():
+			return values, ctx.Err()
+		}
+		switch {
+		case current.sharedErr != nil:
+			return values, current.sharedErr
+		case current.element == nil:
+			return LoadAll(ctx, c, keys, load)
+		}
+		values[index] = current.value.(V)
+	}
+	return values, nil
+}
+
+// acquireEntries returns an entry for each key, and the indexes of those that the caller must load.
+func (c *Cache) acquireEntries(keys []Key) (entries []*entry, missing []int) {
+	entries = make([]*entry, len(keys))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, key := range keys {
+		found := c.entries[key]
+		if found == nil {
+			found = &entry{key: key, loaded: make(chan struct{})}
+			c.entries[key], missing = found, append(missing, index)
+		} else if found.element != nil {
+			c.recency[key.Kind].MoveToFront(found.element)
+		}
+		entries[index] = found
+	}
+	c.stats.MissCount += uint64(len(missing))
+	c.stats.HitCount += uint64(len(keys) - len(missing))
+	return entries, missing
+}
+
+// runLoad removes the entries that load leaves without a value, also if it panics.
+func (c *Cache) runLoad(ctx context.Context, entries []*entry, missing []int, load func() error) (err error) {
+	defer func() {
+		// Damage may concern only another key of the same load.
+		isShared := err != nil && ctx.Err() == nil && !failure.IsDamage(err)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		for _, index := range missing {
+			if current := entries[index]; current.element == nil {
+				if isShared {
+					current.sharedErr = err
+				}
+				delete(c.entries, current.key)
+				close(current.loaded)
+			}
+		}
+	}()
+	return load()
+}
+
+func (c *Cache) storeValue(current *entry, value any, sizeBytes int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	current.value, current.sizeBytes = value, sizeBytes+entryOverheadBytes
+	current.element = c.recency[current.key.Kind].PushFront(current)
+	c.addSize(current.key.Kind, current.sizeBytes)
+	close(current.loaded)
+	for c.stats.SizeBytes > c.stats.CapacityBytes {
+		kind := Block
+		if c.sizeBytes[Index] > c.GetIndexCapacity() {
+			kind = Index
+		}
+		oldest := c.recency[kind].Remove(c.recency[kind].Back()).(*entry)
+		delete(c.entries, oldest.key)
+		c.addSize(kind, -oldest.sizeBytes)
+	}
+}
+
+func (c *Cache) addSize(kind Kind, sizeBytes int64) {
+	c.sizeBytes[kind] += sizeBytes
+	c.stats.SizeBytes += sizeBytes
+}
