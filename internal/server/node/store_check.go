@@ -26,7 +26,8 @@ func (b *storeBinding) newWrongStoreError(format string, arguments ...any) error
 	if url := b.getState().StoreURL; url != "" && url != b.settings.StoreURL {
 		previous = ", and was " + url
 	}
-	return fmt.Errorf("%w: %s; store_url is %s%s. Nothing in %s was changed: correct store_url, or use an empty data_dir",
+	return fmt.Errorf("%w: %s; store_url is %s%s. Nothing in %s was changed. Keep it, since it may hold the only "+
+		"copy of its tenants, and correct store_url or put the store's objects back",
 		errWrongStore, fmt.Sprintf(format, arguments...), b.settings.StoreURL, previous, b.settings.DataDir)
 }
 
