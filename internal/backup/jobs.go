@@ -29,6 +29,7 @@ const (
 	jobSweepOrphans
 	jobReleasePins
 	jobAudit
+	jobAuditAfterLoss
 	jobSample
 	jobScrub
 )
@@ -128,6 +129,7 @@ func (w *workers) defineJobs() []scheduler.Job {
 		jobSweepOrphans:    define("sweep orphans", segment, locks.rewrite, w.sweeper.FindSweepTime, w.sweeper.SweepOrphans),
 		jobReleasePins:     define("release pins", database, nil, w.pins.FindCheckTime, w.pins.ReleasePins),
 		jobAudit:           define("audit objects", metadata, nil, w.verifier.FindAuditTime, w.verifier.RunAudit),
+		jobAuditAfterLoss:  define("audit after loss", metadata, nil, w.verifier.FindLossAuditTime, w.verifier.RunLossAudit),
 		jobSample:          define("verify restores", database, locks.verification, w.verifier.FindSampleTime, w.verifier.RunSamples),
 		jobScrub:           define("scrub objects", database, locks.verification, w.verifier.FindScrubTime, w.verifier.RunScrub),
 	}

@@ -82,7 +82,8 @@ func (n *node) startIncarnation() {
 	n.running.Go(func() { _ = service.Run(ctx) })
 	n.running.Go(func() {
 		// These tests span months, in which heartbeat packs would be most of the work.
-		_ = writer.Run(ctx, log, stream.Options{GCGrace: n.options.GCGrace, HeartbeatInterval: 1e5 * time.Hour, OnPublished: service.NotifyPublished})
+		_ = writer.Run(ctx, log, stream.Options{GCGrace: n.options.GCGrace, HeartbeatInterval: 1e5 * time.Hour, OnPublished: service.NotifyPublished,
+			OnIndexLost: service.NotifyIndexLost})
 	})
 }
 

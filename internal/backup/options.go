@@ -66,6 +66,8 @@ type Options struct {
 	GCGrace time.Duration
 	// VerifyInterval is the period of restore verification. The default is 24 h.
 	VerifyInterval time.Duration
+	// IndexAuditInterval makes the stream index be checked more often than a tenant's objects.
+	IndexAuditInterval time.Duration
 	// CompactionInterval is the mean age at which a tail is compacted. The default is 5 min.
 	CompactionInterval time.Duration
 	// CompactionBytes is the size at which a tail is compacted. The default is 16 MiB.

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"bilberry.dev/bilberry/internal/backup/commit"
@@ -31,15 +32,24 @@ func (t *Tenant) runExplicit(ctx context.Context, lock scheduler.Lock, work func
 		return cmp.Or(commit.CheckNotExpired(m), m.CheckUnderstood())
 	}
 	t.planner.Preempt(lock)
-	err := lock.Run(ctx, func() error { return work(ctx) })
+	err := t.confirmDamage(ctx, lock.Run(ctx, func() error { return work(ctx) }))
 	if err != nil && !t.committer.IsOwnerOf(t.Manifest()) {
 		return t.committer.NewNotOwnerError() // The new owner repeats the work.
 	}
 	if err != nil && t.tasks.Context().Err() != nil {
 		return failure.Errorf(failure.Unavailable, "tenant %s left this node during the request: %w", t.resources.ID, err)
 	}
-	t.verifyIfDamage(err)
 	return err
+}
+
+// readArchives repeats read if it met damage and the archives have changed, since it holds no lock on them.
+func readArchives[T any](ctx context.Context, t *Tenant, read func(*manifest.Manifest) (T, error)) (T, error) {
+	for {
+		m := t.Manifest()
+		if result, err := read(m); !failure.IsDamage(err) || slices.Equal(m.Archives, t.Manifest().Archives) {
+			return result, t.confirmDamage(ctx, err)
+		}
+	}
 }
 
 // Compact returns once everything that was published before the call is in top-level segments.
@@ -127,14 +137,16 @@ func (t *Tenant) Pin(
 
 // FindParent returns the parent link of a fork at position, without pinning it.
 func (t *Tenant) FindParent(ctx context.Context, position chain.Position) (manifest.Parent, error) {
-	return t.pins.FindParent(ctx, t.Manifest(), position)
+	return readArchives(ctx, t, func(m *manifest.Manifest) (manifest.Parent, error) {
+		return t.pins.FindParent(ctx, m, position)
+	})
 }
 
 // ListGenerations returns every retained generation with its segments, oldest first. Callers must not modify them.
 func (t *Tenant) ListGenerations(ctx context.Context) ([]manifest.Generation, error) {
-	generations, err := catalog.ReadGenerations(ctx, t.resources.Store, t.Manifest())
-	t.verifyIfDamage(err)
-	return generations, err
+	return readArchives(ctx, t, func(m *manifest.Manifest) ([]manifest.Generation, error) {
+		return catalog.ReadGenerations(ctx, t.resources.Store, m)
+	})
 }
 
 // GetRetention returns the period for which each point stays restorable, or zero if it is unknown and nothing expires.

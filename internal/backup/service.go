@@ -11,6 +11,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -69,7 +70,7 @@ func (s *Service) Run(ctx context.Context) error {
 	for _, tenant := range s.listTenants() {
 		tenant.planner.Wake(0)
 	}
-	for contextutil.Sleep(ctx, s.schedule.Audit) {
+	for contextutil.Sleep(ctx, min(cmp.Or(s.options.IndexAuditInterval, s.schedule.Audit), s.schedule.Audit)) {
 		if err := s.options.Stream.HealIndex(ctx); err != nil && ctx.Err() == nil {
 			slog.Warn("stream index audit failed", "error", err)
 		}
@@ -91,6 +92,24 @@ func (s *Service) NotifyPublished(id chain.TenantID) {
 	if tenant != nil {
 		tenant.planner.Wake(min(scheduler.MinPeriod, s.options.CompactionInterval/2))
 	}
+}
+
+// NotifyIndexLost is the stream writer's OnIndexLost callback. Whatever destroyed the index may have destroyed
+// other objects, so each tenant is unprotected until its own are checked. It does not block.
+func (s *Service) NotifyIndexLost() {
+	for _, tenant := range s.listTenants() {
+		tenant.withdrawProtection()
+	}
+}
+
+// CountUnprotectedTenants returns the number of tenants whose latest commit is not known to be restorable.
+func (s *Service) CountUnprotectedTenants() (count int) {
+	for _, tenant := range s.listTenants() {
+		if !tenant.Status().Protected && !tenant.Manifest().IsDeleted() {
+			count++
+		}
+	}
+	return count
 }
 
 // ReduceLog compacts every published tail now, because the node log is near its limit.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 
 	"bilberry.dev/bilberry/internal/backup/commit"
@@ -107,15 +108,28 @@ func (t *Tenant) RetryRepair() {
 	}
 }
 
-func (t *Tenant) reportJobFailure(jobName string, err error) {
-	t.resources.NewLogger().Warn("backup job failed and will be retried", "job", jobName, "error", err)
-	t.resources.Counters.FailedJobs.Add(1)
-	t.verifyIfDamage(err)
+func (t *Tenant) reportJobFailure(ctx context.Context, jobName string, err error) {
+	if err = t.confirmDamage(ctx, err); t.committer.IsOwnerOf(t.Manifest()) {
+		t.resources.NewLogger().Warn("backup job failed and will be retried", "job", jobName, "error", err)
+		t.resources.Counters.FailedJobs.Add(1)
+	}
 }
 
-func (t *Tenant) verifyIfDamage(err error) {
-	if failure.IsDamage(err) {
-		t.RequestVerification()
+// confirmDamage returns err, and requests a verification if that is damage. It first reloads the manifest: a former
+// owner's copy references objects that the new owner has collected, and the result is then failure.NotOwner.
+func (t *Tenant) confirmDamage(ctx context.Context, err error) error {
+	if !failure.IsDamage(err) {
+		return err
+	}
+	defer t.RequestVerification()
+	return cmp.Or(t.committer.ConfirmOwnership(ctx), err)
+}
+
+// withdrawProtection follows the loss of both copies of a record, which rarely happens to that record alone.
+func (t *Tenant) withdrawProtection() {
+	if isJobAllowed(jobAuditAfterLoss, t.Manifest()) {
+		t.position.Suspend()
+		t.planner.Wake(0)
 	}
 }
 
@@ -148,5 +162,7 @@ func (o manifestObserver) OnManifest(previous, current *manifest.Manifest, origi
 }
 
 func (o manifestObserver) OnUnresolvedSwap() { o.tenant.planner.Wake(0) }
+
+func (o manifestObserver) OnManifestLost() { o.tenant.withdrawProtection() }
 
 func (o manifestObserver) OnOwnershipLost() { go o.tenant.source.OnOwnershipLost() }

@@ -35,6 +35,8 @@ type Observer interface {
 	OnManifest(previous, current *manifest.Manifest, origin Origin)
 	// OnUnresolvedSwap reports a compare-and-swap that failed but may still take effect.
 	OnUnresolvedSwap()
+	// OnManifestLost reports that both stored copies of the manifest are damaged.
+	OnManifestLost()
 	// OnOwnershipLost reports that another writer has taken the manifest.
 	OnOwnershipLost()
 }
@@ -118,6 +120,14 @@ func (c *Committer) Update(ctx context.Context, change func(*manifest.Manifest) 
 // Reload reads and heals the stored manifest. It returns failure.NotOwner if that names another owner.
 func (c *Committer) Reload(ctx context.Context) error {
 	return c.lock.Run(ctx, func() error { return c.reloadManifest(ctx, nil) })
+}
+
+// ConfirmOwnership is Reload, except that it accepts a damaged manifest, which names no other owner.
+func (c *Committer) ConfirmOwnership(ctx context.Context) error {
+	if err := c.Reload(ctx); !failure.IsDamage(err) {
+		return err
+	}
+	return nil
 }
 
 // FindResolveTime is the due time of ResolveSwap.

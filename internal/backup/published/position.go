@@ -23,7 +23,11 @@ type positionState struct {
 	isFrozen bool
 	// suspect lists what the discovered damage may have made unrestorable, until its extent is recorded.
 	suspect []manifest.LostRange
+	// suspensionCount counts the calls of Suspend, and resumedCount those that a later check has answered.
+	suspensionCount, resumedCount uint64
 }
+
+func (s positionState) isSuspended() bool { return s.suspensionCount > s.resumedCount }
 
 // Get returns the published txid and the latest restorable time.
 func (p *Position) Get() (chain.Txid, chain.Time) {
@@ -48,6 +52,28 @@ func (p *Position) Unfreeze() {
 	p.state.isFrozen, p.state.suspect = false, nil
 }
 
+// Suspend stops the position, and withholds every confirmation of it, because any object may have been lost.
+func (p *Position) Suspend() {
+	p.advance() // An earlier owner or process may have reported the head.
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.state.suspensionCount++
+}
+
+// GetSuspension returns the argument for the Resume of a check that starts now.
+func (p *Position) GetSuspension() (suspensionCount uint64, isSuspended bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.state.suspensionCount, p.state.isSuspended()
+}
+
+// Resume ends the first suspensionCount suspensions.
+func (p *Position) Resume(suspensionCount uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.state.resumedCount = max(p.state.resumedCount, suspensionCount)
+}
+
 // advance returns the new state and the manifest that belongs to it.
 func (p *Position) advance() (positionState, *manifest.Manifest) {
 	head := p.Chain.FindHead(p.Chain.Committer.Manifest())
@@ -57,7 +83,7 @@ func (p *Position) advance() (positionState, *manifest.Manifest) {
 	state, m := &p.state, p.Chain.Committer.Manifest()
 	if m.Hold != nil {
 		state.txid, state.time = max(state.txid, m.Hold.Txid), max(state.time, m.Hold.Time)
-	} else if !state.isFrozen {
+	} else if !state.isFrozen && !state.isSuspended() {
 		state.txid, state.time = max(state.txid, head.Position.Txid), max(state.time, head.ClosedTime)
 	}
 	return *state, m

@@ -31,7 +31,7 @@ func (p *Position) Status() Status {
 	_, isLost := m.FindLostRange(state.txid)
 	status := Status{
 		BackupTxid: state.txid, BackupTime: state.time, VerifiedAt: m.Verification.VerifiedAt,
-		Protected:  m.Protection() == manifest.Protected && !state.isFrozen && !isLost,
+		Protected:  m.Protection() == manifest.Protected && !state.isFrozen && !state.isSuspended() && !isLost,
 		Restorable: listRestorable(m, state), Lost: listLost(m),
 	}
 	for _, generation := range m.Generations {
@@ -46,7 +46,7 @@ func (p *Position) Status() Status {
 // If it is lost and no repair is possible, the error names the damaged object.
 func (p *Position) IsRestorable(txid chain.Txid) (bool, error) {
 	state, m := p.advance()
-	if state.txid < txid {
+	if state.txid < txid || (state.isSuspended() && !m.IsExpired()) {
 		return false, nil
 	}
 	if lost, ok := m.FindLostRange(state.txid); ok && m.Protection() == manifest.Unrepairable {

@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -49,9 +50,20 @@ func (h *RecordHealer) healManifest(ctx context.Context, healed verify.Findings)
 		return err
 	}
 	if len(healed) > 0 || len(stored.Degraded) > 0 || stored.Revision != revision {
-		return h.Committer.Reload(ctx)
+		return h.reloadManifest(ctx)
 	}
 	return nil
+}
+
+// reloadManifest also heals the stream index if it has to: that is the proof of ownership for a lost manifest.
+func (h *RecordHealer) reloadManifest(ctx context.Context) error {
+	if err := h.Committer.Reload(ctx); !stream.IsIndexLost(err) {
+		return err
+	}
+	if err := h.Index.HealIndex(ctx); err != nil {
+		return err
+	}
+	return h.Committer.Reload(ctx)
 }
 
 func (h *RecordHealer) healName(ctx context.Context, healed verify.Findings) error {

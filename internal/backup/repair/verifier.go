@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/backup/commit"
+	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/generation"
 	"bilberry.dev/bilberry/internal/backup/resources"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
@@ -55,6 +56,8 @@ type Verifier struct {
 
 	// repairCount counts the repairs that have started.
 	repairCount atomic.Uint64
+	// auditedSuspensionCount counts the suspensions of the position that precede the last RunLossAudit.
+	auditedSuspensionCount atomic.Uint64
 
 	lastAuditDuration atomic.Int64
 }
@@ -68,16 +71,68 @@ func (v *Verifier) FindAuditTime(m *manifest.Manifest, lastRun chain.Time) chain
 // RunAudit checks that every referenced object exists. It writes nothing unless one is damaged.
 func (v *Verifier) RunAudit(ctx context.Context) error {
 	defer func(startTime time.Time) { v.lastAuditDuration.Store(int64(time.Since(startTime))) }(time.Now())
+	_, err := v.auditObjects(ctx)
+	return err
+}
+
+// auditObjects requests a scrub if it finds damage.
+func (v *Verifier) auditObjects(ctx context.Context) (hasDamage bool, err error) {
 	healed := verify.Findings{}
-	if err := scrub.RunChecks(ctx, healed, v.Healer.healManifest, v.Healer.healName); err != nil {
-		return err
+	recordErr := scrub.RunChecks(ctx, healed, v.Healer.healManifest, v.Healer.healName)
+	if err := v.checkOwnership(ctx); err != nil {
+		return false, err
 	}
 	v.countDamage(healed)
-	hasDamage, err := v.Scrubber.AuditObjects(ctx)
-	if hasDamage {
+	if hasDamage, err = v.Scrubber.AuditObjects(ctx); hasDamage {
 		v.RequestScrub()
 	}
-	return err
+	return hasDamage, cmp.Or(err, v.reportRecordError(ctx, recordErr))
+}
+
+// checkOwnership returns the only errors of a record's check that also end the check of the data.
+func (v *Verifier) checkOwnership(ctx context.Context) error {
+	if !v.Committer.IsOwnerOf(v.Committer.Manifest()) {
+		return v.Committer.NewNotOwnerError()
+	}
+	return ctx.Err()
+}
+
+// reportRecordError returns err to a client. A job only logs it, since its retry would read all data again.
+func (v *Verifier) reportRecordError(ctx context.Context, err error) error {
+	if err == nil || scheduler.IsExplicit(ctx) {
+		return err
+	}
+	v.Tenant.NewLogger().Warn("a record could not be checked, and is checked again at the next audit", "error", err)
+	v.Tenant.Counters.FailedJobs.Add(1)
+	return nil
+}
+
+// FindLossAuditTime is the due time of RunLossAudit.
+func (v *Verifier) FindLossAuditTime(*manifest.Manifest, chain.Time) chain.Time {
+	suspensionCount, isSuspended := v.Repairer.Position.GetSuspension()
+	return scheduler.ScheduleIf(isSuspended && suspensionCount > v.auditedSuspensionCount.Load(), scheduler.Immediately)
+}
+
+// RunLossAudit ends the suspension of the position, unless it finds damage. The scrub that it requests then does.
+func (v *Verifier) RunLossAudit(ctx context.Context) error {
+	suspensionCount, _ := v.Repairer.Position.GetSuspension()
+	if err := v.Healer.reloadManifest(ctx); err != nil {
+		return err
+	}
+	hasDamage, err := v.auditObjects(ctx)
+	if err != nil {
+		return err
+	}
+	if !hasDamage {
+		// Writing the tail from the log takes fewer requests than checking each of its packs.
+		err := v.Repairer.Compactor.CompactTail(ctx, v.Repairer.Chain.GetHeadTxid(), compaction.ReturnDamage)
+		if err != nil {
+			return err
+		}
+		v.Repairer.Position.Resume(suspensionCount)
+	}
+	v.auditedSuspensionCount.Store(suspensionCount)
+	return nil
 }
 
 // FindSampleTime is the due time of RunSamples. It skips the runs that coincide with a scrub, which includes them.
@@ -124,8 +179,19 @@ func (v *Verifier) RunScrub(ctx context.Context) error {
 func (v *Verifier) CheckEveryObject(
 	ctx context.Context, scan *Scan, suspectTxids ...chain.Txid,
 ) (verify.Findings, error) {
-	all, isExplicit := verify.Findings{}, scheduler.IsExplicit(ctx)
-	err := scrub.RunChecks(ctx, all, v.Healer.healManifest, v.Healer.healName, v.Healer.healIndex)
+	all := verify.Findings{}
+	recordErr := scrub.RunChecks(ctx, all, v.Healer.healManifest, v.Healer.healName, v.Healer.healIndex)
+	if err := v.checkData(ctx, all, scan, suspectTxids); err != nil {
+		return nil, err
+	}
+	return all, v.reportRecordError(ctx, recordErr)
+}
+
+// checkData is the part of CheckEveryObject that reads immutable objects. all holds the healed records, and
+// receives its findings.
+func (v *Verifier) checkData(ctx context.Context, all verify.Findings, scan *Scan, suspectTxids []chain.Txid) error {
+	isExplicit, err := scheduler.IsExplicit(ctx), v.checkOwnership(ctx)
+	suspensionCount, isSuspended := v.Repairer.Position.GetSuspension()
 	if isExplicit {
 		err = cmp.Or(err, v.Reporter.recordUnreported(ctx, all))
 		// The request has cancelled the background check. If it ended with its client, a
@@ -136,30 +202,37 @@ func (v *Verifier) CheckEveryObject(
 		defer context.AfterFunc(v.Lifetime, cancel)()
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	known, err := v.Repairer.reviewMarks(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	found := scrub.Result{Findings: verify.Findings{}}
-	if len(all)+len(known)+len(suspectTxids) > 0 || !v.waitForCleanScan(ctx, scan) {
+	if len(all)+len(known)+len(suspectTxids) > 0 || isSuspended || !v.waitForCleanScan(ctx, scan) {
 		if found, err = v.Scrubber.FindDamage(ctx, known, suspectTxids); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	// An explicit request starts a generation after any damage; a healed copy alone needs none.
 	needsRepair := len(found.Findings) > 0 || (len(all) > 0 && isExplicit) ||
 		v.Committer.Manifest().Protection() == manifest.Unrepairable
 	maps.Copy(all, found.Findings)
+	// What a former owner finds missing, its successor may have collected.
+	if len(found.Findings) > 0 && failure.CodeOf(v.Committer.Reload(ctx)) == failure.NotOwner {
+		return v.Committer.NewNotOwnerError()
+	}
 	v.countDamage(all)
 	err = v.concludeCheck(ctx, found, needsRepair)
 	maps.Copy(all, found.Findings)
-	if err != nil || found.IsPartial {
-		return all, err
+	if err != nil {
+		return err
+	}
+	if v.Repairer.Position.Resume(suspensionCount); found.IsPartial {
+		return nil
 	}
 	// This may restore a whole database, so it follows the repair that protects new commits.
-	return all, v.Repairer.recoverLostRanges(ctx)
+	return v.Repairer.recoverLostRanges(ctx)
 }
 
 func (v *Verifier) concludeCheck(ctx context.Context, found scrub.Result, needsRepair bool) (err error) {

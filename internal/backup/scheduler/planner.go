@@ -50,7 +50,7 @@ type PlannerOptions struct {
 	// IsAllowed overrides due times and requests.
 	IsAllowed func(Kind, *manifest.Manifest) bool
 	// OnFailure receives the error of a run that will be retried.
-	OnFailure func(jobName string, err error)
+	OnFailure func(ctx context.Context, jobName string, err error)
 }
 
 // Planner runs the jobs of one tenant when they are due. While idle it has one timer and no goroutine.
@@ -217,6 +217,6 @@ func (p *Planner) runJob(kind Kind) {
 		state.failureCount++
 	})
 	if err != nil && ctx.Err() == nil {
-		p.options.OnFailure(job.Name, err)
+		p.options.OnFailure(ctx, job.Name, err)
 	}
 }

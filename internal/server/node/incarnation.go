@@ -59,7 +59,10 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	}
 	current := &incarnation{writer: writer, leader: leader, backups: backup.NewService(n.newBackupOptions(writer))}
 	current.lifetime, current.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
-	current.services.Go(func() { current.cancel(writer.Run(current.lifetime, log, n.newStreamOptions(current.backups))) })
+	indexLost := contextutil.NewSignal()
+	streamOptions := n.newStreamOptions(current.backups, indexLost)
+	current.services.Go(func() { current.cancel(writer.Run(current.lifetime, log, streamOptions)) })
+	current.services.Go(func() { n.registerAfterIndexLoss(current.lifetime, indexLost) })
 	current.services.Go(func() { current.cancel(current.backups.Run(current.lifetime)) })
 	current.services.Go(func() {
 		for contextutil.Sleep(current.lifetime, bindingSaveInterval) {
@@ -104,6 +107,7 @@ func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
 		Retention:          n.config.Retention,
 		GCGrace:            max(n.config.GCGrace, time.Nanosecond),
 		VerifyInterval:     n.config.VerifyInterval,
+		IndexAuditInterval: indexAuditInterval,
 		CompactionInterval: n.config.CompactionInterval,
 		Workers:            n.config.BackgroundWorkers,
 		BytesPerSecond:     n.config.BackgroundBandwidth,
@@ -111,13 +115,17 @@ func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
 	}
 }
 
-func (n *node) newStreamOptions(backups *backup.Service) stream.Options {
+func (n *node) newStreamOptions(backups *backup.Service, indexLost contextutil.Signal) stream.Options {
 	return stream.Options{
 		Clock:        n.clock.Now,
 		PackInterval: n.config.PackInterval,
 		HedgeAfter:   cmp.Or(n.config.HedgeAfter, time.Hour), // Zero turns hedging off.
 		GCGrace:      max(n.config.GCGrace, time.Nanosecond),
 		OnPublished:  backups.NotifyPublished,
+		OnIndexLost: func() {
+			backups.NotifyIndexLost()
+			indexLost.Notify()
+		},
 		CompactedTxid: func(ctx context.Context, id chain.TenantID) (chain.Txid, error) {
 			return catalog.ReadCompactedTxid(ctx, n.store, id)
 		},

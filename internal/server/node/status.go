@@ -68,6 +68,9 @@ func (b backend) Health(ctx context.Context) adminapi.Health {
 	if health.Ready = stats.Loaded; !stats.Loaded {
 		health.Problems = append(health.Problems, "the node is loading its tenants")
 	}
+	if count := current.backups.CountUnprotectedTenants(); count > 0 {
+		health.Problems = append(health.Problems, fmt.Sprintf("the backups of %d tenants are not known to restore", count))
+	}
 	if stats.Full {
 		health.Problems = append(health.Problems, "writes are throttled or refused for lack of log or disk space")
 	}

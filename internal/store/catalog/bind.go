@@ -120,6 +120,12 @@ func (b binder) checkReplacement(ctx context.Context, bound chain.TenantID) erro
 // createBinding binds a name that has no valid copy, unless its holder shows that it is in use.
 func (b binder) createBinding(ctx context.Context) error {
 	holder, isLive, err := findLiveHolder(ctx, b.store, b.name)
+	if errors.Is(err, objectstore.ErrUnreadable) {
+		// The last record of the binding is the manifest, which only a finished binding leaves without PendingName.
+		if own, readErr := ReadManifest(ctx, b.store, b.id); readErr != nil || own.Manifest.PendingName == nil {
+			err = readErr
+		}
+	}
 	if err != nil {
 		return err
 	}
