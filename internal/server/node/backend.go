@@ -9,6 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/control/tenant"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/server/api"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
@@ -23,14 +24,29 @@ const (
 type backend struct{ *node }
 
 // apiTenant implements api.Tenant.
-type apiTenant struct{ *tenant.Tenant }
+type apiTenant struct {
+	*tenant.Tenant
+	node *node
+}
+
+func (t apiTenant) UpdateTokens(ctx context.Context, update func(*manifest.Tokens) error) error {
+	return t.node.secureChange(ctx, t.Tenant.UpdateTokens(ctx, update))
+}
+
+func (t apiTenant) SetRetention(ctx context.Context, period time.Duration) error {
+	return t.node.secureChange(ctx, t.Tenant.SetRetention(ctx, period))
+}
+
+func (t apiTenant) Delete(ctx context.Context) error {
+	return t.node.secureChange(ctx, t.Tenant.Delete(ctx))
+}
 
 func (t apiTenant) Export(ctx context.Context) (api.View, error) { return t.Tenant.Export(ctx) }
 
 func (b backend) Route(ctx context.Context, name string, refresh bool) (api.Route, error) {
 	if current := b.current.Load(); current != nil {
 		if local := current.tenants.FindByName(name); local != nil {
-			return api.Route{Local: apiTenant{local}}, nil
+			return api.Route{Local: apiTenant{local, b.node}}, nil
 		}
 	}
 	if err := b.waitUntilJoined(ctx); err != nil {
@@ -44,7 +60,7 @@ func (b backend) Route(ctx context.Context, name string, refresh bool) (api.Rout
 	if err != nil && !refresh && ctx.Err() == nil {
 		return b.Route(ctx, name, true)
 	}
-	return api.Route{Local: apiTenant{local}}, err
+	return api.Route{Local: apiTenant{local, b.node}}, err
 }
 
 // waitUntilJoined keeps a node that may have been given the wrong store from answering with its content.
@@ -84,7 +100,7 @@ func (b backend) Create(ctx context.Context, name string, options adminapi.Creat
 		return nil, err
 	}
 	created, err := manager.Create(ctx, name, options.PageSize, options.AutoVacuum)
-	return apiTenant{created}, err
+	return apiTenant{created, b.node}, err
 }
 
 func (b backend) Import(
@@ -95,7 +111,7 @@ func (b backend) Import(
 		return nil, adminapi.ImportReport{}, err
 	}
 	imported, report, err := manager.Import(ctx, name, input, options)
-	return apiTenant{imported}, report, err
+	return apiTenant{imported, b.node}, report, err
 }
 
 func (b backend) Fork(ctx context.Context, request api.ForkRequest) (api.Tenant, chain.Position, error) {
@@ -107,7 +123,7 @@ func (b backend) Fork(ctx context.Context, request api.ForkRequest) (api.Tenant,
 		Name: request.SourceName, ID: request.SourceID, Owner: request.SourceOwner, SharesLimits: request.SharesLimits,
 	}
 	fork, position, err := manager.Fork(ctx, original, tenant.NameRequest{Name: request.Name, MayReuse: request.MayReuseName}, request.Point)
-	return apiTenant{fork}, position, err
+	return apiTenant{fork, b.node}, position, err
 }
 
 func (b backend) ListTenants(

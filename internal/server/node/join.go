@@ -102,7 +102,9 @@ func (n *node) recordStreamCreation(ctx context.Context, id chain.StreamID) erro
 // saveStoreBinding records in the data directory how far the store has received the stream of writer.
 func (n *node) saveStoreBinding(writer *stream.Writer) {
 	stored, published := writer.GetMarks()
-	n.saveStreamPosition(streamPosition{Number: writer.ID().Number, Epoch: writer.Epoch(), StoredMark: stored, PublishedMark: published})
+	n.saveStreamPosition(streamPosition{
+		Number: writer.ID().Number, Epoch: writer.Epoch(), StoredMark: stored, PublishedMark: published, IsOpen: true,
+	})
 }
 
 // saveSealedBinding follows a clean stop, after which only a copy of the store that has the seal is complete.

@@ -91,6 +91,7 @@ func Run(ctx context.Context, settings config.Config, version string, environmen
 		return err
 	}
 	services.Go(func() { _ = n.replication.Run(lifetime) })
+	services.Go(func() { n.propagateMarks(lifetime) })
 	services.Go(func() {
 		if n.storeGate.waitUntilOpen(lifetime) == nil {
 			services.Go(func() { n.membership.SampleClocks(lifetime) })
@@ -233,8 +234,9 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 
 func (n *node) addPeerRoutes(publicHandler *api.Handler) http.Handler {
 	peers := peer.NewServer(n.config.NodeID, n.config.ClusterSecret, n.location, publicHandler)
-	peers.HandleConnections(n.replication.ServeConn)
+	peers.HandleConnections(n.serveReplication)
 	n.membership.HandleProbes(peers, n.getProbeStatus)
+	advanceMarkMethod.Handle(peers, n.advanceMark)
 	tenant.HandlePeers(peers, n.getManager)
 	publicHandler.HandlePeers(peers)
 	return peers

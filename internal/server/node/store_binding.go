@@ -51,6 +51,8 @@ type streamPosition struct {
 	// StoredMark is covered by the index, which survives the loss of one object. The pack at PublishedMark does not.
 	StoredMark    uint64 `json:"stored_mark"`
 	PublishedMark uint64 `json:"published_mark"`
+	// IsOpen is set if the pack at StoredMark is known not to be the epoch's seal.
+	IsOpen bool `json:"open,omitempty"`
 }
 
 // storeBinding ties a data directory to its store.
@@ -140,6 +142,10 @@ func (b *storeBinding) restoreRecord(record *cluster.Record) {
 func (b *storeBinding) save(state bindingState) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	// Callers read their marks before they get the mutex.
+	if next, saved := &state.Stream, b.saved.Stream; next.Number == saved.Number && next.Epoch == saved.Epoch {
+		next.StoredMark = max(next.StoredMark, saved.StoredMark)
+	}
 	for _, node := range b.saved.PeerNodes {
 		if !slices.Contains(state.PeerNodes, node) {
 			state.PeerNodes = append(state.PeerNodes, node)

@@ -95,6 +95,10 @@ func (b *storeBinding) checkStream(ctx context.Context, store objectstore.Store,
 		return b.newWrongStoreError("stream %s is in epoch %d, expected at least %d, so the store is an outdated copy",
 			id, index.Epoch, position.Epoch)
 	}
+	if position.IsOpen && index.IsSealed(position.Epoch) {
+		// A seal that another node wrote to an outdated copy takes the slot of a missing pack.
+		expectedMark = max(expectedMark, position.StoredMark+1)
+	}
 	if mark, found := findMark(index, position.Epoch); found && mark < expectedMark {
 		return b.newWrongStoreError("epoch %d of stream %s ends at pack %d, expected at least %d, so the store is an outdated copy",
 			position.Epoch, id, mark, expectedMark)
