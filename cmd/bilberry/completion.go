@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -38,7 +39,7 @@ func listCompletions(command *cobra.Command, placeholder, prefix string) []strin
 	case "TENANT":
 		// A command that selects a point also works on a deleted tenant.
 		if tenants, err := cluster.FindTenants(ctx, prefix, command.Flag("txid") != nil || command.Flags().Changed("deleted")); err == nil {
-			return convertEach(tenants, func(tenant adminapi.TenantEntry) string { return tenant.Name })
+			return slices.Compact(convertEach(tenants, func(tenant adminapi.TenantEntry) string { return tenant.Name }))
 		}
 	case "NODE":
 		if nodes, err := cluster.ListNodes(ctx); err == nil {

@@ -51,7 +51,8 @@ The file is byte-identical to the database at the selected transaction. It appea
 after its checksum is verified; after a failure there is no output file. The result states
 the time through which the store proves that no commit is missing.
 
-TENANT is a name, or id:ID for a deleted tenant whose name has been reused.`,
+TENANT is a name, or id:ID for a deleted tenant whose name has been reused;
+"bilberry tenant list --deleted" shows the id.`,
 		Example: `  bilberry restore shop --store s3://backups/production --output shop.db
   bilberry restore shop --timestamp "10m ago" --output shop.db --force
   bilberry restore shop --txid 1042 --dry-run --json`,
@@ -96,7 +97,7 @@ func (f restoreFlags) runRestore(command *cobra.Command, name string) error {
 	clocks := restore.Clocks{Store: func() chain.Time { return chain.Time(storeTime.Load()) }}
 	receipt, err := f.restoreTenant(command, store, clocks, name, point)
 	if err != nil {
-		return convertErrorKey(store, err)
+		return convertErrorKey(store, catalog.ExplainNameReuse(command.Context(), store, name, point, err))
 	}
 	return f.printReceipt(command, name, point, receipt)
 }

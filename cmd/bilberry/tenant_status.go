@@ -25,13 +25,18 @@ func newTenantListCommand() *cobra.Command {
 	}
 	prefix := command.Flags().String("prefix", "", "list only the names that start with `TEXT`")
 	setFlagCompletions(command, "prefix")
-	includeDeleted := command.Flags().Bool("deleted", false, "include deleted tenants that are still restorable, unless their name is reused")
+	includeDeleted := command.Flags().Bool("deleted", false, "include deleted tenants that are still restorable")
 	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, _ []string) (commandOutput, error) {
 		tenants, err := cluster.FindTenants(ctx, *prefix, *includeDeleted)
-		slices.SortFunc(tenants, func(first, second adminapi.TenantEntry) int { return strings.Compare(first.Name, second.Name) })
+		slices.SortStableFunc(tenants, func(a, b adminapi.TenantEntry) int { return strings.Compare(a.Name, b.Name) })
 		rows := [][]string{{"NAME", "OWNER", "CREATED", "DELETED"}}
 		for _, tenant := range tenants {
-			rows = append(rows, []string{tenant.Name, tenant.Owner, formatOptionalTime(&tenant.CreatedAt, ""), formatOptionalTime(tenant.DeletedAt, "-")})
+			if tenant.NameReused {
+				tenant.Name = fmt.Sprintf("id:%s (was %s)", tenant.ID, tenant.Name)
+			}
+			rows = append(rows, []string{
+				tenant.Name, tenant.Owner, formatOptionalTime(&tenant.CreatedAt, ""), formatOptionalTime(tenant.DeletedAt, "-"),
+			})
 		}
 		return commandOutput{value: adminapi.TenantList{Tenants: tenants}, text: formatTable(rows)}, err
 	})

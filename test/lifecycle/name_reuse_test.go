@@ -9,8 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
@@ -56,5 +58,38 @@ func TestEveryRequestDuringTheReuseOfANameReachesTheNewTenant(t *testing.T) {
 		}
 		_, err = f.NewClient(f.owner, revoked).ExecuteSQL(f.ctx, name, "SELECT 1")
 		f.requireCode(failure.Unauthorized, err)
+	})
+}
+
+func TestTenantWhoseNameWasReusedIsListedAndNamedInErrors(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(1)
+		point := chain.AtTime(chain.Now())
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		created, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+		require.NoError(f.t, err)
+		requireBothListed := func() {
+			tenants, err := f.admin.ListTenants(f.ctx, true)
+			require.NoError(f.t, err)
+			require.Len(f.t, tenants, 2)
+			require.Equal(f.t, []any{created.ID, false, f.id, true},
+				[]any{tenants[0].ID, tenants[0].NameReused, tenants[1].ID, tenants[1].NameReused})
+		}
+		requireBothListed()
+
+		_, err = f.admin.ResolvePoint(f.ctx, name, point)
+		f.requireCode(failure.PointExpired, err)
+		require.ErrorContains(f.t, err, "id:"+f.id.String())
+		_, err = f.admin.ForkTenant(f.ctx, name, "copy", point)
+		require.ErrorContains(f.t, err, "id:"+f.id.String())
+		token, err := f.admin.CreateToken(f.ctx, name, adminapi.TokenRequest{Access: adminapi.AccessOwner})
+		require.NoError(f.t, err)
+		_, err = f.NewClient(f.owner, token.Token).ResolvePoint(f.ctx, name, point)
+		require.NotContains(f.t, err.Error(), f.id.String(), "the earlier tenant may be another customer's")
+
+		f.damageObjects(emulator.DamageDelete, "names/"+name+"/former-"+f.id.String())
+		f.takeDown(f.owner)()
+		time.Sleep(5 * time.Second)
+		requireBothListed()
 	})
 }

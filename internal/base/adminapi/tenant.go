@@ -66,6 +66,8 @@ type TenantEntry struct {
 	Owner     string         `json:"owner"`
 	CreatedAt time.Time      `json:"created_at"`
 	DeletedAt *time.Time     `json:"deleted_at,omitempty"`
+	// NameReused is set on a deleted tenant whose name now means a later one.
+	NameReused bool `json:"name_reused,omitempty"`
 }
 
 // PositionList holds the positions of one node's tenants.

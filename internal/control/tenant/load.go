@@ -54,6 +54,7 @@ func (l *load) loadTenant(ctx context.Context) (lifecycle.Event, error) {
 	}
 	tenant := newTenant(l.executor, current.Name)
 	tenant.backup.Store(shared.Backups.Adopt(l.current, source{tenant}))
+	shared.tasks.Go(tenant.recordIfReplaced)
 	return result, nil
 }
 

@@ -3,6 +3,7 @@ package tenant
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -71,10 +72,23 @@ func recordHolder(ctx context.Context, tenant *Tenant) {
 // startNameMarkerUpdate follows a deletion, undeletion or expiry. If it fails, the next listing does its work.
 func (t *Tenant) startNameMarkerUpdate() {
 	t.host.tasks.Go(func(ctx context.Context) {
-		if err := catalog.UpdateNameMarker(ctx, t.host.Store, t.name); err != nil {
+		err := catalog.UpdateNameMarker(ctx, t.host.Store, t.name)
+		if t.getBackup().Manifest().IsExpired() {
+			err = errors.Join(err, catalog.RemoveFormerTenant(ctx, t.host.Store, t.name, t.id))
+		}
+		if err != nil {
 			slog.Debug("the marker of a tenant name is not updated", "tenant", t.name, "error", err)
 		}
 	})
+}
+
+// recordIfReplaced keeps a deleted tenant in listings after the reuse of its name.
+func (t *Tenant) recordIfReplaced(ctx context.Context) {
+	if current := t.getBackup().Manifest(); current.IsDeleted() && !current.IsExpired() {
+		if err := catalog.RecordIfReplaced(ctx, t.host.Store, current); err != nil {
+			slog.Debug("a deleted tenant's name was not checked for reuse", "tenant", t.name, "error", err)
+		}
+	}
 }
 
 // markDeleted deletes the tenant. After an undeletion that did not finish, it restores the earlier time of deletion.

@@ -41,6 +41,8 @@ type Backend interface {
 	ListTenants(
 		ctx context.Context, after string, limit int, includeDeleted bool,
 	) (tenants []adminapi.TenantEntry, next string, err error)
+	// ExplainNameReuse adds the earlier tenants of name to pointErr, if one of them may have point.
+	ExplainNameReuse(ctx context.Context, name string, point chain.Point, pointErr error) error
 	// ListNodes returns every registered node. The result may come from a cache.
 	ListNodes(ctx context.Context) ([]adminapi.Node, error)
 	// LocalStatuses returns the status of each tenant of this node, without I/O.

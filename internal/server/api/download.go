@@ -76,7 +76,7 @@ func (h *Handler) serveDownload(c *call, tenant Tenant) error {
 	return h.auditLog.runAudited(c, details, func() error {
 		file, position, err := tenant.RestoreToFile(c.getContext(), point)
 		if err != nil {
-			return err
+			return h.explainPointError(c.getContext(), c, point, err)
 		}
 		defer func() { _ = file.Close() }()
 		details["txid"] = position.Txid

@@ -60,7 +60,7 @@ func (h *Handler) listEndpoints() []endpoint {
 		{pattern: "DELETE " + tenant, name: "delete", serve: onOwner(h.serveDelete)},
 		{pattern: "GET " + tenant + "/export", name: "export", serve: onOwner(h.limitOperations(h.serveExport))},
 		{pattern: "GET " + tenant + "/download", name: "download", query: point, allowsDeleted: true, serve: onOwner(h.limitOperations(h.serveDownload))},
-		{pattern: "GET " + tenant + "/point", name: "resolve_point", access: owner, query: point, allowsDeleted: true, serve: onOwner(servePoint)},
+		{pattern: "GET " + tenant + "/point", name: "resolve_point", access: owner, query: point, allowsDeleted: true, serve: onOwner(h.servePoint)},
 		{pattern: "GET " + tenant + "/generations", name: "list_generations", allowsDeleted: true, serve: onOwner(serveGenerations)},
 		{pattern: "POST " + tenant + "/sync", name: "sync", serve: onOwner(h.newJobHandler(Tenant.Sync))},
 		{pattern: "POST " + tenant + "/fork", name: "fork", access: owner, body: jsonBody, allowsDeleted: true, serve: onOwner(h.serveFork)},

@@ -129,3 +129,7 @@ func (n *fakeNode) AcceptLoss(_ context.Context, node string, dryRun bool) (admi
 }
 
 func (t *fakeTenant) AdmitRequest(context.Context) error { return nil }
+
+func (n *fakeNode) ExplainNameReuse(_ context.Context, _ string, _ chain.Point, err error) error {
+	return err
+}

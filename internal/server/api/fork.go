@@ -38,7 +38,7 @@ func (h *Handler) serveFork(c *call, source Tenant) error {
 		details := auditDetails{"request": body}
 		err := h.auditLog.runAudited(c, details, func() (err error) {
 			if result, err = h.forkOnPlacedNode(ctx, request); err != nil {
-				return err
+				return h.explainPointError(ctx, c, point, err)
 			}
 			details["receipt"], details["fork_id"] = result.Receipt, result.ID
 			if c.identity.Admin {

@@ -355,7 +355,7 @@ components:
         retention: {type: string, description: A duration such as 720h. Absent from a status while it is unknown and nothing expires.}
     TenantEntry:
       type: object
-      properties: {name: *string, id: *hex, owner: *string, created_at: *time, deleted_at: *time}
+      properties: {name: *string, id: *hex, owner: *string, created_at: *time, deleted_at: *time, name_reused: *boolean}
     TenantList:
       type: object
       properties: {tenants: {type: array, items: {$ref: "#/components/schemas/TenantEntry"}}, next_cursor: *string}

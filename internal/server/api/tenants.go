@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 )
 
@@ -23,13 +24,21 @@ func serveGenerations(c *call, tenant Tenant) error {
 	return c.writeResult(adminapi.GenerationList{Generations: generations}, err)
 }
 
-func servePoint(c *call, tenant Tenant) error {
+// explainPointError names earlier tenants only to an administrator, since they may be another customer's.
+func (h *Handler) explainPointError(ctx context.Context, c *call, point chain.Point, err error) error {
+	if err == nil || !c.identity.Admin {
+		return err
+	}
+	return h.backend.ExplainNameReuse(ctx, c.tenantName, point, err)
+}
+
+func (h *Handler) servePoint(c *call, tenant Tenant) error {
 	point, err := c.getPointParameter()
 	if err != nil {
 		return err
 	}
 	position, err := tenant.ResolvePoint(c.getContext(), point)
-	return c.writeResult(adminapi.NewReceipt(position), err)
+	return c.writeResult(adminapi.NewReceipt(position), h.explainPointError(c.getContext(), c, point, err))
 }
 
 // newJobHandler returns a handler that runs job and answers with the tenant's status.
@@ -67,7 +76,7 @@ func (h *Handler) serveRestore(c *call, tenant Tenant) error {
 				result.Receipt, result.UndoTxid = adminapi.NewReceipt(position), undoTxid
 				details["receipt"], details["undo_txid"] = result.Receipt, undoTxid
 			}
-			return err
+			return h.explainPointError(ctx, c, point, err)
 		})
 		if err == nil {
 			result.TenantStatus, err = h.getStatusAfterChange(ctx, c.tenantName, tenant)

@@ -146,12 +146,17 @@ func describeListedTenant(listed catalog.ListedTenant) adminapi.TenantEntry {
 		return adminapi.TenantEntry{Name: listed.Name} // The tenant's status names the damaged object.
 	}
 	return adminapi.TenantEntry{
-		Name:      listed.Name,
-		ID:        current.Tenant,
-		Owner:     current.Owner.Stream.Node,
-		CreatedAt: current.CreatedAt.AsTime(),
-		DeletedAt: adminapi.NewOptionalTime(current.DeletedAt),
+		Name:       listed.Name,
+		ID:         current.Tenant,
+		Owner:      current.Owner.Stream.Node,
+		CreatedAt:  current.CreatedAt.AsTime(),
+		DeletedAt:  adminapi.NewOptionalTime(current.DeletedAt),
+		NameReused: listed.IsFormer,
 	}
+}
+
+func (b backend) ExplainNameReuse(ctx context.Context, name string, point chain.Point, pointErr error) error {
+	return catalog.ExplainNameReuse(ctx, b.store, name, point, pointErr)
 }
 
 func (b backend) ListNodes(ctx context.Context) ([]adminapi.Node, error) {

@@ -88,6 +88,9 @@ func (b binder) tryBindName(ctx context.Context) error {
 		if err := b.checkReplacement(ctx, binding.Tenant); err != nil {
 			return err
 		}
+		if err := recordFormerTenant(ctx, b.store, b.name, binding.Tenant); err != nil {
+			return err
+		}
 	}
 	if err := binding.CheckUnderstood(); err != nil {
 		return err

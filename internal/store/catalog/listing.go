@@ -27,45 +27,59 @@ const (
 	markingTimeout = time.Second
 )
 
-// ListedTenant is the newest tenant of a name.
+// ListedTenant is a tenant of a name.
 type ListedTenant struct {
 	Name string
 	// Manifest is nil if it, or the binding of Name, is damaged.
 	Manifest *manifest.Manifest
+	// IsFormer is set if Name has been reused.
+	IsFormer bool
 }
 
 // ListTenants returns up to limit tenants whose names follow after in key order, and the value of after for the
 // next page, which is empty at the end. It omits expired tenants. It is a listing, so it may omit recent changes.
+// With includeDeleted, each name's former tenants follow its newest one, beyond limit if necessary.
 func ListTenants(
 	ctx context.Context, store objectstore.Store, after string, limit int, includeDeleted bool,
 ) (tenants []ListedTenant, next string, err error) {
 	var candidates []listedName
-	scannedCount, lastName := 0, ""
+	scannedCount, tenantCount, lastName := 0, 0, ""
 	for listed, err := range scanNames(ctx, store, namePrefix, after) {
 		if err != nil {
 			return nil, "", err
 		}
-		isOmitted := listed.hasMarker(markerExpired) || !includeDeleted && listed.hasMarker(markerDeleted)
-		if scannedCount++; scannedCount > maxScannedNameCount || !isOmitted && len(candidates) == limit {
+		count := listed.countTenants(includeDeleted)
+		if scannedCount++; scannedCount > maxScannedNameCount || (count > 0 && tenantCount >= limit) {
 			next = lastName
 			break
 		}
-		if lastName = listed.name; !isOmitted {
-			candidates = append(candidates, listed)
+		if lastName = listed.name; count > 0 {
+			candidates, tenantCount = append(candidates, listed), tenantCount+count
 		}
 	}
-	tenants = make([]ListedTenant, len(candidates))
+	lists := make([][]ListedTenant, len(candidates))
 	group, ctx := errgroup.WithContext(ctx)
 	page := &pageReader{store: store, includeDeleted: includeDeleted}
 	group.SetLimit(listingConcurrency)
 	for index, listed := range candidates {
 		group.Go(func() (err error) {
-			tenants[index], err = page.readTenant(ctx, listed)
+			lists[index], err = page.readTenants(ctx, listed)
 			return err
 		})
 	}
 	err = group.Wait()
-	return slices.DeleteFunc(tenants, func(tenant ListedTenant) bool { return tenant.Name == "" }), next, err
+	return slices.Concat(lists...), next, err
+}
+
+// countTenants returns the most tenants that the name can add to a page.
+func (n listedName) countTenants(includeDeleted bool) (count int) {
+	if includeDeleted {
+		count = len(n.listFormerIDs())
+	}
+	if !n.hasMarker(markerExpired) && (includeDeleted || !n.hasMarker(markerDeleted)) {
+		count++
+	}
+	return count
 }
 
 // pageReader reads the tenants of one page.
@@ -85,22 +99,28 @@ func (p *pageReader) repairMarkers(ctx context.Context, listed listedName, kind 
 	}
 }
 
-// readTenant returns the zero value for a name that the listing omits.
-func (p *pageReader) readTenant(ctx context.Context, listed listedName) (ListedTenant, error) {
+func (p *pageReader) readTenants(ctx context.Context, listed listedName) (tenants []ListedTenant, _ error) {
 	current, kind, err := readMarkedState(ctx, p.store, listed.name)
 	switch {
 	case failure.CodeOf(err) == failure.TenantNotFound:
-		return ListedTenant{}, nil
+		return nil, nil
 	case failure.IsDamage(err):
-		return ListedTenant{Name: listed.name}, nil
+		return []ListedTenant{{Name: listed.name}}, nil
 	case err != nil:
-		return ListedTenant{}, err
+		return nil, err
 	}
 	p.repairMarkers(ctx, listed, kind, current.Tenant)
-	if current.IsExpired() || current.IsDeleted() && !p.includeDeleted {
-		return ListedTenant{}, nil
+	if !current.IsExpired() && (p.includeDeleted || !current.IsDeleted()) {
+		tenants = append(tenants, ListedTenant{Name: listed.name, Manifest: current})
 	}
-	return ListedTenant{Name: listed.name, Manifest: current}, nil
+	if !p.includeDeleted {
+		return tenants, nil
+	}
+	formerTenants, err := listed.readFormerTenants(ctx, p.store, current.Tenant)
+	for _, former := range formerTenants {
+		tenants = append(tenants, ListedTenant{Name: listed.name, Manifest: former, IsFormer: true})
+	}
+	return tenants, err
 }
 
 // ListNames returns up to limit names that follow after in key order, those of

@@ -63,6 +63,7 @@ var formats = []format{
 	{"streams/*/*/index.[01]", "stream_index", true, decodeWith(pack.DecodeIndex)},
 	{"names/*/index.[01]", "name_index", true, decodeWith(manifest.DecodeBinding)},
 	{"names/*/deleted-*", "name_marker", false, decodeWith(manifest.DecodeBinding)},
+	{"names/*/former-*", "name_marker", false, decodeWith(manifest.DecodeBinding)},
 	{"names/*/expired-*", "name_marker", false, decodeWith(manifest.DecodeBinding)},
 	{"name-holders/*", "name_holder", false, decodeWith(manifest.DecodeBinding)},
 	{"nodes/*/index.[01]", "node_index", true, decodeWith(decodeJSON)},

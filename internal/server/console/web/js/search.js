@@ -12,7 +12,9 @@ const maxMatchCount = 8;
 async function findTenants(prefix, signal) {
   /** @type {{tenants: TenantEntry[]}} */
   const page = await callApi("v1/tenants", { query: { prefix, limit: `${maxMatchCount + 1}`, include_deleted: "true" }, signal });
-  return page.tenants.sort((first, second) => (first.name < second.name ? -1 : 1));
+  return page.tenants
+    .filter((tenant) => !("name_reused" in tenant))
+    .sort((first, second) => (first.name < second.name ? -1 : 1));
 }
 
 export function createSearch() {

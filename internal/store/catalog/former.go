@@ -1,0 +1,129 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+// A former tenant of a name is a deleted one whose name has been reused. Only its id finds its backup, so an
+// object beside the binding records that id until the backup expires.
+
+const maxExplainedTenantCount = 3
+
+func formatFormerPrefix(name string) string { return namePrefix + name + "/former-" }
+
+func recordFormerTenant(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
+	data := manifest.EncodeBinding(manifest.Binding{Name: name, Tenant: id})
+	if _, err := store.Put(ctx, formatFormerPrefix(name)+id.String(), data, objectstore.PutOptions{}); err != nil {
+		return fmt.Errorf("record tenant %s as a former holder of the name %q: %w", id, name, err)
+	}
+	return nil
+}
+
+// RecordIfReplaced records the deleted tenant as a former one if a later tenant has its name. That
+// replaces a record which is lost, or which the release that reused the name did not write.
+func RecordIfReplaced(ctx context.Context, store objectstore.Store, deleted *manifest.Manifest) error {
+	if _, err := store.Head(ctx, formatFormerPrefix(deleted.Name)+deleted.Tenant.String()); err == nil {
+		return nil
+	}
+	bound, err := ResolveName(ctx, store, deleted.Name)
+	if err != nil || bound == deleted.Tenant {
+		return err
+	}
+	successor, err := ReadManifest(ctx, store, bound)
+	if err != nil || successor.Manifest.CreatedAt < deleted.DeletedAt {
+		return err // The tenant lost a race for the name, and never held it.
+	}
+	return recordFormerTenant(ctx, store, deleted.Name, deleted.Tenant)
+}
+
+// RemoveFormerTenant follows the expiry of the tenant id.
+func RemoveFormerTenant(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
+	return store.Delete(ctx, formatFormerPrefix(name)+id.String())
+}
+
+func (n listedName) listFormerIDs() (ids []chain.TenantID) {
+	for _, object := range n.objects {
+		var id chain.TenantID
+		text, isFormer := strings.CutPrefix(object.Key, formatFormerPrefix(n.name))
+		if isFormer && id.UnmarshalText([]byte(text)) == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// readFormerTenants returns the former tenants that have not expired, newest first. It leaves out
+// bound, the newest tenant, which has a record if a reuse was interrupted.
+func (n listedName) readFormerTenants(
+	ctx context.Context, store objectstore.Store, bound chain.TenantID,
+) ([]*manifest.Manifest, error) {
+	manifests, err := readManifests(ctx, store, n.listFormerIDs())
+	manifests = slices.DeleteFunc(manifests, func(m *manifest.Manifest) bool { return m.Tenant == bound || m.IsExpired() })
+	slices.SortFunc(manifests, func(a, b *manifest.Manifest) int { return cmp.Compare(b.CreatedAt, a.CreatedAt) })
+	return manifests, err
+}
+
+// readManifests returns the manifests of ids in order, without the damaged ones.
+func readManifests(ctx context.Context, store objectstore.Store, ids []chain.TenantID) ([]*manifest.Manifest, error) {
+	manifests := make([]*manifest.Manifest, len(ids))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(listingConcurrency)
+	for index, id := range ids {
+		group.Go(func() error {
+			stored, err := ReadManifest(ctx, store, id)
+			if err == nil {
+				manifests[index] = stored.Manifest
+			} else if !failure.IsDamage(err) {
+				return err
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	return slices.DeleteFunc(manifests, func(m *manifest.Manifest) bool { return m == nil }), err
+}
+
+// ExplainNameReuse adds the former tenants of name to pointErr, if that says that the newest one lacks point.
+func ExplainNameReuse(
+	ctx context.Context, store objectstore.Store, name string, point chain.Point, pointErr error,
+) error {
+	code := failure.CodeOf(pointErr)
+	mayBeEarlier := code == failure.PointExpired || (code == failure.NotBackedUp && point.Txid != nil)
+	if !mayBeEarlier || ValidateName(name) != nil {
+		return pointErr
+	}
+	var descriptions []string
+	for _, former := range findFormerTenants(ctx, store, name) {
+		if len(descriptions) < maxExplainedTenantCount && (point.Time == nil || former.OldestBase().Time <= *point.Time) {
+			descriptions = append(descriptions,
+				fmt.Sprintf("id:%s (created %s, deleted %s)", former.Tenant, former.CreatedAt, former.DeletedAt))
+		}
+	}
+	if len(descriptions) == 0 {
+		return pointErr
+	}
+	return failure.Errorf(code, "%w; the name %q has been reused, and `bilberry restore id:ID` restores an earlier "+
+		"tenant of that name: %s", pointErr, name, strings.Join(descriptions, ", "))
+}
+
+// findFormerTenants returns what it can read, since it only improves an error.
+func findFormerTenants(ctx context.Context, store objectstore.Store, name string) (former []*manifest.Manifest) {
+	for listed, err := range scanNames(ctx, store, formatFormerPrefix(name), "") {
+		if err == nil {
+			bound, _ := ResolveName(ctx, store, name)
+			former, _ = listed.readFormerTenants(ctx, store, bound)
+		}
+	}
+	return former
+}
