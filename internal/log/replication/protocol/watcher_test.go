@@ -74,3 +74,14 @@ func TestBusyOwnerWhoseProcessEndsGetsNoGrace(t *testing.T) {
 		require.Equal(t, SuspectTicks, tickCount, name)
 	}
 }
+
+func TestOwnerThatKeepsStallingUsesUpItsGrace(t *testing.T) {
+	for _, stallTicks := range []int{SuspectTicks + 5, 70} {
+		stalls := slices.Repeat([]int{stallTicks, 1}, 30)
+		w := newWatcherAfter(slices.Concat(busyGaps, stalls))
+		require.Less(t, countTicksUntilSuspicion(w, func(Message) {}), stallTicks)
+
+		w = newWatcherAfter(slices.Concat(stalls, slices.Repeat(busyGaps, refillDivisor)))
+		require.Equal(t, SuspectTicks+maxGraceTicks, countTicksUntilSuspicion(w, func(Message) {}), "the grace returns")
+	}
+}
