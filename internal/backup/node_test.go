@@ -43,6 +43,7 @@ type node struct {
 	store     *memstore.Store
 	options   Options
 	streamID  chain.StreamID
+	epoch     uint64
 	random    *rand.Rand
 	directory string
 	databases []*database
@@ -74,7 +75,8 @@ func runNode(t *testing.T, options Options, test func(*testing.T, *node)) {
 
 func (n *node) startIncarnation() {
 	ctx, cancel := context.WithCancel(n.t.Context())
-	writer, err := stream.OpenEpoch(ctx, n.store, n.streamID, nil)
+	n.epoch++
+	writer, err := stream.OpenEpoch(ctx, n.store, n.streamID, n.epoch, nil)
 	require.NoError(n.t, err)
 	n.options.Store, n.options.Stream = n.store, writer
 	service, log := NewService(n.options), streamtest.NewLog(chain.Now())

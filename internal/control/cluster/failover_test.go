@@ -22,7 +22,7 @@ func TestFailoverWaitsABoundedTimeForAStartingOwner(t *testing.T) {
 			fleet := newMemoryFleet()
 			fleet.isStarting = isStarting
 			id := fleet.addNode(t, "").Self().Stream()
-			_, err := stream.OpenEpoch(ctx, fleet.store, id, nil)
+			_, err := stream.OpenEpoch(ctx, fleet.store, id, 1, nil)
 			require.NoError(t, err)
 			_, err = stream.BeginRecovery(ctx, fleet.store, id, 1)
 			require.NoError(t, err)

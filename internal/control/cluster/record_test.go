@@ -68,7 +68,7 @@ func TestNodeWithADestroyedRecordReusesNoStreamNumber(t *testing.T) {
 	for _, isListingStale := range []bool{false, true} {
 		var store objectstore.Store = memstore.New()
 		// Streams 1 and 2 have lost every object.
-		_, err := stream.OpenEpoch(t.Context(), store, chain.StreamID{Node: "n1", Number: 3}, nil)
+		_, err := stream.OpenEpoch(t.Context(), store, chain.StreamID{Node: "n1", Number: 3}, 1, nil)
 		require.NoError(t, err)
 		corruptRegister(t, store, getRecordKey("n1"))
 		if isListingStale {

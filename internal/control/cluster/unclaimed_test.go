@@ -27,7 +27,7 @@ func TestLostIndexHidesNoTenantOfItsStream(t *testing.T) {
 		record := Record{StreamNumber: 3}
 		record.Node = "failed"
 		obsolete, needed := chain.StreamID{Node: "failed", Number: 1}, chain.StreamID{Node: "failed", Number: 2}
-		_, err := stream.OpenEpoch(t.Context(), fleet.store, record.Stream(), nil)
+		_, err := stream.OpenEpoch(t.Context(), fleet.store, record.Stream(), 1, nil)
 		require.NoError(t, err)
 		if isCorrupt {
 			corruptRegister(t, fleet.store, pack.IndexKey(obsolete))
@@ -46,7 +46,7 @@ func TestLostIndexHidesNoTenantOfItsStream(t *testing.T) {
 func TestAcceptedLossHidesNoTenantWhoseAttachmentWasLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, fleet, id := t.Context(), newMemoryFleet(), chain.StreamID{Node: "failed", Number: 1}
-		_, err := stream.OpenEpoch(ctx, fleet.store, id, nil)
+		_, err := stream.OpenEpoch(ctx, fleet.store, id, 1, nil)
 		require.NoError(t, err)
 		joined := createTenant(t, fleet, "joined", id).Manifest.Tenant
 		_, err = stream.BeginRecovery(ctx, fleet.store, id, 1)
@@ -77,7 +77,7 @@ func TestNodeWithADestroyedRecordIsFailedOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet := newMemoryFleet()
 		id := chain.StreamID{Node: "failed", Number: 2}
-		_, err := stream.OpenEpoch(t.Context(), fleet.store, id, nil)
+		_, err := stream.OpenEpoch(t.Context(), fleet.store, id, 1, nil)
 		require.NoError(t, err)
 		corruptRegister(t, fleet.store, getRecordKey(id.Node))
 		var recovered []chain.StreamID

@@ -181,7 +181,7 @@ func (c *testCluster) openEpoch() {
 	}
 	replicas, err := owner.ChooseReplicas(c.t.Context(), c.id, epoch)
 	require.NoError(c.t, err)
-	writer, err := stream.OpenEpoch(c.t.Context(), c.store, c.id, replicas)
+	writer, err := stream.OpenEpoch(c.t.Context(), c.store, c.id, epoch, replicas)
 	require.NoError(c.t, err)
 	require.Equal(c.t, epoch, writer.Epoch())
 	go func() { _ = writer.Run(c.t.Context(), unshippedLog{}, stream.Options{}) }()

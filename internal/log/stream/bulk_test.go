@@ -177,7 +177,7 @@ func BenchmarkShipping(b *testing.B) {
 					Patches: []chain.PagePatch{{Page: 1, Data: randomBytes[offset : offset+smallPatchSize]}},
 				})
 			}
-			writer, err := stream.OpenEpoch(b.Context(), memstore.New(), streamID, nil)
+			writer, err := stream.OpenEpoch(b.Context(), memstore.New(), streamID, 1, nil)
 			require.NoError(b, err)
 			ctx, cancel := context.WithCancel(b.Context())
 			defer cancel()

@@ -145,7 +145,8 @@ func (f *fixture) getFaultFreeContext() context.Context {
 }
 
 func (f *fixture) openEpoch() {
-	writer, err := stream.OpenEpoch(f.Context(), f.writerStore, streamID, replicas)
+	previous, _ := stream.ReadIndex(f.getFaultFreeContext(), f.store, streamID)
+	writer, err := stream.OpenEpoch(f.Context(), f.writerStore, streamID, previous.Epoch+1, replicas)
 	require.NoError(f, err)
 	ctx, cancel := context.WithCancel(context.WithValue(f.Context(), writerKey{}, writer))
 	running := &runningWriter{Writer: writer, log: streamtest.NewLog(writer.Index().ClosedTime), cancel: cancel, done: make(chan struct{})}

@@ -106,14 +106,16 @@ func (s storage) newStateError(cause error, index *pack.Index) error {
 	return fmt.Errorf("%w: stream %s is %s in epoch %d", cause, s.id, index.State, index.Epoch)
 }
 
-// OpenEpoch creates the stream, or starts the next epoch of a sealed one, and
-// returns its writer. It returns ErrAbandoned or ErrNotSealed for any other
-// state. It waits for an unavailable store until ctx ends, because an epoch
+// OpenEpoch creates the stream, or starts epoch after the seal of the previous one, and returns its writer.
+// The caller has created the log copies of that epoch only, so any other state gives ErrAbandoned or ErrNotSealed.
+// It waits for an unavailable store until ctx ends, because an epoch
 // that was opened unknowingly would have no log to recover.
-func OpenEpoch(ctx context.Context, store objectstore.Store, id chain.StreamID, replicas []string) (*Writer, error) {
+func OpenEpoch(
+	ctx context.Context, store objectstore.Store, id chain.StreamID, epoch uint64, replicas []string,
+) (*Writer, error) {
 	objects, writerID := storage{store, id}, rand.Uint64()
 	stored, err := retryForever(ctx, pack.IndexKey(id), func() (storedIndex, error) {
-		stored, err := objects.openEpoch(ctx, writerID, replicas)
+		stored, err := objects.openEpoch(ctx, epoch, writerID, replicas)
 		if failure.IsDamage(err) || errors.Is(err, ErrAbandoned) || errors.Is(err, ErrNotSealed) || errors.Is(err, chain.ErrUnsupportedVersion) {
 			return stored, backoff.Permanent(err)
 		}
@@ -125,10 +127,10 @@ func OpenEpoch(ctx context.Context, store objectstore.Store, id chain.StreamID, 
 	return newWriter(objects, stored), nil
 }
 
-func (s storage) openEpoch(ctx context.Context, writerID uint64, replicas []string) (storedIndex, error) {
+func (s storage) openEpoch(ctx context.Context, epoch, writerID uint64, replicas []string) (storedIndex, error) {
 	stored, err := s.changeIndex(ctx, func(index *pack.Index) (bool, error) {
 		switch {
-		case index.State == pack.StateSealed:
+		case index.State == pack.StateSealed && index.Epoch+1 == epoch:
 			index.OpenEpoch(writerID, replicas)
 			return true, nil
 		case index.State == pack.StateOpen && index.WriterID == writerID:
@@ -140,6 +142,9 @@ func (s storage) openEpoch(ctx context.Context, writerID uint64, replicas []stri
 	})
 	if !errors.Is(err, objectstore.ErrNotFound) {
 		return stored, err
+	}
+	if epoch != 1 {
+		return storedIndex{}, failure.NewMissing(s.getIndexKeys()[0])
 	}
 	// A pack shows that the index was lost. An empty one would hide the stream's transactions.
 	for _, err := range s.store.List(ctx, pack.KeyPrefix(s.id), "") {

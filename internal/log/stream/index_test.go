@@ -41,7 +41,7 @@ func TestLiveWriterRecreatesIndexButKeepsReplicaSet(t *testing.T) {
 			f.damageIndex(action)
 			_, err := stream.ReadTail(f.Context(), f.store, streamID, tenant.id, 1)
 			require.True(f, failure.IsDamage(err))
-			_, err = stream.OpenEpoch(f.Context(), f.store, streamID, replicas)
+			_, err = stream.OpenEpoch(f.Context(), f.store, streamID, 1, replicas)
 			require.True(f, failure.IsDamage(err), "a lost index must not be replaced by an empty one")
 
 			require.NoError(f, f.writer.HealIndex(f.Context()))
@@ -63,5 +63,17 @@ func TestFencedWriterDoesNotRecreateIndex(t *testing.T) {
 		f.damageIndex(memstore.DamageDelete)
 		require.ErrorIs(f, f.writer.HealIndex(f.Context()), stream.ErrFenced)
 		require.Empty(f, f.listKeys("/index"))
+	})
+}
+
+func TestEpochThatAPeerHasSealedIsNotFollowedByOneWithoutLogCopies(t *testing.T) {
+	runWithWriter(t, func(f *fixture) {
+		// The reply to the write that opened epoch 1 was lost, and the retry comes after a peer's seal.
+		f.sealEpoch()
+		_, err := stream.OpenEpoch(f.Context(), f.store, streamID, 1, replicas)
+		require.ErrorIs(f, err, stream.ErrNotSealed)
+		index, err := stream.ReadIndex(f.Context(), f.store, streamID)
+		require.NoError(f, err)
+		require.EqualValues(f, 1, index.Epoch)
 	})
 }

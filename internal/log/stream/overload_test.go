@@ -93,7 +93,7 @@ func runWriterFleet(t *testing.T, writerCount int, commitInterval time.Duration,
 			AccessKeyID: "any", SecretAccessKey: "any", Transport: queuedTransport{&fleet.queue, server.NewTransport(id.Node)},
 		})
 		require.NoError(t, err)
-		writer, err := stream.OpenEpoch(running, store, id, replicas)
+		writer, err := stream.OpenEpoch(running, store, id, 1, replicas)
 		require.NoError(t, err)
 		log := streamtest.NewLog(0)
 		log.Attach(tenant, 1, chain.Position{})

@@ -141,7 +141,7 @@ func TestRecoveryPreventsReplicaChange(t *testing.T) {
 func TestEitherRestartOrFailoverWins(t *testing.T) {
 	for range 50 {
 		runWithWriter(t, func(f *fixture) {
-			_, err := stream.OpenEpoch(f.Context(), f.store, streamID, replicas)
+			_, err := stream.OpenEpoch(f.Context(), f.store, streamID, 2, replicas)
 			require.ErrorIs(f, err, stream.ErrNotSealed)
 			f.sealEpoch()
 			f.setHook(func(_ context.Context, _ memstore.Request, apply func() error) error {
@@ -150,7 +150,7 @@ func TestEitherRestartOrFailoverWins(t *testing.T) {
 			})
 			abandonErr := make(chan error, 1)
 			go func() { abandonErr <- stream.Abandon(f.Context(), f.store, streamID, 1) }()
-			if _, err := stream.OpenEpoch(f.Context(), f.store, streamID, replicas); err == nil {
+			if _, err := stream.OpenEpoch(f.Context(), f.store, streamID, 2, replicas); err == nil {
 				require.ErrorIs(f, <-abandonErr, stream.ErrReopened)
 			} else {
 				require.ErrorIs(f, err, stream.ErrAbandoned)

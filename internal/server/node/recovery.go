@@ -113,5 +113,5 @@ func (n *node) openEpoch(ctx context.Context, id chain.StreamID, epoch uint64) (
 	if err != nil {
 		return nil, fmt.Errorf("choose the replicas of stream %s: %w", id, err)
 	}
-	return stream.OpenEpoch(ctx, n.store, id, replicas)
+	return stream.OpenEpoch(ctx, n.store, id, epoch, replicas)
 }

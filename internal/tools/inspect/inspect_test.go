@@ -33,7 +33,7 @@ func newPopulatedStore(t *testing.T) *memstore.Store {
 	requireSuccess(catalog.WriteArchive(ctx, store, tenant, generations))
 	requireSuccess(catalog.CreateManifest(ctx, store, &manifest.Manifest{Tenant: tenant, PageSize: 512, Generations: generations}))
 	requireSuccess(nil, catalog.BindName(ctx, store, "shop", tenant))
-	requireSuccess(stream.OpenEpoch(ctx, store, streamID, nil))
+	requireSuccess(stream.OpenEpoch(ctx, store, streamID, 1, nil))
 	empty := pack.Pack{Stream: streamID, ID: pack.ID{Epoch: 1, Sequence: 1}}
 	requireSuccess(store.Put(ctx, empty.Key(streamID), empty.Encode(pack.NewBody()), objectstore.PutOptions{}))
 	return store
