@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -39,23 +38,6 @@ func (m *Membership) CheckNodeIDIsFree(ctx context.Context, stored Record) error
 	default:
 		return fmt.Errorf("find out whether the node %q at %s uses this store: %w", m.nodeID, stored.URL, err)
 	}
-}
-
-// mayHaveFirstReleaseNode reports false only once every other node is known to run a later release. The
-// requests of the first release do not say which store their sender uses, so they are refused from then on.
-func (m *Membership) mayHaveFirstReleaseNode(ctx context.Context) bool {
-	for _, node := range m.getRing()[1:] {
-		if known := m.getMember(node); !known.readAt.IsZero() && known.record.isOfFirstRelease() {
-			return true
-		}
-	}
-	if m.Self().isOfFirstRelease() {
-		return true // This process has not registered, so it has not listed the nodes either.
-	}
-	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
-	defer cancel()
-	records, err := m.ListRecords(ctx)
-	return err != nil || slices.ContainsFunc(records, Record.isOfFirstRelease)
 }
 
 // Reachability is what the latest probes of the other nodes have found.

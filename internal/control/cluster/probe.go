@@ -31,7 +31,7 @@ type Status struct {
 	Load int `json:"load"`
 	// CopyCount is the number of other nodes' logs that the node replicates.
 	CopyCount int `json:"copy_count"`
-	// Time is the node's uncorrected wall clock. Nodes of the first release omit it.
+	// Time is the node's uncorrected wall clock.
 	Time chain.Time `json:"time,omitempty"`
 }
 
@@ -39,9 +39,7 @@ const probeMethod peer.Method[Record, Status] = "probe"
 
 // HandleProbes answers probes with getStatus, and learns each caller's record.
 func (m *Membership) HandleProbes(server *peer.Server, getStatus func() Status) {
-	server.AdmitFirstRelease(m.mayHaveFirstReleaseNode)
-	// A probe has no effect on data, and is how a node that was downgraded to the first release announces itself.
-	probeMethod.HandleUnproved(server, func(ctx context.Context, caller Record) (Status, error) {
+	probeMethod.Handle(server, func(ctx context.Context, caller Record) (Status, error) {
 		if err := m.learnRecord(ctx, caller); err != nil {
 			return Status{}, err
 		}
@@ -52,10 +50,10 @@ func (m *Membership) HandleProbes(server *peer.Server, getStatus func() Status) 
 }
 
 // learnRecord stores the record of a node that has sent a probe. Its address must not contradict the
-// store, since the sender may be a replaced process, or one of the first release on a copy of the store.
+// store, since the sender may be a replaced process.
 func (m *Membership) learnRecord(ctx context.Context, caller Record) error {
 	known := m.getMember(caller.Node).record
-	if known.URL != caller.URL && (known.URL != "" || caller.isOfFirstRelease()) {
+	if known.URL != caller.URL && known.URL != "" {
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout/2)
 		defer cancel()
 		// Without the store the address is taken on trust: a handshake precedes every call to it.

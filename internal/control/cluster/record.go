@@ -54,8 +54,6 @@ type Record struct {
 // Stream returns the node's newest stream.
 func (r Record) Stream() chain.StreamID { return chain.StreamID{Node: r.Node, Number: r.StreamNumber} }
 
-func (r Record) isOfFirstRelease() bool { return r.RegistrationID == "" }
-
 func getRecordKey(node string) string { return recordPrefix + node + "/index" }
 
 func readRecord(ctx context.Context, store objectstore.Store, node string) (Record, error) {

@@ -65,7 +65,7 @@ func (l *Location) answerHandshake(ctx context.Context, request handshakeRequest
 }
 
 // Connect returns nil once the node at address has admitted this one, and ErrOtherStore if it uses another
-// store. No other request precedes it, since a node of the first release would execute any.
+// store. No other request precedes it.
 func (c *Client) Connect(ctx context.Context, address Address) error {
 	if value, found := c.handshakeResults.Load(address); found {
 		if result, _ := value.(handshakeResult); result.err == nil || time.Since(result.endTime) < refusalLifetime {
@@ -93,7 +93,7 @@ func (c *Client) Connect(ctx context.Context, address Address) error {
 // IsOtherProcessAt reports whether a process other than this one answers as the node of address.
 func (c *Client) IsOtherProcessAt(ctx context.Context, address Address) bool {
 	response, err := c.sendGreeting(ctx, address)
-	return errors.Is(err, errUnknownMethod) || err == nil && response.Process != c.location.processID
+	return err == nil && response.Process != "" && response.Process != c.location.processID
 }
 
 func (c *Client) sendGreeting(ctx context.Context, address Address) (handshakeResponse, error) {
@@ -109,9 +109,6 @@ func (c *Client) sendHandshake(ctx context.Context, address Address, challenge s
 
 func (c *Client) performHandshake(ctx context.Context, address Address) error {
 	response, err := c.sendGreeting(ctx, address)
-	if errors.Is(err, errUnknownMethod) {
-		return c.challengeFirstRelease(ctx, address)
-	}
 	if err == nil && !response.IsAdmitted {
 		challenge := rand.Text()
 		err = c.withTemporaryObjects(ctx, []string{challengePrefix + challenge}, func() (err error) {

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -12,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/delivery"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -124,34 +122,16 @@ func TestNodeThatRestartsDuringAnOutageAdmitsOnlyTheCallersOfItsDisk(t *testing.
 	require.Error(t, replica.client.Connect(t.Context(), owner.address), "a disk may have been copied, so it proves nothing to others")
 }
 
-// runFirstRelease makes the node check nothing, lack the handshake, and page through names as that release does.
-func (n *testNode) runFirstRelease() {
-	n.server.AdmitFirstRelease(func(context.Context) bool { return true })
-	n.handler.Store(new(http.Handler(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		switch request.URL.Path {
-		case PathPrefix + string(handshakeMethod):
-			http.NotFound(writer, request)
-		case "/v1/tenants":
-			var names []string
-			for object := range n.store.List(request.Context(), "names/", "names/"+request.URL.Query().Get("cursor")+"/index.1") {
-				names = append(names, strings.Split(object.Key, "/")[1])
-			}
-			var page adminapi.TenantList
-			if len(names) > 1 {
-				page.NextCursor = names[0]
-			}
-			assert.NoError(n.t, json.NewEncoder(writer).Encode(page))
-		default:
-			request.Header.Del(locationHeader)
-			n.server.ServeHTTP(writer, request)
-		}
-	}))))
-}
-
-func TestNodeOfTheFirstReleaseIsCalledOnlyFromItsOwnStore(t *testing.T) {
-	store := memstore.New()
-	old := startNode(t, "old", store)
-	old.runFirstRelease()
-	startNode(t, "drill", copyStore(t, store)).requireRefused(old)
-	startNode(t, "upgraded", store).requireAdmitted(old)
+func TestWebServerAtTheAddressOfANodeIsNoNode(t *testing.T) {
+	for _, webServer := range []http.Handler{
+		http.NotFoundHandler(),
+		http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writeJSON(writer, http.StatusOK, struct{}{}) }),
+	} {
+		store := memstore.New()
+		former, restarted := startNode(t, "node", store), startNode(t, "node", store)
+		require.True(t, restarted.client.IsOtherProcessAt(t.Context(), former.address))
+		former.handler.Store(&webServer)
+		require.False(t, restarted.client.IsOtherProcessAt(t.Context(), former.address))
+		require.Error(t, restarted.client.Connect(t.Context(), former.address))
+	}
 }

@@ -90,12 +90,6 @@ func (m Method[Request, Response]) decodeResponse(response *http.Response, addre
 	return result, nil
 }
 
-// HandleUnproved is Handle, but also passes the calls that present no location id to handler.
-func (m Method[Request, Response]) HandleUnproved(server *Server, handler func(context.Context, Request) (Response, error)) {
-	server.selfCheckedPaths = append(server.selfCheckedPaths, PathPrefix+string(m))
-	m.Handle(server, handler)
-}
-
 // Handle makes server answer the method with handler.
 func (m Method[Request, Response]) Handle(server *Server, handler func(context.Context, Request) (Response, error)) {
 	server.mux.HandleFunc("POST "+PathPrefix+string(m), func(writer http.ResponseWriter, httpRequest *http.Request) {

@@ -1,11 +1,9 @@
 package peer
 
 import (
-	"context"
 	"crypto/subtle"
 	"encoding/json"
 	"net/http"
-	"slices"
 	"strings"
 
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -20,25 +18,14 @@ type Server struct {
 	location      *Location
 	mux           http.ServeMux
 	public        http.Handler
-
-	admitsFirstRelease func(context.Context) bool
-	// selfCheckedPaths holds the methods that need no location id, because their handlers check the caller.
-	selfCheckedPaths []string
 }
 
 // NewServer returns a Server that accepts the callers at location who present secret and address node.
 // It passes the requests outside PathPrefix, those that other nodes forward included, to public.
 func NewServer(node, secret string, location *Location, public http.Handler) *Server {
 	server := &Server{node: node, authorization: []byte("Bearer " + secret), location: location, public: public}
-	server.admitsFirstRelease = func(context.Context) bool { return false }
-	handshakeMethod.HandleUnproved(server, location.answerHandshake)
+	handshakeMethod.Handle(server, location.answerHandshake)
 	return server
-}
-
-// AdmitFirstRelease admits the requests that present no location id, as those of the
-// first release, whenever mayExist reports that the cluster may still have such a node.
-func (s *Server) AdmitFirstRelease(mayExist func(context.Context) bool) {
-	s.admitsFirstRelease = mayExist
 }
 
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
@@ -46,17 +33,15 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	isPeerCall := strings.HasPrefix(request.URL.Path, PathPrefix)
 	// The public handler rejects a forwarded request with another secret.
 	isFromNode := isPeerCall || s.isSecret("Bearer "+request.Header.Get(SecretHeader))
-	needsLocation := isFromNode && !slices.Contains(s.selfCheckedPaths, request.URL.Path)
+	needsLocation := isFromNode && request.URL.Path != PathPrefix+string(handshakeMethod)
 	switch {
 	case isPeerCall && !s.isSecret(request.Header.Get("Authorization")):
 		writeJSON(writer, http.StatusUnauthorized,
 			failure.Errorf(failure.Unauthorized, "the request does not carry this node's cluster_secret"))
 	case (isPeerCall || target != "") && target != s.node:
 		refuseRequest(writer, "this address belongs to node %q, expected %.100q", s.node, target)
-	case location != "" && !s.location.admitsCaller(location):
+	case (location != "" || needsLocation) && !s.location.admitsCaller(location):
 		refuseRequest(writer, "the caller has not proved that it uses the store of node %s", s.node)
-	case location == "" && needsLocation && !s.admitsFirstRelease(request.Context()):
-		refuseRequest(writer, "the caller runs the first release, but no node of the store of node %s does", s.node)
 	case isPeerCall:
 		release, _ := inbound.Protect(request.Context(), resource.Node) // The node is never refused.
 		defer release()

@@ -1,7 +1,6 @@
 package tenant
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"time"
@@ -46,8 +45,7 @@ type resolveResponse struct {
 	Parent   manifest.Parent
 	Manifest *manifest.Manifest
 	Tail     stream.Tail
-	// Share is empty if the owner runs an earlier release.
-	Share resource.Owner
+	Share    resource.Owner
 }
 
 type pinRequest struct {
@@ -66,7 +64,7 @@ func (m *Manager) Fork(
 	}
 	share := creationShare
 	if original.SharesLimits {
-		share = cmp.Or(resolved.Share, resource.Owner(original.ID.String()))
+		share = resolved.Share
 	}
 	file := shared.newTemporaryFile(share, resource.Normal)
 	defer file.remove()

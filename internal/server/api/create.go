@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"io"
-	"slices"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -13,7 +12,7 @@ import (
 
 const (
 	defaultPageSize = 4096
-	// maxPlacementCount is the number of nodes that are asked to take a new tenant before this one is.
+	// maxPlacementCount is the number of nodes that are asked to take a new tenant.
 	maxPlacementCount = 4
 )
 
@@ -54,14 +53,8 @@ func (h *Handler) runOnPlacedNode(ctx context.Context, create func(peer.Address)
 			return err
 		}
 		if excluded = append(excluded, target.Node); len(excluded) == maxPlacementCount {
-			// Every node that was tried may run the first release, which cannot take a fork from this one.
-			if self := (peer.Address{Node: h.options.Config.NodeID}); !slices.Contains(excluded, self.Node) {
-				err = create(self)
-			}
-			if isMisrouted(err) {
-				return failure.Errorf(failure.Unavailable, "nodes %q refused the tenant; the request had no effect: %s", excluded, err.Error())
-			}
-			return err
+			return failure.Errorf(failure.Unavailable, "nodes %q refused the tenant; the request had no effect: %s",
+				excluded, err.Error())
 		}
 	}
 }

@@ -206,10 +206,6 @@ func (h *Handler) serveUnknownRoute(c *call) error {
 		c.writer.Header().Set("Allow", strings.Join(allowed, ", "))
 		return c.writeJSON(http.StatusMethodNotAllowed, failure.Errorf(failure.InvalidRequest,
 			"method %s is not allowed here, expected %s", c.request.Method, strings.Join(allowed, " or ")))
-	case strings.HasPrefix(c.request.URL.Path, "/v1/peer/"):
-		// During an upgrade, a node of the first release may ask here for a fork. Its next attempt chooses another node.
-		return failure.Errorf(failure.Unavailable,
-			"node %s runs a newer release than the calling node; the request had no effect, repeat it", h.options.Config.NodeID)
 	case strings.HasPrefix(c.request.URL.Path, "/db/"):
 		return failure.Errorf(failure.NotFound,
 			"no route for %.200q; give a libSQL driver the URL http(s)://HOST/db/TENANT/ with its trailing slash", c.request.URL.Path)

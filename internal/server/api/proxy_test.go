@@ -159,14 +159,6 @@ func TestForkWhoseReplyIsLostIsNotRepeated(t *testing.T) {
 	assert.EqualValues(t, 1, cluster.jobCount.Load())
 }
 
-func TestForkRequestOfTheFirstReleaseIsRefusedAsRetryable(t *testing.T) {
-	cluster := startCluster(t, 1)
-	cluster.nodes[0].peers.AdmitFirstRelease(func(context.Context) bool { return true })
-	_, body := cluster.nodes[0].sendRequest(clusterSecret, "POST /v1/peer/fork", `{"name":"copy"}`, peer.SecretHeader+": "+clusterSecret)
-	assert.Contains(t, body, `"code":"unavailable"`)
-	assert.Zero(t, cluster.jobCount.Load())
-}
-
 func BenchmarkSelect(b *testing.B) {
 	nodes := startCluster(b, 2).nodes
 	nodes[0].createTenant("shop")
