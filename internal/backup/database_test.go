@@ -38,7 +38,7 @@ func (s databaseState) Position() chain.Position { return s.position }
 func (s databaseState) PageSize() int            { return testPageSize }
 func (s databaseState) Close() error             { return nil }
 
-func (s databaseState) ReadPages(firstPage uint32, buffer []byte) error {
+func (s databaseState) ReadPages(_ context.Context, firstPage uint32, buffer []byte) error {
 	copy(buffer, bytes.Join(s.pages[firstPage-1:], nil))
 	return nil
 }

@@ -1,6 +1,7 @@
 package compaction
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -43,7 +44,7 @@ func newSyntheticDatabase(byteCount int) *syntheticDatabase {
 func (d *syntheticDatabase) Position() chain.Position { return d.position }
 func (d *syntheticDatabase) PageSize() int            { return benchmarkPageSize }
 
-func (d *syntheticDatabase) ReadPages(firstPage uint32, buffer []byte) error {
+func (d *syntheticDatabase) ReadPages(_ context.Context, firstPage uint32, buffer []byte) error {
 	copy(buffer, d.content[int(firstPage-1)*benchmarkPageSize:])
 	return nil
 }

@@ -106,7 +106,7 @@ func (s fileSource) Position() chain.Position { return s.position }
 
 func (s fileSource) PageSize() int { return s.pageSize }
 
-func (s fileSource) ReadPages(firstPage uint32, buffer []byte) error {
+func (s fileSource) ReadPages(_ context.Context, firstPage uint32, buffer []byte) error {
 	_, err := s.file.ReadAt(buffer, int64(firstPage-1)*int64(s.pageSize))
 	return err
 }

@@ -19,7 +19,7 @@ func TestDirectOutputOfAnUnalignedSizeIsExact(t *testing.T) {
 	_, err := f.openReader().ToFile(t.Context(), chain.Point{}, f.output, Options{})
 	require.NoError(t, err)
 	expected := make([]byte, pageSize*pageCount)
-	require.NoError(t, f.GetState(0).ReadPages(1, expected))
+	require.NoError(t, f.GetState(0).ReadPages(t.Context(), 1, expected))
 	actual, err := os.ReadFile(f.output)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expected, actual))

@@ -1,6 +1,9 @@
 package chain
 
-import "iter"
+import (
+	"context"
+	"iter"
+)
 
 // RecordPatchLimit is the patch volume in bytes after which a transaction
 // continues in another Record. A Record exceeds it by at most one patch.
@@ -10,6 +13,10 @@ const RecordPatchLimit = 256 << 10
 type PagePatch struct {
 	Page uint32 // 1-based page number
 	Data []byte // encoded by package patch
+	// HashDelta is Checksum.Lo of the page's new hash minus that of its previous one, which is 0 for a new page.
+	HashDelta uint64
+	// PreviousHash is Checksum.Lo of the previous hash if Data ignores the previous image, and otherwise 0.
+	PreviousHash uint64
 }
 
 // Record is one part of a transaction. Most transactions have a single part.
@@ -24,6 +31,11 @@ type Record struct {
 	Part    uint32
 	Final   bool
 	Patches []PagePatch
+	// HasHashes is set on every part if TruncatedHash and the patches' hashes are valid. A transaction then
+	// changes Checksum.Lo by the sum of its HashDelta values minus TruncatedHash.
+	HasHashes bool
+	// TruncatedHash, on the Final part, is the sum of Checksum.Lo of the pages that the transaction removed.
+	TruncatedHash uint64
 }
 
 // Records yields whole transactions in txid order and ends after the first
@@ -35,5 +47,5 @@ type PageSource interface {
 	Position() Position
 	PageSize() int
 	// ReadPages fills buffer, a whole number of pages, starting at the 1-based firstPage.
-	ReadPages(firstPage uint32, buffer []byte) error
+	ReadPages(ctx context.Context, firstPage uint32, buffer []byte) error
 }

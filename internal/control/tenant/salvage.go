@@ -165,7 +165,7 @@ func (c *localCopy) setAsideUniqueView(ctx context.Context, pages *pagestore.Sto
 	err = vfs.ReplaceFile(c.host.FS, path, func(file vfs.File) (err error) {
 		page := make([]byte, view.PageSize())
 		for number := uint32(1); err == nil && number <= position.PageCount; number++ {
-			if err = view.ReadPages(number, page); err == nil {
+			if err = view.ReadPages(ctx, number, page); err == nil {
 				_, err = file.Write(page)
 			}
 		}

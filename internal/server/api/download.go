@@ -49,7 +49,7 @@ func (c *call) writePages(source chain.PageSource) error {
 	var checksum chain.Checksum
 	for pageNumber, remaining := uint32(1), size; remaining > 0; {
 		chunk := buffer[:min(remaining, exportChunkBytes)]
-		if err := source.ReadPages(pageNumber, chunk); err != nil {
+		if err := source.ReadPages(c.getContext(), pageNumber, chunk); err != nil {
 			return err
 		}
 		checksum = checksum.Add(chain.SumPages(pageNumber, chunk, pageSize))

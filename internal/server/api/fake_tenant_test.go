@@ -65,9 +65,9 @@ func (f *fakeTenant) Status(context.Context) (adminapi.TenantStatus, error) {
 
 type corruptView struct{ View }
 
-func (v corruptView) ReadPages(firstPage uint32, buffer []byte) error {
+func (v corruptView) ReadPages(ctx context.Context, firstPage uint32, buffer []byte) error {
 	defer func() { buffer[len(buffer)-1] ^= 1 }()
-	return v.View.ReadPages(firstPage, buffer)
+	return v.View.ReadPages(ctx, firstPage, buffer)
 }
 
 func (f *fakeTenant) Export(context.Context) (View, error) {

@@ -89,7 +89,7 @@ func (f *mainFile) CommitPhaseTwo() error {
 		return f.files.recordError(err)
 	}
 	txid, err := f.database.commits.trackCommit(f.txid, func() (chain.Txid, error) {
-		position, _, err := f.transaction.Commit()
+		position, _, err := f.transaction.Commit(f.getContext())
 		return position.Txid, err
 	})
 	if err != nil {
@@ -117,7 +117,9 @@ func (f *mainFile) isChanged() (bool, error) {
 		if page > f.pageCount {
 			continue
 		}
-		if err := errors.Join(f.view.ReadPages(page, f.basePage), f.transaction.ReadPage(page, f.scratchPage)); err != nil {
+		ctx := f.getContext()
+		err := errors.Join(f.view.ReadPages(ctx, page, f.basePage), f.transaction.ReadPage(ctx, page, f.scratchPage))
+		if err != nil {
 			return false, err
 		}
 		isEqual := bytes.Equal

@@ -41,7 +41,8 @@ type connection struct {
 	commitError             error // if not nil, it fails a commit by the current statement
 }
 
-func openConnection(database *Database) (opened *connection, err error) {
+// openConnection reads the database under ctx.
+func openConnection(ctx context.Context, database *Database) (opened *connection, err error) {
 	c := &connection{database: database, files: registerFileSystem(database)}
 	defer func() {
 		if opened == nil {
@@ -50,14 +51,15 @@ func openConnection(database *Database) (opened *connection, err error) {
 	}()
 	c.files.main.lockForWrite = func() error { return c.session.lockForWrite(c.getContext()) }
 	c.files.getTask = c.getTask
+	c.files.main.getContext = func() context.Context { return ctx }
 	c.files.main.ignoreInterruption = func() { c.sqlite.SetInterrupt(context.Background()) }
 	c.statements, err = simplelru.NewLRU(statementCacheSize, func(_ string, evicted *preparedStatement) { finalizeStatement(evicted.sqlite) })
 	if err != nil {
 		return nil, err
 	}
 	c.schemaTxid = c.files.main.pinView()
-	ctx := sqlite3.WithMaxMemory(context.Background(), database.options.Limits.MemoryBytes)
-	if c.sqlite, err = sqlite3.OpenContext(ctx, "file:"+mainFileName+"?vfs="+c.files.name); err != nil {
+	heapLimit := sqlite3.WithMaxMemory(context.Background(), database.options.Limits.MemoryBytes)
+	if c.sqlite, err = sqlite3.OpenContext(heapLimit, "file:"+mainFileName+"?vfs="+c.files.name); err != nil {
 		return nil, c.translateError(err)
 	}
 	c.files.watchdog.attachHeap(c.sqlite)
@@ -65,6 +67,7 @@ func openConnection(database *Database) (opened *connection, err error) {
 		return nil, c.translateError(err)
 	}
 	c.files.main.unpinView()
+	c.files.main.getContext = c.getContext
 	database.connectionCount.Add(1)
 	return c, nil
 }

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"context"
+	"errors"
 	"io"
 
 	"github.com/ncruces/go-sqlite3"
@@ -24,6 +26,8 @@ type mainFile struct {
 	lockForWrite func() error
 	// ignoreInterruption lets the current statement finish although its context has ended.
 	ignoreInterruption func()
+	// getContext returns the context that ends a read of an absent page.
+	getContext func() context.Context
 
 	level       vfs.LockLevel
 	isClosed    bool
@@ -41,7 +45,9 @@ type mainFile struct {
 
 	storedFormatVersions [2]byte    // hidden from SQLite, which would look for a WAL file
 	committedTxid        chain.Txid // set by a commit and cleared by the session
+	hasFailedFetch       bool       // in the current statement
 	scratchPage          []byte
+	absentPage           []byte
 }
 
 func newMainFile(database *Database, files *fileSystem) mainFile {
@@ -124,14 +130,39 @@ func (f *mainFile) Close() error {
 func (f *mainFile) Size() (int64, error) { return f.getByteCount(), nil }
 
 func (f *mainFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	// One instruction, such as that of count(*), can read the whole database.
 	task := f.files.getTask()
+	if f.database.store.IsAbsent(uint32(offset/int64(f.pageSize)) + 1) {
+		task.Release()
+		defer task.Poll()
+		return f.readAbsent(buffer, offset)
+	}
+	// One instruction, such as that of count(*), can read the whole database.
 	task.BeginRead()
 	defer task.EndRead()
 	if !f.files.watchdog.lockHeap() {
 		return 0, sqlite3.IOERR
 	}
 	defer f.files.watchdog.unlockHeap()
+	return f.readBytes(buffer, offset)
+}
+
+// readAbsent waits for the page store's base without the heap lock, which the watchdog needs.
+func (f *mainFile) readAbsent(buffer []byte, offset int64) (int, error) {
+	if f.absentPage == nil {
+		f.absentPage = make([]byte, f.pageSize)
+	}
+	f.files.watchdog.SetWaiting(true)
+	byteCount, err := f.readBytes(f.absentPage[:min(len(buffer), f.pageSize)], offset)
+	f.files.watchdog.SetWaiting(false)
+	f.hasFailedFetch = f.hasFailedFetch || errors.Is(err, sqlite3.IOERR)
+	if !f.files.watchdog.lockHeap() {
+		return 0, sqlite3.IOERR
+	}
+	defer f.files.watchdog.unlockHeap()
+	return copy(buffer, f.absentPage[:byteCount]), err
+}
+
+func (f *mainFile) readBytes(buffer []byte, offset int64) (int, error) {
 	if err := f.checkView(); err != nil {
 		return 0, err
 	}
@@ -164,9 +195,9 @@ func (f *mainFile) ReadAt(buffer []byte, offset int64) (int, error) {
 
 func (f *mainFile) readPage(page uint32, buffer []byte) (err error) {
 	if f.transaction != nil {
-		err = f.transaction.ReadPage(page, buffer)
+		err = f.transaction.ReadPage(f.getContext(), page, buffer)
 	} else {
-		err = f.view.ReadPages(page, buffer)
+		err = f.view.ReadPages(f.getContext(), page, buffer)
 	}
 	if err == nil && page == 1 {
 		f.storedFormatVersions = [2]byte(buffer[formatVersionsOffset:])

@@ -92,8 +92,11 @@ func (s *Session) obtainConnection(owner resource.Owner) error {
 		c = nil
 	}
 	if c == nil {
+		if !d.store.IsHydrated() {
+			s.releaseCPU() // Opening reads the schema.
+		}
 		var err error
-		if c, err = openConnection(d); err != nil {
+		if c, err = openConnection(s.running.Context, d); err != nil {
 			allowance.Release()
 			return err
 		}

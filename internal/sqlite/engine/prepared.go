@@ -198,6 +198,9 @@ func finalizeStatement(statement *sqlite3.Stmt) {
 func (c *connection) run(output RowWriter) error {
 	statement, wasWriting := c.current, c.files.main.transaction != nil
 	err := c.files.watchdog.runWatched(c.getContext(), func() error { return statement.writeRows(output) })
+	if err == nil && c.files.main.hasFailedFetch {
+		err = sqlite3.IOERR // integrity_check, for one, would report the page as corrupt.
+	}
 	if err == nil {
 		return statement.sqlite.Reset()
 	}
@@ -223,6 +226,7 @@ func (c *connection) finishStatement() {
 	}
 	c.isolateState()
 	c.current, c.files.cause, c.commitError = nil, nil, nil
+	c.files.main.hasFailedFetch = false
 	c.sqlite.SetInterrupt(context.Background())
 	c.files.main.unpinView()
 }

@@ -1,6 +1,7 @@
 package pagestore
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs"
 )
@@ -22,13 +24,13 @@ const (
 )
 
 func rewriteDatabase(b *testing.B, store *Store, pageCount uint32) {
-	_, _, err := writeBulkPages(b, store, pageCount).Commit()
+	_, _, err := writeBulkPages(b, store, pageCount).Commit(context.Background())
 	require.NoError(b, err)
 	require.NoError(b, store.Checkpoint(b.Context()))
 }
 
 func openFilledStore(b *testing.B, pageCount uint32) *Store {
-	store := openSparseStore(b, benchmarkPageSize, 1, discardingLog{})
+	store := openZeroedStore(b, benchmarkPageSize, 1, discardingLog{})
 	disk := resource.NewMeteredPool(resource.Disk, resource.Meter{
 		ReadFree: func() (int64, error) { return vfs.OS.ReadFreeBytes(store.directory.path) },
 	})
@@ -45,13 +47,13 @@ func commitSmallTransaction(b *testing.B, store *Store, buffer []byte) {
 	}
 	count := transaction.PageCount()
 	for _, page := range []uint32{1, count, 1 + rand.N(count), 1 + rand.N(count), 1 + rand.N(count)} {
-		err = errors.Join(err, transaction.ReadPage(page, buffer))
+		err = errors.Join(err, transaction.ReadPage(context.Background(), page, buffer))
 		for offset := 1000; offset < 1064; offset += 8 {
 			binary.LittleEndian.PutUint64(buffer[offset:], rand.Uint64())
 		}
 		err = errors.Join(err, transaction.WritePage(page, buffer))
 	}
-	if _, _, commitErr := transaction.Commit(); err != nil || commitErr != nil {
+	if _, _, commitErr := transaction.Commit(context.Background()); err != nil || commitErr != nil {
 		b.Fatal(err, commitErr)
 	}
 }
@@ -68,7 +70,7 @@ func BenchmarkReadPageFromFile(b *testing.B) {
 	view, buffer := openFilledStore(b, 4096).BeginRead(), make([]byte, benchmarkPageSize)
 	b.ReportAllocs()
 	for b.Loop() {
-		if err := view.ReadPages(1+rand.Uint32N(4096), buffer); err != nil {
+		if err := view.ReadPages(context.Background(), 1+rand.Uint32N(4096), buffer); err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -125,11 +127,37 @@ func BenchmarkCommitLatencyDuringCheckpoints(b *testing.B) {
 
 // BenchmarkOpen reads the 4 MiB of hashes of a 1 GiB database from the kernel's cache.
 func BenchmarkOpen(b *testing.B) {
-	store := openSparseStore(b, benchmarkPageSize, benchmarkPageCount, nil)
+	store := openZeroedStore(b, benchmarkPageSize, benchmarkPageCount, nil)
 	require.NoError(b, store.Close())
 	for b.Loop() {
 		reopened, err := Open(store.directory.path, Options{})
 		require.NoError(b, err)
 		require.NoError(b, reopened.Close())
+	}
+}
+
+func BenchmarkInstallAndOpenSparse60GB(b *testing.B) {
+	directoryPath := b.TempDir()
+	for b.Loop() {
+		require.NoError(b, InstallSparse(vfs.OS, directoryPath, benchmarkPageSize, chain.Position{PageCount: 60 * benchmarkPageCount}))
+		store, err := Open(directoryPath, Options{})
+		require.NoError(b, err)
+		require.NoError(b, store.Close())
+	}
+}
+
+// BenchmarkHydrate takes 1 GiB from memory, so the disk is the limit.
+func BenchmarkHydrate(b *testing.B) {
+	base := newMemoryBase(generateBytes(rand.New(rand.NewPCG(1, 2)), benchmarkPageCount*benchmarkPageSize), benchmarkPageSize)
+	options := Options{OpenBase: func(context.Context, chain.Position) (chain.PageSource, error) { return base, nil }}
+	directoryPath := b.TempDir()
+	b.SetBytes(int64(len(base.content)))
+	for b.Loop() {
+		b.StopTimer()
+		require.NoError(b, InstallSparse(vfs.OS, directoryPath, benchmarkPageSize, base.position))
+		store, err := Open(directoryPath, options)
+		require.NoError(b, err)
+		b.StartTimer()
+		require.NoError(b, errors.Join(store.Hydrate(b.Context(), nil), store.Close()))
 	}
 }

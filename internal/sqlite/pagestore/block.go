@@ -2,6 +2,7 @@ package pagestore
 
 import (
 	"context"
+	"iter"
 	"runtime"
 	"slices"
 	"sync"
@@ -70,31 +71,35 @@ func (b *block) sumHashes() chain.Checksum {
 // getWorkerCount returns the number of goroutines that share one bulk operation.
 func getWorkerCount() int { return min(runtime.GOMAXPROCS(0), 8) }
 
-// sumRange reads the pages in (afterPage, lastPage] in parallel and sums their hashes.
-func sumRange(ctx context.Context, afterPage, lastPage uint32, pageSize int, read func(block) error) (chain.Checksum, error) {
-	var mutex sync.Mutex
-	var sum chain.Checksum
+// visitRuns calls visit for each of runs in up to workerCount goroutines, and stops at the first error.
+func visitRuns(ctx context.Context, runs iter.Seq[pageRun], workerCount int, visit func(context.Context, pageRun) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(getWorkerCount())
-	for run := range iterateRange(afterPage, lastPage, pageSize) {
+	group.SetLimit(workerCount)
+	for run := range runs {
 		if groupContext.Err() != nil {
 			break
 		}
-		group.Go(func() error {
-			pages := blockPool.Get().(*block)
-			defer blockPool.Put(pages)
-			pages.resetRun(run, pageSize)
-			if err := read(*pages); err != nil {
-				return err
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			sum = sum.Add(pages.sumHashes())
-			return nil
-		})
+		group.Go(func() error { return visit(groupContext, run) })
 	}
-	if err := group.Wait(); err != nil {
-		return chain.Checksum{}, err
-	}
-	return sum, ctx.Err()
+	return runSteps(group.Wait, ctx.Err)
+}
+
+// sumRuns reads runs in parallel and sums their hashes.
+func sumRuns(
+	ctx context.Context, runs iter.Seq[pageRun], pageSize int, read func(context.Context, block) error,
+) (sum chain.Checksum, err error) {
+	var mutex sync.Mutex
+	err = visitRuns(ctx, runs, getWorkerCount(), func(ctx context.Context, run pageRun) error {
+		pages := blockPool.Get().(*block)
+		defer blockPool.Put(pages)
+		pages.resetRun(run, pageSize)
+		if err := read(ctx, *pages); err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		sum = sum.Add(pages.sumHashes())
+		return nil
+	})
+	return sum, err
 }

@@ -34,7 +34,7 @@ func (t *Transaction) encodeSpilledPages(ctx context.Context) error {
 	// rotateBatches starts the current batch, then logs the oldest, which becomes current.
 	rotateBatches := func() error {
 		started := &batches[index]
-		started.worker.Go(func() error { return t.encodeRuns(started) })
+		started.worker.Go(func() error { return t.encodeRuns(ctx, started) })
 		index = (index + 1) % len(batches)
 		oldest := &batches[index]
 		if err := runSteps(oldest.worker.Wait, ctx.Err); err != nil {
@@ -66,7 +66,7 @@ func (t *Transaction) encodeSpilledPages(ctx context.Context) error {
 	return nil
 }
 
-func (t *Transaction) encodeRuns(batch *encodeBatch) error {
+func (t *Transaction) encodeRuns(ctx context.Context, batch *encodeBatch) error {
 	// Patches reference every array that append outgrows, so size it once.
 	batch.encoder.data = slices.Grow(batch.encoder.data, batch.pageCount*(t.store.pageSize+patchOverhead))
 	for _, run := range batch.runs {
@@ -74,11 +74,12 @@ func (t *Transaction) encodeRuns(batch *encodeBatch) error {
 		if err := t.work.overlay.spill.readBlock(batch.current); err != nil {
 			return err
 		}
-		if err := t.readBaseRun(run, &batch.previous); err != nil {
+		if err := t.readBaseRun(ctx, run, &batch.previous); err != nil {
 			return err
 		}
 		for index := range run.count {
-			if _, err := batch.encoder.encodePage(batch.current.getNumber(index), batch.previous.getImage(index), batch.current.getImage(index)); err != nil {
+			previous, current := batch.previous.getImage(index), batch.current.getImage(index)
+			if _, err := batch.encoder.encodePage(t.Base().Txid+1, batch.current.getNumber(index), previous, current); err != nil {
 				return err
 			}
 		}

@@ -84,6 +84,7 @@ func (s *Store) journalCurrentState(ctx context.Context) error {
 	plan.pages.removeAbove(target.PageCount)
 	// Undo images come last, so that short views have ended and need none.
 	err := runSteps(
+		s.saveSparseState,
 		func() error {
 			growthCount := max(0, int64(target.PageCount)-int64(s.checkpointed.PageCount))
 			defer s.space.checkpoint.AddWritten(s.computeStoredSize(growthCount))
@@ -115,7 +116,7 @@ func (s *Store) applyJournaled(ctx context.Context) error {
 		return plan.state.copyPages(ctx, plan.pages, write)
 	})
 	if err != nil {
-		return err
+		return s.checkKeptPages(err)
 	}
 	s.journaled = nil
 	s.advanceCheckpointed(plan.state.position)

@@ -10,9 +10,9 @@ import (
 // Commit appends t's changes to the Log, makes them visible and releases the
 // write lock, without waiting for durability. If no byte changed it takes no
 // txid and returns Base and false. After an error nothing was committed. In
-// every case the transaction has ended.
-func (t *Transaction) Commit() (position chain.Position, committed bool, err error) {
-	return t.commitChanges(t.store.lifetime, false)
+// every case the transaction has ended. ctx applies only to absent pages.
+func (t *Transaction) Commit(ctx context.Context) (position chain.Position, committed bool, err error) {
+	return t.commitChanges(ctx, false)
 }
 
 func (t *Transaction) commitChanges(ctx context.Context, allowEmpty bool) (chain.Position, bool, error) {
@@ -24,9 +24,12 @@ func (t *Transaction) commitChanges(ctx context.Context, allowEmpty bool) (chain
 	if s.options.Log == nil {
 		return base, false, errors.New("cannot commit: the page store was opened without a log")
 	}
+	if err := runSteps(t.fillHoles, func() error { return t.fetchChangedPages(ctx) }); err != nil {
+		return base, false, err
+	}
 	records := &t.work.records
 	records.startTransaction(s.options.Log, chain.Position{Txid: base.Txid + 1, PageCount: t.pageCount})
-	checksum, err := t.encodeChanges(ctx)
+	checksum, err := t.encodeChanges(s.lifetime)
 	if fatalErr := s.getFatalError(); fatalErr != nil {
 		err = fatalErr
 	}
@@ -50,17 +53,15 @@ func (t *Transaction) commitChanges(ctx context.Context, allowEmpty bool) (chain
 // encodeChanges passes a patch for each changed page to the record writer,
 // and returns the new database checksum.
 func (t *Transaction) encodeChanges(ctx context.Context) (chain.Checksum, error) {
-	if err := t.fillHoles(); err != nil {
-		return chain.Checksum{}, err
-	}
 	checksum, err := t.sealOverlay(ctx)
 	if err != nil {
 		return chain.Checksum{}, err
 	}
+	t.work.records.truncatedHash = t.Base().Checksum.Sub(checksum).Lo
 	if t.work.overlay.spill != nil {
 		err = t.encodeSpilledPages(ctx)
 	} else {
-		err = t.encodeMemoryPages()
+		err = t.encodeMemoryPages(ctx)
 	}
 	return checksum.Add(t.work.records.checksumDelta), err
 }
@@ -91,20 +92,20 @@ func (t *Transaction) sealOverlay(ctx context.Context) (chain.Checksum, error) {
 	if t.pageCount >= base.PageCount {
 		return base.Checksum, nil
 	}
-	truncated, err := sumRange(ctx, t.pageCount, base.PageCount, t.store.pageSize, t.base.readBlock)
+	truncated, err := sumRuns(ctx, iterateRange(t.pageCount, base.PageCount, t.store.pageSize), t.store.pageSize, t.base.readBlock)
 	return base.Checksum.Sub(truncated), err
 }
 
-func (t *Transaction) encodeMemoryPages() error {
+func (t *Transaction) encodeMemoryPages(ctx context.Context) error {
 	changes, encoder := &t.work.overlay, &t.work.encoder
 	encoder.resetOutput()
 	for _, page := range changes.sortPages() {
-		previous, err := t.readBasePage(page)
+		previous, err := t.readBasePage(ctx, page)
 		if err != nil {
 			return err
 		}
 		written := changes.pages[page]
-		isChanged, err := encoder.encodePage(page, previous, pageImage{data: written.data, hash: written.hash})
+		isChanged, err := encoder.encodePage(t.Base().Txid+1, page, previous, pageImage{data: written.data, hash: written.hash})
 		if err != nil {
 			return err
 		}

@@ -59,7 +59,7 @@ func TestDamagedSpillFileFailsTheCommit(t *testing.T) {
 	require.NoError(t, transaction.writeRandomPages(1, 8))
 	_, err := transaction.work.overlay.spill.data.WriteAt([]byte("damage"), 0)
 	require.NoError(t, err)
-	require.ErrorIs(t, transaction.ReadPage(1, make([]byte, f.pageSize)), ErrDamaged)
+	require.ErrorIs(t, transaction.ReadPage(context.Background(), 1, make([]byte, f.pageSize)), ErrDamaged)
 	require.ErrorIs(t, transaction.commitAndRecord(), ErrDamaged)
 	require.Empty(t, f.log.records)
 }

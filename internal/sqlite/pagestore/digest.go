@@ -38,10 +38,12 @@ func (t *digestTable) copyGroups(firstGroup int, destination []groupDigest) (ver
 
 func (t *digestTable) getVersion() uint64 { return t.copyGroups(0, nil) }
 
-func (t *digestTable) setGroup(group int, digest groupDigest) {
+// removePages uncovers some pages of group. It subtracts, because addPages may change the group at the same time.
+func (t *digestTable) removePages(group int, removed groupDigest) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.groups[group] = digest
+	t.groups[group].coveredPages &^= removed.coveredPages
+	t.groups[group].sum -= removed.sum
 	t.version++
 }
 

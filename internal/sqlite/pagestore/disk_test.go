@@ -24,8 +24,8 @@ func (discardingLog) Append(chain.Record) (chain.Time, error) { return 0, nil }
 
 func (discardingLog) WaitDurable(context.Context, chain.Txid) error { return nil }
 
-// openSparseStore opens a database of pageCount zero pages on the real file system.
-func openSparseStore(t testing.TB, pageSize int, pageCount uint32, log Log) *Store {
+// openZeroedStore opens a database of pageCount zero pages on the real file system.
+func openZeroedStore(t testing.TB, pageSize int, pageCount uint32, log Log) *Store {
 	source, directoryPath := filepath.Join(t.TempDir(), "source"), filepath.Join(t.TempDir(), "tenant")
 	require.NoError(t, os.WriteFile(source, setPageSizeField(make([]byte, pageSize), pageSize), 0o600))
 	require.NoError(t, os.Truncate(source, computeDataSize(pageCount, pageSize)))
@@ -61,13 +61,13 @@ func TestGrowingAndShrinkingAcrossTheLockBytePage(t *testing.T) {
 	for _, pageSize := range pageSizes {
 		t.Run(strconv.Itoa(pageSize), func(t *testing.T) {
 			lockPage, log := uint32(1<<30/pageSize+1), &memoryLog{}
-			store := openSparseStore(t, pageSize, lockPage-2, log)
+			store := openZeroedStore(t, pageSize, lockPage-2, log)
 			installed, content := store.Position(), bytes.Repeat([]byte{0xab}, pageSize)
 			transaction, err := store.BeginWrite(t.Context())
 			require.NoError(t, err)
 			require.NoError(t, transaction.WritePage(lockPage-1, content))
 			require.NoError(t, transaction.WritePage(lockPage+1, content))
-			grown, _, err := transaction.Commit()
+			grown, _, err := transaction.Commit(context.Background())
 			require.NoError(t, err)
 			require.NoError(t, store.Close())
 
@@ -86,12 +86,12 @@ func TestGrowingAndShrinkingAcrossTheLockBytePage(t *testing.T) {
 			transaction, err = store.BeginWrite(t.Context())
 			require.NoError(t, err)
 			require.NoError(t, transaction.Truncate(lockPage-2))
-			shrunk, _, err := transaction.Commit()
+			shrunk, _, err := transaction.Commit(context.Background())
 			require.NoError(t, err)
 			require.Equal(t, installed.Checksum, shrunk.Checksum)
 			require.NoError(t, store.Checkpoint(t.Context()))
 			actual := make([]byte, 3*pageSize)
-			require.NoError(t, view.ReadPages(lockPage-1, actual))
+			require.NoError(t, view.ReadPages(context.Background(), lockPage-1, actual))
 			require.Equal(t, bytes.Join([][]byte{content, content}, make([]byte, pageSize)), actual)
 		})
 	}
@@ -137,8 +137,8 @@ func TestBulkTransactionUsesBoundedMemory(t *testing.T) {
 		pageCount = 1536 << 20 / 4096
 	}
 	log, initialBytes := &heapSamplingLog{}, measureLiveHeap()
-	store := openSparseStore(t, 4096, 1, log)
-	_, _, err := writeBulkPages(t, store, pageCount).Commit()
+	store := openZeroedStore(t, 4096, 1, log)
+	_, _, err := writeBulkPages(t, store, pageCount).Commit(context.Background())
 	require.NoError(t, err)
 	require.NoError(t, store.Verify(t.Context()))
 	t.Logf("live heap grew by %d MiB for %d pages", (log.peakBytes-initialBytes)>>20, pageCount)

@@ -15,6 +15,7 @@ const (
 	DatabaseFileName = "database.sqlite"
 
 	hashSuffix      = ".hashes"
+	sparseFileName  = DatabaseFileName + ".sparse"
 	journalFileName = "checkpoint.journal"
 	temporaryPrefix = "pages-temporary-"
 	snapshotPrefix  = "pages-view-"
@@ -32,6 +33,20 @@ func (d directory) joinPath(name string) string { return filepath.Join(d.path, n
 
 func (d directory) openFile(name string, flag int) (vfs.File, error) {
 	return d.files.OpenFile(d.joinPath(name), os.O_RDWR|flag)
+}
+
+func (d directory) readFile(name string) ([]byte, error) {
+	opened, err := d.openFile(name, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer opened.Close()
+	size, err := opened.Size()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	return data, readStored(opened, data, 0)
 }
 
 func (d directory) removeFile(name string) error {

@@ -91,6 +91,10 @@ type fixture struct {
 	damage   chan error
 	store    *Store
 	history  [][]byte
+
+	initialPageCount int
+	isSparse         bool
+	base             *memoryBase
 }
 
 type testingT interface {
@@ -102,18 +106,27 @@ type testingT interface {
 func newFixture(t testingT, configure ...func(*fixture)) *fixture {
 	f := &fixture{
 		t: t, random: rand.New(rand.NewPCG(1, 2)), files: newMemoryFileSystem(), log: &memoryLog{},
-		pageSize: 1024, limits: defaultLimits, damage: make(chan error, 16),
+		pageSize: 1024, limits: defaultLimits, damage: make(chan error, 16), initialPageCount: 8,
 	}
 	for _, apply := range configure {
 		apply(f)
 	}
-	f.history = [][]byte{f.generateDatabase(8)}
-	f.files.writeFile(sourcePath, f.history[0])
-	_, err := installDatabase(context.Background(), f.getDirectory(), sourcePath, chain.Position{})
-	require.NoError(t, err)
+	f.installDatabase()
 	require.NoError(t, f.openStore())
 	t.Cleanup(f.closeStore)
 	return f
+}
+
+func (f *fixture) installDatabase() {
+	f.history = [][]byte{f.generateDatabase(f.initialPageCount)}
+	if f.isSparse {
+		f.base = newMemoryBase(f.history[0], f.pageSize)
+		require.NoError(f.t, installSparse(f.getDirectory(), f.pageSize, f.base.position))
+		return
+	}
+	f.files.writeFile(sourcePath, f.history[0])
+	_, err := installDatabase(context.Background(), f.getDirectory(), sourcePath, chain.Position{})
+	require.NoError(f.t, err)
 }
 
 func spillAfterFourPages(f *fixture) { f.limits.overlayBytes = 4 * f.pageSize }
@@ -121,7 +134,10 @@ func spillAfterFourPages(f *fixture) { f.limits.overlayBytes = 4 * f.pageSize }
 func (f *fixture) getDirectory() directory { return directory{f.files, storePath} }
 
 func (f *fixture) openStore() error {
-	store, err := openStore(f.getDirectory(), Options{Log: f.log, Budget: f.budget, OnDamage: func(err error) { f.damage <- err }}, f.limits)
+	store, err := openStore(f.getDirectory(), Options{
+		Log: f.log, Budget: f.budget, OnDamage: func(err error) { f.damage <- err },
+		OpenBase: func(context.Context, chain.Position) (chain.PageSource, error) { return f.base, nil },
+	}, f.limits)
 	if err == nil {
 		f.store = store
 	}
@@ -131,7 +147,9 @@ func (f *fixture) openStore() error {
 func (f *fixture) closeStore() { require.NoError(f.t, f.store.Close()) }
 
 // disableAutomaticCheckpoints makes the order of file operations deterministic.
-func (f *fixture) disableAutomaticCheckpoints() { f.store.scheduler.isRunning = true }
+func (f *fixture) disableAutomaticCheckpoints() {
+	f.store.scheduler.isRunning, f.store.sparse.isSaveScheduled = true, true
+}
 
 // losePower discards unsynced file data and the transactions that are not durable.
 func (f *fixture) losePower() {
@@ -180,10 +198,19 @@ func computeChecksum(database []byte, pageSize int) (sum chain.Checksum) {
 
 func readDatabase(view *View) ([]byte, error) {
 	database := make([]byte, int(view.Position().PageCount)*view.PageSize())
-	return database, view.ReadPages(1, database)
+	return database, view.ReadPages(context.Background(), 1, database)
 }
 
+// checkView reads only the present pages of a sparse store, which would otherwise be hydrated at once.
 func (f *fixture) checkView(view *View) {
+	if !f.store.IsHydrated() {
+		present, _ := f.store.listPresentPages(view.Position().PageCount)
+		for run := range present.iterateRuns(f.pageSize) {
+			require.NoError(f.t, f.checkPages(context.Background(), view, int(run.first), run.count))
+		}
+		require.Equal(f.t, computeChecksum(f.history[view.Position().Txid], f.pageSize), view.Position().Checksum)
+		return
+	}
 	actual, err := readDatabase(view)
 	require.NoError(f.t, err)
 	position := view.Position()
@@ -210,6 +237,7 @@ func (f *fixture) checkSnapshotView(name string, txid chain.Txid) {
 func (f *fixture) checkLog() {
 	database := bytes.Clone(f.history[0])
 	var lastPage uint32
+	hashSum := computeChecksum(database, f.pageSize).Lo
 	for _, record := range f.log.records {
 		previousCount := uint32(len(f.history[record.Txid-1]) / f.pageSize)
 		size := int(record.PageCount) * f.pageSize
@@ -219,14 +247,27 @@ func (f *fixture) checkLog() {
 			require.Less(f.t, volume, chain.RecordPatchLimit)
 			require.Greater(f.t, pagePatch.Page, lastPage)
 			require.LessOrEqual(f.t, pagePatch.Page, record.PageCount)
-			require.Equal(f.t, pagePatch.Page > previousCount, patch.IgnoresPrevious(pagePatch.Data))
 			page := database[int(pagePatch.Page-1)*f.pageSize:][:f.pageSize]
 			previous := bytes.Clone(page)
 			require.NoError(f.t, patch.Apply(page, previous, pagePatch.Data))
 			require.False(f.t, bytes.Equal(previous, page), "unchanged page %d was logged", pagePatch.Page)
+			var previousHash uint64
+			if pagePatch.Page <= previousCount {
+				previousHash = chain.HashPage(pagePatch.Page, previous).Lo
+			}
+			require.Equal(f.t, chain.HashPage(pagePatch.Page, page).Lo-previousHash, pagePatch.HashDelta)
+			if patch.IgnoresPrevious(pagePatch.Data) {
+				require.Equal(f.t, previousHash, pagePatch.PreviousHash)
+			} else {
+				require.LessOrEqual(f.t, pagePatch.Page, previousCount)
+				require.Zero(f.t, pagePatch.PreviousHash)
+			}
+			hashSum += pagePatch.HashDelta
 			lastPage, volume = pagePatch.Page, volume+len(pagePatch.Data)
 		}
-		if record.Final {
+		require.True(f.t, record.HasHashes)
+		if hashSum -= record.TruncatedHash; record.Final {
+			require.Equal(f.t, record.Checksum.Lo, hashSum)
 			require.True(f.t, bytes.Equal(f.history[record.Txid], database), "log at txid %d", record.Txid)
 			require.Equal(f.t, computeChecksum(database, f.pageSize), record.Checksum)
 			lastPage = 0
@@ -267,7 +308,7 @@ func (m *modelTransaction) writeRandomPages(firstPage, lastPage int) error {
 
 func (m *modelTransaction) readPage(page int) []byte {
 	actual := make([]byte, m.f.pageSize)
-	require.NoError(m.f.t, m.ReadPage(uint32(page), actual))
+	require.NoError(m.f.t, m.ReadPage(context.Background(), uint32(page), actual))
 	require.True(m.f.t, bytes.Equal(m.expected[(page-1)*len(actual):][:len(actual)], actual), "page %d", page)
 	return actual
 }
@@ -278,7 +319,7 @@ func (m *modelTransaction) truncatePages(pageCount int) {
 }
 
 func (m *modelTransaction) commitAndRecord() error {
-	position, committed, err := m.Commit()
+	position, committed, err := m.Commit(context.Background())
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ var (
 	headerFormat   = chain.Format{Name: "page store", Magic: "BBPH", Version: 1}
 	journalFormat  = chain.Format{Name: "checkpoint journal", Magic: "BBPJ", Version: 1}
 	snapshotFormat = chain.Format{Name: "snapshot view", Magic: "BBPV", Version: 1}
+	sparseFormat   = chain.Format{Name: "sparse state", Magic: "BBPS", Version: 1}
 )
 
 // headerSize is one disk sector, so power loss cannot tear the header.
@@ -109,6 +110,51 @@ func decodeSnapshotState(data []byte) (snapshotState, error) {
 	}
 	if !decoder.IsComplete() {
 		return snapshotState{}, fmt.Errorf("%w: %w", ErrDamaged, chain.ErrMalformed)
+	}
+	return value, nil
+}
+
+// sparseState is the stored description of a database file's absent pages. No checkpoint changes it.
+type sparseState struct {
+	base        chain.Position
+	absentPages pageSet
+	// absentSum is the sum of the hashes of absentPages: the checksum of base minus the hashes of the kept pages.
+	absentSum chain.Checksum
+}
+
+func encodeSparseState(value sparseState) []byte {
+	var runs []uint64 // pairs of a word and its repeat count
+	for index, word := range value.absentPages {
+		if index == 0 || word != value.absentPages[index-1] {
+			runs = append(runs, word, 0)
+		}
+		runs[len(runs)-1]++
+	}
+	data := value.absentSum.Append(chain.AppendPosition(sparseFormat.EncodeHeader(), value.base))
+	return chain.AppendChecksum(chain.AppendUvarints(binary.AppendUvarint(data, uint64(len(runs)/2)), runs...))
+}
+
+func decodeSparseState(data []byte) (sparseState, error) {
+	decoder, err := openEnvelope(sparseFormat, data)
+	if err != nil {
+		return sparseState{}, err
+	}
+	errMalformed := fmt.Errorf("%w: %s: %w", ErrDamaged, sparseFormat.Name, chain.ErrMalformed)
+	value := sparseState{base: decoder.ReadPosition(), absentSum: decoder.ReadChecksum()}
+	value.absentPages = make(pageSet, value.base.PageCount/groupSize+1)
+	remaining := value.absentPages
+	for range decoder.ReadCount(2) {
+		word, repeatCount := decoder.ReadUvarint(), decoder.ReadUvarint()
+		if repeatCount > uint64(len(remaining)) {
+			return sparseState{}, errMalformed
+		}
+		for index := range repeatCount {
+			remaining[index] = word
+		}
+		remaining = remaining[repeatCount:]
+	}
+	if !decoder.IsComplete() || len(remaining) > 0 {
+		return sparseState{}, errMalformed
 	}
 	return value, nil
 }

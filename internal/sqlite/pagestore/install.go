@@ -35,37 +35,90 @@ func installDatabase(ctx context.Context, location directory, databasePath strin
 		return position, err
 	}
 	defer source.Close()
+	position.PageCount = source.pageCount
+	writeHashes := func(hashes vfs.File) error {
+		runs := iterateRange(0, source.pageCount, source.pageSize)
+		position.Checksum, err = sumRuns(ctx, runs, source.pageSize, func(_ context.Context, pages block) error {
+			if err := source.readBlock(pages); err != nil {
+				return err
+			}
+			_, err := hashes.WriteAt(pages.hashes, computeHashesSize(pages.first-1))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return runSteps(source.Sync,
+			func() error { return writeHeader(hashes, header{pageSize: source.pageSize, position: position}) })
+	}
+	err = installFiles(location, writeHashes, func() error { return location.moveFile(databasePath, DatabaseFileName) })
+	return position, err
+}
+
+// InstallSparse is Install for a database at base whose pages are all absent. Its time does not depend on their number.
+func InstallSparse(files vfs.FS, directoryPath string, pageSize int, base chain.Position) error {
+	if !chain.IsValidPageSize(pageSize) || base.PageCount == 0 || base.PageCount > maxPageCount {
+		return fmt.Errorf("%w: a sparse database of %d pages of %d bytes", ErrPageRange, base.PageCount, pageSize)
+	}
+	if err := vfs.CreateDirectory(files, directoryPath); err != nil {
+		return err
+	}
+	if err := installSparse(directory{files, directoryPath}, pageSize, base); err != nil {
+		return fmt.Errorf("install a sparse database in %s: %w", directoryPath, err)
+	}
+	return nil
+}
+
+func installSparse(location directory, pageSize int, base chain.Position) error {
+	writeHashes := func(hashes vfs.File) error {
+		return runSteps(
+			func() error { return hashes.Truncate(computeHashesSize(base.PageCount)) },
+			func() error { return writeHeader(hashes, header{pageSize: pageSize, position: base}) },
+		)
+	}
+	return installFiles(location, writeHashes, func() error {
+		// A new file, because a reader may still have the old one open.
+		if err := location.removeFile(DatabaseFileName); err != nil {
+			return err
+		}
+		data, err := location.openFile(DatabaseFileName, os.O_CREATE|os.O_EXCL)
+		if err != nil {
+			return err
+		}
+		defer data.Close()
+		state := sparseState{base: base, absentPages: newDenseSet(base.PageCount), absentSum: base.Checksum}
+		return runSteps(
+			func() error { return data.Truncate(computeDataSize(base.PageCount, pageSize)) },
+			data.Sync,
+			func() error { return location.replaceFile(sparseFileName, encodeSparseState(state)) },
+		)
+	})
+}
+
+// installFiles replaces the database in location. writeHashes fills and syncs the new hash file while the old
+// database still exists. createData durably provides the other files.
+func installFiles(location directory, writeHashes func(vfs.File) error, createData func() error) error {
 	hashesName := generateTemporaryName()
 	hashes, err := location.openFile(hashesName, os.O_CREATE|os.O_EXCL)
 	if err != nil {
-		return position, err
+		return err
 	}
 	defer hashes.Close()
-
-	position.PageCount = source.pageCount
-	position.Checksum, err = sumRange(ctx, 0, source.pageCount, source.pageSize, func(pages block) error {
-		if err := source.readBlock(pages); err != nil {
-			return err
-		}
-		_, err := hashes.WriteAt(pages.hashes, computeHashesSize(pages.first-1))
-		return err
-	})
-	if err == nil {
-		// The hash file is the commit point: it is removed first and renamed last.
-		err = runSteps(
-			source.Sync,
-			func() error { return writeHeader(hashes, header{pageSize: source.pageSize, position: position}) },
-			func() error { return location.removeFile(DatabaseFileName + hashSuffix) },
-			location.syncEntries,
-			func() error { return removeStaleFiles(location, hashesName) },
-			func() error { return location.moveFile(databasePath, DatabaseFileName) },
-			func() error { return location.moveFile(hashes.Name(), DatabaseFileName+hashSuffix) },
-		)
-	}
+	// The hash file is the commit point: it is removed first and renamed last.
+	err = runSteps(
+		func() error { return writeHashes(hashes) },
+		func() error { return location.removeFile(DatabaseFileName + hashSuffix) },
+		location.syncEntries,
+		func() error {
+			return errors.Join(removeStaleFiles(location, hashesName), location.removeFile(sparseFileName))
+		},
+		createData,
+		func() error { return location.moveFile(hashes.Name(), DatabaseFileName+hashSuffix) },
+	)
 	if err != nil {
-		return position, errors.Join(err, location.removeFile(hashesName))
+		return errors.Join(err, location.removeFile(hashesName))
 	}
-	return position, nil
+	return nil
 }
 
 // runSteps calls steps in order and stops at the first error.

@@ -107,7 +107,7 @@ func TestLostWriteToASpillFileFailsTheCommit(t *testing.T) {
 	rollBack := captureOpenFiles(t, spill.data, spill.hashes)
 	require.NoError(t, transaction.writeRandomPages(1, 4))
 	rollBack()
-	require.ErrorIs(t, transaction.ReadPage(1, make([]byte, f.pageSize)), ErrDamaged)
+	require.ErrorIs(t, transaction.ReadPage(context.Background(), 1, make([]byte, f.pageSize)), ErrDamaged)
 	require.ErrorIs(t, transaction.commitAndRecord(), ErrDamaged)
 	require.Empty(t, f.log.records)
 }
@@ -150,7 +150,7 @@ func TestCheckpointDuringAReadOfTheSameGroupIsNotDamage(t *testing.T) {
 		}
 	}}
 	var reader sync.WaitGroup
-	reader.Go(func() { assert.NoError(t, view.ReadPages(3, make([]byte, f.pageSize))) })
+	reader.Go(func() { assert.NoError(t, view.ReadPages(context.Background(), 3, make([]byte, f.pageSize))) })
 	<-isPaused
 	f.runCheckpoint()
 	close(isResumed)

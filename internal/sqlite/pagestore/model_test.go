@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -47,12 +48,15 @@ func TestStoreMatchesModel(t *testing.T) {
 			f.random = rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 			f.limits.overlayBytes = f.pageSize * rapid.IntRange(1, 30).Draw(t, "overlayPages")
 			f.limits.checkpointBytes = int64(f.pageSize * rapid.IntRange(1, 60).Draw(t, "checkpointPages"))
-			f.limits.layerCount = 1 << 20
+			f.limits.spilledCommitCount = 1 << 20
+			if rapid.Bool().Draw(t, "isSparse") {
+				startSparse(max(16, 144*1024/f.pageSize))(f)
+			}
 		})
 		if rapid.Bool().Draw(t, "manualCheckpoints") {
 			f.disableAutomaticCheckpoints()
 		}
-		maxPage := max(8, 36*1024/f.pageSize)
+		maxPage := max(f.initialPageCount, 36*1024/f.pageSize)
 		var views []*View
 		snapshots := map[string]chain.Txid{}
 		snapshotNames := rapid.SampledFrom([]string{"a", "b"})
@@ -70,6 +74,14 @@ func TestStoreMatchesModel(t *testing.T) {
 				require.NoError(t, err)
 				require.Equal(t, before.Txid+1, after.Txid)
 				f.history = append(f.history, content)
+			},
+			"readPages": func(t *rapid.T) {
+				for _, view := range views {
+					if pageCount := int(view.Position().PageCount); pageCount > 0 {
+						page := 1 + f.random.IntN(pageCount)
+						require.NoError(t, f.checkPages(context.Background(), view, page, min(3, pageCount-page+1)))
+					}
+				}
 			},
 			"checkpoint": func(*rapid.T) { f.runCheckpoint() },
 			"openView": func(t *rapid.T) {
@@ -117,6 +129,7 @@ func TestStoreMatchesModel(t *testing.T) {
 		require.NoError(t, f.store.Verify(context.Background()))
 		f.checkLog()
 		f.runCheckpoint()
+		require.NoError(t, f.store.Hydrate(context.Background(), nil))
 		require.Zero(t, f.store.Stats().DirtyBytes)
 		require.Equal(t, f.history[len(f.history)-1], f.files.readFile(databasePath))
 		f.closeStore()
@@ -125,12 +138,35 @@ func TestStoreMatchesModel(t *testing.T) {
 }
 
 func TestConcurrentViewsNeverMixStates(t *testing.T) {
-	f := newFixture(t, func(f *fixture) {
+	stats := runConcurrentViews(t, 3000, func(*fixture) {})
+	require.NotZero(t, stats.UndoPages)
+	require.NotZero(t, stats.SpilledCommits)
+}
+
+func TestConcurrentViewsNeverMixStatesDuringHydration(t *testing.T) {
+	for seed := range uint64(40) {
+		runConcurrentViews(t, 20, func(f *fixture) {
+			startSparse(30)(f)
+			f.random = rand.New(rand.NewPCG(seed, 0))
+		})
+	}
+}
+
+func runConcurrentViews(t *testing.T, transactionCount int, configure func(*fixture)) Stats {
+	f := newFixture(t, configure, func(f *fixture) {
 		f.budget = NewBudget(256 << 10)
-		f.limits.overlayBytes, f.limits.checkpointBytes, f.limits.dirtyBytes, f.limits.layerCount = 12<<10, 16<<10, 48<<10, 2
+		f.limits.overlayBytes, f.limits.checkpointBytes, f.limits.dirtyBytes, f.limits.spilledCommitCount = 12<<10, 16<<10, 48<<10, 2
 	})
 	var isDone atomic.Bool
 	var readers sync.WaitGroup
+	if f.isSparse {
+		// Long reads return after the writer has fetched, changed and checkpointed some of their pages.
+		f.base.onRead = func(_ context.Context, run pageRun) error {
+			time.Sleep(time.Duration(run.count-1) * 100 * time.Microsecond)
+			return nil
+		}
+		readers.Go(func() { assert.NoError(t, f.store.Hydrate(t.Context(), nil)) })
+	}
 	// checkUntil reads view until checkpoints have passed it by distance transactions.
 	checkUntil := func(view *View, distance chain.Txid) {
 		defer view.Close()
@@ -161,11 +197,9 @@ func TestConcurrentViewsNeverMixStates(t *testing.T) {
 	})
 	defer readers.Wait()
 	defer isDone.Store(true)
-	for range 3000 {
+	for range transactionCount {
 		f.runRandomTransaction(30)
 	}
 	f.checkLog()
-	stats := f.store.Stats()
-	require.NotZero(t, stats.UndoPages)
-	require.NotZero(t, stats.SpilledCommits)
+	return f.store.Stats()
 }

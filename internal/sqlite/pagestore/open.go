@@ -21,17 +21,12 @@ func Open(directoryPath string, options Options) (*Store, error) {
 	return openStore(directory{vfs.OrOS(options.FS), directoryPath}, options, defaultLimits)
 }
 
-func openStore(location directory, options Options, limits limits) (*Store, error) {
-	database, stored, err := openDatabase(location)
-	if err != nil {
-		return nil, err
-	}
+func newStore(location directory, options Options, limits limits, stored header) *Store {
 	s := &Store{
 		directory:      location,
 		options:        options,
 		limits:         limits,
 		pageSize:       stored.pageSize,
-		database:       database,
 		writeLock:      make(chan struct{}, 1),
 		checkpointLock: semaphore.NewWeighted(1),
 		position:       stored.position,
@@ -40,10 +35,22 @@ func openStore(location directory, options Options, limits limits) (*Store, erro
 	}
 	s.space.writer, s.space.checkpoint = options.Disk.NewReservation(options.Owner), options.Disk.NewReservation(options.Owner)
 	s.lifetime, s.cancelLifetime = context.WithCancelCause(context.Background())
+	return s
+}
+
+func openStore(location directory, options Options, limits limits) (*Store, error) {
+	database, stored, err := openDatabase(location)
+	if err != nil {
+		return nil, err
+	}
+	s := newStore(location, options, limits, stored)
+	s.database = database
 	err = runSteps(
+		s.loadSparseState,
 		func() error { return recoverCheckpoint(location, database, stored) },
 		func() error {
-			return database.loadDigests(newDenseSet(stored.position.PageCount), stored.position.Checksum)
+			present, absentSum := s.listPresentPages(stored.position.PageCount)
+			return database.loadDigests(present, stored.position.Checksum.Sub(absentSum))
 		},
 		s.loadSnapshotViews,
 	)

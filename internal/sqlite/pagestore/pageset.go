@@ -16,6 +16,9 @@ type pageRun struct {
 	count int
 }
 
+// getEnd returns the page after r.
+func (r pageRun) getEnd() uint32 { return r.first + uint32(r.count) }
+
 // pageSet is a bitmap of page numbers: 2 MB for 60 GB of 4 KiB pages.
 type pageSet []uint64
 
@@ -41,6 +44,8 @@ func (s *pageSet) addPage(page uint32) {
 	s.growTo(int(page/64) + 1)
 	(*s)[page/64] |= 1 << (page % 64)
 }
+
+func (s pageSet) removePage(page uint32) { s[page/64] &^= 1 << (page % 64) }
 
 func (s *pageSet) addSet(other pageSet) {
 	s.growTo(len(other))
@@ -70,22 +75,34 @@ func (s pageSet) countPages() int {
 	return count
 }
 
+func (s pageSet) iteratePages(yield func(uint32) bool) {
+	for index, word := range s {
+		for ; word != 0; word &= word - 1 {
+			if !yield(uint32(index*64 + bits.TrailingZeros64(word))) {
+				return
+			}
+		}
+	}
+}
+
 // iterateRuns yields the pages in ascending runs of at most runBytes.
 func (s pageSet) iterateRuns(pageSize int) iter.Seq[pageRun] {
+	return groupRuns(s.iteratePages, pageSize)
+}
+
+// groupRuns joins ascending pages into runs of at most runBytes.
+func groupRuns(pages iter.Seq[uint32], pageSize int) iter.Seq[pageRun] {
 	return func(yield func(pageRun) bool) {
 		var run pageRun
-		for index, word := range s {
-			for ; word != 0; word &= word - 1 {
-				page := uint32(index*64 + bits.TrailingZeros64(word))
-				if run.count > 0 && page == run.first+uint32(run.count) && run.count < runBytes/pageSize {
-					run.count++
-					continue
-				}
-				if run.count > 0 && !yield(run) {
-					return
-				}
-				run = pageRun{first: page, count: 1}
+		for page := range pages {
+			if run.count > 0 && page == run.getEnd() && run.count*pageSize < runBytes {
+				run.count++
+				continue
 			}
+			if run.count > 0 && !yield(run) {
+				return
+			}
+			run = pageRun{first: page, count: 1}
 		}
 		if run.count > 0 {
 			yield(run)

@@ -3,10 +3,25 @@ package pagestore
 import (
 	"bytes"
 	"fmt"
+	"math/bits"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/patch"
 )
+
+// A patch is replaced by a full image with probability (its size + imageWeightBytes) / (imageInterval × page size).
+// That bounds what a reader of one page must apply, and needs no state. See journal/sparse-page-store.md.
+const (
+	imageInterval    = 64
+	imageWeightBytes = 64
+)
+
+// isImageDue draws from the page's hash and txid, so that equal histories have equal records.
+func isImageDue(txid chain.Txid, current pageImage, patchSize int) bool {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	draw, _ := bits.Mul64(current.hash.Hi+uint64(txid)*goldenRatio, uint64(imageInterval*len(current.data)))
+	return draw < uint64(patchSize+imageWeightBytes)
+}
 
 // pageImage is a page with its hash. The zero value is a page that does not exist.
 type pageImage struct {
@@ -37,18 +52,25 @@ func (e *pageEncoder) resetOutput() {
 }
 
 // encodePage adds a patch unless the images are equal, and reports whether it did.
-func (e *pageEncoder) encodePage(page uint32, previous, current pageImage) (bool, error) {
+func (e *pageEncoder) encodePage(txid chain.Txid, page uint32, previous, current pageImage) (bool, error) {
 	if previous.hash == current.hash && bytes.Equal(previous.data, current.data) {
 		return false, nil
 	}
 	start := len(e.data)
 	e.data = e.encoder.Encode(e.data, previous.data, current.data)
+	if previous.data != nil && isImageDue(txid, current, len(e.data)-start) {
+		e.data = e.encoder.Encode(e.data[:start], nil, current.data)
+	}
 	encoded := e.data[start:]
 	e.decoded = resizeBuffer(e.decoded, len(current.data))
 	if patch.Apply(e.decoded, previous.data, encoded) != nil || !bytes.Equal(e.decoded, current.data) {
 		return false, fmt.Errorf("the encoded patch does not reproduce page %d", page)
 	}
-	e.patches = append(e.patches, chain.PagePatch{Page: page, Data: encoded})
+	pagePatch := chain.PagePatch{Page: page, Data: encoded, HashDelta: current.hash.Lo - previous.hash.Lo}
+	if patch.IgnoresPrevious(encoded) {
+		pagePatch.PreviousHash = previous.hash.Lo
+	}
+	e.patches = append(e.patches, pagePatch)
 	e.checksumDelta = e.checksumDelta.Add(current.hash).Sub(previous.hash)
 	return true, nil
 }
@@ -62,10 +84,12 @@ type recordWriter struct {
 	// Totals over all parts.
 	checksumDelta chain.Checksum
 	patchCount    uint64
+	truncatedHash uint64
 }
 
 func (w *recordWriter) startTransaction(log Log, position chain.Position) {
-	*w = recordWriter{log: log, record: chain.Record{Position: position, Patches: w.record.Patches[:0]}, data: w.data[:0]}
+	record := chain.Record{Position: position, HasHashes: true, Patches: w.record.Patches[:0]}
+	*w = recordWriter{log: log, record: record, data: w.data[:0]}
 }
 
 // addPatches copies the output of encoder.
@@ -80,7 +104,8 @@ func (w *recordWriter) addPatches(encoder *pageEncoder) error {
 		}
 		start := len(w.data)
 		w.data = append(w.data, pagePatch.Data...)
-		w.record.Patches = append(w.record.Patches, chain.PagePatch{Page: pagePatch.Page, Data: w.data[start:]})
+		pagePatch.Data = w.data[start:]
+		w.record.Patches = append(w.record.Patches, pagePatch)
 		w.patchCount++
 	}
 	w.checksumDelta = w.checksumDelta.Add(encoder.checksumDelta)
@@ -89,7 +114,7 @@ func (w *recordWriter) addPatches(encoder *pageEncoder) error {
 
 // finishTransaction appends the Final part and returns the committed position.
 func (w *recordWriter) finishTransaction(checksum chain.Checksum) (position chain.Position, err error) {
-	w.record.Final, w.record.Checksum = true, checksum
+	w.record.Final, w.record.Checksum, w.record.TruncatedHash = true, checksum, w.truncatedHash
 	position = w.record.Position
 	position.Time, err = w.appendRecord()
 	return position, err

@@ -39,7 +39,7 @@ func (t *Transaction) writeDifferences(ctx context.Context, source *sourceFile) 
 		err := runSteps(
 			ctx.Err,
 			func() error { return source.readBlock(current) },
-			func() error { return t.readBaseRun(run, &previous) },
+			func() error { return t.readBaseRun(ctx, run, &previous) },
 		)
 		if err != nil {
 			return err

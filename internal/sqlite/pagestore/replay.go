@@ -3,6 +3,7 @@ package pagestore
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/patch"
@@ -69,8 +70,11 @@ func (r *replayer) applyRecord(ctx context.Context, record chain.Record) error {
 			ErrDamaged, record.Part, record.PageCount, expectedTxid, r.nextPart, r.transaction.pageCount)
 	}
 	r.nextPart++
+	if err := r.fetchPatchedPages(ctx, record.Patches); err != nil {
+		return err
+	}
 	for _, pagePatch := range record.Patches {
-		if err := r.applyPatch(pagePatch); err != nil {
+		if err := r.applyPatch(ctx, pagePatch); err != nil {
 			return err
 		}
 	}
@@ -80,7 +84,19 @@ func (r *replayer) applyRecord(ctx context.Context, record chain.Record) error {
 	return nil
 }
 
-func (r *replayer) applyPatch(pagePatch chain.PagePatch) error {
+// fetchPatchedPages fetches in parallel what applyPatch would fetch one by one.
+func (r *replayer) fetchPatchedPages(ctx context.Context, patches []chain.PagePatch) error {
+	if r.store.IsHydrated() {
+		return nil
+	}
+	pages := make([]uint32, len(patches))
+	for index, pagePatch := range patches {
+		pages[index] = pagePatch.Page
+	}
+	return r.transaction.fetchRuns(ctx, slices.Collect(groupRuns(slices.Values(pages), r.store.pageSize)))
+}
+
+func (r *replayer) applyPatch(ctx context.Context, pagePatch chain.PagePatch) error {
 	t, page := r.transaction, pagePatch.Page
 	if page <= r.lastPage || page > t.pageCount {
 		return fmt.Errorf("%w: patch of page %d, expected a page from %d to %d", ErrDamaged, page, r.lastPage+1, t.pageCount)
@@ -89,7 +105,7 @@ func (r *replayer) applyPatch(pagePatch chain.PagePatch) error {
 	if page > t.Base().PageCount {
 		r.growthCount++
 	}
-	previous, err := t.readBasePage(page)
+	previous, err := t.readBasePage(ctx, page)
 	if err != nil {
 		return err
 	}
@@ -107,6 +123,9 @@ func (r *replayer) publishTransaction(ctx context.Context, position chain.Positi
 	t := r.transaction
 	if expectedCount := t.pageCount - t.retainedCount; r.growthCount != expectedCount {
 		return fmt.Errorf("%w: the database grows by %d pages, but %d of them have a patch", ErrDamaged, expectedCount, r.growthCount)
+	}
+	if err := t.fetchChangedPages(ctx); err != nil {
+		return err
 	}
 	checksum, err := t.sealOverlay(ctx)
 	if err != nil {

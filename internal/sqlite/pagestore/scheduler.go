@@ -21,7 +21,7 @@ func (s *Store) isCheckpointDueLocked() bool {
 	if s.fatalErr != nil || errors.Is(s.scheduler.lastErr, ErrDamaged) || s.position.Txid == s.checkpointed.Txid {
 		return false
 	}
-	return s.scheduler.isRequested || len(s.layers) > 0 ||
+	return s.scheduler.isRequested || len(s.spilledCommits) > 0 ||
 		s.dirtyBytes.Load() >= s.limits.checkpointBytes ||
 		s.position.Txid-s.checkpointed.Txid >= s.limits.checkpointTransactions
 }
@@ -93,7 +93,7 @@ func (s *Store) checkCapacity() (<-chan struct{}, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	dirtyBytes := s.dirtyBytes.Load()
-	isFull := dirtyBytes >= s.limits.dirtyBytes || len(s.layers) >= s.limits.layerCount || s.options.Budget.isExceededBy(dirtyBytes)
+	isFull := dirtyBytes >= s.limits.dirtyBytes || len(s.spilledCommits) >= s.limits.spilledCommitCount || s.options.Budget.isExceededBy(dirtyBytes)
 	if s.fatalErr != nil || !isFull {
 		return nil, s.fatalErr
 	}

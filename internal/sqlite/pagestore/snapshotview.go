@@ -160,17 +160,8 @@ func (s *Store) loadSnapshotViews() error {
 }
 
 func (s *Store) loadSnapshotView(name string) error {
-	stateFile, err := s.directory.openFile(snapshotPrefix+name+stateSuffix, 0)
+	data, err := s.directory.readFile(snapshotPrefix + name + stateSuffix)
 	if err != nil {
-		return err
-	}
-	defer stateFile.Close()
-	size, err := stateFile.Size()
-	if err != nil {
-		return err
-	}
-	data := make([]byte, size)
-	if err := readStored(stateFile, data, 0); err != nil {
 		return err
 	}
 	stored, err := decodeSnapshotState(data)
@@ -195,11 +186,11 @@ func (s *Store) loadSnapshotView(name string) error {
 
 // loadUndoDigests proves that the undo images and the view's pages in the database file make up its position.
 func (s *Store) loadUndoDigests(undoFile *pageFile, stored snapshotState) error {
-	sharedPages := newDenseSet(stored.position.PageCount)
+	sharedPages, absentSum := s.listPresentPages(stored.position.PageCount)
 	sharedPages.removeSet(stored.undoPages)
 	_, sharedSum, err := s.database.scanHashes(sharedPages)
 	if err != nil {
 		return err
 	}
-	return undoFile.loadDigests(stored.undoPages, stored.position.Checksum.Sub(sharedSum))
+	return undoFile.loadDigests(stored.undoPages, stored.position.Checksum.Sub(sharedSum).Sub(absentSum))
 }

@@ -40,11 +40,11 @@ func (s *Store) computeStoredSize(pageCount int64) int64 {
 	return pageCount * int64(s.pageSize+pageOverhead)
 }
 
-// MeasureFileSize returns the size of the checkpointed database file and its hashes.
+// MeasureFileSize returns the size of the checkpointed database file and its hashes, without absent pages.
 func (s *Store) MeasureFileSize() int64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.computeStoredSize(int64(s.checkpointed.PageCount))
+	return s.computeStoredSize(int64(s.checkpointed.PageCount) - int64(s.sparse.absentCount))
 }
 
 // SetDeleting states whether all of t's changes are made to delete data, which
@@ -139,7 +139,7 @@ func (s *Store) computeCheckpointSpaceLocked() (neededBytes, spilledBytes int64)
 		return 0, 0
 	}
 	var spilledCount int64
-	for _, spilled := range s.layers {
+	for _, spilled := range s.spilledCommits {
 		spilledCount += int64(spilled.storedCount)
 	}
 	journalCount := min(spilledCount+s.dirtyBytes.Load()/int64(s.pageSize), int64(s.position.PageCount))

@@ -1,6 +1,7 @@
 package pagestore
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +16,7 @@ func appendPage(t *testing.T, store *Store) error {
 	if err := transaction.WritePage(transaction.PageCount()+1, make([]byte, store.PageSize())); err != nil {
 		return err
 	}
-	_, _, err = transaction.Commit()
+	_, _, err = transaction.Commit(context.Background())
 	return err
 }
 

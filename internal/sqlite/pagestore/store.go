@@ -6,6 +6,8 @@
 // database file, saving undo images for views that still need the old pages.
 // Every page read from disk is checked against a stored hash, and that hash against
 // a digest in memory, which Open ties to the database checksum.
+//
+// The database file may be sparse. Its absent pages are then read from a remote base and kept.
 package pagestore
 
 import (
@@ -20,6 +22,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs"
@@ -32,6 +35,8 @@ var (
 	ErrClosed error = failure.Errorf(failure.Unavailable, "page store, view or transaction is closed")
 	// ErrPageRange reports a page number or buffer length that the database does not have.
 	ErrPageRange = errors.New("invalid page range")
+
+	errReadOnly = errors.New("the page store is read-only")
 )
 
 // Log is the redo log of a Store.
@@ -57,6 +62,9 @@ type Options struct {
 	// OnDamage, if not nil, is called in a new goroutine with the first
 	// ErrDamaged that the open Store detects.
 	OnDamage func(error)
+	// OpenBase returns the state that InstallSparse named. It is called when an absent page is first needed, and
+	// again if it failed. The Store closes a result that is an io.Closer. If it is nil, absent pages are unavailable.
+	OpenBase func(ctx context.Context, base chain.Position) (chain.PageSource, error)
 }
 
 type limits struct {
@@ -64,7 +72,7 @@ type limits struct {
 	checkpointBytes        int64         // dirty memory that starts a checkpoint
 	checkpointTransactions chain.Txid    // transactions that start a checkpoint, which bounds replay time
 	dirtyBytes             int64         // dirty memory at which writers wait
-	layerCount             int           // spilled transactions at which writers wait
+	spilledCommitCount     int           // spilled transactions at which writers wait
 	retryInterval          time.Duration // delay after a failed background checkpoint
 }
 
@@ -76,7 +84,7 @@ var defaultLimits = limits{
 	checkpointBytes:        64 << 20,
 	checkpointTransactions: 100_000,
 	dirtyBytes:             224 << 20,
-	layerCount:             16,
+	spilledCommitCount:     16,
 	retryInterval:          time.Second,
 }
 
@@ -87,8 +95,13 @@ type Store struct {
 	options   Options
 	limits    limits
 	pageSize  int
-	database  *pageFile
+	database  *pageFile // nil in a read-only Store
 	space     diskSpace
+
+	// base and keepLocks are nil unless the Store was sparse when it opened.
+	base      *remoteBase
+	keepLocks *[keepLockCount]contextutil.Mutex
+	isSparse  atomic.Bool
 
 	lifetime       context.Context // cancelled by Close
 	cancelLifetime context.CancelCauseFunc
@@ -108,16 +121,17 @@ type Store struct {
 	journaled      *checkpoint // has a durable journal but is not fully applied
 
 	// mutex guards the fields below and is never held during I/O.
-	mutex        sync.RWMutex
-	fatalErr     error // fails every operation once set
-	position     chain.Position
-	checkpointed chain.Position
-	durableTxid  chain.Txid          // known to be durable without asking the Log
-	versions     map[uint32]*version // newest version of each page in memory
-	layers       []*layer            // ascending by txid
-	states       []*viewState        // ascending by txid
-	scheduler    checkpointScheduler
-	counters     Stats
+	mutex          sync.RWMutex
+	fatalErr       error // fails every operation once set
+	position       chain.Position
+	checkpointed   chain.Position
+	durableTxid    chain.Txid          // known to be durable without asking the Log
+	versions       map[uint32]*version // newest version of each page in memory
+	spilledCommits []*spilledCommit    // ascending by txid
+	states         []*viewState        // ascending by txid
+	scheduler      checkpointScheduler
+	sparse         sparseFile
+	counters       Stats
 }
 
 // Stats holds a Store's gauges and its counters since Open.
@@ -158,16 +172,17 @@ func (s *Store) CheckpointedTxid() chain.Txid {
 }
 
 // Verify hashes every page of the current state and compares the sum with the
-// position's checksum. It blocks neither the writer nor checkpoints.
+// position's checksum. It blocks neither the writer nor checkpoints, and takes the recorded sum for absent pages.
 func (s *Store) Verify(ctx context.Context) error {
 	state := s.acquireState()
 	defer state.releaseReference()
-	sum, err := sumRange(ctx, 0, state.position.PageCount, s.pageSize, func(pages block) error {
-		err := state.readBlock(pages)
+	present, absentSum := s.listPresentPages(state.position.PageCount)
+	sum, err := sumRuns(ctx, present.iterateRuns(s.pageSize), s.pageSize, func(ctx context.Context, pages block) error {
+		err := state.readBlock(ctx, pages)
 		pages.computeHashes() // readBlock trusts the hashes of pages in memory
 		return err
 	})
-	if err == nil && sum != state.position.Checksum {
+	if sum = sum.Add(absentSum); err == nil && sum != state.position.Checksum {
 		err = fmt.Errorf("%w: pages of %s at txid %d sum to %s, expected %s",
 			ErrDamaged, s.directory.path, state.position.Txid, sum, state.position.Checksum)
 	}
@@ -205,17 +220,18 @@ func (s *Store) Close() error {
 	s.closeOnce.Do(func() {
 		s.setFatalError(ErrClosed)
 		s.cancelLifetime(ErrClosed)
+		s.base.close()
 		s.background.Wait()
 		_ = s.checkpointLock.Acquire(context.Background(), 1) // fails only if its context ends
 		defer s.checkpointLock.Release(1)
 
 		s.mutex.Lock()
-		layers, states := s.layers, slices.Clone(s.states)
-		s.versions, s.layers = nil, nil
+		spilledCommits, states := s.spilledCommits, slices.Clone(s.states)
+		s.versions, s.spilledCommits = nil, nil
 		s.addDirtyBytesLocked(-s.dirtyBytes.Load())
 		s.mutex.Unlock()
 
-		for _, spilled := range layers {
+		for _, spilled := range spilledCommits {
 			spilled.file.closeFiles()
 		}
 		for _, state := range states {

@@ -1,6 +1,7 @@
 package pagestore
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"testing"
@@ -164,8 +165,8 @@ func TestInvalidPageRangesAreRejected(t *testing.T) {
 	f := newFixture(t)
 	view, transaction, page := f.store.BeginRead(), f.beginWrite(), make([]byte, f.pageSize)
 	for _, err := range []error{
-		view.ReadPages(0, page), view.ReadPages(9, page), view.ReadPages(1, page[1:]), view.ReadPages(8, make([]byte, 2*f.pageSize)),
-		transaction.ReadPage(0, page), transaction.ReadPage(9, page),
+		view.ReadPages(context.Background(), 0, page), view.ReadPages(context.Background(), 9, page), view.ReadPages(context.Background(), 1, page[1:]), view.ReadPages(context.Background(), 8, make([]byte, 2*f.pageSize)),
+		transaction.ReadPage(context.Background(), 0, page), transaction.ReadPage(context.Background(), 9, page),
 		transaction.WritePage(0, page), transaction.WritePage(1, page[1:]), transaction.Truncate(maxPageCount + 1),
 	} {
 		require.ErrorIs(t, err, ErrPageRange)
@@ -187,7 +188,7 @@ func TestCloseInterruptsCheckpointAndFailsLaterCalls(t *testing.T) {
 		synctest.Wait()
 		f.closeStore()
 		for _, err := range []error{
-			<-waiterResult, view.ReadPages(1, make([]byte, f.pageSize)), transaction.commitAndRecord(),
+			<-waiterResult, view.ReadPages(context.Background(), 1, make([]byte, f.pageSize)), transaction.commitAndRecord(),
 			f.store.Checkpoint(t.Context()), f.store.Verify(t.Context()),
 		} {
 			require.ErrorIs(t, err, ErrClosed)

@@ -75,9 +75,7 @@ func (f *pageFile) uncoverPages(pages pageSet) error {
 		if err := f.readVerifiedSpan(span, group, 1); err != nil {
 			return err
 		}
-		f.digests.setGroup(group, groupDigest{
-			coveredPages: digest[0].coveredPages &^ pageMask, sum: digest[0].sum - span.sumPages(group, pageMask).Lo,
-		})
+		f.digests.removePages(group, groupDigest{coveredPages: pageMask, sum: span.sumPages(group, pageMask).Lo})
 	}
 	return nil
 }
@@ -90,8 +88,13 @@ func (f *pageFile) scanHashes(pages pageSet) (digests []groupDigest, sum chain.C
 		digests[group].coveredPages = pageMask
 	}
 	var span hashSpan
-	for span.firstGroup = 0; span.firstGroup < len(digests); span.firstGroup += groupsPerScan {
-		span.digests = digests[span.firstGroup:min(len(digests), span.firstGroup+groupsPerScan)]
+	for ; span.firstGroup < len(digests); span.firstGroup += max(1, len(span.digests)) {
+		// A span ends before an empty group, so the holes of a sparse file are not read.
+		end := span.firstGroup
+		for end < min(len(digests), span.firstGroup+groupsPerScan) && pages[end] != 0 {
+			end++
+		}
+		span.digests = digests[span.firstGroup:end]
 		if err := f.readSpan(&span); err != nil {
 			return nil, sum, err
 		}

@@ -51,6 +51,9 @@ type Transaction struct {
 // on the last committed state. It also waits while checkpoints cannot keep up,
 // and returns their error if they fail. ctx applies only to the waiting.
 func (s *Store) BeginWrite(ctx context.Context) (*Transaction, error) {
+	if s.isReadOnly() {
+		return nil, errReadOnly
+	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -90,7 +93,7 @@ func (t *Transaction) checkAccess(page, lastPage uint32, buffer []byte) error {
 }
 
 // ReadPage copies the 1-based page, including t's changes, to buffer.
-func (t *Transaction) ReadPage(page uint32, buffer []byte) error {
+func (t *Transaction) ReadPage(ctx context.Context, page uint32, buffer []byte) error {
 	if err := t.checkAccess(page, t.pageCount, buffer); err != nil {
 		return err
 	}
@@ -107,7 +110,7 @@ func (t *Transaction) ReadPage(page uint32, buffer []byte) error {
 	case page > t.retainedCount:
 		clear(buffer)
 	default:
-		cached, err := t.readBasePage(page)
+		cached, err := t.readBasePage(ctx, page)
 		if err != nil {
 			return err
 		}
@@ -117,17 +120,17 @@ func (t *Transaction) ReadPage(page uint32, buffer []byte) error {
 }
 
 // readBaseRun reads into pages the part of run that exists in the base.
-func (t *Transaction) readBaseRun(run pageRun, pages *block) error {
+func (t *Transaction) readBaseRun(ctx context.Context, run pageRun, pages *block) error {
 	run.count = int(min(int64(run.count), max(0, int64(t.Base().PageCount)-int64(run.first)+1)))
 	pages.resetRun(run, t.store.pageSize)
-	return t.base.readBlock(*pages)
+	return t.base.readBlock(ctx, *pages)
 }
 
 // readBasePage returns the base image of page, which is valid until the next call.
-func (t *Transaction) readBasePage(page uint32) (pageImage, error) {
+func (t *Transaction) readBasePage(ctx context.Context, page uint32) (pageImage, error) {
 	cached := &t.work.baseCache[page%baseCacheSize]
 	if cached.first != page {
-		if err := t.readBaseRun(pageRun{first: page, count: 1}, cached); err != nil {
+		if err := t.readBaseRun(ctx, pageRun{first: page, count: 1}, cached); err != nil {
 			cached.first = 0
 			return pageImage{}, err
 		}

@@ -43,8 +43,8 @@ func (v *version) findVisible(txid chain.Txid) *version {
 	return nil
 }
 
-// layer holds the page versions of one committed transaction that spilled to disk.
-type layer struct {
+// spilledCommit holds the page versions of one committed transaction that spilled to disk.
+type spilledCommit struct {
 	txid  chain.Txid
 	pages pageSet
 	file  *pageFile
@@ -53,14 +53,14 @@ type layer struct {
 	readers     sync.WaitGroup // reads in progress; added to under Store.mutex
 }
 
-// locatePageLocked returns the version or the layer that holds page as of txid.
+// locatePageLocked returns the version or the spilled commit that holds page as of txid.
 // If both are nil, the database file holds it.
-func (s *Store) locatePageLocked(page uint32, txid chain.Txid) (*version, *layer) {
+func (s *Store) locatePageLocked(page uint32, txid chain.Txid) (*version, *spilledCommit) {
 	visible := s.versions[page].findVisible(txid)
 	if visible != nil && visible.txid <= s.checkpointed.Txid {
-		visible = nil // not recycled yet; a checkpointed layer may have superseded it
+		visible = nil // not recycled yet; a checkpointed spilled commit may have superseded it
 	}
-	for _, spilled := range slices.Backward(s.layers) {
+	for _, spilled := range slices.Backward(s.spilledCommits) {
 		if visible != nil && visible.txid > spilled.txid {
 			break
 		}
@@ -78,7 +78,7 @@ func (s *Store) publishLocked(position chain.Position, changes *overlay) {
 		return
 	}
 	if changes.spill != nil {
-		s.layers = append(s.layers, &layer{
+		s.spilledCommits = append(s.spilledCommits, &spilledCommit{
 			txid: position.Txid, pages: changes.spilledPages, file: changes.spill, storedCount: changes.spilledCount,
 		})
 		changes.spill, changes.spilledPages = nil, nil
@@ -147,9 +147,9 @@ func (s *Store) listChangedPages(afterTxid, lastTxid chain.Txid) pageSet {
 		}
 	})
 	s.mutex.RLock()
-	layers := slices.Clone(s.layers)
+	spilledCommits := slices.Clone(s.spilledCommits)
 	s.mutex.RUnlock()
-	for _, spilled := range layers {
+	for _, spilled := range spilledCommits {
 		if spilled.txid > afterTxid && spilled.txid <= lastTxid {
 			changed.addSet(spilled.pages)
 		}
@@ -158,14 +158,14 @@ func (s *Store) listChangedPages(afterTxid, lastTxid chain.Txid) pageSet {
 }
 
 // advanceCheckpointed records that the database file holds position, and
-// discards the layers and versions up to it.
+// discards the spilled commits and versions up to it.
 func (s *Store) advanceCheckpointed(position chain.Position) {
 	txid := position.Txid
 	s.mutex.Lock()
 	s.checkpointed = position
-	count := sort.Search(len(s.layers), func(index int) bool { return s.layers[index].txid > txid })
-	dropped := slices.Clone(s.layers[:count])
-	s.layers = slices.Delete(s.layers, 0, count)
+	count := sort.Search(len(s.spilledCommits), func(index int) bool { return s.spilledCommits[index].txid > txid })
+	dropped := slices.Clone(s.spilledCommits[:count])
+	s.spilledCommits = slices.Delete(s.spilledCommits, 0, count)
 	s.mutex.Unlock()
 
 	s.visitVersions(&s.mutex, func(page uint32, newest *version) {

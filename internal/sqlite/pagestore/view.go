@@ -29,7 +29,8 @@ func (v *View) Position() chain.Position { return v.state.position }
 func (v *View) PageSize() int { return v.state.store.pageSize }
 
 // ReadPages fills buffer, a whole number of pages, starting at the 1-based firstPage.
-func (v *View) ReadPages(firstPage uint32, buffer []byte) error {
+// ctx applies only to absent pages.
+func (v *View) ReadPages(ctx context.Context, firstPage uint32, buffer []byte) error {
 	if v.isClosed.Load() {
 		return ErrClosed
 	}
@@ -41,7 +42,7 @@ func (v *View) ReadPages(firstPage uint32, buffer []byte) error {
 	scratch := blockPool.Get().(*block)
 	defer blockPool.Put(scratch)
 	scratch.hashes = resizeBuffer(scratch.hashes, run.count*chain.ChecksumSize)
-	return v.state.readBlock(block{pageRun: run, pageSize: pageSize, data: buffer, hashes: scratch.hashes})
+	return v.state.readBlock(ctx, block{pageRun: run, pageSize: pageSize, data: buffer, hashes: scratch.hashes})
 }
 
 // Close releases v. It is idempotent and does not remove a snapshot view.
@@ -123,11 +124,12 @@ func (v *viewState) closeUndoFile() {
 }
 
 // readBlock fills the data and hashes of pages, which lie within the position.
-func (v *viewState) readBlock(pages block) error {
-	v.mutex.RLock()
-	defer v.mutex.RUnlock()
+func (v *viewState) readBlock(ctx context.Context, pages block) error {
 	for pages.count > 0 {
-		count, err := v.readPrefix(pages)
+		count, isAbsent, err := v.readPrefix(pages)
+		if isAbsent {
+			count, err = v.store.readAbsentPrefix(ctx, pages.slicePages(0, count))
+		}
 		if err != nil {
 			return v.store.reportDamage(err)
 		}
@@ -136,24 +138,25 @@ func (v *viewState) readBlock(pages block) error {
 	return nil
 }
 
-// readPrefix reads the leading pages that have one source, and returns their count.
-func (v *viewState) readPrefix(pages block) (int, error) {
+// readPrefix returns the count of the leading pages that have one source, and reads them unless they are absent.
+func (v *viewState) readPrefix(pages block) (count int, isAbsent bool, err error) {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
 	s := v.store
 	s.mutex.RLock()
 	if err := v.checkReadableLocked(); err != nil {
 		s.mutex.RUnlock()
-		return 0, err
+		return 0, false, err
 	}
 	visible, spilled, source := v.locatePageLocked(pages.first)
 	if visible != nil {
 		copy(pages.data, visible.data)
 		pages.setHash(0, visible.hash)
 		s.mutex.RUnlock()
-		return 1, nil
+		return 1, false, nil
 	}
-	count := 1
-	for ; count < pages.count; count++ {
-		if _, _, nextSource := v.locatePageLocked(pages.getNumber(count)); nextSource != source {
+	for count = 1; count < pages.count; count++ {
+		if next, _, nextSource := v.locatePageLocked(pages.getNumber(count)); next != nil || nextSource != source {
 			break
 		}
 	}
@@ -162,7 +165,10 @@ func (v *viewState) readPrefix(pages block) (int, error) {
 		defer spilled.readers.Done()
 	}
 	s.mutex.RUnlock()
-	return count, source.readBlock(pages.slicePages(0, count))
+	if source == nil {
+		return count, true, nil
+	}
+	return count, false, source.readBlock(pages.slicePages(0, count))
 }
 
 func (v *viewState) checkReadableLocked() error {
@@ -173,8 +179,8 @@ func (v *viewState) checkReadableLocked() error {
 }
 
 // locatePageLocked returns either the version of page in memory, or the file
-// that holds it, with the layer that owns the file, if any.
-func (v *viewState) locatePageLocked(page uint32) (*version, *layer, *pageFile) {
+// that holds it, with the spilled commit that owns the file, if any. All are nil for an absent page.
+func (v *viewState) locatePageLocked(page uint32) (*version, *spilledCommit, *pageFile) {
 	if v.undoPages.hasPage(page) {
 		return nil, nil, v.undoFile
 	}
@@ -183,6 +189,8 @@ func (v *viewState) locatePageLocked(page uint32) (*version, *layer, *pageFile) 
 		return visible, nil, nil
 	case spilled != nil:
 		return nil, spilled, spilled.file
+	case v.store.isAbsentLocked(page):
+		return nil, nil, nil
 	}
 	return nil, nil, v.store.database
 }
@@ -196,7 +204,7 @@ func (v *viewState) copyPages(ctx context.Context, pages pageSet, write func(blo
 			return err
 		}
 		buffer.resetRun(run, v.store.pageSize)
-		if err := v.readBlock(*buffer); err != nil {
+		if err := v.readBlock(ctx, *buffer); err != nil {
 			return err
 		}
 		if err := write(*buffer); err != nil {

@@ -30,7 +30,7 @@ func (e *chunkEncoder) encodeChunk(ctx context.Context, u *upload, firstPage, pa
 	for offset := 0; offset < chunkSize; offset += blockSize {
 		pages, page := e.pages[:min(blockSize, chunkSize-offset)], firstPage+uint32(offset/pageSize)
 		err := parallel.RunThrottled(ctx, u.options.Throttle, len(pages), func() error {
-			if err := u.source.ReadPages(page, pages); err != nil {
+			if err := u.source.ReadPages(ctx, page, pages); err != nil {
 				return fmt.Errorf("read source pages from %d: %w", page, err)
 			}
 			lastPage := uint64(page) + uint64(len(pages)/pageSize) - 1

@@ -3,6 +3,7 @@ package historytest
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -28,7 +29,7 @@ func (s State) Position() chain.Position { return s.position }
 func (s State) PageSize() int { return len(s.pages[0]) }
 
 // ReadPages implements chain.PageSource.
-func (s State) ReadPages(firstPage uint32, buffer []byte) error {
+func (s State) ReadPages(_ context.Context, firstPage uint32, buffer []byte) error {
 	for index := int(firstPage) - 1; len(buffer) > 0; index++ {
 		buffer = buffer[copy(buffer, s.pages[index]):]
 	}

@@ -22,7 +22,8 @@ import (
 type Options struct {
 	PageSize   int // default 4096
 	AutoVacuum int
-	ImportPath string // a database file that is moved into the store, instead of an empty one
+	ImportPath string           // a database file that is moved into the store, instead of an empty one
+	Base       chain.PageSource // if not nil, the store is sparse and starts from it
 	Limits     engine.Limits
 	Scheduler  *timeslice.Scheduler
 	HeapBudget *engine.HeapBudget
@@ -49,19 +50,31 @@ type Fixture struct {
 	hooks atomic.Pointer[Hooks]
 }
 
-// Open returns a Fixture that is closed when the test ends.
-func Open(t testing.TB, options Options) *Fixture {
-	t.Helper()
+func installDatabase(t testing.TB, options Options) (directory string) {
 	path, directory := options.ImportPath, t.TempDir()
+	if base := options.Base; base != nil {
+		require.NoError(t, pagestore.InstallSparse(vfs.OS, directory, base.PageSize(), base.Position()))
+		return directory
+	}
 	if path == "" {
 		path = filepath.Join(t.TempDir(), "empty.db")
 		require.NoError(t, engine.CreateFile(vfs.OS, path, cmp.Or(options.PageSize, 4096), options.AutoVacuum))
 	}
 	_, err := pagestore.Install(t.Context(), vfs.OS, directory, path, 0, chain.Now())
 	require.NoError(t, err)
+	return directory
+}
+
+// Open returns a Fixture that is closed when the test ends.
+func Open(t testing.TB, options Options) *Fixture {
+	t.Helper()
+	var err error
 	fixture := &Fixture{TempDirectory: t.TempDir()}
 	fixture.SetHooks(Hooks{})
-	fixture.Store, err = pagestore.Open(directory, pagestore.Options{Log: fixture, Disk: options.Disk, Owner: "tenant"})
+	fixture.Store, err = pagestore.Open(installDatabase(t, options), pagestore.Options{
+		Log: fixture, Disk: options.Disk, Owner: "tenant",
+		OpenBase: func(context.Context, chain.Position) (chain.PageSource, error) { return options.Base, nil },
+	})
 	require.NoError(t, err)
 	fixture.Database = engine.Open(fixture.Store, engine.Options{
 		Gate: fixture, Limits: options.Limits, Scheduler: options.Scheduler,
@@ -91,7 +104,7 @@ func (f *Fixture) ExportBytes(t testing.TB) []byte {
 	t.Helper()
 	view := f.Store.BeginRead()
 	content := make([]byte, int(view.Position().PageCount)*view.PageSize())
-	require.NoError(t, view.ReadPages(1, content))
+	require.NoError(t, view.ReadPages(t.Context(), 1, content))
 	require.NoError(t, view.Close())
 	return content
 }

@@ -122,7 +122,7 @@ func (k *knowledge) addSalvagedFiles(disk *memfs.Disk, copies graph) {
 
 func isSourceIntact(source chain.PageSource) bool {
 	pages := make([]byte, int(source.Position().PageCount)*source.PageSize())
-	return source.ReadPages(1, pages) == nil && chain.SumPages(1, pages, source.PageSize()) == source.Position().Checksum
+	return source.ReadPages(context.Background(), 1, pages) == nil && chain.SumPages(1, pages, source.PageSize()) == source.Position().Checksum
 }
 
 // scanLog adds the whole transactions of one log, whose files are in order.

@@ -2,6 +2,7 @@ package lastcopy_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -31,7 +32,7 @@ func (s state) Position() chain.Position {
 
 func (state) PageSize() int { return pageSize }
 
-func (s state) ReadPages(firstPage uint32, buffer []byte) error {
+func (s state) ReadPages(_ context.Context, firstPage uint32, buffer []byte) error {
 	copy(buffer, s.encodeFile()[(firstPage-1)*pageSize:])
 	return nil
 }
