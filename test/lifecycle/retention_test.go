@@ -15,7 +15,7 @@ func TestRetentionOfARequestFollowsTheTenantToItsNextOwner(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
 		require.Equal(f.t, "720h0m0s", f.waitForStatus().Settings.Retention)
-		for _, invalid := range []string{"", "30d", "0s", "-1h"} {
+		for _, invalid := range []string{"", "30", "12m", "0s", "-1h"} {
 			_, err := f.admin.UpdateSettings(f.ctx, name, adminapi.TenantSettings{Retention: invalid})
 			f.requireCode(failure.InvalidRequest, err)
 		}
@@ -25,7 +25,7 @@ func TestRetentionOfARequestFollowsTheTenantToItsNextOwner(t *testing.T) {
 		require.NoError(f.t, err)
 		require.Equal(f.t, "1000h0m0s", fork.Settings.Retention)
 
-		f.requireSuccess(f.admin.UpdateSettings(f.ctx, name, adminapi.TenantSettings{Retention: "1m"}))
+		f.requireSuccess(f.admin.UpdateSettings(f.ctx, name, adminapi.TenantSettings{Retention: "1min"}))
 		former := f.owner
 		f.takeDown(former)
 		f.useOtherNode(former)
