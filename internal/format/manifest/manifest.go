@@ -20,6 +20,10 @@ type Manifest struct {
 	ExpiredAt chain.Time `json:"expired_at,omitempty"`
 	// PendingName is set from a creation or undeletion until its name is bound.
 	PendingName *PendingName `json:"pending_name,omitempty"`
+	// ExpiresAt, if not zero, is when the owner deletes the tenant.
+	ExpiresAt chain.Time `json:"expires_at,omitempty"`
+	// Origin outlasts the first generation of a fork. Use FindOrigin.
+	Origin *Origin `json:"origin,omitempty"`
 
 	Owner Ownership `json:"owner"`
 	// Writer is the last incarnation of an owner that changed the manifest.
@@ -36,6 +40,8 @@ type Manifest struct {
 	Generations []Generation `json:"generations"`
 	Pins        []Pin        `json:"pins,omitempty"`
 	Tokens      Tokens       `json:"tokens,omitzero"`
+	// Held, oldest first, is what shared pins need of the generations that have expired. It may have holes.
+	Held []Generation `json:"held,omitempty"`
 
 	// Retention is zero if a release that does not know the field wrote the manifest last.
 	Retention Retention `json:"retention,omitzero"`
@@ -114,11 +120,16 @@ type Generation struct {
 	Reason    string         `json:"reason"`
 	CreatedAt chain.Time     `json:"created_at"`
 	Base      chain.Position `json:"base"`
-	// Snapshot is nil while the snapshot is pending, or if it was superseded.
+	// Snapshot is nil while the snapshot is pending, if it was superseded, or if IsShared is set.
 	Snapshot *Snapshot `json:"snapshot"`
 	// Superseded is set if the snapshot was cancelled, in favour of a later generation's unless the database is lost.
 	Superseded bool          `json:"superseded,omitempty"`
 	Segments   []segment.Ref `json:"segments,omitempty"`
+	// IsShared is set on the first generation of a fork that takes no snapshot, and keeps reading its source's objects.
+	IsShared bool `json:"shared,omitempty"`
+	// Ancestors lists, nearest first, the tenants beyond Parent that held a shared base when the fork was made.
+	// It only lets a reader fetch their manifests at once.
+	Ancestors []chain.TenantID `json:"ancestors,omitempty"`
 
 	// unknown is set on every generation of an archive that has an unknown field.
 	unknown unknownField
@@ -140,15 +151,6 @@ type Archive struct {
 	Base            chain.Position `json:"base"`
 	Last            chain.Position `json:"last"`
 	GenerationCount int            `json:"generation_count"`
-}
-
-// Pin keeps Txid restorable until the tenant Fork has its own snapshot.
-type Pin struct {
-	Fork      chain.TenantID `json:"fork"`
-	Txid      chain.Txid     `json:"txid"`
-	CreatedAt chain.Time     `json:"created_at"`
-	// IsForkCreated is set once the fork's manifest has been seen. Its absence is damage from then on.
-	IsForkCreated bool `json:"fork_created,omitempty"`
 }
 
 // Tokens is the revocation state of a tenant's tokens.

@@ -19,12 +19,7 @@ const (
 )
 
 // IsPending reports whether the generation still waits for its snapshot.
-func (g Generation) IsPending() bool { return g.Snapshot == nil && !g.Superseded }
-
-// IsForkBase reports whether the generation starts from a point of another tenant than owner.
-func (g Generation) IsForkBase(owner chain.TenantID) bool {
-	return g.Parent != nil && g.Parent.Tenant != owner
-}
+func (g Generation) IsPending() bool { return g.Snapshot == nil && !g.Superseded && !g.IsShared }
 
 // End returns the position after the generation's last segment.
 func (g Generation) End() chain.Position {
@@ -100,12 +95,4 @@ func (m *Manifest) OldestBase() chain.Position {
 		return m.Generations[0].Base
 	}
 	return m.Compacted
-}
-
-// DependsOnSource reports whether the tenant is a fork whose own snapshot is pending,
-// or was cancelled and has no replacement yet.
-func (m *Manifest) DependsOnSource() bool {
-	return slices.ContainsFunc(m.Generations, func(g Generation) bool {
-		return g.IsForkBase(m.Tenant) && (g.IsPending() || (g.Superseded && m.Protection() != Protected))
-	})
 }

@@ -37,7 +37,7 @@ func (m *Manifest) CheckUnderstood() error {
 			return err
 		}
 	}
-	return nil
+	return CheckUnderstood(m.Held)
 }
 
 // CheckUnderstood returns chain.ErrUnsupportedVersion if the stored form of b has an unknown field.

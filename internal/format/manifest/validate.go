@@ -17,8 +17,8 @@ func (m *Manifest) Validate() error {
 
 func (m *Manifest) validateChain() error {
 	if m.IsExpired() {
-		if len(m.Generations)+len(m.Archives)+len(m.Pins) > 0 {
-			return errors.New("an expired tenant has generations or pins")
+		if len(m.Generations)+len(m.Archives) > 0 || m.HasUnsharedPin() {
+			return errors.New("an expired tenant has generations or unshared pins")
 		}
 		return nil
 	}

@@ -1,0 +1,67 @@
+package manifest
+
+import (
+	"slices"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+)
+
+// Origin is the point at which a fork was made.
+type Origin struct {
+	Tenant     chain.TenantID `json:"tenant"`
+	TenantName string         `json:"tenant_name"`
+	Txid       chain.Txid     `json:"txid"`
+	// Creator is zero unless an owner token made the fork.
+	Creator Creator `json:"creator,omitzero"`
+}
+
+// Creator is the owner token that made a fork, and may manage it.
+type Creator struct {
+	// Tenant is the one whose manifest records the revocation of the token TokenID.
+	Tenant  chain.TenantID `json:"tenant"`
+	TokenID string         `json:"token_id"`
+	// Share is the tenant against whose limits the fork counts.
+	Share Share `json:"share"`
+}
+
+// Share identifies a tenant as a user of a node's resources.
+type Share struct {
+	Tenant chain.TenantID `json:"tenant"`
+	Name   string         `json:"name"`
+}
+
+// FindOrigin returns false unless the tenant is known to be a fork.
+func (m *Manifest) FindOrigin() (Origin, bool) {
+	if m.Origin != nil {
+		return *m.Origin, true
+	}
+	if len(m.Generations) == 0 || !m.Generations[0].IsForkBase(m.Tenant) {
+		return Origin{}, false
+	}
+	parent := m.Generations[0].Parent
+	return Origin{Tenant: parent.Tenant, TenantName: parent.TenantName, Txid: parent.Txid}, true
+}
+
+// IsForkBase reports whether the generation starts from a point of another tenant than owner.
+func (g Generation) IsForkBase(owner chain.TenantID) bool {
+	return g.Parent != nil && g.Parent.Tenant != owner
+}
+
+// IsShared reports whether the tenant is a fork that stores only what it has changed.
+func (m *Manifest) IsShared() bool { return len(m.Generations) == 1 && m.Generations[0].IsShared }
+
+// DependsOnSource reports whether the tenant is a fork whose base is shared, or whose
+// own snapshot is pending, or was cancelled and has no replacement yet.
+func (m *Manifest) DependsOnSource() bool {
+	return slices.ContainsFunc(m.Generations, func(g Generation) bool {
+		isReplacing := g.Superseded && m.Protection() != Protected
+		return g.IsForkBase(m.Tenant) && (g.IsShared || g.IsPending() || isReplacing)
+	})
+}
+
+// StopSharing makes the snapshot of a shared base pending, after which the fork becomes independent.
+func (m *Manifest) StopSharing() {
+	if len(m.Generations) > 0 {
+		m.Generations[0].IsShared = false
+	}
+}

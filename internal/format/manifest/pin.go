@@ -1,0 +1,105 @@
+package manifest
+
+import (
+	"reflect"
+	"slices"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/segment"
+)
+
+// Pin keeps Txid restorable for as long as the tenant Fork depends on it.
+type Pin struct {
+	Fork      chain.TenantID `json:"fork"`
+	Txid      chain.Txid     `json:"txid"`
+	CreatedAt chain.Time     `json:"created_at"`
+	// IsForkCreated is set once the fork's manifest has been seen. Its absence is damage from then on.
+	IsForkCreated bool `json:"fork_created,omitempty"`
+	// ForkLostAt, if not zero, is since when the fork's manifest has had no intact copy.
+	ForkLostAt chain.Time `json:"fork_lost_at,omitempty"`
+	// IsShared is set if the fork takes no snapshot. Other pins are brief, and delay expiry.
+	// This one lasts for days, so expiry goes on and moves what it needs to Manifest.Held.
+	IsShared bool `json:"shared,omitempty"`
+}
+
+// HasUnsharedPin reports whether a pin delays the expiry of the tenant.
+func (m *Manifest) HasUnsharedPin() bool {
+	return slices.ContainsFunc(m.Pins, func(pin Pin) bool { return !pin.IsShared })
+}
+
+// IsBeforeHistory reports whether the generations of txid have expired, so that only Held can lead to it.
+func (m *Manifest) IsBeforeHistory(txid chain.Txid) bool {
+	return m.IsExpired() || txid < m.OldestBase().Txid
+}
+
+// SelectHistoryOf returns the manifest through which a fork reads the pinned txid.
+func (m *Manifest) SelectHistoryOf(txid chain.Txid) *Manifest {
+	if len(m.Held) == 0 || !m.IsBeforeHistory(txid) {
+		return m
+	}
+	return &Manifest{
+		Tenant: m.Tenant, Name: m.Name, PageSize: m.PageSize, Owner: m.Owner, Compacted: m.Compacted, Generations: m.Held,
+	}
+}
+
+// GetPrecedingTxid returns the txid under which earlier generations hold the base of g.
+func (g Generation) GetPrecedingTxid() chain.Txid {
+	if g.Reason == ReasonAcceptedLoss {
+		return g.Parent.Txid
+	}
+	return g.Base.Txid
+}
+
+// HoldPinnedObjects adds to Held what pins need of expired, the generations that have just been
+// removed from m. Call it before their damage marks are dropped.
+func (m *Manifest) HoldPinnedObjects(expired []Generation) {
+	m.Held = m.selectPinnedObjects(slices.Concat(m.Held, expired))
+}
+
+// ReleaseHeldObjects follows the removal of pins. The collector skips what stays in Held.
+func (m *Manifest) ReleaseHeldObjects(now chain.Time) {
+	if held := m.selectPinnedObjects(m.Held); !reflect.DeepEqual(held, m.Held) {
+		m.AddGarbage(Garbage{Generations: m.Held}, now)
+		m.Held = held
+	}
+}
+
+// selectPinnedObjects returns, for each pin before the history of m, the nearest usable
+// snapshot among generations and the segments that lead from it to the pin.
+func (m *Manifest) selectPinnedObjects(generations []Generation) (selected []Generation) {
+	lastNeededTxids := map[int]chain.Txid{}
+	for _, pin := range m.Pins {
+		if !m.IsBeforeHistory(pin.Txid) {
+			continue
+		}
+		through := pin.Txid
+		for index, generation := range slices.Backward(generations) {
+			if generation.Base.Txid > through {
+				continue
+			}
+			lastNeededTxids[index], through = max(lastNeededTxids[index], through), generation.GetPrecedingTxid()
+			if m.HasUsableSnapshot(generation) {
+				break
+			}
+		}
+	}
+	for index, generation := range generations {
+		if through, isNeeded := lastNeededTxids[index]; isNeeded {
+			selected = append(selected, m.trimGeneration(generation, through))
+		}
+	}
+	return selected
+}
+
+func (m *Manifest) trimGeneration(generation Generation, through chain.Txid) Generation {
+	var segments []segment.Ref
+	for _, ref := range generation.Segments {
+		if ref.FirstTxid <= through {
+			segments = append(segments, ref)
+		}
+	}
+	if generation.Segments = segments; !m.HasUsableSnapshot(generation) {
+		generation.Snapshot = nil
+	}
+	return generation
+}
