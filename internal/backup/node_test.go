@@ -125,6 +125,7 @@ func (n *node) failOver() {
 	n.stopAndSeal()
 	require.NoError(n.t, stream.Abandon(n.t.Context(), n.store, n.streamID, n.writer.Epoch()))
 	n.streamID.Number++
+	n.epoch = 0
 	n.startIncarnation()
 	for _, d := range n.databases {
 		d.eraseLocalState()
