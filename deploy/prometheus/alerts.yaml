@@ -95,6 +95,13 @@ groups:
         annotations:
           summary: "The log of {{ $labels.instance }} has fewer replicas than log_replicas."
           runbook: docs/runbook.md#bilberryreplicamissing
+      - alert: BilberryCommitTimesUncertain
+        expr: bilberry_clock_uncertainty_seconds > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Commit times on {{ $labels.instance }} are uncertain, so restores by timestamp may be refused."
+          runbook: docs/runbook.md#bilberrycommittimesuncertain
       - alert: BilberryClockWrong
         expr: abs(bilberry_clock_error_seconds) > 2
         for: 5m

@@ -187,3 +187,15 @@ tests:
             exp_annotations:
               summary: The clock of node1 is wrong by over 2 s.
               runbook: docs/runbook.md#bilberryclockwrong
+  - interval: 1m
+    input_series:
+      - {series: 'bilberry_clock_uncertainty_seconds{job="bilberry",instance="node1"}', values: 0+0x19 3+0x20}
+    alert_rule_test:
+      - {eval_time: 24m, alertname: BilberryCommitTimesUncertain, exp_alerts: []}
+      - eval_time: 25m
+        alertname: BilberryCommitTimesUncertain
+        exp_alerts:
+          - exp_labels: {severity: warning, job: bilberry, instance: node1}
+            exp_annotations:
+              summary: Commit times on node1 are uncertain, so restores by timestamp may be refused.
+              runbook: docs/runbook.md#bilberrycommittimesuncertain

@@ -58,6 +58,8 @@ type Options struct {
 	Store  objectstore.Store
 	Stream Stream
 	Clock  clock.Clock
+	// ExpiryClock decides what has expired. It is at or behind Clock, which is the default.
+	ExpiryClock clock.Clock
 	// TempDirectory receives the spill files of ProveRedundant. The default is the system's.
 	TempDirectory string
 	// Retention is stored with each new tenant, and lengthens that of the others. The default is 720 h.
@@ -88,6 +90,9 @@ const (
 
 func (o Options) applyDefaults() Options {
 	o.FS = vfs.OrOS(o.FS)
+	if o.ExpiryClock == nil {
+		o.ExpiryClock = o.Clock
+	}
 	o.Retention = cmp.Or(o.Retention, retention.DefaultPeriod)
 	o.GCGrace = cmp.Or(o.GCGrace, time.Hour)
 	o.VerifyInterval = cmp.Or(o.VerifyInterval, 24*time.Hour)

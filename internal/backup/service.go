@@ -57,7 +57,8 @@ func NewService(options Options) *Service {
 	return &Service{
 		options: options,
 		resources: &resources.Node{
-			Store: options.Store, DataStore: budget.LimitStore(options.Store), Budget: budget, Clock: options.Clock, FS: options.FS,
+			Store: options.Store, DataStore: budget.LimitStore(options.Store), Budget: budget, FS: options.FS,
+			Clock: options.Clock, ExpiryClock: options.ExpiryClock,
 		},
 		pool: scheduler.NewPool(options.Workers), compaction: options.buildCompactionSettings(), schedule: options.buildSchedule(),
 		tenants: map[chain.TenantID]*Tenant{},

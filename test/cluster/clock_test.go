@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
@@ -20,11 +21,17 @@ func TestBackupTimeResolvesAfterAnOwnerWhoseClockWasAhead(t *testing.T) {
 	require.NoError(t, f.Nodes[0].Restart(t.Context()))
 	require.Equal(t, closedTime, chain.TimeOf(f.waitForStatus(name).BackupTime))
 
-	for range 2 {
-		receipt, err := f.admin.ResolvePoint(t.Context(), name, chain.AtTime(closedTime))
-		require.NoError(t, err)
-		require.Equal(t, expected.Txid, receipt.Txid, "a later commit does not change the answer")
-		f.insertRow(name, 100)
-		f.syncTenant(name)
-	}
+	receipt, err := f.admin.ResolvePoint(t.Context(), name, chain.AtTime(closedTime))
+	require.NoError(t, err)
+	require.Equal(t, expected.Txid, receipt.Txid)
+
+	// This commit precedes closedTime, but its commit time follows it.
+	later := f.insertRow(name, 100)
+	_, err = f.admin.ResolvePoint(t.Context(), name, chain.AtTime(closedTime))
+	require.Equal(t, failure.TimestampUncertain, failure.CodeOf(err), "%v", err)
+	refusal := failure.From(err)
+	require.Equal(t, []chain.Txid{expected.Txid, later.Txid}, []chain.Txid{*refusal.FromTxid, *refusal.ToTxid})
+	receipt, err = f.admin.ResolvePoint(t.Context(), name, chain.AtTxid(later.Txid))
+	require.NoError(t, err)
+	require.Greater(t, chain.TimeOf(receipt.Timestamp), closedTime)
 }

@@ -4,6 +4,7 @@ package lifecycle_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,7 +88,8 @@ func runWithOptions(t *testing.T, options cluster.Options, scenario func(*fixtur
 		slog.SetDefault(events.NewLogger())
 		var err error
 		f.Cluster, err = cluster.Start(f.ctx, cluster.Options{
-			Seed: 1, NodeCount: 4, Settings: options.Settings, Descriptors: options.Descriptors, Trace: events,
+			Seed: 1, NodeCount: cmp.Or(options.NodeCount, 4), Settings: options.Settings,
+			Descriptors: options.Descriptors, Trace: events,
 			BeforeFileCall: func(machine *cluster.Machine, call memfs.Call) error {
 				if hook := f.fileHook.Load(); hook != nil {
 					return (*hook)(machine, call)
@@ -105,7 +107,7 @@ func runWithOptions(t *testing.T, options cluster.Options, scenario func(*fixtur
 			require.True(t, f.Close(time.Minute))
 			time.Sleep(10 * time.Minute) // Idle connections end.
 		}()
-		f.owner, f.admin = f.Machines[0], f.connect(f.Machines[3])
+		f.owner, f.admin = f.Machines[0], f.connect(f.Machines[len(f.Machines)-1])
 		for _, machine := range f.Machines {
 			f.waitUntilReady(machine)
 		}

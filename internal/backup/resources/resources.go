@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
@@ -25,8 +26,15 @@ type Node struct {
 	Store, DataStore objectstore.Store
 	Budget           *scheduler.Budget
 	Clock            clock.Clock
-	FS               vfs.FS
-	Counters         Counters
+	// ExpiryClock decides what has expired. It is at or behind Clock.
+	ExpiryClock clock.Clock
+	FS          vfs.FS
+	Counters    Counters
+}
+
+// ConvertExpiryTime returns what Clock reads when ExpiryClock reaches expiryTime, at their present distance.
+func (n *Node) ConvertExpiryTime(expiryTime chain.Time) chain.Time {
+	return expiryTime.Add(max(time.Duration(n.Clock.Now()-n.ExpiryClock.Now()), 0))
 }
 
 // Counters are the cumulative statistics of a Node.

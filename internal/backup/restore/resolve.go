@@ -18,7 +18,10 @@ func (v *view) resolvePoint(ctx context.Context, point chain.Point, ignoreRetent
 	}
 	position, err := v.resolveRetainedPoint(ctx, point)
 	if point.Time != nil && failure.IsDamage(err) {
-		return v.resolveBeforeLoss(ctx, *point.Time, err)
+		position, err = v.resolveBeforeLoss(ctx, *point.Time, err)
+	}
+	if point.Time != nil && err == nil {
+		err = v.checkCertain(ctx, *point.Time, position)
 	}
 	return position, err
 }

@@ -81,7 +81,7 @@ func (e *Expirer) FindHistoryExpiryTime(m *manifest.Manifest, lastRun chain.Time
 // findCutoff returns the time before which the points of m have expired. ok is false if none may expire.
 func (e *Expirer) findCutoff(m *manifest.Manifest) (cutoff chain.Time, ok bool) {
 	period := e.GetPeriod(m)
-	return e.Tenant.Clock.Now().Add(-period), period > 0 && m.Protection() == manifest.Protected
+	return e.Tenant.ExpiryClock.Now().Add(-period), period > 0 && m.Protection() == manifest.Protected
 }
 
 // ExpireHistory advances the horizon and removes the generations before it.
@@ -147,7 +147,7 @@ func (e *Expirer) resolveHorizon(ctx context.Context, m *manifest.Manifest, cuto
 	if horizon, isIdle := e.findIdleHorizon(m, cutoff); isIdle {
 		return horizon, nil
 	}
-	position, err := e.Chain.NewReader().Resolve(ctx, chain.AtTime(cutoff))
+	position, err := e.Chain.NewReader().ResolveCommitTime(ctx, cutoff)
 	switch failure.CodeOf(err) {
 	case failure.PointExpired, failure.NotBackedUp:
 		return m.Horizon, nil
@@ -161,6 +161,11 @@ func (e *Expirer) resolveHorizon(ctx context.Context, m *manifest.Manifest, cuto
 
 // FindTenantExpiryTime is the due time of ExpireTenant.
 func (e *Expirer) FindTenantExpiryTime(m *manifest.Manifest, _ chain.Time) chain.Time {
+	return e.Tenant.ConvertExpiryTime(e.findTenantExpiry(m))
+}
+
+// findTenantExpiry returns a time of the expiry clock.
+func (e *Expirer) findTenantExpiry(m *manifest.Manifest) chain.Time {
 	period := e.GetPeriod(m)
 	return scheduler.ScheduleIf(m.DeletedAt != 0 && len(m.Pins) == 0 && !m.IsExpired() && period > 0, m.DeletedAt.Add(period))
 }
@@ -169,7 +174,7 @@ func (e *Expirer) FindTenantExpiryTime(m *manifest.Manifest, _ chain.Time) chain
 func (e *Expirer) ExpireTenant(ctx context.Context) error {
 	return e.Committer.Update(ctx, func(m *manifest.Manifest) error {
 		now := e.Tenant.Clock.Now()
-		if now < e.FindTenantExpiryTime(m, 0) {
+		if e.Tenant.ExpiryClock.Now() < e.findTenantExpiry(m) {
 			return ErrStale
 		}
 		m.AddGarbage(manifest.Garbage{Generations: m.Generations, Archives: m.Archives}, now)

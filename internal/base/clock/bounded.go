@@ -1,62 +1,50 @@
 package clock
 
 import (
+	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
 )
 
 const (
-	// storeResolution is that of the HTTP Date header.
-	storeResolution = time.Second
-	// driftDivisor bounds the rate at which two clocks diverge to one part in this many.
-	driftDivisor = 10_000
-	// peerLifetime is how long a peer's reading votes, and maxPeerCount how many do.
-	peerLifetime = time.Minute
-	maxPeerCount = 8
 	// maxReadDuration discards a reading of the machine's clock during which the thread was descheduled.
 	maxReadDuration = time.Millisecond
+	// jumpDelayDivisor makes a node without peers wait for one part in this many of a jump before it follows.
+	// After a wrong jump, commit times stand still for as long as the jump was.
+	jumpDelayDivisor = 1000
 )
 
 // Bounded is a wall clock that one machine cannot move. Commit times never decrease and expiry is
 // final, so following a wrong clock even briefly would mislabel later commits and delete history.
 //
 // It continues its time by the monotonic clock, and changes it only if more machines contradict
-// than support it. The machine's own clock is used while it agrees. It is safe for concurrent use.
+// than support it. The machine's own clock is used while it agrees. That vote can be wrong, so
+// Bounded also lists the times that are uncertain. It is safe for concurrent use.
 type Bounded struct {
 	machine Clock
 	origin  time.Time
 	current atomic.Pointer[decision]
+	stepped contextutil.Signal
 
-	mutex sync.Mutex
-	wall  offset
-	// store is nil until the store has answered.
-	store *reading
-	// peers is in order of arrival.
-	peers []reading
-}
-
-// reading is what one answer showed of a remote clock.
-type reading struct {
-	interval
-	node       string
-	receivedAt time.Time
-}
-
-// getAgedInterval widens the interval by what the clocks may have drifted since.
-func (r reading) getAgedInterval() interval {
-	drift := time.Since(r.receivedAt) / driftDivisor
-	return interval{r.low - drift, r.high + drift}
+	mutex    sync.Mutex
+	readings readings
+	// jumpProposedAt is zero unless the last election proposed a jump that has to wait.
+	jumpProposedAt time.Time
+	errorBound     interval
+	uncertainty    uncertainty
+	jumps          jumpSum
 }
 
 // NewBounded returns a Bounded that follows machine until the store has answered.
 func NewBounded(machine Clock) *Bounded {
-	bounded := &Bounded{machine: machine, origin: time.Now(), wall: offset(machine.Now())}
-	bounded.current.Store(&decision{bounded.wall, unchecked})
+	bounded := &Bounded{machine: machine, origin: time.Now(), stepped: contextutil.NewSignal()}
+	bounded.readings.wall = offset(machine.Now())
+	bounded.current.Store(&decision{bounded.readings.wall, unchecked})
 	return bounded
 }
 
@@ -86,32 +74,68 @@ func (b *Bounded) readClocks() (now, machineTime chain.Time) {
 	}
 }
 
-// CheckUndisputed returns an error while there is no telling whether the machine's or the store's clock is right.
+// MeasureStoreError returns how far the store's clock is ahead, or zero while it is within Resolution.
+func (b *Bounded) MeasureStoreError() time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if store, elected := b.readings.store, b.current.Load().offset; store != nil && store.contradicts(elected) {
+		return store.getMidpoint() - elected
+	}
+	return 0
+}
+
+// MeasureUncertainty returns how far Now may be from the true time, or zero if no plausible clock contradicts it.
+func (b *Bounded) MeasureUncertainty() time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return max(-b.errorBound.low, b.errorBound.high)
+}
+
+// ListUncertainRanges returns the ranges that hold every uncertain result of Now so far.
+func (b *Bounded) ListUncertainRanges() []UncertainRange {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.uncertainty.listRanges(b.Now())
+}
+
+// CheckUndisputed returns an error while the machine's and the store's clocks differ by
+// over MaxStoreSkew and there is no telling which is right.
 func (b *Bounded) CheckUndisputed() error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.current.Load().confidence != disputed {
+	store, wall := b.readings.store, b.readings.wall
+	if b.current.Load().confidence != unconfirmed || store.getDistance(wall) <= MaxStoreSkew {
 		return nil
 	}
-	return fmt.Errorf("this machine's clock is %s ahead of the store's, expected at most %s either way, and no other node confirms one of them",
-		(b.wall - b.store.getMidpoint()).Round(time.Second), maxStoreSkew)
+	return fmt.Errorf("this machine's clock is %s ahead of the store's, expected at most %s either way, "+
+		"and no other node confirms one of them", (wall - store.getMidpoint()).Round(time.Second), MaxStoreSkew)
+}
+
+// WaitForStep waits until the machine's or the store's clock steps, or ctx ends. It returns the peers whose
+// readings precede the step. Only a new reading tells whether the monotonic clock stopped instead.
+func (b *Bounded) WaitForStep(ctx context.Context) (outdatedPeers []string) {
+	if !contextutil.WaitForEvent(ctx, b.stepped) {
+		return nil
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.readings.listOutdatedPeers()
 }
 
 // ObserveStore records that the store's clock read storeTime, rounded down to a second,
 // between the time.Now values sent and received.
 func (b *Bounded) ObserveStore(sent, received, storeTime time.Time) {
-	next := b.newReading(sent, received, chain.TimeOf(storeTime), storeResolution)
+	next := b.newReading(sent, received, chain.TimeOf(storeTime), Resolution)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.store != nil {
-		// Answers on both sides of a full second locate it to within a round trip.
-		previous := b.store.getAgedInterval()
-		if common := (interval{max(previous.low, next.low), min(previous.high, next.high)}); common.low <= common.high {
-			next.interval = common
-		}
+	b.readWall()
+	if b.readings.setStore(next, b.current.Load()) {
+		b.stepped.Notify()
 	}
-	b.store = &next
 	b.runElection()
+	if elected := b.current.Load().offset; !next.contradicts(elected) && b.errorBound == (interval{}) {
+		b.uncertainty.agreedAt = chain.Time(sent.Sub(b.origin) + elected)
+	}
 }
 
 // ObservePeer is ObserveStore for the clock of another node's machine. A zero peerTime is no reading.
@@ -123,29 +147,62 @@ func (b *Bounded) ObservePeer(node string, sent, received time.Time, peerTime ch
 	next.node = node
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.peers = append(slices.DeleteFunc(b.peers, func(peer reading) bool { return peer.node == node }), next)
-	b.peers = b.peers[max(0, len(b.peers)-maxPeerCount):]
-	if b.store != nil {
+	b.readWall()
+	b.readings.addPeer(next)
+	if b.readings.store != nil {
 		b.runElection()
 	}
 }
 
 func (b *Bounded) newReading(sent, received time.Time, remoteTime chain.Time, resolution time.Duration) reading {
 	remote := offset(remoteTime)
-	return reading{interval: interval{remote - received.Sub(b.origin), remote + resolution - sent.Sub(b.origin)}, receivedAt: received}
+	bounds := interval{remote - received.Sub(b.origin), remote + resolution - sent.Sub(b.origin)}
+	return reading{interval: bounds, sentAt: sent, receivedAt: received}
+}
+
+// readWall is called with the mutex held.
+func (b *Bounded) readWall() {
+	before := time.Since(b.origin)
+	wall := offset(b.machine.Now()) - before
+	if time.Since(b.origin)-before <= maxReadDuration && b.readings.setWall(wall) {
+		b.stepped.Notify()
+	}
 }
 
 // runElection is called with the mutex held.
 func (b *Bounded) runElection() {
-	before := time.Since(b.origin)
-	if wall := offset(b.machine.Now()) - before; time.Since(b.origin)-before <= maxReadDuration {
-		b.wall = wall
+	previous := *b.current.Load()
+	votes := b.readings.newElection(previous)
+	next := votes.decide()
+	size := next.offset - previous.offset
+	isJump := previous.confidence == confirmed && size.Abs() > Resolution
+	if isJump && len(votes.peers) == 0 && b.delayJump(size) {
+		next, isJump = previous, false
+	} else {
+		b.jumpProposedAt = time.Time{}
 	}
-	votes := election{previous: *b.current.Load(), wall: b.wall, store: b.store.getAgedInterval()}
-	for _, peer := range b.peers {
-		if time.Since(peer.receivedAt) <= peerLifetime {
-			votes.peers = append(votes.peers, peer.getAgedInterval())
-		}
+	// A concurrent call of Now may use either offset between these two readings.
+	startTime := time.Since(b.origin)
+	b.current.Store(&next)
+	endTime := time.Since(b.origin)
+
+	if previous.confidence == unchecked {
+		b.uncertainty.agreedAt = chain.Time(startTime + next.offset)
 	}
-	b.current.Store(new(votes.decide()))
+	b.errorBound = votes.boundError(next.offset)
+	lastOld, firstNew := chain.Time(endTime+previous.offset), chain.Time(startTime+next.offset)
+	b.uncertainty.recordError(lastOld, firstNew, b.errorBound)
+	if isJump {
+		// Now returns the machine's time, which is up to tolerance away from the elected one.
+		b.uncertainty.recordJump(lastOld.Add(tolerance), firstNew.Add(-tolerance), size)
+		b.jumps.addJump(size)
+	}
+}
+
+// delayJump reports whether a jump by size has not been proposed for long enough.
+func (b *Bounded) delayJump(size time.Duration) bool {
+	if b.jumpProposedAt.IsZero() {
+		b.jumpProposedAt = time.Now()
+	}
+	return time.Since(b.jumpProposedAt) < (size.Abs() / jumpDelayDivisor).Truncate(time.Second)
 }

@@ -6,11 +6,12 @@ import (
 )
 
 const (
-	// tolerance is the difference up to which two clocks agree.
+	// Resolution is that of the store's Date header. Smaller disagreements and jumps are not recorded.
+	Resolution = time.Second
+	// MaxStoreSkew is the difference from the store's clock at which S3 refuses a request.
+	MaxStoreSkew = 15 * time.Minute
+	// tolerance is the difference up to which a clock votes for a time.
 	tolerance = 100 * time.Millisecond
-	// maxStoreSkew is the difference from the store's clock at which S3 refuses a request.
-	// No majority moves a node further from the store, since a fleet shares its time servers.
-	maxStoreSkew = 15 * time.Minute
 	// minRemoteJumpVoteCount exceeds the two votes of a machine that runs both a node and the store.
 	minRemoteJumpVoteCount = 3
 )
@@ -27,16 +28,20 @@ func (i interval) getDistance(candidate offset) time.Duration {
 	return max(i.low-candidate, candidate-i.high, 0)
 }
 
+func (i interval) contradicts(candidate offset) bool { return i.getDistance(candidate) > Resolution }
+
+func (i interval) extendTo(other interval) interval {
+	return interval{min(i.low, other.low), max(i.high, other.high)}
+}
+
 // confidence states what supports the offset that a node uses.
 type confidence int
 
 const (
 	// unchecked is the machine's clock, before any answer of the store.
 	unchecked confidence = iota
-	// disputed is the earlier of two clocks that differ by over maxStoreSkew, with no third to decide.
-	disputed
-	// storeOnly is the store's clock, which no other confirms.
-	storeOnly
+	// unconfirmed is the earlier of the machine's and the store's clocks, which differ with no third to decide.
+	unconfirmed
 	// confirmed is or was the time of two machines. From then on the monotonic clock continues it.
 	confirmed
 )
@@ -52,7 +57,11 @@ type election struct {
 	previous decision
 	wall     offset
 	store    interval
-	peers    []interval
+	// hasStoreStepped is set if the store's clock left the node's time in one step, and not by drifting.
+	hasStoreStepped bool
+	// peers is in order of arrival. The first outdatedCount precede the last step of wall or store.
+	peers         []interval
+	outdatedCount int
 }
 
 // decide returns the offset with the most votes. A tie keeps a confirmed offset.
@@ -66,16 +75,16 @@ func (e election) decide() decision {
 	switch {
 	case bestCount >= 2 || e.previous.confidence == confirmed:
 		return decision{best, confirmed}
-	case e.store.getDistance(e.wall) > maxStoreSkew:
-		// A late time expires history for good, and an early one does not.
-		return decision{min(e.wall, e.store.getMidpoint()), disputed}
+	case !e.store.contradicts(e.wall):
+		return decision{e.wall, confirmed}
 	}
-	return decision{e.store.getMidpoint(), storeOnly}
+	// Commit times can follow a correction forwards, but not backwards.
+	return decision{min(e.wall, e.store.getMidpoint()), unconfirmed}
 }
 
-// isUnprovedJump reports whether candidate would expire history on what may be the word of one other machine.
+// isUnprovedJump reports whether candidate is far ahead on what may be the vote of one other machine.
 func (e election) isUnprovedJump(candidate offset, voteCount int) bool {
-	return e.previous.confidence == confirmed && candidate-e.previous.offset > maxStoreSkew &&
+	return e.previous.confidence == confirmed && candidate-e.previous.offset > MaxStoreSkew &&
 		(candidate-e.wall).Abs() > tolerance && voteCount < minRemoteJumpVoteCount
 }
 
@@ -86,7 +95,12 @@ func (e election) listCandidates() []offset {
 		others = append(others, peer.getMidpoint())
 	}
 	others = append(others, e.store.getMidpoint())
-	others = slices.DeleteFunc(others, func(candidate offset) bool { return e.store.getDistance(candidate) > maxStoreSkew })
+	maxDistance := MaxStoreSkew
+	if e.previous.confidence == confirmed && !e.store.contradicts(e.previous.offset) {
+		// The store and the monotonic clock are independent, whereas all nodes may share a time server.
+		maxDistance = Resolution
+	}
+	others = slices.DeleteFunc(others, func(candidate offset) bool { return e.store.getDistance(candidate) > maxDistance })
 	if e.previous.confidence != confirmed {
 		return others
 	}
@@ -108,4 +122,27 @@ func (e election) countVotes(candidate offset) (count int) {
 		}
 	}
 	return count
+}
+
+// boundError returns how far the true time may be from elected, according to the clocks that contradict
+// it and are not known to be wrong. The result includes zero, and is zero if there is no such clock.
+func (e election) boundError(elected offset) interval {
+	agrees := func(remote interval) bool { return !remote.contradicts(elected) }
+	wall, hasPeerSupport := interval{e.wall, e.wall}, slices.ContainsFunc(e.peers, agrees)
+	// A pause of this machine looks like a forward step of every other clock. It explains no other step.
+	isStoreWrong := e.hasStoreStepped && (hasPeerSupport || (agrees(wall) && e.store.high < elected))
+	plausible := interval{elected, elected}
+	if !agrees(e.store) && !isStoreWrong {
+		plausible = plausible.extendTo(e.store)
+		if !agrees(wall) {
+			plausible = plausible.extendTo(wall)
+		}
+	}
+	// The store may run on this machine, so its agreement does not refute all other machines.
+	if recent := e.peers[e.outdatedCount:]; len(recent) >= 2 && !hasPeerSupport && agrees(wall) {
+		for _, peer := range recent {
+			plausible = plausible.extendTo(peer)
+		}
+	}
+	return interval{plausible.low - elected, plausible.high - elected}
 }

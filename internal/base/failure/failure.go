@@ -28,6 +28,8 @@ const (
 	TooLarge       Code = "too_large"
 	RateLimited    Code = "rate_limited"
 	BacklogFull    Code = "backlog_full"
+	// TimestampUncertain means that a clock fault leaves several txids that a timestamp may select.
+	TimestampUncertain Code = "timestamp_uncertain"
 	// Unavailable means that the request had no effect and may be repeated.
 	Unavailable Code = "unavailable"
 	// OutcomeUnknown means that a write may or may not have been committed.
@@ -43,7 +45,10 @@ type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
 	Key     string `json:"key,omitempty"`
-	cause   error
+	// FromTxid and ToTxid bound the candidates of TimestampUncertain.
+	FromTxid *chain.Txid `json:"from_txid,omitempty"`
+	ToTxid   *chain.Txid `json:"to_txid,omitempty"`
+	cause    error
 }
 
 // Errorf returns an Error with code. The format may wrap a cause with %w.
@@ -102,11 +107,12 @@ func IsDamage(err error) bool {
 	return code == ObjectMissing || code == ObjectCorrupt
 }
 
-// From returns err as a client sees it: its full message, with its code and key.
+// From returns err as a client sees it: its full message, with its code and other fields.
 func From(err error) *Error {
 	result := &Error{Code: Internal, Message: err.Error(), cause: err}
 	if coded, ok := errors.AsType[*Error](err); ok {
 		result.Code, result.Key = coded.Code, coded.Key
+		result.FromTxid, result.ToTxid = coded.FromTxid, coded.ToTxid
 	}
 	return result
 }

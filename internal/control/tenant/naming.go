@@ -98,7 +98,8 @@ func (n naming) markDeleted(context.Context) error {
 		if next.PendingName != nil {
 			next.DeletedAt, next.PendingName = next.PendingName.DeletedAt, nil
 		}
-		next.DeletedAt = cmp.Or(next.DeletedAt, tenant.host.Clock.Now())
+		// A clock that has stepped back would make the tenant expire early.
+		next.DeletedAt = cmp.Or(next.DeletedAt, tenant.host.Log.GetTime())
 		return nil
 	}))
 }

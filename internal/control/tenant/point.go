@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
@@ -21,6 +22,12 @@ func (t *Tenant) ResolvePoint(ctx context.Context, point chain.Point) (chain.Pos
 	}
 	if err := t.waitUntilPublished(ctx, point); err != nil {
 		return chain.Position{}, err
+	}
+	if _, closed := t.getBackup().StoredHead(); point.Time != nil && closed > t.host.Clock.Now().Add(clock.Resolution) {
+		// A clock that was ahead closed this time, so it does not prove that every earlier commit is published.
+		if err := t.waitUntilPublished(ctx, chain.AtTxid(t.log.DurableTxid())); err != nil {
+			return chain.Position{}, err
+		}
 	}
 	published, _, _ := t.host.Stream.Published(t.id)
 	reader := t.getBackup().NewReader()

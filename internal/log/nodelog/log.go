@@ -24,9 +24,18 @@ type Leader interface {
 	ReleaseReplicas(offset uint64)
 }
 
+// TimeObserver learns how a Log's commit times relate to its clock. Its methods must not block or call the Log.
+type TimeObserver interface {
+	ObserveCommit(tenant chain.TenantID, commitTime, now chain.Time)
+	ObserveAttach(tenant chain.TenantID, headTime, now chain.Time)
+}
+
 // Log is the current epoch's log together with what earlier epochs retained.
 type Log struct {
 	Leader
+	// TimeObserver may be set before the first Attach.
+	TimeObserver TimeObserver
+
 	disk      vfs.FS
 	directory string
 	clock     clock.Clock
@@ -99,6 +108,13 @@ func (l *Log) CloseTime() (closed chain.Time, end uint64) {
 	defer l.mutex.Unlock()
 	l.closedTime = max(l.closedTime, l.clock.Now())
 	return l.closedTime, l.End()
+}
+
+// GetTime returns the clock's time, or the closed time if the clock has been ahead of that.
+func (l *Log) GetTime() chain.Time {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return max(l.closedTime, l.clock.Now())
 }
 
 // End returns the offset after the last entry of the current epoch.

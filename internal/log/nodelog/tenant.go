@@ -113,6 +113,9 @@ func (t *TenantLog) Attach(ctx context.Context, ownershipEpoch uint64, head chai
 	if err == nil {
 		t.attached, t.ownershipEpoch, t.head, t.minTime = true, ownershipEpoch, head, max(closedTime, head.Time)
 		t.attachCount++
+		if observer := t.log.TimeObserver; observer != nil {
+			observer.ObserveAttach(t.id, head.Time, t.log.clock.Now())
+		}
 	}
 	t.log.mutex.Unlock()
 	if err != nil {
@@ -165,7 +168,11 @@ func (t *TenantLog) appendEntry(entry *Entry) (end uint64, err error) {
 		t.truncateLocked(record.Txid)
 	}
 	if record.Final {
-		record.Time = max(t.log.clock.Now(), t.log.closedTime+1, t.minTime+1)
+		now := t.log.clock.Now()
+		record.Time = max(now, t.log.closedTime+1, t.minTime+1)
+		if observer := t.log.TimeObserver; observer != nil {
+			observer.ObserveCommit(t.id, record.Time, now)
+		}
 	}
 	if entry.Offset, entry.End, err = t.log.appendLocked(entry); err != nil {
 		return 0, err

@@ -156,6 +156,9 @@ func (c *cutter) cutPack(ctx context.Context) error {
 }
 
 func (c *cutter) submitPack(ctx context.Context, kind packKind, directory *pack.Pack, body []byte) {
+	if prepare := c.publisher.options.BeforePack; prepare != nil {
+		prepare(ctx)
+	}
 	c.sequence++
 	c.lastPackTime = time.Now()
 	directory.Stream, directory.ID = c.writer.id, pack.ID{Epoch: c.writer.epoch, Sequence: c.sequence}

@@ -28,6 +28,8 @@ type Options struct {
 	Config  config.Config
 	// Clock decides when tokens expire.
 	Clock clock.Clock
+	// ExpiryClock decides when a revocation may be forgotten.
+	ExpiryClock clock.Clock
 	// FS holds the audit log. The default is vfs.OS.
 	FS vfs.FS
 	// Resources provides the memory and connections of requests.

@@ -288,9 +288,11 @@ components:
           type: string
           enum: [invalid_request, unauthorized, forbidden, not_found, tenant_not_found, tenant_exists, conflict,
             not_backed_up, point_expired, object_missing, object_corrupt, too_large, rate_limited, backlog_full,
-            unavailable, outcome_unknown, internal]
+            timestamp_uncertain, unavailable, outcome_unknown, internal]
         message: *string
         key: {type: string, description: The bucket-relative key of the missing or corrupt object.}
+        from_txid: {type: integer, description: The first txid that an uncertain timestamp may select.}
+        to_txid: {type: integer, description: The last txid that an uncertain timestamp may select.}
     Point:
       type: object
       description: At most one field. With neither, the latest acknowledged commit.

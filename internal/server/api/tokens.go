@@ -66,7 +66,7 @@ func (h *Handler) serveRevokeTokens(c *call, tenant Tenant) error {
 				auth.RevokeAllTokens(tokens)
 				return nil
 			}
-			return auth.RevokeToken(tokens, target.TokenID, target.ExpiresAt, h.options.Clock.Now())
+			return auth.RevokeToken(tokens, target.TokenID, target.ExpiresAt, h.options.ExpiryClock.Now())
 		})
 	})
 	return c.writeResult(adminapi.RevokeResult{Revoked: target.TokenID}, err)

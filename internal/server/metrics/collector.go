@@ -50,6 +50,8 @@ func (w metricWriter) writeNodeGauges(snapshot Snapshot) {
 	w.writeFlag("draining", "Whether the node refuses new tenants.", node.Draining)
 	w.writeFlag("store_available", "Whether the object store answers.", node.Health.StoreAvailable)
 	w.writeGauge("clock_error_seconds", "How far the machine's clock is ahead of the time that the node uses.", snapshot.ClockError.Seconds())
+	w.writeGauge("clock_uncertainty_seconds", "How far a new commit time may be from the true time, or 0 while the clocks agree.",
+		snapshot.ClockUncertainty.Seconds())
 	w.writeGauge("log_bytes", "Size of the node log.", float64(node.LogBytes))
 	w.writeGauge("log_limit_bytes", "The max_log_bytes setting.", float64(node.MaxLogBytes))
 	w.writeGauge("disk_free_bytes", "Free space in data_dir.", float64(node.DiskFreeBytes))

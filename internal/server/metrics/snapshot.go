@@ -20,6 +20,8 @@ type Snapshot struct {
 	// Clock is the node's, and ClockError how far the machine's clock is ahead of it.
 	Clock      clock.Clock
 	ClockError time.Duration
+	// ClockUncertainty is how far a new commit time may be from the true time.
+	ClockUncertainty time.Duration
 
 	// OwnerlessTenants is the number of tenants of failed nodes that this node could not reassign because of damage.
 	OwnerlessTenants int

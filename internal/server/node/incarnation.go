@@ -32,6 +32,7 @@ type incarnation struct {
 
 	writer  *stream.Writer
 	leader  *replication.Leader
+	log     *nodelog.Log
 	backups *backup.Service
 	tenants *tenant.Manager
 }
@@ -57,7 +58,8 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the node log: %w", err), leader.Close())
 	}
-	current := &incarnation{writer: writer, leader: leader, backups: backup.NewService(n.newBackupOptions(writer))}
+	log.TimeObserver = n.timeRecorder
+	current := &incarnation{writer: writer, leader: leader, log: log, backups: backup.NewService(n.newBackupOptions(writer))}
 	current.lifetime, current.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
 	indexLost := contextutil.NewSignal()
 	streamOptions := n.newStreamOptions(current.backups, indexLost)
@@ -101,6 +103,7 @@ func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
 	return backup.Options{
 		FS:                 tenant.NewScratchFS(n.files, n.resources.Disk),
 		Clock:              n.clock.Now,
+		ExpiryClock:        n.clock.GetExpiryTime,
 		Store:              n.store,
 		Stream:             writer,
 		TempDirectory:      filepath.Join(n.config.DataDir, tenant.TemporaryDirectory),
@@ -121,6 +124,7 @@ func (n *node) newStreamOptions(backups *backup.Service, indexLost contextutil.S
 		PackInterval: n.config.PackInterval,
 		HedgeAfter:   cmp.Or(n.config.HedgeAfter, time.Hour), // Zero turns hedging off.
 		GCGrace:      max(n.config.GCGrace, time.Nanosecond),
+		BeforePack:   n.timeRecorder.FlushRanges,
 		OnPublished:  backups.NotifyPublished,
 		OnIndexLost: func() {
 			backups.NotifyIndexLost()
@@ -147,6 +151,7 @@ func (n *node) shutDown(ctx context.Context, current *incarnation) error {
 	current.stop()
 	ctx, cancel := progress.WithStallTimeout(ctx, sealTimeout)
 	defer cancel()
+	n.timeRecorder.FlushRanges(ctx)
 	if _, err := n.replication.Recover(ctx, current.writer.ID(), false); err != nil {
 		return fmt.Errorf("the tail of the log stays on this node and its replicas until it can be published: %w", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
@@ -59,6 +60,7 @@ func (n *node) joinCluster(ctx context.Context) error {
 		}
 		if err == nil {
 			n.location.SetInheritedID("")
+			n.clock.ContinueExpiry(n.binding.saved.ExpiryTime)
 			n.storeGate.open()
 		}
 		return err
@@ -123,6 +125,7 @@ func (n *node) saveStreamPosition(position streamPosition) {
 		RegistrationID: n.membership.Self().RegistrationID,
 		LocationID:     n.location.GetID(),
 		Stream:         position,
+		ExpiryTime:     chain.TimeOf(n.clock.GetExpiryTime().AsTime().Truncate(time.Minute)),
 		PeerNodes:      n.membership.GetReachability().AnsweredNodes,
 	})
 	if err != nil {

@@ -14,6 +14,7 @@ func (n *node) collectMetrics() metrics.Snapshot {
 		Tenants:            backend{n}.LocalStatuses(),
 		Clock:              n.clock.Now,
 		ClockError:         n.clock.MeasureMachineError(),
+		ClockUncertainty:   n.clock.MeasureUncertainty() + n.measureCommitTimeLead(),
 		VerifyInterval:     n.config.VerifyInterval,
 		MinFreeDiskBytes:   n.config.MinFreeDiskBytes,
 		ReplicasExpected:   n.config.LogReplicas,

@@ -29,6 +29,7 @@ import (
 	"bilberry.dev/bilberry/internal/server/console"
 	"bilberry.dev/bilberry/internal/server/metrics"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/timerecord"
 )
 
 const (
@@ -47,6 +48,7 @@ type node struct {
 	clock   *clock.Bounded
 	// machineClock is what this node tells its peers, so that each of their readings is independent.
 	machineClock clock.Clock
+	timeRecorder *timerecord.Recorder
 	files        vfs.FS
 	resources    resource.Account
 	scheduler    *timeslice.Scheduler
@@ -96,6 +98,7 @@ func Run(ctx context.Context, settings config.Config, version string, environmen
 		if n.storeGate.waitUntilOpen(lifetime) == nil {
 			services.Go(func() { n.membership.SampleClocks(lifetime) })
 			services.Go(func() { n.upgrade.Run(lifetime) })
+			services.Go(func() { n.probePeersAfterSteps(lifetime) })
 			n.failover.WatchSuccessors(lifetime)
 		}
 	})
@@ -140,6 +143,7 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	if n.store, err = objectstore.Open(lifetime, settings.StoreURL, storeOptions); err != nil {
 		return nil, err
 	}
+	n.timeRecorder = timerecord.NewRecorder(n.store, n.clock.ListUncertainRanges)
 	self := cluster.Record{Address: peer.Address{Node: settings.NodeID, URL: settings.AdvertiseURL}, FailureDomain: settings.FailureDomain}
 	n.storeGate, n.location = newStoreGate(n.store), peer.NewLocation(n.store)
 	if n.binding, err = loadStoreBinding(n.files, settings); err != nil {
@@ -166,7 +170,13 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 			return err
 		},
 	}
-	n.replication, err = replication.NewService(replication.Options{
+	n.replication, err = n.newReplication(lifetime)
+	return n, err
+}
+
+func (n *node) newReplication(lifetime context.Context) (*replication.Service, error) {
+	settings := n.config
+	return replication.NewService(replication.Options{
 		FS:                   n.files,
 		Clock:                n.clock.Now,
 		NodeID:               settings.NodeID,
@@ -184,7 +194,6 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 			}
 		},
 	})
-	return n, err
 }
 
 // serve answers requests and runs incarnations until ctx ends or either fails permanently.
@@ -192,16 +201,17 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	var publicHandler *api.Handler
 	serveAPI := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { publicHandler.ServeHTTP(writer, request) })
 	publicHandler = api.NewHandler(api.Options{
-		FS:         n.files,
-		Backend:    backend{n},
-		Clock:      n.clock.Now,
-		Config:     n.config,
-		Resources:  n.resources,
-		Scheduler:  n.scheduler,
-		Membership: n.membership,
-		BucketKey:  n.store.BucketKey,
-		Metrics:    metrics.NewExporter(n.collectMetrics),
-		Console:    console.NewHandler(console.Options{API: serveAPI, AdminToken: n.config.AdminToken, ClusterSecret: n.config.ClusterSecret}),
+		FS:          n.files,
+		Backend:     backend{n},
+		Clock:       n.clock.Now,
+		ExpiryClock: n.clock.GetExpiryTime,
+		Config:      n.config,
+		Resources:   n.resources,
+		Scheduler:   n.scheduler,
+		Membership:  n.membership,
+		BucketKey:   n.store.BucketKey,
+		Metrics:     metrics.NewExporter(n.collectMetrics),
+		Console:     console.NewHandler(console.Options{API: serveAPI, AdminToken: n.config.AdminToken, ClusterSecret: n.config.ClusterSecret}),
 	})
 	defer publicHandler.Close()
 	server := &http.Server{

@@ -15,9 +15,7 @@ import (
 )
 
 const (
-	// maxHealthyClockError allows for the one-second resolution of the store's clock.
-	maxHealthyClockError = 2 * time.Second
-	storeCheckInterval   = time.Second
+	storeCheckInterval = time.Second
 	// storeCheckTimeout keeps the health routes within the usual probe timeout of 1 s during an outage.
 	storeCheckTimeout = 700 * time.Millisecond
 	// storeCheckPrefix precedes the node id, so that a fleet summary does not send every node to one key.
@@ -48,10 +46,7 @@ func (b backend) Health(ctx context.Context) adminapi.Health {
 	if !health.StoreAvailable {
 		health.Problems = append(health.Problems, "the object store is unavailable")
 	}
-	if offset := b.clock.MeasureMachineError(); offset.Abs() > maxHealthyClockError {
-		health.Problems = append(health.Problems,
-			fmt.Sprintf("the machine's clock is ignored: it is %s ahead of the store and the other nodes", offset.Round(time.Second)))
-	}
+	health.Problems = append(health.Problems, b.listClockProblems()...)
 	if nodes := b.membership.GetReachability().OtherStoreNodes; len(nodes) > 0 {
 		health.Problems = append(health.Problems, fmt.Sprintf("the processes at the addresses of nodes %q use another store", nodes))
 	}

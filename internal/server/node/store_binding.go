@@ -42,6 +42,8 @@ type bindingState struct {
 	Stream         streamPosition  `json:"stream"`
 	// PeerNodes lists, in id order, some of the nodes that have proved to use the same store.
 	PeerNodes []string `json:"peer_nodes,omitempty"`
+	// ExpiryTime is a minute that expiry has reached, so that a restart does not complete a jump of the clock.
+	ExpiryTime chain.Time `json:"expiry_time,omitempty"`
 }
 
 // streamPosition is a state of the node's own stream that the store has confirmed. A mark is a pack's sequence.

@@ -19,6 +19,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/store/snapshot"
+	"bilberry.dev/bilberry/internal/store/timerecord"
 )
 
 // Report describes one valid object. It never contains page content.
@@ -66,6 +67,7 @@ var formats = []format{
 	{"names/*/former-*", "name_marker", false, decodeWith(manifest.DecodeBinding)},
 	{"names/*/expired-*", "name_marker", false, decodeWith(manifest.DecodeBinding)},
 	{"name-holders/*", "name_holder", false, decodeWith(manifest.DecodeBinding)},
+	{"time-records/*.[01]", "time_record", true, decodeWith(timerecord.DecodeRanges)},
 	{"nodes/*/index.[01]", "node_index", true, decodeWith(decodeJSON)},
 }
 

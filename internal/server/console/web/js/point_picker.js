@@ -13,6 +13,7 @@ const typingDelay = 300;
 const errorTitles = {
   invalid_request: "This is not a valid point in time",
   point_expired: "This point is older than the retained history",
+  timestamp_uncertain: "A clock fault leaves several candidates for this time",
   not_backed_up: "This point is not in the backup yet",
 };
 

@@ -1,0 +1,115 @@
+package clock
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// driftDivisor bounds the rate at which two clocks diverge to one part in this many.
+	driftDivisor = 10_000
+	// peerLifetime is how long a peer's reading votes, and maxPeerCount how many do.
+	peerLifetime = time.Minute
+	maxPeerCount = 8
+	// outdatedLifetime is how long after a step an earlier reading votes, while the peer is asked again.
+	outdatedLifetime = 2 * time.Second
+)
+
+// reading is what one answer showed of a remote clock.
+type reading struct {
+	interval
+	node               string
+	sentAt, receivedAt time.Time
+	// outdatedAt is the time of the first step after a peer's reading, or zero.
+	outdatedAt time.Time
+}
+
+// getAgedInterval widens the interval by what the clocks may have drifted since.
+func (r reading) getAgedInterval() interval {
+	drift := time.Since(r.receivedAt) / driftDivisor
+	return interval{r.low - drift, r.high + drift}
+}
+
+func (r reading) isOutdated() bool { return !r.outdatedAt.IsZero() }
+
+func (r reading) hasExpired() bool {
+	return time.Since(r.receivedAt) > peerLifetime || (r.isOutdated() && time.Since(r.outdatedAt) > outdatedLifetime)
+}
+
+// readings holds what a node last saw of each clock.
+type readings struct {
+	wall offset
+	// store is nil until the store has answered.
+	store           *reading
+	hasStoreStepped bool
+	// peers is in order of arrival.
+	peers []reading
+}
+
+// setWall reports whether the machine's clock has stepped.
+func (r *readings) setWall(wall offset) (hasStepped bool) {
+	if hasStepped = (wall - r.wall).Abs() > tolerance; hasStepped {
+		r.markPeersOutdated()
+	}
+	r.wall = wall
+	return hasStepped
+}
+
+// setStore reports whether the store's clock has stepped.
+func (r *readings) setStore(next reading, current *decision) (hasStepped bool) {
+	if r.store == nil {
+		r.store = &next
+		return false
+	}
+	previous := r.store.getAgedInterval()
+	common := interval{max(previous.low, next.low), min(previous.high, next.high)}
+	if common.low <= common.high {
+		// Answers on both sides of a full second locate it to within a round trip.
+		next.interval = common
+	} else if next.sentAt.Before(r.store.sentAt) {
+		return false // A slow answer from before the change.
+	}
+	if hasStepped = common.low-common.high > Resolution; hasStepped {
+		r.markPeersOutdated()
+	}
+	if !previous.contradicts(current.offset) {
+		r.hasStoreStepped = hasStepped && current.confidence == confirmed
+	}
+	r.store = &next
+	return hasStepped
+}
+
+func (r *readings) addPeer(next reading) {
+	r.peers = append(slices.DeleteFunc(r.peers, func(peer reading) bool { return peer.node == next.node }), next)
+	r.peers = r.peers[max(0, len(r.peers)-maxPeerCount):]
+}
+
+// markPeersOutdated follows a step. If the monotonic clock stopped instead, every earlier reading is wrong.
+func (r *readings) markPeersOutdated() {
+	for index := range r.peers {
+		if peer := &r.peers[index]; !peer.isOutdated() {
+			peer.outdatedAt = time.Now()
+		}
+	}
+}
+
+func (r *readings) listOutdatedPeers() (nodes []string) {
+	for _, peer := range r.peers {
+		if peer.isOutdated() {
+			nodes = append(nodes, peer.node)
+		}
+	}
+	return nodes
+}
+
+func (r *readings) newElection(previous decision) election {
+	r.peers = slices.DeleteFunc(r.peers, reading.hasExpired)
+	votes := election{previous: previous, wall: r.wall, store: r.store.getAgedInterval(), hasStoreStepped: r.hasStoreStepped}
+	for _, peer := range r.peers {
+		votes.peers = append(votes.peers, peer.getAgedInterval())
+		if peer.isOutdated() {
+			votes.outdatedCount++
+		}
+	}
+	return votes
+}

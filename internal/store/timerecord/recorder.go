@@ -1,0 +1,192 @@
+package timerecord
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+const (
+	writeConcurrency = 64
+	// outageRetryDelay applies while the store is unavailable, and failureRetryDelay after any other error.
+	outageRetryDelay  = 250 * time.Millisecond
+	failureRetryDelay = time.Minute
+	// tenantLifetime is for how long after its last commit a tenant is remembered, in case a jump is reverted.
+	tenantLifetime = 30 * 24 * time.Hour
+	// fullScanInterval is how often tenants are examined although no range has changed.
+	fullScanInterval = time.Hour
+)
+
+// Recorder writes a node's uncertain ranges to the records of the tenants that
+// committed in them, wherever those are owned by then. It is safe for concurrent use.
+type Recorder struct {
+	store      objectstore.Store
+	listRanges func() []clock.UncertainRange
+
+	// flushMutex guards the fields of the last full scan.
+	flushMutex    contextutil.Mutex
+	scannedRanges []clock.UncertainRange
+	scannedAt     time.Time
+
+	mutex   sync.Mutex
+	tenants map[chain.TenantID]*tenantTimes
+	// changed lists the tenants whose isChanged is set.
+	changed []*tenantTimes
+}
+
+// tenantTimes is what the node's clock has to do with one tenant.
+type tenantTimes struct {
+	id chain.TenantID
+	// first and last bound the commit times that this process assigned.
+	first, last chain.Time
+	// held covers the commits whose times are ahead of the clock, since commit times never decrease.
+	held      []clock.UncertainRange
+	stored    []clock.UncertainRange
+	isChanged bool
+	changedAt time.Time
+	failedAt  time.Time
+}
+
+// NewRecorder returns a Recorder of the results of listRanges.
+func NewRecorder(store objectstore.Store, listRanges func() []clock.UncertainRange) *Recorder {
+	return &Recorder{store: store, listRanges: listRanges, tenants: map[chain.TenantID]*tenantTimes{}}
+}
+
+// ObserveCommit notes that a commit of tenant got commitTime when the node's clock read now.
+func (r *Recorder) ObserveCommit(tenant chain.TenantID, commitTime, now chain.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	times := r.markChanged(tenant, commitTime)
+	lead := time.Duration(commitTime - now)
+	if lead <= clock.Resolution {
+		return
+	}
+	times.addHeld(commitTime, commitTime, -lead)
+	for _, uncertain := range r.listRanges() {
+		// The clock may be behind, and its range does not reach this commit time.
+		if uncertain.IsProvisional() && uncertain.Offset > 0 {
+			times.addHeld(commitTime, commitTime, uncertain.Offset)
+		}
+	}
+}
+
+// ObserveAttach notes that tenant, whose last commit has headTime, joined the node's stream at now.
+func (r *Recorder) ObserveAttach(tenant chain.TenantID, headTime, now chain.Time) {
+	lead := time.Duration(headTime - now)
+	if lead <= clock.Resolution {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// The former owner may not have known that it was ahead. It was by lead plus the unknown age of that commit.
+	age := min(lead, clock.MaxStoreSkew)
+	r.markChanged(tenant, headTime).addHeld(now, headTime, -lead-age)
+}
+
+func (r *Recorder) markChanged(tenant chain.TenantID, commitTime chain.Time) *tenantTimes {
+	times := r.tenants[tenant]
+	if times == nil {
+		times = &tenantTimes{id: tenant, first: commitTime}
+		r.tenants[tenant] = times
+	}
+	times.last = max(times.last, commitTime)
+	if !times.isChanged {
+		times.isChanged, times.changedAt, r.changed = true, time.Now(), append(r.changed, times)
+	}
+	return times
+}
+
+// addHeld leaves room for the commit times that follow last, a nanosecond apart.
+func (t *tenantTimes) addHeld(first, last chain.Time, offset time.Duration) {
+	held := clock.UncertainRange{First: first, Last: last, Offset: offset, Until: last.Add(max(offset, 0))}
+	if !isCovered(t.held, held) {
+		held.Last, held.Until = held.Last.Add(clock.Resolution), held.Until.Add(clock.Resolution)
+		t.held = mergeRanges(t.held, []clock.UncertainRange{held})
+	}
+}
+
+// listUnstored returns the ranges that contain a commit of the tenant which its record does not cover.
+func (t *tenantTimes) listUnstored(nodeRanges []clock.UncertainRange) []clock.UncertainRange {
+	return slices.DeleteFunc(slices.Concat(nodeRanges, t.held), func(uncertain clock.UncertainRange) bool {
+		if uncertain.Last < t.first || uncertain.First > t.last {
+			return true
+		}
+		uncertain.Last = min(uncertain.Last, t.last)
+		return isCovered(t.stored, uncertain)
+	})
+}
+
+// FlushRanges stores the ranges of every commit so far. It sends no request while the clocks agree.
+// It waits out a store outage, but not a record that cannot be written, so that one tenant stops no other.
+func (r *Recorder) FlushRanges(ctx context.Context) {
+	r.flushMutex.Lock()
+	defer r.flushMutex.Unlock()
+	var group errgroup.Group
+	group.SetLimit(writeConcurrency)
+	for times, ranges := range r.takeUnstored() {
+		group.Go(func() error {
+			r.storeRanges(ctx, times, ranges)
+			return nil
+		})
+	}
+	_ = group.Wait()
+}
+
+func (r *Recorder) takeUnstored() map[*tenantTimes][]clock.UncertainRange {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	nodeRanges, candidates := r.listRanges(), r.changed
+	r.changed = nil
+	if !slices.Equal(nodeRanges, r.scannedRanges) || time.Since(r.scannedAt) > fullScanInterval {
+		r.scannedRanges, r.scannedAt, candidates = nodeRanges, time.Now(), nil
+		for id, times := range r.tenants {
+			if candidates = append(candidates, times); time.Since(times.changedAt) > tenantLifetime {
+				delete(r.tenants, id)
+			}
+		}
+	}
+	unstored := map[*tenantTimes][]clock.UncertainRange{}
+	for _, times := range candidates {
+		times.isChanged = false
+		if ranges := times.listUnstored(nodeRanges); time.Since(times.failedAt) < failureRetryDelay {
+			r.markChanged(times.id, times.last)
+		} else if len(ranges) > 0 {
+			unstored[times] = ranges
+		}
+	}
+	return unstored
+}
+
+func (r *Recorder) storeRanges(ctx context.Context, times *tenantTimes, ranges []clock.UncertainRange) {
+	err := AddRanges(ctx, r.store, times.id, ranges)
+	for isOutage(err) && contextutil.Sleep(ctx, outageRetryDelay) {
+		err = AddRanges(ctx, r.store, times.id, ranges)
+	}
+	if err != nil && ctx.Err() == nil {
+		slog.Error("recording uncertain commit times failed", "tenant_id", times.id.String(), "error", err)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err == nil {
+		times.stored = mergeRanges(times.stored, ranges)
+		return
+	}
+	if r.markChanged(times.id, times.last); ctx.Err() == nil {
+		times.failedAt = time.Now()
+	}
+}
+
+func isOutage(err error) bool {
+	return failure.CodeOf(err) == failure.Unavailable && !errors.Is(err, objectstore.ErrUnreadable)
+}
