@@ -105,6 +105,19 @@ func allocateFile(disk vfs.FS, path string, capacity int64, zeroFill bool) (resu
 	return file{disk: disk, path: path, capacity: capacity}, disk.Sync(filepath.Dir(path))
 }
 
+// writeFrames durably stores frames at the log offset from through handle, with the header if they are the first.
+func (f file) writeFrames(handle vfs.File, from uint64, frames []byte) error {
+	if from == f.start {
+		if _, err := handle.WriteAt(encodeHeader(fileMagic, f.start), 0); err != nil {
+			return err
+		}
+	}
+	if _, err := handle.WriteAt(frames, f.getFileOffset(from)); err != nil {
+		return err
+	}
+	return handle.SyncData()
+}
+
 // readAt returns size bytes starting at the log offset from.
 func (f file) readAt(from uint64, size int) ([]byte, error) {
 	handle, err := vfs.Open(f.disk, f.path)

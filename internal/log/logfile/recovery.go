@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sort"
 
@@ -53,9 +54,11 @@ func (f *file) recoverStart(predecessors []file, expectedStart uint64) (isFound 
 	}
 	if len(predecessors) > 0 {
 		previous := predecessors[len(predecessors)-1]
-		if expectedStart, err = previous.recoverEnd(previous.start); err != nil {
+		previousFrames, err := previous.readTail(previous.start)
+		if err != nil {
 			return false, err
 		}
+		expectedStart = previous.start + uint64(len(previousFrames))
 	}
 	for _, f.start = range []uint64{f.start, expectedStart} {
 		if _, _, err := DecodeFrame(frames, f.start); err == nil {
@@ -66,21 +69,36 @@ func (f *file) recoverStart(predecessors []file, expectedStart uint64) (isFound 
 	return false, nil
 }
 
-// recoverEnd returns the end of the frames that follow the frame boundary from, and makes them durable.
-// A torn write ends the log. A damaged frame does not: it counts, and reading it fails.
-func (f file) recoverEnd(from uint64) (uint64, error) {
-	frames, err := f.readFrom(from)
+// recoverEnd returns the end of the frames that follow the durable frame boundary from, and makes them durable.
+// It writes them again: after a failed fsync the kernel keeps them readable, but a second fsync skips them.
+func (f file) recoverEnd(from uint64) (end uint64, err error) {
+	frames, err := f.readTail(from)
+	if err != nil || len(frames) == 0 {
+		return from, err
+	}
+	handle, err := f.disk.OpenFile(f.path, os.O_WRONLY)
 	if err != nil {
 		return 0, err
 	}
-	end := from
-	for size := measureFrame(frames); size > 0; size = measureFrame(frames) {
-		if _, _, err := DecodeFrame(frames, end); err != nil && mayBeTorn(frames[:size], f.getFileOffset(end)) {
+	return from + uint64(len(frames)), errors.Join(f.writeFrames(handle, from, frames), handle.Close())
+}
+
+// readTail returns the frames that follow the frame boundary from.
+// A torn write ends the log. A damaged frame does not: it counts, and reading it fails.
+func (f file) readTail(from uint64) ([]byte, error) {
+	frames, err := f.readFrom(from)
+	if err != nil {
+		return nil, err
+	}
+	length := 0
+	for size := measureFrame(frames); size > 0; size = measureFrame(frames[length:]) {
+		frame, offset := frames[length:length+size], from+uint64(length)
+		if _, _, err := DecodeFrame(frame, offset); err != nil && mayBeTorn(frame, f.getFileOffset(offset)) {
 			break
 		}
-		frames, end = frames[size:], end+uint64(size)
+		length += size
 	}
-	return end, f.disk.Sync(f.path)
+	return frames[:length], nil
 }
 
 // FindNextFrame returns the offset of the first valid frame after the damaged one at offset, or End.

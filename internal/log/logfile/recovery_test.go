@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -130,6 +131,40 @@ func TestPowerLossDuringAWriteIsNotDamage(t *testing.T) {
 	}
 }
 
+func TestEndAfterAFailedSyncIsDurable(t *testing.T) {
+	const frameSize = 10_000
+	for seed := range uint64(40) {
+		disk := memfs.NewDisk(0)
+		// With no earlier frame, the failed fsync also covers the file's header.
+		syncedEnd := writeLog(t, disk.NewProcess(nil), int(seed%2), frameSize-frameHeaderSize).End()
+		var isFailing bool
+		process := disk.NewProcess(func(call memfs.Call) error {
+			if isFailing && call.Operation == memfs.Sync {
+				return memfs.PartialSyncError{Seed: seed}
+			}
+			return nil
+		})
+		log, err := Open(process, testDirectory, 0)
+		require.NoError(t, err)
+		require.NoError(t, log.allocator.removeSpare()) // No background allocation reads isFailing.
+		if syncedEnd == 0 {
+			require.NoError(t, log.rotate())
+		}
+		_, _, err = log.Append(bytes.Repeat([]byte{'x'}, frameSize-frameHeaderSize))
+		require.NoError(t, err)
+		isFailing = true
+		_, err = log.Sync()
+		require.ErrorIs(t, err, syscall.EIO)
+		process.Kill()
+
+		reportedEnd, _ := reopenLog(t, disk, frameSize)
+		require.Equal(t, syncedEnd+frameSize, reportedEnd, "seed %d", seed)
+		durableEnd, damagedFrames := reopenLog(t, disk.CloneDurable(), frameSize)
+		require.Equal(t, reportedEnd, durableEnd, "seed %d", seed)
+		require.Empty(t, damagedFrames, "seed %d", seed)
+	}
+}
+
 func TestEndRecordSurvivesAPowerLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := memfs.NewDisk(0)
@@ -139,14 +174,11 @@ func TestEndRecordSurvivesAPowerLoss(t *testing.T) {
 		require.NoError(t, err)
 		syncLog(t, log)
 		time.Sleep(2 * endRecordSyncDelay)
-		for seed := range uint64(20) {
-			crashed := disk.Clone()
-			crashed.CutPower(seed)
-			require.NoError(t, crashed.NewProcess(nil).Remove(log.files[0].path))
-			end, damagedFrames := reopenLog(t, crashed, expected)
-			require.Equal(t, expected, end)
-			require.Len(t, damagedFrames, 1)
-		}
+		crashed := disk.CloneDurable()
+		require.NoError(t, crashed.NewProcess(nil).Remove(log.files[0].path))
+		end, damagedFrames := reopenLog(t, crashed, expected)
+		require.Equal(t, expected, end)
+		require.Len(t, damagedFrames, 1)
 		require.NoError(t, log.Close())
 	})
 }

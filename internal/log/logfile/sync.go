@@ -54,15 +54,7 @@ func (l *Log) writeToLastFile(frames []byte) (written int, err error) {
 			return 0, err
 		}
 	}
-	if l.synced == last.start {
-		if _, err := l.active.WriteAt(encodeHeader(fileMagic, last.start), 0); err != nil {
-			return 0, err
-		}
-	}
-	if _, err := l.active.WriteAt(frames[:size], fileOffset); err != nil {
-		return 0, err
-	}
-	if err := l.active.SyncData(); err != nil {
+	if err := last.writeFrames(l.active, l.synced, frames[:size]); err != nil {
 		return 0, err
 	}
 	l.endRecord.setEnd(l.synced + uint64(size))

@@ -47,9 +47,18 @@ func claimIdentity(files vfs.FS, file vfs.File, settings config.Config) error {
 	}
 	expected := fmt.Sprintf(identityFormat, settings.NodeID)
 	content, err := io.ReadAll(file)
-	if err != nil || string(content) == expected {
+	if err == nil && string(content) != expected {
+		err = checkIdentityReplaceable(files, settings, content, expected)
+	}
+	if err != nil {
 		return err
 	}
+	// The expected content is written too, because it may be what a failed fsync left in the page cache.
+	_, err = file.WriteAt([]byte(expected), 0)
+	return errors.Join(err, file.Truncate(int64(len(expected))), file.Sync())
+}
+
+func checkIdentityReplaceable(files vfs.FS, settings config.Config, content []byte, expected string) error {
 	// The identity has no checksum, and the binding has one.
 	binding, err := loadStoreBinding(files, settings)
 	if err != nil {
@@ -60,8 +69,7 @@ func claimIdentity(files vfs.FS, file vfs.File, settings config.Config) error {
 	} else if isLaterVersion(content) || boundID == "" && !isTornWrite(content, expected) {
 		return fmt.Errorf("its identity is %.200q, expected %q", content, expected)
 	}
-	_, err = file.WriteAt([]byte(expected), 0)
-	return errors.Join(err, file.Truncate(int64(len(expected))), file.Sync())
+	return nil
 }
 
 // isTornWrite reports whether a power loss during the first write of expected can leave content.

@@ -171,7 +171,10 @@ func (b *storeBinding) save(state bindingState) error {
 		err = b.files.Rename(temporary, b.getPath())
 	}
 	if err == nil {
-		b.saved, err = state, b.files.Sync(b.settings.DataDir)
+		err = b.files.Sync(b.settings.DataDir)
+	}
+	if err == nil {
+		b.saved = state // Not after a failed fsync, or the retry would skip the write.
 	}
 	return err
 }

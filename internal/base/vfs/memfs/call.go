@@ -45,5 +45,6 @@ type Call struct {
 
 // Interceptor runs before each call of a live process, with no lock held. It may
 // inspect or damage the disk, kill the process, or sleep to simulate latency. An error
-// fails the call. After a failed Sync, a file's unsynced data never reaches the disk.
+// fails the call. After a failed Sync, a file's unsynced data stays readable until
+// Disk.EvictCleanPages, and reaches the disk only if it is written again.
 type Interceptor func(Call) error

@@ -73,6 +73,7 @@ func (d *Disk) RestoreFile(image Image, path string) error {
 		return d.accessFile(path, func(file *inode) error {
 			d.usedBlocks += source.cached.countAllocated(0) - file.cached.countAllocated(0)
 			file.cached, file.durable, file.unwritten = source.cached.clone(), source.cached.clone(), nil
+			file.superseded = versions{}
 			return nil
 		})
 	})

@@ -1,8 +1,10 @@
 package memfs
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 )
 
 // assignment points an entry at target, or removes it if target is nil.
@@ -61,6 +63,7 @@ func (d *Disk) syncInode(node *inode) {
 		d.persistChanges(func(e entry) bool { return e.directory == node })
 		return
 	}
+	node.superseded = versions{}
 	if len(node.unwritten) == 0 {
 		node.durable = content{node.cached.size, append(node.durable.blocks[:0], node.cached.blocks...)}
 		return
@@ -79,9 +82,18 @@ func (n *inode) getSyncedContent() content {
 	return synced
 }
 
+// PartialSyncError is an EIO with which an Interceptor fails a Sync that has stored some sectors. Seed selects them.
+type PartialSyncError struct{ Seed uint64 }
+
+func (PartialSyncError) Error() string { return syscall.EIO.Error() }
+func (PartialSyncError) Unwrap() error { return syscall.EIO }
+
 // failSync marks the dirty blocks clean without writing them, as Linux does, so that a second fsync skips them.
-func (n *inode) failSync() {
-	n.unwritten = map[int64]*block{}
+func (n *inode) failSync(cause error) {
+	if partial, isPartial := errors.AsType[PartialSyncError](cause); isPartial {
+		n.durable = newWriteback(rand.New(rand.NewPCG(partial.Seed, 0))).drawContent(n)
+	}
+	n.unwritten, n.superseded = map[int64]*block{}, versions{}
 	for index := range int64(len(n.cached.blocks)) {
 		if n.cached.getBlock(index) != n.durable.getBlock(index) {
 			n.unwritten[index] = n.cached.blocks[index]
@@ -89,46 +101,18 @@ func (n *inode) failSync() {
 	}
 }
 
-// CutPower kills every process and keeps a subset of the unsynced sectors, file sizes
-// and directory changes. seed selects the subset: none, all, or a random part.
-func (d *Disk) CutPower(seed uint64) {
-	random := rand.New(rand.NewPCG(seed, 0))
-	// Data and metadata have separate rates, so that a rename can outlive the data that it was to publish.
-	isSectorKept, isMetadataKept := drawFilter(random), drawFilter(random)
+// EvictCleanPages empties the page cache as memory pressure does, so the data of a failed fsync disappears.
+func (d *Disk) EvictCleanPages() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.persistChanges(func(entry) bool { return isMetadataKept() })
-	d.reboot(d.root.copyTree(
-		func(n *inode) map[string]*inode { return n.durableEntries },
-		func(n *inode) content {
-			return mixContent(n.durable, n.getSyncedContent(), isMetadataKept(), isSectorKept)
-		},
-	))
+	d.root.visitFiles("/", func(_ string, file *inode) { file.cached, file.unwritten = file.getSyncedContent(), nil })
 }
 
-func drawFilter(random *rand.Rand) func() bool {
-	rates := []float64{0, 0, 0.1, 0.5, 0.9, 1}
-	rate := rates[random.IntN(len(rates))]
-	return func() bool { return random.Float64() < rate }
-}
-
-// mixContent returns a file with the size of older or newer, and each sector of either.
-func mixContent(older, newer content, hasNewerSize bool, isSectorKept func() bool) content {
-	mixed := older.clone()
-	if hasNewerSize && newer.size != older.size {
-		mixed.truncate(newer.size)
-	}
-	end := min(mixed.size, newer.size)
-	for index := range countBlocks(end) {
-		source := newer.getBlock(index)
-		if source == mixed.getBlock(index) {
-			continue
-		}
-		for start := index * blockSize; start < min(end, (index+1)*blockSize); start += sectorSize {
-			if isSectorKept() {
-				mixed.writeInBlock(source[start%blockSize:][:min(sectorSize, end-start)], start)
-			}
-		}
-	}
-	return mixed
+// CloneDurable returns an independent disk with only what every power loss would keep.
+func (d *Disk) CloneDurable() *Disk {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	clone := NewDisk(0)
+	clone.reboot(d.root.copyDurableTree(func(n *inode) content { return n.durable }))
+	return clone
 }

@@ -105,8 +105,10 @@ func (f *file) WriteAt(data []byte, offset int64) (count int, err error) {
 // writeBlocks writes as much of data as the disk has space for.
 func (f *file) writeBlocks(data []byte, offset int64) (count int, err error) {
 	cached := &f.node.cached
+	f.node.recordSize()
 	for count < len(data) {
 		position := offset + int64(count)
+		f.node.recordBlock(position / blockSize)
 		if err := f.allocateBlock(position / blockSize); err != nil {
 			return count, err
 		}
@@ -150,6 +152,7 @@ func (f *file) Allocate(mode vfs.AllocateMode, offset, length int64) error {
 func (f *file) Truncate(size int64) error {
 	return f.runCall(Truncate, 0, size, func() error {
 		cached := &f.node.cached
+		f.node.recordSize()
 		if size > cached.size {
 			cached.size = size // Blocks that were allocated beyond the end stay.
 			return nil

@@ -15,7 +15,9 @@ type inode struct {
 
 	cached, durable content
 	// unwritten holds, by index, the cached blocks that a failed fsync marked clean.
-	unwritten  map[int64]*block
+	unwritten map[int64]*block
+	// superseded holds unsynced versions that writeback may have stored before they were replaced.
+	superseded versions
 	openCount  int
 	isUnlinked bool
 	lockHolder *file
@@ -47,6 +49,10 @@ func (n *inode) copyTree(getEntries func(*inode) map[string]*inode, getContent f
 
 func (n *inode) copyCachedTree() *inode {
 	return n.copyTree(func(n *inode) map[string]*inode { return n.entries }, func(n *inode) content { return n.cached })
+}
+
+func (n *inode) copyDurableTree(getContent func(*inode) content) *inode {
+	return n.copyTree(func(n *inode) map[string]*inode { return n.durableEntries }, getContent)
 }
 
 // visitFiles calls visit with each file of the tree at n, which has the given path, in path order.

@@ -61,6 +61,17 @@ func TestPowerLossGivesExactlyThePermittedStates(t *testing.T) {
 			func(files vfs.FS) { writeAt(t, openFile(t, files, "/a"), newSectors, 0) },
 			[]string{"/a=oo", "/a=on", "/a=no", "/a=nn"},
 		},
+		"two overwrites": {
+			func(files vfs.FS) {
+				writeAt(t, openFile(t, files, "/a"), newSectors[:512], 0)
+				writeAt(t, openFile(t, files, "/a"), strings.Repeat("\x00", 512), 0)
+			},
+			[]string{"/a=oo", "/a=no", "/a=\x00o"},
+		},
+		"truncation and rewrite": {
+			func(files vfs.FS) { require.NoError(t, vfs.WriteFile(files, "/a", []byte(newSectors[:512]))) },
+			[]string{"/a=oo", "/a=no", "/a=\x00o", "/a=", "/a=o", "/a=\x00", "/a=n"},
+		},
 		"append": {
 			func(files vfs.FS) { writeAt(t, openFile(t, files, "/a"), newSectors[:512], 1024) },
 			[]string{"/a=oo", "/a=oo\x00", "/a=oon"},
@@ -103,7 +114,7 @@ func TestPowerLossGivesExactlyThePermittedStates(t *testing.T) {
 		"durable replacement": {func(files vfs.FS) { createDurableFile(t, files, "/a", "b") }, []string{"/a=b"}},
 	} {
 		states := map[string]bool{}
-		for seed := range uint64(200) {
+		for seed := range uint64(1000) {
 			var repetitions [2]string
 			for index := range repetitions {
 				disk := memfs.NewDisk(0)
@@ -140,6 +151,28 @@ func TestSecondSyncDoesNotWriteWhatAFailedOneDropped(t *testing.T) {
 		disk.CutPower(seed)
 		require.Equal(t, "/a=old", describeFiles(t, disk))
 	}
+}
+
+func TestEvictionRevealsWhatAFailedSyncStored(t *testing.T) {
+	states := map[string]bool{}
+	for seed := range uint64(100) {
+		disk := memfs.NewDisk(0)
+		createDurableFile(t, disk.NewProcess(nil), "/a", strings.Repeat("o", 1024))
+		file := openFile(t, disk.NewProcess(func(call memfs.Call) error {
+			if call.Operation == memfs.Sync {
+				return memfs.PartialSyncError{Seed: seed}
+			}
+			return nil
+		}), "/a")
+		writeAt(t, file, strings.Repeat("n", 1024), 0)
+		disk.EvictCleanPages()
+		require.ErrorIs(t, file.Sync(), syscall.EIO)
+		require.Equal(t, "/a=nn", describeFiles(t, disk))
+		disk.EvictCleanPages()
+		require.Equal(t, describeFiles(t, disk.CloneDurable()), describeFiles(t, disk))
+		states[describeFiles(t, disk)] = true
+	}
+	require.ElementsMatch(t, []string{"/a=oo", "/a=on", "/a=no", "/a=nn"}, slices.Collect(maps.Keys(states)))
 }
 
 func TestKillReleasesLocksAndUnlinkedFilesAndKeepsThePageCache(t *testing.T) {

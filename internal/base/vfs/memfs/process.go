@@ -89,7 +89,7 @@ func (p *Process) runSync(path string, find func() (*inode, error)) error {
 		case err != nil:
 			return err
 		case injected != nil:
-			node.failSync()
+			node.failSync(injected)
 		default:
 			p.disk.syncInode(node)
 		}
