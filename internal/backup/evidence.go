@@ -89,11 +89,16 @@ func (t *Tenant) RepairHistory(
 	})
 }
 
-// ProveRedundant returns nil if a database of tenant at position, and log, hold nothing that is retained and that the
-// store lacks. log may be nil. It needs no ownership, and writes nothing. The error is failure.NotBackedUp while the
-// owner has not compacted the log's records, and failure.Conflict if the store has other content at the txid.
-func (s *Service) ProveRedundant(ctx context.Context, tenant chain.TenantID, position chain.Position, log Log) error {
-	return release.ProveRedundant(ctx, s.resources.DataStore, tenant, position, log, restore.Options{
+// ProveLogRedundant returns nil if the records of log up to through have expired or are in intact segments.
+// The error is failure.NotBackedUp while the owner has not compacted them.
+func (s *Service) ProveLogRedundant(ctx context.Context, tenant chain.TenantID, log Log, through chain.Txid) error {
+	return release.ProveLogRedundant(ctx, s.resources.DataStore, tenant, log, through)
+}
+
+// ProveRedundant returns nil if position has expired or restores from the store. It needs no ownership,
+// and writes nothing. The error is failure.Conflict if the store has other content at the txid.
+func (s *Service) ProveRedundant(ctx context.Context, tenant chain.TenantID, position chain.Position) error {
+	return release.ProveRedundant(ctx, s.resources.DataStore, tenant, position, restore.Options{
 		Concurrency: resources.GetChunkConcurrency(ctx), Throttle: s.resources.Budget.AcquireCPU,
 		IgnoreRetention: true, FS: s.options.FS, TempDirectory: s.options.TempDirectory,
 	})

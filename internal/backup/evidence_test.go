@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
@@ -72,7 +73,10 @@ func TestProveRedundantNeedsThePositionAndTheLogInTheStore(t *testing.T) {
 		d := n.createDatabase()
 		n.commitTransactions(d, 3)
 		log, position := d.copyLog(), d.getHead().position
-		prove := func() failure.Code { return failure.CodeOf(n.service.ProveRedundant(n.ctx, d.id, position, log)) }
+		prove := func() failure.Code {
+			return failure.CodeOf(cmp.Or(n.service.ProveLogRedundant(n.ctx, d.id, log, position.Txid),
+				n.service.ProveRedundant(n.ctx, d.id, position)))
+		}
 		require.Equal(t, failure.NotBackedUp, prove(), "packs do not cover a log")
 		require.NoError(t, d.tenant.Snapshot(n.ctx))
 		require.NoError(t, d.tenant.Compact(n.ctx))
@@ -80,11 +84,11 @@ func TestProveRedundantNeedsThePositionAndTheLogInTheStore(t *testing.T) {
 
 		diverged := position
 		diverged.Checksum.Lo++
-		require.Equal(t, failure.Conflict, failure.CodeOf(n.service.ProveRedundant(n.ctx, d.id, diverged, nil)))
+		require.Equal(t, failure.Conflict, failure.CodeOf(n.service.ProveRedundant(n.ctx, d.id, diverged)))
 
 		d.tenant.Close()
 		require.NoError(t, n.store.Damage(n.listKeys("/segments/")[0], memstore.DamageFlip))
-		require.NoError(t, n.service.ProveRedundant(n.ctx, d.id, position, nil), "the position has a snapshot")
+		require.NoError(t, n.service.ProveRedundant(n.ctx, d.id, position), "the position has a snapshot")
 		require.Equal(t, failure.ObjectCorrupt, prove(), "the log is the last copy of txids 1 and 2")
 
 		require.NoError(t, n.store.Delete(n.ctx, register.CopyKeys(catalog.ManifestKey(d.id))...))
@@ -118,12 +122,12 @@ func (n *node) skipDamagedPack(action string) (d, formerLog *database, key strin
 func TestFormerOwnersLogFillsASkippedRange(t *testing.T) {
 	runNode(t, Options{}, func(t *testing.T, n *node) {
 		d, formerLog, _ := n.skipDamagedPack(memstore.DamageDelete)
-		require.True(t, failure.IsDamage(n.service.ProveRedundant(n.ctx, d.id, d.getState(6).position, formerLog)))
+		require.True(t, failure.IsDamage(n.service.ProveLogRedundant(n.ctx, d.id, formerLog, 6)))
 		for range 2 {
 			require.NoError(t, d.tenant.RepairHistory(n.ctx, 0, 6, formerLog.supplyRecords))
 			require.Empty(t, d.tenant.Status().Lost)
 		}
-		require.NoError(t, n.service.ProveRedundant(n.ctx, d.id, d.getState(6).position, formerLog))
+		require.NoError(t, n.service.ProveLogRedundant(n.ctx, d.id, formerLog, 6))
 		require.Zero(t, d.tenant.Manifest().Remnants)
 		n.requireAccurateStatus(d)
 	})
@@ -171,7 +175,7 @@ func TestPathThroughAnUnpinnedSourceIsNoProof(t *testing.T) {
 		require.Empty(t, source.tenant.Manifest().Pins)
 		key, head := fork.tenant.Manifest().Generations[0].Snapshot.Chunks[0].Key, fork.getHead().position
 		require.NoError(t, n.store.Damage(key, memstore.DamageFlip))
-		require.Equal(t, key, failure.From(n.service.ProveRedundant(n.ctx, fork.id, head, nil)).Key)
+		require.Equal(t, key, failure.From(n.service.ProveRedundant(n.ctx, fork.id, head)).Key)
 
 		require.NoError(t, fork.tenant.ProveRestorable(n.ctx, head))
 		require.NoError(t, n.store.Delete(n.ctx, n.listKeys(source.id.KeyPrefix())...))
@@ -194,7 +198,7 @@ func TestProveRedundantAcceptsAPositionThatExpiresMeanwhile(t *testing.T) {
 			}
 			return apply()
 		})
-		require.NoError(t, n.service.ProveRedundant(n.ctx, d.id, position, nil))
+		require.NoError(t, n.service.ProveRedundant(n.ctx, d.id, position))
 		require.NotContains(t, n.store.Keys(), snapshotKey, "the proof met the expiry")
 	})
 }

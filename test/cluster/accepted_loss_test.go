@@ -187,10 +187,10 @@ func TestDatabaseFileWithLostCommitsIsSetAside(t *testing.T) {
 	f.loseLog(true)
 
 	f.requireContinuedAfterGap("shop", survivor, lost)
-	salvaged, err := filepath.Glob(filepath.Join(f.Nodes[0].DataDir, "salvaged", "*"))
+	retired, err := filepath.Glob(filepath.Join(f.Nodes[0].DataDir, "retired", "*", "database.sqlite"))
 	require.NoError(t, err)
-	require.Len(t, salvaged, 1)
-	require.NoError(t, checkFileHash(salvaged[0], lost.hash))
+	require.Len(t, retired, 1)
+	require.NoError(t, checkFileHash(retired[0], lost.hash))
 }
 
 func TestOnlyCopyOfTheSurvivingStateIsRenumbered(t *testing.T) {

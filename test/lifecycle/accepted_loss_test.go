@@ -64,7 +64,8 @@ func (f *fixture) requireQuarantineProblem(machine *cluster.Machine, expectedCou
 	health, err := f.connect(machine).GetHealth(f.ctx)
 	require.NoError(f.t, err)
 	require.Contains(f.t, health.Problems,
-		fmt.Sprintf("%d copies in data_dir/quarantine or data_dir/salvaged hold commits that no backup has", expectedCount))
+		fmt.Sprintf("%d copies in quarantine/, retired/ or salvaged/ of data_dir hold commits that no backup has",
+			expectedCount))
 }
 
 func TestCrashWhileCommittingAGapAddsItOnce(t *testing.T) {
@@ -95,7 +96,7 @@ func TestSecondLossDirectlyAfterAGapAddsAnother(t *testing.T) {
 	})
 }
 
-func TestFormerOwnerSetsAsideAFileWithLostCommits(t *testing.T) {
+func TestFormerOwnerRetiresAFileWithLostCommits(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
 		unblock := f.commitUnpublishedRow()
@@ -105,8 +106,7 @@ func TestFormerOwnerSetsAsideAFileWithLostCommits(t *testing.T) {
 		f.acceptLoss(f.owner)
 		f.requireGaps(3, 1)
 		bringBack()
-		f.waitUntilFilesAreRemoved(f.owner)
-		require.Len(f.t, f.owner.ListFiles("salvaged/"), 1)
+		f.waitForRetiredFile(f.owner)
 		f.requireQuarantineProblem(f.owner, 2) // The other one is the log.
 	})
 }
@@ -212,7 +212,7 @@ func TestGenerationAfterAGapNamesTheOneThatHoldsTheSurvivor(t *testing.T) {
 	})
 }
 
-func TestFormerOwnerSetsAsideTheRecordsThatALostPackRetired(t *testing.T) {
+func TestFormerOwnerRetiresTheRecordsOfALostPack(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
 		key := f.listKeys(manifest.KindPack)[2]
@@ -228,25 +228,25 @@ func TestFormerOwnerSetsAsideTheRecordsThatALostPackRetired(t *testing.T) {
 		f.waitUntilFilesAreRemoved(f.owner)
 
 		f.requireQuarantineProblem(f.owner, 1)
-		checksums := f.readSalvagedRecords(f.owner)
+		checksums := f.readRetiredRecords(f.owner)
 		require.Equal(f.t, map[chain.Txid]chain.Checksum{3: f.checksums[3], 4: f.checksums[4]}, checksums)
 	})
 }
 
-// readSalvagedRecords returns the checksum after each transaction that machine has set aside.
-func (f *fixture) readSalvagedRecords(machine *cluster.Machine) map[chain.Txid]chain.Checksum {
+// readRetiredRecords returns the checksum after each transaction that machine has retired.
+func (f *fixture) readRetiredRecords(machine *cluster.Machine) map[chain.Txid]chain.Checksum {
 	checksums := map[chain.Txid]chain.Checksum{}
-	for _, path := range machine.ListFiles("salvaged/") {
+	for _, path := range machine.ListFiles("retired/") {
 		if filepath.Ext(path) != ".log" {
 			continue
 		}
-		salvaged, err := logfile.Open(machine.Disk.NewProcess(nil), filepath.Dir(path), 0)
+		retired, err := logfile.Open(machine.Disk.NewProcess(nil), filepath.Dir(path), 0)
 		require.NoError(f.t, err)
-		for entry, err := range nodelog.ReadEntries(salvaged.ReadFrames, salvaged.Start(), salvaged.End()) {
+		for entry, err := range nodelog.ReadEntries(retired.ReadFrames, retired.Start(), retired.End()) {
 			require.NoError(f.t, err)
 			checksums[entry.Record.Txid] = entry.Record.Checksum
 		}
-		require.NoError(f.t, salvaged.Close())
+		require.NoError(f.t, retired.Close())
 	}
 	return checksums
 }

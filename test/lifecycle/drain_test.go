@@ -29,6 +29,7 @@ func (f *fixture) requireEmptyNode(machine *cluster.Machine) {
 		require.NotEqual(f.t, machine.ID, tenant.Owner, tenant.Name)
 	}
 	require.Empty(f.t, machine.ListFiles("tenants/"))
+	require.Empty(f.t, machine.ListFiles("retired/"))
 }
 
 func TestDrainWaitsForAForkInFlight(t *testing.T) {
@@ -188,5 +189,30 @@ func TestDrainedNodeRefusesADelayedClaim(t *testing.T) {
 		require.Equal(f.t, others[0].ID, f.waitForFailover(f.owner).ID)
 		bringBack()
 		f.requireRowCount(f.admin, 3)
+	})
+}
+
+func TestDrainMovesADetachedTenantWhoseManifestWasMissingAtStartup(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		f.refuseUploads("/manifest")
+		waitForDeletion := startCall(func() (adminapi.DeleteResult, error) { return f.admin.DeleteTenant(f.ctx, name) })
+		time.Sleep(2 * time.Second)
+		bringBack := f.takeDown(f.owner)
+		require.Error(f.t, waitForDeletion())
+		f.owner.Disk.Erase()
+		f.refuseUploads()
+		original := f.readManifest()
+		f.deleteRegister(catalog.ManifestKey(f.id))
+		bringBack()
+		time.Sleep(3 * time.Minute) // The stream's index drops the tenants that have left.
+		f.takeDown(f.owner)()
+		store, err := f.OpenStore(f.ctx)
+		require.NoError(f.t, err)
+		f.requireSuccess(catalog.CreateManifest(f.ctx, store, original))
+
+		f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))
+		require.NotEqual(f.t, f.owner.ID, f.readManifest().Owner.Stream.Node)
 	})
 }

@@ -320,10 +320,15 @@ func (f *fixture) waitForFailover(from *cluster.Machine) *cluster.Machine {
 	return f.FindMachine(f.readManifest().Owner.Stream.Node)
 }
 
-func (f *fixture) hasDatabaseFile(machine *cluster.Machine) bool {
-	return slices.ContainsFunc(machine.ListFiles("tenants/"+f.id.String()), func(path string) bool {
-		return strings.HasSuffix(path, "/database.sqlite")
+// listDatabaseFiles returns the tenant's database files in a subdirectory of data_dir.
+func (f *fixture) listDatabaseFiles(machine *cluster.Machine, subdirectory string) []string {
+	return slices.DeleteFunc(machine.ListFiles(subdirectory+"/"+f.id.String()), func(path string) bool {
+		return !strings.HasSuffix(path, "/database.sqlite")
 	})
+}
+
+func (f *fixture) hasDatabaseFile(machine *cluster.Machine) bool {
+	return len(f.listDatabaseFiles(machine, "tenants"))+len(f.listDatabaseFiles(machine, "retired")) > 0
 }
 
 func (f *fixture) waitUntilFilesAreRemoved(machine *cluster.Machine) {

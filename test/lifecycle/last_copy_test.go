@@ -258,7 +258,7 @@ func TestFormerOwnerKeepsTheOnlyCopyOfALostPoint(t *testing.T) {
 		bringBack()
 		f.waitUntil(func() error { return f.checkTxids(5) })
 		require.Error(f.t, f.checkTxids(4))
-		f.requireDrainWaitsForFile(f.owner, f.owner.ListFiles("tenants/" + f.id.String() + "/database.sqlite")[0], 4)
+		f.requireDrainWaitsForTxid(f.owner, 4)
 	})
 }
 
@@ -268,7 +268,7 @@ func TestTenantThatMovesBackDoesNotOverwriteTheOnlyCopyOfALostPoint(t *testing.T
 		bringBack()
 		f.moveTenant(f.owner)
 		f.requireRowCount(f.admin, 4)
-		f.requireDrainWaitsForFile(f.owner, f.requireSalvagedTxid(f.owner, 4), 4)
+		f.requireDrainWaitsForTxid(f.owner, 4)
 	})
 }
 

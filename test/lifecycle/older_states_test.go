@@ -3,6 +3,7 @@ package lifecycle_test
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -43,16 +45,30 @@ func (f *fixture) createLostView() (successor *cluster.Machine, bringBack func()
 	return successor, bringBack
 }
 
-func TestFormerOwnerSetsAsideAViewThatTheBackupLacks(t *testing.T) {
+// requireRetiredView checks that the retired files have an intact snapshot view of txid.
+func (f *fixture) requireRetiredView(machine *cluster.Machine, txid chain.Txid) {
+	f.t.Helper()
+	directory := filepath.Dir(f.waitForRetiredFile(machine))
+	pages, err := pagestore.Open(directory, pagestore.Options{FS: machine.Disk.Clone().NewProcess(nil)})
+	require.NoError(f.t, err)
+	defer pages.Close()
+	require.Len(f.t, pages.SnapshotViewNames(), 1)
+	view, err := pages.OpenSnapshotView(pages.SnapshotViewNames()[0])
+	require.NoError(f.t, err)
+	file := make([]byte, int(view.Position().PageCount)*view.PageSize())
+	require.NoError(f.t, view.ReadPages(f.ctx, 1, file))
+	require.Equal(f.t, f.checksums[txid], chain.SumPages(1, file, view.PageSize()))
+}
+
+func TestFormerOwnerRetiresAViewThatTheBackupLacks(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		_, bringBack := f.createLostView()
 		bringBack()
-		f.waitUntilFilesAreRemoved(f.owner)
-		f.requireSalvagedTxid(f.owner, 4)
+		f.requireRetiredView(f.owner, 4)
 	})
 }
 
-func TestReplacementSetsAsideAViewThatTheBackupLacks(t *testing.T) {
+func TestReplacementRetiresAViewThatTheBackupLacks(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		successor, bringBack := f.createLostView()
 		// The segment of txid 6 is lost, so the files cannot be replayed to txid 7.
@@ -69,20 +85,20 @@ func TestReplacementSetsAsideAViewThatTheBackupLacks(t *testing.T) {
 		bringBack()
 		require.Equal(f.t, f.owner, f.waitForFailover(successor))
 		f.requireRowCount(f.admin, 6)
-		f.requireSalvagedTxid(f.owner, 4)
+		f.requireRetiredView(f.owner, 4)
 	})
 }
 
-func TestReplayToTheHeadSetsAsideACheckpointThatTheBackupLacks(t *testing.T) {
+func TestReplayToTheHeadRetiresACheckpointThatTheBackupLacks(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createLostCheckpoint()
 		f.moveTenant(f.owner)
 		f.requireRowCount(f.admin, 5)
-		f.requireSalvagedTxid(f.owner, 4)
+		f.requireRetiredTxid(f.owner, 4)
 	})
 }
 
-func TestOwnerSetsAsideRolledBackFilesThatTheBackupLacks(t *testing.T) {
+func TestOwnerRetiresRolledBackFilesThatTheBackupLacks(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
 		time.Sleep(2 * config.Default().IdleTimeout) // The files are checkpointed at txid 4.
@@ -101,11 +117,11 @@ func TestOwnerSetsAsideRolledBackFilesThatTheBackupLacks(t *testing.T) {
 		}
 		bringBack()
 		f.requireRowCount(f.admin, 5)
-		f.requireSalvagedTxid(f.owner, 4)
+		f.requireRetiredTxid(f.owner, 4)
 	})
 }
 
-func TestFailedGenerationSetsAsideAViewThatTheBackupLacks(t *testing.T) {
+func TestFailedGenerationRetiresAViewThatTheBackupLacks(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
 		f.damageOnlySnapshot()
@@ -119,7 +135,7 @@ func TestFailedGenerationSetsAsideAViewThatTheBackupLacks(t *testing.T) {
 		require.Error(f.t, waitForSnapshot())
 		time.Sleep(time.Minute)
 		f.refuseUploads()
-		f.requireSalvagedTxid(f.owner, 4)
+		f.requireRetiredTxid(f.owner, 4)
 		f.waitUntil(func() error {
 			if paths := f.owner.ListFiles("tenants/" + f.id.String() + "/pages-view-"); len(paths) > 0 {
 				return fmt.Errorf("the view files %q remain", paths)
@@ -129,7 +145,7 @@ func TestFailedGenerationSetsAsideAViewThatTheBackupLacks(t *testing.T) {
 	})
 }
 
-func TestReplayThatNoSnapshotCanReplaceSetsAsideTheStateBeforeAnInPlaceRestore(t *testing.T) {
+func TestReplayThatNoSnapshotCanReplaceRetiresTheStateBeforeAnInPlaceRestore(t *testing.T) {
 	for _, source := range []string{"segments", "log"} {
 		t.Run(source, func(t *testing.T) {
 			runScenario(t, func(f *fixture) {
@@ -153,7 +169,7 @@ func TestReplayThatNoSnapshotCanReplaceSetsAsideTheStateBeforeAnInPlaceRestore(t
 				}
 				bringBack()
 				f.requireRowCount(f.admin, 2)
-				f.requireSalvagedTxid(f.owner, 4)
+				f.requireRetiredTxid(f.owner, 4)
 			})
 		})
 	}

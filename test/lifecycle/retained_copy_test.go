@@ -2,6 +2,7 @@ package lifecycle_test
 
 import (
 	"errors"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -45,30 +46,44 @@ func (f *fixture) drainOtherNodes(excluded ...*cluster.Machine) {
 	}
 }
 
+// requireFileAtTxid checks that the database file at path, with the transactions that the store has, gives txid.
 func (f *fixture) requireFileAtTxid(machine *cluster.Machine, path string, txid chain.Txid) {
 	f.t.Helper()
-	file, err := vfs.ReadFile(machine.Disk.NewProcess(nil), path)
+	pages, err := pagestore.Open(filepath.Dir(path), pagestore.Options{FS: machine.Disk.Clone().NewProcess(nil)})
 	require.NoError(f.t, err)
-	require.Equal(f.t, f.checksums[txid], chain.SumPages(1, file, chain.DecodePageSize(file)))
+	defer pages.Close()
+	if after := pages.Position().Txid; after < txid {
+		reader := restore.NewReader(f.CloneStore(), f.readManifest(), nil)
+		require.NoError(f.t, pages.Replay(f.ctx, reader.ReadSurvivingRecords(f.ctx, after, txid)))
+	}
+	require.NoError(f.t, pages.Verify(f.ctx))
+	require.Equal(f.t, f.checksums[txid], pages.Position().Checksum)
 }
 
-func (f *fixture) requireSalvagedTxid(machine *cluster.Machine, txid chain.Txid) (path string) {
+// waitForRetiredFile returns the one retired database file that outlasts the collector's attempts.
+func (f *fixture) waitForRetiredFile(machine *cluster.Machine) (path string) {
 	f.t.Helper()
-	salvaged := machine.ListFiles("salvaged/")
-	require.Len(f.t, salvaged, 1)
-	f.requireFileAtTxid(machine, salvaged[0], txid)
-	return salvaged[0]
+	time.Sleep(waitTimeout)
+	retired := f.listDatabaseFiles(machine, "retired")
+	require.Len(f.t, retired, 1)
+	return retired[0]
 }
 
-// requireDrainWaitsForFile checks that a drain names path, the only copy of txid, and succeeds once that is removed.
-func (f *fixture) requireDrainWaitsForFile(machine *cluster.Machine, path string, txid chain.Txid) {
+func (f *fixture) requireRetiredTxid(machine *cluster.Machine, txid chain.Txid) {
+	f.t.Helper()
+	f.requireFileAtTxid(machine, f.waitForRetiredFile(machine), txid)
+}
+
+// requireDrainWaitsForTxid checks that a drain names the only copy of txid, and succeeds once that is removed.
+func (f *fixture) requireDrainWaitsForTxid(machine *cluster.Machine, txid chain.Txid) {
 	f.t.Helper()
 	_, err := f.admin.DrainNode(f.ctx, machine.ID)
 	f.requireCode(failure.Conflict, err)
-	require.ErrorContains(f.t, err, path)
+	path := f.waitForRetiredFile(machine)
+	require.ErrorContains(f.t, err, filepath.Dir(path))
 	require.NotEqual(f.t, machine.ID, f.waitForStatus().Owner)
 	f.requireFileAtTxid(machine, path, txid)
-	require.NoError(f.t, machine.Disk.NewProcess(nil).Remove(path))
+	require.NoError(f.t, machine.Disk.NewProcess(nil).RemoveAll(filepath.Dir(path)))
 	f.requireSuccess(f.admin.DrainNode(f.ctx, machine.ID))
 }
 
@@ -80,7 +95,7 @@ func TestClaimDoesNotOverwriteTheOnlyCopyOfALostPoint(t *testing.T) {
 		f.takeDown(successor)
 		require.Equal(f.t, f.owner, f.waitForFailover(successor))
 		f.requireRowCount(f.admin, 4)
-		f.requireSalvagedTxid(f.owner, 4)
+		f.requireRetiredTxid(f.owner, 4)
 	})
 }
 
@@ -93,7 +108,7 @@ func TestUndeletionAfterAMoveDoesNotOverwriteTheOnlyCopyOfALostPoint(t *testing.
 		f.requireSuccess(f.admin.DrainNode(f.ctx, successor.ID))
 		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(5)))
 		f.requireRowCount(f.admin, 4)
-		f.requireSalvagedTxid(f.owner, 4)
+		f.requireRetiredTxid(f.owner, 4)
 	})
 }
 
@@ -226,7 +241,7 @@ func (f *fixture) createLostCheckpoint() {
 func TestFormerOwnerKeepsFilesThatAreOlderThanTheOnlyIntactSnapshot(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createLostCheckpoint()
-		f.requireDrainWaitsForFile(f.owner, f.owner.ListFiles("tenants/" + f.id.String() + "/database.sqlite")[0], 4)
+		f.requireDrainWaitsForTxid(f.owner, 4)
 	})
 }
 
@@ -236,11 +251,11 @@ func TestReturningTenantDoesNotOverwriteFilesThatAreOlderThanTheOnlyIntactSnapsh
 		f.insertRows(1)
 		f.moveTenant(f.owner)
 		f.requireRowCount(f.admin, 6)
-		f.requireSalvagedTxid(f.owner, 4)
+		f.requireRetiredTxid(f.owner, 4)
 	})
 }
 
-func TestEvictionSetsAsideRolledBackFilesThatTheBackupLacks(t *testing.T) {
+func TestEvictionRetiresRolledBackFilesThatTheBackupLacks(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
 		time.Sleep(2 * config.Default().IdleTimeout) // The files are checkpointed at txid 4.
@@ -260,12 +275,12 @@ func TestEvictionSetsAsideRolledBackFilesThatTheBackupLacks(t *testing.T) {
 		}
 		bringBack()
 		f.owner.Disk.SetCapacity(f.owner.Disk.UsedBytes() + 1<<20)
-		f.waitUntilFilesAreRemoved(f.owner)
-		f.requireSalvagedTxid(f.owner, 4)
+		f.requireRetiredTxid(f.owner, 4)
+		require.Empty(f.t, f.listDatabaseFiles(f.owner, "tenants"))
 	})
 }
 
-func TestViewOfAnUncommittedGenerationIsSetAsideIfTheBackupLacksIt(t *testing.T) {
+func TestViewOfAnUncommittedGenerationIsRetiredIfTheBackupLacksIt(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
 		snapshotKey := f.listKeys(manifest.KindSnapshot)[0]
@@ -280,11 +295,11 @@ func TestViewOfAnUncommittedGenerationIsSetAsideIfTheBackupLacksIt(t *testing.T)
 		time.Sleep(2 * config.Default().FailoverTimeout)
 		bringBack()
 		f.requireRowCount(f.admin, 4)
-		f.requireSalvagedTxid(f.owner, 4)
+		f.requireRetiredTxid(f.owner, 4)
 	})
 }
 
-func TestRecordsThatNothingConfirmsAreSetAside(t *testing.T) {
+func TestRecordsThatNothingConfirmsAreRetired(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
 		image, obsolete := f.owner.Disk.CaptureImage(), f.readManifest().Owner.Stream
@@ -305,6 +320,6 @@ func TestRecordsThatNothingConfirmsAreSetAside(t *testing.T) {
 		f.requireRowCount(f.admin, 5)
 		time.Sleep(time.Minute)
 		require.Error(f.t, f.checkTxids(4))
-		require.Equal(f.t, f.checksums[4], f.readSalvagedRecords(f.owner)[4])
+		require.Equal(f.t, f.checksums[4], f.readRetiredRecords(f.owner)[4])
 	})
 }

@@ -51,23 +51,35 @@ func checkPathIsRetained(m *manifest.Manifest, result restore.Result) error {
 		result.Position.Txid, m.Name, cause.Code, cause.Key).WithKey(cause.Key)
 }
 
-// ProveRedundant returns nil if a database at position and log, which may be nil, hold nothing
-// that the tenant retains and the store lacks. It needs no ownership, and writes nothing.
+// ProveRedundant returns nil if position has expired or restores from the store.
+// It needs no ownership, and writes nothing.
 func ProveRedundant(
-	ctx context.Context, store objectstore.Store, tenant chain.TenantID, position chain.Position,
-	log compaction.Log, options restore.Options,
+	ctx context.Context, store objectstore.Store, tenant chain.TenantID, position chain.Position, options restore.Options,
 ) error {
-	err := proveAgainstManifest(ctx, store, tenant, position, log, options)
+	prove := func(reader *restore.Reader) error {
+		_, err := ProvePosition(ctx, reader, position, options)
+		return err
+	}
+	err := proveUnlessExpired(ctx, store, tenant, position.Txid, prove)
 	if failure.CodeOf(err) == failure.PointExpired {
 		// The position may have expired during the proof. Only the tenant's own manifest is evidence of that.
-		return proveAgainstManifest(ctx, store, tenant, position, log, options)
+		return proveUnlessExpired(ctx, store, tenant, position.Txid, prove)
 	}
 	return err
 }
 
-func proveAgainstManifest(
-	ctx context.Context, store objectstore.Store, tenant chain.TenantID, position chain.Position,
-	log compaction.Log, options restore.Options,
+// ProveLogRedundant returns nil if the records of log up to through have expired or are in intact segments.
+func ProveLogRedundant(
+	ctx context.Context, store objectstore.Store, tenant chain.TenantID, log compaction.Log, through chain.Txid,
+) error {
+	return proveUnlessExpired(ctx, store, tenant, through, func(reader *restore.Reader) error {
+		return proveLogCovered(ctx, store, reader.Manifest(), log, through)
+	})
+}
+
+func proveUnlessExpired(
+	ctx context.Context, store objectstore.Store, tenant chain.TenantID, txid chain.Txid,
+	prove func(*restore.Reader) error,
 ) error {
 	reader, err := restore.Open(ctx, store, tenant)
 	if err != nil {
@@ -79,16 +91,10 @@ func proveAgainstManifest(
 		return err
 	case m.IsFence():
 		return failure.NewMissing(register.CopyKeys(catalog.ManifestKey(tenant))[0])
-	case m.IsExpired() || position.Txid < m.OldestBase().Txid:
+	case m.IsExpired() || txid < m.OldestBase().Txid:
 		return nil
 	}
-	if log != nil {
-		if err := proveLogCovered(ctx, store, m, log, position.Txid); err != nil {
-			return err
-		}
-	}
-	_, err = ProvePosition(ctx, reader, position, options)
-	return err
+	return prove(reader)
 }
 
 func proveLogCovered(

@@ -15,14 +15,10 @@ type ActionKind string
 
 // The destructive actions.
 const (
-	// DeleteFiles removes the tenant's directory.
-	DeleteFiles ActionKind = "delete files"
-	// ReplaceFiles installs a restored file in the tenant's directory.
-	ReplaceFiles ActionKind = "replace files"
-	// DropLog drops every local record, ReleaseLog a covered prefix, and DropVoidRecords a suffix.
-	DropLog         ActionKind = "drop log"
-	ReleaseLog      ActionKind = "release log"
-	DropVoidRecords ActionKind = "drop void records"
+	// DiscardCopy deletes the files of an unfinished creation.
+	DiscardCopy ActionKind = "discard copy"
+	// ReleaseLog drops a covered prefix of the owner's log.
+	ReleaseLog ActionKind = "release log"
 	// DiscardObjects deletes what an unfinished creation uploaded.
 	DiscardObjects ActionKind = "discard objects"
 	// OverwriteDatabase commits the transaction of an in-place restore.
@@ -40,11 +36,9 @@ const (
 	Preempt ActionKind = "preempt"
 	// ReportError makes the error of the last awaited action the result of the task.
 	ReportError ActionKind = "report error"
-	// RetrySoon, RetryAfterStandby, RetryOffer and RetryRarely schedule CleanupRequested.
+	// RetrySoon and RetryAfterStandby schedule CleanupRequested.
 	RetrySoon         ActionKind = "retry soon"
 	RetryAfterStandby ActionKind = "retry after standby"
-	RetryOffer        ActionKind = "retry offer"
-	RetryRarely       ActionKind = "retry rarely"
 )
 
 // The other actions.
@@ -89,14 +83,8 @@ const (
 	BeginUndeletion ActionKind = "begin undeletion"
 	// StartGeneration starts the generation that follows an in-place restore.
 	StartGeneration ActionKind = "start generation"
-	// VerifyCopy reads from the store everything that the copy of another node's tenant holds.
-	VerifyCopy ActionKind = "verify copy"
-	// OfferCopy has the owner repair its backup from this node's copy.
-	OfferCopy ActionKind = "offer copy"
-	// SetAsideFiles moves the database file out of the tenant's directory.
-	SetAsideFiles ActionKind = "set aside files"
-	// Forget removes the empty directory and log of a tenant whose copy is absent.
-	Forget ActionKind = "forget"
+	// RetireCopy gives the local copy, which may be absent, to the collector. That destroys nothing.
+	RetireCopy ActionKind = "retire copy"
 )
 
 // Evidence is the fact that allows a destructive action.
@@ -105,8 +93,6 @@ type Evidence string
 const (
 	// NoEvidence allows nothing.
 	NoEvidence Evidence = ""
-	// TenantExpired is the tombstone that the tenant's owner committed when its retention ended.
-	TenantExpired Evidence = "tenant expired"
 	// NeverCommitted is a creation that ended before it sent its manifest.
 	NeverCommitted Evidence = "never committed"
 	// CreationFenced is a creation that is recorded as unfinished, and that a tombstone keeps from finishing.
@@ -119,10 +105,6 @@ const (
 	ReadFromStore Evidence = "read from store"
 	// CoveredBySegments is a set of committed segments that were read back, and their snapshots.
 	CoveredBySegments Evidence = "covered by segments"
-	// BeyondChain is a position in the store at which the local records leave the chain.
-	BeyondChain Evidence = "beyond chain"
-	// RestoredAndVerified is a local file with the checksum of the chain's latest position.
-	RestoredAndVerified Evidence = "restored and verified"
 )
 
 // Reason is why a request is refused.

@@ -12,8 +12,8 @@ func (t *transition) continueCreation(event Event) {
 		t.await(CommitCreation)
 	case t.Awaited == InstallFiles:
 		t.emit(ReportError)
-		t.Copy = CopyPartial
-		t.awaitDestructive(DeleteFiles, NeverCommitted)
+		t.Copy = CopyUnverified
+		t.awaitDestructive(DiscardCopy, NeverCommitted)
 	case event.Kind == Succeeded:
 		t.Existence = Live
 		t.await(PinSource)
@@ -34,12 +34,7 @@ func (t *transition) handleInspection(event Event) {
 		t.finishTask()
 		return
 	}
-	// Only a cleanup reads the copy back, so a request must not reset what the last one found.
-	isMissingFromBackup := t.Copy == CopyOffered || t.Copy == CopyUnique
-	if t.Task == Cleanup || !isMissingFromBackup || event.Ownership != Foreign {
-		t.Copy = event.Copy
-	}
-	t.Ownership = event.Ownership
+	t.Copy, t.Ownership = event.Copy, event.Ownership
 	switch {
 	case t.Existence == Creating:
 		t.Task = Reconciliation
@@ -51,13 +46,10 @@ func (t *transition) handleInspection(event Event) {
 		t.await(Load)
 	case t.Ownership == Abandoned:
 		t.startClaim()
-	case t.Existence == Expired:
-		t.Evidence = TenantExpired
-		t.await(LeaveStream)
-	case t.Task == Cleanup || t.Copy == CopyAbsent:
+	case t.Task == Cleanup || t.Copy == CopyAbsent || t.Existence == Expired:
 		t.await(LeaveStream)
 	default:
-		t.finishTask() // Reading the copy back takes too long for a request.
+		t.finishTask() // Leaving the stream waits for the store, which takes too long for a request.
 	}
 }
 
@@ -119,7 +111,7 @@ func (t *transition) continueArrival(event Event) {
 		t.await(Inspect) // Another node changed the manifest first.
 	case t.Awaited != JoinStream:
 		// The claim may still take effect, so the next read must not wait for a standby period.
-		t.Ownership, t.Copy = OwnerUnknown, CopyPartial
+		t.Ownership, t.Copy = OwnerUnknown, CopyUnverified
 		t.failTask()
 	default:
 		t.failTask()

@@ -10,7 +10,7 @@ func (t *transition) startOwnerTask(event Event) {
 		t.Task = Unloading
 		t.unload(OwnerUnknown)
 	case event.Kind == ExpiryFinished:
-		t.Task, t.Existence, t.Evidence = Unloading, Expired, TenantExpired
+		t.Task, t.Existence = Unloading, Expired
 		t.unload(OwnerUnknown)
 	case event.Kind == MoveRequested:
 		t.startMove(event.Protection)
@@ -37,7 +37,7 @@ func (t *transition) detach() {
 }
 
 func (t *transition) unload(ownership Ownership) {
-	t.Ownership, t.Copy = ownership, CopyPartial
+	t.Ownership, t.Copy = ownership, CopyUnverified
 	t.await(Unload)
 }
 
@@ -54,7 +54,7 @@ func (t *transition) failAndReattach() {
 
 func (t *transition) continueChange(event Event) {
 	switch {
-	case t.Awaited == Unload && t.Evidence == TenantExpired:
+	case t.Awaited == Unload && t.Task == Unloading && t.Existence == Expired:
 		t.await(LeaveStream)
 	case t.Awaited == Unload:
 		t.finishTask()
@@ -101,7 +101,7 @@ func (t *transition) handleBackupVerification(event Event) {
 	case !isVerified:
 		t.failTask()
 	case t.Task == Eviction && t.Protection == Protected:
-		t.awaitDestructive(DeleteFiles, ReadFromStore)
+		t.await(RetireCopy)
 	case t.Task == Eviction:
 		t.finishTask()
 	case t.Existence == Live:

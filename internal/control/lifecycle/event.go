@@ -62,9 +62,4 @@ const (
 	// LogCovered reports that verified segments, their snapshots and a checkpoint cover
 	// a prefix of the owner's log. It sets Protection.
 	LogCovered EventKind = "log covered"
-	// ChainEndVerified reports the last local record that the store confirms as part of the chain.
-	ChainEndVerified EventKind = "chain end verified"
-	// ReplacementVerified reports a restored file that matches the chain's latest position.
-	// It sets Copy to CopyUnique if the files in place hold a state that the backup lacks.
-	ReplacementVerified EventKind = "replacement verified"
 )

@@ -19,11 +19,11 @@ func listEvents() []Event {
 	for _, kind := range []EventKind{
 		CreateRequested, ReconcileRequested, CleanupRequested, CopyRequested, AttachRequested, DeleteRequested,
 		RestoreRequested, EvictRequested, NameCheckRequested, OwnershipLost, ExpiryFinished, Succeeded, Refused, Failed,
-		LossAccepted, NameTaken, SourceLost, DatabaseOpened, DatabaseDamaged, ChainEndVerified, ReplacementVerified,
+		LossAccepted, NameTaken, SourceLost, DatabaseOpened, DatabaseDamaged,
 	} {
 		events = append(events, Event{Kind: kind})
 	}
-	events = append(events, Event{Kind: ReplacementVerified, Copy: CopyUnique}, Event{Kind: Failed, Copy: CopyPartial})
+	events = append(events, Event{Kind: Failed, Copy: CopyUnverified})
 	protections := []Protection{Protected, Repairing, Unrepairable}
 	for _, protection := range protections {
 		for _, kind := range []EventKind{MoveRequested, BackupVerified, BackupDamaged, LogCovered} {
@@ -31,7 +31,7 @@ func listEvents() []Event {
 		}
 	}
 	for _, existence := range []Existence{ExistenceUnknown, Creating, Live, Deleted, Undeleting, Expired} {
-		for _, localCopy := range []LocalCopy{CopyAbsent, CopyPartial, CopyComplete} {
+		for _, localCopy := range []LocalCopy{CopyAbsent, CopyUnverified, CopyComplete} {
 			for _, name := range []NameBinding{NameUnchecked, NamePending} {
 				events = append(events, Event{Kind: Loaded, Existence: existence, Name: name, Copy: localCopy})
 			}
@@ -90,7 +90,7 @@ func exploreStates(step stepFunc) (exploration, error) {
 func checkState(previous, next vertex, actions []Action) error {
 	state := next.state
 	isRetryScheduled := slices.ContainsFunc(actions, func(action Action) bool {
-		return slices.Contains([]ActionKind{RetrySoon, RetryAfterStandby, RetryOffer, RetryRarely}, action.Kind)
+		return slices.Contains([]ActionKind{RetrySoon, RetryAfterStandby}, action.Kind)
 	})
 	switch hasTaskEnded := previous.state.Task != NoTask && state.Task == NoTask; {
 	case state.Awaited != next.observer.outstanding || (state.Task == NoTask) != (state.Awaited == ""):
@@ -119,11 +119,8 @@ func TestNoStateReachesADestructiveActionWithoutItsEvidence(t *testing.T) {
 	}
 	var expected []Action
 	for kind, evidences := range map[ActionKind][]Evidence{
-		DeleteFiles:       {TenantExpired, NeverCommitted, CreationFenced, ReadFromStore},
-		DropLog:           {TenantExpired, CreationFenced, ReadFromStore},
+		DiscardCopy:       {NeverCommitted, CreationFenced},
 		ReleaseLog:        {CoveredBySegments},
-		DropVoidRecords:   {BeyondChain},
-		ReplaceFiles:      {RestoredAndVerified},
 		DiscardObjects:    {CreationFenced},
 		OverwriteDatabase: {ReadFromStore},
 		MarkDeleted:       {ClientRequest, NeverServed},
@@ -171,11 +168,6 @@ func TestExplorationFindsPlantedMistakes(t *testing.T) {
 				event.Existence = Creating
 			}
 		}),
-		"a deleted tenant counts as expired": misreadEvent(func(_ State, event *Event) {
-			if event.Kind == Inspected && event.Existence == Deleted {
-				event.Existence = Expired
-			}
-		}),
 		"every loaded tenant has a pending name": misreadEvent(func(_ State, event *Event) {
 			if event.Kind == Loaded {
 				event.Name = NamePending
@@ -186,17 +178,11 @@ func TestExplorationFindsPlantedMistakes(t *testing.T) {
 				event.Protection = Protected
 			}
 		}),
-		"unique files are overwritten": misreadEvent(func(_ State, event *Event) {
-			if event.Kind == ReplacementVerified {
-				event.Copy = CopyPartial
-			}
-		}),
-		"a former owner does not read the store":      skipAction(VerifyCopy, BackupVerified),
+		"the copy of a served tenant is retired":      skipAction(Unload, Succeeded),
 		"an in-place restore does not read the store": skipAction(VerifyBackup, BackupVerified),
 		"a creation is discarded without a fence":     skipAction(FenceCreation, Succeeded),
 		"a tenant is served without binding its name": skipAction(BindName, Succeeded),
 		"a handoff is sent while attached":            skipAction(Detach, Succeeded),
-		"a timeout of the read-back is success":       confuseResults(VerifyCopy, Failed, BackupVerified),
 		"an unknown commit is rolled back":            confuseResults(OverwriteDatabase, Failed, Refused),
 		"a damaged tenant is claimed without consent": confuseResults(CopyDatabase, BackupDamaged, LossAccepted),
 	} {

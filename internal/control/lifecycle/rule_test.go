@@ -21,10 +21,10 @@ type observer struct {
 
 // taskFacts is what has been established since the running task started.
 type taskFacts struct {
-	isExpired, isCopyAbsent, isDeletionRequested bool
+	isDeletionRequested                          bool
 	isManifestUnsent                             bool
 	isCreationUnfinished, isCreationFenced       bool
-	isCopyReadBack, isBackupReadBack             bool
+	isBackupReadBack                             bool
 	isNamePending, hasCreationOrUndeletionFailed bool
 	isLossAcceptedOrRecorded                     bool
 }
@@ -41,7 +41,7 @@ func isRequest(kind EventKind) bool {
 
 func isNotification(kind EventKind) bool {
 	switch kind {
-	case DatabaseOpened, DatabaseDamaged, LogCovered, ChainEndVerified, ReplacementVerified:
+	case DatabaseOpened, DatabaseDamaged, LogCovered:
 		return true
 	default:
 		return false
@@ -50,8 +50,8 @@ func isNotification(kind EventKind) bool {
 
 func hasResult(kind ActionKind) bool {
 	switch kind {
-	case Refuse, Wait, Preempt, ReportError, RetrySoon, RetryAfterStandby, RetryOffer, RetryRarely, OpenDatabase,
-		EndSessions, DropLog, ReleaseLog, DropVoidRecords, SetAsideFiles, ReplaceFiles:
+	case Refuse, Wait, Preempt, ReportError, RetrySoon, RetryAfterStandby, OpenDatabase,
+		EndSessions, ReleaseLog:
 		return false
 	default:
 		return true
@@ -64,13 +64,13 @@ func (o *observer) observeStep(event Event, actions []Action) error {
 	case isRequest(event.Kind) && o.outstanding == "":
 		o.facts = taskFacts{
 			isManifestUnsent: event.Kind == CreateRequested, isNamePending: event.Kind == CreateRequested,
-			isDeletionRequested: event.Kind == DeleteRequested, isExpired: event.Kind == ExpiryFinished,
+			isDeletionRequested: event.Kind == DeleteRequested,
 		}
 	case !isRequest(event.Kind) && !isNotification(event.Kind):
 		o.observeResult(event)
 	}
-	for index, action := range actions {
-		if err := o.checkAction(event, action, actions[:index]); err != nil {
+	for _, action := range actions {
+		if err := o.checkAction(event, action); err != nil {
 			return err
 		}
 		o.observeAction(action.Kind)
@@ -87,13 +87,10 @@ func (o *observer) observeResult(event Event) {
 	case Inspect:
 		isRead := event.Kind == Inspected
 		*facts = taskFacts{
-			isExpired: isRead && event.Existence == Expired, isCopyAbsent: isRead && event.Copy == CopyAbsent,
 			isCreationUnfinished: isRead && event.Existence == Creating,
 		}
 	case FenceCreation:
 		facts.isCreationFenced = facts.isCreationUnfinished && succeeded
-	case VerifyCopy:
-		facts.isCopyReadBack = event.Kind == BackupVerified
 	case VerifyBackup:
 		facts.isBackupReadBack = event.Kind == BackupVerified
 	case CopyDatabase:
@@ -120,7 +117,7 @@ func (o *observer) observeResult(event Event) {
 	case Detach:
 		o.isDetached = succeeded
 	case Unload:
-		*o = observer{facts: taskFacts{isExpired: facts.isExpired}}
+		*o = observer{}
 	}
 }
 
@@ -137,40 +134,25 @@ func (o *observer) observeAction(kind ActionKind) {
 		o.facts.isNamePending = false
 	case Reattach:
 		o.isDetached = false
-	case CopyDatabase, InstallFiles:
-		o.facts.isCopyAbsent, o.facts.isCopyReadBack = false, false
 	}
 }
 
 // checkAction is the rule: the one fact that each action needs, and the Evidence that names that fact.
-func (o *observer) checkAction(event Event, action Action, earlier []Action) error {
+func (o *observer) checkAction(event Event, action Action) error {
 	facts := o.facts
-	isCopyDisposable := map[Evidence]bool{
-		TenantExpired:  facts.isExpired && !o.isLoaded,
-		NeverCommitted: facts.isManifestUnsent,
-		CreationFenced: facts.isCreationFenced,
-		ReadFromStore:  facts.isCopyReadBack && !o.isLoaded,
-	}[action.Evidence]
 	isAllowed := true
 	switch action.Kind {
-	case DeleteFiles:
-		isAllowed = isCopyDisposable || action.Evidence == ReadFromStore && facts.isBackupReadBack && o.isDeleted
-	case DropLog:
-		isAllowed = isCopyDisposable
-	case Forget:
-		isAllowed = facts.isCopyAbsent && !o.isLoaded
+	case DiscardCopy:
+		isAllowed = map[Evidence]bool{
+			NeverCommitted: facts.isManifestUnsent, CreationFenced: facts.isCreationFenced,
+		}[action.Evidence]
+	case RetireCopy:
+		isAllowed = !o.isLoaded || (o.isDeleted && facts.isBackupReadBack)
 	case DiscardObjects:
 		isAllowed = action.Evidence == CreationFenced && facts.isCreationFenced
 	case ReleaseLog:
 		isAllowed = action.Evidence == CoveredBySegments && event.Kind == LogCovered && event.Protection == Protected &&
 			o.isLoaded
-	case DropVoidRecords:
-		// An attached tenant's newest records are not in the store yet, and are not void.
-		isAllowed = action.Evidence == BeyondChain && event.Kind == ChainEndVerified && (!o.isLoaded || o.outstanding == Load)
-	case ReplaceFiles:
-		isSetAside := len(earlier) > 0 && earlier[0].Kind == SetAsideFiles
-		isAllowed = action.Evidence == RestoredAndVerified && event.Kind == ReplacementVerified &&
-			(event.Copy != CopyUnique || isSetAside)
 	case OverwriteDatabase:
 		isAllowed = action.Evidence == ReadFromStore && facts.isBackupReadBack && (!o.isDeleted || o.holdsName)
 	case MarkDeleted:

@@ -93,18 +93,14 @@ type LocalCopy string
 const (
 	// CopyAbsent means that there is neither a database file nor a log record.
 	CopyAbsent LocalCopy = ""
-	// CopyPartial means that the copy is not known to hold the latest state.
-	CopyPartial LocalCopy = "partial"
+	// CopyUnverified means that the copy is not known to hold the latest state.
+	CopyUnverified LocalCopy = "unverified"
 	// CopyComplete means that the copy holds the latest state.
 	CopyComplete LocalCopy = "complete"
 	// CopyStandby means that the copy follows another node's tenant, for a move or claim.
 	CopyStandby LocalCopy = "standby"
 	// CopyDamaged means that the files failed a check, so the next open restores them.
 	CopyDamaged LocalCopy = "damaged"
-	// CopyOffered means that the copy holds a state that the backup lacks, and the owner has not answered its offer.
-	CopyOffered LocalCopy = "offered"
-	// CopyUnique means that the copy holds a state that the backup lacks and the owner could not use.
-	CopyUnique LocalCopy = "unique"
 )
 
 // Task is a sequence of actions. A tenant runs one at a time.
@@ -115,7 +111,7 @@ const (
 	NoTask         Task = ""
 	Creation       Task = "creation"
 	Reconciliation Task = "reconciliation"
-	// Cleanup is Reconciliation in the background. It also removes the copy of another node's tenant.
+	// Cleanup is Reconciliation in the background. It also ends a standby whose move or claim has stopped.
 	Cleanup      Task = "cleanup"
 	MoveCopy     Task = "copy for a move"
 	MoveAttach   Task = "attachment for a move"

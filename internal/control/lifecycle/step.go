@@ -8,7 +8,7 @@ func Step(state State, event Event) (State, []Action) {
 		next.handleNodeRequest(event)
 	case MoveRequested, DeleteRequested, RestoreRequested, EvictRequested, NameCheckRequested, OwnershipLost, ExpiryFinished:
 		next.handleOwnerRequest(event)
-	case DatabaseOpened, DatabaseDamaged, LogCovered, ChainEndVerified, ReplacementVerified:
+	case DatabaseOpened, DatabaseDamaged, LogCovered:
 		next.handleNotification(event)
 	default:
 		next.handleResult(event)
@@ -49,10 +49,6 @@ func (t *transition) finishTask() {
 	t.Task, t.Awaited, t.Evidence = NoTask, "", NoEvidence
 	switch {
 	case t.IsServed():
-	case t.Copy == CopyUnique:
-		t.emit(RetryRarely)
-	case t.Copy == CopyOffered:
-		t.emit(RetryOffer)
 	case t.Copy == CopyStandby, t.Ownership == Incoming, t.Ownership == Abandoned && t.Copy == CopyAbsent:
 		t.emit(RetryAfterStandby)
 	default:
@@ -121,16 +117,6 @@ func (t *transition) handleNotification(event Event) {
 		t.Copy = CopyDamaged
 	case event.Kind == LogCovered && t.IsServed() && event.Protection == Protected:
 		t.emitDestructive(ReleaseLog, CoveredBySegments)
-	case event.Kind == ChainEndVerified && (t.Awaited == CopyDatabase || t.Awaited == Load):
-		t.emitDestructive(DropVoidRecords, BeyondChain)
-	case event.Kind == ReplacementVerified && (isLoaded || t.Awaited == CopyDatabase):
-		if event.Copy == CopyUnique {
-			t.emit(SetAsideFiles)
-		}
-		t.emitDestructive(ReplaceFiles, RestoredAndVerified)
-		if t.Copy != CopyStandby {
-			t.Copy = CopyPartial
-		}
 	default:
 		t.refuse(NotApplicable)
 	}
@@ -148,10 +134,8 @@ func (t *transition) handleResult(event Event) {
 		t.continueArrival(event)
 	case PinSource, BindName, RecordName:
 		t.continueNaming(event)
-	case FenceCreation, DiscardObjects, LeaveStream, DeleteFiles, Forget:
+	case FenceCreation, DiscardObjects, LeaveStream, DiscardCopy, RetireCopy:
 		t.continueRemoval(event)
-	case VerifyCopy, OfferCopy:
-		t.continueCopyVerification(event)
 	case VerifyBackup:
 		t.handleBackupVerification(event)
 	case Detach, Reattach, Unload, MarkDeleted:

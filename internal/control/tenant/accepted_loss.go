@@ -11,9 +11,9 @@ import (
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/stream"
-	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
@@ -65,38 +65,12 @@ func (c *localCopy) findSurvivor(ctx context.Context, reader *restore.Reader, he
 	if err != nil || readable == head {
 		return readable, err
 	}
-	files := localFiles{local: c, openReader: func(context.Context) (*restore.Reader, error) { return reader, nil }}
-	files.skipsProof = true // The store alone does not lead to head.
-	pages, err := files.openExisting(ctx, head)
+	pages, err := c.Open(ctx, head, localcopy.NewRole(reader))
 	if err == nil {
 		err = errors.Join(pages.Checkpoint(ctx), pages.Verify(ctx), pages.Close())
 	}
-	if needsRestore(err) {
+	if localcopy.IsUnusable(err) {
 		return readable, nil
 	}
 	return head, err
-}
-
-// crossGaps replays pages to the parent of each gap before head, and renumbers them as its base.
-// Files that hold a state inside a gap stay as they are, and are set aside when they are replaced.
-func (f localFiles) crossGaps(ctx context.Context, pages *pagestore.Store, head chain.Position) error {
-	if head.Txid < pages.Position().Txid+manifest.GapTxidCount {
-		return nil
-	}
-	reader, err := f.openReader(ctx)
-	if err != nil {
-		return err
-	}
-	for _, gap := range reader.Manifest().Gaps {
-		if pages.Position().Txid > gap.Parent.Txid || gap.Base.Txid > head.Txid {
-			continue
-		}
-		if err := f.replay(ctx, pages, gap.Parent); err != nil {
-			return err
-		}
-		if err := pages.Renumber(ctx, gap.Base); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -67,7 +67,7 @@ func (c *claim) describeError(err error) error {
 
 func (c *claim) copyDatabase(ctx context.Context, request cluster.ClaimRequest) (lifecycle.Event, error) {
 	previous := c.previous.Manifest
-	result, err := classifyCopy(c.local.copyFromBackup(ctx, c.reader, c.owner.Start, false), previous, c.owner.Start)
+	result, err := classifyCopy(c.local.copyFromBackup(ctx, c.reader, c.owner.Start), previous, c.owner.Start)
 	if err == nil {
 		return result, nil
 	}

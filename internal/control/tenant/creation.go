@@ -12,7 +12,6 @@ import (
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
-	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -41,7 +40,7 @@ func createFromFile(ctx context.Context, file *temporaryFile, name, reason strin
 	task := &creation{name: NameRequest{Name: name, MayReuse: true}}
 	task.install = func(ctx context.Context, local *localCopy, request *backup.CreateRequest) (err error) {
 		request.Reason, request.PageSize = reason, pageSize
-		request.Owner.Start, err = pagestore.Install(ctx, shared.FS, local.getDirectory(), file.path, 0, shared.Clock.Now())
+		request.Owner.Start, err = local.Install(ctx, file.path, 0, shared.Clock.Now())
 		return err
 	}
 	return task.createTenant(ctx, shared)
@@ -118,7 +117,7 @@ func (c *creation) installFiles(ctx context.Context) error {
 		return err
 	})
 	preparation.Go(func() error {
-		if err := local.writeCreationMarker(c.name.Name); err != nil {
+		if err := local.WriteCreationMarker(c.name.Name); err != nil {
 			return err
 		}
 		return c.install(preparationCtx, local, &c.request)
@@ -139,5 +138,5 @@ func (c *creation) commitCreation(ctx context.Context) error {
 		return markOutcomeUnknown(err)
 	}
 	c.tenant.backup.Store(tenantBackup)
-	return markPartialEffect(c.executor.local.removeCreationMarker())
+	return markPartialEffect(c.executor.local.RemoveCreationMarker())
 }

@@ -14,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
@@ -117,11 +118,14 @@ func (d *database) openPages(ctx context.Context) error {
 		return nil
 	}
 	local := d.executor.local
-	files := localFiles{local: local, openReader: d.openCompleteReader, onDamage: d.rebuild}
-	if tenantBackup := d.getBackup(); tenantBackup != nil {
-		files.current = tenantBackup.Manifest()
+	role := localcopy.Role{
+		OpenReader: d.openCompleteReader, OnDamage: d.handleDamage,
+		IsDamaged: d.executor.getState().Copy == lifecycle.CopyDamaged,
 	}
-	pages, err := files.open(ctx, local.getLog().Head(), d.executor.getState().Copy != lifecycle.CopyDamaged)
+	if tenantBackup := d.getBackup(); tenantBackup != nil {
+		role.Manifest = tenantBackup.Manifest()
+	}
+	pages, err := local.Open(ctx, local.getLog().Head(), role)
 	if tenantBackup := d.getBackup(); tenantBackup != nil && failure.IsDamage(err) {
 		tenantBackup.ReportRebuildFailure()
 	} else if tenantBackup != nil && err == nil {
@@ -150,6 +154,12 @@ func (d *database) openCompleteReader(ctx context.Context) (*restore.Reader, err
 		return tenantBackup.NewReader(), nil
 	}
 	return restore.Open(ctx, shared.Store, id)
+}
+
+func (d *database) handleDamage(damaged *pagestore.Store, cause error) {
+	if err := d.rebuild(d.executor.host.tasks.Context(), damaged, cause); err != nil {
+		slog.Error("rebuilding a damaged database failed", "tenant", d.name, "error", err)
+	}
 }
 
 // rebuild replaces the files of the damaged page store from the backup.

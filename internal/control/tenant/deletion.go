@@ -24,7 +24,7 @@ func (t *Tenant) Delete(ctx context.Context) error {
 	})
 }
 
-// eviction removes the files of a deleted tenant when disk space is low. Until then they stay as the source of a repair.
+// eviction retires the files of a deleted tenant when disk space is low. Until then they stay as the source of a repair.
 type eviction struct{ tenant *Tenant }
 
 func (e eviction) isDue() bool {
@@ -73,7 +73,7 @@ func (e eviction) evictIfDue(ctx context.Context) error {
 	}
 	err := ignoreRefusal(e.tenant.runTask(ctx, lifecycle.EvictRequested, handlers{
 		lifecycle.VerifyBackup: e.tenant.verifyBackup,
-		lifecycle.DeleteFiles:  reportOutcome(e.deleteFiles),
+		lifecycle.RetireCopy:   reportOutcome(e.retireFiles),
 	}))
 	tenantBackup := e.tenant.getBackup()
 	if current := tenantBackup.Manifest(); errors.Is(err, resource.ErrExhausted) && !current.IsExpired() &&
@@ -84,15 +84,11 @@ func (e eviction) evictIfDue(ctx context.Context) error {
 	return err
 }
 
-func (e eviction) deleteFiles(ctx context.Context) error {
-	local := e.tenant.executor.local
+func (e eviction) retireFiles(context.Context) error {
 	e.tenant.database.filesMutex.Lock()
 	defer e.tenant.database.filesMutex.Unlock()
 	if !e.areFilesUnused() {
 		return errors.New("the files were opened during the verification of the backup")
 	}
-	if err := local.setAsideUniqueFiles(ctx, e.tenant.log.Head()); err != nil {
-		return err
-	}
-	return errors.Join(local.deleteFiles(), local.createDirectory())
+	return e.tenant.executor.local.RetireFiles()
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
-	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -59,8 +57,6 @@ type drain struct {
 	movedCount atomic.Int64
 	// cleanupTimes has the time at which the drain last started a tenant's cleanup ahead of its timer.
 	cleanupTimes map[chain.TenantID]time.Time
-	// uniquePaths has the database files that the last listRemainingTenants found to be missing from their backups.
-	uniquePaths []string
 }
 
 // emptyNode also covers the tenants of abandoned streams, which are not in the registry if the node has no files of them.
@@ -146,17 +142,15 @@ func (d *drain) moveTenants(ctx context.Context) error {
 
 // listRemainingTenants returns the tenants that the drain waits for, or an error if waiting cannot help.
 func (d *drain) listRemainingTenants() (remaining []chain.TenantID, err error) {
-	d.uniquePaths = nil
+	// A collection may bring a tenant back, and a cleanup may start a collection, so the collector is asked twice.
+	if remaining, err = d.host.copies.Collector.ExpediteCollection(d.startTime); err != nil {
+		return nil, err
+	}
 	for _, current := range d.host.registry.listExecutors() {
 		state := current.getState()
 		isIdle := state.Task == lifecycle.NoTask
 		switch {
 		case state == lifecycle.State{}:
-			continue
-		case isIdle && state.Copy == lifecycle.CopyUnique && !d.cleanupTimes[current.id].IsZero():
-			if !current.local.isDatabaseAbsent() {
-				d.uniquePaths = append(d.uniquePaths, current.local.getPath(pagestore.DatabaseFileName))
-			}
 			continue
 		case isIdle && state.Existence == lifecycle.ExistenceUnknown && state.Ownership == lifecycle.OwnerUnknown:
 			return nil, failure.Errorf(failure.Conflict,
@@ -168,7 +162,11 @@ func (d *drain) listRemainingTenants() (remaining []chain.TenantID, err error) {
 		}
 		remaining = append(remaining, current.id)
 	}
-	return remaining, nil
+	uncollected, err := d.host.copies.Collector.ExpediteCollection(d.startTime)
+	if len(remaining) == 0 {
+		remaining = uncollected
+	}
+	return remaining, err
 }
 
 func (d *drain) expediteCleanup(id chain.TenantID) {
@@ -178,18 +176,14 @@ func (d *drain) expediteCleanup(id chain.TenantID) {
 	}
 }
 
-// checkDiskIsRedundant returns failure.Conflict while a file holds a state that no backup has.
+// checkDiskIsRedundant returns failure.Conflict while a retired copy holds a state that no backup has.
 func (d *drain) checkDiskIsRedundant() error {
-	salvaged, err := ListSalvagedPaths(d.host.FS, d.host.Config.DataDir)
-	if err != nil {
+	paths, err := d.host.copies.Collector.ListUnprovedPaths()
+	if err != nil || len(paths) == 0 {
 		return err
 	}
-	paths := slices.Concat(d.uniquePaths, salvaged)
-	if len(paths) == 0 {
-		return nil
-	}
 	return failure.Errorf(failure.Conflict,
-		"node %s serves no tenant, but %d of its files hold a state that no backup has; "+
+		"node %s serves no tenant, but %d of its retired copies hold a state that no backup has; "+
 			"move them off its disk or delete them, and drain it again: %q",
 		d.host.Config.NodeID, len(paths), paths[:min(len(paths), maxReportedPaths)])
 }

@@ -51,8 +51,8 @@ type executor struct {
 
 func newExecutor(shared *host, id chain.TenantID) *executor {
 	created := &executor{host: shared, id: id}
-	created.local = &localCopy{host: shared, id: id, notify: created.notify}
-	created.cleanup = newCleanupTimer(shared.Config.VerifyInterval/offersPerVerifyInterval, func() {
+	created.local = &localCopy{host: shared, id: id, Copy: shared.copies.GetCopy(id)}
+	created.cleanup = newCleanupTimer(func() {
 		shared.tasks.Go(func(ctx context.Context) { runCleanup(ctx, shared, id) })
 	})
 	return created
@@ -183,6 +183,11 @@ func (e *executor) performAction(ctx context.Context, action lifecycle.Action, a
 	if action.Evidence != lifecycle.NoEvidence {
 		slog.Debug("destructive action", "tenant_id", e.id, "action", action.Kind, "evidence", action.Evidence)
 	}
+	switch action.Kind {
+	case lifecycle.CopyDatabase, lifecycle.CommitClaim, lifecycle.Load:
+		e.local.ReclaimLog() // Every arrival of a tenant begins with one of these actions.
+	default:
+	}
 	if perform := available[action.Kind]; perform != nil {
 		return perform(ctx)
 	}
@@ -190,13 +195,10 @@ func (e *executor) performAction(ctx context.Context, action lifecycle.Action, a
 	switch tenant := e.getTenant(); action.Kind {
 	case lifecycle.LeaveStream:
 		err = e.local.leaveStream(ctx)
-	case lifecycle.DropLog:
-		e.host.Log.RemoveTenant(e.id)
-	case lifecycle.DeleteFiles:
-		err = e.local.deleteFiles()
-	case lifecycle.Forget:
-		e.host.Log.RemoveTenant(e.id)
-		err = e.local.deleteFiles()
+	case lifecycle.RetireCopy:
+		err = e.local.Retire(ctx)
+	case lifecycle.DiscardCopy:
+		err = e.local.DiscardCreation()
 	case lifecycle.Unload:
 		if e.setTenant(nil); tenant != nil {
 			tenant.close(e.host.newNotOwnerError(e.id))

@@ -82,11 +82,11 @@ func (m *Manager) Fork(
 			return err
 		}
 		if original.SharesLimits {
-			if err := local.writeShare(share); err != nil {
+			if err := local.WriteShare(share); err != nil {
 				return err
 			}
 		}
-		return local.installFile(ctx, file.path, resolved.Position)
+		return local.InstallPosition(ctx, file.path, resolved.Position)
 	}
 	fork, err := task.createTenant(ctx, shared)
 	if failure.IsDamage(err) {

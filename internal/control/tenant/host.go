@@ -14,6 +14,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/task"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
@@ -30,6 +32,7 @@ type host struct {
 	Options
 	tasks         *task.Group
 	registry      *registry
+	copies        *localcopy.Disk
 	admission     admission
 	storedSpace   *storedSpace
 	pageBudget    *pagestore.Budget
@@ -37,13 +40,13 @@ type host struct {
 	restoreBudget *restore.Budget
 	// serialRestores maps a resource.Owner to the *semaphore.Weighted of its large restores.
 	serialRestores sync.Map
-	// recoveries bounds the databases that open in the background, and readBacks the verifications of other nodes' tenants.
+	// recoveries bounds the databases that open in the background, and readBacks the verifications before evictions.
 	recoveries, readBacks *semaphore.Weighted
 }
 
 func newHost(ctx context.Context, options Options) *host {
 	memory := options.Resources.Machine.PlanMemory()
-	return &host{
+	shared := &host{
 		Options:       options,
 		tasks:         task.NewGroup(ctx),
 		registry:      newRegistry(),
@@ -55,6 +58,31 @@ func newHost(ctx context.Context, options Options) *host {
 		recoveries:    semaphore.NewWeighted(recoveryConcurrency),
 		readBacks:     semaphore.NewWeighted(readBackConcurrency),
 	}
+	shared.copies = localcopy.NewDisk(localcopy.Options{
+		Config: options.Config, FS: options.FS, Store: options.Store, Log: options.Log, Leader: options.Leader,
+		Backups: options.Backups, DiskSpace: options.Resources.Disk, PageBudget: shared.pageBudget,
+		RestoreBudget: shared.restoreBudget, Tasks: shared.tasks, SendOffer: shared.sendOffer,
+	})
+	if err := shared.copies.Collector.AdoptRetiredCopies(); err != nil {
+		slog.Warn("listing the retired copies failed", "error", err)
+	}
+	return shared
+}
+
+func (h *host) loadTenant(ctx context.Context, id chain.TenantID) (*Tenant, error) {
+	if tenant := h.registry.findByID(id); tenant != nil {
+		return tenant, nil
+	}
+	err := h.withExecutor(id, func(current *executor) error { return current.reconcile(ctx, cluster.ClaimRequest{}) })
+	if failure.CodeOf(err) == failure.Internal {
+		return nil, failure.Errorf(failure.Unavailable, "load tenant %s: %w", id, err)
+	} else if err != nil {
+		return nil, err
+	}
+	if tenant := h.registry.findByID(id); tenant != nil {
+		return tenant, nil
+	}
+	return nil, h.newNotOwnerError(id)
 }
 
 // withExecutor calls use with the one executor of id.

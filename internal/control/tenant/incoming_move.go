@@ -17,8 +17,7 @@ type attachRequest struct {
 
 // incomingMove is the target's side of one step of a move.
 type incomingMove struct {
-	executor *executor
-	local    *localCopy
+	local *localCopy
 	// owner is nil for a step that only catches up.
 	owner *manifest.Ownership
 }
@@ -50,7 +49,7 @@ func runIncomingMove(
 	ctx context.Context, shared *host, id chain.TenantID, request lifecycle.EventKind, owner *manifest.Ownership,
 ) error {
 	return shared.withExecutor(id, func(target *executor) error {
-		task := incomingMove{executor: target, local: target.local, owner: owner}
+		task := incomingMove{local: target.local, owner: owner}
 		return target.runTask(ctx, lifecycle.Event{Kind: request}, nil, handlers{
 			lifecycle.CopyDatabase: task.copyDatabase,
 			lifecycle.JoinStream: reportOutcome(func(ctx context.Context) error {
@@ -78,14 +77,13 @@ func (i incomingMove) copyDatabase(ctx context.Context) (lifecycle.Event, error)
 		// It gets no files, but checkMove would take a void record for a later attachment.
 		return classifyError(i.local.dropVoidRecordsIfDetached(ctx, reader, head))
 	}
-	isStandby := i.executor.getState().Copy == lifecycle.CopyStandby
-	return classifyCopy(i.local.copyFromBackup(ctx, reader, head, isStandby), reader.Manifest(), head)
+	return classifyCopy(i.local.copyFromBackup(ctx, reader, head), reader.Manifest(), head)
 }
 
 func (i incomingMove) checkMove(current *manifest.Manifest) error {
 	shared, log := i.local.host, i.local.getLog()
 	// A draining node takes back a tenant that only its files can repair, and moves it on afterwards.
-	isReturning := current.Protection() == manifest.Unrepairable && i.local.findState() != lifecycle.CopyAbsent
+	isReturning := current.Protection() == manifest.Unrepairable && i.local.HasData()
 	if shared.isDraining() && !isReturning {
 		return shared.newDrainingError(failure.Conflict)
 	}

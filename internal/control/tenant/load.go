@@ -2,7 +2,6 @@ package tenant
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
@@ -30,12 +29,12 @@ func (l *load) loadTenant(ctx context.Context) (lifecycle.Event, error) {
 			return lifecycle.Event{}, err
 		}
 	}
-	if err := errors.Join(local.createDirectory(), local.removeCreationMarker()); err != nil {
-		return lifecycle.Event{}, err
-	}
 	current, head := l.current.Manifest, local.getLog().Head()
-	result := lifecycle.Event{
-		Kind: lifecycle.Loaded, Existence: convertExistence(current), Copy: local.inspectFiles(ctx, current, head),
+	result := lifecycle.Event{Kind: lifecycle.Loaded, Existence: convertExistence(current), Copy: local.findState()}
+	if isAtHead, err := local.Promote(ctx, current, head); err != nil {
+		return lifecycle.Event{}, err
+	} else if isAtHead {
+		result.Copy = lifecycle.CopyComplete
 	}
 	if pending := current.PendingName; pending != nil && result.Existence == lifecycle.Live {
 		isUndeletion := pending.DeletedAt != 0
@@ -125,7 +124,7 @@ func (l *load) attachAtHead(ctx context.Context) error {
 	if tail.OwnershipEpoch != current.Owner.Epoch {
 		tail = stream.Tail{}
 	}
-	err := local.dropVoidRecords(ctx, restore.NewReader(l.executor.host.Store, current, &tail), head.Position)
+	err := local.DropVoidRecords(ctx, restore.NewReader(l.executor.host.Store, current, &tail), head.Position)
 	if err == nil {
 		err = local.getLog().Attach(ctx, current.Owner.Epoch, head.Position, head.ClosedTime)
 	}

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"log/slog"
 	"maps"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,26 +17,15 @@ import (
 	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
-	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
-	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/log/replication"
 	"bilberry.dev/bilberry/internal/log/stream"
-	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
-)
-
-// Subdirectories of data_dir.
-const (
-	TenantsDirectory   = "tenants"
-	TemporaryDirectory = "tmp"
-	// SalvagedDirectory receives database files and log records that hold a state that the backup lacks.
-	SalvagedDirectory = "salvaged"
 )
 
 const loadConcurrency = 64
@@ -104,28 +92,12 @@ func (m *Manager) ListTenants() []*Tenant { return m.host.registry.listTenants()
 
 // Load returns the tenant id, or failure.NotOwner if its manifest names another node.
 func (m *Manager) Load(ctx context.Context, id chain.TenantID) (*Tenant, error) {
-	if tenant := m.host.registry.findByID(id); tenant != nil {
-		return tenant, nil
-	}
-	err := m.host.withExecutor(id, func(executor *executor) error {
-		if executor.getState().Task == lifecycle.Cleanup {
-			// A request with an outdated route must not restart the read-back of a large database.
-			current, err := catalog.ReadManifest(ctx, m.host.Store, id)
-			if err != nil || current.Manifest.Owner.Stream != m.host.Stream.ID() {
-				return err
-			}
-		}
-		return executor.reconcile(ctx, cluster.ClaimRequest{})
-	})
-	if failure.CodeOf(err) == failure.Internal {
-		return nil, failure.Errorf(failure.Unavailable, "load tenant %s: %w", id, err)
-	} else if err != nil {
-		return nil, err
-	}
-	if tenant := m.host.registry.findByID(id); tenant != nil {
-		return tenant, nil
-	}
-	return nil, m.host.newNotOwnerError(id)
+	return m.host.loadTenant(ctx, id)
+}
+
+// ListUnprovedPaths returns the retired copies that hold a state or commits that no backup has.
+func (m *Manager) ListUnprovedPaths() ([]string, error) {
+	return m.host.copies.Collector.ListUnprovedPaths()
 }
 
 // loadAll reconciles every tenant that the stream, the log or the disk mentions.
@@ -163,15 +135,12 @@ func (m *Manager) listCandidates() map[chain.TenantID]bool {
 	for _, id := range m.host.Log.ListTenants() {
 		candidates[id] = true
 	}
-	directories, err := m.host.FS.ReadDir(filepath.Join(m.host.Config.DataDir, TenantsDirectory))
+	stored, err := m.host.copies.ListTenants()
 	if err != nil {
 		slog.Warn("listing the tenant directories failed", "error", err)
 	}
-	for _, directory := range directories {
-		var id chain.TenantID
-		if id.UnmarshalText([]byte(directory.Name())) == nil {
-			candidates[id] = true
-		}
+	for _, id := range stored {
+		candidates[id] = true
 	}
 	return candidates
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // reconciliation makes this node agree with a tenant's manifest: it serves the tenant,
-// claims it from an abandoned stream, or removes what it holds of it.
+// claims it from an abandoned stream, or retires what it holds of it.
 type reconciliation struct {
 	executor *executor
 	// request is zero unless another node asked for a claim.
@@ -59,7 +59,6 @@ func runCleanup(ctx context.Context, shared *host, id chain.TenantID) {
 
 func (r *reconciliation) listHandlers() handlers {
 	shared, id, names := r.executor.host, r.executor.id, naming{executor: r.executor}
-	retained := &retainedCopy{local: r.executor.local}
 	return handlers{
 		lifecycle.Inspect:       r.inspectTenant,
 		lifecycle.FenceCreation: r.fenceCreation,
@@ -83,15 +82,13 @@ func (r *reconciliation) listHandlers() handlers {
 		},
 		lifecycle.RecordName:  reportOutcome(names.recordName),
 		lifecycle.MarkDeleted: reportOutcome(names.markDeleted),
-		lifecycle.VerifyCopy:  retained.verifyCopy,
-		lifecycle.OfferCopy:   reportOutcome(retained.offerCopy),
 	}
 }
 
 func (r *reconciliation) inspectTenant(ctx context.Context) (lifecycle.Event, error) {
 	result, err := r.inspectManifest(ctx)
 	result.Copy = r.executor.local.findState()
-	r.hadCopy = result.Copy != lifecycle.CopyAbsent
+	r.hadCopy = r.claim != nil && r.executor.local.HasData()
 	return result, err
 }
 
@@ -142,7 +139,7 @@ func (r *reconciliation) mayClaim() bool {
 	state := r.executor.getState()
 	state.Task, state.Awaited = lifecycle.NoTask, ""
 	isAttached := shared.Stream.Index().Tenants[r.executor.id].Attached
-	return isAttached || state != (lifecycle.State{}) || r.executor.local.findState() != lifecycle.CopyAbsent
+	return isAttached || state != (lifecycle.State{}) || r.executor.local.HasData()
 }
 
 func convertExistence(current *manifest.Manifest) lifecycle.Existence {

@@ -9,6 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
@@ -42,7 +43,7 @@ func (t *Tenant) newEngineOptions() engine.Options {
 		FS:            t.host.FS,
 		Disk:          t.host.Resources.Disk,
 		Owner:         t.share,
-		TempDirectory: filepath.Join(settings.DataDir, TemporaryDirectory),
+		TempDirectory: filepath.Join(settings.DataDir, localcopy.TemporaryDirectory),
 		Scheduler:     t.host.Scheduler,
 		HeapBudget:    t.host.heapBudget,
 		Limits: engine.Limits{

@@ -1,36 +1,14 @@
 package tenant
 
 import (
-	"io"
 	"sync"
 
 	"bilberry.dev/bilberry/internal/base/resource"
-	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
-	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
-
-// shareFile is in the directory of a fork that an owner token made. It holds the id of
-// the tenant whose share of the node the fork uses, so that forking gains no resources.
-const shareFile = "share"
 
 // creationShare owns the files that the administrator's creations, imports and forks write before their tenants exist.
 const creationShare resource.Owner = "creation"
-
-// readShare returns the owner of the tenant's reservations, which is its own id unless shareFile is readable.
-func (c *localCopy) readShare() resource.Owner {
-	if content, err := vfs.ReadFile(c.host.FS, c.getPath(shareFile)); err == nil && len(content) > 0 {
-		return resource.Owner(content)
-	}
-	return resource.Owner(c.id.String())
-}
-
-func (c *localCopy) writeShare(share resource.Owner) error {
-	return vfs.ReplaceFile(c.host.FS, c.getPath(shareFile), func(file vfs.File) error {
-		_, err := io.WriteString(file, string(share))
-		return err
-	})
-}
 
 // storedSpace counts each loaded tenant's database file and log records against its share of the disk.
 // The pool measures the free space itself, so a late update shifts the shares but never overcommits the disk.
@@ -85,11 +63,8 @@ func (s *storedSpace) measureFile(tenant *Tenant) (fileBytes int64, isKnown bool
 	if wasMeasured {
 		return 0, false
 	}
-	info, err := tenant.host.FS.Stat(tenant.executor.local.getPath(pagestore.DatabaseFileName))
-	if err != nil {
-		return 0, false
-	}
-	return info.Size(), true
+	fileBytes, err := tenant.executor.local.MeasureDatabase()
+	return fileBytes, err == nil
 }
 
 // releaseUnloaded forgets the tenants that have been closed.

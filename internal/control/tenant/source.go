@@ -71,10 +71,7 @@ func (s source) mayBeLastCopy(pages *pagestore.Store, generationID string) bool 
 // removeViewWithProof retries while pages is open. A view that outlasts it is removed at the next load.
 func (s source) removeViewWithProof(ctx context.Context, pages *pagestore.Store, generationID string) {
 	for s.database.getOpenPages() == pages {
-		err := s.executor.local.setAsideUniqueView(ctx, pages, generationID)
-		if err == nil {
-			err = pages.RemoveSnapshotView(generationID)
-		}
+		err := s.executor.local.CollectView(ctx, pages, generationID)
 		if err == nil || errors.Is(err, fs.ErrNotExist) || !contextutil.Sleep(ctx, maxCleanupDelay) {
 			return
 		}
@@ -89,7 +86,7 @@ func (s source) ReadRecords(after, through chain.Txid) (chain.Records, bool) {
 // ReleaseLog takes effect once maintenance has checkpointed through.
 func (s source) ReleaseLog(through chain.Txid) { s.retention.coveredTxid.Store(uint64(through)) }
 
-func (s source) Directory() string { return s.executor.local.getDirectory() }
+func (s source) Directory() string { return s.executor.local.GetDirectory() }
 
 // VerifyLocal checkpoints first: a page in memory hides damage to the stored one, which a replay of the log needs.
 func (s source) VerifyLocal(ctx context.Context) error {

@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/control/localcopy"
 )
 
 // serialRestoreBytes is the size above which the forks and downloads of one share run one at a time.
@@ -35,7 +36,7 @@ type temporaryFile struct {
 func (h *host) newTemporaryFile(share resource.Owner, priority resource.Priority) *temporaryFile {
 	return &temporaryFile{
 		host: h, share: share, priority: priority,
-		path:  filepath.Join(h.Config.DataDir, TemporaryDirectory, rand.Text()+".sqlite"),
+		path:  filepath.Join(h.Config.DataDir, localcopy.TemporaryDirectory, rand.Text()+".sqlite"),
 		files: resource.NewFS(h.FS, h.Resources.Disk.NewReservation(share), priority),
 	}
 }

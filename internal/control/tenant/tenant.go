@@ -44,7 +44,7 @@ type Tenant struct {
 func newTenant(owner *executor, name string) *Tenant {
 	tenant := &Tenant{
 		host: owner.host, executor: owner, id: owner.id, name: name, log: owner.local.getLog(),
-		requests: &requestGate{name: name}, share: owner.local.readShare(),
+		requests: &requestGate{name: name}, share: owner.local.ReadShare(),
 	}
 	tenant.database = &database{executor: owner, name: name, getBackup: tenant.getBackup}
 	tenant.retention = &logRetention{executor: owner, log: tenant.log, database: tenant.database}

@@ -45,7 +45,7 @@ func (d *database) openViewOfDamagedFiles(generationID string) (_ View, err erro
 	if d.isOpen() {
 		return View{}, errors.New("the database has been rebuilt")
 	}
-	pages, err := d.executor.local.openPages()
+	pages, err := d.executor.local.OpenCheckpoint()
 	if err != nil {
 		return View{}, err
 	}

@@ -115,7 +115,8 @@ func hasLeft(index *pack.Index, tenant pack.Tenant) bool {
 }
 
 // readCompactedTxids returns a txid for each tenant that has left the stream,
-// except those for which getCompactedTxid fails.
+// except those for which getCompactedTxid fails. So a detached tenant stays in the
+// index while its manifest, which may still name this stream, cannot be read.
 func readCompactedTxids(ctx context.Context, index *pack.Index, getCompactedTxid CompactedTxidFunc) (map[chain.TenantID]chain.Txid, error) {
 	txids := map[chain.TenantID]chain.Txid{}
 	var firstErr error
@@ -123,7 +124,7 @@ func readCompactedTxids(ctx context.Context, index *pack.Index, getCompactedTxid
 		if !hasLeft(index, tenant) {
 			continue
 		}
-		if !tenant.HasPieces() || getCompactedTxid == nil {
+		if (tenant.Attached && !tenant.HasPieces()) || getCompactedTxid == nil {
 			txids[id] = 0
 		} else if txid, err := getCompactedTxid(ctx, id); err == nil {
 			txids[id] = txid

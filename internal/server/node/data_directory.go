@@ -10,7 +10,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/config"
-	"bilberry.dev/bilberry/internal/control/tenant"
+	"bilberry.dev/bilberry/internal/control/localcopy"
 )
 
 const (
@@ -23,14 +23,14 @@ const (
 // closed, and removes the temporary files of earlier processes.
 func prepareDataDirectory(files vfs.FS, settings config.Config) (io.Closer, error) {
 	directory := settings.DataDir
-	if err := vfs.CreateDirectory(files, filepath.Join(directory, tenant.TenantsDirectory)); err != nil {
+	if err := vfs.CreateDirectory(files, filepath.Join(directory, localcopy.TenantsDirectory)); err != nil {
 		return nil, fmt.Errorf("create data_dir: %w", err)
 	}
 	identity, err := files.OpenFile(filepath.Join(directory, identityFileName), os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return nil, err
 	}
-	temporary := filepath.Join(directory, tenant.TemporaryDirectory)
+	temporary := filepath.Join(directory, localcopy.TemporaryDirectory)
 	if err = claimIdentity(files, identity, settings); err == nil {
 		err = errors.Join(files.RemoveAll(temporary), vfs.CreateDirectory(files, temporary))
 	}

@@ -14,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/control/tenant"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/log/replication"
@@ -106,7 +107,7 @@ func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
 		ExpiryClock:        n.clock.GetExpiryTime,
 		Store:              n.store,
 		Stream:             writer,
-		TempDirectory:      filepath.Join(n.config.DataDir, tenant.TemporaryDirectory),
+		TempDirectory:      filepath.Join(n.config.DataDir, localcopy.TemporaryDirectory),
 		Retention:          n.config.Retention,
 		GCGrace:            max(n.config.GCGrace, time.Nanosecond),
 		VerifyInterval:     n.config.VerifyInterval,

@@ -10,7 +10,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/control/cluster"
-	"bilberry.dev/bilberry/internal/control/tenant"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -52,7 +51,7 @@ func (b backend) Health(ctx context.Context) adminapi.Health {
 	}
 	if count := b.countQuarantinedCopies(); count > 0 {
 		health.Problems = append(health.Problems,
-			fmt.Sprintf("%d copies in data_dir/quarantine or data_dir/salvaged hold commits that no backup has", count))
+			fmt.Sprintf("%d copies in quarantine/, retired/ or salvaged/ of data_dir hold commits that no backup has", count))
 	}
 	current := b.current.Load()
 	if current == nil {
@@ -77,11 +76,15 @@ func (b backend) Health(ctx context.Context) adminapi.Health {
 
 // countQuarantinedCopies counts the logs and database files that wait for an operator.
 func (n *node) countQuarantinedCopies() int {
-	salvaged, err := tenant.ListSalvagedPaths(n.files, n.config.DataDir)
-	if err != nil {
-		slog.Warn("listing the salvaged files failed", "error", err)
+	count := len(n.replication.ListQuarantinedLogs())
+	if current := n.current.Load(); current != nil {
+		unproved, err := current.tenants.ListUnprovedPaths()
+		if err != nil {
+			slog.Warn("listing the retired copies failed", "error", err)
+		}
+		count += len(unproved)
 	}
-	return len(n.replication.ListQuarantinedLogs()) + len(salvaged)
+	return count
 }
 
 func (b backend) NodeStatus() adminapi.NodeStatus {

@@ -20,8 +20,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/control/peer"
-	"bilberry.dev/bilberry/internal/control/tenant"
 )
 
 const (
@@ -163,7 +163,7 @@ func (b *storeBinding) save(state bindingState) error {
 		return err
 	}
 	// The temporary file is in the directory that start-up empties, since a crash can leave it.
-	temporary := filepath.Join(b.settings.DataDir, tenant.TemporaryDirectory, bindingFileName)
+	temporary := filepath.Join(b.settings.DataDir, localcopy.TemporaryDirectory, bindingFileName)
 	if err = vfs.WriteFile(b.files, temporary, content); err == nil {
 		err = b.files.Sync(temporary)
 	}

@@ -9,7 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/cluster"
-	"bilberry.dev/bilberry/internal/control/tenant"
+	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -49,7 +49,7 @@ func (b *storeBinding) checkStore(ctx context.Context, store objectstore.Store, 
 // checkTenants identifies the cluster by its tenants, whose ids are random. The registration cannot
 // if the first release wrote the record or the directory, or if the record has been destroyed.
 func (b *storeBinding) checkTenants(ctx context.Context, store objectstore.Store, state bindingState, stored cluster.Record) error {
-	tenants, err := tenant.ListCreatedTenants(b.files, b.settings.DataDir)
+	tenants, err := localcopy.ListCreatedTenants(b.files, b.settings.DataDir)
 	if err != nil {
 		return err
 	}

@@ -1,23 +1,28 @@
-package tenant
+package localcopy
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
 	"slices"
 	"sort"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/nodelog"
-	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
 // A crashed owner may have logged transactions that the seal of its stream left out. Their txids
 // are then used again, so a local record counts only if the store confirms it or a later one.
+
+// recordsExtension marks a retired directory of records that are not on the chain. Only an operator removes it.
+const recordsExtension = ".records"
 
 // confirmedRecords is the part of a tenant's log that is on its chain.
 type confirmedRecords struct {
@@ -46,7 +51,7 @@ func (r confirmedRecords) findStart() chain.Txid {
 
 // confirmRecords compares the local log with the chain that ends at head. It reads
 // the store only if the last record is none of the positions in the manifest.
-func (c *localCopy) confirmRecords(
+func (c *Copy) confirmRecords(
 	ctx context.Context, reader *restore.Reader, head chain.Position,
 ) (_ confirmedRecords, err error) {
 	confirmed := confirmedRecords{log: c.getLog()}
@@ -65,7 +70,7 @@ func (c *localCopy) confirmRecords(
 		if !ok || confirmed.last != nil && local.Txid <= confirmed.last.Txid {
 			return false
 		}
-		if _, isRetired := reader.Manifest().FindGap(local.Txid-1, local.Txid); isRetired {
+		if _, isInGap := reader.Manifest().FindGap(local.Txid-1, local.Txid); isInGap {
 			return true
 		}
 		switch stored, resolveErr := reader.Resolve(ctx, chain.AtTxid(local.Txid)); {
@@ -93,12 +98,12 @@ func (c *localCopy) confirmRecords(
 }
 
 // isPublished confirms the local record of txid by its log offset, which needs no object that holds txid.
-func (c *localCopy) isPublished(ctx context.Context, txid chain.Txid) (bool, error) {
+func (c *Copy) isPublished(ctx context.Context, txid chain.Txid) (bool, error) {
 	directory, end, ok := c.getLog().LocateTransaction(txid)
 	if !ok {
 		return false, nil
 	}
-	return c.host.Leader.IsPublished(ctx, directory, end)
+	return c.options.Leader.IsPublished(ctx, directory, end)
 }
 
 // listRecordedPositions returns head and the positions in current that precede it, latest first.
@@ -115,31 +120,48 @@ func listRecordedPositions(current *manifest.Manifest, head chain.Position) []ch
 	return slices.Compact(positions)
 }
 
-// applyTo replays the records that follow the position of pages, if the log has them all, and checkpoints them.
-func (r confirmedRecords) applyTo(ctx context.Context, pages *pagestore.Store) error {
-	if r.last == nil || r.last.Txid <= pages.Position().Txid {
-		return nil
-	}
-	records, ok := r.ReadRecords(pages.Position().Txid, r.last.Txid)
-	if !ok {
-		return nil
-	}
-	return errors.Join(pages.Replay(ctx, records), pages.Checkpoint(ctx))
-}
-
-// dropVoidRecords keeps only the local records that are on the chain that ends at head.
-func (c *localCopy) dropVoidRecords(ctx context.Context, reader *restore.Reader, head chain.Position) error {
+// DropVoidRecords keeps only the local records that are on the chain that ends at head. The tenant must not be served.
+// It retires the records that were acknowledged, or that damage kept from being confirmed and may be an only copy.
+func (c *Copy) DropVoidRecords(ctx context.Context, reader *restore.Reader, head chain.Position) error {
 	confirmed, err := c.confirmRecords(ctx, reader, head)
-	if err == nil {
-		err = errors.Join(c.setAsideUnconfirmedRecords(ctx, confirmed, head),
-			c.setAsideRetiredRecords(ctx, reader.Manifest(), head))
-	}
 	if err != nil {
 		return err
 	}
-	return c.notify(ctx, lifecycle.Event{Kind: lifecycle.ChainEndVerified}, handlers{
-		lifecycle.DropVoidRecords: reportOutcome(func(context.Context) error {
-			return confirmed.log.TruncateAt(*cmp.Or(confirmed.last, &head))
-		}),
-	})
+	last, hasRecords := c.getLog().ReadLastPosition(head.Txid)
+	if after := cmp.Or(confirmed.last, &chain.Position{}).Txid; confirmed.damage != nil && hasRecords && last.Txid > after {
+		err = c.retireRecords(ctx, after, last)
+	}
+	if err = errors.Join(err, c.retireRecordsInGap(ctx, reader.Manifest(), head)); err != nil {
+		return err
+	}
+	return confirmed.log.TruncateAt(*cmp.Or(confirmed.last, &head))
+}
+
+// retireRecordsInGap retires the records in a gap of current, whose chain ends at head. They were
+// published in a pack that is lost, so they lie below the seal, where the quarantine does not look.
+func (c *Copy) retireRecordsInGap(ctx context.Context, current *manifest.Manifest, head chain.Position) error {
+	last, hasRecords := c.getLog().ReadLastPosition(head.Txid)
+	gap, isInGap := current.FindGap(last.Txid-1, last.Txid)
+	if !hasRecords || !isInGap {
+		return nil
+	}
+	return c.retireRecords(ctx, gap.Parent.Txid, last)
+}
+
+// retireRecords copies the records above after to a directory that is named after last, unless that exists.
+func (c *Copy) retireRecords(ctx context.Context, after chain.Txid, last chain.Position) error {
+	files, parent := c.options.FS, filepath.Join(c.options.Config.DataDir, retiredDirectory)
+	name := fmt.Sprintf("%s-%d-%d%s", c.id, last.Txid, int64(last.Time), recordsExtension)
+	if _, err := files.Stat(filepath.Join(parent, name)); err == nil {
+		return files.Sync(parent) // An earlier call may have failed after its rename.
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	temporary := c.newTemporaryPath()
+	if err := c.getLog().ExportRecords(ctx, temporary, after); err != nil {
+		return errors.Join(fmt.Errorf("copy the records of tenant %s: %w", c.id, err), files.RemoveAll(temporary))
+	}
+	slog.Error("log records hold commits that the backup lacks, and are retired",
+		"tenant_id", c.id, "last_txid", last.Txid, "path", filepath.Join(parent, name))
+	return c.moveToRetired(temporary, name)
 }

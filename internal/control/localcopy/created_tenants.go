@@ -1,4 +1,4 @@
-package tenant
+package localcopy
 
 import (
 	"errors"
@@ -13,17 +13,13 @@ import (
 // ListCreatedTenants returns the tenants in dataDirectory that the store must know: those
 // with a database and no creation marker. An interrupted creation may have uploaded nothing.
 func ListCreatedTenants(files vfs.FS, dataDirectory string) (tenants []chain.TenantID, err error) {
-	directory := filepath.Join(dataDirectory, TenantsDirectory)
-	entries, err := files.ReadDir(directory)
-	for _, entry := range entries {
-		var id chain.TenantID
-		if id.UnmarshalText([]byte(entry.Name())) != nil {
-			continue
-		}
-		_, databaseErr := files.Stat(filepath.Join(directory, entry.Name(), pagestore.DatabaseFileName))
-		_, markerErr := files.Stat(filepath.Join(directory, entry.Name(), creationMarker))
+	paths, err := listPaths(files, dataDirectory, TenantsDirectory, retiredDirectory)
+	for _, path := range paths {
+		id, ok := parseTenantID(path)
+		_, databaseErr := files.Stat(filepath.Join(path, pagestore.DatabaseFileName))
+		_, markerErr := files.Stat(filepath.Join(path, creationMarker))
 		// A file that cannot be examined counts as a database.
-		if !errors.Is(databaseErr, fs.ErrNotExist) && markerErr != nil {
+		if ok && !errors.Is(databaseErr, fs.ErrNotExist) && markerErr != nil {
 			tenants = append(tenants, id)
 		}
 	}

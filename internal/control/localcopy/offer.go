@@ -1,0 +1,52 @@
+package localcopy
+
+import (
+	"context"
+	"io"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+)
+
+// Offer is what the retired copies of a tenant can contribute to the repair of its backup.
+type Offer struct {
+	Manifest *manifest.Manifest
+	// Records, if not nil, yields consecutive transactions of the chain that end at LastTxid.
+	Records  chain.Records
+	LastTxid chain.Txid
+	// Database, if not nil, is the latest position to which Copy.Open comes without the store.
+	Database *chain.Position
+}
+
+// buildOffer hashes the files that it offers, and writes nothing.
+func (c *collection) buildOffer(ctx context.Context) (Offer, error) {
+	offer, last := Offer{Manifest: c.reader.Manifest()}, c.records.last
+	if last != nil {
+		if after := c.records.findStart(); after < last.Txid {
+			offer.Records, _ = c.records.ReadRecords(after, last.Txid)
+			offer.LastTxid = last.Txid
+		}
+	}
+	states, err := c.listStates(c.directories...)
+	if err != nil {
+		return offer, err
+	}
+	for _, base := range states {
+		txid := base.position.Txid
+		if _, isInGap := offer.Manifest.FindGap(txid-1, txid); isInGap || txid > c.head.Txid {
+			continue
+		}
+		err := c.withState(base, func(view *pagestore.View) error { return writeView(ctx, view, io.Discard) })
+		if IsUnusable(err) {
+			continue
+		}
+		if offer.Database = &base.position; last != nil && last.Txid > txid {
+			if _, ok := c.records.ReadRecords(txid, last.Txid); ok {
+				offer.Database = last
+			}
+		}
+		return offer, err
+	}
+	return offer, nil
+}

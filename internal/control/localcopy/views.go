@@ -1,0 +1,56 @@
+package localcopy
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+)
+
+// Promote records that this node owns the tenant of current, and collects the snapshot
+// views that a crash left behind. It reports whether the files are at head.
+func (c *Copy) Promote(
+	ctx context.Context, current *manifest.Manifest, head chain.Position,
+) (isAtHead bool, err error) {
+	err = errors.Join(c.CreateDirectory(), c.RemoveCreationMarker(), c.removeMarker(standbyMarker))
+	if err != nil {
+		return false, err
+	}
+	pages, err := c.OpenCheckpoint()
+	if err != nil {
+		return false, nil //nolint:nilerr // Open replaces the files, or reports the error.
+	}
+	position, obsoleteViews := pages.Position(), slices.DeleteFunc(pages.SnapshotViewNames(), current.IsSnapshotPending)
+	for _, name := range obsoleteViews {
+		err = errors.Join(err, c.CollectView(ctx, pages, name))
+	}
+	if err = errors.Join(err, pages.Close()); err != nil {
+		slog.Warn("removing an obsolete snapshot view failed", "tenant", current.Name, "error", err)
+	}
+	return position == head, nil
+}
+
+// CollectView removes the snapshot view name of pages. A view shares pages with the database file and
+// cannot be renamed, so its proof comes first, and only a state that the store lacks is retired, as a clone.
+func (c *Copy) CollectView(ctx context.Context, pages *pagestore.Store, name string) error {
+	view, err := pages.OpenSnapshotView(name)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	if view.Position() != pages.Position() {
+		err = c.options.Backups.ProveRedundant(ctx, c.id, view.Position())
+	}
+	if isMissingFromStore(err) || failure.CodeOf(err) == failure.NotBackedUp {
+		err = c.withClone(ctx, view, c.retireDirectory)
+	}
+	if err != nil && !errors.Is(err, pagestore.ErrDamaged) { // A damaged view is no copy.
+		return err
+	}
+	return pages.RemoveSnapshotView(name)
+}

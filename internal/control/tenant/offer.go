@@ -1,0 +1,131 @@
+package tenant
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+
+	"bilberry.dev/bilberry/internal/backup/compaction"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/localcopy"
+	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/store/segmentstore"
+)
+
+// offerRequest describes what a node that is not the owner has of a tenant whose backup is damaged.
+type offerRequest struct {
+	Tenant chain.TenantID
+	Node   string
+	// History, if not nil, is an unreferenced segment with the node's log records.
+	History *segment.Ref
+	// Database, if not nil, is the position of the node's files, which it has just hashed.
+	Database *chain.Position
+}
+
+// sendOffer returns nil once the owner has used what it can. It fails if the owner is moving the tenant here.
+func (h *host) sendOffer(ctx context.Context, offer localcopy.Offer) error {
+	current := offer.Manifest
+	// The damage may be why no other node has claimed the tenant.
+	if tenant, err := h.loadTenant(ctx, current.Tenant); err == nil {
+		tenant.getBackup().RequestVerification()
+		_, err = tenant.verifyBackup(ctx)
+		return ignoreDamage(err)
+	} else if failure.CodeOf(err) != failure.NotOwner {
+		return ignoreDamage(err)
+	}
+	request := offerRequest{Tenant: current.Tenant, Node: h.Config.NodeID, Database: offer.Database}
+	if offer.Records != nil {
+		// The owner's orphan sweep deletes the segment later.
+		writer := compaction.Writer{Store: h.Store, Tenant: current.Tenant, Options: segmentstore.UploadOptions{
+			FS: NewScratchFS(h.FS, h.Resources.Disk), PageSize: current.PageSize,
+			TempDirectory: filepath.Join(h.Config.DataDir, localcopy.TemporaryDirectory),
+		}}
+		uploaded, err := writer.WriteSegment(ctx, 1, offer.Records, offer.LastTxid)
+		if err != nil {
+			return err
+		}
+		request.History = &uploaded
+	}
+	slog.Warn("the backup of another node's tenant is damaged, so the local copy is offered for its repair",
+		"tenant", current.Name)
+	isMoving, err := cluster.Call(ctx, h.Membership, current.Owner.Stream.Node, offerMethod, request)
+	if err == nil && isMoving {
+		err = failure.Errorf(failure.NotBackedUp, "tenant %q is moving to node %s for its repair", current.Name, request.Node)
+	}
+	return err
+}
+
+func ignoreDamage(err error) error {
+	if failure.IsDamage(err) {
+		return nil
+	}
+	return err
+}
+
+// acceptOffer repairs the backup with a former owner's records. If the tenant then still has no database,
+// it starts a move to the offering node, which repairs the backup from its files.
+func (m *Manager) acceptOffer(ctx context.Context, request offerRequest) (isMoving bool, err error) {
+	tenant, err := m.Load(ctx, request.Tenant)
+	if err != nil {
+		return false, err
+	}
+	if history := request.History; history != nil {
+		read := func(after, through chain.Txid) chain.Records {
+			return selectRecords(segmentstore.ReadRecords(ctx, m.host.Store, tenant.id, *history), after, through)
+		}
+		err := tenant.getBackup().RepairHistory(ctx, history.FirstTxid-1, history.Last.Txid, read)
+		if err != nil && !failure.IsDamage(err) {
+			return false, markTransient(err)
+		}
+	}
+	tenant.getBackup().RequestVerification()
+	if _, err := tenant.verifyBackup(ctx); !failure.IsDamage(err) {
+		return false, markTransient(err)
+	}
+	if isMoving, err = leadsToHead(ctx, tenant, request.Database); isMoving {
+		// The move preempts the caller's cleanup, so it cannot run within this call.
+		m.host.tasks.Go(func(ctx context.Context) {
+			if err := tenant.Move(ctx, request.Node); err != nil {
+				slog.Warn("moving a tenant to the node that has its database failed", "tenant", tenant.name, "error", err)
+			}
+		})
+	}
+	return isMoving, err
+}
+
+// leadsToHead reports whether start is on the tenant's chain, and the store has every later transaction.
+func leadsToHead(ctx context.Context, tenant *Tenant, start *chain.Position) (bool, error) {
+	head := tenant.log.Head()
+	if start == nil || start.Txid >= head.Txid {
+		return start != nil && *start == head, nil
+	}
+	reader := tenant.getBackup().NewReader()
+	stored, err := reader.Resolve(ctx, chain.AtTxid(start.Txid))
+	if err == nil && stored == *start {
+		for _, err = range reader.ReadSurvivingRecords(ctx, start.Txid, head.Txid) {
+			if err != nil {
+				break
+			}
+		}
+	}
+	if failure.IsDamage(err) || failure.CodeOf(err) == failure.PointExpired {
+		return false, nil
+	}
+	return err == nil && stored == *start, err
+}
+
+// selectRecords yields the records above after and up to through.
+func selectRecords(records chain.Records, after, through chain.Txid) chain.Records {
+	return func(yield func(chain.Record, error) bool) {
+		for record, err := range records {
+			if err == nil && record.Txid > through {
+				return
+			}
+			if (err != nil || record.Txid > after) && !yield(record, err) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package lifecycle_test
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+)
+
+// The backup lacks both the checkpoint and the end of the log, so the former owner offers the latter.
+func TestOfferDoesNotOverwriteTheOnlyCopyOfALostPoint(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		time.Sleep(2 * config.Default().IdleTimeout) // The files are checkpointed at txid 4.
+		f.insertRows(2)
+		bringBack := f.takeDown(f.owner)
+		f.waitForFailover(f.owner)
+		f.waitForStatus()
+		f.insertRows(1)
+		f.damageOnlySnapshot()
+		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
+		bringBack()
+		require.Error(f.t, f.checkTxids(6))
+		f.requireRetiredTxid(f.owner, 4)
+	})
+}
+
+func TestRebuildKeepsFilesThatAreRolledBackDuringItsDownload(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		time.Sleep(2 * config.Default().IdleTimeout) // The files are checkpointed at txid 4.
+		image, snapshotKey := f.owner.Disk.CaptureImage(), f.listKeys(manifest.KindSnapshot)[0]
+		f.insertRows(2)
+		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+		paths := f.owner.ListFiles("tenants/" + f.id.String() + "/database")
+		bringBack := f.takeDown(f.owner)
+		f.damageObjects(emulator.DamageDelete, snapshotKey)
+		require.NoError(f.t, f.owner.Disk.FlipByte(f.listDatabaseFiles(f.owner, "tenants")[0]+".hashes", 1))
+		f.holdSnapshotReads(func() {
+			for _, path := range paths {
+				assert.NoError(f.t, f.owner.Disk.RestoreFile(image, path))
+			}
+		})
+		bringBack()
+		f.requireRowCount(f.admin, 5)
+		f.requireRetiredTxid(f.owner, 4)
+	})
+}
+
+func TestCollectorKeepsFilesThatChangeDuringTheirProof(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		time.Sleep(2 * config.Default().IdleTimeout) // The files are checkpointed at txid 4.
+		earlier, snapshotKey := f.owner.Disk.Clone().NewProcess(nil), f.listKeys(manifest.KindSnapshot)[0]
+		paths := f.owner.ListFiles("tenants/" + f.id.String() + "/database")
+		f.insertRows(2)
+		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		f.damageObjects(emulator.DamageDelete, snapshotKey)
+		f.holdSnapshotReads(func() {
+			directory := filepath.Dir(f.listDatabaseFiles(f.owner, "retired")[0])
+			for _, path := range paths {
+				content, err := vfs.ReadFile(earlier, path)
+				retired := filepath.Join(directory, filepath.Base(path))
+				assert.NoError(f.t, errors.Join(err, vfs.WriteFile(f.owner.Disk.NewProcess(nil), retired, content)))
+			}
+		})
+		f.moveTenant(f.Machines[1])
+		f.requireRetiredTxid(f.owner, 4)
+	})
+}
+
+func TestUnprovedCopyIsCollectedOnceItsPointExpires(t *testing.T) {
+	settings := config.Default()
+	settings.Retention, settings.VerifyInterval = 10*time.Minute, 4*time.Minute
+	runWithSettings(t, settings, func(f *fixture) {
+		_, bringBack := f.createLostPoint()
+		bringBack()
+		f.requireRetiredTxid(f.owner, 4)
+		f.requireQuarantineProblem(f.owner, 1)
+		f.takeDown(f.owner)()
+		time.Sleep(settings.Retention)
+		f.waitUntilFilesAreRemoved(f.owner)
+	})
+}
+
+func TestFileThatAnEarlierReleaseSalvagedStaysAndBlocksADrain(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(1)
+		bringBack, files := f.takeDown(f.owner), f.owner.Disk.NewProcess(nil)
+		path := filepath.Join(f.owner.GetSettings().DataDir, "salvaged", f.id.String()+"-1-abcdefgh.sqlite")
+		require.NoError(f.t, vfs.CreateDirectory(files, filepath.Dir(path)))
+		require.NoError(f.t, vfs.WriteFile(files, path, []byte("database")))
+		bringBack()
+		f.requireQuarantineProblem(f.owner, 1)
+		_, err := f.admin.DrainNode(f.ctx, f.owner.ID)
+		require.ErrorContains(f.t, err, path)
+		require.NoError(f.t, files.Remove(path))
+		f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))
+	})
+}
