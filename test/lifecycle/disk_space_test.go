@@ -2,6 +2,7 @@ package lifecycle_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -15,7 +16,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 	"bilberry.dev/bilberry/internal/control/config"
-	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -171,18 +171,39 @@ func TestDeletingATenantAtItsDiskLimitFreesItsSpaceAndKeepsItsBackup(t *testing.
 	})
 }
 
+// fillDiskWithHistory leaves a history that exceeds both a restore's memory and the space that stays free.
+func (f *fixture) fillDiskWithHistory(statement string) {
+	f.createTenant(1)
+	for range 24 {
+		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, statement))
+	}
+	time.Sleep(2 * time.Minute) // The log is released.
+	require.Len(f.t, f.readManifest().Generations, 1)
+	f.owner.Disk.SetCapacity(f.owner.Disk.UsedBytes() + config.Default().MinFreeDiskBytes)
+}
+
 func TestDeletedTenantIsEvictedAlthoughItsHistoryCannotSpill(t *testing.T) {
 	runScenario(t, func(f *fixture) {
-		// The history of random rows exceeds both a restore's memory and the space that stays free.
-		f.createTenant(0)
-		for range 24 {
-			f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, "INSERT INTO items VALUES (randomblob(5e6))"))
-		}
-		time.Sleep(2 * time.Minute) // The log is released.
-		f.owner.Disk.SetCapacity(f.owner.Disk.UsedBytes() + config.Default().MinFreeDiskBytes)
+		f.fillDiskWithHistory("INSERT INTO items VALUES (randomblob(5e6))")
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 		f.waitUntilFilesAreRemoved(f.owner)
-		require.Equal(f.t, manifest.ReasonSnapshot, f.readManifest().CurrentGeneration().Reason)
 		f.requireSuccess(f.restorePoint(chain.Point{}))
 	})
+}
+
+func TestFullNodeIsDrainedAlthoughItsProofCannotSpill(t *testing.T) {
+	for pages, statement := range map[string]string{
+		"many-ranges": "INSERT INTO items VALUES (randomblob(5e6))",
+		"one-range":   "UPDATE items SET payload = randomblob(5e6)",
+	} {
+		t.Run(pages, func(t *testing.T) {
+			runScenario(t, func(f *fixture) {
+				f.fillDiskWithHistory(statement)
+				ctx, cancel := context.WithTimeout(f.ctx, waitTimeout)
+				defer cancel()
+				f.requireSuccess(f.admin.DrainNode(ctx, f.owner.ID))
+				f.requireEmptyNode(f.owner)
+			})
+		})
+	}
 }

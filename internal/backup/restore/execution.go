@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
@@ -35,6 +33,7 @@ type execution struct {
 
 	chunks     []chain.ObjectRef
 	logObjects []Object
+	pass       pass
 	patches    *patchlog.Log
 	deferred   []segmentstore.Span
 	// patchesLoaded is closed once patches and deferred are complete.
@@ -103,17 +102,10 @@ func (e *execution) producePages(ctx context.Context, write writeFunc) error {
 	if err := e.loadChunks(ctx); err != nil {
 		return err
 	}
-	e.patches, e.patchesLoaded = patchlog.New(e.rangePageCount, patchMemoryLimit, e.options.FS, e.options.TempDirectory), make(chan struct{})
-	defer e.patches.Close()
 	rangeCount := snapshot.CountChunks(e.target.PageCount, e.rangePageCount)
 	err := e.withBuffers(ctx, rangeCount, func(allocated buffers) error {
 		e.images = allocated.images
-		group, ctx := errgroup.WithContext(ctx)
-		group.Go(func() error { return e.loadPatches(ctx) })
-		for _, chunk := range allocated.chunks {
-			group.Go(func() error { return e.runWorker(ctx, rangeCount, chunk, write) })
-		}
-		return group.Wait()
+		return e.runPasses(ctx, rangeCount, allocated.chunks, write)
 	})
 	if err != nil {
 		return err

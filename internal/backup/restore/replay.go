@@ -35,11 +35,21 @@ func (e *execution) markDeferredSpans(spans []segmentstore.Span) {
 	}
 }
 
+func deferEverySpan(spans []segmentstore.Span) {
+	for index := range spans {
+		spans[index].Deferred = true
+	}
+}
+
 // loadPatches partitions the patches of every step. A page's image depends only
 // on that page's patches, so those beyond the target's last page are dropped.
 func (e *execution) loadPatches(ctx context.Context) error {
+	mark := e.markDeferredSpans
+	if e.pass.isStreamed {
+		mark = deferEverySpan
+	}
 	options := segmentstore.ReadOptions{Concurrency: min(e.options.Concurrency, maxLogConcurrency), Throttle: e.options.Throttle}
-	for batch, err := range readSpans(ctx, e.store, e.steps, listStepSpans(ctx, e.store, e.steps, e.markDeferredSpans), options) {
+	for batch, err := range readSpans(ctx, e.store, e.steps, listStepSpans(ctx, e.store, e.steps, mark), options) {
 		if err == nil {
 			err = e.addBatch(batch)
 		}
@@ -61,7 +71,7 @@ func (e *execution) addBatch(batch segmentstore.Batch) error {
 			if pagePatch.Page == deferredPage || pagePatch.Page > e.target.PageCount {
 				continue
 			}
-			if err := e.patches.Add(e.patches.RangeOf(pagePatch.Page), pagePatch); err != nil {
+			if err := e.addPatch(e.patches.RangeOf(pagePatch.Page), pagePatch); err != nil {
 				return err
 			}
 		}
@@ -76,8 +86,11 @@ func (e *execution) addDeferredSpan(span segmentstore.Span) error {
 	marker := chain.PagePatch{Page: deferredPage, Data: binary.BigEndian.AppendUint32(nil, uint32(len(e.deferred)))}
 	span.Deferred = false
 	e.deferred = append(e.deferred, span)
+	if e.pass.isStreamed {
+		return e.addPatch(e.pass.firstRange, marker) // The span may not state its pages.
+	}
 	for rangeIndex := e.patches.RangeOf(span.MinPage); rangeIndex <= e.patches.RangeOf(span.MaxPage); rangeIndex++ {
-		if err := e.patches.Add(rangeIndex, marker); err != nil {
+		if err := e.addPatch(rangeIndex, marker); err != nil {
 			return err
 		}
 	}

@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
-	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
 // Delete marks the tenant as deleted. Its backup stays restorable until retention ends.
@@ -71,17 +69,10 @@ func (e eviction) evictIfDue(ctx context.Context) error {
 	if err := e.endUse(ctx); err != nil || !e.areFilesUnused() {
 		return err
 	}
-	err := ignoreRefusal(e.tenant.runTask(ctx, lifecycle.EvictRequested, handlers{
+	return ignoreRefusal(e.tenant.runTask(ctx, lifecycle.EvictRequested, handlers{
 		lifecycle.VerifyBackup: e.tenant.verifyBackup,
 		lifecycle.RetireCopy:   reportOutcome(e.retireFiles),
 	}))
-	tenantBackup := e.tenant.getBackup()
-	if current := tenantBackup.Manifest(); errors.Is(err, resource.ErrExhausted) && !current.IsExpired() &&
-		current.CurrentGeneration().Base.Txid < e.tenant.log.Head().Txid {
-		// Replaying a long history spills to the disk. From a snapshot of the last state, the next attempt needs no space.
-		return tenantBackup.StartGeneration(ctx, manifest.ReasonSnapshot)
-	}
-	return err
 }
 
 func (e eviction) retireFiles(context.Context) error {
