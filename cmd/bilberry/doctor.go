@@ -102,14 +102,19 @@ func checkRunningCluster(command *cobra.Command) []doctor.Check {
 	}
 }
 
-// checkNodeHealth ignores a node that was drained and then stopped, which is how a node is removed.
+// checkNodeHealth ignores a node that was drained and then stopped.
 func checkNodeHealth(nodes []adminapi.FleetNode) doctor.Check {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node adminapi.FleetNode) bool { return node.Draining && node.Error != "" })
 	var err error
+	var waitingTenants []string
 	for _, node := range nodes {
+		waitingTenants = append(waitingTenants, node.Health.WaitingTenants...)
 		if problems := describeNodeProblems(node); problems != "" {
 			err = errors.Join(err, fmt.Errorf("%s: %s", node.ID, problems))
 		}
+	}
+	if slices.Sort(waitingTenants); len(waitingTenants) > 0 {
+		err = errors.Join(err, fmt.Errorf("waiting tenants: %s", strings.Join(slices.Compact(waitingTenants), ", ")))
 	}
 	if !slices.ContainsFunc(nodes, func(node adminapi.FleetNode) bool { return !node.Draining }) {
 		err = errors.Join(err, errors.New("every node is draining, so no tenant can be created"))

@@ -14,7 +14,9 @@ import (
 )
 
 func newNodeSubcommands() []*cobra.Command {
-	return []*cobra.Command{newNodeListCommand(), newNodeDrainCommand(), newNodeAcceptLossCommand()}
+	return []*cobra.Command{
+		newNodeListCommand(), newNodeDrainCommand(), newNodeRemoveCommand(), newNodeAcceptLossCommand(),
+	}
 }
 
 func newNodeListCommand() *cobra.Command {
@@ -97,7 +99,8 @@ txid that is 10^12 higher. Its status lists the txids and times in between as lo
 It also rebuilds a stream index that has lost both copies, and reassigns the node's
 tenants whose latest point is damaged in the store. Their intact points can then be forked.
 
-If one of the missing disks can return, wait for it instead.`,
+If one of the missing disks can return, wait for it instead. If only one machine is gone,
+"bilberry node remove" recovers its tenants without a loss.`,
 		Example: "  bilberry node accept-loss node-3 --dry-run\n  bilberry node accept-loss node-3 --force",
 		Args:    checkArgumentCount,
 	}

@@ -40,12 +40,24 @@ type Health struct {
 	StoreAvailable bool `json:"store_available"`
 	// Problems describes each condition that needs attention, without tenant names.
 	Problems List[string] `json:"problems"`
+	// WaitingTenants names the tenants of the logs that the node cannot recover. Only an administrator gets it.
+	WaitingTenants []string `json:"waiting_tenants,omitempty"`
 }
 
 // DrainResult is the outcome of moving every tenant off a node.
 type DrainResult struct {
 	Node       string `json:"node"`
 	MovedCount int    `json:"moved_count"`
+}
+
+// RemoveNodeRequest must repeat the node's id in Confirm.
+type RemoveNodeRequest struct {
+	Confirm string `json:"confirm"`
+}
+
+// RemoveNodeResult names the node whose machine is declared gone.
+type RemoveNodeResult struct {
+	Node string `json:"node"`
 }
 
 // AcceptLossRequest must set DryRun, or repeat the node's id in Confirm.

@@ -31,7 +31,7 @@ func classifyFormatSupport(record Record, isRunning bool) formatSupport {
 	switch {
 	case record.Version == upgradedRecordVersion:
 		return formatInUse
-	case record.MaxFormat >= formatgate.CurrentFormat, record.Draining && !isRunning:
+	case record.MaxFormat >= formatgate.CurrentFormat, (record.Draining || record.Removed) && !isRunning:
 		return formatReadable
 	default:
 		return formatUnreadable
@@ -95,6 +95,12 @@ func (u *FormatUpgrade) findOutdatedNode(ctx context.Context) (string, error) {
 		return "", err
 	}
 	return u.findOutdatedNodeAmong(ctx, u.Membership.getRing()[1:])
+}
+
+// FindOutdatedNodeExcept returns a node that would keep the gate closed even without excluded, or "".
+func (u *FormatUpgrade) FindOutdatedNodeExcept(ctx context.Context, excluded string) (string, error) {
+	nodes := slices.Clone(u.Membership.getRing()[1:])
+	return u.findOutdatedNodeAmong(ctx, slices.DeleteFunc(nodes, func(node string) bool { return node == excluded }))
 }
 
 func (u *FormatUpgrade) findOutdatedNodeAmong(ctx context.Context, nodes []string) (string, error) {

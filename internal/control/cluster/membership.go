@@ -173,7 +173,8 @@ func (m *Membership) GetRecord(ctx context.Context, node string) (Record, error)
 	if known.readAt.IsZero() {
 		return m.reloadRecord(ctx, node)
 	}
-	if known.probeErr != nil && node != m.nodeID && time.Since(known.readAt) > recordLifetime {
+	mayBeOutdated := known.probeErr != nil || known.record.Removed
+	if mayBeOutdated && node != m.nodeID && time.Since(known.readAt) > recordLifetime {
 		m.storeRecord(known.record)
 		go func() { _, _ = m.reloadRecord(context.WithoutCancel(ctx), node) }()
 	}
@@ -201,7 +202,7 @@ func (m *Membership) FindNode(ctx context.Context, node string) (Record, error) 
 	return readOrRebuildRecord(ctx, m.store, node)
 }
 
-// ListRecords returns every registered node, in id order.
+// ListRecords returns every registered node that is not removed, in id order.
 func (m *Membership) ListRecords(ctx context.Context) ([]Record, error) {
 	nodes := slices.Sorted(slices.Values(m.loadRing(ctx, time.Second)))
 	records := make([]Record, len(nodes))
@@ -216,5 +217,6 @@ func (m *Membership) ListRecords(ctx context.Context) ([]Record, error) {
 			return err
 		})
 	}
-	return records, group.Wait()
+	err := group.Wait()
+	return slices.DeleteFunc(records, func(record Record) bool { return record.Removed }), err
 }

@@ -39,6 +39,7 @@ const probeMethod peer.Method[Record, Status] = "probe"
 
 // HandleProbes answers probes with getStatus, and learns each caller's record.
 func (m *Membership) HandleProbes(server *peer.Server, getStatus func() Status) {
+	reloadRecordMethod.Handle(server, m.reloadRecord)
 	probeMethod.Handle(server, func(ctx context.Context, caller Record) (Status, error) {
 		if err := m.learnRecord(ctx, caller); err != nil {
 			return Status{}, err

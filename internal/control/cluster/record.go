@@ -33,7 +33,7 @@ const (
 	streamLookahead = 3
 )
 
-// Record is a node's registration. Only that node changes it.
+// Record is a node's registration. Only that node changes it, except for Removed.
 type Record struct {
 	Version int `json:"version"`
 	peer.Address
@@ -49,6 +49,8 @@ type Record struct {
 	RegistrationID string `json:"registration_id,omitempty"`
 	// MaxFormat is the highest format that the node reads. Releases that read only format 1 omit it.
 	MaxFormat int `json:"max_format,omitempty"`
+	// Removed is set from an operator's declaration that the machine is gone until the node registers again.
+	Removed bool `json:"removed,omitempty"`
 }
 
 // Stream returns the node's newest stream.

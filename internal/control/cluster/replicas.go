@@ -41,7 +41,7 @@ func (m *Membership) describeCandidate(node string) candidate {
 	known := m.getMember(node)
 	described := candidate{node: node, domain: known.record.FailureDomain, rank: rankOtherDomain, copyCount: known.status.CopyCount}
 	switch {
-	case known.record.Draining:
+	case known.record.Draining, known.record.Removed:
 		described.rank = rankDraining
 	case described.domain != "" && described.domain == m.Self().FailureDomain:
 		described.rank = rankOwnDomain

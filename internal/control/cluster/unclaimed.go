@@ -62,6 +62,24 @@ func ListStreamTenants(ctx context.Context, store objectstore.Store, id chain.St
 	return tenants, err
 }
 
+// ListTenantNames returns the sorted names of the live tenants of the stream id. It is nil only with an error.
+func ListTenantNames(ctx context.Context, store objectstore.Store, id chain.StreamID) ([]string, error) {
+	index, err := stream.ReadPublishedIndex(ctx, store, id)
+	if err != nil {
+		return nil, err
+	}
+	manifests, err := readOwnedManifests(ctx, store, id, slices.Collect(maps.Keys(index.Tenants)))
+	if err != nil {
+		return nil, err
+	}
+	names := []string{}
+	for _, owned := range slices.DeleteFunc(manifests, (*manifest.Manifest).IsDeleted) {
+		names = append(names, owned.Name)
+	}
+	slices.Sort(names)
+	return names, nil
+}
+
 // FindOwnedManifests reads every manifest in the store, and returns the readable ones that name the stream id.
 func FindOwnedManifests(ctx context.Context, store objectstore.Store, id chain.StreamID) ([]*manifest.Manifest, error) {
 	candidates, err := listTenantIDs(ctx, store)

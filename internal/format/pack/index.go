@@ -47,6 +47,8 @@ type Index struct {
 	Runs []Run `json:"runs,omitempty"`
 	// Losses is in epoch order, and is kept for the life of the stream. It is never modified, only replaced.
 	Losses []Loss `json:"losses,omitempty"`
+	// Removals is kept like Losses.
+	Removals []Removal `json:"removals,omitempty"`
 
 	// skippedPack is the last slot that Apply passed over.
 	skippedPack ID

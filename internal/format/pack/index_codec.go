@@ -2,7 +2,6 @@ package pack
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -12,6 +11,8 @@ var (
 	indexFormat = chain.Format{Name: "stream index", Magic: "BBIX", Version: 1}
 	// lossIndexFormat is indexFormat followed by the losses. A release that would ignore them refuses this version.
 	lossIndexFormat = chain.Format{Name: indexFormat.Name, Magic: indexFormat.Magic, Version: 0x80 | indexFormat.Version}
+	// removalIndexFormat is lossIndexFormat followed by the removals.
+	removalIndexFormat = chain.Format{Name: indexFormat.Name, Magic: indexFormat.Magic, Version: 2}
 )
 
 // The flags of an attachment.
@@ -38,7 +39,9 @@ const (
 // Encode returns the stored form of the index.
 func (x *Index) Encode() []byte {
 	format := indexFormat
-	if len(x.Losses) > 0 {
+	if len(x.Removals) > 0 {
+		format = removalIndexFormat
+	} else if len(x.Losses) > 0 {
 		format = lossIndexFormat
 	}
 	buffer := chain.AppendUvarints(format.EncodeHeader(), uint64(x.State), x.Epoch, x.WriterID)
@@ -51,19 +54,24 @@ func (x *Index) Encode() []byte {
 	})
 	buffer = appendList(buffer, x.Seals, appendID)
 	buffer = appendList(buffer, x.Runs, appendRun)
-	if len(x.Losses) > 0 {
+	if format != indexFormat {
 		buffer = appendList(buffer, x.Losses, appendLoss)
+	}
+	if format == removalIndexFormat {
+		buffer = appendList(buffer, x.Removals, appendRemoval)
 	}
 	return chain.AppendChecksum(buffer)
 }
 
 // DecodeIndex validates and decodes what Index.Encode returned.
 func DecodeIndex(encoded []byte) (Index, error) {
-	body, err := indexFormat.DecodeEnvelope(encoded)
-	hasLoss := errors.Is(err, chain.ErrUnsupportedVersion) && bytes.HasPrefix(encoded, lossIndexFormat.EncodeHeader())
-	if hasLoss {
-		body, err = lossIndexFormat.DecodeEnvelope(encoded)
+	format := indexFormat
+	for _, extended := range []chain.Format{lossIndexFormat, removalIndexFormat} {
+		if bytes.HasPrefix(encoded, extended.EncodeHeader()) {
+			format = extended
+		}
 	}
+	body, err := format.DecodeEnvelope(encoded)
 	if err != nil {
 		return Index{}, err
 	}
@@ -79,8 +87,11 @@ func DecodeIndex(encoded []byte) (Index, error) {
 		Seals:    readList(decoder, 2, readID),
 		Runs:     readList(decoder, 4, readRun),
 	}
-	if hasLoss {
+	if format != indexFormat {
 		index.Losses = readList(decoder, 4, readLoss)
+	}
+	if format == removalIndexFormat {
+		index.Removals = readList(decoder, 3, readRemoval)
 	}
 	if !decoder.IsComplete() {
 		return Index{}, fmt.Errorf("stream index of %d bytes: %w", len(encoded), errNotUnderstood)

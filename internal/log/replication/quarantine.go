@@ -84,7 +84,8 @@ func (s *Service) quarantineOwnLogs(ctx context.Context, next protocol.LogID) er
 			continue
 		}
 		// The records below the seal may be needed for a repair. A full disk must not keep the node from starting.
-		if err := copyFrames(s.options.FS, destination, directory, index.FindLoss(log.Epoch).EndOffset); err != nil {
+		end, _ := index.FindUnprovedEnd(log.Epoch)
+		if err := copyFrames(s.options.FS, destination, directory, end); err != nil {
 			slog.Warn("records below the seal remain only in the quarantine", "log", log, "error", err)
 		}
 	}
@@ -115,16 +116,16 @@ func copyFrames(disk vfs.FS, source, destination string, end uint64) (err error)
 }
 
 // quarantineLostCommits moves directory, which holds the log files of a copy, to the quarantine if it
-// has commits that the seal in index gave up. Beyond a seal with a quorum, no commit was acknowledged.
+// has commits that the seal in index gave up. Beyond a proved end, no commit was acknowledged.
 // It returns the new path, or "" if it has moved nothing.
 func (s *Service) quarantineLostCommits(index *pack.Index, log protocol.LogID, directory string) (string, error) {
-	loss := index.FindLoss(log.Epoch)
-	if loss == nil {
+	end, isUnproved := index.FindUnprovedEnd(log.Epoch)
+	if !isUnproved {
 		return "", nil
 	}
 	report := quarantineReport{
 		Owner: log.Stream.Node, Stream: log.Stream.Number, Epoch: log.Epoch,
-		SealOffset: loss.EndOffset, Tenants: map[chain.TenantID]commitRange{},
+		SealOffset: end, Tenants: map[chain.TenantID]commitRange{},
 	}
 	if err := report.addCommits(s.options.FS, directory); errors.Is(err, logfile.ErrCorruptFrame) {
 		report.Damage = err.Error()
@@ -136,7 +137,7 @@ func (s *Service) quarantineLostCommits(index *pack.Index, log protocol.LogID, d
 	if err := moveWithReport(s.options.FS, directory, destination, report); err != nil {
 		return "", fmt.Errorf("quarantine the copy of %s: %w", log, err)
 	}
-	slog.Error("a log copy holds commits beyond a seal that accepted loss; it is kept until an operator removes it",
+	slog.Error("a log copy holds commits beyond a seal that gave it up; it is kept until an operator removes it",
 		"log", log, "directory", destination, "tenant_count", len(report.Tenants))
 	return destination, nil
 }

@@ -33,7 +33,7 @@ func (s *Service) Recover(ctx context.Context, id chain.StreamID, acceptLoss boo
 			return report, err
 		} else if !report.HasQuorum && !acceptLoss {
 			// This node may be the partitioned one, so the index stays open.
-			return report, fmt.Errorf("%w: %s", ErrNoQuorum, report)
+			return report, s.reportNoQuorum(report)
 		}
 	}
 	return s.recoverEpoch(ctx, protocol.LogID{Stream: id, Epoch: index.Epoch}, acceptLoss)
@@ -75,6 +75,7 @@ func (s *Service) assessIndex(
 	for node, state := range states {
 		states[node] = damage.TruncateState(state)
 	}
+	record.RemovedNodes = s.findRemovedNodes(ctx, protocol.Assess(record, states))
 	report := newReport(record, protocol.Assess(record, states))
 	for node, state := range states {
 		if state.Has(protocol.FlagAlive) && index.State == pack.StateOpen {
@@ -115,6 +116,9 @@ func (s *Service) attemptRecovery(ctx context.Context, reader *tailReader, accep
 		ResumeOffset: recovery.ResumeOffset, Proofs: convertToProofs(recovery.ProvenOffsets),
 	}
 	assessment, err := s.fenceCopies(ctx, record, reader.damage)
+	if record.RemovedNodes = s.findRemovedNodes(ctx, assessment); len(record.RemovedNodes) > 0 {
+		assessment, err = s.fenceCopies(ctx, record, reader.damage)
+	}
 	if err != nil {
 		return Report{}, err
 	}
@@ -123,15 +127,36 @@ func (s *Service) attemptRecovery(ctx context.Context, reader *tailReader, accep
 		if state, _ := s.readEpochState(ctx, log); state == protocol.EpochSealed {
 			return s.attemptRecovery(ctx, reader, false) // A concurrent recovery has removed the copies.
 		}
-		return report, fmt.Errorf("%w: %s", ErrNoQuorum, report)
+		return report, s.reportNoQuorum(report)
 	}
 	sealOptions := stream.SealOptions{Clock: s.options.Clock, LacksQuorum: !report.HasQuorum}
+	sealOptions.RemovedNodes = report.ListNodes(protocol.ConditionRemoved)
 	if err := stream.Seal(ctx, s.options.Store, log.Stream, log.Epoch, report.End, reader.bindCopies(ctx, report.Copies), sealOptions); err != nil {
 		return report, fmt.Errorf("seal %s at offset %d: %w", log, report.End, err)
 	}
 	report.Sealed = true
 	slog.Info("log sealed", "report", report.String())
 	return report, nil
+}
+
+// findRemovedNodes returns the removed nodes among those whose silence keeps assessment from a quorum.
+func (s *Service) findRemovedNodes(ctx context.Context, assessment protocol.Assessment) (nodes []string) {
+	if assessment.HasQuorum || s.options.IsRemoved == nil {
+		return nil
+	}
+	for _, report := range assessment.Copies {
+		if report.Condition == protocol.ConditionUnreachable && s.options.IsRemoved(ctx, report.Node) {
+			nodes = append(nodes, report.Node)
+		}
+	}
+	return nodes
+}
+
+func (s *Service) reportNoQuorum(report Report) error {
+	if s.options.OnNoQuorum != nil {
+		s.options.OnNoQuorum(report)
+	}
+	return fmt.Errorf("%w: %s", ErrNoQuorum, report)
 }
 
 func (s *Service) fenceCopies(

@@ -127,6 +127,7 @@ func (r *replica) answerRequest(request protocol.Message, reply sendFunc) {
 // sendReplies requires r.mutex.
 func (r *replica) sendReplies(replies []protocol.Message) {
 	for _, reply := range replies {
+		reply.Flags |= protocol.FlagLeaving.When(r.service.isLeaving.Load())
 		r.replyRoutes[reply.To](reply)
 	}
 }

@@ -32,6 +32,16 @@ func newReport(record protocol.LogRecord, assessment protocol.Assessment) Report
 	}
 }
 
+// ListNodes returns the nodes whose copies are in condition.
+func (r Report) ListNodes(condition protocol.Condition) (nodes []string) {
+	for _, report := range r.Copies {
+		if report.Condition == condition {
+			nodes = append(nodes, report.Node)
+		}
+	}
+	return nodes
+}
+
 // String describes each copy and, without a quorum, what is at risk.
 func (r Report) String() string {
 	parts := []string{protocol.LogID{Stream: r.Stream, Epoch: r.Epoch}.String()}

@@ -53,6 +53,10 @@ type Options struct {
 	FindMisplacedReplica func(replicas []string) string
 	// OnSealed runs in its own goroutine once an epoch of which this node holds a replica copy is sealed.
 	OnSealed func(id chain.StreamID, epoch uint64)
+	// IsRemoved, if set, reports whether an operator has declared the machine of node gone.
+	IsRemoved func(ctx context.Context, node string) bool
+	// OnNoQuorum, if set, receives the report of each recovery that fails with ErrNoQuorum. It must not block.
+	OnNoQuorum func(Report)
 }
 
 // Service is the replication endpoint of one process.
@@ -72,6 +76,7 @@ type Service struct {
 
 	replyHandlers sync.Map // Message.Request to func(protocol.Message).
 
+	isLeaving                         atomic.Bool
 	suspicionCount, writeFailureCount atomic.Uint64
 }
 

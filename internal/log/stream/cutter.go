@@ -66,6 +66,8 @@ type cutter struct {
 	// hasBacklog is set if the last scan ended because its pack was full.
 	hasBacklog       bool
 	needsClosingPack bool
+	// packRequestCount is the number of calls of PublishPack that preceded the last cut.
+	packRequestCount uint64
 }
 
 func (c *cutter) run(ctx context.Context) error {
@@ -104,7 +106,7 @@ func (c *cutter) getDeadline() time.Time {
 	switch {
 	case c.sequence-input.mark >= maxInFlight:
 		return time.Time{}
-	case c.hasBacklog:
+	case c.hasBacklog, input.packRequestCount > c.packRequestCount:
 		return c.lastCutTime
 	case input.flushCount > c.closure.flushCount:
 		return c.lastCutTime.Add(c.interval / maxFlushesPerInterval)
@@ -126,7 +128,8 @@ func (c *cutter) getHeartbeatTime(input cutterInput) time.Time {
 
 func (c *cutter) cutPack(ctx context.Context) error {
 	input := c.writer.getCutterInput()
-	servedFlushCount := c.closure.flushCount
+	servedFlushCount, isRequested := c.closure.flushCount, input.packRequestCount > c.packRequestCount
+	c.packRequestCount = input.packRequestCount
 	isIdle := !c.hasBacklog && input.flushCount == servedFlushCount && !c.hasEntries()
 	startTime, startOffset := time.Now(), c.scannedOffset.Load()
 	c.closeTime(ctx, input.flushCount)
@@ -145,7 +148,7 @@ func (c *cutter) cutPack(ctx context.Context) error {
 	isClosing := isIdle && c.needsClosingPack
 	c.needsClosingPack = hasProgress || c.needsClosingPack && !isClosing
 	switch heartbeatTime := c.getHeartbeatTime(input); {
-	case len(directory.Events) > 0 || c.closure.flushCount > servedFlushCount:
+	case len(directory.Events) > 0 || c.closure.flushCount > servedFlushCount || isRequested:
 		c.submitPack(ctx, packRegular, directory, body)
 	case isClosing:
 		c.submitPack(ctx, packClosing, directory, body)
@@ -165,6 +168,7 @@ func (c *cutter) submitPack(ctx context.Context, kind packKind, directory *pack.
 	directory.ConfirmedSequence, directory.CopyOffsets = c.writer.getCutterInput().mark, c.log.CopyOffsets()
 	c.publisher.submitPack(ctx, &pendingPack{
 		kind: kind, directory: directory, encoded: directory.Encode(body), flushCount: c.closure.flushCount,
+		packRequestCount: c.packRequestCount,
 	})
 }
 

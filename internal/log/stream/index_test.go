@@ -77,3 +77,12 @@ func TestEpochThatAPeerHasSealedIsNotFollowedByOneWithoutLogCopies(t *testing.T)
 		require.EqualValues(f, 1, index.Epoch)
 	})
 }
+
+func TestReplicasChangeWhileTheLogIsNotDurable(t *testing.T) {
+	runWithWriter(t, func(f *fixture) {
+		f.writer.log.SetSyncPaused(true)
+		f.attachTenant()
+		require.NoError(f, f.writer.SetReplicas(f.Context(), []string{"c"}))
+		require.EqualValues(f, 1, f.writer.Index().Mark)
+	})
+}

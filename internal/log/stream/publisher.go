@@ -18,10 +18,10 @@ type pendingPack struct {
 	kind      packKind
 	directory *pack.Pack
 	encoded   []byte
-	// flushCount is the number of flush requests that its publication serves.
-	flushCount uint64
-	submitTime time.Time
-	confirmed  contextutil.Signal
+	// flushCount and packRequestCount are the numbers of requests that its publication serves.
+	flushCount, packRequestCount uint64
+	submitTime                   time.Time
+	confirmed                    contextutil.Signal
 }
 
 // publisher uploads packs concurrently and publishes them in order.
@@ -87,6 +87,7 @@ func (w *Writer) publishPack(confirmed *pendingPack) {
 	defer w.mutex.Unlock()
 	w.index.Apply(confirmed.directory)
 	w.servedFlushCount, w.packLatency = confirmed.flushCount, time.Since(confirmed.submitTime)
+	w.servedPackRequestCount = confirmed.packRequestCount
 	w.stats.addPack(confirmed)
 	w.recordPack(confirmed)
 	w.cutterSignal.Notify()

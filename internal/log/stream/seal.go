@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -64,6 +65,8 @@ type SealOptions struct {
 	Clock clock.Clock
 	// LacksQuorum states that acknowledged entries may exist above the end of the log.
 	LacksQuorum bool
+	// RemovedNodes lists the copies that count as empty only because an operator has removed their nodes.
+	RemovedNodes []string
 }
 
 // Seal publishes the unshipped entries below the log offset end and ends the
@@ -135,6 +138,10 @@ func (s sealer) writeSeal(ctx context.Context, index *pack.Index, found unindexe
 		return err
 	}
 	index.ClosedTime = s.computeEndTime(index, found)
+	if len(s.RemovedNodes) > 0 {
+		removal := pack.Removal{Epoch: s.epoch, EndOffset: s.end, Nodes: s.RemovedNodes}
+		index.Removals = append(slices.Clip(index.Removals), removal)
+	}
 	return s.storeSeal(ctx, seal, index, body)
 }
 

@@ -37,6 +37,8 @@ type Writer struct {
 	// replicasVersion is the version of the last SetReplicas.
 	replicasVersion              uint64
 	flushCount, servedFlushCount uint64
+	// packRequestCount counts the calls of PublishPack.
+	packRequestCount, servedPackRequestCount uint64
 	// isRecreated is set once the writer has begun to replace a lost index.
 	isRecreated bool
 	stats       Stats
@@ -134,14 +136,17 @@ func (w *Writer) PackLatency() time.Duration {
 
 // cutterInput is the part of a Writer's state on which the cutter's schedule depends.
 type cutterInput struct {
-	mark, flushCount uint64
-	hasTenants       bool
+	mark, flushCount, packRequestCount uint64
+	hasTenants                         bool
 }
 
 func (w *Writer) getCutterInput() cutterInput {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return cutterInput{mark: w.index.Mark, flushCount: w.flushCount, hasTenants: len(w.index.Tenants) > 0}
+	return cutterInput{
+		mark: w.index.Mark, flushCount: w.flushCount, packRequestCount: w.packRequestCount,
+		hasTenants: len(w.index.Tenants) > 0,
+	}
 }
 
 // ID returns the identifier of the stream.
@@ -216,12 +221,17 @@ func (w *Writer) Flush(ctx context.Context, tenant chain.TenantID) error {
 }
 
 // PublishPack waits for the publication of a pack that is cut after the call.
+// Unlike Flush, it also returns while no replica makes the log's last entries durable.
 func (w *Writer) PublishPack(ctx context.Context) error {
-	_, err := w.flushPack(ctx)
-	return err
+	w.mutex.Lock()
+	w.packRequestCount++
+	requestCount := w.packRequestCount
+	w.mutex.Unlock()
+	w.cutterSignal.Notify()
+	return w.waitUntil(ctx, func() bool { return w.servedPackRequestCount >= requestCount })
 }
 
-// flushPack is PublishPack, and returns how far that pack has scanned the log.
+// flushPack waits for the publication of a pack that has scanned the entries appended before the call.
 func (w *Writer) flushPack(ctx context.Context) (scannedOffset uint64, err error) {
 	w.mutex.Lock()
 	w.flushCount++

@@ -56,6 +56,8 @@ type Backend interface {
 
 	// Drain stops placement on this node and moves all its tenants to other nodes.
 	Drain(ctx context.Context) (adminapi.DrainResult, error)
+	// RemoveNode declares the machine of an unreachable node gone for good.
+	RemoveNode(ctx context.Context, node string) error
 	// AcceptLoss recovers the log of node from whatever copies remain.
 	AcceptLoss(ctx context.Context, node string, dryRun bool) (adminapi.AcceptLossResult, error)
 }

@@ -81,25 +81,39 @@ func (h *Handler) serveDrain(c *call) error {
 	})
 }
 
+func (h *Handler) serveRemoveNode(c *call) error {
+	var body adminapi.RemoveNodeRequest
+	if err := c.decodeBody(&body); err != nil {
+		return err
+	}
+	node := c.request.PathValue("node")
+	if body.Confirm != node {
+		return failure.Errorf(failure.InvalidRequest,
+			`this call declares a machine gone for good; if it will not return, send {"confirm": %.100q}`, node)
+	}
+	err := h.auditLog.runAudited(c, auditDetails{"node": node}, func() error {
+		return h.backend.RemoveNode(c.getContext(), node)
+	})
+	return c.writeResult(adminapi.RemoveNodeResult{Node: node}, err)
+}
+
 func (h *Handler) serveAcceptLoss(c *call) error {
 	var body adminapi.AcceptLossRequest
 	if err := c.decodeBody(&body); err != nil {
 		return err
 	}
-	node, err := h.findNode(c.getContext(), c.request.PathValue("node"))
+	node := c.request.PathValue("node") // It may be removed, and so in no listing.
 	switch {
-	case err != nil:
-		return err
 	case body.DryRun:
-		return c.writeResult(h.backend.AcceptLoss(c.getContext(), node.ID, true))
-	case body.Confirm != node.ID:
+		return c.writeResult(h.backend.AcceptLoss(c.getContext(), node, true))
+	case body.Confirm != node:
 		return failure.Errorf(failure.InvalidRequest,
-			`this call can discard acknowledged writes; send {"dry_run": true} to see what is at risk, or {"confirm": %q}`, node.ID)
+			`this call can discard acknowledged writes; send {"dry_run": true} to see what is at risk, or {"confirm": %.100q}`, node)
 	}
 	return h.runOperation(c, nil, func(ctx context.Context) (any, error) {
-		details := auditDetails{"node": node.ID}
+		details := auditDetails{"node": node}
 		err := h.auditLog.runAudited(c, details, func() (err error) {
-			details["result"], err = h.backend.AcceptLoss(ctx, node.ID, false)
+			details["result"], err = h.backend.AcceptLoss(ctx, node, false)
 			return err
 		})
 		return details["result"], err

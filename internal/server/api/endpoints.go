@@ -75,6 +75,7 @@ func (h *Handler) listEndpoints() []endpoint {
 		{pattern: "GET /v1/tenants", name: "list_tenants", query: []string{"cursor", "limit", "include_deleted", "prefix"}, serve: h.serveTenantList},
 		{pattern: "GET /v1/nodes", name: "list_nodes", query: []string{"cursor", "limit"}, serve: h.serveNodeList},
 		{pattern: "POST /v1/nodes/{node}/drain", name: "drain", serve: h.serveDrain},
+		{pattern: "POST /v1/nodes/{node}/remove", name: "remove_node", body: jsonBody, serve: h.serveRemoveNode},
 		{pattern: "POST /v1/nodes/{node}/accept-loss", name: "accept_loss", body: jsonBody, serve: h.serveAcceptLoss},
 		{pattern: "GET /v1/positions", name: "get_positions", serve: h.servePositions},
 		{pattern: "GET /v1/fleet", name: "get_fleet", query: []string{"local"}, serve: h.serveFleet},

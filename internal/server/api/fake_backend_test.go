@@ -124,6 +124,8 @@ func (n *fakeNode) Drain(ctx context.Context) (adminapi.DrainResult, error) {
 	return adminapi.DrainResult{Node: n.id}, n.cluster.runJob(ctx)
 }
 
+func (n *fakeNode) RemoveNode(context.Context, string) error { return nil }
+
 func (n *fakeNode) AcceptLoss(_ context.Context, node string, dryRun bool) (adminapi.AcceptLossResult, error) {
 	return adminapi.AcceptLossResult{Node: node, DryRun: dryRun}, nil
 }

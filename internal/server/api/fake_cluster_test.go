@@ -173,6 +173,7 @@ func buildSampleRequest(route endpoint, tenant, operationID string) (target, bod
 		"pipeline_v2": selectPipeline, "pipeline_v3": selectPipeline, "cursor_v3": `{"batch":{"steps":[]}}`,
 		"fork": `{"name":"sample-fork"}`, "move": `{"node":"node-1"}`, "create_token": `{"access":"owner"}`,
 		"revoke_tokens": `{"all":true}`, "update_settings": `{"retention":"1h"}`, "accept_loss": `{"confirm":"node-1"}`,
+		"remove_node": `{"confirm":"node-1"}`,
 	}
 	return strings.NewReplacer("{name}", tenant, "{node}", "node-1", "{id}", operationID).Replace(route.pattern), bodies[route.name]
 }

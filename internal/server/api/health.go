@@ -15,6 +15,9 @@ type healthResponse struct {
 
 func (h *Handler) getHealth(c *call) healthResponse {
 	health := h.backend.Health(c.getContext())
+	if len(health.WaitingTenants) > 0 && (h.authenticateCall(c) != nil || !c.identity.Admin) {
+		health.WaitingTenants = nil
+	}
 	switch {
 	case !health.Ready:
 		return healthResponse{"not_ready", health}

@@ -177,6 +177,15 @@ paths:
         "200": {description: Drained., content: {application/json: {schema: {$ref: "#/components/schemas/DrainResult"}}}}
         "202": *operation
         default: *error
+  /v1/nodes/{node}/remove:
+    parameters: *node
+    post:
+      operationId: remove_node
+      summary: Declare the machine of an unreachable node gone for good. Recoveries take its disk for empty, and listings omit it.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RemoveNodeRequest"}}}}
+      responses:
+        "200": {description: Removed., content: {application/json: {schema: {$ref: "#/components/schemas/RemoveNodeResult"}}}}
+        default: *error
   /v1/nodes/{node}/accept-loss:
     parameters: *node
     post:
@@ -446,7 +455,13 @@ components:
       properties: {nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}, next_cursor: *string}
     Health:
       type: object
-      properties: {ready: *boolean, store_available: *boolean, problems: &strings {type: array, items: *string}}
+      properties:
+        ready: *boolean
+        store_available: *boolean
+        problems: &strings {type: array, items: *string}
+        waiting_tenants: {type: array, items: *string, description: The tenants of the logs that the node cannot recover. Needs the admin token.}
+    RemoveNodeRequest: {type: object, required: [confirm], properties: {confirm: {type: string, description: The node id.}}}
+    RemoveNodeResult: {type: object, properties: {node: *string}}
     DrainResult: {type: object, properties: {node: *string, moved_count: *integer}}
     AcceptLossRequest:
       type: object

@@ -65,6 +65,12 @@ func (c *Client) DrainNode(ctx context.Context, node string) (adminapi.DrainResu
 	return Call[adminapi.DrainResult](ctx, c, http.MethodPost, "/v1/nodes/"+url.PathEscape(node)+"/drain", nil)
 }
 
+// RemoveNode declares the machine of an unreachable node gone for good.
+func (c *Client) RemoveNode(ctx context.Context, node string) (adminapi.RemoveNodeResult, error) {
+	path := "/v1/nodes/" + url.PathEscape(node) + "/remove"
+	return Call[adminapi.RemoveNodeResult](ctx, c, http.MethodPost, path, adminapi.RemoveNodeRequest{Confirm: node})
+}
+
 // AcceptLoss recovers the log of node from fewer than two copies.
 func (c *Client) AcceptLoss(ctx context.Context, node string, request adminapi.AcceptLossRequest) (adminapi.AcceptLossResult, error) {
 	return Call[adminapi.AcceptLossResult](ctx, c, http.MethodPost, "/v1/nodes/"+url.PathEscape(node)+"/accept-loss", request)

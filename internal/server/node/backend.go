@@ -184,5 +184,8 @@ func (b backend) Drain(ctx context.Context) (adminapi.DrainResult, error) {
 		return adminapi.DrainResult{}, err
 	}
 	movedCount, err := manager.Drain(ctx)
+	if err == nil {
+		b.replication.LeaveMemberSets(ctx)
+	}
 	return adminapi.DrainResult{Node: b.config.NodeID, MovedCount: movedCount}, err
 }

@@ -62,6 +62,7 @@ type node struct {
 	router       *cluster.Router
 	failover     *cluster.Failover
 	replication  *replication.Service
+	blockedLogs  *blockedLogs
 	storeCheck   storeCheck
 
 	current atomic.Pointer[incarnation]
@@ -158,6 +159,7 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	}), self)
 	n.membership.OnPeerTime = n.clock.ObservePeer
 	n.upgrade.Membership = n.membership
+	n.blockedLogs = newBlockedLogs(lifetime, n.store)
 	n.router = cluster.NewRouter(n.membership, settings.FailoverTimeout)
 	n.failover = &cluster.Failover{
 		Membership:      n.membership,
@@ -188,6 +190,8 @@ func (n *node) newReplication(lifetime context.Context) (*replication.Service, e
 		Dial:                 n.membership.Dial,
 		Candidates:           func() []string { return n.membership.ListReplicaCandidates(lifetime) },
 		FindMisplacedReplica: n.membership.FindMisplacedReplica,
+		IsRemoved:            n.isRemoved,
+		OnNoQuorum:           n.blockedLogs.addReport,
 		OnSealed: func(id chain.StreamID, epoch uint64) {
 			if n.storeGate.waitUntilOpen(lifetime) == nil {
 				n.failover.HandleSeal(lifetime, id, epoch)
@@ -231,6 +235,9 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	}()
 	defer context.AfterFunc(ctx, func() {
 		slog.Info("node is stopping")
+		if n.storeGate.isOpen() {
+			n.replication.LeaveMemberSets(serving)
+		}
 		drainCtx, cancel := context.WithTimeout(serving, requestDrainTimeout)
 		defer cancel()
 		_ = server.Shutdown(drainCtx) // Stopping the incarnation interrupts the remaining requests.

@@ -77,12 +77,12 @@ func (n *node) openNextEpoch(ctx context.Context) (*stream.Writer, error) {
 		case index.State == pack.StateAbandoned:
 			_, err = n.membership.Register(ctx, func(record *cluster.Record) { record.StreamNumber = id.Number + 1 })
 		default:
-			_, err = n.replication.Recover(ctx, id, false)
+			var report replication.Report
+			if report, err = n.replication.Recover(ctx, id, false); errors.Is(err, replication.ErrNoQuorum) {
+				err = fmt.Errorf("%w; %s", err, describeRemedy(report))
+			}
 		}
-		if errors.Is(err, replication.ErrNoQuorum) {
-			err = fmt.Errorf("%w; start the unreachable nodes, a lost one on an empty disk; "+
-				"if that is impossible or not enough, run: bilberry node accept-loss %s --dry-run", err, id.Node)
-		} else if failure.IsDamage(err) {
+		if failure.IsDamage(err) {
 			err = fmt.Errorf("%w; if the object cannot be put back, run: bilberry node accept-loss %s --dry-run", err, id.Node)
 		}
 		if err != nil {

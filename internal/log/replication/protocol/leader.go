@@ -34,6 +34,9 @@ type peer struct {
 	caughtUp   bool
 	lagTicks   int // Ticks since the peer reached a target.
 	stallTicks int // Ticks since the peer reached a target or proven grew.
+
+	isLeaving    bool
+	leavingTicks int // Ticks since this incarnation set FlagLeaving.
 }
 
 // Leader is the owner's side of one log. It decides which offset is durable.
@@ -175,6 +178,7 @@ func (l *Leader) ReceiveStatus(status Message) {
 		p.next, p.rewindRound = status.Offset, l.round
 	}
 	p.answeredRound = max(p.answeredRound, status.Round)
+	p.isLeaving = p.isLeaving || status.Has(FlagLeaving)
 	if status.Has(FlagPresent) {
 		p.recordSynced(status.Synced, l.end)
 	}
@@ -198,6 +202,7 @@ func (l *Leader) ReceiveStateRequest(request Message) Message {
 	}
 	alive := !l.stopped && l.unconfirmedTicks < 2*SuspectTicks
 	reply := request.NewReply(KindState, FlagPresent|FlagVerified|FlagFenced.When(l.stopped)|FlagAlive.When(alive))
+	reply.Flags |= FlagReleased.When(l.isReleased(request.From))
 	reply.Incarnation, reply.Start, reply.Synced, reply.Proofs = l.options.Request, l.released, l.synced, l.ListProofs()
 	return reply
 }

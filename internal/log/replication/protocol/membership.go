@@ -38,6 +38,9 @@ func (l *Leader) Tick() {
 	for _, p := range l.peers {
 		p.lagTicks++
 		p.stallTicks++
+		if p.isLeaving {
+			p.leavingTicks++
+		}
 	}
 	l.StartRound()
 }
@@ -73,24 +76,28 @@ func (l *Leader) isLaggingMember(p *peer) bool { return !l.isLearner(p) && p.lag
 
 func (l *Leader) isStalledMember(p *peer) bool { return !l.isLearner(p) && p.stallTicks >= removeTicks }
 
-// canRemoveMember reports whether a stalled member would leave a healthy one behind.
+func (l *Leader) isRemovableMember(p *peer) bool {
+	return l.isStalledMember(p) || l.isReleasableMember(p)
+}
+
+// canRemoveMember reports whether a removable member would leave a healthy one behind.
 func (l *Leader) canRemoveMember() bool {
-	return slices.ContainsFunc(l.peers, l.isStalledMember) && slices.ContainsFunc(l.peers, l.isHealthyMember)
+	return slices.ContainsFunc(l.peers, l.isRemovableMember) && slices.ContainsFunc(l.peers, l.isHealthyMember)
 }
 
 // SetMisplacedMember makes node, unless it is "", the subject of a replacement, as if it lagged.
 func (l *Leader) SetMisplacedMember(node string) { l.misplacedMember = node }
 
 func (l *Leader) isRetainedMember(p *peer) bool {
-	return l.isHealthyMember(p) && p.node != l.misplacedMember
+	return l.isHealthyMember(p) && !p.isLeaving && p.node != l.misplacedMember
 }
 
 func (l *Leader) isMisplacedMember(p *peer) bool {
-	return l.isHealthyMember(p) && p.node == l.misplacedMember
+	return l.isHealthyMember(p) && !p.isLeaving && p.node == l.misplacedMember
 }
 
 func (l *Leader) isReadyLearner(p *peer) bool {
-	return l.isLearner(p) && p.validated && p.caughtUp && p.lagTicks < SuspectTicks
+	return l.isLearner(p) && p.validated && p.caughtUp && p.lagTicks < SuspectTicks && l.isAcceptableLearner(p)
 }
 
 func (l *Leader) countVacancies() int {
@@ -106,7 +113,7 @@ func (l *Leader) addPeer(node string) {
 func (l *Leader) NeedsCandidates() bool { return l.proposal == nil && l.countVacancies() > 0 }
 
 // UpdateLearners keeps one learner per missing or lagging member. candidates
-// lists preferred nodes first. A stalled learner is exchanged for a spare.
+// lists preferred nodes first. A stalled or leaving learner is exchanged for a spare.
 func (l *Leader) UpdateLearners(candidates []string) {
 	if l.proposal != nil {
 		return
@@ -121,7 +128,7 @@ func (l *Leader) UpdateLearners(candidates []string) {
 			return false
 		}
 		stalled := p.stallTicks >= replaceTicks || p.incarnation == 0 && p.stallTicks >= replyTicks
-		if stalled && spareCount > 0 {
+		if (stalled || p.leavingTicks >= replyTicks) && spareCount > 0 {
 			spareCount--
 			l.droppedAt[p.node] = l.tickCount
 			return true
@@ -146,6 +153,9 @@ func (l *Leader) SelectInitialMembers() ([]string, bool) {
 		return nil, false
 	}
 	l.validatePeers(l.round)
+	if staying := l.selectNodes(func(p *peer) bool { return p.present && !p.isLeaving }); len(staying) > 0 {
+		return staying, true
+	}
 	return nodes, true
 }
 
@@ -168,7 +178,7 @@ func (l *Leader) selectReplacement() []string {
 		return nil
 	}
 	nodes := slices.Concat(l.selectNodes(l.isRetainedMember), learners,
-		l.selectNodes(l.isMisplacedMember), l.selectNodes(l.isLaggingMember))
+		l.selectNodes(l.isMisplacedMember), l.selectNodes(l.isLeavingMember), l.selectNodes(l.isLaggingMember))
 	return nodes[:min(len(nodes), l.options.ReplicaCount)]
 }
 
@@ -214,7 +224,7 @@ func (l *Leader) CompleteIndexRead(round uint64, state EpochState) {
 		// A removal starts only after the store has answered. While its write is
 		// pending, the member cannot acknowledge alone even if it returns.
 		if l.proposal == nil && l.canRemoveMember() {
-			l.proposeMembers(l.selectNodes(func(p *peer) bool { return !l.isLearner(p) && !l.isStalledMember(p) }))
+			l.proposeMembers(l.selectNodes(func(p *peer) bool { return !l.isLearner(p) && !l.isRemovableMember(p) }))
 		}
 	} else if state > EpochOpen {
 		l.Stop()

@@ -48,6 +48,8 @@ const (
 	FlagGap                        // The Offset of a KindAppend was above the copy's end.
 	FlagVerified                   // The copy cannot have been rolled back without its Proofs showing it.
 	FlagAlive                      // The sender is the working leader, or recently received a message from it.
+	FlagLeaving                    // The sender of a KindStatus asks not to be a member.
+	FlagReleased                   // The leader states in a KindState that its receiver may stop.
 )
 
 // When returns f if condition is true, and no flags otherwise.

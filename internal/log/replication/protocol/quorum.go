@@ -1,5 +1,7 @@
 package protocol
 
+import "slices"
+
 // Condition says whether a copy counts toward a recovery quorum.
 type Condition string
 
@@ -8,7 +10,8 @@ const (
 	ConditionIntact      Condition = "intact"
 	ConditionUnreachable Condition = "unreachable"
 	ConditionEmpty       Condition = "empty"
-	ConditionBehind      Condition = "behind" // Rolled back, damaged, or still being backfilled.
+	ConditionRemoved     Condition = "removed" // Unreachable, and in LogRecord.RemovedNodes.
+	ConditionBehind      Condition = "behind"  // Rolled back, damaged, or still being backfilled.
 )
 
 // LogRecord is what the store records about a log.
@@ -18,6 +21,8 @@ type LogRecord struct {
 	// ResumeOffset is the end of the frames that the store holds.
 	ResumeOffset uint64
 	Proofs       Proofs
+	// RemovedNodes are gone for good, so their silence counts as the reply of an empty disk.
+	RemovedNodes []string
 }
 
 // ListNodes returns the owner, then the members.
@@ -60,6 +65,8 @@ func Assess(record LogRecord, states map[string]Message) Assessment {
 		state, replied := states[node]
 		report := CopyReport{Node: node, Condition: ConditionIntact, ProvenOffset: proofs.FindOffset(node)}
 		switch {
+		case !replied && slices.Contains(record.RemovedNodes, node):
+			report.Condition = ConditionRemoved
 		case !replied:
 			report.Condition = ConditionUnreachable
 		case !state.Has(FlagPresent):

@@ -103,6 +103,9 @@ func (s *simulation) waitForProgress() bool {
 	if s.scenario.lostNode != nil {
 		liveReplicaCount--
 	}
+	if s.leavingNode != "" && s.findNode(s.leavingNode) != s.scenario.lostNode {
+		liveReplicaCount = max(1, liveReplicaCount-1)
+	}
 	return s.runUntil(s.now+livenessTimeout, func() bool {
 		if s.scenario.lostNode == s.findNode(ownerName) {
 			return s.index.state == protocol.EpochSealed

@@ -43,7 +43,13 @@ type Result struct {
 	ReplacedMachines int
 }
 
+// leavingStartTime lets the leaving node become a member first.
+const leavingStartTime = 3 * suspectTimeout
+
 type simulation struct {
+	// leavingNode, unless it is "", asks not to be a member.
+	leavingNode string
+
 	random *rand.Rand
 	defect Defect
 	now    int
@@ -68,6 +74,9 @@ func Run(seed uint64, defect Defect) (Result, error) {
 		blockedUntil: map[[2]string]int{}, acknowledged: map[uint64]uint64{}, seals: map[uint64]seal{},
 	}
 	s.drawScenario()
+	if seed%4 == 0 && s.scenario.kind != oneFaultyReplica {
+		s.leavingNode = s.nodes[2].name
+	}
 	for _, n := range s.nodes {
 		n.startProcess()
 	}
@@ -112,6 +121,9 @@ func (s *simulation) findNode(name string) *node { return s.nodes[name[1]-'0'] }
 // sendMessages delivers each message zero, one or two times, in any order, to whichever process then runs on its node.
 func (s *simulation) sendMessages(messages ...protocol.Message) {
 	for _, message := range messages {
+		if message.From == s.leavingNode && s.now >= leavingStartTime {
+			message.Flags |= protocol.FlagLeaving
+		}
 		deliveryCount := 1
 		if !s.healed && s.drawChance(s.scenario.lossPercent) {
 			deliveryCount = 2 * s.random.IntN(2)

@@ -1,0 +1,77 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/peer"
+)
+
+// reloadRecordMethod tells a node that the stored record of the named node has changed.
+const reloadRecordMethod peer.Method[string, Record] = "reload_record"
+
+// RemoveNode records that the machine of node is gone for good. The node's next registration ends that.
+func (m *Membership) RemoveNode(ctx context.Context, node string) error {
+	record, err := m.FindNode(ctx, node)
+	if err != nil {
+		return err
+	}
+	m.storeRecord(record)
+	if err := m.checkUnreachable(ctx, record); err != nil {
+		return err
+	}
+	removed := record
+	removed.Removed = true
+	if removed, err = writeRecord(ctx, m.store, removed, func(stored Record) error {
+		if stored != record && !stored.Removed {
+			return failure.Errorf(failure.Conflict, "node %s has just changed its registration, so it is running", node)
+		}
+		return nil
+	}); err != nil {
+		return fmt.Errorf("record the removal of node %s: %w", node, err)
+	}
+	m.storeRecord(removed)
+	slog.Warn("an operator has declared a node gone", "removed_node", node)
+	m.announceRecordChange(ctx, node)
+	return nil
+}
+
+func (m *Membership) checkUnreachable(ctx context.Context, record Record) error {
+	_, err := m.sendProbe(ctx, record.Node, watchProbeTimeout)
+	if err == nil || record.Node == m.nodeID {
+		return failure.Errorf(failure.Conflict,
+			"node %s answers at %s; only an unreachable node can be removed, so drain and stop it first",
+			record.Node, record.URL)
+	}
+	return ctx.Err()
+}
+
+// announceRecordChange may miss nodes. They read the record again after their next failed probe of node.
+func (m *Membership) announceRecordChange(ctx context.Context, node string) {
+	var group errgroup.Group
+	group.SetLimit(readConcurrency)
+	for _, other := range m.getRing()[1:] {
+		if !m.getMember(other).record.Removed {
+			group.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+				defer cancel()
+				_, err := Call(ctx, m, other, reloadRecordMethod, node)
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil && !errors.Is(err, context.Canceled) {
+		slog.Debug("a node has not heard of a removal", "removed_node", node, "error", err)
+	}
+}
+
+// IsRemoved reports whether the store holds the removal of node now.
+func (m *Membership) IsRemoved(ctx context.Context, node string) bool {
+	record, err := m.reloadRecord(ctx, node)
+	return err == nil && record.Removed
+}
