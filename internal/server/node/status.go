@@ -53,6 +53,7 @@ func (b backend) Health(ctx context.Context) adminapi.Health {
 		health.Problems = append(health.Problems,
 			fmt.Sprintf("%d copies in quarantine/, retired/ or salvaged/ of data_dir hold commits that no backup has", count))
 	}
+	b.blockedLogs.addProblems(&health)
 	current := b.current.Load()
 	if current == nil {
 		health.Problems = append(health.Problems, *b.startupProblem.Load())
