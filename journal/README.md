@@ -27,6 +27,8 @@ Reviews and runs: [Review of imports, configuration, SQL replies and store error
 ## Log and streams
 
 - [Log replication protocol](replication.md)
+- [A stream index that the store rolls back](index-rollback.md)
+- [Leaving replica sets, and removing a node](planned-stops.md)
 - [A late log copy, damaged frames, and commits beyond a seal](late-log-copy.md)
 - [Telling a busy owner from a failed one](busy-owners.md)
 - [One index per stream](stream-index.md)

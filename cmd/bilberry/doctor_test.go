@@ -15,3 +15,9 @@ func TestDoctorFailsIfEveryNodeIsDraining(t *testing.T) {
 	node.Draining = true
 	assert.False(t, checkNodeHealth([]adminapi.FleetNode{node}).OK)
 }
+
+func TestDoctorNamesEachWaitingTenantOnce(t *testing.T) {
+	nodes := make([]adminapi.FleetNode, 2)
+	nodes[0].Health.WaitingTenants, nodes[1].Health.WaitingTenants = []string{"shop"}, []string{"blog", "shop"}
+	assert.Regexp(t, "\nwaiting tenants: blog, shop$", checkNodeHealth(nodes).Detail)
+}
