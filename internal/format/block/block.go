@@ -37,14 +37,15 @@ const (
 	Directory
 	Pages
 	ChunkList
+	PageIndex
 )
 
 // String returns the name of k.
 func (k Kind) String() string {
-	if k < History || k > ChunkList {
+	if k < History || k > PageIndex {
 		return fmt.Sprintf("kind_%d", uint8(k))
 	}
-	return [...]string{"history", "merged", "directory", "pages", "chunk_list"}[k-History]
+	return [...]string{"history", "merged", "directory", "pages", "chunk_list", "page_index"}[k-History]
 }
 
 // MarshalText implements encoding.TextMarshaler.

@@ -17,6 +17,8 @@ const blockSize = 128 << 10
 // chunkEncoder reads and compresses chunks. It reuses its buffers.
 type chunkEncoder struct {
 	pages, decoded, chunk []byte
+	// blocks describes the latest chunk, in memory that is not reused.
+	blocks []blockEntry
 }
 
 // encodeChunk returns the chunk of pageCount pages from firstPage, valid until
@@ -25,7 +27,7 @@ func (e *chunkEncoder) encodeChunk(ctx context.Context, u *upload, firstPage, pa
 	pageSize := u.source.PageSize()
 	chunkSize := int(pageCount) * pageSize
 	e.pages = slices.Grow(e.pages[:0], min(chunkSize, blockSize))
-	e.chunk = e.chunk[:0]
+	e.chunk, e.blocks = e.chunk[:0], nil
 	var checksum chain.Checksum
 	for offset := 0; offset < chunkSize; offset += blockSize {
 		pages, page := e.pages[:min(blockSize, chunkSize-offset)], firstPage+uint32(offset/pageSize)
@@ -35,10 +37,13 @@ func (e *chunkEncoder) encodeChunk(ctx context.Context, u *upload, firstPage, pa
 			}
 			lastPage := uint64(page) + uint64(len(pages)/pageSize) - 1
 			header := block.Header{Kind: block.Pages, Tenant: u.tenant, First: uint64(page), Last: lastPage}
+			start := len(e.chunk)
 			if err := e.appendBlock(header, pages); err != nil {
 				return err
 			}
-			checksum = checksum.Add(chain.SumPages(page, e.decoded, pageSize))
+			pageSum := chain.SumPages(page, e.decoded, pageSize)
+			entry := blockEntry{pageSum: pageSum.Lo, offset: uint32(start), size: uint32(len(e.chunk) - start)}
+			checksum, e.blocks = checksum.Add(pageSum), append(e.blocks, entry)
 			return nil
 		})
 		if err != nil {

@@ -20,6 +20,8 @@ type confirmedChunk struct {
 	object chain.ObjectRef
 	// pageSum is the chunk's share of the database checksum.
 	pageSum chain.Checksum
+	// blocks is not recorded in the progress file.
+	blocks []blockEntry
 }
 
 // progressFile is an append-only local record of confirmed chunks. Losing it

@@ -137,11 +137,15 @@ func (u *upload) storeChunk(ctx context.Context, encoder *chunkEncoder, index in
 	totalPageCount, pageSize := u.source.Position().PageCount, int64(u.source.PageSize())
 	firstPage := uint32(index)*u.chunkPageCount + 1
 	pageCount := min(u.chunkPageCount, totalPageCount-firstPage+1)
-	isStored, err := u.isObjectStored(ctx, u.chunks[index].object)
+	stored, err := u.readRecordedObject(ctx, u.chunks[index].object)
 	if err != nil {
 		return err
 	}
-	if !isStored {
+	if stored != nil {
+		if u.chunks[index].blocks, _, err = splitChunk(stored, u.tenant, firstPage, pageCount, int(pageSize)); err != nil {
+			return err
+		}
+	} else {
 		data, pageSum, err := encoder.encodeChunk(ctx, u, firstPage, pageCount)
 		if err != nil {
 			return err
@@ -150,25 +154,25 @@ func (u *upload) storeChunk(ctx context.Context, encoder *chunkEncoder, index in
 		if err != nil {
 			return err
 		}
-		u.chunks[index] = confirmedChunk{index: index, object: object, pageSum: pageSum}
+		u.chunks[index] = confirmedChunk{index: index, object: object, pageSum: pageSum, blocks: encoder.blocks}
 		u.progress.recordChunk(u.chunks[index])
 	}
 	progress.Report(ctx, "snapshot", u.completedBytes.Add(int64(pageCount)*pageSize), int64(totalPageCount)*pageSize)
 	return nil
 }
 
-// isObjectStored reports whether an object from the progress file is still intact. It may have been collected
+// readRecordedObject returns nil unless an object from the progress file is still intact. It may have been collected
 // or damaged since an earlier process recorded it, and the snapshot's commit removes the local view.
-func (u *upload) isObjectStored(ctx context.Context, object chain.ObjectRef) (bool, error) {
+func (u *upload) readRecordedObject(ctx context.Context, object chain.ObjectRef) ([]byte, error) {
 	if object.Key == "" {
-		return false, nil
+		return nil, nil
 	}
-	return retryRequest(ctx, object.Key, func() (bool, error) {
-		_, err := objectstore.GetVerified(ctx, u.store, object)
+	return retryRequest(ctx, object.Key, func() ([]byte, error) {
+		data, err := objectstore.GetVerified(ctx, u.store, object)
 		if failure.IsDamage(err) {
-			return false, nil
+			return nil, nil
 		}
-		return err == nil, err
+		return data, err
 	})
 }
 
@@ -197,7 +201,9 @@ func (u *upload) finishSnapshot(ctx context.Context) (manifest.Snapshot, error) 
 		return manifest.Snapshot{}, fmt.Errorf("%w: pages at txid %d sum to %s, expected %s", ErrSourceDamaged, position.Txid, pageSum, position.Checksum)
 	}
 	if len(snapshot.Chunks) > maxInlineChunkCount {
-		list, err := u.putObject(ctx, "list", encodeChunkList(u.tenant, position.PageCount, snapshot.Chunks))
+		// Earlier releases read only the first block of this object.
+		data := encodeChunkList(u.tenant, position.PageCount, snapshot.Chunks)
+		list, err := u.putObject(ctx, indexedListName, appendIndex(data, u.tenant, listTopPages(ctx, u.source), u.chunks))
 		if err != nil {
 			return manifest.Snapshot{}, err
 		}
