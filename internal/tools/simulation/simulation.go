@@ -1,5 +1,5 @@
 // Package simulation runs whole nodes under simulated time, with a seeded mix of every operation
-// and every fault, and checks the promises. docs/simulation.md describes it.
+// and every fault, and checks the promises. docs/testing.md describes it.
 package simulation
 
 import (
@@ -19,6 +19,7 @@ import (
 	"bilberry.dev/bilberry/internal/tools/simulation/history"
 	"bilberry.dev/bilberry/internal/tools/simulation/judge"
 	"bilberry.dev/bilberry/internal/tools/simulation/lastcopy"
+	"bilberry.dev/bilberry/internal/tools/simulation/replay"
 	"bilberry.dev/bilberry/internal/tools/simulation/trace"
 )
 
@@ -106,6 +107,7 @@ func Run(ctx context.Context, seed uint64, output io.Writer) Result {
 	if stacks := listOtherGoroutines(); len(stacks) > 0 {
 		r.recorder.reportViolation("goroutine_leak", "%d goroutines remain:\n%s", len(stacks), strings.Join(stacks, "\n\n"))
 	}
+	events.Printf("plan", "end after %d scheduling decisions", replay.CountDecisions())
 	return r.recorder.getResult()
 }
 

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/cryptotest"
 	"testing/synctest"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"bilberry.dev/bilberry/internal/tools/simulation"
 	"bilberry.dev/bilberry/internal/tools/simulation/campaign"
 	"bilberry.dev/bilberry/internal/tools/simulation/history"
+	"bilberry.dev/bilberry/internal/tools/simulation/replay"
 	"bilberry.dev/bilberry/internal/tools/simulation/trace"
 )
 
@@ -35,6 +37,7 @@ var (
 	traceDirectory = flag.String("traces", filepath.Join(os.TempDir(), "bilberry-simulation"),
 		"the directory for the traces of failing seeds")
 	singleSeed = flag.Uint64("seed", 0, "the seed of TestOneSeed")
+	variant    = flag.Uint64("variant", 0, "selects another order of goroutines and other ids for the same seeds")
 )
 
 // getDefaultSeedCount allows for the race detector, which multiplies the cost of a seed.
@@ -46,20 +49,21 @@ func getDefaultSeedCount() int {
 	return 200
 }
 
+func newSeedCommand(ctx context.Context, seed uint64) *exec.Cmd {
+	command := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestOneSeed$", fmt.Sprintf("-seed=%d", seed),
+		fmt.Sprintf("-variant=%d", *variant))
+	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
+	return command
+}
+
 func TestSeeds(t *testing.T) {
 	if *singleSeed != 0 {
 		t.Skip("-seed selects TestOneSeed")
 	}
-	executable, err := os.Executable()
-	require.NoError(t, err)
 	summary, err := campaign.Run(t.Context(), campaign.Options{
 		FirstSeed: *firstSeed, SeedCount: *seedCount, Concurrency: *concurrency, Timeout: *seedTimeout,
 		TraceDirectory: *traceDirectory,
-		NewCommand: func(ctx context.Context, seed uint64) *exec.Cmd {
-			command := exec.CommandContext(ctx, executable, "-test.run=^TestOneSeed$", fmt.Sprintf("-seed=%d", seed))
-			command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
-			return command
-		},
+		NewCommand:     newSeedCommand,
 		OnFailure: func(failure campaign.Failure) {
 			for _, violation := range slices.CompactFunc(failure.Violations, func(a, b history.Violation) bool {
 				return a.Kind == b.Kind
@@ -86,7 +90,10 @@ func TestOneSeed(t *testing.T) {
 	}
 	t.Setenv("GODEBUG", trace.Setting)
 	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	scheduleSeed := *singleSeed ^ (*variant << 40)
+	cryptotest.SetGlobalRandom(t, scheduleSeed)
 	synctest.Test(t, func(t *testing.T) {
+		replay.Start(scheduleSeed)
 		result := simulation.Run(t.Context(), *singleSeed, os.Stdout)
 		require.NoError(t, campaign.WriteResult(os.Stdout, result))
 		assert.Zero(t, len(result.Violations), "the number of violations")
