@@ -33,10 +33,14 @@ func skipWithoutJavaScript(t *testing.T) {
 	}
 }
 
-func runScript(t *testing.T, target endpoint, fileName string) {
+func newScriptCommand(t *testing.T, target endpoint, fileName string) *exec.Cmd {
 	command := exec.CommandContext(t.Context(), "node", fileName)
 	command.Dir = "js"
 	command.Env = append(os.Environ(), "DATABASE_URL="+target.url, "WRITE_TOKEN="+target.writeToken, "READ_TOKEN="+target.readToken)
-	output, err := command.CombinedOutput()
+	return command
+}
+
+func runScript(t *testing.T, target endpoint, fileName string) {
+	output, err := newScriptCommand(t, target, fileName).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }

@@ -77,12 +77,15 @@ func NewHandler(options Options) *Handler {
 		backend:       options.Backend,
 		mux:           http.NewServeMux(),
 		authenticator: auth.NewAuthenticator(settings.AdminToken, settings.ClusterSecret, settings.TokenKeys, options.Clock),
-		sqlServer:     hrana.NewServer(hrana.Options{Memory: options.Resources.Memory}),
 		limits:        newLimits(settings, options.Resources, options.Scheduler),
 		operations:    newOperationTable(settings.NodeID),
 		auditLog:      auditLog{files: vfs.OrOS(options.FS), path: filepath.Join(settings.DataDir, "audit.log"), node: settings.NodeID},
 		routeTimeout:  defaultRouteTimeout,
 	}
+	h.sqlServer = hrana.NewServer(hrana.Options{
+		NodeID: settings.NodeID, RedeemAtIssuer: h.redeemBatonAtIssuer, Memory: options.Resources.Memory,
+		UnusedBatons: takeUnusedBatons(vfs.OrOS(options.FS), settings.DataDir),
+	})
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.forwarder = cluster.Forwarder{
 		Membership:     options.Membership,
@@ -99,12 +102,15 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 // HandlePeers makes server answer the calls that the Handlers of other nodes make.
-func (h *Handler) HandlePeers(server *peer.Server) { forkMethod.Handle(server, h.forkForPeer) }
+func (h *Handler) HandlePeers(server *peer.Server) {
+	forkMethod.Handle(server, h.forkForPeer)
+	redeemBatonMethod.Handle(server, h.redeemBatonForPeer)
+}
 
 // Close closes the open SQL streams, cancels the running operations and waits for them.
 func (h *Handler) Close() {
 	h.endLifetime()
-	h.sqlServer.Close()
+	saveUnusedBatons(vfs.OrOS(h.options.FS), h.options.Config.DataDir, h.sqlServer.Close())
 	h.operations.awaitOperations()
 }
 

@@ -1,105 +1,80 @@
 package hrana
 
 import (
-	"crypto/hmac"
-	"crypto/rand"
-	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
-	"fmt"
 	"strconv"
-	"sync"
-	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/zeebo/xxh3"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 )
 
+// BatonID identifies a baton. It is the id of the issuing process, followed by a random secret.
+type BatonID [processIDBytes + 16]byte
+
 const (
-	serialBytes    = 8
-	signatureBytes = 16
-	// inTransactionBit is set in the serial of a stream with an open transaction. A node that cannot verify the
-	// signature still reads it, but only to choose an error code.
-	inTransactionBit = 1 << 63
-	// maxExpiredSerials bounds the record of expired batons. A forgotten one counts as used.
-	maxExpiredSerials = 1 << 16
+	processIDBytes = 8
+	checksumBytes  = 8
 )
 
-// streamTable holds the streams that are between requests.
-//
-// A baton is a serial number and its HMAC, which also covers the tenant and
-// the access level. Resuming a stream removes its entry, so a baton works once.
-type streamTable struct {
-	timeout time.Duration
-	key     []byte
-	// expiredSerials holds the batons that are known to have expired without being used.
-	expiredSerials *lru.Cache[uint64, struct{}]
+// streamKind is what a stream holds between two requests. It is the first byte of a baton.
+type streamKind byte
 
-	mutex      sync.Mutex
-	lastSerial uint64
-	streams    map[uint64]*stream // nil once closed
+const (
+	// streamAttached has state that only its session can hold, such as a temporary table or stored SQL.
+	streamAttached streamKind = 0
+	// streamFailed has lost such state, or a transaction.
+	streamFailed streamKind = 0x20
+	// streamPortable has all its state in the baton, so it survives idling, a move and a restart.
+	streamPortable      streamKind = 0x40
+	streamInTransaction streamKind = 0x80
+)
+
+// baton continues a stream, once. It is not signed: id is secret, and the rest affects only the client's own stream.
+type baton struct {
+	kind streamKind
+	id   BatonID
+	// issuer is a node id, and state that of the session. Only streamPortable has them.
+	issuer string
+	state  []byte
 }
 
-func newStreamTable(timeout time.Duration) *streamTable {
-	expiredSerials, _ := lru.New[uint64, struct{}](maxExpiredSerials) // fails only for a size below 1
-	return &streamTable{
-		timeout: timeout, key: []byte(rand.Text()), expiredSerials: expiredSerials, streams: map[uint64]*stream{},
+func (b baton) encode(scope streamScope) string {
+	data := append(append(make([]byte, 0, 128), byte(b.kind)), b.id[:]...)
+	if b.kind == streamPortable {
+		data = append(append(chain.AppendUvarints(data, uint64(len(b.issuer))), b.issuer...), b.state...)
 	}
+	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(data, computeBatonChecksum(data, scope)))
 }
 
-func (t *streamTable) signSerial(serial uint64, target Target) []byte {
-	baton := binary.BigEndian.AppendUint64(make([]byte, 0, serialBytes+sha256.Size), serial)
-	signer := hmac.New(sha256.New, t.key)
-	signer.Write(strconv.AppendBool(append(baton, target.Tenant[:]...), target.ReadOnly))
-	return signer.Sum(baton)[:serialBytes+signatureBytes]
+func computeBatonChecksum(data []byte, scope streamScope) uint64 {
+	return xxh3.HashSeed(data, xxh3.Hash(strconv.AppendBool(scope.tenant[:], scope.isReadOnly)))
 }
 
-// suspendStream keeps suspended until its timeout and returns the baton that resumes it.
-func (t *streamTable) suspendStream(suspended *stream, target Target) string {
-	inTransaction := !suspended.session.IsAutocommit()
-	t.mutex.Lock()
-	t.lastSerial++
-	serial, isClosed := t.lastSerial, t.streams == nil
-	if inTransaction {
-		serial |= inTransactionBit
-	}
-	if !isClosed {
-		t.streams[serial] = suspended
-		suspended.expiry = time.AfterFunc(t.timeout, func() {
-			if expired := t.takeStream(serial, true); expired != nil {
-				expired.close()
-			}
-		})
-	}
-	t.mutex.Unlock()
-	if isClosed {
-		suspended.close()
-	}
-	return base64.RawURLEncoding.EncodeToString(t.signSerial(serial, target))
-}
+var errMalformedBaton = newProtocolError(codeStreamExpired, "the baton is malformed; open a new stream")
 
-// resumeStream takes the stream of body's baton.
-func (t *streamTable) resumeStream(body *requestBody, target Target) (*stream, error) {
-	decoded, err := base64.RawURLEncoding.DecodeString(body.baton)
-	if err != nil || len(decoded) < serialBytes+signatureBytes {
-		return nil, newProtocolError(codeStreamExpired, "the baton is malformed; open a new stream")
+func decodeBaton(text string, scope streamScope) (baton, error) {
+	data, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil || len(data) < len(BatonID{}) {
+		return baton{}, errMalformedBaton
 	}
-	serial := binary.BigEndian.Uint64(decoded)
-	inTransaction := serial&inTransactionBit != 0
-	if !hmac.Equal(decoded, t.signSerial(serial, target)) {
-		return nil, newStaleBatonError(!target.ReadOnly && body.mayHaveCommitted(inTransaction),
-			"the database has moved or restarted, or the baton is not valid for this database and token")
+	data, checksum := data[:len(data)-checksumBytes], binary.BigEndian.Uint64(data[len(data)-checksumBytes:])
+	if checksum != computeBatonChecksum(data, scope) {
+		// It is for another database or token, or from an earlier release. This bit selects the error code.
+		return baton{kind: streamKind(data[0]) & streamInTransaction}, nil
 	}
-	if resumed := t.takeStream(serial, false); resumed != nil {
-		return resumed, nil
+	decoded := baton{kind: streamKind(data[0])}
+	decoder := chain.NewDecoder(data[1+copy(decoded.id[:], data[1:]):])
+	if decoded.kind == streamPortable {
+		decoded.issuer = string(decoder.ReadBytes(decoder.ReadCount(1)))
+		decoded.state = decoder.ReadBytes(decoder.Len())
 	}
-	if t.expiredSerials.Contains(serial) {
-		return nil, newStaleBatonError(false, fmt.Sprintf("the stream expired after %s without a request", t.timeout))
+	if decoder.Err() != nil {
+		return baton{}, errMalformedBaton
 	}
-	// The request that used the baton may have ended the transaction, whatever this one contains.
-	return nil, newStaleBatonError(!target.ReadOnly && (inTransaction || body.mayHaveCommitted(false)),
-		"the baton was already used")
+	return decoded, nil
 }
 
 // newStaleBatonError uses STREAM_EXPIRED, on which clients repeat their transaction, only if nothing can have committed.
@@ -109,35 +84,4 @@ func newStaleBatonError(mayHaveCommitted bool, reason string) error {
 			"%s; this request did not run, but an earlier one with the same baton may have committed", reason)
 	}
 	return newProtocolError(codeStreamExpired, "%s; open a new stream", reason)
-}
-
-func (t *streamTable) takeStream(serial uint64, isExpired bool) *stream {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	taken := t.streams[serial]
-	if taken != nil {
-		taken.expiry.Stop()
-		delete(t.streams, serial)
-		if isExpired {
-			t.expiredSerials.Add(serial, struct{}{})
-		}
-	}
-	return taken
-}
-
-func (t *streamTable) countStreams() int {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return len(t.streams)
-}
-
-func (t *streamTable) close() {
-	t.mutex.Lock()
-	streams := t.streams
-	t.streams = nil
-	t.mutex.Unlock()
-	for _, suspended := range streams {
-		suspended.expiry.Stop()
-		suspended.close()
-	}
 }

@@ -34,7 +34,7 @@ func (s *testServer) waitUntilNoSessions() {
 
 func TestIdleStreamExpires(t *testing.T) {
 	s := startServer(t, Options{StreamTimeout: time.Millisecond}, engine.Limits{})
-	baton := s.postPipeline("", buildExecute("SELECT 1")).Baton
+	baton := s.postPipeline("", buildExecute("CREATE TEMP TABLE scratch(value)")).Baton
 	s.waitUntilNoSessions()
 	require.Equal(t, codeStreamExpired, s.postPipeline(baton, closeRequest).Code)
 }

@@ -24,12 +24,12 @@ type requestHandler struct {
 	isLong bool
 	// refusal is the first error that came from the node rather than from SQL, such as backlog_full.
 	refusal error
-	// memoryError is set once memory was refused. No later statement of the body runs, except
+	// rejection is set once memory or the baton was refused. No later statement of the body runs, except
 	// ROLLBACK, because a commit would follow an error that invites the client to repeat the body.
-	memoryError error
+	rejection error
 	// hasRolledBackAtLimit allows only one ROLLBACK beyond a limit, because its error takes space too.
 	hasRolledBackAtLimit bool
-	// hasSkippedFinish is set if memoryError prevented a statement that ends a transaction.
+	// hasSkippedFinish is set if rejection prevented a statement that ends a transaction.
 	hasSkippedFinish bool
 }
 
@@ -78,13 +78,13 @@ func (h *requestHandler) recordMemoryError(err error) error {
 	if !errors.Is(err, resource.ErrExhausted) || failure.CodeOf(err) != resource.Memory.Code {
 		return err
 	}
-	if h.memoryError == nil {
-		if h.memoryError = err; h.stream.session.HasUnconfirmedCommit() {
-			h.memoryError = engine.NewPartialCommitError(err)
+	if h.rejection == nil {
+		if h.rejection = err; h.stream.session.HasUnconfirmedCommit() {
+			h.rejection = engine.NewPartialCommitError(err)
 		}
-		h.recordRefusal(h.memoryError)
+		h.recordRefusal(h.rejection)
 	}
-	return h.memoryError
+	return h.rejection
 }
 
 func (h *requestHandler) runPipeline(ctx context.Context, requests []streamRequest) {
@@ -141,8 +141,8 @@ func (h *requestHandler) runSequence(ctx context.Context, reference sqlReference
 	if err != nil {
 		return err
 	}
-	if h.memoryError != nil {
-		return h.memoryError // The script may continue after its ROLLBACK.
+	if h.rejection != nil {
+		return h.rejection // The script may continue after its ROLLBACK.
 	}
 	return h.stream.session.ExecuteScript(ctx, sql)
 }
@@ -162,7 +162,7 @@ func (h *requestHandler) runDescribe(ctx context.Context, reference sqlReference
 // resolveQuery returns the text of a statement whose result must fit in the response.
 func (h *requestHandler) resolveQuery(reference sqlReference) (string, error) {
 	sql, err := h.stream.resolveSQL(reference)
-	limitError := h.memoryError
+	limitError := h.rejection
 	if limitError == nil {
 		limitError = h.recordMemoryError(h.output.checkSpace(0))
 	}
@@ -173,7 +173,7 @@ func (h *requestHandler) resolveQuery(reference sqlReference) (string, error) {
 		h.hasRolledBackAtLimit = true
 		return sql, nil
 	}
-	if h.memoryError != nil && engine.ClassifyStatement(sql).IsFinish() {
+	if h.rejection != nil && engine.ClassifyStatement(sql).IsFinish() {
 		h.hasSkippedFinish = true
 	}
 	return "", limitError

@@ -42,7 +42,7 @@ type pipelineResponse struct {
 // startServer serves a database at txid 1 with the empty table items(id, value).
 func startServer(t testing.TB, options Options, limits engine.Limits) *testServer {
 	s := &testServer{Fixture: enginetest.Open(t, enginetest.Options{Limits: limits}), t: t, server: NewServer(options)}
-	t.Cleanup(s.server.Close)
+	t.Cleanup(func() { s.server.Close() })
 	s.target = Target{Tenant: chain.NewTenantID(), Owner: "tenant", OpenSession: func(ctx context.Context) (*engine.Session, error) {
 		return s.Database.OpenSession(ctx, s.target.ReadOnly)
 	}}
@@ -84,6 +84,14 @@ func (r pipelineResponse) requireCodes(t testing.TB, expected ...string) {
 		codes = append(codes, result.Error.Code)
 	}
 	require.Equal(t, expected, codes, "status %d, code %q", r.Status, r.Code)
+}
+
+// getFirstCode returns the error code of the whole request, or else of its first result.
+func (r pipelineResponse) getFirstCode() string {
+	if r.Code != "" {
+		return r.Code
+	}
+	return r.Results[0].Error.Code
 }
 
 func (r pipelineResponse) getResult(index int) string {

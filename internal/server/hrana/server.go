@@ -22,7 +22,12 @@ var jsonContentType = []string{"application/json"}
 
 // Options configures a Server. Zero selects the default.
 type Options struct {
-	// StreamTimeout is how long a stream stays open without a request. Default 30 s.
+	// NodeID names this node in its batons. RedeemAtIssuer, if not nil, calls RedeemBaton on another node.
+	NodeID         string
+	RedeemAtIssuer func(ctx context.Context, issuer string, id BatonID) BatonStatus
+	// UnusedBatons is the result of Close in the node's previous process. No other Server may get it.
+	UnusedBatons []BatonID
+	// StreamTimeout is how long a stream keeps its session without a request. Default 30 s.
 	StreamTimeout time.Duration
 	// MaxResponseBytes bounds the results in a response. Default 32 MiB.
 	MaxResponseBytes int
@@ -40,7 +45,7 @@ type Target struct {
 	Decoding *timeslice.Task
 	// Owner is charged for the stream between its requests.
 	Owner resource.Owner
-	// OpenSession opens a session that enforces ReadOnly. It is called only for a request without a baton.
+	// OpenSession opens a session that enforces ReadOnly.
 	OpenSession func(ctx context.Context) (*engine.Session, error)
 }
 
@@ -53,13 +58,15 @@ type Stats struct {
 // Server serves the streams of all tenants of a node. It is safe for concurrent use.
 type Server struct {
 	options Options
-	streams *streamTable
+	batons  *batonTable
 }
 
 // NewServer returns a Server.
 func NewServer(options Options) *Server {
 	options.MaxResponseBytes = cmp.Or(options.MaxResponseBytes, 32<<20)
-	return &Server{options: options, streams: newStreamTable(cmp.Or(options.StreamTimeout, 30*time.Second))}
+	batons := newBatonTable(cmp.Or(options.StreamTimeout, 30*time.Second), options.UnusedBatons)
+	options.UnusedBatons = nil
+	return &Server{options: options, batons: batons}
 }
 
 // ServePipeline serves v2/pipeline and v3/pipeline.
@@ -78,23 +85,23 @@ func (s *Server) ServeCursor(ctx context.Context, writer http.ResponseWriter, da
 }
 
 // Stats returns the current gauges.
-func (s *Server) Stats() Stats { return Stats{IdleStreams: s.streams.countStreams()} }
+func (s *Server) Stats() Stats { return Stats{IdleStreams: s.batons.countStreams()} }
 
-// Close closes the idle streams, and each other stream when its request ends.
-func (s *Server) Close() { s.streams.close() }
+// Close closes the idle streams, and each other stream when its request ends. It returns the unused batons.
+func (s *Server) Close() []BatonID { return s.batons.close() }
 
 func (s *Server) serve(ctx context.Context, writer http.ResponseWriter, data []byte, target Target, isCursor bool) error {
 	body, err := decodeBody(data, isCursor, target.Memory, target.Decoding)
 	if err != nil {
 		return err
 	}
-	current, err := s.openStream(ctx, &body, target)
+	current, rejection, err := s.openStream(ctx, &body, target)
 	if err != nil {
 		return err
 	}
 	output := newEncoder(s.options.MaxResponseBytes, isCursor, target.Memory, body.resultCount*resultBytes)
 	defer output.release()
-	handler := requestHandler{stream: current, output: output}
+	handler := requestHandler{stream: current, output: output, rejection: rejection}
 	if err := handler.runBody(ctx, &body); err != nil {
 		current.close()
 		return err
@@ -103,8 +110,7 @@ func (s *Server) serve(ctx context.Context, writer http.ResponseWriter, data []b
 	// @libsql/client would continue its transaction on a new stream.
 	baton := "null"
 	if !current.isClosed {
-		current.recordMemory(s.options.Memory, target.Owner)
-		baton = `"` + s.streams.suspendStream(current, target) + `"`
+		baton = `"` + s.suspendStream(current, target).encode(current.scope) + `"`
 	}
 	if isCursor {
 		output.replaceRange(0, 0, []byte(`{"baton":`+baton+`,"base_url":null}`+"\n"))
@@ -113,14 +119,6 @@ func (s *Server) serve(ctx context.Context, writer http.ResponseWriter, data []b
 	}
 	writeResponse(writer, http.StatusOK, &output.responseBuffer)
 	return nil
-}
-
-func (s *Server) openStream(ctx context.Context, body *requestBody, target Target) (*stream, error) {
-	if body.baton != "" {
-		return s.streams.resumeStream(body, target)
-	}
-	session, err := target.OpenSession(ctx)
-	return &stream{session: session}, err
 }
 
 func writeResponse(writer http.ResponseWriter, status int, body *responseBuffer) {

@@ -1,9 +1,11 @@
 package hrana
 
 import (
+	"context"
 	"strings"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
@@ -23,11 +25,25 @@ const (
 // stream is an engine session and its stored SQL. One request uses it at a time.
 type stream struct {
 	session     *engine.Session
+	scope       streamScope
 	isClosed    bool
 	storedSQL   map[int32]string
 	storedBytes int
 	memory      *resource.Reservation // nil until the stream outlives a request
 	expiry      *time.Timer           // runs while the stream waits for its next request
+}
+
+// streamScope is the database and the access with which a stream was opened.
+type streamScope struct {
+	tenant     chain.TenantID
+	isReadOnly bool
+}
+
+func (t Target) getScope() streamScope { return streamScope{t.Tenant, t.ReadOnly} }
+
+func newStream(ctx context.Context, target Target) (*stream, error) {
+	session, err := target.OpenSession(ctx)
+	return &stream{session: session, scope: target.getScope()}, err
 }
 
 func (s *stream) close() {

@@ -38,7 +38,9 @@ type Session struct {
 	failure         transactionFailure
 	idleTimer       *time.Timer
 	unconfirmed     observations
+	confirmedTxid   chain.Txid
 	hasCommitted    bool
+	hasLostState    bool // it was not portable when it was closed
 }
 
 // transactionState describes an explicit transaction. The zero value is autocommit mode.
@@ -73,7 +75,7 @@ func (o *observations) addTxid(txid chain.Txid) {
 func (s *Session) Confirm(ctx context.Context) error {
 	s.mutex.Lock()
 	seen := s.unconfirmed
-	s.unconfirmed = observations{}
+	s.unconfirmed, s.confirmedTxid = observations{}, max(s.confirmedTxid, seen.highestTxid)
 	s.failure.markReported()
 	s.mutex.Unlock()
 	if !seen.hasRead {
@@ -136,7 +138,7 @@ func (s *Session) closeLocked(reason error) {
 	if s.closedError != nil {
 		return
 	}
-	s.closedError = reason
+	s.closedError, s.hasLostState = reason, !s.isPortable()
 	s.endTransaction()
 	s.releaseConnection()
 	if parked := s.takeParked(); parked != nil {

@@ -1,21 +1,9 @@
 // The tests are consecutive steps on one tenant. Knex rebuilds a table to drop or alter a column.
 import assert from "node:assert/strict";
 import test from "node:test";
-import driver from "@libsql/sqlite3";
-import createKnex from "knex";
-import SQLiteClient from "knex/lib/dialects/sqlite3/index.js";
+import { connectKnex } from "./knex_client.js";
 
-class LibsqlClient extends SQLiteClient {
-  _driver() {
-    return driver;
-  }
-}
-
-const knex = createKnex({
-  client: LibsqlClient,
-  connection: { filename: `${process.env.DATABASE_URL}?authToken=${process.env.WRITE_TOKEN}` },
-  useNullAsDefault: true,
-});
+const knex = connectKnex();
 test.after(() => knex.destroy());
 
 const expectedPosts = [{ id: 1, authorId: 1, editorId: 2 }, { id: 2, authorId: 2, editorId: 1 }];
