@@ -13,6 +13,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/server/client"
+	"bilberry.dev/bilberry/internal/tools/devcluster"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
@@ -208,7 +209,8 @@ func TestVerifyNamesTheDamagedObjectAndRepairs(t *testing.T) {
 }
 
 func TestNodeCommands(t *testing.T) {
-	s, cluster := startShop(t)
+	// Three nodes remain after the drain, which each log needs for its two replicas.
+	s, cluster := startShopWithOptions(t, devcluster.Options{NodeCount: 4})
 	assert.Contains(t, s.run("doctor"), "store conditions")
 	first := cluster.Nodes[0]
 	s.requireFailure(3, "absent", "tenant", "move", "shop", "absent")
@@ -218,7 +220,7 @@ func TestNodeCommands(t *testing.T) {
 	assert.Contains(t, s.run("node", "list"), "draining")
 	require.NoError(t, first.Stop())
 	assert.Contains(t, s.run("sql", "shop", selectOrders), "tea")
-	assert.Contains(t, s.run("doctor"), "2 healthy", "a drained node may be stopped")
+	assert.Contains(t, s.run("doctor"), "3 healthy", "a drained node may be stopped")
 	s.requireFailure(2, "machine that may return", "node", "remove", first.ID)
 	s.requireFailure(8, "answers at", "node", "remove", cluster.Nodes[2].ID, "--force")
 	assert.Contains(t, s.run("node", "remove", first.ID, "--force"), "Removed "+first.ID)
@@ -226,7 +228,6 @@ func TestNodeCommands(t *testing.T) {
 	require.NoError(t, cluster.Nodes[1].Kill())
 	stdout, _ := s.runWithExitCode(1, "doctor")
 	assert.Contains(t, stdout, cluster.Nodes[1].ID+": unreachable")
-	require.NoError(t, cluster.Nodes[2].Kill()) // Without a replica it could not shut down cleanly.
 }
 
 func TestAcceptLossAfterEveryDiskIsLost(t *testing.T) {

@@ -37,9 +37,14 @@ func newShell(t *testing.T) shell {
 func startShop(t *testing.T) (shell, *devcluster.Cluster) { return startShopWithSettings(t, nil) }
 
 func startShopWithSettings(t *testing.T, settings map[string]string) (shell, *devcluster.Cluster) {
+	return startShopWithOptions(t, devcluster.Options{Settings: settings})
+}
+
+func startShopWithOptions(t *testing.T, options devcluster.Options) (shell, *devcluster.Cluster) {
 	t.Parallel()
 	s := newShell(t)
-	cluster := clustertest.Start(t, devcluster.Options{Directory: s.getPath(devcluster.DefaultDirectory), Settings: settings})
+	options.Directory = s.getPath(devcluster.DefaultDirectory)
+	cluster := clustertest.Start(t, options)
 	s.run("tenant", "create", "shop")
 	s.run("sql", "shop", "CREATE TABLE orders (item); INSERT INTO orders VALUES ('tea; green')")
 	return s, cluster
