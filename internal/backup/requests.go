@@ -57,11 +57,11 @@ func (t *Tenant) Compact(ctx context.Context) error {
 	return t.runExplicit(ctx, t.locks.rewrite, t.compactor.CompactAll)
 }
 
-// StartGeneration commits a generation at the latest transaction. Its snapshot follows in the background.
-func (t *Tenant) StartGeneration(ctx context.Context, reason string) error {
+// StartRestoreGeneration calls stopWriters, and commits a generation at the latest
+// transaction, which an in-place restore then replaces. Its snapshot follows in the background.
+func (t *Tenant) StartRestoreGeneration(ctx context.Context, stopWriters func() error) error {
 	return t.runExplicit(ctx, nil, func(ctx context.Context) error {
-		_, err := t.snapshotter.CommitGeneration(ctx, reason, nil)
-		return err
+		return t.snapshotter.CommitRestoreGeneration(ctx, stopWriters)
 	})
 }
 

@@ -289,7 +289,7 @@ func TestInPlaceRestoreOverUndetectedDamageCanBeUndone(t *testing.T) {
 	})
 }
 
-func TestInPlaceRestoreCoversACommitThatFollowsItsProof(t *testing.T) {
+func TestInPlaceRestorePreservesACommitThatFollowsItsReads(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(2)
 		f.holdSnapshotReads(func() {
@@ -300,6 +300,7 @@ func TestInPlaceRestoreCoversACommitThatFollowsItsProof(t *testing.T) {
 		restored, err := f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(0))
 		require.NoError(f.t, err)
 		require.Equal(f.t, chain.Txid(4), restored.UndoTxid)
+		time.Sleep(time.Second) // The snapshot is uploaded.
 		require.NoError(f.t, f.checkTxids(restored.UndoTxid))
 	})
 }

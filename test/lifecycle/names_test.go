@@ -116,13 +116,16 @@ func TestInterruptedUndeletionTakesEffectWhollyOrNotAtAll(t *testing.T) {
 				f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 				deletedAt := f.waitForStatus().DeletedAt
 				if testCase.isCommitted {
-					f.runAfterPut(catalog.NameKey(name)+".1", func(machine *cluster.Machine) {
+					crashAfterCommit := func(machine *cluster.Machine) {
 						f.refuseUploads("/manifest")
 						time.AfterFunc(2*time.Second, func() {
 							machine.Kill()
 							f.refuseUploads()
 						})
-					})
+					}
+					// The first manifest write after the binding starts the generation, which precedes the commit.
+					f.runAfterPut(catalog.NameKey(name)+".1",
+						func(*cluster.Machine) { f.runAfterPut("/manifest.1", crashAfterCommit) })
 				} else {
 					f.runAfterPut(testCase.keySuffix, (*cluster.Machine).Kill)
 				}

@@ -70,8 +70,24 @@ func newRandomSuffix() string { return strings.ToLower(rand.Text()[:12]) }
 func (s *Snapshotter) CommitGeneration(
 	ctx context.Context, reason string, change func(*manifest.Manifest) error,
 ) (string, error) {
+	return s.commitGeneration(ctx, reason, func() error { return nil }, change)
+}
+
+// CommitRestoreGeneration is CommitGeneration before an in-place restore. It calls stopWriters
+// once it holds TailLock, so that writers do not wait for a running compaction.
+func (s *Snapshotter) CommitRestoreGeneration(ctx context.Context, stopWriters func() error) error {
+	_, err := s.commitGeneration(ctx, manifest.ReasonRestore, stopWriters, nil)
+	return err
+}
+
+func (s *Snapshotter) commitGeneration(
+	ctx context.Context, reason string, beforeView func() error, change func(*manifest.Manifest) error,
+) (string, error) {
 	id := NewID(s.Tenant.Clock.Now())
 	err := s.TailLock.Run(ctx, func() error {
+		if err := beforeView(); err != nil {
+			return err
+		}
 		view, err := s.Database.CreateSnapshotView(ctx, id)
 		if err != nil {
 			return err

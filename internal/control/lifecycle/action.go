@@ -81,8 +81,10 @@ const (
 	CommitHandoff ActionKind = "commit handoff"
 	// BeginUndeletion makes the manifest live, with a pending name.
 	BeginUndeletion ActionKind = "begin undeletion"
-	// StartGeneration starts the generation that follows an in-place restore.
-	StartGeneration ActionKind = "start generation"
+	// ReadTarget reads the pages that an in-place restore writes.
+	ReadTarget ActionKind = "read target"
+	// PreserveState stops the writers, and keeps the latest state restorable without the database.
+	PreserveState ActionKind = "preserve state"
 	// RetireCopy gives the local copy, which may be absent, to the collector. That destroys nothing.
 	RetireCopy ActionKind = "retire copy"
 )
@@ -101,8 +103,8 @@ const (
 	NeverServed Evidence = "never served"
 	// ClientRequest is a request to delete the tenant.
 	ClientRequest Evidence = "client request"
-	// ReadFromStore is a read, during this task, of everything that the action destroys.
-	ReadFromStore Evidence = "read from store"
+	// StatePreserved is a successful PreserveState, after which no transaction has committed.
+	StatePreserved Evidence = "state preserved"
 	// CoveredBySegments is a set of committed segments that were read back, and their snapshots.
 	CoveredBySegments Evidence = "covered by segments"
 )

@@ -19,7 +19,7 @@ func (t *transition) startOwnerTask(event Event) {
 		t.detach()
 	case event.Kind == RestoreRequested && t.Name != NameDisplaced:
 		t.Task = Restoration
-		t.await(VerifyBackup)
+		t.await(ReadTarget)
 	case event.Kind == EvictRequested && t.Existence == Deleted && t.Copy != CopyAbsent:
 		t.Task = Eviction
 		t.await(VerifyBackup)
@@ -66,7 +66,7 @@ func (t *transition) continueChange(event Event) {
 		t.finishDeletion()
 	case t.Awaited == Reattach && t.Existence == Undeleting:
 		t.Ownership = Serving
-		t.awaitDestructive(OverwriteDatabase, t.Evidence)
+		t.await(PreserveState)
 	case t.Awaited == Reattach:
 		t.Ownership = Serving
 		t.finishTask()
@@ -102,13 +102,8 @@ func (t *transition) handleBackupVerification(event Event) {
 		t.failTask()
 	case t.Task == Eviction && t.Protection == Protected:
 		t.await(RetireCopy)
-	case t.Task == Eviction:
-		t.finishTask()
-	case t.Existence == Live:
-		t.awaitDestructive(OverwriteDatabase, ReadFromStore)
 	default:
-		t.Evidence = ReadFromStore
-		t.detach()
+		t.finishTask()
 	}
 }
 
@@ -150,8 +145,6 @@ func (t *transition) continueMove(event Event) {
 
 func (t *transition) continueRestoration(event Event) {
 	switch {
-	case t.Awaited == StartGeneration:
-		t.finishTask() // Without it the current generation continues, which is as valid.
 	case t.Awaited == BeginUndeletion && event.Kind == Succeeded:
 		t.Existence, t.Name = Undeleting, NamePending
 		t.await(BindName)
@@ -161,10 +154,16 @@ func (t *transition) continueRestoration(event Event) {
 		t.failAndUnload()
 	case t.Existence == Undeleting:
 		t.continueUndeletion(event)
-	case event.Kind == Succeeded:
-		t.await(StartGeneration)
-	default:
+	case event.Kind != Succeeded:
 		t.failTask()
+	case t.Awaited == ReadTarget && t.Existence == Live:
+		t.await(PreserveState)
+	case t.Awaited == ReadTarget:
+		t.detach()
+	case t.Awaited == PreserveState:
+		t.awaitDestructive(OverwriteDatabase, StatePreserved)
+	default:
+		t.finishTask()
 	}
 }
 
@@ -173,7 +172,9 @@ func (t *transition) continueUndeletion(event Event) {
 	switch {
 	case t.Awaited == BindName && event.Kind == Succeeded:
 		t.await(Reattach)
-	case t.Awaited == BindName, t.Awaited == OverwriteDatabase && event.Kind == Refused:
+	case t.Awaited == PreserveState && event.Kind == Succeeded:
+		t.awaitDestructive(OverwriteDatabase, StatePreserved)
+	case t.Awaited == BindName, t.Awaited == PreserveState, t.Awaited == OverwriteDatabase && event.Kind == Refused:
 		t.emit(ReportError)
 		t.awaitDestructive(MarkDeleted, NeverServed)
 	case event.Kind != Succeeded:
@@ -182,6 +183,6 @@ func (t *transition) continueUndeletion(event Event) {
 		t.await(RecordName)
 	default:
 		t.Existence, t.Name = Live, NameBound
-		t.await(StartGeneration)
+		t.finishTask()
 	}
 }

@@ -122,7 +122,7 @@ func TestNoStateReachesADestructiveActionWithoutItsEvidence(t *testing.T) {
 		DiscardCopy:       {NeverCommitted, CreationFenced},
 		ReleaseLog:        {CoveredBySegments},
 		DiscardObjects:    {CreationFenced},
-		OverwriteDatabase: {ReadFromStore},
+		OverwriteDatabase: {StatePreserved},
 		MarkDeleted:       {ClientRequest, NeverServed},
 	} {
 		for _, evidence := range evidences {
@@ -179,7 +179,7 @@ func TestExplorationFindsPlantedMistakes(t *testing.T) {
 			}
 		}),
 		"the copy of a served tenant is retired":      skipAction(Unload, Succeeded),
-		"an in-place restore does not read the store": skipAction(VerifyBackup, BackupVerified),
+		"an in-place restore preserves no undo state": skipAction(PreserveState, Succeeded),
 		"a creation is discarded without a fence":     skipAction(FenceCreation, Succeeded),
 		"a tenant is served without binding its name": skipAction(BindName, Succeeded),
 		"a handoff is sent while attached":            skipAction(Detach, Succeeded),

@@ -21,6 +21,7 @@ type observer struct {
 
 // taskFacts is what has been established since the running task started.
 type taskFacts struct {
+	isStatePreserved                             bool
 	isDeletionRequested                          bool
 	isManifestUnsent                             bool
 	isCreationUnfinished, isCreationFenced       bool
@@ -108,6 +109,8 @@ func (o *observer) observeResult(event Event) {
 		isLost := event.Kind == NameTaken || event.Kind == SourceLost
 		facts.hasCreationOrUndeletionFailed = isLost || o.isDeleted && !succeeded
 		o.holdsName = succeeded || o.holdsName && event.Kind != NameTaken
+	case PreserveState:
+		facts.isStatePreserved, facts.hasCreationOrUndeletionFailed = succeeded, !succeeded
 	case OverwriteDatabase:
 		facts.hasCreationOrUndeletionFailed = event.Kind == Refused
 		facts.isNamePending = facts.isNamePending && event.Kind == Refused
@@ -154,7 +157,7 @@ func (o *observer) checkAction(event Event, action Action) error {
 		isAllowed = action.Evidence == CoveredBySegments && event.Kind == LogCovered && event.Protection == Protected &&
 			o.isLoaded
 	case OverwriteDatabase:
-		isAllowed = action.Evidence == ReadFromStore && facts.isBackupReadBack && (!o.isDeleted || o.holdsName)
+		isAllowed = action.Evidence == StatePreserved && facts.isStatePreserved && (!o.isDeleted || o.holdsName)
 	case MarkDeleted:
 		isAllowed = action.Evidence == ClientRequest && facts.isDeletionRequested && o.isDetached ||
 			action.Evidence == NeverServed && facts.isNamePending && facts.hasCreationOrUndeletionFailed

@@ -85,7 +85,7 @@ func (c *Copy) continueFiles(ctx context.Context, head chain.Position, role Role
 	if err != nil {
 		return nil, err
 	}
-	if err = c.checkRole(role.Manifest, pages.Position(), head); err == nil {
+	if err = c.checkRole(role.Manifest, pages, head); err == nil {
 		maxStoredCount := chain.Txid(max(head.PageCount, minReplayLimit))
 		err = replay{c.getLog(), role.OpenReader, maxStoredCount}.advancePages(ctx, pages, head)
 	}
@@ -97,9 +97,10 @@ func (c *Copy) continueFiles(ctx context.Context, head chain.Position, role Role
 }
 
 // checkRole returns errStaleFiles unless files at checkpoint may be overwritten on the way to head.
-func (c *Copy) checkRole(current *manifest.Manifest, checkpoint, head chain.Position) error {
+func (c *Copy) checkRole(current *manifest.Manifest, pages *pagestore.Store, head chain.Position) error {
+	checkpoint := pages.Position()
 	isOwner := current == nil || current.Owner.Stream.Node == c.options.Config.NodeID
-	if isOwner && (current == nil || checkpoint == head || isOwnersCheckpoint(current, checkpoint.Txid)) {
+	if isOwner && (current == nil || checkpoint == head || isOwnersCheckpoint(current, pages)) {
 		return nil
 	}
 	if _, err := c.options.FS.Stat(c.getPath(standbyMarker)); !errors.Is(err, fs.ErrNotExist) {
@@ -112,15 +113,20 @@ func (c *Copy) checkRole(current *manifest.Manifest, checkpoint, head chain.Posi
 	return fmt.Errorf("%w: at txid %d they were overtaken or rolled back", errStaleFiles, checkpoint.Txid)
 }
 
-// isOwnersCheckpoint reports whether the owner may have left its files at txid. It checkpoints before its ownership
+// isOwnersCheckpoint reports whether the owner may have left pages as they are. It checkpoints before its ownership
 // and each of its generations start, except for those of an accepted loss, which only renumber a state.
-func isOwnersCheckpoint(current *manifest.Manifest, txid chain.Txid) bool {
+// It also checkpoints after an in-place restore, before which only a view may keep the undo state.
+func isOwnersCheckpoint(current *manifest.Manifest, pages *pagestore.Store) bool {
+	txid := pages.Position().Txid
 	isLater := func(start chain.Position) bool {
 		return start.Txid > txid &&
 			!slices.ContainsFunc(current.Gaps, func(gap manifest.Gap) bool { return gap.Base == start })
 	}
 	return !isLater(current.Owner.Start) && !slices.ContainsFunc(current.Generations,
-		func(generation manifest.Generation) bool { return isLater(generation.Base) })
+		func(generation manifest.Generation) bool {
+			isUndoState := generation.Reason == manifest.ReasonRestore && generation.Base.Txid == txid
+			return isLater(generation.Base) || (isUndoState && !slices.Contains(pages.SnapshotViewNames(), generation.ID))
+		})
 }
 
 func (c *Copy) installFromBackup(ctx context.Context, head chain.Position, role Role) error {

@@ -18,6 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+	"bilberry.dev/bilberry/internal/store/blockcache"
 )
 
 const (
@@ -36,6 +37,7 @@ type host struct {
 	admission     admission
 	storedSpace   *storedSpace
 	pageBudget    *pagestore.Budget
+	blockCache    *blockcache.Cache
 	heapBudget    *engine.HeapBudget
 	restoreBudget *restore.Budget
 	// serialRestores maps a resource.Owner to the *semaphore.Weighted of its large restores.
@@ -53,6 +55,7 @@ func newHost(ctx context.Context, options Options) *host {
 		pageBudget:    pagestore.NewBudget(memory.DirtyPageBytes),
 		admission:     admission{files: options.FS, disk: options.Resources.Disk, config: options.Config, log: options.Log},
 		storedSpace:   newStoredSpace(options.Resources.Disk),
+		blockCache:    blockcache.New(memory.BlockCacheBytes),
 		heapBudget:    engine.NewHeapBudget(options.Resources.Memory, memory.IdleHeapBytes),
 		restoreBudget: restore.NewBudget(memory.RestoreBytes),
 		recoveries:    semaphore.NewWeighted(recoveryConcurrency),

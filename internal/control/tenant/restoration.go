@@ -4,42 +4,61 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+	"bilberry.dev/bilberry/internal/store/blockcache"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
+// generationTimeout bounds the time for which writers wait while an in-place restore starts its generation.
+const generationTimeout = 20 * time.Second
+
+// proofCacheBytes is the capacity of the private block cache of proveSharedFork.
+const proofCacheBytes = 128 << 20
+
 // Restore commits one transaction after which the database equals point, and
 // undeletes the tenant. undoTxid is the last txid before that transaction.
 func (t *Tenant) Restore(ctx context.Context, point chain.Point) (restored chain.Position, undoTxid chain.Txid, err error) {
-	task, names := &restoration{detachment: detachment{tenant: t}, point: point}, naming{executor: t.executor}
+	return t.restoreFrom(ctx, func(ctx context.Context) (*restore.Reader, chain.Position, error) {
+		position, err := t.ResolvePoint(ctx, point)
+		return t.getBackup().NewReader(), position, err
+	})
+}
+
+// targetResolver returns a position, and a reader of the backup that has it: the tenant's own, or its source's.
+type targetResolver func(context.Context) (*restore.Reader, chain.Position, error)
+
+// restoreFrom is Restore for the position that resolve returns.
+func (t *Tenant) restoreFrom(
+	ctx context.Context, resolve targetResolver,
+) (restored chain.Position, undoTxid chain.Txid, err error) {
+	task, names := &restoration{detachment: detachment{tenant: t}, resolve: resolve}, naming{executor: t.executor}
 	if t.Deleted() {
 		defer t.startNameMarkerUpdate()
 	}
-	// A tenant that may no longer grow can still go back to a smaller state.
-	task.file = t.host.newTemporaryFile(t.share, resource.High)
-	defer task.file.remove()
+	defer task.close()
 	err = t.runTask(ctx, lifecycle.RestoreRequested, handlers{
-		lifecycle.VerifyBackup:    task.restoreAndVerify,
+		lifecycle.ReadTarget:      reportOutcome(task.readTarget),
 		lifecycle.Detach:          reportOutcome(task.detach),
 		lifecycle.BeginUndeletion: task.beginUndeletion,
 		lifecycle.BindName: func(ctx context.Context) (lifecycle.Event, error) {
 			return names.bindName(ctx, task.rebindName)
 		},
 		lifecycle.Reattach:          reportOutcome(task.reattach),
+		lifecycle.PreserveState:     reportOutcome(task.preserveState),
 		lifecycle.OverwriteDatabase: task.overwriteDatabase,
 		lifecycle.RecordName:        reportOutcome(names.recordName),
 		lifecycle.MarkDeleted:       reportOutcome(names.markDeleted),
-		lifecycle.StartGeneration:   reportOutcome(task.startGeneration),
 	})
 	return task.position, task.undoTxid, err
 }
@@ -47,32 +66,52 @@ func (t *Tenant) Restore(ctx context.Context, point chain.Point) (restored chain
 // restoration is an in-place restore.
 type restoration struct {
 	detachment
-	point chain.Point
+	resolve targetResolver
 
-	// file holds position.
-	file     *temporaryFile
 	position chain.Position
-	undoTxid chain.Txid
+	// While replacement is not nil, it keeps the database open.
+	replacement *pagestore.Replacement
+	undoTxid    chain.Txid
 }
 
-// restoreAndVerify restores the point. Meanwhile it proves that the state which the point replaces is restorable,
-// since the live database may be its only intact copy. The log keeps the commits that follow the proof.
-func (r *restoration) restoreAndVerify(ctx context.Context) (result lifecycle.Event, err error) {
-	if r.position, err = r.tenant.ResolvePoint(ctx, r.point); err != nil {
-		return classifyError(err)
+// close releases the write lock and the staged pages.
+func (r *restoration) close() {
+	if r.replacement != nil {
+		r.replacement.Close()
+		r.replacement = nil
+		r.tenant.database.releasePages()
+	}
+}
+
+// readTarget stages the pages that differ. Writers go on meanwhile.
+func (r *restoration) readTarget(ctx context.Context) (err error) {
+	t, target := r.tenant, restoreTarget{tenant: r.tenant}
+	if target.reader, target.position, err = r.resolve(ctx); err != nil {
+		return err
+	}
+	r.position = target.position
+	pages, err := t.database.acquirePages(ctx)
+	if err != nil {
+		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return r.tenant.restorePosition(ctx, r.position, r.file) })
+	// The generation needs a checkpoint and a published base. This leaves little of both for the write lock.
+	group.Go(func() error { return pages.Checkpoint(ctx) })
+	group.Go(func() error { return r.publishThrough(ctx, pages.Position().Txid) })
 	group.Go(func() (err error) {
-		if result, err = r.tenant.verifyBackup(ctx); err != nil {
-			return fmt.Errorf("the restore could not be undone, because the current state does not restore: %w", err)
+		if r.replacement, err = target.prepareReplacement(ctx, pages); err != nil {
+			t.database.releasePages()
 		}
-		return nil
+		return err
 	})
-	if err := group.Wait(); err != nil {
-		return classifyError(err)
+	return group.Wait()
+}
+
+func (r *restoration) publishThrough(ctx context.Context, txid chain.Txid) error {
+	if head, _ := r.tenant.getBackup().StoredHead(); head.Txid >= txid {
+		return nil
 	}
-	return result, nil
+	return r.tenant.publishTail(ctx)
 }
 
 func (r *restoration) beginUndeletion(context.Context) (lifecycle.Event, error) {
@@ -98,36 +137,72 @@ func (r *restoration) rebindName(_ context.Context, store objectstore.Store, nam
 	})
 }
 
-func (r *restoration) overwriteDatabase(ctx context.Context) (lifecycle.Event, error) {
-	result, commits := lifecycle.Refused, commitGate{r.tenant}
-	err := commits.AdmitWrite(ctx, false)
-	if err == nil {
-		err = r.tenant.database.withPages(ctx, func(pages *pagestore.Store) error {
-			before, after, err := pages.Replace(ctx, r.file.path)
-			if err != nil && !errors.Is(err, pagestore.ErrClosed) {
-				return err
-			}
-			if result = lifecycle.Failed; err != nil {
-				return markOutcomeUnknown(err)
-			}
-			r.undoTxid = before.Txid
-			return commits.Confirm(ctx, after.Txid, true)
-		})
+// preserveState takes the write lock, and starts a generation at the state that the restore replaces. The database
+// may be the only intact copy of that state, so the generation's view keeps it until its snapshot is uploaded.
+func (r *restoration) preserveState(ctx context.Context) (err error) {
+	defer func() {
+		if err != nil {
+			r.close()
+		}
+	}()
+	if err := (commitGate{r.tenant}).AdmitWrite(ctx, r.replacement.IsShrinking()); err != nil {
+		return err
 	}
-	if err == nil {
-		result = lifecycle.Succeeded
-	}
-	return lifecycle.Event{Kind: result}, err
-}
-
-// startGeneration first compacts the commits that followed the proof, so that an undo depends on no unread pack.
-func (r *restoration) startGeneration(ctx context.Context) (err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	errTimeout := failure.Errorf(failure.Unavailable,
+		"tenant %q is unchanged, because its undo point was not recorded within %s", r.tenant.name, generationTimeout)
+	var undo chain.Position
+	stopWriters := sync.OnceValue(func() (err error) {
+		if undo, err = r.replacement.Begin(ctx); err != nil {
+			return err
+		}
+		r.undoTxid = undo.Txid
+		timer := time.AfterFunc(generationTimeout, func() { cancel(errTimeout) })
+		context.AfterFunc(ctx, func() { timer.Stop() })
+		return r.publishThrough(ctx, undo.Txid)
+	})
 	tenantBackup := r.tenant.getBackup()
-	if tenantBackup.Manifest().Compacted.Txid < r.undoTxid {
-		err = tenantBackup.CoverLog(ctx, r.undoTxid)
+	if tenantBackup.Manifest().IsShared() && stopWriters() == nil && r.proveSharedFork(ctx, undo) == nil {
+		return nil
 	}
-	if err = errors.Join(err, tenantBackup.StartGeneration(ctx, manifest.ReasonRestore)); err != nil {
-		slog.Warn("the backup catches up with an in-place restore in the background", "tenant", r.tenant.name, "error", err)
+	if err = tenantBackup.StartRestoreGeneration(ctx, stopWriters); err != nil && errors.Is(context.Cause(ctx), errTimeout) {
+		return errTimeout
 	}
 	return err
+}
+
+// proveSharedFork spares a shared fork the snapshot that would end its sharing. It reads from the store every page
+// that the fork has ever changed. The others are its source's, whose damage a shared fork shares anyway.
+func (r *restoration) proveSharedFork(ctx context.Context, undo chain.Position) error {
+	reader := r.tenant.getBackup().NewReader()
+	changedPages, err := reader.ListChangedPages(ctx, reader.Manifest().OldestBase().Txid, undo.Txid)
+	if err != nil {
+		return err
+	}
+	// A cached block is no evidence that its object is intact.
+	stored, err := restoreTarget{r.tenant, reader, undo}.openStoredPages(ctx, blockcache.New(proofCacheBytes))
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	return r.tenant.database.withPages(ctx, func(pages *pagestore.Store) error {
+		current := pages.BeginRead()
+		defer current.Close()
+		return current.VisitDifferences(ctx, stored, changedPages, func(page uint32, _ []byte) error {
+			return fmt.Errorf("page %d differs from the backup at txid %d", page, undo.Txid)
+		})
+	})
+}
+
+func (r *restoration) overwriteDatabase(ctx context.Context) (lifecycle.Event, error) {
+	defer r.close()
+	switch after, err := r.replacement.Commit(ctx); {
+	case errors.Is(err, pagestore.ErrClosed):
+		return classifyError(markOutcomeUnknown(err))
+	case err != nil:
+		return lifecycle.Event{Kind: lifecycle.Refused}, err
+	default:
+		return classifyError(commitGate{r.tenant}.Confirm(ctx, after.Txid, true))
+	}
 }

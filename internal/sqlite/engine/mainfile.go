@@ -82,7 +82,7 @@ func (f *mainFile) closeView() {
 }
 
 // checkView pins the view. A statement that continues after its own commit
-// must find that state, not one that Store.Replace made in between.
+// must find that state, not one that a pagestore.Replacement made in between.
 func (f *mainFile) checkView() error {
 	if f.isClosed {
 		return sqlite3.IOERR

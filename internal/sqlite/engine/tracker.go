@@ -8,7 +8,7 @@ import (
 )
 
 // commitTracker detects external transactions: those that reach the store
-// without passing through SQLite, such as Store.Replace. They can change the
+// without passing through SQLite, such as a pagestore.Replacement. They can change the
 // schema and leave the schema cookie as it was, so SQLite cannot detect them.
 type commitTracker struct {
 	mutex    sync.Mutex    // held during each commit

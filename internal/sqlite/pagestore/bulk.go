@@ -74,7 +74,7 @@ func (t *Transaction) encodeRuns(ctx context.Context, batch *encodeBatch) error 
 		if err := t.work.overlay.spill.readBlock(batch.current); err != nil {
 			return err
 		}
-		if err := t.readBaseRun(ctx, run, &batch.previous); err != nil {
+		if err := t.base.readRun(ctx, run, &batch.previous); err != nil {
 			return err
 		}
 		for index := range run.count {

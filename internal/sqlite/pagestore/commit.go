@@ -3,6 +3,7 @@ package pagestore
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 )
@@ -12,10 +13,11 @@ import (
 // txid and returns Base and false. After an error nothing was committed. In
 // every case the transaction has ended. ctx applies only to absent pages.
 func (t *Transaction) Commit(ctx context.Context) (position chain.Position, committed bool, err error) {
-	return t.commitChanges(ctx, false)
+	return t.commitChanges(ctx, nil)
 }
 
-func (t *Transaction) commitChanges(ctx context.Context, allowEmpty bool) (chain.Position, bool, error) {
+// commitChanges with an expected checksum commits exactly that state, even if it is the current one.
+func (t *Transaction) commitChanges(ctx context.Context, expected *chain.Checksum) (chain.Position, bool, error) {
 	defer t.Rollback()
 	s, base := t.store, t.Base()
 	if t.work == nil {
@@ -33,7 +35,11 @@ func (t *Transaction) commitChanges(ctx context.Context, allowEmpty bool) (chain
 	if fatalErr := s.getFatalError(); fatalErr != nil {
 		err = fatalErr
 	}
-	if err != nil || records.patchCount == 0 && t.pageCount == base.PageCount && !allowEmpty {
+	if err == nil && expected != nil && checksum != *expected {
+		err = fmt.Errorf("the transaction is rolled back: it gives the database checksum %s, expected %s", checksum, expected)
+	}
+	isEmpty := records.patchCount == 0 && t.pageCount == base.PageCount
+	if err != nil || (isEmpty && expected == nil) {
 		return base, false, err
 	}
 	s.visibilityLock.Lock()

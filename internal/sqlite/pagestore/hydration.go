@@ -40,7 +40,7 @@ func (s *Store) Hydrate(ctx context.Context, throttle parallel.Throttle) error {
 		return s.fetchAbsentPages(ctx, run, pages, func() error {
 			return parallel.RunThrottled(ctx, throttle, len(pages.data), func() error {
 				pages.computeHashes()
-				return s.keepIfSpace(*pages, resource.Normal)
+				return s.keepIfSpace(*pages, resource.High)
 			})
 		})
 	})
@@ -122,7 +122,7 @@ func (t *Transaction) fetchChangedPages(ctx context.Context) error {
 		return nil
 	}
 	changes, pageSize := &t.work.overlay, t.store.pageSize
-	runs := slices.Collect(groupRuns(slices.Values(changes.sortPages()), pageSize))
+	runs := slices.Collect(groupRuns(slices.Values(changes.sortPages()), runBytes/pageSize))
 	runs = slices.AppendSeq(runs, changes.spilledPages.iterateRuns(pageSize))
 	return t.fetchRuns(ctx, slices.AppendSeq(runs, iterateRange(t.pageCount, t.Base().PageCount, pageSize)))
 }

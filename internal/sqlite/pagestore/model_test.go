@@ -69,8 +69,16 @@ func TestStoreMatchesModel(t *testing.T) {
 			"replace": func(t *rapid.T) {
 				content := f.generateDatabase(rapid.IntRange(1, maxPage).Draw(t, "pageCount"))
 				copy(content[:len(content)/2], f.history[len(f.history)-1])
-				f.files.writeFile(sourcePath, setPageSizeField(content, f.pageSize))
-				before, after, err := f.store.Replace(context.Background(), sourcePath)
+				replacement := f.prepareReplacement(content, f.listDifferences(content))
+				defer replacement.Close()
+				for range rapid.IntRange(0, 3).Draw(t, "concurrentCount") {
+					if f.runRandomTransaction(maxPage); f.random.IntN(3) == 0 {
+						f.runCheckpoint()
+					}
+				}
+				before, err := replacement.Begin(context.Background())
+				require.NoError(t, err)
+				after, err := replacement.Commit(context.Background())
 				require.NoError(t, err)
 				require.Equal(t, before.Txid+1, after.Txid)
 				f.history = append(f.history, content)

@@ -87,15 +87,15 @@ func (s pageSet) iteratePages(yield func(uint32) bool) {
 
 // iterateRuns yields the pages in ascending runs of at most runBytes.
 func (s pageSet) iterateRuns(pageSize int) iter.Seq[pageRun] {
-	return groupRuns(s.iteratePages, pageSize)
+	return groupRuns(s.iteratePages, runBytes/pageSize)
 }
 
-// groupRuns joins ascending pages into runs of at most runBytes.
-func groupRuns(pages iter.Seq[uint32], pageSize int) iter.Seq[pageRun] {
+// groupRuns joins ascending pages into runs of at most maxCount.
+func groupRuns(pages iter.Seq[uint32], maxCount int) iter.Seq[pageRun] {
 	return func(yield func(pageRun) bool) {
 		var run pageRun
 		for page := range pages {
-			if run.count > 0 && page == run.getEnd() && run.count*pageSize < runBytes {
+			if run.count > 0 && page == run.getEnd() && run.count < maxCount {
 				run.count++
 				continue
 			}

@@ -93,7 +93,7 @@ func (r *replayer) fetchPatchedPages(ctx context.Context, patches []chain.PagePa
 	for index, pagePatch := range patches {
 		pages[index] = pagePatch.Page
 	}
-	return r.transaction.fetchRuns(ctx, slices.Collect(groupRuns(slices.Values(pages), r.store.pageSize)))
+	return r.transaction.fetchRuns(ctx, slices.Collect(groupRuns(slices.Values(pages), runBytes/r.store.pageSize)))
 }
 
 func (r *replayer) applyPatch(ctx context.Context, pagePatch chain.PagePatch) error {

@@ -145,22 +145,6 @@ func TestWriteLockIsGrantedInArrivalOrder(t *testing.T) {
 	})
 }
 
-func TestReplaceTakesTxidWithoutChangesAndRejectsOtherPageSize(t *testing.T) {
-	f := newFixture(t)
-	f.files.writeFile(sourcePath, f.history[0])
-	before, after, err := f.store.Replace(t.Context(), sourcePath)
-	require.NoError(t, err)
-	require.Equal(t, chain.Position{Txid: 1, Time: 10, PageCount: 8, Checksum: before.Checksum}, after)
-	require.Empty(t, f.log.records[0].Patches)
-	f.history = append(f.history, f.history[0])
-	f.interruptCheckpoint()
-	f.restartStore()
-
-	f.files.writeFile(sourcePath, setPageSizeField(make([]byte, 4096), 4096))
-	_, _, err = f.store.Replace(t.Context(), sourcePath)
-	require.ErrorContains(t, err, "page size 4096, expected 1024")
-}
-
 func TestInvalidPageRangesAreRejected(t *testing.T) {
 	f := newFixture(t)
 	view, transaction, page := f.store.BeginRead(), f.beginWrite(), make([]byte, f.pageSize)

@@ -119,18 +119,11 @@ func (t *Transaction) ReadPage(ctx context.Context, page uint32, buffer []byte) 
 	return nil
 }
 
-// readBaseRun reads into pages the part of run that exists in the base.
-func (t *Transaction) readBaseRun(ctx context.Context, run pageRun, pages *block) error {
-	run.count = int(min(int64(run.count), max(0, int64(t.Base().PageCount)-int64(run.first)+1)))
-	pages.resetRun(run, t.store.pageSize)
-	return t.base.readBlock(ctx, *pages)
-}
-
 // readBasePage returns the base image of page, which is valid until the next call.
 func (t *Transaction) readBasePage(ctx context.Context, page uint32) (pageImage, error) {
 	cached := &t.work.baseCache[page%baseCacheSize]
 	if cached.first != page {
-		if err := t.readBaseRun(ctx, pageRun{first: page, count: 1}, cached); err != nil {
+		if err := t.base.readRun(ctx, pageRun{first: page, count: 1}, cached); err != nil {
 			cached.first = 0
 			return pageImage{}, err
 		}

@@ -138,6 +138,13 @@ func (v *viewState) readBlock(ctx context.Context, pages block) error {
 	return nil
 }
 
+// readRun reads into pages the part of run that exists at the position.
+func (v *viewState) readRun(ctx context.Context, run pageRun, pages *block) error {
+	run.count = int(min(int64(run.count), max(0, int64(v.position.PageCount)-int64(run.first)+1)))
+	pages.resetRun(run, v.store.pageSize)
+	return v.readBlock(ctx, *pages)
+}
+
 // readPrefix returns the count of the leading pages that have one source, and reads them unless they are absent.
 func (v *viewState) readPrefix(pages block) (count int, isAbsent bool, err error) {
 	v.mutex.RLock()

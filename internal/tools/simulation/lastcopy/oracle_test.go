@@ -101,7 +101,7 @@ var damageScenarios = map[string]damageScenario{
 		f.installDatabase(f.files, 1)
 		return func() { f.damageObject(f.getFirstChunkKey(), emulator.DamageFlip) }, func() {
 			f.checkpointThrough(3, "")
-			f.startGeneration(manifest.ReasonRestore, 3, nil)
+			f.startGeneration(manifest.ReasonRestore, 2, nil)
 		}
 	}, lastcopy.KindUndoPoint, "txid 2 "},
 	"database of a fork with a damaged snapshot is removed": {func(f *fixture) (damage, action func()) {
@@ -240,7 +240,7 @@ func TestCheckpointThatEndsAtAnUndoPointKeepsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.publishPack(0, 3, nil)
-		f.startGeneration(manifest.ReasonRestore, 3, nil)
+		f.startGeneration(manifest.ReasonRestore, 2, nil)
 		f.installDatabase(f.files, 1)
 		f.damageObject(f.getFirstChunkKey(), emulator.DamageFlip)
 		time.Sleep(2 * evidenceWindow)
@@ -311,7 +311,7 @@ func TestSalvagedFileKeepsAnUndoPointOnlyIfItHasTheOverwrittenState(t *testing.T
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t)
 			f.publishPack(0, 3, nil)
-			f.startGeneration(manifest.ReasonRestore, 3, nil)
+			f.startGeneration(manifest.ReasonRestore, 2, nil)
 			f.installDatabase(f.files, 1)
 			f.damageObject(f.getFirstChunkKey(), emulator.DamageFlip)
 			time.Sleep(2 * evidenceWindow)

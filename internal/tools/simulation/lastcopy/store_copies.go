@@ -105,7 +105,7 @@ func (k *knowledge) scanGeneration(objects bucket, owner *manifest.Manifest, gen
 	base := point{tenant, generation.Base.Txid}
 	k.checksums[base] = generation.Base.Checksum
 	if generation.Reason == manifest.ReasonRestore {
-		k.undoPoints[point{tenant, base.txid - 1}] = true
+		k.undoPoints[base] = true
 	}
 	parent := generation.Parent
 	if parent != nil && parent.Checksum == generation.Base.Checksum && (parent.Tenant == tenant || owner.DependsOnSource()) {

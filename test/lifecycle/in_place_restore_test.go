@@ -1,0 +1,64 @@
+package lifecycle_test
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
+)
+
+func TestUndoReadsTheViewWhileItsSnapshotIsPending(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		time.Sleep(5 * time.Second) // The log is released.
+		f.damageObjects(emulator.DamageDelete, f.listKeys(manifest.KindSegment)...)
+		f.refuseUploads("/snapshots/")
+		restored, err := f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(0))
+		require.NoError(f.t, err)
+		require.Equal(f.t, restored.UndoTxid, f.readManifest().CurrentGeneration().Base.Txid)
+		require.Error(f.t, f.checkTxids(restored.UndoTxid))
+
+		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(restored.UndoTxid)))
+		f.requireRowCount(f.admin, 3)
+		f.refuseUploads()
+		f.waitUntil(func() error { return f.checkTxids(restored.UndoTxid) })
+	})
+}
+
+func TestInPlaceRestoreWithoutItsGenerationChangesNothing(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		f.refuseUploads("/manifest")
+		_, err := f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(2))
+		f.requireCode(failure.Unavailable, err)
+		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, "INSERT INTO items VALUES (1)"))
+		f.requireRowCount(f.admin, 4)
+	})
+}
+
+func TestInPlaceRestoreToASmallStateDoesNotDownloadTheLargeOne(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(1)
+		f.commit("INSERT INTO items VALUES (randomblob(2000000))")
+		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+		time.Sleep(5 * time.Second)
+		largeSnapshot, readCount := "/snapshots/"+f.readManifest().CurrentGeneration().ID, new(atomic.Int64)
+		f.hook.Store(new(storeHook(func(_ *cluster.Machine, method, key string) {
+			if method == "GET" && strings.Contains(key, largeSnapshot) {
+				readCount.Add(1)
+			}
+		})))
+		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(2)))
+		require.Zero(f.t, readCount.Load(), "a full disk has no space for a second copy")
+		f.requireRowCount(f.admin, 1)
+	})
+}
