@@ -20,6 +20,7 @@ require (
 	github.com/golang-jwt/jwt/v5 v5.5.0
 	github.com/google/pprof v0.0.0-20261213200306-ca7c90aa472b
 	github.com/google/renameio/v2 v2.0.2
+	github.com/gorilla/websocket v1.5.3
 	github.com/hashicorp/golang-lru/v2 v2.0.7
 	github.com/klauspost/compress v1.21.1
 	github.com/mailru/easyjson v0.9.2

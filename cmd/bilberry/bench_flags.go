@@ -38,6 +38,8 @@ func (f *benchFlags) register(flags *pflag.FlagSet, scenario bench.Scenario) {
 	flags.IntVar(&o.NodeCount, "nodes", o.NodeCount, "number of nodes to start")
 	flags.StringVar(&o.StoreProfile, "store-profile", o.StoreProfile, "latency and limits of the emulator to start: s3 or none")
 	flags.StringVar(&o.Binary, "binary", "", "`PATH` of the bilberry executable to measure (default this one)")
+	flags.StringVar(&o.Transport, "transport", o.Transport, "how SQL is sent: http or websocket")
+	flags.StringVar(&o.Entry, "entry", o.Entry, "node that receives SQL: owner, random, or other (never the owner)")
 	addSettingsFlag(flags, &o.Settings)
 	if scenario.SupportsLitestream {
 		flags.StringArrayVar(&o.LitestreamPaths, "litestream", nil, "also measure the Litestream executable at `PATH`; may be repeated")
@@ -49,7 +51,7 @@ func (f *benchFlags) register(flags *pflag.FlagSet, scenario bench.Scenario) {
 	if scenario.Name == "workloads" {
 		flags.BoolVar(&o.IncludesHeldOut, "held-out", false, "include the held-out workloads, which tuning must not use")
 	} else if scenario.Name != "point-in-time" {
-		flags.StringVar(&o.Workload, "workload", o.Workload, "oltp, append, indexed, queue or large-values; held out: search or counters")
+		flags.StringVar(&o.Workload, "workload", o.Workload, "oltp, append, indexed, queue, large-values or search; held out: documents or counters")
 	}
 	f.registerScenarioFlags(flags, scenario.Name)
 }
@@ -79,6 +81,9 @@ func (f *benchFlags) registerScenarioFlags(flags *pflag.FlagSet, scenarioName st
 		flags.DurationVar(&o.OutageDuration, "outage", o.OutageDuration, "length of the outage, which is added to --duration")
 	case "cpu-starvation":
 		flags.IntVar(&o.CoreCount, "cores", o.CoreCount, "number of cores that the node shares with two busy loops each")
+	case "clients":
+		flags.IntVar(&o.CoreCount, "cores", 0, "number of cores of the node (default all)")
+		flags.StringSliceVar(&o.Patterns, "patterns", o.Patterns, "client patterns to measure")
 	case "throughput":
 		flags.IntVar(&o.CoreCount, "cores", 0, "number of cores of the node (default all)")
 		flags.Float64Var(&o.StartRate, "start-rate", o.StartRate, "transactions per second of the first step")

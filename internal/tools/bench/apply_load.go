@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"runtime"
@@ -29,19 +30,28 @@ func (t *trial) runServerLoad(ctx context.Context, actions ...action) ([]measure
 
 // applyLoad offers the load of tenants, adds its metrics to the result and verifies the backup.
 func (t *trial) applyLoad(ctx context.Context, tenants []workload.Tenant, actions ...action) ([]measure.History, error) {
+	return t.runLoad(ctx, func(ctx context.Context, run *load.Run) {
+		for _, tenant := range tenants {
+			run.AddTenant(ctx, tenant, tenant.GenerateArrivals(-t.WarmUp, t.Duration))
+		}
+	}, actions...)
+}
+
+// runLoad is applyLoad for the load that addTenants starts.
+func (t *trial) runLoad(
+	ctx context.Context, addTenants func(context.Context, *load.Run), actions ...action,
+) ([]measure.History, error) {
 	warmUpStart := t.StartAt
 	if warmUpStart.IsZero() {
 		warmUpStart = time.Now()
 	} else if delay := time.Since(warmUpStart); delay > 0 {
 		return nil, fmt.Errorf("--start-at passed %s before the load generator was ready", delay)
 	}
-	slog.Info("applying load", "tenants", len(tenants), "warm_up", t.WarmUp, "duration", t.Duration)
+	slog.Info("applying load", "warm_up", t.WarmUp, "duration", t.Duration)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	run := load.NewRun(ctx, t.system, warmUpStart.Add(t.WarmUp))
-	for _, tenant := range tenants {
-		run.AddTenant(ctx, tenant, tenant.GenerateArrivals(-t.WarmUp, t.Duration))
-	}
+	addTenants(ctx, run)
 	checker := &verifier{trial: t}
 	t.result.Load = &LoadReport{Start: run.Start.UTC()}
 	if err := runActions(ctx, run, append(actions, checker.recordExportsUnderLoad, t.measureGenerator)); err != nil {
@@ -71,8 +81,11 @@ func runActions(ctx context.Context, run *load.Run, actions []action) error {
 
 func (t *trial) measureGenerator(ctx context.Context, run *load.Run) error {
 	before := process.ReadOwnCPUSeconds()
+	machineBefore, beforeErr := process.ReadMachineCPU()
 	run.SleepUntil(ctx, t.Duration)
 	usedCores := (process.ReadOwnCPUSeconds() - before) / t.Duration.Seconds()
 	t.result.Load.Generators = []Generator{{Shard: t.Shard, UsedCores: usedCores, AvailableCores: runtime.GOMAXPROCS(0)}}
-	return nil
+	machineAfter, afterErr := process.ReadMachineCPU()
+	t.result.Metrics.add("stolen_cpu_percent", machineAfter.ComputeStolenPercent(machineBefore))
+	return errors.Join(beforeErr, afterErr)
 }

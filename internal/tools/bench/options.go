@@ -45,10 +45,13 @@ type Parameters struct {
 	// PollInterval replaces load.PollInterval if it is longer.
 	PollInterval time.Duration `json:"poll_interval_nanoseconds,omitempty"`
 	// StartRate, ForkRate and CreateRate are per second, over all shards.
-	StartRate       float64 `json:"start_rate,omitempty"`
-	ForkRate        float64 `json:"fork_rate,omitempty"`
-	CreateRate      float64 `json:"create_rate,omitempty"`
-	IncludesHeldOut bool    `json:"includes_held_out,omitempty"`
+	StartRate  float64 `json:"start_rate,omitempty"`
+	ForkRate   float64 `json:"fork_rate,omitempty"`
+	CreateRate float64 `json:"create_rate,omitempty"`
+	// Transport and Entry select how SQL is sent, and to which node.
+	Transport       string `json:"transport,omitempty"`
+	Entry           string `json:"entry,omitempty"`
+	IncludesHeldOut bool   `json:"includes_held_out,omitempty"`
 	// TransactionCount is the length of the history that precedes the measured points. Zero derives it from the size.
 	TransactionCount int64 `json:"transaction_count,omitempty"`
 	SampleCount      int   `json:"sample_count,omitempty"`
@@ -66,6 +69,8 @@ type Options struct {
 	ClusterDirectory string
 	// Operations selects from PointOperations.
 	Operations []string
+	// Patterns selects from ListClientPatterns.
+	Patterns []string
 	// OutputDirectory receives restored files instead of Directory, if set.
 	OutputDirectory string
 	// ProfileDirectory receives the nodes' CPU profiles, if set.
@@ -107,7 +112,7 @@ func (o Options) validate() error {
 		return errors.New("--set and --cores do not apply to a running cluster")
 	}
 	_, err := workload.Find(o.Workload)
-	return errors.Join(err, process.ValidateCoreCount(o.CoreCount), o.validateSharding())
+	return errors.Join(err, process.ValidateCoreCount(o.CoreCount), o.validateSharding(), o.validateClients())
 }
 
 func (o Options) validateSharding() error {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/tools/bench/service"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/workload"
@@ -65,6 +66,8 @@ func ListScenarios() []Scenario {
 			NeedsOwnCluster: true, defaults: Parameters{TenantCount: 2500, WarmUp: 8 * time.Minute}, runTrial: (*trial).runIdle},
 		{Name: "throughput", Description: "The highest rate with lag under 2 s, and the behaviour at twice that rate",
 			defaults: Parameters{StartRate: 2000, Duration: 20 * time.Second, WarmUp: 2 * time.Second}, runTrial: (*trial).runThroughput},
+		{Name: "clients", Description: "Rate and CPU time of sequential, interactive, read-heavy and saturating clients",
+			defaults: Parameters{Duration: 20 * time.Second, WarmUp: 2 * time.Second}, runTrial: (*trial).runClients},
 		{Name: "fleet", Description: "Skewed tenants on many nodes, with creates and forks, from one or more load generators",
 			defaults: Parameters{TenantCount: 100, SizeBytes: 60e9, ForkRate: 0.2, CreateRate: 0.1}, runTrial: (*trial).runFleet},
 	}
@@ -74,12 +77,14 @@ func ListScenarios() []Scenario {
 func (s Scenario) GetDefaults() Options {
 	parameters := s.defaults
 	parameters.Workload, parameters.RateScale, parameters.SizeScale = workload.OLTP.Name, 1, 1
+	parameters.Transport, parameters.Entry = service.TransportHTTP, service.EntryOwner
 	parameters.TenantCount = cmp.Or(parameters.TenantCount, 50)
 	parameters.WarmUp = cmp.Or(parameters.WarmUp, 5*time.Second)
 	parameters.Duration = cmp.Or(parameters.Duration, time.Minute)
 	return Options{
 		Parameters: parameters, Directory: os.TempDir(), NodeCount: devcluster.DefaultNodeCount, StoreProfile: emulator.ProfileS3,
 		VerifyCount: 64, Shard: Shard{Number: 1, Count: 1}, Phase: PhaseAll, Operations: PointOperations,
+		Patterns: ListClientPatterns(),
 	}
 }
 

@@ -27,15 +27,20 @@ func (t *trial) runThroughput(ctx context.Context) error {
 		return err
 	}
 	summary := &t.result.Metrics
-	maxRate, err := findMaxRate(t.StartRate, func(rate float64) (bool, error) { return t.runStep(ctx, "", rate) })
+	loadFractions := map[float64]float64{}
+	maxRate, err := findMaxRate(t.StartRate, func(rate float64) (isSustained bool, err error) {
+		isSustained, loadFractions[rate], err = t.runStep(ctx, "", rate)
+		return isSustained, err
+	})
 	if err != nil {
 		return err
 	}
 	if maxRate == 0 {
 		return errors.New("no rate was sustained; pass a lower --start-rate")
 	}
-	summary.add("max_sustained_per_s", maxRate)
-	if _, err := t.runStep(ctx, "overload:", overloadFactor*maxRate); err != nil {
+	summary.add("max_sustained_per_s", maxRate*loadFractions[maxRate])
+	summary.add("max_before_compaction_per_s", maxRate)
+	if _, _, err := t.runStep(ctx, "overload:", overloadFactor*maxRate); err != nil {
 		return err
 	}
 	var refusedCount, failedCount int64
@@ -48,7 +53,7 @@ func (t *trial) runThroughput(ctx context.Context) error {
 	}
 	summary.add("overload_refused_count", float64(refusedCount))
 	summary.add("overload_failed_count", float64(failedCount))
-	_, err = t.runStep(ctx, "recovery:", maxRate/2)
+	_, _, err = t.runStep(ctx, "recovery:", maxRate/2)
 	return err
 }
 
@@ -71,21 +76,26 @@ func findMaxRate(startRate float64, isSustained func(rate float64) (bool, error)
 	return lower, nil
 }
 
-func (t *trial) runStep(ctx context.Context, label string, rate float64) (isSustained bool, err error) {
+func (t *trial) runStep(ctx context.Context, label string, rate float64) (isSustained bool, loadFraction float64, err error) {
 	t.startResult(fmt.Sprintf("%s%.0f/s", label, rate))
 	tenants := t.getPopulation().BuildSkewed(rate)
 	for index := range tenants {
 		tenants[index].Seed += uint64(len(t.results)) // A step must not rewrite the values of an earlier one.
 	}
-	if _, err := t.applyLoad(ctx, tenants, t.measureOwner); err != nil {
-		return false, err
+	meter := &cpuMeter{trial: t}
+	histories, err := t.applyLoad(ctx, tenants, t.measureOwner, meter.measureInterval)
+	if err == nil {
+		loadFraction, err = meter.addMetrics(ctx, histories)
+	}
+	if err != nil {
+		return false, 0, err
 	}
 	summary := t.result.Load.Summary
 	isSustained = float64(summary.ComputeHeadlineLag()) < measure.PromisedLag.Seconds() &&
 		computeAcknowledgedPercent(summary.ComputeTotal()) >= minAcknowledgedPercent &&
 		summary.Latencies[workload.ClassSteady].GetMilliseconds(99) < maxSustainedLatencyMilliseconds
 	slog.Info("step finished", "rate", rate, "sustained", isSustained)
-	return isSustained, nil
+	return isSustained, loadFraction, nil
 }
 
 func (t *trial) measureOwner(ctx context.Context, run *load.Run) error {

@@ -110,7 +110,9 @@ func (t *trial) startSystem(ctx context.Context) (err error) {
 		}
 		t.service, err = service.Start(ctx, cluster, t.CoreCount)
 	}
-	t.system = t.service
+	if t.system = t.service; err == nil {
+		t.service.Transport, t.service.Entry = t.Transport, t.Entry
+	}
 	return err
 }
 

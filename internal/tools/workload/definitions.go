@@ -75,7 +75,7 @@ func buildLargeValue(g *generator, id int64) Statement {
 
 // search replaces a document in a full-text index.
 var search = &Workload{
-	Name: "search", PageSize: 16384, RateFactor: 0.1, HeldOut: true, rowBytes: 900,
+	Name: "search", PageSize: 16384, RateFactor: 0.1, rowBytes: 900,
 	tableSQL:     "CREATE VIRTUAL TABLE documents USING fts5(body)",
 	buildRow:     buildDocument,
 	buildChanges: func(g *generator) []Statement { return []Statement{buildDocument(g, g.drawKey())} },
@@ -83,6 +83,25 @@ var search = &Workload{
 
 func buildDocument(g *generator, id int64) Statement {
 	return newStatement("REPLACE INTO documents (rowid, body) VALUES (?, ?)", id, g.drawText(600))
+}
+
+// documents changes the length of one field in a JSON document that spans pages. A trigger keeps the old value.
+var documents = &Workload{
+	Name: "documents", PageSize: 2048, RateFactor: 0.25, HeldOut: true, rowBytes: 5600,
+	tableSQL: `CREATE TABLE profiles (id INTEGER PRIMARY KEY, document TEXT);
+		CREATE TABLE revisions (profile INTEGER REFERENCES profiles, status TEXT)`,
+	indexSQL: `CREATE INDEX profiles_rank ON profiles (document ->> 'rank');
+		CREATE TRIGGER keep_revision AFTER UPDATE ON profiles
+		BEGIN INSERT INTO revisions VALUES (old.id, old.document ->> 'status'); END`,
+	buildRow: func(g *generator, id int64) Statement {
+		return newStatement("INSERT INTO profiles VALUES (?, json_object('intro', ?, 'rank', ?, 'status', '', 'notes', ?))",
+			id, g.drawText(1000+g.random.IntN(2000)), g.drawInteger(), g.drawText(3000))
+	},
+	buildChanges: func(g *generator) []Statement {
+		return []Statement{newStatement(
+			"UPDATE profiles SET document = json_set(document, '$.rank', ?, '$.status', ?) WHERE id = ?",
+			g.drawInteger(), g.drawText(10+g.random.IntN(200)), g.drawKey())}
+	},
 }
 
 // counters changes a few bytes in each of eight rows of a WITHOUT ROWID table.

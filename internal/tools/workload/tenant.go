@@ -17,6 +17,7 @@ const (
 	ClassLarge        Class = "large"
 	ClassNew          Class = "new"
 	ClassBulk         Class = "bulk"
+	ClassClosedLoop   Class = "closed_loop"
 	ClassDormant      Class = "dormant"
 )
 

@@ -21,6 +21,11 @@ type Statement struct {
 
 func newStatement(sql string, arguments ...any) Statement { return Statement{sql, arguments} }
 
+// BuildEventQuery returns a query by primary key for the existing event that the non-negative selector maps to.
+func BuildEventQuery(selector int64) Statement {
+	return newStatement("SELECT * FROM events WHERE id = 1 + ? % (SELECT max(id) FROM events)", selector)
+}
+
 // Workload is a schema and a kind of transaction.
 type Workload struct {
 	Name     string
@@ -42,7 +47,7 @@ type Workload struct {
 
 // List returns every workload.
 func List() []*Workload {
-	return []*Workload{OLTP, appendOnly, indexed, queue, largeValues, search, counters}
+	return []*Workload{OLTP, appendOnly, indexed, queue, largeValues, search, documents, counters}
 }
 
 // Find returns the workload with name.

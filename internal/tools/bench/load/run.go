@@ -1,4 +1,4 @@
-// Package load offers transactions in an open loop and records what happens to each.
+// Package load offers transactions in an open or a closed loop, and records what happens to each.
 package load
 
 import (
@@ -65,15 +65,20 @@ func (r *Run) SleepUntil(ctx context.Context, offset time.Duration) bool {
 
 // AddTenant offers a transaction of definition at each of arrivals, in the background.
 func (r *Run) AddTenant(ctx context.Context, definition workload.Tenant, arrivals iter.Seq[time.Duration]) {
+	tenant := r.newTenant(definition, 0)
+	r.senders.Go(func() { tenant.dispatchArrivals(ctx, arrivals) })
+}
+
+func (r *Run) newTenant(definition workload.Tenant, sequenceOffset int64) *Tenant {
 	tenant := &Tenant{Tenant: definition, run: r, history: measure.History{
 		Tenant: definition.Name, Class: definition.Class, InitialOwner: r.target.GetOwner(definition.Name),
 		// This exceeds the sequence numbers of earlier runs and of a fork's source.
-		FirstSequence: time.Now().UnixMicro(),
+		FirstSequence: time.Now().UnixMicro() + sequenceOffset,
 	}}
 	r.mutex.Lock()
 	r.tenants = append(r.tenants, tenant)
 	r.mutex.Unlock()
-	r.senders.Go(func() { tenant.dispatchArrivals(ctx, arrivals) })
+	return tenant
 }
 
 // ListTenants returns the tenants in the order of their addition. The caller must not modify the slice.

@@ -88,21 +88,34 @@ func (t *Tenant) drainQueue(ctx context.Context) {
 	for len(t.queue) > 0 {
 		attempt := t.queue[0]
 		t.queue = t.queue[1:]
-		t.mutex.Unlock()
-		attempt.Txid, attempt.ErrorCode = t.sendTransaction(ctx, builder, attempt)
-		attempt.Finished = t.run.GetElapsed()
-		t.mutex.Lock()
-		t.history.Attempts = append(t.history.Attempts, attempt)
-		t.acknowledgedTxid = max(t.acknowledgedTxid, attempt.Txid)
+		t.runAttempt(ctx, builder, attempt, t.commitOnTarget)
 	}
 	t.senderCount--
 }
 
-func (t *Tenant) sendTransaction(ctx context.Context, builder *workload.TransactionBuilder, attempt measure.Attempt) (txid uint64, errorCode string) {
+func (t *Tenant) commitOnTarget(ctx context.Context, statements []workload.Statement) (uint64, error) {
+	return t.run.target.Commit(ctx, t.Name, statements)
+}
+
+// runAttempt is called with the mutex held, and releases it during the request.
+func (t *Tenant) runAttempt(
+	ctx context.Context, builder *workload.TransactionBuilder, attempt measure.Attempt, commit CommitFunc,
+) {
+	t.mutex.Unlock()
+	attempt.Txid, attempt.ErrorCode = t.sendTransaction(ctx, builder, attempt, commit)
+	attempt.Finished = t.run.GetElapsed()
+	t.mutex.Lock()
+	t.history.Attempts = append(t.history.Attempts, attempt)
+	t.acknowledgedTxid = max(t.acknowledgedTxid, attempt.Txid)
+}
+
+func (t *Tenant) sendTransaction(
+	ctx context.Context, builder *workload.TransactionBuilder, attempt measure.Attempt, commit CommitFunc,
+) (txid uint64, errorCode string) {
 	if ctx.Err() != nil || t.run.GetElapsed()-attempt.Scheduled > queueTimeout {
 		return 0, measure.CodeNotSent
 	}
-	txid, err := t.run.target.Commit(ctx, t.Name, builder.Build(attempt.Sequence-t.history.FirstSequence, attempt.Sequence))
+	txid, err := commit(ctx, builder.Build(attempt.Sequence-t.history.FirstSequence, attempt.Sequence))
 	if err == nil {
 		return txid, ""
 	}

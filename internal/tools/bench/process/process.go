@@ -104,3 +104,26 @@ func ReadOwnCPUSeconds() float64 {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
 }
+
+// MachineCPU is the time for which a machine's cores have run, and for which they have waited for their host.
+type MachineCPU struct{ usedSeconds, stolenSeconds float64 }
+
+// ReadMachineCPU returns the totals since the machine started.
+func ReadMachineCPU() (MachineCPU, error) {
+	files, err := procfs.NewDefaultFS()
+	if err != nil {
+		return MachineCPU{}, err
+	}
+	stat, err := files.Stat()
+	total := stat.CPUTotal
+	return MachineCPU{total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ, total.Steal}, err
+}
+
+// ComputeStolenPercent returns the part of the runnable time since before that the host took.
+func (m MachineCPU) ComputeStolenPercent(before MachineCPU) float64 {
+	stolenSeconds := m.stolenSeconds - before.stolenSeconds
+	if stolenSeconds == 0 {
+		return 0
+	}
+	return 100 * stolenSeconds / (stolenSeconds + m.usedSeconds - before.usedSeconds)
+}

@@ -20,38 +20,51 @@ type commitBuffers struct {
 
 var commitBufferPool = sync.Pool{New: func() any { return new(commitBuffers) }}
 
-// Commit implements load.Target with one Hrana pipeline request. It goes to the
-// owner or, if the owner accepts no connection, to a random node.
+// Commit implements load.Target with one Hrana request. Over HTTP it goes to a random node
+// if its entry node accepts no connection.
 func (s *Service) Commit(ctx context.Context, tenant string, statements []workload.Statement) (uint64, error) {
+	if s.Transport == TransportWebSocket {
+		client, err := s.NewClient(ctx, tenant)
+		if err != nil {
+			return 0, err
+		}
+		defer client.Close()
+		return client.CommitBatch(ctx, statements)
+	}
 	buffers := commitBufferPool.Get().(*commitBuffers)
 	defer commitBufferPool.Put(buffers)
-	buffers.body = appendPipeline(buffers.body[:0], statements)
-	sendTo := func(target *Node) error {
-		buffers.request = fmt.Appendf(buffers.request[:0],
-			"POST /db/%s/v3/pipeline HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n",
-			tenant, target.pool.address.Host, s.info.AdminToken, len(buffers.body))
-		buffers.request = append(buffers.request, buffers.body...)
-		return target.pool.sendRequest(ctx, buffers.request, &buffers.response)
-	}
-	if err := s.CallReachableNode(s.FindOwner(tenant), sendTo); err != nil {
+	buffers.body = append(appendBatch(append(buffers.body[:0], `{"requests":[`...), statements), `,{"type":"close"}]}`...)
+	sendTo := func(target *Node) error { return s.postPipeline(ctx, &target.pool, tenant, buffers) }
+	if err := s.CallReachableNode(s.selectEntry(tenant), sendTo); err != nil {
 		return 0, err
 	}
 	return parseCommitResponse(buffers.response.Bytes())
 }
 
-// appendPipeline encodes a batch in which each step runs only if the previous one succeeded.
-func appendPipeline(body []byte, statements []workload.Statement) []byte {
-	body = append(body, `{"requests":[{"type":"batch","batch":{"steps":[{"stmt":{"sql":"BEGIN IMMEDIATE"}}`...)
+func (s *Service) postPipeline(ctx context.Context, pool *connectionPool, tenant string, buffers *commitBuffers) error {
+	buffers.request = fmt.Appendf(buffers.request[:0], "POST /db/%s/v3/pipeline HTTP/1.1\r\nHost: %s\r\n"+
+		"Authorization: Bearer %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n",
+		tenant, pool.address.Host, s.info.AdminToken, len(buffers.body))
+	buffers.request = append(buffers.request, buffers.body...)
+	return pool.sendRequest(ctx, buffers.request, &buffers.response)
+}
+
+// appendBatch encodes a batch in which each step runs only if the previous one succeeded.
+func appendBatch(body []byte, statements []workload.Statement) []byte {
+	body = append(body, `{"type":"batch","batch":{"steps":[{"stmt":{"sql":"BEGIN IMMEDIATE"}}`...)
 	for index, statement := range statements {
 		body = appendStep(body, index, statement)
 	}
-	body = appendStep(body, len(statements), workload.Statement{SQL: "COMMIT"})
-	return append(body, `]}},{"type":"close"}]}`...)
+	return append(appendStep(body, len(statements), workload.Statement{SQL: "COMMIT"}), `]}}`...)
 }
 
 func appendStep(body []byte, previousStep int, statement workload.Statement) []byte {
 	body = strconv.AppendInt(append(body, `,{"condition":{"type":"ok","step":`...), int64(previousStep), 10)
-	body, _ = jsontext.AppendQuote(append(body, `},"stmt":{"sql":`...), statement.SQL) // Workloads are valid UTF-8.
+	return append(appendStatement(append(body, `},"stmt":`...), statement), '}')
+}
+
+func appendStatement(body []byte, statement workload.Statement) []byte {
+	body, _ = jsontext.AppendQuote(append(body, `{"sql":`...), statement.SQL) // Workloads are valid UTF-8.
 	body = append(body, `,"args":[`...)
 	for index, argument := range statement.Arguments {
 		if index > 0 {
@@ -65,10 +78,10 @@ func appendStep(body []byte, previousStep int, statement workload.Statement) []b
 		}
 		body = append(body, '}')
 	}
-	return append(body, `]}}`...)
+	return append(body, `]}`...)
 }
 
-// parseCommitResponse returns the txid of the last step. The response has no rows, and a quote
+// parseCommitResponse returns the txid of the last step. A quote
 // inside a JSON string is escaped, so a search for a member name finds only that member.
 func parseCommitResponse(body []byte) (uint64, error) {
 	const codePrefix, txidPrefix = `"code":"`, `"replication_index":"`

@@ -39,6 +39,8 @@ type Service struct {
 	SpreadsTenants bool
 	// PollInterval replaces load.PollInterval if it is longer.
 	PollInterval time.Duration
+	// Transport and Entry select how SQL is sent, and to which node.
+	Transport, Entry string
 
 	binary    string
 	info      devcluster.Info
@@ -47,6 +49,9 @@ type Service struct {
 	nodesByID map[string]*Node
 	// owners maps a tenant name to its *Node.
 	owners sync.Map
+
+	socketMutex sync.Mutex
+	sockets     map[socketKey]*socket
 }
 
 // Connect returns a Service for the running cluster that info describes. binary runs the restores.
@@ -59,6 +64,7 @@ func Connect(binary string, info devcluster.Info) (*Service, error) {
 		return nil, err
 	}
 	s := &Service{binary: binary, info: info, store: store, transport: client.NewTransport(nil), nodesByID: map[string]*Node{}}
+	s.sockets = map[socketKey]*socket{}
 	for _, entry := range info.Nodes {
 		address, err := url.Parse(entry.URL)
 		if err != nil {
@@ -91,6 +97,7 @@ func Start(ctx context.Context, options devcluster.Options, coreCount int) (*Ser
 // Close stops the cluster if Start created it.
 func (s *Service) Close() (err error) {
 	s.transport.CloseIdleConnections()
+	s.closeSockets()
 	for _, node := range s.Nodes {
 		node.pool.closeIdleConnections()
 	}
