@@ -86,15 +86,11 @@ func (f restoreFlags) runRestore(command *cobra.Command, name string) error {
 	if err := f.checkOutput(); err != nil {
 		return err
 	}
-	var storeTime atomic.Int64
-	store, err := openStoreWithOptions(command, objectstore.Options{
-		OnServerTime: func(_, _, server time.Time) { storeTime.Store(int64(chain.TimeOf(server))) },
-	})
+	store, clocks, err := openStoreWithClocks(command)
 	if err != nil {
 		return err
 	}
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), restoreMemoryLimit))
-	clocks := restore.Clocks{Store: func() chain.Time { return chain.Time(storeTime.Load()) }}
 	receipt, err := f.restoreTenant(command, store, clocks, name, point)
 	if err != nil {
 		return convertErrorKey(store, catalog.ExplainNameReuse(command.Context(), store, name, point, err))
@@ -102,20 +98,37 @@ func (f restoreFlags) runRestore(command *cobra.Command, name string) error {
 	return f.printReceipt(command, name, point, receipt)
 }
 
+// openStoreWithClocks is openStore, and also returns the clock that the store's responses show.
+func openStoreWithClocks(command *cobra.Command) (*objectstore.Client, restore.Clocks, error) {
+	var storeTime atomic.Int64
+	store, err := openStoreWithOptions(command, objectstore.Options{
+		OnServerTime: func(_, _, server time.Time) { storeTime.Store(int64(chain.TimeOf(server))) },
+	})
+	return store, restore.Clocks{Store: func() chain.Time { return chain.Time(storeTime.Load()) }}, err
+}
+
+func openBackup(ctx context.Context, store objectstore.Store, clocks restore.Clocks, name string) (*restore.Reader, error) {
+	tenant, err := resolveTenant(ctx, store, name)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := restore.Open(ctx, store, tenant)
+	if err != nil {
+		return nil, fmt.Errorf("restore %q: %w", name, err)
+	}
+	reader.UseClocks(clocks)
+	return reader, nil
+}
+
 func (f restoreFlags) restoreTenant(
 	command *cobra.Command, store objectstore.Store, clocks restore.Clocks, name string, point chain.Point,
 ) (restoreReceipt, error) {
 	ctx, stopProgressBar := startProgressBar(command)
 	defer stopProgressBar()
-	tenant, err := resolveTenant(ctx, store, name)
+	reader, err := openBackup(ctx, store, clocks, name)
 	if err != nil {
 		return restoreReceipt{}, err
 	}
-	reader, err := restore.Open(ctx, store, tenant)
-	if err != nil {
-		return restoreReceipt{}, fmt.Errorf("restore %q: %w", name, err)
-	}
-	reader.UseClocks(clocks)
 	// The second check covers a file that was created or opened during a long restore.
 	result, err := reader.ToFile(ctx, point, f.output, restore.Options{DryRun: f.dryRun, BeforeRename: f.checkOutput})
 	if err != nil {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,22 +20,45 @@ func newSQLCommand() *cobra.Command {
 
 A script must be UTF-8, and stops at its first error. One of more than 100 statements
 prints only its queries' rows and a summary. With --json the output is a list
-with one result per statement, in which a blob is {"base64": "..."}.`,
+with one result per statement, in which a blob is {"base64": "..."}.
+
+With --txid or --timestamp it reads a past point, and cannot write. With --store it reads
+the backup alone, needs no running node, and also takes id:ID as TENANT.`,
 		Example: `  bilberry sql shop "SELECT count(*), bilberry_txid() FROM orders"
   bilberry sql shop --timeout 2h "CREATE INDEX orders_by_date ON orders(date)"
+  bilberry sql shop --timestamp "10m ago" "SELECT * FROM orders WHERE id = 7"
+  bilberry sql shop --store s3://backups/production --txid 1042 "SELECT count(*) FROM orders"
   bilberry sql shop < migration.sql
   bilberry sql shop`,
 		Args:              checkArgumentCount,
 		ValidArgsFunction: completeArgument,
-		PreRunE:           validateNames,
 		RunE:              runSQL,
 	}
 	command.Flags().Duration("timeout", 0, "time limit of each statement, such as 2h; needs the admin token (default: query_timeout)")
 	addClusterFlags(command)
+	addPointFlags(command)
+	addStoreFlag(command)
+	command.Flag("store").Usage = "read the backup at this store `URL`, such as s3://bucket/prefix, instead of a cluster"
+	command.MarkFlagsMutuallyExclusive("store", "url")
 	return command
 }
 
 func runSQL(command *cobra.Command, arguments []string) error {
+	point, err := parsePointFlags(command)
+	if err != nil {
+		return err
+	}
+	if command.Flags().Changed("store") {
+		database, err := openStoredDatabase(command, arguments[0], point)
+		if err != nil {
+			return err
+		}
+		local := client.New("http://localhost", "", client.Options{Transport: database})
+		return errors.Join(runStream(command, local.OpenStream(arguments[0]), arguments), database.Close())
+	}
+	if err := validateNames(command, arguments); err != nil {
+		return err
+	}
 	cluster, err := connectCluster(command)
 	if err != nil {
 		return err
@@ -43,7 +67,10 @@ func runSQL(command *cobra.Command, arguments []string) error {
 		timeout, _ := command.Flags().GetDuration("timeout") // It fails only for an undefined flag.
 		cluster = cluster.WithQueryTimeout(timeout)
 	}
-	stream := cluster.OpenStream(arguments[0])
+	return runStream(command, cluster.OpenStream(client.FormatDatabaseName(arguments[0], point)), arguments)
+}
+
+func runStream(command *cobra.Command, stream *client.Stream, arguments []string) (err error) {
 	switch {
 	case len(arguments) == 2:
 		err = runScript(command, stream, arguments[1])

@@ -63,6 +63,9 @@ func (v *view) resolveRetainedPoint(ctx context.Context, point chain.Point) (cha
 	return loaded.head, nil
 }
 
+// CheckRetained returns failure.PointExpired if m no longer retains point.
+func CheckRetained(m *manifest.Manifest, point chain.Point) error { return checkPoint(m, point, false) }
+
 // checkPoint refuses a point that is ambiguous or no longer retained.
 func checkPoint(m *manifest.Manifest, point chain.Point, ignoreRetention bool) error {
 	if point.Txid != nil && point.Time != nil {

@@ -20,7 +20,7 @@ func executeRead[T any](
 	ctx context.Context, client *Client, request readRequest, send func(context.Context, *endpoint) (T, error),
 ) (T, error) {
 	target := client.selectEndpoint(client.BucketKey(request.key))
-	options := target.newReadOptions(request.method, request.key)
+	options := target.newReadOptions(request.method, request.key).applyUrgency(ctx)
 	options.diagnosis = &readDiagnosis{client: client, request: request}
 	value, err := executeCall(ctx, target, options, func(ctx context.Context) (T, error) { return send(ctx, target) })
 	if isDefiniteResult(err) {

@@ -1,0 +1,168 @@
+package pastsql
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/base/task"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
+)
+
+const (
+	// MaxOwnerPoints and MaxNodePoints bound the open points. An unused one is closed to make room.
+	MaxOwnerPoints = 32
+	MaxNodePoints  = 256
+	// IdleTimeout is how long a point without a session stays open after its last use.
+	IdleTimeout = time.Minute
+)
+
+var errPoolClosed = failure.Errorf(failure.Unavailable, "the node is stopping")
+
+// Key identifies a point as a client names it. Its meaning never changes once it has been opened.
+type Key struct {
+	Owner  resource.Owner
+	Tenant chain.TenantID
+	Point  string
+}
+
+// OpenFunc opens the Database of a Key. It may outlast the request that needed it.
+type OpenFunc func(context.Context) (*Database, error)
+
+// Pool keeps the recently used points of a node open. It is safe for concurrent use.
+type Pool struct {
+	tasks  *task.Group
+	mutex  sync.Mutex
+	points map[Key]*openPoint
+}
+
+type openPoint struct {
+	key    Key
+	cancel context.CancelFunc
+	// opened is closed once database or err is set.
+	opened chan struct{}
+
+	// The pool's mutex guards the rest.
+	database    *Database
+	err         error
+	waiterCount int
+	lastUsed    time.Time
+}
+
+func (o *openPoint) isUnused() bool {
+	return o.waiterCount == 0 && (o.database == nil || o.database.engine.SessionCount() == 0)
+}
+
+// NewPool returns a Pool that closes its points when tasks ends.
+func NewPool(tasks *task.Group) *Pool { return &Pool{tasks: tasks, points: map[Key]*openPoint{}} }
+
+// OpenSession starts a session at the point of key. Concurrent calls share one call of open, whose error is not kept.
+func (p *Pool) OpenSession(ctx context.Context, key Key, open OpenFunc) (*engine.Session, error) {
+	point, err := p.acquirePoint(key, open)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		point.waiterCount, point.lastUsed = point.waiterCount-1, time.Now()
+	}()
+	select {
+	case <-point.opened:
+	case <-p.tasks.Context().Done():
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	switch {
+	case p.tasks.Context().Err() != nil:
+		return nil, errPoolClosed
+	case point.err != nil:
+		return nil, point.err
+	}
+	return point.database.OpenSession(ctx)
+}
+
+func (p *Pool) acquirePoint(key Key, open OpenFunc) (*openPoint, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	point := p.points[key]
+	if point == nil {
+		if err := p.evictFor(key.Owner); err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithCancel(p.tasks.Context())
+		point = &openPoint{key: key, cancel: cancel, opened: make(chan struct{})}
+		p.points[key] = point
+		p.tasks.Go(func(context.Context) { p.runPoint(ctx, point, open) })
+		p.tasks.Go(func(context.Context) { p.removeWhenIdle(ctx, point) })
+	}
+	point.waiterCount++
+	return point, nil
+}
+
+// evictFor makes room for one more point of owner. It requires p.mutex.
+func (p *Pool) evictFor(owner resource.Owner) error {
+	ownedCount := 0
+	for key := range p.points {
+		if key.Owner == owner {
+			ownedCount++
+		}
+	}
+	if ownedCount < MaxOwnerPoints && len(p.points) < MaxNodePoints {
+		return nil
+	}
+	var oldest *openPoint
+	for key, point := range p.points {
+		makesRoom := key.Owner == owner || ownedCount < MaxOwnerPoints
+		if makesRoom && point.isUnused() && (oldest == nil || point.lastUsed.Before(oldest.lastUsed)) {
+			oldest = point
+		}
+	}
+	if oldest == nil {
+		return failure.Errorf(failure.RateLimited, "too many past points have open streams: the limits are %d for "+
+			"a tenant and %d for a node; close a stream, or let it expire", MaxOwnerPoints, MaxNodePoints)
+	}
+	p.removePoint(oldest)
+	return nil
+}
+
+// runPoint keeps the database of point open until ctx ends.
+func (p *Pool) runPoint(ctx context.Context, point *openPoint, open OpenFunc) {
+	database, err := open(ctx)
+	p.mutex.Lock()
+	if point.database, point.err = database, err; err != nil {
+		p.removePoint(point)
+	}
+	p.mutex.Unlock()
+	close(point.opened)
+	if err != nil {
+		return
+	}
+	<-ctx.Done()
+	if err := database.Close(); err != nil {
+		slog.Warn("closing a past point failed", "tenant", point.key.Tenant, "point", point.key.Point, "error", err)
+	}
+}
+
+func (p *Pool) removeWhenIdle(ctx context.Context, point *openPoint) {
+	for contextutil.Sleep(ctx, IdleTimeout/4) {
+		p.mutex.Lock()
+		if point.isUnused() && time.Since(point.lastUsed) >= IdleTimeout {
+			p.removePoint(point)
+		}
+		p.mutex.Unlock()
+	}
+}
+
+// removePoint requires p.mutex.
+func (p *Pool) removePoint(point *openPoint) {
+	if p.points[point.key] == point {
+		delete(p.points, point.key)
+	}
+	point.cancel()
+}
