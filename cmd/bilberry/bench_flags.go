@@ -77,6 +77,12 @@ func (f *benchFlags) registerScenarioFlags(flags *pflag.FlagSet, scenarioName st
 		flags.StringSliceVar(&o.Operations, "operations", o.Operations, "operations to measure")
 		flags.StringVar(&o.ClusterDirectory, "cluster-dir", "",
 			"directory that keeps the cluster, so that a run with the same --seed and --size continues its history")
+	case "restart":
+		registerSize("size", "the busy tenant")
+	case "machine-loss":
+		registerSize("size", "the busy tenant")
+		flags.BoolVar(&o.IsLossSilent, "silent", false, "freeze the owner instead of killing it")
+		flags.Lookup("cluster").Usage += "; fail its first node yourself, after the warm-up"
 	case "outage":
 		flags.DurationVar(&o.OutageDuration, "outage", o.OutageDuration, "length of the outage, which is added to --duration")
 	case "cpu-starvation":

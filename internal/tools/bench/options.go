@@ -37,8 +37,10 @@ type Parameters struct {
 	SizeScale   float64       `json:"size_scale"`
 	WarmUp      time.Duration `json:"warm_up_nanoseconds"`
 	Duration    time.Duration `json:"duration_nanoseconds"`
-	// SizeBytes is the size of the restored database, of the bulk transaction or of a fleet's largest tenant.
+	// SizeBytes is the size of the restored database, of the bulk transaction or of the largest tenant.
 	SizeBytes int64 `json:"size_bytes,omitempty"`
+	// IsLossSilent freezes the lost node instead of killing it, so that it refuses no connection.
+	IsLossSilent bool `json:"is_loss_silent,omitempty"`
 	// CoreCount restricts the first node or Litestream. Zero is unrestricted.
 	CoreCount      int           `json:"core_count,omitempty"`
 	OutageDuration time.Duration `json:"outage_nanoseconds,omitempty"`

@@ -2,15 +2,13 @@ package bench
 
 import (
 	"context"
-	"errors"
-	"math"
+	"fmt"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/tools/bench/load"
 	"bilberry.dev/bilberry/internal/tools/bench/measure"
 	"bilberry.dev/bilberry/internal/tools/emulator"
-	"bilberry.dev/bilberry/internal/tools/workload"
 )
 
 const (
@@ -38,7 +36,8 @@ func (t *trial) runOutage(ctx context.Context) error {
 	return nil
 }
 
-// runRestart restarts the process when the load has ended, so that no new commit adds to the upload.
+// runRestart restarts each node in turn under load. It then kills the owner when
+// the load has ended, so that no new commit adds to the upload.
 func (t *trial) runRestart(ctx context.Context) error {
 	downtime := min(maxRestartDowntime, t.Duration/4)
 	killTime := t.Duration
@@ -46,7 +45,16 @@ func (t *trial) runRestart(ctx context.Context) error {
 		killTime -= downtime // An application continues to write while Litestream is down.
 	}
 	restartTime := killTime + downtime
-	_, err := t.runServerLoad(ctx, func(ctx context.Context, run *load.Run) error {
+	var rollingEnd time.Duration
+	histories, err := t.runObservedLoad(ctx, func(ctx context.Context, run *load.Run) error {
+		if t.service != nil {
+			if err := t.restartNodesInTurn(ctx); err != nil {
+				return err
+			}
+			if rollingEnd = run.GetElapsed(); rollingEnd+restartInterval > killTime {
+				return fmt.Errorf("the rolling restart took %s, so --duration is too short", rollingEnd)
+			}
+		}
 		run.SleepUntil(ctx, killTime)
 		if err := t.system.Kill(); err != nil {
 			return err
@@ -66,46 +74,12 @@ func (t *trial) runRestart(ctx context.Context) error {
 		}
 		return err
 	})
+	if err == nil && t.service != nil {
+		var pauses []measure.Number
+		for _, history := range histories {
+			pauses = append(pauses, history.FindLongestPause(rollingEnd).GetSeconds())
+		}
+		t.result.Metrics.addDistribution("rolling_restart_pause", pauses)
+	}
 	return err
-}
-
-func (t *trial) runMachineLoss(ctx context.Context) error {
-	var lossTime time.Duration
-	histories, err := t.runServerLoad(ctx, func(ctx context.Context, run *load.Run) error {
-		run.SleepUntil(ctx, t.getEventTime())
-		if err := t.service.Kill(); err != nil {
-			return err
-		}
-		lossTime = run.GetElapsed()
-		erased := make(chan error)
-		go func() { erased <- t.service.Cluster.Nodes[0].EraseDisk() }()
-		t.result.Metrics.add("tail_published_s", t.waitForTail(ctx, run)-lossTime.Seconds())
-		return errors.Join(<-erased, ctx.Err())
-	})
-	if err != nil {
-		return err
-	}
-	var writableTimes []measure.Number
-	for _, history := range histories {
-		if history.Class == workload.ClassSteady {
-			writableTimes = append(writableTimes, history.ComputeTimeToCommit(lossTime))
-		}
-	}
-	t.result.Metrics.addDistribution("steady_writable", writableTimes)
-	t.result.Metrics.add("busy_writable_s", float64(histories[0].ComputeTimeToCommit(lossTime)))
-	return nil
-}
-
-// waitForTail returns the time, in seconds, at which the store alone held the busy tenant's last
-// commit on the lost node, or infinity if it did not before the end of the load.
-func (t *trial) waitForTail(ctx context.Context, run *load.Run) float64 {
-	contextutil.Sleep(ctx, probeInterval) // Responses may still be in the socket buffers.
-	busy := run.ListTenants()[0]
-	lastTxid := busy.GetAcknowledgedTxid()
-	for run.GetElapsed() < t.Duration && contextutil.Sleep(ctx, probeInterval) {
-		if txid, err := t.service.ReadStoredTxid(ctx, busy.Name); err == nil && txid >= lastTxid {
-			return run.GetElapsed().Seconds()
-		}
-	}
-	return math.Inf(1)
 }

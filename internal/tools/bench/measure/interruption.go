@@ -2,6 +2,7 @@ package measure
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 )
@@ -15,22 +16,36 @@ type Interruption struct {
 	EndSeconds   Number  `json:"end_seconds"`
 }
 
+// GetSeconds returns the length of the interruption.
+func (i Interruption) GetSeconds() Number { return i.EndSeconds - Number(i.StartSeconds) }
+
 // ListInterruptions returns the interruptions after the warm-up, in order. Overlapping ones are joined.
 func (h History) ListInterruptions() (interruptions []Interruption) {
-	end := Number(math.Inf(1))
-	for _, attempt := range slices.SortedFunc(slices.Values(h.Attempts), func(a, b Attempt) int { return cmp.Compare(b.Scheduled, a.Scheduled) }) {
-		if attempt.IsAcknowledged() {
-			end = min(end, Number(attempt.Finished.Seconds()))
-		}
-		start := attempt.Scheduled.Seconds()
+	for pause := range h.listPauses() {
 		switch last := len(interruptions) - 1; {
-		case start < 0 || float64(end)-start <= minInterruptionSeconds:
-		case last >= 0 && float64(end) >= interruptions[last].StartSeconds:
-			interruptions[last].StartSeconds = start
+		case pause.GetSeconds() <= minInterruptionSeconds:
+		case last >= 0 && float64(pause.EndSeconds) >= interruptions[last].StartSeconds:
+			interruptions[last].StartSeconds = pause.StartSeconds
 		default:
-			interruptions = append(interruptions, Interruption{start, end})
+			interruptions = append(interruptions, pause)
 		}
 	}
 	slices.Reverse(interruptions)
 	return interruptions
+}
+
+// listPauses yields the Interruption, however short, of each transaction after the warm-up, the last first.
+func (h History) listPauses() iter.Seq[Interruption] {
+	return func(yield func(Interruption) bool) {
+		end := Number(math.Inf(1))
+		compare := func(a, b Attempt) int { return cmp.Compare(b.Scheduled, a.Scheduled) }
+		for _, attempt := range slices.SortedFunc(slices.Values(h.Attempts), compare) {
+			if attempt.IsAcknowledged() {
+				end = min(end, Number(attempt.Finished.Seconds()))
+			}
+			if attempt.Scheduled < 0 || !yield(Interruption{attempt.Scheduled.Seconds(), end}) {
+				return
+			}
+		}
+	}
 }
