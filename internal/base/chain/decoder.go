@@ -47,6 +47,21 @@ func (d *Decoder) ReadUvarint() uint64 {
 	return value
 }
 
+// ReadVarint reads a signed varint.
+func (d *Decoder) ReadVarint() int64 {
+	zigzag := d.ReadUvarint()
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}
+
+// ReadUint64 reads 8 big-endian bytes.
+func (d *Decoder) ReadUint64() uint64 {
+	raw := d.ReadBytes(8)
+	if d.failed {
+		return 0
+	}
+	return binary.BigEndian.Uint64(raw)
+}
+
 // ReadUvarint32 reads an unsigned varint that must fit 32 bits.
 func (d *Decoder) ReadUvarint32() uint32 {
 	value := d.ReadUvarint()

@@ -20,17 +20,18 @@ const (
 	// Overhead is the most by which a block's size exceeds that of its uncompressed payload.
 	Overhead = headerSize + checksumSize
 
-	version      = 1
-	headerSize   = 47
-	checksumSize = 8
-	codecNone    = 0
-	codecZstd    = 1
+	plainVersion  = 1
+	columnVersion = 2
+	headerSize    = 47
+	checksumSize  = 8
+	codecNone     = 0
+	codecZstd     = 1
 )
 
 // Kind identifies the payload of a block.
 type Kind uint8
 
-// The kinds of block. Pages and ChunkList count First and Last in pages, the others in txids.
+// The kinds of block. Pages to Runs count First and Last in pages, the others in txids.
 const (
 	History Kind = iota + 1
 	Merged
@@ -38,14 +39,19 @@ const (
 	Pages
 	ChunkList
 	PageIndex
+	Runs
+	Transactions
+	LayerIndex
 )
 
 // String returns the name of k.
 func (k Kind) String() string {
-	if k < History || k > PageIndex {
+	if k < History || k > LayerIndex {
 		return fmt.Sprintf("kind_%d", uint8(k))
 	}
-	return [...]string{"history", "merged", "directory", "pages", "chunk_list", "page_index"}[k-History]
+	return [...]string{
+		"history", "merged", "directory", "pages", "chunk_list", "page_index", "runs", "transactions", "layer_index",
+	}[k-History]
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -63,25 +69,35 @@ type Header struct {
 type Block struct {
 	Header
 	// Size is the encoded size and RawSize that of the uncompressed payload, in bytes.
-	Size    int `json:"size"`
-	RawSize int `json:"raw_size"`
-	codec   byte
-	payload []byte
+	Size           int `json:"size"`
+	RawSize        int `json:"raw_size"`
+	version, codec byte
+	payload        []byte
 }
 
 // Append appends a block that holds raw, which must not exceed MaxRawSize.
 func Append(dst []byte, header Header, raw []byte) []byte {
-	start := len(dst)
+	return appendBlock(dst, header, plainVersion, Fastest, raw)
+}
+
+// appendBlock appends a block whose payload is the concatenation of parts, each in a zstd frame of its own.
+func appendBlock(dst []byte, header Header, version byte, effort Effort, parts ...[]byte) []byte {
+	start, rawSize := len(dst), 0
 	dst = append(append(dst, Magic...), version, byte(header.Kind), codecZstd)
 	dst = append(dst, header.Tenant[:]...)
 	dst = binary.BigEndian.AppendUint64(dst, header.First)
 	dst = binary.BigEndian.AppendUint64(dst, header.Last)
-	dst = binary.BigEndian.AppendUint32(dst, uint32(len(raw)))
-	dst = compress(append(dst, 0, 0, 0, 0), raw)
-	if len(dst)-start-headerSize >= len(raw) {
-		dst = append(dst[:start+headerSize], raw...)
-		dst[start+6] = codecNone
+	dst = binary.BigEndian.AppendUint64(dst, 0) // The two sizes are set below.
+	for _, part := range parts {
+		dst, rawSize = compress(dst, part, effort), rawSize+len(part)
 	}
+	if len(dst)-start-headerSize >= rawSize {
+		dst, dst[start+6] = dst[:start+headerSize], codecNone
+		for _, part := range parts {
+			dst = append(dst, part...)
+		}
+	}
+	binary.BigEndian.PutUint32(dst[start+39:], uint32(rawSize))
 	binary.BigEndian.PutUint32(dst[start+43:], uint32(len(dst)-start-headerSize))
 	return binary.BigEndian.AppendUint64(dst, xxh3.Hash(dst[start:]))
 }
@@ -101,8 +117,9 @@ func Parse(data []byte) (Block, error) {
 	if actual, expected := xxh3.Hash(data[:end]), binary.BigEndian.Uint64(data[end:]); actual != expected {
 		return Block{}, fmt.Errorf("block has checksum %016x, expected %016x", actual, expected)
 	}
-	if data[4] != version {
-		return Block{}, fmt.Errorf("unsupported block format version %d, expected %d: %w", data[4], version, chain.ErrUnsupportedVersion)
+	if version, codec := data[4], data[6]; version < plainVersion || version > columnVersion || codec > codecZstd {
+		return Block{}, fmt.Errorf("unsupported block format version %d or codec %d, expected at most %d and %d: %w",
+			version, codec, columnVersion, codecZstd, chain.ErrUnsupportedVersion)
 	}
 	parsed := Block{
 		Header: Header{
@@ -113,11 +130,12 @@ func Parse(data []byte) (Block, error) {
 		},
 		Size:    end + checksumSize,
 		RawSize: int(binary.BigEndian.Uint32(data[39:])),
+		version: data[4],
 		codec:   data[6],
 		payload: data[headerSize:end],
 	}
-	if parsed.RawSize > MaxRawSize || parsed.codec > codecZstd {
-		return Block{}, fmt.Errorf("block has unsupported codec %d or raw size %d", parsed.codec, parsed.RawSize)
+	if parsed.RawSize > MaxRawSize {
+		return Block{}, fmt.Errorf("block has raw size %d, expected at most %d", parsed.RawSize, MaxRawSize)
 	}
 	return parsed, nil
 }

@@ -19,6 +19,10 @@ const blockSize = 256 << 10
 type BlockBuilder struct {
 	fields, checksums, patches []byte
 	payload                    []byte
+	// hashes holds those of the last hashedCount records. A layer needs the hashes of every
+	// record, so those before a record without any are dropped.
+	hashes      []byte
+	hashedCount int
 
 	entry       Entry
 	recordCount int
@@ -47,13 +51,20 @@ func (b *BlockBuilder) Add(record chain.Record) {
 		b.entry.includePages(patch.Page, patch.Page)
 		previousPage = patch.Page
 	}
+	if record.HasHashes {
+		b.hashes, b.hashedCount = AppendHashes(b.hashes, &record), b.hashedCount+1
+	} else {
+		b.hashes, b.hashedCount = b.hashes[:0], 0
+	}
 	b.entry.LastTxid = record.Txid
 	b.recordCount++
 	b.patchCount += len(record.Patches)
 }
 
 // RawSize returns the uncompressed size of the records in bytes.
-func (b *BlockBuilder) RawSize() int { return len(b.fields) + len(b.checksums) + len(b.patches) }
+func (b *BlockBuilder) RawSize() int {
+	return len(b.fields) + len(b.checksums) + len(b.patches) + len(b.hashes)
+}
 
 // PatchCount returns the number of patches in the block.
 func (b *BlockBuilder) PatchCount() int { return b.patchCount }
@@ -63,7 +74,9 @@ func (b *BlockBuilder) IsFull() bool { return b.RawSize() >= blockSize }
 
 // Reset empties b and keeps its buffers.
 func (b *BlockBuilder) Reset() {
-	*b = BlockBuilder{fields: b.fields[:0], checksums: b.checksums[:0], patches: b.patches[:0], payload: b.payload}
+	*b = BlockBuilder{
+		fields: b.fields[:0], checksums: b.checksums[:0], patches: b.patches[:0], hashes: b.hashes[:0], payload: b.payload,
+	}
 }
 
 // AppendBlock appends the encoded block to dst and returns its directory entry.
@@ -71,7 +84,13 @@ func (b *BlockBuilder) AppendBlock(dst []byte, kind block.Kind, tenant chain.Ten
 	b.payload = chain.AppendUvarints(b.payload[:0], uint64(b.recordCount), uint64(b.patchCount), uint64(len(b.fields)), uint64(len(b.checksums)))
 	b.payload = append(append(append(b.payload, b.fields...), b.checksums...), b.patches...)
 	header := block.Header{Kind: kind, Tenant: tenant, First: uint64(b.entry.FirstTxid), Last: uint64(b.entry.LastTxid)}
-	encoded := block.Append(dst, header, b.payload)
+	var encoded []byte
+	if b.hashedCount == 0 {
+		encoded = block.Append(dst, header, b.payload)
+	} else {
+		b.payload = binary.AppendUvarint(b.payload, uint64(b.hashedCount))
+		encoded = block.AppendColumns(dst, header, block.Fastest, b.payload, b.hashes)
+	}
 	entry := b.entry
 	entry.Size = int64(len(encoded) - len(dst))
 	return encoded, entry
@@ -79,19 +98,36 @@ func (b *BlockBuilder) AppendBlock(dst []byte, kind block.Kind, tenant chain.Ten
 
 // DecodeBlock returns the records of a history or merged block, in new memory.
 func DecodeBlock(encoded block.Block) ([]chain.Record, error) {
-	raw, err := encoded.AppendPayload(nil)
+	columnCount := 1
+	if encoded.HasColumns() {
+		columnCount = 2
+	}
+	columns, err := encoded.DecodeColumns(columnCount)
 	if err != nil {
 		return nil, err
 	}
-	records, ok := decodeRecords(raw, chain.Txid(encoded.First))
-	if !ok || len(records) == 0 || uint64(records[0].Txid) != encoded.First || uint64(records[len(records)-1].Txid) != encoded.Last {
+	records, ok := decodeRecords(columns[0], chain.Txid(encoded.First))
+	if ok && encoded.HasColumns() {
+		ok = decodeHashes(columns[1], records, columns[0].ReadUvarint())
+	}
+	if !ok || !columns[0].IsComplete() || len(records) == 0 ||
+		uint64(records[0].Txid) != encoded.First || uint64(records[len(records)-1].Txid) != encoded.Last {
 		return nil, fmt.Errorf("block of txids %d to %d: %w", encoded.First, encoded.Last, chain.ErrMalformed)
 	}
 	return records, nil
 }
 
-func decodeRecords(raw []byte, txid chain.Txid) (records []chain.Record, ok bool) {
-	data := chain.NewDecoder(raw)
+func decodeHashes(hashes *chain.Decoder, records []chain.Record, hashedCount uint64) (ok bool) {
+	if hashedCount > uint64(len(records)) {
+		return false
+	}
+	for index := len(records) - int(hashedCount); index < len(records); index++ {
+		ReadHashes(hashes, &records[index])
+	}
+	return hashes.IsComplete()
+}
+
+func decodeRecords(data *chain.Decoder, txid chain.Txid) (records []chain.Record, ok bool) {
 	records = make([]chain.Record, data.ReadCount(4))
 	patches := make([]chain.PagePatch, data.ReadCount(2))
 	fieldsSize, checksumsSize := data.ReadCount(1), data.ReadCount(1)
@@ -120,5 +156,5 @@ func decodeRecords(raw []byte, txid chain.Txid) (records []chain.Record, ok bool
 			record.Patches[patchIndex] = chain.PagePatch{Page: page, Data: data.ReadBytes(int(fields.ReadUvarint32()))}
 		}
 	}
-	return records, len(patches) == 0 && data.IsComplete() && fields.IsComplete() && checksums.IsComplete()
+	return records, len(patches) == 0 && fields.IsComplete() && checksums.IsComplete()
 }

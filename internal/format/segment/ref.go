@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/layer"
 )
 
 // patchCost is the fixed work of replaying one patch, as the number of
@@ -24,9 +25,11 @@ type Ref struct {
 	Last      chain.Position `json:"last"`
 	// Objects hold the segment in order. A bulk transaction spans several.
 	Objects []chain.ObjectRef `json:"objects"`
-	// History holds every transaction. It starts the concatenation of Objects.
+	// Layer is set if the transactions are stored in page order. History and Merged are zero then.
+	Layer layer.Summary `json:"layer,omitzero"`
+	// History holds every transaction in txid order. It starts the concatenation of Objects.
 	History Section `json:"history"`
-	// Merged follows History and holds one composed patch per page. It is zero if absent.
+	// Merged follows History and holds one composed patch per page. Only earlier releases wrote it.
 	Merged Section `json:"merged,omitzero"`
 }
 
@@ -37,10 +40,15 @@ type Section struct {
 	DirectorySize int64 `json:"directory_size"`
 	RawBytes      int64 `json:"raw_bytes"`
 	PatchCount    int64 `json:"patch_count"`
+	// HasHashes is set if every record has its hashes, so that layers can replace the section.
+	HasHashes bool `json:"hashes,omitempty"`
 }
 
 // ReplayCost estimates the work of replaying s, in uncompressed snapshot bytes.
 func (s Section) ReplayCost() int64 { return s.RawBytes + patchCost*s.PatchCount }
+
+// IsLayer reports whether the segment is stored in page order.
+func (r Ref) IsLayer() bool { return r.Layer.IndexSize > 0 }
 
 // HasMerged reports whether the segment has a merged section.
 func (r Ref) HasMerged() bool { return r.Merged.Size > 0 }

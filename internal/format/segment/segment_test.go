@@ -3,6 +3,7 @@ package segment
 import (
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,6 +40,36 @@ func readPayload(t testing.TB, data []byte) []byte {
 
 func TestRecordsGoldenBytes(t *testing.T) {
 	require.Equal(t, "02020e10000009020102030103000900e80700000000000000010000000000000002616263", hex.EncodeToString(readPayload(t, encodeInline(&InlineEncoder{}, testRecords))))
+}
+
+var hashedRecord = chain.Record{
+	Position: chain.Position{Txid: 8, PageCount: 4, Time: 1001}, Final: true, HasHashes: true, TruncatedHash: 5,
+	Patches: []chain.PagePatch{
+		{Page: 1, Data: []byte{1}, HashDelta: 0xa1}, {Page: 2, Data: []byte{2}, HashDelta: 0xa2, PreviousHash: 6},
+	},
+}
+
+func TestHashesAreStoredOnlyInVersion2Blocks(t *testing.T) {
+	require.EqualValues(t, 1, encodeInline(&InlineEncoder{}, testRecords)[len(block.Magic)])
+	records := append(slices.Clone(testRecords), hashedRecord)
+	data := encodeInline(&InlineEncoder{}, records)
+	require.EqualValues(t, 2, data[len(block.Magic)])
+	require.Regexp(t, "6162630102"+"01"+"00000000000000a1"+"00000000000000a206"+"05$", hex.EncodeToString(readPayload(t, data)))
+	decoded, err := historytest.CollectRecords(DecodeInline(testTenant, data))
+	require.NoError(t, err)
+	require.Equal(t, records, decoded)
+}
+
+func FuzzDecodeHashes(f *testing.F) {
+	f.Add(AppendHashes(nil, &hashedRecord), uint64(1))
+	f.Fuzz(func(t *testing.T, hashes []byte, hashedCount uint64) {
+		records := historytest.RemoveHashes(append(slices.Clone(testRecords), hashedRecord))
+		if decodeHashes(chain.NewDecoder(hashes), records, hashedCount) {
+			again, err := historytest.CollectRecords(DecodeInline(testTenant, encodeInline(&InlineEncoder{}, records)))
+			require.NoError(t, err)
+			require.Equal(t, records, again)
+		}
+	})
 }
 
 func TestDirectoryGoldenBytes(t *testing.T) {
@@ -80,7 +111,7 @@ func TestKeysAreUniqueAndParse(t *testing.T) {
 func FuzzDecodeRecords(f *testing.F) {
 	f.Add(readPayload(f, encodeInline(&InlineEncoder{}, testRecords)))
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		if records, ok := decodeRecords(raw, 7); ok && len(records) > 0 {
+		if records, ok := decodeRecords(chain.NewDecoder(raw), 7); ok && len(records) > 0 {
 			again, err := historytest.CollectRecords(DecodeInline(testTenant, encodeInline(&InlineEncoder{}, records)))
 			require.NoError(t, err)
 			require.Equal(t, records, again)

@@ -58,6 +58,11 @@ func (w *objectWriter) writeBlock(ctx context.Context, data []byte) {
 	if w.size >= w.chooseObjectSize() {
 		w.flushObject(ctx)
 	}
+	w.extendObject(data)
+}
+
+// extendObject adds data to the current object, whatever its size.
+func (w *objectWriter) extendObject(data []byte) {
 	w.blocks, w.size = append(w.blocks, data), w.size+len(data)
 }
 

@@ -21,10 +21,12 @@ const (
 	minSpanWeight = maxSpanSize / 16
 )
 
-// ReadOptions bounds the resources of ReadSpans.
+// ReadOptions bounds the resources of a read.
 type ReadOptions struct {
-	// Concurrency is the number of 2 MiB requests in flight. The default is 8.
+	// Concurrency is the number of full requests in flight. The default is 8.
 	Concurrency int
+	// RequestSize is the size in bytes of a full request for the blocks of a layer. The default is 2 MiB.
+	RequestSize int
 	Throttle    parallel.Throttle
 }
 
@@ -87,9 +89,17 @@ func fetchSpan(ctx context.Context, store objectstore.Store, span Span) ([]fetch
 	return fetched, nil
 }
 
-// ReadRecords yields every transaction of the segment, from its history section.
+// ReadRecords yields every transaction of the segment.
 func ReadRecords(ctx context.Context, store objectstore.Store, tenant chain.TenantID, ref segment.Ref) chain.Records {
 	return func(yield func(chain.Record, error) bool) {
+		if ref.IsLayer() {
+			if opened, err := OpenLayer(ctx, store, ref); err != nil {
+				yield(chain.Record{}, err)
+			} else {
+				opened.ReadRecords(ctx, store, 0, ref.Last.Txid)(yield)
+			}
+			return
+		}
 		if err := visitRecords(ctx, store, tenant, ref, func(record chain.Record) bool { return yield(record, nil) }); err != nil {
 			yield(chain.Record{}, err)
 		}

@@ -32,6 +32,8 @@ type UploadOptions struct {
 	// ObjectSize is the size in bytes at which the segment continues in another object. The default
 	// is 32 MiB, and 4 MiB for the first 64 objects of level 0.
 	ObjectSize int
+	// BlockSize is the uncompressed size in bytes of a layer's blocks. The default is layer.DefaultBlockSize.
+	BlockSize int
 	// Compose replaces patch.Compose, so that a test can inject a wrong merge.
 	Compose func(dst, first, second []byte, pageSize int) ([]byte, error)
 }
@@ -67,6 +69,8 @@ type upload struct {
 	ref     segment.Ref
 	objects *objectWriter
 	merger  *merger
+	// lacksHashes is set once a record had none.
+	lacksHashes bool
 }
 
 func (u *upload) writeSections(ctx context.Context, records chain.Records) (err error) {
@@ -74,6 +78,7 @@ func (u *upload) writeSections(ctx context.Context, records chain.Records) (err 
 	if u.ref.History, err = u.writeSection(ctx, history); err != nil {
 		return err
 	}
+	u.ref.History.HasHashes = !u.lacksHashes
 	merged, err := u.merger.encodeSection(ctx, u.tenant, u.ref)
 	if err != nil {
 		return err
@@ -109,6 +114,7 @@ func (u *upload) observeRecords(records chain.Records) chain.Records {
 					u.ref.FirstTime = record.Time
 				}
 			}
+			u.lacksHashes = u.lacksHashes || !record.HasHashes
 			u.merger.addPatches(record.Patches)
 			if !yield(record, nil) {
 				return

@@ -43,6 +43,10 @@ func (s State) Bytes() []byte { return bytes.Join(s.pages, nil) }
 type History struct {
 	// DiscardStates, for long histories, keeps only the latest state. That state changes with the next commit.
 	DiscardStates bool
+	// OmitHashes makes later records lack their hashes, as those of format 1 do.
+	OmitHashes bool
+	// ImageInterval, if not zero, makes every later transaction whose txid it divides write whole pages.
+	ImageInterval chain.Txid
 
 	random  *rand.Rand
 	words   *rand.Zipf
@@ -121,41 +125,64 @@ func (h *History) commitPages(pageCount, keptPageCount int, changed []int) {
 	pageSize, position := h.latest.PageSize(), &h.latest.position
 	position.Txid, position.PageCount = position.Txid+1, uint32(pageCount)
 	position.Time += chain.Time(h.random.IntN(3)) * chain.Time(time.Millisecond) // A third of the commits share a time.
-	for index := keptPageCount; index < len(h.latest.pages); index++ {
-		position.Checksum = position.Checksum.Sub(chain.HashPage(uint32(index+1), h.latest.pages[index]))
+	var truncated chain.Checksum
+	for index := pageCount; index < len(h.latest.pages); index++ {
+		truncated = truncated.Add(chain.HashPage(uint32(index+1), h.latest.pages[index]))
 	}
-	h.latest.pages = append(h.latest.pages[:keptPageCount], make([][]byte, pageCount-keptPageCount)...)
+	position.Checksum = position.Checksum.Sub(truncated)
+	h.latest.pages = h.latest.pages[:min(pageCount, len(h.latest.pages))]
+	h.latest.pages = append(h.latest.pages, make([][]byte, pageCount-len(h.latest.pages))...)
 	for page := keptPageCount + 1; page <= pageCount; page++ {
 		changed = append(changed, page)
 	}
 	slices.Sort(changed)
 
-	parts, partSize := []chain.Record{{Position: chain.Position{Txid: position.Txid, PageCount: position.PageCount}}}, 0
+	empty := chain.Record{
+		Position: chain.Position{Txid: position.Txid, PageCount: position.PageCount}, HasHashes: !h.OmitHashes,
+	}
+	parts, partSize := []chain.Record{empty}, 0
 	for _, page := range slices.Compact(changed) {
 		if partSize >= chain.RecordPatchLimit {
-			parts, partSize = append(parts, chain.Record{Position: parts[0].Position, Part: uint32(len(parts))}), 0
+			empty.Part++
+			parts, partSize = append(parts, empty), 0
 		}
-		last, data := &parts[len(parts)-1], h.changePage(uint32(page), pageSize)
-		last.Patches, partSize = append(last.Patches, chain.PagePatch{Page: uint32(page), Data: data}), partSize+len(data)
+		last, change := &parts[len(parts)-1], h.changePage(uint32(page), pageSize, page > keptPageCount)
+		last.Patches, partSize = append(last.Patches, change), partSize+len(change.Data)
 	}
-	parts[len(parts)-1].Position, parts[len(parts)-1].Final = *position, true
+	final := &parts[len(parts)-1]
+	if final.Position, final.Final = *position, true; final.HasHashes {
+		final.TruncatedHash = truncated.Lo
+	}
 	h.recordTransaction(parts)
 }
 
-// changePage fills a new page, or inserts text into an existing one, and returns the patch.
-func (h *History) changePage(page uint32, pageSize int) []byte {
-	previous, checksum := h.latest.pages[page-1], &h.latest.position.Checksum
+// changePage fills a page if isRewritten is set, or else inserts text into it, and returns the patch.
+func (h *History) changePage(page uint32, pageSize int, isRewritten bool) chain.PagePatch {
+	previous, position := h.latest.pages[page-1], &h.latest.position
+	var previousHash chain.Checksum
+	if previous != nil {
+		previousHash = chain.HashPage(page, previous)
+	}
 	var current []byte
-	if previous == nil {
+	if isRewritten {
 		current = h.generateText(pageSize)
 	} else {
-		*checksum = checksum.Sub(chain.HashPage(page, previous))
 		inserted := h.generateText(16 + h.random.IntN(160))
 		offset := h.random.IntN(pageSize - len(inserted))
 		current = slices.Concat(previous[:offset], inserted, previous[offset:pageSize-len(inserted)])
 	}
-	h.latest.pages[page-1], *checksum = current, checksum.Add(chain.HashPage(page, current))
-	return h.encoder.Encode(nil, previous, current)
+	hashDelta := chain.HashPage(page, current).Sub(previousHash)
+	h.latest.pages[page-1], position.Checksum = current, position.Checksum.Add(hashDelta)
+	if isRewritten || (h.ImageInterval != 0 && position.Txid%h.ImageInterval == 0) {
+		previous = nil
+	}
+	change := chain.PagePatch{Page: page, Data: h.encoder.Encode(nil, previous, current)}
+	if !h.OmitHashes {
+		if change.HashDelta = hashDelta.Lo; patch.IgnoresPrevious(change.Data) {
+			change.PreviousHash = previousHash.Lo
+		}
+	}
+	return change
 }
 
 func (h *History) recordTransaction(parts []chain.Record) {
@@ -188,4 +215,17 @@ func CollectRecords(records chain.Records) ([]chain.Record, error) {
 		collected = append(collected, record)
 	}
 	return collected, nil
+}
+
+// RemoveHashes returns a copy of records as a layer yields them.
+func RemoveHashes(records []chain.Record) []chain.Record {
+	records = slices.Clone(records)
+	for index := range records {
+		record := &records[index]
+		record.HasHashes, record.TruncatedHash, record.Patches = false, 0, slices.Clone(record.Patches)
+		for patchIndex, change := range record.Patches {
+			record.Patches[patchIndex] = chain.PagePatch{Page: change.Page, Data: change.Data}
+		}
+	}
+	return records
 }

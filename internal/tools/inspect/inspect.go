@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/block"
+	"bilberry.dev/bilberry/internal/format/layer"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/format/segment"
@@ -42,8 +43,11 @@ type Report struct {
 type Block struct {
 	Offset int `json:"offset"`
 	block.Block
-	// Commits lists the transactions that end in a history block.
+	// Commits lists the transactions that end in a history block, or that a layer's table block holds.
 	Commits []chain.Position `json:"commits,omitempty"`
+	// RunCount and PatchCount describe a run block of a layer.
+	RunCount   int `json:"run_count,omitempty"`
+	PatchCount int `json:"patch_count,omitempty"`
 	// Chunks is the content of a chunk list.
 	Chunks []chain.ObjectRef `json:"chunks,omitempty"`
 }
@@ -152,6 +156,18 @@ func describeBlock(data []byte, offset int) (Block, error) {
 			if record.Final {
 				described.Commits = append(described.Commits, record.Position)
 			}
+		}
+	case block.Runs:
+		var runs []layer.Run
+		runs, err = layer.DecodeRuns(parsed)
+		for _, run := range runs {
+			described.RunCount, described.PatchCount = described.RunCount+1, described.PatchCount+len(run.Patches)
+		}
+	case block.Transactions:
+		var transactions []layer.Transaction
+		transactions, err = layer.DecodeTransactions(parsed)
+		for _, transaction := range transactions {
+			described.Commits = append(described.Commits, transaction.Position)
 		}
 	case block.ChunkList:
 		described.Chunks, err = snapshot.DecodeChunkList(data[offset:])

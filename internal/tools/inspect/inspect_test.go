@@ -66,10 +66,24 @@ func TestEveryObjectIsDescribedAndItsDamageIsReported(t *testing.T) {
 	require.Equal(t, map[string]int{"snapshot": 10, "segment": 1, "archive": 2, "manifest": 2, "name_index": 2, "stream_index": 2, "pack": 1}, objectCounts)
 }
 
+func TestBlocksOfALayerAreDescribed(t *testing.T) {
+	store, history := memstore.New(), historytest.New(1, 512, 9)
+	history.Commit(9, 1, 4)
+	history.Commit(9, 4)
+	options := segmentstore.UploadOptions{Level: 1}
+	refs, err := segmentstore.UploadLayers(t.Context(), store, chain.NewTenantID(), history.ReadRecords(0, 2), options)
+	require.NoError(t, err)
+	report, err := DescribeObject(t.Context(), store, refs[0].Objects[0].Key)
+	require.NoError(t, err)
+	require.Equal(t, []int{2, 3}, []int{report.Blocks[0].RunCount, report.Blocks[0].PatchCount})
+	require.Equal(t, []chain.Position{history.GetState(1).Position(), history.GetHead()}, report.Blocks[1].Commits)
+	require.Equal(t, block.LayerIndex, report.Blocks[2].Kind)
+}
+
 func TestIntactObjectOfALaterReleaseIsNotDamage(t *testing.T) {
 	laterBlock := block.Append(nil, block.Header{Kind: block.Pages}, nil)
 	laterBlock = laterBlock[:len(laterBlock)-8]
-	laterBlock[len(block.Magic)]++
+	laterBlock[len(block.Magic)] = 3
 	laterArchive := chain.Format{Magic: "BBMA", Version: 2}.EncodeHeader()
 	// An empty pack is its header, a data checksum, a directory length and the checksum of those.
 	laterPack := append(chain.Format{Magic: "BBPK", Version: 2}.EncodeHeader(), make([]byte, chain.ChecksumSize+4)...)
@@ -103,7 +117,7 @@ func TestUnknownAndAbsentKeysAreRefused(t *testing.T) {
 
 // FuzzDecodeBlocks wraps payload in a valid block, so that mutations reach the decoder of each kind.
 func FuzzDecodeBlocks(f *testing.F) {
-	for kind := block.History; kind <= block.ChunkList; kind++ {
+	for kind := block.History; kind <= block.LayerIndex; kind++ {
 		f.Add(uint8(kind), []byte{0}, []byte{})
 	}
 	f.Fuzz(func(t *testing.T, kind uint8, payload, suffix []byte) {
