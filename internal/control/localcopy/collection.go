@@ -18,6 +18,11 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
+const (
+	pageProofConcurrency = 32
+	pageProofCacheBytes = 64 << 20
+)
+
 // proof allows the deletion of directory: each of states has expired, or has just been restored from the store.
 type proof struct {
 	directory string
@@ -53,6 +58,7 @@ func (c *Copy) deleteFiles(proved proof) error {
 // DiscardCreation deletes the copy of a creation that can never be committed, and so has no point to retain.
 // It fails if the directory holds a database and does not record an unfinished creation.
 func (c *Copy) DiscardCreation() (err error) {
+	c.Close()
 	proved := proof{directory: c.GetDirectory()}
 	if _, markerErr := c.ReadCreationMarker(); markerErr == nil {
 		if proved.states, err = c.listStates(proved.directory); err != nil {
@@ -99,11 +105,28 @@ func (c *collection) deleteRedundantData(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if c.logToken != 0 {
-		if err := c.proveLog(ctx); err != nil {
-			return err
-		}
+	// The owner learns of the files from this call, so it does not wait for the log.
+	ownerErr := c.checkOwner(ctx)
+	if c.logToken != 0 && (ownerErr == nil || failure.IsDamage(ownerErr)) {
+		err = c.proveLog(ctx)
 	}
+	if err := cmp.Or(ownerErr, err); err != nil {
+		return err
+	}
+	return c.deleteDirectories(ctx)
+}
+
+// checkOwner keeps the files while an owner that may have started sparse can still need their pages.
+func (c *collection) checkOwner(ctx context.Context) error {
+	current := c.reader.Manifest()
+	if len(c.directories) == 0 || !c.options.FormatGate.IsOpen() || current.IsExpired() || current.IsShared() ||
+		estimateRestoreBytes(current, c.head) < c.options.Config.SparseThresholdBytes {
+		return nil
+	}
+	return c.options.CheckOwnerIsHydrated(ctx, current)
+}
+
+func (c *collection) deleteDirectories(ctx context.Context) (err error) {
 	isLogNeeded := false
 	c.directories = slices.DeleteFunc(c.directories, func(directory string) bool {
 		states, proofErr := c.listStates(directory)
@@ -130,8 +153,8 @@ func (c *collection) deleteRedundantData(ctx context.Context) (err error) {
 	return err
 }
 
-func (c *collection) isContinuedByLog(base state) bool {
-	return compaction.HoldsTxid(c.getRecords(), base.position.Txid+1)
+func (c *collection) isContinuedByLog(held state) bool {
+	return compaction.HoldsTxid(c.getRecords(), held.position.Txid+1)
 }
 
 // getRecords returns the records that are on the chain, which all those of a log in use are.
@@ -173,11 +196,55 @@ func (c *collection) proveStates(ctx context.Context, states []state) error {
 				position = current.OldestBase()
 			}
 		}
-		if err := c.options.Backups.ProveRedundant(ctx, c.id, position); err != nil {
+		err := restore.ErrNeedsFullRestore
+		if held.isSparse && c.reader.Manifest().IsShared() {
+			err = c.provePresentPages(ctx, held)
+		}
+		if errors.Is(err, restore.ErrNeedsFullRestore) {
+			err = c.options.Backups.ProveRedundant(ctx, c.id, position)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// provePresentPages reads only what the files of a shared fork hold, which may be a tiny part of a huge database.
+func (c *collection) provePresentPages(ctx context.Context, held state) error {
+	if stored, err := c.reader.Resolve(ctx, chain.AtTxid(held.position.Txid)); err != nil || stored != held.position {
+		return restore.ErrNeedsFullRestore // That tells an expired point from a diverged one, or repeats err.
+	}
+	pages, _, err := c.openStateFiles(held)
+	if err != nil {
+		return err
+	}
+	defer pages.Close()
+	source, err := c.reader.OpenPages(ctx, held.position, c.buildProofOptions())
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(pageProofConcurrency)
+	for page := uint32(1); page <= held.position.PageCount; page++ {
+		if !pages.IsAbsent(page) {
+			group.Go(func() error {
+				if err := ctx.Err(); err != nil {
+					return err
+				}
+				return source.ReadPages(ctx, page, make([]byte, pages.PageSize()))
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// buildProofOptions has a cache of its own, since a block in the node's cache is no evidence of its object.
+func (c *collection) buildProofOptions() restore.PageOptions {
+	options := c.buildPageOptions()
+	options.Cache = blockcache.New(pageProofCacheBytes)
+	return options
 }
 
 // isFinalError reports whether err, from deleteRedundantData, lasts until a repair or an expiry.

@@ -34,6 +34,7 @@ type Copy struct {
 	disk    *Disk
 	options *Options
 	id      chain.TenantID
+	files openFiles
 }
 
 // GetDirectory returns the directory of the files that are not retired.
@@ -44,10 +45,6 @@ func (c *Copy) GetDirectory() string {
 func (c *Copy) getPath(name string) string { return filepath.Join(c.GetDirectory(), name) }
 
 func (c *Copy) getLog() *nodelog.TenantLog { return c.options.Log.OpenTenant(c.id) }
-
-func (c *Copy) newTemporaryPath() string {
-	return filepath.Join(c.options.Config.DataDir, TemporaryDirectory, rand.Text())
-}
 
 // OpenCheckpoint opens the files at their checkpoint, for reading.
 func (c *Copy) OpenCheckpoint() (*pagestore.Store, error) { return c.openDirectory(c.GetDirectory()) }
@@ -90,6 +87,7 @@ func (c *Copy) Retire(context.Context) error {
 	if err := c.RetireFiles(); err != nil {
 		return err
 	}
+	c.files.role.Store(nil)
 	c.disk.Collector.adoptLog(c.id)
 	return c.deleteFiles(proof{directory: c.GetDirectory()})
 }
@@ -97,8 +95,12 @@ func (c *Copy) Retire(context.Context) error {
 // ReclaimLog takes the log records back from the collector, before the tenant uses its log again.
 func (c *Copy) ReclaimLog() { c.disk.Collector.releaseLog(c.id) }
 
-// RetireFiles gives the files, which must be closed, to the collector. The tenant keeps its log and its share.
+// RetireFiles gives the files, which the owner has closed, to the collector. The tenant keeps its log and its share.
 func (c *Copy) RetireFiles() error {
+	c.files.mutex.Lock()
+	defer c.files.mutex.Unlock()
+	c.closeFilesLocked()
+	c.files.sparsePages.Store(nil)
 	if !c.mayHoldDatabase(c.GetDirectory()) {
 		return nil
 	}
@@ -126,25 +128,6 @@ func (c *Copy) moveToRetired(directory, name string) error {
 		return err
 	}
 	return files.Sync(filepath.Dir(directory))
-}
-
-// Install retires the files, and moves the SQLite file at path into the directory as the state after txid.
-func (c *Copy) Install(
-	ctx context.Context, path string, txid chain.Txid, commitTime chain.Time,
-) (chain.Position, error) {
-	if err := c.RetireFiles(); err != nil {
-		return chain.Position{}, err
-	}
-	return pagestore.Install(ctx, c.options.FS, c.GetDirectory(), path, txid, commitTime)
-}
-
-// InstallPosition is Install for a file that must be at position.
-func (c *Copy) InstallPosition(ctx context.Context, path string, position chain.Position) error {
-	installed, err := c.Install(ctx, path, position.Txid, position.Time)
-	if err == nil && installed != position {
-		err = fmt.Errorf("%w: installed %+v, expected %+v", pagestore.ErrDamaged, installed, position)
-	}
-	return err
 }
 
 // ReadShare returns the owner of the tenant's reservations, which is its own id unless WriteShare named another.

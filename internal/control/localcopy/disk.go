@@ -46,10 +46,16 @@ type Options struct {
 	DiskSpace     *resource.Pool
 	PageBudget    *pagestore.Budget
 	RestoreBudget *restore.Budget
+	BlockCache *blockcache.Cache
+	FormatGate *formatgate.Gate
 	// Tasks runs the collector.
 	Tasks *task.Group
 	// SendOffer returns nil once the tenant's owner has repaired what it can from an Offer.
 	SendOffer func(context.Context, Offer) error
+	// CheckOwnerIsHydrated returns nil once the owner that a manifest names has no use for retired files.
+	CheckOwnerIsHydrated func(context.Context, *manifest.Manifest) error
+	// RequestPages calls Copy.ServePages on node.
+	RequestPages func(ctx context.Context, node string, request PageRequest) (PageResponse, error)
 }
 
 // Disk is the set of copies in one data directory, during one stream epoch.
@@ -57,13 +63,14 @@ type Disk struct {
 	options Options
 	// Collector deletes the retired copies.
 	Collector *Collector
+	server pageServer
 	// retiredMutex is held while retired files are opened, which may finish their checkpoint, or deleted.
 	retiredMutex contextutil.Mutex
 }
 
 // NewDisk returns the copies in the data directory of options.Config.
 func NewDisk(options Options) *Disk {
-	disk := &Disk{options: options}
+	disk := &Disk{options: options, server: pageServer{slots: semaphore.NewWeighted(pageServerConcurrency)}}
 	disk.Collector = newCollector(disk)
 	return disk
 }

@@ -32,16 +32,19 @@ func (c *collection) buildOffer(ctx context.Context) (Offer, error) {
 	if err != nil {
 		return offer, err
 	}
-	for _, base := range states {
-		txid := base.position.Txid
+	for _, held := range states {
+		txid := held.position.Txid
 		if _, isInGap := offer.Manifest.FindGap(txid-1, txid); isInGap || txid > c.head.Txid {
 			continue
 		}
-		err := c.withState(base, func(view *pagestore.View) error { return writeView(ctx, view, io.Discard) })
+		opened, err := c.openState(held)
+		if err == nil {
+			err = errors.Join(writeView(ctx, opened.View, io.Discard), opened.Close())
+		}
 		if IsUnusable(err) {
 			continue
 		}
-		if offer.Database = &base.position; last != nil && last.Txid > txid {
+		if offer.Database = &held.position; last != nil && last.Txid > txid {
 			if _, ok := c.records.ReadRecords(txid, last.Txid); ok {
 				offer.Database = last
 			}

@@ -14,8 +14,9 @@ import (
 
 // replay applies a tenant's transactions: from the local log as far as it has them, then from the backup.
 type replay struct {
-	log        *nodelog.TenantLog
-	openReader func(context.Context) (*restore.Reader, error)
+	// log may be nil.
+	log *nodelog.TenantLog
+	openReader readerFunc
 	// maxStoredCount bounds the transactions that are read from the backup.
 	maxStoredCount chain.Txid
 }
@@ -37,7 +38,7 @@ func (r replay) crossGaps(ctx context.Context, pages *pagestore.Store, head chai
 	if head.Txid < pages.Position().Txid+manifest.GapTxidCount {
 		return nil
 	}
-	reader, err := r.openReader(ctx)
+	reader, err := r.openReader(ctx, head.Txid)
 	if err != nil {
 		return err
 	}
@@ -56,10 +57,14 @@ func (r replay) crossGaps(ctx context.Context, pages *pagestore.Store, head chai
 }
 
 func (r replay) applyRecords(ctx context.Context, pages *pagestore.Store, through chain.Txid) error {
-	last, _ := r.log.ReadLastPosition(through)
-	if records, ok := r.log.ReadRecords(pages.Position().Txid, last.Txid); ok {
-		if err := pages.Replay(ctx, records); err != nil {
-			slog.Warn("replaying the local log failed", "error", err)
+	if r.log != nil {
+		last, _ := r.log.ReadLastPosition(through)
+		if records, ok := r.log.ReadRecords(pages.Position().Txid, last.Txid); ok {
+			if err := pages.Replay(ctx, records); failure.CodeOf(err) == failure.Unavailable {
+				return err // An absent page will be readable again.
+			} else if err != nil {
+				slog.Warn("replaying the local log failed", "error", err)
+			}
 		}
 	}
 	after := pages.Position().Txid
@@ -69,13 +74,9 @@ func (r replay) applyRecords(ctx context.Context, pages *pagestore.Store, throug
 	if through-after > r.maxStoredCount {
 		return fmt.Errorf("%w: found txid %d, expected %d", errStaleFiles, after, through)
 	}
-	reader, err := r.openReader(ctx)
+	reader, err := r.openReader(ctx, through)
 	if err != nil {
 		return err
 	}
-	if err := pages.Replay(ctx, reader.ReadRecords(ctx, after, through)); err != nil {
-		return err
-	}
-	// The log lacks these transactions, so without a checkpoint the disk would depend on the backup.
-	return pages.Checkpoint(ctx)
+	return pages.Replay(ctx, reader.ReadRecords(ctx, after, through))
 }

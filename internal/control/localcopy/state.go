@@ -18,12 +18,13 @@ import (
 
 const copyBufferBytes = 1 << 20
 
-// state is one whole database that the files in a directory hold.
+// state is one database that the files in a directory hold.
 type state struct {
 	directory string
 	// view names a snapshot view. It is empty for the checkpoint.
 	view     string
 	position chain.Position
+	isSparse bool
 }
 
 // listRetired returns the tenant's retired directories of database files.
@@ -44,14 +45,14 @@ func (c *Copy) readStates(directory string) ([]state, error) {
 		return nil, err
 	}
 	defer pages.Close()
-	states := []state{{directory: directory, position: pages.Position()}}
+	states := []state{{directory, "", pages.Position(), !pages.IsHydrated()}}
 	for _, name := range pages.SnapshotViewNames() {
 		view, err := pages.OpenSnapshotView(name)
 		if err != nil {
 			return nil, err
 		}
 		if view.Position() != pages.Position() {
-			states = append(states, state{directory, name, view.Position()})
+			states = append(states, state{directory, name, view.Position(), !pages.IsHydrated()})
 		}
 		_ = view.Close() // It only releases a reference.
 	}
@@ -73,22 +74,33 @@ func (c *Copy) listStates(directories ...string) (states []state, err error) {
 	return states, nil
 }
 
-// withState calls read with the pages of source.
-func (c *Copy) withState(source state, read func(*pagestore.View) error) error {
-	c.disk.retiredMutex.Lock()
-	pages, err := c.openDirectory(source.directory)
-	c.disk.retiredMutex.Unlock()
+// openState fails with errStaleFiles for sparse files, which have nothing without their base.
+func (c *Copy) openState(source state) (localState, error) {
+	if source.isSparse {
+		return localState{}, errStaleFiles
+	}
+	pages, view, err := c.openStateFiles(source)
 	if err != nil {
-		return err
+		return localState{}, err
 	}
-	defer pages.Close()
-	view := pages.BeginRead()
-	if source.view != "" {
-		if view, err = pages.OpenSnapshotView(source.view); err != nil {
-			return err
-		}
+	return localState{view, func() { _ = pages.Close() }}, nil // Closing writes nothing.
+}
+
+func (c *Copy) openStateFiles(source state) (*pagestore.Store, *pagestore.View, error) {
+	c.disk.retiredMutex.Lock()
+	defer c.disk.retiredMutex.Unlock()
+	pages, err := c.openDirectory(source.directory)
+	if err != nil {
+		return nil, nil, err
 	}
-	return read(view)
+	if source.view == "" {
+		return pages, pages.BeginRead(), nil
+	}
+	view, err := pages.OpenSnapshotView(source.view)
+	if err != nil {
+		return nil, nil, errors.Join(err, pages.Close())
+	}
+	return pages, view, nil
 }
 
 // writeView writes every page of view, each checked against its hash, to output.
@@ -108,58 +120,3 @@ func writeView(ctx context.Context, view *pagestore.View, output io.Writer) erro
 	return nil
 }
 
-// withClone calls use with a temporary directory that has a page store with the state of view.
-func (c *Copy) withClone(ctx context.Context, view *pagestore.View, use func(directory string) error) error {
-	position := view.Position()
-	return c.withStagingDirectory(position, view.PageSize(), func(files vfs.FS, directory string) error {
-		path := filepath.Join(directory, stagedFileName)
-		err := vfs.ReplaceFile(files, path, func(file vfs.File) error { return writeView(ctx, view, file) })
-		if err != nil {
-			return err
-		}
-		if _, err := pagestore.Install(ctx, c.options.FS, directory, path, position.Txid, position.Time); err != nil {
-			return err
-		}
-		return use(directory)
-	})
-}
-
-// installFromLocalState is the only way to head once a restore has failed with backupDamage. It replays a clone,
-// so the state stays. If no state leads to head, it returns backupDamage, from which a verification records the loss.
-func (c *Copy) installFromLocalState(ctx context.Context, head chain.Position, role Role, backupDamage error) error {
-	directories, err := c.listRetired()
-	if err != nil {
-		return err
-	}
-	states, err := c.listStates(append(directories, c.GetDirectory())...)
-	if err != nil {
-		return err
-	}
-	for _, base := range states {
-		if base.position.Txid > head.Txid {
-			continue
-		}
-		err := c.withState(base, func(view *pagestore.View) error {
-			return c.withClone(ctx, view, func(directory string) error { return c.installClone(ctx, directory, head, role) })
-		})
-		if !IsUnusable(err) {
-			return err
-		}
-		slog.Warn("local files cannot replace a damaged backup", "path", base.directory, "error", err)
-	}
-	return backupDamage
-}
-
-func (c *Copy) installClone(ctx context.Context, directory string, head chain.Position, role Role) error {
-	pages, err := c.openDirectory(directory)
-	if err != nil {
-		return err
-	}
-	if err = (replay{c.getLog(), role.OpenReader, math.MaxInt32}).advancePages(ctx, pages, head); err == nil {
-		err = pages.Checkpoint(ctx)
-	}
-	if err = errors.Join(err, pages.Close()); err != nil {
-		return err
-	}
-	return c.InstallPosition(ctx, filepath.Join(directory, pagestore.DatabaseFileName), head)
-}

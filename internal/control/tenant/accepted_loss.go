@@ -65,9 +65,13 @@ func (c *localCopy) findSurvivor(ctx context.Context, reader *restore.Reader, he
 	if err != nil || readable == head {
 		return readable, err
 	}
-	pages, err := c.Open(ctx, head, localcopy.NewRole(reader))
+	role := localcopy.NewRole(reader)
+	role.NeedsEveryPage = true
+	c.ReclaimLog()
+	defer c.Close()
+	pages, err := c.Advance(ctx, head, role)
 	if err == nil {
-		err = errors.Join(pages.Checkpoint(ctx), pages.Verify(ctx), pages.Close())
+		err = errors.Join(pages.Checkpoint(ctx), pages.Verify(ctx))
 	}
 	if localcopy.IsUnusable(err) {
 		return readable, nil

@@ -119,7 +119,8 @@ func (d *database) openPages(ctx context.Context) error {
 	}
 	local := d.executor.local
 	role := localcopy.Role{
-		OpenReader: d.openCompleteReader, OnDamage: d.handleDamage,
+		OpenReader: d.openReader, OnDamage: d.handleDamage, OnBackupDamage: d.reportBackupDamage,
+		ListPeers: d.executor.hydration.listPeers,
 		IsDamaged: d.executor.getState().Copy == lifecycle.CopyDamaged,
 	}
 	if tenantBackup := d.getBackup(); tenantBackup != nil {
@@ -135,6 +136,7 @@ func (d *database) openPages(ctx context.Context) error {
 		return err
 	}
 	d.executor.step(lifecycle.Event{Kind: lifecycle.DatabaseOpened})
+	defer d.executor.hydration.startIfNeeded()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.pages, d.lastUsed = pages, time.Now()
@@ -142,10 +144,10 @@ func (d *database) openPages(ctx context.Context) error {
 	return nil
 }
 
-// openCompleteReader returns a reader of the backup that includes every logged transaction.
-func (d *database) openCompleteReader(ctx context.Context) (*restore.Reader, error) {
+// openReader returns a reader of the backup that includes the logged transaction txid.
+func (d *database) openReader(ctx context.Context, txid chain.Txid) (*restore.Reader, error) {
 	shared, id := d.executor.host, d.executor.id
-	if published, _, _ := shared.Stream.Published(id); published != d.executor.local.getLog().Head() {
+	if published, _, _ := shared.Stream.Published(id); published.Txid < txid {
 		if err := shared.Stream.Flush(ctx, id); err != nil {
 			return nil, err
 		}
@@ -154,6 +156,12 @@ func (d *database) openCompleteReader(ctx context.Context) (*restore.Reader, err
 		return tenantBackup.NewReader(), nil
 	}
 	return restore.Open(ctx, shared.Store, id)
+}
+
+func (d *database) reportBackupDamage() {
+	if tenantBackup := d.getBackup(); tenantBackup != nil {
+		tenantBackup.ReportRebuildFailure()
+	}
 }
 
 func (d *database) handleDamage(damaged *pagestore.Store, cause error) {

@@ -39,6 +39,7 @@ type executor struct {
 	host  *host
 	id    chain.TenantID
 	local *localCopy
+	hydration hydration
 
 	mutex sync.Mutex
 	state lifecycle.State
@@ -52,6 +53,7 @@ type executor struct {
 func newExecutor(shared *host, id chain.TenantID) *executor {
 	created := &executor{host: shared, id: id}
 	created.local = &localCopy{host: shared, id: id, Copy: shared.copies.GetCopy(id)}
+	created.hydration.executor = created
 	created.cleanup = newCleanupTimer(func() {
 		shared.tasks.Go(func(ctx context.Context) { runCleanup(ctx, shared, id) })
 	})

@@ -18,13 +18,21 @@ type attachRequest struct {
 // incomingMove is the target's side of one step of a move.
 type incomingMove struct {
 	local *localCopy
+	hydration *hydration
 	// owner is nil for a step that only catches up.
 	owner *manifest.Ownership
+	// needsEveryPage is set for a tenant in use, whose requests would otherwise wait for absent pages.
+	needsEveryPage bool
 }
 
 // copyForMove brings the local files of id to its published position.
 func (m *Manager) copyForMove(ctx context.Context, id chain.TenantID) (chain.StreamID, error) {
-	return m.host.Stream.ID(), runIncomingMove(ctx, m.host, id, lifecycle.CopyRequested, nil)
+	return m.host.Stream.ID(), runIncomingMove(ctx, m.host, id, lifecycle.CopyRequested, incomingMove{needsEveryPage: true})
+}
+
+// prepareForMove is copyForMove with files that may be sparse.
+func (m *Manager) prepareForMove(ctx context.Context, id chain.TenantID) (chain.StreamID, error) {
+	return m.host.Stream.ID(), runIncomingMove(ctx, m.host, id, lifecycle.CopyRequested, incomingMove{})
 }
 
 // attachForMove completes the local files, and records the tenant in this node's
@@ -34,7 +42,8 @@ func (m *Manager) attachForMove(ctx context.Context, request attachRequest) (str
 		return struct{}{}, failure.Errorf(failure.Unavailable, "node %s now writes stream %s, expected %s",
 			id.Node, id, request.Owner.Stream)
 	}
-	return struct{}{}, runIncomingMove(ctx, m.host, request.Tenant, lifecycle.AttachRequested, &request.Owner)
+	task := incomingMove{owner: &request.Owner}
+	return struct{}{}, runIncomingMove(ctx, m.host, request.Tenant, lifecycle.AttachRequested, task)
 }
 
 func (m *Manager) openAfterMove(ctx context.Context, id chain.TenantID) (struct{}, error) {
@@ -46,10 +55,11 @@ func (m *Manager) openAfterMove(ctx context.Context, id chain.TenantID) (struct{
 }
 
 func runIncomingMove(
-	ctx context.Context, shared *host, id chain.TenantID, request lifecycle.EventKind, owner *manifest.Ownership,
+	ctx context.Context, shared *host, id chain.TenantID, request lifecycle.EventKind, task incomingMove,
 ) error {
 	return shared.withExecutor(id, func(target *executor) error {
-		task := incomingMove{local: target.local, owner: owner}
+		owner := task.owner
+		task.local, task.hydration = target.local, &target.hydration
 		return target.runTask(ctx, lifecycle.Event{Kind: request}, nil, handlers{
 			lifecycle.CopyDatabase: task.copyDatabase,
 			lifecycle.JoinStream: reportOutcome(func(ctx context.Context) error {
@@ -77,7 +87,10 @@ func (i incomingMove) copyDatabase(ctx context.Context) (lifecycle.Event, error)
 		// It gets no files, but checkMove would take a void record for a later attachment.
 		return classifyError(i.local.dropVoidRecordsIfDetached(ctx, reader, head))
 	}
-	return classifyCopy(i.local.copyFromBackup(ctx, reader, head), reader.Manifest(), head)
+	role := localcopy.NewRole(reader)
+	role.NeedsEveryPage = i.needsEveryPage && !reader.Manifest().IsShared()
+	defer i.hydration.addPeer(reader.Manifest().Owner.Stream.Node)
+	return classifyCopy(i.local.advanceInRole(ctx, reader, head, role), reader.Manifest(), head)
 }
 
 func (i incomingMove) checkMove(current *manifest.Manifest) error {

@@ -149,5 +149,7 @@ func setOwner(next *manifest.Manifest, owner manifest.Ownership) {
 	if next.Compacted.Txid < owner.Start.Txid && next.Owner.Start.Txid < owner.Start.Txid {
 		next.FormerOwners = append(next.FormerOwners, next.Owner)
 	}
-	next.Owner = owner
+	if next.Owner = owner; next.Standby == owner.Stream.Node {
+		next.Standby = ""
+	}
 }

@@ -81,16 +81,19 @@ func (c *localCopy) leaveStream(ctx context.Context) error {
 	return err
 }
 
-// copyFromBackup brings the files of a tenant that this node does not own yet to head.
+// copyFromBackup brings the files of a tenant that this node does not own yet to head. They may be sparse.
 func (c *localCopy) copyFromBackup(ctx context.Context, reader *restore.Reader, head chain.Position) error {
+	return c.advanceInRole(ctx, reader, head, localcopy.NewRole(reader))
+}
+
+func (c *localCopy) advanceInRole(
+	ctx context.Context, reader *restore.Reader, head chain.Position, role localcopy.Role,
+) error {
 	if err := c.dropVoidRecordsIfDetached(ctx, reader, head); err != nil {
 		return err
 	}
-	pages, err := c.Open(ctx, head, localcopy.NewRole(reader))
-	if err != nil {
-		return err
-	}
-	return errors.Join(pages.Checkpoint(ctx), pages.Close())
+	_, err := c.Advance(ctx, head, role)
+	return err
 }
 
 // dropVoidRecordsIfDetached skips an attached log: its records are

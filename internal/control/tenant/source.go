@@ -17,16 +17,30 @@ import (
 // source implements backup.Source.
 type source struct{ *Tenant }
 
+// CreateSnapshotView fails while the files lack a page that is lost, so that a repair records the loss.
 func (s source) CreateSnapshotView(ctx context.Context, generationID string) (backup.View, error) {
+	if err := s.executor.hydration.getDamage(); err != nil {
+		return nil, err
+	}
 	return s.database.openView(ctx, func(pages *pagestore.Store) (*pagestore.View, error) {
 		return pages.CreateSnapshotView(ctx, generationID)
 	})
 }
 
+// OpenSnapshotView waits for hydration. An upload would fetch the same pages a second time,
+// and retention must not find a later snapshot while the files depend on an earlier one.
 func (s source) OpenSnapshotView(ctx context.Context, generationID string) (backup.View, error) {
 	view, err := s.database.openView(ctx, func(pages *pagestore.Store) (*pagestore.View, error) {
 		return pages.OpenSnapshotView(generationID)
 	})
+	if err == nil {
+		if err = s.executor.hydration.waitUntilDone(ctx); failure.IsDamage(err) {
+			err = errors.Join(fs.ErrNotExist, err)
+		}
+		if err != nil {
+			return nil, errors.Join(err, view.Close())
+		}
+	}
 	if !failure.IsDamage(err) {
 		return view, err
 	}

@@ -1,0 +1,180 @@
+package localcopy
+
+import (
+	"golang.org/x/sync/semaphore"
+
+	"bilberry.dev/bilberry/internal/base/resource"
+)
+
+type pageSource interface {
+	ReadPages(ctx context.Context, firstPage uint32, buffer []byte) error
+	Close() error
+}
+
+// lazySource opens a pageSource at its first use.
+type lazySource struct {
+	lock     *semaphore.Weighted
+	source   pageSource
+	isClosed bool
+}
+
+func newLazySource() *lazySource { return &lazySource{lock: semaphore.NewWeighted(1)} }
+
+func (s *lazySource) obtainSource(ctx context.Context, open func() (pageSource, error)) (pageSource, error) {
+	if err := s.lock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.lock.Release(1)
+	if s.isClosed {
+		return nil, pagestore.ErrClosed
+	}
+	if s.source == nil {
+		opened, err := open()
+		if err != nil {
+			return nil, err
+		}
+		s.source = opened
+	}
+	return s.source, nil
+}
+
+func (s *lazySource) closeSource() error {
+	_ = s.lock.Acquire(context.Background(), 1) // It fails only if its context ends.
+	defer s.lock.Release(1)
+	source := s.source
+	if s.source, s.isClosed = nil, true; source == nil {
+		return nil
+	}
+	return source.Close()
+}
+
+// base provides the absent pages of sparse files: from the store or,
+// where that is damaged, from a retired copy on this node or a copy on another.
+type base struct {
+	copy     *Copy
+	pages    *pagestore.Store
+	position chain.Position
+	backup   *lazySource
+	// substitute is not nil from the damage until the substitute fails too.
+	substitute atomic.Pointer[lazySource]
+}
+
+func newBase(owner *Copy, pages *pagestore.Store, position chain.Position) *base {
+	return &base{copy: owner, pages: pages, position: position, backup: newLazySource()}
+}
+
+func (b *base) Position() chain.Position { return b.position }
+
+func (b *base) PageSize() int { return b.pages.PageSize() }
+
+func (b *base) ReadPages(ctx context.Context, firstPage uint32, buffer []byte) error {
+	// A read of a damaged backup tries every path before it fails, so a substitute goes first.
+	if b.substitute.Load() != nil && b.readSubstitute(ctx, firstPage, buffer) == nil {
+		return nil
+	}
+	err := b.readBackup(ctx, firstPage, buffer)
+	if failure.CodeOf(err) == failure.PointExpired {
+		// Only files that stayed closed for the whole retention period outlive their base.
+		go b.copy.reportDamage(b.pages, err)
+	}
+	if !failure.IsDamage(err) {
+		return err
+	}
+	b.substitute.CompareAndSwap(nil, newLazySource())
+	if b.readSubstitute(ctx, firstPage, buffer) != nil {
+		return cmp.Or(ctx.Err(), err)
+	}
+	return nil
+}
+
+func (b *base) readBackup(ctx context.Context, firstPage uint32, buffer []byte) error {
+	source, err := b.backup.obtainSource(ctx, func() (pageSource, error) {
+		if opened := b.copy.files.openedBase.Swap(nil); opened != nil {
+			return opened, nil
+		}
+		reader, err := b.copy.openReader(ctx, b.position.Txid)
+		if err != nil {
+			return nil, err
+		}
+		options := b.copy.buildPageOptions()
+		options.MayRestoreFully = true
+		return reader.OpenPages(ctx, b.position, options)
+	})
+	if err != nil {
+		return err
+	}
+	return source.ReadPages(ctx, firstPage, buffer)
+}
+
+func (b *base) readSubstitute(ctx context.Context, firstPage uint32, buffer []byte) error {
+	substitute := b.substitute.Load()
+	if substitute == nil {
+		return errNoLocalState
+	}
+	source, err := substitute.obtainSource(ctx, func() (pageSource, error) {
+		return b.findSubstitute(ctx, func(source pageSource) error { return source.ReadPages(ctx, firstPage, buffer) })
+	})
+	if err == nil {
+		err = source.ReadPages(ctx, firstPage, buffer)
+	}
+	if err != nil && ctx.Err() == nil && b.substitute.CompareAndSwap(substitute, nil) {
+		return errors.Join(err, substitute.closeSource())
+	}
+	return err
+}
+
+// findSubstitute returns the first copy for which read succeeds.
+func (b *base) findSubstitute(ctx context.Context, read func(pageSource) error) (source pageSource, err error) {
+	role := cmp.Or(b.copy.files.role.Load(), &Role{})
+	source, err = b.copy.findLocalState(ctx, b.position, b.copy.openReader,
+		func(view *pagestore.View) error { return read(view) })
+	if err != nil && role.ListPeers != nil {
+		for _, node := range role.ListPeers() {
+			source = peerSource{b.copy.options, node, PageRequest{Tenant: b.copy.id, Position: b.position}}
+			if err = read(source); err == nil {
+				break
+			}
+		}
+	}
+	if err == nil {
+		slog.Warn("a damaged backup's pages are read from another copy", "tenant_id", b.copy.id)
+		b.copy.reportBackupDamage()
+	}
+	return source, err
+}
+
+func (b *base) Close() error {
+	err := b.backup.closeSource()
+	if substitute := b.substitute.Load(); substitute != nil {
+		err = errors.Join(err, substitute.closeSource())
+	}
+	return err
+}
+
+// openReader serves a standby too, which may have no Role after a restart.
+func (c *Copy) openReader(ctx context.Context, txid chain.Txid) (*restore.Reader, error) {
+	if role := c.files.role.Load(); role != nil {
+		return role.OpenReader(ctx, txid)
+	}
+	return c.openLatestReader(ctx, txid)
+}
+
+func (c *Copy) openLatestReader(ctx context.Context, _ chain.Txid) (*restore.Reader, error) {
+	return restore.Open(ctx, c.options.Store, c.id)
+}
+
+func (c *Copy) reportBackupDamage() {
+	if role := c.files.role.Load(); role != nil && role.OnBackupDamage != nil {
+		role.OnBackupDamage()
+	}
+}
+
+func (c *Copy) buildPageOptions() restore.PageOptions {
+	return restore.PageOptions{Cache: c.options.BlockCache, OnDamage: c.reportBackupDamage, Options: restore.Options{
+		FS: resource.ScratchFS{
+			FS: c.options.FS, Pool: c.options.DiskSpace, Owner: c.ReadShare(), Priority: resource.High,
+		},
+		TempDirectory: filepath.Join(c.options.Config.DataDir, TemporaryDirectory),
+		Budget:        c.options.RestoreBudget, IgnoreRetention: true,
+	}}
+}

@@ -1,0 +1,112 @@
+package localcopy
+
+import (
+	"bilberry.dev/bilberry/internal/log/nodelog"
+)
+
+var errNoLocalState = errors.New("no files on this node lead to the position")
+
+// localState is a view of files on this node. Close releases everything that it reads from.
+type localState struct {
+	*pagestore.View
+	release func()
+}
+
+func (s localState) Close() error {
+	defer s.release()
+	return s.View.Close()
+}
+
+// findLocalState returns position as a standby, the retired files or those in closedDirectories give it. It writes
+// to none of them. It skips a state for which accept fails on damage, and returns errNoLocalState if none is left.
+func (c *Copy) findLocalState(
+	ctx context.Context, position chain.Position, openReader readerFunc, accept func(*pagestore.View) error,
+	closedDirectories ...string,
+) (localState, error) {
+	retired, err := c.listRetired()
+	if err != nil {
+		return localState{}, err
+	}
+	states, err := c.listStates(append(retired, closedDirectories...)...)
+	if err != nil {
+		return localState{}, err
+	}
+	openers := []func() (localState, error){c.openStandbyState}
+	for _, held := range states {
+		openers = append(openers, func() (localState, error) { return c.openState(held) })
+	}
+	for _, open := range openers {
+		found, err := open()
+		if err == nil {
+			found, err = c.advanceState(ctx, found, position, openReader)
+		}
+		if err == nil {
+			if err = accept(found.View); err == nil {
+				return found, nil
+			}
+			_ = found.Close() // It only releases references.
+		}
+		if !IsUnusable(err) {
+			return localState{}, err
+		}
+	}
+	return localState{}, errNoLocalState
+}
+
+func (c *Copy) openStandbyState() (localState, error) {
+	pages, err := c.OpenStandby()
+	if err != nil || !pages.IsHydrated() {
+		return localState{}, cmp.Or(err, errStaleFiles)
+	}
+	return localState{pages.BeginRead(), func() {}}, nil
+}
+
+// advanceState takes over start. It replays onto a temporary sparse page store whose base is start,
+// so it needs space only for the pages that change, and checks the result against the checksum of position.
+func (c *Copy) advanceState(
+	ctx context.Context, start localState, position chain.Position, openReader readerFunc,
+) (_ localState, err error) {
+	if start.Position() == position {
+		return start, nil
+	}
+	// The log may have what the store has lost, but also void records.
+	for _, log := range []*nodelog.TenantLog{c.getLog(), nil} {
+		var pages *pagestore.Store
+		directory := c.newTemporaryPath()
+		if pages, err = c.openOverlay(directory, start.View); err == nil {
+			if err = (replay{log, openReader, math.MaxInt32}).advancePages(ctx, pages, position); err == nil {
+				return localState{pages.BeginRead(), func() {
+					_, _ = pages.Close(), start.Close() // Neither writes anything.
+					c.removeTemporaryPath(directory)
+				}}, nil
+			}
+			_ = pages.Close() // It writes nothing.
+		}
+		if c.removeTemporaryPath(directory); !IsUnusable(err) {
+			break
+		}
+	}
+	return localState{}, errors.Join(err, start.Close())
+}
+
+func (c *Copy) openOverlay(directory string, start *pagestore.View) (*pagestore.Store, error) {
+	if err := pagestore.InstallSparse(c.options.FS, directory, start.PageSize(), start.Position()); err != nil {
+		return nil, err
+	}
+	return pagestore.Open(directory, pagestore.Options{
+		FS: c.options.FS, Budget: c.options.PageBudget, Disk: c.options.DiskSpace, Owner: c.ReadShare(),
+		OpenBase: func(context.Context, chain.Position) (chain.PageSource, error) { return overlayBase{start}, nil },
+	})
+}
+
+// overlayBase keeps a view open when its overlay closes.
+type overlayBase struct{ chain.PageSource }
+
+// ReadPages gives damage a code, without which the overlay would report an outage.
+func (b overlayBase) ReadPages(ctx context.Context, firstPage uint32, buffer []byte) error {
+	err := b.PageSource.ReadPages(ctx, firstPage, buffer)
+	if errors.Is(err, pagestore.ErrDamaged) {
+		return failure.Errorf(failure.ObjectCorrupt, "%w", err)
+	}
+	return err
+}

@@ -1,0 +1,103 @@
+package localcopy
+
+const (
+	// maxPageRequestBytes is twice the largest range that a page store fetches.
+	maxPageRequestBytes = 16 << 20
+	// pageServerConcurrency bounds the memory of the responses.
+	pageServerConcurrency = 4
+	// servedStateTimeout is how long a state stays open after its last PageRequest.
+	servedStateTimeout = 30 * time.Second
+)
+
+// PageRequest asks another node for consecutive pages of a position that the store has lost.
+type PageRequest struct {
+	Tenant    chain.TenantID
+	Position  chain.Position
+	FirstPage uint32
+	SizeBytes int
+}
+
+// PageResponse has the pages of a PageRequest, and the sum of their hashes.
+type PageResponse struct {
+	Pages    []byte
+	PageSize int
+	Sum      chain.Checksum
+}
+
+// peerSource reads pages from the copy on node.
+type peerSource struct {
+	options *Options
+	node    string
+	request PageRequest
+}
+
+func (s peerSource) ReadPages(ctx context.Context, firstPage uint32, buffer []byte) error {
+	s.request.FirstPage, s.request.SizeBytes = firstPage, len(buffer)
+	response, err := s.options.RequestPages(ctx, s.node, s.request)
+	if err != nil {
+		return err
+	}
+	isWhole := len(response.Pages) == len(buffer) && chain.IsValidPageSize(response.PageSize)
+	if !isWhole || chain.SumPages(firstPage, response.Pages, response.PageSize) != response.Sum {
+		return fmt.Errorf("the %d bytes at page %d from node %s do not match their sum", len(buffer), firstPage, s.node)
+	}
+	copy(buffer, response.Pages)
+	return nil
+}
+
+func (peerSource) Close() error { return nil }
+
+// pageServer keeps the states open that other nodes are reading, since each may have cost a replay.
+type pageServer struct {
+	slots *semaphore.Weighted
+	// states maps a PageRequest without its range to a *servedState.
+	states sync.Map
+}
+
+type servedState struct {
+	*lazySource
+	requestCount atomic.Uint64
+}
+
+// ServePages answers request from the standby or the retired files.
+func (c *Copy) ServePages(ctx context.Context, request PageRequest) (response PageResponse, err error) {
+	if request.SizeBytes <= 0 || request.SizeBytes > maxPageRequestBytes {
+		return response, failure.Errorf(failure.InvalidRequest, "a request for %d bytes of pages, expected 1 to %d",
+			request.SizeBytes, maxPageRequestBytes)
+	}
+	if err := c.disk.server.slots.Acquire(ctx, 1); err != nil {
+		return response, err
+	}
+	defer c.disk.server.slots.Release(1)
+	pages := make([]byte, request.SizeBytes)
+	source, err := c.acquireServedState(request.Position).obtainSource(ctx, func() (pageSource, error) {
+		return c.findLocalState(ctx, request.Position, c.openLatestReader, func(view *pagestore.View) error {
+			return view.ReadPages(ctx, request.FirstPage, pages)
+		})
+	})
+	if err == nil {
+		err = source.ReadPages(ctx, request.FirstPage, pages)
+	}
+	if err != nil {
+		return response, err
+	}
+	pageSize := source.(localState).PageSize()
+	return PageResponse{pages, pageSize, chain.SumPages(request.FirstPage, pages, pageSize)}, nil
+}
+
+func (c *Copy) acquireServedState(position chain.Position) *servedState {
+	states, key := &c.disk.server.states, PageRequest{Tenant: c.id, Position: position}
+	stored, exists := states.LoadOrStore(key, &servedState{lazySource: newLazySource()})
+	served := stored.(*servedState)
+	served.requestCount.Add(1)
+	if !exists {
+		c.options.Tasks.Go(func(ctx context.Context) {
+			for served.requestCount.Swap(0) > 0 && ctx.Err() == nil {
+				contextutil.Sleep(ctx, servedStateTimeout)
+			}
+			states.Delete(key)
+			_ = served.closeSource() // Nothing was written.
+		})
+	}
+	return served
+}

@@ -1,0 +1,161 @@
+package tenant
+
+import (
+	"github.com/cenkalti/backoff/v5"
+
+	"bilberry.dev/bilberry/internal/control/cluster"
+)
+
+const maxHydrationRetryDelay = 30 * time.Second
+
+// hydration fills the sparse files of one tenant or standby in the background.
+type hydration struct {
+	executor *executor
+	// damage is the error of the last attempt, if no copy had a page that the backup has lost.
+	damage atomic.Pointer[error]
+
+	mutex sync.Mutex
+	// wakeup is nil unless the hydration is running.
+	wakeup       contextutil.Signal
+	attemptEnded contextutil.Broadcast
+	// peers are the nodes that keep a retired copy until the hydration ends.
+	peers []string
+}
+
+// isNeeded is false for a shared fork, which stays sparse.
+func (h *hydration) isNeeded() bool {
+	if h.executor.local.IsHydrated() {
+		return false
+	}
+	tenant := h.executor.getTenant()
+	if tenant == nil {
+		return h.executor.local.IsStandby()
+	}
+	return tenant.getBackup() != nil && !tenant.getBackup().Manifest().IsShared()
+}
+
+// startIfNeeded starts the hydration, or ends the delay before its next attempt. It returns nil if none is needed.
+func (h *hydration) startIfNeeded() (attemptEnded <-chan struct{}) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	switch {
+	case !h.isNeeded():
+		return nil
+	case h.wakeup == nil:
+		wakeup := contextutil.NewSignal()
+		h.wakeup = wakeup
+		h.executor.host.tasks.Go(func(ctx context.Context) { h.runAttempts(ctx, wakeup) })
+	default:
+		h.wakeup.Notify()
+	}
+	return h.attemptEnded.GetChannel()
+}
+
+func (h *hydration) runAttempts(ctx context.Context, wakeup contextutil.Signal) {
+	delays := backoff.NewExponentialBackOff()
+	delays.MaxInterval = maxHydrationRetryDelay
+	for h.runAttempt(ctx) && contextutil.Sleep(ctx, retryInterval) {
+		select {
+		case <-wakeup:
+		case <-time.After(delays.NextBackOff()):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (h *hydration) runAttempt(ctx context.Context) (isStillNeeded bool) {
+	err := h.hydratePages(ctx)
+	var previousDamage *error
+	if failure.IsDamage(err) {
+		previousDamage = h.damage.Swap(&err)
+	} else if err == nil {
+		previousDamage = h.damage.Swap(nil)
+	}
+	if tenant := h.executor.getTenant(); tenant != nil && tenant.getBackup() != nil {
+		if failure.IsDamage(err) && previousDamage == nil {
+			tenant.reportBaseDamage(ctx)
+		} else if err == nil && (previousDamage != nil || tenant.getProtection() == lifecycle.Unrepairable) {
+			tenant.getBackup().RequestVerification() // The database can now repair its backup.
+		}
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.attemptEnded.NotifyAll(); !h.isNeeded() || ctx.Err() != nil {
+		h.wakeup, h.peers = nil, nil
+		return false
+	}
+	slog.Warn("hydration failed and is retried", "tenant_id", h.executor.id, "error", err)
+	return true
+}
+
+func (h *hydration) hydratePages(ctx context.Context) error {
+	shared, local := h.executor.host, h.executor.local
+	release, err := shared.hydrations.acquireMemory(ctx, local.MeasureAbsentPages())
+	if err != nil {
+		return err
+	}
+	defer release()
+	cpuShare := shared.Scheduler.OpenGroup(hydrationShare)
+	defer cpuShare.Close()
+	hydrate := func(pages *pagestore.Store) error { return local.Hydrate(ctx, pages, cpuShare.AcquireSlot) }
+	if tenant := h.executor.getTenant(); tenant != nil {
+		return tenant.database.withPages(ctx, hydrate)
+	}
+	pages, err := local.OpenStandby()
+	if err != nil {
+		return err
+	}
+	return hydrate(pages)
+}
+
+// getDamage returns nil unless the files lack a page that neither the backup nor another copy provides.
+func (h *hydration) getDamage() error {
+	if damage := h.damage.Load(); damage != nil && !h.executor.local.IsHydrated() {
+		return *damage
+	}
+	return nil
+}
+
+// waitUntilDone returns the damage that an attempt meets meanwhile. It outlasts other errors.
+func (h *hydration) waitUntilDone(ctx context.Context) error {
+	for attemptEnded := h.startIfNeeded(); attemptEnded != nil; attemptEnded = h.startIfNeeded() {
+		if !contextutil.WaitForEvent(ctx, attemptEnded) {
+			return failure.Errorf(failure.NotBackedUp, "node %s has not hydrated tenant %s yet: %w",
+				h.executor.host.Config.NodeID, h.executor.id, ctx.Err())
+		}
+		if damage := h.getDamage(); damage != nil {
+			return damage
+		}
+	}
+	return nil
+}
+
+func (h *hydration) addPeer(node string) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if node != h.executor.host.Config.NodeID && !slices.Contains(h.peers, node) && h.isNeeded() {
+		h.peers = append(h.peers, node)
+	}
+}
+
+// listPeers returns the nodes that may have a copy of the tenant.
+func (h *hydration) listPeers() (nodes []string) {
+	if tenant := h.executor.getTenant(); tenant != nil && tenant.getBackup() != nil {
+		if standby := tenant.getBackup().Manifest().Standby; standby != "" {
+			nodes = append(nodes, standby)
+		}
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return append(nodes, h.peers...)
+}
+
+// reportBaseDamage has the owner of the damaged objects verify and repair its backup.
+func (t *Tenant) reportBaseDamage(ctx context.Context) {
+	t.getBackup().ReportRebuildFailure()
+	if current := t.getBackup().Manifest(); current.DependsOnSource() {
+		parent := current.Generations[0].Parent
+		// If this call fails, the source's audit still finds the damage.
+		_, _ = callOwner(ctx, t.host, ForkSource{Name: parent.TenantName, ID: parent.Tenant}, reportDamageMethod, parent.Tenant)
+	}
+}
