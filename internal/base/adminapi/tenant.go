@@ -37,6 +37,10 @@ type TenantStatus struct {
 	Restorable List[Range] `json:"restorable"`
 	Lost       List[Range] `json:"lost"`
 	VerifiedAt *time.Time  `json:"verified_at"`
+	// Hydrated is false while the owner reads some pages of the database from the object store.
+	Hydrated bool `json:"hydrated"`
+	// Standby, if not empty, is the node that keeps a second copy for a quick failover.
+	Standby string `json:"standby,omitempty"`
 	// Protected is false while the chain is broken and its repair is incomplete.
 	Protected            bool           `json:"protected"`
 	SnapshotPendingSince *time.Time     `json:"snapshot_pending_since,omitempty"`

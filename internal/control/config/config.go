@@ -50,6 +50,12 @@ type Config struct {
 	// BackgroundBandwidth is in bytes per second. Zero is unlimited.
 	BackgroundBandwidth int64 `key:"background_bandwidth" zero:"allowed"`
 
+	// SparseThresholdBytes is the size from which a copy is served before it is downloaded.
+	SparseThresholdBytes int64 `key:"sparse_threshold_bytes" zero:"allowed"`
+	// A tenant of StandbySizeBytes, or with StandbyCommitRate commits per second, has a standby. Zero disables a rule.
+	StandbySizeBytes  int64 `key:"standby_size_bytes" zero:"allowed"`
+	StandbyCommitRate int   `key:"standby_commit_rate" zero:"allowed"`
+
 	QueryTimeout       time.Duration `key:"query_timeout"`
 	TransactionTimeout time.Duration `key:"transaction_timeout"`
 	SQLMemoryLimit     int64         `key:"sql_memory_limit"`
@@ -97,6 +103,10 @@ func Default() Config {
 		MaxRequests:        8192,
 		MaxTenantRequests:  2048,
 		MaxOperations:      256,
+
+		SparseThresholdBytes: 1 << 20,
+		StandbySizeBytes:     4 << 30,
+		StandbyCommitRate:    50,
 	}
 }
 

@@ -12,6 +12,8 @@ func (t *transition) continueRemoval(event Event) {
 		t.await(LeaveStream)
 	case t.Awaited == LeaveStream && t.Evidence == CreationFenced:
 		t.awaitDestructive(DiscardCopy, CreationFenced)
+	case t.Awaited == LeaveStream && t.Copy == CopyStandby:
+		t.finishTask()
 	case t.Awaited == LeaveStream:
 		t.await(RetireCopy)
 	case t.Task == Eviction:

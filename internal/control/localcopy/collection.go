@@ -9,18 +9,21 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+	"bilberry.dev/bilberry/internal/store/blockcache"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 const (
 	pageProofConcurrency = 32
-	pageProofCacheBytes = 64 << 20
+	pageProofCacheBytes  = 64 << 20
 )
 
 // proof allows the deletion of directory: each of states has expired, or has just been restored from the store.
@@ -68,7 +71,7 @@ func (c *Copy) DiscardCreation() (err error) {
 	if err := c.deleteFiles(proved); err != nil {
 		return err
 	}
-	c.disk.Collector.adoptLog(c.id)
+	c.RetireLog()
 	return nil
 }
 

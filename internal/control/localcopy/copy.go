@@ -34,7 +34,7 @@ type Copy struct {
 	disk    *Disk
 	options *Options
 	id      chain.TenantID
-	files openFiles
+	files   openFiles
 }
 
 // GetDirectory returns the directory of the files that are not retired.
@@ -88,9 +88,12 @@ func (c *Copy) Retire(context.Context) error {
 		return err
 	}
 	c.files.role.Store(nil)
-	c.disk.Collector.adoptLog(c.id)
+	c.RetireLog()
 	return c.deleteFiles(proof{directory: c.GetDirectory()})
 }
+
+// RetireLog gives the log records of a detached tenant to the collector.
+func (c *Copy) RetireLog() { c.disk.Collector.adoptLog(c.id) }
 
 // ReclaimLog takes the log records back from the collector, before the tenant uses its log again.
 func (c *Copy) ReclaimLog() { c.disk.Collector.releaseLog(c.id) }

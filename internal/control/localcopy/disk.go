@@ -12,17 +12,22 @@ import (
 	"path/filepath"
 	"strings"
 
+	"golang.org/x/sync/semaphore"
+
 	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/task"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/log/replication"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+	"bilberry.dev/bilberry/internal/store/blockcache"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -46,8 +51,8 @@ type Options struct {
 	DiskSpace     *resource.Pool
 	PageBudget    *pagestore.Budget
 	RestoreBudget *restore.Budget
-	BlockCache *blockcache.Cache
-	FormatGate *formatgate.Gate
+	BlockCache    *blockcache.Cache
+	FormatGate    *formatgate.Gate
 	// Tasks runs the collector.
 	Tasks *task.Group
 	// SendOffer returns nil once the tenant's owner has repaired what it can from an Offer.
@@ -63,7 +68,7 @@ type Disk struct {
 	options Options
 	// Collector deletes the retired copies.
 	Collector *Collector
-	server pageServer
+	server    pageServer
 	// retiredMutex is held while retired files are opened, which may finish their checkpoint, or deleted.
 	retiredMutex contextutil.Mutex
 }

@@ -1,7 +1,15 @@
 package localcopy
 
 import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/log/nodelog"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
 var errNoLocalState = errors.New("no files on this node lead to the position")

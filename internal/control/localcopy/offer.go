@@ -2,11 +2,11 @@ package localcopy
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/manifest"
-	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
 // Offer is what the retired copies of a tenant can contribute to the repair of its backup.

@@ -31,7 +31,7 @@ type readerFunc = func(context.Context, chain.Txid) (*restore.Reader, error)
 // Role is this node's relation to a tenant whose copy it opens.
 type Role struct {
 	// Manifest makes the copy a standby if it names another node. It is nil while the tenant is being created.
-	Manifest *manifest.Manifest
+	Manifest   *manifest.Manifest
 	OpenReader readerFunc
 	// NeedsEveryPage makes the call return only once the files are hydrated.
 	NeedsEveryPage bool

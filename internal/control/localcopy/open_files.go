@@ -1,8 +1,17 @@
 package localcopy
 
 import (
+	"context"
+	"errors"
+	"io/fs"
+	"sync/atomic"
+
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/log/nodelog"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
 // openFiles is the one page store of a Copy. It stays open from a standby's or a claim's
@@ -24,7 +33,9 @@ type openFiles struct {
 }
 
 // Append implements pagestore.Log.
-func (f *openFiles) Append(record chain.Record) (chain.Time, error) { return f.log.Load().Append(record) }
+func (f *openFiles) Append(record chain.Record) (chain.Time, error) {
+	return f.log.Load().Append(record)
+}
 
 // WaitDurable implements pagestore.Log.
 func (f *openFiles) WaitDurable(ctx context.Context, txid chain.Txid) error {
@@ -109,6 +120,16 @@ func (c *Copy) endStandby() error {
 	c.files.mutex.Lock()
 	defer c.files.mutex.Unlock()
 	return c.removeMarker(standbyMarker)
+}
+
+// CheckpointAndClose frees the memory and descriptors of an idle standby.
+func (c *Copy) CheckpointAndClose(ctx context.Context) error {
+	pages := c.getOpenPages()
+	if pages == nil {
+		return nil
+	}
+	defer c.Close()
+	return pages.Checkpoint(ctx)
 }
 
 // Close closes the files, unless they belong to the caller of Open. Any call opens them again.

@@ -1,5 +1,20 @@
 package localcopy
 
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+)
+
 const (
 	// maxPageRequestBytes is twice the largest range that a page store fetches.
 	maxPageRequestBytes = 16 << 20

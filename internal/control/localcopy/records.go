@@ -123,6 +123,7 @@ func listRecordedPositions(current *manifest.Manifest, head chain.Position) []ch
 // DropVoidRecords keeps only the local records that are on the chain that ends at head. The tenant must not be served.
 // It retires the records that were acknowledged, or that damage kept from being confirmed and may be an only copy.
 func (c *Copy) DropVoidRecords(ctx context.Context, reader *restore.Reader, head chain.Position) error {
+	c.ReclaimLog()
 	confirmed, err := c.confirmRecords(ctx, reader, head)
 	if err != nil {
 		return err

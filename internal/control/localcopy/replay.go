@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 
-	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
@@ -15,7 +15,7 @@ import (
 // replay applies a tenant's transactions: from the local log as far as it has them, then from the backup.
 type replay struct {
 	// log may be nil.
-	log *nodelog.TenantLog
+	log        *nodelog.TenantLog
 	openReader readerFunc
 	// maxStoredCount bounds the transactions that are read from the backup.
 	maxStoredCount chain.Txid

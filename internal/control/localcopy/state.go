@@ -5,14 +5,11 @@ import (
 	"context"
 	"errors"
 	"io"
-	"log/slog"
-	"math"
 	"path/filepath"
 	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/progress"
-	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
@@ -119,4 +116,3 @@ func writeView(ctx context.Context, view *pagestore.View, output io.Writer) erro
 	}
 	return nil
 }
-

@@ -126,9 +126,9 @@ func (d *drain) moveTenants(ctx context.Context) error {
 	group.SetLimit(drainConcurrency)
 	for _, tenant := range d.host.registry.listTenants() {
 		group.Go(func() error {
-			target, err := d.host.Membership.PlaceTenant(ctx)
-			if err == nil {
-				err = tenant.Move(ctx, target.Node)
+			err := d.moveTenant(ctx, tenant)
+			if errors.Is(err, refusalError(lifecycle.RepairNeedsFiles)) || errors.Is(err, refusalError(lifecycle.TaskRunning)) {
+				return nil // The next round finds the tenant again.
 			}
 			if err != nil && failure.CodeOf(err) != failure.NotOwner {
 				return fmt.Errorf("tenant %q stays on node %s: %w", tenant.name, d.host.Config.NodeID, err)
@@ -138,6 +138,18 @@ func (d *drain) moveTenants(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
+}
+
+// moveTenant prefers the tenant's standby, which has nothing to download.
+func (d *drain) moveTenant(ctx context.Context, tenant *Tenant) error {
+	if standby := tenant.getBackup().Manifest().Standby; standby != "" && tenant.Move(ctx, standby) == nil {
+		return nil
+	}
+	target, err := d.host.Membership.PlaceTenant(ctx)
+	if err != nil {
+		return err
+	}
+	return tenant.Move(ctx, target.Node)
 }
 
 // listRemainingTenants returns the tenants that the drain waits for, or an error if waiting cannot help.

@@ -36,9 +36,9 @@ func classifyError(err error) (lifecycle.Event, error) {
 // executor holds the lifecycle state of one tenant on this node, and performs the actions
 // that lifecycle.Step returns. Nothing else changes that state or destroys the tenant's data.
 type executor struct {
-	host  *host
-	id    chain.TenantID
-	local *localCopy
+	host      *host
+	id        chain.TenantID
+	local     *localCopy
 	hydration hydration
 
 	mutex sync.Mutex
@@ -186,8 +186,8 @@ func (e *executor) performAction(ctx context.Context, action lifecycle.Action, a
 		slog.Debug("destructive action", "tenant_id", e.id, "action", action.Kind, "evidence", action.Evidence)
 	}
 	switch action.Kind {
-	case lifecycle.CopyDatabase, lifecycle.CommitClaim, lifecycle.Load:
-		e.local.ReclaimLog() // Every arrival of a tenant begins with one of these actions.
+	case lifecycle.JoinStream, lifecycle.CommitClaim, lifecycle.CommitClaimWithoutDatabase, lifecycle.Load:
+		e.local.ReclaimLog() // Each of these actions attaches the log.
 	default:
 	}
 	if perform := available[action.Kind]; perform != nil {

@@ -8,10 +8,12 @@ import (
 	"sync"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
@@ -21,6 +23,8 @@ const (
 	maxCatchUpRounds = 10
 	// minCatchUpGain is the fraction by which a round must be shorter than the previous one for another to follow.
 	minCatchUpGain = 0.2
+	// lazyMoveIdleDuration is how long a tenant must have been unused to move with sparse files.
+	lazyMoveIdleDuration = 5 * time.Second
 	// attachTimeout is how long the target may make no progress while requests are paused.
 	attachTimeout = 5 * time.Second
 	// coverTimeout and pausedCoverTimeout bound the compaction of the log before and during the pause.
@@ -78,7 +82,7 @@ func (h *handoff) copyToTarget(ctx context.Context) (lifecycle.Event, error) {
 		isCovered = isCovered && h.coverLog(ctx, coverTimeout)
 		copied, _ := tenant.getBackup().StoredHead()
 		startTime := time.Now()
-		h.owner.Stream, err = cluster.Call(ctx, tenant.host.Membership, h.node, copyMethod, tenant.id)
+		h.owner.Stream, err = cluster.Call(ctx, tenant.host.Membership, h.node, h.selectCopyMethod(ctx), tenant.id)
 		// On a slow store no round is short, so the rounds also end once another would not shorten the pause.
 		duration := time.Since(startTime)
 		hasConverged := duration.Seconds() > (1-minCatchUpGain)*previousDuration.Seconds()
@@ -91,6 +95,15 @@ func (h *handoff) copyToTarget(ctx context.Context) (lifecycle.Event, error) {
 		return classifyError(nil)
 	}
 	return classifyVerification(fmt.Errorf("copy tenant %q to node %s: %w", tenant.name, h.node, err), tenant.getProtection())
+}
+
+// selectCopyMethod lets an idle tenant move before its pages do.
+func (h *handoff) selectCopyMethod(ctx context.Context) peer.Method[chain.TenantID, chain.StreamID] {
+	err := h.tenant.retention.closeIdleDatabase(ctx, lazyMoveIdleDuration)
+	if err == nil && !h.tenant.database.isOpen() && h.tenant.host.Membership.FormatGate.IsOpen() {
+		return prepareMethod
+	}
+	return copyMethod
 }
 
 // coverLog compacts the published log into verified segments, so that the new owner does not depend on packs

@@ -40,6 +40,7 @@ type host struct {
 	blockCache    *blockcache.Cache
 	heapBudget    *engine.HeapBudget
 	restoreBudget *restore.Budget
+	hydrations    *hydrationQueue
 	// serialRestores maps a resource.Owner to the *semaphore.Weighted of its large restores.
 	serialRestores sync.Map
 	// recoveries bounds the databases that open in the background, and readBacks the verifications before evictions.
@@ -58,13 +59,16 @@ func newHost(ctx context.Context, options Options) *host {
 		blockCache:    blockcache.New(memory.BlockCacheBytes),
 		heapBudget:    engine.NewHeapBudget(options.Resources.Memory, memory.IdleHeapBytes),
 		restoreBudget: restore.NewBudget(memory.RestoreBytes),
+		hydrations:    newHydrationQueue(memory.RestoreBytes),
 		recoveries:    semaphore.NewWeighted(recoveryConcurrency),
 		readBacks:     semaphore.NewWeighted(readBackConcurrency),
 	}
 	shared.copies = localcopy.NewDisk(localcopy.Options{
 		Config: options.Config, FS: options.FS, Store: options.Store, Log: options.Log, Leader: options.Leader,
 		Backups: options.Backups, DiskSpace: options.Resources.Disk, PageBudget: shared.pageBudget,
-		RestoreBudget: shared.restoreBudget, Tasks: shared.tasks, SendOffer: shared.sendOffer,
+		RestoreBudget: shared.restoreBudget, BlockCache: shared.blockCache, FormatGate: options.Membership.FormatGate,
+		Tasks: shared.tasks, SendOffer: shared.sendOffer, RequestPages: shared.requestPages,
+		CheckOwnerIsHydrated: shared.checkOwnerIsHydrated,
 	})
 	if err := shared.copies.Collector.AdoptRetiredCopies(); err != nil {
 		slog.Warn("listing the retired copies failed", "error", err)

@@ -1,9 +1,18 @@
 package tenant
 
 import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
 	"github.com/cenkalti/backoff/v5"
 
-	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
 const maxHydrationRetryDelay = 30 * time.Second
@@ -14,7 +23,7 @@ type hydration struct {
 	// damage is the error of the last attempt, if no copy had a page that the backup has lost.
 	damage atomic.Pointer[error]
 
-	mutex sync.Mutex
+	mutex contextutil.Mutex
 	// wakeup is nil unless the hydration is running.
 	wakeup       contextutil.Signal
 	attemptEnded contextutil.Broadcast

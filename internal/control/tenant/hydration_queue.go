@@ -1,5 +1,15 @@
 package tenant
 
+import (
+	"context"
+	"slices"
+	"sort"
+	"sync"
+
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/resource"
+)
+
 const (
 	// hydrationShare gives all hydrations together one tenant's share of the cores.
 	hydrationShare resource.Owner = "hydration"

@@ -7,6 +7,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
@@ -17,7 +18,7 @@ type attachRequest struct {
 
 // incomingMove is the target's side of one step of a move.
 type incomingMove struct {
-	local *localCopy
+	local     *localCopy
 	hydration *hydration
 	// owner is nil for a step that only catches up.
 	owner *manifest.Ownership

@@ -65,6 +65,7 @@ func Start(ctx context.Context, options Options) *Manager {
 	shared.tasks.Go(manager.loadAll)
 	shared.tasks.Go(newMaintenance(shared).maintainTenants)
 	shared.tasks.Go(shared.reclaimLog)
+	shared.tasks.Go(shared.maintainStandbys)
 	return manager
 }
 
@@ -81,6 +82,7 @@ func (m *Manager) closeTenants() {
 		if tenant := executor.getTenant(); tenant != nil {
 			tenant.close(errStopped)
 		}
+		executor.local.Close()
 	}
 }
 

@@ -16,6 +16,7 @@ const (
 	pinMethod          peer.Method[pinRequest, manifest.Parent]     = "pin"
 	reportDamageMethod peer.Method[chain.TenantID, struct{}]        = "report-damage"
 	copyMethod         peer.Method[chain.TenantID, chain.StreamID]  = "copy"
+	prepareMethod      peer.Method[chain.TenantID, chain.StreamID]  = "prepare"
 	attachMethod       peer.Method[attachRequest, struct{}]         = "attach"
 	openMethod         peer.Method[chain.TenantID, struct{}]        = "open"
 	// offerMethod reports whether the tenant is moving to the caller.
@@ -30,9 +31,12 @@ func HandlePeers(server *peer.Server, getManager func() (*Manager, error)) {
 	handleMethod(server, getManager, pinMethod, (*Manager).pinForFork)
 	handleMethod(server, getManager, reportDamageMethod, (*Manager).reportDamage)
 	handleMethod(server, getManager, copyMethod, (*Manager).copyForMove)
+	handleMethod(server, getManager, prepareMethod, (*Manager).prepareForMove)
 	handleMethod(server, getManager, attachMethod, (*Manager).attachForMove)
 	handleMethod(server, getManager, openMethod, (*Manager).openAfterMove)
 	handleMethod(server, getManager, offerMethod, (*Manager).acceptOffer)
+	handleMethod(server, getManager, awaitHydrationMethod, (*Manager).awaitHydration)
+	handleMethod(server, getManager, pagesMethod, (*Manager).servePages)
 }
 
 func handleMethod[Request, Response any](

@@ -1,15 +1,23 @@
 package tenant
 
 import (
+	"cmp"
+	"context"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
 // The calls between the owner of sparse files and the nodes that have another copy of the tenant.
 const (
 	// awaitHydrationMethod succeeds once the owner no longer needs the caller's retired copy.
-	awaitHydrationMethod peer.Method[hydrationRequest, struct{}] = "await-hydration"
-	pagesMethod peer.Method[localcopy.PageRequest, localcopy.PageResponse] = "pages"
+	awaitHydrationMethod peer.Method[hydrationRequest, struct{}]                    = "await-hydration"
+	pagesMethod          peer.Method[localcopy.PageRequest, localcopy.PageResponse] = "pages"
 )
 
 const hydrationWaitTimeout = time.Second

@@ -75,6 +75,9 @@ func (t *Tenant) Export(ctx context.Context) (View, error) {
 type commitGate struct{ *Tenant }
 
 func (g commitGate) AdmitWrite(ctx context.Context, isDeletion bool) error {
+	if err := g.executor.hydration.getDamage(); err != nil {
+		return err // No restore could give back a commit on such files.
+	}
 	if isDeletion {
 		return g.host.admission.admitDeletion(ctx, g.log.Size(), &g.deletionLogLimit)
 	}

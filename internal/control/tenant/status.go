@@ -56,6 +56,8 @@ func (t *Tenant) LocalStatus() adminapi.TenantStatus {
 		Lost:                 adminapi.NewRanges(state.Lost),
 		VerifiedAt:           adminapi.NewOptionalTime(state.VerifiedAt),
 		Protected:            state.Protected && t.executor.getState().Name != lifecycle.NameDisplaced,
+		Hydrated:             t.executor.local.IsHydrated() && !current.IsShared(),
+		Standby:              current.Standby,
 		SnapshotPendingSince: adminapi.NewOptionalTime(state.SnapshotPendingSince),
 		PageSize:             current.PageSize,
 		SizeBytes:            int64(t.log.Head().PageCount) * int64(current.PageSize),

@@ -31,6 +31,8 @@ type Manifest struct {
 	// FormerOwners, oldest first, are those whose streams still hold uncompacted
 	// transactions. Each one's transactions end at the next one's Start.
 	FormerOwners []Ownership `json:"former_owners,omitempty"`
+	// Standby, if not empty, is a node that keeps a copy close to current. It is only a hint.
+	Standby string `json:"standby,omitempty"`
 
 	// Compacted is the position after which transactions are only in streams.
 	Compacted chain.Position `json:"compacted"`

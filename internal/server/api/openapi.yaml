@@ -354,6 +354,8 @@ components:
         lost: *ranges
         verified_at: &optional_time {type: string, format: date-time, nullable: true}
         protected: {type: boolean, description: False while the chain is broken and its repair is incomplete.}
+        hydrated: {type: boolean, description: False while the owner reads some pages from the object store.}
+        standby: {type: string, description: The node that keeps a second copy for a quick failover.}
         snapshot_pending_since: *time
         page_size: *integer
         size_bytes: *integer

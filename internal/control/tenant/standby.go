@@ -1,0 +1,96 @@
+package tenant
+
+import (
+	"context"
+
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/control/localcopy"
+	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/format/manifest"
+)
+
+// followMethod has a standby replay up to a published position. failure.Conflict refuses the role.
+const followMethod peer.Method[followRequest, followResponse] = "follow"
+
+type followRequest struct {
+	Tenant chain.TenantID
+	Head   chain.Position
+	// IsIdle states that the standby has already reached Head.
+	IsIdle    bool
+	SizeBytes int64
+}
+
+type followResponse struct {
+	// IsAtHead is false while the standby is hydrating.
+	IsAtHead bool
+}
+
+// followTenant is the first step of a move that may never come. Without another, the files stay for standbyPeriod,
+// and then for as long as the manifest names this node.
+func (m *Manager) followTenant(ctx context.Context, request followRequest) (response followResponse, err error) {
+	err = m.host.withExecutor(request.Tenant, func(standby *executor) error {
+		// A refusal is no task, which would postpone the cleanup.
+		if err := standby.checkMayFollow(request.SizeBytes); err != nil {
+			return err
+		}
+		return standby.runTask(ctx, lifecycle.Event{Kind: lifecycle.CopyRequested}, nil, handlers{
+			lifecycle.CopyDatabase: reportOutcome(func(ctx context.Context) (err error) {
+				if err = standby.checkMayFollow(request.SizeBytes); err == nil {
+					response.IsAtHead, err = standby.advanceStandby(ctx, request)
+				}
+				return err
+			}),
+		})
+	})
+	return response, err
+}
+
+func (h *host) mayKeepStandbys() bool { return !h.isDraining() && !h.admission.isDiskSpaceLow() }
+
+// isStandbyOf reports whether this node keeps its files as the standby that current names.
+func (e *executor) isStandbyOf(current *manifest.Manifest) bool {
+	return current.Standby == e.host.Config.NodeID && e.local.IsStandby() && e.host.mayKeepStandbys()
+}
+
+func (e *executor) checkMayFollow(sizeBytes int64) error {
+	state, usage := e.getState(), e.host.Resources.Disk.GetUsage()
+	isNew := state.Copy != lifecycle.CopyStandby
+	switch {
+	case !e.host.mayKeepStandbys(), isNew && usage.Reserved+sizeBytes > usage.Capacity/2:
+		return failure.Errorf(failure.Conflict, "node %s is draining, or has no space for a standby of %d bytes",
+			e.host.Config.NodeID, sizeBytes)
+	case state.Ownership == lifecycle.Incoming, isNew && !e.local.IsAbsent():
+		return failure.Errorf(failure.Unavailable, "node %s has not retired its earlier copy of tenant %s",
+			e.host.Config.NodeID, e.id)
+	}
+	return nil
+}
+
+func (e *executor) advanceStandby(ctx context.Context, request followRequest) (isAtHead bool, err error) {
+	local := e.local
+	if request.IsIdle && local.IsStandby() && local.IsHydrated() {
+		return true, local.CheckpointAndClose(ctx)
+	}
+	defer e.hydration.startIfNeeded()
+	// A replay would fetch its pages one at a time, so it waits for the hydration.
+	if pages, err := local.OpenStandby(); err == nil && !pages.IsHydrated() && e.hydration.getDamage() == nil {
+		return false, nil
+	}
+	reader, err := restore.Open(ctx, e.host.Store, e.id)
+	if err != nil {
+		return false, err
+	}
+	// A delayed request must not end an attachment that the manifest confirms.
+	if owner := reader.Manifest().Owner; owner.Stream.Node == e.host.Config.NodeID || owner.Start.Txid > request.Head.Txid {
+		return false, failure.Errorf(failure.Unavailable, "the owner of tenant %s has changed", e.id)
+	}
+	if err := local.leaveStream(ctx); err != nil {
+		return false, err
+	}
+	local.RetireLog()
+	_, err = local.Advance(ctx, request.Head, localcopy.NewRole(reader))
+	return local.IsHydrated(), err
+}

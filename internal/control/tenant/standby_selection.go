@@ -1,0 +1,185 @@
+package tenant
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/format/manifest"
+)
+
+const (
+	// followInterval bounds how much a standby must replay when it claims its tenant.
+	followInterval = 2 * time.Second
+	// idleFollowInterval is how often the standby of a tenant without commits is checked.
+	idleFollowInterval = 30 * time.Second
+	// commitRateWindow is the time over which a tenant's commit rate is measured.
+	commitRateWindow = 10 * time.Second
+	// standbyRetention is how long a standby outlasts the load or size that it was chosen for.
+	standbyRetention = 10 * time.Minute
+	// standbyFailureTimeout is how long a standby may fail before it is replaced. A restart takes less.
+	standbyFailureTimeout = 2 * time.Minute
+	// A busy tenant below busySizeFactor times sparse_threshold_bytes is hydrated as quickly as a standby catches up.
+	busySizeFactor = 64
+	// maxStandbyCandidates bounds the search for a node in another failure domain.
+	maxStandbyCandidates = 8
+)
+
+// standbyDemand decides whether a tenant needs a standby.
+type standbyDemand struct {
+	windowStart time.Time
+	windowTxid  chain.Txid
+	neededAt    time.Time
+}
+
+func (d *standbyDemand) observeTenant(settings *config.Config, now time.Time, txid chain.Txid, sizeBytes int64) bool {
+	isNeeded := settings.StandbySizeBytes > 0 && sizeBytes >= settings.StandbySizeBytes
+	if elapsed := now.Sub(d.windowStart); elapsed >= commitRateWindow {
+		minCount := float64(settings.StandbyCommitRate) * elapsed.Seconds()
+		isBusy := minCount > 0 && float64(txid-d.windowTxid) >= minCount
+		isNeeded = isNeeded || (isBusy && sizeBytes/busySizeFactor >= settings.SparseThresholdBytes)
+		d.windowStart, d.windowTxid = now, txid
+	}
+	if isNeeded {
+		d.neededAt = now
+	}
+	return now.Sub(d.neededAt) < standbyRetention
+}
+
+// standbyLink is the owner's side of a tenant's standby. One goroutine at a time uses it.
+type standbyLink struct {
+	tenant    *Tenant
+	demand    standbyDemand
+	isRunning atomic.Bool
+
+	// reached is the position at which the standby was hydrated at its last response, or else zero.
+	reached chain.Position
+	// respondedAt is the time of that response, and selectedAt that of the last search for a node.
+	respondedAt, selectedAt time.Time
+	// failedNodes are skipped until no other node remains.
+	failedNodes []string
+}
+
+// maintainStandbys gives each busy or large tenant a standby, and keeps that close to current.
+func (h *host) maintainStandbys(ctx context.Context) {
+	var links map[*Tenant]*standbyLink
+	for contextutil.Sleep(ctx, followInterval) {
+		previous, now := links, time.Now()
+		links = make(map[*Tenant]*standbyLink, len(previous))
+		for _, tenant := range h.registry.listTenants() {
+			link := previous[tenant]
+			if link == nil {
+				link = newStandbyLink(tenant, now)
+			}
+			if links[tenant] = link; h.Membership.FormatGate.IsOpen() {
+				link.startStepIfDue(now)
+			}
+		}
+	}
+}
+
+func newStandbyLink(tenant *Tenant, now time.Time) *standbyLink {
+	link := &standbyLink{tenant: tenant, respondedAt: now}
+	link.demand = standbyDemand{windowStart: now, windowTxid: tenant.log.Head().Txid}
+	if tenant.getBackup().Manifest().Standby != "" {
+		link.demand.neededAt = now // An earlier owner or process has measured the load.
+	}
+	return link
+}
+
+func (l *standbyLink) startStepIfDue(now time.Time) {
+	tenant := l.tenant
+	current, head := tenant.getBackup().Manifest(), tenant.log.Head()
+	sizeBytes := int64(head.PageCount) * int64(current.PageSize)
+	isNeeded := l.demand.observeTenant(tenant.host.Config, now, head.Txid, sizeBytes) &&
+		!current.IsDeleted() && !current.IsShared()
+	// Until the owner is hydrated and the backup repaired, the standby may be needed in the state that it has.
+	isSettled := tenant.executor.local.IsHydrated() && current.Protection() == manifest.Protected
+	if !isSettled || (!isNeeded && current.Standby == "") || l.isRunning.Swap(true) {
+		return
+	}
+	tenant.host.tasks.Go(func(ctx context.Context) {
+		defer l.isRunning.Store(false)
+		var err error
+		if isNeeded {
+			err = l.advanceStandby(ctx, current.Standby, sizeBytes)
+		} else {
+			err = l.recordStandby(ctx, "")
+		}
+		if err != nil && ctx.Err() == nil {
+			slog.Info("a tenant's standby is not current", "tenant", tenant.name, "error", err)
+		}
+	})
+}
+
+// advanceStandby selects a standby if node is empty, and records it once it has accepted.
+func (l *standbyLink) advanceStandby(ctx context.Context, node string, sizeBytes int64) (err error) {
+	isNew := node == ""
+	if isNew {
+		if node, err = l.selectNode(ctx); node == "" {
+			return err
+		}
+	}
+	head, _ := l.tenant.getBackup().StoredHead()
+	request := followRequest{Tenant: l.tenant.id, Head: head, IsIdle: !isNew && head == l.reached, SizeBytes: sizeBytes}
+	if request.IsIdle && time.Since(l.respondedAt) < idleFollowInterval {
+		return nil
+	}
+	response, err := cluster.Call(ctx, l.tenant.host.Membership, node, followMethod, request)
+	if l.reached = (chain.Position{}); err == nil && response.IsAtHead {
+		l.reached = head
+	}
+	switch {
+	case err == nil:
+		l.respondedAt, l.failedNodes = time.Now(), nil
+		return l.recordStandby(ctx, node)
+	case isNew, failure.CodeOf(err) == failure.Conflict, time.Since(l.respondedAt) > standbyFailureTimeout:
+		l.failedNodes = append(l.failedNodes, node)
+		return errors.Join(err, l.recordStandby(ctx, ""))
+	}
+	return err
+}
+
+// selectNode prefers another failure domain. It returns "" if no node accepts tenants, or none did a short time ago.
+func (l *standbyLink) selectNode(ctx context.Context) (selected string, err error) {
+	if len(l.failedNodes) == 0 && time.Since(l.selectedAt) < idleFollowInterval {
+		return "", nil
+	}
+	l.selectedAt = time.Now()
+	membership := l.tenant.host.Membership
+	self := membership.Self()
+	for excluded := append([]string{self.Node}, l.failedNodes...); len(excluded) <= maxStandbyCandidates; {
+		var candidate cluster.Record
+		if candidate, err = membership.PlaceTenant(ctx, excluded...); err != nil {
+			break
+		}
+		if self.FailureDomain == "" || candidate.FailureDomain != self.FailureDomain {
+			return candidate.Node, nil
+		}
+		selected, excluded = cmp.Or(selected, candidate.Node), append(excluded, candidate.Node)
+	}
+	if selected == "" {
+		l.failedNodes = nil
+	}
+	return selected, err
+}
+
+func (l *standbyLink) recordStandby(ctx context.Context, node string) error {
+	if l.tenant.getBackup().Manifest().Standby == node {
+		return nil
+	}
+	return l.tenant.getBackup().Update(ctx, func(next *manifest.Manifest) error {
+		if !next.IsExpired() {
+			next.Standby = node
+		}
+		return nil
+	})
+}
