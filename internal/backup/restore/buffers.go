@@ -42,7 +42,9 @@ func (e *execution) withBuffers(ctx context.Context, rangeCount int, use func(bu
 	totalSize := imagesSize + workerCount*chunkSize
 
 	memoryBytes := int64(totalSize) + min(2*logSize, patchMemoryLimit) + min(logSize, logReadAheadBytes)
-	release, err := e.options.Budget.reserveMemory(ctx, e.getTargetSize()+logSize, memoryBytes)
+	layerBytes, cacheBytes := e.estimateLayerMemory()
+	memoryBytes += min(2*layerBytes, cacheBytes+int64(workerCount)*rangeWindowBytes)
+	release, err := e.options.Budget.reserveMemory(ctx, e.getTargetSize()+logSize+layerBytes, memoryBytes)
 	if err != nil {
 		return err
 	}

@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"iter"
 	"math/bits"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/store/objectstore"
-	"bilberry.dev/bilberry/internal/store/segmentstore"
 )
 
 // minListableBytes is the size of txid-major history that ListChangedPages reads however small the database is.
@@ -43,23 +44,36 @@ func (v *view) addChangedPages(ctx context.Context, after, through chain.Txid, c
 	if estimateLogSize(steps) > max(databaseBytes, minListableBytes) {
 		return ErrNeedsFullRestore
 	}
-	for batch, err := range readSteps(ctx, v.store, steps) {
+	listPages := func(ctx context.Context, group stepGroup) ([]uint32, error) { return group.listPages(ctx, v.store) }
+	window := parallel.Window[stepGroup]{Capacity: directoryReadConcurrency}
+	for page, err := range parallel.Flatten(parallel.Map(ctx, parallel.FromSlice(groupSteps(steps)), window, listPages)) {
 		if err != nil {
 			return err
 		}
-		for _, record := range batch.Records {
-			for _, pagePatch := range record.Patches {
-				changed.addPage(pagePatch.Page)
-			}
-		}
+		changed.addPage(page)
 	}
 	return nil
 }
 
-// readSteps yields the records of steps that are not layers.
-func readSteps(ctx context.Context, store objectstore.Store, steps []step) iter.Seq2[segmentstore.Batch, error] {
-	options := segmentstore.ReadOptions{Concurrency: maxLogConcurrency}
-	return readSpans(ctx, store, steps, listStepSpans(ctx, store, steps, nil), options)
+func (g *stepGroup) listPages(ctx context.Context, store objectstore.Store) ([]uint32, error) {
+	if g.isLayer() {
+		opened, err := g.openLayer(ctx, store)
+		if err != nil {
+			return nil, err
+		}
+		pages, err := opened.ListPages(ctx, store, g.firstTxid-1, g.lastTxid)
+		return pages, g.wrapError(err)
+	}
+	var changed pageBitmap
+	for record, err := range g.readRecords(ctx, store) {
+		if err != nil {
+			return nil, err
+		}
+		for _, pagePatch := range record.Patches {
+			changed.addPage(pagePatch.Page)
+		}
+	}
+	return slices.Collect(changed.visitPages), nil
 }
 
 type pageBitmap []uint64

@@ -1,16 +1,20 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/blockcache"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/patchlog"
 	"bilberry.dev/bilberry/internal/store/segmentstore"
@@ -33,9 +37,13 @@ type execution struct {
 
 	chunks     []chain.ObjectRef
 	logObjects []Object
-	pass       pass
-	patches    *patchlog.Log
-	deferred   []segmentstore.Span
+	// histories has the index of each step that is a layer, once layersOpened is closed.
+	histories    []pageHistory
+	layersOpened chan struct{}
+	layerCache   *blockcache.Cache
+	pass         pass
+	patches      *patchlog.Log
+	deferred     []segmentstore.Span
 	// patchesLoaded is closed once patches and deferred are complete.
 	patchesLoaded chan struct{}
 	images        chan []byte
@@ -61,11 +69,11 @@ func (e *execution) getTargetSize() int64 { return int64(e.target.PageCount) * i
 // loadChunks lists the chunks that hold pages of the target.
 func (e *execution) loadChunks(ctx context.Context) error {
 	chunks, err := snapshot.ListChunks(ctx, e.store, *e.generation.Snapshot)
-	if basePageCount := e.generation.Base.PageCount; err == nil && (e.rangePageCount == 0 || len(chunks) != snapshot.CountChunks(basePageCount, e.rangePageCount)) {
-		err = failure.NewCorrupt(getManifestKey(e.tenant), fmt.Errorf("%d chunks of %d pages cannot hold %d pages", len(chunks), e.rangePageCount, basePageCount))
-	}
 	if err != nil {
 		return e.wrapSnapshotError(err)
+	}
+	if err := snapshot.CheckChunkCount(len(chunks), e.rangePageCount, e.generation.Base.PageCount); err != nil {
+		return e.wrapSnapshotError(failure.NewCorrupt(getManifestKey(e.tenant), err))
 	}
 	e.chunks = chunks[:min(len(chunks), snapshot.CountChunks(e.target.PageCount, e.rangePageCount))]
 	return nil
@@ -83,7 +91,11 @@ func (e *execution) listInputs(ctx context.Context) error {
 }
 
 func (e *execution) recordObject(span segmentstore.Span) {
-	if count := len(e.logObjects); count == 0 || e.logObjects[count-1].Key != span.Key {
+	if current := e.steps[span.Label]; current.isLayer() {
+		for _, object := range current.segment.Objects {
+			e.logObjects = append(e.logObjects, Object{Key: object.Key, Kind: manifest.KindSegment})
+		}
+	} else if count := len(e.logObjects); count == 0 || e.logObjects[count-1].Key != span.Key {
 		e.logObjects = append(e.logObjects, Object{Key: span.Key, Kind: e.steps[span.Label].getObjectKind()})
 	}
 }
@@ -102,6 +114,8 @@ func (e *execution) producePages(ctx context.Context, write writeFunc) error {
 	if err := e.loadChunks(ctx); err != nil {
 		return err
 	}
+	_, cacheBytes := e.estimateLayerMemory()
+	e.histories, e.layerCache = make([]pageHistory, len(e.steps)), blockcache.New(cacheBytes)
 	rangeCount := snapshot.CountChunks(e.target.PageCount, e.rangePageCount)
 	err := e.withBuffers(ctx, rangeCount, func(allocated buffers) error {
 		e.images = allocated.images
@@ -122,18 +136,27 @@ func (e *execution) describeMismatch(cause error) error {
 }
 
 // runWorker produces ranges until none is left. Its first chunk is read during loadPatches.
-func (e *execution) runWorker(ctx context.Context, rangeCount int, chunk []byte, write writeFunc) (err error) {
+func (e *execution) runWorker(ctx context.Context, rangeCount int, buffer []byte, write writeFunc) error {
 	for {
 		rangeIndex := int(e.nextRange.Add(1) - 1)
 		if rangeIndex >= rangeCount {
 			return nil
 		}
+		var chunk []byte
+		var fetch errgroup.Group
 		if rangeIndex < len(e.chunks) {
-			if chunk, err = snapshot.FetchChunk(ctx, e.store, e.chunks[rangeIndex], chunk); err != nil {
-				return e.wrapSnapshotError(err)
-			}
+			fetch.Go(func() (err error) {
+				if chunk, err = snapshot.FetchChunk(ctx, e.store, e.chunks[rangeIndex], buffer); err != nil {
+					return e.wrapSnapshotError(err)
+				}
+				return nil
+			})
 		}
-		if err := e.produceRange(ctx, rangeIndex, chunk, write); err != nil {
+		awaitChunk := func() ([]byte, error) {
+			err := fetch.Wait()
+			return chunk, err
+		}
+		if err := cmp.Or(e.produceRange(ctx, rangeIndex, awaitChunk, write), fetch.Wait()); err != nil {
 			return err
 		}
 	}
@@ -144,28 +167,55 @@ func (e *execution) getRangeSize(rangeIndex int, pageCount uint32) int {
 	return min(max(int(pageCount)-rangeIndex*int(e.rangePageCount), 0), int(e.rangePageCount)) * e.pageSize
 }
 
-func (e *execution) produceRange(ctx context.Context, rangeIndex int, chunk []byte, write writeFunc) error {
-	image := <-e.images
-	defer func() { e.images <- image }()
-	baseSize, targetSize := e.getRangeSize(rangeIndex, e.generation.Base.PageCount), e.getRangeSize(rangeIndex, e.target.PageCount)
-	firstPage, pages := uint32(rangeIndex)*e.rangePageCount+1, image[:targetSize]
-	if baseSize > 0 {
-		err := parallel.RunThrottled(ctx, e.options.Throttle, baseSize, func() error {
-			if err := snapshot.DecodeChunk(image[:baseSize], chunk, e.tenant, firstPage, e.pageSize); err != nil {
-				return e.wrapSnapshotError(failure.NewCorrupt(e.chunks[rangeIndex].Key, err))
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
+// decodeBase fills image with the snapshot's pages of the range at rangeIndex, and returns those of the target.
+func (e *execution) decodeBase(ctx context.Context, rangeIndex int, chunk, image []byte) ([]byte, error) {
+	baseSize, firstPage := e.getRangeSize(rangeIndex, e.generation.Base.PageCount), uint32(rangeIndex)*e.rangePageCount+1
+	pages := image[:e.getRangeSize(rangeIndex, e.target.PageCount)]
+	if clear(pages[min(baseSize, len(pages)):]); baseSize == 0 {
+		return pages, nil
 	}
-	clear(pages[min(baseSize, targetSize):])
+	return pages, parallel.RunThrottled(ctx, e.options.Throttle, baseSize, func() error {
+		if err := snapshot.DecodeChunk(image[:baseSize], chunk, e.tenant, firstPage, e.pageSize); err != nil {
+			return e.wrapSnapshotError(failure.NewCorrupt(e.chunks[rangeIndex].Key, err))
+		}
+		return nil
+	})
+}
+
+func waitForClose(ctx context.Context, channel <-chan struct{}) error {
 	select {
-	case <-e.patchesLoaded:
+	case <-channel:
 	case <-ctx.Done():
 	}
-	if err := ctx.Err(); err != nil {
+	return ctx.Err()
+}
+
+func (e *execution) produceRange(
+	ctx context.Context, rangeIndex int, awaitChunk func() ([]byte, error), write writeFunc,
+) error {
+	if err := waitForClose(ctx, e.layersOpened); err != nil {
+		return err
+	}
+	// Workers share the images, so one is taken only after the first round trip.
+	var image []byte
+	defer func() {
+		if image != nil {
+			e.images <- image
+		}
+	}()
+	firstPage, targetSize := uint32(rangeIndex)*e.rangePageCount+1, e.getRangeSize(rangeIndex, e.target.PageCount)
+	pages, err := e.applyLayers(ctx, 0, newPageInterval(firstPage, targetSize, e.pageSize), func() ([]byte, error) {
+		chunk, err := awaitChunk()
+		if err != nil {
+			return nil, err
+		}
+		image = <-e.images
+		return e.decodeBase(ctx, rangeIndex, chunk, image)
+	})
+	if err != nil {
+		return err
+	}
+	if err := waitForClose(ctx, e.patchesLoaded); err != nil {
 		return err
 	}
 	if err := e.applyPatches(ctx, rangeIndex, pageRange{firstPage: firstPage, pages: pages}); err != nil {

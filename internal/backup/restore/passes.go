@@ -45,6 +45,8 @@ func (e *execution) runPass(ctx context.Context, chunks [][]byte, write writeFun
 	e.patchesLoaded, e.deferred, e.logObjects = make(chan struct{}), nil, nil
 	e.nextRange.Store(int64(e.pass.firstRange))
 	group, ctx := errgroup.WithContext(ctx)
+	e.layersOpened = make(chan struct{})
+	group.Go(func() error { return e.openLayers(ctx) })
 	group.Go(func() error { return e.loadPatches(ctx) })
 	for _, chunk := range chunks {
 		group.Go(func() error { return e.runWorker(ctx, e.pass.endRange, chunk, write) })

@@ -17,9 +17,17 @@ import (
 // ReadRecords yields the transactions after txid after, up to through, whatever the retention horizon.
 func (r *Reader) ReadRecords(ctx context.Context, after, through chain.Txid) chain.Records {
 	return func(yield func(chain.Record, error) bool) {
-		checker := segment.NewSequenceChecker(after + 1)
+		cursor := recordCursor{txid: after + 1}
 		err := r.runWithReload(ctx, &damageSet{}, func(current *view) error {
-			return current.visitRecords(ctx, checker, through, func(record chain.Record) bool { return yield(record, nil) })
+			steps, err := current.listSteps(ctx, cursor.txid-1, through)
+			for _, group := range groupSteps(steps) {
+				for record, err := range group.readRecords(ctx, r.store) {
+					if err != nil || (cursor.advanceOver(&record) && !yield(record, nil)) {
+						return err
+					}
+				}
+			}
+			return err
 		})
 		if err != nil {
 			yield(chain.Record{}, r.describeError(fmt.Sprintf("read txids %d to %d", after+1, through), err))
@@ -27,33 +35,74 @@ func (r *Reader) ReadRecords(ctx context.Context, after, through chain.Txid) cha
 	}
 }
 
-// visitRecords continues at the record that checker expects, which may be a later part of a transaction.
-func (v *view) visitRecords(ctx context.Context, checker *segment.SequenceChecker, through chain.Txid, visit func(chain.Record) bool) error {
-	resumeTxid, resumePart := checker.GetNextRecord()
-	steps, err := v.listSteps(ctx, resumeTxid-1, through)
+// recordCursor is where ReadRecords continues after a reload. It counts pages, because
+// a layer divides a transaction into other parts than the pack that it replaced.
+type recordCursor struct {
+	txid           chain.Txid
+	part, lastPage uint32
+}
+
+// advanceOver removes from record what was already yielded, and reports whether anything remains.
+func (c *recordCursor) advanceOver(record *chain.Record) bool {
+	for len(record.Patches) > 0 && record.Patches[0].Page <= c.lastPage {
+		record.Patches = record.Patches[1:]
+	}
+	switch record.Part = c.part; {
+	case record.Final:
+		*c = recordCursor{txid: record.Txid + 1}
+	case len(record.Patches) == 0:
+		return false
+	default:
+		c.part, c.lastPage = c.part+1, record.Patches[len(record.Patches)-1].Page
+	}
+	return true
+}
+
+// readRecords yields every transaction of the group, or an error.
+func (g *stepGroup) readRecords(ctx context.Context, store objectstore.Store) chain.Records {
+	return func(yield func(chain.Record, error) bool) {
+		visitRecords := g.visitSpanRecords
+		if g.isLayer() {
+			visitRecords = g.visitLayerRecords
+		}
+		if err := visitRecords(ctx, store, func(record chain.Record) bool { return yield(record, nil) }); err != nil {
+			yield(chain.Record{}, err)
+		}
+	}
+}
+
+func (g *stepGroup) visitLayerRecords(ctx context.Context, store objectstore.Store, visit func(chain.Record) bool) error {
+	opened, err := g.openLayer(ctx, store)
 	if err != nil {
 		return err
 	}
+	for record, err := range opened.ReadRecords(ctx, store, g.firstTxid-1, g.lastTxid) {
+		if err != nil || !visit(record) {
+			return g.wrapError(err)
+		}
+	}
+	return nil
+}
+
+func (g *stepGroup) visitSpanRecords(ctx context.Context, store objectstore.Store, visit func(chain.Record) bool) error {
+	checker, options := segment.NewSequenceChecker(g.firstTxid), segmentstore.ReadOptions{Concurrency: maxLogConcurrency}
 	var lastSpan segmentstore.Span
-	for batch, err := range readSpans(ctx, v.store, steps, listStepSpans(ctx, v.store, steps, nil), segmentstore.ReadOptions{}) {
+	for batch, err := range readSpans(ctx, store, g.steps, listStepSpans(ctx, store, g.steps, nil), options) {
 		if err != nil {
 			return err
 		}
 		lastSpan = batch.Span
 		for _, record := range batch.Records {
-			if record.Txid == resumeTxid && record.Part < resumePart {
-				continue
-			}
 			if err := checker.CheckRecord(record); err != nil {
-				return describeCorruptSpan(steps, batch.Span, err)
+				return describeCorruptSpan(g.steps, batch.Span, err)
 			}
 			if !visit(record) {
 				return nil
 			}
 		}
 	}
-	if nextTxid, _ := checker.GetNextRecord(); nextTxid <= through {
-		return describeCorruptSpan(steps, lastSpan, fmt.Errorf("txid %d is absent or unfinished", nextTxid))
+	if nextTxid, _ := checker.GetNextRecord(); nextTxid <= g.lastTxid {
+		return describeCorruptSpan(g.steps, lastSpan, fmt.Errorf("txid %d is absent or unfinished", nextTxid))
 	}
 	return nil
 }

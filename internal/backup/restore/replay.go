@@ -80,6 +80,13 @@ func (e *execution) addBatch(batch segmentstore.Batch) error {
 }
 
 func (e *execution) addDeferredSpan(span segmentstore.Span) error {
+	if e.steps[span.Label].isLayer() {
+		// One marker stands for consecutive layers, and those that start the plan need none.
+		if span.Label == 0 || e.steps[span.Label-1].isLayer() {
+			return nil
+		}
+		span.MinPage, span.MaxPage = 1, e.target.PageCount
+	}
 	if span.MinPage > e.target.PageCount {
 		return nil
 	}
@@ -107,9 +114,12 @@ type pageRange struct {
 func (e *execution) applyPatches(ctx context.Context, rangeIndex int, image pageRange) error {
 	var pending []segmentstore.Span
 	err := e.patches.VisitRange(rangeIndex, func(entry chain.PagePatch) error {
+		var span segmentstore.Span
 		if entry.Page == deferredPage {
-			pending = append(pending, e.deferred[binary.BigEndian.Uint32(entry.Data)])
-			return nil
+			if span = e.deferred[binary.BigEndian.Uint32(entry.Data)]; !e.steps[span.Label].isLayer() {
+				pending = append(pending, span)
+				return nil
+			}
 		}
 		if len(pending) > 0 {
 			if err := e.applySpans(ctx, pending, image); err != nil {
@@ -117,7 +127,12 @@ func (e *execution) applyPatches(ctx context.Context, rangeIndex int, image page
 			}
 			pending = nil
 		}
-		return e.applyPatch(entry, image)
+		if entry.Page != deferredPage {
+			return e.applyPatch(entry, image)
+		}
+		interval := newPageInterval(image.firstPage, len(image.pages), e.pageSize)
+		_, err := e.applyLayers(ctx, span.Label, interval, func() ([]byte, error) { return image.pages, nil })
+		return err
 	})
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -123,6 +124,11 @@ func (v *view) resolveTxid(ctx context.Context, txid chain.Txid) (chain.Position
 	if err != nil {
 		return chain.Position{}, err
 	}
+	if steps[0].isLayer() {
+		return v.searchLayer(ctx, steps[0], func(opened *segmentstore.Layer) (chain.Position, error) {
+			return opened.FindTxid(ctx, v.store, txid)
+		})
+	}
 	return v.searchStep(ctx, steps[0], func(candidate chain.Txid, _ chain.Time) bool { return candidate >= txid })
 }
 
@@ -177,8 +183,31 @@ func (v *view) findFirstTxidAfter(ctx context.Context, lowerBound chain.Txid, li
 		}
 		holder.lastTxid = holder.segment.Last.Txid
 	}
+	if holder.isLayer() {
+		last, err := v.searchLayer(ctx, holder, func(opened *segmentstore.Layer) (chain.Position, error) {
+			last, _, err := opened.FindTime(ctx, v.store, limit)
+			return last, err
+		})
+		return max(last.Txid+1, holder.firstTxid), err
+	}
 	next, err := v.searchStep(ctx, holder, func(_ chain.Txid, commitTime chain.Time) bool { return commitTime > limit })
 	return next.Txid, err
+}
+
+// searchLayer records the position that find returns.
+func (v *view) searchLayer(
+	ctx context.Context, holder step, find func(*segmentstore.Layer) (chain.Position, error),
+) (chain.Position, error) {
+	opened, err := holder.openLayer(ctx, v.store)
+	if err != nil {
+		return chain.Position{}, err
+	}
+	position, err := find(opened)
+	if err != nil {
+		return chain.Position{}, holder.wrapError(err)
+	}
+	v.addPositions(position)
+	return position, nil
 }
 
 // searchStep returns the first position in holder that satisfies isReached, which
@@ -213,6 +242,5 @@ func (v *view) searchStep(ctx context.Context, holder step, isReached func(chain
 			}
 		}
 	}
-	cause := fmt.Errorf("txids %d to %d lack a commit that the metadata records", holder.firstTxid, holder.lastTxid)
-	return chain.Position{}, holder.wrapError(failure.NewCorrupt(holder.getInputID().name, cause))
+	return chain.Position{}, holder.describeMismatch(errors.New("they lack a commit that the metadata records"))
 }

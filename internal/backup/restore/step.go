@@ -32,8 +32,22 @@ type step struct {
 
 func (s step) containsTxid(txid chain.Txid) bool { return s.firstTxid <= txid && txid <= s.lastTxid }
 
-func (s step) canUseMerged() bool {
-	return s.segment != nil && s.segment.HasMerged() && s.firstTxid == s.segment.FirstTxid && s.lastTxid == s.segment.Last.Txid
+func (s step) isWholeSegment() bool {
+	return s.segment != nil && s.firstTxid == s.segment.FirstTxid && s.lastTxid == s.segment.Last.Txid
+}
+
+func (s step) canUseMerged() bool { return s.isWholeSegment() && s.segment.HasMerged() }
+
+func (s step) isLayer() bool { return s.segment != nil && s.segment.IsLayer() }
+
+// lacksHashes reports whether the reference shows that single pages of the step cannot be verified.
+func (s step) lacksHashes() bool {
+	return s.segment != nil && !s.isLayer() && (s.useMerged || !s.segment.History.HasHashes)
+}
+
+func (s step) openLayer(ctx context.Context, store objectstore.Store) (*segmentstore.Layer, error) {
+	opened, err := segmentstore.OpenLayer(ctx, store, *s.segment)
+	return opened, s.wrapError(err)
 }
 
 func (s step) getInputID() inputID {
@@ -50,14 +64,26 @@ func (s step) getObjectKind() manifest.ObjectKind {
 	return manifest.KindSegment
 }
 
+// describeMismatch attributes cause to the data of the step.
+func (s step) describeMismatch(cause error) error {
+	cause = fmt.Errorf("txids %d to %d: %w", s.firstTxid, s.lastTxid, cause)
+	return s.wrapError(failure.NewCorrupt(s.getInputID().name, cause))
+}
+
 func (s step) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
 	return &inputError{input: s.getInputID(), kind: s.getObjectKind(), generation: s.generation, err: err}
 }
 
-// listSpans returns the spans that hold the step's transactions.
+// listSpans returns the spans that hold the step's transactions. A layer is one deferred span.
 func (s step) listSpans(ctx context.Context, store objectstore.Store) ([]segmentstore.Span, error) {
 	if s.segment == nil {
 		return []segmentstore.Span{s.piece}, nil
+	}
+	if s.isLayer() {
+		return []segmentstore.Span{{Kind: block.Runs, Deferred: true}}, nil
 	}
 	kind := block.History
 	if s.useMerged {
@@ -88,7 +114,7 @@ func listStepSpans(ctx context.Context, store objectstore.Store, steps []step, m
 		for index := range spans {
 			spans[index].Label = stepIndex
 		}
-		if markDeferred != nil {
+		if markDeferred != nil && !steps[stepIndex].isLayer() {
 			markDeferred(spans)
 		}
 		return segmentstore.CoalesceSpans(spans), err

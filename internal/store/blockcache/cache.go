@@ -6,11 +6,16 @@ import (
 	"context"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"bilberry.dev/bilberry/internal/base/failure"
 )
 
 // entryOverheadBytes approximates the memory of an entry and its key.
 const entryOverheadBytes = 384
+
+// NotRetained is the size of a value that only the calls which wait for it receive.
+const NotRetained = -1
 
 // Kind selects the eviction order of an entry.
 type Kind uint8
@@ -36,7 +41,7 @@ type entry struct {
 	loaded    chan struct{}
 	value     any
 	sizeBytes int64
-	element   *list.Element // nil until the entry has a value
+	element   *list.Element // nil unless the value is retained
 	// sharedErr is a failure of the load that every waiter would meet too.
 	sharedErr error
 }
@@ -49,6 +54,8 @@ type Stats struct {
 
 // Cache evicts the least recently used entry. It is safe for concurrent use. Callers must not modify a value.
 type Cache struct {
+	prefetches *semaphore.Weighted
+
 	mutex     sync.Mutex
 	entries   map[Key]*entry
 	recency   [kindCount]list.List
@@ -58,7 +65,14 @@ type Cache struct {
 
 // New returns an empty Cache.
 func New(capacityBytes int64) *Cache {
-	return &Cache{entries: map[Key]*entry{}, stats: Stats{CapacityBytes: capacityBytes}}
+	c := &Cache{entries: map[Key]*entry{}, stats: Stats{CapacityBytes: capacityBytes}}
+	c.prefetches = semaphore.NewWeighted(c.GetBlockCapacity())
+	return c
+}
+
+// ReservePrefetch waits until sizeBytes more may be in flight for reads that nobody waits for yet.
+func (c *Cache) ReservePrefetch(ctx context.Context, sizeBytes int64) (release func(), err error) {
+	return func() { c.prefetches.Release(sizeBytes) }, c.prefetches.Acquire(ctx, sizeBytes)
 }
 
 // GetIndexCapacity returns the bytes that Index entries may always use.
@@ -131,7 +145,7 @@ func LoadAll[V any](
 		switch {
 		case current.sharedErr != nil:
 			return values, current.sharedErr
-		case current.element == nil:
+		case current.value == nil:
 			return LoadAll(ctx, c, keys, load)
 		}
 		values[index] = current.value.(V)
@@ -167,7 +181,7 @@ func (c *Cache) runLoad(ctx context.Context, entries []*entry, missing []int, lo
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		for _, index := range missing {
-			if current := entries[index]; current.element == nil {
+			if current := entries[index]; current.value == nil {
 				if isShared {
 					current.sharedErr = err
 				}
@@ -183,9 +197,13 @@ func (c *Cache) storeValue(current *entry, value any, sizeBytes int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	current.value, current.sizeBytes = value, sizeBytes+entryOverheadBytes
+	close(current.loaded)
+	if sizeBytes == NotRetained {
+		delete(c.entries, current.key)
+		return
+	}
 	current.element = c.recency[current.key.Kind].PushFront(current)
 	c.addSize(current.key.Kind, current.sizeBytes)
-	close(current.loaded)
 	for c.stats.SizeBytes > c.stats.CapacityBytes {
 		kind := Block
 		if c.sizeBytes[Index] > c.GetIndexCapacity() {

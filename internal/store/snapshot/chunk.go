@@ -11,8 +11,8 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-// blockSize is the uncompressed size of a block of pages in bytes.
-const blockSize = 128 << 10
+// BlockSize is the uncompressed size of a block of pages in bytes.
+const BlockSize = 128 << 10
 
 // chunkEncoder reads and compresses chunks. It reuses its buffers.
 type chunkEncoder struct {
@@ -26,11 +26,11 @@ type chunkEncoder struct {
 func (e *chunkEncoder) encodeChunk(ctx context.Context, u *upload, firstPage, pageCount uint32) ([]byte, chain.Checksum, error) {
 	pageSize := u.source.PageSize()
 	chunkSize := int(pageCount) * pageSize
-	e.pages = slices.Grow(e.pages[:0], min(chunkSize, blockSize))
+	e.pages = slices.Grow(e.pages[:0], min(chunkSize, BlockSize))
 	e.chunk, e.blocks = e.chunk[:0], nil
 	var checksum chain.Checksum
-	for offset := 0; offset < chunkSize; offset += blockSize {
-		pages, page := e.pages[:min(blockSize, chunkSize-offset)], firstPage+uint32(offset/pageSize)
+	for offset := 0; offset < chunkSize; offset += BlockSize {
+		pages, page := e.pages[:min(BlockSize, chunkSize-offset)], firstPage+uint32(offset/pageSize)
 		err := parallel.RunThrottled(ctx, u.options.Throttle, len(pages), func() error {
 			if err := u.source.ReadPages(ctx, page, pages); err != nil {
 				return fmt.Errorf("read source pages from %d: %w", page, err)
@@ -50,7 +50,7 @@ func (e *chunkEncoder) encodeChunk(ctx context.Context, u *upload, firstPage, pa
 			return nil, checksum, err
 		}
 		if offset == 0 {
-			e.chunk = slices.Grow(e.chunk, len(e.chunk)*(chunkSize/blockSize))
+			e.chunk = slices.Grow(e.chunk, len(e.chunk)*(chunkSize/BlockSize))
 		}
 	}
 	return e.chunk, checksum, nil

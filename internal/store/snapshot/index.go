@@ -69,7 +69,7 @@ func (x *Index) MemorySize() int64 {
 	return int64(len(x.chunks)) * int64(256+16*x.countBlocksPerChunk())
 }
 
-func (x *Index) countPagesPerBlock() uint32 { return uint32(blockSize / x.PageSize) }
+func (x *Index) countPagesPerBlock() uint32 { return uint32(BlockSize / x.PageSize) }
 
 func (x *Index) countBlocksPerChunk() int {
 	return CountChunks(x.Snapshot.ChunkPageCount, x.countPagesPerBlock())

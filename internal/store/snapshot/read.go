@@ -78,12 +78,12 @@ func (x *Index) readChunks(ctx context.Context, store objectstore.Store) ([][]by
 func splitChunk(
 	chunk []byte, tenant chain.TenantID, firstPage, pageCount uint32, pageSize int,
 ) (entries []blockEntry, decoded [][]byte, err error) {
-	for offset, page, endPage := 0, firstPage, firstPage+pageCount; page < endPage; page += uint32(blockSize / pageSize) {
+	for offset, page, endPage := 0, firstPage, firstPage+pageCount; page < endPage; page += uint32(BlockSize / pageSize) {
 		encoded, err := block.Parse(chunk[offset:])
 		if err != nil {
 			return nil, nil, err
 		}
-		pages := make([]byte, min(blockSize, int(endPage-page)*pageSize))
+		pages := make([]byte, min(BlockSize, int(endPage-page)*pageSize))
 		if err := DecodeChunk(pages, chunk[offset:][:encoded.Size], tenant, page, pageSize); err != nil {
 			return nil, nil, err
 		}
@@ -95,17 +95,15 @@ func splitChunk(
 }
 
 // ReadBlocks reads the blocks at the ascending blockIndexes concurrently, and adjacent ones in one request.
-// getBuffer returns the destination of one block's pages, which visit then receives.
 func (x *Index) ReadBlocks(
-	ctx context.Context, store objectstore.Store, blockIndexes []int,
-	getBuffer func(firstPage, lastPage uint32) []byte, visit VisitFunc,
+	ctx context.Context, store objectstore.Store, blockIndexes []int, visit VisitFunc,
 ) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(rangeConcurrency)
 	for len(blockIndexes) > 0 && ctx.Err() == nil {
 		adjacent := blockIndexes[:x.countAdjacent(blockIndexes)]
 		blockIndexes = blockIndexes[len(adjacent):]
-		group.Go(func() error { return x.readAdjacent(ctx, store, adjacent, getBuffer, visit) })
+		group.Go(func() error { return x.readAdjacent(ctx, store, adjacent, visit) })
 	}
 	group.Go(ctx.Err)
 	return group.Wait()
@@ -123,8 +121,7 @@ func (x *Index) countAdjacent(blockIndexes []int) int {
 }
 
 func (x *Index) readAdjacent(
-	ctx context.Context, store objectstore.Store, blockIndexes []int,
-	getBuffer func(firstPage, lastPage uint32) []byte, visit VisitFunc,
+	ctx context.Context, store objectstore.Store, blockIndexes []int, visit VisitFunc,
 ) error {
 	key, first := x.locateBlock(blockIndexes[0])
 	_, last := x.locateBlock(blockIndexes[len(blockIndexes)-1])
@@ -134,7 +131,8 @@ func (x *Index) readAdjacent(
 		for ; len(blockIndexes) > 0; blockIndexes = blockIndexes[1:] {
 			_, entry := x.locateBlock(blockIndexes[0])
 			firstPage, lastPage := x.GetBlockPages(blockIndexes[0])
-			pages, encoded := getBuffer(firstPage, lastPage), data[entry.offset-first.offset:][:entry.size]
+			pages := make([]byte, int(lastPage-firstPage+1)*x.PageSize)
+			encoded := data[entry.offset-first.offset:][:entry.size]
 			if err := DecodeChunk(pages, encoded, x.Tenant, firstPage, x.PageSize); err != nil {
 				return fmt.Errorf("pages %d to %d: %w", firstPage, lastPage, err)
 			}

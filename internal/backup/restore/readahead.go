@@ -1,0 +1,122 @@
+package restore
+
+import (
+	"slices"
+	"sync"
+
+	"bilberry.dev/bilberry/internal/format/btree"
+)
+
+const (
+	// maxTrackedScans is the number of concurrent cursors of each kind that are recognised.
+	maxTrackedScans = 16
+	// minScanLength is the number of steps in one direction after which reads count as a scan.
+	minScanLength = 3
+	// maxScanGapBytes lets a table's pages be interleaved with those of its indexes.
+	maxScanGapBytes    = 256 << 10
+	minReadaheadBytes  = 1 << 20
+	maxReadaheadBytes  = 32 << 20
+	minSiblingCount    = 16
+	readaheadPerLength = 4
+)
+
+// readahead predicts the next reads from the previous ones. It does no I/O, and is safe for concurrent use.
+type readahead struct {
+	pageSize  int
+	pageCount uint32
+	// limitBytes is how far a scan in page order is read ahead.
+	limitBytes int
+
+	mutex sync.Mutex
+	// Both lists start with the most recently used element.
+	scans   []fileScan
+	parents []siblingScan
+}
+
+// fileScan is a series of reads in ascending page order.
+type fileScan struct {
+	lastPage, prefetchedPage uint32
+	length                   int
+}
+
+// siblingScan is a series of reads of an interior page's children, which may lie anywhere in the file.
+type siblingScan struct {
+	children []uint32
+	// direction is the last change of lastIndex, and leadCount the prefetched children beyond it.
+	lastIndex, direction, length, leadCount int
+}
+
+// predictReads records a read of the page with number, and returns the pages to prefetch.
+func (r *readahead) predictReads(number uint32, page []byte) []pageInterval {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	intervals, isScan := r.followFile(number)
+	if !isScan {
+		intervals = r.followSiblings(number)
+	}
+	children := slices.DeleteFunc(btree.ListChildren(number, page), func(child uint32) bool {
+		return child == 0 || child > r.pageCount
+	})
+	if len(children) > 0 {
+		r.parents = moveToFront(r.parents, -1, siblingScan{children: children})
+	}
+	return intervals
+}
+
+func (r *readahead) followFile(number uint32) (intervals []pageInterval, isScan bool) {
+	index := slices.IndexFunc(r.scans, func(scan fileScan) bool {
+		return number > scan.lastPage && int(number-scan.lastPage)*r.pageSize <= maxScanGapBytes
+	})
+	scan := fileScan{lastPage: number}
+	if index >= 0 {
+		scan.prefetchedPage, scan.length = max(r.scans[index].prefetchedPage, number), r.scans[index].length+1
+	}
+	// The window grows with the pages that were really read, which bounds the waste of a wrong guess.
+	windowBytes := min(max(minReadaheadBytes, readaheadPerLength*scan.length*r.pageSize), r.limitBytes)
+	window := uint32(windowBytes / r.pageSize)
+	isScan = scan.length >= minScanLength
+	if isScan && scan.prefetchedPage < r.pageCount && scan.prefetchedPage-number < window*3/4 {
+		intervals = []pageInterval{{scan.prefetchedPage + 1, number + min(window, r.pageCount-number)}}
+		scan.prefetchedPage = intervals[0].last
+	}
+	r.scans = moveToFront(r.scans, index, scan)
+	return intervals, isScan
+}
+
+func (r *readahead) followSiblings(number uint32) []pageInterval {
+	for index, scan := range r.parents {
+		if childIndex := slices.Index(scan.children, number); childIndex >= 0 {
+			pages := scan.advanceTo(childIndex)
+			r.parents = moveToFront(r.parents, index, scan)
+			return listIntervals(pages)
+		}
+	}
+	return nil
+}
+
+func (s *siblingScan) advanceTo(childIndex int) (pages []uint32) {
+	direction := childIndex - s.lastIndex
+	if direction != s.direction || direction*direction != 1 {
+		s.length, s.leadCount = 0, 0
+	}
+	s.lastIndex, s.direction, s.length, s.leadCount = childIndex, direction, s.length+1, max(s.leadCount-1, 0)
+	if window := max(minSiblingCount, readaheadPerLength*s.length); s.length >= minScanLength && s.leadCount < window/2 {
+		for ; s.leadCount < window; s.leadCount++ {
+			if next := childIndex + direction*(s.leadCount+1); next >= 0 && next < len(s.children) {
+				pages = append(pages, s.children[next])
+			}
+		}
+	}
+	return pages
+}
+
+// moveToFront puts element first, in place of the one at index. With a negative index it replaces the last if needed.
+func moveToFront[T any](elements []T, index int, element T) []T {
+	if index < 0 {
+		elements = append(elements[:min(len(elements), maxTrackedScans-1)], element)
+		index = len(elements) - 1
+	}
+	copy(elements[1:], elements[:index])
+	elements[0] = element
+	return elements
+}
