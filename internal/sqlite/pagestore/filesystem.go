@@ -103,6 +103,9 @@ const (
 	writebackWrites = 64
 )
 
+// minWritebackBytes exceeds a page, so that a read on demand does not wait for the disk.
+const minWritebackBytes = 128 << 10
+
 // writebackPacer submits a file's writes to the disk in small batches. Otherwise
 // one fsync queues them all, and the node log's fsync waits behind them.
 type writebackPacer struct {

@@ -38,10 +38,14 @@ func (s *Store) Hydrate(ctx context.Context, throttle parallel.Throttle) error {
 		pages := <-buffers
 		defer func() { buffers <- pages }()
 		return s.fetchAbsentPages(ctx, run, pages, func() error {
-			return parallel.RunThrottled(ctx, throttle, len(pages.data), func() error {
+			err := parallel.RunThrottled(ctx, throttle, len(pages.data), func() error {
 				pages.computeHashes()
-				return s.keepIfSpace(*pages, resource.High)
+				return nil
 			})
+			if err != nil {
+				return err
+			}
+			return s.keepIfSpace(*pages, resource.High)
 		})
 	})
 	if err != nil {

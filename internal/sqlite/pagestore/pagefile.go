@@ -95,6 +95,25 @@ func (f *pageFile) rewritePages(obsoletePages pageSet, pacer *writebackPacer, wr
 	return err
 }
 
+// fillHole writes pages that f does not hold. A large write waits for its own writeback, which bounds what
+// the node log's fsync may wait behind. A writebackPacer would make concurrent callers wait for each other.
+func (f *pageFile) fillHole(pages block) error {
+	return f.rewritePages(nil, nil, func(writeBlock func(block) error) error {
+		for start := 0; start < pages.count; start += writebackBytes / pages.pageSize {
+			part := pages.slicePages(start, min(pages.count, start+writebackBytes/pages.pageSize))
+			err := writeBlock(part)
+			if err == nil && len(part.data) >= minWritebackBytes {
+				offset := computeDataSize(part.first-1, part.pageSize)
+				err = ignoreUnsupported(f.data.Writeback(vfs.WaitAfter, offset, int64(len(part.data))))
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
 // writeBlock writes pages and their hashes. A nil pacer leaves writeback to the kernel.
 func (f *pageFile) writeBlock(pages block, pacer *writebackPacer) error {
 	if _, err := f.data.WriteAt(pages.data, computeDataSize(pages.first-1, pages.pageSize)); err != nil {

@@ -46,7 +46,13 @@ func (v *View) PrepareReplacement(
 		state: v.state, target: target.Position(),
 		staged: overlay{pages: map[uint32]*version{}}, stagedSpace: s.options.Disk.NewReservation(s.options.Owner),
 	}
-	if err := v.VisitDifferences(ctx, target, candidates, r.stagePage); err != nil {
+	err := v.VisitDifferences(ctx, target, candidates, r.stagePage)
+	if err == nil && !s.IsHydrated() {
+		// Commit needs the hashes of the truncated pages, and would fetch them under the write lock.
+		truncated := iterateRange(r.target.PageCount, v.Position().PageCount, s.pageSize)
+		_, err = sumRuns(ctx, truncated, s.pageSize, v.state.readBlock)
+	}
+	if err != nil {
 		r.Close()
 		return nil, err
 	}

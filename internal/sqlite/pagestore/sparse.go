@@ -126,12 +126,10 @@ func (s *Store) keepPages(pages block) error {
 	lock := &s.keepLocks[s.findFetchRange(pages.first)%keepLockCount]
 	lock.Lock()
 	defer lock.Unlock()
-	var pacer writebackPacer
 	for _, run := range s.listAbsentRuns(pages.pageRun) {
 		start := int(run.first - pages.first)
 		kept := pages.slicePages(start, start+run.count)
-		err := s.database.rewritePages(nil, &pacer, func(writeBlock func(block) error) error { return writeBlock(kept) })
-		if err != nil {
+		if err := s.database.fillHole(kept); err != nil {
 			return s.checkKeptPages(err)
 		}
 		if err := s.markPresent(kept); err != nil {

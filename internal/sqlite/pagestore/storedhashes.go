@@ -2,6 +2,7 @@ package pagestore
 
 import (
 	"fmt"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 )
@@ -88,8 +89,13 @@ func (f *pageFile) scanHashes(pages pageSet) (digests []groupDigest, sum chain.C
 		digests[group].coveredPages = pageMask
 	}
 	var span hashSpan
-	for ; span.firstGroup < len(digests); span.firstGroup += max(1, len(span.digests)) {
-		// A span ends before an empty group, so the holes of a sparse file are not read.
+	for ; span.firstGroup < len(digests); span.firstGroup += len(span.digests) {
+		// A span has no empty groups, so the holes of a sparse file are not read.
+		emptyCount := slices.IndexFunc(pages[span.firstGroup:], func(pageMask uint64) bool { return pageMask != 0 })
+		if emptyCount < 0 {
+			break
+		}
+		span.firstGroup += emptyCount
 		end := span.firstGroup
 		for end < min(len(digests), span.firstGroup+groupsPerScan) && pages[end] != 0 {
 			end++
