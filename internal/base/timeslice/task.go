@@ -49,7 +49,7 @@ func (t *Task) Start(ctx context.Context, group *Group) {
 	*t = Task{group: group, ctx: ctx, granted: t.granted}
 }
 
-// Continue is Start for a Task that has finished, and SetContext for any other.
+// Continue is Start for a Task that has finished. Any other only gets ctx.
 func (t *Task) Continue(ctx context.Context, group *Group) {
 	if t.group == nil {
 		t.Start(ctx, group)
@@ -60,9 +60,6 @@ func (t *Task) Continue(ctx context.Context, group *Group) {
 
 // MarkLong makes the Task run only in a slot.
 func (t *Task) MarkLong() { t.runTime = shortDuration }
-
-// SetContext replaces the context of Start.
-func (t *Task) SetContext(ctx context.Context) { t.ctx = ctx }
 
 // SetObserver applies until Finish.
 func (t *Task) SetObserver(observer Observer) { t.observer = observer }

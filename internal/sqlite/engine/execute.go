@@ -44,7 +44,7 @@ func (s *Session) Describe(ctx context.Context, sql string) (description Descrip
 		return description, err
 	}
 	call := execution{session: s, statement: &Statement{SQL: sql}, isDescribed: true}
-	err = s.runGuarded(ctx, EffectRead, func(ctx, _ context.Context) error {
+	err = s.runGuarded(ctx, EffectRead, func(ctx context.Context) error {
 		description, err = call.describe(ctx)
 		return err
 	})
@@ -76,8 +76,8 @@ func (e *execution) runStatement(ctx context.Context) error {
 	return e.session.runGuarded(ctx, e.effect, e.execute)
 }
 
-// execute runs the statement under ctx, which is requestContext with the query timeout.
-func (e *execution) execute(ctx, requestContext context.Context) error {
+// execute runs the statement under ctx, which has the query timeout.
+func (e *execution) execute(ctx context.Context) error {
 	s := e.session
 	keyword, mode := parsePrefix(e.statement.SQL)
 	// A pragma acts while it is compiled, so a second statement must be refused before that.
@@ -117,12 +117,7 @@ func (e *execution) execute(ctx, requestContext context.Context) error {
 	}
 	if keyword == keywordVacuum && !containsInto(e.statement.SQL[:len(e.statement.SQL)-len(e.tail)]) {
 		// The size of the database bounds VACUUM, so the query timeout does not apply.
-		untimed, cancel := context.WithCancel(requestContext)
-		defer cancel()
-		if s.cancel.Store(&cancel); s.database.isClosed.Load() {
-			return errDatabaseClosed
-		}
-		s.replaceContext(untimed)
+		s.statement.Load().removeDeadline()
 	}
 	return e.run()
 }

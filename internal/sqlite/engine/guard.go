@@ -15,15 +15,15 @@ import (
 
 // runGuarded runs action with the query timeout, contains SQLite's panics, and
 // afterwards releases whatever the session no longer needs.
-func (s *Session) runGuarded(
-	requestContext context.Context, effect Effect, action func(ctx, requestContext context.Context) error,
-) (err error) {
+func (s *Session) runGuarded(requestContext context.Context, effect Effect, action func(context.Context) error) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	timeout, isOverridden := s.database.selectQueryTimeout(requestContext)
-	ctx, cancel := context.WithTimeout(requestContext, timeout)
-	defer cancel()
-	s.cancel.Store(&cancel)
+	statements := &s.database.options.HeapBudget.monitor
+	ctx := statements.beginStatement(requestContext, timeout)
+	defer statements.endStatement(ctx)
+	s.statement.Store(ctx)
+	defer s.statement.Store(nil)
 	if err := s.checkOpen(); err != nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func (s *Session) runGuarded(
 			s.failure.recordError(err, effect, wasOpen, s.transaction.isOpen)
 		}
 	}()
-	if err = action(ctx, requestContext); err != nil {
+	if err = action(ctx); err != nil {
 		err = s.translateError(requestContext, err)
 	}
 	if s.connection != nil {

@@ -3,16 +3,12 @@ package engine
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
 const (
-	// heapSampleInterval is how often a running statement's heap is measured.
-	// The binding reports no growth, so a reservation can be exceeded for that long.
-	heapSampleInterval = 10 * time.Millisecond
 	// connectionOverheadBytes is the charge for a connection's memory outside its heap.
 	connectionOverheadBytes = 128 << 10
 	// initialHeapBytes is reserved before a connection is opened.
@@ -32,6 +28,7 @@ type HeapBudget struct {
 	memory       *resource.Pool
 	maxIdleBytes int64
 	idleBytes    atomic.Int64
+	monitor      monitor
 
 	mutex sync.Mutex // acquired before pool.mutex
 	pools map[*pool]struct{}
@@ -131,42 +128,4 @@ func (w *watchdog) stopCharging(heapBytes int) (connectionBytes int64) {
 	w.meter.allowance.Release()
 	w.meter.writtenBytes = 0
 	return w.meter.recordHeap(heapBytes)
-}
-
-// startSampling charges the heap now, and periodically until the watchdog is disarmed.
-func (w *watchdog) startSampling() error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if err := w.chargeHeapLocked(); err != nil {
-		return err
-	}
-	if w.isSampling = true; w.sampleTimer == nil {
-		w.sampleTimer = time.AfterFunc(heapSampleInterval, w.sampleHeap)
-	}
-	return nil
-}
-
-func (w *watchdog) sampleHeap() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if !w.isSampling {
-		w.sampleTimer = nil
-	} else if err := w.chargeHeapLocked(); err != nil {
-		w.revokeHeapLocked(err)
-	} else if w.isWaiting {
-		w.sampleTimer = nil
-	} else {
-		w.yields.recordSample()
-		w.sampleTimer.Reset(heapSampleInterval)
-	}
-}
-
-// SetWaiting implements timeslice.Observer. The samples of hundreds of queued statements would use the free core.
-func (w *watchdog) SetWaiting(isWaiting bool) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.yields.recordYield()
-	if w.isWaiting = isWaiting; !isWaiting && w.isSampling && w.sampleTimer == nil {
-		w.sampleTimer = time.AfterFunc(heapSampleInterval, w.sampleHeap)
-	}
 }

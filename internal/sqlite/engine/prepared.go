@@ -197,7 +197,7 @@ func finalizeStatement(statement *sqlite3.Stmt) {
 // run runs the current statement and resets it.
 func (c *connection) run(output RowWriter) error {
 	statement, wasWriting := c.current, c.files.main.transaction != nil
-	err := c.files.watchdog.runWatched(c.getContext(), func() error { return statement.writeRows(output) })
+	err := c.files.watchdog.runWatched(c.session.statement.Load(), func() error { return statement.writeRows(output) })
 	if err == nil && c.files.main.hasFailedFetch {
 		err = sqlite3.IOERR // integrity_check, for one, would report the page as corrupt.
 	}

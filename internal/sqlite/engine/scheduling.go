@@ -53,12 +53,6 @@ func (s *Session) EndBatch() {
 	s.finishTask()
 }
 
-// replaceContext changes the context that ends the running statement.
-func (s *Session) replaceContext(ctx context.Context) {
-	s.running.Context = ctx
-	s.running.task.SetContext(ctx)
-}
-
 // releaseCPU must precede each wait of the running statement. It queues for a core again by itself.
 func (s *Session) releaseCPU() { s.running.task.Release() }
 

@@ -20,7 +20,7 @@ const transactionLifetimeFactor = 20
 type Session struct {
 	database   *Database
 	isReadOnly bool
-	cancel     atomic.Pointer[context.CancelFunc] // of the latest statement
+	statement  atomic.Pointer[statementContext] // nil between statements
 
 	mutex           contextutil.Mutex
 	closedError     error       // why the session is closed, or nil
@@ -149,8 +149,8 @@ func (s *Session) closeLocked(reason error) {
 }
 
 func (s *Session) interrupt() {
-	if cancel := s.cancel.Load(); cancel != nil {
-		(*cancel)()
+	if running := s.statement.Load(); running != nil {
+		running.endWithError(context.Canceled)
 	}
 }
 

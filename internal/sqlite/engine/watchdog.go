@@ -1,11 +1,11 @@
 package engine
 
 import (
-	"context"
 	"log/slog"
 	"reflect"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ncruces/go-sqlite3"
@@ -25,15 +25,15 @@ type watchdog struct {
 	heap    *[]byte // the growing byte slice that holds SQLite's memory
 	mapping []byte  // the fixed address range reserved for heap
 
-	mutex      sync.Mutex
-	generation uint64 // a pending abort applies only to the generation that scheduled it
-	abortCause error  // not nil once the heap is revoked
+	hasMissedSample atomic.Bool
 
-	meter       heapMeter
-	yields      yieldMeter
-	isSampling  bool
-	isWaiting   bool        // for a core, so the heap cannot grow
-	sampleTimer *time.Timer // not nil while a sample is scheduled
+	mutex      sync.Mutex
+	statement  *statementContext // nil while disarmed
+	abortCause error             // not nil once the heap is revoked
+
+	meter     heapMeter
+	yields    yieldMeter
+	isWaiting bool // for a core or a page
 }
 
 // attachHeap uses reflection because the binding has no accessor for its memory.
@@ -43,15 +43,11 @@ func (w *watchdog) attachHeap(sqlite *sqlite3.Conn) {
 }
 
 // runWatched runs action, and makes it panic if it outlasts ctx by abortGracePeriod or its memory is refused.
-func (w *watchdog) runWatched(ctx context.Context, action func() error) error {
+func (w *watchdog) runWatched(ctx *statementContext, action func() error) error {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	if err := w.startSampling(); err != nil {
+	if err := w.arm(ctx); err != nil {
 		panic(err) // Only discarding the connection frees its heap.
 	}
-	generation := w.generation
-	defer context.AfterFunc(ctx, func() {
-		time.AfterFunc(abortGracePeriod, func() { w.revokeHeap(generation) })
-	})()
 	defer func() {
 		if !w.disarm() {
 			panic(w.abortCause) // replaces the fault, or precedes it if action has just returned
@@ -60,12 +56,56 @@ func (w *watchdog) runWatched(ctx context.Context, action func() error) error {
 	return action()
 }
 
+// arm charges the heap now, and with each sample of statement until disarm.
+func (w *watchdog) arm(statement *statementContext) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if err := w.chargeHeapLocked(); err != nil {
+		return err
+	}
+	w.statement = statement
+	statement.watchdog.Store(w)
+	return nil
+}
+
+// sampleStatement leaves a statement that is in the page store to lockHeap, so that a slow disk does not stop the monitor.
+func (w *watchdog) sampleStatement(statement *statementContext, isOverdue bool) {
+	if !w.mutex.TryLock() {
+		w.hasMissedSample.Store(true)
+		return
+	}
+	defer w.mutex.Unlock()
+	switch {
+	case w.statement != statement || w.abortCause != nil:
+	case isOverdue:
+		w.revokeHeapLocked(sqlite3.INTERRUPT)
+	case w.checkHeapLocked() && !w.isWaiting:
+		w.yields.recordSample()
+	}
+}
+
+// checkHeapLocked aborts the statement, and returns false, if the growth of its heap is refused.
+func (w *watchdog) checkHeapLocked() bool {
+	err := w.chargeHeapLocked()
+	if err != nil {
+		w.revokeHeapLocked(err)
+	}
+	return err == nil
+}
+
+// SetWaiting implements timeslice.Observer.
+func (w *watchdog) SetWaiting(isWaiting bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.yields.recordYield()
+	w.isWaiting = isWaiting
+}
+
 // disarm cancels the abort of the running statement. It returns false if that is too late.
 func (w *watchdog) disarm() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.generation++
-	w.isSampling = false
+	w.statement = nil
 	w.yields.recordYield()
 	return w.abortCause == nil
 }
@@ -73,7 +113,11 @@ func (w *watchdog) disarm() bool {
 // lockHeap delays an abort while the page store, which must not panic, uses a
 // buffer in the heap. It returns false, and holds no lock, after an abort.
 func (w *watchdog) lockHeap() bool {
-	if w.mutex.Lock(); w.abortCause != nil {
+	if w.mutex.Lock(); w.statement != nil && w.abortCause == nil && w.hasMissedSample.Load() {
+		w.hasMissedSample.Store(false)
+		w.checkHeapLocked()
+	}
+	if w.abortCause != nil {
 		w.mutex.Unlock()
 		return false
 	}
@@ -81,14 +125,6 @@ func (w *watchdog) lockHeap() bool {
 }
 
 func (w *watchdog) unlockHeap() { w.mutex.Unlock() }
-
-func (w *watchdog) revokeHeap(generation uint64) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if generation == w.generation {
-		w.revokeHeapLocked(sqlite3.INTERRUPT)
-	}
-}
 
 func (w *watchdog) revokeHeapLocked(cause error) {
 	w.abortCause = cause
