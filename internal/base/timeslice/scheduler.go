@@ -6,6 +6,7 @@ package timeslice
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/resource"
@@ -20,29 +21,35 @@ const (
 	idleCredit = 3 * sliceDuration
 	// overrunTimeout is how long a Task that does not poll keeps its slot while others wait.
 	overrunTimeout = 20 * time.Millisecond
+	// lendingDelay is how long after the last short Task or write the long ones may use the spare cores too.
+	lendingDelay = time.Second
 )
 
 // Scheduler gives each free slot to the waiting Group that has used the least time.
 type Scheduler struct {
-	slotCount int
+	slotCount, coreCount int
 	// maxUnslotted bounds the Tasks of one Group that run without a slot, because some never poll.
 	maxUnslotted int32
 	usage        *resource.Reservation
+	// needsSpareCores is set by a short Task or a write, until countSlots notes it in spareCoresNeededAt.
+	needsSpareCores atomic.Bool
 
-	mutex   sync.Mutex
-	groups  map[resource.Owner]*Group
-	holders []*Task
-	waiting []*Group
+	mutex              sync.Mutex
+	spareCoresNeededAt time.Time
+	groups             map[resource.Owner]*Group
+	holders            []*Task
+	waiting            []*Group
 	// virtualTime follows the lowest usedTime of the waiting Groups. Idle time earns at most idleCredit.
 	virtualTime  time.Duration
 	overrunTimer *time.Timer // not nil while a check is scheduled
 }
 
-// NewScheduler returns a Scheduler that leaves a quarter of coreCount, rounded up, to other work.
+// NewScheduler returns a Scheduler that leaves a quarter of coreCount, rounded up, to other work, if there is any.
 // It records the slots in use in pool, which may be nil.
 func NewScheduler(coreCount int, pool *resource.Pool) *Scheduler {
 	return &Scheduler{
 		slotCount: max(1, coreCount*3/4), maxUnslotted: int32(max(2, coreCount)),
+		coreCount: max(1, coreCount), spareCoresNeededAt: time.Now(),
 		usage: pool.NewReservation(resource.Node), groups: map[resource.Owner]*Group{},
 	}
 }
@@ -143,7 +150,7 @@ func removeElement[T comparable](elements []T, element T) []T {
 
 // dispatch fills the free slots. It requires s.mutex.
 func (s *Scheduler) dispatch() {
-	for len(s.holders) < s.slotCount {
+	for slotCount := s.countSlots(); len(s.holders) < slotCount; {
 		g := s.selectGroup()
 		if g == nil {
 			break
@@ -158,6 +165,24 @@ func (s *Scheduler) dispatch() {
 	s.usage.ForceResize(int64(len(s.holders)))
 	if len(s.waiting) > 0 && s.overrunTimer == nil {
 		s.overrunTimer = time.AfterFunc(overrunTimeout, s.revokeOverrunSlots)
+	}
+}
+
+// countSlots requires s.mutex.
+func (s *Scheduler) countSlots() int {
+	if s.needsSpareCores.Swap(false) {
+		s.spareCoresNeededAt = time.Now()
+	}
+	if time.Since(s.spareCoresNeededAt) < lendingDelay {
+		return s.slotCount
+	}
+	return s.coreCount
+}
+
+// reclaimSpareCores takes effect within a time slice.
+func (s *Scheduler) reclaimSpareCores() {
+	if !s.needsSpareCores.Load() { // A store would move the cache line between the cores for each statement.
+		s.needsSpareCores.Store(true)
 	}
 }
 

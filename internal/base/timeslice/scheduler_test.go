@@ -84,6 +84,22 @@ func TestLongTasksLeaveCoresFree(t *testing.T) {
 	}
 }
 
+func TestSpareCoresAreLentUntilAShortTaskRuns(t *testing.T) {
+	runWithScheduler(t, 2, func(t *testing.T, f *fixture) {
+		requireComputingAfter := func(delay time.Duration, expectedCount int64) {
+			time.Sleep(delay)
+			synctest.Wait()
+			require.Equal(t, expectedCount, f.computingCount.Load())
+		}
+		f.startScans(4)
+		requireComputingAfter(time.Second, 2)
+		require.Zero(t, f.compute(f.NewGroup(), 100*time.Microsecond, false))
+		requireComputingAfter(3*time.Millisecond, 1)
+		requireComputingAfter(900*time.Millisecond, 1)
+		requireComputingAfter(200*time.Millisecond, 2)
+	})
+}
+
 func TestShortTaskOfAQuietGroupNeverWaits(t *testing.T) {
 	runWithScheduler(t, 2, func(t *testing.T, f *fixture) {
 		f.startScans(128)
@@ -92,7 +108,7 @@ func TestShortTaskOfAQuietGroupNeverWaits(t *testing.T) {
 }
 
 func TestShareDependsOnNeitherTaskCountNorIdleTime(t *testing.T) {
-	runWithScheduler(t, 2, func(t *testing.T, f *fixture) {
+	runWithScheduler(t, 1, func(t *testing.T, f *fixture) {
 		quiet := f.NewGroup()
 		f.startScans(128)
 		time.Sleep(time.Second)

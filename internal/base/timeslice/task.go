@@ -104,6 +104,9 @@ func (t *Task) Release() {
 
 // Finish releases the Task, and makes Poll return at once until the next Start.
 func (t *Task) Finish() {
+	if t.group != nil && (!t.isLong() || t.isLockHolder) {
+		t.group.scheduler.reclaimSpareCores()
+	}
 	t.Release()
 	t.group, t.ctx, t.observer = nil, nil, nil
 }

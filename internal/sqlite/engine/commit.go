@@ -19,8 +19,11 @@ type writeState struct {
 	isDeleting   bool
 }
 
-// retainedPageNumbers bounds the capacity of writtenPages between transactions.
-const retainedPageNumbers = 1024
+const (
+	// retainedPageNumbers bounds the capacity of writtenPages between transactions.
+	retainedPageNumbers = 1024
+	maxShortCommitBytes = 512 << 10
+)
 
 func (w *writeState) hasWrites() bool { return len(w.writtenPages) > 0 }
 
@@ -76,7 +79,7 @@ func (f *mainFile) CommitPhaseTwo() error {
 		return f.files.recordError(errors.New("unexpected commit without the write lock"))
 	}
 	defer f.rollback()
-	f.files.getTask().Finish() // The commit may wait for the log.
+	f.scheduleCommit()
 	// A statement that commits must not be aborted afterwards and report a failure.
 	if !f.files.watchdog.disarm() {
 		return sqlite3.IOERR
@@ -102,6 +105,17 @@ func (f *mainFile) CommitPhaseTwo() error {
 	f.committedTxid, f.cacheTxid, f.isCacheValid = txid, txid, true
 	f.txid = txid
 	return nil
+}
+
+// scheduleCommit makes a large commit run in a slot, because encoding its pages is a third of its transaction's work.
+func (f *mainFile) scheduleCommit() {
+	task := f.files.getTask()
+	if !f.database.store.IsHydrated() {
+		task.Finish() // The commit may wait for the previous images of its pages.
+	} else if len(f.writtenPages)*f.pageSize > maxShortCommitBytes {
+		task.MarkLong()
+		task.Poll()
+	}
 }
 
 // isChanged reports whether the transaction changes more than the header's
