@@ -68,19 +68,25 @@ func (m *Membership) ReassignUnclaimedTenants(ctx context.Context) error {
 
 // reassignTenant finds an owner for the tenant of request if its manifest names the request's stream.
 func (m *Membership) reassignTenant(ctx context.Context, request ClaimRequest) error {
-	if current, err := catalog.ReadManifest(ctx, m.store, request.Tenant); err == nil && len(current.Degraded) == 0 &&
-		current.Manifest.Owner.Stream != request.Stream {
-		return nil
+	var standby string
+	if current, err := catalog.ReadManifest(ctx, m.store, request.Tenant); err == nil {
+		if len(current.Degraded) == 0 && current.Manifest.Owner.Stream != request.Stream {
+			return nil
+		}
+		standby = current.Manifest.Standby
 	}
 	// A node can accept tenants and still fail to store this one, so a failed claim tries another node.
 	var failedNodes []string
 	var claimErr error
 	for range placementSampleSize {
-		target, err := m.placeOrphan(ctx, request.Tenant, failedNodes)
+		target, err := m.chooseClaimer(ctx, request.Tenant, standby, failedNodes)
 		if err != nil {
 			return cmp.Or(claimErr, err)
 		}
 		_, claimErr = Call(ctx, m, target.Node, ClaimMethod, request)
+		if claimErr == nil {
+			m.claimers.addClaimers(request.Stream.Node, claimers{request.Tenant: target.Address})
+		}
 		// Every node meets the same damage, but one of the first release ignores the consent.
 		isFinal := failure.IsDamage(claimErr) && request.LossConsent == nil
 		if claimErr == nil || isFinal || ctx.Err() != nil {

@@ -15,21 +15,13 @@ import (
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-const (
-	claimConcurrency = 64
-	// abandonTimeout is how long the store may stall before the wait for the owner starts again.
-	abandonTimeout = 3 * time.Second
-	// maxRestartWaitCount bounds how often a failover waits for an owner that answers but is not ready.
-	// Failing over the slow nodes of a cold start would add to the load that slows them.
-	maxRestartWaitCount = 4
-)
+const claimConcurrency = 256
 
 var errPacksRemain = errors.New("packs are still referenced")
 
@@ -38,7 +30,9 @@ type Failover struct {
 	Membership *Membership
 	Clock      clock.Clock
 	// Recover seals the current epoch of another node's stream.
-	Recover         func(context.Context, chain.StreamID) error
+	Recover func(context.Context, chain.StreamID) error
+	// Prepare, if set, runs on the first replica of a sealed stream that is likely to be abandoned.
+	Prepare         func(context.Context, chain.StreamID, *pack.Index)
 	SuspectTimeout  time.Duration
 	FailoverTimeout time.Duration
 	GCGrace         time.Duration
@@ -58,44 +52,6 @@ func (f *Failover) CountDamagedTenants() (count int) {
 		count++
 	}
 	return count
-}
-
-// HandleSeal fails the stream over unless its owner reopens it within the failover timeout.
-func (f *Failover) HandleSeal(ctx context.Context, id chain.StreamID, epoch uint64) {
-	// After a store error the wait starts again: the owner needs the store to restart.
-	wait := f.FailoverTimeout - f.SuspectTimeout
-	for waitCount := 1; ctx.Err() == nil; waitCount, wait = waitCount+1, max(wait, time.Second) {
-		if f.waitAndProbeOwner(ctx, id, wait) && waitCount < maxRestartWaitCount {
-			continue
-		}
-		if f.abandonStream(ctx, id, epoch) == nil {
-			return
-		}
-	}
-}
-
-// waitAndProbeOwner returns after wait, and reports whether the owner of id was starting shortly before.
-func (f *Failover) waitAndProbeOwner(ctx context.Context, id chain.StreamID, wait time.Duration) (isStarting bool) {
-	deadline := time.Now().Add(wait)
-	contextutil.Sleep(ctx, wait-probeTimeout)
-	status, err := f.Membership.Probe(ctx, id.Node, 0)
-	contextutil.Sleep(ctx, time.Until(deadline))
-	return err == nil && !status.Ready && status.Record.StreamNumber <= id.Number
-}
-
-func (f *Failover) abandonStream(ctx context.Context, id chain.StreamID, epoch uint64) error {
-	attemptCtx, cancel := progress.WithStallTimeout(ctx, abandonTimeout)
-	defer cancel()
-	switch err := stream.Abandon(attemptCtx, f.Membership.store, id, epoch); {
-	case errors.Is(err, stream.ErrReopened):
-		return nil
-	case err != nil:
-		return err
-	}
-	slog.Warn("failing over the tenants of a stream", "stream", id, "epoch", epoch)
-	f.count.Add(1)
-	f.AdoptStreams(ctx, id)
-	return nil
 }
 
 // AdoptStreams starts to reassign the tenants and collect the packs of the
@@ -162,7 +118,7 @@ func (f *Failover) collectPacks(ctx context.Context, id chain.StreamID) error {
 func (f *Failover) WatchSuccessors(ctx context.Context) {
 	// finished has an entry for each node that was unreachable in the previous round.
 	finished := map[string]bool{}
-	for contextutil.Sleep(ctx, max(f.FailoverTimeout, probeTimeout)) {
+	for contextutil.Sleep(ctx, max(f.GetRestartTimeout(), probeTimeout)) {
 		previous := finished
 		finished = map[string]bool{}
 		for _, node := range f.Membership.getRing()[1:] {

@@ -42,11 +42,12 @@ type Membership struct {
 	client *peer.Client
 	nodeID string
 
-	placementCursor atomic.Uint64
-	refreshing      atomic.Bool
-	registerMutex   contextutil.Mutex
-	isRegistered    bool // guarded by registerMutex
-	watchProbes     singleflight.Group
+	placementCursor, targetCursor atomic.Uint64
+	refreshing                    atomic.Bool
+	registerMutex                 contextutil.Mutex
+	isRegistered                  bool // guarded by registerMutex
+	watchProbes                   singleflight.Group
+	claimers                      claimerTable
 
 	mutex    sync.Mutex
 	members  map[string]*member
@@ -65,6 +66,13 @@ type member struct {
 	answeredAt time.Time
 	// unansweredSince is the start of the first probe after the node's last answer, or zero.
 	unansweredSince time.Time
+	lastReady       readyState
+}
+
+// readyState is what the last probe that found a node ready has shown. It outlasts the node's process.
+type readyState struct {
+	time     time.Time
+	replicas []string
 }
 
 // NewMembership returns the Membership of the node that self describes.
@@ -73,6 +81,7 @@ func NewMembership(store objectstore.Store, client *peer.Client, self Record) *M
 		FormatGate: new(formatgate.Gate), store: store, client: client, nodeID: self.Node, members: map[string]*member{},
 	}
 	self.MaxFormat = formatgate.CurrentFormat
+	membership.claimers.byNode = map[string]*failedNode{}
 	membership.storeRecord(self)
 	return membership
 }

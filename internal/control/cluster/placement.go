@@ -11,10 +11,14 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/rebalance"
 )
 
 const (
 	placementSampleSize = 3
+	targetSampleSize    = 4
+	// targetListingLifetime is long because every node lists, even an idle one. A new node tells its neighbors itself.
+	targetListingLifetime = 10 * time.Minute
 	// loadMargin is the difference in load that overrides the order of the
 	// candidates. It keeps concurrent placements from all choosing one node.
 	loadMargin = 2
@@ -31,11 +35,19 @@ func (m *Membership) PlaceTenant(ctx context.Context, excluded ...string) (Recor
 	return m.chooseNode(ctx, slices.Concat(ring[first:], ring[:first]), excluded)
 }
 
-// placeOrphan chooses the next owner of a failed node's tenant. The candidates
-// are in rendezvous order, so nodes that decide independently tend to agree.
-func (m *Membership) placeOrphan(ctx context.Context, tenant chain.TenantID, excluded []string) (Record, error) {
+// chooseClaimer chooses the next owner of a failed node's tenant, preferably standby. The other
+// candidates are in rendezvous order, so nodes that decide independently tend to agree.
+func (m *Membership) chooseClaimer(
+	ctx context.Context, tenant chain.TenantID, standby string, excluded []string,
+) (Record, error) {
+	if standby != "" {
+		if record, err := m.chooseNode(ctx, []string{standby}, excluded); err == nil {
+			return record, nil
+		}
+	}
+	go m.loadRing(context.WithoutCancel(ctx), listingLifetime)
 	seed := xxh3.Hash(tenant[:])
-	candidates := slices.SortedFunc(slices.Values(m.loadRing(ctx, listingLifetime)), func(a, b string) int {
+	candidates := slices.SortedFunc(slices.Values(m.getRing()), func(a, b string) int {
 		return cmp.Compare(xxh3.HashStringSeed(a, seed), xxh3.HashStringSeed(b, seed))
 	})
 	return m.chooseNode(ctx, candidates, excluded)
@@ -47,7 +59,7 @@ func (m *Membership) chooseNode(ctx context.Context, candidates, excluded []stri
 	for sample := range slices.Chunk(candidates, placementSampleSize) {
 		var best *Status
 		for _, status := range m.probeSample(ctx, sample) {
-			if status.Ready && !status.Full && !status.Record.Draining && (best == nil || status.Load+loadMargin <= best.Load) {
+			if status.AcceptsTenants() && (best == nil || isBetterOwner(status, *best)) {
 				best = &status
 			}
 		}
@@ -56,6 +68,30 @@ func (m *Membership) chooseNode(ctx context.Context, candidates, excluded []stri
 		}
 	}
 	return Record{}, failure.Errorf(failure.Unavailable, "none of %d nodes accepts a tenant: each is down, starting, draining or out of space; see `bilberry node list`", len(candidates))
+}
+
+func isBetterOwner(candidate, best Status) bool {
+	isSlow := func(status Status) bool { return status.Usage != nil && status.Usage.IsDiskSlow }
+	if isSlow(candidate) != isSlow(best) {
+		return isSlow(best)
+	}
+	return candidate.Load+loadMargin <= best.Load
+}
+
+// SampleTargets returns the nodes that accept tenants, among included and a few others that differ in each call.
+func (m *Membership) SampleTargets(ctx context.Context, included string) (targets []rebalance.Target) {
+	others := m.loadRing(ctx, targetListingLifetime)[1:]
+	first := int(m.targetCursor.Add(targetSampleSize) % uint64(max(1, len(others))))
+	nodes := slices.Concat(others[first:], others[:first])[:min(len(others), targetSampleSize)]
+	if included != "" && !slices.Contains(nodes, included) {
+		nodes = append(nodes, included)
+	}
+	for _, status := range m.probeSample(ctx, nodes) {
+		if status.AcceptsTenants() && status.Usage != nil {
+			targets = append(targets, rebalance.Target{Node: status.Record.Node, Usage: *status.Usage})
+		}
+	}
+	return targets
 }
 
 // probeSample returns the zero Status for each unreachable node.

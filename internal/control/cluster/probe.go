@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/control/rebalance"
 )
 
 const (
@@ -31,15 +32,23 @@ type Status struct {
 	Load int `json:"load"`
 	// CopyCount is the number of other nodes' logs that the node replicates.
 	CopyCount int `json:"copy_count"`
+	// Replicas hold the node's log, so they reassign its tenants if it fails.
+	Replicas []string `json:"replicas,omitempty"`
+	// Usage is nil until the node has measured it.
+	Usage *rebalance.Usage `json:"usage,omitempty"`
 	// Time is the node's uncorrected wall clock.
 	Time chain.Time `json:"time,omitempty"`
 }
+
+// AcceptsTenants reports whether the node may be given another tenant.
+func (s Status) AcceptsTenants() bool { return s.Ready && !s.Full && !s.Record.Draining }
 
 const probeMethod peer.Method[Record, Status] = "probe"
 
 // HandleProbes answers probes with getStatus, and learns each caller's record.
 func (m *Membership) HandleProbes(server *peer.Server, getStatus func() Status) {
 	reloadRecordMethod.Handle(server, m.reloadRecord)
+	listClaimersMethod.Handle(server, m.claimers.listClaimers)
 	probeMethod.Handle(server, func(ctx context.Context, caller Record) (Status, error) {
 		if err := m.learnRecord(ctx, caller); err != nil {
 			return Status{}, err
@@ -64,7 +73,7 @@ func (m *Membership) learnRecord(ctx context.Context, caller Record) error {
 	}
 	if caller.Node != m.nodeID {
 		m.updateMember(caller.Node, func(known *member) {
-			*known = member{record: caller, readAt: time.Now(), answeredAt: time.Now()}
+			*known = member{record: caller, readAt: time.Now(), answeredAt: time.Now(), lastReady: known.lastReady}
 		})
 	}
 	return nil
@@ -104,6 +113,9 @@ func (m *Membership) sendProbe(ctx context.Context, node string, timeout time.Du
 		known.status, known.probeErr, known.probedAt = status, err, receivedAt
 		if err == nil {
 			known.answeredAt, known.unansweredSince = receivedAt, time.Time{}
+		}
+		if err == nil && status.Ready {
+			known.lastReady = readyState{receivedAt, status.Replicas}
 		}
 	})
 	if err == nil && node != m.nodeID {

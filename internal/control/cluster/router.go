@@ -27,6 +27,9 @@ const (
 	// routeTimeout is how long a request waits for a tenant to have a reachable owner.
 	routeTimeout       = 5 * time.Second
 	routeRetryInterval = 250 * time.Millisecond
+	ownerPollInterval  = 50 * time.Millisecond
+	// routeHoldTime is how long after its owner was last ready a route is not read again. It covers a restart.
+	routeHoldTime = 4 * time.Second
 	// Every node may wait for the tenants of one failed node, so these bound what a waiting node
 	// sends, per second and in a burst. See journal/fleet.md.
 	manifestRereadInterval = time.Second
@@ -75,11 +78,9 @@ func NewRouter(membership *Membership, failoverTimeout time.Duration) *Router {
 // Close fails the lookups that are waiting, so that they do not delay a shutdown.
 func (r *Router) Close() { close(r.closed) }
 
-// Locate returns the owner of the newest tenant of name. With refresh it bypasses the cache.
+// Locate returns the owner of the newest tenant of name. refresh states that the cached one has failed.
 func (r *Router) Locate(ctx context.Context, name string, refresh bool) (Location, error) {
-	if refresh {
-		r.cache.Remove(name)
-	} else if location, found := r.cache.Get(name); found {
+	if location, found := r.cache.Get(name); found && !refresh {
 		return location, nil
 	}
 	lookup := r.lookups.DoChan(name, func() (any, error) { return r.waitForOwner(context.WithoutCancel(ctx), name) })
@@ -101,6 +102,13 @@ func (r *Router) Locate(ctx context.Context, name string, refresh bool) (Locatio
 func (r *Router) waitForOwner(ctx context.Context, name string) (Location, error) {
 	ctx, cancel := context.WithTimeout(ctx, routeTimeout)
 	defer cancel()
+	if previous, found := r.cache.Peek(name); found {
+		r.cache.Remove(name)
+		if location, found := r.followOwner(ctx, previous); found {
+			r.cache.Add(name, location)
+			return location, nil
+		}
+	}
 	for {
 		location, err := r.findOwner(ctx, name)
 		if err == nil {
@@ -113,6 +121,46 @@ func (r *Router) waitForOwner(ctx context.Context, name string) (Location, error
 			return Location{}, failure.Errorf(failure.Unavailable, "tenant %q has had no reachable owner for %s: %w", name, routeTimeout, err)
 		}
 	}
+}
+
+// followOwner waits, without the store, until an owner that has just gone down is back or is replaced.
+// It gives up if the owner is ready at once, since the tenant must then have left it.
+func (r *Router) followOwner(ctx context.Context, previous Location) (_ Location, found bool) {
+	deadline := r.membership.getMember(previous.Node).lastReady.time.Add(routeHoldTime)
+	for startTime, wasDown := time.Now(), false; time.Now().Before(deadline) && ctx.Err() == nil; {
+		known := r.pollNode(ctx, previous.Node, startTime)
+		isCurrent := !known.probedAt.Before(startTime)
+		if known.record.Draining {
+			break
+		}
+		if isCurrent && known.status.Ready {
+			return Location{previous.Tenant, known.record.Address}, wasDown
+		}
+		if claimer, found := r.membership.findClaimer(previous.Node, previous.Tenant); found {
+			return Location{previous.Tenant, claimer}, true
+		}
+		wasDown = wasDown || isCurrent
+	}
+	return Location{}, false
+}
+
+// pollNode returns what is known of node after a probe, which all lookups share, or after ownerPollInterval.
+// It starts none while the last one is that recent and ended after startTime.
+func (r *Router) pollNode(ctx context.Context, node string, startTime time.Time) member {
+	var probed <-chan singleflight.Result
+	if last := r.membership.getMember(node).probedAt; last.Before(startTime) || time.Since(last) >= ownerPollInterval {
+		probed = r.membership.startSharedProbe(node)
+	}
+	timeout := time.After(ownerPollInterval)
+	select {
+	case result := <-probed:
+		if result.Err != nil {
+			<-timeout // A probe that fails to read the node's record leaves no time.
+		}
+	case <-timeout:
+	case <-ctx.Done():
+	}
+	return r.membership.getMember(node)
 }
 
 // findOwner reads the owner from the store. If the store is slow it asks the
@@ -163,14 +211,19 @@ func (r *Router) askNodes(ctx context.Context, name string, answers chan<- Locat
 // waitUntilServed probes the node of the stream id until it serves that stream,
 // and follows tenant to another stream if its manifest changes meanwhile.
 func (r *Router) waitUntilServed(ctx context.Context, tenant chain.TenantID, id chain.StreamID) (Location, error) {
-	for readAt := time.Now(); ctx.Err() == nil; {
-		status, err := r.membership.Probe(ctx, id.Node, routeRetryInterval)
-		if err == nil && status.Ready && status.Record.Stream() == id {
+	startTime, known := time.Now(), r.membership.getMember(id.Node)
+	for readAt := startTime; ctx.Err() == nil; known = r.pollNode(ctx, id.Node, startTime) {
+		status := known.status
+		if time.Since(known.probedAt) < routeRetryInterval && status.Ready && status.Record.Stream() == id {
 			r.unservedStreams.Remove(id)
 			return Location{tenant, status.Record.Address}, nil
 		}
+		if !known.unansweredSince.IsZero() {
+			if claimer, found := r.membership.findClaimer(id.Node, tenant); found {
+				return Location{tenant, claimer}, nil
+			}
+		}
 		if time.Since(readAt) < manifestRereadInterval || !r.manifestRereads.Allow() {
-			contextutil.Sleep(ctx, routeRetryInterval)
 			continue
 		}
 		readAt = time.Now()

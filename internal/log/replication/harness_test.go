@@ -92,7 +92,7 @@ func newCluster(t testing.TB, nodeCount, replicaCount int) *testCluster {
 			NodeID: name, Directory: t.TempDir(), Store: n, ReplicaCount: replicaCount, SuspectTimeout: testSuspectTimeout,
 			CommitInterval: time.Millisecond,
 			Candidates:     func() []string { return names },
-			OnSealed:       func(chain.StreamID, uint64) { c.sealedCount.Add(1) },
+			OnSealed:       func(chain.StreamID, uint64, time.Time) { c.sealedCount.Add(1) },
 			Dial: func(ctx context.Context, remote string) (net.Conn, error) {
 				address, _ := c.nodes[slices.Index(names, remote)].address.Load().(string)
 				if address == "" {

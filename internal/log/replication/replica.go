@@ -33,6 +33,8 @@ type replica struct {
 	watcher *protocol.Watcher
 	// replyRoutes holds the connection of the last request from each node.
 	replyRoutes map[string]sendFunc
+	// silentSince is the time of the last KindAppend, or zero after a KindFence of the owner.
+	silentSince time.Time
 }
 
 // openReplica requires s.mutex.
@@ -68,7 +70,9 @@ func (r *replica) runUntilCancelled(ctx context.Context) {
 		return
 	}
 	if onSealed := r.service.options.OnSealed; onSealed != nil {
-		go onSealed(r.log.Stream, r.log.Epoch)
+		r.mutex.Lock()
+		go onSealed(r.log.Stream, r.log.Epoch, r.silentSince)
+		r.mutex.Unlock()
 	}
 	for delay := r.service.options.SuspectTimeout; ; delay = min(2*delay, maxRemovalDelay) {
 		err := r.removeCopy(r.service.ctx)
@@ -113,10 +117,14 @@ func (r *replica) answerRequest(request protocol.Message, reply sendFunc) {
 	switch request.Kind {
 	case protocol.KindAppend:
 		r.replyRoutes[request.From] = reply
+		r.silentSince = time.Now()
 		r.watcher.ReceiveAppend(request)
 		r.sendReplies(r.copy.ReceiveAppend(request))
 	case protocol.KindFence:
 		r.replyRoutes[request.From] = reply
+		if request.From == r.log.Stream.Node {
+			r.silentSince = time.Time{}
+		}
 		r.sendReplies(r.copy.ReceiveFence(request))
 	default:
 		reply(r.copy.ReceiveQuery(request, r.watcher.IsOwnerAlive()))

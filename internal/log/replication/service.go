@@ -52,7 +52,9 @@ type Options struct {
 	// FindMisplacedReplica, if set, returns one of replicas to replace although it keeps up, or "". It must not block.
 	FindMisplacedReplica func(replicas []string) string
 	// OnSealed runs in its own goroutine once an epoch of which this node holds a replica copy is sealed.
-	OnSealed func(id chain.StreamID, epoch uint64)
+	// silentSince is the time of the owner's last message. It is zero if the owner took
+	// part in the seal, or has sent nothing to this process.
+	OnSealed func(id chain.StreamID, epoch uint64, silentSince time.Time)
 	// IsRemoved, if set, reports whether an operator has declared the machine of node gone.
 	IsRemoved func(ctx context.Context, node string) bool
 	// OnNoQuorum, if set, receives the report of each recovery that fails with ErrNoQuorum. It must not block.

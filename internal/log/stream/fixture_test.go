@@ -160,10 +160,13 @@ func (f *fixture) openEpoch() {
 }
 
 func (f *fixture) recoverEpoch(writer *runningWriter, end uint64) error {
-	if _, err := stream.BeginRecovery(f.Context(), f.store, streamID, writer.Epoch()); err != nil {
+	recovery, err := stream.BeginRecovery(f.Context(), f.store, streamID, writer.Epoch())
+	if err != nil {
 		return err
 	}
-	return stream.Seal(f.Context(), f.store, streamID, writer.Epoch(), end, writer.log.ReadEntries, f.sealOptions)
+	options := f.sealOptions
+	options.Recovery = recovery
+	return stream.Seal(f.Context(), f.store, streamID, writer.Epoch(), end, writer.log.ReadEntries, options)
 }
 
 func (f *fixture) sealEpoch() {

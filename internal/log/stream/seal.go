@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/store/segmentstore"
 )
 
@@ -28,6 +29,14 @@ type Recovery struct {
 	ResumeOffset uint64
 	// ProvenOffsets is the offset that each node is known to have fsynced.
 	ProvenOffsets map[string]uint64
+
+	state *recoveryState
+}
+
+// recoveryState is an index that both copies held, and the slots above its mark.
+type recoveryState struct {
+	stored storedIndex
+	found  unindexedSlots
 }
 
 // BeginRecovery moves an open epoch to the recovering state, after which its
@@ -54,9 +63,12 @@ func BeginRecovery(ctx context.Context, store objectstore.Store, id chain.Stream
 	if err != nil {
 		return Recovery{}, err
 	}
-	replicas := found.listReplicas(&stored.Index, id.Node)
-	found.applyIntactPrefix(&stored.Index)
-	return Recovery{Replicas: replicas, ResumeOffset: stored.ShippedOffset, ProvenOffsets: found.copyOffsets}, nil
+	published := stored.Clone()
+	found.applyIntactPrefix(&published)
+	return Recovery{
+		Replicas: found.listReplicas(&stored.Index, id.Node), ResumeOffset: published.ShippedOffset,
+		ProvenOffsets: found.copyOffsets, state: &recoveryState{stored, found},
+	}, nil
 }
 
 // SealOptions describes the recovery that calls Seal.
@@ -67,6 +79,8 @@ type SealOptions struct {
 	LacksQuorum bool
 	// RemovedNodes lists the copies that count as empty only because an operator has removed their nodes.
 	RemovedNodes []string
+	// Recovery, if set, is the result of BeginRecovery, whose reads the first attempt does not repeat.
+	Recovery Recovery
 }
 
 // Seal publishes the unshipped entries below the log offset end and ends the
@@ -80,9 +94,11 @@ func Seal(
 	read func(from, to uint64) nodelog.Entries, options SealOptions,
 ) error {
 	s := sealer{storage: storage{store, id}, SealOptions: options, epoch: epoch, end: end, read: read}
-	for {
+	for state := options.Recovery.state; ; state = nil {
 		// Each lost slot went to another sealer or to the writer, whose next index write stops it.
-		if err := s.sealEpoch(ctx); !errors.Is(err, errSlotTaken) && !errors.Is(err, objectstore.ErrPreconditionFailed) {
+		err := s.sealEpoch(ctx, state)
+		isPreempted := errors.Is(err, objectstore.ErrPreconditionFailed) || errors.Is(err, register.ErrConflict)
+		if !errors.Is(err, errSlotTaken) && !isPreempted {
 			return err
 		}
 	}
@@ -95,26 +111,42 @@ type sealer struct {
 	read       func(from, to uint64) nodelog.Entries
 }
 
-func (s sealer) sealEpoch(ctx context.Context) error {
-	_, err := s.updateIndex(ctx, func(index *pack.Index) (bool, error) {
-		if index.IsSealed(s.epoch) {
-			return false, nil
+// sealEpoch makes one attempt. If state is outdated, the seal's slot is taken or the index has changed.
+func (s sealer) sealEpoch(ctx context.Context, state *recoveryState) (err error) {
+	if state == nil {
+		if state, err = s.readRecoveryState(ctx); state == nil {
+			return err
 		}
-		if index.Epoch != s.epoch || index.State != pack.StateRecovering {
-			return false, s.newStateError(fmt.Errorf("the recovery of epoch %d has not begun", s.epoch), index)
-		}
-		found, err := s.readUnindexedSlots(ctx, index, 0)
-		switch {
-		case err != nil:
-			return false, err
-		case found.getEnd().isIntactSeal():
-			return true, s.adoptSeal(index, found.getEnd().directory)
-		case s.mayLoseEntries(index, found):
-			return true, s.writeSealWithLoss(ctx, index)
-		}
-		return true, s.writeSeal(ctx, index, found)
-	})
+	}
+	index, found := state.stored.Clone(), state.found
+	switch {
+	case found.getEnd().isIntactSeal():
+		err = s.adoptSeal(&index, found.getEnd().directory)
+	case s.mayLoseEntries(&index, found):
+		err = s.writeSealWithLoss(ctx, &index)
+	default:
+		err = s.writeSeal(ctx, &index, found)
+	}
+	if err == nil {
+		_, err = s.swapIndex(ctx, state.stored.value, index)
+	}
 	return err
+}
+
+// readRecoveryState returns nil if the epoch is sealed.
+func (s sealer) readRecoveryState(ctx context.Context) (*recoveryState, error) {
+	stored, err := s.healIndex(ctx)
+	if err != nil || stored.IsSealed(s.epoch) {
+		return nil, err
+	}
+	if stored.Epoch != s.epoch || stored.State != pack.StateRecovering {
+		return nil, s.newStateError(fmt.Errorf("the recovery of epoch %d has not begun", s.epoch), &stored.Index)
+	}
+	found, err := s.readUnindexedSlots(ctx, &stored.Index, 0)
+	if err != nil {
+		return nil, err
+	}
+	return &recoveryState{stored, found}, nil
 }
 
 // adoptSeal replaces index with the one in another sealer's seal.

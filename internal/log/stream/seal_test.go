@@ -27,7 +27,8 @@ func TestSealPublishesExactlyTheUnshippedEntries(t *testing.T) {
 
 		recovery, err := stream.BeginRecovery(f.Context(), f.store, streamID, 1)
 		require.NoError(f, err)
-		require.Equal(f, stream.Recovery{Replicas: replicas, ResumeOffset: bulkOffset, ProvenOffsets: f.writer.log.CopyOffsets()}, recovery)
+		require.Equal(f, []any{false, replicas, bulkOffset, f.writer.log.CopyOffsets()},
+			[]any{recovery.AlreadySealed, recovery.Replicas, recovery.ResumeOffset, recovery.ProvenOffsets})
 		f.commit(bulk)
 		f.commit(other)
 		f.appendParts(other, 2)

@@ -192,9 +192,9 @@ func (n *node) newReplication(lifetime context.Context) (*replication.Service, e
 		FindMisplacedReplica: n.membership.FindMisplacedReplica,
 		IsRemoved:            n.isRemoved,
 		OnNoQuorum:           n.blockedLogs.addReport,
-		OnSealed: func(id chain.StreamID, epoch uint64) {
+		OnSealed: func(id chain.StreamID, epoch uint64, silentSince time.Time) {
 			if n.storeGate.waitUntilOpen(lifetime) == nil {
-				n.failover.HandleSeal(lifetime, id, epoch)
+				n.failover.HandleSeal(lifetime, id, epoch, silentSince)
 			}
 		},
 	})

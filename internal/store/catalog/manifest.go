@@ -37,6 +37,12 @@ func HealManifest(ctx context.Context, store objectstore.Store, id chain.TenantI
 	return decodeManifest(id, value, err)
 }
 
+// HealManifestForSwap is HealManifest, and saves the read of a SwapManifest that follows at once.
+func HealManifestForSwap(ctx context.Context, store objectstore.Store, id chain.TenantID) (*Versioned, error) {
+	value, err := register.HealForSwap(ctx, store, ManifestKey(id))
+	return decodeManifest(id, value, err)
+}
+
 func decodeManifest(id chain.TenantID, value register.Value, readErr error) (*Versioned, error) {
 	key := register.CopyKeys(ManifestKey(id))[0]
 	if errors.Is(readErr, objectstore.ErrNotFound) {

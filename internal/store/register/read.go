@@ -42,6 +42,8 @@ type Value struct {
 
 	id             changeID
 	isSecondAbsent bool
+	// fresh is set by HealForSwap.
+	fresh *timedObservation
 }
 
 func newValue(content record) Value {

@@ -15,6 +15,8 @@ const (
 	maxWriteRoundCount = 32
 	// hedgeAfter is above S3's 99th percentile PUT latency.
 	hedgeAfter = 250 * time.Millisecond
+	// maxObservationAge is about the time that a PUT takes to arrive, for which every overwrite trusts its read.
+	maxObservationAge = 100 * time.Millisecond
 	// recreationRevisionStep exceeds the revision of an interrupted change that an unreadable copy may hold.
 	recreationRevisionStep = 2
 )
@@ -25,6 +27,20 @@ var ErrConflict = errors.New("register was changed concurrently")
 // Heal is Read, and also makes both copies hold the result, which commits it.
 func Heal(ctx context.Context, store objectstore.Store, key string) (Value, error) {
 	value, _, err := healCopies(ctx, store, key)
+	return value, err
+}
+
+type timedObservation struct {
+	copies observation
+	time   time.Time
+}
+
+// HealForSwap is Heal. If a Swap of the result follows within maxObservationAge, it needs no read of its own.
+func HealForSwap(ctx context.Context, store objectstore.Store, key string) (Value, error) {
+	value, copies, err := healCopies(ctx, store, key)
+	if err == nil && !copies.needsRepair() {
+		value.fresh = &timedObservation{copies, time.Now()}
+	}
 	return value, err
 }
 
@@ -76,6 +92,11 @@ func Swap(ctx context.Context, store objectstore.Store, key string, previous Val
 	if previous.id.revision == 0 {
 		// Create-only writes overwrite nothing, so they need no read.
 		if value, err := writeChange(ctx, store, key, observation{}, next); !isPreempted(err) {
+			return value, err
+		}
+	} else if fresh := previous.fresh; fresh != nil && time.Since(fresh.time) < maxObservationAge {
+		fresh.time = time.Time{} // This write may damage a copy.
+		if value, err := writeChange(ctx, store, key, fresh.copies, next); !isPreempted(err) {
 			return value, err
 		}
 	}
