@@ -31,6 +31,7 @@ type Scheduler struct {
 	// maxUnslotted bounds the Tasks of one Group that run without a slot, because some never poll.
 	maxUnslotted int32
 	usage        *resource.Reservation
+	writes       writeMeter
 	// needsSpareCores is set by a short Task or a write, until countSlots notes it in spareCoresNeededAt.
 	needsSpareCores atomic.Bool
 

@@ -58,10 +58,14 @@ func (s *Session) acquireWriterSlot(ctx context.Context) error {
 		return err
 	}
 	s.releaseCPU()
+	s.database.cpuShare.RecordLockRequest()
+	wasFree := len(s.database.writerSlot) == 0
 	if !acquirePermit(ctx, s.database.writerSlot) {
 		return newError(CodeBusy, "database is locked: the write lock was not available within %s", s.queryTimeout)
 	}
-	s.holdsWriterSlot = true
+	if s.holdsWriterSlot = true; wasFree {
+		s.database.cpuShare.GatherLockWaiters()
+	}
 	s.running.task.MarkLockHolder()
 	return nil
 }
