@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -50,18 +51,19 @@ func (m *Membership) HandleProbes(server *peer.Server, getStatus func() Status) 
 	reloadRecordMethod.Handle(server, m.reloadRecord)
 	listClaimersMethod.Handle(server, m.claimers.listClaimers)
 	probeMethod.Handle(server, func(ctx context.Context, caller Record) (Status, error) {
-		if err := m.learnRecord(ctx, caller); err != nil {
+		status := getStatus()
+		if err := m.learnRecord(ctx, caller, status.Ready); err != nil {
 			return Status{}, err
 		}
-		status := getStatus()
 		status.Record = m.Self()
 		return status, nil
 	})
 }
 
 // learnRecord stores the record of a node that has sent a probe. Its address must not contradict the
-// store, since the sender may be a replaced process.
-func (m *Membership) learnRecord(ctx context.Context, caller Record) error {
+// store, since the sender may be a replaced process. isProved is false while this node
+// is starting, and so admits its former peers without proof that they use its store.
+func (m *Membership) learnRecord(ctx context.Context, caller Record, isProved bool) error {
 	known := m.getMember(caller.Node).record
 	if known.URL != caller.URL && known.URL != "" {
 		ctx, cancel := context.WithTimeout(ctx, probeTimeout/2)
@@ -73,7 +75,11 @@ func (m *Membership) learnRecord(ctx context.Context, caller Record) error {
 	}
 	if caller.Node != m.nodeID {
 		m.updateMember(caller.Node, func(known *member) {
-			*known = member{record: caller, readAt: time.Now(), answeredAt: time.Now(), lastReady: known.lastReady}
+			known.record, known.status.Record = caller, caller
+			known.readAt, known.answeredAt, known.unansweredSince = time.Now(), time.Now(), time.Time{}
+			if known.probeErr != nil && (isProved || !errors.Is(known.probeErr, peer.ErrOtherStore)) {
+				known.probeErr, known.probedAt = nil, time.Time{}
+			}
 		})
 	}
 	return nil
