@@ -216,6 +216,37 @@ func TestCommitTimesFromTheFutureAreUncertainAfterARestart(t *testing.T) {
 	})
 }
 
+func TestTimesOfATenantCreatedDuringAStepAreUncertainAndNotExpired(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		l := &timeline{fixture: f}
+		time.Sleep(time.Minute)
+		longBefore := chain.Now().Add(-time.Hour)
+		l.setClockErrors(time.Hour, time.Hour)
+		time.Sleep(3 * time.Minute)
+		l.createTenant(1)
+		l.setClockErrors(0, 0)
+		l.commitRows(3)
+		require.Equal(t, 3, l.countInexactSamples())
+		_, err := l.restorePoint(chain.AtTime(longBefore))
+		l.requireCode(failure.PointExpired, err)
+	})
+}
+
+func TestCommitsOfAnIdleTenantAfterAStepBackAreUncertain(t *testing.T) {
+	runTimeline(t, 3, func(l *timeline) {
+		// The store confirms the clock some seconds after the last closed time, at which commit times then stand.
+		l.insertRows(1)
+		time.Sleep(4 * time.Second)
+		l.requireSuccess(l.admin.VerifyTenant(l.ctx, name))
+		l.setClockErrors(-time.Hour, -time.Hour)
+		l.requireSuccess(l.admin.VerifyTenant(l.ctx, name))
+		l.commitRows(3)
+		l.setClockErrors(0, 0)
+		l.commitRows(3)
+		require.GreaterOrEqual(t, l.countInexactSamples(), 2)
+	})
+}
+
 func TestStepOfEveryClockExpiresNothing(t *testing.T) {
 	stepClocks := func(l *timeline) { l.setClockErrors(beyondRetention, beyondRetention) }
 	for label, fault := range map[string]struct {

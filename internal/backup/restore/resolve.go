@@ -15,7 +15,7 @@ import (
 
 func (v *view) resolvePoint(ctx context.Context, point chain.Point, ignoreRetention bool) (chain.Position, error) {
 	if err := checkPoint(v.manifest, point, ignoreRetention); err != nil {
-		return chain.Position{}, err
+		return chain.Position{}, v.refineExpiry(ctx, point, err)
 	}
 	position, err := v.resolveRetainedPoint(ctx, point)
 	if point.Time != nil && failure.IsDamage(err) {

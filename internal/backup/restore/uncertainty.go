@@ -39,10 +39,42 @@ func (v *view) checkCertain(ctx context.Context, limit chain.Time, resolved chai
 	if first.Txid == last.Txid {
 		return nil
 	}
+	return newUncertaintyError(limit, first.Txid, last.Txid)
+}
+
+// refineExpiry returns err, the refusal of point, unless point is a time that may really follow
+// the tenant's first state, because a clock was ahead when that was created.
+func (v *view) refineExpiry(ctx context.Context, point chain.Point, err error) error {
+	if point.Time == nil || failure.CodeOf(err) != failure.PointExpired || v.manifest.IsExpired() ||
+		*point.Time < v.manifest.Horizon.Time {
+		return err
+	}
+	ranges, readErr := timerecord.ReadRanges(ctx, v.store, v.manifest.Tenant)
+	if readErr != nil {
+		return fmt.Errorf("read the uncertain commit times: %w", readErr)
+	}
+	limit, base := *point.Time, v.manifest.OldestBase()
+	var possibleTime chain.Time
+	for _, late := range ranges {
+		if late.First <= max(base.Time, v.manifest.CreatedAt) {
+			possibleTime = max(possibleTime, min(limit.Add(-late.Offset), late.Last))
+		}
+	}
+	if possibleTime < base.Time {
+		return err
+	}
+	last, err := v.resolveStoredTime(ctx, possibleTime)
+	if err != nil {
+		return err
+	}
+	return newUncertaintyError(limit, base.Txid, last.Txid)
+}
+
+func newUncertaintyError(limit chain.Time, first, last chain.Txid) error {
 	refusal := failure.Errorf(failure.TimestampUncertain,
 		"clocks disagreed or jumped, so the last commit at or before %s is one of txids %d to %d; select one by txid",
-		limit, first.Txid, last.Txid)
-	refusal.FromTxid, refusal.ToTxid = &first.Txid, &last.Txid
+		limit, first, last)
+	refusal.FromTxid, refusal.ToTxid = &first, &last
 	return refusal
 }
 

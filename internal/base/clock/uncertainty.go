@@ -56,8 +56,10 @@ type dispute struct {
 }
 
 type jump struct {
-	agreedAt, from chain.Time
-	size           time.Duration
+	// first is the earliest commit time that the jump may have falsified. After a jump back,
+	// commits keep the last closed time, which may precede the last agreement of the clocks.
+	first, from chain.Time
+	size        time.Duration
 }
 
 // recordError starts, widens or ends the dispute. An election has moved the node's time from before to now.
@@ -83,11 +85,11 @@ func (u *uncertainty) recordError(before, now chain.Time, errorBound interval) {
 func (u *uncertainty) recordJump(from, to chain.Time, size time.Duration) {
 	previous := u.lastJump
 	before := UncertainRange{First: min(u.agreedAt, to), Last: from, Offset: size, Until: max(from, to)}
-	u.lastJump, u.agreedAt = jump{agreedAt: u.agreedAt, from: from, size: size}, to
+	u.lastJump, u.agreedAt = jump{first: before.First, from: from, size: size}, to
 	switch {
 	case (previous.size + size).Abs() <= Resolution:
 		// This reverts the previous jump, so every time in between was wrong.
-		before.First, before.Last = previous.agreedAt, max(from, previous.from.Add(Resolution))
+		before.First, before.Last = previous.first, max(from, previous.from.Add(Resolution))
 		u.lastJump = jump{}
 	case size > 0:
 		// If the jump is wrong, the skipped timestamps belong to the commits that follow it.
