@@ -213,6 +213,10 @@ func (l *Log) TrimBefore(offset uint64) error {
 		if err := l.disk.Remove(obsolete.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
+		// Otherwise a power loss may bring this file back without its successor, which leaves a hole in the log.
+		if err := l.disk.Sync(l.Directory()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return nil
 }

@@ -165,6 +165,22 @@ func TestEndAfterAFailedSyncIsDurable(t *testing.T) {
 	}
 }
 
+func TestPowerLossAfterATrimLeavesNoHole(t *testing.T) {
+	const frameSize = 400_000
+	original := memfs.NewDisk(0)
+	written := writeLog(t, original.NewProcess(nil), 9, frameSize-frameHeaderSize)
+	for seed := range uint64(60) {
+		disk := original.Clone()
+		log, err := Open(disk.NewProcess(nil), testDirectory, 0)
+		require.NoError(t, err)
+		require.NoError(t, log.TrimBefore(written.End()))
+		disk.CutPower(seed)
+		end, damagedFrames := reopenLog(t, disk, frameSize)
+		require.Equal(t, written.End(), end)
+		require.Empty(t, damagedFrames, "seed %d", seed)
+	}
+}
+
 func TestEndRecordSurvivesAPowerLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := memfs.NewDisk(0)
