@@ -50,9 +50,8 @@ func getDefaultSeedCount() int {
 }
 
 func newSeedCommand(ctx context.Context, seed uint64) *exec.Cmd {
-	command := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestOneSeed$", fmt.Sprintf("-seed=%d", seed),
-		fmt.Sprintf("-variant=%d", *variant))
-	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
+	command := campaign.NewSeedCommand(ctx, os.Args[0], seed)
+	command.Args = append(command.Args, fmt.Sprintf("-variant=%d", *variant))
 	return command
 }
 

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -29,6 +30,8 @@ var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA
 type Options struct {
 	FirstSeed uint64
 	SeedCount int
+	// MaxFailureCount, unless zero, is the number of failing seeds after which no more start.
+	MaxFailureCount int
 	// Concurrency is the number of processes at a time.
 	Concurrency int
 	// Timeout is the real time after which a seed counts as a deadlock.
@@ -48,6 +51,13 @@ type Failure struct {
 	TracePath  string
 }
 
+// NewSeedCommand returns the command that runs seed in binaryPath, a test binary of package simulation.
+func NewSeedCommand(ctx context.Context, binaryPath string, seed uint64) *exec.Cmd {
+	command := exec.CommandContext(ctx, binaryPath, "-test.run=^TestOneSeed$", fmt.Sprintf("-seed=%d", seed))
+	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
+	return command
+}
+
 // WriteResult ends the output of a seed's process.
 func WriteResult(output io.Writer, result simulation.Result) error {
 	encoded, err := json.Marshal(result)
@@ -63,7 +73,8 @@ func Run(ctx context.Context, options Options) (*Summary, error) {
 	summary := newSummary()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(options.Concurrency)
-	for index := 0; index < options.SeedCount && ctx.Err() == nil; index++ {
+	var isStopped atomic.Bool
+	for index := 0; index < options.SeedCount && ctx.Err() == nil && !isStopped.Load(); index++ {
 		seed := options.FirstSeed + uint64(index)
 		group.Go(func() error {
 			result, output, cpuTime, err := runSeed(ctx, options, seed)
@@ -75,6 +86,9 @@ func Run(ctx context.Context, options Options) (*Summary, error) {
 			summary.add(seed, result, cpuTime)
 			if len(result.Violations) == 0 {
 				return nil
+			}
+			if summary.FailureCount == options.MaxFailureCount {
+				isStopped.Store(true)
 			}
 			path := filepath.Join(options.TraceDirectory, fmt.Sprintf("seed-%d.trace", seed))
 			if err := os.MkdirAll(options.TraceDirectory, 0o700); err != nil {

@@ -1,0 +1,150 @@
+package mutations
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/tools/overlay"
+	"bilberry.dev/bilberry/internal/tools/simulation/campaign"
+	"bilberry.dev/bilberry/internal/tools/simulation/replay/toolchain"
+)
+
+var (
+	isEnabled       = flag.Bool("mutations", false, "plant the bugs in testdata")
+	seedCount       = flag.Int("seeds", 500, "the most seeds of the simulation for one bug; 0 skips the simulation")
+	maxFailureCount = flag.Int("max-failures", 3, "the number of failing seeds after which no more start; 0 runs all")
+	concurrency     = flag.Int("concurrency", runtime.GOMAXPROCS(0), "the number of seeds at a time")
+	minCaughtShare  = flag.Float64("min-share", 0.9, "the share of the bugs that the simulation must catch")
+)
+
+var failedTestPattern = regexp.MustCompile(`(?m)^(?:--- FAIL: |\s+running tests:\s+)(\w+)`)
+
+func TestEveryPlantedBugIsCaught(t *testing.T) {
+	if !*isEnabled {
+		t.Skip("make test-mutations runs this test")
+	}
+	t.Chdir("../..")
+	paths, err := filepath.Glob("test/mutations/testdata/*.txt")
+	require.NoError(t, err)
+	// A missing anchor fails at once, and not after hours.
+	for _, path := range paths {
+		t.Run("anchors/"+filepath.Base(path), func(t *testing.T) { loadMutation(t, path) })
+	}
+	require.False(t, t.Failed())
+	buildOriginal := sync.OnceValue(func() string { return buildSimulation(t, overlay.Overlay{}) })
+	var simulatedCount, caughtCount float64
+	for _, path := range paths {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".txt"), func(t *testing.T) {
+			packages, files := loadMutation(t, path)
+			testName := findCatchingTest(t, packages, files)
+			if assert.NotEmpty(t, testName, "the tests of %v pass", packages) {
+				t.Log("caught by", testName)
+			}
+			if *seedCount > 0 {
+				simulatedCount++
+				if countCatchingSeeds(t, buildOriginal(), buildSimulation(t, files)) > 0 {
+					caughtCount++
+				}
+			}
+		})
+	}
+	t.Logf("the simulation caught %v of %v bugs", caughtCount, simulatedCount)
+	assert.GreaterOrEqual(t, caughtCount, *minCaughtShare*simulatedCount)
+}
+
+func loadMutation(t *testing.T, path string) (packages []string, files overlay.Overlay) {
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	parsed, err := parseMutation(string(text))
+	require.NoError(t, err)
+	rootDirectory, err := os.Getwd()
+	require.NoError(t, err)
+	files = overlay.Overlay{}
+	require.NoError(t, files.Apply(rootDirectory, parsed.edits...))
+	return parsed.packages, files
+}
+
+// runGoTest passes files in GOFLAGS, so that they also apply to an executable that a test builds.
+func runGoTest(t *testing.T, files overlay.Overlay, arguments ...string) (output string, err error) {
+	indexPath, err := files.Write(t.TempDir())
+	require.NoError(t, err)
+	command := exec.CommandContext(t.Context(), "go", append([]string{"test", "-vet=off"}, arguments...)...)
+	command.Env = append(os.Environ(), fmt.Sprintf("GOFLAGS=%s -overlay=%s", readGoFlags(t), indexPath))
+	combined, err := command.CombinedOutput()
+	return string(combined), err
+}
+
+func readGoFlags(t *testing.T) string {
+	flags, err := exec.CommandContext(t.Context(), "go", "env", "GOFLAGS").Output()
+	require.NoError(t, err)
+	return strings.TrimSpace(string(flags))
+}
+
+// findCatchingTest returns a test that fails with files and passes without them, or "".
+func findCatchingTest(t *testing.T, packages []string, files overlay.Overlay) string {
+	for _, packagePath := range packages {
+		output, err := runGoTest(t, files, "-count=1", "-failfast", "-timeout=10m", packagePath)
+		if err == nil {
+			continue
+		}
+		require.NotRegexp(t, `\[(build|setup) failed]`, output)
+		// A panic outside a test's goroutine names no test.
+		testName := "Test.*"
+		if match := failedTestPattern.FindStringSubmatch(output); match != nil {
+			testName = match[1]
+		}
+		output, err = runGoTest(t, overlay.Overlay{}, "-count=1", "-run=^"+testName+"$", packagePath)
+		require.NoError(t, err, "%s also fails without the bug: %s", testName, output)
+		return packagePath + " " + testName
+	}
+	return ""
+}
+
+func buildSimulation(t *testing.T, files overlay.Overlay) (binaryPath string) {
+	combined, err := toolchain.BuildOverlay(t.Context())
+	require.NoError(t, err)
+	maps.Copy(combined, files)
+	binaryPath = filepath.Join(t.TempDir(), "simulation.test")
+	output, err := runGoTest(t, combined, "-c", "-o", binaryPath, "-tags=replay", "./internal/tools/simulation")
+	require.NoError(t, err, output)
+	return binaryPath
+}
+
+// countCatchingSeeds counts the seeds that fail in mutatedBinary and pass in originalBinary.
+func countCatchingSeeds(t *testing.T, originalBinary, mutatedBinary string) int {
+	mutated := runSeeds(t, mutatedBinary, 1, *seedCount)
+	seeds := slices.Concat(slices.Collect(maps.Values(mutated.SeedsByKind))...)
+	slices.Sort(seeds)
+	seeds = slices.DeleteFunc(slices.Compact(seeds), func(seed uint64) bool {
+		return runSeeds(t, originalBinary, seed, 1).FailureCount > 0
+	})
+	t.Logf("caught by %d of %d seeds: %v", len(seeds), mutated.SeedCount, mutated.SeedsByKind)
+	return len(seeds)
+}
+
+func runSeeds(t *testing.T, binaryPath string, firstSeed uint64, seedCount int) *campaign.Summary {
+	summary, err := campaign.Run(t.Context(), campaign.Options{
+		FirstSeed: firstSeed, SeedCount: seedCount, MaxFailureCount: *maxFailureCount, Concurrency: *concurrency,
+		Timeout: 5 * time.Minute, TraceDirectory: t.TempDir(), OnFailure: func(campaign.Failure) {},
+		NewCommand: func(ctx context.Context, seed uint64) *exec.Cmd {
+			return campaign.NewSeedCommand(ctx, binaryPath, seed)
+		},
+	})
+	require.NoError(t, err)
+	return summary
+}
