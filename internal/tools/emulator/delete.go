@@ -52,7 +52,7 @@ func (x *exchange) deleteObjects() error {
 
 func (x *exchange) recordDeletion(name string, object *diskstore.Object) {
 	x.server.beforeReplace(x.client, strings.TrimPrefix(name, x.getName("")), nil)
-	x.server.deletions.addEntry(newListEntry(name, object))
+	x.server.deletions.addDeletion(deletion{newListEntry(name, object), x.server.readClock()})
 }
 
 type deletion struct {
@@ -66,10 +66,10 @@ type deletionHistory struct {
 	deletions []deletion
 }
 
-func (h *deletionHistory) addEntry(entry listEntry) {
+func (h *deletionHistory) addDeletion(deleted deletion) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.deletions = append(h.deletions, deletion{entry, time.Now()})
+	h.deletions = append(h.deletions, deleted)
 	h.deletions = h.deletions[max(0, len(h.deletions)-maxDeletionHistoryLength):]
 }
 

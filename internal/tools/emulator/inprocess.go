@@ -1,8 +1,10 @@
 package emulator
 
 import (
+	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
@@ -49,6 +51,8 @@ type InProcessOptions struct {
 	// Seed selects the profile's latencies and random errors.
 	Seed  uint64
 	Hooks Hooks
+	// Clock replaces time.Now as the wall clock of the store.
+	Clock func() time.Time
 }
 
 // InProcessServer is an emulator with no socket and no file, so it works under testing/synctest.
@@ -66,6 +70,9 @@ func NewInProcess(options InProcessOptions) (*InProcessServer, error) {
 	}
 	memory := newMemoryBackend()
 	server := &InProcessServer{service: newService(serviceOptions, memory, options.Seed), memory: memory}
+	if options.Clock != nil {
+		server.readClock = options.Clock
+	}
 	if options.Hooks.OnRequest != nil {
 		server.onRequest = options.Hooks.OnRequest
 	}
@@ -88,6 +95,19 @@ func (s *InProcessServer) Endpoint() string { return inProcessEndpoint }
 // it replaces the client id of each request.
 func (s *InProcessServer) NewTransport(clientID string) http.RoundTripper {
 	return inProcessTransport{service: s.service, clientID: clientID}
+}
+
+// ReplaceObject stores content at once, without a request, faults or hooks.
+func (s *InProcessServer) ReplaceObject(bucketAndKey string, content []byte) error {
+	object, err := s.objects.Stage(func(file io.Writer) error {
+		_, err := file.Write(content)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	object.Modified = s.readClock().UTC()
+	return s.objects.Put(bucketAndKey, object, func(*diskstore.Object) error { return nil })
 }
 
 // CloneContents returns a private, fault-free copy of the readable objects under bucketAndPrefix,

@@ -33,6 +33,7 @@ func (t inProcessTransport) RoundTrip(request *http.Request) (*http.Response, er
 		received.Header.Set(objectstore.ClientIDHeader, t.clientID)
 	}
 	writer := &pipeResponseWriter{request: request, header: http.Header{}, response: make(chan *http.Response, 1)}
+	writer.readClock = t.service.readClock
 	writer.bodyReader, writer.bodyWriter = io.Pipe()
 	go t.serveRequest(writer, received, disconnect)
 	select {
@@ -74,6 +75,7 @@ func (t inProcessTransport) serveRequest(writer *pipeResponseWriter, request *ht
 // pipeResponseWriter hands a response to the client as soon as its header is written.
 type pipeResponseWriter struct {
 	request    *http.Request
+	readClock  func() time.Time
 	header     http.Header
 	response   chan *http.Response
 	bodyReader *io.PipeReader
@@ -83,7 +85,7 @@ type pipeResponseWriter struct {
 func (w *pipeResponseWriter) Header() http.Header { return w.header }
 
 func (w *pipeResponseWriter) WriteHeader(status int) {
-	w.header.Set("Date", time.Now().UTC().Format(http.TimeFormat))
+	w.header.Set("Date", w.readClock().UTC().Format(http.TimeFormat))
 	contentLength, err := strconv.ParseInt(w.header.Get("Content-Length"), 10, 64)
 	if err != nil {
 		contentLength = -1

@@ -67,7 +67,7 @@ func (x *exchange) parseListQuery() (listQuery, error) {
 	}
 	query.start = max(query.prefix, previous.getSuccessor())
 	if x.fault.name == FaultStaleListing {
-		query.staleAt = time.Now().Add(-x.fault.delay)
+		query.staleAt = x.server.readClock().Add(-x.fault.delay)
 	}
 	return query, nil
 }

@@ -80,7 +80,7 @@ func selectStoredHeaders(header http.Header) map[string]string {
 func (x *exchange) storeObject(object *diskstore.Object) error {
 	ifMatch, ifNoneMatch := x.request.Header.Get("If-Match"), x.request.Header.Get("If-None-Match")
 	return x.applyWrite(func() error {
-		object.Modified = time.Now().UTC()
+		object.Modified = x.server.readClock().UTC()
 		return x.server.objects.Put(x.getName(x.key), object, func(current *diskstore.Object) error {
 			if ifNoneMatch != "" && ifNoneMatch != "*" {
 				return errNotImplemented

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/tools/emulator/diskstore"
@@ -22,6 +23,8 @@ type service struct {
 	deletions deletionHistory
 	uploads   multipartUploads
 
+	// readClock gives the times of objects, which clients compare with the Date header.
+	readClock func() time.Time
 	onRequest func(RequestEvent)
 	// beforeReplace receives a nil next for a deletion.
 	beforeReplace func(client, key string, next *diskstore.Object)
@@ -37,6 +40,7 @@ func newService(options Options, objects backend, seed uint64) *service {
 		options: options, objects: objects, limiter: partitionLimiter{shardCount: options.ShardCount},
 		profile: profiles[options.Profile], verifier: newSignatureVerifier(options.Credentials),
 		random:    rand.New(&lockedSource{source: rand.NewPCG(seed, 0)}),
+		readClock: time.Now,
 		onRequest: func(RequestEvent) {}, beforeReplace: func(string, string, *diskstore.Object) {},
 	}
 	result.lifetime, result.stop = context.WithCancel(context.Background())

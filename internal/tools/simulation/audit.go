@@ -30,12 +30,12 @@ func (a actor) auditRecoveredCluster() {
 	// No loss is at stake now, so this must have no effect.
 	a.newOperator().acceptLoss(pickOne(a.random, a.listMachines()...).ID)
 	live := a.checkPublication()
-	idleTime := time.Now()
+	idleTime := a.clock.Now()
 	time.Sleep(closingDelay + judge.ClockTolerance)
 	a.restoreClosedTime(live, idleTime)
-	stopTime := time.Now().Add(-judge.ClockTolerance)
+	stopTime := a.clock.Now().Add(-judge.ClockTolerance)
 	var stops sync.WaitGroup
-	for _, machine := range a.cluster.Machines {
+	for _, machine := range a.listMachines() {
 		machine.KeepDown()
 		delay := drawDuration(a.random, time.Second)
 		stops.Go(func() {

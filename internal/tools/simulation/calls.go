@@ -171,6 +171,14 @@ func (c caller) drainNode(target string) *history.Call {
 		})
 }
 
+func (c caller) removeNode(target string) *history.Call {
+	return c.callAsAdministrator(&history.Call{Kind: history.RemoveNode, Target: target},
+		func(ctx context.Context, node *client.Client) error {
+			_, err := node.RemoveNode(ctx, target)
+			return err
+		})
+}
+
 func (c caller) acceptLoss(target string) *history.Call {
 	return c.callAsAdministrator(&history.Call{Kind: history.AcceptLoss, Target: target},
 		func(ctx context.Context, node *client.Client) error {
@@ -223,6 +231,10 @@ func (c caller) callSQL(
 		call.State = &history.State{Txid: txid, Ledger: new(ledger.Ledger(text))}
 	}
 	c.recorder.endCall(call, err)
+	if err == nil {
+		c.checkDurability(call)
+		c.countSparseAccess(call)
+	}
 	return call
 }
 

@@ -1,15 +1,29 @@
 package simulation
 
-import "bilberry.dev/bilberry/internal/tools/simulation/history"
+import (
+	"slices"
+	"strings"
 
-// ListRequiredCounts returns the names in Result.Counts that a campaign must reach: every fault, and
-// an acknowledged call of every kind. Without them it would pass because it checks too little.
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
+	"bilberry.dev/bilberry/internal/tools/simulation/history"
+)
+
+// sparseFileName exists beside a database that lacks pages.
+const sparseFileName = pagestore.DatabaseFileName + ".sparse"
+
+// ListRequiredCounts returns the names in Result.Counts that a campaign must reach: every fault, an acknowledged
+// call of every kind, and the paths that are meant for large databases.
+// Without them it would pass because it checks too little.
 func ListRequiredCounts() []string {
-	names := []string{"files_compared", "recoveries", "fault.triggered", "fault.destroy_machine"}
+	names := []string{
+		"files_compared", "recoveries", "fault.triggered", "databases_checked",
+	}
 	for _, kind := range []history.Kind{
 		history.Write, history.Read, history.Create, history.Import, history.Export, history.Download, history.Resolve,
 		history.Fork, history.Restore, history.Delete, history.Move, history.Snapshot, history.Compact, history.Verify,
-		history.Sync, history.Drain, history.AcceptLoss,
+		history.Sync, history.Drain, history.AcceptLoss, history.RemoveNode,
 		history.RestorePublished, history.RestoreUndo, history.RestoreTime, history.RestoreClosedTime,
 	} {
 		names = append(names, "call."+string(kind)+"."+string(history.Acknowledged))
@@ -17,5 +31,39 @@ func ListRequiredCounts() []string {
 	for _, required := range listFaults() {
 		names = append(names, "fault."+required.name)
 	}
+	for _, required := range listLastRounds() {
+		names = append(names, "fault."+required.name)
+	}
 	return names
+}
+
+// countSparseAccess counts an acknowledged statement of a tenant that has a sparse copy.
+func (r *run) countSparseAccess(call *history.Call) {
+	for _, machine := range r.cluster.Machines {
+		if len(machine.ListFiles("tenants/"+call.Tenant.String()+"/"+sparseFileName)) == 0 {
+			continue
+		}
+		if current := r.readManifest(call.Tenant); current != nil && current.Owner.Stream.Node == machine.ID {
+			r.recorder.addCount("sparse." + string(call.Kind))
+		}
+	}
+}
+
+func (r *run) countSparseCrash(machine *cluster.Machine) {
+	isSparse := func(path string) bool { return strings.HasSuffix(path, sparseFileName) }
+	if slices.ContainsFunc(machine.ListFiles("tenants/"), isSparse) {
+		r.recorder.addCount("sparse.crash")
+	}
+}
+
+// countManifestChange counts the work that only the manifest shows.
+func (r *run) countManifestChange(next *manifest.Manifest) {
+	stored, isKnown := r.manifests.Swap(next.Tenant, next)
+	if !isKnown {
+		return
+	}
+	previous := stored.(*manifest.Manifest)
+	if previous.Standby != "" && previous.Standby == next.Owner.Stream.Node {
+		r.recorder.addCount("standby.promoted")
+	}
 }

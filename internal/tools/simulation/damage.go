@@ -84,14 +84,18 @@ func (a actor) applyDamage(store *memstore.Store, key string, kind history.Damag
 		damage.Offset = new(a.random.Int64N(max(1, info.Size)))
 		description += fmt.Sprintf(" at %d of %d", *damage.Offset, info.Size)
 	}
-	a.recorder.changeHistory(func(h *history.History) {
-		h.Damages = append(h.Damages, history.Damage{Time: time.Now(), Key: key, Kind: kind})
-	})
-	a.oracle.BeforeObjectDamage(damage.Key)
+	a.recordDamage(history.Damage{Key: key, Kind: kind})
 	if err := a.cluster.Store.Damage(damage); err != nil {
 		return fmt.Sprintf("%s failed: %v", description, err)
 	}
 	return description
+}
+
+// recordDamage precedes the change of the object.
+func (a actor) recordDamage(damage history.Damage) {
+	damage.Time = a.clock.Now()
+	a.recorder.changeHistory(func(h *history.History) { h.Damages = append(h.Damages, damage) })
+	a.oracle.BeforeObjectDamage(cluster.KeyPrefix + damage.Key)
 }
 
 func (a actor) damageBothCopies() injection {
@@ -126,7 +130,7 @@ func (a actor) recoverLostRecords() {
 	a.recorder.changeHistory(func(h *history.History) {
 		for index, damage := range h.Damages {
 			if damage.Kind == history.BothRecordCopies && damage.RecoveryTime.IsZero() {
-				h.Damages[index].RecoveryTime = time.Now()
+				h.Damages[index].RecoveryTime = a.clock.Now()
 			}
 		}
 	})

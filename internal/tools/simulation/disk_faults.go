@@ -29,10 +29,12 @@ const (
 func (a actor) pickDisk() *cluster.Machine { return cmp.Or(a.damagedMachine, a.pickMachine()) }
 
 // recordDiskFault precedes a change of files on machine.
-func (a actor) recordDiskFault(machine *cluster.Machine, files []string) {
+func (a actor) recordDiskFault(machine *cluster.Machine, kind history.DiskFaultKind) {
 	a.oracle.BeforeDiskDamage(machine.ID)
-	fault := history.DiskFault{Time: time.Now(), Node: machine.ID, ExceedsBound: a.diskState == severalDisksErased}
-	for _, file := range files {
+	fault := history.DiskFault{
+		Time: a.clock.Now(), Node: machine.ID, Kind: kind, ExceedsBound: a.diskState == severalDisksErased,
+	}
+	for _, file := range machine.ListFiles("") {
 		if id, found := parseTenantID(file); found && !slices.Contains(fault.Tenants, id) {
 			fault.Tenants = append(fault.Tenants, id)
 		}
@@ -63,7 +65,6 @@ func (a actor) pickDiskAndReduceCopies() *cluster.Machine {
 // crashAndDamageDisk keeps machine down, and lets damage change its disk.
 func (a actor) crashAndDamageDisk(machine *cluster.Machine, damage func() string) injection {
 	crash := pickOne[machineFault](a.random, actor.killNode, actor.cutPower)(a, machine)
-	a.recordDiskFault(machine, machine.ListFiles(""))
 	return injection{description: crash.description + " and " + damage(), heal: crash.heal}
 }
 
@@ -80,8 +81,9 @@ func (a actor) damageOneDisk(machine *cluster.Machine, damage func() string) inj
 	return a.crashAndDamageDisk(machine, damage)
 }
 
-func eraseFiles(machine *cluster.Machine) func() string {
+func (a actor) eraseFiles(machine *cluster.Machine) func() string {
 	return func() string {
+		a.recordDiskFault(machine, history.DiskReplacement)
 		machine.Disk.Erase()
 		return "erase its disk"
 	}
@@ -89,7 +91,7 @@ func eraseFiles(machine *cluster.Machine) func() string {
 
 func (a actor) eraseDisk() injection {
 	machine := a.pickDiskAndReduceCopies()
-	return a.damageOneDisk(machine, eraseFiles(machine))
+	return a.damageOneDisk(machine, a.eraseFiles(machine))
 }
 
 func (a actor) eraseSeveralDisks() injection {
@@ -100,7 +102,7 @@ func (a actor) eraseSeveralDisks() injection {
 	order := a.random.Perm(len(a.cluster.Machines))
 	for _, index := range order[:pickOne(a.random, 2, len(order))] {
 		machine := a.cluster.Machines[index]
-		a.schedule.add(a.crashAndDamageDisk(machine, eraseFiles(machine)))
+		a.schedule.add(a.crashAndDamageDisk(machine, a.eraseFiles(machine)))
 	}
 	return injection{description: "several disks are lost"}
 }
@@ -121,7 +123,7 @@ func (a actor) acceptLossEarly() injection {
 	outage := a.partitionFromStore(erased)
 	time.Sleep(drawDuration(a.random, 1500*time.Millisecond))
 	a.schedule.add(a.killNode(others[1]))
-	crash := a.crashAndDamageDisk(erased, eraseFiles(erased))
+	crash := a.crashAndDamageDisk(erased, a.eraseFiles(erased))
 	a.trace.Printf("fault", "%s, %s, then %s, and restart both", lagging.description, outage.description, crash.description)
 	for _, injected := range []injection{lagging, outage, crash} {
 		injected.heal()
@@ -133,16 +135,25 @@ func (a actor) acceptLossEarly() injection {
 	return injection{description: "accept the loss of a disk that returns"}
 }
 
-// failNextSync counts as damage to the disk, because the data of a failed fsync stays readable but is never durable.
+// failNextSync is no damage to the disk: the node learns of the failure, and must not trust that data afterwards.
 func (a actor) failNextSync() injection {
-	if a.diskState != disksIntact {
-		return injection{}
+	machine := a.pickMachine()
+	planned := &syncFailure{machine, pickOne(a.random, "", ".log", ".log", "/tenants/"), a.random.Uint64()}
+	a.nextSyncFailure.Store(planned)
+	return injection{
+		description: fmt.Sprintf("fail the next fsync with %q on %s", planned.pathPattern, machine.ID),
+		heal: func() {
+			a.nextSyncFailure.Store(nil)
+			machine.Disk.EvictCleanPages()
+		},
 	}
-	machine := a.pickDisk()
-	a.diskState, a.damagedMachine = oneDiskDamaged, machine
-	a.recordDiskFault(machine, machine.ListFiles(""))
-	a.failingDisk.Store(machine)
-	return injection{description: "fail the next fsync on " + machine.ID, heal: func() { a.failingDisk.Store(nil) }}
+}
+
+// syncFailure selects an fsync that fails. seed selects the sectors that it stores.
+type syncFailure struct {
+	machine     *cluster.Machine
+	pathPattern string
+	seed        uint64
 }
 
 // diskImage is a disk as it was at an earlier time.
@@ -169,6 +180,7 @@ func (a actor) rollBackDisk() injection {
 	machine := a.pickDiskAndReduceCopies()
 	image := a.pickImage(machine)
 	return a.damageOneDisk(machine, func() string {
+		a.recordDiskFault(machine, history.DiskReplacement)
 		machine.Disk.RestoreImage(image.Image)
 		return fmt.Sprintf("roll its disk back by %s", time.Since(image.time))
 	})
@@ -194,6 +206,7 @@ func (a actor) flipLogByte() injection {
 	machine := a.pickDiskAndReduceCopies()
 	flip := func() string {
 		a.damagedMachine = machine
+		a.recordDiskFault(machine, history.LogDamage)
 		files := machine.ListFiles(pickOne(a.random, "log/", "log/", "replicas/"))
 		if a.random.IntN(4) > 0 {
 			files = slices.DeleteFunc(files, func(file string) bool { return path.Ext(file) != ".log" })
@@ -204,7 +217,6 @@ func (a actor) flipLogByte() injection {
 		return a.damageOneDisk(machine, flip)
 	}
 	a.diskState = oneDiskDamaged
-	a.recordDiskFault(machine, machine.ListFiles(""))
 	return injection{description: flip()}
 }
 
@@ -212,7 +224,7 @@ func (a actor) flipLogByte() injection {
 func (a actor) flipTenantByte() injection {
 	machine := a.pickMachine()
 	files := machine.ListFiles("tenants/")
-	a.recordDiskFault(machine, files)
+	a.recordDiskFault(machine, history.DatabaseDamage)
 	return injection{description: a.flipByte(machine, files)}
 }
 
@@ -221,7 +233,7 @@ func (a actor) loseTenantWrites() injection {
 	machine := a.pickMachine()
 	image := a.pickImage(machine)
 	files := machine.ListFiles("tenants/")
-	a.recordDiskFault(machine, files)
+	a.recordDiskFault(machine, history.DatabaseDamage)
 	files = slices.DeleteFunc(files, func(file string) bool { return machine.Disk.RestoreFile(image.Image, file) != nil })
 	return injection{description: fmt.Sprintf("roll %d tenant files of %s back by %s", len(files), machine.ID,
 		time.Since(image.time))}
@@ -233,5 +245,15 @@ func (a actor) fillDisk(machine *cluster.Machine) injection {
 	return injection{
 		description: fmt.Sprintf("leave %d free bytes on %s", freeBytes, machine.ID),
 		heal:        func() { machine.Disk.SetCapacity(0) },
+	}
+}
+
+func (a actor) slowDisk(machine *cluster.Machine) injection {
+	limit := pickOne(a.random, 50*time.Millisecond, 300*time.Millisecond, 3*time.Second)
+	machine.SetMaxSyncDuration(limit)
+	return injection{
+		description: fmt.Sprintf("let each fsync of %s take up to %s", machine.ID, limit),
+		heal:        func() { machine.SetMaxSyncDuration(a.plan.maxSyncDuration) },
+		isStall:     true,
 	}
 }

@@ -52,30 +52,38 @@ func listFaults() []fault {
 		{"torn_uploads", 0.12, actor.tearUploads},
 		{"store_trigger", 0.3, actor.armStoreTrigger},
 		{"file_trigger", 0.15, actor.armFileTrigger},
+		{"hydration_trigger", 0.2, actor.armHydrationTrigger},
 		{"damage_data", 0.5, actor.damageDataObject},
 		{"damage_record", 0.25, actor.damageRecordCopy},
 		{"lose_record", 0.12, actor.damageBothCopies},
+		{"roll_back_index", 0.1, actor.rollBackIndex},
 		{"erase_disk", 0.12, actor.eraseDisk},
 		{"erase_disks", 0.1, actor.eraseSeveralDisks},
-		{"accept_loss_early", 0.05, actor.acceptLossEarly},
-		{"fail_fsync", 0.06, actor.failNextSync},
+		{"accept_loss_early", 0.1, actor.acceptLossEarly},
+		{"fail_fsync", 0.12, actor.failNextSync},
 		{"roll_back_disk", 0.15, actor.rollBackDisk},
 		{"flip_log", 0.15, actor.flipLogByte},
 		{"flip_file", 0.08, actor.flipTenantByte},
 		{"lose_writes", 0.06, actor.loseTenantWrites},
 		{"full_disk", 0.06, machineFault(actor.fillDisk).injectAnywhere},
-		{"clock_step", 0.15, actor.stepClock},
+		{"slow_disk", 0.15, machineFault(actor.slowDisk).injectAnywhere},
+		{"clock_step", 0.12, actor.stepOneClock},
+		{"node_clocks_step", 0.06, actor.stepNodeClocks},
+		{"store_clock_step", 0.06, actor.stepStoreClock},
+		{"suspension", 0.08, actor.suspendMachines},
 		{"other_settings", 0.1, actor.changeSettings},
 	}
 }
 
 func (a actor) killNode(machine *cluster.Machine) injection {
+	a.countSparseCrash(machine)
 	release := machine.KeepDown()
 	machine.Kill()
 	return injection{description: "kill " + machine.ID, heal: release}
 }
 
 func (a actor) cutPower(machine *cluster.Machine) injection {
+	a.countSparseCrash(machine)
 	return injection{description: "cut the power of " + machine.ID, heal: machine.CutPower(a.random.Uint64())}
 }
 
@@ -190,22 +198,6 @@ func (a actor) applyStoreRules() {
 	if err := a.cluster.Store.SetFaults(a.random.Int64(), rules...); err != nil {
 		a.recorder.reportViolation("simulation_error", "%v", err)
 	}
-}
-
-// stepClock changes the clock of one node. The promises do not cover wrong clocks on several nodes at once.
-func (a actor) stepClock() injection {
-	if a.hasWrongClock {
-		return injection{}
-	}
-	machine := a.pickMachine()
-	offset := pickOne(a.random, 5*time.Second, time.Minute, time.Hour, a.plan.settings.Retention+24*time.Hour)
-	offset = pickOne(a.random, offset, offset, -offset)
-	machine.SetClockOffset(offset)
-	a.hasWrongClock = true
-	return injection{description: fmt.Sprintf("step the clock of %s by %s", machine.ID, offset), heal: func() {
-		machine.SetClockOffset(0)
-		a.hasWrongClock = false
-	}}
 }
 
 // changeSettings restarts a node with much shorter periods than the others have.

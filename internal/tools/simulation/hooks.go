@@ -1,11 +1,10 @@
 package simulation
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"net/http"
-	"runtime"
 	"strings"
-	"syscall"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -13,7 +12,11 @@ import (
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 	"bilberry.dev/bilberry/internal/tools/simulation/history"
+	"bilberry.dev/bilberry/internal/tools/simulation/lastcopy"
 )
+
+// One in databaseCheckPeriod changes of a tenant's files is preceded by checkDatabaseFiles.
+const databaseCheckPeriod = 4
 
 func (r *run) beforeStoreRequest(request emulator.RequestEvent) {
 	machine := r.cluster.FindMachine(request.Client)
@@ -46,16 +49,15 @@ func (r *run) recordRetention(id chain.TenantID, retention time.Duration) {
 
 func (r *run) beforeReplace(replace emulator.ReplaceEvent) {
 	r.oracle.BeforeReplace(replace)
+	if next := lastcopy.DecodeManifest(replace.Key, replace.NewContent); next != nil {
+		r.countManifestChange(next)
+	}
 	if replace.IsDelete {
 		r.trace.Printf("store", "%s deletes %s", replace.Client, strings.TrimPrefix(replace.Key, cluster.KeyPrefix))
 	}
 }
 
 func (r *run) beforeFileCall(machine *cluster.Machine, call memfs.Call) error {
-	// File calls take no simulated time, so only this lets other goroutines run in between.
-	if rand.IntN(4) == 0 {
-		runtime.Gosched()
-	}
 	if !call.Operation.IsMutation() {
 		return nil
 	}
@@ -63,12 +65,17 @@ func (r *run) beforeFileCall(machine *cluster.Machine, call memfs.Call) error {
 		strings.HasSuffix(call.Path, ".log")) {
 		r.trace.Printf(machine.ID, "remove %s", call.Path)
 	}
-	if call.Operation == memfs.Sync && r.failingDisk.CompareAndSwap(machine, nil) {
+	if planned := r.nextSyncFailure.Load(); planned != nil && planned.machine == machine &&
+		call.Operation == memfs.Sync && strings.Contains(call.Path, planned.pathPattern) {
+		r.nextSyncFailure.Store(nil)
 		r.trace.Printf("fault", "fail the fsync of %s on %s", call.Path, machine.ID)
-		r.oracle.BeforeDiskDamage(machine.ID)
-		return syscall.EIO
+		return memfs.PartialSyncError{Seed: planned.seed}
 	}
-	if !r.schedule.handleEvent(event{machine, "file " + string(call.Operation) + " " + call.Path}) {
+	if id, isTenantFile := parseTenantID(call.Path); isTenantFile && rand.IntN(databaseCheckPeriod) == 0 {
+		r.checkDatabaseFiles(machine, cluster.DataDirectory+"/tenants/"+id.String(), rand.Uint64())
+	}
+	description := "file " + string(call.Operation) + " " + cmp.Or(call.NewPath, call.Path)
+	if !r.schedule.handleEvent(event{machine, description}) {
 		r.oracle.BeforeFileCall(machine.ID, call)
 	}
 	return nil

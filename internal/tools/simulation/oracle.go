@@ -85,5 +85,6 @@ func (r *recorder) isRetained(tenant chain.TenantID, txid chain.Txid) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	currentTime, found := r.currentTimes[point{tenant, txid}]
-	return found && time.Since(currentTime)+judge.ClockTolerance < slices.Min(slices.Collect(maps.Values(r.history.Retentions)))
+	age := r.clock.Now().Sub(currentTime)
+	return found && age+judge.ClockTolerance < slices.Min(slices.Collect(maps.Values(r.history.Retentions)))
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"bilberry.dev/bilberry/internal/control/config"
@@ -19,8 +20,11 @@ type plan struct {
 	// idleName, if not empty, gets no write.
 	idleName   string
 	bulkWrites int
-	// destroysMachine adds a last round in which a machine is lost and never returns.
-	destroysMachine bool
+	// lastRound may be nil.
+	lastRound *lastRound
+	// maxBurstSize is the most requests that a client sends at almost the same time.
+	maxBurstSize    int
+	maxSyncDuration time.Duration
 	// writeInterval and operationInterval are the longest pauses of a client.
 	writeInterval, operationInterval time.Duration
 
@@ -38,6 +42,8 @@ func drawPlan(random *rand.Rand) plan {
 		names:             []string{"alpha", "beta", "gamma"}[:pickOne(random, 1, 2, 2, 3)],
 		writeInterval:     pickOne(random, time.Second, 2*time.Second, 4*time.Second),
 		operationInterval: pickOne(random, 2*time.Second, 4*time.Second, 10*time.Second),
+		maxBurstSize:      pickOne(random, 1, 1, 4, 8),
+		maxSyncDuration:   pickOne(random, 0, time.Millisecond, 5*time.Millisecond, 20*time.Millisecond),
 		operations:        pickSubset(random, listOperations(), pickOne(random, 0.15, 0.3, 0.6)),
 		faults:            pickFaults(random),
 		damageTargets:     pickSubset(random, damageTargets, 0.5),
@@ -49,7 +55,9 @@ func drawPlan(random *rand.Rand) plan {
 	if random.IntN(12) == 0 {
 		p.bulkWrites = 1
 	}
-	p.destroysMachine = random.IntN(5) == 0
+	if random.IntN(3) == 0 {
+		p.lastRound = new(pickOne(random, listLastRounds()...))
+	}
 	p.settings.BackgroundWorkers = 2
 	p.settings.Retention = pickOne(random, p.settings.Retention, p.settings.Retention, 40*time.Second, 90*time.Second)
 	p.settings.GCGrace = pickOne(random, p.settings.GCGrace, 2*time.Second, 10*time.Second)
@@ -58,6 +66,9 @@ func drawPlan(random *rand.Rand) plan {
 		p.settings.VerifyInterval, 2*time.Minute)
 	p.settings.IdleTimeout = pickOne(random, p.settings.IdleTimeout, 3*time.Second)
 	p.settings.FailoverTimeout = pickOne(random, p.settings.FailoverTimeout, 4*time.Second)
+	// The databases are small, so only these values make their copies sparse and give them standbys.
+	p.settings.SparseThresholdBytes = pickOne(random, p.settings.SparseThresholdBytes, 0, 0)
+	p.settings.StandbySizeBytes = pickOne(random, p.settings.StandbySizeBytes, p.settings.StandbySizeBytes, 1)
 	p.settings.Acknowledge = pickOne(random, config.AcknowledgeReplica, config.AcknowledgeReplica,
 		config.AcknowledgeReplica,
 		config.AcknowledgeReplica, config.AcknowledgeStore)
@@ -79,10 +90,18 @@ func pickFaults(random *rand.Rand) []fault {
 	}
 }
 
+// hasShortRetention reports whether points may expire during the seed. Expiry follows commit times, so a
+// fault that makes those uncertain moves it by the same few seconds, which only such a retention would show.
+func (p plan) hasShortRetention() bool {
+	return p.settings.Retention < time.Hour ||
+		slices.ContainsFunc(p.faults, func(enabled fault) bool { return enabled.name == "other_settings" })
+}
+
 func (p plan) String() string {
 	s := p.settings
-	return fmt.Sprintf("nodes=%d rounds=%d names=%v idle=%q bulk_writes=%d destroys_machine=%t ",
-		p.nodeCount, p.roundCount, p.names, p.idleName, p.bulkWrites, p.destroysMachine) +
+	return fmt.Sprintf("nodes=%d rounds=%d names=%v idle=%q bulk_writes=%d last_round=%v ",
+		p.nodeCount, p.roundCount, p.names, p.idleName, p.bulkWrites, p.lastRound) +
+		fmt.Sprintf("max_burst_size=%d max_sync_duration=%s ", p.maxBurstSize, p.maxSyncDuration) +
 		fmt.Sprintf("operations=%v faults=%v damage_targets=%v damage_actions=%v ",
 			p.operations, p.faults, p.damageTargets, p.damageActions) +
 		fmt.Sprintf("retention=%s gc_grace=%s compaction_interval=%s verify_interval=%s ",

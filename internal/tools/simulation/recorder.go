@@ -19,6 +19,7 @@ import (
 // recorder collects the history, the coverage counts and the violations that are found during a run.
 type recorder struct {
 	trace     *trace.Trace
+	clock     *cluster.TrueClock
 	startTime time.Time
 
 	mutex      sync.Mutex
@@ -33,10 +34,11 @@ type recorder struct {
 	violations   []history.Violation
 }
 
-func newRecorder(output *trace.Trace) *recorder {
+func newRecorder(output *trace.Trace, clock *cluster.TrueClock) *recorder {
 	return &recorder{
 		trace:        output,
-		startTime:    time.Now(),
+		clock:        clock,
+		startTime:    clock.Now(),
 		history:      history.History{Retentions: map[chain.TenantID]time.Duration{}},
 		statuses:     map[chain.TenantID]*history.Call{},
 		latestIDs:    map[string]chain.TenantID{},
@@ -49,7 +51,7 @@ func (r *recorder) beginCall(call *history.Call) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.lastCallID++
-	call.ID, call.Start = r.lastCallID, time.Now()
+	call.ID, call.Start = r.lastCallID, r.clock.Now()
 	if call.Node != "" {
 		r.trace.Printf("client", "-> %s", call.DescribeRequest())
 	}
@@ -59,7 +61,7 @@ func (r *recorder) beginCall(call *history.Call) {
 func (r *recorder) endCall(call *history.Call, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	call.End, call.Outcome = time.Now(), classifyOutcome(err)
+	call.End, call.Outcome = r.clock.Now(), classifyOutcome(err)
 	if err != nil {
 		call.State, call.Status, call.Verification, call.Err = nil, nil, nil, failure.From(err)
 		call.Err.Key = strings.TrimPrefix(call.Err.Key, cluster.KeyPrefix)
@@ -98,9 +100,15 @@ func (r *recorder) cloneHistory() history.History {
 	defer r.mutex.Unlock()
 	h := r.history
 	return history.History{
-		Calls: slices.Clone(h.Calls), Damages: slices.Clone(h.Damages),
+		Calls: slices.Clone(h.Calls), Damages: slices.Clone(h.Damages), ClockFaults: slices.Clone(h.ClockFaults),
 		DiskFaults: slices.Clone(h.DiskFaults), Retentions: maps.Clone(h.Retentions),
 	}
+}
+
+func (r *recorder) hasDiskFault(matches func(history.DiskFault) bool) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(r.history.DiskFaults, matches)
 }
 
 // findStatus returns the last call that returned a status with name, or nil.

@@ -75,7 +75,7 @@ func (a actor) newOperator() caller {
 // listMachines returns the machines that are expected to run.
 func (a actor) listMachines() []*cluster.Machine {
 	return slices.DeleteFunc(slices.Clone(a.cluster.Machines), func(machine *cluster.Machine) bool {
-		return machine == a.destroyedMachine
+		return machine == a.lostMachine
 	})
 }
 
@@ -163,6 +163,7 @@ func (a actor) mayHaveLostDatabase(name string) bool {
 
 // intervene takes the steps of the manual, but accepts a loss only if faults have exceeded what the promises cover.
 func (a actor) intervene(problems []problem) {
+	a.undoRollbacks()
 	if a.diskState == severalDisksErased || slices.ContainsFunc(problems, func(found problem) bool {
 		return a.mayHaveLostDatabase(found.name)
 	}) {

@@ -20,28 +20,14 @@ func (a actor) runRounds() {
 		// Without a verification, damage stays undetected into the next round.
 		isRecovered = a.waitUntilRecovered(round == a.plan.roundCount || a.random.IntN(3) == 0)
 	}
-	if isRecovered && a.plan.destroysMachine && a.damagedMachine == nil {
-		isRecovered = a.destroyMachine()
+	// A flipped log or a rolled-back index can stay unnoticed through a recovery, and would be a second fault.
+	if isRecovered && a.plan.lastRound != nil && a.damagedMachine == nil && len(a.rollbacks) == 0 {
+		isRecovered = a.runLastRound(*a.plan.lastRound)
 	}
 	if isRecovered {
 		a.auditRecoveredCluster()
 	}
 	a.auditStore()
-}
-
-// destroyMachine removes a machine of a healthy cluster for good, and reports whether the others recovered.
-func (a actor) destroyMachine() bool {
-	// This prevents drains. Each ends with a restart, after which a log waits for all of its copies.
-	a.isDraining.Store(true)
-	stopWorkload := a.startWorkload()
-	time.Sleep(drawDuration(a.random, 3*time.Second))
-	a.destroyedMachine = a.pickMachine()
-	a.recorder.addCount("fault.destroy_machine")
-	a.trace.Printf("fault", "%s for good", a.crashAndDamageDisk(a.destroyedMachine,
-		eraseFiles(a.destroyedMachine)).description)
-	time.Sleep(drawDuration(a.random, 10*time.Second))
-	stopWorkload()
-	return a.waitUntilRecovered(true)
 }
 
 func (a actor) createFirstTenants() bool {

@@ -128,7 +128,14 @@ func (a actor) armStoreTrigger() injection {
 func (a actor) armFileTrigger() injection {
 	return a.armTrigger("file ", pickOne(a.random, "/tenants/", "/tenants/", "/log/", "/replicas/", "rename ",
 		"remove ", "fsync "),
-		a.random.IntN(pickOne(a.random, 4, 30)), actor.killNode, actor.cutPower, actor.cutPower, actor.fillDisk)
+		a.random.IntN(pickOne(a.random, 4, 30)), actor.killNode, actor.cutPower, actor.cutPower, actor.fillDisk,
+		actor.pauseNode)
+}
+
+// armHydrationTrigger interrupts a node while it has a sparse copy.
+func (a actor) armHydrationTrigger() injection {
+	return a.armTrigger("file ", sparseFileName, a.random.IntN(3),
+		actor.killNode, actor.cutPower, actor.partitionFromStore, actor.partitionFromStore, actor.slowDisk)
 }
 
 // runFaults injects and heals random faults for a while, and then heals the remaining ones in a random order.
@@ -136,6 +143,7 @@ func (a actor) runFaults() {
 	for _, machine := range a.cluster.Machines {
 		a.images[machine] = append(a.images[machine], captureImage(machine))
 	}
+	a.storeImages = append(a.storeImages, a.cluster.CloneStore())
 	for range 2 + a.random.IntN(7) {
 		time.Sleep(a.drawPause())
 		if a.random.IntN(5) == 0 && a.schedule.healOne(a.random) {
@@ -147,6 +155,10 @@ func (a actor) runFaults() {
 			a.schedule.add(injected)
 		}
 	}
+	a.healFaults()
+}
+
+func (a actor) healFaults() {
 	for time.Sleep(a.drawPause()); a.schedule.healOne(a.random); {
 		time.Sleep(a.drawPause())
 	}

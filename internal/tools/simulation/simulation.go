@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 	"bilberry.dev/bilberry/internal/tools/simulation/history"
@@ -40,6 +41,7 @@ type Result struct {
 type run struct {
 	lifetime  context.Context
 	startTime time.Time
+	clock     *cluster.TrueClock
 	plan      plan
 	trace     *trace.Trace
 	recorder  *recorder
@@ -50,41 +52,46 @@ type run struct {
 
 	// tokens maps a tenant id to its token, and ledgers a database checksum to its *ledger.Ledger.
 	tokens, ledgers sync.Map
+	// manifests maps a tenant id to the last *manifest.Manifest that replaced another.
+	manifests sync.Map
 	// lastRequestTimes maps the key of a record to the time of the last request for it.
 	lastRequestTimes sync.Map
 	bulkWriteCount   atomic.Int64
 	isDraining       atomic.Bool
-	// failingDisk is the machine whose next fsync fails.
-	failingDisk atomic.Pointer[cluster.Machine]
+	nextSyncFailure  atomic.Pointer[syncFailure]
 }
 
 // faultState belongs to the goroutine that runs the schedule.
 type faultState struct {
 	diskState diskState
-	// damagedMachine has a log with a flipped byte or a failed fsync, which may stay unnoticed through a recovery.
+	// damagedMachine has a log with a flipped byte, which may stay unnoticed through a recovery.
 	damagedMachine *cluster.Machine
 	images         map[*cluster.Machine][]diskImage
+	storeImages    []*memstore.Store
+	rollbacks      []indexRollback
 	storeRules     []*emulator.Rule
 	lostRecords    []lostRecord
-	// destroyedMachine never returns.
-	destroyedMachine *cluster.Machine
-	hasWrongClock    bool
+	// lostMachine never returns.
+	lostMachine   *cluster.Machine
+	hasWrongClock bool
 }
 
 // Run simulates seed and writes its trace to output. It must be called in a testing/synctest bubble,
 // and once per process, because it replaces the default logger and libraries keep channels of the bubble.
 func Run(ctx context.Context, seed uint64, output io.Writer) Result {
-	random, events := rand.New(rand.NewPCG(seed, seed)), trace.New(output)
-	slog.SetDefault(events.NewLogger())
+	random, events, clock := rand.New(rand.NewPCG(seed, seed)), trace.New(output), &cluster.TrueClock{}
+	events.Clock = clock.Now
 	r := &run{
-		lifetime: ctx, startTime: time.Now(), plan: drawPlan(random), trace: events, recorder: newRecorder(events),
-		schedule: &schedule{trace: events}, faultState: faultState{images: map[*cluster.Machine][]diskImage{}},
+		lifetime: ctx, startTime: clock.Now(), clock: clock, plan: drawPlan(random), trace: events,
+		recorder: newRecorder(events, clock), schedule: &schedule{trace: events},
+		faultState: faultState{images: map[*cluster.Machine][]diskImage{}},
 	}
+	slog.SetDefault(events.NewLogger(r.checkLogRecord))
 	events.Printf("plan", "seed=%d %s", seed, r.plan)
 	r.oracle = r.newOracle()
 	var err error
 	r.cluster, err = cluster.Start(ctx, cluster.Options{
-		Seed: seed, NodeCount: r.plan.nodeCount, Settings: r.plan.settings, Trace: events,
+		Seed: seed, NodeCount: r.plan.nodeCount, Settings: r.plan.settings, Trace: events, Clock: clock,
 		StoreHooks:        emulator.Hooks{OnRequest: r.beforeStoreRequest, BeforeReplace: r.beforeReplace},
 		BeforeFileCall:    r.beforeFileCall,
 		AfterStoreRequest: r.afterStoreRequest,
@@ -92,6 +99,9 @@ func Run(ctx context.Context, seed uint64, output io.Writer) Result {
 	if err != nil {
 		r.recorder.reportViolation("simulation_error", "%v", err)
 		return r.recorder.getResult()
+	}
+	for _, machine := range r.cluster.Machines {
+		machine.SetMaxSyncDuration(r.plan.maxSyncDuration)
 	}
 	rounds, endRounds := context.WithCancel(ctx)
 	go r.announceStalls(rounds)

@@ -4,8 +4,10 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
+	"strconv"
 	"strings"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
@@ -14,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -98,6 +101,17 @@ func hasEqualCopies(ctx context.Context, store objectstore.Store, key string) bo
 func isRecordReadable(ctx context.Context, store objectstore.Store, key string) bool {
 	_, err := register.Read(ctx, store, key)
 	return err == nil
+}
+
+// isIndexBehind reports whether the stream index at key is readable in both stores, and covers less in store.
+func isIndexBehind(ctx context.Context, store, other objectstore.Store, key string) bool {
+	parts := strings.Split(key, "/")
+	number, _ := strconv.ParseUint(parts[2], 10, 64)
+	id := chain.StreamID{Node: parts[1], Number: number}
+	index, err := stream.ReadIndex(ctx, store, id)
+	otherIndex, otherErr := stream.ReadIndex(ctx, other, id)
+	return err == nil && otherErr == nil &&
+		cmp.Or(cmp.Compare(index.Epoch, otherIndex.Epoch), cmp.Compare(index.Mark, otherIndex.Mark)) < 0
 }
 
 // mayNeedStream reports whether the tenant id may have transactions in the stream whose index is at indexKey.

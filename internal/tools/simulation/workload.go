@@ -22,7 +22,8 @@ const (
 	adminClientCount = 2
 	auditInterval    = 3 * time.Second
 	// raceWindow is the longest delay between the operations of a race.
-	raceWindow = 400 * time.Millisecond
+	raceWindow  = 400 * time.Millisecond
+	burstWindow = 20 * time.Millisecond
 )
 
 // actor is one goroutine of the workload or the fault schedule.
@@ -73,7 +74,7 @@ func (a actor) startWorkload() (stop func()) {
 		})
 	}
 	for range sqlClientCount {
-		startClient(a.plan.writeInterval, actor.executeSQL)
+		startClient(a.plan.writeInterval, actor.executeBurst)
 	}
 	for range adminClientCount {
 		startClient(a.plan.operationInterval, actor.executeOperations)
@@ -128,8 +129,9 @@ func (a actor) pickPoint(name string) chain.Point {
 }
 
 func (a actor) pickTime(status *adminapi.TenantStatus) chain.Point {
-	age := min(time.Since(status.CreatedAt), time.Since(a.startTime), pickOne(a.random, 3*time.Second, time.Hour))
-	return chain.AtTime(chain.TimeOf(time.Now().Add(-drawDuration(a.random, age))))
+	now := a.clock.Now()
+	age := min(now.Sub(status.CreatedAt), now.Sub(a.startTime), pickOne(a.random, 3*time.Second, time.Hour))
+	return chain.AtTime(chain.TimeOf(now.Add(-drawDuration(a.random, age))))
 }
 
 // pickListedTxid returns a txid that is at most the backup_txid of status, and restorable if any is.
@@ -139,6 +141,19 @@ func (a actor) pickListedTxid(status *adminapi.TenantStatus) chain.Txid {
 	}
 	span := pickOne(a.random, status.Restorable...)
 	return span.FromTxid + chain.Txid(a.random.Uint64N(uint64(span.ToTxid-span.FromTxid)+1))
+}
+
+// executeBurst sends one request, or several so close together that they overlap each other's fsyncs.
+func (a actor) executeBurst() {
+	var requests sync.WaitGroup
+	for range pickOne(a.random, 1, 1, a.plan.maxBurstSize) {
+		sender := a.split()
+		requests.Go(func() {
+			time.Sleep(drawDuration(sender.random, burstWindow))
+			sender.executeSQL()
+		})
+	}
+	requests.Wait()
 }
 
 // executeSQL mostly addresses the newest tenant of a name, and sometimes a former one, which must not answer.

@@ -107,12 +107,3 @@ func (d *Disk) EvictCleanPages() {
 	defer d.mutex.Unlock()
 	d.root.visitFiles("/", func(_ string, file *inode) { file.cached, file.unwritten = file.getSyncedContent(), nil })
 }
-
-// CloneDurable returns an independent disk with only what every power loss would keep.
-func (d *Disk) CloneDurable() *Disk {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	clone := NewDisk(0)
-	clone.reboot(d.root.copyDurableTree(func(n *inode) content { return n.durable }))
-	return clone
-}

@@ -50,6 +50,25 @@ func (d *Disk) CutPower(seed uint64) {
 	d.reboot(d.root.copyDurableTree(progress.drawContent))
 }
 
+// CloneAfterPowerLoss returns an independent disk in a state that CutPower could leave, with no unsynced
+// directory change.
+func (d *Disk) CloneAfterPowerLoss(seed uint64) *Disk {
+	return d.cloneDurableTree(newWriteback(rand.New(rand.NewPCG(seed, 0))).drawContent)
+}
+
+// CloneDurable returns an independent disk with only the synced changes.
+func (d *Disk) CloneDurable() *Disk {
+	return d.cloneDurableTree(func(file *inode) content { return file.durable })
+}
+
+func (d *Disk) cloneDurableTree(getContent func(*inode) content) *Disk {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	clone := NewDisk(0)
+	clone.reboot(d.root.copyDurableTree(getContent))
+	return clone
+}
+
 // writeback selects the unsynced changes that have reached the disk. Data and metadata
 // have separate rates, so that a rename can outlive the data that it was to publish.
 type writeback struct {

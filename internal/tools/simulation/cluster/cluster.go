@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -40,6 +41,8 @@ type Options struct {
 	// Settings are those of every node, except for its identity, its secrets and the store.
 	Settings config.Config
 	Trace    *trace.Trace
+	// Clock may be nil if no machine is ever suspended.
+	Clock *TrueClock
 	// Descriptors is the descriptor limit of each node. The default is 65,536.
 	Descriptors int64
 	// StoreHooks see keys that start with KeyPrefix.
@@ -66,12 +69,15 @@ type Cluster struct {
 
 // Start starts the store and the machines. It does not wait for the nodes.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
-	store, err := emulator.NewInProcess(emulator.InProcessOptions{Seed: options.Seed, Hooks: options.StoreHooks})
+	options.Clock = cmp.Or(options.Clock, &TrueClock{})
+	c := &Cluster{Network: network.New(options.Seed), options: options, clientTransport: client.NewTransport(nil)}
+	var err error
+	c.Store, err = emulator.NewInProcess(emulator.InProcessOptions{
+		Seed: options.Seed, Hooks: options.StoreHooks, Clock: c.readStoreClock,
+	})
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{Network: network.New(options.Seed), Store: store, options: options,
-		clientTransport: client.NewTransport(nil)}
 	dial := c.Network.NewEndpoint(clientHost).Dial
 	c.clientTransport.DialContext = withDialTimeout(dial)
 	for index := range options.NodeCount {
@@ -121,8 +127,10 @@ func (c *Cluster) NewClient(machine *Machine, token string) *client.Client {
 	return client.New(machine.getURL(), token, client.Options{Transport: c.clientTransport})
 }
 
-// SetStoreClockOffset makes the Date header of the store's responses differ from true time by offset.
-func (c *Cluster) SetStoreClockOffset(offset time.Duration) { c.storeClockOffset.Store(int64(offset)) }
+// ReplaceObject sets the content of the object at key, a key of CloneStore, as a fault of the store would.
+func (c *Cluster) ReplaceObject(key string, content []byte) error {
+	return c.Store.ReplaceObject(bucketAndPrefix+"/"+key, content)
+}
 
 // CloneStore returns the readable objects as they are now. Reading the result takes no simulated time.
 func (c *Cluster) CloneStore() *memstore.Store { return c.Store.CloneContents(bucketAndPrefix) }

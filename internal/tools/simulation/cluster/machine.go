@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 	"bilberry.dev/bilberry/internal/control/config"
@@ -26,8 +25,8 @@ type Machine struct {
 	ID   string
 	Disk *memfs.Disk
 
-	cluster     *Cluster
-	clockOffset atomic.Int64
+	cluster                      *Cluster
+	clockOffset, maxSyncDuration atomic.Int64
 	// down keeps the supervisor from starting a process.
 	down gate
 	// paused delays store requests, which are then sent even if their caller has given up.
@@ -131,8 +130,8 @@ func (m *Machine) CutPower(seed uint64) (restore func()) {
 	}
 }
 
-// Pause delays all communication of m until resume is called. Goroutines cannot be suspended,
-// so unlike with SIGSTOP the node's timers and file calls continue.
+// Pause delays all communication of m until resume is called, and with replay.IsEnabled its file calls.
+// Goroutines cannot be suspended, so unlike with SIGSTOP the node's timers continue.
 func (m *Machine) Pause() (resume func()) {
 	release, unblock := m.paused.close(), m.cluster.Network.Block(m.cluster.ListLinks(m)...)
 	return func() {
@@ -147,13 +146,6 @@ func (m *Machine) BlockStore() (unblock func()) { return m.storePartition.close(
 // HasDelayedStoreRequests reports whether store requests of m may be waiting to be sent.
 func (m *Machine) HasDelayedStoreRequests() bool {
 	return m.paused.isClosed() || m.storePartition.isClosed()
-}
-
-// SetClockOffset makes the wall clock of m differ from true time by offset.
-func (m *Machine) SetClockOffset(offset time.Duration) { m.clockOffset.Store(int64(offset)) }
-
-func (m *Machine) readClock() chain.Time {
-	return chain.TimeOf(time.Now().Add(time.Duration(m.clockOffset.Load())))
 }
 
 // ListFiles returns the paths of the files whose path in the data directory starts with prefix.

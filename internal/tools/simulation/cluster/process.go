@@ -27,10 +27,15 @@ type process struct {
 func (m *Machine) startProcess(ctx context.Context, number int, settings config.Config) *process {
 	options, source := m.cluster.options, fmt.Sprintf("%s.%d", m.ID, number)
 	endpoint := m.cluster.Network.NewEndpoint(m.ID)
-	files := m.Disk.NewProcess(func(call memfs.Call) error { return options.BeforeFileCall(m, call) })
 	lifetime, endLifetime := context.WithCancel(context.WithoutCancel(ctx))
 	running, terminate := context.WithCancel(lifetime)
 	p := &process{machine: m, number: number, settings: settings, lifetime: lifetime, terminate: terminate}
+	files := m.Disk.NewProcess(func(call memfs.Call) error {
+		if err := p.delayFileCall(call); err != nil {
+			return err
+		}
+		return options.BeforeFileCall(m, call)
+	})
 	// The goroutines of a killed node go on until they notice the cancellation, but can affect nothing.
 	p.kill = sync.OnceFunc(func() {
 		options.Trace.Mute(source)

@@ -80,9 +80,6 @@ func (t *storeTransport) sendRequest(request *http.Request, isMutation bool) (*h
 	}
 	startTime := time.Now()
 	response, err := t.next.RoundTrip(request)
-	if offset := time.Duration(machine.cluster.storeClockOffset.Load()); err == nil && offset != 0 {
-		response.Header.Set("Date", time.Now().Add(offset).UTC().Format(http.TimeFormat))
-	}
 	_, key, _ := strings.Cut(request.URL.Path, KeyPrefix)
 	if output := machine.cluster.options.Trace; isMutation && err != nil {
 		output.Printf(t.source, "store %s %s failed after %s: %v", request.Method, key, time.Since(startTime), err)

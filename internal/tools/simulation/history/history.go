@@ -38,6 +38,7 @@ const (
 	Sync       Kind = "sync"
 	Drain      Kind = "drain"
 	AcceptLoss Kind = "accept_loss"
+	RemoveNode Kind = "remove_node"
 )
 
 // The restores from the store alone. They differ in why the point must restore.
@@ -169,6 +170,8 @@ type Damage struct {
 	// Key is relative to the store's prefix.
 	Key  string
 	Kind DamageKind
+	// IsRollback is set for a stream index that has an earlier content, which may name packs that are collected.
+	IsRollback bool
 	// RecoveryTime is when a record whose copies were both destroyed was known to be readable again.
 	RecoveryTime time.Time
 }
@@ -195,11 +198,23 @@ const (
 type DiskFault struct {
 	Time time.Time
 	Node string
+	Kind DiskFaultKind
 	// Tenants are those that had files on the disk.
 	Tenants []chain.TenantID
 	// ExceedsBound is set if another disk was lost too, so that acknowledged writes may be gone.
 	ExceedsBound bool
 }
+
+// DiskFaultKind tells which files a DiskFault changed.
+type DiskFaultKind int
+
+// The kinds of DiskFault.
+const (
+	// DiskReplacement erases the disk or rolls it back.
+	DiskReplacement DiskFaultKind = iota
+	LogDamage
+	DatabaseDamage
+)
 
 // History is the input of the judge.
 type History struct {
@@ -207,6 +222,8 @@ type History struct {
 	Calls      []*Call
 	Damages    []Damage
 	DiskFaults []DiskFault
+	// ClockFaults are the times of clock steps and suspensions, in order.
+	ClockFaults []time.Time
 	// Retentions holds the setting of the node that created each tenant.
 	Retentions map[chain.TenantID]time.Duration
 }

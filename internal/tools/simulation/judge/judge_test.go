@@ -76,6 +76,12 @@ func (b *builder) addFailedTxid(code failure.Code, key string, restorable, lost 
 	b.addFailure(history.RestorePublished, chain.AtTxid(1), code, key, basis)
 }
 
+func (b *builder) addUncertainTime(first, last chain.Txid) {
+	b.addFailure(history.RestoreTime, chain.AtTime(chain.TimeOf(b.advance())), failure.TimestampUncertain, "", nil)
+	refusal := b.Calls[len(b.Calls)-1].Err
+	refusal.FromTxid, refusal.ToTxid = &first, &last
+}
+
 // addExpiredFork adds an unanswered fork that is only seen deleted, and whose txid has expired after delay.
 func (b *builder) addExpiredFork(delay time.Duration) {
 	b.addCall(history.Fork, history.Unknown).Target = "copy"
@@ -170,6 +176,22 @@ func TestRules(t *testing.T) {
 		"a timestamp selects an earlier state": {func(b *builder) {
 			b.addState(history.RestoreTime, 1, "2,").Point = chain.AtTime(chain.TimeOf(b.now))
 		}, []string{"timestamp_untrue"}},
+		"a timestamp is uncertain although every clock is right": {func(b *builder) {
+			b.addUncertainTime(1, 2)
+		}, []string{"false_uncertainty"}},
+		"a timestamp is uncertain after a clock fault": {func(b *builder) {
+			b.ClockFaults = []time.Time{b.now}
+			b.addUncertainTime(1, 2)
+		}, nil},
+		"the candidates of a timestamp lack the right txid": {func(b *builder) {
+			b.ClockFaults = []time.Time{b.now}
+			b.addUncertainTime(0, 1)
+		}, []string{"timestamp_untrue"}},
+		"an intact object outside an accepted loss fails": {func(b *builder) {
+			b.addDamage(packKey, history.DataObject)
+			b.addAcceptedLoss()
+			b.addFailedTxid(failure.ObjectMissing, segmentKey, first, second)
+		}, []string{"intact_point_failed"}},
 		"a retained txid expires": {func(b *builder) {
 			b.addFailedTxid(failure.PointExpired, "", second, nil)
 		}, []string{"early_expiry"}},

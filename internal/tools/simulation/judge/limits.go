@@ -3,6 +3,8 @@ package judge
 // This file holds the limits of the promises: the only conditions under which faults excuse a failure.
 
 import (
+	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +12,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/tools/simulation/history"
 )
+
+var keyPattern = regexp.MustCompile(`\b(tenants|streams|names|nodes)/[\w/-]+`)
 
 func isAnyDamage(damage history.Damage) bool { return damage.Kind != history.OneRecordCopy }
 
@@ -36,6 +40,9 @@ func (j *Judge) countDamages(limit time.Time, matches func(history.Damage) bool)
 // isDamaged reports whether a fault destroyed the object at key, or both copies of the record at key, up to limit.
 func (j *Judge) isDamaged(key string, limit time.Time) bool {
 	return j.countDamages(limit, func(damage history.Damage) bool {
+		if damage.IsRollback {
+			return strings.HasPrefix(key, path.Dir(damage.Key)+"/")
+		}
 		return isAnyDamage(damage) && history.TrimCopySuffix(damage.Key) == history.TrimCopySuffix(key)
 	}) > 0
 }
@@ -45,9 +52,9 @@ func (j *Judge) namesDamagedObject(call *history.Call) bool {
 	if call.Kind != history.Write && call.Kind != history.Read {
 		return j.isDamaged(call.Err.Key, call.End)
 	}
-	return j.countDamages(call.End, func(damage history.Damage) bool {
-		return isAnyDamage(damage) && strings.Contains(call.Err.Message, history.TrimCopySuffix(damage.Key))
-	}) > 0
+	return slices.ContainsFunc(keyPattern.FindAllString(call.Err.Message, -1), func(key string) bool {
+		return j.isDamaged(key, call.End)
+	})
 }
 
 // mayLackRecord reports whether both copies of some record were destroyed during call.
@@ -62,6 +69,10 @@ func (j *Judge) hasDiskFault(limit time.Time) bool {
 	return slices.ContainsFunc(j.history.DiskFaults, func(fault history.DiskFault) bool { return !fault.Time.After(limit) })
 }
 
+func (j *Judge) hasClockFault(limit time.Time) bool {
+	return len(j.history.ClockFaults) > 0 && !j.history.ClockFaults[0].After(limit)
+}
+
 // hasAcceptedLoss reports whether, up to limit, more disks were lost than the promises cover, and an operator accepted that.
 func (j *Judge) hasAcceptedLoss(limit time.Time) bool {
 	return slices.ContainsFunc(j.history.DiskFaults, func(fault history.DiskFault) bool {
@@ -69,6 +80,16 @@ func (j *Judge) hasAcceptedLoss(limit time.Time) bool {
 			return call.Kind == history.AcceptLoss && call.Start.After(fault.Time) && !call.Start.After(limit)
 		})
 	})
+}
+
+// findLastAcceptedLoss returns the call of that kind that ended last among those that started up to limit.
+func (j *Judge) findLastAcceptedLoss(limit time.Time) *history.Call {
+	for _, call := range slices.Backward(j.history.Calls) {
+		if call.Kind == history.AcceptLoss && !call.Start.After(limit) {
+			return call
+		}
+	}
+	return nil
 }
 
 // MayHaveLostDatabase reports whether faults may have destroyed both the backup and the files of the tenant id:

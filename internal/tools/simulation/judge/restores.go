@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/tools/simulation/history"
@@ -14,6 +15,8 @@ func (j *Judge) checkFailedRestores(t *tenant) {
 	for _, call := range t.calls {
 		switch {
 		case call.Err == nil:
+		case call.Err.Code == failure.TimestampUncertain:
+			j.checkUncertainTimestamp(t, call)
 		case call.Kind == history.RestoreClosedTime && call.Err.Code == failure.NotBackedUp:
 			j.report("time_not_closed", "%s", call)
 		case call.Kind == history.RestoreClosedTime && call.Err.Code != failure.PointExpired:
@@ -96,13 +99,42 @@ func (j *Judge) isVerified(t *tenant, restore *history.Call) bool {
 }
 
 // mayBeInAcceptedLoss reports whether the point of call may be among the commits that an operator gave up.
-// A txid that was restorable before is among them only if objects were damaged too.
+// A txid that was restorable before is among them only if a status lists it as lost, or none follows that could.
 func (j *Judge) mayBeInAcceptedLoss(t *tenant, call *history.Call) bool {
 	if !j.hasAcceptedLoss(call.End) {
 		return false
 	}
-	return call.Point.Txid == nil || j.countDamages(call.End, isAnyDamage) > 0 ||
-		!t.wasListedAsRestorable(*call.Point.Txid, call)
+	if txid := call.Point.Txid; txid != nil && !t.wasListedAsRestorable(*txid, call) {
+		return true
+	}
+	if call.Point.Txid != nil && j.countDamages(call.End, isAnyDamage) == 0 {
+		return false
+	}
+	if call.Point.Time != nil && j.hasClockFault(call.End) {
+		return true // The lost commits may really have any time.
+	}
+	mayHoldPoint := func(lost adminapi.Range) bool { return mayHold(lost, call.Point) }
+	var hasLaterStatus bool
+	for _, listing := range t.statuses {
+		if slices.ContainsFunc(listing.Status.Lost, mayHoldPoint) {
+			return true
+		}
+		// Every later time fails until the tenant has continued, and only then does its lost range end.
+		isConclusive := call.Point.Txid != nil || listing.End.Before(call.Start)
+		hasLaterStatus = hasLaterStatus || (isConclusive && listing.Start.After(j.findLastAcceptedLoss(call.End).End))
+	}
+	return !hasLaterStatus
+}
+
+// mayHold reports whether point may select a txid of span.
+func mayHold(span adminapi.Range, point chain.Point) bool {
+	switch {
+	case point.Txid != nil:
+		return span.FromTxid <= *point.Txid && *point.Txid <= span.ToTxid
+	case point.Time != nil:
+		return !point.Time.AsTime().Before(span.FromTime) && !point.Time.AsTime().After(span.ToTime)
+	}
+	return true
 }
 
 func (t *tenant) wasListedAsRestorable(txid chain.Txid, before *history.Call) bool {

@@ -33,13 +33,31 @@ func (j *Judge) checkTimestamps(t *tenant) {
 		}); index >= 0 {
 			j.report("timestamp_meaning", "%s contradicts %s", answer, answers[index])
 		}
-		if index := slices.IndexFunc(t.heads, func(observed head) bool {
-			return observed.txid > txid && observed.call.End.Before(limit.Add(-ClockTolerance)) ||
-				observed.txid <= txid && observed.call.Kind == history.Write &&
-					observed.call.Start.After(limit.Add(ClockTolerance))
-		}); index >= 0 {
-			j.report("timestamp_untrue", "%s is wrong in true time: %s", answer, t.heads[index].call)
+		j.checkTrueTime(t, answer, txid, txid)
+	}
+}
+
+// checkTrueTime checks that one of the txids from first to last was the latest at the time that call selects.
+func (j *Judge) checkTrueTime(t *tenant, call *history.Call, first, last chain.Txid) {
+	limit := call.Point.Time.AsTime()
+	for _, observed := range t.heads {
+		isMissed := observed.txid > last && observed.call.End.Before(limit.Add(-ClockTolerance))
+		isPremature := observed.txid <= first && observed.call.Kind == history.Write &&
+			observed.call.Start.After(limit.Add(ClockTolerance))
+		if isMissed || isPremature {
+			j.report("timestamp_untrue", "%s is wrong in true time: %s", call, observed.call)
+			return
 		}
+	}
+}
+
+// checkUncertainTimestamp checks that only a clock fault causes that refusal, and that its candidates are right.
+func (j *Judge) checkUncertainTimestamp(t *tenant, call *history.Call) {
+	if !j.hasClockFault(call.End) {
+		j.report("false_uncertainty", "no clock was wrong: %s", call)
+	}
+	if call.Err.FromTxid != nil {
+		j.checkTrueTime(t, call, *call.Err.FromTxid, *call.Err.ToTxid)
 	}
 }
 

@@ -3,7 +3,6 @@ package lastcopy
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
 	"maps"
 	"path"
 	"regexp"
@@ -11,6 +10,7 @@ import (
 	"strings"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 	"bilberry.dev/bilberry/internal/log/logfile"
@@ -31,7 +31,6 @@ const (
 var (
 	logFilePattern      = regexp.MustCompile(`/\d+\.log$`)
 	databaseFilePattern = regexp.MustCompile(`/(database\.sqlite|pages-view-)[^/]*$`)
-	salvagedFilePattern = regexp.MustCompile(`/salvaged/[^/]*\.sqlite$`)
 	tenantIDPattern     = regexp.MustCompile(`[0-9a-f]{32}`)
 )
 
@@ -78,10 +77,14 @@ func (s diskScan) scanDatabase(directory string) {
 		return
 	}
 	defer pages.Close()
+	// The absent pages of a sparse database, and of its views, are those of its base.
+	var base point
+	if hydration := pages.GetHydration(); hydration.AbsentCount > 0 {
+		base = point{tenant, hydration.Base.Txid}
+	}
 	if position := pages.Position(); !s.contradictsStore(tenant, position) && pages.Verify(context.Background()) == nil {
-		s.checkpoints[tenant] = position.Txid
-		s.copies.addDatabase(point{tenant, position.Txid})
-		s.fileChecksums[point{tenant, position.Txid}] = position.Checksum
+		s.checkpoints[tenant] = max(s.checkpoints[tenant], position.Txid)
+		s.copies.addEdge(base, point{tenant, position.Txid})
 	}
 	for _, name := range pages.SnapshotViewNames() {
 		view, err := pages.OpenSnapshotView(name)
@@ -89,40 +92,24 @@ func (s diskScan) scanDatabase(directory string) {
 			continue
 		}
 		at := point{tenant, view.Position().Txid}
-		if !s.snapshotted[at] && !s.contradictsStore(tenant, view.Position()) && isSourceIntact(view) {
-			s.copies.addDatabase(at)
-			s.fileChecksums[at] = view.Position().Checksum
+		if !s.snapshotted[at] && !s.contradictsStore(tenant, view.Position()) {
+			if err := checkSource(view); err == nil {
+				s.copies.addDatabase(at)
+			} else if failure.CodeOf(err) == failure.Unavailable && base != (point{}) {
+				s.copies.addEdge(base, at)
+			}
 		}
 		_ = view.Close() // It only releases a reference.
 	}
 }
 
-// addSalvagedFiles adds the states of databases and snapshot views of which disk has an intact file in salvaged/.
-func (k *knowledge) addSalvagedFiles(disk *memfs.Disk, copies graph) {
-	clone := disk.Clone()
-	for _, filePath := range clone.ListFiles() {
-		if !salvagedFilePattern.MatchString(filePath) {
-			continue
-		}
-		for at, checksum := range k.fileChecksums {
-			if !strings.HasPrefix(path.Base(filePath), fmt.Sprintf("%s-%d-", at.tenant, at.txid)) {
-				continue
-			}
-			file, err := vfs.ReadFile(clone.NewProcess(nil), filePath)
-			if err != nil || len(file) < chain.PageSizeFieldEnd {
-				continue
-			}
-			pageSize := chain.DecodePageSize(file)
-			if chain.IsValidPageSize(pageSize) && len(file)%pageSize == 0 && chain.SumPages(1, file, pageSize) == checksum {
-				copies.addDatabase(at)
-			}
-		}
-	}
-}
-
-func isSourceIntact(source chain.PageSource) bool {
+func checkSource(source chain.PageSource) error {
 	pages := make([]byte, int(source.Position().PageCount)*source.PageSize())
-	return source.ReadPages(context.Background(), 1, pages) == nil && chain.SumPages(1, pages, source.PageSize()) == source.Position().Checksum
+	err := source.ReadPages(context.Background(), 1, pages)
+	if err == nil && chain.SumPages(1, pages, source.PageSize()) != source.Position().Checksum {
+		return pagestore.ErrDamaged
+	}
+	return err
 }
 
 // scanLog adds the whole transactions of one log, whose files are in order.

@@ -29,10 +29,10 @@
 //	snapshot view             until the manifest refers to an intact snapshot of its txid
 //	source of a fork          while the fork's manifest depends on it, which keeps it pinned
 //	database file             always, at its checkpoint, if every page matches its checksum
+//	sparse database file      the same, but only together with its base
 //
-// An action on a disk may leave the state of a view or database in salvaged/, if
-// that has the state's checksum. The rule then applies to that file. Memory is no
-// copy. If no copy of a manifest is valid, its last known content applies.
+// A retired database, view or log counts like any other. Memory is no copy.
+// If no copy of a manifest is valid, its last known content applies.
 //
 // # Actions
 //

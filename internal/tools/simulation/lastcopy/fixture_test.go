@@ -163,6 +163,15 @@ func (f *fixture) installDatabase(files vfs.FS, txid chain.Txid) {
 	require.NoError(f.t, err)
 }
 
+// retireDatabase returns the directory of a new retired database at txid.
+func (f *fixture) retireDatabase(txid chain.Txid, suffix string) string {
+	f.installDatabase(f.files, txid)
+	directory := "/data/retired/" + f.tenant.String() + "-" + suffix
+	require.NoError(f.t, vfs.CreateDirectory(f.files, path.Dir(directory)))
+	require.NoError(f.t, f.files.Rename(f.getTenantDirectory(), directory))
+	return directory
+}
+
 // checkpointThrough brings the owner's database to txid, and keeps a view of its old state if viewName is not empty.
 func (f *fixture) checkpointThrough(txid chain.Txid, viewName string) {
 	pages, err := pagestore.Open(f.getTenantDirectory(), pagestore.Options{FS: f.files})

@@ -22,6 +22,8 @@ type edge struct{ from, to point }
 // graph holds what a set of copies can produce.
 type graph map[edge]struct{}
 
+func (g graph) addEdge(from, to point) { g[edge{from, to}] = struct{}{} }
+
 func (g graph) addDatabase(at point) { g[edge{to: at}] = struct{}{} }
 
 func (g graph) addTransaction(at point) { g[edge{point{at.tenant, at.txid - 1}, at}] = struct{}{} }

@@ -52,25 +52,14 @@ func (o *Oracle) mayLosePoints(change action, storeBefore, storeAfter graph) boo
 func (o *Oracle) scanAction(change action, disk *memfs.Disk, directory string) (before, after graph) {
 	clone := disk.Clone()
 	before = o.known.scanDisk(clone, directory)
-	if change.targetsSalvagedFile {
-		o.known.addSalvagedFiles(clone, before)
-	}
 	change.apply(clone.NewProcess(nil))
-	after = o.known.scanDisk(clone, directory)
-	if change.targetsSalvagedFile {
-		o.known.addSalvagedFiles(clone, after)
-	}
-	return before, after
+	return before, o.known.scanDisk(clone, directory)
 }
 
 func (o *Oracle) addDiskCopies(change action, before, after graph) {
 	scanNode := func(node string, disk *memfs.Disk) (diskBefore, diskAfter graph) {
 		if node == change.node {
-			diskBefore, diskAfter = o.scanAction(change, disk, "/")
-			if !change.targetsSalvagedFile {
-				o.known.addSalvagedFiles(disk, diskAfter)
-			}
-			return diskBefore, diskAfter
+			return o.scanAction(change, disk, "/")
 		}
 		unchanged := o.known.scanDisk(disk, "/")
 		return unchanged, unchanged

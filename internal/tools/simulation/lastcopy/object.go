@@ -57,6 +57,14 @@ func newObject(etag string, data []byte) *object {
 	return o
 }
 
+// DecodeManifest returns nil unless content is an intact copy of a manifest, and key is that of one.
+func DecodeManifest(key string, content []byte) *manifest.Manifest {
+	if path.Base(getRegisterKey(key)) != "manifest" {
+		return nil
+	}
+	return newObject("", content).getManifest()
+}
+
 // absentObject stands for a key that is missing or unreadable.
 var absentObject = newObject("", nil)
 

@@ -91,8 +91,6 @@ type action struct {
 	node, directory string
 	apply           func(*memfs.Process)
 	diskTargets     []point
-	// targetsSalvagedFile makes the files in salvaged/ count before the action too, since it may destroy one.
-	targetsSalvagedFile bool
 }
 
 // BeforeReplace is the emulator's hook of that name.
@@ -180,10 +178,14 @@ func describeFileCall(node string, call memfs.Call) (change action, isDestructiv
 	if logFilePattern.MatchString(target) {
 		change.kind = KindLog
 	}
-	change.directory = path.Dir(target) + "/"
 	change.description = fmt.Sprintf("%s calls %s on %s", node, call.Operation, target)
-	change.targetsSalvagedFile = salvagedFilePattern.MatchString(target)
-	return change, change.kind == KindLog || change.targetsSalvagedFile || databaseFilePattern.MatchString(target)
+	// Only its path tells whose database a directory holds.
+	if id := tenantIDPattern.FindString(call.Path); !strings.Contains(target, id) {
+		change.directory = "/"
+		return change, true
+	}
+	change.directory = path.Dir(target) + "/"
+	return change, change.kind == KindLog || databaseFilePattern.MatchString(target)
 }
 
 // readStore returns the readable objects. Each content is fetched once, unless its key was ever damaged.

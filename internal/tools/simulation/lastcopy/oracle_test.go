@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/tools/emulator"
@@ -35,6 +35,19 @@ var damageScenarios = map[string]damageScenario{
 		f.installDatabase(f.files, 6)
 		return func() { f.damageObject(f.getFirstChunkKey(), emulator.DamageArchive) }, func() { f.installDatabase(f.files, 0) }
 	}, lastcopy.KindDatabase, "txids 6 to 6 "},
+	"database is removed while the new owner's is sparse": {func(f *fixture) (damage, action func()) {
+		retired, otherFiles := f.retireDatabase(0, "first"), f.disks["other"].NewProcess(nil)
+		require.NoError(f.t, pagestore.InstallSparse(otherFiles, f.getTenantDirectory(), pageSize, state(0).Position()))
+		return func() { f.damageObject(f.getFirstChunkKey(), emulator.DamageFlip) }, func() {
+			f.removeDirectory(retired)
+		}
+	}, lastcopy.KindDatabase, "txids 0 to 0 "},
+	"database is moved among temporary files": {func(f *fixture) (damage, action func()) {
+		f.installDatabase(f.files, 0)
+		return func() { f.damageObject(f.getFirstChunkKey(), emulator.DamageFlip) }, func() {
+			require.NoError(f.t, f.files.Rename(f.getTenantDirectory(), "/data/tmp"))
+		}
+	}, lastcopy.KindDatabase, "txids 0 to 0 "},
 	"log of a lost pack is removed": {func(f *fixture) (damage, action func()) {
 		f.publishPack(0, 2, nil)
 		key := f.publishPack(2, 6, nil)
@@ -253,23 +266,6 @@ func TestCheckpointThatEndsAtAnUndoPointKeepsIt(t *testing.T) {
 	})
 }
 
-func TestSalvagedFileReplacesAViewOnlyIfItHasItsState(t *testing.T) {
-	for salvagedTxid, expectedViolationCount := range map[chain.Txid]int{1: 0, 2: 1} {
-		synctest.Test(t, func(t *testing.T) {
-			f := newFixture(t)
-			damage, removeView := damageScenarios["view of a pending snapshot is removed"].prepare(f)
-			damage()
-			time.Sleep(2 * evidenceWindow)
-
-			require.NoError(t, vfs.CreateDirectory(f.files, "/data/salvaged"))
-			path := "/data/salvaged/" + f.tenant.String() + "-1-random.sqlite"
-			require.NoError(t, vfs.WriteFile(f.files, path, state(salvagedTxid).encodeFile()))
-			removeView()
-			require.Len(t, f.violations, expectedViolationCount)
-		})
-	}
-}
-
 func TestUndoingDamageDoesNotReplaceALaterUploadWithATornOne(t *testing.T) {
 	for _, isDamagedAgain := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
@@ -306,40 +302,33 @@ func TestRecentDamageDoesNotExcuseOlderDamageOfTheSameObject(t *testing.T) {
 	})
 }
 
-func TestSalvagedFileKeepsAnUndoPointOnlyIfItHasTheOverwrittenState(t *testing.T) {
-	for salvagedTxid, expectedViolationCount := range map[chain.Txid]int{1: 0, 3: 1} {
+func TestRetiredDatabaseKeepsAnUndoPointOnlyIfItHasTheOverwrittenState(t *testing.T) {
+	for retiredTxid, expectedViolationCount := range map[chain.Txid]int{1: 0, 3: 1} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t)
 			f.publishPack(0, 3, nil)
 			f.startGeneration(manifest.ReasonRestore, 2, nil)
+			f.retireDatabase(retiredTxid, "first")
 			f.installDatabase(f.files, 1)
 			f.damageObject(f.getFirstChunkKey(), emulator.DamageFlip)
 			time.Sleep(2 * evidenceWindow)
 
-			require.NoError(t, vfs.CreateDirectory(f.files, "/data/salvaged"))
-			path := "/data/salvaged/" + f.tenant.String() + "-1-random.sqlite"
-			require.NoError(t, vfs.WriteFile(f.files, path, state(salvagedTxid).encodeFile()))
 			f.checkpointThrough(3, "")
 			require.Len(t, f.violations, expectedViolationCount)
 		})
 	}
 }
 
-func TestRemovingTheLastCopyFromSalvagedIsAViolation(t *testing.T) {
+func TestOnlyTheLastRetiredDatabaseIsNeeded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		damage, removeView := damageScenarios["view of a pending snapshot is removed"].prepare(f)
-		damage()
+		first, second := f.retireDatabase(0, "first"), f.retireDatabase(0, "second")
+		f.damageObject(f.getFirstChunkKey(), emulator.DamageFlip)
 		time.Sleep(2 * evidenceWindow)
 
-		require.NoError(t, vfs.CreateDirectory(f.files, "/data/salvaged"))
-		prefix := "/data/salvaged/" + f.tenant.String()
-		require.NoError(t, vfs.WriteFile(f.files, prefix+"-1-first.sqlite", state(1).encodeFile()))
-		require.NoError(t, vfs.WriteFile(f.files, prefix+"-1-second.sqlite", state(1).encodeFile()))
-		removeView()
-		require.NoError(t, f.files.Remove(prefix+"-1-first.sqlite"))
+		f.removeDirectory(first)
 		require.Empty(t, f.violations)
-		require.NoError(t, f.files.Remove(prefix+"-1-second.sqlite"))
+		f.removeDirectory(second)
 		require.Len(t, f.violations, 1)
 	})
 }

@@ -20,8 +20,6 @@ type knowledge struct {
 	checksums map[point]chain.Checksum
 	// These hold the points that an intact piece, a committed segment or a committed snapshot has held.
 	published, compacted, snapshotted map[point]bool
-	// fileChecksums identifies the states of the intact databases and snapshot views that a disk has held.
-	fileChecksums map[point]chain.Checksum
 	// undoPoints holds the point before each in-place restore.
 	undoPoints map[point]bool
 }
@@ -30,7 +28,6 @@ func newKnowledge() *knowledge {
 	return &knowledge{
 		manifests: map[string]*manifest.Manifest{}, pieces: map[string][]pack.Event{}, checksums: map[point]chain.Checksum{},
 		published: map[point]bool{}, compacted: map[point]bool{}, snapshotted: map[point]bool{}, undoPoints: map[point]bool{},
-		fileChecksums: map[point]chain.Checksum{},
 	}
 }
 
@@ -88,7 +85,7 @@ func (k *knowledge) areCompacted(pieces []pack.Event) bool {
 func (k *knowledge) scanPiece(objects bucket, packKey string, piece pack.Event, copies graph) {
 	var isIntact bool
 	if piece.Segment != nil {
-		isIntact = hasIntactRange(objects, *piece.Segment, 0, piece.Segment.History.Size)
+		isIntact = hasIntactHistory(objects, *piece.Segment)
 	} else {
 		isIntact = objects.getObject(packKey).hasIntactBlocks(piece.Offset, piece.Offset+piece.Length)
 	}
@@ -121,7 +118,7 @@ func (k *knowledge) scanGeneration(objects bucket, owner *manifest.Manifest, gen
 		if ref.HasMerged() && hasIntactRange(objects, ref, ref.History.Size+ref.History.DirectorySize, ref.Merged.Size) {
 			copies[edge{point{tenant, ref.FirstTxid - 1}, last}] = struct{}{}
 		}
-		if !hasIntactRange(objects, ref, 0, ref.History.Size) {
+		if !hasIntactHistory(objects, ref) {
 			continue
 		}
 		for txid := ref.FirstTxid; txid <= last.txid; txid++ {
@@ -129,6 +126,14 @@ func (k *knowledge) scanGeneration(objects bucket, owner *manifest.Manifest, gen
 			copies.addTransaction(point{tenant, txid})
 		}
 	}
+}
+
+// hasIntactHistory reports whether ref yields all of its transactions. A layer does so without its index.
+func hasIntactHistory(objects bucket, ref segment.Ref) bool {
+	if ref.IsLayer() {
+		return hasIntactRange(objects, ref, 0, ref.StoredBytes()-ref.Layer.IndexSize)
+	}
+	return hasIntactRange(objects, ref, 0, ref.History.Size)
 }
 
 // hasIntactRange reports whether intact blocks fill a range of the concatenated objects of ref.

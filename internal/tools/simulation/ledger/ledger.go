@@ -27,6 +27,7 @@ const (
 	bulkSlot = slotCount
 	// bulkBytes exceeds what a pack holds of one tenant, so the transaction gets a segment of its own.
 	bulkBytes    = 4300 << 10
+	coldBytes    = 600 << 10
 	maxBodyBytes = 6000
 	bulkSuffix   = "b"
 )
@@ -115,6 +116,12 @@ func BuildFile(entry Entry) ([]byte, error) {
 	for _, statement := range entry.ListStatements() {
 		if err := connection.Exec(strings.Replace(statement.SQL, "?", fmt.Sprintf("x'%x'", entry.generateBody()),
 			1)); err != nil {
+			return nil, err
+		}
+	}
+	if entry.ID%2 == 1 {
+		// No write touches this table, so it stays absent from a sparse copy until hydration.
+		if err := connection.Exec(fmt.Sprintf("CREATE TABLE cold AS SELECT zeroblob(%d)", coldBytes)); err != nil {
 			return nil, err
 		}
 	}

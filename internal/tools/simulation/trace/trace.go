@@ -23,20 +23,23 @@ var sourcePattern = regexp.MustCompile(`"` + sourceLabel + `": ?"([^"]+)"`)
 
 // Trace is safe for concurrent use. It does not buffer, so a crash loses no line.
 type Trace struct {
+	// Clock gives the time of each line. It may be replaced before the first one.
+	Clock func() time.Time
+
 	mutex        sync.Mutex
 	output       io.Writer
 	mutedSources sync.Map
 }
 
 // New returns a Trace that writes to output.
-func New(output io.Writer) *Trace { return &Trace{output: output} }
+func New(output io.Writer) *Trace { return &Trace{Clock: time.Now, output: output} }
 
 // FormatTime returns the form that times have in a trace.
 func FormatTime(instant time.Time) string { return instant.UTC().Format("15:04:05.000000") }
 
 // Printf writes one event of source.
 func (t *Trace) Printf(source, format string, arguments ...any) {
-	line := fmt.Appendf(nil, "%s %-9s %s\n", FormatTime(time.Now()), source, fmt.Sprintf(format, arguments...))
+	line := fmt.Appendf(nil, "%s %-9s %s\n", FormatTime(t.Clock()), source, fmt.Sprintf(format, arguments...))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	_, _ = t.output.Write(line) // There is no other place to report the error.
@@ -50,9 +53,9 @@ func RunAs(ctx context.Context, source string, run func(context.Context)) {
 	pprof.Do(ctx, pprof.Labels(sourceLabel, source), run)
 }
 
-// NewLogger returns a logger that writes to t.
-func (t *Trace) NewLogger() *slog.Logger {
-	return slog.New(slog.NewTextHandler(logWriter{t}, &slog.HandlerOptions{
+// NewLogger returns a logger that writes to t, and passes each record that it writes to observers.
+func (t *Trace) NewLogger(observers ...func(source, record string)) *slog.Logger {
+	return slog.New(slog.NewTextHandler(logWriter{t, observers}, &slog.HandlerOptions{
 		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 			if attribute.Key == slog.TimeKey || attribute.Key == slog.LevelKey {
 				return slog.Attr{}
@@ -62,7 +65,10 @@ func (t *Trace) NewLogger() *slog.Logger {
 	}))
 }
 
-type logWriter struct{ trace *Trace }
+type logWriter struct {
+	trace     *Trace
+	observers []func(source, record string)
+}
 
 // Write reads the source from the goroutine's traceback, because the nodes share the default logger.
 func (w logWriter) Write(record []byte) (int, error) {
@@ -72,6 +78,9 @@ func (w logWriter) Write(record []byte) (int, error) {
 	}
 	if _, isMuted := w.trace.mutedSources.Load(source); !isMuted {
 		w.trace.Printf(source, "%s", bytes.TrimSpace(record))
+		for _, observe := range w.observers {
+			observe(source, string(record))
+		}
 	}
 	return len(record), nil
 }
