@@ -24,7 +24,7 @@ import (
 const generationTimeout = 20 * time.Second
 
 // proofCacheBytes is the capacity of the private block cache of proveSharedFork.
-const proofCacheBytes = 128 << 20
+const proofCacheBytes = 256 << 20
 
 // Restore commits one transaction after which the database equals point, and
 // undeletes the tenant. undoTxid is the last txid before that transaction.
