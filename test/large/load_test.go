@@ -73,7 +73,7 @@ func (f *fixture) stopLoad(running *openLoad) []measure.History {
 // findMaxLag returns the highest lag in seconds among the commits whose acknowledgement time satisfies isIncluded.
 func findMaxLag(histories []measure.History, isIncluded func(time.Duration) bool) (seconds float64) {
 	for _, history := range histories {
-		for _, attempt := range history.Attempts {
+		for attempt := range history.Attempts.All() {
 			if attempt.IsAcknowledged() && isIncluded(attempt.Finished) {
 				seconds = max(seconds, float64(history.ComputeLag(attempt)))
 			}
@@ -96,7 +96,7 @@ func (f *fixture) logLatencies(name string, histories []measure.History, class w
 // equal the live database and hold each acknowledged commit of history once.
 func (f *fixture) requireExactBackup(history measure.History) {
 	expected := f.exportLargeTenant()
-	for _, attempt := range history.Attempts {
+	for attempt := range history.Attempts.All() {
 		require.LessOrEqual(f.t, attempt.Txid, uint64(expected.Txid))
 	}
 	f.destroyNodes()

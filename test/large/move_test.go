@@ -38,7 +38,7 @@ func TestMoveUnderLoadPausesWritesBriefly(t *testing.T) {
 // findLongestPause returns the longest time between two consecutive acknowledgements.
 func findLongestPause(history measure.History) (longest time.Duration) {
 	var times []time.Duration
-	for _, attempt := range history.Attempts {
+	for attempt := range history.Attempts.All() {
 		if attempt.IsAcknowledged() {
 			times = append(times, attempt.Finished)
 		}

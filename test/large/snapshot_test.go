@@ -209,7 +209,7 @@ func (f *fixture) checkLoadDuringUptimes(histories []measure.History, uptimes []
 		f.logLatencies("in the second half of that", histories, workload.ClassBusy, interval{(uptime.from + uptime.to) / 2, uptime.to})
 	}
 	var offeredCount, failedCount float64
-	for _, attempt := range histories[0].Attempts {
+	for attempt := range histories[0].Attempts.All() {
 		if isUp(attempt.Scheduled) {
 			if offeredCount++; !attempt.IsAcknowledged() {
 				failedCount++

@@ -103,7 +103,7 @@ func (f *fixture) measureRecovery(
 	// Without commits there is no lag, so a cluster that refuses everything must fail here.
 	var offeredCount, promptCount int
 	for _, history := range histories {
-		for _, attempt := range history.Attempts {
+		for attempt := range history.Attempts.All() {
 			if attempt.Scheduled >= duration+maxRecoveryDuration {
 				offeredCount++
 				if attempt.IsAcknowledged() && attempt.Finished-attempt.Scheduled < time.Second {

@@ -93,7 +93,7 @@ func (a *Allowance) computeLimit(reservedBytes int64) int64 {
 	advancedBytes := max(1, min(maxAdvancedBytes, share/2))
 	share -= int64(float64(share) * advancedShare * max(0, 1-float64(reservedBytes)/float64(advancedBytes)))
 	if reservedBytes > a.bulkBytes {
-		return min(share, pool.totals[a.reservation.owner]+free-pool.capacity/bulkFloorDivisor)
+		return max(0, min(share, pool.totals[a.reservation.owner]+free-pool.capacity/bulkFloorDivisor))
 	}
 	return max(share, min(pool.capacity/minimumShareDivisor, free/freeShareDivisor))
 }

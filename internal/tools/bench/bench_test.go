@@ -51,7 +51,7 @@ func TestMismatchWithRecordVoidsRun(t *testing.T) {
 		require.NoError(t, err)
 		_, err = current.runCheck(ctx, newHashCheck(histories[0].Tenant, 0, wholeFile, fileHash{}))
 		assert.ErrorContains(t, err, "SHA-256")
-		histories[0].Attempts = append(histories[0].Attempts, measure.Attempt{Sequence: time.Now().UnixMicro(), Txid: 1})
+		histories[0].Attempts.Append(measure.Attempt{Sequence: time.Now().UnixMicro(), Txid: 1})
 		return (&verifier{trial: current}).verifyBackup(ctx, histories)
 	}}
 	report, err := scenario.Run(t.Context(), newSmallOptions(t, scenario))
@@ -74,7 +74,7 @@ func TestSelectTrialsFiltersBySystemName(t *testing.T) {
 }
 
 func newShardReport(number, tenantCount int, lag time.Duration) *Report {
-	history := measure.History{Attempts: []measure.Attempt{{Txid: 1}}, Observations: []measure.Observation{{Time: lag, Txid: 1}}}
+	history := measure.History{Attempts: measure.NewAttemptLog([]measure.Attempt{{Txid: 1}}), Observations: []measure.Observation{{Time: lag, Txid: 1}}}
 	return &Report{Parameters: Parameters{TenantCount: tenantCount, Duration: time.Second}, Results: []*Result{{Load: &LoadReport{
 		Summary:    measure.Summarize([]measure.History{history}, time.Second),
 		Generators: []Generator{{Shard: Shard{Number: number, Count: 2}, AvailableCores: 1}},

@@ -73,7 +73,7 @@ func (t *trial) commitOnce(ctx context.Context, tenant workload.Tenant) (restore
 	if err != nil {
 		return restoreCheck{}, fmt.Errorf("write to %s: %w", tenant.Name, err)
 	}
-	history := measure.History{Tenant: tenant.Name, FirstSequence: sequence, Attempts: []measure.Attempt{{Sequence: sequence, Txid: txid}}}
+	history := measure.History{Tenant: tenant.Name, FirstSequence: sequence, Attempts: measure.NewAttemptLog([]measure.Attempt{{Sequence: sequence, Txid: txid}})}
 	return newEventCheck(history, txid), nil
 }
 

@@ -51,7 +51,7 @@ func (t *trial) runBulk(ctx context.Context) error {
 		return err
 	}
 	bulk := histories[len(tenants)]
-	commit := bulk.Attempts[0]
+	commit := slices.Collect(bulk.Attempts.All())[0]
 	if !commit.IsAcknowledged() {
 		return fmt.Errorf("the bulk transaction failed with code %s", commit.ErrorCode)
 	}

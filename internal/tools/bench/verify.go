@@ -174,10 +174,13 @@ func selectHistories(histories []measure.History, count int) []measure.History {
 
 // chooseCommit returns the txid of a random acknowledged commit.
 func chooseCommit(history measure.History) (txid uint64, exists bool) {
-	for _, index := range rand.Perm(len(history.Attempts)) {
-		if attempt := history.Attempts[index]; attempt.IsAcknowledged() {
-			return attempt.Txid, true
+	count := 0
+	for attempt := range history.Attempts.All() {
+		if attempt.IsAcknowledged() {
+			if count++; rand.IntN(count) == 0 {
+				txid = attempt.Txid
+			}
 		}
 	}
-	return 0, false
+	return txid, count > 0
 }

@@ -78,7 +78,7 @@ func BuildFile(ctx context.Context, tenant Tenant, path string) (err error) {
 }
 
 // CountEvents returns how often each sequence number from firstSequence on occurs in the database at path.
-func CountEvents(path string, firstSequence int64) (counts map[int64]int, err error) {
+func CountEvents(path string, firstSequence int64) (counts EventCounts, err error) {
 	database, err := OpenDatabase(path, "PRAGMA query_only = ON")
 	if err != nil {
 		return nil, err
@@ -88,9 +88,9 @@ func CountEvents(path string, firstSequence int64) (counts map[int64]int, err er
 	if err != nil {
 		return nil, err
 	}
-	counts = map[int64]int{}
+	counts = EventCounts{}
 	for err = query.BindInt64(1, firstSequence); err == nil && query.Step(); {
-		counts[query.ColumnInt64(0)]++
+		counts.AddEvents(query.ColumnInt64(0))
 	}
 	return counts, errors.Join(err, query.Err(), query.Close())
 }

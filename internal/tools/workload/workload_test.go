@@ -32,7 +32,7 @@ func TestEachWorkloadBuildsItsSizeAndRecordsEvents(t *testing.T) {
 			require.NoError(t, database.Close())
 			counts, err := CountEvents(path, 1)
 			require.NoError(t, err)
-			assert.Equal(t, map[int64]int{42: 1}, counts)
+			assert.Equal(t, EventCounts{}.AddEvents(42), counts)
 		})
 	}
 }

@@ -30,8 +30,8 @@ func TestSlowResponsesDoNotDelayLaterRequests(t *testing.T) {
 		run := NewRun(t.Context(), slowTarget{}, time.Now())
 		run.AddTenant(t.Context(), workload.Tenant{Workload: workload.OLTP}, slices.Values([]time.Duration{0, time.Second, 2 * time.Second}))
 		history := run.Finish(t.Context())[0]
-		require.Len(t, history.Attempts, 3)
-		for index, attempt := range history.Attempts {
+		require.Equal(t, 3, history.Attempts.Len())
+		for index, attempt := range slices.Collect(history.Attempts.All()) {
 			assert.Equal(t, time.Duration(index+5)*time.Second, attempt.Finished)
 			assert.EqualValues(t, math.Inf(1), history.ComputeLag(attempt))
 		}

@@ -105,7 +105,7 @@ func (t *Tenant) runAttempt(
 	attempt.Txid, attempt.ErrorCode = t.sendTransaction(ctx, builder, attempt, commit)
 	attempt.Finished = t.run.GetElapsed()
 	t.mutex.Lock()
-	t.history.Attempts = append(t.history.Attempts, attempt)
+	t.history.Attempts.SetAttempt(int(attempt.Sequence-t.history.FirstSequence), attempt)
 	t.acknowledgedTxid = max(t.acknowledgedTxid, attempt.Txid)
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/tools/workload"
 )
 
 // CodeNotSent is the ErrorCode of a transaction that never left the load generator.
@@ -17,9 +18,9 @@ func IsRefusal(errorCode string) bool {
 
 // CheckEvents compares the history with the eventCounts, by sequence number, of a database at txid.
 // It must hold once each commit acknowledged at or below txid, and no later or refused transaction.
-func (h History) CheckEvents(eventCounts map[int64]int, txid uint64) error {
-	for _, attempt := range h.Attempts {
-		actual, expected := eventCounts[attempt.Sequence], 0
+func (h History) CheckEvents(eventCounts workload.EventCounts, txid uint64) error {
+	for attempt := range h.Attempts.All() {
+		actual, expected := eventCounts.GetCount(attempt.Sequence), 0
 		switch {
 		case attempt.IsAcknowledged():
 			if attempt.Txid <= txid {

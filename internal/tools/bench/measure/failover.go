@@ -30,9 +30,7 @@ func (h History) FindLongestPause(end time.Duration) (longest Interruption) {
 // ComputeTimeToFullRate returns the seconds from since until the tenant has worked off
 // its backlog and keeps up with the offered load, or infinity if it does not before end.
 func (h History) ComputeTimeToFullRate(since, end time.Duration) Number {
-	attempts := slices.SortedFunc(slices.Values(h.Attempts), func(a, b Attempt) int {
-		return cmp.Compare(a.Scheduled, b.Scheduled)
-	})
+	attempts := slices.Collect(h.Attempts.All())
 	for start := since; start+fullRateDuration <= end; start += fullRateStep {
 		second := start
 		for second < start+fullRateDuration && keepsUp(attempts, second) {

@@ -16,7 +16,7 @@ func TestFullRateFollowsThePauseAndTheBacklog(t *testing.T) {
 		if scheduled >= 2*time.Second {
 			finished = max(scheduled, 5*time.Second+scheduled/2)
 		}
-		history.Attempts = append(history.Attempts, Attempt{Scheduled: scheduled, Finished: finished})
+		history.Attempts.Append(Attempt{Scheduled: scheduled, Finished: finished})
 	}
 	assert.Equal(t, Interruption{2, 6}, history.FindLongestPause(20*time.Second))
 	assert.Zero(t, history.FindLongestPause(time.Second))

@@ -34,7 +34,7 @@ type History struct {
 	Class         workload.Class
 	InitialOwner  string
 	FirstSequence int64
-	Attempts      []Attempt
+	Attempts      AttemptLog
 	Observations  []Observation
 }
 
@@ -61,7 +61,7 @@ func (h History) FindOwner(at time.Duration) string {
 // tenant had a commit that had been unpublished for longer than limit.
 func ComputeRecoveryTime(histories []History, since, limit time.Duration) (seconds Number) {
 	for _, history := range histories {
-		for _, attempt := range history.Attempts {
+		for attempt := range history.Attempts.All() {
 			if lag := history.ComputeLag(attempt); attempt.IsAcknowledged() && lag > Number(limit.Seconds()) {
 				seconds = max(seconds, lag+Number((attempt.Finished-since).Seconds()))
 			}
@@ -77,7 +77,7 @@ func CollectLatencies(histories []History, class workload.Class, from, to time.D
 		if history.Class != class {
 			continue
 		}
-		for _, attempt := range history.Attempts {
+		for attempt := range history.Attempts.All() {
 			if attempt.IsAcknowledged() && attempt.Scheduled >= from && attempt.Scheduled < to {
 				latencies.Record(attempt.Finished - attempt.Scheduled)
 			}
@@ -89,7 +89,7 @@ func CollectLatencies(histories []History, class workload.Class, from, to time.D
 // CountCommits returns the number of acknowledged transactions, those of the warm-up included.
 func CountCommits(histories []History) (count int) {
 	for _, history := range histories {
-		for _, attempt := range history.Attempts {
+		for attempt := range history.Attempts.All() {
 			if attempt.IsAcknowledged() {
 				count++
 			}
@@ -102,7 +102,7 @@ func CountCommits(histories []History) (count int) {
 // of a transaction scheduled after it, or infinity if there is none.
 func (h History) ComputeTimeToCommit(since time.Duration) Number {
 	seconds := math.Inf(1)
-	for _, attempt := range h.Attempts {
+	for attempt := range h.Attempts.All() {
 		if attempt.IsAcknowledged() && attempt.Scheduled > since {
 			seconds = min(seconds, (attempt.Finished - since).Seconds())
 		}

@@ -1,7 +1,6 @@
 package measure
 
 import (
-	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -38,8 +37,7 @@ func (h History) ListInterruptions() (interruptions []Interruption) {
 func (h History) listPauses() iter.Seq[Interruption] {
 	return func(yield func(Interruption) bool) {
 		end := Number(math.Inf(1))
-		compare := func(a, b Attempt) int { return cmp.Compare(b.Scheduled, a.Scheduled) }
-		for _, attempt := range slices.SortedFunc(slices.Values(h.Attempts), compare) {
+		for attempt := range h.Attempts.Backward() {
 			if attempt.IsAcknowledged() {
 				end = min(end, Number(attempt.Finished.Seconds()))
 			}

@@ -22,7 +22,7 @@ func newCommit(txid uint64, finished time.Duration) Attempt {
 func newHistory(class workload.Class, commitCount uint64, lag time.Duration) History {
 	history := History{Class: class, InitialOwner: "a", Observations: []Observation{{second + lag, commitCount, "a"}}}
 	for index := range commitCount {
-		history.Attempts = append(history.Attempts, newCommit(index+1, second))
+		history.Attempts.Append(newCommit(index+1, second))
 	}
 	return history
 }
@@ -38,7 +38,7 @@ func TestLagEndsAtFirstPositionAtOrAboveCommit(t *testing.T) {
 func TestSummaryTakesMaximumPerWindowAndOmitsEmptyWindows(t *testing.T) {
 	summary := Summarize([]History{{
 		InitialOwner: "a",
-		Attempts:     []Attempt{newCommit(1, -9*second), newCommit(2, second), newCommit(3, 2*second), newCommit(4, 25*second)},
+		Attempts:     NewAttemptLog([]Attempt{newCommit(1, -9*second), newCommit(2, second), newCommit(3, 2*second), newCommit(4, 25*second)}),
 		Observations: []Observation{{4 * second, 3, "b"}, {26 * second, 4, "b"}},
 	}, {Class: workload.ClassDormant}}, 30*second)
 	require.Len(t, summary.Groups, 2)
@@ -71,9 +71,9 @@ func TestPercentileUsesNearestRank(t *testing.T) {
 }
 
 func TestLatencyStartsAtScheduledTime(t *testing.T) {
-	summary := Summarize([]History{{Class: workload.ClassBusy, Attempts: []Attempt{
+	summary := Summarize([]History{{Class: workload.ClassBusy, Attempts: NewAttemptLog([]Attempt{
 		{Scheduled: second, Dispatched: 3 * second, Finished: 4 * second, Txid: 1}, {ErrorCode: "backlog_full"},
-	}}}, WindowDuration)
+	})}}, WindowDuration)
 	assert.InEpsilon(t, 3000, summary.Latencies[workload.ClassBusy].GetMilliseconds(50), 0.001)
 	assert.InEpsilon(t, 2000, summary.SchedulingDelays.GetMilliseconds(100), 0.001)
 	assert.Equal(t, Group{
@@ -86,7 +86,7 @@ func TestLatencyStartsAtScheduledTime(t *testing.T) {
 func TestMergeThroughJSONEqualsOneSummary(t *testing.T) {
 	histories := []History{
 		newHistory(workload.ClassSteady, 2, second), newHistory(workload.ClassSteady, 3, 2*second),
-		{Class: workload.ClassBusy, Attempts: []Attempt{{Txid: 1, Finished: second}}},
+		{Class: workload.ClassBusy, Attempts: NewAttemptLog([]Attempt{{Txid: 1, Finished: second}})},
 	}
 	encoded, err := json.Marshal(Summarize(histories[1:], WindowDuration))
 	require.NoError(t, err)
@@ -101,7 +101,7 @@ func TestMergeThroughJSONEqualsOneSummary(t *testing.T) {
 
 func TestRecoveryEndsWithLastLatePublication(t *testing.T) {
 	history := History{
-		Attempts:     []Attempt{newCommit(1, second), newCommit(2, 61*second), newCommit(3, 70*second)},
+		Attempts:     NewAttemptLog([]Attempt{newCommit(1, second), newCommit(2, 61*second), newCommit(3, 70*second)}),
 		Observations: []Observation{{62 * second, 1, "a"}, {64 * second, 2, "a"}, {71 * second, 3, "a"}},
 	}
 	assert.Equal(t, Number(4), ComputeRecoveryTime([]History{history}, 60*second, 2*second))
@@ -109,27 +109,27 @@ func TestRecoveryEndsWithLastLatePublication(t *testing.T) {
 }
 
 func TestEventCheckRejectsEachKindOfWrongRestore(t *testing.T) {
-	history := History{Attempts: []Attempt{
+	history := History{Attempts: NewAttemptLog([]Attempt{
 		newCommit(1, 0), newCommit(2, 0), {Sequence: 3, ErrorCode: "rate_limited"}, {Sequence: 4, ErrorCode: "outcome_unknown"},
-	}}
-	require.NoError(t, history.CheckEvents(map[int64]int{1: 1}, 1))
-	require.NoError(t, history.CheckEvents(map[int64]int{1: 1, 4: 1}, 1))
-	for name, counts := range map[string]map[int64]int{
-		"lost": {}, "repeated": {1: 2}, "later": {1: 1, 2: 1}, "refused": {1: 1, 3: 1}, "unknown and repeated": {1: 1, 4: 2},
+	})}
+	require.NoError(t, history.CheckEvents(workload.EventCounts{}.AddEvents(1), 1))
+	require.NoError(t, history.CheckEvents(workload.EventCounts{}.AddEvents(1, 4), 1))
+	for name, sequences := range map[string][]int64{
+		"lost": {}, "repeated": {1, 1}, "later": {1, 2}, "refused": {1, 3}, "unknown and repeated": {1, 4, 4},
 	} {
-		assert.Error(t, history.CheckEvents(counts, 1), name)
+		assert.Error(t, history.CheckEvents(workload.EventCounts{}.AddEvents(sequences...), 1), name)
 	}
 }
 
 func TestSummaryRecordsInterruptionsAndLagRecovery(t *testing.T) {
 	total := Summarize([]History{{
-		Attempts: []Attempt{
+		Attempts: NewAttemptLog([]Attempt{
 			{Scheduled: second, Finished: second, Txid: 1},
 			{Scheduled: 4 * second, Finished: 7 * second, Txid: 2},
 			{Scheduled: 2 * second, Finished: 60 * second, ErrorCode: "outcome_unknown"},
 			{Scheduled: 8 * second, Finished: 8 * second, Txid: 3},
 			{Scheduled: 9 * second, Finished: 9 * second, ErrorCode: CodeNotSent},
-		},
+		}),
 		Observations: []Observation{{5 * second, 1, ""}, {8 * second, 3, ""}},
 	}}, WindowDuration).ComputeTotal()
 	assert.Equal(t, []Interruption{{2, 7}, {9, Number(math.Inf(1))}}, total.Interruptions)

@@ -61,7 +61,7 @@ func (s groupSet) addHistory(history History, duration time.Duration) {
 		return s.getGroup(GroupKey{int(windowStart / WindowDuration), history.FindOwner(windowStart), history.Class})
 	}
 	maxLags := map[*Group]Number{}
-	for _, attempt := range history.Attempts {
+	for attempt := range history.Attempts.All() {
 		if attempt.IsAcknowledged() && attempt.Finished >= 0 {
 			group := getGroup(attempt.Finished)
 			lag := history.ComputeLag(attempt)
@@ -110,7 +110,7 @@ func Summarize(histories []History, duration time.Duration) *Summary {
 		if summary.Latencies[history.Class] == nil {
 			summary.Latencies[history.Class] = CollectLatencies(histories, history.Class, 0, duration)
 		}
-		for _, attempt := range history.Attempts {
+		for attempt := range history.Attempts.All() {
 			if attempt.Scheduled >= 0 {
 				summary.SchedulingDelays.Record(attempt.Dispatched - attempt.Scheduled)
 			}
