@@ -20,7 +20,8 @@ func newTenantCommand() *cobra.Command {
 	return newGroupCommand("tenant", "Create, inspect, fork and restore tenants",
 		newTenantCreateCommand(), newTenantImportCommand(), newTenantExportCommand(), newTenantDeleteCommand(),
 		newTenantListCommand(), newTenantStatusCommand(), newTenantChainCommand(),
-		newTenantForkCommand(), newTenantRestoreCommand(), newTenantMoveCommand(),
+		newTenantForkCommand(), newTenantForksCommand(), newTenantResetCommand(),
+		newTenantRestoreCommand(), newTenantMoveCommand(),
 		newTenantSetRetentionCommand(), newTenantSyncCommand(),
 		newTenantJobCommand("snapshot", "Start a new generation and upload its snapshot", (*client.Client).SnapshotTenant),
 		newTenantJobCommand("compact", "Compact everything published to the top level", (*client.Client).CompactTenant))

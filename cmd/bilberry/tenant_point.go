@@ -14,30 +14,6 @@ func formatReceipt(receipt adminapi.Receipt) string {
 	return fmt.Sprintf("txid %d, committed %s, checksum %s", receipt.Txid, formatTime(receipt.Timestamp), receipt.Checksum)
 }
 
-func newTenantForkCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "fork TENANT NEW_NAME",
-		Short: "Create an independent tenant from any retained point",
-		Example: `  bilberry tenant fork shop shop-staging
-  bilberry tenant fork shop shop-before --timestamp "yesterday 14:03:07 +01:00"
-  bilberry tenant fork shop shop-1234 --txid 1234`,
-		Args: checkArgumentCount,
-	}
-	addPointFlags(command)
-	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
-		point, err := parsePointFlags(command)
-		if err != nil {
-			return commandOutput{}, err
-		}
-		result, err := cluster.ForkTenant(ctx, arguments[0], arguments[1], point)
-		output := newOutput(result, "Forked %s to %s on %s.\nReceipt: %s\n", arguments[0], result.Name, result.Owner, formatReceipt(result.Receipt))
-		if result.Token != "" {
-			output.text += "Owner token: " + result.Token + "\n"
-		}
-		return output, err
-	})
-}
-
 func newTenantRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore TENANT",
@@ -67,7 +43,11 @@ To restore into a file without a cluster, use "bilberry restore".`,
 			return newOutput(receipt, "Would restore %s to %s\n", name, formatReceipt(receipt)), err
 		}
 		result, err := cluster.RestoreTenant(ctx, name, point)
-		return newOutput(result, "Restored %s.\nReceipt: %s\nUndo with: bilberry tenant restore %[1]s --txid %[3]d --force\n",
-			name, formatReceipt(result.Receipt), result.UndoTxid), err
+		return describeReplacement("Restored", result), err
 	})
+}
+
+func describeReplacement(verb string, result adminapi.RestoreResult) commandOutput {
+	return newOutput(result, "%s %s.\nReceipt: %s\nUndo with: bilberry tenant restore %[2]s --txid %[4]d --force\n",
+		verb, result.Name, formatReceipt(result.Receipt), result.UndoTxid)
 }

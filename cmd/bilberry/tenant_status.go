@@ -79,6 +79,7 @@ func formatStatus(status adminapi.TenantStatus) string {
 		{"Verified", formatOptionalTime(status.VerifiedAt, "not yet")},
 		{"Retention", cmp.Or(status.Settings.Retention, "unknown, so nothing expires")},
 	}
+	rows = append(rows, listForkRows(status.ForkStatus)...)
 	for _, restorable := range status.Restorable {
 		rows = append(rows, []string{"Restorable", formatRange(restorable)})
 	}

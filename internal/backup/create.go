@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"bilberry.dev/bilberry/internal/backup/generation"
 	"bilberry.dev/bilberry/internal/backup/resources"
@@ -27,6 +28,11 @@ type CreateRequest struct {
 	// SourceRetention is the stored retention of the tenant that Parent names.
 	SourceRetention manifest.Retention
 	PendingName     *manifest.PendingName
+	// Origin, Lifetime, IsShared and Ancestors are stored with a fork. A zero Lifetime has no end.
+	Origin    *manifest.Origin
+	Lifetime  time.Duration
+	IsShared  bool
+	Ancestors []chain.TenantID
 }
 
 // Create commits a tenant's first manifest. Without a Parent it uploads the
@@ -35,13 +41,14 @@ func (s *Service) Create(ctx context.Context, request CreateRequest, source Sour
 	now := s.options.Clock.Now()
 	first := manifest.Generation{
 		ID: generation.NewID(now), Parent: request.Parent, Reason: request.Reason, CreatedAt: now, Base: request.Owner.Start,
+		IsShared: request.IsShared, Ancestors: request.Ancestors,
 	}
 	view, err := source.CreateSnapshotView(ctx, first.ID)
 	if err != nil {
 		return nil, err
 	}
 	current, err := s.commitFirstManifest(scheduler.WithClass(ctx, scheduler.Explicit), request, first, view)
-	if err = errors.Join(err, view.Close()); err != nil || request.Parent == nil {
+	if err = errors.Join(err, view.Close()); err != nil || !current.Manifest.IsSnapshotPending(first.ID) {
 		generation.RemoveView(source, first.ID)
 	}
 	if err != nil {
@@ -66,6 +73,12 @@ func (s *Service) commitFirstManifest(
 		// A fork's base keeps the source's commit time, at which the fork did not exist.
 		m.Horizon.Time = max(request.Owner.ClosedTime, first.Base.Time)
 		m.Retention = retention.ChooseForFork(request.SourceRetention, s.options.Retention)
+		if m.Origin = request.Origin; request.Lifetime > 0 {
+			m.ExpiresAt = m.CreatedAt.Add(request.Lifetime)
+		}
+		if request.IsShared {
+			m.Retention = retention.LimitForSharedFork(m.Retention, request.Lifetime)
+		}
 	} else {
 		tenant := &resources.Tenant{Node: s.resources, ID: request.Tenant, Name: request.Name}
 		uploaded, err := generation.Upload(ctx, tenant, first.ID, first.Base, view, "")

@@ -9,6 +9,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
 func (n *node) requireExactTime(d *database, at chain.Time) {
@@ -125,7 +126,7 @@ func TestShortSettingsTakeEffectPromptly(t *testing.T) {
 		n.requireExactTime(d, chain.Now().Add(-20*time.Second))
 		advanceClock(10 * time.Second)
 		require.NotContains(t, n.store.Keys(), firstSnapshot)
-		_, err = d.tenant.Pin(n.ctx, chain.NewTenantID(), d.getState(1).position)
+		err = d.tenant.Pin(n.ctx, manifest.Pin{Fork: chain.NewTenantID(), Txid: 1})
 		require.Equal(t, failure.PointExpired, failure.CodeOf(err))
 
 		require.NoError(t, d.tenant.Update(n.ctx, markDeleted))

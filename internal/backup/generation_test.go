@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -122,7 +121,7 @@ func TestForkOfForkSurvivesDeletionAndExpiryOfItsSources(t *testing.T) {
 func TestPinOfAbsentForkIsReleasedOnlyAfterFencingIt(t *testing.T) {
 	runNode(t, Options{}, func(t *testing.T, n *node) {
 		source, forkID := n.createDatabase(), chain.NewTenantID()
-		parent, err := source.tenant.Pin(n.ctx, forkID, source.getHead().position)
+		parent, err := n.pinState(source, manifest.Pin{Fork: forkID, Txid: source.getHead().position.Txid})
 		require.NoError(t, err)
 		advanceClock(5 * time.Hour)
 		require.Len(t, source.tenant.Manifest().Pins, 1)
@@ -133,17 +132,16 @@ func TestPinOfAbsentForkIsReleasedOnlyAfterFencingIt(t *testing.T) {
 	})
 }
 
-func TestPinCompactsALongTailInOneSwap(t *testing.T) {
+func TestPinHasALongTailCompacted(t *testing.T) {
 	runNode(t, Options{}, func(t *testing.T, n *node) {
 		d := n.createDatabase()
-		for range compaction.LongTailPieceCount {
+		for range longTailPieceCount {
 			n.commitTransactions(d, 1)
 		}
-		writeCount := n.service.Stats().ManifestWriteCount
-		_, err := d.tenant.Pin(n.ctx, chain.NewTenantID(), d.getHead().position)
-		require.NoError(t, err)
-		require.Equal(t, d.getHead().position, d.tenant.Manifest().Compacted)
-		require.Equal(t, writeCount+1, n.service.Stats().ManifestWriteCount)
+		head := d.getHead().position
+		require.NoError(t, d.tenant.Pin(n.ctx, manifest.Pin{Fork: chain.NewTenantID(), Txid: head.Txid}))
+		advanceClock(time.Millisecond)
+		require.Equal(t, head, d.tenant.Manifest().Compacted)
 	})
 }
 

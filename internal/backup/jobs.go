@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"slices"
+
 	"bilberry.dev/bilberry/internal/backup/commit"
 	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/generation"
@@ -28,6 +30,9 @@ const (
 	jobCollectGarbage
 	jobSweepOrphans
 	jobReleasePins
+	jobAuditHeld
+	jobScrubHeld
+	jobNotifyForks
 	jobAudit
 	jobAuditAfterLoss
 	jobSample
@@ -59,7 +64,8 @@ type workers struct {
 	expirer     *retention.Expirer
 	collector   *retention.Collector
 	sweeper     *retention.Sweeper
-	pins        *pins.Keeper
+	pins        *pins.Registry
+	pinMonitor  *pins.Monitor
 	repairer    *repair.Repairer
 	reporter    *repair.Reporter
 	verifier    *repair.Verifier
@@ -83,7 +89,13 @@ func (t *Tenant) connectStorageWorkers() {
 		go t.source.OnExpired()
 	}}
 	t.sweeper = &retention.Sweeper{Tenant: tenant, Committer: committer, Chain: t.chain, Period: options.getSweepPeriod()}
-	t.pins = &pins.Keeper{Tenant: tenant, Committer: committer, Compactor: t.compactor, GetRetention: t.expirer.GetPeriod}
+	t.pins = &pins.Registry{
+		Tenant: tenant, Committer: committer, FormatGate: options.FormatGate, GetRetention: t.expirer.GetPeriod,
+	}
+	t.pinMonitor = &pins.Monitor{
+		Tenant: tenant, Committer: committer, Notifier: t.source,
+		AuditPeriod: t.service.schedule.Audit, ScrubPeriod: t.service.schedule.Scrub,
+	}
 	t.snapshotter = &generation.Snapshotter{
 		Tenant: tenant, Committer: committer, Chain: t.chain, Position: t.position, Database: t.source,
 		TailLock: t.locks.tail, ScratchLock: scheduler.NewLock(), FindRetentionRollover: t.expirer.FindRolloverTime,
@@ -128,6 +140,9 @@ func (w *workers) defineJobs() []scheduler.Job {
 		jobCollectGarbage:  define("collect garbage", database, nil, w.collector.FindCollectionTime, w.collector.CollectGarbage),
 		jobSweepOrphans:    define("sweep orphans", segment, locks.rewrite, w.sweeper.FindSweepTime, w.sweeper.SweepOrphans),
 		jobReleasePins:     define("release pins", database, nil, w.pins.FindCheckTime, w.pins.ReleasePins),
+		jobAuditHeld:       define("audit held objects", metadata, nil, w.pinMonitor.FindAuditTime, w.pinMonitor.AuditHeldObjects),
+		jobScrubHeld:       define("scrub held objects", database, nil, w.pinMonitor.FindScrubTime, w.pinMonitor.ScrubHeldObjects),
+		jobNotifyForks:     define("notify forks", metadata, nil, w.pinMonitor.FindNotificationTime, w.pinMonitor.NotifyForks),
 		jobAudit:           define("audit objects", metadata, nil, w.verifier.FindAuditTime, w.verifier.RunAudit),
 		jobAuditAfterLoss:  define("audit after loss", metadata, nil, w.verifier.FindLossAuditTime, w.verifier.RunLossAudit),
 		jobSample:          define("verify restores", database, locks.verification, w.verifier.FindSampleTime, w.verifier.RunSamples),
@@ -135,7 +150,11 @@ func (w *workers) defineJobs() []scheduler.Job {
 	}
 }
 
-// isJobAllowed lets a tombstone only delete its garbage, and a manifest of a later release do nothing.
+var tombstoneJobs = []scheduler.Kind{
+	jobResolveSwap, jobCollectGarbage, jobReleasePins, jobAuditHeld, jobScrubHeld, jobNotifyForks,
+}
+
+// isJobAllowed lets a tombstone only serve its forks and delete its garbage, and a manifest of a later release do nothing.
 func isJobAllowed(kind scheduler.Kind, m *manifest.Manifest) bool {
-	return m.CheckUnderstood() == nil && (!m.IsExpired() || kind == jobResolveSwap || kind == jobCollectGarbage)
+	return m.CheckUnderstood() == nil && (!m.IsExpired() || slices.Contains(tombstoneJobs, kind))
 }

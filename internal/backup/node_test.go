@@ -39,14 +39,16 @@ func TestMain(m *testing.M) {
 
 // node runs a Service and a real stream writer over model databases.
 type node struct {
-	t         *testing.T
-	store     *memstore.Store
-	options   Options
-	streamID  chain.StreamID
-	epoch     uint64
-	random    *rand.Rand
-	directory string
-	databases []*database
+	t        *testing.T
+	store    *memstore.Store
+	options  Options
+	streamID chain.StreamID
+	epoch    uint64
+	// forkLifetime, if not zero, makes forks shared.
+	forkLifetime time.Duration
+	random       *rand.Rand
+	directory    string
+	databases    []*database
 	// keepsHook makes the store hook outlive a restart or failover.
 	keepsHook bool
 
@@ -162,6 +164,8 @@ func (n *node) addDatabase(id chain.TenantID, base databaseState, parent *manife
 	for _, source := range n.databases {
 		if parent != nil && source.id == parent.Tenant {
 			request.SourceRetention = source.tenant.Manifest().Retention
+			request.Lifetime, request.IsShared = n.forkLifetime, n.forkLifetime > 0
+			request.Ancestors = source.tenant.Manifest().ListAncestors(parent.Txid)
 		}
 	}
 	if d.tenant, err = n.service.Create(n.ctx, request, d); err != nil {
@@ -178,9 +182,16 @@ func (n *node) createDatabase() *database {
 	return d
 }
 
+func (n *node) pinState(source *database, pin manifest.Pin) (manifest.Parent, error) {
+	if err := source.tenant.Pin(n.ctx, pin); err != nil {
+		return manifest.Parent{}, err
+	}
+	return source.tenant.FindParent(n.ctx, source.getState(pin.Txid).position)
+}
+
 func (n *node) forkDatabase(source *database, txid chain.Txid) (*database, error) {
 	id, base := chain.NewTenantID(), source.getState(txid)
-	parent, err := source.tenant.Pin(n.ctx, id, base.position)
+	parent, err := n.pinState(source, manifest.Pin{Fork: id, Txid: txid, IsShared: n.forkLifetime > 0})
 	if err != nil {
 		return nil, err
 	}

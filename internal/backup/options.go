@@ -7,6 +7,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/generation"
+	"bilberry.dev/bilberry/internal/backup/pins"
 	"bilberry.dev/bilberry/internal/backup/published"
 	"bilberry.dev/bilberry/internal/backup/release"
 	"bilberry.dev/bilberry/internal/backup/repair"
@@ -14,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -32,6 +34,7 @@ type Source interface {
 	generation.Database
 	release.Log
 	repair.NameChecker
+	pins.ForkNotifier
 	// Directory returns the directory for progress and scratch files.
 	Directory() string
 	// OnOwnershipLost and OnExpired run on their own goroutine and may call Tenant.Close.
@@ -60,6 +63,8 @@ type Options struct {
 	Clock  clock.Clock
 	// ExpiryClock decides what has expired. It is at or behind Clock, which is the default.
 	ExpiryClock clock.Clock
+	// FormatGate is closed while a node of the previous release may read the backup.
+	FormatGate *formatgate.Gate
 	// TempDirectory receives the spill files of ProveRedundant. The default is the system's.
 	TempDirectory string
 	// Retention is stored with each new tenant, and lengthens that of the others. The default is 720 h.

@@ -28,7 +28,7 @@ func TestConcurrentPinsShareAManifestWrite(t *testing.T) {
 		for range forkCount {
 			pinning.Go(func() {
 				fork := chain.NewTenantID()
-				_, err := d.tenant.Pin(n.ctx, fork, d.getHead().position)
+				err := d.tenant.Pin(n.ctx, manifest.Pin{Fork: fork, Txid: d.getHead().position.Txid})
 				assert.NoError(t, err)
 				assert.True(t, slices.ContainsFunc(d.tenant.Manifest().Pins, func(pin manifest.Pin) bool { return pin.Fork == fork }))
 			})

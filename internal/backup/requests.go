@@ -123,25 +123,6 @@ func (t *Tenant) completeRepair(ctx context.Context) error {
 	})
 }
 
-// Pin keeps position, which must be published, restorable until the tenant fork
-// has its own snapshot. It returns the parent link for the fork's first generation.
-func (t *Tenant) Pin(
-	ctx context.Context, fork chain.TenantID, position chain.Position,
-) (parent manifest.Parent, err error) {
-	err = t.runExplicit(ctx, nil, func(ctx context.Context) (err error) {
-		parent, err = t.pins.Pin(ctx, fork, position)
-		return err
-	})
-	return parent, err
-}
-
-// FindParent returns the parent link of a fork at position, without pinning it.
-func (t *Tenant) FindParent(ctx context.Context, position chain.Position) (manifest.Parent, error) {
-	return readArchives(ctx, t, func(m *manifest.Manifest) (manifest.Parent, error) {
-		return t.pins.FindParent(ctx, m, position)
-	})
-}
-
 // ListGenerations returns every retained generation with its segments, oldest first. Callers must not modify them.
 func (t *Tenant) ListGenerations(ctx context.Context) ([]manifest.Generation, error) {
 	return readArchives(ctx, t, func(m *manifest.Manifest) ([]manifest.Generation, error) {

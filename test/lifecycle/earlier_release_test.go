@@ -25,6 +25,7 @@ func (f *fixture) removeNewerFields() {
 	require.NoError(f.t, err)
 	require.NotNil(f.t, current.Manifest.PendingName)
 	next := current.Manifest.Clone()
+	next.Origin = nil
 	next.PendingName, next.Retention = nil, manifest.Retention{}
 	f.requireSuccess(catalog.SwapManifest(f.ctx, store, current, next))
 }

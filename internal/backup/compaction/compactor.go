@@ -19,9 +19,6 @@ import (
 	"bilberry.dev/bilberry/internal/store/segmentstore"
 )
 
-// LongTailPieceCount is the number of pieces from which one segment upload is cheaper for later forks than a read of each.
-const LongTailPieceCount = 128
-
 // Settings are the node's limits on tails and small segments.
 type Settings struct {
 	// Interval is the mean age, and Bytes the size, at which a tail is compacted.
@@ -108,24 +105,6 @@ func (c *Compactor) CompactTail(ctx context.Context, through chain.Txid, onDamag
 		}
 	}
 	return nil
-}
-
-// WriteLongTail uploads the tail up to through if it is long and in the log. It returns nil otherwise.
-// The caller holds TailLock, and commits the result with AppendSegment.
-func (c *Compactor) WriteLongTail(ctx context.Context, through chain.Txid) (*segment.Ref, error) {
-	m := c.Committer.Manifest()
-	if through <= m.Compacted.Txid || through > c.Chain.FindHead(m).Position.Txid || len(m.FormerOwners) > 0 {
-		return nil, nil
-	}
-	batch := PlanBatch(m, c.Chain.Stream.Tail(c.Tenant.ID).Pieces, through)
-	if len(batch.Pieces) < LongTailPieceCount {
-		return nil, nil
-	}
-	ref, ok, err := c.WriteFromLog(ctx, 1, batch.After, batch.Through)
-	if !ok || err != nil {
-		return nil, err
-	}
-	return &ref, nil
 }
 
 func (c *Compactor) compactBatch(ctx context.Context, through chain.Txid, onDamage DamageHandler) error {

@@ -1,6 +1,7 @@
 package generation
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -77,6 +78,8 @@ func (s *Snapshotter) readExpiredGenerations(
 		}
 		expired = append(expired, garbage.Generations...)
 	}
+	// Generations that were held for forks become garbage after later ones.
+	slices.SortStableFunc(expired, func(a, b manifest.Generation) int { return cmp.Compare(a.Base.Txid, b.Base.Txid) })
 	return expired, nil
 }
 

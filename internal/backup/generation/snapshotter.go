@@ -100,6 +100,7 @@ func (s *Snapshotter) commitGeneration(
 			if err := commit.CheckNotExpired(m); err != nil || m.FindGeneration(id) != nil {
 				return err
 			}
+			m.StopSharing() // A fork that stores a whole database has no reason to depend on its source.
 			parent := m.NewParent(m.CurrentGeneration().ID, base)
 			m.Generations = append(m.Generations, manifest.Generation{
 				ID: id, Parent: &parent, Reason: reason, CreatedAt: s.Tenant.Clock.Now(), Base: base,

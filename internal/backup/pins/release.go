@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -18,9 +20,10 @@ import (
 )
 
 const (
-	maxCheckDelay = time.Hour
-	// checkConcurrency bounds the memory of the snapshots that are read at once.
-	checkConcurrency = 4
+	maxCheckDelay    = time.Hour
+	checkConcurrency = 32
+	// proofConcurrency bounds the memory of the snapshots that are read at once.
+	proofConcurrency = 4
 	// A fork may take its source's retention, within these bounds, from its pin to its manifest.
 	minForkTimeout, maxForkTimeout = time.Minute, 6 * time.Hour
 )
@@ -29,36 +32,85 @@ const (
 type forkState int
 
 const (
-	// forkAbsent has no manifest yet.
-	forkAbsent forkState = iota
+	// forkUnknown has no manifest yet, or was not read.
+	forkUnknown forkState = iota
 	// forkDependent has a manifest, and no snapshot that is known to be intact.
 	forkDependent
+	// forkLost had a manifest, of which no copy is intact.
+	forkLost
 	// forkIndependent has expired, can no longer be created, or has a snapshot that was just read.
 	forkIndependent
 )
 
-// FindCheckTime is the due time of ReleasePins: one second after a pin's creation, then at intervals of half its age.
-func (k *Keeper) FindCheckTime(m *manifest.Manifest, lastRun chain.Time) chain.Time {
-	dueTime := scheduler.Never
-	for _, pin := range m.Pins {
-		delay := min(max(time.Duration(lastRun-pin.CreatedAt)/2, scheduler.MinPeriod), maxCheckDelay)
-		dueTime = min(dueTime, max(lastRun, pin.CreatedAt).Add(delay))
+// findNextCheck returns the first check of pin after lastCheck: one second
+// after its creation, then at intervals of half its age.
+func findNextCheck(pin manifest.Pin, lastCheck chain.Time) chain.Time {
+	age, lastAge := scheduler.MinPeriod, time.Duration(lastCheck-pin.CreatedAt)
+	if lastAge >= 2*maxCheckDelay {
+		age = lastAge.Truncate(maxCheckDelay) + maxCheckDelay
 	}
-	return dueTime
+	for age <= lastAge {
+		age += max(age/2, scheduler.MinPeriod)
+	}
+	return pin.CreatedAt.Add(age)
 }
 
-// ReleasePins removes the pins of the forks that no longer need this tenant.
-func (k *Keeper) ReleasePins(ctx context.Context) error {
+// FindCheckTime is the due time of ReleasePins.
+func (r *Registry) FindCheckTime(m *manifest.Manifest, lastRun chain.Time) chain.Time {
+	dueTime := scheduler.Never
+	for _, pin := range m.Pins {
+		dueTime = min(dueTime, findNextCheck(pin, chain.Time(r.lastCheck.Load())))
+	}
+	return max(dueTime, lastRun.Add(scheduler.MinPeriod))
+}
+
+// ReleasePins removes the due pins of the forks that no longer need this tenant.
+func (r *Registry) ReleasePins(ctx context.Context) error {
+	now := r.Tenant.Clock.Now()
+	states := r.readForkStates(ctx, slices.DeleteFunc(slices.Clone(r.Committer.Manifest().Pins),
+		func(pin manifest.Pin) bool { return findNextCheck(pin, chain.Time(r.lastCheck.Load())) > now }))
+	err := r.Committer.Update(ctx, func(m *manifest.Manifest) error {
+		var remaining []manifest.Pin
+		for _, pin := range m.Pins {
+			if isNeeded := r.applyState(m, &pin, states[pin.Fork]); isNeeded {
+				remaining = append(remaining, pin)
+			}
+		}
+		m.Pins = remaining
+		m.ReleaseHeldObjects(r.Tenant.Clock.Now())
+		return nil
+	})
+	if err == nil {
+		r.lastCheck.Store(int64(now))
+	}
+	return err
+}
+
+// applyState records state in pin. An operator can put a lost manifest
+// back, so a lost fork keeps its pin for as long as a deleted one would.
+func (r *Registry) applyState(m *manifest.Manifest, pin *manifest.Pin, state forkState) (isNeeded bool) {
+	switch {
+	case state == forkDependent:
+		pin.IsForkCreated, pin.ForkLostAt = true, 0
+	case state == forkLost && r.FormatGate.IsOpen():
+		pin.ForkLostAt = cmp.Or(pin.ForkLostAt, r.Tenant.Clock.Now())
+		retention := r.GetRetention(m)
+		return retention == 0 || r.Tenant.ExpiryClock.Now() < pin.ForkLostAt.Add(retention)
+	}
+	return state != forkIndependent
+}
+
+func (r *Registry) readForkStates(ctx context.Context, pins []manifest.Pin) map[chain.TenantID]forkState {
 	type outcome struct {
 		fork  chain.TenantID
 		state forkState
 	}
-	window := parallel.Window[manifest.Pin]{Capacity: checkConcurrency}
-	outcomes := parallel.Map(ctx, parallel.FromSlice(k.Committer.Manifest().Pins), window,
+	proofs := semaphore.NewWeighted(proofConcurrency)
+	outcomes := parallel.Map(ctx, parallel.FromSlice(pins), parallel.Window[manifest.Pin]{Capacity: checkConcurrency},
 		func(ctx context.Context, pin manifest.Pin) (outcome, error) {
-			state, err := k.readForkState(ctx, pin)
+			state, err := r.readForkState(ctx, pin, proofs)
 			if err != nil && ctx.Err() == nil {
-				k.Tenant.NewLogger().Warn("a pin is kept because its fork could not be read", "fork", pin.Fork, "error", err)
+				r.Tenant.NewLogger().Warn("the fork of a pin could not be read", "fork", pin.Fork, "error", err)
 			}
 			return outcome{pin.Fork, state}, nil
 		})
@@ -66,45 +118,45 @@ func (k *Keeper) ReleasePins(ctx context.Context) error {
 	for checked := range outcomes {
 		states[checked.fork] = checked.state
 	}
-	return k.Committer.Update(ctx, func(m *manifest.Manifest) error {
-		m.Pins = slices.DeleteFunc(m.Pins, func(pin manifest.Pin) bool { return states[pin.Fork] == forkIndependent })
-		for index, pin := range m.Pins {
-			m.Pins[index].IsForkCreated = pin.IsForkCreated || states[pin.Fork] == forkDependent
-		}
-		return nil
-	})
+	return states
 }
 
 // readForkState never returns forkIndependent with an error. It fences a fork that
 // has had no manifest for the whole fork timeout, so that it cannot appear later.
-func (k *Keeper) readForkState(ctx context.Context, pin manifest.Pin) (forkState, error) {
-	store, now := k.Tenant.Store, k.Tenant.Clock.Now()
+func (r *Registry) readForkState(ctx context.Context, pin manifest.Pin, proofs *semaphore.Weighted) (forkState, error) {
+	store, now := r.Tenant.Store, r.Tenant.Clock.Now()
 	fork, err := catalog.HealManifest(ctx, store, pin.Fork)
 	if errors.Is(err, objectstore.ErrNotFound) && !pin.IsForkCreated {
-		timeout := min(max(cmp.Or(k.GetRetention(k.Committer.Manifest()), maxForkTimeout), minForkTimeout), maxForkTimeout)
-		if now < pin.CreatedAt.Add(timeout) {
-			return forkAbsent, nil
+		retention := cmp.Or(r.GetRetention(r.Committer.Manifest()), maxForkTimeout)
+		if now < pin.CreatedAt.Add(min(max(retention, minForkTimeout), maxForkTimeout)) {
+			return forkUnknown, nil
 		}
 		fork, err = catalog.FenceManifest(ctx, store, pin.Fork, now)
 	}
-	if err != nil {
-		return forkAbsent, err
+	switch {
+	case failure.IsDamage(err):
+		return forkLost, err
+	case err != nil:
+		return forkUnknown, err
+	case fork.Manifest.IsFence() && pin.IsForkCreated:
+		return forkLost, errors.New("its manifest was lost and replaced by a fence")
 	}
-	if fork.Manifest.IsFence() && pin.IsForkCreated {
-		return forkDependent, fmt.Errorf("the manifest of fork %s was lost and replaced by a fence", pin.Fork)
+	if err := fork.Manifest.CheckUnderstood(); err != nil || fork.Manifest.DependsOnSource() || fork.Manifest.HoldsForkBase() {
+		return forkDependent, err
 	}
-	if isIndependent, err := k.proveIndependent(ctx, fork.Manifest); err != nil || !isIndependent {
+	if err := proofs.Acquire(ctx, 1); err != nil {
+		return forkDependent, err
+	}
+	defer proofs.Release(1)
+	if isIndependent, err := r.proveIndependent(ctx, fork.Manifest); err != nil || !isIndependent {
 		return forkDependent, err
 	}
 	return forkIndependent, nil
 }
 
 // proveIndependent reads the snapshot that has replaced the pinned point as the start of the history of fork.
-func (k *Keeper) proveIndependent(ctx context.Context, fork *manifest.Manifest) (bool, error) {
-	if err := fork.CheckUnderstood(); err != nil || fork.DependsOnSource() {
-		return false, err
-	}
-	oldest, err := verify.ReadOldestGeneration(ctx, k.Tenant.DataStore, fork)
+func (r *Registry) proveIndependent(ctx context.Context, fork *manifest.Manifest) (bool, error) {
+	oldest, err := verify.ReadOldestGeneration(ctx, r.Tenant.DataStore, fork)
 	switch {
 	case err != nil:
 		return false, err
@@ -117,6 +169,6 @@ func (k *Keeper) proveIndependent(ctx context.Context, fork *manifest.Manifest) 
 		// The fork's owner rebuilds the snapshot from the pinned point.
 		return false, nil
 	}
-	err = verify.CheckSnapshot(ctx, k.Tenant.DataStore, *oldest)
+	err = verify.CheckSnapshot(ctx, r.Tenant.DataStore, *oldest)
 	return err == nil, err
 }

@@ -35,6 +35,7 @@ type planner struct {
 	avoided []manifest.Damage
 	// tenants lists those on the path of parent links so far.
 	tenants []chain.TenantID
+	sources manifestReads
 }
 
 func (p *planner) avoidInput(input inputID) error {
@@ -71,7 +72,7 @@ func (p *planner) planPath(ctx context.Context, v *view, target chain.Txid) (*pl
 			}
 			break
 		}
-		through = getPrecedingTxid(generation)
+		through = generation.GetPrecedingTxid()
 
 		if generation.Snapshot != nil {
 			candidate := &plan{tenant: v.manifest.Tenant, generation: generation, steps: steps}
@@ -95,14 +96,6 @@ func (p *planner) planPath(ctx context.Context, v *view, target chain.Txid) (*pl
 		return lastResort, nil
 	}
 	return nil, cmp.Or(nearestErr, describeMissingSnapshot(v, target))
-}
-
-// getPrecedingTxid returns the txid under which earlier generations hold the base of generation.
-func getPrecedingTxid(generation manifest.Generation) chain.Txid {
-	if generation.Reason == manifest.ReasonAcceptedLoss {
-		return generation.Parent.Txid
-	}
-	return generation.Base.Txid
 }
 
 func describeMissingSnapshot(v *view, target chain.Txid) error {

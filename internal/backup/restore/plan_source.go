@@ -5,20 +5,41 @@ import (
 	"fmt"
 	"slices"
 
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
+// manifestReads holds the running and finished reads of one plan. Each function waits for its result.
+type manifestReads map[chain.TenantID]func() (*catalog.Versioned, error)
+
+func (p *planner) startManifestReads(ctx context.Context, store objectstore.Store, tenants []chain.TenantID) {
+	if p.sources == nil {
+		p.sources = manifestReads{}
+	}
+	for _, id := range tenants {
+		if p.sources[id] == nil {
+			p.sources[id] = parallel.Start(func() (*catalog.Versioned, error) { return catalog.ReadManifest(ctx, store, id) })
+		}
+	}
+}
+
 // planSource plans the base of a fork's first generation in the fork's source, followed by later.
-func (p *planner) planSource(ctx context.Context, fork *view, generation manifest.Generation, later []step) (*plan, error) {
+func (p *planner) planSource(
+	ctx context.Context, fork *view, generation manifest.Generation, later []step,
+) (*plan, error) {
 	parent := generation.Parent
+	p.startManifestReads(ctx, fork.store, append([]chain.TenantID{parent.Tenant}, generation.Ancestors...))
 	var result *plan
-	source, err := catalog.ReadManifest(ctx, fork.store, parent.Tenant)
+	source, err := p.sources[parent.Tenant]()
 	if err == nil {
-		result, err = p.planPath(ctx, newView(fork.store, source.Manifest, nil), parent.Txid)
+		result, err = p.planPath(ctx, newView(fork.store, source.Manifest.SelectHistoryOf(parent.Txid), nil), parent.Txid)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("generation %s starts from txid %d of tenant %q: %w", generation.ID, parent.Txid, parent.TenantName, err)
+		return nil, fmt.Errorf("generation %s starts from txid %d of tenant %q: %w",
+			generation.ID, parent.Txid, parent.TenantName, err)
 	}
 	result.steps = slices.Concat(result.steps, later)
 	return result, nil

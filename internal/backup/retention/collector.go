@@ -37,7 +37,7 @@ type Collector struct {
 // FindCollectionTime is the due time of CollectGarbage.
 func (c *Collector) FindCollectionTime(m *manifest.Manifest, _ chain.Time) chain.Time {
 	if len(m.Garbage) == 0 {
-		return scheduler.ScheduleIf(m.IsExpired(), m.ExpiredAt.Add(c.Grace))
+		return scheduler.ScheduleIf(isExpiryComplete(m), m.ExpiredAt.Add(c.Grace))
 	}
 	// Waiting up to half a grace period longer lets later entries share the requests.
 	dueTime := min(m.Garbage[0].RemovedAt.Add(c.Grace/2), m.Garbage[len(m.Garbage)-1].RemovedAt).Add(c.Grace)
@@ -45,6 +45,10 @@ func (c *Collector) FindCollectionTime(m *manifest.Manifest, _ chain.Time) chain
 		return lastAttempt.Add(max(c.Grace/2, scheduler.MinPeriod))
 	}
 	return dueTime
+}
+
+func isExpiryComplete(m *manifest.Manifest) bool {
+	return m.IsExpired() && len(m.Garbage)+len(m.Pins) == 0
 }
 
 // CollectGarbage deletes the due garbage whose replacement is intact. It returns any damage that it
@@ -66,7 +70,7 @@ func (c *Collector) CollectGarbage(ctx context.Context) error {
 	if err := m.CheckUnderstood(); err != nil {
 		return err
 	}
-	if m.IsExpired() && len(m.Garbage) == 0 {
+	if isExpiryComplete(m) {
 		return c.finishExpiry(ctx)
 	}
 	if err := c.deleteEntries(ctx, deletable); err != nil {
@@ -80,7 +84,7 @@ func (c *Collector) deleteEntries(ctx context.Context, entries []manifest.Garbag
 	if len(entries) == 0 {
 		return nil
 	}
-	if err := deleteGarbage(ctx, c.Tenant.DataStore, entries); err != nil {
+	if err := deleteGarbage(ctx, c.Tenant.DataStore, entries, c.Committer.Manifest().Held); err != nil {
 		return err
 	}
 	return c.Committer.Update(ctx, func(m *manifest.Manifest) error {

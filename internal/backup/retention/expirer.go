@@ -2,6 +2,7 @@ package retention
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"bilberry.dev/bilberry/internal/backup/commit"
@@ -12,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
 // Expirer removes the references to what a tenant no longer retains. A Collector deletes the objects later.
@@ -167,7 +169,11 @@ func (e *Expirer) FindTenantExpiryTime(m *manifest.Manifest, _ chain.Time) chain
 // findTenantExpiry returns a time of the expiry clock.
 func (e *Expirer) findTenantExpiry(m *manifest.Manifest) chain.Time {
 	period := e.GetPeriod(m)
-	return scheduler.ScheduleIf(m.DeletedAt != 0 && len(m.Pins) == 0 && !m.IsExpired() && period > 0, m.DeletedAt.Add(period))
+	// A tombstone holds only snapshots and segments, and only for shared forks.
+	isPinned := slices.ContainsFunc(m.Pins, func(pin manifest.Pin) bool {
+		return !pin.IsShared || pin.Txid > m.Compacted.Txid
+	})
+	return scheduler.ScheduleIf(m.DeletedAt != 0 && !isPinned && !m.IsExpired() && period > 0, m.DeletedAt.Add(period))
 }
 
 // ExpireTenant turns the manifest of a deleted tenant into a tombstone, and everything that it references into garbage.
@@ -177,10 +183,18 @@ func (e *Expirer) ExpireTenant(ctx context.Context) error {
 		if e.Tenant.ExpiryClock.Now() < e.findTenantExpiry(m) {
 			return ErrStale
 		}
+		if m.ExpiredAt = now; len(m.Pins) > 0 {
+			generations, err := catalog.ReadGenerations(ctx, e.Tenant.DataStore, m)
+			if err != nil {
+				return err
+			}
+			m.HoldPinnedObjects(generations)
+		}
 		m.AddGarbage(manifest.Garbage{Generations: m.Generations, Archives: m.Archives}, now)
 		*m = manifest.Manifest{
 			Tenant: m.Tenant, Name: m.Name, PageSize: m.PageSize, CreatedAt: m.CreatedAt, DeletedAt: m.DeletedAt, ExpiredAt: now,
 			Owner: m.Owner, Compacted: e.Chain.FindHead(m).Position, Tokens: m.Tokens, Garbage: m.Garbage,
+			Pins: m.Pins, Held: m.Held, Retention: m.Retention, Origin: m.Origin,
 		}
 		return nil
 	})

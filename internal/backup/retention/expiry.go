@@ -46,20 +46,21 @@ type Expiry struct {
 	remainder        []manifest.Generation
 	remainderArchive []manifest.Archive
 	// removed holds the expired generations that are not in a wholly expired archive.
-	removed    []manifest.Generation
-	removedIDs []string
+	removed []manifest.Generation
+	// expired holds all expired generations, except those of a lost archive.
+	expired []manifest.Generation
 }
 
-// canBeOldest reports whether no point after cutoff and no pin needs anything before generation.
+// canBeOldest reports whether no point after cutoff and no unshared pin needs anything before generation.
 func canBeOldest(m *manifest.Manifest, generation manifest.Generation, cutoff chain.Time) bool {
 	return max(generation.Base.Time, generation.CreatedAt) < cutoff && generation.Base.Txid <= m.Compacted.Txid &&
-		!slices.ContainsFunc(m.Pins, func(pin manifest.Pin) bool { return pin.Txid < generation.Base.Txid })
+		!slices.ContainsFunc(m.Pins, func(pin manifest.Pin) bool { return !pin.IsShared && pin.Txid < generation.Base.Txid })
 }
 
 // PlanExpiry returns the removal of the generations that no point after cutoff needs, or nil.
 func PlanExpiry(ctx context.Context, store objectstore.Store, m *manifest.Manifest, cutoff chain.Time) (*Expiry, error) {
 	var expiry *Expiry
-	var visitedIDs []string
+	var visited []manifest.Generation
 	for listIndex := range len(m.Archives) + 1 {
 		generations, isArchived := m.Generations, listIndex < len(m.Archives)
 		if isArchived {
@@ -79,13 +80,13 @@ func PlanExpiry(ctx context.Context, store objectstore.Store, m *manifest.Manife
 			if listIndex+index > 0 && m.HasUsableSnapshot(generation) {
 				expiry = &Expiry{
 					Oldest: generation, archives: m.Archives, removedArchiveCount: listIndex, removed: generations[:index],
-					removedIDs: visitedIDs,
+					expired: visited,
 				}
 				if isArchived && index > 0 {
 					expiry.remainder = generations[index:]
 				}
 			}
-			visitedIDs = append(visitedIDs, generation.ID)
+			visited = append(visited, generation)
 		}
 	}
 	return expiry, nil
@@ -115,18 +116,21 @@ func (e *Expiry) ApplyTo(m *manifest.Manifest, cutoff, now chain.Time) error {
 		m.Archives = slices.Concat(e.remainderArchive, m.Archives[1:])
 	}
 	m.AddGarbage(garbage, now)
-	m.Generations = slices.DeleteFunc(m.Generations, func(g manifest.Generation) bool {
-		return slices.Contains(e.removedIDs, g.ID)
-	})
+	m.Generations = slices.DeleteFunc(m.Generations, func(g manifest.Generation) bool { return e.isExpired(g.ID) })
+	m.HoldPinnedObjects(e.expired)
 	m.Gaps = slices.DeleteFunc(m.Gaps, func(gap manifest.Gap) bool { return gap.Base.Txid <= e.Oldest.Base.Txid })
 	m.Damaged = slices.DeleteFunc(m.Damaged, func(damage manifest.Damage) bool {
-		return slices.Contains(e.removedIDs, damage.Generation) ||
+		return e.isExpired(damage.Generation) ||
 			slices.ContainsFunc(garbage.Archives, func(archive manifest.Archive) bool {
 				return slices.Contains(listCopyKeys(archive), damage.Key)
 			})
 	})
 	AdvanceHorizon(m, manifest.Horizon{Time: e.Oldest.Base.Time, Txid: e.Oldest.Base.Txid})
 	return nil
+}
+
+func (e *Expiry) isExpired(generationID string) bool {
+	return slices.ContainsFunc(e.expired, func(g manifest.Generation) bool { return g.ID == generationID })
 }
 
 // AdvanceHorizon raises m.Horizon to horizon. It never lowers it.

@@ -17,10 +17,12 @@ import (
 
 const deleteBatchSize = 1000
 
-// deleteGarbage deletes the objects of garbage and is idempotent. Objects behind
-// a chunk list or archive that is already gone are left to the orphan sweep.
-func deleteGarbage(ctx context.Context, store objectstore.Store, garbage []manifest.Garbage) error {
-	batch := deleteBatch{store: store}
+// deleteGarbage deletes the objects of garbage, except those of held, and is idempotent. Objects
+// behind a chunk list or archive that is already gone are left to the orphan sweep.
+func deleteGarbage(
+	ctx context.Context, store objectstore.Store, garbage []manifest.Garbage, held []manifest.Generation,
+) error {
+	batch := deleteBatch{store: store, held: held}
 	for _, entry := range garbage {
 		for _, archive := range entry.Archives {
 			generations, err := catalog.ReadArchive(ctx, store, archive)
@@ -43,6 +45,21 @@ func deleteGarbage(ctx context.Context, store objectstore.Store, garbage []manif
 type deleteBatch struct {
 	store objectstore.Store
 	keys  []string
+	held  []manifest.Generation
+}
+
+// omitHeldObjects relies on each held generation being a prefix of the expired one.
+func (b *deleteBatch) omitHeldObjects(generation manifest.Generation) manifest.Generation {
+	for _, held := range b.held {
+		if held.ID != generation.ID {
+			continue
+		}
+		generation.Segments = generation.Segments[min(len(held.Segments), len(generation.Segments)):]
+		if held.Snapshot != nil {
+			generation.Snapshot = nil
+		}
+	}
+	return generation
 }
 
 func (b *deleteBatch) addGenerations(ctx context.Context, generations []manifest.Generation) error {
@@ -50,6 +67,7 @@ func (b *deleteBatch) addGenerations(ctx context.Context, generations []manifest
 		return err
 	}
 	for _, generation := range generations {
+		generation = b.omitHeldObjects(generation)
 		for _, ref := range generation.Segments {
 			b.addObjects(ref.Objects)
 		}

@@ -13,12 +13,19 @@ const (
 	// DefaultPeriod is the retention of a node without the setting.
 	DefaultPeriod = 720 * time.Hour
 	// horizonStepCount is the number of times that the horizon advances in one retention period.
-	horizonStepCount = 120
+	horizonStepCount    = 120
+	minSharedForkPeriod = 24 * time.Hour
 )
 
 // ChooseForFork returns the retention of a new fork on a node with setting. It is at least that of its source.
 func ChooseForFork(source manifest.Retention, setting time.Duration) manifest.Retention {
 	return manifest.Retention{Period: max(setting, cmp.Or(source.Period, DefaultPeriod))}
+}
+
+// LimitForSharedFork shortens the retention of a shared fork, which pins its source until its backup expires.
+// Every point stays restorable while the fork lives, and its last state for at least a day afterwards.
+func LimitForSharedFork(inherited manifest.Retention, lifetime time.Duration) manifest.Retention {
+	return manifest.Retention{Period: min(inherited.Period, max(lifetime, minSharedForkPeriod)), IsExplicit: true}
 }
 
 // Choose returns the retention that an owner with setting applies to m and records in it. It is zero if it is

@@ -94,7 +94,9 @@ func (s *Sweeper) addOrphans(ctx context.Context, m, inspected *manifest.Manifes
 // list may become readable again, so everything that it could reference is removed too.
 func (s *Sweeper) removeReferencedKeys(ctx context.Context, m *manifest.Manifest, keys map[string]bool) error {
 	// Expired generations that the Collector keeps for a repair are not orphans.
-	all := manifest.Manifest{Archives: slices.Clone(m.Archives), Generations: slices.Clone(m.Generations), Damaged: m.Damaged}
+	all := manifest.Manifest{
+		Archives: slices.Clone(m.Archives), Generations: slices.Concat(m.Held, m.Generations), Damaged: m.Damaged,
+	}
 	all.Generations = append(all.Generations, manifest.Generation{Segments: m.Remnants.Segments})
 	for _, garbage := range m.Garbage {
 		all.Archives, all.Generations = append(all.Archives, garbage.Archives...), append(all.Generations, garbage.Generations...)

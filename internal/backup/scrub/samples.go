@@ -42,7 +42,7 @@ func (s *Scrubber) RestoreSamplePoints(
 	var mutex sync.Mutex
 	for _, txid := range slices.Compact(txids) {
 		checks = append(checks, func(ctx context.Context, findings verify.Findings) error {
-			result, err := reader.Verify(ctx, chain.AtTxid(txid), options)
+			result, err := verifySample(ctx, reader, txid, options)
 			if errors.Is(err, restore.ErrChecksumMismatch) {
 				mutex.Lock()
 				defer mutex.Unlock()

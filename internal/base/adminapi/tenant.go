@@ -49,6 +49,7 @@ type TenantStatus struct {
 	CreatedAt            time.Time      `json:"created_at"`
 	DeletedAt            *time.Time     `json:"deleted_at,omitempty"`
 	Settings             TenantSettings `json:"settings,omitzero"`
+	ForkStatus
 }
 
 // TenantSettings are the settings that are stored with a tenant.
@@ -72,6 +73,7 @@ type TenantEntry struct {
 	DeletedAt *time.Time     `json:"deleted_at,omitempty"`
 	// NameReused is set on a deleted tenant whose name now means a later one.
 	NameReused bool `json:"name_reused,omitempty"`
+	ForkStatus
 }
 
 // PositionList holds the positions of one node's tenants.
@@ -120,20 +122,6 @@ type Segment struct {
 	Range
 	Level     int   `json:"level"`
 	SizeBytes int64 `json:"size_bytes"`
-}
-
-// ForkRequest names a new tenant and the point of the source at which it starts.
-type ForkRequest struct {
-	Name string `json:"name"`
-	Point
-}
-
-// ForkResult is the status of a new fork. Token is an owner token for the
-// fork, set only if an owner token made the request.
-type ForkResult struct {
-	TenantStatus
-	Receipt Receipt `json:"receipt"`
-	Token   string  `json:"token,omitempty"`
 }
 
 // RestoreResult is the status after an in-place restore. Receipt identifies the

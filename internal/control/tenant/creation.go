@@ -23,6 +23,13 @@ type NameRequest struct {
 	Name string
 	// MayReuse allows Name to be that of a deleted tenant.
 	MayReuse bool
+	// Creator is the owner token that asks for a fork, if any. It may reuse the names of its tenant's deleted forks.
+	Creator manifest.Creator
+}
+
+func (r NameRequest) mayReplace(current *manifest.Manifest) bool {
+	isOwnFork := r.Creator != (manifest.Creator{}) && current.GetCreator().Tenant == r.Creator.Tenant
+	return current.IsDeleted() && (r.MayReuse || isOwnFork)
 }
 
 // Create makes an empty tenant on this node.
@@ -48,11 +55,11 @@ func createFromFile(ctx context.Context, file *temporaryFile, name, reason strin
 
 // checkNameIsFree refuses a name early. Binding the name decides.
 func checkNameIsFree(ctx context.Context, store objectstore.Store, request NameRequest) error {
-	current, err := catalog.ReadManifestByName(ctx, store, request.Name)
+	current, err := catalog.ReadManifestOfNewName(ctx, store, request.Name)
 	if failure.CodeOf(err) == failure.TenantNotFound {
 		return nil
 	}
-	if err == nil && (!current.IsDeleted() || !request.MayReuse) {
+	if err == nil && !request.mayReplace(current) {
 		return failure.Errorf(failure.TenantExists, "tenant %q already exists", request.Name)
 	}
 	return err
@@ -91,7 +98,7 @@ func (c *creation) createTenant(ctx context.Context, shared *host) (*Tenant, err
 				result, err := names.bindName(ctx, catalog.BindNewName)
 				return result, markPartialEffect(err)
 			},
-			lifecycle.RecordName:  reportOutcome(names.recordName),
+			lifecycle.RecordName:  reportOutcome(c.recordName),
 			lifecycle.MarkDeleted: reportOutcome(names.markDeleted),
 		})
 	})
@@ -139,4 +146,17 @@ func (c *creation) commitCreation(ctx context.Context) error {
 	}
 	c.tenant.backup.Store(tenantBackup)
 	return markPartialEffect(c.executor.local.RemoveCreationMarker())
+}
+
+// recordName lets the reply precede its three store requests, unless the tenant has data of its own. After a crash in
+// between, recovery binds the name again, and deletes the tenant only if the binding is also lost and the name taken.
+func (c *creation) recordName(ctx context.Context) error {
+	shared := c.executor.host
+	if c.request.Reason == manifest.ReasonImport || !shared.Membership.FormatGate.IsOpen() {
+		return naming{executor: c.executor}.recordName(ctx)
+	}
+	shared.tasks.Go(func(ctx context.Context) {
+		_ = clearPendingName(ctx, c.tenant, *c.request.PendingName) // The tenant's next load repeats it.
+	})
+	return nil
 }

@@ -165,6 +165,6 @@ func (t *Tenant) reportBaseDamage(ctx context.Context) {
 	if current := t.getBackup().Manifest(); current.DependsOnSource() {
 		parent := current.Generations[0].Parent
 		// If this call fails, the source's audit still finds the damage.
-		_, _ = callOwner(ctx, t.host, ForkSource{Name: parent.TenantName, ID: parent.Tenant}, reportDamageMethod, parent.Tenant)
+		_, _ = callOwner(ctx, t.host, Reference{Name: parent.TenantName, ID: parent.Tenant}, reportDamageMethod, parent.Tenant)
 	}
 }

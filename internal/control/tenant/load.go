@@ -51,9 +51,12 @@ func (l *load) loadTenant(ctx context.Context) (lifecycle.Event, error) {
 	} else if isUnfinished {
 		result.Name, l.mayBeUndeleted = lifecycle.NamePending, false
 	}
+	if err := local.restoreShare(current); err != nil {
+		return lifecycle.Event{}, err
+	}
 	tenant := newTenant(l.executor, current.Name)
 	tenant.backup.Store(shared.Backups.Adopt(l.current, source{tenant}))
-	shared.tasks.Go(tenant.recordIfReplaced)
+	shared.tasks.Go(tenant.repairListings)
 	return result, nil
 }
 

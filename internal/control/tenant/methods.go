@@ -13,8 +13,10 @@ import (
 // The calls that a fork makes to its source's owner, a move to its target, and a former owner to the current one.
 const (
 	resolveMethod      peer.Method[resolveRequest, resolveResponse] = "resolve"
-	pinMethod          peer.Method[pinRequest, manifest.Parent]     = "pin"
+	pinMethod          peer.Method[pinRequest, struct{}]            = "pin"
 	reportDamageMethod peer.Method[chain.TenantID, struct{}]        = "report-damage"
+	sourceDamageMethod peer.Method[chain.TenantID, struct{}]        = "source-damage"
+	tokensMethod       peer.Method[chain.TenantID, manifest.Tokens] = "tokens"
 	copyMethod         peer.Method[chain.TenantID, chain.StreamID]  = "copy"
 	prepareMethod      peer.Method[chain.TenantID, chain.StreamID]  = "prepare"
 	attachMethod       peer.Method[attachRequest, struct{}]         = "attach"
@@ -30,6 +32,8 @@ func HandlePeers(server *peer.Server, getManager func() (*Manager, error)) {
 	handleMethod(server, getManager, resolveMethod, (*Manager).resolveForFork)
 	handleMethod(server, getManager, pinMethod, (*Manager).pinForFork)
 	handleMethod(server, getManager, reportDamageMethod, (*Manager).reportDamage)
+	handleMethod(server, getManager, sourceDamageMethod, (*Manager).handleSourceDamage)
+	handleMethod(server, getManager, tokensMethod, (*Manager).readTokens)
 	handleMethod(server, getManager, copyMethod, (*Manager).copyForMove)
 	handleMethod(server, getManager, prepareMethod, (*Manager).prepareForMove)
 	handleMethod(server, getManager, attachMethod, (*Manager).attachForMove)

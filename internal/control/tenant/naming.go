@@ -46,16 +46,29 @@ func (n naming) bindName(ctx context.Context, bind bindFunc) (lifecycle.Event, e
 // recordName makes the binding a recorded fact, in the manifest and in the name's holder.
 func (n naming) recordName(ctx context.Context) error {
 	tenant := n.executor.getTenant()
-	if tenant.getBackup().Manifest().PendingName == nil {
+	pending := tenant.getBackup().Manifest().PendingName
+	if pending == nil {
 		// An earlier release may have bound the name, and written no holder.
 		tenant.host.tasks.Go(func(ctx context.Context) { recordHolder(ctx, tenant) })
 		return nil
 	}
+	return clearPendingName(ctx, tenant, *pending)
+}
+
+// clearPendingName ends the creation or undeletion that pending records.
+func clearPendingName(ctx context.Context, tenant *Tenant, pending manifest.PendingName) error {
 	var recording sync.WaitGroup
 	defer recording.Wait()
 	recording.Go(func() { recordHolder(context.WithoutCancel(ctx), tenant) })
 	return markPartialEffect(tenant.commitChange(func(next *manifest.Manifest) error {
-		next.PendingName = nil
+		if next.PendingName == nil || next.PendingName.DeletedAt != pending.DeletedAt {
+			return nil
+		}
+		if next.PendingName = nil; pending.DeletedAt != 0 {
+			// An undeleted fork is permanent, since its lifetime may have ended.
+			next.ExpiresAt = 0
+			next.StopSharing()
+		}
 		return nil
 	}))
 }
@@ -75,6 +88,9 @@ func (t *Tenant) startNameMarkerUpdate() {
 		err := catalog.UpdateNameMarker(ctx, t.host.Store, t.name)
 		if t.getBackup().Manifest().IsExpired() {
 			err = errors.Join(err, catalog.RemoveFormerTenant(ctx, t.host.Store, t.name, t.id))
+			if entry, isFork := t.findForkEntry(); isFork {
+				err = errors.Join(err, entry.Remove(ctx, t.host.Store))
+			}
 		}
 		if err != nil {
 			slog.Debug("the marker of a tenant name is not updated", "tenant", t.name, "error", err)
@@ -82,12 +98,26 @@ func (t *Tenant) startNameMarkerUpdate() {
 	})
 }
 
-// recordIfReplaced keeps a deleted tenant in listings after the reuse of its name.
-func (t *Tenant) recordIfReplaced(ctx context.Context) {
-	if current := t.getBackup().Manifest(); current.IsDeleted() && !current.IsExpired() {
-		if err := catalog.RecordIfReplaced(ctx, t.host.Store, current); err != nil {
-			slog.Debug("a deleted tenant's name was not checked for reuse", "tenant", t.name, "error", err)
-		}
+func (t *Tenant) findForkEntry() (catalog.ForkEntry, bool) {
+	origin, isFork := t.getBackup().Manifest().FindOrigin()
+	return catalog.ForkEntry{Source: origin.Tenant, Fork: t.id, Name: t.name}, isFork
+}
+
+// repairListings writes the missing objects through which listings find a fork, or a tenant whose name was reused.
+func (t *Tenant) repairListings(ctx context.Context) {
+	current := t.getBackup().Manifest()
+	if current.IsExpired() {
+		return
+	}
+	var err error
+	if current.IsDeleted() {
+		err = catalog.RecordIfReplaced(ctx, t.host.Store, current)
+	}
+	if entry, isFork := t.findForkEntry(); isFork {
+		err = errors.Join(err, entry.WriteIfMissing(ctx, t.host.Store))
+	}
+	if err != nil {
+		slog.Debug("a tenant's entries in listings were not checked", "tenant", t.name, "error", err)
 	}
 }
 

@@ -217,5 +217,5 @@ func (r *reconciliation) pinSource(ctx context.Context) (lifecycle.Event, error)
 	if !current.DependsOnSource() {
 		return classifyError(nil)
 	}
-	return classifyPin(pinParent(ctx, r.executor.host, r.executor.id, *current.Generations[0].Parent, ""), current.Name)
+	return classifyPin(pinParent(ctx, r.executor.host, r.executor.id, current.Generations[0], ""), current.Name)
 }

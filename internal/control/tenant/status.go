@@ -64,6 +64,7 @@ func (t *Tenant) LocalStatus() adminapi.TenantStatus {
 		CreatedAt:            current.CreatedAt.AsTime(),
 		Settings:             t.getSettings(),
 		DeletedAt:            adminapi.NewOptionalTime(deletedAt),
+		ForkStatus:           describeFork(current),
 	}
 }
 

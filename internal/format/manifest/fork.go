@@ -42,6 +42,12 @@ func (m *Manifest) FindOrigin() (Origin, bool) {
 	return Origin{Tenant: parent.Tenant, TenantName: parent.TenantName, Txid: parent.Txid}, true
 }
 
+// GetCreator returns the owner token that made the fork, or the zero value.
+func (m *Manifest) GetCreator() Creator {
+	origin, _ := m.FindOrigin()
+	return origin.Creator
+}
+
 // IsForkBase reports whether the generation starts from a point of another tenant than owner.
 func (g Generation) IsForkBase(owner chain.TenantID) bool {
 	return g.Parent != nil && g.Parent.Tenant != owner
@@ -57,6 +63,20 @@ func (m *Manifest) DependsOnSource() bool {
 		isReplacing := g.Superseded && m.Protection() != Protected
 		return g.IsForkBase(m.Tenant) && (g.IsShared || g.IsPending() || isReplacing)
 	})
+}
+
+// HoldsForkBase reports whether the tenant's own forks read its source through Held.
+func (m *Manifest) HoldsForkBase() bool {
+	return len(m.Held) > 0 && m.Held[0].IsForkBase(m.Tenant) && m.Held[0].Snapshot == nil
+}
+
+// ListAncestors returns, nearest first, the other tenants whose objects a read of txid needs.
+func (m *Manifest) ListAncestors(txid chain.Txid) []chain.TenantID {
+	isStart := func(g Generation) bool { return g.Base.Txid <= txid && m.HasUsableSnapshot(g) }
+	if !m.DependsOnSource() || slices.ContainsFunc(m.Generations, isStart) {
+		return nil
+	}
+	return append([]chain.TenantID{m.Generations[0].Parent.Tenant}, m.Generations[0].Ancestors...)
 }
 
 // StopSharing makes the snapshot of a shared base pending, after which the fork becomes independent.

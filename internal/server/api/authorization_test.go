@@ -56,7 +56,7 @@ func TestEachAccessLevelReachesExactlyItsRoutes(t *testing.T) {
 	for access, expected := range map[adminapi.Access][]string{
 		adminapi.AccessReadOnly:  sqlRoutes,
 		adminapi.AccessReadWrite: sqlRoutes,
-		adminapi.AccessOwner:     append([]string{"get_status", "resolve_point", "fork", "restore", "get_operation"}, sqlRoutes...),
+		adminapi.AccessOwner:     append([]string{"get_status", "resolve_point", "fork", "list_forks", "restore", "get_operation"}, sqlRoutes...),
 	} {
 		cluster := startCluster(t, 2)
 		cluster.nodes[1].createTenant("shop")

@@ -80,11 +80,16 @@ type ForkRequest struct {
 	MayReuseName bool `json:"may_reuse_name"`
 	// SharesLimits makes the fork use the source's share of a node's resources.
 	SharesLimits bool `json:"shares_limits,omitempty"`
+	// Creator is zero unless an owner token asks for the fork.
+	Creator manifest.Creator `json:"creator,omitzero"`
+	// Lifetime, if not zero, is the time after which the fork is deleted.
+	Lifetime time.Duration `json:"lifetime,omitempty"`
 }
 
 // Tenant is a tenant that this node owns. Any method may fail with
 // failure.NotOwner before it has an effect; the API then routes the request again.
 type Tenant interface {
+	ForkRelations
 	ID() chain.TenantID
 	Deleted() bool
 	// AdmitRequest waits out a move or deletion, and returns nil if the tenant's name still refers to it.

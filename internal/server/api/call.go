@@ -41,8 +41,11 @@ type call struct {
 
 func (c *call) getContext() context.Context { return c.request.Context() }
 
-// getScope returns the name of the tenant to which access checks and limits apply, or "".
-func (c *call) getScope() string { return cmp.Or(c.tenantName, c.identity.TenantName) }
+// getScope returns the name of the tenant whose limits apply, or "". A token's requests count
+// against its own share whatever they address, and so do those of the forks that it made.
+func (c *call) getScope() string {
+	return cmp.Or(c.identity.ShareName, c.identity.TenantName, c.tenantName)
+}
 
 // getOwner returns whose share of the node's resources the call uses.
 func (c *call) getOwner() resource.Owner {

@@ -25,9 +25,10 @@ type endpoint struct {
 	// public routes need no token and are exempt from the request limits.
 	public bool
 	// access is the least that a tenant token needs.
-	access adminapi.Access
-	query  []string
-	body   bodyKind
+	access   adminapi.Access
+	forkRule forkRule
+	query    []string
+	body     bodyKind
 	// allowsDeleted lets an administrator use the route on a deleted tenant.
 	allowsDeleted bool
 	serve         func(*call) error
@@ -57,7 +58,8 @@ func (h *Handler) listEndpoints() []endpoint {
 		{pattern: "PUT " + tenant, name: "create", query: []string{"dry_run", "allow"}, body: jsonOrDatabaseBody, serve: h.serveCreate},
 		{pattern: "GET " + tenant, name: "get_status", access: owner, query: []string{"include_deleted"}, allowsDeleted: true, serve: onOwner(serveStatus)},
 		{pattern: "PATCH " + tenant, name: "update_settings", body: jsonBody, allowsDeleted: true, serve: onOwner(h.serveUpdateSettings)},
-		{pattern: "DELETE " + tenant, name: "delete", serve: onOwner(h.serveDelete)},
+		{pattern: "DELETE " + tenant, name: "delete", access: owner, forkRule: creatorOrForkToken,
+			serve: onOwner(h.serveDelete)},
 		{pattern: "GET " + tenant + "/export", name: "export", serve: onOwner(h.limitOperations(h.serveExport))},
 		{pattern: "GET " + tenant + "/download", name: "download", query: point, allowsDeleted: true, serve: onOwner(h.limitOperations(h.serveDownload))},
 		{pattern: "GET " + tenant + "/point", name: "resolve_point", access: owner, query: point, allowsDeleted: true, serve: onOwner(h.servePoint)},
@@ -65,12 +67,18 @@ func (h *Handler) listEndpoints() []endpoint {
 		{pattern: "POST " + tenant + "/sync", name: "sync", serve: onOwner(h.newJobHandler(Tenant.Sync))},
 		{pattern: "POST " + tenant + "/fork", name: "fork", access: owner, body: jsonBody, allowsDeleted: true, serve: onOwner(h.serveFork)},
 		{pattern: "POST " + tenant + "/restore", name: "restore", access: owner, body: jsonBody, allowsDeleted: true, serve: onOwner(h.serveRestore)},
+		{pattern: "GET " + tenant + "/forks", name: "list_forks", access: owner, query: []string{"cursor", "limit"},
+			allowsDeleted: true, serve: onOwner(serveForkList)},
+		{pattern: "POST " + tenant + "/reset", name: "reset", access: owner, forkRule: creatorOnly,
+			body: jsonBody, serve: onOwner(h.serveReset)},
 		{pattern: "POST " + tenant + "/snapshot", name: "snapshot", serve: onOwner(h.newJobHandler(Tenant.Snapshot))},
 		{pattern: "POST " + tenant + "/compact", name: "compact", serve: onOwner(h.newJobHandler(Tenant.Compact))},
 		{pattern: "POST " + tenant + "/verify", name: "verify", allowsDeleted: true, serve: onOwner(h.serveVerify)},
 		{pattern: "POST " + tenant + "/move", name: "move", body: jsonBody, allowsDeleted: true, serve: onOwner(h.serveMove)},
-		{pattern: "POST " + tenant + "/tokens", name: "create_token", body: jsonBody, serve: onOwner(h.serveCreateToken)},
-		{pattern: "POST " + tenant + "/tokens/revoke", name: "revoke_tokens", body: jsonBody, allowsDeleted: true, serve: onOwner(h.serveRevokeTokens)},
+		{pattern: "POST " + tenant + "/tokens", name: "create_token", access: owner, forkRule: creatorOnly,
+			body: jsonBody, serve: onOwner(h.serveCreateToken)},
+		{pattern: "POST " + tenant + "/tokens/revoke", name: "revoke_tokens", access: owner, forkRule: creatorOnly,
+			body: jsonBody, allowsDeleted: true, serve: onOwner(h.serveRevokeTokens)},
 
 		{pattern: "GET /v1/tenants", name: "list_tenants", query: []string{"cursor", "limit", "include_deleted", "prefix"}, serve: h.serveTenantList},
 		{pattern: "GET /v1/nodes", name: "list_nodes", query: []string{"cursor", "limit"}, serve: h.serveNodeList},

@@ -1,12 +1,19 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
+	"bilberry.dev/bilberry/internal/base/timestamp"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/server/auth"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
@@ -14,31 +21,88 @@ import (
 // forkMethod creates a fork that the source's owner has authorised and audited.
 const forkMethod peer.Method[ForkRequest, adminapi.ForkResult] = "fork"
 
+// ForkRelations is the part of a Tenant that concerns its source and its forks.
+type ForkRelations interface {
+	// GetCreator returns the owner token that made this fork, or the zero value.
+	GetCreator() manifest.Creator
+	// ReadCreatorTokens returns the current revocation state of the creator's tenant, whose name is tenantName.
+	ReadCreatorTokens(ctx context.Context, tenantName string) (manifest.Tokens, error)
+	// GetShare returns the tenant against whose limits this one counts.
+	GetShare() manifest.Share
+	// ListForks returns a page of live forks. If tokenID is not empty, it has only those that this token made.
+	ListForks(ctx context.Context, tokenID, cursor string, limit int) (adminapi.TenantList, error)
+	// Reset is Tenant.Restore for a point of the fork's source. mayUseDeleted allows a source that is deleted.
+	Reset(ctx context.Context, point chain.Point, mayUseDeleted bool) (chain.Position, chain.Txid, error)
+}
+
+func serveForkList(c *call, source Tenant) error {
+	limit, err := c.getLimitParameter()
+	if err != nil {
+		return err
+	}
+	return c.writeResult(source.ListForks(c.getContext(), c.identity.TokenID, c.query.Get("cursor"), limit))
+}
+
+func (h *Handler) serveReset(c *call, fork Tenant) error {
+	return h.serveReplacement(c, fork, func(ctx context.Context, point chain.Point) (chain.Position, chain.Txid, error) {
+		return fork.Reset(ctx, point, c.identity.Admin)
+	})
+}
+
+// maxForkLifetime keeps an expiry within the range of chain.Time.
+const maxForkLifetime = 3650 * 24 * time.Hour
+
+// parseForkLifetime returns zero for an empty expiresIn.
+func parseForkLifetime(expiresIn string, gate *formatgate.Gate) (time.Duration, error) {
+	if expiresIn == "" {
+		return 0, nil
+	}
+	lifetime, err := timestamp.ParseDuration(expiresIn)
+	if err == nil && (lifetime < time.Second || lifetime > maxForkLifetime) {
+		err = errors.New("expected a duration from 1s to 3650d, such as 2h or 7d")
+	}
+	if err != nil {
+		return 0, failure.Errorf(failure.InvalidRequest, "expires_in is %.100q, %w", expiresIn, err)
+	}
+	if !gate.IsOpen() {
+		return 0, failure.Errorf(failure.Conflict, "expires_in is refused until every node of the cluster is upgraded")
+	}
+	return lifetime, nil
+}
+
+func (h *Handler) buildForkRequest(c *call, source Tenant, body adminapi.ForkRequest) (request ForkRequest, err error) {
+	request = ForkRequest{
+		SourceName: c.tenantName, SourceID: source.ID(), SourceOwner: h.options.Config.NodeID,
+		Name: body.Name, MayReuseName: c.identity.Admin, SharesLimits: !c.identity.Admin,
+	}
+	request.Point, err = body.ToChain()
+	if err = errors.Join(err, catalog.ValidateName(body.Name)); err != nil {
+		return request, err
+	}
+	request.Lifetime, err = parseForkLifetime(body.ExpiresIn, h.options.Membership.FormatGate)
+	if err != nil || c.identity.Admin {
+		return request, err
+	}
+	request.Creator = manifest.Creator{Tenant: c.identity.Tenant, TokenID: c.identity.TokenID, Share: source.GetShare()}
+	return request, c.confirmOwnership(source)
+}
+
 // serveFork runs on the source's owner, which alone knows whether the caller's token is revoked.
 func (h *Handler) serveFork(c *call, source Tenant) error {
 	var body adminapi.ForkRequest
 	if err := c.decodeBody(&body); err != nil {
 		return err
 	}
-	point, err := body.ToChain()
-	if err = errors.Join(err, catalog.ValidateName(body.Name)); err != nil {
+	request, err := h.buildForkRequest(c, source, body)
+	if err != nil {
 		return err
-	}
-	if !c.identity.Admin {
-		if err := c.confirmOwnership(source); err != nil {
-			return err
-		}
-	}
-	request := ForkRequest{
-		SourceName: c.tenantName, SourceID: source.ID(), SourceOwner: h.options.Config.NodeID,
-		Name: body.Name, Point: point, MayReuseName: c.identity.Admin, SharesLimits: !c.identity.Admin,
 	}
 	return h.runOperation(c, source, func(ctx context.Context) (any, error) {
 		var result adminapi.ForkResult
 		details := auditDetails{"request": body}
 		err := h.auditLog.runAudited(c, details, func() (err error) {
 			if result, err = h.forkOnPlacedNode(ctx, request); err != nil {
-				return h.explainPointError(ctx, c, point, err)
+				return h.explainPointError(ctx, c, request.Point, err)
 			}
 			details["receipt"], details["fork_id"] = result.Receipt, result.ID
 			if c.identity.Admin {
@@ -46,6 +110,7 @@ func (h *Handler) serveFork(c *call, source Tenant) error {
 			}
 			token, err := h.authenticator.IssueToken(auth.Grant{
 				Tenant: result.ID, TenantName: request.Name, Access: adminapi.AccessOwner, ExpiresAt: c.identity.ExpiresAt,
+				ShareName: request.Creator.Share.Name,
 			})
 			result.Token, details["token_id"] = token.Token, token.ID
 			return err
@@ -76,7 +141,7 @@ func (h *Handler) forkLocally(ctx context.Context, request ForkRequest) (adminap
 }
 
 func (h *Handler) forkForPeer(ctx context.Context, request ForkRequest) (adminapi.ForkResult, error) {
-	reserved, err := h.limits.operations.reserve(request.SourceName, 1)
+	reserved, err := h.limits.operations.reserve(cmp.Or(request.Creator.Share.Name, request.SourceName), 1)
 	if err != nil {
 		return adminapi.ForkResult{}, err
 	}

@@ -143,7 +143,7 @@ func (h *Handler) registerEndpoint(route endpoint) {
 		c := &call{writer: responseWriter{ResponseWriter: writer}, request: request, endpoint: &route, tenantName: request.PathValue("name")}
 		if err := h.serveCall(c); err != nil {
 			h.discardRefusedBody(c, err)
-			h.writeError(c, err)
+			h.writeError(c, c.hideUnknownName(err))
 		}
 		if h.options.Metrics != nil && !c.fromPeer {
 			h.options.Metrics.ObserveRequest(route.name, c.writer.statusCode, time.Since(startTime))
@@ -160,7 +160,9 @@ func (h *Handler) serveCall(c *call) error {
 		return err
 	}
 	if c.tenantName != "" {
-		if err := catalog.ValidateName(c.tenantName); err != nil {
+		if err := catalog.ValidateName(c.tenantName); err != nil && !c.identity.Admin {
+			return c.identity.NewOtherTenantError()
+		} else if err != nil {
 			return err
 		}
 	}
@@ -199,7 +201,7 @@ func (h *Handler) authenticateCall(c *call) (err error) {
 	if c.identity, err = h.authenticator.Authenticate(strings.TrimSpace(token)); err != nil {
 		return err
 	}
-	return c.identity.CheckAccess(c.getScope(), c.endpoint.access)
+	return c.identity.CheckAccess(c.tenantName, c.endpoint.access)
 }
 
 func (h *Handler) serveUnknownRoute(c *call) error {

@@ -105,11 +105,31 @@ paths:
     parameters: *tenant
     post:
       operationId: fork
-      summary: Create an independent tenant from a point. An owner token suffices.
+      summary: Create a tenant from a point. An owner token suffices.
       parameters: *async
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ForkRequest"}}}}
       responses:
         "200": {description: The fork accepts writes., content: {application/json: {schema: {$ref: "#/components/schemas/ForkResult"}}}}
+        "202": *operation
+        default: *error
+  /v1/tenants/{name}/forks:
+    parameters: *tenant
+    get:
+      operationId: list_forks
+      summary: List the live forks of a tenant. An owner token sees those that it made. Any page may be short.
+      parameters: [*cursor, *limit]
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/TenantList"}}}}
+        default: *error
+  /v1/tenants/{name}/reset:
+    parameters: *tenant
+    post:
+      operationId: reset
+      summary: Give a fork the content of a point of its source, as one new transaction. The token that made it suffices.
+      parameters: *async
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Point"}}}}
+      responses:
+        "200": {description: Reset., content: {application/json: {schema: {$ref: "#/components/schemas/RestoreResult"}}}}
         "202": *operation
         default: *error
   /v1/tenants/{name}/restore:
@@ -362,13 +382,25 @@ components:
         created_at: *time
         deleted_at: *time
         settings: {$ref: "#/components/schemas/TenantSettings"}
+        forked_from: &origin {type: object, properties: {tenant: *string, tenant_id: *hex, txid: *integer}}
+        expires_at: {type: string, format: date-time, description: When the fork is deleted.}
+        shared: {type: boolean, description: True while the fork reads its source's objects and stores only its changes.}
     TenantSettings:
       type: object
       properties:
         retention: {type: string, description: A duration such as 720h. Absent from a status while it is unknown and nothing expires.}
     TenantEntry:
       type: object
-      properties: {name: *string, id: *hex, owner: *string, created_at: *time, deleted_at: *time, name_reused: *boolean}
+      properties:
+        name: *string
+        id: *hex
+        owner: *string
+        created_at: *time
+        deleted_at: *time
+        name_reused: *boolean
+        forked_from: *origin
+        expires_at: *time
+        shared: *boolean
     TenantList:
       type: object
       properties: {tenants: {type: array, items: {$ref: "#/components/schemas/TenantEntry"}}, next_cursor: *string}
@@ -409,7 +441,11 @@ components:
     ForkRequest:
       allOf:
         - {$ref: "#/components/schemas/Point"}
-        - {type: object, required: [name], properties: {name: *name}}
+        - type: object
+          required: [name]
+          properties:
+            name: *name
+            expires_in: {type: string, description: The time until its deletion such as 2h. Up to 7d it stays shared.}
     ForkResult:
       allOf:
         - *tenant_status

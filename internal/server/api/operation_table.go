@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"maps"
@@ -50,11 +51,12 @@ func (o *operation) setOutcome(result json.RawMessage, err *failure.Error) {
 }
 
 // isVisibleTo admits administrators, and the creating token until it is revoked.
-func (o *operation) isVisibleTo(identity auth.Identity) bool {
+func (o *operation) isVisibleTo(ctx context.Context, identity auth.Identity) bool {
 	if identity.Admin {
 		return true
 	}
-	return !o.creator.Admin && identity.TokenID == o.creator.TokenID && identity.CheckTenant(o.tenant.ID(), o.tenant.Tokens()) == nil
+	return !o.creator.Admin && identity.TokenID == o.creator.TokenID &&
+		checkToken(ctx, identity, o.getState().Tenant, o.tenant) == nil
 }
 
 // operationTable holds the running operations of a node and the most recently finished ones.

@@ -27,7 +27,7 @@ func (h *Handler) runOperation(c *call, tenant Tenant, work operationFunc) error
 		}
 		return c.writeAccepted(started)
 	}
-	reserved, err := h.limits.operations.reserve(c.tenantName, 1)
+	reserved, err := h.limits.operations.reserve(c.getScope(), 1)
 	if err != nil {
 		return err
 	}
@@ -36,7 +36,7 @@ func (h *Handler) runOperation(c *call, tenant Tenant, work operationFunc) error
 }
 
 func (h *Handler) startOperation(c *call, tenant Tenant, work operationFunc) (*operation, error) {
-	reserved, err := h.limits.operations.reserve(c.tenantName, 1)
+	reserved, err := h.limits.operations.reserve(c.getScope(), 1)
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +82,7 @@ func (h *Handler) serveOperation(c *call) error {
 		"operation %.100q is unknown; a node keeps its last %d operations, until it restarts", id, maxFinishedOperations)
 	err := h.routeToNode(c, getOperationNode(id), func() error {
 		found := h.operations.findOperation(id)
-		if found == nil || !found.isVisibleTo(c.identity) {
+		if found == nil || !found.isVisibleTo(c.getContext(), c.identity) {
 			return notFound
 		}
 		select {

@@ -47,45 +47,6 @@ func (h *Handler) routeToOwner(serve tenantHandler) func(*call) error {
 	}
 }
 
-// admitToTenant is the gate through which every request reaches a tenant.
-func (c *call) admitToTenant(tenant Tenant) error {
-	// An open transaction may finish during a pause, so SQL waits only where it opens a session.
-	if c.endpoint.body == hranaBody && c.authorizeTenant(tenant) == nil {
-		return nil
-	}
-	if err := tenant.AdmitRequest(c.getContext()); err != nil {
-		return err
-	}
-	// A fenced owner may not know that the tenant was undeleted, or that its name was reused.
-	if tenant.Deleted() || (!c.identity.Admin && c.identity.Tenant != tenant.ID()) {
-		if err := c.confirmOwnership(tenant); err != nil {
-			return err
-		}
-	}
-	return c.authorizeTenant(tenant)
-}
-
-func (c *call) authorizeTenant(tenant Tenant) error {
-	if err := c.identity.CheckTenant(tenant.ID(), tenant.Tokens()); err != nil {
-		return err
-	}
-	if mayUseDeleted := c.endpoint.allowsDeleted && c.identity.Admin; tenant.Deleted() && !mayUseDeleted {
-		return newDeletedError(c.tenantName)
-	}
-	return nil
-}
-
-// confirmOwnership fails on a fenced owner, whose token revocations may be outdated.
-// A call needs it unless it reads or changes tenant in another way.
-func (c *call) confirmOwnership(tenant Tenant) error {
-	_, err := tenant.Status(c.getContext())
-	return err
-}
-
-func newDeletedError(name string) error {
-	return failure.Errorf(failure.TenantNotFound, "tenant %q is deleted; an administrator can restore or fork it until retention ends", name)
-}
-
 // isMisrouted reports whether err proves that a request did not reach the owner.
 func isMisrouted(err error) bool {
 	return failure.CodeOf(err) == failure.NotOwner || errors.Is(err, delivery.ErrNotSent)

@@ -20,7 +20,7 @@ func (h *Handler) serveCursor(c *call, tenant Tenant) error {
 }
 
 func (h *Handler) serveSQL(c *call, tenant Tenant, serve hranaMethod) error {
-	if err := h.limits.checkRate(tenant.ID()); err != nil {
+	if err := h.limits.checkRate(tenant.GetShare().Tenant); err != nil {
 		return err
 	}
 	readOnly := c.identity.Access == adminapi.AccessReadOnly

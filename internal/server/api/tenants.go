@@ -59,6 +59,16 @@ func (h *Handler) serveDelete(c *call, tenant Tenant) error {
 }
 
 func (h *Handler) serveRestore(c *call, tenant Tenant) error {
+	return h.serveReplacement(c, tenant, func(ctx context.Context, point chain.Point) (chain.Position, chain.Txid, error) {
+		restored, undoTxid, err := tenant.Restore(ctx, point)
+		return restored, undoTxid, h.explainPointError(ctx, c, point, err)
+	})
+}
+
+// serveReplacement serves a call that replaces the content of tenant with that of a point.
+func (h *Handler) serveReplacement(
+	c *call, tenant Tenant, replace func(context.Context, chain.Point) (chain.Position, chain.Txid, error),
+) error {
 	var body adminapi.Point
 	if err := c.decodeBody(&body); err != nil {
 		return err
@@ -71,12 +81,12 @@ func (h *Handler) serveRestore(c *call, tenant Tenant) error {
 		var result adminapi.RestoreResult
 		details := auditDetails{"request": body}
 		err := h.auditLog.runAudited(c, details, func() error {
-			position, undoTxid, err := tenant.Restore(ctx, point)
+			position, undoTxid, err := replace(ctx, point)
 			if err == nil {
 				result.Receipt, result.UndoTxid = adminapi.NewReceipt(position), undoTxid
 				details["receipt"], details["undo_txid"] = result.Receipt, undoTxid
 			}
-			return h.explainPointError(ctx, c, point, err)
+			return err
 		})
 		if err == nil {
 			result.TenantStatus, err = h.getStatusAfterChange(ctx, c.tenantName, tenant)

@@ -22,11 +22,16 @@ func (h *Handler) serveCreateToken(c *call, tenant Tenant) error {
 	if err != nil {
 		return err
 	}
+	// A token gives no access beyond its own expiry.
+	if limit := c.identity.ExpiresAt; limit != nil && (expiresAt == nil || expiresAt.After(*limit)) {
+		expiresAt = limit
+	}
 	if err := c.confirmOwnership(tenant); err != nil {
 		return err
 	}
 	token, err := h.authenticator.IssueToken(auth.Grant{
 		Tenant: tenant.ID(), TenantName: c.tenantName, Access: body.Access, Epoch: tenant.Tokens().Epoch, ExpiresAt: expiresAt,
+		ShareName: tenant.GetShare().Name,
 	})
 	if err != nil {
 		return err

@@ -30,6 +30,7 @@ type claims struct {
 	Tenant chain.TenantID  `json:"tenant"`
 	Access adminapi.Access `json:"access"`
 	Epoch  uint64          `json:"epoch"`
+	Share  string          `json:"share,omitempty"`
 }
 
 // Authenticator verifies the admin token, the cluster secret and tenant tokens.
@@ -104,7 +105,9 @@ func (a *Authenticator) ParseToken(token string) (Identity, error) {
 }
 
 func (c claims) getIdentity() Identity {
-	identity := Identity{TokenID: c.ID, Grant: Grant{Tenant: c.Tenant, TenantName: c.Subject, Access: c.Access, Epoch: c.Epoch}}
+	identity := Identity{TokenID: c.ID, Grant: Grant{
+		Tenant: c.Tenant, TenantName: c.Subject, Access: c.Access, Epoch: c.Epoch, ShareName: c.Share,
+	}}
 	if c.ExpiresAt != nil {
 		identity.ExpiresAt = new(c.ExpiresAt.UTC())
 	}
@@ -116,6 +119,9 @@ func (a *Authenticator) IssueToken(grant Grant) (adminapi.Token, error) {
 	payload := claims{
 		RegisteredClaims: jwt.RegisteredClaims{Issuer: issuer, Subject: grant.TenantName, ID: newTokenID(grant.Tenant)},
 		Tenant:           grant.Tenant, Access: grant.Access, Epoch: grant.Epoch,
+	}
+	if grant.ShareName != grant.TenantName {
+		payload.Share = grant.ShareName
 	}
 	if grant.ExpiresAt != nil {
 		payload.ExpiresAt = jwt.NewNumericDate(*grant.ExpiresAt)

@@ -24,6 +24,8 @@ type Grant struct {
 	// Epoch is the tenant's manifest.Tokens.Epoch when the token was issued.
 	Epoch     uint64
 	ExpiresAt *time.Time
+	// ShareName, if not empty, is the tenant against whose request limits the token counts.
+	ShareName string
 }
 
 // Identity is an authenticated caller: an administrator, or the holder of a tenant token.
@@ -43,18 +45,38 @@ func (i Identity) String() string {
 
 // CheckAccess is the check of the entry node. It needs no tenant state, so its result
 // does not reveal whether tenantName exists. An empty required admits only administrators.
+// tenantName is empty on a route without one. An owner token passes with any name, which may be one of its forks.
 func (i Identity) CheckAccess(tenantName string, required adminapi.Access) error {
 	switch {
 	case i.Admin:
 		return nil
 	case !IsValidAccess(required):
 		return failure.Errorf(failure.Forbidden, "this call requires the admin token")
-	case i.TenantName != tenantName:
-		return failure.Errorf(failure.Forbidden, "the token is valid only for tenant %q", i.TenantName)
+	case i.IsOfOtherTenant(tenantName) && i.Access != adminapi.AccessOwner:
+		return i.NewOtherTenantError()
 	case slices.Index(accessLevels, i.Access) < slices.Index(accessLevels, required):
 		return failure.Errorf(failure.Forbidden, "this call requires %s access, but the token has %s access", required, i.Access)
 	}
 	return nil
+}
+
+// IsOfOtherTenant reports whether the caller has a tenant token that does not carry tenantName.
+func (i Identity) IsOfOtherTenant(tenantName string) bool {
+	return !i.Admin && tenantName != "" && i.TenantName != tenantName
+}
+
+// NewOtherTenantError refuses a name that is not the token's, whether or not a tenant has it.
+func (i Identity) NewOtherTenantError() error {
+	if i.Access == adminapi.AccessOwner {
+		return failure.Errorf(failure.Forbidden, "the token is valid only for tenant %q and the forks that it made",
+			i.TenantName)
+	}
+	return failure.Errorf(failure.Forbidden, "the token is valid only for tenant %q", i.TenantName)
+}
+
+// IsCreator reports whether the caller has the token that creator records.
+func (i Identity) IsCreator(creator manifest.Creator) bool {
+	return i.Access == adminapi.AccessOwner && creator.Tenant == i.Tenant && creator.TokenID == i.TokenID
 }
 
 // CheckTenant is the check of the owner: the token must belong to tenant and not be revoked.

@@ -16,15 +16,19 @@ func (c *Client) ListTenants(ctx context.Context, includeDeleted bool) ([]admina
 
 // FindTenants is ListTenants for the names that start with prefix.
 func (c *Client) FindTenants(ctx context.Context, prefix string, includeDeleted bool) ([]adminapi.TenantEntry, error) {
-	var tenants []adminapi.TenantEntry
 	query := url.Values{"limit": {"1000"}, "include_deleted": {strconv.FormatBool(includeDeleted)}}
 	if prefix != "" {
 		query.Set("prefix", prefix)
 		query.Set("limit", "100") // The node reads this many manifests for a page, however few names match.
 	}
+	return c.readTenantPages(ctx, "/v1/tenants", query)
+}
+
+func (c *Client) readTenantPages(ctx context.Context, path string, query url.Values) ([]adminapi.TenantEntry, error) {
+	var tenants []adminapi.TenantEntry
 	for cursor := ""; ; {
 		query.Set("cursor", cursor)
-		page, err := Call[adminapi.TenantList](ctx, c, http.MethodGet, "/v1/tenants?"+query.Encode(), nil)
+		page, err := Call[adminapi.TenantList](ctx, c, http.MethodGet, path+"?"+query.Encode(), nil)
 		tenants, cursor = append(tenants, page.Tenants...), page.NextCursor
 		if err != nil || cursor == "" {
 			return tenants, err

@@ -63,12 +63,6 @@ func (c *Client) SyncTenant(ctx context.Context, name string) (adminapi.TenantSt
 	return Call[adminapi.TenantStatus](ctx, c, http.MethodPost, getTenantPath(name)+"/sync", nil)
 }
 
-// ForkTenant creates the tenant name from source at point.
-func (c *Client) ForkTenant(ctx context.Context, source, name string, point chain.Point) (adminapi.ForkResult, error) {
-	body := adminapi.ForkRequest{Name: name, Point: adminapi.NewPoint(point)}
-	return Call[adminapi.ForkResult](ctx, c, http.MethodPost, getTenantPath(source)+"/fork", body)
-}
-
 // RestoreTenant restores a tenant in place.
 func (c *Client) RestoreTenant(ctx context.Context, name string, point chain.Point) (adminapi.RestoreResult, error) {
 	return Call[adminapi.RestoreResult](ctx, c, http.MethodPost, getTenantPath(name)+"/restore", adminapi.NewPoint(point))

@@ -119,10 +119,11 @@ func (b backend) Fork(ctx context.Context, request api.ForkRequest) (api.Tenant,
 	if err != nil {
 		return nil, chain.Position{}, err
 	}
-	original := tenant.ForkSource{
-		Name: request.SourceName, ID: request.SourceID, Owner: request.SourceOwner, SharesLimits: request.SharesLimits,
-	}
-	fork, position, err := manager.Fork(ctx, original, tenant.NameRequest{Name: request.Name, MayReuse: request.MayReuseName}, request.Point)
+	fork, position, err := manager.Fork(ctx, tenant.ForkRequest{
+		Source: tenant.Reference{Name: request.SourceName, ID: request.SourceID, Owner: request.SourceOwner},
+		Name:   tenant.NameRequest{Name: request.Name, MayReuse: request.MayReuseName, Creator: request.Creator},
+		Point:  request.Point, Lifetime: request.Lifetime, SharesLimits: request.SharesLimits,
+	})
 	return apiTenant{fork, b.node}, position, err
 }
 
@@ -140,19 +141,12 @@ func (b backend) ListTenants(
 	return entries, next, err
 }
 
-func describeListedTenant(listed catalog.ListedTenant) adminapi.TenantEntry {
-	current := listed.Manifest
-	if current == nil {
-		return adminapi.TenantEntry{Name: listed.Name} // The tenant's status names the damaged object.
+func describeListedTenant(listed catalog.ListedTenant) (entry adminapi.TenantEntry) {
+	if listed.Manifest != nil { // Otherwise the tenant's status names the damaged object.
+		entry = tenant.DescribeEntry(listed.Manifest)
 	}
-	return adminapi.TenantEntry{
-		Name:       listed.Name,
-		ID:         current.Tenant,
-		Owner:      current.Owner.Stream.Node,
-		CreatedAt:  current.CreatedAt.AsTime(),
-		DeletedAt:  adminapi.NewOptionalTime(current.DeletedAt),
-		NameReused: listed.IsFormer,
-	}
+	entry.Name, entry.NameReused = listed.Name, listed.IsFormer
+	return entry
 }
 
 func (b backend) ExplainNameReuse(ctx context.Context, name string, point chain.Point, pointErr error) error {

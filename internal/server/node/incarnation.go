@@ -107,6 +107,7 @@ func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
 		ExpiryClock:        n.clock.GetExpiryTime,
 		Store:              n.store,
 		Stream:             writer,
+		FormatGate:         n.membership.FormatGate,
 		TempDirectory:      filepath.Join(n.config.DataDir, localcopy.TemporaryDirectory),
 		Retention:          n.config.Retention,
 		GCGrace:            max(n.config.GCGrace, time.Nanosecond),

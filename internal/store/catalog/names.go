@@ -32,12 +32,18 @@ func NameKey(name string) string { return namePrefix + name + "/index" }
 
 // ResolveName returns the newest tenant with name, deleted or not, or failure.TenantNotFound.
 func ResolveName(ctx context.Context, store objectstore.Store, name string) (chain.TenantID, error) {
+	return resolveName(ctx, store, name, newHolderLookup(ctx, store, name))
+}
+
+func resolveName(
+	ctx context.Context, store objectstore.Store, name string, lookUpHolder holderLookup,
+) (chain.TenantID, error) {
 	if err := ValidateName(name); err != nil {
 		return chain.TenantID{}, err
 	}
 	value, err := register.Read(ctx, store, NameKey(name))
 	if errors.Is(err, objectstore.ErrNotFound) || failure.IsDamage(err) {
-		return resolveHolder(ctx, store, name, err)
+		return resolveHolder(lookUpHolder, name, err)
 	}
 	if err != nil {
 		return chain.TenantID{}, fmt.Errorf("resolve tenant name %q: %w", name, err)
@@ -46,17 +52,32 @@ func ResolveName(ctx context.Context, store objectstore.Store, name string) (cha
 	return binding.Tenant, err
 }
 
+// holderState is the result of findLiveHolder.
+type holderState struct {
+	id     chain.TenantID
+	isLive bool
+}
+
+type holderLookup func() (holderState, error)
+
+func newHolderLookup(ctx context.Context, store objectstore.Store, name string) holderLookup {
+	return func() (holder holderState, err error) {
+		holder.id, holder.isLive, err = findLiveHolder(ctx, store, name)
+		return holder, err
+	}
+}
+
 // resolveHolder resolves a name whose binding could not be read because of bindingErr.
-func resolveHolder(ctx context.Context, store objectstore.Store, name string, bindingErr error) (chain.TenantID, error) {
-	holder, isLive, err := findLiveHolder(ctx, store, name)
+func resolveHolder(lookUpHolder holderLookup, name string, bindingErr error) (chain.TenantID, error) {
+	holder, err := lookUpHolder()
 	switch {
-	case isLive:
-		return holder, nil
+	case holder.isLive:
+		return holder.id, nil
 	case err != nil || !errors.Is(bindingErr, objectstore.ErrNotFound):
 		err = fmt.Errorf("resolve tenant name %q: %w", name, cmp.Or(err, bindingErr))
-	case holder != chain.TenantID{}:
+	case holder.id != chain.TenantID{}:
 		err = failure.Errorf(failure.TenantNotFound, "tenant %q does not exist; the deleted tenant id:%s once had that name",
-			name, holder)
+			name, holder.id)
 	default:
 		err = failure.Errorf(failure.TenantNotFound, "tenant %q does not exist", name)
 	}

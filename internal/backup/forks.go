@@ -1,0 +1,49 @@
+package backup
+
+import (
+	"context"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
+)
+
+// longTailPieceCount is the number of pieces from which one segment upload is cheaper than a read of each by later forks.
+const longTailPieceCount = 128
+
+// Pin keeps the txid of pin, which must be published, restorable for as long as its fork depends on it.
+func (t *Tenant) Pin(ctx context.Context, pin manifest.Pin) error {
+	err := t.runExplicit(ctx, nil, func(ctx context.Context) error { return t.pins.AddPin(ctx, pin) })
+	if m := t.Manifest(); err == nil && pin.Txid > m.Compacted.Txid {
+		// A reader fetches the manifests of a chain of forks at once, but their tails one after another.
+		if m.DependsOnSource() || len(t.service.options.Stream.Tail(m.Tenant).Pieces) >= longTailPieceCount {
+			t.planner.Request(jobCompactTail)
+		}
+	}
+	return err
+}
+
+// FindParent returns the parent link of a fork at position, without pinning it.
+func (t *Tenant) FindParent(ctx context.Context, position chain.Position) (manifest.Parent, error) {
+	return readArchives(ctx, t, func(m *manifest.Manifest) (manifest.Parent, error) {
+		return t.pins.FindParent(ctx, m, position)
+	})
+}
+
+// HandleSourceDamage ends the sharing of a fork's base. The snapshot that follows copies the base if it
+// still has a path. Otherwise the fork is repaired from its live database, and lists what is lost.
+func (t *Tenant) HandleSourceDamage(ctx context.Context) error {
+	if t.Manifest().HoldsForkBase() {
+		t.pinMonitor.MarkHeldPathDamaged()
+		t.planner.Wake(0)
+	}
+	return t.Update(ctx, func(m *manifest.Manifest) error {
+		m.StopSharing()
+		return nil
+	})
+}
+
+// IsDeletionDue reports whether the tenant is a live fork whose lifetime has ended.
+func (t *Tenant) IsDeletionDue() bool {
+	m := t.Manifest()
+	return m.ExpiresAt != 0 && !m.IsDeleted() && m.ExpiresAt <= t.resources.ExpiryClock.Now()
+}

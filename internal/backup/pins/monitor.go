@@ -1,0 +1,121 @@
+package pins
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/backup/commit"
+	"bilberry.dev/bilberry/internal/backup/resources"
+	"bilberry.dev/bilberry/internal/backup/scheduler"
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+)
+
+// ForkNotifier reaches the owners of a tenant's forks.
+type ForkNotifier interface {
+	// NotifyForkOfDamage returns once fork has recorded that its shared base is damaged.
+	NotifyForkOfDamage(ctx context.Context, fork chain.TenantID) error
+}
+
+// Monitor checks shared objects once for all forks, and notifies those of damage. The tenant's
+// own verification covers its retained history, so Monitor reads only Manifest.Held.
+type Monitor struct {
+	Tenant                   *resources.Tenant
+	Committer                *commit.Committer
+	Notifier                 ForkNotifier
+	AuditPeriod, ScrubPeriod time.Duration
+
+	// isHeldPathDamaged is set once Manifest.Held, or the source below it, is known to be damaged.
+	isHeldPathDamaged atomic.Bool
+	// notified has a chain.TenantID key for each fork that has been notified since the last audit.
+	notified sync.Map
+}
+
+// FindAuditTime is the due time of AuditHeldObjects.
+func (m *Monitor) FindAuditTime(current *manifest.Manifest, lastRun chain.Time) chain.Time {
+	return scheduler.ScheduleIf(len(current.Pins) > 0, scheduler.FindNextRun(current.Tenant, m.AuditPeriod, lastRun))
+}
+
+// AuditHeldObjects checks that every held object exists. It also repeats
+// the notifications, since a fork that only passes them on may have restarted.
+func (m *Monitor) AuditHeldObjects(ctx context.Context) error {
+	findings := verify.Findings{}
+	defer m.notified.Clear()
+	defer m.reportFindings(findings)
+	return findings.AuditObjects(ctx, m.Tenant.DataStore, m.Tenant.ID, m.listHeldObjects(ctx))
+}
+
+// FindScrubTime is the due time of ScrubHeldObjects.
+func (m *Monitor) FindScrubTime(current *manifest.Manifest, lastRun chain.Time) chain.Time {
+	return scheduler.ScheduleIf(len(current.Held) > 0, scheduler.FindNextRun(current.Tenant, m.ScrubPeriod, lastRun))
+}
+
+// ScrubHeldObjects reads every byte of the held objects.
+func (m *Monitor) ScrubHeldObjects(ctx context.Context) error {
+	findings := verify.Findings{}
+	defer m.reportFindings(findings)
+	return findings.ScrubObjects(ctx, m.Tenant.DataStore, m.listHeldObjects(ctx))
+}
+
+func (m *Monitor) listHeldObjects(ctx context.Context) iter.Seq2[verify.Object, error] {
+	return verify.ListObjects(ctx, m.Tenant.DataStore, &manifest.Manifest{Generations: m.Committer.Manifest().Held})
+}
+
+func (m *Monitor) reportFindings(findings verify.Findings) {
+	for key, damage := range findings {
+		m.Tenant.NewLogger().Error("an object that forks share is damaged",
+			"key", m.Tenant.Store.BucketKey(key), "error", damage)
+		m.Tenant.Counters.DamagedObjects.Add(1)
+		m.MarkHeldPathDamaged()
+	}
+}
+
+// MarkHeldPathDamaged has every fork that reads held objects notified.
+func (m *Monitor) MarkHeldPathDamaged() { m.isHeldPathDamaged.Store(true) }
+
+func (m *Monitor) needsNotification(current *manifest.Manifest, pin manifest.Pin) bool {
+	_, isDamaged := current.FindLostRange(pin.Txid)
+	if current.IsBeforeHistory(pin.Txid) {
+		isDamaged = m.isHeldPathDamaged.Load()
+	}
+	if !pin.IsShared || !isDamaged {
+		return false
+	}
+	_, isNotified := m.notified.Load(pin.Fork)
+	return !isNotified
+}
+
+// FindNotificationTime is the due time of NotifyForks.
+func (m *Monitor) FindNotificationTime(current *manifest.Manifest, _ chain.Time) chain.Time {
+	isDue := slices.ContainsFunc(current.Pins, func(pin manifest.Pin) bool { return m.needsNotification(current, pin) })
+	return scheduler.ScheduleIf(isDue, scheduler.Immediately)
+}
+
+// NotifyForks notifies the shared forks whose base is damaged.
+func (m *Monitor) NotifyForks(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(checkConcurrency)
+	current := m.Committer.Manifest()
+	for _, pin := range current.Pins {
+		if !m.needsNotification(current, pin) {
+			continue
+		}
+		group.Go(func() error {
+			// Damage here is that of the fork's manifest, without which the fork has no owner.
+			if err := m.Notifier.NotifyForkOfDamage(ctx, pin.Fork); err != nil && !failure.IsDamage(err) {
+				return err
+			}
+			m.notified.Store(pin.Fork, nil)
+			return nil
+		})
+	}
+	return group.Wait()
+}

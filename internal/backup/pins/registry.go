@@ -1,0 +1,89 @@
+// Package pins keeps the points of a tenant from which forks start, until those have an intact snapshot or expire.
+package pins
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"bilberry.dev/bilberry/internal/backup/commit"
+	"bilberry.dev/bilberry/internal/backup/resources"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+)
+
+// Registry adds and releases the pins of one source tenant.
+type Registry struct {
+	Tenant     *resources.Tenant
+	Committer  *commit.Committer
+	FormatGate *formatgate.Gate
+	// GetRetention returns the tenant's retention period, or zero if it is unknown.
+	GetRetention func(*manifest.Manifest) time.Duration
+
+	// requested has a *manifest.Pin key for each running call of Pin.
+	requested sync.Map
+	// lastCheck is the chain.Time at which the last completed ReleasePins began.
+	lastCheck atomic.Int64
+}
+
+// AddPin keeps the txid of pin, which must be published, restorable for its fork. It is idempotent.
+func (r *Registry) AddPin(ctx context.Context, pin manifest.Pin) error {
+	pin.CreatedAt = r.Tenant.Clock.Now()
+	r.requested.Store(&pin, nil)
+	defer r.requested.Delete(&pin)
+	return r.Committer.Update(ctx, func(m *manifest.Manifest) error {
+		if hasPin(m, pin) {
+			return nil
+		}
+		if m.IsBeforeHistory(pin.Txid) {
+			return newExpiredError(m, pin.Txid)
+		}
+		r.addRequestedPins(m)
+		return nil
+	})
+}
+
+func hasPin(m *manifest.Manifest, pin manifest.Pin) bool {
+	return slices.ContainsFunc(m.Pins, func(other manifest.Pin) bool {
+		return other.Fork == pin.Fork && other.Txid == pin.Txid
+	})
+}
+
+func newExpiredError(m *manifest.Manifest, txid chain.Txid) error {
+	return failure.Errorf(failure.PointExpired, "txid %d of tenant %q is no longer retained", txid, m.Name)
+}
+
+// addRequestedPins lets one manifest write serve every waiting call of Pin.
+func (r *Registry) addRequestedPins(m *manifest.Manifest) {
+	for key := range r.requested.Range {
+		if pin := key.(*manifest.Pin); !m.IsBeforeHistory(pin.Txid) && !hasPin(m, *pin) {
+			m.Pins = append(m.Pins, *pin)
+		}
+	}
+}
+
+// FindParent returns the parent link of a fork at position of m, without pinning it.
+func (r *Registry) FindParent(ctx context.Context, m *manifest.Manifest, position chain.Position) (manifest.Parent, error) {
+	generations, txid := m.Generations, position.Txid
+	for index := len(m.Archives) - 1; ; index-- {
+		for _, generation := range slices.Backward(generations) {
+			if generation.Base.Txid <= txid {
+				return m.NewParent(generation.ID, position), nil
+			}
+		}
+		if index < 0 {
+			return manifest.Parent{}, newExpiredError(m, txid)
+		}
+		if m.Archives[index].Base.Txid <= txid {
+			var err error
+			if generations, err = catalog.ReadArchive(ctx, r.Tenant.Store, m.Archives[index]); err != nil {
+				return manifest.Parent{}, err
+			}
+		}
+	}
+}

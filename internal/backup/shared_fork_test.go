@@ -1,0 +1,135 @@
+package backup
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+// NotifyForkOfDamage needs a peer call, which test/lifecycle covers.
+func (d *database) NotifyForkOfDamage(context.Context, chain.TenantID) error { return nil }
+
+func runWithSharedForks(t *testing.T, test func(*testing.T, *node)) {
+	runNode(t, Options{Retention: 20 * time.Second, GCGrace: 2 * time.Second}, func(t *testing.T, n *node) {
+		n.forkLifetime = time.Hour
+		test(t, n)
+	})
+}
+
+func (n *node) requireFork(source *database, txid chain.Txid) *database {
+	fork, err := n.forkDatabase(source, txid)
+	require.NoError(n.t, err)
+	return fork
+}
+
+// requireOnlyObjectsOf checks that source stores exactly the objects that restores of forks read.
+func (n *node) requireOnlyObjectsOf(source *database, forks ...*database) {
+	n.t.Helper()
+	expected := map[string]bool{}
+	for _, key := range register.CopyKeys(catalog.ManifestKey(source.id)) {
+		expected[key] = true
+	}
+	for _, fork := range forks {
+		n.requireExactRange(fork, fork.getHead().position.Txid, fork.getHead().position.Txid)
+		result, err := fork.tenant.NewReader().Verify(n.ctx, chain.Point{}, restore.Options{})
+		require.NoError(n.t, err)
+		for _, object := range result.Objects {
+			expected[object.Key] = true
+		}
+	}
+	for _, key := range n.listKeys(source.id.KeyPrefix()) {
+		require.Contains(n.t, expected, key)
+	}
+}
+
+func TestSourceHoldsOnlyWhatItsSharedForksRead(t *testing.T) {
+	runWithSharedForks(t, func(t *testing.T, n *node) {
+		root := n.createDatabase()
+		for range 3 {
+			n.commitTransactions(root, 4)
+			require.NoError(t, root.tenant.Compact(n.ctx))
+			n.commitTransactions(root, 4)
+			require.NoError(t, root.tenant.Snapshot(n.ctx))
+		}
+		early, late := n.requireFork(root, 3), n.requireFork(root, 22)
+		n.commitTransactions(early, 3)
+
+		advanceClock(5 * time.Minute)
+		require.Len(t, root.tenant.Manifest().Generations, 1, "a shared pin delays no expiry")
+		require.Len(t, root.tenant.Manifest().Held, 2)
+		require.Empty(t, n.listKeys(early.id.KeyPrefix()+"snapshots/"))
+		_, isInLog := early.ReadRecords(3, 6)
+		require.False(t, isInLog, "a shared fork releases its log")
+
+		require.NoError(t, root.tenant.Update(n.ctx, markDeleted))
+		advanceClock(5 * time.Minute)
+		_, err := n.restorePoint(root, chain.AtTxid(3))
+		require.Equal(t, failure.PointExpired, failure.CodeOf(err))
+		n.requireOnlyObjectsOf(root, early, late)
+
+		require.NoError(t, early.tenant.Update(n.ctx, markDeleted))
+		advanceClock(15 * time.Minute)
+		n.requireOnlyObjectsOf(root, late)
+
+		require.NoError(t, late.tenant.Snapshot(n.ctx))
+		advanceClock(30 * time.Minute)
+		require.True(t, root.isExpired.Load())
+		n.requireOnlyObjectsOf(root)
+		n.requireExactHistory(late)
+	})
+}
+
+func TestPinThatRacesWithExpiryIsRefusedOrKeepsItsObjects(t *testing.T) {
+	runWithSharedForks(t, func(t *testing.T, n *node) {
+		root := n.createDatabase()
+		n.commitTransactions(root, 4)
+		require.NoError(t, root.tenant.Snapshot(n.ctx))
+		// The expiry has made its plan when it reads the snapshot that will be the oldest.
+		planned, pinned, isFirst := make(chan struct{}), make(chan struct{}), new(atomic.Bool)
+		n.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
+			if request.Method == "GET" && strings.Contains(request.Key, "/snapshots/") && !isFirst.Swap(true) {
+				close(planned)
+				<-pinned
+			}
+			return apply()
+		})
+		<-planned
+		require.Len(t, root.tenant.Manifest().Generations, 2)
+		fork := n.requireFork(root, 2)
+		close(pinned)
+		advanceClock(time.Millisecond)
+		require.Len(t, root.tenant.Manifest().Generations, 1)
+		err := root.tenant.Pin(n.ctx, manifest.Pin{Fork: chain.NewTenantID(), Txid: 3, IsShared: true})
+		require.Equal(t, failure.PointExpired, failure.CodeOf(err))
+
+		advanceClock(5 * time.Minute)
+		n.requireExactHistory(fork)
+	})
+}
+
+func TestLostForkPinsItsSourceForOneRetentionPeriod(t *testing.T) {
+	runNode(t, Options{Retention: 10 * time.Hour}, func(t *testing.T, n *node) {
+		n.forkLifetime = time.Hour
+		root := n.createDatabase()
+		fork := n.requireFork(root, 0)
+		advanceClock(20 * time.Hour)
+		fork.tenant.Close()
+		require.NoError(t, n.store.Delete(n.ctx, register.CopyKeys(catalog.ManifestKey(fork.id))...))
+		advanceClock(9 * time.Hour)
+		require.Len(t, root.tenant.Manifest().Pins, 1, "an operator may still put the manifest back")
+		advanceClock(4 * time.Hour)
+		require.Empty(t, root.tenant.Manifest().Pins)
+	})
+}

@@ -1,0 +1,113 @@
+package tenant
+
+import (
+	"cmp"
+	"context"
+
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+)
+
+// GetCreator returns the owner token that made this fork, or the zero value.
+func (t *Tenant) GetCreator() manifest.Creator { return t.getBackup().Manifest().GetCreator() }
+
+// GetShare returns the tenant against whose limits this one counts.
+func (t *Tenant) GetShare() manifest.Share {
+	return cmp.Or(t.GetCreator().Share, manifest.Share{Tenant: t.id, Name: t.name})
+}
+
+// ReadCreatorTokens returns the current revocation state of the creator's tenant, whose name is tenantName.
+func (t *Tenant) ReadCreatorTokens(ctx context.Context, tenantName string) (manifest.Tokens, error) {
+	id := t.GetCreator().Tenant
+	return callOwner(ctx, t.host, Reference{Name: tenantName, ID: id}, tokensMethod, id)
+}
+
+func (m *Manager) readTokens(ctx context.Context, id chain.TenantID) (manifest.Tokens, error) {
+	tenant, err := m.Load(ctx, id)
+	if err == nil {
+		err = tenant.confirmServing(ctx)
+	}
+	switch {
+	case err != nil:
+		return manifest.Tokens{}, err
+	case tenant.Deleted():
+		return manifest.Tokens{}, failure.Errorf(failure.Unauthorized, "the token's tenant %q is deleted", tenant.name)
+	}
+	return tenant.Tokens(), nil
+}
+
+// ListForks returns a page of the tenant's live forks. If tokenID is not empty, it has only those that this token made.
+func (t *Tenant) ListForks(ctx context.Context, tokenID, cursor string, limit int) (adminapi.TenantList, error) {
+	if err := t.confirmServing(ctx); err != nil {
+		return adminapi.TenantList{}, err
+	}
+	forks, nextCursor, err := catalog.ListForks(ctx, t.host.Store, t.id, cursor, limit)
+	page := adminapi.TenantList{NextCursor: nextCursor}
+	for _, fork := range forks {
+		if tokenID == "" || fork.GetCreator().TokenID == tokenID {
+			page.Tenants = append(page.Tenants, DescribeEntry(fork))
+		}
+	}
+	return page, err
+}
+
+// DescribeEntry returns the entry of a listing for current.
+func DescribeEntry(current *manifest.Manifest) adminapi.TenantEntry {
+	return adminapi.TenantEntry{
+		Name:       current.Name,
+		ID:         current.Tenant,
+		Owner:      current.Owner.Stream.Node,
+		CreatedAt:  current.CreatedAt.AsTime(),
+		DeletedAt:  adminapi.NewOptionalTime(current.DeletedAt),
+		ForkStatus: describeFork(current),
+	}
+}
+
+func describeFork(current *manifest.Manifest) adminapi.ForkStatus {
+	status := adminapi.ForkStatus{ExpiresAt: adminapi.NewOptionalTime(current.ExpiresAt), Shared: current.IsShared()}
+	if origin, isFork := current.FindOrigin(); isFork {
+		status.ForkedFrom = &adminapi.ForkOrigin{Tenant: origin.TenantName, TenantID: origin.Tenant, Txid: origin.Txid}
+	}
+	return status
+}
+
+// Reset is Restore for a point of the fork's source. mayUseDeleted allows a source that is deleted.
+func (t *Tenant) Reset(
+	ctx context.Context, point chain.Point, mayUseDeleted bool,
+) (restored chain.Position, undoTxid chain.Txid, err error) {
+	origin, isFork := t.getBackup().Manifest().FindOrigin()
+	if !isFork {
+		return restored, 0, failure.Errorf(failure.InvalidRequest, "tenant %q is not a fork, so it has no source", t.name)
+	}
+	source := Reference{Name: origin.TenantName, ID: origin.Tenant}
+	return t.restoreFrom(ctx, func(ctx context.Context) (*restore.Reader, chain.Position, error) {
+		resolved, err := callOwner(ctx, t.host, source, resolveMethod, resolveRequest{source.ID, point})
+		if err == nil && resolved.Manifest.IsDeleted() && !mayUseDeleted {
+			err = failure.Errorf(failure.Conflict, "the source %q of fork %q is deleted", source.Name, t.name)
+		}
+		if err != nil {
+			return nil, chain.Position{}, err
+		}
+		return resolved.newReader(t.host.Store), resolved.Position, nil
+	})
+}
+
+// isDeletionDue reports whether the tenant is a fork whose lifetime has ended, and no other task runs.
+func (t *Tenant) isDeletionDue() bool {
+	return t.getBackup().IsDeletionDue() && t.executor.getState().Task == lifecycle.NoTask
+}
+
+// restoreShare gives a fork that has changed its node the share that its manifest records.
+func (c *localCopy) restoreShare(current *manifest.Manifest) error {
+	share := current.GetCreator().Share.Tenant
+	if owner := resource.Owner(share.String()); share != (chain.TenantID{}) && c.ReadShare() != owner {
+		return c.WriteShare(owner)
+	}
+	return nil
+}

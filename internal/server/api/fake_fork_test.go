@@ -1,0 +1,27 @@
+package api
+
+import (
+	"context"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
+)
+
+// A fakeTenant records no source and no forks. test/lifecycle covers those on whole nodes.
+
+func (t *fakeTenant) GetCreator() manifest.Creator { return manifest.Creator{} }
+
+func (t *fakeTenant) GetShare() manifest.Share { return manifest.Share{Tenant: t.id, Name: t.name} }
+
+func (t *fakeTenant) ReadCreatorTokens(context.Context, string) (manifest.Tokens, error) {
+	return manifest.Tokens{}, nil
+}
+
+func (t *fakeTenant) ListForks(context.Context, string, string, int) (adminapi.TenantList, error) {
+	return adminapi.TenantList{}, nil
+}
+
+func (t *fakeTenant) Reset(ctx context.Context, point chain.Point, _ bool) (chain.Position, chain.Txid, error) {
+	return t.Restore(ctx, point)
+}

@@ -1,0 +1,78 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+// A fork entry is an object under the id of a fork's source, from the fork's creation to the expiry
+// of its backup. It only makes the fork a candidate of a listing: the fork's manifest decides.
+
+// entryHedgeDelay keeps a slow write of an entry within the two writes of the manifest, beside which it runs.
+const entryHedgeDelay = 150 * time.Millisecond
+
+func formatForkPrefix(source chain.TenantID) string { return "forks/" + source.String() + "/" }
+
+// ForkEntry identifies a fork among those of Source.
+type ForkEntry struct {
+	Source, Fork chain.TenantID
+	Name         string
+}
+
+func (e ForkEntry) formatKey() string {
+	return formatForkPrefix(e.Source) + e.Name + "/" + e.Fork.String()
+}
+
+// Write stores the entry.
+func (e ForkEntry) Write(ctx context.Context, store objectstore.Store) error {
+	data := manifest.EncodeBinding(manifest.Binding{Name: e.Name, Tenant: e.Fork})
+	if _, err := store.Put(ctx, e.formatKey(), data, objectstore.PutOptions{HedgeAfter: entryHedgeDelay}); err != nil {
+		return fmt.Errorf("add %q to the forks of tenant %s: %w", e.Name, e.Source, err)
+	}
+	return nil
+}
+
+// WriteIfMissing stores an entry that is lost, or that the release which made the fork did not write.
+func (e ForkEntry) WriteIfMissing(ctx context.Context, store objectstore.Store) error {
+	if _, err := store.Head(ctx, e.formatKey()); err == nil {
+		return nil
+	}
+	return e.Write(ctx, store)
+}
+
+// Remove follows the expiry of the fork.
+func (e ForkEntry) Remove(ctx context.Context, store objectstore.Store) error {
+	return store.Delete(ctx, e.formatKey())
+}
+
+// ListForks returns the live forks among the next limit entries of source, and the
+// cursor of the next page, which is empty at the end. It may omit recent forks.
+func ListForks(
+	ctx context.Context, store objectstore.Store, source chain.TenantID, cursor string, limit int,
+) (forks []*manifest.Manifest, nextCursor string, err error) {
+	var ids []chain.TenantID
+	prefix := formatForkPrefix(source)
+	for object, err := range store.List(ctx, prefix, prefix+cursor) {
+		if err != nil {
+			return nil, "", fmt.Errorf("list the forks of tenant %s: %w", source, err)
+		}
+		if len(ids) == limit {
+			nextCursor = cursor
+			break
+		}
+		var id chain.TenantID
+		if id.UnmarshalText([]byte(path.Base(object.Key))) == nil {
+			ids, cursor = append(ids, id), strings.TrimPrefix(object.Key, prefix)
+		}
+	}
+	forks, err = readManifests(ctx, store, ids)
+	return slices.DeleteFunc(forks, (*manifest.Manifest).IsDeleted), nextCursor, err
+}

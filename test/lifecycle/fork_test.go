@@ -1,0 +1,185 @@
+package lifecycle_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+)
+
+// createForkSource makes a tenant of 3 MB, which is too large to be copied before a fork's reply.
+func (f *fixture) createForkSource() {
+	f.createTenant(1)
+	f.commit(`WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 750)
+		INSERT INTO items SELECT randomblob(100) || zeroblob(3800) FROM n`)
+	f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+	f.insertRows(2)
+}
+
+func (f *fixture) createFork(source, forkName, expiresIn string) adminapi.ForkResult {
+	f.t.Helper()
+	fork, err := f.admin.ForkTenantWithExpiry(f.ctx, source, forkName, chain.Point{}, expiresIn)
+	require.NoError(f.t, err)
+	f.requireSuccess(f.admin.ExecuteSQL(f.ctx, forkName, "INSERT INTO items VALUES (randomblob(100))"))
+	return fork
+}
+
+func (f *fixture) listKeysWithPrefix(prefix string) []string {
+	return slices.DeleteFunc(f.CloneStore().Keys(), func(key string) bool { return !strings.HasPrefix(key, prefix) })
+}
+
+// requireExactFork compares the live database of a fork with its backup.
+func (f *fixture) requireExactFork(fork adminapi.ForkResult) (live adminapi.Receipt) {
+	f.t.Helper()
+	f.waitUntil(func() (err error) {
+		live, err = f.admin.ExportTenant(f.ctx, fork.Name, io.Discard)
+		return err
+	})
+	f.requireSuccess(f.admin.SyncTenant(f.ctx, fork.Name))
+	reader, err := restore.Open(f.ctx, f.CloneStore(), fork.ID)
+	require.NoError(f.t, err)
+	restored, err := reader.Verify(f.ctx, chain.AtTxid(live.Txid), restore.Options{})
+	require.NoError(f.t, err)
+	require.Equal(f.t, live.Checksum, restored.Position.Checksum)
+	require.Greater(f.t, live.Txid, fork.Receipt.Txid)
+	return live
+}
+
+func (f *fixture) waitForForkStatus(forkName string, isReached func(adminapi.TenantStatus) bool) {
+	f.t.Helper()
+	f.waitUntil(func() error {
+		status, err := f.admin.GetStatusIncludingDeleted(f.ctx, forkName)
+		if err == nil && !isReached(status) {
+			return fmt.Errorf("the status is %+v", status)
+		}
+		return err
+	})
+}
+
+func TestForkAcceptsWritesBeforeItsCopyAndThenStandsAlone(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createForkSource()
+		fork := f.createFork(name, "copy", "")
+		require.False(f.t, fork.Shared)
+		require.Equal(f.t, &adminapi.ForkOrigin{Tenant: name, TenantID: f.id, Txid: fork.Receipt.Txid}, fork.ForkedFrom)
+		f.waitUntil(func() error {
+			if len(f.readManifest().Pins) > 0 {
+				return errors.New("the source is still pinned")
+			}
+			return nil
+		})
+		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix(f.id.KeyPrefix()+"s")...)
+		f.requireExactFork(fork)
+	})
+}
+
+func TestSharedForkSurvivesEveryChangeOfItsSourceAndIsDeletedOnTime(t *testing.T) {
+	settings := config.Default()
+	settings.Retention, settings.GCGrace = time.Minute, 5*time.Second
+	runWithSettings(t, settings, func(f *fixture) {
+		f.createForkSource()
+		fork := f.createFork(name, "copy", "8m")
+		require.True(f.t, fork.Shared)
+		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(2)))
+		f.moveTenant(f.Machines[1])
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		f.requireSuccess(f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
+		time.Sleep(2 * time.Minute)
+		require.True(f.t, f.readManifest().IsExpired())
+
+		f.requireSuccess(f.admin.MoveTenant(f.ctx, "copy", f.Machines[1].ID))
+		f.takeDown(f.Machines[1])
+		f.waitForFailover(f.Machines[1])
+		f.requireExactFork(fork)
+		require.Empty(f.t, f.listKeysWithPrefix(fork.ID.KeyPrefix()+"snapshots/"))
+
+		time.Sleep(time.Until(*fork.ExpiresAt) - time.Second)
+		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, "copy", "SELECT 1"))
+		time.Sleep(3 * time.Second)
+		_, err := f.admin.ExecuteSQL(f.ctx, "copy", "SELECT 1")
+		f.requireCode(failure.TenantNotFound, err)
+		time.Sleep(8 * time.Minute)
+		for _, prefix := range []string{f.id.KeyPrefix() + "s", fork.ID.KeyPrefix() + "s", "forks/", "names/shop/former"} {
+			require.Empty(f.t, f.listKeysWithPrefix(prefix))
+		}
+	})
+}
+
+func TestUndeletedForkIsPermanentAndIndependent(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createForkSource()
+		fork := f.createFork(name, "copy", "5s")
+		require.Equal(f.t, "24h0m0s", fork.Settings.Retention)
+		f.waitForForkStatus("copy", func(status adminapi.TenantStatus) bool { return status.DeletedAt != nil })
+		f.requireSuccess(f.admin.RestoreTenant(f.ctx, "copy", chain.Point{}))
+		time.Sleep(time.Minute)
+		require.Empty(f.t, f.readManifest().Pins)
+		f.requireExactFork(fork)
+	})
+}
+
+func TestSharedForkReadsItsSourceAfterARepair(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createForkSource()
+		fork := f.createFork(name, "copy", "1h")
+		f.damageObjects(emulator.DamageDelete, f.listKeys(manifest.KindSnapshot)...)
+		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
+		f.takeDown(f.FindMachine(fork.Owner))()
+		f.requireExactFork(fork)
+	})
+}
+
+func TestResetGivesAForkAnyPointOfItsSource(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createForkSource()
+		forks := []adminapi.ForkResult{f.createFork(name, "shared", "1h"), f.createFork(name, "independent", "")}
+		f.insertRows(2)
+		latest := f.waitForStatus().CommitTxid
+		_, err := f.admin.ResetFork(f.ctx, name, chain.Point{})
+		f.requireCode(failure.InvalidRequest, err)
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		f.requireSuccess(f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
+		for _, fork := range forks {
+			before := f.requireExactFork(fork)
+			for _, txid := range []chain.Txid{latest, 2, latest - 1} {
+				result, err := f.admin.ResetFork(f.ctx, fork.Name, chain.AtTxid(txid))
+				require.NoError(f.t, err)
+				require.Equal(f.t, []any{fork.ID, fork.ForkStatus}, []any{result.ID, result.ForkStatus})
+				require.Equal(f.t, f.checksums[txid], f.requireExactFork(fork).Checksum)
+			}
+			f.requireSuccess(f.admin.RestoreTenant(f.ctx, fork.Name, chain.AtTxid(before.Txid)))
+			require.Equal(f.t, before.Checksum, f.requireExactFork(fork).Checksum)
+		}
+	})
+}
+
+func TestAcknowledgedForkSurvivesACrashBeforeItsNameIsRecorded(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createForkSource()
+		fork, err := f.admin.ForkTenantWithExpiry(f.ctx, name, "copy", chain.Point{}, "1h")
+		require.NoError(f.t, err)
+		f.refuseUploads(fork.ID.KeyPrefix())
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		f.requireSuccess(f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
+		bringBack := f.takeDown(f.FindMachine(fork.Owner))
+		f.id = fork.ID
+		require.NotNil(f.t, f.readManifest().PendingName)
+		f.refuseUploads()
+		bringBack()
+		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, "copy", "INSERT INTO items VALUES (1)"))
+		f.requireExactFork(fork)
+	})
+}

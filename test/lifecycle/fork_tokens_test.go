@@ -1,0 +1,100 @@
+package lifecycle_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/server/client"
+)
+
+func (f *fixture) createOwnerClient() (*client.Client, adminapi.Token) {
+	token, err := f.admin.CreateToken(f.ctx, name, adminapi.TokenRequest{Access: adminapi.AccessOwner, ExpiresIn: "1h"})
+	require.NoError(f.t, err)
+	return f.NewClient(f.Machines[2], token.Token), token
+}
+
+// tryForkCalls returns the error codes of SQL, status, reset and the creation of a token.
+func (f *fixture) tryForkCalls(caller *client.Client, forkName string) (codes []failure.Code) {
+	addCode := func(_ any, err error) { codes = append(codes, failure.CodeOf(err)) }
+	addCode(caller.ExecuteSQL(f.ctx, forkName, "INSERT INTO items VALUES (1)"))
+	addCode(caller.GetStatus(f.ctx, forkName))
+	addCode(caller.ResetFork(f.ctx, forkName, chain.Point{}))
+	addCode(caller.CreateToken(f.ctx, forkName, adminapi.TokenRequest{Access: adminapi.AccessReadOnly}))
+	return codes
+}
+
+func (f *fixture) listForkNames(caller *client.Client) (names []string) {
+	forks, err := caller.ListForks(f.ctx, name)
+	require.NoError(f.t, err)
+	for _, fork := range forks {
+		names = append(names, fork.Name)
+	}
+	return names
+}
+
+func TestOwnerTokenManagesOnlyTheForksThatItMade(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		const forbidden, unauthorized = failure.Forbidden, failure.Unauthorized
+		f.createTenant(1)
+		creator, creatorToken := f.createOwnerClient()
+		other, _ := f.createOwnerClient()
+		f.createFork(name, "staging", "")
+		fork, err := creator.ForkTenantWithExpiry(f.ctx, name, "pr-1", chain.Point{}, "2d")
+		require.NoError(f.t, err)
+		require.Equal(f.t, []string{"pr-1", "staging"}, f.listForkNames(f.admin))
+		require.Equal(f.t, []string{"pr-1"}, f.listForkNames(creator))
+		require.Empty(f.t, f.listForkNames(other))
+
+		application, err := creator.CreateToken(f.ctx, "pr-1", adminapi.TokenRequest{Access: adminapi.AccessReadWrite})
+		require.NoError(f.t, err)
+		require.Equal(f.t, creatorToken.ExpiresAt, application.ExpiresAt)
+		require.Equal(f.t, []failure.Code{"", "", "", ""}, f.tryForkCalls(creator, "pr-1"))
+		require.Equal(f.t, []failure.Code{"", "", forbidden, forbidden}, f.tryForkCalls(creator, name))
+		require.Equal(f.t, []failure.Code{"", "", forbidden, forbidden},
+			f.tryForkCalls(f.NewClient(f.owner, fork.Token), "pr-1"), "a reset would show the source's later data")
+		require.Equal(f.t, []failure.Code{"", forbidden, forbidden, forbidden},
+			f.tryForkCalls(f.NewClient(f.owner, application.Token), "pr-1"))
+		refused := []failure.Code{forbidden, forbidden, forbidden, forbidden}
+		require.Equal(f.t, refused, f.tryForkCalls(other, "pr-1"))
+		require.Equal(f.t, refused, f.tryForkCalls(creator, "staging"))
+		require.Equal(f.t, refused, f.tryForkCalls(creator, "absent"))
+
+		f.requireSuccess(f.admin.RevokeTokens(f.ctx, name, adminapi.RevokeRequest{ID: creatorToken.ID}))
+		require.Equal(f.t, []failure.Code{unauthorized, unauthorized, unauthorized, unauthorized},
+			f.tryForkCalls(creator, "pr-1"))
+	})
+}
+
+func TestOwnerTokenDeletesItsForksAndReusesOnlyTheirNames(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(1)
+		creator, _ := f.createOwnerClient()
+		f.createFork(name, "staging", "")
+		for _, tenant := range []string{name, "staging"} {
+			_, err := creator.DeleteTenant(f.ctx, tenant)
+			f.requireCode(failure.Forbidden, err)
+		}
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, "staging"))
+		_, err := creator.ForkTenant(f.ctx, name, "staging", chain.Point{})
+		f.requireCode(failure.TenantExists, err)
+
+		f.requireSuccess(creator.ForkTenant(f.ctx, name, "pr-1", chain.Point{}))
+		f.requireSuccess(creator.ForkTenant(f.ctx, "pr-1", "pr-1-test", chain.Point{}))
+		f.requireSuccess(creator.DeleteTenant(f.ctx, "pr-1"))
+		_, err = creator.DeleteTenant(f.ctx, "pr-1")
+		f.requireCode(failure.TenantNotFound, err)
+		_, err = creator.ResetFork(f.ctx, "pr-1-test", chain.Point{})
+		require.ErrorContains(f.t, err, `the source "pr-1" of fork "pr-1-test" is deleted`)
+		f.requireSuccess(creator.DeleteTenant(f.ctx, "pr-1-test"))
+
+		fork, err := creator.ForkTenant(f.ctx, name, "pr-1", chain.Point{})
+		require.NoError(f.t, err)
+		require.Equal(f.t, []string{"pr-1"}, f.listForkNames(creator))
+		f.requireSuccess(f.NewClient(f.owner, fork.Token).DeleteTenant(f.ctx, "pr-1"))
+		require.Empty(f.t, f.listForkNames(f.admin))
+	})
+}
