@@ -91,6 +91,38 @@ func TestSourceHoldsOnlyWhatItsSharedForksRead(t *testing.T) {
 	})
 }
 
+func TestChainOfSharedForksIsReadAtOnceAndOutlivesItsSources(t *testing.T) {
+	runWithSharedForks(t, func(t *testing.T, n *node) {
+		const depth, readLatency = 100, 30 * time.Millisecond
+		leaf, sources := n.createDatabase(), []*database{}
+		for range depth {
+			n.commitTransactions(leaf, 2)
+			source := leaf
+			sources, leaf = append(sources, source), n.requireFork(source, source.getHead().position.Txid-1)
+			require.NoError(t, source.tenant.Update(n.ctx, markDeleted))
+		}
+		advanceClock(time.Minute)
+		for _, source := range sources {
+			require.True(t, source.tenant.Manifest().IsExpired())
+		}
+		n.requireExactHistory(leaf)
+
+		n.store.SetHook(func(_ context.Context, _ memstore.Request, apply func() error) error {
+			time.Sleep(readLatency)
+			return apply()
+		})
+		startTime := time.Now()
+		_, err := leaf.tenant.NewReader().ToFile(n.ctx, chain.Point{}, "", restore.Options{DryRun: true})
+		require.NoError(t, err)
+		require.LessOrEqual(t, time.Since(startTime), 3*readLatency, "the plan needs one round of manifest reads")
+		n.store.SetHook(nil)
+
+		require.NoError(t, leaf.tenant.Update(n.ctx, markDeleted))
+		advanceClock((depth + 1) * time.Hour)
+		require.Empty(t, append(n.listKeys("/snapshots/"), n.listKeys("/segments/")...))
+	})
+}
+
 func TestPinThatRacesWithExpiryIsRefusedOrKeepsItsObjects(t *testing.T) {
 	runWithSharedForks(t, func(t *testing.T, n *node) {
 		root := n.createDatabase()
@@ -131,5 +163,22 @@ func TestLostForkPinsItsSourceForOneRetentionPeriod(t *testing.T) {
 		require.Len(t, root.tenant.Manifest().Pins, 1, "an operator may still put the manifest back")
 		advanceClock(4 * time.Hour)
 		require.Empty(t, root.tenant.Manifest().Pins)
+	})
+}
+
+func TestReaderOfANewForkOutlastsTheCompactionAndExpiryOfItsSource(t *testing.T) {
+	runWithSharedForks(t, func(t *testing.T, n *node) {
+		root := n.createDatabase()
+		n.commitTransactions(root, 4)
+		fork := n.requireFork(root, 4)
+		reader := root.tenant.NewReader().NewForkReader(fork.id, fork.name, fork.tenant.Manifest().Generations[0])
+
+		require.NoError(t, root.tenant.Compact(n.ctx))
+		require.NoError(t, root.tenant.Update(n.ctx, markDeleted))
+		advanceClock(time.Minute)
+		require.NoError(t, n.store.Delete(n.ctx, n.listKeys("/packs/")...))
+		result, err := reader.Verify(n.ctx, chain.AtTxid(4), restore.Options{})
+		require.NoError(t, err)
+		require.Equal(t, root.getState(4).position, result.Position)
 	})
 }

@@ -69,7 +69,7 @@ func (f *fixture) waitForForkStatus(forkName string, isReached func(adminapi.Ten
 	})
 }
 
-func TestForkAcceptsWritesBeforeItsCopyAndThenStandsAlone(t *testing.T) {
+func TestLazyForkReleasesItsPinAndNeedsNoObjectOfItsSource(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createForkSource()
 		fork := f.createFork(name, "copy", "")
@@ -127,6 +127,9 @@ func TestUndeletedForkIsPermanentAndIndependent(t *testing.T) {
 		f.requireSuccess(f.admin.RestoreTenant(f.ctx, "copy", chain.Point{}))
 		time.Sleep(time.Minute)
 		require.Empty(f.t, f.readManifest().Pins)
+		f.waitForForkStatus("copy", func(status adminapi.TenantStatus) bool {
+			return status.ExpiresAt == nil && status.Settings.Retention == "720h0m0s"
+		})
 		f.requireExactFork(fork)
 	})
 }

@@ -12,6 +12,17 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
+// NewForkReader returns a Reader of the base of fork, which starts with first and may have no manifest yet. It uses
+// the metadata of r, the source, until that proves stale. Unlike r, it outlasts the expiry of the point in the source.
+func (r *Reader) NewForkReader(fork chain.TenantID, name string, first manifest.Generation) *Reader {
+	reader := NewReader(r.store, &manifest.Manifest{
+		Tenant: fork, Name: name, PageSize: r.Manifest().PageSize,
+		Compacted: first.Base, Generations: []manifest.Generation{first},
+	}, nil)
+	reader.view.Load().source = r.view.Load()
+	return reader
+}
+
 // manifestReads holds the running and finished reads of one plan. Each function waits for its result.
 type manifestReads map[chain.TenantID]func() (*catalog.Versioned, error)
 
@@ -26,16 +37,28 @@ func (p *planner) startManifestReads(ctx context.Context, store objectstore.Stor
 	}
 }
 
+func (p *planner) openSource(ctx context.Context, fork *view, generation manifest.Generation) (*view, error) {
+	if fork.source != nil && len(p.damage.inputs)+len(p.damage.messages) == 0 {
+		return fork.source, nil
+	}
+	parent := generation.Parent
+	p.startManifestReads(ctx, fork.store, append([]chain.TenantID{parent.Tenant}, generation.Ancestors...))
+	source, err := p.sources[parent.Tenant]()
+	if err != nil {
+		return nil, err
+	}
+	return newView(fork.store, source.Manifest.SelectHistoryOf(parent.Txid), nil), nil
+}
+
 // planSource plans the base of a fork's first generation in the fork's source, followed by later.
 func (p *planner) planSource(
 	ctx context.Context, fork *view, generation manifest.Generation, later []step,
 ) (*plan, error) {
 	parent := generation.Parent
-	p.startManifestReads(ctx, fork.store, append([]chain.TenantID{parent.Tenant}, generation.Ancestors...))
 	var result *plan
-	source, err := p.sources[parent.Tenant]()
+	source, err := p.openSource(ctx, fork, generation)
 	if err == nil {
-		result, err = p.planPath(ctx, newView(fork.store, source.Manifest.SelectHistoryOf(parent.Txid), nil), parent.Txid)
+		result, err = p.planPath(ctx, source, parent.Txid)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("generation %s starts from txid %d of tenant %q: %w",

@@ -21,7 +21,9 @@ type view struct {
 	store     objectstore.Store
 	manifest  *manifest.Manifest
 	ownerTail *stream.Tail
-	clocks    *Clocks
+	// source, if not nil, is a view of the source of a new fork.
+	source *view
+	clocks *Clocks
 
 	mutex     sync.Mutex // not held during I/O
 	tail      *tail

@@ -114,7 +114,8 @@ func (f *forking) installBase(ctx context.Context, local *localCopy, request *ba
 		}
 	}
 	if !f.isPointLost() {
-		err := local.InstallLazily(ctx, reader, position, request.IsShared)
+		first := manifest.Generation{ID: "(new)", Parent: request.Parent, Base: position}
+		err := local.InstallLazily(ctx, reader.NewForkReader(request.Tenant, request.Name, first), position, request.IsShared)
 		if !errors.Is(err, restore.ErrNeedsFullRestore) {
 			return err
 		}

@@ -65,9 +65,7 @@ func clearPendingName(ctx context.Context, tenant *Tenant, pending manifest.Pend
 			return nil
 		}
 		if next.PendingName = nil; pending.DeletedAt != 0 {
-			// An undeleted fork is permanent, since its lifetime may have ended.
-			next.ExpiresAt = 0
-			next.StopSharing()
+			next.MakePermanent() // The lifetime of an undeleted fork may have ended.
 		}
 		return nil
 	}))

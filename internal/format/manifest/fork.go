@@ -85,3 +85,11 @@ func (m *Manifest) StopSharing() {
 		m.Generations[0].IsShared = false
 	}
 }
+
+// MakePermanent removes the expiry of a fork, with the sharing and the short retention that came with it.
+func (m *Manifest) MakePermanent() {
+	if m.ExpiresAt != 0 {
+		m.ExpiresAt, m.Retention.IsExplicit = 0, false
+		m.StopSharing()
+	}
+}

@@ -69,6 +69,7 @@ var formats = []format{
 	{"names/*/index.[01]", "name_index", true, decodeWith(manifest.DecodeBinding)},
 	{"names/*/deleted-*", "name_marker", false, decodeWith(manifest.DecodeBinding)},
 	{"names/*/former-*", "name_marker", false, decodeWith(manifest.DecodeBinding)},
+	{"forks/*/*/*", "fork_entry", false, decodeWith(manifest.DecodeBinding)},
 	{"names/*/expired-*", "name_marker", false, decodeWith(manifest.DecodeBinding)},
 	{"name-holders/*", "name_holder", false, decodeWith(manifest.DecodeBinding)},
 	{"time-records/*.[01]", "time_record", true, decodeWith(timerecord.DecodeRanges)},
