@@ -37,6 +37,8 @@ type Pages struct {
 	// tasks runs the prefetches, and a full restore.
 	tasks     *task.Group
 	readahead readahead
+	// stateName identifies the state in the keys of its extents.
+	stateName string
 
 	// path is the latest plan that worked. file replaces it once no plan can be read by page.
 	path     atomic.Pointer[pagePlan]
@@ -47,9 +49,10 @@ type Pages struct {
 // OpenPages returns the pages of at, whatever the retention horizon. ctx covers only the call.
 func (r *Reader) OpenPages(ctx context.Context, at chain.Position, options PageOptions) (*Pages, error) {
 	p := &Pages{reader: r, position: at, options: options, tasks: task.NewGroup(context.Background())}
+	p.stateName = r.Manifest().Tenant.String() + at.Checksum.String()
 	p.readahead = readahead{
 		pageSize: r.Manifest().PageSize, pageCount: at.PageCount,
-		limitBytes: int(min(maxReadaheadBytes, options.Cache.GetBlockCapacity()/4)),
+		limitBytes: int(min(maxReadaheadBytes, options.Cache.GetBlockCapacity()/4)) / extentBytes * extentBytes,
 	}
 	err := p.runWithPlan(ctx, nil, func(*pagePlan) error { return nil })
 	if errors.Is(err, ErrNeedsFullRestore) && options.MayRestoreFully {
@@ -98,14 +101,14 @@ func (p *Pages) Close() error {
 }
 
 func (p *Pages) readFromStore(ctx context.Context, interval pageInterval, buffer []byte) error {
-	err := p.runWithPlan(ctx, p.path.Load(), func(path *pagePlan) error { return path.readPages(ctx, interval, buffer) })
-	if err != nil || interval.countPages() > 1 {
-		return err
+	if interval.countPages() == 1 {
+		return p.readAndPrefetch(ctx, interval.first, buffer)
 	}
-	if intervals := p.readahead.predictReads(interval.first, buffer); len(intervals) > 0 {
-		p.tasks.Go(func(ctx context.Context) { p.path.Load().prefetchPages(ctx, intervals) })
-	}
-	return nil
+	return p.buildPages(ctx, interval, buffer)
+}
+
+func (p *Pages) buildPages(ctx context.Context, interval pageInterval, buffer []byte) error {
+	return p.runWithPlan(ctx, p.path.Load(), func(path *pagePlan) error { return path.readPages(ctx, interval, buffer) })
 }
 
 // runWithPlan calls use with path, unless that is nil, and then with other plans for as long as it loses an object.

@@ -330,7 +330,8 @@ func TestReadaheadFollowsScatteredChildrenButNotRandomReads(t *testing.T) {
 			if !slices.Contains(prefetched, pageInterval{number, number}) {
 				missCount++
 			}
-			prefetched = append(prefetched, predictor.predictReads(number, leaf)...)
+			_, siblings := predictor.predictReads(number, leaf)
+			prefetched = append(prefetched, siblings...)
 		}
 		return missCount
 	}

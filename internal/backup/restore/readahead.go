@@ -12,12 +12,13 @@ const (
 	maxTrackedScans = 16
 	// minScanLength is the number of steps in one direction after which reads count as a scan.
 	minScanLength = 3
+	// Finding one page in every layer costs about as much as finding all pages of an extent.
+	extentBytes = minBulkBytes
 	// maxScanGapBytes lets a table's pages be interleaved with those of its indexes.
 	maxScanGapBytes    = 256 << 10
-	minReadaheadBytes  = 1 << 20
 	maxReadaheadBytes  = 32 << 20
 	minSiblingCount    = 16
-	readaheadPerLength = 4
+	readaheadPerLength = 8
 )
 
 // readahead predicts the next reads from the previous ones. It does no I/O, and is safe for concurrent use.
@@ -46,13 +47,13 @@ type siblingScan struct {
 	lastIndex, direction, length, leadCount int
 }
 
-// predictReads records a read of the page with number, and returns the pages to prefetch.
-func (r *readahead) predictReads(number uint32, page []byte) []pageInterval {
+// predictReads records a read of the page with number, and returns what to prefetch.
+func (r *readahead) predictReads(number uint32, page []byte) (extents, siblings []pageInterval) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	intervals, isScan := r.followFile(number)
+	extents, isScan := r.followFile(number)
 	if !isScan {
-		intervals = r.followSiblings(number)
+		siblings = r.followSiblings(number)
 	}
 	children := slices.DeleteFunc(btree.ListChildren(number, page), func(child uint32) bool {
 		return child == 0 || child > r.pageCount
@@ -60,10 +61,16 @@ func (r *readahead) predictReads(number uint32, page []byte) []pageInterval {
 	if len(children) > 0 {
 		r.parents = moveToFront(r.parents, -1, siblingScan{children: children})
 	}
-	return intervals
+	return extents, siblings
 }
 
-func (r *readahead) followFile(number uint32) (intervals []pageInterval, isScan bool) {
+// findExtent returns the aligned pages around number that a scan builds together.
+func (r *readahead) findExtent(number uint32) pageInterval {
+	start := (number - 1) &^ uint32(extentBytes/r.pageSize-1)
+	return pageInterval{start + 1, start + min(uint32(extentBytes/r.pageSize), r.pageCount-start)}
+}
+
+func (r *readahead) followFile(number uint32) (extents []pageInterval, isScan bool) {
 	index := slices.IndexFunc(r.scans, func(scan fileScan) bool {
 		return number > scan.lastPage && int(number-scan.lastPage)*r.pageSize <= maxScanGapBytes
 	})
@@ -72,15 +79,14 @@ func (r *readahead) followFile(number uint32) (intervals []pageInterval, isScan 
 		scan.prefetchedPage, scan.length = max(r.scans[index].prefetchedPage, number), r.scans[index].length+1
 	}
 	// The window grows with the pages that were really read, which bounds the waste of a wrong guess.
-	windowBytes := min(max(minReadaheadBytes, readaheadPerLength*scan.length*r.pageSize), r.limitBytes)
-	window := uint32(windowBytes / r.pageSize)
+	window := uint32(min(maxScanGapBytes+readaheadPerLength*scan.length*r.pageSize, r.limitBytes) / r.pageSize)
 	isScan = scan.length >= minScanLength
-	if isScan && scan.prefetchedPage < r.pageCount && scan.prefetchedPage-number < window*3/4 {
-		intervals = []pageInterval{{scan.prefetchedPage + 1, number + min(window, r.pageCount-number)}}
-		scan.prefetchedPage = intervals[0].last
+	for isScan && scan.prefetchedPage < r.pageCount && scan.prefetchedPage-number < window {
+		extent := r.findExtent(scan.prefetchedPage + 1)
+		extents, scan.prefetchedPage = append(extents, extent), extent.last
 	}
 	r.scans = moveToFront(r.scans, index, scan)
-	return intervals, isScan
+	return extents, isScan
 }
 
 func (r *readahead) followSiblings(number uint32) []pageInterval {

@@ -88,14 +88,28 @@ func (c *Cache) GetStats() Stats {
 	return c.stats
 }
 
-// Peek returns the value of key if it is loaded.
-func Peek[V any](c *Cache, key Key) (value V, ok bool) {
+// Await returns the value of key if the cache has it. It waits for a running load until ctx ends, and starts none.
+func Await[V any](ctx context.Context, c *Cache, key Key) (value V, ok bool) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if found := c.entries[key]; found != nil && found.element != nil {
-		return found.value.(V), true
+	found := c.findEntry(key)
+	c.mutex.Unlock()
+	if found != nil {
+		select {
+		case <-found.loaded:
+			value, ok = found.value.(V)
+		case <-ctx.Done():
+		}
 	}
-	return value, false
+	return value, ok
+}
+
+// findEntry records a use of key's entry, if there is one. It requires c.mutex.
+func (c *Cache) findEntry(key Key) *entry {
+	found := c.entries[key]
+	if found != nil && found.element != nil {
+		c.recency[key.Kind].MoveToFront(found.element)
+	}
+	return found
 }
 
 // Add stores a value that the caller already has, unless key is present or being loaded.
@@ -159,12 +173,10 @@ func (c *Cache) acquireEntries(keys []Key) (entries []*entry, missing []int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index, key := range keys {
-		found := c.entries[key]
+		found := c.findEntry(key)
 		if found == nil {
 			found = &entry{key: key, loaded: make(chan struct{})}
 			c.entries[key], missing = found, append(missing, index)
-		} else if found.element != nil {
-			c.recency[key.Kind].MoveToFront(found.element)
 		}
 		entries[index] = found
 	}

@@ -23,11 +23,11 @@ func TestScanOfBlocksEvictsNoIndex(t *testing.T) {
 		require.LessOrEqual(t, cache.GetStats().SizeBytes, int64(1<<20))
 	}
 	for key, isExpected := range map[blockcache.Key]bool{index: true, {Part: 99}: true, {Part: 0}: false} {
-		_, ok := blockcache.Peek[string](cache, key)
+		_, ok := blockcache.Await[string](t.Context(), cache, key)
 		require.Equal(t, isExpected, ok, key)
 	}
 	cache.Add(blockcache.Key{Kind: blockcache.Index, Part: 1}, "index", 700<<10)
-	_, ok := blockcache.Peek[string](cache, index)
+	_, ok := blockcache.Await[string](t.Context(), cache, index)
 	require.False(t, ok, "indexes exceed their capacity")
 }
 
