@@ -23,7 +23,7 @@ import (
 
 const (
 	pageProofConcurrency = 32
-	pageProofCacheBytes  = 64 << 20
+	pageProofCacheBytes  = 256 << 20
 )
 
 // proof allows the deletion of directory: each of states has expired, or has just been restored from the store.
