@@ -124,6 +124,7 @@ func (c *Copy) installReplacement(ctx context.Context, head chain.Position, role
 	} else if localErr != nil {
 		return localErr
 	}
+	c.reportBackupDamage()
 	return source.Close()
 }
 
