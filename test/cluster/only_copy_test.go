@@ -108,7 +108,7 @@ func TestFailoverKeepsTheOnlyCopyOfADeletedTenant(t *testing.T) {
 
 func TestDamagedLocalPageDoesNotCancelARepairWhoseViewIsIntact(t *testing.T) {
 	f, ctx := startFixture(t, 1, nil), t.Context()
-	owner, _, path := f.destroyOnlySnapshot()
+	owner, repaired, path := f.destroyOnlySnapshot()
 	f.startBlockedRepair()
 	latest := f.insertRow("shop", 1<<20)
 	// A second generation checkpoints the new pages, which the repair's view does not contain.
@@ -131,8 +131,9 @@ func TestDamagedLocalPageDoesNotCancelARepairWhoseViewIsIntact(t *testing.T) {
 	require.NoError(t, errors.Join(os.WriteFile(path, content, 0o600), owner.Restart(ctx)))
 	_, err = f.admin.ExecuteSQL(ctx, "shop", "SELECT length(hex(payload)) FROM items")
 	require.Error(t, err)
-	_, err = f.admin.SnapshotTenant(ctx, "shop") // This interrupts the upload, which has read its only chunk already.
-	require.Error(t, err)
+	require.Equal(t, latest, f.export("shop"), "the view and the log rebuild the database")
+	// This interrupts the upload, which has read its only chunk already.
+	require.NoError(t, errors.Join(owner.Kill(), owner.Restart(ctx)))
 
 	require.NoError(t, f.Emulator.ClearFaults(ctx))
 	f.waitUntil(func() error {
@@ -141,6 +142,7 @@ func TestDamagedLocalPageDoesNotCancelARepairWhoseViewIsIntact(t *testing.T) {
 		}
 		return nil
 	})
+	f.requireExactRestore("shop", repaired)
 	f.requireExactRestore("shop", latest)
 	require.Equal(t, latest, f.export("shop"))
 }

@@ -4,15 +4,19 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"io"
+	"io/fs"
 	"math"
 
+	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
-var errNoLocalState = errors.New("no files on this node lead to the position")
+var errNoLocalState = fmt.Errorf("no files on this node lead to the position: %w", fs.ErrNotExist)
 
 // localState is a view of files on this node. Close releases everything that it reads from.
 type localState struct {
@@ -23,6 +27,13 @@ type localState struct {
 func (s localState) Close() error {
 	defer s.release()
 	return s.View.Close()
+}
+
+// OpenRetiredState returns position with every page checked, or fs.ErrNotExist if no retired files lead to it.
+func (c *Copy) OpenRetiredState(ctx context.Context, position chain.Position) (backup.View, error) {
+	return c.findLocalState(ctx, position, c.openReader, func(view *pagestore.View) error {
+		return writeView(ctx, view, io.Discard)
+	})
 }
 
 // findLocalState returns position as a standby, the retired files or those in closedDirectories give it. It writes
@@ -76,6 +87,9 @@ func (c *Copy) advanceState(
 ) (_ localState, err error) {
 	if start.Position() == position {
 		return start, nil
+	}
+	if start.Position().Txid >= position.Txid {
+		return localState{}, errors.Join(errStaleFiles, start.Close())
 	}
 	// The log may have what the store has lost, but also void records.
 	for _, log := range []*nodelog.TenantLog{c.getLog(), nil} {

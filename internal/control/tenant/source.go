@@ -33,6 +33,12 @@ func (s source) OpenSnapshotView(ctx context.Context, generationID string) (back
 	view, err := s.database.openView(ctx, func(pages *pagestore.Store) (*pagestore.View, error) {
 		return pages.OpenSnapshotView(generationID)
 	})
+	if errors.Is(err, fs.ErrNotExist) && s.getBackup() != nil {
+		// A rebuild retires the view with its files.
+		if generation := s.getBackup().Manifest().FindGeneration(generationID); generation != nil {
+			return s.executor.local.OpenRetiredState(ctx, generation.Base)
+		}
+	}
 	if err == nil {
 		if err = s.executor.hydration.waitUntilDone(ctx); failure.IsDamage(err) {
 			err = errors.Join(fs.ErrNotExist, err)
