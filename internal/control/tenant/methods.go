@@ -41,6 +41,7 @@ func HandlePeers(server *peer.Server, getManager func() (*Manager, error)) {
 	handleMethod(server, getManager, offerMethod, (*Manager).acceptOffer)
 	handleMethod(server, getManager, awaitHydrationMethod, (*Manager).awaitHydration)
 	handleMethod(server, getManager, pagesMethod, (*Manager).servePages)
+	handleMethod(server, getManager, followMethod, (*Manager).followTenant)
 }
 
 func handleMethod[Request, Response any](
