@@ -81,5 +81,6 @@ func (e eviction) retireFiles(context.Context) error {
 	if !e.areFilesUnused() {
 		return errors.New("the files were opened during the verification of the backup")
 	}
-	return e.tenant.executor.local.RetireFiles()
+	local := e.tenant.executor.local
+	return errors.Join(local.RetireFiles(), local.CreateDirectory())
 }

@@ -127,8 +127,8 @@ func (d *drain) moveTenants(ctx context.Context) error {
 	for _, tenant := range d.host.registry.listTenants() {
 		group.Go(func() error {
 			err := d.moveTenant(ctx, tenant)
-			if errors.Is(err, refusalError(lifecycle.RepairNeedsFiles)) || errors.Is(err, refusalError(lifecycle.TaskRunning)) {
-				return nil // The next round finds the tenant again.
+			if _, isRefusal := errors.AsType[refusalError](err); isRefusal && time.Since(d.startTime) < handoffTimeout {
+				return nil // A short repair or another move may end, and the next round finds the tenant again.
 			}
 			if err != nil && failure.CodeOf(err) != failure.NotOwner {
 				return fmt.Errorf("tenant %q stays on node %s: %w", tenant.name, d.host.Config.NodeID, err)
