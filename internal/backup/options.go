@@ -56,6 +56,8 @@ type (
 
 // Options configures a Service. A zero value selects the default.
 type Options struct {
+	// PieceStore, if set, replaces Store where compaction reads the pieces of packs.
+	PieceStore objectstore.Store
 	// FS holds the tenants' directories. The default is vfs.OS.
 	FS     vfs.FS
 	Store  objectstore.Store

@@ -159,7 +159,8 @@ func (c *Compactor) writeBatch(ctx context.Context, batch Batch) (segment.Ref, e
 	if ref, ok, err := c.WriteFromLog(ctx, 1, batch.After, batch.Through); ok {
 		return ref, err
 	}
-	return c.WriteRecords(ctx, 1, c.Chain.NewReader().ReadRecords(ctx, batch.After, batch.Through), batch.Through)
+	records := c.Chain.NewReaderOf(c.Tenant.PieceStore).ReadRecords(ctx, batch.After, batch.Through)
+	return c.WriteRecords(ctx, 1, records, batch.Through)
 }
 
 // WriteFromLog stores a segment from the log. ok is false if the log cannot supply the transactions.

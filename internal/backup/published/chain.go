@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // Stream is the part of stream.Writer that knows the published transactions.
@@ -52,14 +53,17 @@ func (c *Chain) WaitUntilStored(ctx context.Context, txid chain.Txid) error {
 }
 
 // NewReader returns a reader of everything published so far, without a store request.
-func (c *Chain) NewReader() *restore.Reader {
+func (c *Chain) NewReader() *restore.Reader { return c.NewReaderOf(c.Tenant.Store) }
+
+// NewReaderOf is NewReader with another store.
+func (c *Chain) NewReaderOf(store objectstore.Store) *restore.Reader {
 	// The tail is taken first: the stream drops pieces only after the manifest covers them.
 	tail := c.Stream.Tail(c.Tenant.ID)
 	m := c.Committer.Manifest()
 	if !tail.Found || tail.OwnershipEpoch != c.Committer.OwnershipEpoch() || !c.Committer.IsOwnerOf(m) {
-		return restore.NewReader(c.Tenant.Store, m, nil)
+		return restore.NewReader(store, m, nil)
 	}
-	return restore.NewReader(c.Tenant.Store, m, &tail)
+	return restore.NewReader(store, m, &tail)
 }
 
 // ListPieces returns the tenant's pieces in the streams of its former owners and of this node,

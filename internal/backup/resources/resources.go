@@ -24,8 +24,10 @@ const backgroundChunkConcurrency = 8
 type Node struct {
 	// Store is for records and for reads that a client waits for. DataStore is Store under the bandwidth budget.
 	Store, DataStore objectstore.Store
-	Budget           *scheduler.Budget
-	Clock            clock.Clock
+	// PieceStore is Store, but may answer from memory for a pack that the store has lost.
+	PieceStore objectstore.Store
+	Budget     *scheduler.Budget
+	Clock      clock.Clock
 	// ExpiryClock decides what has expired. It is at or behind Clock.
 	ExpiryClock clock.Clock
 	FS          vfs.FS

@@ -11,9 +11,14 @@ type Mutex struct {
 }
 
 // Lock waits until the mutex is free and takes it.
-func (m *Mutex) Lock() {
+func (m *Mutex) Lock() { m.getChannel() <- struct{}{} }
+
+// IsLocked reports whether the mutex is held at this instant.
+func (m *Mutex) IsLocked() bool { return len(m.getChannel()) > 0 }
+
+func (m *Mutex) getChannel() chan struct{} {
 	m.initialize.Do(func() { m.held = make(chan struct{}, 1) })
-	m.held <- struct{}{}
+	return m.held
 }
 
 // Unlock frees the mutex.

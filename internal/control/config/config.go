@@ -37,6 +37,7 @@ type Config struct {
 	VerifyInterval     time.Duration `key:"verify_interval"`
 	SuspectTimeout     time.Duration `key:"suspect_timeout"`
 	FailoverTimeout    time.Duration `key:"failover_timeout" zero:"allowed"`
+	Rebalance          bool          `key:"rebalance"`
 	LogReplicas        int           `key:"log_replicas" zero:"allowed"`
 	MaxLogBytes        int64         `key:"max_log_bytes"`
 	MinFreeDiskBytes   int64         `key:"min_free_disk_bytes" zero:"allowed"`
@@ -84,7 +85,8 @@ func Default() Config {
 		GCGrace:            time.Hour,
 		VerifyInterval:     24 * time.Hour,
 		SuspectTimeout:     2 * time.Second,
-		FailoverTimeout:    10 * time.Second,
+		FailoverTimeout:    3 * time.Second,
+		Rebalance:          true,
 		LogReplicas:        2,
 		MaxLogBytes:        8 << 30,
 		MinFreeDiskBytes:   512 << 20,

@@ -9,13 +9,14 @@ import (
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
-	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
 // claimTenant answers cluster.ClaimMethod. The work continues if the caller stops waiting.
 func (m *Manager) claimTenant(ctx context.Context, request cluster.ClaimRequest) (struct{}, error) {
+	// The index is read beside the manifest. prepareClaim reports an error.
+	m.host.tasks.Go(func(ctx context.Context) { _, _ = m.host.Packs.ReadAbandonedIndex(ctx, request.Stream) })
 	return struct{}{}, m.host.withExecutor(request.Tenant, func(claimer *executor) error {
 		return claimer.reconcile(context.WithoutCancel(ctx), request)
 	})
@@ -34,9 +35,9 @@ type claim struct {
 
 // prepareClaim returns nil unless previous names an abandoned stream.
 func prepareClaim(ctx context.Context, local *localCopy, previous *catalog.Versioned) (*claim, error) {
-	store, former := local.host.Store, previous.Manifest.Owner
-	index, err := stream.ReadAbandonedIndex(ctx, store, former.Stream)
-	if err != nil || index.State != pack.StateAbandoned {
+	packs, former := local.host.Packs, previous.Manifest.Owner
+	index, err := packs.ReadAbandonedIndex(ctx, former.Stream)
+	if index == nil {
 		return nil, err
 	}
 	if err := previous.Manifest.CheckUnderstood(); err != nil {
@@ -48,7 +49,8 @@ func prepareClaim(ctx context.Context, local *localCopy, previous *catalog.Versi
 		}
 		former = previous.Manifest.Owner
 	}
-	prepared := &claim{local: local, previous: previous, reader: restore.NewReader(store, previous.Manifest, nil)}
+	tail := stream.FindTail(former.Stream, index, local.id, former.Epoch)
+	prepared := &claim{local: local, previous: previous, reader: restore.NewReader(packs, previous.Manifest, &tail)}
 	prepared.wasDetached = !index.Tenants[local.id].Attached
 	owner := manifest.Ownership{Stream: local.host.Stream.ID(), Epoch: former.Epoch + 1, Start: previous.Manifest.Compacted}
 	if !previous.Manifest.IsExpired() {
@@ -92,6 +94,7 @@ func (c *claim) commitClaim(ctx context.Context, hasDatabase bool) (*catalog.Ver
 		next.MarkUnrepairable(owner.Start.Txid, owner.ClosedTime)
 	}
 	setOwner(next, owner)
+	next.PlacedUntil = 0
 	claimed, err := catalog.SwapManifest(ctx, c.local.host.Store, c.previous, next)
 	if err == nil {
 		slog.Info("claimed a tenant",

@@ -34,14 +34,17 @@ const (
 
 // Move makes node the tenant's owner. That node catches up from the backup
 // first, so the pause of requests does not depend on the database's size.
-func (t *Tenant) Move(ctx context.Context, node string) error {
+func (t *Tenant) Move(ctx context.Context, node string) error { return t.moveAndHold(ctx, node, 0) }
+
+// moveAndHold is Move, after which the tenant is not rebalanced for holdTime.
+func (t *Tenant) moveAndHold(ctx context.Context, node string, holdTime time.Duration) error {
 	if node == t.host.Config.NodeID {
 		return t.confirmServing(ctx)
 	}
 	if _, err := t.host.Membership.FindNode(ctx, node); err != nil {
 		return err
 	}
-	task := &handoff{detachment: detachment{tenant: t}, node: node}
+	task := &handoff{detachment: detachment{tenant: t}, node: node, holdTime: holdTime}
 	err := t.runTask(ctx, lifecycle.MoveRequested, handlers{
 		lifecycle.VerifyBackup:  task.verifyBackup,
 		lifecycle.CopyToTarget:  task.copyToTarget,
@@ -62,7 +65,8 @@ func (t *Tenant) Move(ctx context.Context, node string) error {
 // handoff is the owner's side of a move.
 type handoff struct {
 	detachment
-	node string
+	node     string
+	holdTime time.Duration
 	// owner is the ownership that the handoff commits.
 	owner manifest.Ownership
 }
@@ -146,6 +150,7 @@ func (h *handoff) attachTarget(ctx context.Context) error {
 func (h *handoff) commitHandoff(context.Context) error {
 	err := h.tenant.commitChange(func(next *manifest.Manifest) error {
 		setOwner(next, h.owner)
+		next.PlacedUntil = h.tenant.host.computePlacedUntil(h.holdTime)
 		return nil
 	})
 	if h.tenant.getBackup().Manifest().Owner == h.owner {

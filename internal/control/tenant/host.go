@@ -18,7 +18,6 @@ import (
 	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
-	"bilberry.dev/bilberry/internal/store/blockcache"
 )
 
 const (
@@ -37,7 +36,6 @@ type host struct {
 	admission     admission
 	storedSpace   *storedSpace
 	pageBudget    *pagestore.Budget
-	blockCache    *blockcache.Cache
 	heapBudget    *engine.HeapBudget
 	restoreBudget *restore.Budget
 	hydrations    *hydrationQueue
@@ -56,7 +54,6 @@ func newHost(ctx context.Context, options Options) *host {
 		pageBudget:    pagestore.NewBudget(memory.DirtyPageBytes),
 		admission:     admission{files: options.FS, disk: options.Resources.Disk, config: options.Config, log: options.Log},
 		storedSpace:   newStoredSpace(options.Resources.Disk),
-		blockCache:    blockcache.New(memory.BlockCacheBytes),
 		heapBudget:    engine.NewHeapBudget(options.Resources.Memory, memory.IdleHeapBytes),
 		restoreBudget: restore.NewBudget(memory.RestoreBytes),
 		hydrations:    newHydrationQueue(memory.RestoreBytes),
@@ -66,7 +63,7 @@ func newHost(ctx context.Context, options Options) *host {
 	shared.copies = localcopy.NewDisk(localcopy.Options{
 		Config: options.Config, FS: options.FS, Store: options.Store, Log: options.Log, Leader: options.Leader,
 		Backups: options.Backups, DiskSpace: options.Resources.Disk, PageBudget: shared.pageBudget,
-		RestoreBudget: shared.restoreBudget, BlockCache: shared.blockCache, FormatGate: options.Membership.FormatGate,
+		RestoreBudget: shared.restoreBudget, BlockCache: options.BlockCache, FormatGate: options.Membership.FormatGate,
 		Tasks: shared.tasks, SendOffer: shared.sendOffer, RequestPages: shared.requestPages,
 		CheckOwnerIsHydrated: shared.checkOwnerIsHydrated,
 	})

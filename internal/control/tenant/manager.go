@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
@@ -22,9 +23,11 @@ import (
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/control/packcache"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/log/replication"
 	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/blockcache"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -41,18 +44,25 @@ type Options struct {
 	Clock      clock.Clock
 	FS         vfs.FS
 	Store      objectstore.Store
+	BlockCache *blockcache.Cache
+	Packs      *packcache.Cache
 	Membership *cluster.Membership
 	Router     *cluster.Router
 	Leader     *replication.Leader
 	Log        *nodelog.Log
 	Stream     *stream.Writer
 	Backups    *backup.Service
+	// IsStoreHealthy reports whether recent requests to Store have succeeded.
+	IsStoreHealthy func() bool
+	// MeasureSyncLatency times an fsync in data_dir.
+	MeasureSyncLatency func() time.Duration
 }
 
 // Manager holds the tenants of one stream epoch.
 type Manager struct {
-	host   *host
-	loaded atomic.Bool
+	host       *host
+	loaded     atomic.Bool
+	rebalancer *rebalancer
 	// evacuation starts the task that keeps a drained node empty.
 	evacuation sync.Once
 }
@@ -60,11 +70,12 @@ type Manager struct {
 // Start returns a Manager that loads the stream's tenants in the background.
 func Start(ctx context.Context, options Options) *Manager {
 	shared := newHost(ctx, options)
-	manager := &Manager{host: shared}
+	manager := &Manager{host: shared, rebalancer: &rebalancer{host: shared}}
 	shared.admission.measureSpace()
 	shared.tasks.Go(manager.loadAll)
 	shared.tasks.Go(newMaintenance(shared).maintainTenants)
 	shared.tasks.Go(shared.reclaimLog)
+	shared.tasks.Go(manager.rebalancer.runRounds)
 	shared.tasks.Go(shared.maintainStandbys)
 	return manager
 }

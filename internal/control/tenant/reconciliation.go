@@ -94,7 +94,7 @@ func (r *reconciliation) inspectTenant(ctx context.Context) (lifecycle.Event, er
 
 func (r *reconciliation) inspectManifest(ctx context.Context) (lifecycle.Event, error) {
 	shared, id := r.executor.host, r.executor.id
-	current, err := catalog.HealManifest(ctx, shared.Store, id)
+	current, err := catalog.HealManifestForSwap(ctx, shared.Store, id)
 	if err == nil && current.Manifest.IsFence() {
 		err = failure.Errorf(failure.ObjectMissing, "the manifest of tenant %s was missing and has been fenced: %w",
 			id, objectstore.ErrNotFound).WithKey(register.CopyKeys(catalog.ManifestKey(id))[0])

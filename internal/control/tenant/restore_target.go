@@ -71,7 +71,7 @@ func (r restoreTarget) openPages(ctx context.Context, pages *pagestore.Store) (c
 		}
 		_ = view.Close() // cannot fail
 	}
-	return r.openStoredPages(ctx, r.tenant.host.blockCache)
+	return r.openStoredPages(ctx, r.tenant.host.BlockCache)
 }
 
 func (r restoreTarget) openStoredPages(ctx context.Context, cache *blockcache.Cache) (closablePageSource, error) {

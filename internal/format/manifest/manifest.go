@@ -28,6 +28,8 @@ type Manifest struct {
 	Owner Ownership `json:"owner"`
 	// Writer is the last incarnation of an owner that changed the manifest.
 	Writer Incarnation `json:"writer,omitzero"`
+	// PlacedUntil is the time before which rebalancing leaves the tenant with Owner.
+	PlacedUntil chain.Time `json:"placed_until,omitempty"`
 	// FormerOwners, oldest first, are those whose streams still hold uncompacted
 	// transactions. Each one's transactions end at the next one's Start.
 	FormerOwners []Ownership `json:"former_owners,omitempty"`

@@ -29,9 +29,10 @@ func (e extent) end() uint64 { return e.offset + uint64(e.size) }
 
 // TenantLog appends and finds one tenant's records.
 type TenantLog struct {
-	log  *Log
-	id   chain.TenantID
-	size atomic.Int64
+	totalSize atomic.Int64
+	log       *Log
+	id        chain.TenantID
+	size      atomic.Int64
 
 	// The remaining fields are guarded by log.mutex.
 
@@ -48,6 +49,9 @@ type TenantLog struct {
 
 // Size returns the number of bytes that the tenant's retained records occupy.
 func (t *TenantLog) Size() int64 { return t.size.Load() }
+
+// TotalSize is Size, but includes the records that have been released.
+func (t *TenantLog) TotalSize() int64 { return t.totalSize.Load() }
 
 // Head returns the position of the tenant's last transaction, which may not be durable yet.
 func (t *TenantLog) Head() chain.Position {
@@ -186,6 +190,7 @@ func (t *TenantLog) indexLocked(file *logfile.Log, entry *Entry) {
 	size := entry.End - entry.Offset
 	t.extents = append(t.extents, extent{record.Txid, file, entry.Offset, uint32(size), record.Part})
 	t.size.Add(int64(size))
+	t.totalSize.Add(int64(size))
 	if record.Final {
 		t.head, t.minTime = record.Position, record.Time
 	}

@@ -80,13 +80,9 @@ func ReadTail(ctx context.Context, store objectstore.Store, id chain.StreamID, t
 	}
 	nextKey := pack.ID{Epoch: index.Epoch, Sequence: index.Mark + uint64(found.publishedCount) + 1}.Key(id)
 	damage := applyTenantPacks(&index, found.getPublished(), tenant)
-	tail := objects.buildTail(findAttachment(&index, tenant, ownershipEpoch))
+	tail := FindTail(id, &index, tenant, ownershipEpoch)
 	// An attachment that a later one replaced is complete whatever follows.
-	if index.Tenants[tenant].OwnershipEpoch > ownershipEpoch {
-		return tail, nil
-	}
-	if index.IsSealed(index.Epoch) {
-		tail.Seal = &SealInfo{Key: pack.ID{Epoch: index.Epoch, Sequence: index.Mark}.Key(id), ClosedTime: index.ClosedTime}
+	if tail.Seal != nil || index.Tenants[tenant].OwnershipEpoch > ownershipEpoch {
 		return tail, nil
 	}
 	tail.Damage, tail.NextKey = damage, nextKey
@@ -94,6 +90,15 @@ func ReadTail(ctx context.Context, store objectstore.Store, id chain.StreamID, t
 		tail.Unconfirmed = end.damage
 	}
 	return tail, nil
+}
+
+// FindTail is ReadTail for the sealed index of the stream id.
+func FindTail(id chain.StreamID, index *pack.Index, tenant chain.TenantID, ownershipEpoch uint64) Tail {
+	tail := storage{id: id}.buildTail(findAttachment(index, tenant, ownershipEpoch))
+	if index.IsSealed(index.Epoch) && index.Tenants[tenant].OwnershipEpoch <= ownershipEpoch {
+		tail.Seal = &SealInfo{Key: pack.ID{Epoch: index.Epoch, Sequence: index.Mark}.Key(id), ClosedTime: index.ClosedTime}
+	}
+	return tail
 }
 
 // applyTenantPacks applies slots to index, up to the first lost pack that may concern tenant, whose damage it returns.

@@ -41,6 +41,8 @@ func (t apiTenant) Delete(ctx context.Context) error {
 	return t.node.secureChange(ctx, t.Tenant.Delete(ctx))
 }
 
+func (t apiTenant) Move(ctx context.Context, node string) error { return t.Place(ctx, node) }
+
 func (t apiTenant) Export(ctx context.Context) (api.View, error) { return t.Tenant.Export(ctx) }
 
 func (b backend) Route(ctx context.Context, name string, refresh bool) (api.Route, error) {

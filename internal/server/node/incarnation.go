@@ -77,18 +77,22 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 		current.cancel(leader.Err())
 	})
 	current.tenants = tenant.Start(current.lifetime, tenant.Options{
-		Resources:  n.resources,
-		Scheduler:  n.scheduler,
-		Config:     &n.config,
-		Clock:      n.clock.Now,
-		FS:         n.files,
-		Store:      n.store,
-		Membership: n.membership,
-		Router:     n.router,
-		Leader:     leader,
-		Log:        log,
-		Stream:     writer,
-		Backups:    current.backups,
+		Resources:          n.resources,
+		Scheduler:          n.scheduler,
+		Config:             &n.config,
+		Clock:              n.clock.Now,
+		FS:                 n.files,
+		Store:              n.store,
+		BlockCache:         n.blockCache,
+		Packs:              n.packs,
+		IsStoreHealthy:     n.store.IsHealthy,
+		MeasureSyncLatency: n.measureSyncLatency,
+		Membership:         n.membership,
+		Router:             n.router,
+		Leader:             leader,
+		Log:                log,
+		Stream:             writer,
+		Backups:            current.backups,
 	})
 	// Only a pack shows that this epoch exists if the index is rolled back, so one precedes the first request.
 	if err := writer.PublishPack(ctx); err != nil && ctx.Err() == nil {
@@ -96,12 +100,15 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 		return nil, err
 	}
 	// The delay lets this node first reclaim the tenants whose files it still has.
-	time.AfterFunc(n.config.FailoverTimeout, func() { n.failover.AdoptStreams(ctx, chain.StreamID{Node: id.Node, Number: id.Number - 1}) })
+	time.AfterFunc(n.failover.GetRestartTimeout(), func() {
+		n.failover.AdoptStreams(ctx, chain.StreamID{Node: id.Node, Number: id.Number - 1})
+	})
 	return current, nil
 }
 
 func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
 	return backup.Options{
+		PieceStore:         n.packs,
 		FS:                 tenant.NewScratchFS(n.files, n.resources.Disk),
 		Clock:              n.clock.Now,
 		ExpiryClock:        n.clock.GetExpiryTime,

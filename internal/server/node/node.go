@@ -21,6 +21,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/control/packcache"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/control/tenant"
 	"bilberry.dev/bilberry/internal/log/replication"
@@ -28,6 +29,7 @@ import (
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/server/console"
 	"bilberry.dev/bilberry/internal/server/metrics"
+	"bilberry.dev/bilberry/internal/store/blockcache"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/timerecord"
 )
@@ -62,6 +64,8 @@ type node struct {
 	router       *cluster.Router
 	failover     *cluster.Failover
 	replication  *replication.Service
+	blockCache   *blockcache.Cache
+	packs        *packcache.Cache
 	blockedLogs  *blockedLogs
 	storeCheck   storeCheck
 
@@ -161,7 +165,10 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	n.upgrade.Membership = n.membership
 	n.blockedLogs = newBlockedLogs(lifetime, n.store)
 	n.router = cluster.NewRouter(n.membership, settings.FailoverTimeout)
+	n.blockCache = blockcache.New(n.resources.Machine.PlanMemory().BlockCacheBytes)
+	n.packs = packcache.New(n.store, n.membership, n.blockCache)
 	n.failover = &cluster.Failover{
+		Prepare:         n.packs.Prefetch,
 		Membership:      n.membership,
 		Clock:           n.clock.Now,
 		SuspectTimeout:  settings.SuspectTimeout,
@@ -254,6 +261,7 @@ func (n *node) addPeerRoutes(publicHandler *api.Handler) http.Handler {
 	peers.HandleConnections(n.serveReplication)
 	n.membership.HandleProbes(peers, n.getProbeStatus)
 	advanceMarkMethod.Handle(peers, n.advanceMark)
+	n.packs.HandlePeers(peers)
 	tenant.HandlePeers(peers, n.getManager)
 	publicHandler.HandlePeers(peers)
 	return peers

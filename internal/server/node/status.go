@@ -121,7 +121,7 @@ func (n *node) getProbeStatus() cluster.Status {
 	if current := n.current.Load(); current != nil {
 		stats := current.tenants.Stats()
 		status.Ready, status.Full, status.Load = true, stats.Full, stats.Load
-		status.Replicas = current.leader.Stats().Replicas
+		status.Replicas, status.Usage = current.leader.Stats().Replicas, current.tenants.GetUsage()
 	}
 	return status
 }

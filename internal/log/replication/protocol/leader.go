@@ -30,10 +30,11 @@ type peer struct {
 
 	sentRound, answeredRound, rewindRound uint64
 
-	target     uint64 // The log's end when the peer last reached its previous target.
-	caughtUp   bool
-	lagTicks   int // Ticks since the peer reached a target.
-	stallTicks int // Ticks since the peer reached a target or proven grew.
+	target      uint64 // The log's end when the peer last reached its previous target.
+	caughtUp    bool
+	silentTicks int // Ticks since the last status.
+	lagTicks    int // Ticks since the peer reached a target.
+	stallTicks  int // Ticks since the peer reached a target or proven grew.
 
 	isLeaving    bool
 	leavingTicks int // Ticks since this incarnation set FlagLeaving.
@@ -177,7 +178,7 @@ func (l *Leader) ReceiveStatus(status Message) {
 		l.round++
 		p.next, p.rewindRound = status.Offset, l.round
 	}
-	p.answeredRound = max(p.answeredRound, status.Round)
+	p.answeredRound, p.silentTicks = max(p.answeredRound, status.Round), 0
 	p.isLeaving = p.isLeaving || status.Has(FlagLeaving)
 	if status.Has(FlagPresent) {
 		p.recordSynced(status.Synced, l.end)

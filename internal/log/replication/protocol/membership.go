@@ -36,6 +36,7 @@ func (l *Leader) Tick() {
 	l.tickCount++
 	l.unconfirmedTicks++
 	for _, p := range l.peers {
+		p.silentTicks++
 		p.lagTicks++
 		p.stallTicks++
 		if p.isLeaving {
@@ -71,8 +72,11 @@ func (l *Leader) selectNodes(matches func(*peer) bool) []string {
 }
 
 func (l *Leader) isLearner(p *peer) bool       { return !slices.Contains(l.members, p.node) }
-func (l *Leader) isHealthyMember(p *peer) bool { return !l.isLearner(p) && p.lagTicks < replaceTicks }
-func (l *Leader) isLaggingMember(p *peer) bool { return !l.isLearner(p) && p.lagTicks >= replaceTicks }
+func (l *Leader) isHealthyMember(p *peer) bool { return !l.isLearner(p) && p.keepsUp() }
+func (l *Leader) isLaggingMember(p *peer) bool { return !l.isLearner(p) && !p.keepsUp() }
+
+// keepsUp gives up a silent peer early, so that a failed node is replaced before its tenants join this log.
+func (p *peer) keepsUp() bool { return p.lagTicks < replaceTicks && p.silentTicks < SuspectTicks }
 
 func (l *Leader) isStalledMember(p *peer) bool { return !l.isLearner(p) && p.stallTicks >= removeTicks }
 

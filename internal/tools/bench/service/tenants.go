@@ -32,7 +32,8 @@ func (s *Service) importTenant(ctx context.Context, node *Node, tenant, path str
 		return err
 	}
 	status, err := node.ImportTenant(ctx, tenant, file, info.Size())
-	if err == nil && !s.SpreadsTenants && status.Owner != node.ID {
+	if err == nil && !s.SpreadsTenants {
+		// Even a move to the same node exempts the tenant from rebalancing.
 		status, err = node.MoveTenant(ctx, tenant, node.ID)
 	}
 	for err == nil && status.SnapshotPendingSince != nil {
