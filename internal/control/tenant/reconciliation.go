@@ -88,6 +88,9 @@ func (r *reconciliation) listHandlers() handlers {
 func (r *reconciliation) inspectTenant(ctx context.Context) (lifecycle.Event, error) {
 	result, err := r.inspectManifest(ctx)
 	result.Copy = r.executor.local.findState()
+	if result.Ownership == lifecycle.Foreign && r.executor.isStandbyOf(r.current.Manifest) {
+		result.Copy = lifecycle.CopyStandby
+	}
 	r.hadCopy = r.claim != nil && r.executor.local.HasData()
 	return result, err
 }
