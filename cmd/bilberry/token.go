@@ -22,7 +22,7 @@ func newTokenCreateCommand() *cobra.Command {
 		Example: "  bilberry token create shop --access read_write --expires-in 720h > shop.token",
 		Args:    checkArgumentCount,
 	}
-	access := command.Flags().String("access", string(adminapi.AccessReadOnly), "read_only, read_write, or owner (also status, fork and restore)")
+	access := command.Flags().String("access", string(adminapi.AccessReadOnly), "read_only, read_write, or owner (also status, restore and forks)")
 	setFlagCompletions(command, "access", string(adminapi.AccessReadOnly), string(adminapi.AccessReadWrite), string(adminapi.AccessOwner))
 	lifetime := command.Flags().Duration("expires-in", 0, "lifetime, such as 90m or 720h (default: no expiry)")
 	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {

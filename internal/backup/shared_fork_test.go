@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -131,7 +132,7 @@ func TestPinThatRacesWithExpiryIsRefusedOrKeepsItsObjects(t *testing.T) {
 		// The expiry has made its plan when it reads the snapshot that will be the oldest.
 		planned, pinned, isFirst := make(chan struct{}), make(chan struct{}), new(atomic.Bool)
 		n.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
-			if request.Method == "GET" && strings.Contains(request.Key, "/snapshots/") && !isFirst.Swap(true) {
+			if request.Method == http.MethodGet && strings.Contains(request.Key, "/snapshots/") && !isFirst.Swap(true) {
 				close(planned)
 				<-pinned
 			}
