@@ -19,6 +19,10 @@ func TestCreationThatLosesItsNameButIsNotMarkedDeletedHasAnUnknownOutcome(t *tes
 		require.NoError(f.t, err)
 		store, err := f.OpenStore(f.ctx)
 		require.NoError(f.t, err)
+		// The hook must not take the winner's last write, which follows its reply, for the loser's first.
+		for f.id = winner.ID; f.readManifest().PendingName != nil; {
+			time.Sleep(time.Second)
+		}
 		losers := make(chan *cluster.Machine, 1)
 		f.runAfterPut("manifest.0", func(machine *cluster.Machine) {
 			f.refuseUploads("/manifest.0", "names/")
