@@ -150,7 +150,7 @@ func newLayeredFixture(t *testing.T) (_ *fixture, store *memstore.Store, packKey
 
 func evictEverything(cache *blockcache.Cache) {
 	for _, kind := range []blockcache.Kind{blockcache.Block, blockcache.Index} {
-		cache.Add(blockcache.Key{Kind: kind}, "filler", cache.GetStats().CapacityBytes)
+		cache.Add(blockcache.Key{Kind: kind}, "filler", cache.GetUsage().Capacity)
 	}
 }
 
@@ -308,7 +308,7 @@ func TestScanIsReadAheadAndHydrationFillsNoCache(t *testing.T) {
 		cache := blockcache.New(256 << 20)
 		pages := f.requirePages(0, PageOptions{Cache: cache})
 		require.Empty(t, f.readEveryPage(pages, 1024))
-		require.Less(t, cache.GetStats().SizeBytes, int64(1<<20))
+		require.Less(t, cache.GetUsage().Reserved, int64(1<<20))
 		require.Less(t, countRoundTrips(store, func() { require.Empty(t, f.readEveryPage(pages, 1)) }), 6, "of 128 blocks")
 	})
 }

@@ -18,6 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+	"bilberry.dev/bilberry/internal/sqlite/pastsql"
 )
 
 const (
@@ -38,6 +39,7 @@ type host struct {
 	pageBudget    *pagestore.Budget
 	heapBudget    *engine.HeapBudget
 	restoreBudget *restore.Budget
+	pastPoints    *pastsql.Pool
 	hydrations    *hydrationQueue
 	// serialRestores maps a resource.Owner to the *semaphore.Weighted of its large restores.
 	serialRestores sync.Map
@@ -60,6 +62,7 @@ func newHost(ctx context.Context, options Options) *host {
 		recoveries:    semaphore.NewWeighted(recoveryConcurrency),
 		readBacks:     semaphore.NewWeighted(readBackConcurrency),
 	}
+	shared.pastPoints = pastsql.NewPool(shared.tasks)
 	shared.copies = localcopy.NewDisk(localcopy.Options{
 		Config: options.Config, FS: options.FS, Store: options.Store, Log: options.Log, Leader: options.Leader,
 		Backups: options.Backups, DiskSpace: options.Resources.Disk, PageBudget: shared.pageBudget,

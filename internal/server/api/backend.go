@@ -100,6 +100,8 @@ type Tenant interface {
 	UpdateTokens(ctx context.Context, update func(*manifest.Tokens) error) error
 
 	OpenSession(ctx context.Context, readOnly bool) (*engine.Session, error)
+	// OpenPastSession waits like ResolvePoint, and starts a read-only session at point.
+	OpenPastSession(ctx context.Context, point chain.Point) (*engine.Session, error)
 	Status(ctx context.Context) (adminapi.TenantStatus, error)
 	// Export returns the live database at its latest acknowledged commit.
 	Export(ctx context.Context) (View, error)

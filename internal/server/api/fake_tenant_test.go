@@ -9,6 +9,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
@@ -115,4 +116,8 @@ func (f *fakeTenant) Move(_ context.Context, id string) error {
 		}
 	}
 	return nil
+}
+
+func (f *fakeTenant) OpenPastSession(context.Context, chain.Point) (*engine.Session, error) {
+	return nil, failure.Errorf(failure.NotBackedUp, "the fake tenant has no backup")
 }

@@ -21,7 +21,7 @@ func (n *node) collectMetrics() metrics.Snapshot {
 		QuarantinedCopies:  n.countQuarantinedCopies(),
 		OwnerlessTenants:   n.failover.CountDamagedTenants(),
 		Failovers:          n.failover.Count(),
-		Resources:          n.resources.ListUsage(),
+		Resources:          append(n.resources.ListUsage(), n.blockCache.GetUsage()),
 		StoreRequests:      map[string]uint64{},
 		StoreBytesSent:     uint64(storeStats.BytesSent),
 		StoreBytesReceived: uint64(storeStats.BytesReceived),

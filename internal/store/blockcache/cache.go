@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 )
 
 // entryOverheadBytes approximates the memory of an entry and its key.
@@ -46,26 +47,20 @@ type entry struct {
 	sharedErr error
 }
 
-// Stats describes a Cache. A request that joins a running load is a hit.
-type Stats struct {
-	SizeBytes, CapacityBytes int64
-	HitCount, MissCount      uint64
-}
-
 // Cache evicts the least recently used entry. It is safe for concurrent use. Callers must not modify a value.
 type Cache struct {
-	prefetches *semaphore.Weighted
+	capacityBytes int64
+	prefetches    *semaphore.Weighted
 
 	mutex     sync.Mutex
 	entries   map[Key]*entry
 	recency   [kindCount]list.List
 	sizeBytes [kindCount]int64
-	stats     Stats
 }
 
 // New returns an empty Cache.
 func New(capacityBytes int64) *Cache {
-	c := &Cache{entries: map[Key]*entry{}, stats: Stats{CapacityBytes: capacityBytes}}
+	c := &Cache{entries: map[Key]*entry{}, capacityBytes: capacityBytes}
 	c.prefetches = semaphore.NewWeighted(c.GetBlockCapacity())
 	return c
 }
@@ -76,16 +71,16 @@ func (c *Cache) ReservePrefetch(ctx context.Context, sizeBytes int64) (release f
 }
 
 // GetIndexCapacity returns the bytes that Index entries may always use.
-func (c *Cache) GetIndexCapacity() int64 { return c.stats.CapacityBytes - c.GetBlockCapacity() }
+func (c *Cache) GetIndexCapacity() int64 { return c.capacityBytes - c.GetBlockCapacity() }
 
 // GetBlockCapacity returns the bytes that Block entries may always use.
-func (c *Cache) GetBlockCapacity() int64 { return c.stats.CapacityBytes / 4 }
+func (c *Cache) GetBlockCapacity() int64 { return c.capacityBytes / 4 }
 
-// GetStats returns the current size and the counts so far.
-func (c *Cache) GetStats() Stats {
+// GetUsage returns the current size in bytes.
+func (c *Cache) GetUsage() resource.Usage {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.stats
+	return resource.Usage{Name: "block_cache", Capacity: c.capacityBytes, Reserved: c.sizeBytes[Block] + c.sizeBytes[Index]}
 }
 
 // Await returns the value of key if the cache has it. It waits for a running load until ctx ends, and starts none.
@@ -180,8 +175,6 @@ func (c *Cache) acquireEntries(keys []Key) (entries []*entry, missing []int) {
 		}
 		entries[index] = found
 	}
-	c.stats.MissCount += uint64(len(missing))
-	c.stats.HitCount += uint64(len(keys) - len(missing))
 	return entries, missing
 }
 
@@ -215,19 +208,14 @@ func (c *Cache) storeValue(current *entry, value any, sizeBytes int64) {
 		return
 	}
 	current.element = c.recency[current.key.Kind].PushFront(current)
-	c.addSize(current.key.Kind, current.sizeBytes)
-	for c.stats.SizeBytes > c.stats.CapacityBytes {
+	c.sizeBytes[current.key.Kind] += current.sizeBytes
+	for c.sizeBytes[Block]+c.sizeBytes[Index] > c.capacityBytes {
 		kind := Block
 		if c.sizeBytes[Index] > c.GetIndexCapacity() {
 			kind = Index
 		}
 		oldest := c.recency[kind].Remove(c.recency[kind].Back()).(*entry)
 		delete(c.entries, oldest.key)
-		c.addSize(kind, -oldest.sizeBytes)
+		c.sizeBytes[kind] -= oldest.sizeBytes
 	}
-}
-
-func (c *Cache) addSize(kind Kind, sizeBytes int64) {
-	c.sizeBytes[kind] += sizeBytes
-	c.stats.SizeBytes += sizeBytes
 }

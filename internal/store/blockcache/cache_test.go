@@ -20,7 +20,7 @@ func TestScanOfBlocksEvictsNoIndex(t *testing.T) {
 	cache.Add(index, "index", 700<<10)
 	for part := range int64(100) {
 		cache.Add(blockcache.Key{Part: part}, "block", 100<<10)
-		require.LessOrEqual(t, cache.GetStats().SizeBytes, int64(1<<20))
+		require.LessOrEqual(t, cache.GetUsage().Reserved, int64(1<<20))
 	}
 	for key, isExpected := range map[blockcache.Key]bool{index: true, {Part: 99}: true, {Part: 0}: false} {
 		_, ok := blockcache.Await[string](t.Context(), cache, key)

@@ -1,0 +1,52 @@
+package tenant
+
+import (
+	"context"
+	"path/filepath"
+
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/control/localcopy"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
+	"bilberry.dev/bilberry/internal/sqlite/pastsql"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+// OpenPastSession starts a read-only SQL session at point. It reads the backup, so the tenant may be deleted.
+func (t *Tenant) OpenPastSession(ctx context.Context, point chain.Point) (*engine.Session, error) {
+	if err := t.AdmitRequest(ctx); err != nil {
+		return nil, err
+	}
+	// A point that is still open may have expired.
+	if err := restore.CheckRetained(t.getBackup().Manifest(), point); err != nil {
+		return nil, err
+	}
+	key := pastsql.Key{Owner: t.share, Tenant: t.id, Point: point.String()}
+	return t.host.pastPoints.OpenSession(ctx, key, func(ctx context.Context) (*pastsql.Database, error) {
+		return t.openPastDatabase(ctx, point)
+	})
+}
+
+// openPastDatabase requires a ctx that lasts until the result is closed.
+func (t *Tenant) openPastDatabase(ctx context.Context, point chain.Point) (*pastsql.Database, error) {
+	shared, tenantBackup := t.host, t.getBackup()
+	shared.tasks.Go(func(context.Context) { tenantBackup.NewReader().PrefetchPoint(ctx, point, shared.BlockCache) })
+	position, err := t.ResolvePoint(objectstore.WithUrgentReads(ctx), point)
+	if err != nil {
+		return nil, markTransient(err)
+	}
+	pages, err := t.getBackup().NewReader().OpenPages(ctx, position, restore.PageOptions{
+		Cache: shared.BlockCache, MayRestoreFully: true, OnDamage: func() { t.getBackup().ReportRestoreDamage() },
+		Options: restore.Options{
+			FS:            resource.ScratchFS{FS: shared.FS, Pool: shared.Resources.Disk, Owner: t.share},
+			TempDirectory: filepath.Join(shared.Config.DataDir, localcopy.TemporaryDirectory), Budget: shared.restoreBudget,
+		},
+	})
+	if err != nil {
+		return nil, markTransient(err)
+	}
+	// The pages need no owner, but a fenced one may not know that the token was revoked.
+	confirmOwnership := func(ctx context.Context) error { return commitGate{t}.Confirm(ctx, 0, false) }
+	return pastsql.Open(pages, t.newEngineOptions(), confirmOwnership), nil
+}
