@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
 	"path/filepath"
 	"sync/atomic"
 
@@ -123,7 +122,9 @@ func (b *base) readSubstitute(ctx context.Context, firstPage uint32, buffer []by
 		return errNoLocalState
 	}
 	source, err := substitute.obtainSource(ctx, func() (pageSource, error) {
-		return b.findSubstitute(ctx, func(source pageSource) error { return source.ReadPages(ctx, firstPage, buffer) })
+		return b.copy.findSubstitute(ctx, b.position, func(source pageSource) error {
+			return source.ReadPages(ctx, firstPage, buffer)
+		})
 	})
 	if err == nil {
 		err = source.ReadPages(ctx, firstPage, buffer)
@@ -132,26 +133,6 @@ func (b *base) readSubstitute(ctx context.Context, firstPage uint32, buffer []by
 		return errors.Join(err, substitute.closeSource())
 	}
 	return err
-}
-
-// findSubstitute returns the first copy for which read succeeds.
-func (b *base) findSubstitute(ctx context.Context, read func(pageSource) error) (source pageSource, err error) {
-	role := cmp.Or(b.copy.files.role.Load(), &Role{})
-	source, err = b.copy.findLocalState(ctx, b.position, b.copy.openReader,
-		func(view *pagestore.View) error { return read(view) })
-	if err != nil && role.ListPeers != nil {
-		for _, node := range role.ListPeers() {
-			source = peerSource{b.copy.options, node, PageRequest{Tenant: b.copy.id, Position: b.position}}
-			if err = read(source); err == nil {
-				break
-			}
-		}
-	}
-	if err == nil {
-		slog.Warn("a damaged backup's pages are read from another copy", "tenant_id", b.copy.id)
-		b.copy.reportBackupDamage()
-	}
-	return source, err
 }
 
 func (b *base) Close() error {

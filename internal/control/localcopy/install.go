@@ -114,17 +114,18 @@ func (c *Copy) installReplacement(ctx context.Context, head chain.Position, role
 	if !failure.IsDamage(err) {
 		return err
 	}
-	source, localErr := c.findLocalState(ctx, head, role.OpenReader, func(view *pagestore.View) error {
+	source, substituteErr := c.findSubstitute(ctx, head, func(source pageSource) error {
 		return c.installStagedFile(ctx, head, current.PageSize, func(files vfs.FS, path string) error {
-			return vfs.ReplaceFile(files, path, func(file vfs.File) error { return writeView(ctx, view, file) })
+			return vfs.ReplaceFile(files, path, func(file vfs.File) error {
+				return writePages(ctx, source, head.PageCount, current.PageSize, file)
+			})
 		})
 	}, c.GetDirectory())
-	if errors.Is(localErr, errNoLocalState) {
+	if errors.Is(substituteErr, errNoLocalState) {
 		return err // A verification records the loss from this damage.
-	} else if localErr != nil {
-		return localErr
+	} else if substituteErr != nil {
+		return substituteErr
 	}
-	c.reportBackupDamage()
 	return source.Close()
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"math"
 
 	"bilberry.dev/bilberry/internal/backup"
@@ -31,15 +32,36 @@ func (s localState) Close() error {
 
 // OpenRetiredState returns position with every page checked, or fs.ErrNotExist if no retired files lead to it.
 func (c *Copy) OpenRetiredState(ctx context.Context, position chain.Position) (backup.View, error) {
-	return c.findLocalState(ctx, position, c.openReader, func(view *pagestore.View) error {
-		return writeView(ctx, view, io.Discard)
+	return c.findLocalState(ctx, position, c.openReader, func(found localState) error {
+		return writeView(ctx, found.View, io.Discard)
 	})
+}
+
+// findSubstitute returns the first copy of position, on this node or another, for which accept succeeds.
+func (c *Copy) findSubstitute(
+	ctx context.Context, position chain.Position, accept func(pageSource) error, closedDirectories ...string,
+) (source pageSource, err error) {
+	source, err = c.findLocalState(ctx, position, c.openReader,
+		func(found localState) error { return accept(found) }, closedDirectories...)
+	if role := c.files.role.Load(); err != nil && role != nil && role.ListPeers != nil {
+		for _, node := range role.ListPeers() {
+			if source = (peerSource{c.options, node, PageRequest{Tenant: c.id, Position: position}}); accept(source) == nil {
+				err = nil
+				break
+			}
+		}
+	}
+	if err == nil {
+		slog.Warn("a damaged backup's pages are read from another copy", "tenant_id", c.id)
+		c.reportBackupDamage()
+	}
+	return source, err
 }
 
 // findLocalState returns position as a standby, the retired files or those in closedDirectories give it. It writes
 // to none of them. It skips a state for which accept fails on damage, and returns errNoLocalState if none is left.
 func (c *Copy) findLocalState(
-	ctx context.Context, position chain.Position, openReader readerFunc, accept func(*pagestore.View) error,
+	ctx context.Context, position chain.Position, openReader readerFunc, accept func(localState) error,
 	closedDirectories ...string,
 ) (localState, error) {
 	retired, err := c.listRetired()
@@ -60,7 +82,7 @@ func (c *Copy) findLocalState(
 			found, err = c.advanceState(ctx, found, position, openReader)
 		}
 		if err == nil {
-			if err = accept(found.View); err == nil {
+			if err = accept(found); err == nil {
 				return found, nil
 			}
 			_ = found.Close() // It only releases references.

@@ -12,7 +12,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
 const (
@@ -86,8 +85,8 @@ func (c *Copy) ServePages(ctx context.Context, request PageRequest) (response Pa
 	defer c.disk.server.slots.Release(1)
 	pages := make([]byte, request.SizeBytes)
 	source, err := c.acquireServedState(request.Position).obtainSource(ctx, func() (pageSource, error) {
-		return c.findLocalState(ctx, request.Position, c.openLatestReader, func(view *pagestore.View) error {
-			return view.ReadPages(ctx, request.FirstPage, pages)
+		return c.findLocalState(ctx, request.Position, c.openLatestReader, func(found localState) error {
+			return found.ReadPages(ctx, request.FirstPage, pages)
 		})
 	})
 	if err == nil {

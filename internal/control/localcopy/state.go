@@ -102,11 +102,14 @@ func (c *Copy) openStateFiles(source state) (*pagestore.Store, *pagestore.View, 
 
 // writeView writes every page of view, each checked against its hash, to output.
 func writeView(ctx context.Context, view *pagestore.View, output io.Writer) error {
-	pageSize, buffer := int64(view.PageSize()), make([]byte, copyBufferBytes)
-	size := int64(view.Position().PageCount) * pageSize
+	return writePages(ctx, view, view.Position().PageCount, view.PageSize(), output)
+}
+
+func writePages(ctx context.Context, source pageSource, pageCount uint32, pageSize int, output io.Writer) error {
+	size, buffer := int64(pageCount)*int64(pageSize), make([]byte, copyBufferBytes)
 	for offset := int64(0); offset < size; offset += copyBufferBytes {
 		pages := buffer[:min(copyBufferBytes, size-offset)]
-		if err := cmp.Or(ctx.Err(), view.ReadPages(ctx, uint32(offset/pageSize)+1, pages)); err != nil {
+		if err := cmp.Or(ctx.Err(), source.ReadPages(ctx, uint32(offset/int64(pageSize))+1, pages)); err != nil {
 			return err
 		}
 		if _, err := output.Write(pages); err != nil {
