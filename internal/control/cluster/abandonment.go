@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 )
 
@@ -21,9 +22,10 @@ const (
 	// maxRestartTimeouts bounds the wait for an owner that answers but does not reopen its stream.
 	// Failing over the slow nodes of a cold start would add to the load that slows them.
 	maxRestartTimeouts = 3
-	// secondaryDelay lets the first replica of a log reassign its tenants alone. Two nodes
-	// would choose different claimers, of which all but one work for nothing.
-	secondaryDelay = time.Second
+	// The first replica of a log gets secondaryDelay to abandon the stream, and then secondaryClaimDelay to
+	// reassign its tenants. Two nodes would choose different claimers, of which one works for nothing.
+	secondaryDelay      = time.Second
+	secondaryClaimDelay = 3 * time.Second
 )
 
 // GetRestartTimeout returns how long a node that has stopped cleanly keeps its tenants.
@@ -49,8 +51,13 @@ func (f *Failover) HandleSeal(ctx context.Context, id chain.StreamID, epoch uint
 	if f.waitForOwner(ctx, id, epoch, deadline) {
 		return
 	}
-	if !<-isFirstReplica && f.waitForOwner(ctx, id, epoch, time.Now().Add(secondaryDelay)) {
-		return
+	if !<-isFirstReplica {
+		if f.waitForOwner(ctx, id, epoch, time.Now().Add(secondaryDelay)) {
+			return
+		}
+		if index, err := stream.ReadIndex(ctx, f.Membership.store, id); err == nil && index.State == pack.StateAbandoned {
+			contextutil.Sleep(ctx, secondaryClaimDelay)
+		}
 	}
 	// After a store error the wait starts again: the owner needs the store to restart.
 	for f.abandonStream(ctx, id, epoch) != nil {

@@ -8,8 +8,6 @@ import (
 	"log/slog"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -44,19 +42,11 @@ func (n *node) retryStartupStep(ctx context.Context, step func(context.Context) 
 // joinCluster waits for the store and registers the node. It changes nothing in the data directory.
 func (n *node) joinCluster(ctx context.Context) error {
 	return n.retryStartupStep(ctx, func(ctx context.Context) error {
-		waitForProbe := n.startStoreProbe(ctx)
-		var err error
-		// The tenants of a restarting node wait, so it registers meanwhile with a store that has passed before.
-		if n.binding.getState().StoreURL != n.config.StoreURL {
-			err = waitForProbe()
-		}
-		if err == nil {
-			err = n.registerNode(ctx)
-		}
+		err := n.registerNode(ctx)
 		if err == nil {
 			err = n.membership.Join(ctx)
 		}
-		if err = cmp.Or(waitForProbe(), err); err == nil {
+		if err == nil {
 			err = cmp.Or(n.binding.checkPeers(n.membership.GetReachability()), n.clock.CheckUndisputed())
 		}
 		if err == nil {
@@ -71,17 +61,15 @@ func (n *node) joinCluster(ctx context.Context) error {
 	})
 }
 
-// startStoreProbe tests the store's conditions and listings. The result waits for the outcome.
-func (n *node) startStoreProbe(ctx context.Context) (wait func() error) {
-	var group errgroup.Group
-	group.Go(func() error {
+// probeStore waits for the store, and tests its conditions and listings.
+func (n *node) probeStore(ctx context.Context) error {
+	return n.retryStartupStep(ctx, func(ctx context.Context) error {
 		err := objectstore.CheckRequirements(ctx, n.store)
 		if err != nil && failure.CodeOf(err) != failure.Unavailable {
 			return fmt.Errorf("%w: %w", errUnusableStore, err)
 		}
 		return err
 	})
-	return group.Wait
 }
 
 // waitUntilStoreMatches follows the end of an incarnation, whose cause may be another

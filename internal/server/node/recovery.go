@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -20,9 +22,27 @@ import (
 
 const startupRetryInterval = 250 * time.Millisecond
 
-// runIncarnations starts a new incarnation whenever the last one is fenced or
-// its disk fails. It is the one recovery path: a restart takes it too.
+// runIncarnations is joinAndServe, once the store has passed its test. The tenants of a restarting
+// node are waiting, so with a store that has passed before, only their requests wait for the test.
 func (n *node) runIncarnations(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	storePassed := make(chan struct{})
+	group.Go(func() error {
+		err := n.probeStore(ctx)
+		if err == nil {
+			close(storePassed)
+		}
+		return err
+	})
+	if n.binding.getState().StoreURL == n.config.StoreURL || contextutil.WaitForEvent(ctx, storePassed) {
+		group.Go(func() error { return n.joinAndServe(ctx, storePassed) })
+	}
+	return group.Wait()
+}
+
+// joinAndServe starts a new incarnation whenever the last one is fenced or
+// its disk fails. It is the one recovery path: a restart takes it too.
+func (n *node) joinAndServe(ctx context.Context, storePassed <-chan struct{}) error {
 	if err := n.joinCluster(ctx); err != nil {
 		return err
 	}
@@ -35,8 +55,11 @@ func (n *node) runIncarnations(ctx context.Context) error {
 			n.reportStartupProblem(err)
 			continue
 		}
-		slog.Info("node is serving", "stream", current.writer.ID(), "epoch", current.writer.Epoch(), "replicas", current.leader.Stats().Replicas)
-		n.current.Store(current)
+		if contextutil.WaitForEvent(ctx, storePassed) {
+			slog.Info("node is serving",
+				"stream", current.writer.ID(), "epoch", current.writer.Epoch(), "replicas", current.leader.Stats().Replicas)
+			n.current.Store(current)
+		}
 		select {
 		case <-ctx.Done():
 			n.current.Store(nil)

@@ -12,9 +12,11 @@ import (
 )
 
 const (
-	// maxRestartDowntime is how long the process stays down, and how long uploads count once all is published.
+	// maxRestartDowntime is how long Litestream stays down, and how long uploads count once all is published.
 	maxRestartDowntime = 5 * time.Second
-	probeInterval      = 100 * time.Millisecond
+	// nodeDowntime is short enough for a node to keep its tenants.
+	nodeDowntime  = time.Second
+	probeInterval = 100 * time.Millisecond
 )
 
 func (t *trial) runOutage(ctx context.Context) error {
@@ -40,11 +42,11 @@ func (t *trial) runOutage(ctx context.Context) error {
 // the load has ended, so that no new commit adds to the upload.
 func (t *trial) runRestart(ctx context.Context) error {
 	downtime := min(maxRestartDowntime, t.Duration/4)
-	killTime := t.Duration
+	killTime, restartTime := t.Duration, t.Duration+nodeDowntime
 	if t.service == nil {
-		killTime -= downtime // An application continues to write while Litestream is down.
+		// An application continues to write while Litestream is down.
+		killTime, restartTime = t.Duration-downtime, t.Duration
 	}
-	restartTime := killTime + downtime
 	var rollingEnd time.Duration
 	histories, err := t.runObservedLoad(ctx, func(ctx context.Context, run *load.Run) error {
 		if t.service != nil {
