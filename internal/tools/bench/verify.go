@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -152,7 +153,14 @@ func (v *verifier) verifyBackup(ctx context.Context, histories []measure.History
 		}
 	}
 	slog.Info("verifying restores", "count", len(v.checks))
+	// The disk may hold only one restored copy of a large tenant.
+	locks := map[string]*sync.Mutex{}
+	for _, check := range v.checks {
+		locks[check.tenant] = new(sync.Mutex)
+	}
 	return runConcurrently(ctx, v.checks, restoreConcurrency, func(ctx context.Context, check restoreCheck) error {
+		locks[check.tenant].Lock()
+		defer locks[check.tenant].Unlock()
 		_, err := v.runCheck(ctx, check)
 		if err == nil {
 			v.restoreCount.Add(1)
