@@ -16,7 +16,6 @@ import (
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
-	"bilberry.dev/bilberry/internal/store/segmentstore"
 )
 
 // writeSegments adds segmentCount level-1 segments at the default CompactionInterval.
@@ -66,21 +65,30 @@ func TestCompactionBytesFollowTheChangesAndBulkMovesByReference(t *testing.T) {
 	})
 }
 
-func TestWrongMergeIsRejectedAndKeepsItsInputs(t *testing.T) {
-	runNode(t, Options{}, func(t *testing.T, n *node) {
-		d := n.createDatabase()
-		n.writeSegments(d, 3, 1000)
-		before := d.tenant.Manifest().Generations
-		n.service.compaction.ComposePatches = func(dst, _, second []byte, _ int) ([]byte, error) { return append(dst, second...), nil }
-		require.ErrorIs(t, d.tenant.Compact(n.ctx), segmentstore.ErrNotEquivalent)
-		advanceClock(3 * time.Hour)
-		require.Equal(t, before, d.tenant.Manifest().Generations)
-		n.requireExactRange(d, 2998, 3000)
+func TestMergeWhoseOutputIsStoredWronglyKeepsItsInputs(t *testing.T) {
+	for _, options := range []Options{{}, withFormat1} {
+		runNode(t, options, func(t *testing.T, n *node) {
+			d := n.createDatabase()
+			n.writeSegments(d, 3, 1000)
+			before := d.tenant.Manifest().Generations
+			n.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
+				if err := apply(); request.Method != http.MethodPut || !strings.Contains(request.Key, "/segments/") {
+					return err
+				}
+				return n.store.Damage(request.Key, memstore.DamageFlip)
+			})
+			err := d.tenant.Compact(n.ctx)
+			require.ErrorContains(t, err, "read back")
+			require.False(t, failure.IsDamage(err))
+			advanceClock(3 * time.Hour)
+			require.Equal(t, before, d.tenant.Manifest().Generations)
+			n.requireExactRange(d, 2998, 3000)
 
-		n.service.compaction.ComposePatches = nil
-		require.NoError(t, d.tenant.Compact(n.ctx))
-		require.Equal(t, []int{compaction.TopLevel}, listLevels(d))
-	})
+			n.store.SetHook(nil)
+			require.NoError(t, d.tenant.Compact(n.ctx))
+			require.Equal(t, []int{compaction.TopLevel}, listLevels(d))
+		})
+	}
 }
 
 func TestDamagedMergeInputCommitsNoOutput(t *testing.T) {

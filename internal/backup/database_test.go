@@ -51,18 +51,36 @@ func fillRandomBytes(random *rand.Rand, buffer []byte) []byte {
 }
 
 // buildTransaction resizes the database to pageCount and changes a few bytes of one page.
-func (s databaseState) buildTransaction(random *rand.Rand, pageCount int) (databaseState, []chain.PagePatch) {
+func (s databaseState) buildTransaction(random *rand.Rand, pageCount int, isImage bool) (databaseState, []chain.PagePatch) {
 	pages := slices.Clone(s.pages[:min(pageCount, len(s.pages))])
 	var encoder patch.Encoder
 	changed := random.IntN(len(pages))
 	pages[changed] = slices.Clone(pages[changed])
 	fillRandomBytes(random, pages[changed][random.IntN(testPageSize-24):][:24])
 	patches := []chain.PagePatch{{Page: uint32(changed + 1), Data: encoder.Encode(nil, s.pages[changed], pages[changed])}}
+	if isImage {
+		patches[0].Data = encoder.Encode(nil, nil, pages[changed])
+	}
 	for len(pages) < pageCount {
 		pages = append(pages, fillRandomBytes(random, make([]byte, testPageSize)))
 		patches = append(patches, chain.PagePatch{Page: uint32(len(pages)), Data: encoder.Encode(nil, nil, pages[len(pages)-1])})
 	}
-	return newDatabaseState(s.position.Txid+1, pages), patches
+	next := newDatabaseState(s.position.Txid+1, pages)
+	for index, change := range patches {
+		previousHash := s.sumHashes(change.Page, change.Page)
+		if patches[index].HashDelta = next.sumHashes(change.Page, change.Page) - previousHash; patch.IgnoresPrevious(change.Data) {
+			patches[index].PreviousHash = previousHash
+		}
+	}
+	return next, patches
+}
+
+// sumHashes returns the sum of the 64-bit hashes of those of firstPage to lastPage that exist.
+func (s databaseState) sumHashes(firstPage, lastPage uint32) (sum uint64) {
+	for page := firstPage; page <= min(lastPage, s.position.PageCount); page++ {
+		sum += chain.HashPage(page, s.pages[page-1]).Lo
+	}
+	return sum
 }
 
 // database is a model Source that remembers every state. It survives node restarts.

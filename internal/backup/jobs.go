@@ -22,6 +22,7 @@ const (
 	jobReleaseLog
 	jobMerge
 	jobRollover
+	jobUpgradeFormat
 	jobSnapshot
 	jobArchive
 	jobRecordRetention
@@ -61,6 +62,7 @@ type workers struct {
 	compactor   *compaction.Compactor
 	releaser    *release.Releaser
 	snapshotter *generation.Snapshotter
+	upgrader    *generation.FormatUpgrader
 	expirer     *retention.Expirer
 	collector   *retention.Collector
 	sweeper     *retention.Sweeper
@@ -101,6 +103,9 @@ func (t *Tenant) connectStorageWorkers() {
 		TailLock: t.locks.tail, ScratchLock: scheduler.NewLock(), FindRetentionRollover: t.expirer.FindRolloverTime,
 		CountFailures: func() int { return t.planner.CountFailures(jobSnapshot) }, RequestVerification: t.RequestVerification,
 	}
+	t.upgrader = &generation.FormatUpgrader{
+		Snapshotter: t.snapshotter, Gate: options.FormatGate, Period: t.service.schedule.Audit,
+	}
 }
 
 // connectRepairWorkers creates the workers that find and repair damage.
@@ -112,6 +117,7 @@ func (t *Tenant) connectRepairWorkers() {
 	t.repairer = &repair.Repairer{
 		Tenant: tenant, Committer: committer, Chain: t.chain, Position: t.position,
 		Compactor: t.compactor, Snapshotter: t.snapshotter, Scrubber: scrubber, RewriteLock: t.locks.rewrite,
+		PreemptRewrites: func() { t.planner.Preempt(t.locks.rewrite) },
 	}
 	t.releaser.FillSkippedRanges = t.repairer.FillSkippedRanges
 	t.reporter = &repair.Reporter{Committer: committer, Position: t.position}
@@ -132,6 +138,7 @@ func (w *workers) defineJobs() []scheduler.Job {
 		jobReleaseLog:      define("release log", segment, nil, w.releaser.FindReleaseTime, w.releaser.ReleaseLog),
 		jobMerge:           define("merge segments", segment, locks.rewrite, w.compactor.FindMergeTime, w.compactor.MergeNextSegments),
 		jobRollover:        define("start generation", metadata, nil, w.snapshotter.FindRolloverTime, w.snapshotter.RollOver),
+		jobUpgradeFormat:   define("upgrade format", metadata, nil, w.upgrader.FindUpgradeTime, w.upgrader.UpgradeFormat),
 		jobSnapshot:        define("upload snapshot", database, locks.snapshot, w.snapshotter.FindSnapshotTime, w.snapshotter.CompleteNextSnapshot),
 		jobArchive:         define("archive generations", metadata, locks.rewrite, w.expirer.FindArchiveTime, w.expirer.ArchiveGenerations),
 		jobRecordRetention: define("record retention", metadata, nil, w.expirer.FindRecordTime, w.expirer.RecordRetention),

@@ -8,6 +8,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -30,18 +31,14 @@ func (n *node) requireListedPointsRestore(d *database) {
 // markPartOfASegment returns a tenant with a marked segment whose first blocks are intact.
 func (n *node) markPartOfASegment() (d *database, key string) {
 	d = n.createDatabase()
-	for range 6 {
-		n.commitResize(d, 1200)
-		n.commitResize(d, 4)
+	for index := range 6 {
+		n.commitResize(d, 1200*(index+1))
+		n.commitResize(d, 1200*(index+1))
 		advanceClock(time.Second)
 	}
 	advanceClock(3 * time.Hour)
 	ref := d.tenant.Manifest().Generations[0].Segments[0]
-	object, err := n.store.Get(n.ctx, ref.Objects[0].Key)
-	require.NoError(n.t, err)
-	object.Data[ref.History.Size-100] ^= 1
-	_, err = n.store.Put(n.ctx, ref.Objects[0].Key, object.Data, objectstore.PutOptions{IfMatch: object.ETag})
-	require.NoError(n.t, err)
+	n.flipByte(ref.Objects[0].Key, ref.StoredBytes()-10_000)
 	report, err := d.tenant.Verify(n.ctx)
 	require.NoError(n.t, err)
 	require.Greater(n.t, report.Lost[0].FromTxid, ref.FirstTxid)
@@ -49,10 +46,12 @@ func (n *node) markPartOfASegment() (d *database, key string) {
 }
 
 func TestLostRangeStartsAtTheDamagedBlock(t *testing.T) {
-	runNode(t, withoutVerification, func(_ *testing.T, n *node) {
-		d, _ := n.markPartOfASegment()
-		n.requireAccurateStatus(d)
-	})
+	for _, gate := range []*formatgate.Gate{nil, withFormat1.FormatGate} {
+		runNode(t, Options{VerifyInterval: withoutVerification.VerifyInterval, FormatGate: gate}, func(_ *testing.T, n *node) {
+			d, _ := n.markPartOfASegment()
+			n.requireAccurateStatus(d)
+		})
+	}
 }
 
 func TestFurtherDamageToAMarkedSegmentIsFound(t *testing.T) {
@@ -171,7 +170,7 @@ func TestTxidsThatValidObjectsRestoreWronglyAreListedAsLost(t *testing.T) {
 			records = append(records, record)
 		}
 		advanceClock(7 * time.Minute)
-		wrong, err := segmentstore.Upload(n.ctx, n.store, d.id, parallel.FromSlice(records), segmentstore.UploadOptions{PageSize: testPageSize})
+		wrong, err := segmentstore.Upload(n.ctx, n.store, d.id, parallel.FromSlice(records), segmentstore.UploadOptions{})
 		require.NoError(t, err)
 		require.NoError(t, d.tenant.Update(n.ctx, func(m *manifest.Manifest) error {
 			m.Generations[0].Segments[0] = wrong

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -51,6 +52,8 @@ type node struct {
 	databases    []*database
 	// keepsHook makes the store hook outlive a restart or failover.
 	keepsHook bool
+	// writesImages makes commits log the whole of the page that they change.
+	writesImages bool
 
 	// The remaining fields belong to the running incarnation.
 	ctx     context.Context
@@ -200,7 +203,8 @@ func (n *node) forkDatabase(source *database, txid chain.Txid) (*database, error
 
 // commitResize commits one transaction after which d has pageCount pages.
 func (n *node) commitResize(d *database, pageCount int) {
-	state, patches := d.getHead().buildTransaction(n.random, pageCount)
+	state, patches := d.getHead().buildTransaction(n.random, pageCount, n.writesImages)
+	truncatedHash := d.getHead().sumHashes(state.position.PageCount+1, math.MaxUint32)
 	parts := slices.Collect(slices.Chunk(patches, chain.RecordPatchLimit/testPageSize/2))
 	var records []chain.Record
 	// The lock keeps a view from missing a transaction that is already published.
@@ -208,8 +212,8 @@ func (n *node) commitResize(d *database, pageCount int) {
 	defer d.mutex.Unlock()
 	for index, part := range parts {
 		record := chain.Record{Position: chain.Position{Txid: state.position.Txid, PageCount: state.position.PageCount}, Part: uint32(index), Patches: part}
-		if index == len(parts)-1 {
-			record.Final, record.Checksum = true, state.position.Checksum
+		if record.HasHashes = n.options.FormatGate.IsOpen(); index == len(parts)-1 {
+			record.Final, record.Checksum, record.TruncatedHash = true, state.position.Checksum, truncatedHash
 		}
 		record.Time = n.log.Append(d.id, record)
 		records, state.position.Time = append(records, record), record.Time

@@ -9,14 +9,14 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/store/register"
-	"bilberry.dev/bilberry/internal/store/segmentstore"
+	"bilberry.dev/bilberry/internal/testsupport/mergedtest"
 )
 
 // requireAccurateStatus checks that every listed restorable txid restores, and that every lost one gives an object error.
@@ -144,14 +144,24 @@ func TestDamagedPackIsUploadedAgainFromTheLogOrRecordedAsLost(t *testing.T) {
 	}
 }
 
+var withFormat1 = Options{FormatGate: new(formatgate.Gate)}
+
+// compactWithMergedSection gives d a first segment of an earlier release, with a merged section of the log of source.
+func (n *node) compactWithMergedSection(d, source *database) segment.Ref {
+	records, _ := source.ReadRecords(0, source.getHead().position.Txid)
+	advanceClock(7 * time.Minute)
+	ref := mergedtest.AddSection(n.t, n.store, d.id, d.tenant.Manifest().Generations[0].Segments[0], records, testPageSize)
+	n.replaceFirstSegment(d, ref)
+	return ref
+}
+
 func TestDamageToOneSectionLosesOnlyWhatTheOtherCannotSupply(t *testing.T) {
 	for _, section := range []string{"history", "merged"} {
-		runNode(t, Options{}, func(t *testing.T, n *node) {
+		runNode(t, withFormat1, func(t *testing.T, n *node) {
 			d := n.createDatabase()
-			n.writeSegments(d, 1, 2000)
+			n.commitTransactions(d, 2000)
+			ref := n.compactWithMergedSection(d, d)
 			n.writeSegments(d, 1, 3)
-			ref := d.tenant.Manifest().Generations[0].Segments[0]
-			require.True(t, ref.HasMerged())
 			object, err := n.store.Get(n.ctx, ref.Objects[0].Key)
 			require.NoError(t, err)
 			object.Data[map[string]int64{"history": ref.History.Size / 2, "merged": ref.StoredBytes() - ref.Merged.Size/2}[section]] ^= 1
@@ -231,34 +241,13 @@ func TestRepairOfTheLatestChainDoesNotWaitForOlderHistory(t *testing.T) {
 }
 
 func TestWrongMergedSectionWithValidChecksumsIsRewrittenFromHistory(t *testing.T) {
-	runNode(t, Options{}, func(t *testing.T, n *node) {
+	runNode(t, withFormat1, func(t *testing.T, n *node) {
 		d, other := n.createDatabase(), n.createDatabase()
 		for range 2000 {
 			n.commitResize(d, 4)
 			n.commitResize(other, 4)
 		}
-		var records []chain.Record
-		otherLog := other.copyLog()
-		for txid := range chain.Txid(2000) {
-			record := otherLog.records[txid+1][0]
-			record.Position = d.getState(txid + 1).position
-			records = append(records, record)
-		}
-		advanceClock(7 * time.Minute)
-		wrong, err := segmentstore.Upload(n.ctx, n.store, d.id, parallel.FromSlice(records),
-			segmentstore.UploadOptions{Merge: true, PageSize: testPageSize, ObjectSize: 1})
-		require.NoError(t, err)
-		ref := d.tenant.Manifest().Generations[0].Segments[0]
-		object, err := n.store.Get(n.ctx, ref.Objects[0].Key)
-		require.NoError(t, err)
-		key, history := segment.NewKey(d.id, 1), object.Data[:ref.History.Size+ref.History.DirectorySize]
-		_, err = n.store.Put(n.ctx, key, history, objectstore.PutOptions{})
-		require.NoError(t, err)
-		ref.Objects, ref.Merged = append([]chain.ObjectRef{chain.NewObjectRef(key, history)}, wrong.Objects[len(wrong.Objects)-2:]...), wrong.Merged
-		require.NoError(t, d.tenant.Update(n.ctx, func(m *manifest.Manifest) error {
-			m.Generations[0].Segments[0] = ref
-			return nil
-		}))
+		ref := n.compactWithMergedSection(d, other)
 
 		for _, expectedOK := range []bool{false, true} {
 			report, err := d.tenant.Verify(n.ctx)

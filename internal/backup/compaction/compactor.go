@@ -16,7 +16,6 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/log/stream"
-	"bilberry.dev/bilberry/internal/store/segmentstore"
 )
 
 // Settings are the node's limits on tails and small segments.
@@ -26,8 +25,6 @@ type Settings struct {
 	Bytes    int64
 	// IdlePeriod is the time without commits after which all segments go to TopLevel.
 	IdlePeriod time.Duration
-	// ComposePatches is nil unless a test injects a wrong merge.
-	ComposePatches func(dst, first, second []byte, pageSize int) ([]byte, error)
 }
 
 // Compactor writes and commits one tenant's segments. It has no state, so a copy may use another Log.
@@ -118,22 +115,25 @@ func (c *Compactor) compactBatch(ctx context.Context, through chain.Txid, onDama
 		if err != nil && !failure.IsDamage(err) {
 			return err
 		}
-		ref, err := c.writeReadablePrefix(ctx, m, PlanBatch(m, pieces, through))
+		batch := PlanBatch(m, pieces, through)
+		refs, err := c.writeReadablePrefix(ctx, m, batch)
 		if failure.IsDamage(err) {
 			return onDamage(ctx, m.Compacted.Txid+1, err)
 		}
 		if err != nil {
 			return err
 		}
-		return c.Committer.Update(ctx, func(m *manifest.Manifest) error { return AppendSegment(m, ref) })
+		return c.Committer.Update(ctx, func(m *manifest.Manifest) error {
+			return batch.commitOutput(m, refs, c.Tenant.Clock.Now())
+		})
 	})
 }
 
 // writeReadablePrefix stores batch, or the part of it that precedes a transaction without an intact copy.
-func (c *Compactor) writeReadablePrefix(ctx context.Context, m *manifest.Manifest, batch Batch) (segment.Ref, error) {
-	ref, err := c.writeBatch(ctx, batch)
+func (c *Compactor) writeReadablePrefix(ctx context.Context, m *manifest.Manifest, batch Batch) ([]segment.Ref, error) {
+	refs, err := c.writeBatch(ctx, batch)
 	if !failure.IsDamage(err) {
-		return ref, err
+		return refs, err
 	}
 	key := failure.From(err).Key
 	index := slices.IndexFunc(batch.Pieces, func(piece stream.Piece) bool { return verify.IsKeyOfPiece(piece, key) })
@@ -144,32 +144,32 @@ func (c *Compactor) writeReadablePrefix(ctx context.Context, m *manifest.Manifes
 	if logEnd := FindLogEnd(c.Log, batch.After, batch.Through); batch.After < logEnd && logEnd < batch.Through {
 		return c.writeReadablePrefix(ctx, m, PlanBatch(m, batch.Pieces, logEnd))
 	}
-	return ref, err
+	return refs, err
 }
 
-func (c *Compactor) writeBatch(ctx context.Context, batch Batch) (segment.Ref, error) {
-	if batch.Bulk != nil {
+func (c *Compactor) writeBatch(ctx context.Context, batch Batch) ([]segment.Ref, error) {
+	if batch.Bulk != nil && !batch.Bulk.History.HasHashes {
 		// The commit releases the log, so a segment that moves by reference is read like any other output.
 		ref := *batch.Bulk
 		ref.Level = 1
 		if err := verify.CheckSegments(ctx, c.Tenant.DataStore, ref); !failure.IsDamage(err) {
-			return ref, err
+			return []segment.Ref{ref}, err
 		}
 	}
-	if ref, ok, err := c.WriteFromLog(ctx, 1, batch.After, batch.Through); ok {
-		return ref, err
+	if refs, ok, err := c.WriteFromLog(ctx, 1, batch.After, batch.Through); ok {
+		return refs, err
 	}
 	records := c.Chain.NewReaderOf(c.Tenant.PieceStore).ReadRecords(ctx, batch.After, batch.Through)
 	return c.WriteRecords(ctx, 1, records, batch.Through)
 }
 
-// WriteFromLog stores a segment from the log. ok is false if the log cannot supply the transactions.
+// WriteFromLog stores segments from the log. ok is false if the log cannot supply the transactions.
 func (c *Compactor) WriteFromLog(
 	ctx context.Context, level int, after, through chain.Txid,
-) (ref segment.Ref, ok bool, err error) {
+) (refs []segment.Ref, ok bool, err error) {
 	records, ok := c.Log.ReadRecords(after, through)
 	if !ok {
-		return segment.Ref{}, false, nil
+		return nil, false, nil
 	}
 	var readErr error
 	observed := func(yield func(chain.Record, error) bool) {
@@ -179,36 +179,45 @@ func (c *Compactor) WriteFromLog(
 			}
 		}
 	}
-	if ref, err = c.WriteRecords(ctx, level, observed, through); readErr == nil {
-		return ref, true, err
+	if refs, err = c.WriteRecords(ctx, level, observed, through); readErr == nil {
+		return refs, true, err
 	}
 	// The log keeps its records after a transient error. The store's copy may be damaged, so the job is retried.
 	if _, ok = c.Log.ReadRecords(after, through); !ok {
 		c.Tenant.NewLogger().Warn("the local log is unreadable, so compaction reads the store", "error", readErr)
 	}
-	return ref, ok, err
+	return refs, ok, err
 }
 
-// WriteRecords stores records, which end at lastTxid, as a segment that it has read back.
+// WriteRecords stores records, which end at lastTxid, as consecutive segments that it has read back.
 func (c *Compactor) WriteRecords(
 	ctx context.Context, level int, records chain.Records, lastTxid chain.Txid,
-) (segment.Ref, error) {
-	tenant := c.Tenant
-	directory, err := tenant.CreateScratchDirectory()
-	if err != nil {
-		// Compaction is what frees a full disk, and only a large merge spills.
-		tenant.NewLogger().Warn("compaction continues without a scratch directory", "error", err)
-	}
-	writer := Writer{Store: tenant.DataStore, Tenant: tenant.ID, Options: segmentstore.UploadOptions{
-		PageSize: c.Committer.Manifest().PageSize, Throttle: tenant.Budget.AcquireCPU, Compose: c.Settings.ComposePatches,
-		FS: tenant.FS, TempDirectory: directory,
-	}}
-	ref, err := writer.WriteSegment(ctx, level, records, lastTxid)
+) ([]segment.Ref, error) {
+	refs, err := c.newWriter().WriteSegments(ctx, level, records, lastTxid)
 	if err == nil {
-		tenant.Counters.Compactions.Add(1)
-		tenant.Counters.CompactionBytes.Add(ref.StoredBytes())
+		c.countOutput(refs...)
+	}
+	return refs, err
+}
+
+// WriteMerge stores the segment that replaces inputs, and reads it back.
+func (c *Compactor) WriteMerge(ctx context.Context, level int, inputs []segment.Ref) (segment.Ref, error) {
+	ref, err := c.newWriter().MergeSegments(ctx, level, inputs)
+	if err == nil {
+		c.countOutput(ref)
 	}
 	return ref, err
+}
+
+func (c *Compactor) newWriter() Writer {
+	return Writer{Store: c.Tenant.DataStore, Tenant: c.Tenant.ID, Throttle: c.Tenant.Budget.AcquireCPU}
+}
+
+func (c *Compactor) countOutput(refs ...segment.Ref) {
+	for _, ref := range refs {
+		c.Tenant.Counters.Compactions.Add(1)
+		c.Tenant.Counters.CompactionBytes.Add(ref.StoredBytes())
+	}
 }
 
 // FindMergeTime is the due time of MergeNextSegments.
@@ -236,12 +245,7 @@ func (c *Compactor) MergeNextSegments(ctx context.Context) error {
 func (c *Compactor) mergeSegments(ctx context.Context, merge Merge) (err error) {
 	output := merge.Inputs[0]
 	if output.Level = merge.Level; len(merge.Inputs) > 1 {
-		inputs := make([]chain.Records, len(merge.Inputs))
-		for index, input := range merge.Inputs {
-			inputs[index] = segmentstore.ReadRecords(ctx, c.Tenant.DataStore, c.Tenant.ID, input)
-		}
-		lastTxid := merge.Inputs[len(inputs)-1].Last.Txid
-		if output, err = c.WriteRecords(ctx, merge.Level, ConcatRecords(inputs), lastTxid); err != nil {
+		if output, err = c.WriteMerge(ctx, merge.Level, merge.Inputs); err != nil {
 			return err
 		}
 	}

@@ -13,15 +13,19 @@ import (
 const TopLevel = 3
 
 const (
-	// maxMergeBytes is the largest total stored size of the inputs of a merge.
-	maxMergeBytes = 64 << 20
 	// A segment of largeSegmentBytes moves to TopLevel by reference. That
 	// includes a level-1 segment that was cut by size rather than by age.
-	largeSegmentBytes = 12 << 20
-)
+	largeSegmentBytes = 8 << 20
+	// smallMergeCount is the number of small segments of one level that starts a merge.
+	smallMergeCount = 8
+	// maxSmallMergeBytes is the largest total stored size of the inputs of that merge.
+	maxSmallMergeBytes = 64 << 20
 
-// mergeInputCounts holds, by level, the number of small segments that starts a merge.
-var mergeInputCounts = [TopLevel + 1]int{1: 8, 2: 8, 3: 32}
+	// A final merge joins up to finalMergeCount top-level layers and maxFinalMergeBytes. It takes no layer above
+	// maxSmallMergeBytes, so a busy tenant's transactions are merged once. See journal/page-major-layers.md.
+	finalMergeCount    = 64
+	maxFinalMergeBytes = 1 << 30
+)
 
 // Merge replaces Inputs, consecutive segments of Generation, with one segment of Level.
 type Merge struct {
@@ -30,42 +34,82 @@ type Merge struct {
 	Level      int
 }
 
-// PlanMerge returns the next merge that m needs. Segments of closed generations,
-// and those that start at or before forcedTxid, go to TopLevel whatever their number.
+// PlanMerge returns the next merge that m needs. Segments of closed generations, and those that start at
+// or before forcedTxid, go to TopLevel whatever their number, and smallMergeCount of them start a final merge.
 func PlanMerge(m *manifest.Manifest, forcedTxid chain.Txid) (Merge, bool) {
 	openIndex := findGenerationIndex(m)
-	for index, generation := range m.Generations {
-		for start, first := range generation.Segments {
-			isForced := first.Level < TopLevel && (index < openIndex || first.FirstTxid <= forcedTxid)
-			inputs, isFull := selectInputs(m, generation.Segments[start:], isForced)
-			level := min(max(first.Level, 1), TopLevel)
-			switch {
-			case isForced, isFull && level < TopLevel:
-				return Merge{Generation: generation.ID, Inputs: inputs, Level: TopLevel}, true
-			case len(inputs) >= mergeInputCounts[level]:
-				return Merge{Generation: generation.ID, Inputs: inputs, Level: min(level+1, TopLevel)}, true
+	for _, planFrom := range []mergeRule{planSmallMerge, planFinalMerge} {
+		for index, generation := range m.Generations {
+			for start, first := range generation.Segments {
+				isForced := index < openIndex || first.FirstTxid <= forcedTxid
+				if inputs, level := planFrom(m, generation.Segments[start:], isForced); inputs != nil {
+					return Merge{Generation: generation.ID, Inputs: inputs, Level: level}, true
+				}
 			}
 		}
 	}
 	return Merge{}, false
 }
 
-// selectInputs returns the longest prefix of segments that one merge can take.
+// mergeRule returns the prefix of segments that is due for a merge, or nil, and the level of its output.
+type mergeRule func(m *manifest.Manifest, segments []segment.Ref, isForced bool) (inputs []segment.Ref, level int)
+
+func planSmallMerge(m *manifest.Manifest, segments []segment.Ref, isForced bool) ([]segment.Ref, int) {
+	level := min(max(segments[0].Level, 1), TopLevel)
+	isForced = isForced && level < TopLevel
+	switch inputs, isFull := selectSmallInputs(m, segments, isForced); {
+	case isForced, isFull && level < TopLevel:
+		return inputs, TopLevel
+	case len(inputs) >= smallMergeCount:
+		return inputs, min(level+1, TopLevel)
+	}
+	return nil, 0
+}
+
+// selectSmallInputs returns the longest prefix of segments that a small merge can take.
 // isFull reports that no later segment can ever join that prefix.
-func selectInputs(m *manifest.Manifest, segments []segment.Ref, isForced bool) (inputs []segment.Ref, isFull bool) {
-	var storedBytes, historyCost int64
+func selectSmallInputs(m *manifest.Manifest, segments []segment.Ref, isForced bool) (_ []segment.Ref, isFull bool) {
+	var storedBytes int64
 	for index, ref := range segments {
 		if ref.Level != segments[0].Level && (!isForced || ref.Level >= TopLevel) {
 			return segments[:index], ref.Level > segments[0].Level
 		}
 		storedBytes += ref.StoredBytes()
-		historyCost += ref.History.ReplayCost()
-		isTooLarge := storedBytes > maxMergeBytes || ref.StoredBytes() >= largeSegmentBytes
-		if isTooLarge || historyCost > computeReplayBudget(m)/2 || m.IsSegmentDamaged(ref) {
+		if storedBytes > maxSmallMergeBytes || ref.StoredBytes() >= largeSegmentBytes || !canJoin(m, segments, index) {
 			return segments[:max(index, 1)], true
 		}
 	}
 	return segments, false
+}
+
+func planFinalMerge(m *manifest.Manifest, segments []segment.Ref, isForced bool) ([]segment.Ref, int) {
+	var storedBytes int64
+	count := 0
+	for index, ref := range segments[:min(len(segments), finalMergeCount)] {
+		if !ref.IsLayer() || ref.Level < TopLevel || ref.StoredBytes() > maxSmallMergeBytes || !canJoin(m, segments, index) {
+			isForced = isForced || ref.Level >= TopLevel // No later layer can join the prefix.
+			break
+		}
+		if storedBytes += ref.StoredBytes(); storedBytes > maxFinalMergeBytes {
+			return segments[:count], TopLevel
+		}
+		count++
+	}
+	if count == finalMergeCount || (isForced && count >= smallMergeCount) {
+		return segments[:count], TopLevel
+	}
+	return nil, 0
+}
+
+// canJoin reports whether a merge of the segments before index can also take the one at index.
+func canJoin(m *manifest.Manifest, segments []segment.Ref, index int) bool {
+	switch ref := segments[index]; {
+	case m.IsSegmentDamaged(ref) || ref.IsLayer() != segments[0].IsLayer():
+		return false
+	case index > 0 && ref.IsLayer():
+		return ref.Layer.Continues(segments[index-1].Last)
+	}
+	return true
 }
 
 // ReplaceSegments replaces the inputs of merge with output. Their other objects become garbage.

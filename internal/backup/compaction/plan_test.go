@@ -2,11 +2,13 @@ package compaction
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/layer"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/log/stream"
@@ -50,7 +52,7 @@ func TestMergeInputsAreBoundedAndLargeSegmentsMoveAlone(t *testing.T) {
 	}{
 		{[]int64{1, 1, 1}, 0, 0},
 		{[]int64{1, 1, 1, 1, 1, 1, 1, 1}, 8, 2},
-		{[]int64{11, 11, 11, 11, 11, 11}, 5, TopLevel},
+		{[]int64{7, 7, 7, 7, 7, 7, 7, 7, 7, 7}, 9, TopLevel},
 		{[]int64{16, 16, 16, 16, 16, 16}, 0, 0},
 		{[]int64{1, 1, 5000}, 2, TopLevel},
 	} {
@@ -88,4 +90,54 @@ func TestMergedSectionsPostponeTheNextGeneration(t *testing.T) {
 		m.Generations[0].Segments[index].Merged = segment.Section{Size: 1, RawBytes: 1 << 20}
 	}
 	require.False(t, ExceedsReplayBudget(m))
+}
+
+// buildLayerManifest is buildManifest with layers.
+func buildLayerManifest(t *testing.T, sizes ...int64) *manifest.Manifest {
+	m := buildManifest(t, sizes...)
+	for index := range sizes {
+		ref := &m.Generations[0].Segments[index]
+		ref.Layer, ref.History = layer.Summary{IndexSize: 1, RawBytes: ref.History.RawBytes}, segment.Section{}
+	}
+	return m
+}
+
+func TestLayersOfABusyTenantAreMergedOnce(t *testing.T) {
+	repeatSize := func(size int64, count int) []int64 { return slices.Repeat([]int64{size}, count) }
+	for name, testCase := range map[string]struct {
+		sizes         []int64
+		forcedTxid    chain.Txid
+		expectedCount int
+	}{
+		"too few":            {sizes: repeatSize(12, 63)},
+		"enough":             {sizes: repeatSize(12, 70), expectedCount: 64},
+		"1 GiB":              {sizes: repeatSize(32, 40), expectedCount: 32},
+		"merged already":     {sizes: repeatSize(768, 70), forcedTxid: 70},
+		"idle":               {sizes: repeatSize(12, 8), forcedTxid: 8, expectedCount: 8},
+		"idle and few":       {sizes: repeatSize(12, 7), forcedTxid: 7},
+		"before a bulk load": {sizes: append(repeatSize(12, 9), 500, 12), expectedCount: 9},
+	} {
+		merge, _ := PlanMerge(buildLayerManifest(t, testCase.sizes...), testCase.forcedTxid)
+		require.Len(t, merge.Inputs, testCase.expectedCount, name)
+	}
+}
+
+func TestMergeEndsBeforeASegmentThatItCannotJoin(t *testing.T) {
+	for name, change := range map[string]func(*manifest.Manifest, *segment.Ref){
+		"txid order":     func(_ *manifest.Manifest, ref *segment.Ref) { ref.Layer = layer.Summary{} },
+		"other checksum": func(_ *manifest.Manifest, ref *segment.Ref) { ref.Layer.BaseChecksum++ },
+		"damaged":        func(m *manifest.Manifest, ref *segment.Ref) { m.Damaged = []manifest.Damage{{Key: ref.Objects[0].Key}} },
+	} {
+		for _, size := range []int64{1, 12} {
+			m := buildLayerManifest(t, slices.Repeat([]int64{size}, 12)...)
+			change(m, &m.Generations[0].Segments[9])
+			merge, _ := PlanMerge(m, 0)
+			require.Len(t, merge.Inputs, 9, name)
+		}
+	}
+}
+
+func TestLayersPostponeTheNextGeneration(t *testing.T) {
+	require.False(t, ExceedsReplayBudget(buildLayerManifest(t, 5000, 5000)))
+	require.True(t, ExceedsReplayBudget(buildLayerManifest(t, 6000, 6000)))
 }

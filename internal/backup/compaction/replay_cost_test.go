@@ -16,7 +16,6 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/patch"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
-	"bilberry.dev/bilberry/internal/store/segmentstore"
 	"bilberry.dev/bilberry/internal/store/snapshot"
 )
 
@@ -54,14 +53,15 @@ func (d *syntheticDatabase) commitTransactions(count int) chain.Records {
 		var encoder patch.Encoder
 		random, previous, quarter := rand.New(d.random), make([]byte, benchmarkPageSize), d.position.PageCount/4
 		for range count {
-			record := chain.Record{Final: true}
+			record := chain.Record{Final: true, HasHashes: true}
 			for index := range uint32(4) {
 				number := 1 + index*quarter + random.Uint32N(quarter)
 				page := d.content[int(number-1)*benchmarkPageSize:][:benchmarkPageSize]
 				copy(previous, page)
 				_, _ = d.random.Read(page[random.IntN(benchmarkPageSize-48):][:48])
-				d.position.Checksum = d.position.Checksum.Sub(chain.HashPage(number, previous)).Add(chain.HashPage(number, page))
-				record.Patches = append(record.Patches, chain.PagePatch{Page: number, Data: encoder.Encode(nil, previous, page)})
+				delta := chain.HashPage(number, page).Sub(chain.HashPage(number, previous))
+				d.position.Checksum = d.position.Checksum.Add(delta)
+				record.Patches = append(record.Patches, chain.PagePatch{Page: number, Data: encoder.Encode(nil, previous, page), HashDelta: delta.Lo})
 			}
 			d.position.Txid++
 			if record.Position = d.position; !yield(record, nil) {
@@ -81,11 +81,11 @@ func BenchmarkRestoreAtReplayBudget(b *testing.B) {
 			base, err := snapshot.Upload(ctx, store, chain.TenantID{}, "root", d, snapshot.Options{})
 			require.NoError(b, err)
 			m := &manifest.Manifest{PageSize: benchmarkPageSize, Compacted: d.position, Generations: []manifest.Generation{{ID: "root", Base: d.position, Snapshot: &base}}}
-			writer := Writer{Store: store, Options: segmentstore.UploadOptions{PageSize: benchmarkPageSize, TempDirectory: b.TempDir()}}
+			writer := Writer{Store: store}
 			for !ExceedsReplayBudget(m) {
-				ref, err := writer.WriteSegment(ctx, 1, d.commitTransactions(transactionsPerSegment), m.Compacted.Txid+transactionsPerSegment)
+				refs, err := writer.WriteSegments(ctx, 1, d.commitTransactions(transactionsPerSegment), m.Compacted.Txid+transactionsPerSegment)
 				require.NoError(b, err)
-				require.NoError(b, AppendSegment(m, ref))
+				require.NoError(b, AppendSegments(m, refs))
 			}
 			measureRestore := func(txid chain.Txid) float64 {
 				start := time.Now()

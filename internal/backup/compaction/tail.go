@@ -20,7 +20,7 @@ const (
 type Batch struct {
 	After, Through chain.Txid
 	Pieces         []stream.Piece
-	// Bulk, if not nil, holds exactly those transactions and can move by reference.
+	// Bulk, if not nil, is a level-0 segment with exactly those transactions.
 	Bulk *segment.Ref
 }
 
@@ -65,6 +65,24 @@ func findGenerationIndex(m *manifest.Manifest) int {
 		}
 	}
 	return -1
+}
+
+// commitOutput appends refs, which hold the batch or a prefix of it. If they replace Bulk, that becomes garbage.
+func (b Batch) commitOutput(m *manifest.Manifest, refs []segment.Ref, now chain.Time) error {
+	if b.Bulk != nil && refs[len(refs)-1].Last == b.Bulk.Last && !slices.Equal(refs[0].Objects, b.Bulk.Objects) {
+		AddReplacedSegments(m, []segment.Ref{*b.Bulk}, now)
+	}
+	return AppendSegments(m, refs)
+}
+
+// AppendSegments is AppendSegment for each of refs.
+func AppendSegments(m *manifest.Manifest, refs []segment.Ref) error {
+	for _, ref := range refs {
+		if err := AppendSegment(m, ref); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // AppendSegment adds ref to its generation and advances m.Compacted.

@@ -1,5 +1,6 @@
 // Package compaction turns a tenant's stream pieces into level-1 segments and
-// merges segments into levels 2 and 3. Every level keeps every transaction.
+// merges segments into levels 2 and 3. Every level keeps every transaction. A
+// segment is a layer, unless its records lack the hashes that a layer needs.
 //
 // Planning is pure, uploads read only immutable inputs, and the functions that
 // change a manifest check that their inputs are still current.
@@ -10,41 +11,112 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 
 	"github.com/zeebo/xxh3"
 
+	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/format/layer"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/segmentstore"
 )
 
+const indexReadConcurrency = 16
+
 // ErrStale reports that the manifest no longer holds the inputs of a change.
 var ErrStale = errors.New("the inputs of the compaction are no longer current")
 
-// Writer uploads one tenant's compacted segments.
+// Writer uploads one tenant's compacted segments. Their inputs are deleted after
+// the commit, so it compares each output with them, and reads it back from the store.
 type Writer struct {
-	Store   objectstore.Store
-	Tenant  chain.TenantID
-	Options segmentstore.UploadOptions
+	Store    objectstore.Store
+	Tenant   chain.TenantID
+	Throttle parallel.Throttle
 }
 
-// WriteSegment stores records, which must end at lastTxid. Its inputs are deleted
-// after the commit, so it also reads the stored segment back and compares it with them.
-func (w Writer) WriteSegment(
+// WriteSegments stores records, which must end at lastTxid, as consecutive segments. It may iterate them twice.
+func (w Writer) WriteSegments(
+	ctx context.Context, level int, records chain.Records, lastTxid chain.Txid,
+) ([]segment.Ref, error) {
+	refs, err := segmentstore.UploadLayers(ctx, w.Store, w.Tenant, records, w.buildOptions(level))
+	switch {
+	case errors.Is(err, layer.ErrUnbalanced):
+		// Refusing the records would fill the log. A full restore of them checks the whole database.
+		slog.Error("transactions are stored in txid order", "tenant_id", w.Tenant, "error", err)
+		fallthrough
+	case errors.Is(err, layer.ErrNoHashes):
+		ref, err := w.WriteHistory(ctx, level, records, lastTxid)
+		return []segment.Ref{ref}, err
+	case err != nil:
+		return nil, err
+	}
+	return refs, w.readBackLayers(ctx, refs, lastTxid)
+}
+
+// MergeSegments stores the segment that replaces inputs, which are either all layers or none.
+func (w Writer) MergeSegments(ctx context.Context, level int, inputs []segment.Ref) (segment.Ref, error) {
+	lastTxid := inputs[len(inputs)-1].Last.Txid
+	if !inputs[0].IsLayer() {
+		parts := make([]chain.Records, len(inputs))
+		for index, input := range inputs {
+			parts[index] = segmentstore.ReadRecords(ctx, w.Store, w.Tenant, input)
+		}
+		return w.WriteHistory(ctx, level, ConcatRecords(parts), lastTxid)
+	}
+	// A repair merges garbage. The commit compares the output's last position with the manifest's.
+	openLayer := func(ctx context.Context, input segment.Ref) (*segmentstore.Layer, error) {
+		return segmentstore.OpenReplacedLayer(ctx, w.Store, input)
+	}
+	var layers []*segmentstore.Layer
+	window := parallel.Window[segment.Ref]{Capacity: indexReadConcurrency}
+	for opened, err := range parallel.Map(ctx, parallel.FromSlice(inputs), window, openLayer) {
+		if err != nil {
+			return segment.Ref{}, err
+		}
+		layers = append(layers, opened)
+	}
+	ref, err := segmentstore.MergeLayers(ctx, w.Store, w.Tenant, layers, w.buildOptions(level))
+	if err != nil {
+		return segment.Ref{}, err
+	}
+	return ref, w.readBackLayers(ctx, []segment.Ref{ref}, lastTxid)
+}
+
+func (w Writer) buildOptions(level int) segmentstore.UploadOptions {
+	return segmentstore.UploadOptions{Level: level, Throttle: w.Throttle}
+}
+
+// readBackLayers only compares checksums, because the upload has decoded the same bytes.
+func (w Writer) readBackLayers(ctx context.Context, refs []segment.Ref, lastTxid chain.Txid) error {
+	if storedTxid := refs[len(refs)-1].Last.Txid; storedTxid != lastTxid {
+		return fmt.Errorf("%w: the last txid is %d, expected %d", segmentstore.ErrNotEquivalent, storedTxid, lastTxid)
+	}
+	if err := verify.CheckSegments(ctx, w.Store, refs...); err != nil {
+		return newReadBackError(err)
+	}
+	return nil
+}
+
+// newReadBackError does not wrap cause: the output is unreferenced, so its damage is not the backup's.
+func newReadBackError(cause error) error {
+	return fmt.Errorf("read back a new segment: %s", cause.Error())
+}
+
+// WriteHistory stores records, which must end at lastTxid, as one segment in txid order. That keeps their hashes.
+func (w Writer) WriteHistory(
 	ctx context.Context, level int, records chain.Records, lastTxid chain.Txid,
 ) (segment.Ref, error) {
-	options := w.Options
-	options.Level, options.Merge = level, true
 	inputHash, outputHash := xxh3.New(), xxh3.New()
-	ref, err := segmentstore.Upload(ctx, w.Store, w.Tenant, hashRecords(inputHash, records), options)
+	ref, err := segmentstore.Upload(ctx, w.Store, w.Tenant, hashRecords(inputHash, records), w.buildOptions(level))
 	if err != nil {
 		return segment.Ref{}, err
 	}
 	for _, err := range hashRecords(outputHash, segmentstore.ReadRecords(ctx, w.Store, w.Tenant, ref)) {
 		if err != nil {
-			// The output is unreferenced, so the error must not be classified as damage to the backup.
-			return segment.Ref{}, fmt.Errorf("read back segment %s: %s", ref.Objects[0].Key, err.Error())
+			return segment.Ref{}, newReadBackError(err)
 		}
 	}
 	if ref.Last.Txid != lastTxid || inputHash.Sum128() != outputHash.Sum128() {

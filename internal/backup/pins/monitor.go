@@ -62,7 +62,7 @@ func (m *Monitor) FindScrubTime(current *manifest.Manifest, lastRun chain.Time) 
 func (m *Monitor) ScrubHeldObjects(ctx context.Context) error {
 	findings := verify.Findings{}
 	defer m.reportFindings(findings)
-	return findings.ScrubObjects(ctx, m.Tenant.DataStore, m.listHeldObjects(ctx))
+	return findings.ScrubObjects(ctx, m.Tenant.DataStore, m.listHeldObjects(ctx), m.Tenant.Budget.AcquireCPU)
 }
 
 func (m *Monitor) listHeldObjects(ctx context.Context) iter.Seq2[verify.Object, error] {

@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/segment"
 )
 
 // Log is a tenant's local log.
@@ -42,9 +43,9 @@ func (r *Releaser) ReleaseNewSegment(previous, current *manifest.Manifest) {
 	if through <= after || after != r.getReleasedTxid() || findReleasableTxid(current) != through {
 		return
 	}
+	isFirstNewSegment := func(ref segment.Ref) bool { return ref.FirstTxid == after+1 }
 	for _, generation := range current.Generations {
-		segments := generation.Segments
-		if len(segments) > 0 && segments[len(segments)-1].FirstTxid == after+1 && generation.End().Txid == through {
+		if slices.ContainsFunc(generation.Segments, isFirstNewSegment) && generation.End().Txid == through {
 			r.releaseThrough(through)
 		}
 	}

@@ -33,6 +33,8 @@ type Repairer struct {
 	Scrubber    *scrub.Scrubber
 	// RewriteLock is held from the upload of a replacement to its commit.
 	RewriteLock scheduler.Lock
+	// PreemptRewrites cancels the background job that holds RewriteLock, since a merge of layers takes up to a minute.
+	PreemptRewrites func()
 }
 
 // freezePosition stops the position, and withdraws the points that found may affect until their repair is recorded.
@@ -66,6 +68,7 @@ func (r *Repairer) freezePosition(ctx context.Context, found scrub.Result) error
 // repairChain replaces the objects that have another copy, marks the rest, and starts a generation from
 // the live database. If that cannot be opened, it adds the cause to found.Findings and records the loss.
 func (r *Repairer) repairChain(ctx context.Context, found scrub.Result) error {
+	r.PreemptRewrites()
 	return r.RewriteLock.Run(ctx, func() error {
 		marks, err := r.replaceObjects(ctx, found)
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/retention"
@@ -21,33 +22,42 @@ var errUnreferenced = errors.New("the segment is no longer referenced")
 // replaceSegment rewrites ref from the copies of its transactions that remain.
 // If there are not enough, it returns a mark with the extent of the damage.
 func (r *Repairer) replaceSegment(ctx context.Context, generationID string, ref segment.Ref) (*manifest.Damage, error) {
-	replacement, ok, err := r.rewriteSegment(ctx, ref)
-	if ok && err == nil {
-		err = r.commitEdit(ctx, generationID, func(generation *manifest.Generation) error {
-			index := slices.IndexFunc(generation.Segments, func(other segment.Ref) bool {
-				return slices.Equal(other.Objects, ref.Objects)
-			})
-			if index < 0 {
-				return errUnreferenced
-			}
-			if replacement.Last != ref.Last {
-				return fmt.Errorf("the rewritten segment ends at position %+v, expected %+v", replacement.Last, ref.Last)
-			}
-			generation.Segments[index] = replacement
-			return nil
-		}, func(m *manifest.Manifest) {
-			compaction.AddReplacedSegments(m, []segment.Ref{ref}, r.Tenant.Clock.Now())
-		})
+	measureExtent := sync.OnceValues(func() (verify.Extent, error) {
+		return verify.MeasureSegment(ctx, r.Tenant.DataStore, r.Tenant.ID, ref)
+	})
+	replacements, err := r.rewriteSegment(ctx, ref, measureExtent)
+	if err == nil && len(replacements) > 0 {
+		err = r.commitReplacements(ctx, generationID, ref, replacements)
 	}
 	if errors.Is(err, errUnreferenced) {
 		return nil, nil
 	}
 	// An archive of a later release is not rewritten.
-	if (ok || err != nil) && !errors.Is(err, chain.ErrUnsupportedVersion) {
+	if (len(replacements) > 0 || err != nil) && !errors.Is(err, chain.ErrUnsupportedVersion) {
 		return nil, err
 	}
-	extent, err := verify.MeasureSegment(ctx, r.Tenant.DataStore, r.Tenant.ID, ref)
+	extent, err := measureExtent()
 	return &manifest.Damage{Range: extent.Range, Skippable: extent.IsSkippable}, err
+}
+
+func (r *Repairer) commitReplacements(
+	ctx context.Context, generationID string, ref segment.Ref, replacements []segment.Ref,
+) error {
+	return r.commitEdit(ctx, generationID, func(generation *manifest.Generation) error {
+		index := slices.IndexFunc(generation.Segments, func(other segment.Ref) bool {
+			return slices.Equal(other.Objects, ref.Objects)
+		})
+		if index < 0 {
+			return errUnreferenced
+		}
+		if last := replacements[len(replacements)-1].Last; last != ref.Last {
+			return fmt.Errorf("the rewritten segment ends at position %+v, expected %+v", last, ref.Last)
+		}
+		generation.Segments = slices.Replace(generation.Segments, index, index+1, replacements...)
+		return nil
+	}, func(m *manifest.Manifest) {
+		compaction.AddReplacedSegments(m, []segment.Ref{ref}, r.Tenant.Clock.Now())
+	})
 }
 
 // commitEdit commits edit of a generation, archived or not, and change in one compare-and-swap.
@@ -67,22 +77,60 @@ func (r *Repairer) commitEdit(
 	})
 }
 
-// rewriteSegment takes each transaction from the log, from the intact blocks of ref, or
-// from a segment that ref has replaced and that is not deleted yet. ok is false if one is in none.
-func (r *Repairer) rewriteSegment(ctx context.Context, ref segment.Ref) (_ segment.Ref, ok bool, err error) {
-	if replacement, ok, err := r.Compactor.WriteFromLog(ctx, ref.Level, ref.FirstTxid-1, ref.Last.Txid); ok {
-		return replacement, true, err
+// rewriteSegment takes each transaction from the log, from the intact blocks of ref, or from a
+// segment that ref has replaced and that is not deleted yet. It returns no segment if one is in none.
+func (r *Repairer) rewriteSegment(
+	ctx context.Context, ref segment.Ref, measureExtent func() (verify.Extent, error),
+) ([]segment.Ref, error) {
+	if replacements, ok, err := r.Compactor.WriteFromLog(ctx, ref.Level, ref.FirstTxid-1, ref.Last.Txid); ok {
+		return replacements, err
 	}
-	segments := []segment.Ref{ref}
+	extent, err := measureExtent()
+	if err != nil {
+		return nil, err
+	}
+	var replaced []segment.Ref
 	for _, garbage := range r.Committer.Manifest().Garbage {
-		segments = append(segments, garbage.ListSegments()...)
+		replaced = append(replaced, garbage.ListSegments()...)
 	}
-	records, through, err := r.joinRuns(r.listSegmentSources(ctx, segments), ref.FirstTxid-1, ref.Last.Txid)
+	// Only a merge keeps the tags. What is rewritten from a layer's records needs a full restore.
+	if inputs := selectMergeInputs(ref, extent, replaced); inputs != nil {
+		if merged, err := r.Compactor.WriteMerge(ctx, ref.Level, inputs); !failure.IsDamage(err) {
+			return []segment.Ref{merged}, err
+		}
+	}
+	if lostTxid := extent.Range.FromTxid; !extent.IsZero() && !r.hasOtherCopy(lostTxid, replaced) {
+		return nil, nil
+	}
+	sources := r.listSegmentSources(ctx, append([]segment.Ref{ref}, replaced...))
+	records, through, err := r.joinRuns(sources, ref.FirstTxid-1, ref.Last.Txid)
 	if err != nil || through < ref.Last.Txid {
-		return segment.Ref{}, false, err
+		return nil, err
 	}
-	replacement, err := r.Compactor.WriteRecords(ctx, ref.Level, records, through)
-	return replacement, true, err
+	return r.Compactor.WriteRecords(ctx, ref.Level, records, through)
+}
+
+func (r *Repairer) hasOtherCopy(txid chain.Txid, replaced []segment.Ref) bool {
+	return compaction.HoldsTxid(r.Compactor.Log, txid) || slices.ContainsFunc(replaced, func(other segment.Ref) bool {
+		return other.FirstTxid <= txid && txid <= other.Last.Txid
+	})
+}
+
+// selectMergeInputs returns consecutive layers with exactly the transactions of the damaged ref, or nil.
+func selectMergeInputs(ref segment.Ref, extent verify.Extent, replaced []segment.Ref) (inputs []segment.Ref) {
+	if ref.IsLayer() && extent.IsZero() {
+		return []segment.Ref{ref}
+	}
+	for nextTxid := ref.FirstTxid; nextTxid <= ref.Last.Txid; {
+		index := slices.IndexFunc(replaced, func(other segment.Ref) bool {
+			return other.IsLayer() && other.FirstTxid == nextTxid && other.Last.Txid <= ref.Last.Txid
+		})
+		if index < 0 {
+			return nil
+		}
+		inputs, nextTxid = append(inputs, replaced[index]), replaced[index].Last.Txid+1
+	}
+	return inputs
 }
 
 // replaceArchive rewrites archive from its intact copy, or returns a mark with the extent of the damage.

@@ -55,11 +55,11 @@ func (r *Repairer) writeLogRemnant(ctx context.Context, lostTxid chain.Txid) ([]
 	if after == through {
 		return nil, nil
 	}
-	ref, ok, err := r.Compactor.WriteFromLog(ctx, compaction.TopLevel, after, through)
+	refs, ok, err := r.Compactor.WriteFromLog(ctx, compaction.TopLevel, after, through)
 	if !ok || err != nil {
 		return nil, err
 	}
-	return []segment.Ref{ref}, nil
+	return refs, nil
 }
 
 // FillSkippedRanges is fillSkippedRanges for a caller that does not hold RewriteLock.
@@ -135,19 +135,19 @@ func (r *Repairer) fillRange(ctx context.Context, mark manifest.Damage, records 
 	if err != nil || index < 0 || generations[index].End().Txid+1 != mark.Range.FromTxid {
 		return err
 	}
-	ref, err := r.Compactor.WriteRecords(ctx, compaction.TopLevel, records, through)
+	refs, err := r.Compactor.WriteRecords(ctx, compaction.TopLevel, records, through)
 	if err != nil {
 		return err
 	}
 	appendSegment := func(generation *manifest.Generation) error {
-		generation.Segments = append(generation.Segments, ref)
+		generation.Segments = append(generation.Segments, refs...)
 		return nil
 	}
 	rest := mark
-	rest.Range.FromTxid, rest.Range.FromTime = through+1, ref.Last.Time+1
+	rest.Range.FromTxid, rest.Range.FromTime = through+1, refs[len(refs)-1].Last.Time+1
 	return r.commitEdit(ctx, mark.Generation, appendSegment, func(m *manifest.Manifest) {
 		m.Damaged = slices.DeleteFunc(m.Damaged, func(other manifest.Damage) bool {
-			return other.Kind == manifest.KindPack && other.Range.FromTxid == ref.FirstTxid
+			return other.Kind == manifest.KindPack && other.Range.FromTxid == refs[0].FirstTxid
 		})
 		if through < mark.Range.ToTxid {
 			m.Damaged = append(m.Damaged, rest)

@@ -62,10 +62,24 @@ func (r *Repairer) findLongestRun(sources []recordSource, after, limit chain.Txi
 
 func (r *Repairer) listSegmentSources(ctx context.Context, segments []segment.Ref) (sources []recordSource) {
 	for _, ref := range segments {
-		read := func(after, through chain.Txid) chain.Records { return r.readBlocks(ctx, ref, after, through) }
+		readSegment := r.readBlocks
+		if ref.IsLayer() {
+			readSegment = r.readLayer
+		}
+		read := func(after, through chain.Txid) chain.Records { return readSegment(ctx, ref, after, through) }
 		sources = append(sources, recordSource{firstTxid: ref.FirstTxid, lastTxid: ref.Last.Txid, read: read})
 	}
 	return sources
+}
+
+func (r *Repairer) readLayer(ctx context.Context, ref segment.Ref, after, through chain.Txid) chain.Records {
+	return func(yield func(chain.Record, error) bool) {
+		if opened, err := segmentstore.OpenReplacedLayer(ctx, r.Tenant.DataStore, ref); err != nil {
+			yield(chain.Record{}, err)
+		} else {
+			opened.ReadRecords(ctx, r.Tenant.DataStore, after, through)(yield)
+		}
+	}
 }
 
 // readBlocks yields the transactions of ref above after, up to through. It reads

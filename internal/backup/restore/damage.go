@@ -84,7 +84,9 @@ func describeDamage(err error) manifest.Damage {
 
 // findWrongMergedSections compares each merged section that the plan avoided with its history.
 func (e *execution) findWrongMergedSections(ctx context.Context) (found []manifest.Damage) {
-	options := segmentstore.UploadOptions{PageSize: e.pageSize, Throttle: e.options.Throttle, FS: e.options.FS, TempDirectory: e.options.TempDirectory}
+	options := segmentstore.CheckOptions{
+		PageSize: e.pageSize, Throttle: e.options.Throttle, FS: e.options.FS, TempDirectory: e.options.TempDirectory,
+	}
 	for _, current := range e.steps {
 		if !current.canUseMerged() {
 			continue

@@ -18,6 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/store/segmentstore"
 	"bilberry.dev/bilberry/internal/testsupport/historytest"
+	"bilberry.dev/bilberry/internal/testsupport/mergedtest"
 )
 
 var damageActions = []string{memstore.DamageDelete, memstore.DamageTruncate, memstore.DamageFlip}
@@ -227,14 +228,11 @@ func TestWrongMergedSectionWithValidChecksumsFallsBackToHistory(t *testing.T) {
 	f, store := newMixedFixture(t)
 	records := f.ListRecords(15, 55)
 	records[0].Patches, records[39].Patches = records[0].Patches[1:], records[39].Patches[1:]
-	wrong, err := segmentstore.Upload(t.Context(), store, f.manifest.Tenant, parallel.FromSlice(records), segmentstore.UploadOptions{Merge: true, PageSize: 512, ObjectSize: 1})
-	require.NoError(t, err)
 	ref := &f.manifest.Generations[1].Segments[1]
-	ref.Objects[0].Size = ref.History.Size + ref.History.DirectorySize
-	ref.Objects, ref.Merged = append(ref.Objects, wrong.Objects[len(wrong.Objects)-2:]...), wrong.Merged
+	*ref = mergedtest.AddSection(t, store, f.manifest.Tenant, f.uploadSegment(15, 55, false), parallel.FromSlice(records), 512)
 	f.saveManifest()
 	result := f.requireExact(chain.AtTxid(55), 55)
 	require.Len(t, result.Damaged, 1)
-	require.Equal(t, ref.Objects[1].Key, result.Damaged[0].Key)
+	require.Equal(t, ref.Objects[0].Key, result.Damaged[0].Key)
 	require.Contains(t, result.Warnings[1], "without merged sections")
 }

@@ -20,6 +20,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/segmentstore"
 	"bilberry.dev/bilberry/internal/store/snapshot"
 	"bilberry.dev/bilberry/internal/testsupport/historytest"
+	"bilberry.dev/bilberry/internal/testsupport/mergedtest"
 )
 
 // fixture stores a synthetic history as a node would, one explicit step at a time.
@@ -102,9 +103,13 @@ func (f *fixture) shipPack(after, through chain.Txid) (key string) {
 }
 
 func (f *fixture) uploadSegment(after, through chain.Txid, merge bool) segment.Ref {
-	options := segmentstore.UploadOptions{PageSize: f.manifest.PageSize, Merge: merge}
-	ref, err := segmentstore.Upload(f.t.Context(), f.store, f.manifest.Tenant, f.ReadRecords(after, through), options)
+	records := f.ReadRecords(after, through)
+	ref, err := segmentstore.Upload(f.t.Context(), f.store, f.manifest.Tenant, records, segmentstore.UploadOptions{})
 	require.NoError(f.t, err)
+	if merge {
+		ref.History.HasHashes = false
+		return mergedtest.AddSection(f.t, f.store, f.manifest.Tenant, ref, records, f.manifest.PageSize)
+	}
 	return ref
 }
 

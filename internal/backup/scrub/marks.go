@@ -89,7 +89,8 @@ func (s *Scrubber) reviewSnapshot(
 
 func (s *Scrubber) reviewSegment(ctx context.Context, m *manifest.Manifest, ref segment.Ref, review MarkReview) error {
 	store, damaged := s.Tenant.DataStore, verify.Findings{}
-	if err := damaged.ScrubGeneration(ctx, store, manifest.Generation{Segments: []segment.Ref{ref}}); err != nil {
+	objects := verify.ListObjectsOf(ctx, store, manifest.Generation{Segments: []segment.Ref{ref}})
+	if err := damaged.ScrubObjects(ctx, store, objects, s.Tenant.Budget.AcquireCPU); err != nil {
 		return err
 	}
 	extent, err := verify.MeasureSegment(ctx, store, s.Tenant.ID, ref)

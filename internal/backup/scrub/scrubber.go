@@ -136,8 +136,8 @@ func selectAddedObjects(initial, current *manifest.Manifest) *manifest.Manifest 
 // bindScrub returns a check that reads every unmarked object of m.
 func (s *Scrubber) bindScrub(m *manifest.Manifest) Check {
 	return func(ctx context.Context, findings verify.Findings) error {
-		store := s.Tenant.DataStore
-		if err := findings.ScrubObjects(ctx, store, verify.ListUnmarkedObjects(ctx, store, m)); err != nil {
+		store, throttle := s.Tenant.DataStore, s.Tenant.Budget.AcquireCPU
+		if err := findings.ScrubObjects(ctx, store, verify.ListUnmarkedObjects(ctx, store, m), throttle); err != nil {
 			return err
 		}
 		// An archive that was replaced and collected meanwhile could not list its generations.

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/segmentstore"
 )
 
 const (
@@ -48,22 +50,26 @@ func (f Findings) GetFirstError() error {
 	return f[slices.Min(slices.Collect(maps.Keys(f)))]
 }
 
+var scrubWindow = parallel.Window[Object]{Capacity: scrubWindowBytes, Weigh: func(object Object) int {
+	return max(int(object.Size), scrubWindowBytes/maxScrubConcurrency)
+}}
+
 // ScrubObjects reads every byte of objects and records those that differ from their references.
-func (f Findings) ScrubObjects(ctx context.Context, store objectstore.Store, objects iter.Seq2[Object, error]) error {
-	window := parallel.Window[Object]{Capacity: scrubWindowBytes, Weigh: func(object Object) int {
-		return max(int(object.Size), scrubWindowBytes/maxScrubConcurrency)
-	}}
-	return f.checkObjects(ctx, objects, window, func(ctx context.Context, ref chain.ObjectRef) error {
-		_, err := objectstore.GetVerified(ctx, store, ref)
-		return err
+// It also decodes each layer, under throttle, and compares its blocks with its index.
+func (f Findings) ScrubObjects(
+	ctx context.Context, store objectstore.Store, objects iter.Seq2[Object, error], throttle parallel.Throttle,
+) error {
+	return f.checkObjects(ctx, objects, scrubWindow, func(ctx context.Context, object Object) error {
+		if object.Segment != nil && object.Segment.IsLayer() {
+			return segmentstore.CheckLayerObject(ctx, store, *object.Segment, object.ObjectRef, throttle)
+		}
+		return checkContent(ctx, store, object)
 	})
 }
 
-// ScrubGeneration is ScrubObjects for the snapshot and the segments of generation.
-func (f Findings) ScrubGeneration(ctx context.Context, store objectstore.Store, generation manifest.Generation) error {
-	return f.ScrubObjects(
-		ctx, store, ListObjects(ctx, store, &manifest.Manifest{Generations: []manifest.Generation{generation}}),
-	)
+func checkContent(ctx context.Context, store objectstore.Store, object Object) error {
+	_, err := objectstore.GetVerified(ctx, store, object.ObjectRef)
+	return err
 }
 
 // CheckSegments reads every byte of refs, and returns the damage of an object that differs from its reference.
@@ -78,11 +84,11 @@ func CheckSnapshot(ctx context.Context, store objectstore.Store, generation mani
 }
 
 func checkGeneration(ctx context.Context, store objectstore.Store, generation manifest.Generation) error {
-	findings := Findings{}
-	if err := findings.ScrubGeneration(ctx, store, generation); err != nil {
-		return err
-	}
-	return findings.GetFirstError()
+	findings, objects := Findings{}, ListObjectsOf(ctx, store, generation)
+	err := findings.checkObjects(ctx, objects, scrubWindow, func(ctx context.Context, object Object) error {
+		return checkContent(ctx, store, object)
+	})
+	return cmp.Or(err, findings.GetFirstError())
 }
 
 // AuditObjects records the objects of tenant that are missing or have the wrong
@@ -103,8 +109,8 @@ func (f Findings) AuditObjects(
 		}
 	}
 	window := parallel.Window[Object]{Capacity: auditConcurrency}
-	return f.checkObjects(ctx, unlisted, window, func(ctx context.Context, ref chain.ObjectRef) error {
-		return checkSize(ctx, store, ref)
+	return f.checkObjects(ctx, unlisted, window, func(ctx context.Context, object Object) error {
+		return checkSize(ctx, store, object.ObjectRef)
 	})
 }
 
@@ -130,11 +136,11 @@ func checkSize(ctx context.Context, store objectstore.Store, ref chain.ObjectRef
 
 func (f Findings) checkObjects(
 	ctx context.Context, objects iter.Seq2[Object, error], window parallel.Window[Object],
-	check func(context.Context, chain.ObjectRef) error,
+	check func(context.Context, Object) error,
 ) error {
 	type outcome struct{ err error }
 	outcomes := parallel.Map(ctx, objects, window, func(ctx context.Context, object Object) (outcome, error) {
-		return outcome{err: check(ctx, object.ObjectRef)}, nil
+		return outcome{err: check(ctx, object)}, nil
 	})
 	for checked, err := range outcomes {
 		if err := errors.Join(err, f.AddDamage(checked.err)); err != nil {

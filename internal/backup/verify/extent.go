@@ -17,7 +17,7 @@ import (
 // Extent is what damage to a segment makes unreadable. It is zero if the whole history is intact.
 type Extent struct {
 	Range chain.Range
-	// IsSkippable is set if the merged section still reaches the segment's end.
+	// IsSkippable is set if Range.ToTxid and later txids restore without what is damaged.
 	IsSkippable bool
 }
 
@@ -29,11 +29,21 @@ func (e Extent) IsWithin(mark manifest.Damage) bool {
 	if e.IsZero() {
 		return true
 	}
-	return mark.Range != chain.Range{} && mark.Range.FromTxid <= e.Range.FromTxid && (e.IsSkippable || !mark.Skippable)
+	endsWithin := !mark.Skippable || (e.IsSkippable && e.Range.ToTxid <= mark.Range.ToTxid)
+	return mark.Range != chain.Range{} && mark.Range.FromTxid <= e.Range.FromTxid && endsWithin
+}
+
+func newWholeExtent(ref segment.Ref) Extent {
+	return Extent{
+		Range: chain.Range{FromTxid: ref.FirstTxid, FromTime: ref.FirstTime, ToTxid: ref.Last.Txid, ToTime: ref.Last.Time},
+	}
 }
 
 // MeasureSegment reads ref and returns the extent of its damage.
 func MeasureSegment(ctx context.Context, store objectstore.Store, tenant chain.TenantID, ref segment.Ref) (Extent, error) {
+	if ref.IsLayer() {
+		return measureLayer(ctx, store, ref)
+	}
 	last, err := ReadToEnd(segmentstore.ReadRecords(ctx, store, tenant, ref))
 	if !failure.IsDamage(err) {
 		return Extent{}, err
@@ -41,9 +51,7 @@ func MeasureSegment(ctx context.Context, store objectstore.Store, tenant chain.T
 	if last, err = readIntactBlocks(ctx, store, tenant, ref, last); err != nil {
 		return Extent{}, err
 	}
-	extent := Extent{
-		Range: chain.Range{FromTxid: ref.FirstTxid, FromTime: ref.FirstTime, ToTxid: ref.Last.Txid, ToTime: ref.Last.Time},
-	}
+	extent := newWholeExtent(ref)
 	if ref.FirstTxid <= last.Txid && last.Txid < ref.Last.Txid {
 		extent.Range.FromTxid, extent.Range.FromTime = last.Txid+1, last.Time+1
 	}

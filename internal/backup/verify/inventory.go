@@ -63,6 +63,13 @@ func ListObjects(ctx context.Context, store objectstore.Store, m *manifest.Manif
 	})
 }
 
+// ListObjectsOf is ListObjects for one generation.
+func ListObjectsOf(
+	ctx context.Context, store objectstore.Store, generation manifest.Generation,
+) iter.Seq2[Object, error] {
+	return ListObjects(ctx, store, &manifest.Manifest{Generations: []manifest.Generation{generation}})
+}
+
 // listGenerationObjects returns the objects of the snapshot and the segments of generation.
 func listGenerationObjects(ctx context.Context, store objectstore.Store, generation manifest.Generation) ([]Object, error) {
 	var objects []Object

@@ -3,7 +3,6 @@ package tenant
 import (
 	"context"
 	"log/slog"
-	"path/filepath"
 
 	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -38,11 +37,8 @@ func (h *host) sendOffer(ctx context.Context, offer localcopy.Offer) error {
 	request := offerRequest{Tenant: current.Tenant, Node: h.Config.NodeID, Database: offer.Database}
 	if offer.Records != nil {
 		// The owner's orphan sweep deletes the segment later.
-		writer := compaction.Writer{Store: h.Store, Tenant: current.Tenant, Options: segmentstore.UploadOptions{
-			FS: NewScratchFS(h.FS, h.Resources.Disk), PageSize: current.PageSize,
-			TempDirectory: filepath.Join(h.Config.DataDir, localcopy.TemporaryDirectory),
-		}}
-		uploaded, err := writer.WriteSegment(ctx, 1, offer.Records, offer.LastTxid)
+		writer := compaction.Writer{Store: h.Store, Tenant: current.Tenant}
+		uploaded, err := writer.WriteHistory(ctx, 1, offer.Records, offer.LastTxid)
 		if err != nil {
 			return err
 		}

@@ -77,11 +77,11 @@ type Block struct {
 
 // Append appends a block that holds raw, which must not exceed MaxRawSize.
 func Append(dst []byte, header Header, raw []byte) []byte {
-	return appendBlock(dst, header, plainVersion, Fastest, raw)
+	return appendBlock(dst, header, plainVersion, raw)
 }
 
 // appendBlock appends a block whose payload is the concatenation of parts, each in a zstd frame of its own.
-func appendBlock(dst []byte, header Header, version byte, effort Effort, parts ...[]byte) []byte {
+func appendBlock(dst []byte, header Header, version byte, parts ...[]byte) []byte {
 	start, rawSize := len(dst), 0
 	dst = append(append(dst, Magic...), version, byte(header.Kind), codecZstd)
 	dst = append(dst, header.Tenant[:]...)
@@ -89,7 +89,7 @@ func appendBlock(dst []byte, header Header, version byte, effort Effort, parts .
 	dst = binary.BigEndian.AppendUint64(dst, header.Last)
 	dst = binary.BigEndian.AppendUint64(dst, 0) // The two sizes are set below.
 	for _, part := range parts {
-		dst, rawSize = compress(dst, part, effort), rawSize+len(part)
+		dst, rawSize = compress(dst, part, header.Kind), rawSize+len(part)
 	}
 	if len(dst)-start-headerSize >= rawSize {
 		dst, dst[start+6] = dst[:start+headerSize], codecNone

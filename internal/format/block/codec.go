@@ -9,25 +9,17 @@ import (
 // decoderPadding is the spare output capacity that lets zstd copy 16 bytes at a time.
 const decoderPadding = 64
 
-// Effort selects between the speed and the size of compression. It does not affect decoding.
-type Effort int
-
-const (
-	// Fastest is for data whose publication waits for it.
-	Fastest Effort = iota
-	// Smallest is for data that background work writes for the whole retention.
-	Smallest
+// The encoders are pools, not shared Encoders, so that shipping never waits for
+// an encoder that background work holds.
+var (
+	encoders = newEncoderPool()
+	// layerEncoders also code bytes without any match, such as a column of txids or of full-text postings.
+	layerEncoders = newEncoderPool(zstd.WithAllLitEntropyCompression(true))
 )
 
-// encoders are pools, not shared Encoders, so that shipping never waits for
-// an encoder that background work holds.
-var encoders = [...]*sync.Pool{
-	Fastest:  newEncoderPool(zstd.WithEncoderLevel(zstd.SpeedFastest)),
-	Smallest: newEncoderPool(zstd.WithEncoderLevel(zstd.SpeedDefault), zstd.WithAllLitEntropyCompression(true)),
-}
-
 func newEncoderPool(options ...zstd.EOption) *sync.Pool {
-	options = append(options, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20))
+	options = append(options, zstd.WithEncoderLevel(zstd.SpeedFastest),
+		zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20))
 	return &sync.Pool{New: func() any { return mustCreate(zstd.NewWriter(nil, options...)) }}
 }
 
@@ -36,12 +28,16 @@ var decoder = mustCreate(zstd.NewReader(nil,
 	zstd.WithDecodeAllCapLimit(true),
 	zstd.WithDecoderMaxMemory(MaxRawSize)))
 
-func compress(dst, raw []byte, effort Effort) []byte {
+func compress(dst, raw []byte, kind Kind) []byte {
 	if len(raw) == 0 {
 		return dst
 	}
-	encoder := encoders[effort].Get().(*zstd.Encoder)
-	defer encoders[effort].Put(encoder)
+	pool := encoders
+	if kind >= Runs {
+		pool = layerEncoders
+	}
+	encoder := pool.Get().(*zstd.Encoder)
+	defer pool.Put(encoder)
 	return encoder.EncodeAll(raw, dst)
 }
 

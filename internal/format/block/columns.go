@@ -9,12 +9,12 @@ import (
 
 // AppendColumns appends a version 2 block, which only a node that reads format 2 understands. Its payload is the
 // sizes of all columns but the last, and then the columns, each compressed alone. It must not exceed MaxRawSize.
-func AppendColumns(dst []byte, header Header, effort Effort, columns ...[]byte) []byte {
+func AppendColumns(dst []byte, header Header, columns ...[]byte) []byte {
 	var sizes []byte
 	for _, column := range columns[:len(columns)-1] {
 		sizes = binary.AppendUvarint(sizes, uint64(len(column)))
 	}
-	return appendBlock(dst, header, columnVersion, effort, append([][]byte{sizes}, columns...)...)
+	return appendBlock(dst, header, columnVersion, append([][]byte{sizes}, columns...)...)
 }
 
 // HasColumns reports whether AppendColumns wrote b.

@@ -55,7 +55,7 @@ func readPayload(t testing.TB, data []byte) []byte {
 
 func buildIndex(t testing.TB, runs []Run, transactions []Transaction) *Index {
 	return &Index{
-		Blocks: []BlockEntry{DescribeRuns(parseBlock(t, EncodeRuns(testTenant, runs, block.Fastest)), runs)},
+		Blocks: []BlockEntry{DescribeRuns(parseBlock(t, EncodeRuns(testTenant, runs)), runs)},
 		Table:  []TableEntry{DescribeTransactions(parseBlock(t, EncodeTransactions(testTenant, transactions)), transactions)},
 	}
 }
@@ -69,11 +69,11 @@ func TestGoldenBytes(t *testing.T) {
 	requirePayload := func(data []byte, expected string) {
 		require.Equal(t, strings.Join(strings.Fields(expected), ""), hex.EncodeToString(readPayload(t, data)))
 	}
-	requirePayload(EncodeRuns(testTenant, runs, block.Smallest), `0403031809 00040303 0e0101 030303
+	requirePayload(EncodeRuns(testTenant, runs), `04030318 00040303 0e0101 030303
 		685aaf11eec686b9 255c6046f62fbe2a 00000000000000ee 010561 010563 020562`)
 	requirePayload(EncodeTransactions(testTenant, transactions), `0304 e80702 12000103
 		000000000000002d 00000000000000010000000000000030 00000000000000020000000000000031`)
-	requirePayload(encodedIndex, `2118 0101 643001030701000002 650708ea0708 00000000000000020000000000000031
+	requirePayload(encodedIndex, `2118 0101 642f01030701000002 650708ea0708 00000000000000020000000000000031
 		8db70f58e4f644e3 000000000000002d 8db70f58e4f644e3 0007`)
 }
 
@@ -113,13 +113,13 @@ func TestDigestShowsEveryChangeToARun(t *testing.T) {
 
 func FuzzDecodeRuns(f *testing.F) {
 	runs, _ := transposeRecords(f, testRecords)
-	f.Add(readPayload(f, EncodeRuns(testTenant, runs, block.Fastest)), uint64(1), uint64(4))
+	f.Add(readPayload(f, EncodeRuns(testTenant, runs)), uint64(1), uint64(4))
 	f.Fuzz(func(t *testing.T, payload []byte, firstPage, lastPage uint64) {
 		runs, err := DecodeRuns(parseBlock(t, block.Append(nil, block.Header{First: firstPage, Last: lastPage}, payload)))
 		if err != nil {
 			return
 		}
-		again, err := DecodeRuns(parseBlock(t, EncodeRuns(testTenant, runs, block.Fastest)))
+		again, err := DecodeRuns(parseBlock(t, EncodeRuns(testTenant, runs)))
 		require.NoError(t, err)
 		require.Equal(t, runs, again)
 		for pageRuns := range SplitByPage(runs) {

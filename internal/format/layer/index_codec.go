@@ -57,7 +57,7 @@ func (x *Index) Encode(tenant chain.TenantID) (encoded []byte, checksum uint64) 
 		Kind: block.LayerIndex, Tenant: tenant, First: uint64(x.Table[0].FirstTxid), Last: uint64(x.GetLast().Txid),
 	}
 	for part := range slices.Chunk(raw, indexBlockSize) {
-		encoded = block.AppendColumns(encoded, header, block.Smallest, part)
+		encoded = block.AppendColumns(encoded, header, part)
 	}
 	return encoded, xxh3.Hash(raw)
 }

@@ -13,10 +13,7 @@ import (
 )
 
 // DefaultBlockSize is the uncompressed size in bytes at which a run block is full.
-const DefaultBlockSize = 64 << 10
-
-// Patches of largePatchSize bytes are mostly row data, and smaller ones mostly operations.
-const largePatchSize = 128
+const DefaultBlockSize = 128 << 10
 
 // The columns of a run block. Each is compressed with its own entropy tables.
 const (
@@ -24,17 +21,9 @@ const (
 	columnTxids
 	columnSizes
 	columnTags
-	columnSmallPatches
-	columnLargePatches
+	columnPatches
 	runColumnCount
 )
-
-func selectPatchColumn(size int) int {
-	if size < largePatchSize {
-		return columnSmallPatches
-	}
-	return columnLargePatches
-}
 
 // GroupRuns yields the runs of each block of blockSize bytes. It fails unless runs ascend by page and txid.
 func GroupRuns(runs iter.Seq2[Run, error], blockSize int) iter.Seq2[[]Run, error] {
@@ -67,7 +56,7 @@ func GroupRuns(runs iter.Seq2[Run, error], blockSize int) iter.Seq2[[]Run, error
 var columnsPool = sync.Pool{New: func() any { return new([runColumnCount][]byte) }}
 
 // EncodeRuns returns the block of one element of GroupRuns.
-func EncodeRuns(tenant chain.TenantID, runs []Run, effort block.Effort) []byte {
+func EncodeRuns(tenant chain.TenantID, runs []Run) []byte {
 	columns := columnsPool.Get().(*[runColumnCount][]byte)
 	defer columnsPool.Put(columns)
 	for index := range columns {
@@ -89,13 +78,12 @@ func EncodeRuns(tenant chain.TenantID, runs []Run, effort block.Effort) []byte {
 				columns[columnTxids] = binary.AppendUvarint(columns[columnTxids], uint64(change.Txid-txid))
 			}
 			columns[columnSizes] = binary.AppendUvarint(columns[columnSizes], uint64(len(change.Data)))
-			dataColumn := selectPatchColumn(len(change.Data))
-			columns[dataColumn], txid = append(columns[dataColumn], change.Data...), change.Txid
+			columns[columnPatches], txid = append(columns[columnPatches], change.Data...), change.Txid
 		}
 		page = run.Page
 	}
 	header := block.Header{Kind: block.Runs, Tenant: tenant, First: uint64(runs[0].Page), Last: uint64(page)}
-	return block.AppendColumns(nil, header, effort, columns[:]...)
+	return block.AppendColumns(nil, header, columns[:]...)
 }
 
 // DecodeRuns returns the runs of a block, in new memory.
@@ -140,8 +128,7 @@ func decodeRuns(columns []*chain.Decoder, page uint64) (runs []Run, ok bool) {
 func decodePatches(columns []*chain.Decoder, txid chain.Txid, patches []Patch) (ok bool) {
 	txid += chain.Txid(columns[columnTxids].ReadVarint())
 	for index := range patches {
-		size := int(columns[columnSizes].ReadUvarint32())
-		data := columns[selectPatchColumn(size)].ReadBytes(size)
+		data := columns[columnPatches].ReadBytes(int(columns[columnSizes].ReadUvarint32()))
 		if index > 0 {
 			txid += chain.Txid(columns[columnTxids].ReadUvarint())
 			if txid <= patches[index-1].Txid || patch.IgnoresPrevious(data) {

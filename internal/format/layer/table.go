@@ -62,7 +62,7 @@ func EncodeTransactions(tenant chain.TenantID, transactions []Transaction) []byt
 	header := block.Header{
 		Kind: block.Transactions, Tenant: tenant, First: uint64(transactions[0].Txid), Last: uint64(previous.Txid),
 	}
-	return block.AppendColumns(nil, header, block.Fastest, times, changes, checksums)
+	return block.AppendColumns(nil, header, times, changes, checksums)
 }
 
 // DecodeTransactions returns the transactions of a table block.

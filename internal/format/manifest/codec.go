@@ -5,9 +5,11 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/segment"
 )
 
 var (
@@ -16,6 +18,8 @@ var (
 	bindingFormat  = chain.Format{Name: "name binding", Magic: "BBNM", Version: 1}
 	// extendedManifestFormat has the body of manifestFormat. The first release refuses it.
 	extendedManifestFormat = chain.Format{Name: "manifest", Magic: manifestFormat.Magic, Version: 0x80 | manifestFormat.Version}
+	// layerManifestFormat has that body too. A release that cannot read layers refuses it.
+	layerManifestFormat = chain.Format{Name: "manifest", Magic: manifestFormat.Magic, Version: 2}
 )
 
 // firstReleaseRetention is the default of the first release, which stores no retention.
@@ -40,6 +44,11 @@ func Encode(m *Manifest) ([]byte, error) {
 // selectFormat excludes the first release, which drops unknown fields, from a manifest that
 // would then forget its retired txids or expire history that an operator asked to keep.
 func (m *Manifest) selectFormat() chain.Format {
+	for _, generation := range m.Generations {
+		if slices.ContainsFunc(generation.Segments, segment.Ref.IsLayer) {
+			return layerManifestFormat
+		}
+	}
 	if len(m.Gaps) > 0 || (m.Retention.IsExplicit && m.Retention.Period > firstReleaseRetention) {
 		return extendedManifestFormat
 	}
@@ -49,8 +58,10 @@ func (m *Manifest) selectFormat() chain.Format {
 // Decode parses and validates the output of Encode. It accepts unknown fields, so that a restore still works.
 func Decode(data []byte) (_ *Manifest, err error) {
 	m, format := new(Manifest), manifestFormat
-	if bytes.HasPrefix(data, extendedManifestFormat.EncodeHeader()) {
-		format = extendedManifestFormat
+	for _, other := range []chain.Format{extendedManifestFormat, layerManifestFormat} {
+		if bytes.HasPrefix(data, other.EncodeHeader()) {
+			format = other
+		}
 	}
 	if m.unknown, err = decodeEnvelope(format, data, m); err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/layer"
 	"bilberry.dev/bilberry/internal/format/segment"
 )
 
@@ -23,12 +24,17 @@ type ReplacedSegment struct {
 	ObjectSizes   []int64    `json:"sizes"`
 	HistorySize   int64      `json:"history"`
 	DirectorySize int64      `json:"directory"`
+	// Layer locates and proves the index of a layer.
+	Layer layer.Summary `json:"layer,omitzero"`
 }
 
 // NewSegmentGarbage returns the garbage for the objects of replaced.
 func NewSegmentGarbage(replaced []segment.Ref) (garbage Garbage) {
 	for _, ref := range replaced {
-		entry := ReplacedSegment{LastTxid: ref.Last.Txid, HistorySize: ref.History.Size, DirectorySize: ref.History.DirectorySize}
+		entry := ReplacedSegment{
+			LastTxid: ref.Last.Txid, HistorySize: ref.History.Size, DirectorySize: ref.History.DirectorySize,
+			Layer: layer.Summary{IndexSize: ref.Layer.IndexSize, IndexChecksum: ref.Layer.IndexChecksum},
+		}
 		for _, object := range ref.Objects {
 			garbage.Keys, entry.ObjectSizes = append(garbage.Keys, object.Key), append(entry.ObjectSizes, object.Size)
 		}
@@ -46,6 +52,7 @@ func (g Garbage) ListSegments() (refs []segment.Ref) {
 		}
 		ref := segment.Ref{
 			Last:    chain.Position{Txid: entry.LastTxid},
+			Layer:   entry.Layer,
 			History: segment.Section{Size: entry.HistorySize, DirectorySize: entry.DirectorySize},
 		}
 		ref.FirstTxid, _ = segment.ParseKey(keys[0])

@@ -8,14 +8,15 @@ import (
 
 // The reasons for which a generation starts.
 const (
-	ReasonCreate     = "create"
-	ReasonImport     = "import"
-	ReasonFork       = "fork"
-	ReasonRestore    = "restore"
-	ReasonRepair     = "repair"
-	ReasonSnapshot   = "snapshot"
-	ReasonReplayCost = "replay_cost"
-	ReasonRetention  = "retention"
+	ReasonCreate        = "create"
+	ReasonImport        = "import"
+	ReasonFork          = "fork"
+	ReasonRestore       = "restore"
+	ReasonRepair        = "repair"
+	ReasonSnapshot      = "snapshot"
+	ReasonReplayCost    = "replay_cost"
+	ReasonRetention     = "retention"
+	ReasonFormatUpgrade = "format_upgrade"
 )
 
 // IsPending reports whether the generation still waits for its snapshot.

@@ -38,18 +38,17 @@ func applyPatch(t require.TestingT, pageSize int, previous, patch []byte) []byte
 	return page
 }
 
-func TestEncodedAndComposedPatchesReproduceEveryImage(t *testing.T) {
+func TestEncodedPatchesReproduceEveryImage(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		pageSize := 512 << rapid.IntRange(0, 7).Draw(t, "pageSizeShift")
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		var encoder Encoder
-		base := mutatePage(random, mutatePage(random, make([]byte, pageSize)))
-		previous, composed, absolute := base, encoder.Encode(nil, base, base), false
+		previous := mutatePage(random, mutatePage(random, make([]byte, pageSize)))
 		for range 60 {
 			current := mutatePage(random, previous)
 			reference := previous
 			if random.IntN(50) == 0 {
-				reference, absolute = nil, true
+				reference = nil
 			}
 			patch := encoder.Encode(nil, reference, current)
 			require.Equal(t, patch, new(Encoder).Encode([]byte{9}, reference, current)[1:])
@@ -60,13 +59,6 @@ func TestEncodedAndComposedPatchesReproduceEveryImage(t *testing.T) {
 			inPlace := bytes.Clone(previous)
 			require.NoError(t, Apply(inPlace, inPlace, patch))
 			require.Equal(t, current, inPlace)
-
-			var err error
-			composed, err = Compose(nil, composed, patch, pageSize)
-			require.NoError(t, err)
-			require.Equal(t, absolute, IgnoresPrevious(composed))
-			require.LessOrEqual(t, len(composed), pageSize+pageSize/8)
-			require.Equal(t, current, applyPatch(t, pageSize, base, composed))
 			previous = current
 		}
 	})
@@ -96,7 +88,6 @@ func TestGoldenBytes(t *testing.T) {
 }
 
 func TestMalformedPatchesAreRejected(t *testing.T) {
-	valid := []byte{headerAbsolute}
 	for name, patch := range map[string][]byte{
 		"empty":                  {},
 		"unknown header":         {3},
@@ -110,10 +101,6 @@ func TestMalformedPatchesAreRejected(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			require.ErrorIs(t, Apply(make([]byte, 512), make([]byte, 512), patch), ErrMalformed)
-			_, err := Compose(nil, patch, valid, 512)
-			require.ErrorIs(t, err, ErrMalformed)
-			_, err = Compose(nil, valid, patch, 512)
-			require.ErrorIs(t, err, ErrMalformed)
 		})
 	}
 }
@@ -122,18 +109,16 @@ func TestRelativePatchNeedsPreviousImage(t *testing.T) {
 	require.ErrorContains(t, Apply(make([]byte, 512), nil, []byte{headerRelative}), "previous image")
 }
 
-func FuzzApplyAndCompose(f *testing.F) {
-	f.Add([]byte("\x01\x40\x0dabc\x34\x42\x22\xd0\x01\x53"), []byte("\x01\x42\x12"))
-	f.Add([]byte("\x02\x43\x05a"), []byte{1})
+func FuzzApply(f *testing.F) {
+	f.Add([]byte("\x01\x40\x0dabc\x34\x42\x22\xd0\x01\x53"))
+	f.Add([]byte("\x02\x43\x05a"))
 	base := createCountingPage()
-	f.Fuzz(func(t *testing.T, first, second []byte) {
-		expected := bytes.Clone(base)
-		valid := Apply(expected, expected, first) == nil && Apply(expected, expected, second) == nil
-		composed, err := Compose(nil, first, second, len(base))
-		require.Equal(t, valid, err == nil)
-		if valid {
-			require.LessOrEqual(t, len(composed), 1+4*len(base))
-			require.Equal(t, expected, applyPatch(t, len(base), base, composed))
+	f.Fuzz(func(t *testing.T, patch []byte) {
+		expected, inPlace := bytes.Repeat([]byte{0xff}, len(base)), bytes.Clone(base)
+		isValid := Apply(expected, base, patch) == nil
+		require.Equal(t, isValid, Apply(inPlace, inPlace, patch) == nil)
+		if isValid {
+			require.Equal(t, expected, inPlace)
 		}
 	})
 }

@@ -114,26 +114,11 @@ func encodeAsPatch(change pageChange) []byte {
 
 func encodeAsFullPage(change pageChange) []byte { return change.current }
 
-// composeChanges returns one composed patch per page, and checks each against the page's last image.
-func composeChanges(t testing.TB, changes []pageChange) map[uint32][]byte {
-	composed, bases := map[uint32][]byte{}, map[uint32][]byte{}
-	for _, change := range changes {
-		if composed[change.page] == nil {
-			composed[change.page], bases[change.page] = []byte{headerRelative}, change.previous
-		}
-		patch, err := Compose(nil, composed[change.page], encodeAsPatch(change), sqlitePageSize)
-		require.NoError(t, err)
-		require.Equal(t, change.current, applyPatch(t, sqlitePageSize, bases[change.page], patch))
-		composed[change.page] = patch
-	}
-	return composed
-}
-
 func TestPatchesOfSQLitePagesAreExactAndSmall(t *testing.T) {
 	const transactionCount = 500
 	changes := captureChanges(t, "oltp", 10_000, transactionCount)
-	for _, patch := range composeChanges(t, changes) {
-		require.LessOrEqual(t, len(patch), sqlitePageSize+8)
+	for _, change := range changes {
+		require.Equal(t, change.current, applyPatch(t, sqlitePageSize, change.previous, encodeAsPatch(change)))
 	}
 	require.Less(t, measureCompressedSize(t, changes, encodeAsPatch)/transactionCount, 450, "compressed bytes per transaction")
 }

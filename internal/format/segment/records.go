@@ -89,7 +89,7 @@ func (b *BlockBuilder) AppendBlock(dst []byte, kind block.Kind, tenant chain.Ten
 		encoded = block.Append(dst, header, b.payload)
 	} else {
 		b.payload = binary.AppendUvarint(b.payload, uint64(b.hashedCount))
-		encoded = block.AppendColumns(dst, header, block.Fastest, b.payload, b.hashes)
+		encoded = block.AppendColumns(dst, header, b.payload, b.hashes)
 	}
 	entry := b.entry
 	entry.Size = int64(len(encoded) - len(dst))

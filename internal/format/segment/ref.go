@@ -28,7 +28,7 @@ type Ref struct {
 	// Layer is set if the transactions are stored in page order. History and Merged are zero then.
 	Layer layer.Summary `json:"layer,omitzero"`
 	// History holds every transaction in txid order. It starts the concatenation of Objects.
-	History Section `json:"history"`
+	History Section `json:"history,omitzero"`
 	// Merged follows History and holds one composed patch per page. Only earlier releases wrote it.
 	Merged Section `json:"merged,omitzero"`
 }
@@ -55,6 +55,9 @@ func (r Ref) HasMerged() bool { return r.Merged.Size > 0 }
 
 // ReplayCost is the ReplayCost of the section that a restore beyond the segment reads.
 func (r Ref) ReplayCost() int64 {
+	if r.IsLayer() {
+		return r.Layer.RawBytes + patchCost*r.Layer.PatchCount
+	}
 	if r.HasMerged() {
 		return r.Merged.ReplayCost()
 	}

@@ -9,6 +9,7 @@ import (
 	"iter"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/segment"
 )
 
 // Kind is the type of an Entry.
@@ -25,6 +26,9 @@ const (
 	// Head, and that its closed time stays at ClosedTime.
 	KindDetach
 )
+
+// hashesFlag is added to the stored KindRecord if the record's hashes follow it. Format 1 lacks it.
+const hashesFlag = 0x40
 
 // Entry is the payload of one log frame.
 type Entry struct {
@@ -49,7 +53,11 @@ type Entries = iter.Seq2[Entry, error]
 
 // AppendEntry appends the encoding of entry, without Offset and End, to buffer.
 func AppendEntry(buffer []byte, entry *Entry) []byte {
-	buffer = append(buffer, byte(entry.Kind))
+	kind := entry.Kind
+	if entry.Record.HasHashes {
+		kind |= hashesFlag
+	}
+	buffer = append(buffer, byte(kind))
 	buffer = append(buffer, entry.Tenant[:]...)
 	if entry.Kind != KindRecord {
 		buffer = binary.AppendUvarint(buffer, entry.OwnershipEpoch)
@@ -72,6 +80,9 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 		buffer = binary.AppendUvarint(buffer, uint64(len(pagePatch.Data)))
 		buffer = append(buffer, pagePatch.Data...)
 	}
+	if record.HasHashes {
+		buffer = segment.AppendHashes(buffer, record)
+	}
 	return buffer
 }
 
@@ -80,11 +91,14 @@ func DecodeEntry(payload []byte, entry *Entry) error {
 	decoder := chain.NewDecoder(payload)
 	*entry = Entry{Record: chain.Record{Patches: entry.Record.Patches[:0]}}
 	kind := decoder.ReadUvarint()
-	entry.Kind = Kind(kind)
+	entry.Kind = Kind(kind) &^ hashesFlag
 	entry.Tenant = decoder.ReadTenantID()
 	switch kind {
 	case uint64(KindRecord):
 		decodeRecord(decoder, &entry.Record)
+	case uint64(KindRecord | hashesFlag):
+		decodeRecord(decoder, &entry.Record)
+		segment.ReadHashes(decoder, &entry.Record)
 	case uint64(KindAttach), uint64(KindDetach):
 		entry.OwnershipEpoch = decoder.ReadUvarint()
 		entry.Head = decoder.ReadPosition()

@@ -10,6 +10,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/log/logfile"
 )
@@ -35,6 +36,9 @@ type Log struct {
 	Leader
 	// TimeObserver may be set before the first Attach.
 	TimeObserver TimeObserver
+	// FormatGate may be set before the first Attach. While it is closed, records lose their hashes.
+	// Every pack and segment is made from the log, so those then have format 1 too.
+	FormatGate *formatgate.Gate
 
 	disk      vfs.FS
 	directory string
@@ -132,6 +136,7 @@ func (l *Log) ReleaseReplicas(offset uint64) {
 }
 
 func (l *Log) appendLocked(entry *Entry) (offset, end uint64, err error) {
+	entry.Record.HasHashes = entry.Record.HasHashes && l.FormatGate.IsOpen()
 	l.buffer = AppendEntry(l.buffer[:0], entry)
 	return l.Append(l.buffer)
 }

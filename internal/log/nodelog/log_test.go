@@ -204,6 +204,7 @@ func TestLaggingTenantDoesNotHoldTheSpaceOfOthers(t *testing.T) {
 
 func FuzzDecodeEntry(f *testing.F) {
 	f.Add(AppendEntry(nil, &Entry{Kind: KindRecord, Record: buildRecord(3, 1, 5)}))
+	f.Add(AppendEntry(nil, &Entry{Kind: KindRecord, Record: buildHashedRecord(2)}))
 	f.Add(AppendEntry(nil, &Entry{Kind: KindDetach, OwnershipEpoch: 2, ClosedTime: 9}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		var entry, decodedAgain Entry

@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/format/layer"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -110,6 +111,22 @@ func uploadSegment(
 	return &ref, nil
 }
 
+// uploadTransaction is uploadSegment for one transaction. That is in page order already, so
+// it becomes a layer at no cost, and compaction does not upload it again.
+func uploadTransaction(
+	ctx context.Context, store objectstore.Store, tenant chain.TenantID, records chain.Records,
+	options segmentstore.UploadOptions,
+) (*segment.Ref, error) {
+	switch refs, err := segmentstore.UploadLayers(ctx, store, tenant, records, options); {
+	case errors.Is(err, layer.ErrNoHashes):
+		return uploadSegment(ctx, store, tenant, records, options)
+	case err != nil:
+		return nil, err
+	default:
+		return &refs[0], nil
+	}
+}
+
 // bulkUploader runs a writer's uploads beside its packs. Each reads the log by itself.
 type bulkUploader struct {
 	store                 objectstore.Store
@@ -135,24 +152,28 @@ func (u *bulkUploader) startUploads(ctx context.Context, queues map[chain.Tenant
 	for tenant, queue := range queues {
 		if len(queue.items) > 0 {
 			if first := queue.items[0]; first.needsUpload() && first.upload == nil && u.rangeLimit.TryAcquire(1) {
-				records := first.readRecords(u.log.ReadEntries)
-				first.upload = u.startUpload(ctx, tenant, u.rangeLimit, func(context.Context) chain.Records { return records })
+				records, isOneTransaction := first.readRecords(u.log.ReadEntries), first.event.FirstTxid == first.event.Head.Txid
+				first.upload = u.startUpload(ctx, u.rangeLimit, func(ctx context.Context) (*segment.Ref, error) {
+					return u.runUpload(ctx, tenant, records, isOneTransaction)
+				})
 			}
 		} else if open := queue.open; open != nil && open.isBulk && open.upload == nil && u.openLimit.TryAcquire(1) {
-			open.upload = u.startUpload(ctx, tenant, u.openLimit, func(ctx context.Context) chain.Records {
-				return followTransaction(ctx, u.log, tenant, open.offset)
+			open.upload = u.startUpload(ctx, u.openLimit, func(ctx context.Context) (*segment.Ref, error) {
+				return u.runUpload(ctx, tenant, followTransaction(ctx, u.log, tenant, open.offset), true)
 			})
 		}
 	}
 }
 
 // startUpload releases one unit of limit when the upload ends.
-func (u *bulkUploader) startUpload(ctx context.Context, tenant chain.TenantID, limit *semaphore.Weighted, read func(context.Context) chain.Records) *upload {
+func (u *bulkUploader) startUpload(
+	ctx context.Context, limit *semaphore.Weighted, run func(context.Context) (*segment.Ref, error),
+) *upload {
 	ctx, cancel := context.WithCancel(progress.WithStepFunc(ctx, u.onStep))
 	started := &upload{cancel: cancel}
 	u.group.Go(func() error {
 		defer cancel()
-		ref, err := u.runUpload(ctx, tenant, read(ctx))
+		ref, err := run(ctx)
 		limit.Release(1)
 		if errors.Is(err, errLogRead) && ctx.Err() == nil {
 			return err
@@ -165,9 +186,15 @@ func (u *bulkUploader) startUpload(ctx context.Context, tenant chain.TenantID, l
 	return started
 }
 
-func (u *bulkUploader) runUpload(ctx context.Context, tenant chain.TenantID, records chain.Records) (*segment.Ref, error) {
+func (u *bulkUploader) runUpload(
+	ctx context.Context, tenant chain.TenantID, records chain.Records, isOneTransaction bool,
+) (*segment.Ref, error) {
+	uploadRecords := uploadSegment
+	if isOneTransaction {
+		uploadRecords = uploadTransaction
+	}
 	return retryForever(ctx, tenant.KeyPrefix(), func() (*segment.Ref, error) {
-		ref, err := uploadSegment(ctx, u.store, tenant, records, segmentstore.UploadOptions{})
+		ref, err := uploadRecords(ctx, u.store, tenant, records, segmentstore.UploadOptions{})
 		if errors.Is(err, errTransactionAborted) || errors.Is(err, errLogRead) {
 			return nil, backoff.Permanent(err)
 		}

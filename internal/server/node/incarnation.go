@@ -59,7 +59,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the node log: %w", err), leader.Close())
 	}
-	log.TimeObserver = n.timeRecorder
+	log.TimeObserver, log.FormatGate = n.timeRecorder, n.membership.FormatGate
 	current := &incarnation{writer: writer, leader: leader, log: log, backups: backup.NewService(n.newBackupOptions(writer))}
 	current.lifetime, current.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
 	indexLost := contextutil.NewSignal()

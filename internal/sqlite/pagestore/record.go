@@ -75,6 +75,10 @@ func (e *pageEncoder) encodePage(txid chain.Txid, page uint32, previous, current
 	return true, nil
 }
 
+// maxPatchOverhead bounds the logged size of a patch's page number, length and hashes. Without
+// it, a part with many tiny patches would exceed the log's largest frame.
+const maxPatchOverhead = 26
+
 // recordWriter splits one transaction's patches into records and appends them to a Log.
 type recordWriter struct {
 	log    Log
@@ -95,7 +99,7 @@ func (w *recordWriter) startTransaction(log Log, position chain.Position) {
 // addPatches copies the output of encoder.
 func (w *recordWriter) addPatches(encoder *pageEncoder) error {
 	for _, pagePatch := range encoder.patches {
-		if len(w.data) >= chain.RecordPatchLimit {
+		if len(w.data)+maxPatchOverhead*len(w.record.Patches) >= chain.RecordPatchLimit {
 			if _, err := w.appendRecord(); err != nil {
 				return err
 			}

@@ -51,13 +51,15 @@ func (b encodedBlock) addTo(section *segment.Section) {
 
 // encodeBlocks compresses records concurrently. It yields a block only after
 // the restore decoder has returned the same records from it.
-func encodeBlocks(ctx context.Context, tenant chain.TenantID, kind block.Kind, records chain.Records, throttle parallel.Throttle) encodedBlocks {
+func encodeBlocks(
+	ctx context.Context, tenant chain.TenantID, records chain.Records, throttle parallel.Throttle,
+) encodedBlocks {
 	window := parallel.Window[*pendingBlock]{Capacity: min(maxEncoderCount, runtime.GOMAXPROCS(0))}
 	return parallel.Map(ctx, groupRecords(records), window, func(ctx context.Context, pending *pendingBlock) (encodedBlock, error) {
 		defer pendingBlocks.Put(pending)
 		encoded := encodedBlock{rawSize: pending.builder.RawSize(), patchCount: pending.builder.PatchCount()}
 		err := parallel.RunThrottled(ctx, throttle, encoded.rawSize, func() error {
-			pending.encoded, encoded.entry = pending.builder.AppendBlock(pending.encoded[:0], kind, tenant)
+			pending.encoded, encoded.entry = pending.builder.AppendBlock(pending.encoded[:0], block.History, tenant)
 			encoded.data = bytes.Clone(pending.encoded)
 			return checkBlock(encoded.data, pending.digest.hasher.Sum128())
 		})

@@ -27,7 +27,9 @@ func CheckLayerObject(
 		if opened, err = decodeLayer(ref, data[max(span.Offset, 0):]); err != nil {
 			return failure.NewCorrupt(object.Key, err)
 		}
-	} else if opened, err = readIndex(ctx, store, ref); err != nil {
+	} else if opened, err = readIndex(ctx, store, ref); failure.IsDamage(err) {
+		return nil // That is the finding of the last object, which may be recorded already.
+	} else if err != nil {
 		return err
 	}
 	return parallel.RunThrottled(ctx, throttle, len(data), func() error {

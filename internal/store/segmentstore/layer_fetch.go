@@ -44,11 +44,12 @@ func (l *Layer) coalesceBlocks(indexes []int, maxSize int64) iter.Seq2[blockRang
 }
 
 func (l *Layer) fetchRange(ctx context.Context, store objectstore.Store, blocks blockRange) ([]numberedBlock, error) {
-	fetched := make([]numberedBlock, blocks.end-blocks.start)
+	fetched, failedSpan := make([]numberedBlock, blocks.end-blocks.start), blocks.Span
 	parse := func(data []byte) error {
 		for index := blocks.start; index < blocks.end; index++ {
 			parsed, err := l.parseBlock(index, data[l.blockOffsets[index]-l.blockOffsets[blocks.start]:])
 			if err != nil {
+				failedSpan = l.getBlockSpan(index)
 				return err
 			}
 			fetched[index-blocks.start] = numberedBlock{Block: parsed, index: index}
@@ -57,7 +58,7 @@ func (l *Layer) fetchRange(ctx context.Context, store objectstore.Store, blocks 
 	}
 	err := objectstore.ReadRangeVerified(ctx, store, blocks.Key, blocks.Offset, make([]byte, blocks.Size), parse)
 	if err != nil {
-		return nil, &SpanError{Span: blocks.Span, Err: err}
+		return nil, &SpanError{Span: failedSpan, Err: err}
 	}
 	return fetched, nil
 }

@@ -10,6 +10,7 @@ import (
 	"unsafe"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/layer"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -39,6 +40,10 @@ func (l *Layer) ReadRecords(ctx context.Context, store objectstore.Store, after,
 			patches, size, err := l.readInTxidOrder(ctx, store, after, end)
 			if errors.Is(err, errTooLargeToSort) {
 				txidCount = (end - after) / 2
+				continue
+			}
+			if failed, ok := errors.AsType[*SpanError](err); ok && failure.IsDamage(err) && failed.Span.FirstTxid > after+1 {
+				txidCount = failed.Span.FirstTxid - 1 - after // The transactions before the damage are yielded first.
 				continue
 			}
 			if err == nil {

@@ -10,7 +10,6 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/parallel"
-	"bilberry.dev/bilberry/internal/format/block"
 	"bilberry.dev/bilberry/internal/format/layer"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -100,13 +99,9 @@ func (w *layerWriter) getBlockSize() int { return cmp.Or(w.options.BlockSize, la
 
 // listEncoders yields a function that encodes each block of input but the index.
 func (w *layerWriter) listEncoders(input layerInput) iter.Seq2[func() []byte, error] {
-	effort := block.Smallest
-	if w.options.Level == 0 {
-		effort = block.Fastest
-	}
 	return func(yield func(func() []byte, error) bool) {
 		for runs, err := range layer.GroupRuns(input.runs, w.getBlockSize()) {
-			if !yield(func() []byte { return layer.EncodeRuns(w.tenant, runs, effort) }, err) || err != nil {
+			if !yield(func() []byte { return layer.EncodeRuns(w.tenant, runs) }, err) || err != nil {
 				return
 			}
 		}

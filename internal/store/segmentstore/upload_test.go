@@ -12,10 +12,10 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/block"
-	"bilberry.dev/bilberry/internal/format/patch"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/testsupport/historytest"
+	"bilberry.dev/bilberry/internal/testsupport/mergedtest"
 )
 
 const testPageSize = 4096
@@ -100,30 +100,15 @@ func TestDamagedInputIsNamedAndNeverCompacted(t *testing.T) {
 	}
 }
 
-func TestMergedSectionIsKeptOnlyWhereItSavesWork(t *testing.T) {
-	options := UploadOptions{Merge: true, PageSize: testPageSize}
-	ref, err := Upload(t.Context(), memstore.New(), testTenant, newHotPageHistory().ReadRecords(0, 1000), options)
-	require.NoError(t, err)
-	require.EqualValues(t, 8, ref.Merged.PatchCount)
-
-	ref, err = Upload(t.Context(), memstore.New(), testTenant, newBulkHistory().ReadRecords(0, 41), options)
-	require.NoError(t, err)
-	require.False(t, ref.HasMerged())
-}
-
-func TestWrongMergeIsRejected(t *testing.T) {
+func TestStoredMergedSectionIsComparedWithItsHistory(t *testing.T) {
 	history := newHotPageHistory()
-	for name, compose := range map[string]func(dst, first, second []byte, pageSize int) ([]byte, error){
-		"drops the first patch":  func(dst, _, second []byte, _ int) ([]byte, error) { return append(dst, second...), nil },
-		"drops the second patch": func(dst, first, _ []byte, _ int) ([]byte, error) { return append(dst, first...), nil },
-		"swaps the patches": func(dst, first, second []byte, pageSize int) ([]byte, error) {
-			return patch.Compose(dst, second, first, pageSize)
-		},
-	} {
+	for _, mergedThrough := range []chain.Txid{1000, 999} {
 		store := memstore.New()
-		_, err := Upload(t.Context(), store, testTenant, history.ReadRecords(0, 1000), UploadOptions{Merge: true, PageSize: testPageSize, Compose: compose})
-		require.ErrorIs(t, err, ErrNotEquivalent, name)
-		require.Empty(t, store.Keys())
+		ref, err := Upload(t.Context(), store, testTenant, history.ReadRecords(0, 1000), UploadOptions{})
+		require.NoError(t, err)
+		ref = mergedtest.AddSection(t, store, testTenant, ref, history.ReadRecords(0, mergedThrough), testPageSize)
+		err = CheckMerged(t.Context(), store, testTenant, ref, CheckOptions{PageSize: testPageSize})
+		require.Equal(t, map[chain.Txid]failure.Code{999: failure.ObjectCorrupt}[mergedThrough], failure.CodeOf(err))
 	}
 }
 
