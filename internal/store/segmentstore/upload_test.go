@@ -3,6 +3,7 @@ package segmentstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -122,22 +123,37 @@ func TestBlockThatLacksAnInputPatchIsRejected(t *testing.T) {
 	require.ErrorIs(t, checkBlock(data, pending.digest.hasher.Sum128()), ErrNotEquivalent)
 }
 
+// BenchmarkUploadBulk encodes one transaction of 512 MiB in each layout, without a network.
 func BenchmarkUploadBulk(b *testing.B) {
+	const pagesPerCopy, copyCount = 1024, 128
 	history, store := historytest.New(1, testPageSize, 1), memstore.New()
-	history.CommitRewrite(1024)
-	parts := history.ListRecords(0, 1)
+	history.CommitRewrite(pagesPerCopy)
 	store.SetHook(func(context.Context, memstore.Request, func() error) error { return nil })
-	records := make([]chain.Record, 0, 128*len(parts))
-	for txid := range chain.Txid(128) {
-		for _, part := range parts {
-			part.Txid = txid + 1
+	var records []chain.Record
+	for copyIndex := range uint32(copyCount) {
+		for _, part := range history.ListRecords(0, 1) {
+			part.Part, part.Final, part.PageCount = uint32(len(records)), false, pagesPerCopy*copyCount
+			part.Patches = slices.Clone(part.Patches)
+			for index := range part.Patches {
+				part.Patches[index].Page += copyIndex * pagesPerCopy
+			}
 			records = append(records, part)
 		}
 	}
-	b.ReportAllocs()
-	for b.Loop() {
-		ref, err := Upload(b.Context(), store, testTenant, parallel.FromSlice(records), UploadOptions{})
-		require.NoError(b, err)
-		b.SetBytes(ref.History.RawBytes)
+	records[len(records)-1].Final = true
+	for _, isLayer := range []bool{false, true} {
+		b.Run(fmt.Sprintf("layer=%t", isLayer), func(b *testing.B) {
+			b.ReportAllocs()
+			b.SetBytes(pagesPerCopy * copyCount * testPageSize)
+			for b.Loop() {
+				var err error
+				if isLayer {
+					_, err = UploadLayers(b.Context(), store, testTenant, parallel.FromSlice(records), UploadOptions{})
+				} else {
+					_, err = Upload(b.Context(), store, testTenant, parallel.FromSlice(records), UploadOptions{})
+				}
+				require.NoError(b, err)
+			}
+		})
 	}
 }
