@@ -252,3 +252,20 @@ func TestSmallTenantKeepsFewLayersAndObjects(t *testing.T) {
 		n.requirePageReads(d, 30)
 	})
 }
+
+func TestReplacedSegmentIsKeptUntilEachOfItsReplacementsIsRead(t *testing.T) {
+	runNode(t, withoutVerification, func(t *testing.T, n *node) {
+		d := n.createDatabase()
+		n.writeSegments(d, 2, 2)
+		replacements := d.tenant.Manifest().Generations[0].Segments
+		replaced, err := d.tenant.compactor.WriteMerge(n.ctx, 1, replacements)
+		require.NoError(t, err)
+		require.NoError(t, d.tenant.Update(n.ctx, func(m *manifest.Manifest) error {
+			compaction.AddReplacedSegments(m, []segment.Ref{replaced}, chain.Now())
+			return nil
+		}))
+		n.damageKeys([]string{replacements[1].Objects[0].Key}, memstore.DamageDelete)
+		advanceClock(3 * time.Hour)
+		n.requireExactHistory(d)
+	})
+}

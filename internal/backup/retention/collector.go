@@ -133,13 +133,12 @@ type replacementProof struct {
 	results  map[string]error
 }
 
-// checkEntry derives what entry stood for from its keys, which every release records.
+// checkEntry derives what entry stood for also from its keys, which are all that some entries have.
 func (p replacementProof) checkEntry(ctx context.Context, entry manifest.Garbage) error {
-	var firstTxids []chain.Txid
-	hasArchive := false
+	replaced, hasArchive := entry.ListSegments(), false
 	for _, key := range entry.Keys {
 		if firstTxid, ok := segment.ParseKey(key); ok {
-			firstTxids = append(firstTxids, firstTxid)
+			replaced = append(replaced, segment.Ref{FirstTxid: firstTxid, Last: chain.Position{Txid: firstTxid}})
 		}
 		hasArchive = hasArchive || strings.HasPrefix(key, catalog.ArchivePrefix(p.tenant.ID))
 	}
@@ -153,7 +152,7 @@ func (p replacementProof) checkEntry(ctx context.Context, entry manifest.Garbage
 			return err
 		}
 	}
-	return p.checkSegmentsHolding(ctx, firstTxids)
+	return p.checkReplacements(ctx, replaced)
 }
 
 func (p replacementProof) runOnce(name string, check func() error) error {
@@ -183,10 +182,12 @@ func (p replacementProof) checkOldestSnapshot(ctx context.Context) error {
 	return verify.CheckSnapshot(ctx, p.tenant.DataStore, *oldest)
 }
 
-// checkSegmentsHolding reads the segments that hold txids. A replacement holds the whole of each of its inputs.
-func (p replacementProof) checkSegmentsHolding(ctx context.Context, txids []chain.Txid) error {
+// checkReplacements reads the segments that hold any txid of replaced.
+func (p replacementProof) checkReplacements(ctx context.Context, replaced []segment.Ref) error {
 	segments, isComplete, err := verify.ListSegments(ctx, p.tenant.DataStore, p.manifest, func(first, last chain.Txid) bool {
-		return slices.ContainsFunc(txids, func(txid chain.Txid) bool { return first <= txid && txid <= last })
+		return slices.ContainsFunc(replaced, func(ref segment.Ref) bool {
+			return first <= ref.Last.Txid && ref.FirstTxid <= last
+		})
 	})
 	if err != nil {
 		return err

@@ -27,7 +27,7 @@ type Damage struct {
 	Generation string       `json:"generation,omitempty"`
 	// Range holds the transactions that cannot be read from a segment or pack.
 	Range chain.Range `json:"range,omitzero"`
-	// Skippable is set if the segment's merged section still reaches its last txid.
+	// Skippable is set if Range.ToTxid and later txids restore without the damaged blocks.
 	Skippable bool `json:"skippable,omitempty"`
 }
 
