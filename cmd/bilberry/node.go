@@ -2,6 +2,7 @@ package main
 
 import (
 	"log/slog"
+	"os"
 	"runtime"
 
 	"github.com/spf13/cobra"
@@ -11,6 +12,12 @@ import (
 	"bilberry.dev/bilberry/internal/server/node"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
+
+func init() {
+	if len(os.Args) > 1 && os.Args[1] == "node" {
+		resource.ReduceMonitorWakeups()
+	}
+}
 
 func newNodeCommand() *cobra.Command {
 	var configPath string

@@ -89,7 +89,7 @@ func (d *localDatabase) RoundTrip(request *http.Request) (*http.Response, error)
 		return nil, err
 	}
 	recorder := httptest.NewRecorder()
-	err = d.server.ServePipeline(request.Context(), recorder, body, hrana.Target{
+	err = d.server.ServeBody(request.Context(), recorder, body, hrana.Format{}, hrana.Target{
 		ReadOnly: true, Memory: new(resource.Allowance), Decoding: new(timeslice.Task), OpenSession: d.OpenSession,
 	})
 	if err != nil {

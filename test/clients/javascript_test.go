@@ -13,7 +13,18 @@ import (
 
 func TestJavaScriptDriver(t *testing.T) {
 	skipWithoutJavaScript(t)
-	runThroughEachRoute(t, func(t *testing.T, target endpoint) { runScript(t, target, "client.test.js") })
+	runThroughEachRoute(t, func(t *testing.T, target endpoint) {
+		runScript(t, target, "client.test.js")
+		runScript(t, target, "protobuf.test.js")
+	})
+}
+
+func TestJavaScriptDriverOverWebSocket(t *testing.T) {
+	skipWithoutJavaScript(t)
+	runThroughEachRoute(t, func(t *testing.T, target endpoint) {
+		runScript(t, useWebSocket(target), "client.test.js")
+		runScript(t, useWebSocket(target), "protobuf.test.js")
+	})
 }
 
 func TestORMMigrationsKeepEveryRow(t *testing.T) {

@@ -43,14 +43,16 @@ type table struct {
 }
 
 type entry struct {
-	table        *table
-	connection   net.Conn
-	owner        resource.Owner
-	requestCount int
-	element      *list.Element // nil unless the entry is evictable
-	linkTime     time.Time
-	isRemoved    bool
-	isUnused     bool // no request has begun
+	table              *table
+	connection         net.Conn
+	owner              resource.Owner
+	requestCount       int
+	element            *list.Element // nil unless the entry is evictable
+	linkTime           time.Time
+	cadence            Cadence
+	isRemoved          bool
+	isKept, isHijacked bool // see KeepAfterHijack
+	isUnused           bool // no request has begun
 }
 
 type entryKey struct{}
@@ -87,6 +89,25 @@ func Protect(ctx context.Context, owner resource.Owner) (release func(), err err
 		e.table.updateEntry(e, owner, -1)
 		reservation.Release()
 	}, nil
+}
+
+// KeepAfterHijack keeps counting the connection of the request with ctx, and evicting it if necessary, until remove is called.
+func KeepAfterHijack(ctx context.Context) (remove func()) {
+	e, found := ctx.Value(entryKey{}).(*entry)
+	if !found {
+		return func() {}
+	}
+	t := e.table
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	e.isKept = true
+	return func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if e.isKept = false; e.isHijacked {
+			t.removeLocked(e)
+		}
+	}
 }
 
 // ShouldClose reports whether the response to the request with ctx should close its connection, after Protect.
@@ -158,6 +179,8 @@ func (t *table) observeState(connection net.Conn, state http.ConnState) {
 	defer t.mutex.Unlock()
 	switch e := t.connections[connection]; {
 	case e == nil:
+	case state == http.StateHijacked && e.isKept:
+		e.isHijacked = true
 	case state == http.StateActive:
 		e.isUnused = false
 	default: // It is closed, or hijacked by an authenticated peer.

@@ -41,6 +41,9 @@ func (g *Group) Begin(ctx context.Context) (taskCtx context.Context, end func(),
 	}, true
 }
 
+// Admit is Begin for a task that the end of the lifetime does not cancel.
+func (g *Group) Admit() (end func(), ok bool) { return g.running.Done, g.tryAdd() }
+
 // Go runs task on a new goroutine. It does nothing if the lifetime has ended.
 func (g *Group) Go(task func(context.Context)) {
 	if g.tryAdd() {

@@ -45,7 +45,7 @@ type DialFunc func(ctx context.Context, network, address string) (net.Conn, erro
 // ClientOptions holds the network and the credentials of a Client.
 type ClientOptions struct {
 	Transport http.RoundTripper
-	// DialTCP and TLS open the connections of Dial.
+	// DialTCP and TLS open the connections that leave HTTP.
 	DialTCP DialFunc
 	TLS     *tls.Config
 	Secret  string
@@ -59,10 +59,14 @@ type Client struct {
 
 	handshakes       singleflight.Group
 	handshakeResults sync.Map // Address to handshakeResult
+	multiplexers     sync.Map // Address to *multiplexer
 }
 
 // NewClient returns a Client whose handshakes end with lifetime.
 func NewClient(lifetime context.Context, location *Location, options ClientOptions) *Client {
+	if options.DialTCP == nil {
+		options.DialTCP = new(net.Dialer).DialContext
+	}
 	return &Client{lifetime: lifetime, location: location, options: options}
 }
 
@@ -77,7 +81,7 @@ type boundTransport struct {
 
 func (t boundTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	request.Header.Set(SecretHeader, t.client.options.Secret)
-	response, err := t.client.sendAdmitted(request, t.address, t.client.options.Transport.RoundTrip)
+	response, err := t.client.sendAdmitted(request, t.address, t.client.getMultiplexer(t.address).sendRequest)
 	if errors.Is(err, errNotAdmitted) {
 		err = fmt.Errorf("%w: %w", delivery.ErrNotSent, err)
 	}

@@ -23,12 +23,16 @@ const (
 
 // Dial returns a connection that the node at address passes to its connection handler.
 func (c *Client) Dial(ctx context.Context, address Address) (net.Conn, error) {
-	request, err := c.newRequest(ctx, address, connectionPath, nil)
+	return c.dialProtocol(ctx, address, connectionPath, upgradeProtocol)
+}
+
+func (c *Client) dialProtocol(ctx context.Context, address Address, path, protocol string) (net.Conn, error) {
+	request, err := c.newRequest(ctx, address, path, nil)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Connection", "Upgrade")
-	request.Header.Set("Upgrade", upgradeProtocol)
+	request.Header.Set("Upgrade", protocol)
 	response, err := c.sendAdmitted(request, address, c.sendUpgrade)
 	if err == nil {
 		if body, ok := response.Body.(connectionBody); ok && response.StatusCode == http.StatusSwitchingProtocols {
@@ -93,14 +97,18 @@ func (c *Client) dialURL(ctx context.Context, target *url.URL) (net.Conn, error)
 
 // HandleConnections passes each connection made by Client.Dial to handler, which closes it.
 func (s *Server) HandleConnections(handler func(net.Conn)) {
-	s.mux.HandleFunc("POST "+connectionPath, func(writer http.ResponseWriter, _ *http.Request) {
+	s.handleProtocol(connectionPath, upgradeProtocol, handler)
+}
+
+func (s *Server) handleProtocol(path, protocol string, handler func(net.Conn)) {
+	s.mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, _ *http.Request) {
 		connection, _, err := http.NewResponseController(writer).Hijack()
 		if err != nil {
 			writeJSON(writer, http.StatusInternalServerError, failure.From(err))
 			return
 		}
 		// After a failed write, the handler's first read fails too.
-		_, _ = io.WriteString(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+upgradeProtocol+"\r\n\r\n")
+		_, _ = io.WriteString(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n")
 		handler(connection)
 	})
 }

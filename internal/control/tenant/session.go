@@ -93,8 +93,8 @@ func (g commitGate) AdmitWrite(ctx context.Context, isDeletion bool) error {
 func (g commitGate) Confirm(ctx context.Context, txid chain.Txid, committed bool) error {
 	replicaCtx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
-	if !committed && g.log.DurableTxid() < txid {
-		// An interactive transaction holds the write lock during this wait.
+	// Without a commit, this may be an interactive transaction, which holds the write lock during the wait.
+	if (!committed || engine.HasUrgentCommits(ctx)) && g.log.DurableTxid() < txid {
 		g.host.Leader.SkipCommitDelay()
 	}
 	err := g.log.WaitDurable(replicaCtx, txid)

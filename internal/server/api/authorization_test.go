@@ -24,7 +24,9 @@ func (n *fakeNode) startRestore(token, tenant string) (operationID string) {
 }
 
 func listProtectedEndpoints(h *Handler) []endpoint {
-	public := []string{"probe_v2", "probe_v3", "get_openapi", "get_health", "get_readiness", "get_metrics"}
+	public := []string{
+		"socket", "probe_v2", "probe_v3", "probe_protobuf", "get_openapi", "get_health", "get_readiness", "get_metrics",
+	}
 	routes := slices.DeleteFunc(h.listEndpoints(), func(route endpoint) bool { return slices.Contains(public, route.name) })
 	return append(routes, endpoint{pattern: "GET /debug/pprof/heap"})
 }
@@ -52,7 +54,7 @@ func TestNoTenantTokenReachesAnotherTenantThroughAnyRoute(t *testing.T) {
 }
 
 func TestEachAccessLevelReachesExactlyItsRoutes(t *testing.T) {
-	sqlRoutes := []string{"pipeline_v2", "pipeline_v3", "cursor_v3"}
+	sqlRoutes := []string{"pipeline_v2", "pipeline_v3", "cursor_v3", "pipeline_protobuf", "cursor_protobuf"}
 	for access, expected := range map[adminapi.Access][]string{
 		adminapi.AccessReadOnly:  sqlRoutes,
 		adminapi.AccessReadWrite: sqlRoutes,

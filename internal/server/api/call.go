@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/server/auth"
+	"bilberry.dev/bilberry/internal/server/hrana"
 )
 
 // call is the state of one request.
@@ -26,6 +27,12 @@ type call struct {
 	// fromPeer is set if another node sent the request. Such a request is never forwarded.
 	fromPeer bool
 	query    url.Values
+	// isSequential is the verdict of the Cadence of the client's connection.
+	isSequential bool
+	// message replaces body if the call is a message of a WebSocket.
+	message *hrana.Message
+	// isUpgraded is set once the call has served a WebSocket.
+	isUpgraded bool
 	// body is the whole request body, except for an import, which streams.
 	body []byte
 	// hasWholeBody is set once the body of a SQL request has been read.
@@ -37,6 +44,12 @@ type call struct {
 	memory resource.Allowance
 	// decoding schedules the copying and decoding of a large SQL request.
 	decoding timeslice.Task
+}
+
+func newCall(writer http.ResponseWriter, request *http.Request, route *endpoint) *call {
+	return &call{
+		writer: responseWriter{ResponseWriter: writer}, request: request, endpoint: route, tenantName: request.PathValue("name"),
+	}
 }
 
 func (c *call) getContext() context.Context { return c.request.Context() }

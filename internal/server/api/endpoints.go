@@ -4,6 +4,7 @@ import (
 	_ "embed"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/server/hrana"
 )
 
 // bodyKind is the request body that an endpoint accepts.
@@ -49,9 +50,14 @@ func (h *Handler) listEndpoints() []endpoint {
 	point := []string{"txid", "timestamp"}
 	onOwner := h.routeToOwner
 	return []endpoint{
-		{pattern: "POST /db/{name}/v2/pipeline", name: "pipeline_v2", access: reader, body: hranaBody, serve: onOwner(h.servePipeline)},
-		{pattern: "POST /db/{name}/v3/pipeline", name: "pipeline_v3", access: reader, body: hranaBody, serve: onOwner(h.servePipeline)},
-		{pattern: "POST /db/{name}/v3/cursor", name: "cursor_v3", access: reader, body: hranaBody, serve: onOwner(h.serveCursor)},
+		h.newSQLEndpoint("v2/pipeline", "pipeline_v2", hrana.Format{}),
+		h.newSQLEndpoint("v3/pipeline", "pipeline_v3", hrana.Format{}),
+		h.newSQLEndpoint("v3/cursor", "cursor_v3", hrana.Format{IsCursor: true}),
+		h.newSQLEndpoint("v3-protobuf/pipeline", "pipeline_protobuf", hrana.Format{Encoding: hrana.Protobuf}),
+		h.newSQLEndpoint("v3-protobuf/cursor", "cursor_protobuf", hrana.Format{Encoding: hrana.Protobuf, IsCursor: true}),
+		// A WebSocket's token is in its first message.
+		{pattern: "GET /db/{name}/{$}", name: "socket", public: true, serve: h.serveSocket},
+		{pattern: "GET /db/{name}/v3-protobuf", name: "probe_protobuf", public: true, serve: serveHranaVersion},
 		{pattern: "GET /db/{name}/v2", name: "probe_v2", public: true, serve: serveHranaVersion},
 		{pattern: "GET /db/{name}/v3", name: "probe_v3", public: true, serve: serveHranaVersion},
 

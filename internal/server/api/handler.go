@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/inbound"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/base/task"
 	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
@@ -61,9 +62,12 @@ type Handler struct {
 	sqlServer     *hrana.Server
 	forwarder     cluster.Forwarder
 	limits        *limits
+	sequential    *sequentialClients
 	operations    *operationTable
 	auditLog      auditLog
 	routeTimeout  time.Duration
+	// hijacked holds the WebSockets and multiplexed requests, for which http.Server.Shutdown does not wait.
+	hijacked *task.Group
 	// lifetime ends when the Handler is closed.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -78,6 +82,7 @@ func NewHandler(options Options) *Handler {
 		mux:           http.NewServeMux(),
 		authenticator: auth.NewAuthenticator(settings.AdminToken, settings.ClusterSecret, settings.TokenKeys, options.Clock),
 		limits:        newLimits(settings, options.Resources, options.Scheduler),
+		sequential:    newSequentialClients(options.Resources.Machine.CPUs),
 		operations:    newOperationTable(settings.NodeID),
 		auditLog:      auditLog{files: vfs.OrOS(options.FS), path: filepath.Join(settings.DataDir, "audit.log"), node: settings.NodeID},
 		routeTimeout:  defaultRouteTimeout,
@@ -87,6 +92,7 @@ func NewHandler(options Options) *Handler {
 		UnusedBatons: takeUnusedBatons(vfs.OrOS(options.FS), settings.DataDir),
 	})
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
+	h.hijacked = task.NewGroup(h.lifetime)
 	h.forwarder = cluster.Forwarder{
 		Membership:     options.Membership,
 		SuspectTimeout: settings.SuspectTimeout,
@@ -105,6 +111,17 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (h *Handler) HandlePeers(server *peer.Server) {
 	forkMethod.Handle(server, h.forkForPeer)
 	redeemBatonMethod.Handle(server, h.redeemBatonForPeer)
+	server.HandleMultiplexed(h.lifetime, h.hijacked.Admit)
+}
+
+// Shutdown is http.Server.Shutdown for the WebSockets and the multiplexed requests.
+func (h *Handler) Shutdown(ctx context.Context) {
+	ctx, finish := context.WithCancel(ctx)
+	go func() {
+		defer finish()
+		h.hijacked.Close()
+	}()
+	<-ctx.Done()
 }
 
 // Close closes the open SQL streams, cancels the running operations and waits for them.
@@ -118,6 +135,8 @@ func (h *Handler) registerRoutes() {
 	for _, route := range h.listEndpoints() {
 		h.registerEndpoint(route)
 	}
+	h.registerEndpoint(h.newMessageEndpoint())
+	h.registerEndpoint(endpoint{pattern: "GET /db/{name}", name: "socket", public: true, serve: h.serveSocket})
 	h.registerEndpoint(endpoint{pattern: "/", name: "unknown", public: true, serve: h.serveUnknownRoute})
 	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		h.registerEndpoint(endpoint{
@@ -140,15 +159,19 @@ func adaptHandler(handler http.Handler) func(*call) error {
 func (h *Handler) registerEndpoint(route endpoint) {
 	h.mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
 		startTime := time.Now()
-		c := &call{writer: responseWriter{ResponseWriter: writer}, request: request, endpoint: &route, tenantName: request.PathValue("name")}
+		c := newCall(writer, request, &route)
 		if err := h.serveCall(c); err != nil {
 			h.discardRefusedBody(c, err)
 			h.writeError(c, c.hideUnknownName(err))
 		}
-		if h.options.Metrics != nil && !c.fromPeer {
-			h.options.Metrics.ObserveRequest(route.name, c.writer.statusCode, time.Since(startTime))
-		}
+		h.observeCall(c, startTime)
 	})
+}
+
+func (h *Handler) observeCall(c *call, startTime time.Time) {
+	if h.options.Metrics != nil && !c.fromPeer && !c.isUpgraded {
+		h.options.Metrics.ObserveRequest(c.endpoint.name, c.writer.statusCode, time.Since(startTime))
+	}
 }
 
 // serveCall applies the checks that every route shares, then runs the route.
@@ -183,6 +206,12 @@ func (h *Handler) serveCall(c *call) error {
 	}
 	if err := h.bufferBody(c); err != nil {
 		return err
+	}
+	if c.fromPeer {
+		c.isSequential = c.request.Header.Get(sequentialHeader) != ""
+	} else if cadence := inbound.GetCadence(c.getContext()); cadence != nil {
+		c.isSequential = cadence.BeginRequest(time.Now()) || c.isSequential
+		defer func() { cadence.EndRequest(time.Now()) }()
 	}
 	return c.endpoint.serve(c)
 }

@@ -258,6 +258,32 @@ paths:
   /db/{name}/v3/cursor:
     parameters: *tenant
     post: {operationId: cursor_v3, summary: Hrana 3 cursor., parameters: *hrana_parameters, requestBody: *hrana_request, responses: *hrana_response}
+  /db/{name}/v3-protobuf/pipeline:
+    parameters: *tenant
+    post:
+      operationId: pipeline_protobuf
+      summary: Hrana 3 pipeline in Protobuf.
+      parameters: *hrana_parameters
+      requestBody: &protobuf_request {content: {application/x-protobuf: {schema: {type: string, format: binary}}}}
+      responses: *hrana_response
+  /db/{name}/v3-protobuf/cursor:
+    parameters: *tenant
+    post:
+      operationId: cursor_protobuf
+      summary: Hrana 3 cursor in Protobuf.
+      parameters: *hrana_parameters
+      requestBody: *protobuf_request
+      responses: *hrana_response
+  /db/{name}/:
+    parameters: *tenant
+    get:
+      operationId: socket
+      summary: Hrana over WebSocket. The token is in the first message.
+      security: []
+      responses: {"101": {description: Upgraded.}, default: {$ref: "#/components/responses/Error"}}
+  /db/{name}/v3-protobuf:
+    parameters: *tenant
+    get: {operationId: probe_protobuf, summary: Hrana version probe., security: [], responses: {"200": {description: Supported.}}}
   /db/{name}/v2:
     parameters: *tenant
     get: {operationId: probe_v2, summary: Hrana version probe., security: [], responses: {"200": {description: Supported.}}}

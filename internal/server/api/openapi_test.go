@@ -34,7 +34,7 @@ func TestOpenAPIDescribesEveryRouteAndResponse(t *testing.T) {
 	assert.Len(t, operations, len(routes))
 	for _, route := range routes {
 		t.Run(route.name, func(t *testing.T) {
-			operation := operations[route.pattern]
+			operation := operations[strings.TrimSuffix(route.pattern, "{$}")]
 			require.NotNil(t, operation)
 			assert.Equal(t, route.name, operation.OperationID)
 			assert.Equal(t, route.public, operation.Security != nil)
@@ -45,6 +45,9 @@ func TestOpenAPIDescribesEveryRouteAndResponse(t *testing.T) {
 				}
 			}
 			assert.ElementsMatch(t, route.query, query)
+			if route.name == "socket" {
+				return // The drivers in test/clients make the handshake.
+			}
 			checkResponse(t, route, operation, "Prefer: none")
 			checkResponse(t, route, operation, "Prefer: respond-async")
 		})

@@ -43,6 +43,10 @@ func (h *Handler) forwardCall(c *call, target peer.Address) error {
 		return err
 	}
 	defer c.memory.ForceResize(usedBytes)
+	if c.message != nil {
+		c.body = c.message.Encode()
+		c.memory.ForceResize(c.memory.GetUsedBytes() + int64(len(c.body)))
+	}
 	request, err := h.newForwardedRequest(c, target.URL)
 	if err != nil {
 		return err
@@ -77,6 +81,9 @@ func (h *Handler) newForwardedRequest(c *call, nodeURL string) (*http.Request, e
 		}
 	}
 	request.Header.Set(clientAddressHeader, c.getClientAddress())
+	if c.isSequential {
+		request.Header.Set(sequentialHeader, "true")
+	}
 	if c.isImport() {
 		request.Body = io.NopCloser(&bodyReader{call: c, limit: h.options.Config.MaxImportBytes})
 		request.ContentLength, request.GetBody = c.request.ContentLength, nil

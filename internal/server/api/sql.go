@@ -2,24 +2,27 @@ package api
 
 import (
 	"context"
-	"net/http"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/server/hrana"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
-type hranaMethod func(context.Context, http.ResponseWriter, []byte, hrana.Target) error
-
-func (h *Handler) servePipeline(c *call, tenant Tenant) error {
-	return h.serveSQL(c, tenant, h.sqlServer.ServePipeline)
+// newSQLEndpoint returns the route that follows /db/NAME/ with path.
+func (h *Handler) newSQLEndpoint(path, name string, format hrana.Format) endpoint {
+	serve := func(c *call, tenant Tenant) error {
+		return h.serveSQL(c, tenant, func(ctx context.Context, target hrana.Target) error {
+			return h.sqlServer.ServeBody(ctx, &c.writer, c.body, format, target)
+		})
+	}
+	return endpoint{
+		pattern: "POST /db/{name}/" + path, name: name, access: adminapi.AccessReadOnly, body: hranaBody,
+		serve: h.routeToOwner(serve),
+	}
 }
 
-func (h *Handler) serveCursor(c *call, tenant Tenant) error {
-	return h.serveSQL(c, tenant, h.sqlServer.ServeCursor)
-}
-
-func (h *Handler) serveSQL(c *call, tenant Tenant, serve hranaMethod) error {
+// serveSQL builds the Target of every SQL transport.
+func (h *Handler) serveSQL(c *call, tenant Tenant, serve func(context.Context, hrana.Target) error) error {
 	if err := h.limits.checkRate(tenant.GetShare().Tenant); err != nil {
 		return err
 	}
@@ -28,12 +31,15 @@ func (h *Handler) serveSQL(c *call, tenant Tenant, serve hranaMethod) error {
 	if err != nil {
 		return err
 	}
-	return serve(ctx, &c.writer, c.body, hrana.Target{
+	target := hrana.Target{
 		Memory:      &c.memory,
 		Decoding:    &c.decoding,
 		Owner:       c.getOwner(),
 		Tenant:      tenant.ID(),
 		ReadOnly:    readOnly,
 		OpenSession: func(ctx context.Context) (*engine.Session, error) { return tenant.OpenSession(ctx, readOnly) },
+	}
+	return h.sequential.runRequest(ctx, tenant.ID(), c.isSequential, func(ctx context.Context) error {
+		return serve(ctx, target)
 	})
 }

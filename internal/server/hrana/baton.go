@@ -77,6 +77,15 @@ func decodeBaton(text string, scope streamScope) (baton, error) {
 	return decoded, nil
 }
 
+// inspectBaton describes a baton that answered a Message. Such a one has an id only if the owner keeps a session.
+func inspectBaton(text string) (kind streamKind, hasSession bool) {
+	data, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil || len(data) <= len(BatonID{}) {
+		return streamPortable, false
+	}
+	return streamKind(data[0]), BatonID(data[1:]) != BatonID{}
+}
+
 // newStaleBatonError uses STREAM_EXPIRED, on which clients repeat their transaction, only if nothing can have committed.
 func newStaleBatonError(mayHaveCommitted bool, reason string) error {
 	if mayHaveCommitted {

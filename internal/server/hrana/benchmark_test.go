@@ -34,7 +34,7 @@ func BenchmarkPipeline(b *testing.B) {
 			for b.Loop() {
 				s.target.Memory.Release()
 				recorder.Body.Reset()
-				if err := s.server.ServePipeline(b.Context(), recorder, []byte(body), s.target); err != nil || bytes.Contains(recorder.Body.Bytes(), []byte("message")) {
+				if err := s.server.ServeBody(b.Context(), recorder, []byte(body), Format{}, s.target); err != nil || bytes.Contains(recorder.Body.Bytes(), []byte("message")) {
 					b.Fatal(err, recorder.Body)
 				}
 			}

@@ -37,6 +37,15 @@ func (b *responseBuffer) getLastByte() byte {
 	return last[len(last)-1]
 }
 
+// getChunkFrom returns the bytes from offset to the end of their chunk.
+func (b *responseBuffer) getChunkFrom(offset int) []byte {
+	chunk, start := b.tail, b.chunkLength
+	for index := len(b.chunks) - 1; offset < start; index-- {
+		chunk, start = b.chunks[index], start-len(b.chunks[index])
+	}
+	return chunk[offset-start:]
+}
+
 // rotateTail turns the tail into a chunk if byteCount more bytes would take it beyond chunkBytes.
 func (b *responseBuffer) rotateTail(byteCount int) {
 	if len(b.tail) > 0 && len(b.tail)+byteCount > chunkBytes {

@@ -41,14 +41,18 @@ func getErrorMessage(err error) string {
 	return message
 }
 
+// GetStatusCode returns the HTTP status of a request that failed as a whole with err.
+func GetStatusCode(err error) int {
+	if _, isRequestError := errors.AsType[*engine.Error](err); isRequestError {
+		return http.StatusBadRequest
+	}
+	return adminapi.GetStatusCode(failure.CodeOf(err))
+}
+
 // WriteError sends err as the response to a whole request, in the form that
 // every libSQL driver reads: JavaScript needs message and code, and Go needs error.
 func WriteError(writer http.ResponseWriter, err error) {
-	status := adminapi.GetStatusCode(failure.CodeOf(err))
-	if _, isRequestError := errors.AsType[*engine.Error](err); isRequestError {
-		status = http.StatusBadRequest
-	}
 	message := appendQuoted(nil, getErrorMessage(err))
 	body := fmt.Appendf(nil, `{"code":%s,"message":%s,"error":%[2]s}`, appendQuoted(nil, getErrorCode(err)), message)
-	writeResponse(writer, status, &responseBuffer{tail: body})
+	writeResponse(writer, GetStatusCode(err), JSON, &responseBuffer{tail: body})
 }

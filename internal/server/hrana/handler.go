@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"strconv"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -21,6 +19,7 @@ const maxShortResultCount = 64
 type requestHandler struct {
 	stream *stream
 	output *encoder
+	wire   wireEncoder
 	isLong bool
 	// refusal is the first error that came from the node rather than from SQL, such as backlog_full.
 	refusal error
@@ -31,6 +30,8 @@ type requestHandler struct {
 	hasRolledBackAtLimit bool
 	// hasSkippedFinish is set if rejection prevented a statement that ends a transaction.
 	hasSkippedFinish bool
+	// hasUnstartedTransaction is set if the body ended with a failed BEGIN or a refused write lock.
+	hasUnstartedTransaction bool
 }
 
 // runBody runs body, encodes its results and confirms them.
@@ -40,6 +41,7 @@ func (h *requestHandler) runBody(ctx context.Context, body *requestBody) error {
 		// A repetition of the body would add its writes to the open transaction, and commit them twice.
 		h.stream.session.Close()
 	}
+	h.hasUnstartedTransaction = h.stream.session.HasUnstartedTransaction()
 	// A refused request without any effect fails as a whole, so that it can be
 	// repeated. Its results are discarded, which leaves nothing to confirm.
 	if h.refusal != nil && body.baton == "" && !h.stream.session.HasCommitted() {
@@ -88,23 +90,19 @@ func (h *requestHandler) recordMemoryError(err error) error {
 }
 
 func (h *requestHandler) runPipeline(ctx context.Context, requests []streamRequest) {
-	output := h.output
-	output.writeRaw(`{"results":[`)
 	for index := range requests {
 		h.waitForCPU(ctx)
-		output.writeSeparator()
-		start := output.getLength()
-		output.writeRaw(`{"type":"ok","response":{"type":`)
-		output.writeString(requests[index].kind)
+		start := h.output.getLength()
+		h.wire.beginResponse(requests[index].kind)
 		if err := h.runRequest(ctx, &requests[index]); err != nil {
 			err = h.recordMemoryError(err)
 			h.recordRefusal(err)
-			output.replaceWithError(start, output.getLength(), err)
+			h.output.truncate(start)
+			h.wire.writeFailure(err)
 		} else {
-			output.writeRaw("}}")
+			h.wire.endResponse()
 		}
 	}
-	output.writeRaw("]")
 }
 
 // runRequest runs request and writes the fields of its response that follow the type.
@@ -114,7 +112,6 @@ func (h *requestHandler) runRequest(ctx context.Context, request *streamRequest)
 	}
 	switch request.kind {
 	case "execute":
-		h.output.writeRaw(`,"result":`)
 		_, err := h.runStatement(ctx, &request.statement)
 		return err
 	case "batch":
@@ -128,9 +125,9 @@ func (h *requestHandler) runRequest(ctx context.Context, request *streamRequest)
 	case "close_sql":
 		h.stream.removeSQL(request.statement.sql.id)
 	case "get_autocommit":
-		h.output.writeRaw(`,"is_autocommit":` + strconv.FormatBool(h.stream.session.IsAutocommit()))
+		h.wire.writeAutocommit(h.stream.session.IsAutocommit())
 		return h.stream.session.Err()
-	case "close":
+	case "close", "close_stream":
 		h.stream.close()
 	}
 	return nil
@@ -153,9 +150,8 @@ func (h *requestHandler) runDescribe(ctx context.Context, reference sqlReference
 		return err
 	}
 	description, err := h.stream.session.Describe(ctx, sql)
-	h.output.writeRaw(`,"result":`)
 	h.output.columnsError = nil
-	h.output.writeDescription(description)
+	h.wire.writeDescription(description)
 	return cmp.Or(err, h.output.columnsError)
 }
 
@@ -186,7 +182,7 @@ func (h *requestHandler) runStatement(ctx context.Context, statement *statement)
 	}
 	start, startTime := h.output.getLength(), time.Now()
 	h.output.discardRows, h.output.columnsError = statement.discardRows, nil
-	result, err := h.stream.session.Execute(ctx, &statement.Statement, h.output)
+	result, err := h.stream.session.Execute(ctx, &statement.Statement, h.wire)
 	if err == nil && h.output.columnsError != nil {
 		if err = h.output.columnsError; result.HasCommitted {
 			err = engine.NewPartialCommitError(err)
@@ -198,7 +194,7 @@ func (h *requestHandler) runStatement(ctx context.Context, statement *statement)
 		h.output.truncate(start)
 		return result, err
 	}
-	h.output.writeResult(result, time.Since(startTime))
+	h.wire.writeResult(result, time.Since(startTime))
 	return result, nil
 }
 
@@ -251,48 +247,29 @@ func (h *requestHandler) runSteps(
 }
 
 func (h *requestHandler) runBatch(ctx context.Context, steps []batchStep) {
-	output := h.output
 	stepErrors := make([][]byte, len(steps))
-	output.writeRaw(`,"result":{"step_results":[`)
 	txid, replacement := h.runSteps(ctx, steps, func(index int, err error) {
 		if err != nil {
-			stepErrors[index] = appendError(nil, err)
-			output.deferredBytes += cap(stepErrors[index])
+			stepErrors[index] = h.wire.encodeStepError(index, err)
+			h.output.deferredBytes += cap(stepErrors[index])
 		}
-		output.writeSeparator()
-		output.writeRaw("null")
+		h.wire.writeMissingResult()
 	})
 	if replacement != nil {
-		stepErrors[replacement.index] = appendError(nil, replacement.err)
+		stepErrors[replacement.index] = h.wire.encodeStepError(replacement.index, replacement.err)
 	}
-	output.writeRaw(`],"step_errors":[`)
-	output.deferredBytes = 0
-	for index, encoded := range stepErrors {
-		if output.writeSeparator(); encoded == nil {
-			output.writeRaw("null")
-		} else {
-			output.tail, stepErrors[index] = append(output.tail, encoded...), nil
-		}
-	}
-	output.writeRaw("]")
-	output.writeReplicationIndex(txid)
-	output.writeRaw("}")
+	h.output.deferredBytes = 0
+	h.wire.endBatch(stepErrors, txid)
 }
 
 func (h *requestHandler) runCursor(ctx context.Context, steps []batchStep) {
 	_, replacement := h.runSteps(ctx, steps, func(index int, err error) {
 		if err != nil {
 			h.output.rotateTail(0)
-			h.output.tail = appendStepError(h.output.tail, index, err)
+			h.output.tail = append(h.output.tail, h.wire.encodeStepError(index, err)...)
 		}
 	})
 	if replacement != nil {
-		h.output.replaceRange(replacement.start, replacement.end, appendStepError(nil, replacement.index, replacement.err))
+		h.output.replaceRange(replacement.start, replacement.end, h.wire.encodeStepError(replacement.index, replacement.err))
 	}
-}
-
-// appendStepError appends the cursor entry for the step at index.
-func appendStepError(buffer []byte, index int, err error) []byte {
-	buffer = fmt.Appendf(buffer, `{"type":"step_error","step":%d,"error":`, index)
-	return append(appendError(buffer, err), "}\n"...)
 }

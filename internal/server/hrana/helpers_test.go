@@ -53,15 +53,12 @@ func startServer(t testing.TB, options Options, limits engine.Limits) *testServe
 func buildExecute(sql string) string { return fmt.Sprintf(`{"type":"execute","stmt":{"sql":%q}}`, sql) }
 
 func (s *testServer) postBody(body string, isCursor bool) *httptest.ResponseRecorder {
-	recorder, serve := httptest.NewRecorder(), s.server.ServePipeline
-	if isCursor {
-		serve = s.server.ServeCursor
-	}
+	recorder := httptest.NewRecorder()
 	target := s.target
 	target.Memory = new(s.server.options.Memory.NewAllowance(target.Owner, math.MaxInt64))
 	target.Decoding = new(timeslice.Task)
 	defer target.Memory.Release()
-	if err := serve(s.t.Context(), recorder, []byte(body), target); err != nil {
+	if err := s.server.ServeBody(s.t.Context(), recorder, []byte(body), Format{IsCursor: isCursor}, target); err != nil {
 		require.Zero(s.t, recorder.Body.Len())
 		WriteError(recorder, err)
 	}

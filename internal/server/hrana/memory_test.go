@@ -70,7 +70,7 @@ func TestUnreadResponseHoldsItsShare(t *testing.T) {
 		writeCount++
 		require.Equal(t, http.StatusTooManyRequests, s.postPipeline("", request, closeRequest).Status)
 	}}
-	require.NoError(t, s.server.ServePipeline(t.Context(), writer, []byte(`{"requests":[`+request+","+closeRequest+"]}"), target))
+	require.NoError(t, s.server.ServeBody(t.Context(), writer, []byte(`{"requests":[`+request+","+closeRequest+"]}"), Format{}, target))
 	require.Positive(t, writeCount)
 	target.Memory.Release()
 	s.postPipeline("", request, closeRequest).requireCodes(t, "", "")
@@ -153,8 +153,8 @@ func TestValuesAreEncodedInPiecesWithoutChange(t *testing.T) {
 			text = append(text, fragments[random.IntN(len(fragments))]...)
 		}
 		e := newEncoder(math.MaxInt32, false, new(resource.Allowance), 0)
-		require.NoError(t, writeText(e, text))
-		require.NoError(t, e.writeBlob(text))
+		require.NoError(t, writeText(jsonEncoder{e}, text))
+		require.NoError(t, jsonEncoder{e}.writeBlob(text))
 		expected := base64.RawStdEncoding.AppendEncode(appendQuoted(nil, text), text)
 		end := random.IntN(len(expected) + 1)
 		start := random.IntN(end + 1)

@@ -157,7 +157,7 @@ func FuzzDecodeBody(f *testing.F) {
 	f.Add([]byte(readBenchmarkBody), false)
 	f.Add([]byte(writeBenchmarkBody), false)
 	f.Fuzz(func(t *testing.T, data []byte, isCursor bool) {
-		body, err := decodeBody(data, isCursor, new(resource.Allowance), new(timeslice.Task))
+		body, err := decodeBody(data, Format{IsCursor: isCursor}, new(resource.Allowance), new(timeslice.Task))
 		if err != nil {
 			require.Equal(t, codeProtocolError, getErrorCode(err))
 		}

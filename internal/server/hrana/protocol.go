@@ -1,6 +1,26 @@
 package hrana
 
-import "bilberry.dev/bilberry/internal/sqlite/engine"
+import (
+	"fmt"
+
+	"bilberry.dev/bilberry/internal/sqlite/engine"
+)
+
+// Encoding is how requests and responses are serialized.
+type Encoding byte
+
+// The encodings.
+const (
+	JSON Encoding = iota
+	Protobuf
+)
+
+// Format is the form of the bodies of an HTTP route.
+type Format struct {
+	Encoding Encoding
+	// IsCursor is false for a pipeline.
+	IsCursor bool
+}
 
 // requestBody is the body of a pipeline request (requests) or a cursor request (steps).
 // Its strings share memory with the HTTP body.
@@ -10,6 +30,8 @@ type requestBody struct {
 	steps    []batchStep
 	// resultCount is the number of requests and steps.
 	resultCount int
+	// message is set if the body stands for a WebSocket message, which is never delivered twice.
+	message *Message
 }
 
 // streamRequest is one element of a pipeline.
@@ -41,6 +63,20 @@ type condition struct {
 	kind     string
 	step     uint32      // ok, error
 	operands []condition // not, and, or
+}
+
+// validate checks the condition, without its operands, for the step at stepIndex.
+func (c *condition) validate(stepIndex int) error {
+	switch c.kind {
+	case "ok", "error":
+		if int64(c.step) >= int64(stepIndex) {
+			return fmt.Errorf("the condition of step %d refers to step %d, which does not precede it", stepIndex, c.step)
+		}
+	case "not", "and", "or", "is_autocommit":
+	default:
+		return fmt.Errorf("unknown condition type %.40q", c.kind)
+	}
+	return nil
 }
 
 // stepOutcome is what a batch step did.

@@ -12,7 +12,7 @@ func (s *Server) RedeemBaton(id BatonID) BatonStatus {
 }
 
 // suspendStream returns the baton that continues current.
-func (s *Server) suspendStream(current *stream, target Target) baton {
+func (s *Server) suspendStream(current *stream, body *requestBody, target Target) baton {
 	session, next := current.session, baton{kind: streamAttached, issuer: s.options.NodeID}
 	var isPortable bool
 	switch next.state, isPortable = session.AppendState(nil); {
@@ -23,9 +23,12 @@ func (s *Server) suspendStream(current *stream, target Target) baton {
 	case session.Err() != nil:
 		next.kind = streamFailed
 	}
-	if next.kind == streamPortable && !session.HasSettings() {
+	isAbandoned := next.kind == streamFailed && body.message != nil && body.message.endsTransaction()
+	if isAbandoned || (next.kind == streamPortable && !session.HasSettings()) {
 		current.close() // An open session would delay a move, and keep an idle database open.
-		next.id = s.batons.issueID(nil)
+		if body.message == nil {
+			next.id = s.batons.issueID(nil)
+		}
 	} else {
 		current.recordMemory(s.options.Memory, target.Owner)
 		next.id = s.batons.issueID(current)
@@ -62,7 +65,7 @@ func (s *Server) openStream(ctx context.Context, body *requestBody, target Targe
 		resumed.close()
 		return nil, nil, errMalformedBaton
 	}
-	if target.ReadOnly || !body.mayHaveCommitted(false) {
+	if target.ReadOnly || body.message != nil || !body.mayHaveCommitted(false) {
 		s.batons.redeemID(presented.id)
 		return resumed, nil, nil
 	}

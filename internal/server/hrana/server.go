@@ -1,4 +1,4 @@
-// Package hrana serves versions 2 and 3 of libSQL's Hrana protocol over HTTP with JSON.
+// Package hrana serves libSQL's Hrana protocol over HTTP and WebSocket, with JSON or Protobuf.
 //
 // A response is built in memory and sent only after engine.Session.Confirm has
 // succeeded, so neither rows nor error messages reveal unconfirmed state.
@@ -17,8 +17,8 @@ import (
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
-// jsonContentType has no charset, because @libsql/client compares it exactly.
-var jsonContentType = []string{"application/json"}
+// contentTypes has no charset for JSON, because @libsql/client compares it exactly.
+var contentTypes = map[Encoding][]string{JSON: {"application/json"}, Protobuf: {"application/x-protobuf"}}
 
 // Options configures a Server. Zero selects the default.
 type Options struct {
@@ -69,19 +69,18 @@ func NewServer(options Options) *Server {
 	return &Server{options: options, batons: batons}
 }
 
-// ServePipeline serves v2/pipeline and v3/pipeline.
+// ServeBody serves a pipeline or a cursor over HTTP.
 //
-// If the request fails as a whole, ServePipeline writes nothing, closes the
+// If the request fails as a whole, ServeBody writes nothing, closes the
 // stream and returns the error, for the caller to retry or pass to WriteError.
 // Neither it nor an earlier delivery with its baton committed anything then,
 // unless the error's code is failure.OutcomeUnknown.
-func (s *Server) ServePipeline(ctx context.Context, writer http.ResponseWriter, data []byte, target Target) error {
-	return s.serve(ctx, writer, data, target, false)
-}
-
-// ServeCursor serves v3/cursor. It reports errors as ServePipeline does.
-func (s *Server) ServeCursor(ctx context.Context, writer http.ResponseWriter, data []byte, target Target) error {
-	return s.serve(ctx, writer, data, target, true)
+func (s *Server) ServeBody(ctx context.Context, writer http.ResponseWriter, data []byte, format Format, target Target) error {
+	body, err := decodeBody(data, format, target.Memory, target.Decoding)
+	if err != nil {
+		return err
+	}
+	return s.serveDecoded(ctx, writer, &body, format, target)
 }
 
 // Stats returns the current gauges.
@@ -90,40 +89,42 @@ func (s *Server) Stats() Stats { return Stats{IdleStreams: s.batons.countStreams
 // Close closes the idle streams, and each other stream when its request ends. It returns the unused batons.
 func (s *Server) Close() []BatonID { return s.batons.close() }
 
-func (s *Server) serve(ctx context.Context, writer http.ResponseWriter, data []byte, target Target, isCursor bool) error {
-	body, err := decodeBody(data, isCursor, target.Memory, target.Decoding)
+func (s *Server) serveDecoded(
+	ctx context.Context, writer http.ResponseWriter, body *requestBody, format Format, target Target,
+) error {
+	current, rejection, err := s.openStream(ctx, body, target)
 	if err != nil {
 		return err
 	}
-	current, rejection, err := s.openStream(ctx, &body, target)
-	if err != nil {
-		return err
-	}
-	output := newEncoder(s.options.MaxResponseBytes, isCursor, target.Memory, body.resultCount*resultBytes)
+	output := newEncoder(s.options.MaxResponseBytes, format.IsCursor, target.Memory, body.resultCount*resultBytes)
 	defer output.release()
-	handler := requestHandler{stream: current, output: output, rejection: rejection}
-	if err := handler.runBody(ctx, &body); err != nil {
+	wire := output.selectEncoding(format.Encoding)
+	if output.message = body.message; body.message == nil && !format.IsCursor {
+		wire.beginPipeline()
+	}
+	handler := requestHandler{stream: current, output: output, wire: wire, rejection: rejection}
+	if err := handler.runBody(ctx, body); err != nil {
 		current.close()
 		return err
 	}
 	// A stream whose session has failed keeps a baton too. Given none,
 	// @libsql/client would continue its transaction on a new stream.
-	baton := "null"
+	var next string
 	if !current.isClosed {
-		baton = `"` + s.suspendStream(current, target).encode(current.scope) + `"`
+		next = s.suspendStream(current, body, target).encode(current.scope)
 	}
-	if isCursor {
-		output.replaceRange(0, 0, []byte(`{"baton":`+baton+`,"base_url":null}`+"\n"))
-	} else {
-		output.writeRaw(`,"baton":` + baton + `,"base_url":null}`)
+	if body.message == nil {
+		wire.writeBaton(next)
+	} else if writer.Header().Set(batonHeader, next); handler.hasUnstartedTransaction {
+		writer.Header().Set(unstartedHeader, "true")
 	}
-	writeResponse(writer, http.StatusOK, &output.responseBuffer)
+	writeResponse(writer, http.StatusOK, format.Encoding, &output.responseBuffer)
 	return nil
 }
 
-func writeResponse(writer http.ResponseWriter, status int, body *responseBuffer) {
+func writeResponse(writer http.ResponseWriter, status int, encoding Encoding, body *responseBuffer) {
 	header := writer.Header()
-	header["Content-Type"] = jsonContentType
+	header["Content-Type"] = contentTypes[encoding]
 	header["Content-Length"] = []string{strconv.Itoa(body.getLength())}
 	writer.WriteHeader(status)
 	if body.writeTo(writer) != nil {

@@ -247,7 +247,10 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 		}
 		drainCtx, cancel := context.WithTimeout(serving, requestDrainTimeout)
 		defer cancel()
+		var drains sync.WaitGroup
+		drains.Go(func() { publicHandler.Shutdown(drainCtx) })
 		_ = server.Shutdown(drainCtx) // Stopping the incarnation interrupts the remaining requests.
+		drains.Wait()
 		stopServing(nil)
 	})()
 	if err := n.runIncarnations(serving); err != nil || ctx.Err() != nil {

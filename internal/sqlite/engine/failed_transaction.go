@@ -57,3 +57,11 @@ func (f *transactionFailure) checkWritable() error {
 	}
 	return fmt.Errorf("the statement was not run, because its transaction failed; end it with ROLLBACK: %w", f.cause)
 }
+
+// HasUnstartedTransaction reports whether the session refuses writes only until its next Confirm.
+// A transport whose client can send more before it has read the results must refuse those itself.
+func (s *Session) HasUnstartedTransaction() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.failure.kind == failureNotStarted
+}

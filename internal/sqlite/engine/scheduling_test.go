@@ -52,7 +52,8 @@ func TestScansShareOneOfTwoCoresWithANeighbor(t *testing.T) {
 		require.NoError(t, runForDuration(t.Context(), quiet.OpenSession(t), 100*time.Millisecond))
 		require.InEpsilon(t, 200*time.Millisecond, time.Since(neighborStartTime), 0.1)
 		scans.Wait()
-		require.InEpsilon(t, 1700*time.Millisecond, time.Since(startTime), 0.05)
+		// Of 1.7 s of work, the 0.6 s that remain a second after the last write get both cores.
+		require.InEpsilon(t, 1400*time.Millisecond, time.Since(startTime), 0.05)
 	})
 }
 

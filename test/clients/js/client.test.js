@@ -5,6 +5,7 @@ import { createClient } from "@libsql/client";
 
 const url = process.env.DATABASE_URL;
 const client = createClient({ url, authToken: process.env.WRITE_TOKEN, intMode: "bigint" });
+test.after(() => client.close());
 
 async function queryValue(sql, args = []) {
   return (await client.execute({ sql, args })).rows[0][0];
@@ -48,6 +49,7 @@ test("an interactive transaction is isolated, beyond the driver's statement cach
 test("read mode and read-only tokens refuse writes", async () => {
   await resetTable();
   const reader = createClient({ url, authToken: process.env.READ_TOKEN });
+  test.after(() => reader.close());
   assert.deepEqual((await reader.execute("SELECT * FROM items")).rows, []);
   await assert.rejects(reader.execute("DROP TABLE items"), { code: "SQLITE_READONLY" });
   await assert.rejects(client.batch(["DROP TABLE items"], "read"), { code: "SQLITE_READONLY" });

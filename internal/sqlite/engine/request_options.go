@@ -27,3 +27,13 @@ func (s *Session) excludeFromLifetime(startTime time.Time) {
 		s.transaction.deadline = s.transaction.deadline.Add(time.Since(startTime))
 	}
 }
+
+type urgentCommitsKey struct{}
+
+// WithUrgentCommits returns a context that tells the Gate not to delay commits in order to group them.
+func WithUrgentCommits(ctx context.Context) context.Context {
+	return context.WithValue(ctx, urgentCommitsKey{}, true)
+}
+
+// HasUrgentCommits reports whether ctx derives from WithUrgentCommits.
+func HasUrgentCommits(ctx context.Context) bool { return ctx.Value(urgentCommitsKey{}) != nil }

@@ -1,80 +1,36 @@
 package hrana
 
 import (
+	"bytes"
 	"encoding/base64"
+	"fmt"
 	"math"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
-const (
-	maxPooledBufferBytes = 2 * chunkBytes
-	// pieceBytes is how much of a value is encoded between two checks of the limits. Escapes make text
-	// up to six times as long. It is a multiple of 3, so that pieces of base64 can be concatenated.
-	pieceBytes = 3 << 10
-	// maxUncheckedColumnBytes bounds a column's name and type that are written without a check of the limits.
-	maxUncheckedColumnBytes = 256
-)
+// jsonEncoder is the wireEncoder of JSON.
+type jsonEncoder struct{ *encoder }
 
-var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
+func (e jsonEncoder) writeRaw(text string) { e.tail = append(e.tail, text...) }
 
-// encoder builds a response in memory, because nothing may be sent before the session is confirmed.
-// As an engine.RowWriter it writes a statement result or, for a cursor, its entries.
-type encoder struct {
-	responseBuffer
-	maxBytes int
-	isCursor bool
-	// deferredBytes is the size of the step errors that follow the results of the current batch.
-	deferredBytes int
+func (e jsonEncoder) writeInteger(value int64) { e.tail = strconv.AppendInt(e.tail, value, 10) }
 
-	// memory has a charge of chargedBytes for the buffer.
-	memory       *resource.Allowance
-	chargedBytes int
-
-	// The current statement's batch step, whether its want_rows is false, and why its columns are incomplete.
-	step         int
-	discardRows  bool
-	columnsError error
-}
-
-// newEncoder returns an encoder for whose first prepaidBytes memory already has a charge.
-func newEncoder(maxBytes int, isCursor bool, memory *resource.Allowance, prepaidBytes int) *encoder {
-	e := encoderPool.Get().(*encoder)
-	*e = encoder{
-		responseBuffer: responseBuffer{tail: e.tail[:0]}, maxBytes: maxBytes, isCursor: isCursor,
-		memory: memory, chargedBytes: prepaidBytes,
-	}
-	return e
-}
-
-func (e *encoder) release() {
-	if e.truncate(0); cap(e.tail) <= maxPooledBufferBytes {
-		e.memory = nil
-		encoderPool.Put(e)
-	}
-}
-
-func (e *encoder) writeRaw(text string) { e.tail = append(e.tail, text...) }
-
-func (e *encoder) writeInteger(value int64) { e.tail = strconv.AppendInt(e.tail, value, 10) }
-
-func (e *encoder) writeString(text string) { e.tail = appendQuoted(e.tail, text) }
+func (e jsonEncoder) writeString(text string) { e.tail = appendQuoted(e.tail, text) }
 
 func appendQuoted[Text string | []byte](buffer []byte, text Text) []byte {
 	buffer, _ = jsontext.AppendQuote(buffer, text) // the error reports that invalid UTF-8 became U+FFFD
 	return buffer
 }
 
-func (e *encoder) writeStringOrNull(text string) {
+func (e jsonEncoder) writeStringOrNull(text string) {
 	if text == "" {
 		e.writeRaw("null")
 	} else {
@@ -83,30 +39,15 @@ func (e *encoder) writeStringOrNull(text string) {
 }
 
 // writeSeparator writes a comma if the next value follows another one.
-func (e *encoder) writeSeparator() {
+func (e jsonEncoder) writeSeparator() {
 	e.rotateTail(0)
 	if last := e.getLastByte(); last != '[' && last != ':' {
 		e.writeRaw(",")
 	}
 }
 
-// checkSpace fails if byteCount more bytes would exceed the response limit, or if their memory is refused.
-func (e *encoder) checkSpace(byteCount int) error {
-	if e.getLength()+e.deferredBytes+byteCount > e.maxBytes {
-		return newProtocolError(codeResponseTooLarge, "the response exceeds the limit of %d bytes; select fewer rows per request", e.maxBytes)
-	}
-	if growth := e.chunkCapacity + len(e.tail) + e.deferredBytes + byteCount - e.chargedBytes; growth > 0 {
-		if err := e.memory.Charge(int64(growth)); err != nil {
-			return err
-		}
-		e.chargedBytes += growth
-	}
-	e.rotateTail(byteCount)
-	return nil
-}
-
 // writeText writes text as a JSON string, and checks the limits as it goes.
-func writeText[Text string | []byte](e *encoder, text Text) error {
+func writeText[Text string | []byte](e jsonEncoder, text Text) error {
 	for isFirst := true; isFirst || len(text) > 0; isFirst = false {
 		length := findPieceEnd(text)
 		if err := e.checkSpace(length); err != nil {
@@ -137,7 +78,7 @@ func findPieceEnd[Text string | []byte](text Text) int {
 }
 
 // writeBlob writes unpadded base64, because libsql-client-go reads a padded blob as nil.
-func (e *encoder) writeBlob(blob []byte) error {
+func (e jsonEncoder) writeBlob(blob []byte) error {
 	for piece := range slices.Chunk(blob, pieceBytes) {
 		if err := e.checkSpace(base64.RawStdEncoding.EncodedLen(len(piece))); err != nil {
 			return err
@@ -148,7 +89,7 @@ func (e *encoder) writeBlob(blob []byte) error {
 }
 
 // writeColumnsField sets columnsError if a long name or type does not fit.
-func (e *encoder) writeColumnsField(columns []engine.Column) {
+func (e jsonEncoder) writeColumnsField(columns []engine.Column) {
 	e.writeRaw(`"cols":[`)
 	for _, column := range columns {
 		e.writeSeparator()
@@ -164,7 +105,7 @@ func (e *encoder) writeColumnsField(columns []engine.Column) {
 	e.writeRaw("]")
 }
 
-func (e *encoder) writeColumnText(text string) {
+func (e jsonEncoder) writeColumnText(text string) {
 	if len(text) <= maxUncheckedColumnBytes {
 		e.writeString(text)
 	} else if e.columnsError == nil {
@@ -173,7 +114,7 @@ func (e *encoder) writeColumnText(text string) {
 }
 
 // WriteColumns implements engine.RowWriter.
-func (e *encoder) WriteColumns(columns []engine.Column) {
+func (e jsonEncoder) WriteColumns(columns []engine.Column) {
 	if e.isCursor {
 		e.writeRaw(`{"type":"step_begin","step":`)
 		e.writeInteger(int64(e.step))
@@ -189,7 +130,7 @@ func (e *encoder) WriteColumns(columns []engine.Column) {
 }
 
 // WriteRow implements engine.RowWriter.
-func (e *encoder) WriteRow(row []engine.Value) error {
+func (e jsonEncoder) WriteRow(row []engine.Value) error {
 	if e.discardRows || e.columnsError != nil {
 		return e.columnsError
 	}
@@ -212,7 +153,7 @@ func (e *encoder) WriteRow(row []engine.Value) error {
 	return e.checkSpace(0)
 }
 
-func (e *encoder) writeValue(value *engine.Value) (err error) {
+func (e jsonEncoder) writeValue(value *engine.Value) (err error) {
 	switch value.Type {
 	case engine.Null:
 		e.writeRaw(`{"type":"null"}`)
@@ -237,7 +178,7 @@ func (e *encoder) writeValue(value *engine.Value) (err error) {
 }
 
 // writeFloat writes an infinity as SQLite's JSON functions do. SQLite has no NaN.
-func (e *encoder) writeFloat(value float64) {
+func (e jsonEncoder) writeFloat(value float64) {
 	switch {
 	case math.IsInf(value, 1):
 		e.writeRaw("9e999")
@@ -249,7 +190,7 @@ func (e *encoder) writeFloat(value float64) {
 }
 
 // writeResult completes the statement whose columns and rows were written.
-func (e *encoder) writeResult(result engine.Result, duration time.Duration) {
+func (e jsonEncoder) writeResult(result engine.Result, duration time.Duration) {
 	if e.isCursor {
 		e.writeRaw(`{"type":"step_end"`)
 	} else {
@@ -278,18 +219,107 @@ func (e *encoder) writeResult(result engine.Result, duration time.Duration) {
 	e.writeRaw("}")
 }
 
-func (e *encoder) writeReplicationIndex(txid chain.Txid) {
+func (e jsonEncoder) writeReplicationIndex(txid chain.Txid) {
 	e.writeRaw(`,"replication_index":"`)
 	e.tail = strconv.AppendUint(e.tail, uint64(txid), 10)
 	e.writeRaw(`"`)
 }
 
-// replaceWithError replaces the pipeline result from start to end with err.
-func (e *encoder) replaceWithError(start, end int, err error) {
-	e.replaceRange(start, end, append(appendError([]byte(`{"type":"error","error":`), err), '}'))
+func (e jsonEncoder) beginPipeline() { e.writeRaw(`{"results":[`) }
+
+func (e jsonEncoder) writeBaton(baton string) {
+	quoted := "null"
+	if baton != "" {
+		quoted = `"` + baton + `"`
+	}
+	if e.isCursor {
+		e.replaceRange(0, 0, []byte(`{"baton":`+quoted+`,"base_url":null}`+"\n"))
+	} else {
+		e.writeRaw(`],"baton":` + quoted + `,"base_url":null}`)
+	}
 }
 
-func (e *encoder) writeDescription(description engine.Description) {
+// writeOutcome starts the object that holds a response or an error. outcome is "ok" or "error".
+func (e jsonEncoder) writeOutcome(outcome string) {
+	if e.message == nil {
+		e.writeSeparator()
+		e.writeRaw(`{"type":"` + outcome + `"`)
+		return
+	}
+	e.writeRaw(`{"type":"response_` + outcome)
+	e.writeRaw(`","request_id":`)
+	e.writeInteger(int64(e.message.requestID))
+}
+
+func (e jsonEncoder) beginResponse(kind string) {
+	e.writeOutcome("ok")
+	e.writeRaw(`,"response":{"type":`)
+	switch e.writeString(kind); kind {
+	case "execute", "describe":
+		e.writeRaw(`,"result":`)
+	case "batch":
+		e.writeRaw(`,"result":{"step_results":[`)
+	}
+}
+
+func (e jsonEncoder) endResponse() { e.writeRaw("}}") }
+
+func (e jsonEncoder) writeFailure(err error) {
+	e.writeOutcome("error")
+	e.tail = append(appendError(append(e.tail, `,"error":`...), err), '}')
+}
+
+func (e jsonEncoder) writeMissingResult() {
+	e.writeSeparator()
+	e.writeRaw("null")
+}
+
+func (e jsonEncoder) encodeStepError(index int, err error) []byte {
+	if !e.isCursor {
+		return appendError(nil, err)
+	}
+	return append(appendError(fmt.Appendf(nil, `{"type":"step_error","step":%d,"error":`, index), err), "}\n"...)
+}
+
+func (e jsonEncoder) endBatch(stepErrors [][]byte, txid chain.Txid) {
+	e.writeRaw(`],"step_errors":[`)
+	for index, encoded := range stepErrors {
+		if e.writeSeparator(); encoded == nil {
+			e.writeRaw("null")
+		} else {
+			e.tail, stepErrors[index] = append(e.tail, encoded...), nil
+		}
+	}
+	e.writeRaw("]")
+	e.writeReplicationIndex(txid)
+	e.writeRaw("}")
+}
+
+func (e jsonEncoder) writeAutocommit(isAutocommit bool) {
+	e.writeRaw(`,"is_autocommit":` + strconv.FormatBool(isAutocommit))
+}
+
+func (e jsonEncoder) writeHello(err error) {
+	if err == nil {
+		e.writeRaw(`{"type":"hello_ok"}`)
+	} else {
+		e.tail = append(appendError(append(e.tail, `{"type":"hello_error","error":`...), err), '}')
+	}
+}
+
+func (e jsonEncoder) writeEntries(entries []byte, maxCount uint32) (rest []byte) {
+	e.writeRaw(`,"entries":[`)
+	for ; len(entries) > 0 && maxCount > 0 && e.getLength() < maxFetchBytes; maxCount-- {
+		var entry []byte
+		entry, entries, _ = bytes.Cut(entries, []byte("\n"))
+		e.writeSeparator()
+		e.tail = append(e.tail, entry...)
+	}
+	e.writeRaw(`],"done":` + strconv.FormatBool(len(entries) == 0))
+	return entries
+}
+
+func (e jsonEncoder) writeDescription(description engine.Description) {
 	e.writeRaw(`{"params":[`)
 	for _, name := range description.ParameterNames {
 		e.writeSeparator()

@@ -1,0 +1,188 @@
+package httpmux
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+)
+
+// silenceTimeout retires a connection that has received nothing. It is idle or may be broken,
+// and a request that is lost on a broken connection has an unknown outcome.
+const silenceTimeout = 2 * time.Second
+
+// ErrRetired reports that a request reached no handler, and that the Client takes no more.
+var ErrRetired = errors.New("the multiplexed connection is retired")
+
+// Client sends requests over one connection. It is safe for concurrent use.
+type Client struct {
+	connection framedConn
+
+	mutex      sync.Mutex
+	lastID     uint64
+	pending    map[uint64]chan frame
+	receivedAt time.Time
+	// A retired Client closes its connection once no request is pending.
+	isRetired bool
+}
+
+// NewClient takes over connection, whose other end is passed to ServeConn.
+func NewClient(connection net.Conn) *Client {
+	c := &Client{connection: newFramedConn(connection), pending: map[uint64]chan frame{}, receivedAt: time.Now()}
+	go c.readResponses()
+	time.AfterFunc(silenceTimeout, c.retireIfSilent)
+	return c
+}
+
+// RoundTrip implements http.RoundTripper for a request with a ContentLength from 1 to MaxBodyBytes.
+func (c *Client) RoundTrip(request *http.Request) (*http.Response, error) {
+	defer request.Body.Close()
+	buffer := appendString(newFrameBuffer(512+int(request.ContentLength)), request.Method)
+	buffer = appendHeader(appendString(buffer, request.URL.RequestURI()), request.Header)
+	buffer = append(buffer, make([]byte, request.ContentLength)...)
+	if _, err := io.ReadFull(request.Body, buffer[len(buffer)-int(request.ContentLength):]); err != nil {
+		return nil, err
+	}
+	// One more than the window, for the frame that ends the response.
+	body := &responseBody{client: c, ctx: request.Context(), frames: make(chan frame, windowFrameCount+1)}
+	if body.id = c.addRequest(body.frames); body.id == 0 || c.connection.sendBuffer(frameRequest, body.id, buffer) != nil {
+		return nil, ErrRetired
+	}
+	if err := body.receiveFrame(); err != nil {
+		return nil, errors.Join(err, body.Close())
+	}
+	decoder := chain.NewDecoder(body.unread)
+	response := &http.Response{StatusCode: int(decoder.ReadUvarint()), Request: request, Body: body, ContentLength: -1}
+	response.Header = readHeader(decoder)
+	if body.unread = decoder.ReadBytes(decoder.Len()); decoder.Err() != nil {
+		return nil, errors.Join(decoder.Err(), body.Close())
+	}
+	if length, err := strconv.ParseInt(response.Header.Get("Content-Length"), 10, 64); err == nil {
+		response.ContentLength = length
+	}
+	return response, nil
+}
+
+// addRequest returns zero if the Client is retired.
+func (c *Client) addRequest(frames chan frame) (id uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isRetired {
+		return 0
+	}
+	c.lastID++
+	c.pending[c.lastID] = frames
+	return c.lastID
+}
+
+func (c *Client) cancelRequest(id uint64) {
+	c.connection.sendSignal(frameCancel, id)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.pending, id)
+	c.closeIfFinishedLocked()
+}
+
+func (c *Client) retireIfSilent() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if remaining := silenceTimeout - time.Since(c.receivedAt); remaining > 0 && !c.isRetired {
+		time.AfterFunc(remaining, c.retireIfSilent)
+		return
+	}
+	c.isRetired = true
+	c.closeIfFinishedLocked()
+}
+
+func (c *Client) closeIfFinishedLocked() {
+	if c.isRetired && len(c.pending) == 0 {
+		go c.connection.Close() // The closing alert of TLS can wait for the network.
+	}
+}
+
+func (c *Client) readResponses() {
+	for next, err := c.connection.readFrame(); err == nil && c.deliverFrame(next); {
+		next, err = c.connection.readFrame()
+	}
+	_ = c.connection.Close() // It may be closed already.
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, frames := range c.pending {
+		close(frames)
+	}
+	c.pending, c.isRetired = nil, true
+}
+
+// deliverFrame returns false if the server has exceeded the window.
+func (c *Client) deliverFrame(next frame) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	defer c.closeIfFinishedLocked()
+	c.receivedAt, c.isRetired = time.Now(), c.isRetired || next.kind == frameRefusal
+	frames := c.pending[next.id]
+	if frames == nil || len(frames) == cap(frames) {
+		return frames == nil
+	}
+	if frames <- next; next.kind != frameData {
+		delete(c.pending, next.id)
+	}
+	return true
+}
+
+type responseBody struct {
+	client *Client
+	ctx    context.Context
+	id     uint64
+	frames chan frame
+	unread []byte
+	// hasEnded is set once no frame is expected.
+	hasEnded bool
+}
+
+func (b *responseBody) receiveFrame() error {
+	select {
+	case <-b.ctx.Done():
+		return context.Cause(b.ctx)
+	case next := <-b.frames:
+		b.unread = next.payload
+		switch next.kind {
+		case frameData:
+			b.client.connection.sendSignal(frameCredit, b.id)
+		case frameEnd:
+			b.hasEnded = true
+		case frameRefusal:
+			return ErrRetired
+		default:
+			return fmt.Errorf("the connection was closed or the response was aborted: %w", io.ErrUnexpectedEOF)
+		}
+		return nil
+	}
+}
+
+func (b *responseBody) Read(buffer []byte) (int, error) {
+	for len(b.unread) == 0 {
+		if b.hasEnded {
+			return 0, io.EOF
+		}
+		if err := b.receiveFrame(); err != nil {
+			return 0, err
+		}
+	}
+	byteCount := copy(buffer, b.unread)
+	b.unread = b.unread[byteCount:]
+	return byteCount, nil
+}
+
+func (b *responseBody) Close() error {
+	if !b.hasEnded {
+		b.client.cancelRequest(b.id)
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package hrana
+
+import (
+	"context"
+	"net/http"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
+)
+
+// The response to a Message has these headers, beside the body for the client.
+const (
+	batonHeader = "Bilberry-Baton"
+	// unstartedHeader reports engine.Session.HasUnstartedTransaction.
+	unstartedHeader = "Bilberry-Unstarted-Transaction"
+)
+
+// Message is one message of a WebSocket client. The node that has the socket keeps each stream's
+// baton, so a Message is routed, authorized and limited like a request over HTTP.
+type Message struct {
+	// IsSequential is the verdict of the inbound.Cadence of the message's stream.
+	IsSequential bool
+
+	encoding Encoding
+	// data is empty in the close_stream that follows a disconnection.
+	data  []byte
+	baton string
+	// usedSQL is the part of the socket's stored SQL to which request refers.
+	usedSQL map[int32]string
+
+	isHello                       bool
+	token                         string
+	requestID, streamID, cursorID int32
+	maxCount                      uint32
+	request                       streamRequest
+	resultCount                   int
+
+	caller *SocketCaller
+	memory resource.Allowance
+	// pongCount is that of the socket when the message arrived.
+	pongCount uint64
+}
+
+// resolveStoredSQL replaces the ids that stored has by their texts.
+func (m *Message) resolveStoredSQL(stored map[int32]string) {
+	resolve := func(sql *sqlReference) {
+		if text, found := stored[sql.id]; found && sql.hasID && !sql.hasText {
+			if m.usedSQL == nil {
+				m.usedSQL = map[int32]string{}
+			}
+			m.usedSQL[sql.id] = text
+			*sql = sqlReference{text: text, hasText: true}
+		}
+	}
+	resolve(&m.request.statement.sql)
+	for index := range m.request.steps {
+		resolve(&m.request.steps[index].statement.sql)
+	}
+}
+
+// getEffect returns engine.EffectWrite unless the message is a single statement.
+func (m *Message) getEffect() engine.Effect {
+	if m.request.kind != "execute" {
+		return engine.EffectWrite
+	}
+	return engine.ClassifyStatement(m.request.statement.sql.text)
+}
+
+func (m *Message) endsTransaction() bool {
+	effect := m.getEffect()
+	return effect == engine.EffectCommit || effect == engine.EffectRollback
+}
+
+// Encode returns the body for ServeForwardedMessage on another node.
+func (m *Message) Encode() []byte {
+	body := append(make([]byte, 0, len(m.data)+256), byte(m.encoding))
+	body = append(chain.AppendUvarints(body, uint64(len(m.baton))), m.baton...)
+	body = chain.AppendUvarints(body, uint64(len(m.usedSQL)))
+	for id, text := range m.usedSQL {
+		body = append(chain.AppendUvarints(body, uint64(uint32(id)), uint64(len(text))), text...)
+	}
+	return append(body, m.data...)
+}
+
+// ServeForwardedMessage is ServeMessage for a result of Message.Encode.
+func (s *Server) ServeForwardedMessage(ctx context.Context, writer http.ResponseWriter, data []byte, target Target) error {
+	decoder, stored := chain.NewDecoder(data), map[int32]string{}
+	message := &Message{encoding: Encoding(decoder.ReadUvarint()), request: streamRequest{kind: "close_stream"}}
+	message.baton = string(decoder.ReadBytes(decoder.ReadCount(1)))
+	for range decoder.ReadCount(2) {
+		id := int32(decoder.ReadUvarint32())
+		stored[id] = string(decoder.ReadBytes(decoder.ReadCount(1)))
+	}
+	if message.data = decoder.ReadBytes(decoder.Len()); decoder.Err() != nil {
+		return newProtocolError(codeProtocolError, "invalid forwarded message: %v", decoder.Err())
+	}
+	if len(message.data) > 0 {
+		if err := decodeMessage(message, target.Memory, target.Decoding); err != nil {
+			return err
+		}
+	}
+	message.resolveStoredSQL(stored)
+	return s.ServeMessage(ctx, writer, message, target)
+}
+
+// ServeMessage runs the request of message on the tenant's owner. It reports errors as ServeBody does.
+func (s *Server) ServeMessage(ctx context.Context, writer http.ResponseWriter, message *Message, target Target) error {
+	body := requestBody{
+		baton: message.baton, requests: []streamRequest{message.request}, steps: message.request.steps,
+		resultCount: message.resultCount, message: message,
+	}
+	return s.serveDecoded(ctx, writer, &body, Format{message.encoding, message.request.kind == "open_cursor"}, target)
+}
