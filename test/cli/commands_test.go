@@ -189,7 +189,9 @@ func TestTokens(t *testing.T) {
 	s.writeFile("owner.token", []byte(s.run("token", "create", "shop", "--access", "owner")))
 	fork := runJSON[adminapi.ForkResult](s, "tenant", "fork", "shop", "copy", "--token-file", "owner.token")
 	s.withEnvironment("BILBERRY_TOKEN="+fork.Token).run("sql", "copy", "DELETE FROM orders")
-	s.requireFailure(7, "valid only for", "sql", "copy", selectOrders, "--token-file", "owner.token")
+	s.run("sql", "copy", selectOrders, "--token-file", "owner.token")
+	s.run("tenant", "fork", "shop", "staging")
+	s.requireFailure(7, "valid only for", "sql", "staging", selectOrders, "--token-file", "owner.token")
 }
 
 func TestVerifyNamesTheDamagedObjectAndRepairs(t *testing.T) {

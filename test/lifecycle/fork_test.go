@@ -186,3 +186,59 @@ func TestAcknowledgedForkSurvivesACrashBeforeItsNameIsRecorded(t *testing.T) {
 		f.requireExactFork(fork)
 	})
 }
+
+func TestForkOfADamagedPointIsRefusedAndLeavesNoPin(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createForkSource()
+		point := chain.AtTxid(f.waitForStatus().CommitTxid - 1)
+		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix(f.id.KeyPrefix()+"snapshots/")...)
+		for range 2 { // The second request finds the loss recorded.
+			_, err := f.admin.ForkTenant(f.ctx, name, "copy", point)
+			f.requireCode(failure.ObjectMissing, err)
+			_, err = f.admin.GetStatusIncludingDeleted(f.ctx, "copy")
+			f.requireCode(failure.TenantNotFound, err)
+			time.Sleep(2 * time.Minute)
+			require.Empty(f.t, f.readManifest().Pins)
+		}
+	})
+}
+
+func TestDamageToSharedObjectsReachesEveryFork(t *testing.T) {
+	for label, expiresSource := range map[string]bool{"live source": false, "expired source": true} {
+		t.Run(label, func(t *testing.T) {
+			settings := config.Default()
+			settings.VerifyInterval, settings.CompactionInterval = 24*time.Minute, 10*time.Second
+			runWithSettings(t, settings, func(f *fixture) {
+				f.createForkSource()
+				complete := f.createFork(name, "complete", "1h")
+				f.createFork(name, "sparse", "1h")
+				f.createFork("sparse", "leaf", "1h")
+				f.insertRows(1) // Otherwise the snapshot of the source's repair would hold the forks' base.
+				if expiresSource {
+					f.requireSuccess(f.admin.UpdateSettings(f.ctx, name, adminapi.TenantSettings{Retention: "10s"}))
+					f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+					time.Sleep(time.Minute)
+					require.True(f.t, f.readManifest().IsExpired())
+				}
+				for forkName, index := range map[string]int{"complete": 1, "sparse": 2, "leaf": 2} {
+					f.requireSuccess(f.admin.MoveTenant(f.ctx, forkName, f.Machines[index].ID))
+				}
+				time.Sleep(time.Minute) // The former owners delete their copies.
+				f.waitForForkStatus("sparse", func(status adminapi.TenantStatus) bool { return !status.Hydrated })
+				f.requireExactFork(complete) // The export reads every page.
+				f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix(f.id.KeyPrefix()+"snapshots/")...)
+				f.takeDown(f.Machines[2])() // This empties its block cache.
+
+				f.waitForForkStatus("complete", func(status adminapi.TenantStatus) bool {
+					return !status.Shared && status.Protected && status.SnapshotPendingSince == nil
+				})
+				f.requireExactFork(complete)
+				for _, forkName := range []string{"sparse", "leaf"} {
+					f.waitForForkStatus(forkName, func(status adminapi.TenantStatus) bool {
+						return !status.Protected && len(status.Lost) > 0 && len(status.Restorable) == 0
+					})
+				}
+			})
+		})
+	}
+}

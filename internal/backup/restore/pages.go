@@ -46,14 +46,19 @@ type Pages struct {
 	restores singleflight.Group
 }
 
-// OpenPages returns the pages of at, whatever the retention horizon. ctx covers only the call.
-func (r *Reader) OpenPages(ctx context.Context, at chain.Position, options PageOptions) (*Pages, error) {
+func (r *Reader) newPages(at chain.Position, options PageOptions) *Pages {
 	p := &Pages{reader: r, position: at, options: options, tasks: task.NewGroup(context.Background())}
 	p.stateName = r.Manifest().Tenant.String() + at.Checksum.String()
 	p.readahead = readahead{
 		pageSize: r.Manifest().PageSize, pageCount: at.PageCount,
 		limitBytes: int(min(maxReadaheadBytes, options.Cache.GetBlockCapacity()/4)) / extentBytes * extentBytes,
 	}
+	return p
+}
+
+// OpenPages returns the pages of at, whatever the retention horizon. ctx covers only the call.
+func (r *Reader) OpenPages(ctx context.Context, at chain.Position, options PageOptions) (*Pages, error) {
+	p := r.newPages(at, options)
 	err := p.runWithPlan(ctx, nil, func(*pagePlan) error { return nil })
 	if errors.Is(err, ErrNeedsFullRestore) && options.MayRestoreFully {
 		err = p.restoreFully(ctx)
@@ -63,6 +68,29 @@ func (r *Reader) OpenPages(ctx context.Context, at chain.Position, options PageO
 		return nil, err
 	}
 	return p, nil
+}
+
+// PlanPages is OpenPages without MayRestoreFully, and reads only metadata. The caller can overlap LoadIndexes
+// with its own work.
+func (r *Reader) PlanPages(ctx context.Context, at chain.Position, options PageOptions) (*Pages, error) {
+	damage := &damageSet{}
+	err := r.runWithReload(ctx, damage, func(current *view) error {
+		_, err := (&planner{damage: damage}).planPages(ctx, current, at.Txid, options.Cache)
+		return err
+	})
+	if err != nil {
+		return nil, r.describeError(fmt.Sprint("read the pages of txid ", at.Txid), err)
+	}
+	return r.newPages(at, options), nil
+}
+
+// LoadIndexes reads and checks what the first read would otherwise wait for.
+func (p *Pages) LoadIndexes(ctx context.Context) error {
+	err := p.runWithPlan(ctx, nil, func(*pagePlan) error { return nil })
+	if errors.Is(err, ErrNeedsFullRestore) {
+		return p.awaitFullRestore(ctx)
+	}
+	return err
 }
 
 // Position implements chain.PageSource.

@@ -40,24 +40,39 @@ func (c *Copy) InstallPosition(ctx context.Context, path string, position chain.
 
 // InstallLazily retires the files, and installs a sparse database at position whose absent pages reader provides.
 // isShared states that it will not be hydrated. After restore.ErrNeedsFullRestore the caller restores a whole file.
+// The caller checks the backup with loadIndexes, which it may overlap with other work.
 func (c *Copy) InstallLazily(
 	ctx context.Context, reader *restore.Reader, position chain.Position, isShared bool,
-) error {
-	return c.installSparse(ctx, reader, position, isShared, resource.Normal)
+) (loadIndexes func(context.Context) error, _ error) {
+	if !c.prefersSparseFiles(reader.Manifest(), position, isShared) {
+		return nil, restore.ErrNeedsFullRestore
+	}
+	source, err := reader.PlanPages(ctx, position, c.buildPageOptions())
+	if err != nil {
+		return nil, err
+	}
+	return source.LoadIndexes, c.installSparse(source, isShared, resource.Normal)
 }
 
-func (c *Copy) installSparse(
-	ctx context.Context, reader *restore.Reader, position chain.Position, isShared bool, priority resource.Priority,
-) error {
-	pageSize := reader.Manifest().PageSize
-	isSmall := estimateRestoreBytes(reader.Manifest(), position) < c.options.Config.SparseThresholdBytes
-	if !c.options.FormatGate.IsOpen() || (isSmall && !isShared) {
+func (c *Copy) installSparseReplacement(ctx context.Context, reader *restore.Reader, position chain.Position) error {
+	isShared := reader.Manifest().IsShared()
+	if !c.prefersSparseFiles(reader.Manifest(), position, isShared) {
 		return restore.ErrNeedsFullRestore
 	}
 	source, err := reader.OpenPages(ctx, position, c.buildPageOptions())
 	if err != nil {
 		return err
 	}
+	return c.installSparse(source, isShared, resource.High)
+}
+
+func (c *Copy) prefersSparseFiles(current *manifest.Manifest, position chain.Position, isShared bool) bool {
+	isSmall := estimateRestoreBytes(current, position) < c.options.Config.SparseThresholdBytes
+	return c.options.FormatGate.IsOpen() && (isShared || !isSmall)
+}
+
+func (c *Copy) installSparse(source *restore.Pages, isShared bool, priority resource.Priority) (err error) {
+	position, pageSize := source.Position(), source.PageSize()
 	space := c.options.DiskSpace.NewReservation(c.ReadShare())
 	if !isShared {
 		err = space.GrowWithPriority(priority, computeStoredBytes(position, pageSize))
@@ -102,7 +117,7 @@ func (c *Copy) installReplacement(ctx context.Context, head chain.Position, role
 	// Sparse files that failed a check may have received wrong pages. A full restore names the object.
 	isSuspect := current.Protection() != manifest.Protected || (role.IsDamaged && !c.IsHydrated())
 	if err = restore.ErrNeedsFullRestore; !role.NeedsEveryPage && (current.IsShared() || !isSuspect) {
-		err = c.installSparse(ctx, reader, head, current.IsShared(), resource.High)
+		err = c.installSparseReplacement(ctx, reader, head)
 	}
 	if errors.Is(err, restore.ErrNeedsFullRestore) {
 		err = c.installStagedFile(ctx, head, current.PageSize, func(files vfs.FS, path string) error {

@@ -1,7 +1,9 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,7 +18,10 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-const firstOwnershipEpoch = 1
+const (
+	firstOwnershipEpoch  = 1
+	refusedForkRetention = time.Minute
+)
 
 // NameRequest is the name of a new tenant.
 type NameRequest struct {
@@ -73,10 +78,13 @@ type creation struct {
 	install func(context.Context, *localCopy, *backup.CreateRequest) error
 	// pin, if not nil, pins a fork's point. It runs from the check of the name until the name is bound.
 	pin func(context.Context, chain.TenantID) error
+	// checkBase, which install may set, reads the indexes of a sparse fork's base beside the writes of its manifest.
+	checkBase func(context.Context) error
 
 	executor *executor
 	request  backup.CreateRequest
 	pinning  errgroup.Group
+	checking errgroup.Group
 	tenant   *Tenant
 }
 
@@ -91,15 +99,13 @@ func (c *creation) createTenant(ctx context.Context, shared *host) (*Tenant, err
 		return creator.runTask(ctx, lifecycle.Event{Kind: lifecycle.CreateRequested}, nil, handlers{
 			lifecycle.InstallFiles:   reportOutcome(c.installFiles),
 			lifecycle.CommitCreation: reportOutcome(c.commitCreation),
-			lifecycle.PinSource: func(context.Context) (lifecycle.Event, error) {
-				return classifyPin(c.pinning.Wait(), c.name.Name)
-			},
+			lifecycle.PinSource:      c.waitForSource,
 			lifecycle.BindName: func(ctx context.Context) (lifecycle.Event, error) {
 				result, err := names.bindName(ctx, catalog.BindNewName)
 				return result, markPartialEffect(err)
 			},
 			lifecycle.RecordName:  reportOutcome(c.recordName),
-			lifecycle.MarkDeleted: reportOutcome(names.markDeleted),
+			lifecycle.MarkDeleted: reportOutcome(c.markDeleted),
 		})
 	})
 	if err == nil {
@@ -115,10 +121,11 @@ func (c *creation) installFiles(ctx context.Context) error {
 	if shared.isDraining() {
 		return shared.newDrainingError(failure.NotOwner)
 	}
+	isPinning := false
 	preparation, preparationCtx := errgroup.WithContext(ctx)
 	preparation.Go(func() error {
 		err := checkNameIsFree(preparationCtx, shared.Store, c.name)
-		if err == nil && c.pin != nil {
+		if isPinning = err == nil && c.pin != nil; isPinning {
 			c.pinning.Go(func() error { return c.pin(ctx, local.id) })
 		}
 		return err
@@ -129,11 +136,21 @@ func (c *creation) installFiles(ctx context.Context) error {
 		}
 		return c.install(preparationCtx, local, &c.request)
 	})
-	return preparation.Wait()
+	err := preparation.Wait()
+	if err != nil && isPinning {
+		// The source releases the pin once it finds this fence. Otherwise it writes one itself, hours later.
+		shared.tasks.Go(func(ctx context.Context) {
+			_, _ = catalog.FenceManifest(ctx, shared.Store, local.id, shared.Clock.Now())
+		})
+	}
+	return err
 }
 
 func (c *creation) commitCreation(ctx context.Context) error {
 	shared, owner := c.executor.host, &c.request.Owner
+	if c.checkBase != nil {
+		c.checking.Go(func() error { return c.checkBase(ctx) })
+	}
 	owner.ClosedTime = max(shared.Clock.Now(), owner.Start.Time)
 	c.request.PendingName = &manifest.PendingName{Txid: owner.Start.Txid}
 	c.tenant = newTenant(c.executor, c.name.Name)
@@ -146,6 +163,26 @@ func (c *creation) commitCreation(ctx context.Context) error {
 	}
 	c.tenant.backup.Store(tenantBackup)
 	return markPartialEffect(c.executor.local.RemoveCreationMarker())
+}
+
+// waitForSource refuses a fork whose base is damaged. After any other error of the check, the first read repeats it.
+func (c *creation) waitForSource(context.Context) (lifecycle.Event, error) {
+	pinErr := c.pinning.Wait()
+	if err := c.checking.Wait(); failure.IsDamage(err) && failure.CodeOf(pinErr) != failure.PointExpired {
+		return lifecycle.Event{Kind: lifecycle.SourceLost}, err
+	}
+	return classifyPin(pinErr, c.name.Name)
+}
+
+// markDeleted ends a refused creation. Nobody can ask for its backup, which would keep the source of a fork pinned.
+func (c *creation) markDeleted(context.Context) error {
+	return markPartialEffect(c.tenant.commitChange(func(next *manifest.Manifest) error {
+		next.DeletedAt, next.PendingName = cmp.Or(next.DeletedAt, c.executor.host.Clock.Now()), nil
+		if c.pin != nil && !next.IsExpired() {
+			next.Retention = manifest.Retention{Period: min(next.Retention.Period, refusedForkRetention), IsExplicit: true}
+		}
+		return nil
+	}))
 }
 
 // recordName lets the reply precede its three store requests, unless the tenant has data of its own. After a crash in

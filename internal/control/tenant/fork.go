@@ -50,7 +50,8 @@ func (m *Manager) Fork(ctx context.Context, request ForkRequest) (*Tenant, chain
 			"%d forks share the objects of tenant %q, which is the limit; a deleted one counts until its backup expires",
 			maxPinCount, request.Source.Name)
 	}
-	fork, err := (&creation{name: request.Name, install: task.installBase, pin: task.pinBase}).createTenant(ctx, shared)
+	task.creation = creation{name: request.Name, install: task.installBase, pin: task.pinBase}
+	fork, err := task.creation.createTenant(ctx, shared)
 	if failure.IsDamage(err) {
 		// If this call fails, the scheduled audit still finds the damage.
 		_, _ = callOwner(ctx, shared, request.Source, reportDamageMethod, request.Source.ID)
@@ -60,9 +61,10 @@ func (m *Manager) Fork(ctx context.Context, request ForkRequest) (*Tenant, chain
 
 // forking is the part of a creation that is particular to a fork.
 type forking struct {
-	host    *host
-	request ForkRequest
-	point   resolveResponse
+	host     *host
+	request  ForkRequest
+	point    resolveResponse
+	creation creation
 }
 
 func (f *forking) listAncestors() []chain.TenantID {
@@ -115,7 +117,9 @@ func (f *forking) installBase(ctx context.Context, local *localCopy, request *ba
 	}
 	if !f.isPointLost() {
 		first := manifest.Generation{ID: "(new)", Parent: request.Parent, Base: position}
-		err := local.InstallLazily(ctx, reader.NewForkReader(request.Tenant, request.Name, first), position, request.IsShared)
+		forkReader := reader.NewForkReader(request.Tenant, request.Name, first)
+		var err error
+		f.creation.checkBase, err = local.InstallLazily(ctx, forkReader, position, request.IsShared)
 		if !errors.Is(err, restore.ErrNeedsFullRestore) {
 			return err
 		}
