@@ -9,21 +9,13 @@ import (
 	"path/filepath"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
-	"bilberry.dev/bilberry/internal/store/blockcache"
 	"bilberry.dev/bilberry/internal/store/objectstore"
-)
-
-const (
-	pageProofConcurrency = 32
-	pageProofCacheBytes  = 256 << 20
 )
 
 // proof allows the deletion of directory: each of states has expired, or has just been restored from the store.
@@ -200,7 +192,7 @@ func (c *collection) proveStates(ctx context.Context, states []state) error {
 			}
 		}
 		err := restore.ErrNeedsFullRestore
-		if held.isSparse && c.reader.Manifest().IsShared() {
+		if held.isSparse && position == held.position {
 			err = c.provePresentPages(ctx, held)
 		}
 		if errors.Is(err, restore.ErrNeedsFullRestore) {
@@ -211,43 +203,6 @@ func (c *collection) proveStates(ctx context.Context, states []state) error {
 		}
 	}
 	return nil
-}
-
-// provePresentPages reads only what the files of a shared fork hold, which may be a tiny part of a huge database.
-func (c *collection) provePresentPages(ctx context.Context, held state) error {
-	if stored, err := c.reader.Resolve(ctx, chain.AtTxid(held.position.Txid)); err != nil || stored != held.position {
-		return restore.ErrNeedsFullRestore // That tells an expired point from a diverged one, or repeats err.
-	}
-	pages, _, err := c.openStateFiles(held)
-	if err != nil {
-		return err
-	}
-	defer pages.Close()
-	source, err := c.reader.OpenPages(ctx, held.position, c.buildProofOptions())
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(pageProofConcurrency)
-	for page := uint32(1); page <= held.position.PageCount; page++ {
-		if !pages.IsAbsent(page) {
-			group.Go(func() error {
-				if err := ctx.Err(); err != nil {
-					return err
-				}
-				return source.ReadPages(ctx, page, make([]byte, pages.PageSize()))
-			})
-		}
-	}
-	return group.Wait()
-}
-
-// buildProofOptions has a cache of its own, since a block in the node's cache is no evidence of its object.
-func (c *collection) buildProofOptions() restore.PageOptions {
-	options := c.buildPageOptions()
-	options.Cache = blockcache.New(pageProofCacheBytes)
-	return options
 }
 
 // isFinalError reports whether err, from deleteRedundantData, lasts until a repair or an expiry.

@@ -76,8 +76,8 @@ func (e *executor) advanceStandby(ctx context.Context, request followRequest) (i
 	}
 	defer e.hydration.startIfNeeded()
 	// A replay would fetch its pages one at a time, so it waits for the hydration.
-	if pages, err := local.OpenStandby(); err == nil && !pages.IsHydrated() && e.hydration.getDamage() == nil {
-		return false, nil
+	if pages, err := local.OpenStandby(); err == nil && !pages.IsHydrated() {
+		return false, e.hydration.getDamage()
 	}
 	reader, err := restore.Open(ctx, e.host.Store, e.id)
 	if err != nil {

@@ -141,6 +141,9 @@ func (l *standbyLink) advanceStandby(ctx context.Context, node string, sizeBytes
 	case err == nil:
 		l.respondedAt, l.failedNodes = time.Now(), nil
 		return l.recordStandby(ctx, node)
+	case failure.IsDamage(err):
+		l.tenant.getBackup().ReportRestoreDamage()
+		return errors.Join(err, l.recordStandby(ctx, ""))
 	case isNew, failure.CodeOf(err) == failure.Conflict, time.Since(l.respondedAt) > standbyFailureTimeout:
 		l.failedNodes = append(l.failedNodes, node)
 		return errors.Join(err, l.recordStandby(ctx, ""))
