@@ -84,6 +84,9 @@ func (s *Snapshotter) commitGeneration(
 	ctx context.Context, reason string, beforeView func() error, change func(*manifest.Manifest) error,
 ) (string, error) {
 	id := NewID(s.Tenant.Clock.Now())
+	if reason == manifest.ReasonRestore {
+		id += manifest.UndoSuffix
+	}
 	err := s.TailLock.Run(ctx, func() error {
 		if err := beforeView(); err != nil {
 			return err

@@ -1,0 +1,10 @@
+package manifest
+
+import "strings"
+
+// UndoSuffix ends the id of a generation that starts just before an in-place restore. An earlier release started
+// it afterwards, with the same reason. It is not a field, so that such a release can still rewrite the manifest.
+const UndoSuffix = "-undo"
+
+// StartsAtUndoPoint reports whether the generation's base is the state that an in-place restore replaced.
+func (g Generation) StartsAtUndoPoint() bool { return strings.HasSuffix(g.ID, UndoSuffix) }
