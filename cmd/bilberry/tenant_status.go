@@ -92,6 +92,12 @@ func formatStatus(status adminapi.TenantStatus) string {
 	if status.DeletedAt != nil {
 		rows = append(rows, []string{"Deleted", formatOptionalTime(status.DeletedAt, "")})
 	}
+	if status.Standby != "" {
+		rows = append(rows, []string{"Standby", status.Standby})
+	}
+	if !status.Hydrated {
+		rows = append(rows, []string{"Hydrated", "no, some pages are read from the object store"})
+	}
 	if !status.Protected {
 		rows = append(rows, []string{"UNPROTECTED", "the backup chain is broken and its repair is incomplete"})
 	}
