@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"io"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -60,5 +61,27 @@ func TestInPlaceRestoreToASmallStateDoesNotDownloadTheLargeOne(t *testing.T) {
 		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(2)))
 		require.Zero(f.t, readCount.Load(), "a full disk has no space for a second copy")
 		f.requireRowCount(f.admin, 1)
+	})
+}
+
+func TestResetOfASharedForkOverUndetectedDamageCanBeUndone(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createForkSource()
+		fork := f.createFork(name, "shared", "1h")
+		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, fork.Name, "INSERT INTO items VALUES (1)"))
+		f.requireSuccess(f.admin.SyncTenant(f.ctx, fork.Name))
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, fork.Name))
+		time.Sleep(5 * time.Second) // The log is released.
+		before, err := f.admin.ExportTenant(f.ctx, fork.Name, io.Discard)
+		require.NoError(f.t, err)
+		segmentKeys := f.listKeysWithPrefix(fork.ID.KeyPrefix() + "segments/")
+		require.NotEmpty(f.t, segmentKeys)
+		f.damageObjects(emulator.DamageDelete, segmentKeys...)
+
+		f.requireSuccess(f.admin.ResetFork(f.ctx, fork.Name, chain.Point{}))
+		time.Sleep(5 * time.Second) // The snapshot is uploaded, and its view removed.
+		undone, err := f.admin.RestoreTenant(f.ctx, fork.Name, chain.AtTxid(before.Txid))
+		require.NoError(f.t, err)
+		require.Equal(f.t, before.Checksum, undone.Receipt.Checksum)
 	})
 }
