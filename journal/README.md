@@ -8,6 +8,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Page store and checkpoints](page-store-checkpoints.md)
 - [Page patches instead of full pages](page-patches.md)
 - [Digests of the page hashes](hash-digests.md)
+- [A page store that starts without its pages](sparse-page-store.md)
 - [CPU, bytes and lag of a commit](commit-path.md)
 - [Trade-offs of the write path](write-path-trade-offs.md)
 
@@ -64,6 +65,7 @@ Reviews and runs: [Review of the store, clock and start-up code](review-store.md
 - [Merged sections against history alone](merged-sections.md)
 - [When a generation ends](generation-replay-budget.md)
 - [Restore: partition the log, then write each page once](restore-pipeline.md)
+- [Restoring in place by the pages that differ](in-place-restore.md)
 - [One commit path per tenant](manifest-commit-path.md)
 - [Fork and create: serial store round trips](fork-latency.md)
 - [Reading the replacement before destroying a copy](backup-evidence.md)
