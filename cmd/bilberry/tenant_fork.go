@@ -94,7 +94,8 @@ The fork keeps its name, tokens and expiry. The reset is one new transaction, so
 			return commandOutput{}, err
 		}
 		if !*force {
-			return commandOutput{}, newUsageError("this replaces the live database of %s; pass --force to reset it", arguments[0])
+			return commandOutput{}, newUsageError(
+				"this replaces the live database of %s; pass --force to reset it", arguments[0])
 		}
 		result, err := cluster.ResetFork(ctx, arguments[0], point)
 		return describeReplacement("Reset", result), err

@@ -128,7 +128,7 @@ func TestFormerOwnersLogFillsASkippedRange(t *testing.T) {
 			require.Empty(t, d.tenant.Status().Lost)
 		}
 		require.NoError(t, n.service.ProveLogRedundant(n.ctx, d.id, formerLog, 6))
-		require.Zero(t, d.tenant.Manifest().Remnants)
+		require.Zero(t, d.tenant.Manifest().SkippedData)
 		n.requireAccurateStatus(d)
 	})
 }

@@ -7,7 +7,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
-// longTailPieceCount is the number of pieces from which one segment upload is cheaper than a read of each by later forks.
+// longTailPieceCount is the number of pieces from which one segment upload is cheaper for forks than reading each.
 const longTailPieceCount = 128
 
 // Pin keeps the txid of pin, which must be published, restorable for as long as its fork depends on it.

@@ -93,6 +93,7 @@ func (t *Tenant) connectStorageWorkers() {
 	t.sweeper = &retention.Sweeper{Tenant: tenant, Committer: committer, Chain: t.chain, Period: options.getSweepPeriod()}
 	t.pins = &pins.Registry{
 		Tenant: tenant, Committer: committer, FormatGate: options.FormatGate, GetRetention: t.expirer.GetPeriod,
+		NodeRetention: options.Retention,
 	}
 	t.pinMonitor = &pins.Monitor{
 		Tenant: tenant, Committer: committer, Notifier: t.source,

@@ -157,6 +157,7 @@ func TestLostForkPinsItsSourceForOneRetentionPeriod(t *testing.T) {
 		n.forkLifetime = time.Hour
 		root := n.createDatabase()
 		fork := n.requireFork(root, 0)
+		require.NoError(t, root.tenant.SetRetention(n.ctx, time.Hour))
 		advanceClock(20 * time.Hour)
 		fork.tenant.Close()
 		require.NoError(t, n.store.Delete(n.ctx, register.CopyKeys(catalog.ManifestKey(fork.id))...))

@@ -24,6 +24,8 @@ type Registry struct {
 	FormatGate *formatgate.Gate
 	// GetRetention returns the tenant's retention period, or zero if it is unknown.
 	GetRetention func(*manifest.Manifest) time.Duration
+	// NodeRetention is the node's setting, which a fork gets if it is longer than its source's retention.
+	NodeRetention time.Duration
 
 	// requested has a *manifest.Pin key for each running call of Pin.
 	requested sync.Map
@@ -68,7 +70,9 @@ func (r *Registry) addRequestedPins(m *manifest.Manifest) {
 }
 
 // FindParent returns the parent link of a fork at position of m, without pinning it.
-func (r *Registry) FindParent(ctx context.Context, m *manifest.Manifest, position chain.Position) (manifest.Parent, error) {
+func (r *Registry) FindParent(
+	ctx context.Context, m *manifest.Manifest, position chain.Position,
+) (manifest.Parent, error) {
 	generations, txid := m.Generations, position.Txid
 	for index := len(m.Archives) - 1; ; index-- {
 		for _, generation := range slices.Backward(generations) {

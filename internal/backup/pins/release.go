@@ -95,7 +95,7 @@ func (r *Registry) applyState(m *manifest.Manifest, pin *manifest.Pin, state for
 	case state == forkLost && r.FormatGate.IsOpen():
 		pin.ForkLostAt = cmp.Or(pin.ForkLostAt, r.Tenant.Clock.Now())
 		retention := r.GetRetention(m)
-		return retention == 0 || r.Tenant.ExpiryClock.Now() < pin.ForkLostAt.Add(retention)
+		return retention == 0 || r.Tenant.ExpiryClock.Now() < pin.ForkLostAt.Add(max(retention, r.NodeRetention))
 	}
 	return state != forkIndependent
 }

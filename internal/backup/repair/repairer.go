@@ -183,7 +183,7 @@ func (r *Repairer) reviewMarks(ctx context.Context) (verify.Findings, error) {
 func (r *Repairer) recoverLostRanges(ctx context.Context) error {
 	// A mark stays until it expires, and must not make each verification wait for the merges that hold RewriteLock.
 	m := r.Committer.Manifest()
-	if len(m.ListSkippedRanges())+len(m.Remnants.Owners) == 0 && !r.Snapshotter.MayRebuildOldestSnapshot(ctx) {
+	if len(m.ListSkippedRanges())+len(m.SkippedData.Owners) == 0 && !r.Snapshotter.MayRebuildOldestSnapshot(ctx) {
 		return nil
 	}
 	return r.RewriteLock.Run(ctx, func() error {

@@ -18,15 +18,15 @@ import (
 // skipToNextGeneration continues compaction at the next generation's base, because txid has no intact
 // copy. It records where the skipped transactions remain, so that the range can still be filled.
 func (r *Repairer) skipToNextGeneration(ctx context.Context, txid chain.Txid, damage error) error {
-	remnants, err := r.writeLogRemnant(ctx, txid)
+	segments, err := r.writeSkippedRecords(ctx, txid)
 	if err != nil {
 		return err
 	}
 	cause := failure.From(damage)
 	mark := manifest.Damage{Key: cause.Key, Code: cause.Code, Kind: manifest.KindPack, Range: chain.Range{FromTxid: txid}}
 	return r.Committer.Update(ctx, func(m *manifest.Manifest) error {
-		m.Remnants.Segments = append(m.Remnants.Segments, remnants...)
-		m.Remnants.AddOwners(append(slices.Clone(m.FormerOwners), m.Owner)...)
+		m.SkippedData.Segments = append(m.SkippedData.Segments, segments...)
+		m.SkippedData.AddOwners(append(slices.Clone(m.FormerOwners), m.Owner)...)
 		if err := compaction.SkipToNextGeneration(m, mark); err != nil {
 			return err
 		}
@@ -34,8 +34,8 @@ func (r *Repairer) skipToNextGeneration(ctx context.Context, txid chain.Txid, da
 	})
 }
 
-// writeLogRemnant stores the records that the log has after lostTxid, up to the next generation's base.
-func (r *Repairer) writeLogRemnant(ctx context.Context, lostTxid chain.Txid) ([]segment.Ref, error) {
+// writeSkippedRecords stores the records that the log has after lostTxid, up to the next generation's base.
+func (r *Repairer) writeSkippedRecords(ctx context.Context, lostTxid chain.Txid) ([]segment.Ref, error) {
 	m := r.Committer.Manifest()
 	generations := m.Generations
 	next := slices.IndexFunc(generations, func(generation manifest.Generation) bool {
@@ -74,8 +74,8 @@ func (r *Repairer) fillSkippedRanges(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	sources = append(sources, r.listSegmentSources(ctx, m.Remnants.Segments)...)
-	if len(m.Remnants.Owners) > 1 {
+	sources = append(sources, r.listSegmentSources(ctx, m.SkippedData.Segments)...)
+	if len(m.SkippedData.Owners) > 1 {
 		sources = append(sources, r.newFormerStreamSource(ctx, m))
 	}
 	// Of two marks with one start, the later has the skipped range, and the earlier the tail of its time.
@@ -90,14 +90,14 @@ func (r *Repairer) fillSkippedRanges(ctx context.Context) error {
 		}
 	}
 	return r.Committer.Update(ctx, func(m *manifest.Manifest) error {
-		m.PruneRemnants()
+		m.PruneSkippedData()
 		return r.Chain.RecordDamage(ctx, m, nil)
 	})
 }
 
 // listSkippedPieceSources returns the pieces that an owner has kept in its own stream when it skipped them.
 func (r *Repairer) listSkippedPieceSources(ctx context.Context, m *manifest.Manifest) (sources []recordSource, _ error) {
-	for _, owner := range m.Remnants.Owners {
+	for _, owner := range m.SkippedData.Owners {
 		tails, err := stream.ReadSkippedTails(ctx, r.Tenant.DataStore, owner.Stream, m.Tenant)
 		if err != nil && !failure.IsDamage(err) {
 			return nil, err
@@ -115,9 +115,9 @@ func (r *Repairer) listSkippedPieceSources(ctx context.Context, m *manifest.Mani
 	return sources, nil
 }
 
-// newFormerStreamSource reads the packs of m.Remnants.Owners, as if compaction had not passed them.
+// newFormerStreamSource reads the packs of m.SkippedData.Owners, as if compaction had not passed them.
 func (r *Repairer) newFormerStreamSource(ctx context.Context, m *manifest.Manifest) recordSource {
-	owners := m.Remnants.Owners
+	owners := m.SkippedData.Owners
 	uncompacted := &manifest.Manifest{
 		Tenant: m.Tenant, Name: m.Name, FormerOwners: owners[:len(owners)-1], Owner: owners[len(owners)-1],
 	}

@@ -97,7 +97,7 @@ func (s *Sweeper) removeReferencedKeys(ctx context.Context, m *manifest.Manifest
 	all := manifest.Manifest{
 		Archives: slices.Clone(m.Archives), Generations: slices.Concat(m.Held, m.Generations), Damaged: m.Damaged,
 	}
-	all.Generations = append(all.Generations, manifest.Generation{Segments: m.Remnants.Segments})
+	all.Generations = append(all.Generations, manifest.Generation{Segments: m.SkippedData.Segments})
 	for _, garbage := range m.Garbage {
 		all.Archives, all.Generations = append(all.Archives, garbage.Archives...), append(all.Generations, garbage.Generations...)
 		for _, key := range garbage.Keys {

@@ -30,10 +30,10 @@ type Gap struct {
 	Key string `json:"key"`
 }
 
-// NewGap returns the gap after survivor, in a chain that ends at head and of whose lost commits none is after endTime.
-func NewGap(survivor chain.Position, head Head, endTime chain.Time, key string) Gap {
-	gap := Gap{Parent: survivor, Base: survivor, FromTime: survivor.Time + 1, Key: key}
-	if survivor.Txid == head.Position.Txid {
+// NewGap returns the gap after lastIntact, in a chain that ends at head and of whose lost commits none is after endTime.
+func NewGap(lastIntact chain.Position, head Head, endTime chain.Time, key string) Gap {
+	gap := Gap{Parent: lastIntact, Base: lastIntact, FromTime: lastIntact.Time + 1, Key: key}
+	if lastIntact.Txid == head.Position.Txid {
 		gap.FromTime = max(gap.FromTime, head.ClosedTime+1)
 	}
 	gap.Base.Txid = head.Position.Txid + GapTxidCount
@@ -89,18 +89,18 @@ func (m *Manifest) IsWrittenAfter(streamEpoch uint64) bool {
 // AddGap continues the chain after gap, which the loss of streamEpoch of the owner's stream caused,
 // in a new generation and ownership epoch. The caller recomputes m.Lost.
 func (m *Manifest) AddGap(gap Gap, streamEpoch uint64, generationID string, now chain.Time) {
-	survivor := gap.Parent
+	lastIntact := gap.Parent
 	for index := range m.Generations {
-		if generation := &m.Generations[index]; generation.Base.Txid <= survivor.Txid {
+		if generation := &m.Generations[index]; generation.Base.Txid <= lastIntact.Txid {
 			gap.Generation = generation.ID
 		} else {
 			generation.Superseded = true
 		}
 	}
 	m.Gaps = append(m.Gaps, gap)
-	m.Damaged = slices.DeleteFunc(m.Damaged, func(damage Damage) bool { return damage.Range.FromTxid > survivor.Txid })
+	m.Damaged = slices.DeleteFunc(m.Damaged, func(damage Damage) bool { return damage.Range.FromTxid > lastIntact.Txid })
 	m.Generations = append(m.Generations, Generation{
-		ID: generationID, Parent: new(m.NewParent(gap.Generation, survivor)), Reason: ReasonAcceptedLoss, CreatedAt: now, Base: gap.Base,
+		ID: generationID, Parent: new(m.NewParent(gap.Generation, lastIntact)), Reason: ReasonAcceptedLoss, CreatedAt: now, Base: gap.Base,
 	})
 	if m.Compacted = m.SkipGaps(m.Compacted); m.Compacted == gap.Base {
 		m.FormerOwners = nil
@@ -109,7 +109,7 @@ func (m *Manifest) AddGap(gap Gap, streamEpoch uint64, generationID string, now 
 	}
 	m.Owner = Ownership{Stream: m.Owner.Stream, Epoch: m.Owner.Epoch + 1, Start: gap.Base, ClosedTime: gap.Base.Time}
 	m.Writer = Incarnation{OwnershipEpoch: m.Owner.Epoch, StreamEpoch: streamEpoch + 1}
-	if m.PendingName != nil && m.PendingName.Txid >= survivor.Txid {
+	if m.PendingName != nil && m.PendingName.Txid >= lastIntact.Txid {
 		m.PendingName.Txid = gap.Base.Txid
 	}
 	switch m.Protection() {

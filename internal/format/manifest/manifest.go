@@ -57,8 +57,8 @@ type Manifest struct {
 	Gaps []Gap `json:"gaps,omitempty"`
 	// Lost, ascending and disjoint, lists the transactions that Damaged makes unrestorable, and Gaps.
 	Lost []LostRange `json:"lost,omitempty"`
-	// Remnants is what survives of the transactions that compaction skipped after a damaged pack.
-	Remnants Remnants `json:"remnants,omitzero"`
+	// SkippedData is what survives of the transactions that compaction skipped after a damaged pack.
+	SkippedData SkippedData `json:"remnants,omitzero"`
 	// Unreported lists damage that the next completed verify request must report.
 	Unreported []Finding `json:"unreported,omitempty"`
 	// Hold is the frozen published position. It is nil while the tenant is Protected.

@@ -79,7 +79,8 @@ func (c *call) checkForkRule(tenant Tenant) error {
 	if c.identity.IsCreator(creator) || (rule == creatorOrForkToken && creator != manifest.Creator{}) {
 		return nil
 	}
-	return failure.Errorf(failure.Forbidden, "this call requires the admin token or, on a fork, the owner token that made it")
+	return failure.Errorf(failure.Forbidden,
+		"this call requires the admin token or, on a fork, the owner token that made it")
 }
 
 // hideUnknownName gives an owner token the same answer for an unused name as for another customer's tenant.

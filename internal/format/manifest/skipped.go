@@ -7,9 +7,9 @@ import (
 	"bilberry.dev/bilberry/internal/format/segment"
 )
 
-// Remnants locates transactions that have no path, because a pack before them is damaged. They
+// SkippedData locates transactions that have no path, because a pack before them is damaged. They
 // restore again if that pack becomes readable, or if a former owner supplies its transactions.
-type Remnants struct {
+type SkippedData struct {
 	// Owners, oldest first, are those that compaction passed. Each one's transactions end at the next one's Start.
 	Owners []Ownership `json:"owners,omitempty"`
 	// Segments hold what the local log had of the skipped transactions.
@@ -17,7 +17,7 @@ type Remnants struct {
 }
 
 // AddOwners adds those of owners that follow the recorded ones.
-func (r *Remnants) AddOwners(owners ...Ownership) {
+func (r *SkippedData) AddOwners(owners ...Ownership) {
 	for _, owner := range owners {
 		if len(r.Owners) == 0 || owner.Epoch > r.Owners[len(r.Owners)-1].Epoch {
 			r.Owners = append(r.Owners, owner)
@@ -32,14 +32,14 @@ func (m *Manifest) ListSkippedRanges() []Damage {
 	})
 }
 
-// PruneRemnants removes the remnants of the ranges that have been filled or have expired.
-func (m *Manifest) PruneRemnants() {
+// PruneSkippedData removes the data of the ranges that have been filled or have expired.
+func (m *Manifest) PruneSkippedData() {
 	skipped := m.ListSkippedRanges()
-	m.Remnants.Segments = slices.DeleteFunc(m.Remnants.Segments, func(ref segment.Ref) bool {
+	m.SkippedData.Segments = slices.DeleteFunc(m.SkippedData.Segments, func(ref segment.Ref) bool {
 		return !slices.ContainsFunc(skipped, func(mark Damage) bool { return mark.Range.ToTxid == ref.Last.Txid })
 	})
 	if len(skipped) == 0 {
-		m.Remnants = Remnants{}
+		m.SkippedData = SkippedData{}
 	}
 }
 
