@@ -23,7 +23,9 @@ type call struct {
 	endpoint *endpoint
 	// tenantName is the name in the path, if the route has one.
 	tenantName string
-	identity   auth.Identity
+	// pointText is what follows NAME@ in the path of a SQL route, or nil.
+	pointText *string
+	identity  auth.Identity
 	// fromPeer is set if another node sent the request. Such a request is never forwarded.
 	fromPeer bool
 	query    url.Values
@@ -47,9 +49,11 @@ type call struct {
 }
 
 func newCall(writer http.ResponseWriter, request *http.Request, route *endpoint) *call {
-	return &call{
+	c := &call{
 		writer: responseWriter{ResponseWriter: writer}, request: request, endpoint: route, tenantName: request.PathValue("name"),
 	}
+	c.cutPoint()
+	return c
 }
 
 func (c *call) getContext() context.Context { return c.request.Context() }

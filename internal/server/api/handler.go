@@ -55,17 +55,18 @@ type Metrics interface {
 
 // Handler serves every route of a node except those under /internal/.
 type Handler struct {
-	options       Options
-	backend       Backend
-	mux           *http.ServeMux
-	authenticator *auth.Authenticator
-	sqlServer     *hrana.Server
-	forwarder     cluster.Forwarder
-	limits        *limits
-	sequential    *sequentialClients
-	operations    *operationTable
-	auditLog      auditLog
-	routeTimeout  time.Duration
+	options        Options
+	backend        Backend
+	mux            *http.ServeMux
+	authenticator  *auth.Authenticator
+	sqlServer      *hrana.Server
+	forwarder      cluster.Forwarder
+	limits         *limits
+	sequential     *sequentialClients
+	operations     *operationTable
+	auditLog       auditLog
+	pastAuditTimes *pastAuditTimes
+	routeTimeout   time.Duration
 	// hijacked holds the WebSockets and multiplexed requests, for which http.Server.Shutdown does not wait.
 	hijacked *task.Group
 	// lifetime ends when the Handler is closed.
@@ -77,15 +78,16 @@ type Handler struct {
 func NewHandler(options Options) *Handler {
 	settings := options.Config
 	h := &Handler{
-		options:       options,
-		backend:       options.Backend,
-		mux:           http.NewServeMux(),
-		authenticator: auth.NewAuthenticator(settings.AdminToken, settings.ClusterSecret, settings.TokenKeys, options.Clock),
-		limits:        newLimits(settings, options.Resources, options.Scheduler),
-		sequential:    newSequentialClients(options.Resources.Machine.CPUs),
-		operations:    newOperationTable(settings.NodeID),
-		auditLog:      auditLog{files: vfs.OrOS(options.FS), path: filepath.Join(settings.DataDir, "audit.log"), node: settings.NodeID},
-		routeTimeout:  defaultRouteTimeout,
+		options:        options,
+		backend:        options.Backend,
+		mux:            http.NewServeMux(),
+		authenticator:  auth.NewAuthenticator(settings.AdminToken, settings.ClusterSecret, settings.TokenKeys, options.Clock),
+		limits:         newLimits(settings, options.Resources, options.Scheduler),
+		sequential:     newSequentialClients(options.Resources.Machine.CPUs),
+		operations:     newOperationTable(settings.NodeID),
+		auditLog:       auditLog{files: vfs.OrOS(options.FS), path: filepath.Join(settings.DataDir, "audit.log"), node: settings.NodeID},
+		pastAuditTimes: newPastAuditTimes(),
+		routeTimeout:   defaultRouteTimeout,
 	}
 	h.sqlServer = hrana.NewServer(hrana.Options{
 		NodeID: settings.NodeID, RedeemAtIssuer: h.redeemBatonAtIssuer, Memory: options.Resources.Memory,

@@ -39,6 +39,12 @@ func (h *Handler) serveSQL(c *call, tenant Tenant, serve func(context.Context, h
 		ReadOnly:    readOnly,
 		OpenSession: func(ctx context.Context) (*engine.Session, error) { return tenant.OpenSession(ctx, readOnly) },
 	}
+	if c.pointText != nil {
+		if err := h.bindPoint(c, tenant, &target); err != nil {
+			return err
+		}
+		return serve(ctx, target)
+	}
 	return h.sequential.runRequest(ctx, tenant.ID(), c.isSequential, func(ctx context.Context) error {
 		return serve(ctx, target)
 	})

@@ -1,0 +1,87 @@
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+	"strconv"
+	"strings"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/server/hrana"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
+)
+
+const (
+	// pastAuditInterval is how long one audit record covers the streams of one token at one point.
+	pastAuditInterval = 10 * time.Minute
+	maxAuditedPoints  = 4096
+)
+
+// pastAccess is what one audit record of past SQL covers.
+type pastAccess struct {
+	tenant       chain.TenantID
+	actor, point string
+}
+
+// pastAuditTimes holds the time of each pastAccess's latest audit record.
+type pastAuditTimes = lru.Cache[pastAccess, time.Time]
+
+func newPastAuditTimes() *pastAuditTimes {
+	times, _ := lru.New[pastAccess, time.Time](maxAuditedPoints) // Fails only for a size below 1.
+	return times
+}
+
+// cutPoint splits the NAME@POINT of a SQL route. No name contains that sign.
+func (c *call) cutPoint() {
+	if name, point, found := strings.Cut(c.tenantName, "@"); found && strings.HasPrefix(c.request.URL.Path, "/db/") {
+		// History holds deleted data, so it needs the access of a restore.
+		route := *c.endpoint
+		route.name, route.access, route.allowsDeleted = "past_sql", adminapi.AccessOwner, true
+		c.tenantName, c.pointText, c.endpoint = name, new(point), &route
+	}
+}
+
+func parsePathPoint(text string) (chain.Point, error) {
+	if txid, err := strconv.ParseUint(text, 10, 64); err == nil {
+		return chain.AtTxid(chain.Txid(txid)), nil
+	}
+	// RFC 3339 also allows lower case, and a space before the time.
+	instant, err := time.Parse(time.RFC3339Nano, strings.Replace(strings.ToUpper(text), " ", "T", 1))
+	if err != nil {
+		return chain.Point{}, failure.Errorf(failure.InvalidRequest,
+			"the point after @ is %.100q, expected a txid or %s", text, expectedTime)
+	}
+	return adminapi.Point{Timestamp: &instant}.ToChain()
+}
+
+// bindPoint makes target, the live database of tenant, refer to the point in the call's path.
+func (h *Handler) bindPoint(c *call, tenant Tenant, target *hrana.Target) error {
+	point, err := parsePathPoint(*c.pointText)
+	if err != nil {
+		return err
+	}
+	// The point has an id of its own, so that its streams cannot be resumed on another database.
+	pointID := sha256.Sum256(append(target.Tenant[:], point.String()...))
+	target.ReadOnly, target.Tenant = true, chain.TenantID(pointID[:])
+	target.OpenSession = func(ctx context.Context) (*engine.Session, error) {
+		session, err := tenant.OpenPastSession(ctx, point)
+		if err == nil {
+			h.auditPastAccess(c, pastAccess{tenant: tenant.ID(), actor: c.identity.String(), point: point.String()})
+		}
+		return session, err
+	}
+	return nil
+}
+
+// auditPastAccess does not record every stream, because drivers open one for each statement.
+func (h *Handler) auditPastAccess(c *call, access pastAccess) {
+	if recordTime, _ := h.pastAuditTimes.Get(access); time.Since(recordTime) >= pastAuditInterval {
+		h.auditLog.writeRecord(c, "ok", auditDetails{"tenant_id": access.tenant, "point": access.point})
+		h.pastAuditTimes.Add(access, time.Now())
+	}
+}
