@@ -17,6 +17,7 @@ import (
 	"pgregory.net/rapid"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -270,8 +271,10 @@ func TestHistoryWithoutHashesNeedsAFullRestore(t *testing.T) {
 
 // countRoundTrips returns the serial requests that action makes. It requires a synctest bubble.
 func countRoundTrips(store *memstore.Store, action func()) int {
-	store.SetHook(func(_ context.Context, _ memstore.Request, apply func() error) error {
-		time.Sleep(time.Second)
+	store.SetHook(func(ctx context.Context, _ memstore.Request, apply func() error) error {
+		if !contextutil.Sleep(ctx, time.Second) {
+			return ctx.Err()
+		}
 		return apply()
 	})
 	defer store.SetHook(nil)
