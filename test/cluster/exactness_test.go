@@ -61,8 +61,10 @@ func (f *fixture) checkRandomSQL(name string, options adminapi.CreateRequest) {
 	for _, state := range states {
 		f.requireExactRestore(name, state)
 	}
+	f.requireExactPages(name, states...)
 	_, err = f.admin.CompactTenant(ctx, name)
 	require.NoError(f.t, err)
+	f.requireExactPages(name, states...)
 	for _, state := range states {
 		for _, object := range f.requireExactRestore(name, state).Objects {
 			require.NotEqual(f.t, "pack", object.Kind)
@@ -90,6 +92,7 @@ func TestDatabaseThatCrossesTheLockBytePageRestoresExactly(t *testing.T) {
 	f.syncTenant("large")
 	f.requireExactRestore("large", grown)
 	f.requireExactRestore("large", shrunk)
+	f.requireExactPages("large", grown, shrunk)
 }
 
 func TestTimestampsInsideAStoreOutageResolveByCommitTime(t *testing.T) {
