@@ -241,7 +241,12 @@ paths:
         - {name: wait, in: query, description: "Wait this long for the end, such as 500ms; at most 30s.", schema: *string}
       responses: {"200": *operation, default: *error}
   /db/{name}/v2/pipeline:
-    parameters: *tenant
+    parameters: &database
+      - name: name
+        in: path
+        required: true
+        description: A tenant's name. NAME@POINT reads it at a txid or an RFC 3339 time, and needs owner access.
+        schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}(@.+)?$"}
     post:
       operationId: pipeline_v2
       summary: Hrana 2 pipeline.
@@ -253,13 +258,13 @@ paths:
       requestBody: &hrana_request {required: true, content: {application/json: {schema: {type: object}}}}
       responses: &hrana_response {default: {description: See the Hrana specification.}}
   /db/{name}/v3/pipeline:
-    parameters: *tenant
+    parameters: *database
     post: {operationId: pipeline_v3, summary: Hrana 3 pipeline., parameters: *hrana_parameters, requestBody: *hrana_request, responses: *hrana_response}
   /db/{name}/v3/cursor:
-    parameters: *tenant
+    parameters: *database
     post: {operationId: cursor_v3, summary: Hrana 3 cursor., parameters: *hrana_parameters, requestBody: *hrana_request, responses: *hrana_response}
   /db/{name}/v3-protobuf/pipeline:
-    parameters: *tenant
+    parameters: *database
     post:
       operationId: pipeline_protobuf
       summary: Hrana 3 pipeline in Protobuf.
@@ -267,7 +272,7 @@ paths:
       requestBody: &protobuf_request {content: {application/x-protobuf: {schema: {type: string, format: binary}}}}
       responses: *hrana_response
   /db/{name}/v3-protobuf/cursor:
-    parameters: *tenant
+    parameters: *database
     post:
       operationId: cursor_protobuf
       summary: Hrana 3 cursor in Protobuf.
@@ -275,20 +280,20 @@ paths:
       requestBody: *protobuf_request
       responses: *hrana_response
   /db/{name}/:
-    parameters: *tenant
+    parameters: *database
     get:
       operationId: socket
       summary: Hrana over WebSocket. The token is in the first message.
       security: []
       responses: {"101": {description: Upgraded.}, default: {$ref: "#/components/responses/Error"}}
   /db/{name}/v3-protobuf:
-    parameters: *tenant
+    parameters: *database
     get: {operationId: probe_protobuf, summary: Hrana version probe., security: [], responses: {"200": {description: Supported.}}}
   /db/{name}/v2:
-    parameters: *tenant
+    parameters: *database
     get: {operationId: probe_v2, summary: Hrana version probe., security: [], responses: {"200": {description: Supported.}}}
   /db/{name}/v3:
-    parameters: *tenant
+    parameters: *database
     get: {operationId: probe_v3, summary: Hrana version probe., security: [], responses: {"200": {description: Supported.}}}
   /healthz:
     get:
