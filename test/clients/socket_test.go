@@ -65,6 +65,13 @@ func TestWebSocketFollowsItsTenantAndItsToken(t *testing.T) {
 	other := createEndpoint(t, cluster, "other", false)
 	require.ErrorContains(t, executeOnNewSocket(target.url, other.writeToken, "SELECT 1"), "handshake error")
 
+	pastURL := strings.TrimSuffix(target.url, "/") + "@2/"
+	require.ErrorContains(t, executeOnNewSocket(pastURL, target.writeToken, "SELECT 1"), "handshake error")
+	past, err := openSocket(t, pastURL, cluster.Info.AdminToken)
+	require.NoError(t, err)
+	require.NoError(t, past.QueryRowContext(ctx, "SELECT count(*) FROM items").Scan(&count))
+	require.Equal(t, 1, count)
+
 	_, err = admin.RevokeTokens(ctx, name, adminapi.RevokeRequest{Token: target.writeToken})
 	require.NoError(t, err)
 	_, err = writer.ExecContext(ctx, insert)
