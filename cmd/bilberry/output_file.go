@@ -14,7 +14,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 )
 
-// checkOutputPath requires a file name in an existing directory. It refuses to replace an existing file unless force is set.
+// checkOutputPath requires a file name in an existing directory.
+// It refuses to replace an existing file unless force is set.
 func checkOutputPath(path string, force bool) error {
 	if path == "" || path == "-" {
 		return newUsageError("--output must name a file; a database is not written to standard output")
@@ -48,7 +49,8 @@ func checkDatabaseOutputPath(path string, force bool) error {
 	}
 	if isInUse(path) {
 		return failure.Errorf(failure.Conflict,
-			"another process has %s open, and its next write would damage the output; stop it or choose another path", path)
+			"another process has %s open, and its next write would damage the output; stop it or choose another path",
+			path)
 	}
 	return nil
 }

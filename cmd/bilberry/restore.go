@@ -107,7 +107,8 @@ func openStoreWithClocks(command *cobra.Command) (*objectstore.Client, restore.C
 	return store, restore.Clocks{Store: func() chain.Time { return chain.Time(storeTime.Load()) }}, err
 }
 
-func openBackup(ctx context.Context, store objectstore.Store, clocks restore.Clocks, name string) (*restore.Reader, error) {
+func openBackup(ctx context.Context, store objectstore.Store, clocks restore.Clocks, name string) (*restore.Reader,
+	error) {
 	tenant, err := resolveTenant(ctx, store, name)
 	if err != nil {
 		return nil, err

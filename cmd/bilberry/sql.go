@@ -38,7 +38,7 @@ the backup alone, needs no running node, and also takes id:ID as TENANT.`,
 	addClusterFlags(command)
 	addPointFlags(command)
 	addStoreFlag(command)
-	command.Flag("store").Usage = "read the backup at this store `URL`, such as s3://bucket/prefix, instead of a cluster"
+	command.Flag("store").Usage = "read the backup at this store `URL` instead of a cluster"
 	command.MarkFlagsMutuallyExclusive("store", "url")
 	return command
 }

@@ -73,13 +73,13 @@ func openStoredPages(
 	if err != nil {
 		return nil, err
 	}
-	cache := blockcache.New(localCacheBytes)
-	go reader.PrefetchPoint(command.Context(), point, cache)
+	options := restore.PageOptions{Cache: blockcache.New(localCacheBytes), MayRestoreFully: true}
+	go reader.PrefetchPoint(command.Context(), point, options)
 	position, err := reader.Resolve(ctx, point)
 	if err != nil {
 		return nil, err
 	}
-	return reader.OpenPages(ctx, position, restore.PageOptions{Cache: cache, MayRestoreFully: true})
+	return reader.OpenPages(ctx, position, options)
 }
 
 // RoundTrip implements http.RoundTripper for pipeline requests.

@@ -51,14 +51,16 @@ lists how the tenant behaves differently from stock SQLite.`,
 		}
 		defer func() { _ = input.Close() }()
 		_, isJournalChecked := input.(*stableFileReader)
-		upload, err := newUpload(ctx, input, size, isJournalChecked || slices.Contains(overrides, adminapi.AllowMissingWAL))
+		upload, err := newUpload(ctx, input, size, isJournalChecked ||
+			slices.Contains(overrides, adminapi.AllowMissingWAL))
 		if err != nil {
 			return commandOutput{}, err
 		}
 		upload.Allow = allowList
 		if *isDryRun {
 			report, err := cluster.CheckImport(ctx, name, upload)
-			return newOutput(report, "Would import %s (%s).\n%s", name, formatImportSize(report), formatImportNotes(report)), err
+			return newOutput(report, "Would import %s (%s).\n%s", name, formatImportSize(report),
+				formatImportNotes(report)), err
 		}
 		result, err := cluster.ImportUpload(ctx, name, upload)
 		return newOutput(result, "Imported %s (%s) on %s.\n%s",
@@ -68,7 +70,8 @@ lists how the tenant behaves differently from stock SQLite.`,
 
 func formatImportSize(report adminapi.ImportReport) string {
 	return fmt.Sprintf("%s, %s, %s",
-		formatBytes(report.SizeBytes), formatCount(report.TableCount, "table"), formatCount(int(report.RowCount), "row"))
+		formatBytes(report.SizeBytes), formatCount(report.TableCount, "table"),
+		formatCount(int(report.RowCount), "row"))
 }
 
 func formatImportNotes(report adminapi.ImportReport) (text string) {
@@ -96,8 +99,8 @@ func newUpload(ctx context.Context, input io.Reader, size int64, allowsWALMode b
 		upload.Format = adminapi.FormatDatabase
 	}
 	if importer.IsWALMode([]byte(prefix)) && !allowsWALMode {
-		return client.Upload{}, newUsageError("the database is in WAL mode, and a pipe does not carry its -wal file, so it "+
-			"may lack transactions; name the file, or %s; if it has no -wal file, pass --allow %s",
+		return client.Upload{}, newUsageError("the database is in WAL mode, and a pipe does not carry its -wal file, "+
+			"so it may lack transactions; name the file, or %s; if it has no -wal file, pass --allow %s",
 			snapshotRemedy, adminapi.AllowMissingWAL)
 	}
 	return upload, nil
@@ -113,7 +116,8 @@ func openImportInput(standardInput io.Reader, path string) (_ io.ReadCloser, siz
 		offset, seekErr := file.Seek(0, io.SeekCurrent)
 		target, linkErr := filepath.EvalSymlinks(file.Name())
 		if errors.Join(statErr, seekErr, linkErr) == nil && info.Mode().IsRegular() && offset == 0 {
-			return &stableFileReader{ReadCloser: file, path: target, info: info}, info.Size(), checkUnchanged(target, info)
+			return &stableFileReader{ReadCloser: file, path: target, info: info}, info.Size(),
+				checkUnchanged(target, info)
 		}
 	}
 	return io.NopCloser(standardInput), -1, nil

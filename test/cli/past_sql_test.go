@@ -18,5 +18,6 @@ func TestSQLReadsAPastPointThroughANodeOrFromTheStore(t *testing.T) {
 	for _, node := range cluster.Nodes {
 		node.Kill()
 	}
-	assert.Equal(t, "body\nnew\n", s.withInput("SELECT body FROM notes;").run("sql", "notes", "--store", cluster.Info.Store.URL))
+	assert.Equal(t, "body\nnew\n", s.withInput("SELECT body FROM notes;").run("sql", "notes", "--store",
+		cluster.Info.Store.URL))
 }

@@ -22,7 +22,8 @@ func runAtEachPastPoint(t *testing.T, test func(endpoint)) {
 	_, err = database.ExecContext(t.Context(), "DELETE FROM notes")
 	require.NoError(t, err)
 	for _, point := range []string{"1", instant} {
-		target := endpoint{url: strings.TrimSuffix(live.url, "/") + "@" + point + "/", readToken: cluster.Info.AdminToken}
+		target := endpoint{url: strings.TrimSuffix(live.url, "/") + "@" + point + "/",
+			readToken: cluster.Info.AdminToken}
 		test(target)
 		test(useWebSocket(target))
 	}

@@ -76,7 +76,8 @@ func TestPastSQLNeedsAnOwnerTokenAndIsAudited(t *testing.T) {
 		for range 3 {
 			f.requirePastTxid(revoked, "2", 2)
 		}
-		log, err := vfs.ReadFile(f.owner.Disk.NewProcess(nil), filepath.Join(f.owner.GetSettings().DataDir, "audit.log"))
+		log, err := vfs.ReadFile(f.owner.Disk.NewProcess(nil),
+			filepath.Join(f.owner.GetSettings().DataDir, "audit.log"))
 		require.NoError(f.t, err)
 		require.Len(f.t, regexp.MustCompile(`"action":"past_sql".*"point":"txid 2"`).FindAll(log, -1), 1)
 
@@ -109,7 +110,8 @@ func TestBatonOfAPastPointWorksNowhereElse(t *testing.T) {
 		}
 		response, err := send(f.admin, name+"@2", nil, "BEGIN")
 		require.NoError(f.t, err)
-		for database, caller := range map[string]*client.Client{name: f.NewClient(f.owner, token.Token), name + "@3": f.admin} {
+		for database, caller := range map[string]*client.Client{name: f.NewClient(f.owner, token.Token),
+			name + "@3": f.admin} {
 			_, err = send(caller, database, response["baton"], countItemsSQL)
 			require.ErrorContains(f.t, err, "baton")
 		}
@@ -132,7 +134,8 @@ func TestOpenPastPointsAreBoundedAndExpire(t *testing.T) {
 
 		f.requireSuccess(f.admin.UpdateSettings(f.ctx, name, adminapi.TenantSettings{Retention: "20s"}))
 		f.waitUntil(func() error {
-			if _, err := f.admin.ExecuteSQL(f.ctx, name+"@1", countItemsSQL); failure.CodeOf(err) != failure.PointExpired {
+			if _, err := f.admin.ExecuteSQL(f.ctx, name+"@1",
+				countItemsSQL); failure.CodeOf(err) != failure.PointExpired {
 				return errors.Join(errors.New("the point has not expired"), err)
 			}
 			return nil

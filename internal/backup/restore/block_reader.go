@@ -50,7 +50,8 @@ func (r blockReader) readRunBlocks(ctx context.Context, h pageHistory, blockInde
 // readPageBlocks returns the pages of each of the ascending blockIndexes.
 func (r blockReader) readPageBlocks(ctx context.Context, index *snapshot.Index, blockIndexes []int) ([][]byte, error) {
 	load := func(missing []int, store blockcache.StoreFunc[[]byte]) error {
-		return index.ReadBlocks(ctx, r.store, selectElements(blockIndexes, missing), func(blockIndex int, pages []byte) {
+		selected := selectElements(blockIndexes, missing)
+		return index.ReadBlocks(ctx, r.store, selected, r.throttle, func(blockIndex int, pages []byte) {
 			firstPage, lastPage := index.GetBlockPages(blockIndex)
 			store(sort.SearchInts(blockIndexes, blockIndex), pages, r.getRetainedSize(firstPage, lastPage, len(pages)))
 		})

@@ -46,7 +46,8 @@ func (v *view) addChangedPages(ctx context.Context, after, through chain.Txid, c
 	}
 	listPages := func(ctx context.Context, group stepGroup) ([]uint32, error) { return group.listPages(ctx, v.store) }
 	window := parallel.Window[stepGroup]{Capacity: directoryReadConcurrency}
-	for page, err := range parallel.Flatten(parallel.Map(ctx, parallel.FromSlice(groupSteps(steps)), window, listPages)) {
+	for page, err := range parallel.Flatten(parallel.Map(ctx, parallel.FromSlice(groupSteps(steps)), window,
+		listPages)) {
 		if err != nil {
 			return err
 		}
@@ -65,7 +66,7 @@ func (g *stepGroup) listPages(ctx context.Context, store objectstore.Store) ([]u
 		return pages, g.wrapError(err)
 	}
 	var changed pageBitmap
-	for record, err := range g.readRecords(ctx, store) {
+	for record, err := range g.readRecords(ctx, store, nil) {
 		if err != nil {
 			return nil, err
 		}

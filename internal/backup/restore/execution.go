@@ -169,7 +169,8 @@ func (e *execution) getRangeSize(rangeIndex int, pageCount uint32) int {
 
 // decodeBase fills image with the snapshot's pages of the range at rangeIndex, and returns those of the target.
 func (e *execution) decodeBase(ctx context.Context, rangeIndex int, chunk, image []byte) ([]byte, error) {
-	baseSize, firstPage := e.getRangeSize(rangeIndex, e.generation.Base.PageCount), uint32(rangeIndex)*e.rangePageCount+1
+	baseSize, firstPage := e.getRangeSize(rangeIndex, e.generation.Base.PageCount),
+		uint32(rangeIndex)*e.rangePageCount+1
 	pages := image[:e.getRangeSize(rangeIndex, e.target.PageCount)]
 	if clear(pages[min(baseSize, len(pages)):]); baseSize == 0 {
 		return pages, nil

@@ -59,5 +59,5 @@ func (e *execution) applyLayers(
 ) ([]byte, error) {
 	reader := blockReader{store: e.store, cache: e.layerCache, throttle: e.options.Throttle, consumed: interval}
 	replay := newRangeReplay(reader, e.histories[stepIndex:][:e.countLayersFrom(stepIndex)], interval, false)
-	return replay.replayPages(replay.readBatches(ctx, rangeWindowBytes), loadPages)
+	return replay.replayPages(ctx, rangeWindowBytes, loadPages)
 }

@@ -48,14 +48,16 @@ func (x pageIndexes) measureMemory() int64 {
 }
 
 // planPages reads no data object. It returns ErrNeedsFullRestore if the references already show that.
-func (p *planner) planPages(ctx context.Context, v *view, txid chain.Txid, cache *blockcache.Cache) (*pagePlan, error) {
+func (p *planner) planPages(ctx context.Context, v *view, txid chain.Txid, options PageOptions) (*pagePlan, error) {
 	path, err := p.planPath(ctx, v, txid)
 	if err != nil {
 		return nil, err
 	}
-	result := &pagePlan{plan: path, blockReader: blockReader{store: v.store, cache: cache}, groups: groupSteps(path.steps)}
+	reader := blockReader{store: v.store, cache: options.Cache, throttle: options.Throttle}
+	result := &pagePlan{plan: path, blockReader: reader, groups: groupSteps(path.steps)}
 	result.location = snapshot.Location{
-		Tenant: path.tenant, Snapshot: *path.generation.Snapshot, Base: path.generation.Base, PageSize: v.manifest.PageSize,
+		Tenant: path.tenant, Snapshot: *path.generation.Snapshot, Base: path.generation.Base,
+		PageSize: v.manifest.PageSize,
 	}
 	if !snapshot.IsIndexed(result.location.Snapshot) || slices.ContainsFunc(path.steps, step.lacksHashes) ||
 		estimateLogSize(path.steps) > result.getTailLimit() {
@@ -77,21 +79,22 @@ func (p *pagePlan) getTailLimit() int64 {
 
 // loadIndexes takes one round trip, or none if the cache has them.
 func (p *pagePlan) loadIndexes(ctx context.Context) (pageIndexes, error) {
-	values, err := blockcache.LoadAll(ctx, p.cache, p.indexKeys, func(missing []int, store blockcache.StoreFunc[any]) error {
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(indexReadConcurrency)
-		// The snapshot and the tail take longest, so they start first.
-		for _, index := range slices.Backward(missing) {
-			group.Go(func() error {
-				value, sizeBytes, err := p.readIndex(ctx, index)
-				if err == nil {
-					store(index, value, sizeBytes)
-				}
-				return err
-			})
-		}
-		return group.Wait()
-	})
+	values, err := blockcache.LoadAll(ctx, p.cache, p.indexKeys,
+		func(missing []int, store blockcache.StoreFunc[any]) error {
+			group, ctx := errgroup.WithContext(ctx)
+			group.SetLimit(indexReadConcurrency)
+			// The snapshot and the tail take longest, so they start first.
+			for _, index := range slices.Backward(missing) {
+				group.Go(func() error {
+					value, sizeBytes, err := p.readIndex(ctx, index)
+					if err == nil {
+						store(index, value, sizeBytes)
+					}
+					return err
+				})
+			}
+			return group.Wait()
+		})
 	if err != nil {
 		return pageIndexes{}, err
 	}
@@ -102,12 +105,28 @@ func (p *pagePlan) loadIndexes(ctx context.Context) (pageIndexes, error) {
 	return loaded, nil
 }
 
+// estimateLoadBytes returns the memory of reading a tail or a small snapshot whole, and 0 for an index.
+func (p *pagePlan) estimateLoadBytes(keyIndex int) int64 {
+	switch {
+	case keyIndex < len(p.groups):
+		return 2 * estimateLogSize(p.groups[keyIndex].steps)
+	case p.location.Snapshot.ChunkList == nil:
+		return p.location.Snapshot.StoredBytes + int64(p.location.Base.PageCount)*int64(p.location.PageSize)
+	}
+	return 0
+}
+
 func (p *pagePlan) readIndex(ctx context.Context, keyIndex int) (value any, sizeBytes int64, err error) {
+	release, err := p.cache.ReserveLoad(ctx, p.estimateLoadBytes(keyIndex))
+	if err != nil {
+		return nil, 0, err
+	}
+	defer release()
 	if keyIndex < len(p.groups) {
-		content, err := p.groups[keyIndex].openHistory(ctx, p.store, p.getTailLimit())
+		content, err := p.groups[keyIndex].openHistory(ctx, p.blockReader, p.getTailLimit())
 		return content, content.sizeBytes, err
 	}
-	base, err := snapshot.OpenIndex(ctx, p.store, p.location, func(blockIndex int, pages []byte) {
+	base, err := snapshot.OpenIndex(ctx, p.store, p.location, p.throttle, func(blockIndex int, pages []byte) {
 		p.cache.Add(blockcache.Key{Object: p.location.GetKey(), Part: int64(blockIndex)}, pages, int64(len(pages)))
 	})
 	if err != nil {
@@ -164,7 +183,7 @@ func (p *pagePlan) readPages(ctx context.Context, interval pageInterval, buffer 
 	replay := newRangeReplay(reader, indexes.histories, interval, true)
 	var base errgroup.Group
 	base.Go(func() error { return p.readBase(ctx, replay, indexes.base, buffer) })
-	_, err = replay.replayPages(replay.readBatches(ctx, windowBytes), func() ([]byte, error) { return buffer, base.Wait() })
+	_, err = replay.replayPages(ctx, windowBytes, func() ([]byte, error) { return buffer, base.Wait() })
 	return cmp.Or(err, base.Wait())
 }
 

@@ -21,8 +21,9 @@ var ErrNeedsFullRestore = errors.New("the point can only be restored as a whole"
 // PageOptions configures OpenPages.
 type PageOptions struct {
 	Cache *blockcache.Cache
-	// MayRestoreFully replaces ErrNeedsFullRestore by a restore into an unlinked file, which uses Options.
+	// MayRestoreFully replaces ErrNeedsFullRestore by a restore into an unlinked file.
 	MayRestoreFully bool
+	// Options configures such a restore. Its Throttle also applies to reads on demand.
 	Options
 	// OnDamage, if not nil, is called after a read has met a referenced object that is missing or corrupt.
 	OnDamage func()
@@ -75,7 +76,7 @@ func (r *Reader) OpenPages(ctx context.Context, at chain.Position, options PageO
 func (r *Reader) PlanPages(ctx context.Context, at chain.Position, options PageOptions) (*Pages, error) {
 	damage := &damageSet{}
 	err := r.runWithReload(ctx, damage, func(current *view) error {
-		_, err := (&planner{damage: damage}).planPages(ctx, current, at.Txid, options.Cache)
+		_, err := (&planner{damage: damage}).planPages(ctx, current, at.Txid, options)
 		return err
 	})
 	if err != nil {
@@ -136,7 +137,9 @@ func (p *Pages) readFromStore(ctx context.Context, interval pageInterval, buffer
 }
 
 func (p *Pages) buildPages(ctx context.Context, interval pageInterval, buffer []byte) error {
-	return p.runWithPlan(ctx, p.path.Load(), func(path *pagePlan) error { return path.readPages(ctx, interval, buffer) })
+	return p.runWithPlan(ctx, p.path.Load(), func(path *pagePlan) error {
+		return path.readPages(ctx, interval, buffer)
+	})
 }
 
 // runWithPlan calls use with path, unless that is nil, and then with other plans for as long as it loses an object.
@@ -169,7 +172,7 @@ func (p *Pages) runWithPlan(ctx context.Context, path *pagePlan, use func(*pageP
 
 func (p *Pages) openPlan(ctx context.Context, pathPlanner *planner, current *view) (*pagePlan, error) {
 	ctx = objectstore.WithUrgentReads(ctx)
-	path, err := pathPlanner.planPages(ctx, current, p.position.Txid, p.options.Cache)
+	path, err := pathPlanner.planPages(ctx, current, p.position.Txid, p.options)
 	if err != nil {
 		return nil, err
 	}

@@ -42,7 +42,8 @@ func BenchmarkLayers(b *testing.B) {
 		b.Run(reads.name, func(b *testing.B) {
 			b.SetBytes(int64(pageCount) * 4096)
 			for b.Loop() {
-				readDatabase(b, f.requirePages(head-1, PageOptions{Cache: blockcache.New(512 << 20)}), reads.pageCount, reads.concurrency)
+				readDatabase(b, f.requirePages(head-1, PageOptions{Cache: blockcache.New(512 << 20)}), reads.pageCount,
+					reads.concurrency)
 			}
 		})
 	}
@@ -53,7 +54,8 @@ func readDatabase(b *testing.B, pages *Pages, pagesPerRead, concurrency int) {
 	for readerIndex := range concurrency {
 		readers.Go(func() (err error) {
 			buffer, pageCount := make([]byte, pagesPerRead*4096), int(pages.Position().PageCount)
-			for start := readerIndex * pagesPerRead; start < pageCount && err == nil; start += concurrency * pagesPerRead {
+			for start := readerIndex * pagesPerRead; start < pageCount &&
+				err == nil; start += concurrency * pagesPerRead {
 				err = pages.ReadPages(b.Context(), uint32(start+1), buffer[:min(pagesPerRead, pageCount-start)*4096])
 			}
 			return err

@@ -33,7 +33,8 @@ import (
 // addLayers extends the current generation to through. A zero blockSize is the default.
 func (f *fixture) addLayers(through chain.Txid, blockSize int) []segment.Ref {
 	generation := f.manifest.CurrentGeneration()
-	records, options := f.ReadRecords(generation.End().Txid, through), segmentstore.UploadOptions{Level: 1, BlockSize: blockSize}
+	records, options := f.ReadRecords(generation.End().Txid, through),
+		segmentstore.UploadOptions{Level: 1, BlockSize: blockSize}
 	refs, err := segmentstore.UploadLayers(f.t.Context(), f.store, f.manifest.Tenant, records, options)
 	require.NoError(f.t, err)
 	generation.Segments, f.manifest.Compacted = append(generation.Segments, refs...), f.getPosition(through)
@@ -95,10 +96,12 @@ func TestEveryPageOfEveryTxidIsExactInEveryStoredForm(outer *testing.T) {
 		f.addSnapshot()
 		for range rapid.IntRange(1, 4).Draw(t, "segments") {
 			if f.commitAndStore(t); rapid.IntRange(0, 3).Draw(t, "fork") == 3 {
-				f = f.forkTenant(chain.Txid(rapid.IntRange(int(f.manifest.OldestBase().Txid), int(f.GetHead().Txid)).Draw(t, "base")))
+				f = f.forkTenant(chain.Txid(rapid.IntRange(int(f.manifest.OldestBase().Txid),
+					int(f.GetHead().Txid)).Draw(t, "base")))
 			}
 		}
-		cache, base := blockcache.New(rapid.SampledFrom([]int64{1 << 20, 64 << 20}).Draw(t, "cache")), f.manifest.OldestBase().Txid
+		cache, base := blockcache.New(rapid.SampledFrom([]int64{1 << 20, 64 << 20}).Draw(t, "cache")),
+			f.manifest.OldestBase().Txid
 		for txid := base; txid <= f.GetHead().Txid; txid++ {
 			pages := f.requirePages(txid, PageOptions{Cache: cache})
 			require.Empty(t, append(f.readEveryPage(pages, 1), f.readEveryPage(pages, 7)...))
@@ -159,7 +162,9 @@ func TestPagesOutliveTheCompactionOfTheirObjects(t *testing.T) {
 	for _, keepsHashes := range []bool{true, false} {
 		f, store, packKey := newLayeredFixture(t)
 		cache := blockcache.New(1 << 20)
-		pages := f.requirePages(65, PageOptions{Cache: cache, OnDamage: func() { t.Error("compaction is reported as damage") }})
+		pages := f.requirePages(65, PageOptions{Cache: cache, OnDamage: func() {
+			t.Error("compaction is reported as damage")
+		}})
 		generation := f.manifest.CurrentGeneration()
 		for _, ref := range generation.Segments {
 			require.NoError(t, store.Delete(t.Context(), packKey, ref.Objects[0].Key))
@@ -168,7 +173,8 @@ func TestPagesOutliveTheCompactionOfTheirObjects(t *testing.T) {
 			f.addLayers(70, 0)
 		} else {
 			records := parallel.FromSlice(historytest.RemoveHashes(f.ListRecords(0, 70)))
-			ref, err := segmentstore.Upload(t.Context(), store, f.manifest.Tenant, records, segmentstore.UploadOptions{})
+			ref, err := segmentstore.Upload(t.Context(), store, f.manifest.Tenant, records,
+				segmentstore.UploadOptions{})
 			require.NoError(t, err)
 			generation.Segments, f.manifest.Compacted = []segment.Ref{ref}, ref.Last
 			f.saveManifest()
@@ -223,7 +229,8 @@ func TestPagesTakeTheParentGenerationAroundADamagedSnapshot(t *testing.T) {
 
 func TestIntactObjectsOfAnotherHistoryYieldNoPage(t *testing.T) {
 	uploadSnapshot := func(f *fixture, chunkSize int) {
-		wrong, err := snapshot.Upload(t.Context(), f.store, f.manifest.Tenant, "other", f.GetState(1), snapshot.Options{ChunkSize: chunkSize})
+		wrong, err := snapshot.Upload(t.Context(), f.store, f.manifest.Tenant, "other", f.GetState(1),
+			snapshot.Options{ChunkSize: chunkSize})
 		require.NoError(t, err)
 		f.manifest.Generations[0].Snapshot = &wrong
 	}
@@ -233,7 +240,8 @@ func TestIntactObjectsOfAnotherHistoryYieldNoPage(t *testing.T) {
 		for range 20 {
 			other.Commit(200, 150)
 		}
-		refs, err := segmentstore.UploadLayers(t.Context(), f.store, f.manifest.Tenant, other.ReadRecords(after, after+20),
+		refs, err := segmentstore.UploadLayers(t.Context(), f.store, f.manifest.Tenant,
+			other.ReadRecords(after, after+20),
 			segmentstore.UploadOptions{Level: 1})
 		require.NoError(t, err)
 		f.manifest.Generations[0].Segments[index] = refs[0]
@@ -296,7 +304,7 @@ func TestOpeningAndPageOneTakeTwoRoundTrips(t *testing.T) {
 		require.Zero(t, countRoundTrips(store, readPageOne), "with a filled cache")
 		for _, point := range []chain.Point{chain.AtTxid(50), chain.AtTime(f.getPosition(50).Time)} {
 			options.Cache = blockcache.New(64 << 20)
-			reader.PrefetchPoint(t.Context(), point, options.Cache)
+			reader.PrefetchPoint(t.Context(), point, options)
 			require.Zero(t, countRoundTrips(store, readPageOne), "after a prefetch of %s", point)
 		}
 	})
@@ -312,7 +320,9 @@ func TestScanIsReadAheadAndHydrationFillsNoCache(t *testing.T) {
 		pages := f.requirePages(0, PageOptions{Cache: cache})
 		require.Empty(t, f.readEveryPage(pages, 1024))
 		require.Less(t, cache.GetUsage().Reserved, int64(1<<20))
-		require.Less(t, countRoundTrips(store, func() { require.Empty(t, f.readEveryPage(pages, 1)) }), 6, "of 128 blocks")
+		require.Less(t, countRoundTrips(store, func() {
+			require.Empty(t, f.readEveryPage(pages, 1))
+		}), 6, "of 128 blocks")
 	})
 }
 
@@ -327,7 +337,8 @@ func TestReadaheadFollowsScatteredChildrenButNotRandomReads(t *testing.T) {
 		binary.BigEndian.PutUint32(interior[1024+4*index:], children[index])
 	}
 	countMisses := func(reads []uint32) (missCount int) {
-		predictor, prefetched := &readahead{pageSize: pageSize, pageCount: 1 << 20, limitBytes: 1 << 20}, []pageInterval{}
+		predictor, prefetched := &readahead{pageSize: pageSize, pageCount: 1 << 20, limitBytes: 1 << 20},
+			[]pageInterval{}
 		predictor.predictReads(2, interior)
 		for _, number := range reads {
 			if !slices.Contains(prefetched, pageInterval{number, number}) {

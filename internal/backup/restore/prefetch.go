@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/store/blockcache"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/snapshot"
 )
@@ -15,22 +14,22 @@ import (
 // maxPrefetchedLayerBytes is the stored size up to which all layers of a plan are read when it opens.
 const maxPrefetchedLayerBytes = 2 << 20
 
-// PrefetchPoint loads into cache what OpenPages and the first statements at point will need, so
+// PrefetchPoint loads into the cache what OpenPages and the first statements at point will need, so
 // that those round trips overlap the caller's own. It ignores errors, which OpenPages meets again.
-func (r *Reader) PrefetchPoint(ctx context.Context, point chain.Point, cache *blockcache.Cache) {
+func (r *Reader) PrefetchPoint(ctx context.Context, point chain.Point, options PageOptions) {
 	ctx, current := objectstore.WithUrgentReads(ctx), r.view.Load()
 	if checkPoint(current.manifest, point, true) != nil {
 		return
 	}
 	if point.Txid != nil {
-		current.prefetchTxid(ctx, *point.Txid, cache)
+		current.prefetchTxid(ctx, *point.Txid, options)
 		return
 	}
 	var estimate sync.WaitGroup
 	defer estimate.Wait()
-	estimate.Go(func() { current.prefetchTxid(ctx, current.estimateTxid(point), cache) })
+	estimate.Go(func() { current.prefetchTxid(ctx, current.estimateTxid(point), options) })
 	if position, err := current.resolveRetainedPoint(ctx, point); err == nil {
-		current.prefetchTxid(ctx, position.Txid, cache)
+		current.prefetchTxid(ctx, position.Txid, options)
 	}
 }
 
@@ -43,8 +42,8 @@ func (v *view) estimateTxid(point chain.Point) chain.Txid {
 	return txid
 }
 
-func (v *view) prefetchTxid(ctx context.Context, txid chain.Txid, cache *blockcache.Cache) {
-	path, err := (&planner{damage: &damageSet{}}).planPages(ctx, v, txid, cache)
+func (v *view) prefetchTxid(ctx context.Context, txid chain.Txid, options PageOptions) {
+	path, err := (&planner{damage: &damageSet{}}).planPages(ctx, v, txid, options)
 	if err != nil {
 		return
 	}

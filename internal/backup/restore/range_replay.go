@@ -36,7 +36,8 @@ type runBatch struct {
 	historyIndex int
 	blockIndexes []int
 	rawBytes     int
-	// isOptional is set if the blocks follow the history's last txid. They only add a check, so their damage is ignored.
+	// isOptional is set if the blocks follow the history's last txid.
+	// They only add a check, so their damage is ignored.
 	isOptional bool
 	// blocks is nil until the batch is read, and after ignored damage.
 	blocks [][]layer.Run
@@ -119,7 +120,9 @@ func (r *rangeReplay) needsBlock(historyIndex int, entry *layer.BlockEntry) bool
 
 // readBatches yields the batches with their blocks, and reads up to windowBytes ahead.
 func (r *rangeReplay) readBatches(ctx context.Context, windowBytes int) iter.Seq2[runBatch, error] {
-	window := parallel.Window[runBatch]{Capacity: windowBytes, Weigh: func(batch runBatch) int { return batch.rawBytes }}
+	window := parallel.Window[runBatch]{Capacity: windowBytes, Weigh: func(batch runBatch) int {
+		return batch.rawBytes
+	}}
 	return parallel.Map(ctx, r.listBatches, window, func(ctx context.Context, batch runBatch) (_ runBatch, err error) {
 		if batch.blocks == nil {
 			batch.blocks, err = r.readRunBlocks(ctx, r.histories[batch.historyIndex], batch.blockIndexes)
@@ -131,17 +134,19 @@ func (r *rangeReplay) readBatches(ctx context.Context, windowBytes int) iter.Seq
 	})
 }
 
-// replayPages applies batches to the pages that loadBase returns, and returns those. It calls loadBase once,
+// replayPages applies the histories to the pages that loadBase returns, and returns those. It calls loadBase once,
 // while the first batches are in flight. Only the pages whose origin is fromBase need their content.
-func (r *rangeReplay) replayPages(batches iter.Seq2[runBatch, error], loadBase func() ([]byte, error)) ([]byte, error) {
+func (r *rangeReplay) replayPages(ctx context.Context, windowBytes int, loadBase func() ([]byte, error)) ([]byte,
+	error) {
 	loadBase = sync.OnceValues(loadBase)
 	state := replayState{rangeReplay: r, isReplaced: make([]bool, len(r.origins)), uncheckedIndex: -1}
-	for batch, err := range batches {
+	for batch, err := range r.readBatches(ctx, windowBytes) {
 		if err == nil {
 			state.pages, err = loadBase()
 		}
 		if err == nil {
-			err = state.applyBatch(batch)
+			// Decoding has already counted the bytes.
+			err = parallel.RunThrottled(ctx, r.throttle, 0, func() error { return state.applyBatch(batch) })
 		}
 		if err != nil {
 			return nil, err
@@ -149,7 +154,8 @@ func (r *rangeReplay) replayPages(batches iter.Seq2[runBatch, error], loadBase f
 	}
 	for index, origin := range r.origins {
 		if origin != fromBase && !state.isReplaced[index] {
-			return nil, r.histories[origin].describeMismatch(fmt.Errorf("page %d lacks its image", int(r.interval.first)+index))
+			return nil, r.histories[origin].describeMismatch(fmt.Errorf("page %d lacks its image",
+				int(r.interval.first)+index))
 		}
 	}
 	return loadBase()

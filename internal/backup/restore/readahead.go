@@ -106,7 +106,8 @@ func (s *siblingScan) advanceTo(childIndex int) (pages []uint32) {
 		s.length, s.leadCount = 0, 0
 	}
 	s.lastIndex, s.direction, s.length, s.leadCount = childIndex, direction, s.length+1, max(s.leadCount-1, 0)
-	if window := max(minSiblingCount, readaheadPerLength*s.length); s.length >= minScanLength && s.leadCount < window/2 {
+	if window := max(minSiblingCount, readaheadPerLength*s.length); s.length >= minScanLength &&
+		s.leadCount < window/2 {
 		for ; s.leadCount < window; s.leadCount++ {
 			if next := childIndex + direction*(s.leadCount+1); next >= 0 && next < len(s.children) {
 				pages = append(pages, s.children[next])

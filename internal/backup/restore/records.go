@@ -9,6 +9,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/segmentstore"
@@ -21,7 +22,7 @@ func (r *Reader) ReadRecords(ctx context.Context, after, through chain.Txid) cha
 		err := r.runWithReload(ctx, &damageSet{}, func(current *view) error {
 			steps, err := current.listSteps(ctx, cursor.txid-1, through)
 			for _, group := range groupSteps(steps) {
-				for record, err := range group.readRecords(ctx, r.store) {
+				for record, err := range group.readRecords(ctx, r.store, nil) {
 					if err != nil || (cursor.advanceOver(&record) && !yield(record, nil)) {
 						return err
 					}
@@ -59,19 +60,23 @@ func (c *recordCursor) advanceOver(record *chain.Record) bool {
 }
 
 // readRecords yields every transaction of the group, or an error.
-func (g *stepGroup) readRecords(ctx context.Context, store objectstore.Store) chain.Records {
+func (g *stepGroup) readRecords(ctx context.Context, store objectstore.Store,
+	throttle parallel.Throttle) chain.Records {
 	return func(yield func(chain.Record, error) bool) {
-		visitRecords := g.visitSpanRecords
-		if g.isLayer() {
-			visitRecords = g.visitLayerRecords
+		var err error
+		if visit := func(record chain.Record) bool { return yield(record, nil) }; g.isLayer() {
+			err = g.visitLayerRecords(ctx, store, visit)
+		} else {
+			err = g.visitSpanRecords(ctx, store, throttle, visit)
 		}
-		if err := visitRecords(ctx, store, func(record chain.Record) bool { return yield(record, nil) }); err != nil {
+		if err != nil {
 			yield(chain.Record{}, err)
 		}
 	}
 }
 
-func (g *stepGroup) visitLayerRecords(ctx context.Context, store objectstore.Store, visit func(chain.Record) bool) error {
+func (g *stepGroup) visitLayerRecords(ctx context.Context, store objectstore.Store,
+	visit func(chain.Record) bool) error {
 	opened, err := g.openLayer(ctx, store)
 	if err != nil {
 		return err
@@ -84,8 +89,11 @@ func (g *stepGroup) visitLayerRecords(ctx context.Context, store objectstore.Sto
 	return nil
 }
 
-func (g *stepGroup) visitSpanRecords(ctx context.Context, store objectstore.Store, visit func(chain.Record) bool) error {
-	checker, options := segment.NewSequenceChecker(g.firstTxid), segmentstore.ReadOptions{Concurrency: maxLogConcurrency}
+func (g *stepGroup) visitSpanRecords(
+	ctx context.Context, store objectstore.Store, throttle parallel.Throttle, visit func(chain.Record) bool,
+) error {
+	checker := segment.NewSequenceChecker(g.firstTxid)
+	options := segmentstore.ReadOptions{Concurrency: maxLogConcurrency, Throttle: throttle}
 	var lastSpan segmentstore.Span
 	for batch, err := range readSpans(ctx, store, g.steps, listStepSpans(ctx, store, g.steps, nil), options) {
 		if err != nil {

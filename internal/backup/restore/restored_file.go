@@ -75,5 +75,6 @@ func (f *restoredFile) readPages(firstPage uint32, buffer []byte) error {
 	if _, err := f.ReadAt(expected, offset); err != nil || bytes.Equal(actual, expected) {
 		return err
 	}
-	return failure.Errorf(failure.Unavailable, "pages from %d are damaged in the temporary file %s", firstPage, f.Name())
+	return failure.Errorf(failure.Unavailable, "pages from %d are damaged in the temporary file %s", firstPage,
+		f.Name())
 }

@@ -8,7 +8,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/layer"
 	"bilberry.dev/bilberry/internal/store/blockcache"
-	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // maxTransposedBytes bounds the txid-major history that a page source reads before its first page.
@@ -52,16 +51,16 @@ func (g *stepGroup) getIndexKey() blockcache.Key {
 
 // openHistory reads the index of a layer, or else the whole of the steps.
 func (g *stepGroup) openHistory(
-	ctx context.Context, store objectstore.Store, limitBytes int64,
+	ctx context.Context, reader blockReader, limitBytes int64,
 ) (historyContent, error) {
 	if g.isLayer() {
-		opened, err := g.openLayer(ctx, store)
+		opened, err := g.openLayer(ctx, reader.store)
 		if err != nil {
 			return historyContent{}, err
 		}
 		return historyContent{layer: opened, sizeBytes: int64(opened.MemorySize())}, nil
 	}
-	tail, err := g.transposeSteps(ctx, store, limitBytes)
+	tail, err := g.transposeSteps(ctx, reader, limitBytes)
 	if err != nil {
 		return historyContent{}, err
 	}
@@ -69,10 +68,10 @@ func (g *stepGroup) openHistory(
 }
 
 func (g *stepGroup) transposeSteps(
-	ctx context.Context, store objectstore.Store, limitBytes int64,
+	ctx context.Context, reader blockReader, limitBytes int64,
 ) (*transposedSteps, error) {
 	var transposer layer.Transposer
-	for record, err := range g.readRecords(ctx, store) {
+	for record, err := range g.readRecords(ctx, reader.store, reader.throttle) {
 		if err != nil {
 			return nil, err
 		}

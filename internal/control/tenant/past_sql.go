@@ -30,19 +30,25 @@ func (t *Tenant) OpenPastSession(ctx context.Context, point chain.Point) (*engin
 
 // openPastDatabase requires a ctx that lasts until the result is closed.
 func (t *Tenant) openPastDatabase(ctx context.Context, point chain.Point) (*pastsql.Database, error) {
-	shared, tenantBackup := t.host, t.getBackup()
-	shared.tasks.Go(func(context.Context) { tenantBackup.NewReader().PrefetchPoint(ctx, point, shared.BlockCache) })
+	shared, reader := t.host, t.getBackup().NewReader()
+	cpuShare := shared.Scheduler.OpenGroup(t.share)
+	context.AfterFunc(ctx, cpuShare.Close)
+	options := restore.PageOptions{
+		Cache: shared.BlockCache, MayRestoreFully: true, OnDamage: func() { t.getBackup().ReportRestoreDamage() },
+		Options: restore.Options{
+			FS:            resource.ScratchFS{FS: shared.FS, Pool: shared.Resources.Disk, Owner: t.share},
+			TempDirectory: filepath.Join(shared.Config.DataDir, localcopy.TemporaryDirectory),
+			Budget:        shared.restoreBudget,
+			Throttle:      func(ctx context.Context, _ int) (func(), error) { return cpuShare.AcquireSlot(ctx) },
+		},
+	}
+	shared.tasks.Go(func(context.Context) { reader.PrefetchPoint(ctx, point, options) })
 	position, err := t.ResolvePoint(objectstore.WithUrgentReads(ctx), point)
 	if err != nil {
 		return nil, markTransient(err)
 	}
-	pages, err := t.getBackup().NewReader().OpenPages(ctx, position, restore.PageOptions{
-		Cache: shared.BlockCache, MayRestoreFully: true, OnDamage: func() { t.getBackup().ReportRestoreDamage() },
-		Options: restore.Options{
-			FS:            resource.ScratchFS{FS: shared.FS, Pool: shared.Resources.Disk, Owner: t.share},
-			TempDirectory: filepath.Join(shared.Config.DataDir, localcopy.TemporaryDirectory), Budget: shared.restoreBudget,
-		},
-	})
+	// The point may have been published after reader was made.
+	pages, err := t.getBackup().NewReader().OpenPages(ctx, position, options)
 	if err != nil {
 		return nil, markTransient(err)
 	}

@@ -39,7 +39,8 @@ func TestTopPagesAreTheSchemaTheRootsAndASecondLevel(t *testing.T) {
 
 func TestArbitraryPagesGiveABoundedResult(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		page := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 2, 5, 13, 0x81, 0xff}), pageSize, pageSize).Draw(t, "page")
+		page := rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 2, 5, 13, 0x81, 0xff}), pageSize, pageSize).Draw(t,
+			"page")
 		require.LessOrEqual(t, len(btree.ListTopPages(20, func(uint32) []byte { return page })), 20)
 	})
 }

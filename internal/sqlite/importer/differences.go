@@ -45,8 +45,9 @@ func listDifferences(c *connection, objects []schemaObject) ([]adminapi.ImportNo
 			return nil, newDamageError(err)
 		}
 		for _, row := range violations {
-			notes = append(notes, newNote("foreign_key_violations", "table %q has rows without a parent in %q (%s in all); "+
-				"they are kept, but no more can be added", object.name, row[0], row[1]))
+			notes = append(notes, newNote("foreign_key_violations",
+				"table %q has rows without a parent in %q (%s in all); "+
+					"they are kept, but no more can be added", object.name, row[0], row[1]))
 		}
 	}
 	return notes, nil

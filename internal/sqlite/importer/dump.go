@@ -101,8 +101,9 @@ func (l *dumpLoader) runStatements(dump io.Reader) error {
 	}
 	// A statement that is cut short can be valid, and then lacks rows or a clause.
 	if scanner.Err() == nil && !scanner.IsComplete() && !l.last.HasKeyword("commit", "end", "rollback") {
-		return l.options.refuseUnlessAllowed(adminapi.AllowUnterminated, "the dump ends without a semicolon or inside a "+
-			"comment, at or after line %d, so it may be truncated; make it again", l.last.Line)
+		return l.options.refuseUnlessAllowed(adminapi.AllowUnterminated,
+			"the dump ends without a semicolon or inside a "+
+				"comment, at or after line %d, so it may be truncated; make it again", l.last.Line)
 	}
 	return scanner.Err()
 }

@@ -38,7 +38,8 @@ func (o Options) refuseUnlessAllowed(override adminapi.ImportOverride, format st
 func PrepareDatabase(
 	ctx context.Context, path string, format adminapi.ImportFormat, options Options,
 ) (adminapi.ImportReport, error) {
-	report := adminapi.ImportReport{Format: format, Changes: []adminapi.ImportNote{}, Differences: []adminapi.ImportNote{}}
+	report := adminapi.ImportReport{Format: format, Changes: []adminapi.ImportNote{},
+		Differences: []adminapi.ImportNote{}}
 	var numberedTables map[string]bool
 	if format == adminapi.FormatDump {
 		progress.Report(ctx, "load", 0, 0)

@@ -50,8 +50,10 @@ func checkNewRowIDs(c *connection, numbered map[string]bool, options Options, re
 		switch {
 		case match == nil || !strings.HasPrefix(strings.ToUpper(object.sql), "CREATE VIRTUAL"):
 		case normalizeName(match[1]) == "":
-			report.Differences = append(report.Differences, newNote("new_rowids", "the dump gives new rowids to the rows of "+
-				"%.200q; if contentless %s refers to those, %s", strings.Join(renumbered, ", "), object, rowIDRemedy))
+			report.Differences = append(report.Differences,
+				newNote("new_rowids", "the dump gives new rowids to the rows of "+
+					"%.200q; if contentless %s refers to those, %s", strings.Join(renumbered, ", "), object,
+					rowIDRemedy))
 		case slices.Contains(sources, normalizeName(match[1])):
 			externalIndexes = append(externalIndexes, strings.ToLower(object.name))
 			if err := rebuildIfStale(c, object.name, report); err != nil {
@@ -62,7 +64,8 @@ func checkNewRowIDs(c *connection, numbered map[string]bool, options Options, re
 	for _, object := range objects {
 		if slices.Contains(renumbered, strings.ToLower(object.table)) && storesRowID(object, externalIndexes) {
 			return options.refuseUnlessAllowed(adminapi.AllowNewRowIDs,
-				"%s stores the rowids of table %q, but the dump gives its rows new ones; %s", object, object.table, rowIDRemedy)
+				"%s stores the rowids of table %q, but the dump gives its rows new ones; %s", object, object.table,
+				rowIDRemedy)
 		}
 	}
 	return nil
@@ -111,7 +114,8 @@ func rebuildIfStale(c *connection, name string, report *adminapi.ImportReport) e
 	if errors.Is(err, sqlite3.CORRUPT) {
 		err = c.executeStatement("INSERT INTO " + table + " (" + table + ") VALUES ('rebuild')")
 		report.Changes = append(report.Changes, newNote("fts5_rebuilt",
-			"FTS5 index %q is rebuilt from every row of its content, because the dump gives those rows new rowids", name))
+			"FTS5 index %q is rebuilt from every row of its content, because the dump gives those rows new rowids",
+			name))
 	}
 	if err != nil {
 		return newRefusal("the dump gives rows new rowids, and FTS5 index %q cannot be rebuilt for them (%s); %s",

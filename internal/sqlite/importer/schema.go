@@ -84,7 +84,8 @@ func checkFeatures(c *connection, objects []schemaObject) (notes []adminapi.Impo
 		case !slices.ContainsFunc(unrestricted, func(other probeFailure) bool { return other.object == failed.object }):
 			description = describeRestriction(failed)
 		case feature != "":
-			description = fmt.Sprintf("statements on %s fail, because a tenant does not support %s", failed.object, feature)
+			description = fmt.Sprintf("statements on %s fail, because a tenant does not support %s", failed.object,
+				feature)
 		case !errors.Is(failed.err, sqlite3.ERROR):
 			return nil, newDamageError(failed.err)
 		}

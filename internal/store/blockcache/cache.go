@@ -15,6 +15,8 @@ import (
 // entryOverheadBytes approximates the memory of an entry and its key.
 const entryOverheadBytes = 384
 
+const minReservedLoadBytes = 1 << 20
+
 // NotRetained is the size of a value that only the calls which wait for it receive.
 const NotRetained = -1
 
@@ -49,8 +51,8 @@ type entry struct {
 
 // Cache evicts the least recently used entry. It is safe for concurrent use. Callers must not modify a value.
 type Cache struct {
-	capacityBytes int64
-	prefetches    *semaphore.Weighted
+	capacityBytes     int64
+	prefetches, loads *semaphore.Weighted
 
 	mutex     sync.Mutex
 	entries   map[Key]*entry
@@ -62,12 +64,21 @@ type Cache struct {
 func New(capacityBytes int64) *Cache {
 	c := &Cache{entries: map[Key]*entry{}, capacityBytes: capacityBytes}
 	c.prefetches = semaphore.NewWeighted(c.GetBlockCapacity())
+	c.loads = semaphore.NewWeighted(capacityBytes)
 	return c
 }
 
 // ReservePrefetch waits until sizeBytes more may be in flight for reads that nobody waits for yet.
 func (c *Cache) ReservePrefetch(ctx context.Context, sizeBytes int64) (release func(), err error) {
 	return func() { c.prefetches.Release(sizeBytes) }, c.prefetches.Acquire(ctx, sizeBytes)
+}
+
+// ReserveLoad waits until a load that needs sizeBytes before it has a value may start. A small one never waits.
+func (c *Cache) ReserveLoad(ctx context.Context, sizeBytes int64) (release func(), err error) {
+	if sizeBytes = min(sizeBytes, c.capacityBytes); sizeBytes < minReservedLoadBytes {
+		return func() {}, nil
+	}
+	return func() { c.loads.Release(sizeBytes) }, c.loads.Acquire(ctx, sizeBytes)
 }
 
 // GetIndexCapacity returns the bytes that Index entries may always use.
@@ -80,7 +91,8 @@ func (c *Cache) GetBlockCapacity() int64 { return c.capacityBytes / 4 }
 func (c *Cache) GetUsage() resource.Usage {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return resource.Usage{Name: "block_cache", Capacity: c.capacityBytes, Reserved: c.sizeBytes[Block] + c.sizeBytes[Index]}
+	return resource.Usage{Name: "block_cache", Capacity: c.capacityBytes,
+		Reserved: c.sizeBytes[Block] + c.sizeBytes[Index]}
 }
 
 // Await returns the value of key if the cache has it. It waits for a running load until ctx ends, and starts none.
@@ -139,7 +151,9 @@ func LoadAll[V any](
 	if len(missing) > 0 {
 		// It loads before it waits, so two calls never wait for each other.
 		err := c.runLoad(ctx, entries, missing, func() error {
-			return load(missing, func(index int, value V, sizeBytes int64) { c.storeValue(entries[index], value, sizeBytes) })
+			return load(missing, func(index int, value V, sizeBytes int64) {
+				c.storeValue(entries[index], value, sizeBytes)
+			})
 		})
 		if err != nil {
 			return values, err

@@ -183,7 +183,8 @@ func readEntries(decoder *chain.Decoder, count int) []blockEntry {
 		if decoder.Err() != nil {
 			return nil
 		}
-		entries[index], offset = blockEntry{pageSum: binary.BigEndian.Uint64(sum), offset: offset, size: size}, offset+size
+		entries[index], offset = blockEntry{pageSum: binary.BigEndian.Uint64(sum), offset: offset, size: size},
+			offset+size
 	}
 	return entries
 }

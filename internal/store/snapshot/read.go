@@ -9,6 +9,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/block"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -24,7 +25,9 @@ type VisitFunc func(blockIndex int, pages []byte)
 
 // OpenIndex reads the block index of a snapshot that IsIndexed, in one round trip. A snapshot
 // without a chunk list is small, so it is read whole instead, and visit may keep its blocks.
-func OpenIndex(ctx context.Context, store objectstore.Store, location Location, visit VisitFunc) (*Index, error) {
+func OpenIndex(
+	ctx context.Context, store objectstore.Store, location Location, throttle parallel.Throttle, visit VisitFunc,
+) (*Index, error) {
 	x := &Index{Location: location}
 	var decoded [][]byte
 	var invalidErr error
@@ -36,7 +39,7 @@ func OpenIndex(ctx context.Context, store objectstore.Store, location Location, 
 		invalidErr = x.decodeList(data)
 	} else if invalidErr = x.setChunks(location.Snapshot.Chunks); invalidErr == nil {
 		var err error
-		if decoded, err = x.readChunks(ctx, store); err != nil {
+		if decoded, err = x.readChunks(ctx, store, throttle); err != nil {
 			return nil, err
 		}
 	}
@@ -53,7 +56,7 @@ func OpenIndex(ctx context.Context, store objectstore.Store, location Location, 
 }
 
 // readChunks derives the entries of each chunk from its content, and returns the pages of every block.
-func (x *Index) readChunks(ctx context.Context, store objectstore.Store) ([][]byte, error) {
+func (x *Index) readChunks(ctx context.Context, store objectstore.Store, throttle parallel.Throttle) ([][]byte, error) {
 	decoded := make([][][]byte, len(x.chunks))
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range x.chunks {
@@ -63,11 +66,14 @@ func (x *Index) readChunks(ctx context.Context, store objectstore.Store) ([][]by
 			if err != nil {
 				return err
 			}
-			chunk.blocks, decoded[index], err = splitChunk(data, x.Tenant, firstPage, x.countChunkPages(index), x.PageSize)
-			if err != nil {
-				return failure.NewCorrupt(chunk.object.Key, err)
-			}
-			return nil
+			return parallel.RunThrottled(ctx, throttle, int(x.countChunkPages(index))*x.PageSize, func() error {
+				chunk.blocks, decoded[index], err = splitChunk(data, x.Tenant, firstPage, x.countChunkPages(index),
+					x.PageSize)
+				if err != nil {
+					return failure.NewCorrupt(chunk.object.Key, err)
+				}
+				return nil
+			})
 		})
 	}
 	err := group.Wait()
@@ -78,7 +84,8 @@ func (x *Index) readChunks(ctx context.Context, store objectstore.Store) ([][]by
 func splitChunk(
 	chunk []byte, tenant chain.TenantID, firstPage, pageCount uint32, pageSize int,
 ) (entries []blockEntry, decoded [][]byte, err error) {
-	for offset, page, endPage := 0, firstPage, firstPage+pageCount; page < endPage; page += uint32(BlockSize / pageSize) {
+	for offset, page, endPage := 0, firstPage,
+		firstPage+pageCount; page < endPage; page += uint32(BlockSize / pageSize) {
 		encoded, err := block.Parse(chunk[offset:])
 		if err != nil {
 			return nil, nil, err
@@ -96,14 +103,14 @@ func splitChunk(
 
 // ReadBlocks reads the blocks at the ascending blockIndexes concurrently, and adjacent ones in one request.
 func (x *Index) ReadBlocks(
-	ctx context.Context, store objectstore.Store, blockIndexes []int, visit VisitFunc,
+	ctx context.Context, store objectstore.Store, blockIndexes []int, throttle parallel.Throttle, visit VisitFunc,
 ) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(rangeConcurrency)
 	for len(blockIndexes) > 0 && ctx.Err() == nil {
 		adjacent := blockIndexes[:x.countAdjacent(blockIndexes)]
 		blockIndexes = blockIndexes[len(adjacent):]
-		group.Go(func() error { return x.readAdjacent(ctx, store, adjacent, visit) })
+		group.Go(func() error { return x.readAdjacent(ctx, store, adjacent, throttle, visit) })
 	}
 	group.Go(ctx.Err)
 	return group.Wait()
@@ -113,7 +120,8 @@ func (x *Index) countAdjacent(blockIndexes []int) int {
 	firstKey, first := x.locateBlock(blockIndexes[0])
 	for count := 1; count < len(blockIndexes); count++ {
 		key, entry := x.locateBlock(blockIndexes[count])
-		if blockIndexes[count] != blockIndexes[0]+count || key != firstKey || entry.offset-first.offset >= maxRangeSize {
+		if blockIndexes[count] != blockIndexes[0]+count || key != firstKey ||
+			entry.offset-first.offset >= maxRangeSize {
 			return count
 		}
 	}
@@ -121,26 +129,41 @@ func (x *Index) countAdjacent(blockIndexes []int) int {
 }
 
 func (x *Index) readAdjacent(
-	ctx context.Context, store objectstore.Store, blockIndexes []int, visit VisitFunc,
+	ctx context.Context, store objectstore.Store, blockIndexes []int, throttle parallel.Throttle, visit VisitFunc,
 ) error {
 	key, first := x.locateBlock(blockIndexes[0])
 	_, last := x.locateBlock(blockIndexes[len(blockIndexes)-1])
 	buffer := make([]byte, last.offset+last.size-first.offset)
-	return objectstore.ReadRangeVerified(ctx, store, key, int64(first.offset), buffer, func(data []byte) error {
-		// A repeated read continues after the blocks that were valid.
-		for ; len(blockIndexes) > 0; blockIndexes = blockIndexes[1:] {
-			_, entry := x.locateBlock(blockIndexes[0])
-			firstPage, lastPage := x.GetBlockPages(blockIndexes[0])
-			pages := make([]byte, int(lastPage-firstPage+1)*x.PageSize)
-			encoded := data[entry.offset-first.offset:][:entry.size]
-			if err := DecodeChunk(pages, encoded, x.Tenant, firstPage, x.PageSize); err != nil {
-				return fmt.Errorf("pages %d to %d: %w", firstPage, lastPage, err)
-			}
-			if sum := chain.SumPages(firstPage, pages, x.PageSize).Lo; sum != entry.pageSum {
-				return fmt.Errorf("pages %d to %d sum to %016x, expected %016x", firstPage, lastPage, sum, entry.pageSum)
-			}
-			visit(blockIndexes[0], pages)
-		}
-		return nil
+	err := objectstore.ReadRangeVerified(ctx, store, key, int64(first.offset), buffer, func(data []byte) error {
+		_, err := block.ParseAll(data, block.Pages, x.Tenant)
+		return err
 	})
+	for _, blockIndex := range blockIndexes {
+		if err != nil {
+			break
+		}
+		_, entry := x.locateBlock(blockIndex)
+		err = parallel.RunThrottled(ctx, throttle, BlockSize, func() error {
+			pages, err := x.decodeBlock(blockIndex, buffer[entry.offset-first.offset:][:entry.size])
+			if err != nil {
+				return failure.NewCorrupt(key, err)
+			}
+			visit(blockIndex, pages)
+			return nil
+		})
+	}
+	return err
+}
+
+func (x *Index) decodeBlock(blockIndex int, encoded []byte) ([]byte, error) {
+	firstPage, lastPage := x.GetBlockPages(blockIndex)
+	pages := make([]byte, int(lastPage-firstPage+1)*x.PageSize)
+	if err := DecodeChunk(pages, encoded, x.Tenant, firstPage, x.PageSize); err != nil {
+		return nil, err
+	}
+	_, entry := x.locateBlock(blockIndex)
+	if sum := chain.SumPages(firstPage, pages, x.PageSize).Lo; sum != entry.pageSum {
+		return nil, fmt.Errorf("pages %d to %d sum to %016x, expected %016x", firstPage, lastPage, sum, entry.pageSum)
+	}
+	return pages, nil
 }

@@ -142,7 +142,8 @@ func (u *upload) storeChunk(ctx context.Context, encoder *chunkEncoder, index in
 		return err
 	}
 	if stored != nil {
-		if u.chunks[index].blocks, _, err = splitChunk(stored, u.tenant, firstPage, pageCount, int(pageSize)); err != nil {
+		if u.chunks[index].blocks, _, err = splitChunk(stored, u.tenant, firstPage, pageCount,
+			int(pageSize)); err != nil {
 			return err
 		}
 	} else {
@@ -203,7 +204,8 @@ func (u *upload) finishSnapshot(ctx context.Context) (manifest.Snapshot, error) 
 	if len(snapshot.Chunks) > maxInlineChunkCount {
 		// Earlier releases read only the first block of this object.
 		data := encodeChunkList(u.tenant, position.PageCount, snapshot.Chunks)
-		list, err := u.putObject(ctx, indexedListName, appendIndex(data, u.tenant, listTopPages(ctx, u.source), u.chunks))
+		list, err := u.putObject(ctx, indexedListName,
+			appendIndex(data, u.tenant, listTopPages(ctx, u.source), u.chunks))
 		if err != nil {
 			return manifest.Snapshot{}, err
 		}
