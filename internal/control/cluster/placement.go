@@ -22,6 +22,8 @@ const (
 	// loadMargin is the difference in load that overrides the order of the
 	// candidates. It keeps concurrent placements from all choosing one node.
 	loadMargin = 2
+	// On a loaded node the margin is 1/loadMarginDivisor of the load.
+	loadMarginDivisor = 4
 	// failedProbeLifetime is how long placement skips an unreachable node.
 	failedProbeLifetime = 5 * time.Second
 )
@@ -35,13 +37,13 @@ func (m *Membership) PlaceTenant(ctx context.Context, excluded ...string) (Recor
 	return m.chooseNode(ctx, slices.Concat(ring[first:], ring[:first]), excluded)
 }
 
-// chooseClaimer chooses the next owner of a failed node's tenant, preferably standby. The other
+// chooseClaimer chooses the next owner of a failed node's tenant. After preferred, the
 // candidates are in rendezvous order, so nodes that decide independently tend to agree.
 func (m *Membership) chooseClaimer(
-	ctx context.Context, tenant chain.TenantID, standby string, excluded []string,
+	ctx context.Context, tenant chain.TenantID, preferred string, excluded []string,
 ) (Record, error) {
-	if standby != "" {
-		if record, err := m.chooseNode(ctx, []string{standby}, excluded); err == nil {
+	if preferred != "" {
+		if record, err := m.chooseNode(ctx, []string{preferred}, excluded); err == nil {
 			return record, nil
 		}
 	}
@@ -75,7 +77,7 @@ func isBetterOwner(candidate, best Status) bool {
 	if isSlow(candidate) != isSlow(best) {
 		return isSlow(best)
 	}
-	return candidate.Load+loadMargin <= best.Load
+	return candidate.Load+max(loadMargin, best.Load/loadMarginDivisor) <= best.Load
 }
 
 // SampleTargets returns the nodes that accept tenants, among included and a few others that differ in each call.

@@ -10,12 +10,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/blockcache"
 )
 
-const readPiecesMethod peer.Method[pieceRequest, []piece] = "read_pieces"
+const readPiecesMethod peer.Method[cluster.PrefetchRequest, pieceList] = "read_pieces"
 
 const (
 	// maxTenantBytes excludes a busy tenant, whose pieces are large enough for a request each.
@@ -27,23 +28,6 @@ const (
 	readConcurrency = 96
 )
 
-type pieceRequest struct {
-	Stream chain.StreamID `json:"stream"`
-	Tenant chain.TenantID `json:"tenant"`
-}
-
-// location is a byte range of a pack.
-type location struct {
-	Key    string `json:"key"`
-	Offset int64  `json:"offset"`
-	Length int64  `json:"length"`
-}
-
-type piece struct {
-	location
-	Data []byte `json:"data"`
-}
-
 // HandlePeers answers the claimers' requests for pieces.
 func (c *Cache) HandlePeers(server *peer.Server) { readPiecesMethod.Handle(server, c.servePieces) }
 
@@ -52,8 +36,8 @@ func (c *Cache) Prefetch(ctx context.Context, id chain.StreamID, index *pack.Ind
 	_, _ = c.loadPieces(ctx, id, index) // It fails only when ctx ends.
 }
 
-func (c *Cache) servePieces(ctx context.Context, request pieceRequest) ([]piece, error) {
-	index, err := c.ReadAbandonedIndex(ctx, request.Stream)
+func (c *Cache) servePieces(ctx context.Context, request cluster.PrefetchRequest) (pieceList, error) {
+	index, err := c.ReadSealedIndex(ctx, request.Stream, request.Epoch)
 	if index == nil {
 		return nil, err
 	}
@@ -64,10 +48,10 @@ func (c *Cache) servePieces(ctx context.Context, request pieceRequest) ([]piece,
 // loadPieces omits the pieces that it cannot read. Their claimers read the store, and report the error.
 func (c *Cache) loadPieces(
 	ctx context.Context, id chain.StreamID, index *pack.Index,
-) (map[chain.TenantID][]piece, error) {
+) (map[chain.TenantID]pieceList, error) {
 	key := blockcache.Key{Object: pack.KeyPrefix(id), Part: int64(index.Epoch)}
-	return blockcache.Load(ctx, c.blocks, key, func() (_ map[chain.TenantID][]piece, sizeBytes int64, _ error) {
-		tenants, pieces := c.selectSharedPieces(id, index), map[chain.TenantID][]piece{}
+	return blockcache.Load(ctx, c.blocks, key, func() (_ map[chain.TenantID]pieceList, sizeBytes int64, _ error) {
+		tenants, pieces := c.selectSharedPieces(id, index), map[chain.TenantID]pieceList{}
 		var mutex sync.Mutex
 		var group errgroup.Group
 		group.SetLimit(readConcurrency)

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"encoding"
 	"encoding/json"
 	"errors"
 	"io"
@@ -14,7 +15,7 @@ import (
 
 const maxRequestBytes = 1 << 20
 
-// Method is the name and the types of a call.
+// Method is the name and the types of a call. They are sent as JSON, unless Response has a binary encoding.
 type Method[Request, Response any] string
 
 // Call invokes a method that is safe to repeat on the node at address. A transport error is failure.Unavailable.
@@ -84,7 +85,7 @@ func (m Method[Request, Response]) decodeResponse(response *http.Response, addre
 	if response.StatusCode != http.StatusOK {
 		return result, decodeError(response, address)
 	}
-	if err := json.NewDecoder(response.Body).Decode(&result); err != nil {
+	if err := readResult(response.Body, &result); err != nil {
 		return result, failure.Errorf(failure.Unavailable, "%w of node %s to %s: %w", errUnreadableReply, address.Node, m, err)
 	}
 	return result, nil
@@ -108,6 +109,30 @@ func (m Method[Request, Response]) Handle(server *Server, handler func(context.C
 			writeJSON(writer, http.StatusUnprocessableEntity, failure.From(err))
 			return
 		}
-		writeJSON(writer, http.StatusOK, response)
+		writeResult(writer, response)
 	})
+}
+
+func writeResult(writer http.ResponseWriter, result any) {
+	marshaler, isBinary := result.(encoding.BinaryMarshaler)
+	if !isBinary {
+		writeJSON(writer, http.StatusOK, result)
+	} else if data, err := marshaler.MarshalBinary(); err != nil {
+		writeJSON(writer, http.StatusInternalServerError, failure.From(err))
+	} else {
+		writer.Header().Set("Content-Type", "application/octet-stream")
+		_, _ = writer.Write(data) // The caller sees a truncated reply.
+	}
+}
+
+func readResult(body io.Reader, result any) error {
+	unmarshaler, isBinary := result.(encoding.BinaryUnmarshaler)
+	if !isBinary {
+		return json.NewDecoder(body).Decode(result)
+	}
+	data, err := io.ReadAll(body)
+	if err != nil {
+		return err
+	}
+	return unmarshaler.UnmarshalBinary(data)
 }

@@ -22,6 +22,26 @@ func (m *Manager) claimTenant(ctx context.Context, request cluster.ClaimRequest)
 	})
 }
 
+// prefetchForClaim answers cluster.PrefetchMethod. Opening the pages leaves their indexes in the block cache.
+func (m *Manager) prefetchForClaim(ctx context.Context, request cluster.PrefetchRequest) (none struct{}, _ error) {
+	shared := m.host
+	current, err := catalog.ReadManifest(ctx, shared.Store, request.Tenant)
+	if err != nil || current.Manifest.IsDeleted() || current.Manifest.Standby == shared.Config.NodeID {
+		return none, err
+	}
+	index, err := shared.Packs.ReadSealedIndex(ctx, request.Stream, request.Epoch)
+	if index == nil {
+		return none, err
+	}
+	tail := stream.FindTail(request.Stream, index, request.Tenant, current.Manifest.Owner.Epoch)
+	reader, head := restore.NewReader(shared.Packs, current.Manifest, &tail), current.Manifest.FindHead(tail.GetEnd())
+	pages, err := reader.OpenPages(ctx, head.Position, restore.PageOptions{Cache: shared.BlockCache})
+	if err != nil {
+		return none, err
+	}
+	return none, pages.Close()
+}
+
 // claim makes this node the owner of a tenant whose stream is abandoned.
 type claim struct {
 	local    *localCopy

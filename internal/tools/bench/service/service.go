@@ -120,8 +120,16 @@ func (s *Service) ReadStoreStats(ctx context.Context) (emulator.Stats, error) {
 	return s.store.ReadStats(ctx)
 }
 
-// ChooseNode returns a random node.
-func (s *Service) ChooseNode() *Node { return s.Nodes[rand.IntN(len(s.Nodes))] }
+// ChooseNode returns a random node. Like a load balancer, it avoids those whose last poll failed.
+func (s *Service) ChooseNode() *Node {
+	first := rand.IntN(len(s.Nodes))
+	for offset := range s.Nodes {
+		if node := s.Nodes[(first+offset)%len(s.Nodes)]; !node.lastPollFailed.Load() {
+			return node
+		}
+	}
+	return s.Nodes[first]
+}
 
 // CallReachableNode runs call on preferred and, for as long as no connection can be established,
 // on up to maxFallbackCount other nodes, as a load balancer would.
