@@ -41,7 +41,9 @@ func runPrompt(command *cobra.Command, stream *client.Stream, tenant string) err
 
 // runEntry keeps a stream that failed inside a transaction until the user enters
 // ROLLBACK, so that the rest of that transaction cannot run in autocommit mode.
-func runEntry(command *cobra.Command, stream *client.Stream, script string, wasInTransaction bool) (inTransaction bool) {
+func runEntry(
+	command *cobra.Command, stream *client.Stream, script string, wasInTransaction bool,
+) (inTransaction bool) {
 	wasRolledBack := wasInTransaction && !stream.InTransaction()
 	switch err := runScript(command, stream, script); {
 	case err == nil:

@@ -150,6 +150,7 @@ func isOwnersCheckpoint(current *manifest.Manifest, pages *pagestore.Store) bool
 	return !isLater(current.Owner.Start) && !slices.ContainsFunc(current.Generations,
 		func(generation manifest.Generation) bool {
 			isUndoState := generation.StartsAtUndoPoint() && generation.Base.Txid == txid
-			return isLater(generation.Base) || (isUndoState && !slices.Contains(pages.SnapshotViewNames(), generation.ID))
+			return isLater(generation.Base) ||
+				(isUndoState && !slices.Contains(pages.SnapshotViewNames(), generation.ID))
 		})
 }

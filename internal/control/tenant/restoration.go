@@ -166,7 +166,8 @@ func (r *restoration) preserveState(ctx context.Context) (err error) {
 	if tenantBackup.Manifest().IsShared() && stopWriters() == nil && r.proveSharedFork(ctx, undo) == nil {
 		return nil
 	}
-	if err = tenantBackup.StartRestoreGeneration(ctx, stopWriters); err != nil && errors.Is(context.Cause(ctx), errTimeout) {
+	err = tenantBackup.StartRestoreGeneration(ctx, stopWriters)
+	if err != nil && errors.Is(context.Cause(ctx), errTimeout) {
 		return errTimeout
 	}
 	return err

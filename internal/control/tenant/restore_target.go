@@ -123,7 +123,8 @@ func (r restoreTarget) listCandidates(ctx context.Context, currentTxid chain.Txi
 	}, err
 }
 
-// listChangedPages is restore.Reader.ListChangedPages for committed transactions, in any order. It prefers the local log.
+// listChangedPages is restore.Reader.ListChangedPages for committed transactions,
+// in any order. It prefers the local log.
 func (t *Tenant) listChangedPages(ctx context.Context, after, through chain.Txid) (iter.Seq[uint32], error) {
 	if err := (commitGate{t}).Confirm(ctx, through, false); err != nil {
 		return nil, err

@@ -158,7 +158,8 @@ func TestImplicitRollbackFailsLaterWrites(t *testing.T) {
 		}
 		s := startServer(t, Options{MaxResponseBytes: 100_000}, limits)
 		insert, code := buildExecute(insertSQL), testCase.expectedCode
-		response := s.postPipeline("", buildExecute("BEGIN"), insert, buildExecute("SAVEPOINT s"), testCase.failing, insert)
+		response := s.postPipeline("", buildExecute("BEGIN"), insert, buildExecute("SAVEPOINT s"), testCase.failing,
+			insert)
 		response.requireCodes(t, "", "", "", code, code)
 		for _, request := range []string{
 			buildExecute("ROLLBACK TRANSACTION TO s"), buildExecute("RELEASE s"), buildExecute("SAVEPOINT other"),

@@ -46,7 +46,8 @@ func TestUnreadableAbsentPageFailsItsStatement(t *testing.T) {
 			return nil
 		}
 		session := enginetest.Open(t, enginetest.Options{Base: base}).OpenSession(t)
-		for _, sql := range []string{"SELECT count(*) FROM items", "UPDATE items SET value = 1", "PRAGMA integrity_check"} {
+		for _, sql := range []string{"SELECT count(*) FROM items", "UPDATE items SET value = 1",
+			"PRAGMA integrity_check"} {
 			_, err := session.Query(t.Context(), sql)
 			require.Equal(t, failure.Unavailable, failure.CodeOf(err), "%s at page %d", sql, failingPage)
 			require.ErrorContains(t, err, "chunk-7")
@@ -68,10 +69,14 @@ func TestReadOfAnAbsentPageHoldsNoCPUSlotAndCanBeCancelled(t *testing.T) {
 		}
 		return ctx.Err()
 	}
-	session := enginetest.Open(t, enginetest.Options{Base: base, Scheduler: timeslice.NewScheduler(2, slots)}).OpenSession(t)
-	statement := engine.Statement{SQL: "SELECT (SELECT sum(id) FROM generate_series(1, 500) WHERE value > id) FROM items GROUP BY id"}
+	session := enginetest.Open(t, enginetest.Options{Base: base,
+		Scheduler: timeslice.NewScheduler(2, slots)}).OpenSession(t)
+	statement := engine.Statement{
+		SQL: "SELECT (SELECT sum(id) FROM generate_series(1, 500) WHERE value > id) FROM items GROUP BY id",
+	}
 	hasHeldSlot := false
-	_, err := session.Execute(ctx, &statement, callbackWriter(func() { hasHeldSlot = hasHeldSlot || slots.GetUsage().Reserved > 0 }))
+	_, err := session.Execute(ctx, &statement,
+		callbackWriter(func() { hasHeldSlot = hasHeldSlot || slots.GetUsage().Reserved > 0 }))
 	require.Equal(t, failure.Unavailable, failure.CodeOf(err))
 	require.True(t, hasHeldSlot)
 }

@@ -135,7 +135,8 @@ func (c *connection) countOrphans(parent string) (orphanCount int, err error) {
 	children, err := c.listChildTables(parent)
 	for _, child := range children {
 		rows, err := c.queryInternal(
-			"SELECT count(*) FROM pragma_foreign_key_check(?1, 'main') WHERE parent = ?2 COLLATE NOCASE", child[0], parent)
+			"SELECT count(*) FROM pragma_foreign_key_check(?1, 'main') WHERE parent = ?2 COLLATE NOCASE", child[0],
+			parent)
 		if errors.Is(err, sqlite3.ERROR) {
 			continue // A foreign key of the child matches no unique key, so SQLite cannot check it.
 		} else if err != nil {

@@ -19,7 +19,8 @@ func TestForeignKeysPragmaWorksInsideATransaction(t *testing.T) {
 	require.NoError(t, session.ExecuteScript(t.Context(), createChild))
 	for _, begin := range []string{"BEGIN", "BEGIN IMMEDIATE", "SAVEPOINT s"} {
 		for _, value := range []string{"=OFF", "=0", "('no')", "=false", "=-1", "=256", "=disabled"} {
-			executeAll(t, session, begin, "PRAGMA main.Foreign_Keys"+value, "UPDATE items SET id = 2", "DELETE FROM items")
+			executeAll(t, session, begin, "PRAGMA main.Foreign_Keys"+value, "UPDATE items SET id = 2",
+				"DELETE FROM items")
 			requireValue(t, session, "SELECT parent FROM child", 1)
 			requireValue(t, session, "PRAGMA foreign_keys", 0)
 			executeAll(t, session, "INSERT INTO items VALUES (1, 1)", "PRAGMA foreign_keys=true", "DELETE FROM items")
@@ -38,7 +39,8 @@ func TestMigrationsKeepChildRows(t *testing.T) {
 		"SAVEPOINT s;" + rebuildParent + "RELEASE s",
 		"BEGIN; PRAGMA foreign_keys=OFF;" + rebuildParent + "COMMIT",
 		`BEGIN; CREATE TEMP TABLE saved AS SELECT * FROM items; SAVEPOINT s; DROP TABLE items;
-			CREATE TABLE items(id INTEGER PRIMARY KEY, value); RELEASE s; INSERT INTO items SELECT * FROM saved; COMMIT`,
+			CREATE TABLE items(id INTEGER PRIMARY KEY, value); RELEASE s;
+			INSERT INTO items SELECT * FROM saved; COMMIT`,
 		"PRAGMA foreign_keys=OFF; BEGIN;" + rebuildParent + "COMMIT",
 		"PRAGMA foreign_keys=off; BEGIN; PRAGMA foreign_keys=OFF;" + rebuildParent + "PRAGMA foreign_keys=ON;" + rebuildParent + "COMMIT",
 		"PRAGMA defer_foreign_keys=ON; PRAGMA foreign_keys=OFF;" + rebuildParent + "PRAGMA foreign_keys=ON",

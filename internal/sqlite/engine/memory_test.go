@@ -69,7 +69,8 @@ func TestPinnedReadOnlyConnectionsLeaveMemoryForWrites(t *testing.T) {
 
 func TestPageCachesOfIdleSessionsRefuseNoWork(t *testing.T) {
 	const maxIdleBytes = 16 << 20
-	budget, initialBytes := engine.NewHeapBudget(resource.NewPool(resource.Memory, 64<<20), maxIdleBytes), engine.GetMappedHeapBytes()
+	budget, initialBytes := engine.NewHeapBudget(resource.NewPool(resource.Memory, 64<<20), maxIdleBytes),
+		engine.GetMappedHeapBytes()
 	fixture := enginetest.Open(t, enginetest.Options{HeapBudget: budget, Owner: "tenant"})
 	writer := fixture.OpenSession(t)
 	executeAll(t, writer, "CREATE TABLE items AS SELECT value, zeroblob(1000) FROM generate_series(1, 4000)")
@@ -83,7 +84,8 @@ func TestPageCachesOfIdleSessionsRefuseNoWork(t *testing.T) {
 	executeAll(t, writer, "INSERT INTO items VALUES (0, 0)")
 	require.LessOrEqual(t, engine.GetMappedHeapBytes()-initialBytes, int64(maxIdleBytes))
 
-	const readSettings = "SELECT concat_ws(' ', cache_size, foreign_keys, 'a' LIKE 'A') FROM pragma_cache_size, pragma_foreign_keys"
+	const readSettings = "SELECT concat_ws(' ', cache_size, foreign_keys, 'a' LIKE 'A') " +
+		"FROM pragma_cache_size, pragma_foreign_keys"
 	for _, session := range sessions {
 		requireValue(t, session, readSettings, "-20000 0 0")
 		openedCount := fixture.Database.Stats().ConnectionsOpened

@@ -27,7 +27,8 @@ type remoteBase struct {
 }
 
 func newRemoteBase(position chain.Position, pageSize int, options Options) *remoteBase {
-	b := &remoteBase{position: position, pageSize: pageSize, open: options.OpenBase, sourceLock: semaphore.NewWeighted(1)}
+	b := &remoteBase{position: position, pageSize: pageSize, open: options.OpenBase,
+		sourceLock: semaphore.NewWeighted(1)}
 	b.lifetime, b.cancelLifetime = context.WithCancel(context.Background())
 	return b
 }
@@ -76,7 +77,8 @@ func (b *remoteBase) obtainSource(ctx context.Context) (chain.PageSource, error)
 	}
 	// A fork or an accepted loss gives the same content another txid or time.
 	actual := source.Position()
-	if actual.Checksum != b.position.Checksum || actual.PageCount != b.position.PageCount || source.PageSize() != b.pageSize {
+	if actual.Checksum != b.position.Checksum || actual.PageCount != b.position.PageCount ||
+		source.PageSize() != b.pageSize {
 		closeSource(source)
 		return nil, fmt.Errorf("the base has position %+v and page size %d, expected %+v and %d",
 			actual, source.PageSize(), b.position, b.pageSize)

@@ -139,7 +139,8 @@ func BenchmarkOpen(b *testing.B) {
 func BenchmarkInstallAndOpenSparse60GB(b *testing.B) {
 	directoryPath := b.TempDir()
 	for b.Loop() {
-		require.NoError(b, InstallSparse(vfs.OS, directoryPath, benchmarkPageSize, chain.Position{PageCount: 60 * benchmarkPageCount}))
+		require.NoError(b, InstallSparse(vfs.OS, directoryPath, benchmarkPageSize,
+			chain.Position{PageCount: 60 * benchmarkPageCount}))
 		store, err := Open(directoryPath, Options{})
 		require.NoError(b, err)
 		require.NoError(b, store.Close())
@@ -148,7 +149,8 @@ func BenchmarkInstallAndOpenSparse60GB(b *testing.B) {
 
 // BenchmarkHydrate takes 1 GiB from memory, so the disk is the limit.
 func BenchmarkHydrate(b *testing.B) {
-	base := newMemoryBase(generateBytes(rand.New(rand.NewPCG(1, 2)), benchmarkPageCount*benchmarkPageSize), benchmarkPageSize)
+	base := newMemoryBase(generateBytes(rand.New(rand.NewPCG(1, 2)), benchmarkPageCount*benchmarkPageSize),
+		benchmarkPageSize)
 	options := Options{OpenBase: func(context.Context, chain.Position) (chain.PageSource, error) { return base, nil }}
 	directoryPath := b.TempDir()
 	b.SetBytes(int64(len(base.content)))

@@ -72,7 +72,9 @@ func (b *block) sumHashes() chain.Checksum {
 func getWorkerCount() int { return min(runtime.GOMAXPROCS(0), 8) }
 
 // visitRuns calls visit for each of runs in up to workerCount goroutines, and stops at the first error.
-func visitRuns(ctx context.Context, runs iter.Seq[pageRun], workerCount int, visit func(context.Context, pageRun) error) error {
+func visitRuns(
+	ctx context.Context, runs iter.Seq[pageRun], workerCount int, visit func(context.Context, pageRun) error,
+) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(workerCount)
 	for run := range runs {

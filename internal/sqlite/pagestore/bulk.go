@@ -79,7 +79,8 @@ func (t *Transaction) encodeRuns(ctx context.Context, batch *encodeBatch) error 
 		}
 		for index := range run.count {
 			previous, current := batch.previous.getImage(index), batch.current.getImage(index)
-			if _, err := batch.encoder.encodePage(t.Base().Txid+1, batch.current.getNumber(index), previous, current); err != nil {
+			if _, err := batch.encoder.encodePage(t.Base().Txid+1, batch.current.getNumber(index), previous,
+				current); err != nil {
 				return err
 			}
 		}

@@ -36,7 +36,8 @@ func (t *Transaction) commitChanges(ctx context.Context, expected *chain.Checksu
 		err = fatalErr
 	}
 	if err == nil && expected != nil && checksum != *expected {
-		err = fmt.Errorf("the transaction is rolled back: it gives the database checksum %s, expected %s", checksum, expected)
+		err = fmt.Errorf("the transaction is rolled back: it gives the database checksum %s, expected %s", checksum,
+			expected)
 	}
 	isEmpty := records.patchCount == 0 && t.pageCount == base.PageCount
 	if err != nil || (isEmpty && expected == nil) {
@@ -98,7 +99,8 @@ func (t *Transaction) sealOverlay(ctx context.Context) (chain.Checksum, error) {
 	if t.pageCount >= base.PageCount {
 		return base.Checksum, nil
 	}
-	truncated, err := sumRuns(ctx, iterateRange(t.pageCount, base.PageCount, t.store.pageSize), t.store.pageSize, t.base.readBlock)
+	truncated, err := sumRuns(ctx, iterateRange(t.pageCount, base.PageCount, t.store.pageSize), t.store.pageSize,
+		t.base.readBlock)
 	return base.Checksum.Sub(truncated), err
 }
 
@@ -111,7 +113,8 @@ func (t *Transaction) encodeMemoryPages(ctx context.Context) error {
 			return err
 		}
 		written := changes.pages[page]
-		isChanged, err := encoder.encodePage(t.Base().Txid+1, page, previous, pageImage{data: written.data, hash: written.hash})
+		isChanged, err := encoder.encodePage(t.Base().Txid+1, page, previous,
+			pageImage{data: written.data, hash: written.hash})
 		if err != nil {
 			return err
 		}

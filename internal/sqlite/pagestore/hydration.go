@@ -134,17 +134,19 @@ func (t *Transaction) fetchChangedPages(ctx context.Context) error {
 // fetchRuns makes runs present. It reads in parallel, because SQLite overwrites free pages without reading them.
 func (t *Transaction) fetchRuns(ctx context.Context, runs []pageRun) error {
 	s := t.store
-	if runs = slices.DeleteFunc(runs, func(run pageRun) bool { return len(s.listAbsentRuns(run)) == 0 }); len(runs) == 0 {
+	runs = slices.DeleteFunc(runs, func(run pageRun) bool { return len(s.listAbsentRuns(run)) == 0 })
+	if len(runs) == 0 {
 		return nil
 	}
-	return visitRuns(ctx, s.splitAtFetchRanges(runs...), fetchWorkerCount, func(ctx context.Context, run pageRun) error {
-		pages := blockPool.Get().(*block)
-		defer blockPool.Put(pages)
-		return s.fetchAbsentPages(ctx, run, pages, func() error {
-			if pages.computeHashes(); t.isReplay {
-				return s.keepPages(*pages) // Refusing a durable transaction would only keep the database from opening.
-			}
-			return s.keepIfSpace(*pages, choosePriority(0, t.isDeleting))
+	return visitRuns(ctx, s.splitAtFetchRanges(runs...), fetchWorkerCount,
+		func(ctx context.Context, run pageRun) error {
+			pages := blockPool.Get().(*block)
+			defer blockPool.Put(pages)
+			return s.fetchAbsentPages(ctx, run, pages, func() error {
+				if pages.computeHashes(); t.isReplay {
+					return s.keepPages(*pages) // Refusing a durable transaction would only keep the database from opening.
+				}
+				return s.keepIfSpace(*pages, choosePriority(0, t.isDeleting))
+			})
 		})
-	})
 }

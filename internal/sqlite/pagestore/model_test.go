@@ -163,7 +163,8 @@ func TestConcurrentViewsNeverMixStatesDuringHydration(t *testing.T) {
 func runConcurrentViews(t *testing.T, transactionCount int, configure func(*fixture)) Stats {
 	f := newFixture(t, configure, func(f *fixture) {
 		f.budget = NewBudget(256 << 10)
-		f.limits.overlayBytes, f.limits.checkpointBytes, f.limits.dirtyBytes, f.limits.spilledCommitCount = 12<<10, 16<<10, 48<<10, 2
+		f.limits.overlayBytes, f.limits.checkpointBytes, f.limits.dirtyBytes, f.limits.spilledCommitCount = 12<<10,
+			16<<10, 48<<10, 2
 	})
 	var isDone atomic.Bool
 	var readers sync.WaitGroup

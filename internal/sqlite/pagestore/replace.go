@@ -13,7 +13,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/resource"
 )
 
-// The reads of a replacement's target hold comparisonWindowBytes at most, and each counts as minComparisonBytes at least.
+// The reads of a replacement's target hold comparisonWindowBytes at most,
+// and each counts as minComparisonBytes at least.
 const (
 	comparisonWindowBytes = 64 << 20
 	minComparisonBytes    = 256 << 10
@@ -62,7 +63,8 @@ func (v *View) PrepareReplacement(
 // VisitDifferences passes visit, in ascending order, each page of other that v lacks, and each of candidates
 // that has another image in v. If candidates is nil, it compares every page.
 func (v *View) VisitDifferences(
-	ctx context.Context, other chain.PageSource, candidates iter.Seq[uint32], visit func(page uint32, data []byte) error,
+	ctx context.Context, other chain.PageSource, candidates iter.Seq[uint32],
+	visit func(page uint32, data []byte) error,
 ) error {
 	pageSize, pageCount := v.PageSize(), other.Position().PageCount
 	pages := newDenseSet(pageCount)
@@ -77,7 +79,11 @@ func (v *View) VisitDifferences(
 		groupRuns(pages.iteratePages, fetchRangeBytes/pageSize)(func(run pageRun) bool { return yield(run, nil) })
 	}
 	window := parallel.Window[pageRun]{
-		Capacity: comparisonWindowBytes, Weigh: func(run pageRun) int { return max(run.count*pageSize, minComparisonBytes) },
+		Capacity: comparisonWindowBytes,
+		Weigh: func(run pageRun) int {
+			return max(run.count*pageSize,
+				minComparisonBytes)
+		},
 	}
 	read := func(ctx context.Context, run pageRun) (*comparedRun, error) {
 		return v.readComparedRun(ctx, other, run)

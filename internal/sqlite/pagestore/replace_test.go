@@ -44,7 +44,9 @@ func TestReplacementTakesTxidWithoutChangesAndRejectsOtherPageSize(t *testing.T)
 	f := newFixture(t)
 	after, err := commitReplacement(t, f.prepareReplacement(f.history[0], nil))
 	require.NoError(t, err)
-	require.Equal(t, chain.Position{Txid: 1, Time: 10, PageCount: 8, Checksum: computeChecksum(f.history[0], f.pageSize)}, after)
+	require.Equal(t,
+		chain.Position{Txid: 1, Time: 10, PageCount: 8,
+			Checksum: computeChecksum(f.history[0], f.pageSize)}, after)
 	require.Empty(t, f.log.records[0].Patches)
 	f.history = append(f.history, f.history[0])
 	f.interruptCheckpoint()

@@ -93,7 +93,8 @@ func (s *Store) checkCapacity() (<-chan struct{}, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	dirtyBytes := s.dirtyBytes.Load()
-	isFull := dirtyBytes >= s.limits.dirtyBytes || len(s.spilledCommits) >= s.limits.spilledCommitCount || s.options.Budget.isExceededBy(dirtyBytes)
+	isFull := dirtyBytes >= s.limits.dirtyBytes || len(s.spilledCommits) >= s.limits.spilledCommitCount ||
+		s.options.Budget.isExceededBy(dirtyBytes)
 	if s.fatalErr != nil || !isFull {
 		return nil, s.fatalErr
 	}

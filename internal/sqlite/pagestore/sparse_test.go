@@ -107,7 +107,8 @@ func TestOutageMakesOnlyAbsentPagesUnavailable(t *testing.T) {
 		require.NoError(t, f.readPages(t.Context(), 1, 2))
 		f.base.onRead = func(context.Context, pageRun) error { return cause }
 		for _, err := range []error{
-			f.readPages(t.Context(), 2, 2), f.tryCommit(3, 3, 8), f.tryCommit(1, 1, 7), f.store.Hydrate(t.Context(), nil),
+			f.readPages(t.Context(), 2, 2), f.tryCommit(3, 3, 8), f.tryCommit(1, 1, 7),
+			f.store.Hydrate(t.Context(), nil),
 		} {
 			require.Equal(t, expectedCode, failure.CodeOf(err))
 			require.ErrorContains(t, err, "chunk-7")
@@ -176,7 +177,8 @@ func TestCommitReplayAndHydrationFetchInParallel(t *testing.T) {
 		}
 		transaction, startTime := f.beginWrite(), time.Now()
 		for page := 8; page < 300; page += 8 {
-			require.NoError(t, errors.Join(transaction.writePage(page, zeroPage[:]), transaction.writePage(page+1, zeroPage[:])))
+			require.NoError(t, errors.Join(transaction.writePage(page, zeroPage[:]),
+				transaction.writePage(page+1, zeroPage[:])))
 		}
 		require.NoError(t, transaction.commitAndRecord())
 		f.closeStore()

@@ -1,7 +1,6 @@
 package pagestore
 
 import (
-	"context"
 	"errors"
 	"sync"
 	"testing"
@@ -149,8 +148,9 @@ func TestInvalidPageRangesAreRejected(t *testing.T) {
 	f := newFixture(t)
 	view, transaction, page := f.store.BeginRead(), f.beginWrite(), make([]byte, f.pageSize)
 	for _, err := range []error{
-		view.ReadPages(context.Background(), 0, page), view.ReadPages(context.Background(), 9, page), view.ReadPages(context.Background(), 1, page[1:]), view.ReadPages(context.Background(), 8, make([]byte, 2*f.pageSize)),
-		transaction.ReadPage(context.Background(), 0, page), transaction.ReadPage(context.Background(), 9, page),
+		view.ReadPages(t.Context(), 0, page), view.ReadPages(t.Context(), 9, page),
+		view.ReadPages(t.Context(), 1, page[1:]), view.ReadPages(t.Context(), 8, make([]byte, 2*f.pageSize)),
+		transaction.ReadPage(t.Context(), 0, page), transaction.ReadPage(t.Context(), 9, page),
 		transaction.WritePage(0, page), transaction.WritePage(1, page[1:]), transaction.Truncate(maxPageCount + 1),
 	} {
 		require.ErrorIs(t, err, ErrPageRange)
@@ -172,7 +172,8 @@ func TestCloseInterruptsCheckpointAndFailsLaterCalls(t *testing.T) {
 		synctest.Wait()
 		f.closeStore()
 		for _, err := range []error{
-			<-waiterResult, view.ReadPages(context.Background(), 1, make([]byte, f.pageSize)), transaction.commitAndRecord(),
+			<-waiterResult, view.ReadPages(t.Context(), 1, make([]byte, f.pageSize)),
+			transaction.commitAndRecord(),
 			f.store.Checkpoint(t.Context()), f.store.Verify(t.Context()),
 		} {
 			require.ErrorIs(t, err, ErrClosed)
