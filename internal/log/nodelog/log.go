@@ -95,6 +95,11 @@ func (l *Log) OpenTenant(tenant chain.TenantID) *TenantLog {
 func (l *Log) RemoveTenant(tenant chain.TenantID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if removed := l.tenants[tenant]; removed != nil {
+		// A caller may still have it, and would take the reclaimed files for damage.
+		removed.extents = nil
+		removed.size.Store(0)
+	}
 	delete(l.tenants, tenant)
 }
 

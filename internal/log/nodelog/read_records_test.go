@@ -30,3 +30,12 @@ func TestDescriptorShortageDoesNotDiscardRecords(t *testing.T) {
 	require.ErrorIs(t, truncationErr, syscall.EMFILE)
 	tenant.requireRecords(t, 0)
 }
+
+func TestRemovedTenantOffersNoRecords(t *testing.T) {
+	log := openEpoch(t, t.TempDir(), 1)
+	tenant := newTenantModel(t, log)
+	tenant.commit(t, 1, 100)
+	log.RemoveTenant(tenant.id)
+	_, ok := tenant.log.ReadRecords(0, 1)
+	require.False(t, ok)
+}
