@@ -46,7 +46,7 @@ func (v *view) checkCertain(ctx context.Context, limit chain.Time, resolved chai
 // the tenant's first state, because a clock was ahead when that was created.
 func (v *view) refineExpiry(ctx context.Context, point chain.Point, err error) error {
 	if point.Time == nil || failure.CodeOf(err) != failure.PointExpired || v.manifest.IsExpired() ||
-		*point.Time < v.manifest.Horizon.Time {
+		v.manifest.Horizon.Txid > v.manifest.OldestBase().Txid {
 		return err
 	}
 	ranges, readErr := timerecord.ReadRanges(ctx, v.store, v.manifest.Tenant)
@@ -54,13 +54,15 @@ func (v *view) refineExpiry(ctx context.Context, point chain.Point, err error) e
 		return fmt.Errorf("read the uncertain commit times: %w", readErr)
 	}
 	limit, base := *point.Time, v.manifest.OldestBase()
+	// The horizon of a fork starts at its creation.
+	firstTime := max(base.Time, v.manifest.Horizon.Time)
 	var possibleTime chain.Time
 	for _, late := range ranges {
-		if late.First <= max(base.Time, v.manifest.CreatedAt) {
+		if late.First <= max(firstTime, v.manifest.CreatedAt) {
 			possibleTime = max(possibleTime, min(limit.Add(-late.Offset), late.Last))
 		}
 	}
-	if possibleTime < base.Time {
+	if possibleTime < firstTime {
 		return err
 	}
 	last, err := v.resolveStoredTime(ctx, possibleTime)
