@@ -33,6 +33,7 @@ func (a actor) auditRecoveredCluster() {
 	idleTime := a.clock.Now()
 	time.Sleep(closingDelay + judge.ClockTolerance)
 	a.restoreClosedTime(live, idleTime)
+	a.checkForksDeleted(idleTime)
 	stopTime := a.clock.Now().Add(-judge.ClockTolerance)
 	var stops sync.WaitGroup
 	for _, machine := range a.listMachines() {
@@ -55,7 +56,7 @@ func (a actor) checkPublication() []*history.Call {
 	var writes, statuses []*history.Call
 	for _, name := range a.listNames() {
 		switch status := a.newOperator().getStatus(name); {
-		case status.Err == nil && status.Status.DeletedAt == nil:
+		case status.Err == nil && staysLive(status.Status):
 			writes = append(writes, a.newOperator().writeEntry(name, status.Tenant, false))
 			a.checkParentLinks(name)
 		case status.Err != nil && !isAbsent(status):
@@ -72,9 +73,16 @@ func (a actor) checkPublication() []*history.Call {
 		if status.Status.BackupTxid < write.State.Txid {
 			a.recorder.reportViolation("publication_lag", "%s, then %s", write, status)
 		}
+		if past := a.newOperator().readPast(write.Name, chain.AtTxid(write.State.Txid)); past.Err != nil {
+			a.recorder.reportViolation("tenant_unavailable", "in a recovered cluster: %s", past)
+		}
 		statuses = append(statuses, status)
 	}
 	return statuses
+}
+
+func staysLive(status *adminapi.TenantStatus) bool {
+	return status.DeletedAt == nil && (status.ExpiresAt == nil || status.ExpiresAt.Sub(status.CreatedAt) > 24*time.Hour)
 }
 
 func (a actor) checkParentLinks(name string) {

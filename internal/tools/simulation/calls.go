@@ -3,16 +3,12 @@ package simulation
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
 
-	"github.com/golang-jwt/jwt/v5"
-
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 	"bilberry.dev/bilberry/internal/tools/simulation/history"
@@ -106,10 +102,14 @@ func (c caller) deleteTenant(name string) *history.Call {
 	})
 }
 
-func (c caller) forkTenant(source, name string, point chain.Point) *history.Call {
-	call := &history.Call{Kind: history.Fork, Name: source, Target: name, Point: point}
+func (c caller) forkTenant(source, name string, point chain.Point, lifetime time.Duration) *history.Call {
+	call := &history.Call{Kind: history.Fork, Name: source, Target: name, Point: point, Lifetime: lifetime}
+	var expiresIn string
+	if lifetime > 0 {
+		expiresIn = fmt.Sprintf("%.0fs", lifetime.Seconds())
+	}
 	return c.callAsAdministrator(call, func(ctx context.Context, node *client.Client) error {
-		result, err := node.ForkTenant(ctx, source, name, point)
+		result, err := node.ForkTenantWithExpiry(ctx, source, name, point, expiresIn)
 		call.Status, call.State = &result.TenantStatus, newState(result.Receipt)
 		return err
 	})
@@ -120,6 +120,15 @@ func (c caller) restoreTenant(name string, point chain.Point) *history.Call {
 	return c.callAsAdministrator(call, func(ctx context.Context, node *client.Client) error {
 		result, err := node.RestoreTenant(ctx, name, point)
 		call.Status, call.State, call.UndoTxid = &result.TenantStatus, newState(result.Receipt), result.UndoTxid
+		return err
+	})
+}
+
+func (c caller) resetFork(name string, point chain.Point) *history.Call {
+	call := &history.Call{Kind: history.Reset, Name: name, Source: &history.Selection{Point: point}}
+	return c.callAsAdministrator(call, func(ctx context.Context, node *client.Client) error {
+		result, err := node.ResetFork(ctx, name, point)
+		call.Status, call.Source.State, call.UndoTxid = &result.TenantStatus, *newState(result.Receipt), result.UndoTxid
 		return err
 	})
 }
@@ -188,85 +197,6 @@ func (c caller) acceptLoss(target string) *history.Call {
 			}
 			return err
 		})
-}
-
-// createToken stores a token of the tenant that has name. SQL with it reaches that tenant or none.
-func (c caller) createToken(name string) *history.Call {
-	call := &history.Call{Kind: history.Token, Name: name}
-	return c.callAsAdministrator(call, func(ctx context.Context, node *client.Client) error {
-		token, err := node.CreateToken(ctx, name, adminapi.TokenRequest{Access: adminapi.AccessReadWrite})
-		if err != nil {
-			return err
-		}
-		var claims struct {
-			jwt.RegisteredClaims
-			Tenant chain.TenantID `json:"tenant"`
-		}
-		if _, _, err = jwt.NewParser().ParseUnverified(token.Token, &claims); err == nil {
-			call.Tenant = claims.Tenant
-			c.tokens.Store(claims.Tenant, token.Token)
-		}
-		return err
-	})
-}
-
-// callSQL records call around send. It returns the call for a token instead if that fails or is for another tenant.
-func (c caller) callSQL(
-	call *history.Call, send func(context.Context, *client.Client) (client.Result, chain.Txid, error),
-) *history.Call {
-	token, found := c.tokens.Load(call.Tenant)
-	if !found {
-		tokenCall := c.createToken(call.Name)
-		if token, found = c.tokens.Load(call.Tenant); !found {
-			return tokenCall
-		}
-	}
-	ctx, cancel := context.WithTimeout(c.lifetime, c.timeout)
-	defer cancel()
-	call.Node = c.machine.ID
-	c.recorder.beginCall(call)
-	result, txid, err := send(ctx, c.cluster.NewClient(c.machine, token.(string)))
-	if err == nil {
-		text, _ := result.Rows[0][0].(string)
-		call.State = &history.State{Txid: txid, Ledger: new(ledger.Ledger(text))}
-	}
-	c.recorder.endCall(call, err)
-	if err == nil {
-		c.checkDurability(call)
-		c.countSparseAccess(call)
-	}
-	return call
-}
-
-func (c caller) writeEntry(name string, id chain.TenantID, isBulk bool) *history.Call {
-	call := &history.Call{Kind: history.Write, Name: name, Tenant: id}
-	return c.callSQL(call, func(ctx context.Context, node *client.Client) (client.Result, chain.Txid, error) {
-		statements := ledger.Entry{ID: call.ID, IsBulk: isBulk}.ListStatements()
-		results, err := node.ExecuteBatch(ctx, name, statements)
-		commitIndex := len(statements) - 1
-		if err == nil {
-			return results[commitIndex-1], results[commitIndex].Txid, nil
-		}
-		if results != nil && len(results) < commitIndex {
-			err = fmt.Errorf("%w: %w", errNotCommitted, err)
-		}
-		return client.Result{}, 0, err
-	})
-}
-
-func (c caller) readLedger(name string, id chain.TenantID) *history.Call {
-	call := &history.Call{Kind: history.Read, Name: name, Tenant: id}
-	return c.callSQL(call, func(ctx context.Context, node *client.Client) (client.Result, chain.Txid, error) {
-		result, err := node.ExecuteSQL(ctx, name, ledger.Query)
-		if refusal, ok := errors.AsType[*failure.Error](err); ok && strings.Contains(refusal.Message, "no such table") {
-			result, err = node.ExecuteSQL(ctx, name,
-				"SELECT '' FROM (SELECT count(*) AS tables FROM sqlite_schema) WHERE tables = 0")
-			if err == nil && len(result.Rows) == 0 {
-				err = refusal // A write came between the two queries.
-			}
-		}
-		return result, result.Txid, err
-	})
 }
 
 func newState(receipt adminapi.Receipt) *history.State {

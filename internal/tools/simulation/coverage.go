@@ -8,6 +8,7 @@ import (
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 	"bilberry.dev/bilberry/internal/tools/simulation/history"
+	"bilberry.dev/bilberry/internal/tools/simulation/replay"
 )
 
 // sparseFileName exists beside a database that lacks pages.
@@ -19,11 +20,13 @@ const sparseFileName = pagestore.DatabaseFileName + ".sparse"
 func ListRequiredCounts() []string {
 	names := []string{
 		"files_compared", "recoveries", "fault.triggered", "databases_checked",
+		"sparse.write", "sparse.read", "sparse.crash", "standby.promoted", "layer.merged",
+		"shared.held", "shared.released",
 	}
 	for _, kind := range []history.Kind{
 		history.Write, history.Read, history.Create, history.Import, history.Export, history.Download, history.Resolve,
 		history.Fork, history.Restore, history.Delete, history.Move, history.Snapshot, history.Compact, history.Verify,
-		history.Sync, history.Drain, history.AcceptLoss, history.RemoveNode,
+		history.Sync, history.Drain, history.AcceptLoss, history.RemoveNode, history.PastRead, history.Reset,
 		history.RestorePublished, history.RestoreUndo, history.RestoreTime, history.RestoreClosedTime,
 	} {
 		names = append(names, "call."+string(kind)+"."+string(history.Acknowledged))
@@ -33,6 +36,9 @@ func ListRequiredCounts() []string {
 	}
 	for _, required := range listLastRounds() {
 		names = append(names, "fault."+required.name)
+	}
+	if replay.IsEnabled {
+		names = append(names, "rebalance.moved") // Only a slow disk causes it.
 	}
 	return names
 }
@@ -65,5 +71,28 @@ func (r *run) countManifestChange(next *manifest.Manifest) {
 	previous := stored.(*manifest.Manifest)
 	if previous.Standby != "" && previous.Standby == next.Owner.Stream.Node {
 		r.recorder.addCount("standby.promoted")
+	}
+	if len(next.Held) > len(previous.Held) {
+		r.recorder.addCount("shared.held")
+	}
+	if len(next.Generations) == len(previous.Generations) && countLayers(next) < countLayers(previous) {
+		r.recorder.addCount("layer.merged")
+	}
+}
+
+func countLayers(current *manifest.Manifest) (count int) {
+	for _, generation := range current.Generations {
+		for _, ref := range generation.Segments {
+			if ref.IsLayer() {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func (r *run) countLogRecord(_, record string) {
+	if strings.Contains(record, "rebalanced a tenant") {
+		r.recorder.addCount("rebalance.moved")
 	}
 }

@@ -138,7 +138,10 @@ func (a actor) acceptLossEarly() injection {
 // failNextSync is no damage to the disk: the node learns of the failure, and must not trust that data afterwards.
 func (a actor) failNextSync() injection {
 	machine := a.pickMachine()
-	planned := &syncFailure{machine, pickOne(a.random, "", ".log", ".log", "/tenants/"), a.random.Uint64()}
+	planned := &syncFailure{
+		machine: machine, pathPattern: pickOne(a.random, "", ".log", ".log", "/tenants/"),
+		seed: a.random.Uint64(), isFatal: a.random.IntN(2) == 0,
+	}
 	a.nextSyncFailure.Store(planned)
 	return injection{
 		description: fmt.Sprintf("fail the next fsync with %q on %s", planned.pathPattern, machine.ID),
@@ -154,6 +157,8 @@ type syncFailure struct {
 	machine     *cluster.Machine
 	pathPattern string
 	seed        uint64
+	// isFatal ends the process, so that only the page cache remembers the failure.
+	isFatal bool
 }
 
 // diskImage is a disk as it was at an earlier time.
@@ -249,7 +254,10 @@ func (a actor) fillDisk(machine *cluster.Machine) injection {
 }
 
 func (a actor) slowDisk(machine *cluster.Machine) injection {
-	limit := pickOne(a.random, 50*time.Millisecond, 300*time.Millisecond, 3*time.Second)
+	return a.limitDiskSpeed(machine, pickOne(a.random, 50*time.Millisecond, 300*time.Millisecond, 3*time.Second))
+}
+
+func (a actor) limitDiskSpeed(machine *cluster.Machine, limit time.Duration) injection {
 	machine.SetMaxSyncDuration(limit)
 	return injection{
 		description: fmt.Sprintf("let each fsync of %s take up to %s", machine.ID, limit),

@@ -53,6 +53,8 @@ func listFaults() []fault {
 		{"store_trigger", 0.3, actor.armStoreTrigger},
 		{"file_trigger", 0.15, actor.armFileTrigger},
 		{"hydration_trigger", 0.2, actor.armHydrationTrigger},
+		{"interrupted_restart", 0.15, actor.interruptRestart},
+		{"corrupt_upload", 0.12, actor.armCorruptUpload},
 		{"damage_data", 0.5, actor.damageDataObject},
 		{"damage_record", 0.25, actor.damageRecordCopy},
 		{"lose_record", 0.12, actor.damageBothCopies},

@@ -51,6 +51,9 @@ func (r *run) beforeReplace(replace emulator.ReplaceEvent) {
 	r.oracle.BeforeReplace(replace)
 	if next := lastcopy.DecodeManifest(replace.Key, replace.NewContent); next != nil {
 		r.countManifestChange(next)
+		for _, held := range listHeldObjects(next) {
+			r.heldKeys.Store(held.Key, nil)
+		}
 	}
 	if replace.IsDelete {
 		r.trace.Printf("store", "%s deletes %s", replace.Client, strings.TrimPrefix(replace.Key, cluster.KeyPrefix))
@@ -69,6 +72,9 @@ func (r *run) beforeFileCall(machine *cluster.Machine, call memfs.Call) error {
 		call.Operation == memfs.Sync && strings.Contains(call.Path, planned.pathPattern) {
 		r.nextSyncFailure.Store(nil)
 		r.trace.Printf("fault", "fail the fsync of %s on %s", call.Path, machine.ID)
+		if planned.isFatal {
+			time.AfterFunc(time.Nanosecond, machine.Kill)
+		}
 		return memfs.PartialSyncError{Seed: planned.seed}
 	}
 	if id, isTenantFile := parseTenantID(call.Path); isTenantFile && rand.IntN(databaseCheckPeriod) == 0 {

@@ -65,7 +65,7 @@ func drawPlan(random *rand.Rand) plan {
 	p.settings.VerifyInterval = pickOne(random, p.settings.VerifyInterval, p.settings.VerifyInterval,
 		p.settings.VerifyInterval, 2*time.Minute)
 	p.settings.IdleTimeout = pickOne(random, p.settings.IdleTimeout, 3*time.Second)
-	p.settings.FailoverTimeout = pickOne(random, p.settings.FailoverTimeout, 4*time.Second)
+	p.settings.FailoverTimeout = pickOne(random, p.settings.FailoverTimeout, 10*time.Second)
 	// The databases are small, so only these values make their copies sparse and give them standbys.
 	p.settings.SparseThresholdBytes = pickOne(random, p.settings.SparseThresholdBytes, 0, 0)
 	p.settings.StandbySizeBytes = pickOne(random, p.settings.StandbySizeBytes, p.settings.StandbySizeBytes, 1)

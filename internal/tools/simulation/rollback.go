@@ -27,13 +27,15 @@ func (a actor) rollBackIndex() injection {
 	}
 	time.Sleep(drawDuration(a.random, 12*time.Second))
 	current := a.cluster.CloneStore()
-	if !hasEqualCopies(a.lifetime, earlier, key) || !a.isRecordQuiet(current, key) {
+	if !hasEqualCopies(a.lifetime, earlier, key) || !isRecordReadable(a.lifetime, current, key) {
 		return injection{}
 	}
 	a.replaceIndex(earlier, key)
 	a.rollbacks = append(a.rollbacks, indexRollback{key, current})
 	if a.random.IntN(3) > 0 {
 		a.schedule.add(a.killNode(machine))
+		a.trace.Printf("fault", "%s is rolled back", key)
+		time.Sleep(drawDuration(a.random, 12*time.Second))
 	}
 	return injection{description: fmt.Sprintf("roll both copies of %s back", key)}
 }

@@ -24,6 +24,10 @@ func (a actor) runRounds() {
 	if isRecovered && a.plan.lastRound != nil && a.damagedMachine == nil && len(a.rollbacks) == 0 {
 		isRecovered = a.runLastRound(*a.plan.lastRound)
 	}
+	if isRecovered && a.mayExpireEveryTenant() {
+		a.auditStore()
+		a.expireEveryTenant()
+	}
 	if isRecovered {
 		a.auditRecoveredCluster()
 	}

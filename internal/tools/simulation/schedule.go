@@ -3,7 +3,6 @@ package simulation
 import (
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -34,7 +33,7 @@ type trigger struct {
 	prefix, pattern string
 	// skipCount is the number of matching events that pass first.
 	skipCount int
-	inject    func(*cluster.Machine) injection
+	inject    func(event) injection
 }
 
 func (s *schedule) add(injected injection) {
@@ -102,40 +101,13 @@ func (s *schedule) handleEvent(happened event) bool {
 		}
 		if armed.skipCount--; armed.skipCount < 0 {
 			s.triggers = slices.Delete(s.triggers, index, index+1)
-			injected := armed.inject(happened.machine)
+			injected := armed.inject(happened)
 			s.trace.Printf("fault", "%s, triggered %s", injected.description, happened.description)
 			s.injections = append(s.injections, injected)
 			return true
 		}
 	}
 	return false
-}
-
-func (a actor) armTrigger(prefix, pattern string, skipCount int, faults ...machineFault) injection {
-	injector, selected := a.split(), pickOne(a.random, faults...)
-	return a.schedule.arm(&trigger{prefix, pattern, skipCount, func(machine *cluster.Machine) injection {
-		a.recorder.addCount("fault.triggered")
-		return selected(injector, machine)
-	}})
-}
-
-func (a actor) armStoreTrigger() injection {
-	prefix := pickOne(a.random, "before ", "after ") + pickOne(a.random, http.MethodPut, http.MethodPut, http.MethodPut, "")
-	return a.armTrigger(prefix, pickOne(a.random, append(keyPatterns, "/manifest", "names/")...), a.random.IntN(4),
-		actor.killNode, actor.killNode, actor.cutPower, actor.pauseNode, actor.partitionFromStore)
-}
-
-func (a actor) armFileTrigger() injection {
-	return a.armTrigger("file ", pickOne(a.random, "/tenants/", "/tenants/", "/log/", "/replicas/", "rename ",
-		"remove ", "fsync "),
-		a.random.IntN(pickOne(a.random, 4, 30)), actor.killNode, actor.cutPower, actor.cutPower, actor.fillDisk,
-		actor.pauseNode)
-}
-
-// armHydrationTrigger interrupts a node while it has a sparse copy.
-func (a actor) armHydrationTrigger() injection {
-	return a.armTrigger("file ", sparseFileName, a.random.IntN(3),
-		actor.killNode, actor.cutPower, actor.partitionFromStore, actor.partitionFromStore, actor.slowDisk)
 }
 
 // runFaults injects and heals random faults for a while, and then heals the remaining ones in a random order.

@@ -54,6 +54,8 @@ type run struct {
 	tokens, ledgers sync.Map
 	// manifests maps a tenant id to the last *manifest.Manifest that replaced another.
 	manifests sync.Map
+	// heldKeys has the objects that have outlived their generation for the sake of a fork.
+	heldKeys sync.Map
 	// lastRequestTimes maps the key of a record to the time of the last request for it.
 	lastRequestTimes sync.Map
 	bulkWriteCount   atomic.Int64
@@ -86,7 +88,7 @@ func Run(ctx context.Context, seed uint64, output io.Writer) Result {
 		recorder: newRecorder(events, clock), schedule: &schedule{trace: events},
 		faultState: faultState{images: map[*cluster.Machine][]diskImage{}},
 	}
-	slog.SetDefault(events.NewLogger(r.checkLogRecord))
+	slog.SetDefault(events.NewLogger(r.checkLogRecord, r.countLogRecord))
 	events.Printf("plan", "seed=%d %s", seed, r.plan)
 	r.oracle = r.newOracle()
 	var err error

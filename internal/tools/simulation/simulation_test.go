@@ -30,10 +30,12 @@ import (
 const coverageSeedCount = 150
 
 var (
-	firstSeed      = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
-	seedCount      = flag.Int("seeds", getDefaultSeedCount(), "the number of seeds of TestSeeds")
-	concurrency    = flag.Int("concurrency", runtime.GOMAXPROCS(0), "the number of seeds at a time")
-	seedTimeout    = flag.Duration("seed-timeout", 5*time.Minute, "the real time after which a seed counts as a deadlock")
+	firstSeed       = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
+	seedCount       = flag.Int("seeds", getDefaultSeedCount(), "the number of seeds of TestSeeds")
+	maxFailureCount = flag.Int("max-failures", 20, "the number of failing seeds after which no more start; 0 runs all")
+	concurrency     = flag.Int("concurrency", runtime.GOMAXPROCS(0), "the number of seeds at a time")
+	seedTimeout     = flag.Duration("seed-timeout", 5*time.Minute,
+		"the real time after which a seed counts as a deadlock")
 	traceDirectory = flag.String("traces", filepath.Join(os.TempDir(), "bilberry-simulation"),
 		"the directory for the traces of failing seeds")
 	singleSeed = flag.Uint64("seed", 0, "the seed of TestOneSeed")
@@ -61,8 +63,8 @@ func TestSeeds(t *testing.T) {
 	}
 	summary, err := campaign.Run(t.Context(), campaign.Options{
 		FirstSeed: *firstSeed, SeedCount: *seedCount, Concurrency: *concurrency, Timeout: *seedTimeout,
-		TraceDirectory: *traceDirectory,
-		NewCommand:     newSeedCommand,
+		TraceDirectory: *traceDirectory, MaxFailureCount: *maxFailureCount,
+		NewCommand: newSeedCommand,
 		OnFailure: func(failure campaign.Failure) {
 			for _, violation := range slices.CompactFunc(failure.Violations, func(a, b history.Violation) bool {
 				return a.Kind == b.Kind

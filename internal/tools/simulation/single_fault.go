@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"bilberry.dev/bilberry/internal/control/rebalance"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
@@ -23,6 +24,7 @@ func listLastRounds() []lastRound {
 		{"fail_machine", actor.failMachine},
 		{"fail_during_restart", actor.failMachineDuringRestart},
 		{"remove_node", actor.removeDestroyedNode},
+		{"degrade_disk", actor.degradeDisk},
 		{"step_every_clock", actor.stepEveryClockBriefly},
 	}
 }
@@ -86,6 +88,14 @@ func (a actor) removeDestroyedNode() {
 		}
 	}
 	a.recorder.reportViolation("remove_failed", "%s was not removed within %s", a.lostMachine.ID, livenessTimeout)
+}
+
+// degradeDisk lasts until the node has moved tenants away by itself.
+func (a actor) degradeDisk() {
+	machine := a.pickMachine()
+	a.schedule.add(a.limitDiskSpeed(machine, 300*time.Millisecond))
+	time.Sleep(5 * rebalance.Interval)
+	a.healFaults()
 }
 
 func (a actor) stepEveryClockBriefly() {

@@ -92,6 +92,29 @@ func (r *run) readManifest(id chain.TenantID) *manifest.Manifest {
 	return current.Manifest
 }
 
+func (r *run) listManifests() (manifests []*manifest.Manifest) {
+	for _, key := range r.cluster.CloneStore().Keys() {
+		if id, isTenantKey := parseTenantID(key); isTenantKey && strings.HasSuffix(key, "/manifest.0") {
+			if current := r.readManifest(id); current != nil {
+				manifests = append(manifests, current)
+			}
+		}
+	}
+	return manifests
+}
+
+func listHeldObjects(current *manifest.Manifest) (objects []chain.ObjectRef) {
+	for _, generation := range current.Held {
+		if generation.Snapshot != nil {
+			objects = append(objects, generation.Snapshot.Chunks...)
+		}
+		for _, ref := range generation.Segments {
+			objects = append(objects, ref.Objects...)
+		}
+	}
+	return objects
+}
+
 func hasEqualCopies(ctx context.Context, store objectstore.Store, key string) bool {
 	first, firstErr := store.Get(ctx, key+".0")
 	second, secondErr := store.Get(ctx, key+".1")

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -48,6 +47,9 @@ func listOperations() []operation {
 		{"download", func(a actor, name string) { a.pickCaller().downloadFile(history.Download, name, a.pickPoint(name)) }},
 		{"resolve", func(a actor, name string) { a.pickCaller().resolvePoint(name, a.pickPoint(name)) }},
 		{"fork", actor.forkTenant},
+		{"shared_fork", actor.createSharedForks},
+		{"reset", actor.resetFork},
+		{"past_read", func(a actor, name string) { a.pickCaller().readPast(name, a.pickPoint(name)) }},
 		{"restore", actor.restoreAndUndo},
 		{"delete", actor.deleteAndRevive},
 		{"move", func(a actor, name string) {
@@ -101,6 +103,9 @@ func (a actor) pickCaller() caller {
 }
 
 func (a actor) pickName() string {
+	if statuses := a.recorder.listStatuses(); len(statuses) > 0 && a.random.IntN(4) == 0 {
+		return pickOne(a.random, statuses...).Status.Name
+	}
 	return pickOne(a.random, a.plan.names[0], pickOne(a.random, a.plan.names...))
 }
 
@@ -202,12 +207,6 @@ func (a actor) drawCreateRequest() adminapi.CreateRequest {
 
 func (a actor) createTenant(name string) { a.pickCaller().createTenant(name, a.drawCreateRequest()) }
 
-// forkTenant uses a name of the plan, which may be taken, or one of a few others.
-func (a actor) forkTenant(source string) {
-	name := pickOne(a.random, a.pickName(), fmt.Sprintf("fork-%d", a.random.IntN(3)))
-	a.auditStatus(a.pickCaller().forkTenant(source, name, a.pickPoint(source)))
-}
-
 func (a actor) restoreAndUndo(name string) {
 	restored := a.pickCaller().restoreTenant(name, a.pickPoint(name))
 	if restored.Outcome != history.Acknowledged {
@@ -245,7 +244,7 @@ func (a actor) deleteAndRevive(name string) {
 	time.Sleep(drawDuration(a.random, pickOne(a.random, time.Second, 10*time.Second)))
 	reuse := pickOne(a.random, actor.createTenant, actor.createTenant,
 		func(a actor, name string) { a.pickCaller().importTenant(name) },
-		func(a actor, name string) { a.pickCaller().forkTenant(a.pickName(), name, chain.Point{}) })
+		func(a actor, name string) { a.pickCaller().forkTenant(a.pickName(), name, chain.Point{}, 0) })
 	undelete := actor.restoreAndUndo
 	a.raceSteps(name, pickOne(a.random, [][]func(actor, string){{}, {undelete}, {undelete}, {reuse}, {undelete, reuse},
 		{undelete, reuse}}...)...)

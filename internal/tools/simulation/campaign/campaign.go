@@ -24,7 +24,7 @@ import (
 
 const resultMarker = "\nRESULT "
 
-var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*$`)
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |SIGSEGV: |WARNING: DATA RACE).*$`)
 
 // Options configures Run.
 type Options struct {

@@ -21,6 +21,7 @@ type Kind string
 const (
 	Write      Kind = "write"
 	Read       Kind = "read"
+	PastRead   Kind = "past_read"
 	Token      Kind = "token"
 	Status     Kind = "status"
 	Create     Kind = "create"
@@ -30,6 +31,7 @@ const (
 	Resolve    Kind = "resolve"
 	Fork       Kind = "fork"
 	Restore    Kind = "restore"
+	Reset      Kind = "reset"
 	Delete     Kind = "delete"
 	Move       Kind = "move"
 	Snapshot   Kind = "snapshot"
@@ -53,6 +55,9 @@ const (
 	RestoreClosedTime Kind = "restore_closed_time"
 )
 
+// IsSQL reports whether a call of the kind runs statements, whose errors have no key.
+func (k Kind) IsSQL() bool { return k == Write || k == Read || k == PastRead }
+
 // Outcome is what a client knows about the effect of a Call.
 type Outcome string
 
@@ -72,6 +77,12 @@ type State struct {
 	Ledger     *ledger.Ledger
 }
 
+// Selection is a point, and the state that an acknowledged call found there.
+type Selection struct {
+	Point chain.Point
+	State State
+}
+
 // Call is one request and its result.
 type Call struct {
 	// ID is also the ledger entry of a write or an import.
@@ -85,6 +96,10 @@ type Call struct {
 	// Target is the name of a fork, or the node of a move, drain or accepted loss.
 	Target string
 	Point  chain.Point
+	// Lifetime is the expires_in of a fork, or zero.
+	Lifetime time.Duration
+	// Source is what a reset selected in the source of Tenant.
+	Source *Selection
 	// Basis is the call whose result a restore from the store tests.
 	Basis *Call
 
@@ -112,6 +127,12 @@ func (c *Call) DescribeRequest() string {
 	if c.Target != "" {
 		parts = append(parts, "to", c.Target)
 	}
+	if c.Lifetime > 0 {
+		parts = append(parts, "for", c.Lifetime.String())
+	}
+	if c.Source != nil {
+		parts = append(parts, "to its source at", c.Source.Point.String())
+	}
 	if c.Node != "" {
 		parts = append(parts, "via", c.Node)
 	}
@@ -131,7 +152,7 @@ func (c *Call) String() string {
 	if c.State != nil {
 		text += " " + c.State.String()
 	}
-	if c.Kind == Restore && c.Outcome == Acknowledged {
+	if (c.Kind == Restore || c.Kind == Reset) && c.Outcome == Acknowledged {
 		text += fmt.Sprintf(" undo=%d", c.UndoTxid)
 	}
 	if s := c.Status; s != nil {

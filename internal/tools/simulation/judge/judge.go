@@ -94,16 +94,36 @@ func (j *Judge) report(kind, format string, arguments ...any) {
 }
 
 // listEffectiveCalls returns the calls of kind that may have changed t.
+// A reset counts as an in-place restore, and the end of a lifetime as a deletion.
 func (j *Judge) listEffectiveCalls(t *tenant, kind history.Kind) []*history.Call {
 	var calls []*history.Call
 	for _, call := range j.history.Calls {
 		isCandidate := call.Outcome == history.Unknown && call.Name == t.name ||
 			call.Outcome == history.Acknowledged && call.Tenant == t.id
-		if call.Kind == kind && isCandidate {
+		if isCandidate && (call.Kind == kind || (call.Kind == history.Reset && kind == history.Restore)) {
 			calls = append(calls, call)
+		}
+		if kind == history.Delete && call.Lifetime > 0 && t.mayBeCreatedBy(call) {
+			calls = append(calls, j.newExpiry(call))
 		}
 	}
 	return calls
+}
+
+func (t *tenant) mayBeCreatedBy(fork *history.Call) bool {
+	if fork.Outcome == history.Acknowledged {
+		return fork.Status.ID == t.id
+	}
+	return fork.Outcome == history.Unknown && fork.Target == t.name
+}
+
+// newExpiry returns the end of the lifetime of fork, as an unanswered deletion.
+func (j *Judge) newExpiry(fork *history.Call) *history.Call {
+	start := fork.Start.Add(fork.Lifetime - ClockTolerance)
+	if j.hasClockFault(fork.End) {
+		start = fork.Start // The lifetime began at an uncertain time.
+	}
+	return &history.Call{Kind: history.Delete, Name: fork.Target, Start: start, End: start, Outcome: history.Unknown}
 }
 
 // mayTakeEffectBetween reports whether one of calls may have taken effect between from and to.

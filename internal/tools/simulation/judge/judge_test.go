@@ -261,6 +261,16 @@ func TestRules(t *testing.T) {
 	}
 }
 
+func TestForkSharesDamageOnlyUntilItHasItsOwnSnapshot(t *testing.T) {
+	for _, isShared := range []bool{false, true} {
+		b := newBuilder()
+		fork := b.addStatus(history.Fork, secondID, 2)
+		fork.Tenant, fork.Target, fork.Status.Name, fork.Status.Shared = firstID, "copy", "copy", isShared
+		b.addDamage(segmentKey, history.DataObject)
+		assert.Equal(t, isShared, New(b.History).MayHaveLostDatabase(secondID))
+	}
+}
+
 func TestDatabaseIsLostOnlyWithDamageAndADiskFaultBetweenTwoVerifications(t *testing.T) {
 	b := newBuilder()
 	b.addDamage(segmentKey, history.DataObject)

@@ -49,7 +49,7 @@ func (j *Judge) isDamaged(key string, limit time.Time) bool {
 
 // namesDamagedObject reports whether the error of call names a damaged object. The error of a SQL statement has only a message.
 func (j *Judge) namesDamagedObject(call *history.Call) bool {
-	if call.Kind != history.Write && call.Kind != history.Read {
+	if !call.Kind.IsSQL() {
 		return j.isDamaged(call.Err.Key, call.End)
 	}
 	return slices.ContainsFunc(keyPattern.FindAllString(call.Err.Message, -1), func(key string) bool {
@@ -95,6 +95,7 @@ func (j *Judge) findLastAcceptedLoss(limit time.Time) *history.Call {
 // MayHaveLostDatabase reports whether faults may have destroyed both the backup and the files of the tenant id:
 // a data object and a disk with its files were damaged, and no verification came between.
 // A deleted tenant needs no disk fault, because it may change owners without its files while its backup is intact.
+// Nor does a fork without a snapshot of its own, whose files may lack pages.
 func (j *Judge) MayHaveLostDatabase(id chain.TenantID) bool {
 	t := j.tenants[id]
 	if t == nil {
@@ -108,6 +109,9 @@ func (j *Judge) MayHaveLostDatabase(id chain.TenantID) bool {
 		if mayTakeEffectBetween(j.listEffectiveCalls(t, history.Delete), time.Time{}, damage.Time) {
 			return true
 		}
+		if j.mayBeFork(t) && !t.hasOwnSnapshotBefore(damage.Time) {
+			return true
+		}
 		for _, fault := range j.history.DiskFaults {
 			if slices.Contains(fault.Tenants, id) && !t.isProtectedBetween(damage.Time, fault.Time) {
 				return true
@@ -115,6 +119,13 @@ func (j *Judge) MayHaveLostDatabase(id chain.TenantID) bool {
 		}
 	}
 	return false
+}
+
+func (t *tenant) hasOwnSnapshotBefore(limit time.Time) bool {
+	return slices.ContainsFunc(t.statuses, func(call *history.Call) bool {
+		status := call.Status
+		return call.End.Before(limit) && status.Protected && !status.Shared && status.SnapshotPendingSince == nil
+	})
 }
 
 func (t *tenant) isProtectedBetween(first, second time.Time) bool {

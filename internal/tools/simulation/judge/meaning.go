@@ -18,19 +18,21 @@ type fact struct {
 // collectFacts checks that a txid has one meaning, also in a fork and after an in-place restore.
 func (j *Judge) collectFacts() {
 	for _, call := range j.history.Calls {
-		if t := j.tenants[call.Tenant]; t != nil && call.State != nil {
-			j.addFact(t, *call.State, call, "txid_meaning")
-			if txid := call.Point.Txid; txid != nil && *txid != call.State.Txid {
+		if t, selected := j.findSelection(call); t != nil {
+			j.addFact(t, selected.State, call, "txid_meaning")
+			if txid := selected.Point.Txid; txid != nil && *txid != selected.State.Txid {
 				j.report("wrong_point", "%s selected another txid", call)
 			}
 		}
 	}
 	for _, call := range j.history.Calls {
-		if call.Outcome != history.Acknowledged || call.Kind != history.Fork && call.Kind != history.Restore {
+		isCopy := call.Kind == history.Fork || call.Kind == history.Restore || call.Kind == history.Reset
+		if call.Outcome != history.Acknowledged || !isCopy {
 			continue
 		}
-		copied := history.State{Txid: call.State.Txid, Checksum: call.State.Checksum}
-		if source := j.tenants[call.Tenant]; source != nil {
+		source, selected := j.findSelection(call)
+		copied := history.State{Txid: selected.State.Txid, Checksum: selected.State.Checksum}
+		if source != nil {
 			copied.Ledger = source.facts[copied.Txid].Ledger
 		}
 		if call.Kind == history.Fork {
@@ -45,6 +47,17 @@ func (j *Judge) collectFacts() {
 			j.addFact(t, copied, call, "restore_content")
 		}
 	}
+}
+
+// findSelection returns the state that call revealed, and its tenant. That is nil if either is unknown.
+func (j *Judge) findSelection(call *history.Call) (*tenant, history.Selection) {
+	switch {
+	case call.Kind == history.Reset && call.Outcome == history.Acknowledged:
+		return j.tenants[call.Status.ForkedFrom.TenantID], *call.Source
+	case call.State != nil:
+		return j.tenants[call.Tenant], history.Selection{Point: call.Point, State: *call.State}
+	}
+	return nil, history.Selection{}
 }
 
 func (j *Judge) addFact(t *tenant, state history.State, call *history.Call, violationKind string) {

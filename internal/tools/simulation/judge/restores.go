@@ -15,6 +15,10 @@ func (j *Judge) checkFailedRestores(t *tenant) {
 	for _, call := range t.calls {
 		switch {
 		case call.Err == nil:
+		case call.Kind.IsSQL() && strings.Contains(call.Err.Message, "disk image is malformed"):
+			j.report("wrong_content", "SQLite got a wrong page: %s", call)
+		case call.Kind == history.Reset && (!failure.IsDamage(call.Err) || j.hasAcceptedLoss(call.End)):
+			// Its point is not one of t.
 		case call.Err.Code == failure.TimestampUncertain:
 			j.checkUncertainTimestamp(t, call)
 		case call.Kind == history.RestoreClosedTime && call.Err.Code == failure.NotBackedUp:

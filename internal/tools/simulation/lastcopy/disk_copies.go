@@ -13,9 +13,11 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/logfile"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
 // The log layout is in docs/format/data-directory.md. Package logfile cannot read
@@ -92,7 +94,7 @@ func (s diskScan) scanDatabase(directory string) {
 			continue
 		}
 		at := point{tenant, view.Position().Txid}
-		if !s.snapshotted[at] && !s.contradictsStore(tenant, view.Position()) {
+		if !s.isViewReleased(name, at) && !s.contradictsStore(tenant, view.Position()) {
 			if err := checkSource(view); err == nil {
 				s.copies.addDatabase(at)
 			} else if failure.CodeOf(err) == failure.Unavailable && base != (point{}) {
@@ -101,6 +103,14 @@ func (s diskScan) scanDatabase(directory string) {
 		}
 		_ = view.Close() // It only releases a reference.
 	}
+}
+
+// isViewReleased is false for the view of a pending generation, even if an earlier one has a snapshot of its txid.
+func (s diskScan) isViewReleased(name string, at point) bool {
+	owner := s.manifests[catalog.ManifestKey(at.tenant)]
+	return s.snapshotted[at] && !slices.ContainsFunc(owner.Generations, func(generation manifest.Generation) bool {
+		return generation.ID == name && generation.IsPending()
+	})
 }
 
 func checkSource(source chain.PageSource) error {

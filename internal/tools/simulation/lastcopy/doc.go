@@ -27,7 +27,7 @@
 //	record in a node's log    the same, and until that disk's database is checkpointed past it
 //	record in a replica log   until an intact pack or segment holds it
 //	snapshot view             until the manifest refers to an intact snapshot of its txid
-//	source of a fork          while the fork's manifest depends on it, which keeps it pinned
+//	source of a fork          while the fork's manifest depends on it, or its own has the fork's pin
 //	database file             always, at its checkpoint, if every page matches its checksum
 //	sparse database file      the same, but only together with its base
 //

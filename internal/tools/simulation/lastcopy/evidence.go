@@ -32,6 +32,14 @@ func (o *Oracle) BeforeObjectDamage(bucketKey string) {
 	o.damagedKeys[key] = true
 }
 
+// ExpireEvidence states that no node can have read the object at bucketKey before its last damage.
+func (o *Oracle) ExpireEvidence(bucketKey string) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	key := strings.TrimPrefix(bucketKey, o.options.KeyPrefix)
+	o.recentDamage = slices.DeleteFunc(o.recentDamage, func(damage *recentDamage) bool { return damage.key == key })
+}
+
 // BeforeDiskDamage must be called just before the simulation damages, erases, rolls back or removes
 // the disk of node. A power loss needs no call, since the service must not rely on unsynced data.
 func (o *Oracle) BeforeDiskDamage(node string) {

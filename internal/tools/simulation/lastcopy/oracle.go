@@ -133,7 +133,9 @@ func (o *Oracle) isHarmlessReplacement(key string, next *object) bool {
 	}
 	previous, current := o.known.manifests[registerKey], next.getManifest()
 	return previous != nil && current != nil &&
-		reflect.DeepEqual(previous.Generations, current.Generations) && slices.Equal(previous.Archives, current.Archives)
+		reflect.DeepEqual(previous.Generations, current.Generations) && reflect.DeepEqual(previous.Held, current.Held) &&
+		slices.Equal(previous.Archives, current.Archives) &&
+		slices.Equal(listPinnedForks(previous), listPinnedForks(current))
 }
 
 // BeforeFileCall must be called just before each call that a process of node makes on its disk.

@@ -125,6 +125,17 @@ var damageScenarios = map[string]damageScenario{
 		f.installDatabase(f.files, 0)
 		return func() { f.damageObject(f.getFirstChunkKey(), emulator.DamageFlip) }, func() { f.removeDirectory(f.getTenantDirectory()) }
 	}, lastcopy.KindDatabase, "txids 0 to 0 "},
+	"pin of a fork with a damaged snapshot is released": {func(f *fixture) (damage, action func()) {
+		f.updateManifest(func(m *manifest.Manifest) { m.Pins = []manifest.Pin{{Fork: chain.NewTenantID()}} })
+		source := &manifest.Parent{Tenant: f.tenant, Checksum: state(0).Position().Checksum}
+		f.tenant = f.current.Manifest.Pins[0].Fork
+		first := manifest.Generation{ID: "fork", Parent: source, Base: state(0).Position()}
+		first.Snapshot = f.uploadSnapshot(0)
+		f.createManifest(f.tenant, first)
+		return func() { f.damageObject(first.Snapshot.Chunks[0].Key, emulator.DamageFlip) }, func() {
+			f.updateManifest(func(m *manifest.Manifest) { m.Pins = nil })
+		}
+	}, lastcopy.KindReference, "txids 0 to 0 "},
 	"view of a pending snapshot is removed": {func(f *fixture) (damage, action func()) {
 		f.publishPack(0, 3, nil)
 		f.installDatabase(f.files, 1)

@@ -8,6 +8,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/snapshot"
 )
 
@@ -59,7 +60,7 @@ func (k *knowledge) scanStore(objects bucket) graph {
 		}
 	}
 	for _, current := range k.manifests {
-		for _, generation := range slices.Concat(readArchives(objects, current), current.Generations) {
+		for _, generation := range slices.Concat(current.Held, readArchives(objects, current), current.Generations) {
 			k.scanGeneration(objects, current, generation, copies)
 		}
 	}
@@ -105,7 +106,7 @@ func (k *knowledge) scanGeneration(objects bucket, owner *manifest.Manifest, gen
 		k.undoPoints[base] = true
 	}
 	parent := generation.Parent
-	if parent != nil && parent.Checksum == generation.Base.Checksum && (parent.Tenant == tenant || owner.DependsOnSource()) {
+	if parent != nil && parent.Checksum == generation.Base.Checksum && k.mayUseParent(owner, parent.Tenant) {
 		copies[edge{point{parent.Tenant, parent.Txid}, base}] = struct{}{}
 	}
 	if generation.Snapshot != nil && isSnapshotIntact(objects, *generation.Snapshot) {
@@ -126,6 +127,22 @@ func (k *knowledge) scanGeneration(objects bucket, owner *manifest.Manifest, gen
 			copies.addTransaction(point{tenant, txid})
 		}
 	}
+}
+
+// mayUseParent reports whether the history of parent is that of owner, or is kept for owner.
+func (k *knowledge) mayUseParent(owner *manifest.Manifest, parent chain.TenantID) bool {
+	if parent == owner.Tenant || owner.DependsOnSource() || owner.HoldsForkBase() {
+		return true
+	}
+	source := k.manifests[catalog.ManifestKey(parent)]
+	return source != nil && slices.Contains(listPinnedForks(source), owner.Tenant)
+}
+
+func listPinnedForks(source *manifest.Manifest) (forks []chain.TenantID) {
+	for _, pin := range source.Pins {
+		forks = append(forks, pin.Fork)
+	}
+	return forks
 }
 
 // hasIntactHistory reports whether ref yields all of its transactions. A layer does so without its index.

@@ -21,6 +21,9 @@ import (
 // Query returns the Ledger of a database as one text value.
 const Query = "SELECT coalesce(group_concat(entry || ',', '' ORDER BY sequence), '') FROM ledger"
 
+// ContentQuery returns a row with the Ledger, and then the body and slot of each row of the table payload.
+const ContentQuery = "SELECT (" + Query + "), -1 AS slot UNION ALL SELECT body, slot FROM payload ORDER BY slot"
+
 const (
 	slotCount = 6
 	// bulkSlot holds the body of a bulk write until the next write.
@@ -155,12 +158,29 @@ func ReadFile(file []byte) (Ledger, error) {
 		visitRows(connection, "SELECT slot, body FROM payload", func(row *sqlite3.Stmt) {
 			bodies[row.ColumnInt(0)] = row.ColumnBlob(1, nil)
 		}))
-	if err == nil && !maps.EqualFunc(bodies, Ledger(text).listPayload(), func(body []byte, entry Entry) bool {
-		return bytes.Equal(body, entry.generateBody())
-	}) {
-		err = fmt.Errorf("the table payload differs from what ledger %s implies", Ledger(text))
+	if err != nil {
+		return "", err
 	}
-	return Ledger(text), err
+	return Ledger(text), Ledger(text).checkPayload(bodies)
+}
+
+// CheckContent fails unless result, from ContentQuery, has the payload that its Ledger implies.
+func CheckContent(result client.Result) error {
+	bodies := map[int][]byte{}
+	for _, row := range result.Rows[1:] {
+		slot, _ := row[1].(int64)
+		bodies[int(slot)], _ = row[0].([]byte)
+	}
+	text, _ := result.Rows[0][0].(string)
+	return Ledger(text).checkPayload(bodies)
+}
+
+func (l Ledger) checkPayload(bodies map[int][]byte) error {
+	isBodyOf := func(body []byte, entry Entry) bool { return bytes.Equal(body, entry.generateBody()) }
+	if !maps.EqualFunc(bodies, l.listPayload(), isBodyOf) {
+		return fmt.Errorf("the table payload differs from what ledger %s implies", l)
+	}
+	return nil
 }
 
 // listPayload returns the last write to each slot.

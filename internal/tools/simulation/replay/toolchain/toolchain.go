@@ -56,12 +56,13 @@ func listSchedulerEdits() []overlay.Edit {
 		replace(file, "// global runq\n",
 			"if sched.runq.empty() { if next := replay.activateNext(); next != nil { return next, false, false } }\n"),
 		replace(file, parkEnd, "replay.recordPark(gp);"+parkEnd),
-		insertAfter(file, "func goexit0(gp *g) {", "replay.replaceActive(gp, nil);"),
+		insertAfter(file, "func goexit0(gp *g) {", "replay.deactivate(gp);"),
 		replace(file, requeueCondition,
-			"if !preempted && replay.replaceActive(gp, nil) { replay.tryEnqueue(gp) } else "+requeueCondition),
+			"if !preempted && replay.deactivate(gp) { replay.tryEnqueue(gp) } else "+requeueCondition),
 		// The allocator yields here when a preemption is pending, which depends on real time.
 		insertAfter(file, "func goschedguarded_m(gp *g) {\n\tif !canPreemptM(gp.m)", "|| replay.active.ptr() == gp"),
-		insertAfter("runtime/coro.go", "setGNoWB(&mp.curg, gnext)", "; replay.replaceActive(gp, gnext)"),
+		insertAfter("runtime/coro.go", "setGNoWB(&mp.curg, gnext)",
+			"; if replay.controls(gnext) { replay.active.set(gnext) }"),
 	}
 }
 
