@@ -103,7 +103,7 @@ func TestManifestOfALaterReleaseIsNotDamage(t *testing.T) {
 	encoded, err := manifest.Encode(buildManifest())
 	require.NoError(t, err)
 	encoded = encoded[:len(encoded)-chain.ChecksumSize]
-	encoded[chain.FormatHeaderSize-1]++
+	encoded[chain.FormatHeaderSize-1] = 0x7f
 	_, err = register.Swap(t.Context(), store, catalog.ManifestKey(id), register.Value{},
 		chain.HashBytes(encoded).Append(encoded))
 	require.NoError(t, err)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -59,7 +60,7 @@ func ListForks(
 	ctx context.Context, store objectstore.Store, source chain.TenantID, cursor string, limit int,
 ) (forks []*manifest.Manifest, nextCursor string, err error) {
 	var ids []chain.TenantID
-	prefix := formatForkPrefix(source)
+	prefix, keys := formatForkPrefix(source), map[chain.TenantID]string{}
 	for object, err := range store.List(ctx, prefix, prefix+cursor) {
 		if err != nil {
 			return nil, "", fmt.Errorf("list the forks of tenant %s: %w", source, err)
@@ -70,9 +71,21 @@ func ListForks(
 		}
 		var id chain.TenantID
 		if id.UnmarshalText([]byte(path.Base(object.Key))) == nil {
-			ids, cursor = append(ids, id), strings.TrimPrefix(object.Key, prefix)
+			ids, keys[id], cursor = append(ids, id), object.Key, strings.TrimPrefix(object.Key, prefix)
 		}
 	}
 	forks, err = readManifests(ctx, store, ids)
+	var obsoleteKeys []string
+	for _, fork := range forks {
+		if fork.IsExpired() {
+			obsoleteKeys = append(obsoleteKeys, keys[fork.Tenant])
+		}
+	}
+	if len(obsoleteKeys) > 0 {
+		// A refused fork has no owner that would remove its entry. If this fails, the next listing repeats it.
+		ctx, cancel := progress.WithStallTimeout(ctx, markingTimeout)
+		defer cancel()
+		_ = store.Delete(ctx, obsoleteKeys...)
+	}
 	return slices.DeleteFunc(forks, (*manifest.Manifest).IsDeleted), nextCursor, err
 }
