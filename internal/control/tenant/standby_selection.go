@@ -87,7 +87,8 @@ func (h *host) maintainStandbys(ctx context.Context) {
 }
 
 func newStandbyLink(tenant *Tenant, now time.Time) *standbyLink {
-	link := &standbyLink{tenant: tenant, respondedAt: now}
+	// The first search waits, so that after a failover the owners are hydrated before any new standby.
+	link := &standbyLink{tenant: tenant, respondedAt: now, selectedAt: now}
 	link.demand = standbyDemand{windowStart: now, windowTxid: tenant.log.Head().Txid}
 	if tenant.getBackup().Manifest().Standby != "" {
 		link.demand.neededAt = now // An earlier owner or process has measured the load.
@@ -151,7 +152,7 @@ func (l *standbyLink) advanceStandby(ctx context.Context, node string, sizeBytes
 	return err
 }
 
-// selectNode prefers another failure domain. It returns "" if no node accepts tenants, or none did a short time ago.
+// selectNode prefers another failure domain. It returns "" if no node accepts tenants, or the last search is recent.
 func (l *standbyLink) selectNode(ctx context.Context) (selected string, err error) {
 	if len(l.failedNodes) == 0 && time.Since(l.selectedAt) < idleFollowInterval {
 		return "", nil
