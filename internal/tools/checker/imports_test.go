@@ -27,7 +27,7 @@ func TestCheckerImportsNoFormatCaptureOrRestoreCode(t *testing.T) {
 	assert.Subset(t, direct, listProductPackages(t, "-f", `{{join .Imports " "}}`, "./..."))
 	// These come with devcluster and emulator.
 	indirect := []string{
-		"base/adminapi", "base/chain", "base/literal", "base/progress", "base/vfs", "control/config",
+		"base/adminapi", "base/chain", "base/literal", "base/progress", "base/timestamp", "base/vfs", "control/config",
 		"store/objectstore", "store/objectstore/memstore", "tools/emulator/diskstore",
 	}
 	assert.Subset(t, append(direct, indirect...), listProductPackages(t, "-deps", "./..."))

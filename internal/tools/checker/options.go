@@ -59,6 +59,7 @@ func NewDefaultOptions() Options {
 			RequestKinds: []history.Kind{
 				history.KindRead, history.KindExport, history.KindPosition, history.KindDownload, history.KindResolve, history.KindFork,
 				history.KindRestoreInPlace, history.KindSnapshot, history.KindCompact, history.KindVerify, history.KindMove,
+				history.KindPastRead, history.KindReset,
 			},
 		},
 	}
@@ -91,6 +92,8 @@ func (o Options) buildSettings() map[string]string {
 	settings := map[string]string{
 		"suspect_timeout": "700ms", "failover_timeout": "1500ms", "gc_grace": "2s", "compaction_interval": "3s",
 		"verify_interval": "10s", "idle_timeout": "3s", "min_free_disk_bytes": "8388608",
+		// Every copy starts sparse, and the larger databases have standbys.
+		"sparse_threshold_bytes": "0", "standby_size_bytes": "131072",
 	}
 	maps.Copy(settings, o.Settings)
 	return settings

@@ -106,8 +106,10 @@ func (d *Driver) restoreInPlace(ctx context.Context, t *tenant) *history.Event {
 func (d *Driver) forkTenant(ctx context.Context, source *tenant) *history.Event {
 	body := struct {
 		Name string `json:"name"`
+		// ExpiresIn outlasts the check, and keeps the fork shared.
+		ExpiresIn string `json:"expires_in,omitempty"`
 		history.Point
-	}{d.newTenantName(), source.drawPoint(d.newRandom())}
+	}{d.newTenantName(), drawElement(d.newRandom(), []string{"", "48h"}), source.drawPoint(d.newRandom())}
 	event := d.callForStatus(ctx, source, history.Event{Kind: history.KindFork, Name: body.Name, Point: body.Point}, http.MethodPost, "/fork", body)
 	if !event.IsAcknowledged() {
 		d.mutex.Lock()
@@ -116,12 +118,29 @@ func (d *Driver) forkTenant(ctx context.Context, source *tenant) *history.Event 
 		return event
 	}
 	fork := d.addTenant(body.Name, event.Reply.Txid)
+	fork.source.Store(source)
 	if d.markForDeletion(source) {
 		d.callForReply(ctx, source, history.Event{Kind: history.KindDelete}, http.MethodDelete, "")
 	}
 	d.exportTenant(ctx, fork)
 	d.restorePoint(ctx, fork, newTxidPoint(fork.baseTxid))
 	return event
+}
+
+// resetFork only reads a tenant that is no fork.
+func (d *Driver) resetFork(ctx context.Context, t *tenant) *history.Event {
+	source := t.source.Load()
+	if source == nil {
+		return d.sendRead(ctx, t)
+	}
+	point := source.drawPublishedPoint(d.newRandom())
+	// The ledger is keyed by txid, so the fork's later writes must follow every row that it gets.
+	t.mutex.Lock()
+	*point.Txid = min(*point.Txid, t.commitTxid)
+	t.mutex.Unlock()
+	defer d.exportTenant(ctx, t)
+	event := history.Event{Kind: history.KindReset, SourceTxid: *point.Txid}
+	return d.callForStatus(ctx, t, event, http.MethodPost, "/reset", point)
 }
 
 // markForDeletion spares the first half of the initial tenants, so that their chains grow long.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -123,4 +124,14 @@ func (d *Driver) RequireSQL(ctx context.Context) error {
 	})
 	cancel()
 	return errors.Join(err, clients.Wait())
+}
+
+// RemoveNode declares the node id, which must be down, gone for good.
+func (d *Driver) RemoveNode(ctx context.Context, id string) error {
+	request := history.Event{Kind: history.KindRemoveNode, Name: id}
+	return d.WaitUntil(ctx, "", "a lost node is removed", func() error {
+		return getError(d.recordCall(&tenant{}, request, func(event *history.Event) error {
+			return d.callJSON(ctx, event, http.MethodPost, "/v1/nodes/"+id+"/remove", jsonObject{"confirm": id})
+		}))
+	})
 }

@@ -49,6 +49,7 @@ func (d *Driver) listClientGroups(load Load) []clientGroup {
 		{d.bindRandomPoint(d.restorePoint), load.RestoreRate * 0.3, restorerCount, drawAnyTenant},
 		{d.bindRandomPoint(d.downloadPoint), load.RestoreRate * 0.4, restorerCount, d.drawSkewedTenant},
 		{d.bindRandomPoint(d.resolvePoint), load.RestoreRate / 4, 8, d.drawSkewedTenant},
+		{d.bindRandomPoint(d.sendPastRead), load.RestoreRate / 2, restorerCount, d.drawSkewedTenant},
 		{d.sendVacuum, 0.5, 2, d.drawSkewedTenant},
 		{d.appendRestore(d.snapshotTenant), 0.7, 3, drawOtherThanFirst},
 		{d.appendRestore(d.compactTenant), 0.7, 3, d.drawSkewedTenant},
@@ -56,6 +57,7 @@ func (d *Driver) listClientGroups(load Load) []clientGroup {
 		{d.appendRestore(d.moveTenant), 1, 3, d.drawSkewedTenant},
 		{d.restoreInPlace, 0.5, 3, drawOtherThanFirst},
 		{d.forkTenant, 0.4, 3, drawLiveTenant},
+		{d.resetFork, 1, 3, drawLiveTenant},
 		{d.listGenerations, 1, 2, d.drawSkewedTenant},
 	}
 }

@@ -44,6 +44,13 @@ func (d *Driver) sendRead(ctx context.Context, t *tenant) *history.Event {
 	return d.sendBatch(ctx, t, history.Event{Kind: history.KindRead}, model.LedgerQuery)
 }
 
+func (d *Driver) sendPastRead(ctx context.Context, t *tenant, point history.Point) *history.Event {
+	if point == (history.Point{}) {
+		return d.sendRead(ctx, t)
+	}
+	return d.sendBatch(ctx, t, history.Event{Kind: history.KindPastRead, Point: point}, model.LedgerQuery)
+}
+
 func (d *Driver) sendVacuum(ctx context.Context, t *tenant) *history.Event {
 	return d.sendBatch(ctx, t, history.Event{Kind: history.KindVacuum}, "VACUUM")
 }
@@ -58,9 +65,14 @@ func (d *Driver) sendBatch(ctx context.Context, t *tenant, event history.Event, 
 		}
 	}
 	body := jsonObject{"requests": []jsonObject{{"type": "batch", "batch": jsonObject{"steps": steps}}, {"type": "close"}}}
+	database := t.name
+	for _, values := range encodePoint(event.Point) {
+		database += "@" + values[0]
+	}
+	path := "/db/" + database + "/v3/pipeline"
 	return d.recordCall(t, event, func(event *history.Event) error {
 		var response pipelineResponse
-		switch err := d.callJSON(ctx, event, http.MethodPost, "/db/"+t.name+"/v3/pipeline", body, &response); {
+		switch err := d.callJSON(ctx, event, http.MethodPost, path, body, &response); {
 		case err != nil:
 			return err
 		case len(response.Results) == 0:

@@ -17,6 +17,8 @@ type tenant struct {
 	baseTxid int64
 	// isDeleted is set before the deletion is requested, whatever its outcome.
 	isDeleted atomic.Bool
+	// source is set for a fork whose creation was acknowledged.
+	source atomic.Pointer[tenant]
 
 	mutex                  sync.Mutex
 	owner                  string

@@ -70,18 +70,26 @@ func (i *Injector) RunSchedule(ctx context.Context, duration time.Duration) erro
 }
 
 // StartPermanentFaults injects the faults that never heal into a local cluster, once it has recovered.
+// A dead node is removed only after its tenants have returned without that.
 func (i *Injector) StartPermanentFaults(ctx context.Context) error {
 	if err := i.requireRecovery(ctx); err != nil {
 		return err
 	}
+	var deadNode string
 	for _, permanent := range resolveTargets(i.schedule.permanent, i.driver.FindBusiestOwner()) {
 		event := i.newEvent(permanent)
 		if _, err := i.injectFault(ctx, permanent); err != nil {
 			return err
 		}
 		i.driver.Recorder.Record(event) // It ends now, so it excuses no later failure.
+		if permanent.name == nameKill || permanent.name == nameEmptyDisk {
+			deadNode = event.Node
+		}
 	}
-	return i.driver.RequireProgress(ctx)
+	if err := i.driver.RequireProgress(ctx); err != nil || deadNode == "" {
+		return err
+	}
+	return i.driver.RemoveNode(ctx, deadNode)
 }
 
 func (i *Injector) runRound(ctx context.Context, current round) error {

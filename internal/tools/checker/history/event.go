@@ -16,6 +16,7 @@ const (
 	KindWrite          Kind = "write"
 	KindVacuum         Kind = "vacuum"
 	KindRead           Kind = "read"
+	KindPastRead       Kind = "past_read"
 	KindExport         Kind = "export"
 	KindStatus         Kind = "status"
 	KindPosition       Kind = "position"
@@ -24,6 +25,7 @@ const (
 	KindResolve        Kind = "resolve"
 	KindFork           Kind = "fork"
 	KindRestoreInPlace Kind = "restore_in_place"
+	KindReset          Kind = "reset"
 	KindSync           Kind = "sync"
 	KindSnapshot       Kind = "snapshot"
 	KindCompact        Kind = "compact"
@@ -31,6 +33,7 @@ const (
 	KindMove           Kind = "move"
 	KindDelete         Kind = "delete"
 	KindGenerations    Kind = "generations"
+	KindRemoveNode     Kind = "remove_node"
 )
 
 // The kinds that are not requests.
@@ -92,7 +95,9 @@ type Event struct {
 	// OperationID determines the SQL of a write, or the content of an import.
 	OperationID int64 `json:"operation_id,omitempty"`
 	Point       Point `json:"point,omitzero"`
-	// Name is that of the fork, destination node, fault, damage action or liveness condition.
+	// SourceTxid is the txid of its source to which a fork is reset.
+	SourceTxid int64 `json:"source_txid,omitempty"`
+	// Name is that of the fork, destination or removed node, fault, damage action or liveness condition.
 	Name       string     `json:"name,omitempty"`
 	Key        string     `json:"key,omitempty"`
 	FaultClass FaultClass `json:"fault_class,omitempty"`
@@ -144,15 +149,16 @@ type Point struct {
 
 // The error codes that the checker interprets. CodeTransport is its own, for a request without a reply.
 const (
-	CodeTransport      = "transport"
-	CodeInternal       = "internal"
-	CodeOutcomeUnknown = "outcome_unknown"
-	CodeUnavailable    = "unavailable"
-	CodeNotBackedUp    = "not_backed_up"
-	CodePointExpired   = "point_expired"
-	CodeTenantNotFound = "tenant_not_found"
-	CodeObjectMissing  = "object_missing"
-	CodeObjectCorrupt  = "object_corrupt"
+	CodeTransport          = "transport"
+	CodeInternal           = "internal"
+	CodeOutcomeUnknown     = "outcome_unknown"
+	CodeUnavailable        = "unavailable"
+	CodeNotBackedUp        = "not_backed_up"
+	CodePointExpired       = "point_expired"
+	CodeTimestampUncertain = "timestamp_uncertain"
+	CodeTenantNotFound     = "tenant_not_found"
+	CodeObjectMissing      = "object_missing"
+	CodeObjectCorrupt      = "object_corrupt"
 )
 
 // Error is the body of a failed request.

@@ -19,7 +19,7 @@ func (t *tenant) collectFacts() {
 			t.assignTxid(txid, event, event)
 		}
 		for _, row := range event.Reply.Ledger {
-			t.findCommitter(row.Txid).collectLedgerRow(row, event)
+			t.findRecipient(row.OperationID).collectLedgerRow(row, event)
 		}
 		if hasStatus(event) {
 			t.id = cmp.Or(t.id, event.Reply.Status.ID)
@@ -35,10 +35,20 @@ func (t *tenant) collectFacts() {
 
 // getCommittedTxid returns the txid that an acknowledged request took.
 func getCommittedTxid(event *history.Event) (int64, bool) {
-	if isAcknowledgedKind(event, history.KindRestoreInPlace) {
+	if isAcknowledgedKind(event, history.KindRestoreInPlace, history.KindReset) {
 		return event.Reply.UndoTxid + 1, true
 	}
 	return event.Reply.Txid, isAcknowledgedKind(event, history.KindWrite)
+}
+
+// findRecipient returns the ancestor to which a write was sent, or else t. A fork and a reset inherit its rows.
+func (t *tenant) findRecipient(operationID int64) *tenant {
+	for ancestor := t.source; ancestor != nil; ancestor = ancestor.source {
+		if ancestor.writes[operationID] != nil {
+			return ancestor
+		}
+	}
+	return t
 }
 
 func (t *tenant) collectLedgerRow(row history.LedgerRow, evidence *history.Event) {

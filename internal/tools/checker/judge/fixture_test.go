@@ -107,6 +107,14 @@ func (f *fixture) addFork(txid int64) *history.Event {
 	return event
 }
 
+// addResetFork resets a fork of txid 1 to sourceTxid, after which it has the content of readTxid.
+func (f *fixture) addResetFork(sourceTxid, readTxid int64) {
+	f.addFork(1)
+	reset, read := f.addEvent(history.KindReset), f.addView(history.KindRead, readTxid)
+	reset.Tenant, reset.SourceTxid, reset.Reply.UndoTxid = "fork", sourceTxid, 1
+	read.Tenant, read.Reply.Txid = "fork", 2
+}
+
 func (f *fixture) addGenerations(tenant string, generations ...history.Generation) {
 	event := f.addEvent(history.KindGenerations)
 	event.Tenant, event.Reply.Generations = tenant, generations

@@ -58,10 +58,15 @@ var invalidHistories = map[Check]map[string]func(*fixture){
 		"a fork of the latest commit is stale": func(f *fixture) { f.addFork(2).Point = history.Point{} },
 	},
 	CheckContent: {
-		"a restore has wrong rows":   func(f *fixture) { f.addFile(history.KindRestore, 2).Reply.File.ContentHash = "other" },
-		"a restore is malformed":     func(f *fixture) { f.addFile(history.KindRestore, 2).Reply.File.Problem = "malformed" },
-		"a restore has another txid": func(f *fixture) { f.addFile(history.KindRestore, 2).Point.Txid = new(int64(3)) },
-		"a read lacks a write":       func(f *fixture) { f.addView(history.KindRead, 2).Reply.Txid = 3 },
+		"a query of a past txid has the rows of another": func(f *fixture) {
+			query := f.addView(history.KindPastRead, 1)
+			query.Point.Txid, query.Reply.Txid = new(int64(2)), 2
+		},
+		"a reset leaves the fork's own content": func(f *fixture) { f.addResetFork(2, 1) },
+		"a restore has wrong rows":              func(f *fixture) { f.addFile(history.KindRestore, 2).Reply.File.ContentHash = "other" },
+		"a restore is malformed":                func(f *fixture) { f.addFile(history.KindRestore, 2).Reply.File.Problem = "malformed" },
+		"a restore has another txid":            func(f *fixture) { f.addFile(history.KindRestore, 2).Point.Txid = new(int64(3)) },
+		"a read lacks a write":                  func(f *fixture) { f.addView(history.KindRead, 2).Reply.Txid = 3 },
 		"an in-place restore misses its point": func(f *fixture) {
 			f.addRestoreInPlace(1)
 			f.states[4] = f.states[2]
@@ -99,6 +104,10 @@ var invalidHistories = map[Check]map[string]func(*fixture){
 		},
 	},
 	CheckTimestamp: {
+		"a query of a past time reads a later commit": func(f *fixture) {
+			f.addReceipt(history.KindResolve, 3)
+			f.addView(history.KindPastRead, 3).Point.Timestamp = new(getCommitTime(2))
+		},
 		"an answer is too late": func(f *fixture) { f.addTimestampAnswer(getCommitTime(2).Add(-1), 2) },
 		"an answer is rounded down": func(f *fixture) {
 			f.addTimestampAnswer(getCommitTime(3), 2)

@@ -60,6 +60,8 @@ func (t *tenant) isFailureAllowed(event *history.Event, isPublished bool) bool {
 		return true // They have their own checks.
 	case code == history.CodeNotBackedUp:
 		return !isPublished
+	case code == history.CodeTimestampUncertain:
+		return t.header.IsExternal // Only there can clocks differ.
 	case code == history.CodePointExpired:
 		return event.Point.Timestamp != nil && event.Point.Timestamp.Before(t.findCreationTime())
 	case event.Kind != history.KindRestore:

@@ -21,8 +21,10 @@ func (t *tenant) buildStates() {
 		return
 	}
 	candidates := t.selectEvents(func(event *history.Event) bool {
-		return event.Kind == history.KindVacuum && event.Outcome != history.Refused ||
-			event.Kind == history.KindRestoreInPlace && event.Outcome == history.Unknown
+		if event.Kind == history.KindRestoreInPlace || event.Kind == history.KindReset {
+			return event.Outcome == history.Unknown
+		}
+		return event.Kind == history.KindVacuum && event.Outcome != history.Refused
 	})
 	for txid := t.baseTxid + 1; txid <= t.lastTxid; txid++ {
 		t.getTransaction(txid).state = t.deriveState(txid, candidates)
@@ -34,8 +36,8 @@ func (t *tenant) deriveState(txid int64, candidates []*history.Event) *model.Sta
 	switch request := transaction.request; {
 	case request == nil:
 		return t.inferState(txid, candidates)
-	case request.Kind == history.KindRestoreInPlace:
-		target := t.getTransaction(request.Reply.Txid)
+	case request.Kind == history.KindRestoreInPlace, request.Kind == history.KindReset:
+		target := t.getCopiedTransaction(request, request.Reply.Txid)
 		t.compareBytes(target.fileEvent, transaction.fileEvent)
 		return target.state
 	case previous == nil:
@@ -45,7 +47,15 @@ func (t *tenant) deriveState(txid int64, candidates []*history.Event) *model.Sta
 	}
 }
 
-// inferState explains a txid without a ledger row by a VACUUM, or by an in-place restore with an unknown outcome.
+// getCopiedTransaction returns the transaction whose content request commits: ownTxid, unless request is a reset.
+func (t *tenant) getCopiedTransaction(request *history.Event, ownTxid int64) *transaction {
+	if request.Kind == history.KindReset {
+		return t.source.getTransaction(request.SourceTxid)
+	}
+	return t.getTransaction(ownTxid)
+}
+
+// inferState explains a txid without a ledger row by a VACUUM, or by a restore or reset with an unknown outcome.
 func (t *tenant) inferState(txid int64, candidates []*history.Event) *model.State {
 	observed, isUndetermined := t.getTransaction(txid).ledgerEvent, false
 	for _, candidate := range candidates {
@@ -56,7 +66,7 @@ func (t *tenant) inferState(txid int64, candidates []*history.Event) *model.Stat
 		if sourceTxid >= txid || observed == nil || candidate.Start > observed.End || candidate.IsAcknowledged() && candidate.Reply.Txid != txid {
 			continue
 		}
-		state := t.getTransaction(sourceTxid).state
+		state := t.getCopiedTransaction(candidate, sourceTxid).state
 		if state != nil && slices.Equal(state.GetLedger(), observed.Reply.Ledger) {
 			return state
 		}

@@ -110,13 +110,14 @@ func isAcknowledgedKind(event *history.Event, kinds ...history.Kind) bool {
 }
 
 func hasLedger(event *history.Event) bool {
-	return hasFile(event) || isAcknowledgedKind(event, history.KindWrite, history.KindRead)
+	return hasFile(event) || isAcknowledgedKind(event, history.KindWrite, history.KindRead, history.KindPastRead)
 }
 
 func hasFile(event *history.Event) bool { return event.IsAcknowledged() && event.Reply.File != nil }
 
 func hasReceipt(event *history.Event) bool {
-	return event.IsAcknowledged() && (isPointRequest(event) || event.Kind == history.KindExport)
+	return event.IsAcknowledged() && event.Kind != history.KindPastRead &&
+		(isPointRequest(event) || event.Kind == history.KindExport)
 }
 
 // hasStatus excludes a fork request, whose status is another tenant's.
@@ -126,5 +127,8 @@ func hasStatus(event *history.Event) bool {
 
 // isPointRequest reports whether event selects a point of the backup.
 func isPointRequest(event *history.Event) bool {
-	return slices.Contains([]history.Kind{history.KindRestore, history.KindDownload, history.KindResolve, history.KindFork, history.KindRestoreInPlace}, event.Kind)
+	return slices.Contains([]history.Kind{
+		history.KindRestore, history.KindDownload, history.KindResolve, history.KindFork, history.KindRestoreInPlace,
+		history.KindPastRead,
+	}, event.Kind)
 }

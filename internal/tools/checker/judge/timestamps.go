@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sort"
@@ -27,11 +28,13 @@ func (t *tenant) checkTimestamps() {
 			t.addViolation(CheckTimestamp, "commit time decreases from %v at txid %d to %v at txid %d", previous.Timestamp, previous.Txid, next.Timestamp, next.Txid)
 		}
 	}
-	for _, event := range t.selectEvents(hasReceipt) {
+	for _, event := range t.selectEvents((*history.Event).IsAcknowledged) {
 		if event.Point.Timestamp == nil {
 			continue
 		}
-		timestamp, answer := *event.Point.Timestamp, event.Reply.Receipt
+		// A query has only the txid of its answer.
+		answer := cmp.Or(t.getTransaction(event.Reply.Txid).receiptEvent, event).Reply.Receipt
+		timestamp := *event.Point.Timestamp
 		later := receipts[sort.Search(len(receipts), func(index int) bool { return receipts[index].Txid > answer.Txid }):]
 		switch {
 		case answer.Timestamp.After(timestamp):

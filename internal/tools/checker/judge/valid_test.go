@@ -27,6 +27,7 @@ var validHistories = map[string]func(*fixture){
 		f.addFile(history.KindRestore, 4)
 		f.addFile(history.KindRestore, 5)
 	},
+	"a reset copies a txid of the source": func(f *fixture) { f.addResetFork(2, 2) },
 	"a vacuum takes a txid": func(f *fixture) {
 		f.addEvent(history.KindVacuum).Reply.Txid = 4
 		f.states = append(f.states, f.states[3])
