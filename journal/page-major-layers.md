@@ -2,7 +2,7 @@
 
 ## Problem
 
-History in txid order scatters a page's patches over every block of a generation, so a fork, a failover or a query of the past had to restore the whole database. [Merged sections](merged-sections.md) shortened that restore, but added over a third to the stored history and gave no access to a single page.
+History in txid order scatters a page's patches over every block of a generation, so a fork, a failover or a query of the past had to restore the whole database. [Merged sections](merged-sections.md) shortened that restore, but added a third or more to the stored history and gave no access to a single page.
 
 ## Method
 
@@ -105,7 +105,7 @@ A patch whose txid is too high is skipped by a reader that stops at its target. 
 
 ## Wrong guesses
 
-- Layers of a 16 MiB tail are just under 12 MiB, the size from which a segment was left alone. They would have been merged twice, so that size is now 8 MiB.
+- Layers of a 16 MiB tail are about 12 MiB, the size from which a segment was left alone. Many would have been merged twice, so that size is now 8 MiB.
 - The collector assumed that one segment replaces the whole of another. A backlog can now become several layers, and only the first was read before the deletion.
 - A part of a transaction was limited by its patch data alone. With hashes, 65,000 tiny patches exceed a log frame.
 - `lost` can be too long: a later truncation or image can make a damaged block irrelevant. Listing those points as restorable would be unsafe, since a later merge can make them depend on the block again.

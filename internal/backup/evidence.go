@@ -85,7 +85,7 @@ func (t *Tenant) RepairHistory(
 	// The repair may have made the database restorable again.
 	defer t.RetryRepair()
 	return t.runExplicit(ctx, t.locks.verification, func(ctx context.Context) error {
-		return t.repairer.RepairHistory(ctx, repair.Donation{After: after, Through: through, Read: read})
+		return t.repairer.RepairHistory(ctx, repair.OfferedHistory{After: after, Through: through, Read: read})
 	})
 }
 

@@ -86,7 +86,8 @@ func planFinalMerge(m *manifest.Manifest, segments []segment.Ref, isForced bool)
 	var storedBytes int64
 	count := 0
 	for index, ref := range segments[:min(len(segments), finalMergeCount)] {
-		if !ref.IsLayer() || ref.Level < TopLevel || ref.StoredBytes() > maxSmallMergeBytes || !canJoin(m, segments, index) {
+		if !ref.IsLayer() || ref.Level < TopLevel || ref.StoredBytes() > maxSmallMergeBytes ||
+			!canJoin(m, segments, index) {
 			isForced = isForced || ref.Level >= TopLevel // No later layer can join the prefix.
 			break
 		}

@@ -11,39 +11,39 @@ import (
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
-// Donation is the transactions above After, up to Through, that another node holds of this chain.
-type Donation struct {
+// OfferedHistory is the transactions above After, up to Through, that another node holds of this chain.
+type OfferedHistory struct {
 	After, Through chain.Txid
 	Read           func(after, through chain.Txid) chain.Records
 }
 
-// donatedLog is a Donation in addition to the local log.
-type donatedLog struct {
-	Donation
+// offeredLog is an OfferedHistory in addition to the local log.
+type offeredLog struct {
+	OfferedHistory
 	local compaction.Log
 }
 
-func (l donatedLog) ReadRecords(after, through chain.Txid) (chain.Records, bool) {
+func (l offeredLog) ReadRecords(after, through chain.Txid) (chain.Records, bool) {
 	if records, ok := l.local.ReadRecords(after, through); ok || after < l.After || through > l.Through {
 		return records, ok
 	}
 	return func(yield func(chain.Record, error) bool) { l.Read(after, through)(yield) }, true
 }
 
-// RepairHistory commits a segment for each transaction of donation that has no intact one. It is idempotent.
+// RepairHistory commits a segment for each transaction of offered that has no intact one. It is idempotent.
 // It returns the damage that remains in that range. The caller excludes verifications.
-func (r *Repairer) RepairHistory(ctx context.Context, donation Donation) error {
+func (r *Repairer) RepairHistory(ctx context.Context, offered OfferedHistory) error {
 	compactor, repairer := *r.Compactor, *r
-	compactor.Log, repairer.Compactor = donatedLog{donation, r.Compactor.Log}, &compactor
+	compactor.Log, repairer.Compactor = offeredLog{offered, r.Compactor.Log}, &compactor
 	return r.RewriteLock.Run(ctx, func() error {
 		if err := repairer.fillSkippedRanges(ctx); err != nil {
 			return err
 		}
 		remaining := verify.Findings{}
-		if err := repairer.replaceSegmentsOf(ctx, donation, remaining); err != nil {
+		if err := repairer.replaceSegmentsOf(ctx, offered, remaining); err != nil {
 			return err
 		}
-		tailErr := compactor.CompactTail(ctx, min(donation.Through, r.Chain.GetHeadTxid()), compaction.ReturnDamage)
+		tailErr := compactor.CompactTail(ctx, min(offered.Through, r.Chain.GetHeadTxid()), compaction.ReturnDamage)
 		if err := cmp.Or(remaining.AddDamage(tailErr), r.recordMarks(ctx, nil)); err != nil {
 			return err
 		}
@@ -51,15 +51,15 @@ func (r *Repairer) RepairHistory(ctx context.Context, donation Donation) error {
 	})
 }
 
-// replaceSegmentsOf reads the segments that overlap donation, and adds those that stay damaged to remaining.
-func (r *Repairer) replaceSegmentsOf(ctx context.Context, donation Donation, remaining verify.Findings) error {
+// replaceSegmentsOf reads the segments that overlap offered, and adds those that stay damaged to remaining.
+func (r *Repairer) replaceSegmentsOf(ctx context.Context, offered OfferedHistory, remaining verify.Findings) error {
 	generations, err := catalog.ReadGenerations(ctx, r.Tenant.DataStore, r.Committer.Manifest())
 	if err != nil {
 		return err
 	}
 	for _, generation := range generations {
 		for _, ref := range generation.Segments {
-			if ref.Last.Txid <= donation.After || ref.FirstTxid > donation.Through {
+			if ref.Last.Txid <= offered.After || ref.FirstTxid > offered.Through {
 				continue
 			}
 			checkErr := verify.CheckSegments(ctx, r.Tenant.DataStore, ref)

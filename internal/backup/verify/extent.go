@@ -34,9 +34,9 @@ func (e Extent) IsWithin(mark manifest.Damage) bool {
 }
 
 func newWholeExtent(ref segment.Ref) Extent {
-	return Extent{
-		Range: chain.Range{FromTxid: ref.FirstTxid, FromTime: ref.FirstTime, ToTxid: ref.Last.Txid, ToTime: ref.Last.Time},
-	}
+	return Extent{Range: chain.Range{
+		FromTxid: ref.FirstTxid, FromTime: ref.FirstTime, ToTxid: ref.Last.Txid, ToTime: ref.Last.Time,
+	}}
 }
 
 // MeasureSegment reads ref and returns the extent of its damage.

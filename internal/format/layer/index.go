@@ -41,7 +41,8 @@ func (x *Index) Check() error {
 	tagDifference, previousPage := uint64(0), uint32(1)
 	for _, entry := range x.Blocks {
 		if entry.FirstPage < previousPage || entry.LastPage < entry.FirstPage {
-			return fmt.Errorf("a block of pages %d to %d follows page %d", entry.FirstPage, entry.LastPage, previousPage)
+			return fmt.Errorf("a block of pages %d to %d follows page %d",
+				entry.FirstPage, entry.LastPage, previousPage)
 		}
 		tagDifference, previousPage = tagDifference+entry.Tag, entry.LastPage
 	}

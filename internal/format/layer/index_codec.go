@@ -44,12 +44,14 @@ func (x *Index) Encode(tenant chain.TenantID) (encoded []byte, checksum uint64) 
 		}
 		fields = chain.AppendUvarints(fields, uint64(entry.Size), uint64(entry.RawSize),
 			uint64(entry.FirstPage-previousPage), uint64(entry.LastPage-entry.FirstPage), uint64(entry.MinTxid),
-			uint64(entry.MaxTxid-entry.MinTxid), uint64(entry.StartTxid-entry.MinTxid), imageOffset, uint64(len(entry.pages)))
+			uint64(entry.MaxTxid-entry.MinTxid), uint64(entry.StartTxid-entry.MinTxid), imageOffset,
+			uint64(len(entry.pages)))
 		hashes, pageSets = binary.BigEndian.AppendUint64(hashes, entry.Tag), append(pageSets, entry.pages...)
 		previousPage = entry.LastPage
 	}
 	for _, entry := range x.Table {
-		fields = chain.AppendPosition(chain.AppendUvarints(fields, uint64(entry.Size), uint64(entry.FirstTxid)), entry.Last)
+		fields = chain.AppendUvarints(fields, uint64(entry.Size), uint64(entry.FirstTxid))
+		fields = chain.AppendPosition(fields, entry.Last)
 		hashes = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(hashes, entry.BaseChecksum), entry.Tag)
 	}
 	raw := slices.Concat(chain.AppendUvarints(nil, uint64(len(fields)), uint64(len(hashes))), fields, hashes, pageSets)

@@ -146,7 +146,8 @@ func Replay(page []byte, runs []Run, through chain.Txid) error {
 			tag, hash = tag+computeTag(change.Txid, nextHash-hash), nextHash
 		}
 		if tag != run.Tag {
-			return fmt.Errorf("page %d, txids %d to %d: %w", run.Page, run.GetFirstTxid(), run.GetLastTxid(), ErrTagMismatch)
+			return fmt.Errorf("page %d, txids %d to %d: %w",
+				run.Page, run.GetFirstTxid(), run.GetLastTxid(), ErrTagMismatch)
 		}
 		if hasPassed {
 			return nil

@@ -72,7 +72,8 @@ func DecodeTransactions(encoded block.Block) ([]Transaction, error) {
 		return nil, err
 	}
 	times, changes, checksums := columns[0], columns[1], columns[2]
-	previous := chain.Position{Txid: chain.Txid(encoded.First) - 1, Checksum: chain.Checksum{Lo: checksums.ReadUint64()}}
+	previous := chain.Position{Txid: chain.Txid(encoded.First) - 1}
+	previous.Checksum.Lo = checksums.ReadUint64()
 	transactions := make([]Transaction, checksums.Len()/chain.ChecksumSize)
 	for index := range transactions {
 		position := chain.Position{

@@ -75,7 +75,8 @@ func (b *BlockBuilder) IsFull() bool { return b.RawSize() >= blockSize }
 // Reset empties b and keeps its buffers.
 func (b *BlockBuilder) Reset() {
 	*b = BlockBuilder{
-		fields: b.fields[:0], checksums: b.checksums[:0], patches: b.patches[:0], hashes: b.hashes[:0], payload: b.payload,
+		fields: b.fields[:0], checksums: b.checksums[:0], patches: b.patches[:0], hashes: b.hashes[:0],
+		payload: b.payload,
 	}
 }
 

@@ -70,7 +70,8 @@ func (h sectionHasher) hashSection(ctx context.Context, spans []Span) (sum chain
 	rangePageCount := uint32(checkRangeSize / h.options.PageSize)
 	patches := patchlog.New(rangePageCount, maxTransposeBytes, h.options.FS, h.options.TempDirectory)
 	defer patches.Close()
-	for batch, err := range ReadSpans(ctx, h.store, parallel.FromSlice(spans), ReadOptions{Throttle: h.options.Throttle}) {
+	options := ReadOptions{Throttle: h.options.Throttle}
+	for batch, err := range ReadSpans(ctx, h.store, parallel.FromSlice(spans), options) {
 		for _, record := range batch.Records {
 			for _, change := range record.Patches {
 				if err == nil && 0 < change.Page && change.Page <= h.pageCount {

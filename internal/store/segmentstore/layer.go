@@ -22,7 +22,7 @@ type Layer struct {
 	Ref    segment.Ref
 	Index  *layer.Index
 	tenant chain.TenantID
-	// blockOffsets and objectOffsets hold where each starts in the concatenation of Ref.Objects, and where the last ends.
+	// blockOffsets and objectOffsets hold each start in the concatenation of Ref.Objects, and the last end.
 	blockOffsets, objectOffsets []int64
 }
 
@@ -35,7 +35,8 @@ func OpenLayer(ctx context.Context, store objectstore.Store, ref segment.Ref) (*
 	if opened.Index.GetLast() != ref.Last || opened.Index.Table[0].BaseChecksum != ref.Layer.BaseChecksum {
 		span := getIndexSpan(ref)
 		return nil, &SpanError{Span: span, Err: failure.NewCorrupt(span.Key,
-			fmt.Errorf("the layer does not lead from checksum %016x to position %+v", ref.Layer.BaseChecksum, ref.Last))}
+			fmt.Errorf("the layer does not lead from checksum %016x to position %+v",
+				ref.Layer.BaseChecksum, ref.Last))}
 	}
 	return opened, nil
 }
@@ -67,7 +68,8 @@ func readIndex(ctx context.Context, store objectstore.Store, ref segment.Ref) (o
 		opened, err = decodeLayer(ref, data)
 		return err
 	}
-	if err := objectstore.ReadRangeVerified(ctx, store, span.Key, span.Offset, make([]byte, span.Size), decode); err != nil {
+	err = objectstore.ReadRangeVerified(ctx, store, span.Key, span.Offset, make([]byte, span.Size), decode)
+	if err != nil {
 		return nil, &SpanError{Span: span, Err: err}
 	}
 	return opened, nil
@@ -80,11 +82,13 @@ func decodeLayer(ref segment.Ref, encodedIndex []byte) (*Layer, error) {
 		return nil, err
 	}
 	if first, last := index.Table[0].FirstTxid, index.GetLast().Txid; first != ref.FirstTxid || last != ref.Last.Txid {
-		return nil, fmt.Errorf("the layer has txids %d to %d, expected %d to %d", first, last, ref.FirstTxid, ref.Last.Txid)
+		return nil, fmt.Errorf("the layer has txids %d to %d, expected %d to %d",
+			first, last, ref.FirstTxid, ref.Last.Txid)
 	}
 	l := &Layer{
 		Ref: ref, Index: index, tenant: tenant,
-		blockOffsets: make([]int64, 1+len(index.Blocks)+len(index.Table)), objectOffsets: make([]int64, 1+len(ref.Objects)),
+		blockOffsets:  make([]int64, 1+len(index.Blocks)+len(index.Table)),
+		objectOffsets: make([]int64, 1+len(ref.Objects)),
 	}
 	for objectIndex, object := range ref.Objects {
 		l.objectOffsets[objectIndex+1] = l.objectOffsets[objectIndex] + object.Size
@@ -144,15 +148,18 @@ func (l *Layer) parseBlock(blockIndex int, data []byte) (block.Block, error) {
 func (l *Layer) decodeRuns(blockIndex int, encoded block.Block) ([]layer.Run, error) {
 	runs, err := layer.DecodeRuns(encoded)
 	if err == nil && !l.Index.Blocks[blockIndex].Equal(layer.DescribeRuns(encoded, runs)) {
-		return nil, fmt.Errorf("the block of pages %d to %d differs from the layer's index", encoded.First, encoded.Last)
+		return nil, fmt.Errorf("the block of pages %d to %d differs from the layer's index",
+			encoded.First, encoded.Last)
 	}
 	return runs, err
 }
 
 func (l *Layer) decodeTransactions(blockIndex int, encoded block.Block) ([]layer.Transaction, error) {
 	transactions, err := layer.DecodeTransactions(encoded)
-	if err == nil && l.Index.Table[blockIndex-len(l.Index.Blocks)] != layer.DescribeTransactions(encoded, transactions) {
-		return nil, fmt.Errorf("the table of txids %d to %d differs from the layer's index", encoded.First, encoded.Last)
+	expected := l.Index.Table[blockIndex-len(l.Index.Blocks)]
+	if err == nil && expected != layer.DescribeTransactions(encoded, transactions) {
+		return nil, fmt.Errorf("the table of txids %d to %d differs from the layer's index",
+			encoded.First, encoded.Last)
 	}
 	return transactions, err
 }

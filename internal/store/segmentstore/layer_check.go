@@ -73,7 +73,8 @@ func deriveIndex(ctx context.Context, store objectstore.Store, ref segment.Ref) 
 			part, err = decodeContent(data)
 			return err
 		}
-		if err := objectstore.ReadRangeVerified(ctx, store, object.Key, 0, make([]byte, object.Size), decode); err != nil {
+		err := objectstore.ReadRangeVerified(ctx, store, object.Key, 0, make([]byte, object.Size), decode)
+		if err != nil {
 			return nil, err
 		}
 		whole.extend(part)

@@ -33,7 +33,8 @@ func (l *Layer) coalesceBlocks(indexes []int, maxSize int64) iter.Seq2[blockRang
 				if next.Key != joined.Key || joined.Size+next.Size > maxSize {
 					break
 				}
-				joined.FirstTxid, joined.LastTxid = min(joined.FirstTxid, next.FirstTxid), max(joined.LastTxid, next.LastTxid)
+				joined.FirstTxid = min(joined.FirstTxid, next.FirstTxid)
+				joined.LastTxid = max(joined.LastTxid, next.LastTxid)
 				joined.Size, joined.end = joined.Size+next.Size, joined.end+1
 			}
 			if !yield(joined, nil) {
@@ -78,7 +79,7 @@ func readLayerBlocks[T any](
 	}
 	fetched := parallel.Flatten(parallel.Map(ctx, l.coalesceBlocks(indexes, int64(requestSize)), fetchWindow, fetch))
 	decodeWindow := parallel.Window[numberedBlock]{Capacity: min(2*concurrency, runtime.GOMAXPROCS(0))}
-	return parallel.Map(ctx, fetched, decodeWindow, func(ctx context.Context, input numberedBlock) (decoded T, err error) {
+	decodeThrottled := func(ctx context.Context, input numberedBlock) (decoded T, err error) {
 		err = parallel.RunThrottled(ctx, options.Throttle, input.RawSize, func() (err error) {
 			if decoded, err = decode(input.index, input.Block); err != nil {
 				span := l.getBlockSpan(input.index)
@@ -87,5 +88,6 @@ func readLayerBlocks[T any](
 			return nil
 		})
 		return decoded, err
-	})
+	}
+	return parallel.Map(ctx, fetched, decodeWindow, decodeThrottled)
 }

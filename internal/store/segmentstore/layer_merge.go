@@ -26,7 +26,7 @@ func MergeLayers(
 	blocks := make([]iter.Seq2[[]layer.Run, error], len(inputs))
 	for index, input := range inputs {
 		if first := input.Index.Table[0]; index > 0 && !first.Continues(inputs[index-1].Index.GetLast()) {
-			return segment.Ref{}, fmt.Errorf("the layer from txid %d does not continue the one before it", first.FirstTxid)
+			return segment.Ref{}, fmt.Errorf("txid %d does not continue the previous layer", first.FirstTxid)
 		}
 		all := input.selectBlocksByTxid(0, input.Ref.Last.Txid)
 		blocks[index] = addToDigest(&digest, input.ReadBlocks(ctx, store, all, readOptions))

@@ -42,7 +42,8 @@ func (l *Layer) ReadRecords(ctx context.Context, store objectstore.Store, after,
 				txidCount = (end - after) / 2
 				continue
 			}
-			if failed, ok := errors.AsType[*SpanError](err); ok && failure.IsDamage(err) && failed.Span.FirstTxid > after+1 {
+			failed, ok := errors.AsType[*SpanError](err)
+			if ok && failure.IsDamage(err) && failed.Span.FirstTxid > after+1 {
 				txidCount = failed.Span.FirstTxid - 1 - after // The transactions before the damage are yielded first.
 				continue
 			}
@@ -88,13 +89,15 @@ func (l *Layer) readInPageOrder(
 	ctx context.Context, store objectstore.Store, after, through chain.Txid,
 ) iter.Seq2[pagePatch, error] {
 	return func(yield func(pagePatch, error) bool) {
-		for run, err := range parallel.Flatten(l.ReadBlocks(ctx, store, l.selectBlocksByTxid(after, through), ReadOptions{})) {
+		blocks := l.ReadBlocks(ctx, store, l.selectBlocksByTxid(after, through), ReadOptions{})
+		for run, err := range parallel.Flatten(blocks) {
 			if err != nil {
 				yield(pagePatch{}, err)
 				return
 			}
 			for _, change := range run.Patches {
-				if after < change.Txid && change.Txid <= through && !yield(pagePatch{Patch: change, page: run.Page}, nil) {
+				isInRange := after < change.Txid && change.Txid <= through
+				if isInRange && !yield(pagePatch{Patch: change, page: run.Page}, nil) {
 					return
 				}
 			}
@@ -111,7 +114,8 @@ func yieldRecords(
 	defer stop()
 	next, patchErr, _ := readPatch()
 	for transaction, err := range transactions {
-		record, size := chain.Record{Position: chain.Position{Txid: transaction.Txid, PageCount: transaction.PageCount}}, 0
+		record := chain.Record{Position: chain.Position{Txid: transaction.Txid, PageCount: transaction.PageCount}}
+		size := 0
 		for ; err == nil && next.Txid == transaction.Txid; next, patchErr, _ = readPatch() {
 			if size >= chain.RecordPatchLimit {
 				if !yield(record, nil) {

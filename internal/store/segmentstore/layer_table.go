@@ -57,7 +57,8 @@ func (l *Layer) FindTime(
 		last = table[index-1].Last
 	}
 	if index < len(table) {
-		for transaction, err := range l.ReadTransactions(ctx, store, table[index].FirstTxid-1, table[index].Last.Txid-1) {
+		entry := table[index]
+		for transaction, err := range l.ReadTransactions(ctx, store, entry.FirstTxid-1, entry.Last.Txid-1) {
 			if err != nil {
 				return chain.Position{}, false, err
 			}

@@ -34,7 +34,8 @@ type layerWriter struct {
 func (w *layerWriter) writeLayer(ctx context.Context, input layerInput) (ref segment.Ref, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	objects := newObjectWriter(w.store, w.options, cancel, func() string { return segment.NewKey(w.tenant, input.firstTxid) })
+	newKey := func() string { return segment.NewKey(w.tenant, input.firstTxid) }
+	objects := newObjectWriter(w.store, w.options, cancel, newKey)
 	ref, err := w.writeBlocks(ctx, objects, input)
 	if err != nil {
 		cancel(err)
@@ -90,8 +91,8 @@ func (w *layerWriter) writeBlocks(ctx context.Context, objects *objectWriter, in
 		summary.RawBytes += int64(entry.RawSize)
 	}
 	return segment.Ref{
-		Level: w.options.Level, FirstTxid: index.Table[0].FirstTxid, FirstTime: content.firstTime, Last: index.GetLast(),
-		Layer: summary,
+		Level: w.options.Level, FirstTxid: index.Table[0].FirstTxid, FirstTime: content.firstTime,
+		Last: index.GetLast(), Layer: summary,
 	}, nil
 }
 

@@ -32,7 +32,8 @@ func AddSection(
 			size += len(patches[count].Data)
 		}
 		var builder segment.BlockBuilder
-		builder.Add(chain.Record{Position: ref.Last, Part: part, Final: count == len(patches), Patches: patches[:count]})
+		isFinal := count == len(patches)
+		builder.Add(chain.Record{Position: ref.Last, Part: part, Final: isFinal, Patches: patches[:count]})
 		data, entry := builder.AppendBlock(object.Data, block.Merged, tenant)
 		object.Data, entries, patches = data, append(entries, entry), patches[count:]
 		ref.Merged.Size += entry.Size
@@ -53,7 +54,8 @@ type tracedPage [3][]byte
 
 func newTracedPage(pageSize int) (page tracedPage) {
 	for offset := range pageSize {
-		page = tracedPage{append(page[0], byte(offset)), append(page[1], byte(offset>>8)), append(page[2], ^byte(offset))}
+		low, high := byte(offset), byte(offset>>8)
+		page = tracedPage{append(page[0], low), append(page[1], high), append(page[2], ^low)}
 	}
 	return page
 }
@@ -89,7 +91,9 @@ func composePatches(t testing.TB, records chain.Records, pageSize int, pageCount
 		require.NoError(t, err)
 		for _, change := range record.Patches {
 			if _, ok := pages[change.Page]; !ok {
-				pages[change.Page] = tracedPage{bytes.Clone(initial[0]), bytes.Clone(initial[1]), bytes.Clone(initial[2])}
+				pages[change.Page] = tracedPage{
+					bytes.Clone(initial[0]), bytes.Clone(initial[1]), bytes.Clone(initial[2]),
+				}
 			}
 			for _, image := range pages[change.Page] {
 				require.NoError(t, patch.Apply(image, image, change.Data))
