@@ -55,6 +55,7 @@ Reviews and runs: [Review of the log, the stream and the accepted loss](review-l
 - [Store errors, start-up checks and versioned buckets](store-errors-and-versioning.md)
 - [Binding peers and disks to one store location](store-location.md)
 - [Telling an unreadable object from an outage](unreadable-objects.md)
+- [Checking data when records are stale, unreadable or lost](lost-records.md)
 - [Listing tenants after many deletions](listing-markers.md)
 
 Reviews and runs: [Review of the store, clock and start-up code](review-store.md).
@@ -62,6 +63,7 @@ Reviews and runs: [Review of the store, clock and start-up code](review-store.md
 ## Backups, restores and forks
 
 - [Snapshot codec, block size and chunk size](snapshot-chunks.md)
+- [Page-major layers instead of merged sections](page-major-layers.md)
 - [Merged sections against history alone](merged-sections.md)
 - [When a generation ends](generation-replay-budget.md)
 - [Restore: partition the log, then write each page once](restore-pipeline.md)
