@@ -43,3 +43,7 @@ The machine was shared and had a load average of 100 to 400.
 One false fence in two runs is a weak baseline; the unit tests are the firmer evidence. The first run had a second candidate, 5.1 s after its node's connections were reset.
 
 The failures are those of `verify`. On 4 cores the busiest tenant's took over 15 s for a minute, while moves restarted it. Goroutine samples showed verifications waiting for the store, and about 45% of the attributed store requests belonging to audits, which ran back to back once they outlasted their period of 1 s. Audits now start at least five times their duration apart. A run of seed 3 with that change was stopped after 5 min without a verdict, so its gain is not shown.
+
+## An owner that keeps stalling
+
+Every late heartbeat renewed the grace, so an owner that ran for 0.1 s in every 7 s was never fenced. Silence beyond the timeout now uses the grace up, and a quarter of the time within the timeout gives it back. In one run on real processes, that owner was replaced, and 17 of 17 writes from 35 s on finished within 2 s. We did not repeat the starvation measurements above.

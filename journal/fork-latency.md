@@ -36,3 +36,36 @@ The median misses the target by 1 to 3%. We did not build two further overlaps:
 
 - The name beside the manifest would save 0.15 s. A name without a manifest would then be a normal state, which could not be told from a destroyed manifest.
 - The manifest beside the restore would save about 0.1 s. A failed restore would leave a tenant that recovery can neither finish nor snapshot.
+
+## Lazy forks
+
+The safety work added a holder and a pending name, and the path grew to four reads and six writes. It also still copied the whole database. A fork now starts on a sparse file, and three steps have left the serial path:
+
+| Change | Why it is safe |
+|-|-|
+| The holder is read beside the binding | Both are only an early check; the bind decides |
+| `pending_name` is cleared, and the holder written, after the reply | Recovery repeats the pin and the bind, and both are idempotent. An import has data of its own, so it still waits. |
+| The base's indexes are read beside the manifest's writes | The name is bound only afterwards. On damage the nameless tenant is deleted, and expires after a minute. |
+
+The first lazy version loaded the indexes before any write. Timing each step showed 250 ms for that, where we had assumed one read.
+
+Three nodes on one 32-core machine with profile `s3`. **The machine's load average was 76 to 138**, so only the differences mean much. The variants of each round ran at the same time. Medians in seconds:
+
+| Variant | Create, 30 a run | `bench point-in-time --size 10MB`: fork to first write, 15 a run, every node restarted before each |
+|-|-|-|
+| Previous release | 0.72, 0.77, 0.74 | 1.03, 0.89, 0.93 |
+| All three changes | **0.50, 0.52, 0.49** | **0.62, 0.61, 0.56** |
+| Without the parallel holder read | 0.53, 0.50, 0.52 | not measured |
+| Without the late clearing | 0.71, 0.74, 0.71 | 0.80, 0.90, 0.83 |
+| Without the overlap of the indexes | not affected | 0.74, 0.70, 0.62 |
+
+The holder's gain is within the noise. The fork misses its target of 0.5 s in these runs; two thirds of them also need two reads for an uncached route. At 700 MB the only run had a load average of 280, and gave 1.7 s with a maximum of 6.2 s.
+
+Not built:
+
+- The pin beside the check of the name. The pin's own read then stops being the second serial one, which we estimate at 20 ms. But every request for a name in use would write a pin and a fence.
+- Displacing a pending tenant that has lost its name, instead of deleting it. Every interrupted creation that its client repeats would stay for ever. A deletion is wrong only after a crash just after the reply, the loss of both copies of the binding, and the reuse of the name. The tenant then has no commit, and stays restorable for its retention.
+
+The late clearing exposed a fault: recovery found a fork's source by name, and took a reused name for a lost source. That would have deleted an acknowledged fork. It now finds the source by id.
+
+A pin used to compact a long tail before it returned. It now only requests that compaction.
