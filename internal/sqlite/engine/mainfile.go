@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/ncruces/go-sqlite3"
 	"github.com/ncruces/go-sqlite3/vfs"
@@ -132,7 +133,6 @@ func (f *mainFile) Size() (int64, error) { return f.getByteCount(), nil }
 func (f *mainFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	task := f.files.getTask()
 	if f.database.store.IsAbsent(uint32(offset/int64(f.pageSize)) + 1) {
-		task.Release()
 		defer task.Poll()
 		return f.readAbsent(buffer, offset)
 	}
@@ -152,7 +152,7 @@ func (f *mainFile) readAbsent(buffer []byte, offset int64) (int, error) {
 		f.absentPage = make([]byte, f.pageSize)
 	}
 	f.files.watchdog.SetWaiting(true)
-	byteCount, err := f.readBytes(f.absentPage[:min(len(buffer), f.pageSize)], offset)
+	byteCount, err := f.awaitBytes(f.absentPage[:min(len(buffer), f.pageSize)], offset)
 	f.files.watchdog.SetWaiting(false)
 	f.hasFailedFetch = f.hasFailedFetch || errors.Is(err, sqlite3.IOERR)
 	if !f.files.watchdog.lockHeap() {
@@ -160,6 +160,26 @@ func (f *mainFile) readAbsent(buffer []byte, offset int64) (int, error) {
 	}
 	defer f.files.watchdog.unlockHeap()
 	return copy(buffer, f.absentPage[:byteCount]), err
+}
+
+// cachedReadTimeout is how long a statement keeps its core while it waits for an absent page.
+const cachedReadTimeout = 200 * time.Microsecond
+
+// awaitBytes is readBytes, and releases the core unless the base answers from memory.
+// On a busy node, a scan that queued for a core after each page would wait a time slice for each.
+func (f *mainFile) awaitBytes(buffer []byte, offset int64) (byteCount int, err error) {
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		byteCount, err = f.readBytes(buffer, offset)
+	}()
+	select {
+	case <-finished:
+	case <-time.After(cachedReadTimeout):
+		f.files.getTask().Release()
+		<-finished
+	}
+	return byteCount, err
 }
 
 func (f *mainFile) readBytes(buffer []byte, offset int64) (int, error) {
