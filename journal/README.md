@@ -67,6 +67,7 @@ Reviews and runs: [Review of the store, clock and start-up code](review-store.md
 - [Merged sections against history alone](merged-sections.md)
 - [When a generation ends](generation-replay-budget.md)
 - [Restore: partition the log, then write each page once](restore-pipeline.md)
+- [Reading one page of any txid from the store](page-reader.md)
 - [Restoring in place by the pages that differ](in-place-restore.md)
 - [One commit path per tenant](manifest-commit-path.md)
 - [Fork and create: serial store round trips](fork-latency.md)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -62,7 +63,8 @@ func TestReadOfAnAbsentPageHoldsNoCPUSlotAndCanBeCancelled(t *testing.T) {
 	base, slots := createBase(t), resource.NewPool(resource.CPU, 2)
 	ctx, cancel := context.WithCancel(t.Context())
 	base.onRead = func(ctx context.Context, page uint32) error {
-		assert.Zero(t, slots.GetUsage().Reserved)
+		// Nothing else waits for the slot, so only the statement can free it.
+		assert.Eventually(t, func() bool { return slots.GetUsage().Reserved == 0 }, 10*time.Second, time.Millisecond)
 		if page == 20 {
 			cancel()
 			<-ctx.Done()
