@@ -32,6 +32,7 @@ Reviews and runs: [Review of imports, configuration, SQL replies and store error
 - [Leaving replica sets, and removing a node](planned-stops.md)
 - [A late log copy, damaged frames, and commits beyond a seal](late-log-copy.md)
 - [Telling a busy owner from a failed one](busy-owners.md)
+- [Quiet nodes and an outdated copy of the store](outdated-store-copies.md)
 - [One index per stream](stream-index.md)
 - [The seal](stream-seal.md)
 - [Bulk transactions, backlogs and outages](stream-bulk.md)
@@ -71,6 +72,7 @@ Reviews and runs: [Review of the store, clock and start-up code](review-store.md
 - [Restoring in place by the pages that differ](in-place-restore.md)
 - [One commit path per tenant](manifest-commit-path.md)
 - [Fork and create: serial store round trips](fork-latency.md)
+- [Forks that share their source's objects](shared-forks.md)
 - [Reading the replacement before destroying a copy](backup-evidence.md)
 - [Verify on a saturated machine](verify-queueing.md)
 - [What other tools' failures mean for this design](other-tools-failures.md)
