@@ -65,6 +65,20 @@ func (t *Tenant) StartRestoreGeneration(ctx context.Context, stopWriters func() 
 	})
 }
 
+// CompleteUndoSnapshots uploads the states that in-place restores have replaced.
+// Their views may be the only intact copies, and the next owner does not get them.
+func (t *Tenant) CompleteUndoSnapshots(ctx context.Context) error {
+	for pending := t.Manifest().FindPendingUndoPoint(); pending != nil; pending = t.Manifest().FindPendingUndoPoint() {
+		err := t.runExplicit(ctx, t.locks.snapshot, func(ctx context.Context) error {
+			return t.snapshotter.CompleteSnapshot(ctx, pending.ID)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Snapshot starts a generation and returns once its snapshot is committed.
 func (t *Tenant) Snapshot(ctx context.Context) error {
 	return t.runExplicit(ctx, t.locks.snapshot, func(ctx context.Context) error {

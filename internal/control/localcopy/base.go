@@ -48,6 +48,16 @@ func (s *lazySource) obtainSource(ctx context.Context, open func() (pageSource, 
 	return s.source, nil
 }
 
+// discardSource closes failed, which is comparable, so that the next use opens another source.
+func (s *lazySource) discardSource(failed pageSource) {
+	_ = s.lock.Acquire(context.Background(), 1) // It fails only if its context ends.
+	defer s.lock.Release(1)
+	if s.source == failed {
+		s.source = nil
+		_ = failed.Close() // Nothing was written.
+	}
+}
+
 func (s *lazySource) closeSource() error {
 	_ = s.lock.Acquire(context.Background(), 1) // It fails only if its context ends.
 	defer s.lock.Release(1)
@@ -141,6 +151,21 @@ func (b *base) Close() error {
 		err = errors.Join(err, substitute.closeSource())
 	}
 	return err
+}
+
+// openStoredBase is the base of files that are only read. It has no substitute, since those files may be one.
+func (c *Copy) openStoredBase(ctx context.Context, position chain.Position) (chain.PageSource, error) {
+	reader, err := c.openLatestReader(ctx, position.Txid)
+	if err != nil {
+		return nil, err
+	}
+	if reader.Manifest().IsBeforeHistory(position.Txid) {
+		// The page store would report any other code as an outage, which ends the search for a substitute.
+		return nil, failure.Errorf(failure.ObjectMissing, "txid %d of tenant %s has expired", position.Txid, c.id)
+	}
+	options := c.buildPageOptions()
+	options.MayRestoreFully = true
+	return reader.OpenPages(ctx, position, options)
 }
 
 // openReader serves a standby too, which may have no Role after a restart.

@@ -50,7 +50,9 @@ func (c *Copy) getLog() *nodelog.TenantLog { return c.options.Log.OpenTenant(c.i
 func (c *Copy) OpenCheckpoint() (*pagestore.Store, error) { return c.openDirectory(c.GetDirectory()) }
 
 func (c *Copy) openDirectory(directory string) (*pagestore.Store, error) {
-	return pagestore.Open(directory, pagestore.Options{FS: c.options.FS, Budget: c.options.PageBudget})
+	return pagestore.Open(directory, pagestore.Options{
+		FS: c.options.FS, Budget: c.options.PageBudget, OpenBase: c.openStoredBase, DiscardsFetchedPages: true,
+	})
 }
 
 // CreateDirectory creates the tenant's directory durably, unless it exists.

@@ -73,8 +73,12 @@ func (c *Copy) findLocalState(
 		return localState{}, err
 	}
 	openers := []func() (localState, error){c.openStandbyState}
-	for _, held := range states {
-		openers = append(openers, func() (localState, error) { return c.openState(held) })
+	for _, isSparse := range []bool{false, true} { // Sparse files depend on the store, so they go last.
+		for _, held := range states {
+			if held.isSparse == isSparse {
+				openers = append(openers, func() (localState, error) { return c.openState(held) })
+			}
+		}
 	}
 	for _, open := range openers {
 		found, err := open()
@@ -140,6 +144,8 @@ func (c *Copy) openOverlay(directory string, start *pagestore.View) (*pagestore.
 	return pagestore.Open(directory, pagestore.Options{
 		FS: c.options.FS, Budget: c.options.PageBudget, Disk: c.options.DiskSpace, Owner: c.ReadShare(),
 		OpenBase: func(context.Context, chain.Position) (chain.PageSource, error) { return overlayBase{start}, nil },
+
+		DiscardsFetchedPages: true,
 	})
 }
 

@@ -34,7 +34,8 @@ func (c *collection) buildOffer(ctx context.Context) (Offer, error) {
 	}
 	for _, held := range states {
 		txid := held.position.Txid
-		if _, isInGap := offer.Manifest.FindGap(txid-1, txid); isInGap || txid > c.head.Txid {
+		// The owner requests the pages of sparse files instead.
+		if _, isInGap := offer.Manifest.FindGap(txid-1, txid); isInGap || txid > c.head.Txid || held.isSparse {
 			continue
 		}
 		opened, err := c.openState(held)

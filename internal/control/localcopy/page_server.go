@@ -84,19 +84,33 @@ func (c *Copy) ServePages(ctx context.Context, request PageRequest) (response Pa
 	}
 	defer c.disk.server.slots.Release(1)
 	pages := make([]byte, request.SizeBytes)
-	source, err := c.acquireServedState(request.Position).obtainSource(ctx, func() (pageSource, error) {
-		return c.findLocalState(ctx, request.Position, c.openLatestReader, func(found localState) error {
-			return found.ReadPages(ctx, request.FirstPage, pages)
-		})
-	})
-	if err == nil {
-		err = source.ReadPages(ctx, request.FirstPage, pages)
+	source, err := c.readServedState(ctx, request, pages)
+	if source != nil && err != nil {
+		source, err = c.readServedState(ctx, request, pages) // Other files may have these pages.
 	}
 	if err != nil {
 		return response, err
 	}
-	pageSize := source.(localState).PageSize()
+	pageSize := source.(*localState).PageSize()
 	return PageResponse{pages, pageSize, chain.SumPages(request.FirstPage, pages, pageSize)}, nil
+}
+
+// readServedState returns the state from which it read, if it found one. It closes a state that fails.
+func (c *Copy) readServedState(ctx context.Context, request PageRequest, pages []byte) (pageSource, error) {
+	served := c.acquireServedState(request.Position)
+	source, err := served.obtainSource(ctx, func() (pageSource, error) {
+		found, err := c.findLocalState(ctx, request.Position, c.openLatestReader, func(found localState) error {
+			return found.ReadPages(ctx, request.FirstPage, pages)
+		})
+		return &found, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err = source.ReadPages(ctx, request.FirstPage, pages); err != nil && ctx.Err() == nil {
+		served.discardSource(source)
+	}
+	return source, err
 }
 
 func (c *Copy) acquireServedState(position chain.Position) *servedState {

@@ -71,11 +71,8 @@ func (c *Copy) listStates(directories ...string) (states []state, err error) {
 	return states, nil
 }
 
-// openState fails with errStaleFiles for sparse files, which have nothing without their base.
+// openState reads the absent pages of sparse files from the store. Their present pages may be those that it has lost.
 func (c *Copy) openState(source state) (localState, error) {
-	if source.isSparse {
-		return localState{}, errStaleFiles
-	}
 	pages, view, err := c.openStateFiles(source)
 	if err != nil {
 		return localState{}, err

@@ -81,6 +81,9 @@ func (h *handoff) verifyBackup(ctx context.Context) (lifecycle.Event, error) {
 func (h *handoff) copyToTarget(ctx context.Context) (lifecycle.Event, error) {
 	tenant := h.tenant
 	err, isCovered := tenant.publishTail(ctx), true
+	if err == nil {
+		err = tenant.getBackup().CompleteUndoSnapshots(ctx)
+	}
 	previousDuration := time.Duration(math.MaxInt64)
 	for round := 0; err == nil && round < maxCatchUpRounds; round++ {
 		isCovered = isCovered && h.coverLog(ctx, coverTimeout)

@@ -142,7 +142,7 @@ func (h *hydration) waitUntilDone(ctx context.Context) error {
 func (h *hydration) addPeer(node string) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if node != h.executor.host.Config.NodeID && !slices.Contains(h.peers, node) && h.isNeeded() {
+	if node != h.executor.host.Config.NodeID && !slices.Contains(h.peers, node) && !h.executor.local.IsHydrated() {
 		h.peers = append(h.peers, node)
 	}
 }

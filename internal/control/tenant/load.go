@@ -55,7 +55,10 @@ func (l *load) loadTenant(ctx context.Context) (lifecycle.Event, error) {
 		return lifecycle.Event{}, err
 	}
 	tenant := newTenant(l.executor, current.Name)
+	// Adopt starts jobs. One that opened the files without the manifest would skip the check of their role.
+	tenant.database.filesMutex.Lock()
 	tenant.backup.Store(shared.Backups.Adopt(l.current, source{tenant}))
+	tenant.database.filesMutex.Unlock()
 	shared.tasks.Go(tenant.repairListings)
 	return result, nil
 }

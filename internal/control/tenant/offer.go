@@ -67,6 +67,7 @@ func (m *Manager) acceptOffer(ctx context.Context, request offerRequest) (isMovi
 	if err != nil {
 		return false, err
 	}
+	tenant.executor.hydration.addPeer(request.Node)
 	if history := request.History; history != nil {
 		read := func(after, through chain.Txid) chain.Records {
 			return selectRecords(segmentstore.ReadRecords(ctx, m.host.Store, tenant.id, *history), after, through)

@@ -124,7 +124,7 @@ func describeForRebalancing(tenant *Tenant) rebalance.Tenant {
 	isComplete := current.Protection() == manifest.Protected && (current.IsShared() || tenant.executor.local.IsHydrated())
 	described := rebalance.Tenant{
 		ID: tenant.id, Standby: current.Standby, RequestCount: tenant.database.countRunningSessions(),
-		IsMovable: isComplete && current.PlacedUntil < tenant.host.Clock.Now(),
+		IsMovable: isComplete && current.FindPendingUndoPoint() == nil && current.PlacedUntil < tenant.host.Clock.Now(),
 	}
 	if !current.IsShared() {
 		described.SizeBytes = int64(tenant.log.Head().PageCount) * int64(current.PageSize)

@@ -76,7 +76,9 @@ func (e *executor) advanceStandby(ctx context.Context, request followRequest) (i
 	}
 	defer e.hydration.startIfNeeded()
 	// A replay would fetch its pages one at a time, so it waits for the hydration.
-	if pages, err := local.OpenStandby(); err == nil && !pages.IsHydrated() {
+	// A step of a move may have passed request.Head, and going back would download the database again.
+	pages, err := local.OpenStandby()
+	if err == nil && (!pages.IsHydrated() || pages.Position().Txid > request.Head.Txid) {
 		return false, e.hydration.getDamage()
 	}
 	reader, err := restore.Open(ctx, e.host.Store, e.id)

@@ -108,7 +108,8 @@ func closeSource(source chain.PageSource) {
 // OpenReadOnly returns a Store without files or a Log that reads every page from base.
 // Close also closes base, if that is an io.Closer.
 func OpenReadOnly(base chain.PageSource) *Store {
-	s := newStore(directory{}, Options{}, defaultLimits, header{pageSize: base.PageSize(), position: base.Position()})
+	stored := header{pageSize: base.PageSize(), position: base.Position()}
+	s := newStore(directory{}, Options{DiscardsFetchedPages: true}, defaultLimits, stored)
 	s.base = newRemoteBase(s.position, s.pageSize, s.options)
 	s.base.source = base
 	s.sparse.base, s.sparse.absentCount = s.position, int(s.position.PageCount)

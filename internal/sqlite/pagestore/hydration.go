@@ -114,7 +114,7 @@ func (s *Store) readAbsentPrefix(ctx context.Context, pages block) (int, error) 
 		return 0, cmp.Or(s.getFatalError(), err)
 	}
 	pages.computeHashes()
-	if !s.isReadOnly() {
+	if !s.options.DiscardsFetchedPages {
 		_ = s.keepIfSpace(pages, resource.Normal) // Reads go on when the disk is full.
 	}
 	return pages.count, s.getFatalError()

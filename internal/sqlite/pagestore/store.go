@@ -65,6 +65,8 @@ type Options struct {
 	// OpenBase returns the state that InstallSparse named. It is called when an absent page is first needed, and
 	// again if it failed. The Store closes a result that is an io.Closer. If it is nil, absent pages are unavailable.
 	OpenBase func(ctx context.Context, base chain.Position) (chain.PageSource, error)
+	// DiscardsFetchedPages leaves a page absent that a view has read, so that reading writes nothing.
+	DiscardsFetchedPages bool
 }
 
 type limits struct {
