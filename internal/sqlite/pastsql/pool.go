@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// MaxOwnerPoints and MaxNodePoints bound the open points. An unused one is closed to make room.
+	// MaxOwnerPoints and maxNodePoints bound the open points. An unused one is closed to make room.
 	MaxOwnerPoints = 32
-	MaxNodePoints  = 256
+	maxNodePoints  = 256
 	// IdleTimeout is how long a point without a session stays open after its last use.
 	IdleTimeout = time.Minute
 )
@@ -113,7 +113,7 @@ func (p *Pool) evictFor(owner resource.Owner) error {
 			ownedCount++
 		}
 	}
-	if ownedCount < MaxOwnerPoints && len(p.points) < MaxNodePoints {
+	if ownedCount < MaxOwnerPoints && len(p.points) < maxNodePoints {
 		return nil
 	}
 	var oldest *openPoint
@@ -125,7 +125,7 @@ func (p *Pool) evictFor(owner resource.Owner) error {
 	}
 	if oldest == nil {
 		return failure.Errorf(failure.RateLimited, "too many past points have open streams: the limits are %d for "+
-			"a tenant and %d for a node; close a stream, or let it expire", MaxOwnerPoints, MaxNodePoints)
+			"a tenant and %d for a node; close a stream, or let it expire", MaxOwnerPoints, maxNodePoints)
 	}
 	p.removePoint(oldest)
 	return nil

@@ -8,4 +8,5 @@ test("a past point is readable and refuses writes", async () => {
   assert.equal((await client.execute("SELECT id FROM notes")).rows[0].id, 7);
   assert.equal((await client.batch(["SELECT bilberry_txid() txid"], "read"))[0].rows[0].txid, 1);
   await assert.rejects(client.execute("DELETE FROM notes"), /read-only/);
+  client.close();
 });
