@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/release"
@@ -10,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
 // The operations in this file give the evidence that deleting or overwriting local data needs. Each
@@ -86,6 +89,30 @@ func (t *Tenant) RepairHistory(
 	defer t.RetryRepair()
 	return t.runExplicit(ctx, t.locks.verification, func(ctx context.Context) error {
 		return t.repairer.RepairHistory(ctx, repair.OfferedHistory{After: after, Through: through, Read: read})
+	})
+}
+
+// RecoverUndoPoints uploads the undo points whose views a failover left behind, from the copy that
+// openSource reads. It skips a point that this copy does not provide, since another may.
+func (t *Tenant) RecoverUndoPoints(ctx context.Context, openSource func(chain.Position) chain.PageSource) error {
+	listMissing := func(ctx context.Context) ([]manifest.Generation, error) {
+		generations, err := t.ListGenerations(ctx)
+		return slices.DeleteFunc(slices.Clone(generations), func(generation manifest.Generation) bool {
+			return !generation.StartsAtUndoPoint() || !generation.Superseded
+		}), err
+	}
+	// Without a missing point, no rewrite is cancelled.
+	if missing, err := listMissing(ctx); len(missing) == 0 {
+		return err
+	}
+	return t.runExplicit(ctx, t.locks.rewrite, func(ctx context.Context) error {
+		missing, err := listMissing(ctx)
+		for _, generation := range missing {
+			if err := t.snapshotter.AddSnapshot(ctx, generation, openSource(generation.Base)); err != nil {
+				t.resources.NewLogger().Warn("an undo point is not recovered", "txid", generation.Base.Txid, "error", err)
+			}
+		}
+		return cmp.Or(err, ctx.Err())
 	})
 }
 

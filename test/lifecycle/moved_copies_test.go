@@ -114,3 +114,24 @@ func TestStandbyThatAMoveHasAdvancedIgnoresAnEarlierPosition(t *testing.T) {
 		require.Zero(f.t, readCount.Load())
 	})
 }
+
+func TestUndoPointThatAFailoverLeftBehindIsRecoveredFromTheFormerOwner(t *testing.T) {
+	runWithStandby(t, func(f *fixture, _ *cluster.Machine, chunkKey string) {
+		f.insertRows(1)
+		f.damageObjects(emulator.DamageFlip, chunkKey)
+		f.refuseUploads("/snapshots/")
+		restored, err := f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(5))
+		require.NoError(f.t, err)
+		bringBack := f.takeDown(f.owner)
+		f.waitForFailover(f.owner)
+		f.refuseUploads()
+		time.Sleep(time.Minute)
+		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
+		require.Error(f.t, f.checkTxids(restored.UndoTxid))
+
+		bringBack()
+		f.waitUntil(func() error { return f.checkTxids(restored.UndoTxid) })
+		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(restored.UndoTxid)))
+		f.requireWholeDatabase(4)
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/backup/retention"
 	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -38,6 +39,16 @@ func (s *Snapshotter) RebuildOldestSnapshot(ctx context.Context) error {
 		return err
 	}
 	return s.replaceSnapshot(ctx, *oldest, uploaded)
+}
+
+// AddSnapshot gives a superseded generation the snapshot of source, which is at its base.
+// The caller excludes the same jobs as for RebuildOldestSnapshot.
+func (s *Snapshotter) AddSnapshot(ctx context.Context, generation manifest.Generation, source chain.PageSource) error {
+	uploaded, err := Upload(ctx, s.Tenant, generation.ID+"-"+newRandomSuffix(), generation.Base, source, "")
+	if err != nil {
+		return err
+	}
+	return s.replaceSnapshot(ctx, generation, uploaded)
 }
 
 // MayRebuildOldestSnapshot is false if RebuildOldestSnapshot would do nothing. It needs no lock.

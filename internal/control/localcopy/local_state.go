@@ -45,7 +45,8 @@ func (c *Copy) findSubstitute(
 		func(found localState) error { return accept(found) }, closedDirectories...)
 	if role := c.files.role.Load(); err != nil && role != nil && role.ListPeers != nil {
 		for _, node := range role.ListPeers() {
-			if source = (peerSource{c.options, node, PageRequest{Tenant: c.id, Position: position}}); accept(source) == nil {
+			source = peerSource{options: c.options, node: node, request: PageRequest{Tenant: c.id, Position: position}}
+			if accept(source) == nil {
 				err = nil
 				break
 			}

@@ -40,10 +40,20 @@ type PageResponse struct {
 
 // peerSource reads pages from the copy on node.
 type peerSource struct {
-	options *Options
-	node    string
-	request PageRequest
+	options  *Options
+	node     string
+	request  PageRequest
+	pageSize int
 }
+
+// NewPeerSource returns the pages of position as the standby or the retired files on node provide them.
+func (c *Copy) NewPeerSource(node string, position chain.Position, pageSize int) chain.PageSource {
+	return peerSource{c.options, node, PageRequest{Tenant: c.id, Position: position}, pageSize}
+}
+
+func (s peerSource) Position() chain.Position { return s.request.Position }
+
+func (s peerSource) PageSize() int { return s.pageSize }
 
 func (s peerSource) ReadPages(ctx context.Context, firstPage uint32, buffer []byte) error {
 	s.request.FirstPage, s.request.SizeBytes = firstPage, len(buffer)

@@ -28,9 +28,7 @@ func (h *host) sendOffer(ctx context.Context, offer localcopy.Offer) error {
 	current := offer.Manifest
 	// The damage may be why no other node has claimed the tenant.
 	if tenant, err := h.loadTenant(ctx, current.Tenant); err == nil {
-		tenant.getBackup().RequestVerification()
-		_, err = tenant.verifyBackup(ctx)
-		return ignoreDamage(err)
+		return ignoreDamage(tenant.repairWithCopy(ctx, h.Config.NodeID))
 	} else if failure.CodeOf(err) != failure.NotOwner {
 		return ignoreDamage(err)
 	}
@@ -77,8 +75,7 @@ func (m *Manager) acceptOffer(ctx context.Context, request offerRequest) (isMovi
 			return false, markTransient(err)
 		}
 	}
-	tenant.getBackup().RequestVerification()
-	if _, err := tenant.verifyBackup(ctx); !failure.IsDamage(err) {
+	if err := tenant.repairWithCopy(ctx, request.Node); !failure.IsDamage(err) {
 		return false, markTransient(err)
 	}
 	if isMoving, err = leadsToHead(ctx, tenant, request.Database); isMoving {
@@ -90,6 +87,19 @@ func (m *Manager) acceptOffer(ctx context.Context, request offerRequest) (isMovi
 		})
 	}
 	return isMoving, err
+}
+
+// repairWithCopy repairs the latest state, and then takes undo points from the retired files on node.
+// It returns damage only if the latest state stays unrestorable.
+func (t *Tenant) repairWithCopy(ctx context.Context, node string) error {
+	t.getBackup().RequestVerification()
+	// An earlier release serves no pages.
+	if _, err := t.verifyBackup(ctx); err != nil || !t.host.Membership.FormatGate.IsOpen() {
+		return err
+	}
+	return ignoreDamage(t.getBackup().RecoverUndoPoints(ctx, func(position chain.Position) chain.PageSource {
+		return t.executor.local.NewPeerSource(node, position, t.getBackup().Manifest().PageSize)
+	}))
 }
 
 // leadsToHead reports whether start is on the tenant's chain, and the store has every later transaction.
