@@ -32,8 +32,7 @@ was already damaged, and the owner's disk is lost before the upload ends.
 
 ## Left
 
-- Sparse files provide only positions at or after their own. After a rebuild or move they serve, but two sparse copies
-  that each lack a part of one 8 MiB range are not combined.
+- Two sparse copies that each lack a part of one 8 MiB range are not combined.
 - A standby whose hydration stalls for a whole retention period is not replaced. A claim replaces its files.
 - Dropping a table that refers to itself does not clear its deferred violations, so that commit fails.
 - A malformed `COMMIT` ends a failed transaction's refusal of writes, as a valid one does.
