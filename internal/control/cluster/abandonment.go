@@ -44,8 +44,8 @@ func (f *Failover) HandleSeal(ctx context.Context, id chain.StreamID, epoch uint
 	go func() {
 		index, _ := stream.ReadIndex(ctx, f.Membership.store, id) // After an error it lists no replica.
 		isFirst := slices.Index(index.Replicas, f.Membership.nodeID) == 0 && index.Epoch == epoch
-		if isFirstReplica <- isFirst; isFirst && !silentSince.IsZero() {
-			f.prepareClaims(ctx, id, &index)
+		if isFirstReplica <- isFirst; isFirst && !silentSince.IsZero() && f.Prepare != nil {
+			f.Prepare(ctx, id, &index)
 		}
 	}()
 	if f.waitForOwner(ctx, id, epoch, deadline) {

@@ -75,16 +75,11 @@ func (m *Membership) reassignTenant(ctx context.Context, request ClaimRequest) e
 		}
 		standby = current.Manifest.Standby
 	}
-	return m.sendClaim(ctx, request, standby)
-}
-
-// sendClaim has a node claim the tenant of request: preferred, unless that is "" or fails.
-func (m *Membership) sendClaim(ctx context.Context, request ClaimRequest, preferred string) error {
 	// A node can accept tenants and still fail to store this one, so a failed claim tries another node.
 	var failedNodes []string
 	var claimErr error
 	for range placementSampleSize {
-		target, err := m.chooseClaimer(ctx, request.Tenant, preferred, failedNodes)
+		target, err := m.chooseClaimer(ctx, request.Tenant, standby, failedNodes)
 		if err != nil {
 			return cmp.Or(claimErr, err)
 		}

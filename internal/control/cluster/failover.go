@@ -31,15 +31,14 @@ type Failover struct {
 	Clock      clock.Clock
 	// Recover seals the current epoch of another node's stream.
 	Recover func(context.Context, chain.StreamID) error
-	// PrefetchPacks, if set, runs on the first replica of a sealed stream that is likely to be abandoned.
-	PrefetchPacks   func(context.Context, chain.StreamID, *pack.Index)
+	// Prepare, if set, runs on the first replica of a sealed stream that is likely to be abandoned.
+	Prepare         func(context.Context, chain.StreamID, *pack.Index)
 	SuspectTimeout  time.Duration
 	FailoverTimeout time.Duration
 	GCGrace         time.Duration
 
-	adopted          sync.Map // chain.StreamID to struct{}
-	preparedClaimers sync.Map // chain.TenantID to a node id
-	count            atomic.Uint64
+	adopted sync.Map // chain.StreamID to struct{}
+	count   atomic.Uint64
 	// damaged has a chain.TenantID key for each tenant whose claim met damage and has not succeeded since.
 	damaged sync.Map
 }
@@ -87,12 +86,7 @@ func (f *Failover) reassignTenants(ctx context.Context, id chain.StreamID) error
 	group.SetLimit(claimConcurrency)
 	for _, tenant := range tenants {
 		group.Go(func() error {
-			var err error
-			if request, node := (ClaimRequest{Tenant: tenant, Stream: id}), f.takePreparedClaimer(tenant); node != "" {
-				err = f.Membership.sendClaim(ctx, request, node)
-			} else {
-				err = f.Membership.reassignTenant(ctx, request)
-			}
+			err := f.Membership.reassignTenant(ctx, ClaimRequest{Tenant: tenant, Stream: id})
 			if failure.IsDamage(err) || errors.Is(err, objectstore.ErrNotFound) {
 				f.damaged.Store(tenant, struct{}{})
 			} else if err == nil {

@@ -28,7 +28,7 @@ const (
 	fetchTimeout = 3 * time.Second
 )
 
-// Cache is a store that answers reads of the pieces of recently sealed streams from memory. Such
+// Cache is a store that answers reads of the pieces of recently abandoned streams from memory. Such
 // an answer does not show that the store still has the piece, so no verification or proof may use a Cache.
 type Cache struct {
 	objectstore.Store
@@ -36,13 +36,12 @@ type Cache struct {
 	blocks     *blockcache.Cache
 
 	indexReads singleflight.Group
-	streams    sync.Map // chain.StreamID to *sealedStream
+	streams    sync.Map // chain.StreamID to *abandonedStream
 }
 
-type sealedStream struct {
-	id        chain.StreamID
-	keyPrefix string
-	index     pack.Index
+type abandonedStream struct {
+	id    chain.StreamID
+	index pack.Index
 	// tenants has the tenant of each shared piece.
 	tenants map[location]chain.TenantID
 }
@@ -55,54 +54,39 @@ func New(store objectstore.Store, membership *cluster.Membership, blocks *blockc
 // ReadAbandonedIndex returns the index of id, or nil unless that stream is abandoned. Callers must not modify it.
 // Only the removal of compacted pieces changes such an index, so one read serves all claims.
 func (c *Cache) ReadAbandonedIndex(ctx context.Context, id chain.StreamID) (*pack.Index, error) {
-	return c.readIndex(ctx, id, func(index *pack.Index) bool { return index.State == pack.StateAbandoned })
-}
-
-// ReadSealedIndex is ReadAbandonedIndex for a stream whose last epoch is epoch, and is sealed.
-// Its owner may have opened another since.
-func (c *Cache) ReadSealedIndex(ctx context.Context, id chain.StreamID, epoch uint64) (*pack.Index, error) {
-	return c.readIndex(ctx, id, func(index *pack.Index) bool { return index.Epoch == epoch })
-}
-
-func (c *Cache) readIndex(ctx context.Context, id chain.StreamID, matches func(*pack.Index) bool) (*pack.Index, error) {
-	if known, found := c.streams.Load(id); found && matches(&known.(*sealedStream).index) {
-		return &known.(*sealedStream).index, nil
-	}
 	isOwnRead := false
 	result, err, _ := c.indexReads.Do(id.String(), func() (any, error) {
 		isOwnRead = true
 		return c.loadIndex(ctx, id)
 	})
 	index, _ := result.(*pack.Index)
-	if (index == nil || !matches(index)) && !isOwnRead {
-		index, err = c.loadIndex(ctx, id) // The shared read may have begun before the index changed.
+	if index == nil && !isOwnRead {
+		return c.loadIndex(ctx, id) // The shared read may have preceded the abandonment.
 	}
-	if index == nil || !matches(index) {
-		return nil, err
-	}
-	return index, nil
+	return index, err
 }
 
-// loadIndex returns nil unless the last epoch of the stream is sealed.
 func (c *Cache) loadIndex(ctx context.Context, id chain.StreamID) (*pack.Index, error) {
+	if known, found := c.streams.Load(id); found {
+		return &known.(*abandonedStream).index, nil
+	}
 	index, err := stream.ReadAbandonedIndex(ctx, c.Store, id)
-	if err != nil || !index.IsSealed(index.Epoch) {
+	if err != nil || index.State != pack.StateAbandoned {
 		return nil, err
 	}
-	sealed := &sealedStream{id: id, keyPrefix: pack.KeyPrefix(id), index: index}
-	sealed.tenants = c.selectSharedPieces(id, &index)
-	c.streams.Store(id, sealed)
-	time.AfterFunc(streamLifetime, func() { c.streams.CompareAndDelete(id, sealed) })
-	return &sealed.index, nil
+	abandoned := &abandonedStream{id: id, index: index, tenants: c.selectSharedPieces(id, &index)}
+	c.streams.Store(id, abandoned)
+	time.AfterFunc(streamLifetime, func() { c.streams.CompareAndDelete(id, abandoned) })
+	return &abandoned.index, nil
 }
 
 // ReadRange implements objectstore.Store.
 func (c *Cache) ReadRange(ctx context.Context, key string, offset int64, buffer []byte) error {
 	requested := location{Key: key, Offset: offset, Length: int64(len(buffer))}
 	for _, known := range c.streams.Range {
-		sealed := known.(*sealedStream)
-		if tenant, isShared := sealed.tenants[requested]; isShared {
-			if data, found := c.fetchPieces(ctx, sealed, tenant)[requested]; found {
+		abandoned := known.(*abandonedStream)
+		if tenant, isShared := abandoned.tenants[requested]; isShared {
+			if data, found := c.fetchPieces(ctx, abandoned, tenant)[requested]; found {
 				copy(buffer, data)
 				return nil
 			}
@@ -112,11 +96,11 @@ func (c *Cache) ReadRange(ctx context.Context, key string, offset int64, buffer 
 }
 
 // fetchPieces returns those of the tenant's pieces that the replica supplies intact.
-func (c *Cache) fetchPieces(ctx context.Context, sealed *sealedStream, tenant chain.TenantID) map[location][]byte {
-	key := blockcache.Key{Object: sealed.keyPrefix + string(tenant[:]), Part: int64(sealed.index.Epoch)}
+func (c *Cache) fetchPieces(ctx context.Context, abandoned *abandonedStream, tenant chain.TenantID) map[location][]byte {
+	key := blockcache.Key{Object: abandoned.id.Node + string(tenant[:]), Part: int64(abandoned.id.Number)}
 	// It fails only when ctx ends, and so does the caller's read of the store.
 	pieces, _ := blockcache.Load(ctx, c.blocks, key, func() (_ map[location][]byte, sizeBytes int64, _ error) {
-		received, err := c.callReplica(ctx, sealed, tenant)
+		received, err := c.callReplica(ctx, abandoned, tenant)
 		if err != nil && ctx.Err() == nil {
 			slog.Info("the pieces of a claimed tenant are read from the store", "tenant_id", tenant, "error", err)
 		}
@@ -132,12 +116,12 @@ func (c *Cache) fetchPieces(ctx context.Context, sealed *sealedStream, tenant ch
 	return pieces
 }
 
-func (c *Cache) callReplica(ctx context.Context, sealed *sealedStream, tenant chain.TenantID) (pieceList, error) {
-	request := cluster.PrefetchRequest{Stream: sealed.id, Epoch: sealed.index.Epoch, Tenant: tenant}
-	if replicas := sealed.index.Replicas; len(replicas) == 0 || replicas[0] == c.membership.Self().Node {
+func (c *Cache) callReplica(ctx context.Context, abandoned *abandonedStream, tenant chain.TenantID) (pieceList, error) {
+	request := pieceRequest{Stream: abandoned.id, Tenant: tenant}
+	if replicas := abandoned.index.Replicas; len(replicas) == 0 || replicas[0] == c.membership.Self().Node {
 		return c.servePieces(ctx, request)
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	return cluster.Call(ctx, c.membership, sealed.index.Replicas[0], readPiecesMethod, request)
+	return cluster.Call(ctx, c.membership, abandoned.index.Replicas[0], readPiecesMethod, request)
 }

@@ -10,13 +10,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/blockcache"
 )
 
-const readPiecesMethod peer.Method[cluster.PrefetchRequest, pieceList] = "read_pieces"
+const readPiecesMethod peer.Method[pieceRequest, pieceList] = "read_pieces"
 
 const (
 	// maxTenantBytes excludes a busy tenant, whose pieces are large enough for a request each.
@@ -28,6 +27,11 @@ const (
 	readConcurrency = 96
 )
 
+type pieceRequest struct {
+	Stream chain.StreamID `json:"stream"`
+	Tenant chain.TenantID `json:"tenant"`
+}
+
 // HandlePeers answers the claimers' requests for pieces.
 func (c *Cache) HandlePeers(server *peer.Server) { readPiecesMethod.Handle(server, c.servePieces) }
 
@@ -36,8 +40,8 @@ func (c *Cache) Prefetch(ctx context.Context, id chain.StreamID, index *pack.Ind
 	_, _ = c.loadPieces(ctx, id, index) // It fails only when ctx ends.
 }
 
-func (c *Cache) servePieces(ctx context.Context, request cluster.PrefetchRequest) (pieceList, error) {
-	index, err := c.ReadSealedIndex(ctx, request.Stream, request.Epoch)
+func (c *Cache) servePieces(ctx context.Context, request pieceRequest) (pieceList, error) {
+	index, err := c.ReadAbandonedIndex(ctx, request.Stream)
 	if index == nil {
 		return nil, err
 	}

@@ -4,14 +4,19 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
+
+// promotionVerifyDelay lets a promoted standby work off its backlog before it restores the whole backup.
+const promotionVerifyDelay = time.Minute
 
 // claimTenant answers cluster.ClaimMethod. The work continues if the caller stops waiting.
 func (m *Manager) claimTenant(ctx context.Context, request cluster.ClaimRequest) (struct{}, error) {
@@ -20,26 +25,6 @@ func (m *Manager) claimTenant(ctx context.Context, request cluster.ClaimRequest)
 	return struct{}{}, m.host.withExecutor(request.Tenant, func(claimer *executor) error {
 		return claimer.reconcile(context.WithoutCancel(ctx), request)
 	})
-}
-
-// prefetchForClaim answers cluster.PrefetchMethod. Opening the pages leaves their indexes in the block cache.
-func (m *Manager) prefetchForClaim(ctx context.Context, request cluster.PrefetchRequest) (none struct{}, _ error) {
-	shared := m.host
-	current, err := catalog.ReadManifest(ctx, shared.Store, request.Tenant)
-	if err != nil || current.Manifest.IsDeleted() || current.Manifest.Standby == shared.Config.NodeID {
-		return none, err
-	}
-	index, err := shared.Packs.ReadSealedIndex(ctx, request.Stream, request.Epoch)
-	if index == nil {
-		return none, err
-	}
-	tail := stream.FindTail(request.Stream, index, request.Tenant, current.Manifest.Owner.Epoch)
-	reader, head := restore.NewReader(shared.Packs, current.Manifest, &tail), current.Manifest.FindHead(tail.GetEnd())
-	pages, err := reader.OpenPages(ctx, head.Position, restore.PageOptions{Cache: shared.BlockCache})
-	if err != nil {
-		return none, err
-	}
-	return none, pages.Close()
 }
 
 // claim makes this node the owner of a tenant whose stream is abandoned.
@@ -102,6 +87,19 @@ func (c *claim) copyDatabase(ctx context.Context, request cluster.ClaimRequest) 
 			err, previous.Owner.Stream.Node)
 	}
 	return result, c.describeError(err)
+}
+
+// scheduleVerification checks the backup of tenant, whose claim has reused local files.
+func (c *claim) scheduleVerification(tenant *Tenant) {
+	if c.previous.Manifest.Standby != tenant.host.Config.NodeID {
+		tenant.getBackup().RequestVerification()
+		return
+	}
+	tenant.host.tasks.Go(func(ctx context.Context) {
+		if contextutil.Sleep(ctx, promotionVerifyDelay) && tenant.requests.getClosedError() == nil {
+			tenant.getBackup().RequestVerification()
+		}
+	})
 }
 
 // commitClaim returns register.ErrConflict if the manifest has changed since prepareClaim.

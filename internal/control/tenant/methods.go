@@ -28,7 +28,6 @@ const (
 // HandlePeers answers other nodes' tenant calls with the Manager that getManager returns.
 func HandlePeers(server *peer.Server, getManager func() (*Manager, error)) {
 	handleMethod(server, getManager, cluster.ClaimMethod, (*Manager).claimTenant)
-	handleMethod(server, getManager, cluster.PrefetchMethod, (*Manager).prefetchForClaim)
 	handleMethod(server, getManager, cluster.LocateMethod, (*Manager).locateTenant)
 	handleMethod(server, getManager, resolveMethod, (*Manager).resolveForFork)
 	handleMethod(server, getManager, pinMethod, (*Manager).pinForFork)

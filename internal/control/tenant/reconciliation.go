@@ -209,7 +209,7 @@ func (r *reconciliation) loadTenant(ctx context.Context) (lifecycle.Event, error
 	}
 	// A claim that reuses files does not read the backup, whose damage may be why no other node has claimed the tenant.
 	if r.claim != nil && r.hadCopy {
-		r.executor.getTenant().getBackup().RequestVerification()
+		r.claim.scheduleVerification(r.executor.getTenant())
 	}
 	return result, nil
 }

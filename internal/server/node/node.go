@@ -168,7 +168,7 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	n.blockCache = blockcache.New(n.resources.Machine.PlanMemory().BlockCacheBytes)
 	n.packs = packcache.New(n.store, n.membership, n.blockCache)
 	n.failover = &cluster.Failover{
-		PrefetchPacks:   n.packs.Prefetch,
+		Prepare:         n.packs.Prefetch,
 		Membership:      n.membership,
 		Clock:           n.clock.Now,
 		SuspectTimeout:  settings.SuspectTimeout,

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/tools/bench/load"
 	"bilberry.dev/bilberry/internal/tools/bench/measure"
@@ -29,10 +30,24 @@ func (t *trial) runObservedLoad(ctx context.Context, actions ...action) ([]measu
 		tenants[index].Rate = max(tenants[index].Rate, minObservedRate)
 		tenants[index].Burst = workload.Burst{}
 	}
-	if err := t.createTenants(ctx, tenants); err != nil {
+	if err := t.createOrMoveTenants(ctx, tenants); err != nil {
 		return nil, err
 	}
 	return t.applyLoad(ctx, tenants, actions...)
+}
+
+// createOrMoveTenants reuses the tenants that an earlier run with this seed has left in a running cluster.
+func (t *trial) createOrMoveTenants(ctx context.Context, tenants []workload.Tenant) error {
+	if t.Cluster != nil {
+		err := runConcurrently(ctx, tenants, setupConcurrency, func(ctx context.Context, tenant workload.Tenant) error {
+			_, err := t.service.Nodes[0].MoveTenant(ctx, tenant.Name, t.service.Nodes[0].ID)
+			return err
+		})
+		if failure.CodeOf(err) != failure.TenantNotFound {
+			return err
+		}
+	}
+	return t.createTenants(ctx, tenants)
 }
 
 // restartNodesInTurn stops each node cleanly, starts it again and waits until it is ready.
@@ -66,11 +81,10 @@ func (t *trial) runMachineLoss(ctx context.Context) error {
 	}
 	busy := histories[0]
 	if t.Cluster != nil {
-		pause := busy.FindLongestPause(t.Duration)
 		if busy.FindOwner(t.Duration) == busy.InitialOwner {
 			return errors.New("the busy tenant kept its owner; fail the first node's machine during the measured interval")
 		}
-		lossTime = time.Duration(pause.StartSeconds * float64(time.Second))
+		lossTime = busy.FindOutageStart()
 	}
 	var writableTimes []measure.Number
 	for _, history := range histories {

@@ -27,6 +27,25 @@ func (h History) FindLongestPause(end time.Duration) (longest Interruption) {
 	return longest
 }
 
+// FindOutageStart returns the start of the longest time without an acknowledgement after the warm-up.
+func (h History) FindOutageStart() (start time.Duration) {
+	var times []time.Duration
+	for attempt := range h.Attempts.All() {
+		if attempt.IsAcknowledged() && attempt.Finished >= 0 {
+			times = append(times, attempt.Finished)
+		}
+	}
+	slices.Sort(times)
+	var previous, longest time.Duration
+	for _, current := range times {
+		if current-previous > longest {
+			start, longest = previous, current-previous
+		}
+		previous = current
+	}
+	return start
+}
+
 // ComputeTimeToFullRate returns the seconds from since until the tenant has worked off
 // its backlog and keeps up with the offered load, or infinity if it does not before end.
 func (h History) ComputeTimeToFullRate(since, end time.Duration) Number {

@@ -19,6 +19,7 @@ func TestFullRateFollowsThePauseAndTheBacklog(t *testing.T) {
 		history.Attempts.Append(Attempt{Scheduled: scheduled, Finished: finished})
 	}
 	assert.Equal(t, Interruption{2, 6}, history.FindLongestPause(20*time.Second))
+	assert.Equal(t, 1990*time.Millisecond, history.FindOutageStart())
 	assert.Zero(t, history.FindLongestPause(time.Second))
 	assert.InDelta(t, 8, float64(history.ComputeTimeToFullRate(2*time.Second, 20*time.Second)), 0.3)
 	assert.EqualValues(t, math.Inf(1), history.ComputeTimeToFullRate(2*time.Second, 12*time.Second))
