@@ -1,0 +1,59 @@
+# Lazy open, hydration and standbys
+
+## Problem
+
+A claimer downloaded the whole database before it changed the manifest, so a failover took 17 s at 4 GB and would take minutes at 60 GB. That download was also a safety check: a tenant with a damaged backup waited for the node that had its files.
+
+## What starts sparse
+
+| Case | Choice | Reason |
+|-|-|-|
+| Fork, claim, rebuild | Sparse | Nothing serves the tenant meanwhile. |
+| Move of an idle tenant | Sparse | Nobody waits for its pages. |
+| Move of a tenant in use | Whole first | Its owner serves at full rate during the download. A sparse start would add a slow period that moves never had. |
+| Under 1 MiB with its history | Whole | It takes as many round trips, and keeps the check. |
+| Known damage, or sparse files that failed their check | Whole | A second sparse copy would meet the same fault later. |
+
+The files stay open from a claim's first step to the first request. They were opened three times.
+
+## Commits on a base that proves damaged
+
+| Option | Result |
+|-|-|
+| Move the tenant back to the former owner, by the existing offer | Needs no new call, but statements fail until the loss is recorded and the move is done, even when the former owner is running. After an idle move that would be worse than before. It remains for an owner with no files at all. |
+| List former owners in the manifest | Not needed. A collector must ask the owner whether it is hydrated anyway, and that call tells the owner who has a copy. |
+| **Read the pages from the other copy** | Chosen. |
+
+The other copy is rarely at the base: its checkpoint is behind its log, and after a second failover the base is later still. Replaying in place is what destroyed last copies, and a clone needs the database's size in free space. It therefore replays onto a temporary sparse page store whose base is the retired files. The replay checks the target's checksum.
+
+An owner does not advance its standby while it is itself sparse or repairing, so a standby is never ahead of a base that it may have to serve.
+
+While no copy has a lost page, writes are refused: no restore could give them back. The repair's snapshot is taken at the latest txid. So the txids between the claim and the repair stay listed as lost, although the live database has their rows, and the former owner keeps its retired copy. Before, the claim's own txid was repaired, and the later ones could not exist.
+
+Retention needed no new rule. A snapshot waits for hydration, so no later snapshot can let the base expire.
+
+## Standbys
+
+A standby reuses the first step of a move, every 2 s. It reads from the store, so it adds nothing to a commit. Streaming the log to it would save up to 2 s of replay at a claim, but would need its own rules for void records.
+
+`bilberry bench machine-loss --size 1GB`, 2,000 txn/s, three nodes on one shared 32-core machine, profile `s3`. **Each column is one run, at the load average shown, so the times do not compare the designs.** The costs are from 12 s before the loss, with five tenants.
+
+| | Standby | No standby | Standby, ten tenants |
+|-|-|-|-|
+| Load average | 113 | 177 | 80 to 133 |
+| CPU of the two other nodes, cores | 0.36 and 0.15 | 0.15 and 0.15 | |
+| GETs a second | 27 | 1 | |
+| Bytes from the store, MB/s | 3.3 | 1.1 | |
+| Copies on disk | 2 | 1 | 2 |
+| Busy tenant writable | 5.0 s | 5.1 s | 4.3 s |
+| Back at its full rate | not within the run | not within the run | 19 s |
+
+So this standby costs about 0.2 cores and 26 GETs a second. At $30 a core-month and $0.40 a million GETs, that is $0.006 a million commits, four fifths of it for requests. Each round reads the manifest, the stream index and the packs' directories again; the owner could send those instead. The time to full rate with and without a standby is still to be measured on an idle machine, with `--set standby_commit_rate=0` for the second case.
+
+## What failed
+
+- The first version never registered the standby's call. The simulation's coverage count showed no promotion in 3,000 seeds.
+- Only sparse files asked other nodes for pages. A rebuild whose backup could not be opened by page gave up beside an intact standby.
+- A rebuild from a pending snapshot's view retired that view, so the snapshot would have been superseded. A snapshot is now also taken from retired files.
+- A checkpoint at a restore generation's base was taken for a rollback. The last release started that generation after the restoring transaction, so its intact files were retired. The generation's id now tells the two apart.
+- A drain waited without a bound for a repair that could not upload.
