@@ -10,6 +10,8 @@ import (
 	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
 // followMethod has a standby replay up to a published position. failure.Conflict refuses the role.
@@ -18,6 +20,8 @@ const followMethod peer.Method[followRequest, followResponse] = "follow"
 type followRequest struct {
 	Tenant chain.TenantID
 	Head   chain.Position
+	// Tail ends at or after Head. It saves the standby from reading the owner's index and every later pack.
+	Tail stream.Tail
 	// IsIdle states that the standby has already reached Head.
 	IsIdle    bool
 	SizeBytes int64
@@ -81,18 +85,20 @@ func (e *executor) advanceStandby(ctx context.Context, request followRequest) (i
 	if err == nil && (!pages.IsHydrated() || pages.Position().Txid > request.Head.Txid) {
 		return false, e.hydration.getDamage()
 	}
-	reader, err := restore.Open(ctx, e.host.Store, e.id)
+	stored, err := catalog.ReadManifest(ctx, e.host.Store, e.id)
 	if err != nil {
 		return false, err
 	}
 	// A delayed request must not end an attachment that the manifest confirms.
-	if owner := reader.Manifest().Owner; owner.Stream.Node == e.host.Config.NodeID || owner.Start.Txid > request.Head.Txid {
+	owner := stored.Manifest.Owner
+	if owner.Stream.Node == e.host.Config.NodeID || owner.Epoch != request.Tail.OwnershipEpoch {
 		return false, failure.Errorf(failure.Unavailable, "the owner of tenant %s has changed", e.id)
 	}
 	if err := local.leaveStream(ctx); err != nil {
 		return false, err
 	}
 	local.RetireLog()
+	reader := restore.NewReader(e.host.Store, stored.Manifest, &request.Tail)
 	_, err = local.Advance(ctx, request.Head, localcopy.NewRole(reader))
 	return local.IsHydrated(), err
 }

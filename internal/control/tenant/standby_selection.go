@@ -134,6 +134,7 @@ func (l *standbyLink) advanceStandby(ctx context.Context, node string, sizeBytes
 	if request.IsIdle && time.Since(l.respondedAt) < idleFollowInterval {
 		return nil
 	}
+	request.Tail = l.tenant.host.Stream.Tail(l.tenant.id)
 	response, err := cluster.Call(ctx, l.tenant.host.Membership, node, followMethod, request)
 	if l.reached = (chain.Position{}); err == nil && response.IsAtHead {
 		l.reached = head
