@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/store/register"
 )
@@ -124,24 +125,72 @@ func TestChainOfSharedForksIsReadAtOnceAndOutlivesItsSources(t *testing.T) {
 	})
 }
 
+// pauseNextExpiry returns once an expiry has made its plan, and reads the snapshot that will be the oldest.
+func (n *node) pauseNextExpiry() (resume func()) {
+	planned, resumed, isFirst := make(chan struct{}), make(chan struct{}), new(atomic.Bool)
+	n.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
+		if request.Method == http.MethodGet && strings.Contains(request.Key, "/snapshots/") && !isFirst.Swap(true) {
+			close(planned)
+			<-resumed
+		}
+		return apply()
+	})
+	<-planned
+	return func() { close(resumed) }
+}
+
+func TestExpiryThatRacesWithAMergeHoldsTheMergedSegment(t *testing.T) {
+	runWithSharedForks(t, func(t *testing.T, n *node) {
+		root := n.createDatabase()
+		for range 2 {
+			n.commitTransactions(root, 2)
+			require.NoError(t, root.tenant.CoverLog(n.ctx, root.getHead().position.Txid))
+		}
+		fork := n.requireFork(root, 3)
+		var resumeExpiry func()
+		// The lock delays the merge, as a long one of another generation would.
+		require.NoError(t, root.tenant.locks.rewrite.Run(n.ctx, func() error {
+			defer func() { resumeExpiry = n.pauseNextExpiry() }()
+			return root.tenant.Snapshot(n.ctx)
+		}))
+		require.NoError(t, root.tenant.Compact(n.ctx))
+		require.Len(t, root.tenant.Manifest().Generations[0].Segments, 1)
+		resumeExpiry()
+
+		advanceClock(5 * time.Minute)
+		require.Len(t, root.tenant.Manifest().Held, 1)
+		n.requireExactHistory(fork)
+	})
+}
+
+func TestExpiryHoldsADamagedSnapshotThatASharedForkReads(t *testing.T) {
+	runWithSharedForks(t, func(t *testing.T, n *node) {
+		root := n.createDatabase()
+		n.commitTransactions(root, 4)
+		fork := n.requireFork(root, 2)
+		key := root.tenant.Manifest().Generations[0].Snapshot.Chunks[0].Key
+		chunk, err := n.store.Get(n.ctx, key)
+		require.NoError(t, err)
+		require.NoError(t, n.store.Delete(n.ctx, key))
+		root.tenant.RequestVerification()
+		advanceClock(5 * time.Minute)
+		require.NotEmpty(t, root.tenant.Manifest().Held)
+
+		_, err = n.store.Put(n.ctx, key, chunk.Data, objectstore.PutOptions{})
+		require.NoError(t, err)
+		n.requireExactHistory(fork)
+	})
+}
+
 func TestPinThatRacesWithExpiryIsRefusedOrKeepsItsObjects(t *testing.T) {
 	runWithSharedForks(t, func(t *testing.T, n *node) {
 		root := n.createDatabase()
 		n.commitTransactions(root, 4)
 		require.NoError(t, root.tenant.Snapshot(n.ctx))
-		// The expiry has made its plan when it reads the snapshot that will be the oldest.
-		planned, pinned, isFirst := make(chan struct{}), make(chan struct{}), new(atomic.Bool)
-		n.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
-			if request.Method == http.MethodGet && strings.Contains(request.Key, "/snapshots/") && !isFirst.Swap(true) {
-				close(planned)
-				<-pinned
-			}
-			return apply()
-		})
-		<-planned
+		resumeExpiry := n.pauseNextExpiry()
 		require.Len(t, root.tenant.Manifest().Generations, 2)
 		fork := n.requireFork(root, 2)
-		close(pinned)
+		resumeExpiry()
 		advanceClock(time.Millisecond)
 		require.Len(t, root.tenant.Manifest().Generations, 1)
 		err := root.tenant.Pin(n.ctx, manifest.Pin{Fork: chain.NewTenantID(), Txid: 3, IsShared: true})

@@ -118,6 +118,25 @@ func TestSharedForkSurvivesEveryChangeOfItsSourceAndIsDeletedOnTime(t *testing.T
 	})
 }
 
+func TestForkMadeWhileTheClocksAreBehindKeepsItsLifetime(t *testing.T) {
+	runTimeline(t, 3, func(l *timeline) {
+		setOffset := func(offset time.Duration) {
+			for _, machine := range l.Machines {
+				machine.SetClockOffset(offset)
+			}
+			l.SetStoreClockOffset(offset)
+			time.Sleep(time.Minute)
+		}
+		setOffset(-2 * time.Hour)
+		fork := l.createFork(name, "copy", "1h")
+		require.WithinDuration(l.t, time.Now().Add(time.Hour), *fork.ExpiresAt, 2*time.Minute)
+		setOffset(0)
+		l.requireSuccess(l.admin.ExecuteSQL(l.ctx, "copy", "SELECT 1"))
+		setOffset(2 * time.Hour)
+		l.requireSuccess(l.admin.ExecuteSQL(l.ctx, "copy", "SELECT 1"))
+	})
+}
+
 func TestUndeletedForkIsPermanentAndIndependent(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createForkSource()
@@ -184,6 +203,48 @@ func TestAcknowledgedForkSurvivesACrashBeforeItsNameIsRecorded(t *testing.T) {
 		bringBack()
 		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, "copy", "INSERT INTO items VALUES (1)"))
 		f.requireExactFork(fork)
+	})
+}
+
+func TestAcknowledgedForkSurvivesTheExpiryOfItsSourceBeforeItsNameIsRecorded(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(2)
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		f.requireSuccess(f.admin.UpdateSettings(f.ctx, name, adminapi.TenantSettings{Retention: "10s"}))
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		fork, err := f.admin.ForkTenantWithExpiry(f.ctx, name, "copy", chain.Point{}, "1h")
+		require.NoError(f.t, err)
+		f.refuseUploads(fork.ID.KeyPrefix())
+		time.Sleep(2 * time.Minute)
+		require.True(f.t, f.readManifest().IsExpired())
+		bringBack := f.takeDown(f.FindMachine(fork.Owner))
+		f.id = fork.ID
+		require.NotNil(f.t, f.readManifest().PendingName)
+		f.refuseUploads()
+		bringBack()
+		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, "copy", "INSERT INTO items VALUES (1)"))
+		f.requireExactFork(fork)
+	})
+}
+
+func TestExpiredSourceReleasesItsObjectsAfterADrainAndARestart(t *testing.T) {
+	settings := config.Default()
+	settings.Retention, settings.GCGrace = 20*time.Second, 5*time.Second
+	runWithSettings(t, settings, func(f *fixture) {
+		f.createTenant(2)
+		fork := f.createFork(name, "copy", "1h")
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		time.Sleep(2 * time.Minute)
+		require.True(f.t, f.readManifest().IsExpired())
+		f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))
+		require.NotEqual(f.t, f.owner.ID, f.readManifest().Owner.Stream.Node)
+		f.takeDown(f.FindMachine(f.readManifest().Owner.Stream.Node))()
+		f.requireExactFork(fork)
+		_, err := f.admin.ResetFork(f.ctx, "copy", chain.Point{})
+		f.requireCode(failure.PointExpired, err)
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, "copy"))
+		time.Sleep(4 * time.Minute)
+		require.Empty(f.t, f.listKeysWithPrefix(f.id.KeyPrefix()+"s"))
 	})
 }
 

@@ -1,7 +1,11 @@
 package lifecycle_test
 
 import (
+	"fmt"
+	"net/http"
+	"net/url"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -96,5 +100,60 @@ func TestOwnerTokenDeletesItsForksAndReusesOnlyTheirNames(t *testing.T) {
 		require.Equal(f.t, []string{"pr-1"}, f.listForkNames(creator))
 		f.requireSuccess(f.NewClient(f.owner, fork.Token).DeleteTenant(f.ctx, "pr-1"))
 		require.Empty(f.t, f.listForkNames(f.admin))
+	})
+}
+
+func TestTokensReachOnlyThePastOfTheirOwnFork(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(2)
+		creator, creatorToken := f.createOwnerClient()
+		other, _ := f.createOwnerClient()
+		earlierTime := time.Now().UTC().Format(time.RFC3339Nano)
+		f.insertRows(1)
+		fork, err := creator.ForkTenantWithExpiry(f.ctx, name, "pr-1", chain.Point{}, "2d")
+		require.NoError(f.t, err)
+		own, base := f.NewClient(f.owner, fork.Token), fork.Receipt.Txid
+		queryPoint := func(caller *client.Client, tenant string, point any) error {
+			_, err := caller.ExecuteSQL(f.ctx, fmt.Sprint(tenant, "@", point), "SELECT * FROM items")
+			return err
+		}
+		require.NoError(f.t, queryPoint(own, "pr-1", base))
+		require.NoError(f.t, queryPoint(creator, "pr-1", base))
+		f.requireCode(failure.Forbidden, queryPoint(other, "pr-1", base))
+		f.requireCode(failure.Forbidden, queryPoint(own, name, base))
+		f.requireCode(failure.Forbidden, queryPoint(own, "absent", base))
+		f.requireCode(failure.PointExpired, queryPoint(own, "pr-1", base-1))
+		f.requireCode(failure.PointExpired, queryPoint(own, "pr-1", earlierTime))
+		_, err = own.RestoreTenant(f.ctx, "pr-1", chain.AtTxid(base-1))
+		f.requireCode(failure.PointExpired, err)
+		_, err = own.ForkTenant(f.ctx, "pr-1", "pr-2", chain.AtTxid(base-1))
+		f.requireCode(failure.PointExpired, err)
+
+		f.requireSuccess(f.admin.RevokeTokens(f.ctx, name, adminapi.RevokeRequest{ID: creatorToken.ID}))
+		f.requireCode(failure.Unauthorized, queryPoint(creator, "pr-1", base))
+	})
+}
+
+func TestCursorOfAForkListingNamesOnlyTheForksOfItsToken(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(1)
+		creator, _ := f.createOwnerClient()
+		other, _ := f.createOwnerClient()
+		callers := map[string]*client.Client{"a-private": f.admin, "b": creator, "c-private": other, "d": creator}
+		for forkName, caller := range callers {
+			f.requireSuccess(caller.ForkTenant(f.ctx, name, forkName, chain.Point{}))
+		}
+		var names []string
+		for cursor, isFirst := "", true; isFirst || cursor != ""; isFirst = false {
+			path := "/v1/tenants/" + name + "/forks?limit=1&cursor=" + url.QueryEscape(cursor)
+			page, err := client.Call[adminapi.TenantList](f.ctx, creator, http.MethodGet, path, nil)
+			require.NoError(f.t, err)
+			require.NotContains(f.t, page.NextCursor, "private")
+			for _, fork := range page.Tenants {
+				names = append(names, fork.Name)
+			}
+			cursor = page.NextCursor
+		}
+		require.Equal(f.t, []string{"b", "d"}, names)
 	})
 }

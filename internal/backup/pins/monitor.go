@@ -65,8 +65,15 @@ func (m *Monitor) ScrubHeldObjects(ctx context.Context) error {
 	return findings.ScrubObjects(ctx, m.Tenant.DataStore, m.listHeldObjects(ctx), m.Tenant.Budget.AcquireCPU)
 }
 
+// listHeldObjects omits the snapshots whose damage was known, and so reported to the forks, before they were held.
 func (m *Monitor) listHeldObjects(ctx context.Context) iter.Seq2[verify.Object, error] {
-	return verify.ListObjects(ctx, m.Tenant.DataStore, &manifest.Manifest{Generations: m.Committer.Manifest().Held})
+	held := slices.Clone(m.Committer.Manifest().Held)
+	for index := range held {
+		if held[index].Superseded {
+			held[index].Snapshot = nil
+		}
+	}
+	return verify.ListObjects(ctx, m.Tenant.DataStore, &manifest.Manifest{Generations: held})
 }
 
 func (m *Monitor) reportFindings(findings verify.Findings) {

@@ -39,7 +39,7 @@ func (r *Registry) AddPin(ctx context.Context, pin manifest.Pin) error {
 	r.requested.Store(&pin, nil)
 	defer r.requested.Delete(&pin)
 	return r.Committer.Update(ctx, func(m *manifest.Manifest) error {
-		if hasPin(m, pin) {
+		if m.HasPin(pin.Fork, pin.Txid) {
 			return nil
 		}
 		if m.IsBeforeHistory(pin.Txid) {
@@ -50,12 +50,6 @@ func (r *Registry) AddPin(ctx context.Context, pin manifest.Pin) error {
 	})
 }
 
-func hasPin(m *manifest.Manifest, pin manifest.Pin) bool {
-	return slices.ContainsFunc(m.Pins, func(other manifest.Pin) bool {
-		return other.Fork == pin.Fork && other.Txid == pin.Txid
-	})
-}
-
 func newExpiredError(m *manifest.Manifest, txid chain.Txid) error {
 	return failure.Errorf(failure.PointExpired, "txid %d of tenant %q is no longer retained", txid, m.Name)
 }
@@ -63,7 +57,7 @@ func newExpiredError(m *manifest.Manifest, txid chain.Txid) error {
 // addRequestedPins lets one manifest write serve every waiting call of Pin.
 func (r *Registry) addRequestedPins(m *manifest.Manifest) {
 	for key := range r.requested.Range {
-		if pin := key.(*manifest.Pin); !m.IsBeforeHistory(pin.Txid) && !hasPin(m, *pin) {
+		if pin := key.(*manifest.Pin); !m.IsBeforeHistory(pin.Txid) && !m.HasPin(pin.Fork, pin.Txid) {
 			m.Pins = append(m.Pins, *pin)
 		}
 	}

@@ -78,7 +78,7 @@ func (p *planner) planPath(ctx context.Context, v *view, target chain.Txid) (*pl
 			candidate := &plan{tenant: v.manifest.Tenant, generation: generation, steps: steps}
 			if err := p.avoidInput(getSnapshotID(candidate.tenant, generation)); err != nil {
 				nearestErr = cmp.Or(nearestErr, err)
-			} else if v.manifest.IsSnapshotDamaged(generation.ID) {
+			} else if !v.manifest.HasUsableSnapshot(generation) {
 				lastResort = cmp.Or(lastResort, candidate)
 			} else {
 				return candidate, nil

@@ -45,10 +45,10 @@ type Expiry struct {
 	// remainder holds the retained generations of the last removed archive.
 	remainder        []manifest.Generation
 	remainderArchive []manifest.Archive
-	// removed holds the expired generations that are not in a wholly expired archive.
-	removed []manifest.Generation
 	// expired holds all expired generations, except those of a lost archive.
 	expired []manifest.Generation
+	// removedCount is how many of the last of expired are not in a wholly expired archive.
+	removedCount int
 }
 
 // canBeOldest reports whether no point after cutoff and no unshared pin needs anything before generation.
@@ -79,8 +79,8 @@ func PlanExpiry(ctx context.Context, store objectstore.Store, m *manifest.Manife
 			}
 			if listIndex+index > 0 && m.HasUsableSnapshot(generation) {
 				expiry = &Expiry{
-					Oldest: generation, archives: m.Archives, removedArchiveCount: listIndex, removed: generations[:index],
-					expired: visited,
+					Oldest: generation, archives: m.Archives, removedArchiveCount: listIndex,
+					expired: visited, removedCount: index,
 				}
 				if isArchived && index > 0 {
 					expiry.remainder = generations[index:]
@@ -109,7 +109,16 @@ func (e *Expiry) ApplyTo(m *manifest.Manifest, cutoff, now chain.Time) error {
 		!canBeOldest(m, e.Oldest, cutoff) || !m.HasUsableSnapshot(e.Oldest) {
 		return ErrStale
 	}
-	garbage := manifest.Garbage{Generations: e.removed, Archives: m.Archives[:e.removedArchiveCount]}
+	// A merge or a repair may have replaced objects since PlanExpiry. In an archive, that makes the plan stale.
+	expired := slices.Clone(e.expired)
+	for index, planned := range expired {
+		if current := m.FindGeneration(planned.ID); current != nil {
+			expired[index] = *current
+		}
+	}
+	garbage := manifest.Garbage{
+		Generations: expired[len(expired)-e.removedCount:], Archives: m.Archives[:e.removedArchiveCount],
+	}
 	m.Archives = m.Archives[e.removedArchiveCount:]
 	if e.remainder != nil {
 		garbage.Keys = listCopyKeys(m.Archives[0])
@@ -117,7 +126,7 @@ func (e *Expiry) ApplyTo(m *manifest.Manifest, cutoff, now chain.Time) error {
 	}
 	m.AddGarbage(garbage, now)
 	m.Generations = slices.DeleteFunc(m.Generations, func(g manifest.Generation) bool { return e.isExpired(g.ID) })
-	m.HoldPinnedObjects(e.expired)
+	m.HoldPinnedObjects(expired)
 	m.Gaps = slices.DeleteFunc(m.Gaps, func(gap manifest.Gap) bool { return gap.Base.Txid <= e.Oldest.Base.Txid })
 	m.Damaged = slices.DeleteFunc(m.Damaged, func(damage manifest.Damage) bool {
 		return e.isExpired(damage.Generation) ||

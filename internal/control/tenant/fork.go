@@ -45,6 +45,12 @@ func (m *Manager) Fork(ctx context.Context, request ForkRequest) (*Tenant, chain
 		return nil, chain.Position{}, err
 	}
 	task := &forking{host: shared, request: request, point: point}
+	// The source's owner accepts a lifetime only once its gate is open.
+	if parent := point.Parent; request.Lifetime > 0 || shared.Membership.FormatGate.IsOpen() {
+		task.origin = &manifest.Origin{
+			Tenant: parent.Tenant, TenantName: parent.TenantName, Txid: parent.Txid, Creator: request.Name.Creator,
+		}
+	}
 	if task.isShared() && point.PinCount >= maxPinCount {
 		return nil, chain.Position{}, failure.Errorf(failure.Conflict,
 			"%d forks share the objects of tenant %q, which is the limit; a deleted one counts until its backup expires",
@@ -65,6 +71,8 @@ type forking struct {
 	request  ForkRequest
 	point    resolveResponse
 	creation creation
+	// origin is nil while an earlier release may have to read the fork's manifest.
+	origin *manifest.Origin
 }
 
 func (f *forking) listAncestors() []chain.TenantID {
@@ -85,6 +93,9 @@ func (f *forking) isShared() bool {
 
 func (f *forking) pinBase(ctx context.Context, fork chain.TenantID) error {
 	entry := catalog.ForkEntry{Source: f.request.Source.ID, Fork: fork, Name: f.request.Name.Name}
+	if f.origin != nil {
+		entry.TokenID = f.origin.Creator.TokenID
+	}
 	base := manifest.Generation{Parent: &f.point.Parent, IsShared: f.isShared()}
 	var writes errgroup.Group
 	writes.Go(func() error { return entry.Write(ctx, f.host.Store) })
@@ -98,12 +109,7 @@ func (f *forking) describeFork(request *backup.CreateRequest) {
 	if request.IsShared = f.isShared(); request.IsShared {
 		request.Ancestors = f.listAncestors()
 	}
-	// The source's owner accepts a lifetime only once its gate is open.
-	if request.Lifetime > 0 || f.host.Membership.FormatGate.IsOpen() {
-		request.Origin = &manifest.Origin{
-			Tenant: parent.Tenant, TenantName: parent.TenantName, Txid: parent.Txid, Creator: f.request.Name.Creator,
-		}
-	}
+	request.Origin = f.origin
 }
 
 func (f *forking) installBase(ctx context.Context, local *localCopy, request *backup.CreateRequest) error {

@@ -47,7 +47,7 @@ func (t *Tenant) ListForks(ctx context.Context, tokenID, cursor string, limit in
 	if err := t.confirmServing(ctx); err != nil {
 		return adminapi.TenantList{}, err
 	}
-	forks, nextCursor, err := catalog.ListForks(ctx, t.host.Store, t.id, cursor, limit)
+	forks, nextCursor, err := catalog.ListForks(ctx, t.host.Store, t.id, tokenID, cursor, limit)
 	page := adminapi.TenantList{NextCursor: nextCursor}
 	for _, fork := range forks {
 		if tokenID == "" || fork.GetCreator().TokenID == tokenID {

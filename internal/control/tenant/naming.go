@@ -98,7 +98,7 @@ func (t *Tenant) startNameMarkerUpdate() {
 
 func (t *Tenant) findForkEntry() (catalog.ForkEntry, bool) {
 	origin, isFork := t.getBackup().Manifest().FindOrigin()
-	return catalog.ForkEntry{Source: origin.Tenant, Fork: t.id, Name: t.name}, isFork
+	return catalog.ForkEntry{Source: origin.Tenant, Fork: t.id, Name: t.name, TokenID: origin.Creator.TokenID}, isFork
 }
 
 // repairListings writes the missing objects through which listings find a fork, or a tenant whose name was reused.

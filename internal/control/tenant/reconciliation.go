@@ -214,11 +214,17 @@ func (r *reconciliation) loadTenant(ctx context.Context) (lifecycle.Event, error
 	return result, nil
 }
 
-// pinSource repeats the pin of a fork that has a manifest and no name yet.
+// pinSource repeats the pin of a fork that has a manifest and no recorded name. The fork may be acknowledged, so an
+// existing pin counts although the source has expired or its owner is unreachable.
 func (r *reconciliation) pinSource(ctx context.Context) (lifecycle.Event, error) {
 	current := r.current.Manifest
 	if !current.DependsOnSource() {
 		return classifyError(nil)
 	}
-	return classifyPin(pinParent(ctx, r.executor.host, r.executor.id, current.Generations[0], ""), current.Name)
+	shared, first := r.executor.host, current.Generations[0]
+	source, err := catalog.HealManifest(ctx, shared.Store, first.Parent.Tenant)
+	if err == nil && !source.Manifest.HasPin(current.Tenant, first.Parent.Txid) {
+		err = pinParent(ctx, shared, current.Tenant, first, "")
+	}
+	return classifyPin(err, current.Name)
 }

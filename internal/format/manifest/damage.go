@@ -96,5 +96,5 @@ func (m *Manifest) FindLatestSnapshotIndex() int {
 
 // HasUsableSnapshot reports whether generation has a committed snapshot without a damage mark.
 func (m *Manifest) HasUsableSnapshot(generation Generation) bool {
-	return generation.Snapshot != nil && !m.IsSnapshotDamaged(generation.ID)
+	return generation.Snapshot != nil && !generation.Superseded && !m.IsSnapshotDamaged(generation.ID)
 }

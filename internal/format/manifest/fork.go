@@ -67,7 +67,7 @@ func (m *Manifest) DependsOnSource() bool {
 
 // HoldsForkBase reports whether the tenant's own forks read its source through Held.
 func (m *Manifest) HoldsForkBase() bool {
-	return len(m.Held) > 0 && m.Held[0].IsForkBase(m.Tenant) && m.Held[0].Snapshot == nil
+	return len(m.Held) > 0 && m.Held[0].IsForkBase(m.Tenant) && !m.HasUsableSnapshot(m.Held[0])
 }
 
 // ListAncestors returns, nearest first, the other tenants whose objects a read of txid needs.

@@ -127,6 +127,7 @@ type Generation struct {
 	// Snapshot is nil while the snapshot is pending, if it was superseded, or if IsShared is set.
 	Snapshot *Snapshot `json:"snapshot"`
 	// Superseded is set if the snapshot was cancelled, in favour of a later generation's unless the database is lost.
+	// In Manifest.Held, which outlasts damage marks, it also marks a damaged snapshot.
 	Superseded bool          `json:"superseded,omitempty"`
 	Segments   []segment.Ref `json:"segments,omitempty"`
 	// IsShared is set on the first generation of a fork that takes no snapshot, and keeps reading its source's objects.

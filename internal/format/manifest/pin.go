@@ -22,6 +22,11 @@ type Pin struct {
 	IsShared bool `json:"shared,omitempty"`
 }
 
+// HasPin reports whether txid is pinned for fork.
+func (m *Manifest) HasPin(fork chain.TenantID, txid chain.Txid) bool {
+	return slices.ContainsFunc(m.Pins, func(pin Pin) bool { return pin.Fork == fork && pin.Txid == txid })
+}
+
 // HasUnsharedPin reports whether a pin delays the expiry of the tenant.
 func (m *Manifest) HasUnsharedPin() bool {
 	return slices.ContainsFunc(m.Pins, func(pin Pin) bool { return !pin.IsShared })
@@ -98,8 +103,7 @@ func (m *Manifest) trimGeneration(generation Generation, through chain.Txid) Gen
 			segments = append(segments, ref)
 		}
 	}
-	if generation.Segments = segments; !m.HasUsableSnapshot(generation) {
-		generation.Snapshot = nil
-	}
+	// A damaged snapshot stays, because its other chunks may have the only copies of a fork's pages.
+	generation.Segments, generation.Superseded = segments, generation.Superseded || m.IsSnapshotDamaged(generation.ID)
 	return generation
 }

@@ -26,10 +26,12 @@ func formatForkPrefix(source chain.TenantID) string { return "forks/" + source.S
 type ForkEntry struct {
 	Source, Fork chain.TenantID
 	Name         string
+	// TokenID is that of the owner token that made the fork, if any.
+	TokenID string
 }
 
 func (e ForkEntry) formatKey() string {
-	return formatForkPrefix(e.Source) + e.Name + "/" + e.Fork.String()
+	return formatForkPrefix(e.Source) + path.Join(e.Name, e.TokenID, e.Fork.String())
 }
 
 // Write stores the entry.
@@ -56,8 +58,9 @@ func (e ForkEntry) Remove(ctx context.Context, store objectstore.Store) error {
 
 // ListForks returns the live forks among the next limit entries of source, and the
 // cursor of the next page, which is empty at the end. It may omit recent forks.
+// If tokenID is not empty, it skips the entries of other creators, whose names the cursor would reveal.
 func ListForks(
-	ctx context.Context, store objectstore.Store, source chain.TenantID, cursor string, limit int,
+	ctx context.Context, store objectstore.Store, source chain.TenantID, tokenID, cursor string, limit int,
 ) (forks []*manifest.Manifest, nextCursor string, err error) {
 	var ids []chain.TenantID
 	prefix, keys := formatForkPrefix(source), map[chain.TenantID]string{}
@@ -65,13 +68,17 @@ func ListForks(
 		if err != nil {
 			return nil, "", fmt.Errorf("list the forks of tenant %s: %w", source, err)
 		}
+		suffix := strings.TrimPrefix(object.Key, prefix)
+		if tokenID != "" && !strings.Contains(suffix, "/"+tokenID+"/") {
+			continue
+		}
 		if len(ids) == limit {
 			nextCursor = cursor
 			break
 		}
 		var id chain.TenantID
 		if id.UnmarshalText([]byte(path.Base(object.Key))) == nil {
-			ids, keys[id], cursor = append(ids, id), object.Key, strings.TrimPrefix(object.Key, prefix)
+			ids, keys[id], cursor = append(ids, id), object.Key, suffix
 		}
 	}
 	forks, err = readManifests(ctx, store, ids)

@@ -26,7 +26,7 @@ func TestListForksPagesThroughLiveForksAndRemovesTheEntriesOfRefusedOnes(t *test
 
 	var names []string
 	for cursor, isFirst := "", true; isFirst || cursor != ""; isFirst = false {
-		page, nextCursor, err := catalog.ListForks(t.Context(), f.store, source, cursor, 2)
+		page, nextCursor, err := catalog.ListForks(t.Context(), f.store, source, "", cursor, 2)
 		require.NoError(t, err)
 		for _, fork := range page {
 			require.NotEqual(t, forks["deleted"], fork.Tenant)
