@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/task"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // Tenant is the backup of one owned tenant. While idle it has one timer and no goroutine.
@@ -83,6 +84,11 @@ func (t *Tenant) StoredHead() (position chain.Position, closed chain.Time) {
 
 // NewReader returns a reader of everything published so far, without a store request.
 func (t *Tenant) NewReader() *restore.Reader { return t.chain.NewReader() }
+
+// NewReaderOf is NewReader with another store.
+func (t *Tenant) NewReaderOf(store objectstore.Store) *restore.Reader {
+	return t.chain.NewReaderOf(store)
+}
 
 // RequestVerification checks every retained object in the background, and repairs what is damaged.
 func (t *Tenant) RequestVerification() { t.planner.Request(jobScrub) }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/sqlite/pastsql"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
 const countItemsSQL = "SELECT count(*), bilberry_txid() FROM items"
@@ -157,5 +159,28 @@ func TestPastSQLNamesAMissingObjectAndFollowsAFailover(t *testing.T) {
 		f.waitForFailover(former)
 		f.requirePastTxid(f.admin, "4", 4)
 		require.ErrorContains(f.t, f.requirePastError(f.admin, "2", countItemsSQL, failure.ObjectMissing), keys[0])
+	})
+}
+
+func TestPointCallsShareTheIndexOfALayer(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(6)
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		readCount := f.countReads(func(_ *cluster.Machine, key string) bool { return strings.Contains(key, "/segments/") })
+		for _, txid := range []chain.Txid{3, 4, 3, 4} {
+			f.requireSuccess(f.admin.ResolvePoint(f.ctx, name, chain.AtTxid(txid)))
+		}
+		require.EqualValues(f.t, 3, readCount.Load(), "the index, and the table for each txid")
+	})
+}
+
+func TestOpenPastPointOutlastsAMoveAndARestore(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		f.requirePastTxid(f.admin, "3", 3)
+		f.moveTenant(f.Machines[1])
+		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(2)))
+		f.moveTenant(f.owner)
+		f.requirePastTxid(f.admin, "3", 3)
 	})
 }

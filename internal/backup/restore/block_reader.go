@@ -5,6 +5,7 @@ import (
 	"sort"
 	"unsafe"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/layer"
 	"bilberry.dev/bilberry/internal/store/blockcache"
@@ -57,6 +58,17 @@ func (r blockReader) readPageBlocks(ctx context.Context, index *snapshot.Index, 
 		})
 	}
 	return blockcache.LoadAll(ctx, r.cache, listBlockKeys(index.GetKey(), blockIndexes), load)
+}
+
+// findPosition returns the position of txid, which must be in opened.
+func (r blockReader) findPosition(
+	ctx context.Context, opened *segmentstore.Layer, txid chain.Txid,
+) (chain.Position, error) {
+	key := blockcache.Key{Kind: blockcache.Index, Object: opened.Ref.Objects[0].Key, Part: int64(txid)}
+	return blockcache.Load(ctx, r.cache, key, func() (chain.Position, int64, error) {
+		position, err := opened.FindTxid(ctx, r.store, txid)
+		return position, 0, err
+	})
 }
 
 func listBlockKeys(object string, blockIndexes []int) []blockcache.Key {

@@ -81,7 +81,8 @@ func (p *pagePlan) getTailLimit() int64 {
 func (p *pagePlan) loadIndexes(ctx context.Context) (pageIndexes, error) {
 	values, err := blockcache.LoadAll(ctx, p.cache, p.indexKeys,
 		func(missing []int, store blockcache.StoreFunc[any]) error {
-			group, ctx := errgroup.WithContext(ctx)
+			// A failure cancels no other read, because the readers of other points may wait for those.
+			var group errgroup.Group
 			group.SetLimit(indexReadConcurrency)
 			// The snapshot and the tail take longest, so they start first.
 			for _, index := range slices.Backward(missing) {
@@ -160,11 +161,7 @@ func (p *pagePlan) findLastPosition(ctx context.Context, h pageHistory) (chain.P
 	case h.isWholeSegment():
 		return h.layer.Index.GetLast(), nil
 	}
-	key := blockcache.Key{Kind: blockcache.Index, Object: h.segment.Objects[0].Key, Part: int64(h.lastTxid)}
-	position, err := blockcache.Load(ctx, p.cache, key, func() (chain.Position, int64, error) {
-		position, err := h.layer.FindTxid(ctx, p.store, h.lastTxid)
-		return position, 0, err
-	})
+	position, err := p.findPosition(ctx, h.layer, h.lastTxid)
 	return position, h.wrapError(err)
 }
 

@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/blockcache"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -45,6 +46,9 @@ func NewReader(store objectstore.Store, m *manifest.Manifest, tail *stream.Tail)
 
 // Manifest returns the manifest in use. Callers must not modify it.
 func (r *Reader) Manifest() *manifest.Manifest { return r.view.Load().manifest }
+
+// UseCache lets the resolution of points share the indexes of layers with Pages. It must precede every other call on r.
+func (r *Reader) UseCache(cache *blockcache.Cache) { r.view.Load().cache = cache }
 
 // AddPositions states published positions of the tenant's chain, which saves the
 // reads that would resolve them. Pages are still checked against their checksums.
@@ -90,7 +94,7 @@ func (r *Reader) runWithReload(ctx context.Context, damage *damageSet, attempt f
 			return reloadErr
 		case newer != nil:
 			next := newView(r.store, newer, nil)
-			next.clocks = current.clocks
+			next.clocks, next.cache = current.clocks, current.cache
 			r.view.CompareAndSwap(current, next)
 		case !isNewDamage:
 			return err

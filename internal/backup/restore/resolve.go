@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/blockcache"
 	"bilberry.dev/bilberry/internal/store/segmentstore"
 )
 
@@ -126,7 +127,7 @@ func (v *view) resolveTxid(ctx context.Context, txid chain.Txid) (chain.Position
 	}
 	if steps[0].isLayer() {
 		return v.searchLayer(ctx, steps[0], func(opened *segmentstore.Layer) (chain.Position, error) {
-			return opened.FindTxid(ctx, v.store, txid)
+			return blockReader{store: v.store, cache: v.cache}.findPosition(ctx, opened, txid)
 		})
 	}
 	return v.searchStep(ctx, steps[0], func(candidate chain.Txid, _ chain.Time) bool { return candidate >= txid })
@@ -198,11 +199,15 @@ func (v *view) findFirstTxidAfter(ctx context.Context, lowerBound chain.Txid, li
 func (v *view) searchLayer(
 	ctx context.Context, holder step, find func(*segmentstore.Layer) (chain.Position, error),
 ) (chain.Position, error) {
-	opened, err := holder.openLayer(ctx, v.store)
+	group := stepGroup{step: holder}
+	content, err := blockcache.Load(ctx, v.cache, group.getIndexKey(), func() (historyContent, int64, error) {
+		content, err := group.openHistory(ctx, blockReader{store: v.store}, 0)
+		return content, content.sizeBytes, err
+	})
 	if err != nil {
 		return chain.Position{}, err
 	}
-	position, err := find(opened)
+	position, err := find(content.layer)
 	if err != nil {
 		return chain.Position{}, holder.wrapError(err)
 	}

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"path/filepath"
 
+	"golang.org/x/sync/semaphore"
+
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/base/vfs"
@@ -22,6 +24,8 @@ type Options struct {
 	Throttle    parallel.Throttle
 	// Budget, if not nil, delays the restore until its memory is available.
 	Budget *Budget
+	// Slots, if not nil, is acquired before Budget, so that restores which share it cannot fill the Budget's queue.
+	Slots *semaphore.Weighted
 	// IgnoreRetention accepts a point before the retention horizon while its objects are referenced.
 	IgnoreRetention bool
 	// TempDirectory receives the unlinked spill file of a long history. The default
@@ -75,6 +79,12 @@ func (r *Reader) Verify(ctx context.Context, point chain.Point, options Options)
 }
 
 func (r *Reader) restorePoint(ctx context.Context, point chain.Point, options Options, execute func(*execution) error) (Result, error) {
+	if options.Slots != nil {
+		if err := options.Slots.Acquire(ctx, 1); err != nil {
+			return Result{}, err
+		}
+		defer options.Slots.Release(1)
+	}
 	var result Result
 	damage := &damageSet{}
 	err := r.runWithReload(ctx, damage, func(current *view) error {

@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/blockcache"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -24,6 +25,8 @@ type view struct {
 	// source, if not nil, is a view of the source of a new fork.
 	source *view
 	clocks *Clocks
+	// cache serves the resolution of points.
+	cache *blockcache.Cache
 
 	mutex     sync.Mutex // not held during I/O
 	tail      *tail
@@ -33,6 +36,7 @@ type view struct {
 
 func newView(store objectstore.Store, m *manifest.Manifest, ownerTail *stream.Tail) *view {
 	v := &view{store: store, manifest: m, ownerTail: ownerTail, archives: map[string][]manifest.Generation{}, positions: map[chain.Txid]chain.Position{}}
+	v.cache = blockcache.New(0)
 	v.addPositions(m.Compacted, m.Owner.Start)
 	for _, owner := range m.FormerOwners {
 		v.addPositions(owner.Start)

@@ -100,32 +100,5 @@ func (b *Budget) waitForBandwidth(ctx context.Context, byteCount int) error {
 
 // LimitStore returns store with its transfers charged to the bandwidth limit.
 func (b *Budget) LimitStore(store objectstore.Store) objectstore.Store {
-	return limitedStore{Store: store, budget: b}
-}
-
-type limitedStore struct {
-	objectstore.Store
-	budget *Budget
-}
-
-func (s limitedStore) Put(ctx context.Context, key string, data []byte, options objectstore.PutOptions) (string, error) {
-	if err := s.budget.waitForBandwidth(ctx, len(data)); err != nil {
-		return "", err
-	}
-	return s.Store.Put(ctx, key, data, options)
-}
-
-func (s limitedStore) Get(ctx context.Context, key string) (objectstore.Object, error) {
-	object, err := s.Store.Get(ctx, key)
-	if err != nil {
-		return object, err
-	}
-	return object, s.budget.waitForBandwidth(ctx, len(object.Data))
-}
-
-func (s limitedStore) ReadRange(ctx context.Context, key string, offset int64, buffer []byte) error {
-	if err := s.budget.waitForBandwidth(ctx, len(buffer)); err != nil {
-		return err
-	}
-	return s.Store.ReadRange(ctx, key, offset, buffer)
+	return objectstore.LimitTransfers(store, b.waitForBandwidth)
 }

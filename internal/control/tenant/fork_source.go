@@ -47,7 +47,7 @@ func (m *Manager) resolveForFork(ctx context.Context, request resolveRequest) (r
 	if err != nil {
 		return response, err
 	}
-	if response.Position, err = tenant.ResolvePoint(ctx, request.Point); err != nil {
+	if response.Position, err = tenant.resolvePoint(ctx, tenant.host.Store, request.Point); err != nil {
 		return response, err
 	}
 	response.Parent, err = tenant.getBackup().FindParent(ctx, response.Position)

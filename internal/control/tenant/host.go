@@ -41,8 +41,8 @@ type host struct {
 	restoreBudget *restore.Budget
 	pastPoints    *pastsql.Pool
 	hydrations    *hydrationQueue
-	// serialRestores maps a resource.Owner to the *semaphore.Weighted of its large restores.
-	serialRestores sync.Map
+	// historyLimits maps a resource.Owner to its *historyLimits.
+	historyLimits sync.Map
 	// recoveries bounds the databases that open in the background, and readBacks the verifications before evictions.
 	recoveries, readBacks *semaphore.Weighted
 }

@@ -10,10 +10,16 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-// ResolvePoint waits for point to be published, and returns its position.
+// ResolvePoint is resolvePoint for a call that is not an operation, and so needs a limit of its own.
 func (t *Tenant) ResolvePoint(ctx context.Context, point chain.Point) (chain.Position, error) {
+	return t.resolvePoint(ctx, t.host.getHistoryLimits(t.share).pointStore, point)
+}
+
+// resolvePoint waits for point to be published, and returns its position.
+func (t *Tenant) resolvePoint(ctx context.Context, store objectstore.Store, point chain.Point) (chain.Position, error) {
 	if err := t.confirmServing(ctx); err != nil {
 		return chain.Position{}, err
 	}
@@ -30,7 +36,8 @@ func (t *Tenant) ResolvePoint(ctx context.Context, point chain.Point) (chain.Pos
 		}
 	}
 	published, _, _ := t.host.Stream.Published(t.id)
-	reader := t.getBackup().NewReader()
+	reader := t.getBackup().NewReaderOf(store)
+	reader.UseCache(t.host.BlockCache)
 	reader.AddPositions(t.log.ReadPositionsAround(point, published.Txid)...)
 	position, err := reader.Resolve(ctx, point)
 	if failure.IsDamage(err) {
@@ -79,7 +86,7 @@ func (t *Tenant) restorePosition(ctx context.Context, position chain.Position, o
 
 // RestoreToFile restores point into an unlinked file, which the caller closes.
 func (t *Tenant) RestoreToFile(ctx context.Context, point chain.Point) (vfs.File, chain.Position, error) {
-	position, err := t.ResolvePoint(ctx, point)
+	position, err := t.resolvePoint(ctx, t.host.Store, point)
 	if err != nil {
 		return nil, position, err
 	}

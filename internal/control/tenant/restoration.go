@@ -30,7 +30,7 @@ const proofCacheBytes = 256 << 20
 // undeletes the tenant. undoTxid is the last txid before that transaction.
 func (t *Tenant) Restore(ctx context.Context, point chain.Point) (restored chain.Position, undoTxid chain.Txid, err error) {
 	return t.restoreFrom(ctx, func(ctx context.Context) (*restore.Reader, chain.Position, error) {
-		position, err := t.ResolvePoint(ctx, point)
+		position, err := t.resolvePoint(ctx, t.host.Store, point)
 		return t.getBackup().NewReader(), position, err
 	})
 }

@@ -5,17 +5,12 @@ import (
 	"crypto/rand"
 	"path/filepath"
 
-	"golang.org/x/sync/semaphore"
-
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/localcopy"
 )
-
-// serialRestoreBytes is the size above which the forks and downloads of one share run one at a time.
-const serialRestoreBytes = 16 << 20
 
 // NewScratchFS returns files for the spill files and scratch databases of backup jobs. A verification may be
 // what allows the node to delete files, so it has a higher priority than forks and large transactions.
@@ -62,13 +57,8 @@ func (f *temporaryFile) restorePosition(
 		defer cpuShare.Close()
 		options.Throttle = func(ctx context.Context, _ int) (func(), error) { return cpuShare.AcquireSlot(ctx) }
 	}
-	if f.priority == resource.Normal && f.share != creationShare && sizeBytes > serialRestoreBytes {
-		stored, _ := f.host.serialRestores.LoadOrStore(f.share, semaphore.NewWeighted(1))
-		slot := stored.(*semaphore.Weighted)
-		if err := slot.Acquire(ctx, 1); err != nil {
-			return restore.Result{}, err
-		}
-		defer slot.Release(1)
+	if f.priority == resource.Normal && f.share != creationShare {
+		options.Slots = f.host.getHistoryLimits(f.share).selectRestoreSlots(sizeBytes)
 	}
 	return reader.ToFile(ctx, chain.AtTxid(position.Txid), f.path, options)
 }

@@ -195,8 +195,9 @@ func (c *Cache) acquireEntries(keys []Key) (entries []*entry, missing []int) {
 // runLoad removes the entries that load leaves without a value, also if it panics.
 func (c *Cache) runLoad(ctx context.Context, entries []*entry, missing []int, load func() error) (err error) {
 	defer func() {
-		// Damage may concern only another key of the same load.
-		isShared := err != nil && ctx.Err() == nil && !failure.IsDamage(err)
+		// Damage may concern only another key of the same load, and a rate limit only its caller.
+		isShared := err != nil && ctx.Err() == nil && !failure.IsDamage(err) &&
+			failure.CodeOf(err) != failure.RateLimited
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		for _, index := range missing {
