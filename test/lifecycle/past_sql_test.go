@@ -166,6 +166,7 @@ func TestPointCallsShareTheIndexOfALayer(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(6)
 		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		time.Sleep(10 * time.Second) // The log answers until it is released.
 		readCount := f.countReads(func(_ *cluster.Machine, key string) bool { return strings.Contains(key, "/segments/") })
 		for _, txid := range []chain.Txid{3, 4, 3, 4} {
 			f.requireSuccess(f.admin.ResolvePoint(f.ctx, name, chain.AtTxid(txid)))
