@@ -51,9 +51,10 @@ func (r *run) mayLackFrames(machine *cluster.Machine, since time.Time) bool {
 func (r *run) checkLogRecord(source, record string) {
 	isDamageReport := strings.Contains(record, pagestore.ErrDamaged.Error()) ||
 		strings.Contains(record, logfile.ErrCorruptFrame.Error())
+	hasInjectedCause := strings.Contains(record, memfs.ErrKilled.Error()) ||
+		strings.Contains(record, memfs.PartialSyncError{}.Error())
 	// Any disk's fault counts, because the oracle opens the files of every disk in the goroutine of one node.
-	if isDamageReport && !strings.Contains(record, memfs.ErrKilled.Error()) &&
-		!r.recorder.hasDiskFault(func(history.DiskFault) bool { return true }) {
+	if isDamageReport && !hasInjectedCause && !r.recorder.hasDiskFault(func(history.DiskFault) bool { return true }) {
 		r.recorder.reportViolation("local_damage", "no fault damaged a disk, but %s logs %s", source, record)
 	}
 }
