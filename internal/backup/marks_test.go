@@ -30,10 +30,16 @@ func (n *node) requireListedPointsRestore(d *database) {
 
 // markPartOfASegment returns a tenant with a marked segment whose first blocks are intact.
 func (n *node) markPartOfASegment() (d *database, key string) {
+	d, key = n.markSegmentOfResizes(func(index int) int { return 1200 * (index/2 + 1) })
+	require.Greater(n.t, d.tenant.Status().Lost[0].FromTxid, chain.Txid(1))
+	return d, key
+}
+
+func (n *node) markSegmentOfResizes(choosePageCount func(index int) int) (d *database, key string) {
 	d = n.createDatabase()
 	for index := range 6 {
-		n.commitResize(d, 1200*(index+1))
-		n.commitResize(d, 1200*(index+1))
+		n.commitResize(d, choosePageCount(2*index))
+		n.commitResize(d, choosePageCount(2*index+1))
 		advanceClock(time.Second)
 	}
 	advanceClock(3 * time.Hour)
@@ -41,7 +47,7 @@ func (n *node) markPartOfASegment() (d *database, key string) {
 	n.flipByte(ref.Objects[0].Key, ref.StoredBytes()-10_000)
 	report, err := d.tenant.Verify(n.ctx)
 	require.NoError(n.t, err)
-	require.Greater(n.t, report.Lost[0].FromTxid, ref.FirstTxid)
+	require.NotEmpty(n.t, report.Lost)
 	return d, ref.Objects[0].Key
 }
 
@@ -52,6 +58,21 @@ func TestLostRangeStartsAtTheDamagedBlock(t *testing.T) {
 			n.requireAccurateStatus(d)
 		})
 	}
+}
+
+func TestLostRangeOfTruncatedPagesCoversEveryFailingTxid(t *testing.T) {
+	alternateSizes := func(index int) int { return []int{1200, 4}[index%2] }
+	options := withoutVerification
+	runNode(t, options, func(_ *testing.T, n *node) {
+		d, _ := n.markSegmentOfResizes(alternateSizes)
+		n.requireListedPointsRestore(d) // With layers, a lost txid without the damaged pages still restores.
+	})
+	options.FormatGate = withFormat1.FormatGate
+	runNode(t, options, func(_ *testing.T, n *node) {
+		d, _ := n.markSegmentOfResizes(alternateSizes)
+		require.Greater(n.t, d.tenant.Status().Lost[0].FromTxid, chain.Txid(1))
+		n.requireAccurateStatus(d)
+	})
 }
 
 func TestFurtherDamageToAMarkedSegmentIsFound(t *testing.T) {

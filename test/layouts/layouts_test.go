@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -121,14 +122,17 @@ func (l *layout) readPages(b *testing.B, layers []*segmentstore.Layer, base chai
 		if page <= base.Position().PageCount {
 			require.NoError(b, base.ReadPages(b.Context(), page, image))
 		}
-		for first > 0 && layers[first].Index.FindPage(page) != layer.Replaced {
+		for first > 0 && slices.Collect(layers[first].Index.ListReplacedPages(page, page)) == nil {
 			first--
 		}
 		for _, opened := range layers[first:] {
-			runs, err := opened.ReadRuns(b.Context(), opened.NewBlockReader(l.store), page, page, last.Txid)
-			require.NoError(b, err)
-			require.NoError(b, layer.Replay(image, runs, last.Txid))
-			for _, index := range opened.Index.SelectReplayBlocks(page, page, last.Txid) {
+			indexes := opened.Index.SelectReplayBlocks(page, page, last.Txid)
+			for runs, err := range opened.ReadBlocks(b.Context(), l.store, indexes, segmentstore.ReadOptions{}) {
+				require.NoError(b, err)
+				runs = slices.DeleteFunc(runs, func(run layer.Run) bool { return run.Page != page })
+				require.NoError(b, layer.Replay(image, runs, last.Txid))
+			}
+			for _, index := range indexes {
 				byteCount += int(opened.Index.Blocks[index].Size)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -183,5 +184,27 @@ func TestOpenPastPointOutlastsAMoveAndARestore(t *testing.T) {
 		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(2)))
 		f.moveTenant(f.owner)
 		f.requirePastTxid(f.admin, "3", 3)
+	})
+}
+
+func TestPointCallsReadTheStoreAtABoundedRate(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		const readsPerSecond = 512
+		f.createTenant(6)
+		receipt, err := f.admin.ResolvePoint(f.ctx, name, chain.AtTxid(3))
+		require.NoError(f.t, err)
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		time.Sleep(10 * time.Second) // The log answers until it is released.
+		startTime := time.Now()
+		var calls errgroup.Group
+		calls.SetLimit(256)
+		for range 3 * readsPerSecond {
+			calls.Go(func() error {
+				_, err := f.admin.ResolvePoint(f.ctx, name, chain.AtTime(chain.TimeOf(receipt.Timestamp)))
+				return err
+			})
+		}
+		require.NoError(f.t, calls.Wait())
+		require.GreaterOrEqual(f.t, time.Since(startTime), 2*time.Second)
 	})
 }

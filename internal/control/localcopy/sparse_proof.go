@@ -19,6 +19,10 @@ const (
 
 // provePresentPages reads only what sparse files hold, which for a shared fork is a tiny part of a huge database.
 func (c *collection) provePresentPages(ctx context.Context, held state) error {
+	// Pages do not tell whether they came from a source that is no longer pinned, which is no proof.
+	if _, isFork := c.reader.Manifest().FindOrigin(); isFork && !c.reader.Manifest().DependsOnSource() {
+		return restore.ErrNeedsFullRestore
+	}
 	if stored, err := c.reader.Resolve(ctx, chain.AtTxid(held.position.Txid)); err != nil || stored != held.position {
 		return restore.ErrNeedsFullRestore // That tells an expired point from a diverged one, or repeats err.
 	}

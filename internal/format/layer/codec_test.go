@@ -157,6 +157,6 @@ func FuzzDecodeIndex(f *testing.F) {
 		for _, blockIndex := range index.SelectBlocks(1, math.MaxUint32, 7) {
 			require.LessOrEqual(t, index.Blocks[blockIndex].MinTxid, chain.Txid(7))
 		}
-		require.Equal(t, index.FindPage(4) == Replaced, slices.Contains(slices.Collect(index.ListReplacedPages(4, 4)), 4))
+		require.Subset(t, []uint32{4}, slices.Collect(index.ListReplacedPages(4, 4)))
 	})
 }

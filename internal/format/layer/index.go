@@ -18,10 +18,8 @@ var ErrUnbalanced = errors.New("the hash changes of the patches differ from that
 type Presence int
 
 const (
-	// Absent is a page without a patch.
-	Absent Presence = iota
 	// Patched is a page whose last version depends on the version before the layer.
-	Patched
+	Patched Presence = iota
 	// Replaced is a page with an image, so its last version depends on nothing before the layer.
 	Replaced
 )
@@ -81,16 +79,6 @@ func (x *Index) findBlocks(firstPage, lastPage uint32) (start, end int) {
 	start = sort.Search(len(x.Blocks), func(index int) bool { return x.Blocks[index].LastPage >= firstPage })
 	end = sort.Search(len(x.Blocks), func(index int) bool { return x.Blocks[index].FirstPage > lastPage })
 	return start, max(start, end)
-}
-
-// FindPage returns how the whole layer changes page.
-func (x *Index) FindPage(page uint32) (result Presence) {
-	for index, end := x.findBlocks(page, page); index < end && result != Replaced; index++ {
-		for _, presence := range x.Blocks[index].ListPages(page, page) {
-			result = max(result, presence)
-		}
-	}
-	return result
 }
 
 // ListReplacedPages yields the Replaced pages from firstPage to lastPage in ascending order.

@@ -24,7 +24,10 @@ func buildPosition(txid chain.Txid) chain.Position {
 func buildManifest() *manifest.Manifest {
 	tenant, object := chain.TenantID{1}, chain.NewObjectRef("key", []byte("content"))
 	buildSegments := func(first, last chain.Txid) []segment.Ref {
-		return []segment.Ref{{Level: 1, FirstTxid: first, Last: buildPosition(last), Objects: []chain.ObjectRef{object}}}
+		return []segment.Ref{{
+			Level: 1, FirstTxid: first, Last: buildPosition(last), Objects: []chain.ObjectRef{object},
+			History: segment.Section{Size: 4, DirectorySize: 3, RawBytes: 2, PatchCount: 1},
+		}}
 	}
 	lost := chain.Range{FromTxid: 3, ToTxid: 4, FromTime: 300, ToTime: 499}
 	return &manifest.Manifest{

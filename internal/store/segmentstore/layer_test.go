@@ -2,7 +2,6 @@ package segmentstore
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"math"
 	"runtime"
@@ -79,28 +78,29 @@ func requireExactLayer(t *testing.T, store objectstore.Store, l *Layer, history 
 	for _, object := range l.Ref.Objects {
 		require.NoError(t, CheckLayerObject(ctx, store, l.Ref, object, nil))
 	}
-	blocks, err := l.NewBlockReader(store)(ctx, l.selectBlocksByTxid(0, math.MaxUint64))
-	require.NoError(t, err)
-	readCached := func(_ context.Context, indexes []int) (selected [][]layer.Run, _ error) {
+	var blocks [][]layer.Run
+	for runs, err := range l.ReadBlocks(ctx, store, l.selectBlocksByTxid(0, math.MaxUint64), ReadOptions{}) {
+		require.NoError(t, err)
+		blocks = append(blocks, runs)
+	}
+	selectBlocks := func(indexes []int) (selected [][]layer.Run) {
 		for _, index := range indexes {
 			selected = append(selected, blocks[index])
 		}
-		return selected, nil
+		return selected
 	}
 	for txid := l.Ref.FirstTxid; txid <= l.Ref.Last.Txid; txid++ {
 		state := history.GetState(txid)
 		position, err := l.FindTxid(ctx, store, txid)
 		require.NoError(t, err)
 		require.Equal(t, state.Position(), position)
-		wide, err := l.ReadRuns(ctx, readCached, 1, position.PageCount, txid)
-		require.NoError(t, err)
-		selected, _ := readCached(ctx, l.Index.SelectBlocks(1, position.PageCount, txid))
+		wide := slices.Concat(selectBlocks(l.Index.SelectReplayBlocks(1, position.PageCount, txid))...)
+		selected := selectBlocks(l.Index.SelectBlocks(1, position.PageCount, txid))
 		for page := uint32(1); page <= position.PageCount; page++ {
 			isOfOtherPage := func(run layer.Run) bool { return run.Page != page }
-			narrow, err := l.ReadRuns(ctx, readCached, page, page, txid)
-			require.NoError(t, err)
+			narrow := slices.Concat(selectBlocks(l.Index.SelectReplayBlocks(page, page, txid))...)
 			images := [3][]byte{getPage(t, base, page), getPage(t, base, page), getPage(t, base, page)}
-			require.NoError(t, layer.Replay(images[0], narrow, txid))
+			require.NoError(t, layer.Replay(images[0], slices.DeleteFunc(narrow, isOfOtherPage), txid))
 			require.NoError(t, layer.Replay(images[1], slices.DeleteFunc(slices.Clone(wide), isOfOtherPage), txid))
 			for _, runs := range selected {
 				require.NoError(t, layer.Apply(images[2], slices.DeleteFunc(slices.Clone(runs), isOfOtherPage), txid))
@@ -176,8 +176,6 @@ func TestHotPageIsReadFromItsLastImage(t *testing.T) {
 	for txid := chain.Txid(1); txid <= 500; txid++ {
 		require.LessOrEqual(t, len(index.SelectReplayBlocks(2, 2, txid)), 2)
 	}
-	require.Equal(t, layer.Replaced, index.FindPage(2))
-	require.Equal(t, layer.Absent, index.FindPage(3))
 	require.Equal(t, []uint32{2}, slices.Collect(index.ListReplacedPages(1, 4)))
 	require.Empty(t, index.SelectReplayBlocks(3, 4, 500))
 }
@@ -225,6 +223,22 @@ func TestRecordsWithoutBalancedHashesMakeNoLayer(t *testing.T) {
 		require.ErrorIs(t, err, expected)
 		require.Empty(t, store.Keys())
 	}
+}
+
+// A run keeps only the previous hash of its first patch, so one on a later patch is lost from the output.
+func TestOutputThatDiffersFromItsInputIsRejected(t *testing.T) {
+	store, history := memstore.New(), historytest.New(1, 512, 4)
+	history.Commit(4, 2)
+	history.Commit(4, 2)
+	records := history.ListRecords(0, 2)
+	records[1].Patches[0].PreviousHash = 1
+	_, err := UploadLayers(t.Context(), store, testTenant, parallel.FromSlice(records), smallBlocks)
+	require.ErrorIs(t, err, ErrNotEquivalent)
+
+	inputs := slices.Concat(uploadLayers(t, store, parallel.FromSlice(records[:1]), smallBlocks),
+		uploadLayers(t, store, parallel.FromSlice(records[1:]), smallBlocks))
+	_, err = MergeLayers(t.Context(), store, testTenant, inputs, smallBlocks)
+	require.ErrorIs(t, err, ErrNotEquivalent)
 }
 
 func TestMergeRefusesInputsThatAreDamagedOrNotConsecutive(t *testing.T) {
