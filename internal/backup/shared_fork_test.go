@@ -233,3 +233,20 @@ func TestReaderOfANewForkOutlastsTheCompactionAndExpiryOfItsSource(t *testing.T)
 		require.Equal(t, root.getState(4).position, result.Position)
 	})
 }
+
+func TestHeldObjectsOutlastASweepAndAnUnreadableForkManifest(t *testing.T) {
+	runWithSharedForks(t, func(t *testing.T, n *node) {
+		root := n.createDatabase()
+		n.commitTransactions(root, 4)
+		fork := n.requireFork(root, 1) // The first txid of a segment.
+		require.NoError(t, root.tenant.Snapshot(n.ctx))
+		advanceClock(5 * time.Minute)
+		require.Len(t, root.tenant.Manifest().Held, 1)
+
+		root.tenant.planner.Request(jobSweepOrphans)
+		n.failRequests(http.MethodGet, catalog.ManifestKey(fork.id))
+		advanceClock(10 * time.Minute)
+		n.store.SetHook(nil)
+		n.requireExactHistory(fork)
+	})
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -110,5 +111,27 @@ func TestClockStepOfAMachineWithANodeAndTheStoreMovesNoNode(t *testing.T) {
 			time.Sleep(stepDuration)
 		}
 		require.NoError(f.t, f.checkEveryTxid())
+	})
+}
+
+func TestFailoverAfterAClockCorrectionCommitsAboveTheClosedTime(t *testing.T) {
+	runTimeline(t, 4, func(l *timeline) {
+		l.setClockErrors(time.Hour, time.Hour)
+		time.Sleep(stepDuration)
+		reader, err := restore.Open(l.ctx, l.CloneStore(), l.id)
+		require.NoError(l.t, err)
+		closed, err := reader.FindCompleteness(l.ctx)
+		require.NoError(l.t, err)
+		l.setClockErrors(0, 0)
+		time.Sleep(stepDuration)
+
+		l.takeDown(l.owner)
+		l.waitForFailover(l.owner)
+		l.waitForStatus()
+		l.insertRows(1)
+		latest, err := l.restorePoint(chain.Point{})
+		require.NoError(l.t, err)
+		require.Less(l.t, chain.Now(), closed.Through)
+		require.Greater(l.t, latest.Position.Time, closed.Through)
 	})
 }

@@ -11,7 +11,10 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -83,5 +86,24 @@ func TestResetOfASharedForkOverUndetectedDamageCanBeUndone(t *testing.T) {
 		undone, err := f.admin.RestoreTenant(f.ctx, fork.Name, chain.AtTxid(before.Txid))
 		require.NoError(f.t, err)
 		require.Equal(f.t, before.Checksum, undone.Receipt.Checksum)
+	})
+}
+
+func TestInPlaceRestoreIsAcknowledgedOnlyAfterTheFsyncOfAReplica(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		var releaseTime atomic.Pointer[time.Time]
+		f.fileHook.Store(new(fileHook(func(machine *cluster.Machine, call memfs.Call) error {
+			if until := releaseTime.Load(); until != nil && machine != f.owner && call.Operation == memfs.Sync {
+				time.Sleep(time.Until(*until))
+			}
+			return nil
+		})))
+		// The generation of the undo point is the last write before the restore's transaction.
+		f.runAfterPut(register.CopyKeys(catalog.ManifestKey(f.id))[1], func(*cluster.Machine) {
+			releaseTime.Store(new(time.Now().Add(time.Second)))
+		})
+		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(2)))
+		require.GreaterOrEqual(f.t, time.Now(), *releaseTime.Load())
 	})
 }

@@ -95,22 +95,32 @@ func readGoFlags(t *testing.T) string {
 	return strings.TrimSpace(string(flags))
 }
 
-// findCatchingTest returns a test that fails with files and passes without them, or "".
+// findCatchingTest returns a test that fails twice with files and passes without them, or "".
 func findCatchingTest(t *testing.T, packages []string, files overlay.Overlay) string {
 	for _, packagePath := range packages {
-		output, err := runGoTest(t, files, "-count=1", "-failfast", "-timeout=10m", packagePath)
-		if err == nil {
-			continue
+		runTests := func(files overlay.Overlay, selection string) (string, error) {
+			return runGoTest(t, files, "-count=1", "-failfast", "-timeout=10m", selection, packagePath)
 		}
-		require.NotRegexp(t, `\[(build|setup) failed]`, output)
-		// A panic outside a test's goroutine names no test.
-		testName := "Test.*"
-		if match := failedTestPattern.FindStringSubmatch(output); match != nil {
-			testName = match[1]
+		var unreliableNames []string
+		for {
+			output, err := runTests(files, "-skip=^("+strings.Join(unreliableNames, "|")+")$")
+			if err == nil {
+				break
+			}
+			require.NotRegexp(t, `\[(build|setup) failed]`, output)
+			// A panic outside a test's goroutine names no test.
+			testName := "Test.*"
+			if match := failedTestPattern.FindStringSubmatch(output); match != nil {
+				testName = match[1]
+			}
+			_, mutatedErr := runTests(files, "-run=^"+testName+"$")
+			_, originalErr := runTests(overlay.Overlay{}, "-run=^"+testName+"$")
+			if mutatedErr != nil && originalErr == nil {
+				return packagePath + " " + testName
+			}
+			t.Logf("%s does not count: its failure does not depend on the bug alone", testName)
+			unreliableNames = append(unreliableNames, testName)
 		}
-		output, err = runGoTest(t, overlay.Overlay{}, "-count=1", "-run=^"+testName+"$", packagePath)
-		require.NoError(t, err, "%s also fails without the bug: %s", testName, output)
-		return packagePath + " " + testName
 	}
 	return ""
 }

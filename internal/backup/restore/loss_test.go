@@ -166,3 +166,19 @@ func TestTimeSinceASealDoesNotResolveBeyondTheStoreClock(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, Completeness{Through: storeTime.Add(-sealedTimeMargin), IsSealed: true}, completeness)
 }
+
+func TestTimeSinceASealIncludesTheCommitsOfALaterOwner(t *testing.T) {
+	t.Parallel()
+	f, _ := newSmallFixture(t)
+	f.shipPack(0, 10)
+	sealTime := f.getPosition(10).Time
+	f.sealStream(sealTime, false)
+	f.store = storeWithWriteTime{f.store, sealTime}
+	reader, readClock := f.openReader(), func() chain.Time { return f.GetHead().Time.Add(time.Hour) }
+	reader.UseClocks(Clocks{Local: readClock, Store: readClock})
+
+	f.changeOwner(10)
+	f.shipPack(10, 20)
+	_, err := f.restorePoint(reader, chain.AtTime(f.getPosition(15).Time), 15)
+	require.NoError(t, err)
+}

@@ -301,3 +301,13 @@ func TestPowerLossDuringSparseInstallLeavesOldNewOrNoDatabase(t *testing.T) {
 		return wasInjected
 	})
 }
+
+func TestHydrationOverwritesNoPageThatWasTruncatedAndWrittenAgain(t *testing.T) {
+	f := newFixture(t, startSparse(8))
+	f.store.options.DiscardsFetchedPages = true // As on a nearly full disk, a read alone keeps no page.
+	f.commitPages(1, 1, 4)
+	f.commitPages(5, 6, 6)
+	f.runCheckpoint()
+	require.NoError(t, f.store.Hydrate(t.Context(), nil))
+	require.Equal(t, f.history[2], f.files.readFile(databasePath))
+}
