@@ -30,6 +30,8 @@ Reviews and runs: [Review of imports, configuration, SQL replies and store error
 - [Log replication protocol](replication.md)
 - [A stream index that the store rolls back](index-rollback.md)
 - [Leaving replica sets, and removing a node](planned-stops.md)
+- [Failover in five seconds](fast-failover.md)
+- [Rebalancing without a master](rebalancing.md)
 - [A late log copy, damaged frames, and commits beyond a seal](late-log-copy.md)
 - [Telling a busy owner from a failed one](busy-owners.md)
 - [Quiet nodes and an outdated copy of the store](outdated-store-copies.md)

@@ -106,6 +106,7 @@ func TestRestartKeepsTenantsAndRoutes(t *testing.T) {
 		t.Run(kind, func(t *testing.T) {
 			runWithNodes(t, 8, func(f *fixture) {
 				tenants, others := f.createTenants(12, f.owner), f.Machines[1:]
+				time.Sleep(2 * time.Minute) // Former owners read manifests until they have collected their copies.
 				f.writeThrough(others, tenants)
 				routeReads := f.countReads(func(machine *cluster.Machine, key string) bool {
 					return machine != f.owner && (strings.HasPrefix(key, "names/") || strings.Contains(key, "/manifest"))

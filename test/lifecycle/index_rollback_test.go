@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -90,6 +89,6 @@ func TestIndexRolledBackBeyondItsPacksNeedsAnAcceptedLoss(t *testing.T) {
 		f.acceptLoss(f.owner)
 		status := f.waitForStatus()
 		require.NotEmpty(f.t, status.Lost)
-		require.Greater(f.t, status.CommitTxid, chain.Txid(manifest.GapTxidCount))
+		require.Greater(f.t, status.CommitTxid, manifest.GapTxidCount)
 	})
 }

@@ -26,9 +26,9 @@ type modelNode struct {
 
 // model is a fleet in which a moved tenant may move again at once, so only Plan prevents oscillation.
 type model struct {
-	t           *testing.T
-	nodes       []*modelNode
-	isStoreDown bool
+	t            *testing.T
+	nodes        []*modelNode
+	isStoreDown  bool
 	movedTenants map[chain.TenantID]bool
 }
 

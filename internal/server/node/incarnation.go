@@ -76,7 +76,21 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 		<-leader.Done()
 		current.cancel(leader.Err())
 	})
-	current.tenants = tenant.Start(current.lifetime, tenant.Options{
+	current.tenants = tenant.Start(current.lifetime, n.newTenantOptions(current))
+	// Only a pack shows that this epoch exists if the index is rolled back, so one precedes the first request.
+	if err := writer.PublishPack(ctx); err != nil && ctx.Err() == nil {
+		current.stop()
+		return nil, err
+	}
+	// The delay lets this node first reclaim the tenants whose files it still has.
+	time.AfterFunc(n.failover.GetRestartTimeout(), func() {
+		n.failover.AdoptStreams(ctx, chain.StreamID{Node: id.Node, Number: id.Number - 1})
+	})
+	return current, nil
+}
+
+func (n *node) newTenantOptions(current *incarnation) tenant.Options {
+	return tenant.Options{
 		Resources:          n.resources,
 		Scheduler:          n.scheduler,
 		Config:             &n.config,
@@ -89,21 +103,11 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 		MeasureSyncLatency: n.measureSyncLatency,
 		Membership:         n.membership,
 		Router:             n.router,
-		Leader:             leader,
-		Log:                log,
-		Stream:             writer,
+		Leader:             current.leader,
+		Log:                current.log,
+		Stream:             current.writer,
 		Backups:            current.backups,
-	})
-	// Only a pack shows that this epoch exists if the index is rolled back, so one precedes the first request.
-	if err := writer.PublishPack(ctx); err != nil && ctx.Err() == nil {
-		current.stop()
-		return nil, err
 	}
-	// The delay lets this node first reclaim the tenants whose files it still has.
-	time.AfterFunc(n.failover.GetRestartTimeout(), func() {
-		n.failover.AdoptStreams(ctx, chain.StreamID{Node: id.Node, Number: id.Number - 1})
-	})
-	return current, nil
 }
 
 func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
