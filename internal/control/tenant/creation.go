@@ -152,6 +152,10 @@ func (c *creation) commitCreation(ctx context.Context) error {
 		c.checking.Go(func() error { return c.checkBase(ctx) })
 	}
 	owner.ClosedTime = max(shared.Clock.Now(), owner.Start.Time)
+	if c.request.Lifetime > 0 {
+		// A clock that has stepped back would make the fork expire early.
+		c.request.Lifetime += max(0, time.Duration(shared.Log.GetTime()-owner.ClosedTime)).Truncate(time.Second)
+	}
 	c.request.PendingName = &manifest.PendingName{Txid: owner.Start.Txid}
 	c.tenant = newTenant(c.executor, c.name.Name)
 	if err := c.tenant.log.Attach(ctx, owner.Epoch, owner.Start, owner.ClosedTime); err != nil {
