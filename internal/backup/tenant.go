@@ -154,6 +154,9 @@ func (o manifestObserver) OnManifest(previous, current *manifest.Manifest, origi
 		)
 		return
 	}
+	if current.IsShared() && !previous.IsShared() {
+		t.planner.Preempt(t.locks.snapshot)
+	}
 	t.snapshotter.RemoveFinishedViews(previous, current)
 	var skipped []chain.Range
 	for _, mark := range current.ListSkippedRanges() {

@@ -69,18 +69,23 @@ func (f *fixture) waitForForkStatus(forkName string, isReached func(adminapi.Ten
 	})
 }
 
+func (f *fixture) waitUntilUnpinned() {
+	f.t.Helper()
+	f.waitUntil(func() error {
+		if len(f.readManifest().Pins) > 0 {
+			return errors.New("the source is still pinned")
+		}
+		return nil
+	})
+}
+
 func TestLazyForkReleasesItsPinAndNeedsNoObjectOfItsSource(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createForkSource()
 		fork := f.createFork(name, "copy", "")
 		require.False(f.t, fork.Shared)
 		require.Equal(f.t, &adminapi.ForkOrigin{Tenant: name, TenantID: f.id, Txid: fork.Receipt.Txid}, fork.ForkedFrom)
-		f.waitUntil(func() error {
-			if len(f.readManifest().Pins) > 0 {
-				return errors.New("the source is still pinned")
-			}
-			return nil
-		})
+		f.waitUntilUnpinned()
 		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix(f.id.KeyPrefix()+"s")...)
 		f.requireExactFork(fork)
 	})
@@ -149,6 +154,29 @@ func TestUndeletedForkIsPermanentAndIndependent(t *testing.T) {
 		f.waitForForkStatus("copy", func(status adminapi.TenantStatus) bool {
 			return status.ExpiresAt == nil && status.Settings.Retention == "720h0m0s"
 		})
+		f.requireExactFork(fork)
+	})
+}
+
+func TestForkThatIsDeletedBeforeItsHydrationSharesItsSourceUntilItIsUndeleted(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createLargeTenant()
+		f.refuseDownloads(secondChunk)
+		fork := f.createFork(name, "copy", "")
+		expected := fork.Receipt.Txid + 1
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, "copy"))
+		f.waitForForkStatus("copy", func(status adminapi.TenantStatus) bool { return status.Shared })
+		f.endStoreFaults()
+		f.requireSuccess(f.admin.UpdateSettings(f.ctx, name, adminapi.TenantSettings{Retention: "10s"}))
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		time.Sleep(3 * time.Minute)
+		require.True(f.t, f.readManifest().IsExpired(), "the pin no longer delays the source's expiry")
+		require.Empty(f.t, f.listKeysWithPrefix(fork.ID.KeyPrefix()+"snapshots/"))
+
+		f.requireSuccess(f.admin.RestoreTenant(f.ctx, "copy", chain.AtTxid(expected)))
+		f.waitUntilUnpinned()
+		f.waitForForkStatus("copy", func(status adminapi.TenantStatus) bool { return status.Hydrated })
+		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix(f.id.KeyPrefix()+"s")...)
 		f.requireExactFork(fork)
 	})
 }

@@ -36,6 +36,8 @@ const (
 	forkUnknown forkState = iota
 	// forkDependent has a manifest, and no snapshot that is known to be intact.
 	forkDependent
+	// forkShared is forkDependent, and takes no snapshot.
+	forkShared
 	// forkLost had a manifest, of which no copy is intact.
 	forkLost
 	// forkIndependent has expired, can no longer be created, or has a snapshot that was just read.
@@ -90,8 +92,8 @@ func (r *Registry) ReleasePins(ctx context.Context) error {
 // back, so a lost fork keeps its pin for as long as a deleted one would.
 func (r *Registry) applyState(m *manifest.Manifest, pin *manifest.Pin, state forkState) (isNeeded bool) {
 	switch {
-	case state == forkDependent:
-		pin.IsForkCreated, pin.ForkLostAt = true, 0
+	case state == forkDependent, state == forkShared:
+		pin.IsForkCreated, pin.ForkLostAt, pin.IsShared = true, 0, pin.IsShared || state == forkShared
 	case state == forkLost && r.FormatGate.IsOpen():
 		pin.ForkLostAt = cmp.Or(pin.ForkLostAt, r.Tenant.Clock.Now())
 		retention := r.GetRetention(m)
@@ -140,6 +142,8 @@ func (r *Registry) readForkState(ctx context.Context, pin manifest.Pin, proofs *
 		return forkUnknown, err
 	case fork.Manifest.IsFence() && pin.IsForkCreated:
 		return forkLost, errors.New("its manifest was lost and replaced by a fence")
+	case fork.Manifest.IsShared():
+		return forkShared, nil
 	}
 	if err := fork.Manifest.CheckUnderstood(); err != nil || fork.Manifest.DependsOnSource() || fork.Manifest.HoldsForkBase() {
 		return forkDependent, err

@@ -148,7 +148,8 @@ func mayGainReference(m *manifest.Manifest, compactedTxid chain.Txid, key string
 	}
 	if name, ok := strings.CutPrefix(key, snapshot.KeyPrefix(m.Tenant)); ok {
 		generationID, _, _ := strings.Cut(name, "/")
-		return m.IsSnapshotPending(generationID)
+		// A shared base may become pending again, and its upload then resumes.
+		return m.IsSnapshotPending(generationID) || m.IsShared()
 	}
 	return !strings.HasPrefix(key, catalog.ArchivePrefix(m.Tenant))
 }

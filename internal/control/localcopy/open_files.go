@@ -161,7 +161,7 @@ func (c *Copy) Hydrate(
 		defer space.Shrink(int64(byteCount)) // The page store reserves what it writes.
 		return acquireCPU(ctx)
 	})
-	if err == nil || errors.Is(err, pagestore.ErrClosed) {
+	if err == nil || errors.Is(err, pagestore.ErrClosed) || errors.Is(err, context.Canceled) {
 		space.Release()
 	} else if errors.Is(err, pagestore.ErrDamaged) && c.getOpenPages() == pages {
 		c.Close() // A claim must not take over a page store that has already reported its damage.

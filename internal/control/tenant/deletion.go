@@ -15,6 +15,7 @@ func (t *Tenant) Delete(ctx context.Context) error {
 	}
 	detached := &detachment{tenant: t}
 	defer t.startNameMarkerUpdate()
+	defer t.host.tasks.Go(t.shareBaseIfDeleted)
 	return t.runTask(ctx, lifecycle.DeleteRequested, handlers{
 		lifecycle.Detach:      reportOutcome(detached.detach),
 		lifecycle.MarkDeleted: reportOutcome(naming{executor: t.executor}.markDeleted),

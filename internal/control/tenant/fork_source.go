@@ -102,6 +102,25 @@ func renewPin(ctx context.Context, fork *Tenant) {
 	}
 }
 
+// shareBaseIfDeleted spares a deleted fork the rest of its hydration, and its snapshot. After an error it gets both.
+func (t *Tenant) shareBaseIfDeleted(ctx context.Context) {
+	current := t.getBackup().Manifest()
+	if !current.CanStartSharing() || t.executor.local.IsHydrated() {
+		return
+	}
+	// The pin then lasts for a whole retention period, so such pins must leave room for those of expiring forks.
+	source, err := catalog.ReadManifest(ctx, t.host.Store, current.Origin.Tenant)
+	if err != nil || len(source.Manifest.Pins) >= maxPinCount/5 {
+		return
+	}
+	_ = t.getBackup().Update(ctx, func(next *manifest.Manifest) error {
+		if next.CanStartSharing() {
+			next.Generations[0].IsShared = true
+		}
+		return nil
+	})
+}
+
 // classifyPin reports the result of pinParent as an event. After an error that is
 // not final, recovery may still finish the fork.
 func classifyPin(err error, forkName string) (lifecycle.Event, error) {

@@ -106,8 +106,15 @@ func (h *hydration) hydratePages(ctx context.Context) error {
 	defer release()
 	cpuShare := shared.Scheduler.OpenGroup(hydrationShare)
 	defer cpuShare.Close()
-	hydrate := func(pages *pagestore.Store) error { return local.Hydrate(ctx, pages, cpuShare.AcquireSlot) }
-	if tenant := h.executor.getTenant(); tenant != nil {
+	tenant := h.executor.getTenant()
+	acquireCPU := func(ctx context.Context) (func(), error) {
+		if tenant != nil && tenant.getBackup() != nil && tenant.getBackup().Manifest().IsShared() {
+			return nil, context.Canceled // The fork was deleted, and stays sparse.
+		}
+		return cpuShare.AcquireSlot(ctx)
+	}
+	hydrate := func(pages *pagestore.Store) error { return local.Hydrate(ctx, pages, acquireCPU) }
+	if tenant != nil {
 		return tenant.database.withPages(ctx, hydrate)
 	}
 	pages, err := local.OpenStandby()

@@ -79,6 +79,13 @@ func (m *Manifest) ListAncestors(txid chain.Txid) []chain.TenantID {
 	return append([]chain.TenantID{m.Generations[0].Parent.Tenant}, m.Generations[0].Ancestors...)
 }
 
+// CanStartSharing reports whether the tenant is a deleted fork whose first snapshot is still pending.
+// Without an Origin it may predate the format that has shared forks.
+func (m *Manifest) CanStartSharing() bool {
+	return m.IsDeleted() && m.Origin != nil && m.Protection() == Protected && len(m.Generations) == 1 &&
+		m.Generations[0].IsForkBase(m.Tenant) && m.Generations[0].IsPending()
+}
+
 // StopSharing makes the snapshot of a shared base pending, after which the fork becomes independent.
 func (m *Manifest) StopSharing() {
 	if len(m.Generations) > 0 {
@@ -86,10 +93,9 @@ func (m *Manifest) StopSharing() {
 	}
 }
 
-// MakePermanent removes the expiry of a fork, with the sharing and the short retention that came with it.
+// MakePermanent ends the sharing of a fork, and removes its expiry and the short retention that came with that.
 func (m *Manifest) MakePermanent() {
-	if m.ExpiresAt != 0 {
+	if m.StopSharing(); m.ExpiresAt != 0 {
 		m.ExpiresAt, m.Retention.IsExplicit = 0, false
-		m.StopSharing()
 	}
 }
