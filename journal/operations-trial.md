@@ -10,7 +10,7 @@ Ports now come from outside `ip_local_port_range`, and a cluster holds an abstra
 
 ## 20,000 tenants
 
-[Console](../docs/console.md#response-times) has the method and figures. Creating the tenants took 78 to 106 s in three runs. Every fork and download equalled a live export taken at the chosen second. The tenants are nearly all empty and the history is minutes long, so this says nothing about a 60 GB fork or a 30-day timeline. The console has no paged list; paging was timed through the API.
+[The last section](#response-times) has the method and figures. Creating the tenants took 78 to 106 s in three runs. Every fork and download equalled a live export taken at the chosen second. The tenants are nearly all empty and the history is minutes long, so this says nothing about a 60 GB fork or a 30-day timeline. The console has no paged list; paging was timed through the API.
 
 The expected gap was the fleet page, which needed no change. The real one was shell completion: it listed every tenant until its 2 s timeout, and offered the first 1,000 names on profile `none` and nothing on `s3`. The listing now takes a prefix. A full `tenant list` still reads each name and manifest from the store.
 
@@ -72,3 +72,19 @@ Under qemu-user 7.2, all 48 published states of the compatibility backup restore
 
 - `make dist` evaluated the version for each archive, so an edit during the build gave them different names.
 - `make test-install` hung once in the demo, and then passed. The first guess was a race at shutdown. In fact the demo inherited `BILBERRY_DEV_DIR` and created its tenant in a cluster whose snapshot uploads were refused. It now unsets the variable; 234 runs, 16 at a time, passed.
+
+## Response times
+
+`make bench-console` creates 20,000 tenants on 8 local nodes. Six hold 30 MB and take up to 50 txn/s each; the others are empty. The nodes, the emulator and Chromium shared 4 cores of an AMD EPYC virtual machine. Each cell is the range of three runs, in seconds.
+
+| Step | Store profile `none` | Profile `s3` |
+|-|-|-|
+| Fleet page, from reload to painted data | 0.23 to 0.28 | 0.24 to 0.27 |
+| Type a name and see its match | 0.25 to 0.31 | 0.45 to 0.52 |
+| Tenant page, from reload to the timeline of a few minutes' commits | 0.36 to 0.44 | 0.62 to 0.74 |
+| Search, type a second, fork, copy the receipt, download 30 MB | 1.6 to 1.9 | 2.2 to 2.4 |
+| `GET /v1/tenants`, a page of 100 | 0.07 | 0.29 to 0.30 |
+| `/metrics` of one node, under 300 series | 0.007 to 0.011 | 0.005 to 0.033 |
+| `bilberry node list` | 0.04 to 0.05 | 0.06 to 0.13 |
+| Shell completion of a prefix with 10 matches | 0.03 | 0.16 to 0.20 |
+| `bilberry tenant list`, which reads every manifest | 12 to 13 | 33 to 34 |
