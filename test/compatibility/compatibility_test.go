@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -147,8 +148,14 @@ func TestKilledClusterRecoversFromReplicaLogs(t *testing.T) {
 	})
 }
 
+func (f storedFixture) listPermanentTenants() map[string]*expectedTenant {
+	tenants := maps.Clone(f.tenants)
+	maps.DeleteFunc(tenants, func(_ string, tenant *expectedTenant) bool { return tenant.Expiring })
+	return tenants
+}
+
 func (f storedFixture) requireLastStates(cluster testCluster) {
-	for name, expected := range f.tenants {
+	for name, expected := range f.listPermanentTenants() {
 		status, err := cluster.admin.GetStatusIncludingDeleted(cluster.t.Context(), name)
 		require.NoError(cluster.t, err)
 		require.Equal(cluster.t, expected.Deleted, status.DeletedAt != nil, name)
@@ -161,7 +168,7 @@ func (f storedFixture) requireLastStates(cluster testCluster) {
 // requireContinuedHistory commits to each tenant, and compacts old and new transactions together.
 func (f storedFixture) requireContinuedHistory(cluster testCluster, store objectstore.Store) {
 	t, ctx := cluster.t, cluster.t.Context()
-	for name, expected := range f.tenants {
+	for name, expected := range f.listPermanentTenants() {
 		states := expected.States
 		if expected.Deleted {
 			cluster.requireSuccess(cluster.admin.RestoreTenant(ctx, name, chain.Point{}))

@@ -28,6 +28,8 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 
 type expectedTenant struct {
 	Deleted bool `json:"deleted,omitempty"`
+	// Expiring marks a fork that running nodes may have deleted by now, so only its stored backup is checked.
+	Expiring bool `json:"expiring,omitempty"`
 	// PublishedTxid is the last txid in the store. Later ones are only in the nodes' logs.
 	PublishedTxid chain.Txid      `json:"published_txid"`
 	States        []expectedState `json:"states"`

@@ -29,7 +29,8 @@ var generatedName = flag.String("generate", "", "name of the directory in testda
 // requiredFeatures are the results of listFeatures that a new fixture must have.
 var requiredFeatures = []string{
 	"segment", "snapshot", "archive", "pack", "manifest", "stream_index", "name_index", "node_index",
-	"seal with a tail", "bulk segment", "level 1", "level 2", "level 3", "merged section", "fork", "restore", "deleted tenant", "revoked token",
+	"seal with a tail", "bulk segment", "level 1", "level 2", "level 3", "layer", "fork", "restore", "deleted tenant",
+	"revoked token", "shared fork", "pin",
 }
 
 type generator struct {
@@ -98,7 +99,7 @@ func (g *generator) writeCompactedHistory() {
 		g.requireSuccess(g.admin.SnapshotTenant(ctx, "archived"))
 	}
 	g.createTenant("levels", "node-1", adminapi.CreateRequest{})
-	for range 8 { // Rewriting the same pages gives the segment a merged section.
+	for range 8 { // Rewriting the same pages gives the layer runs of several patches.
 		g.commitSQL("levels", "REPLACE INTO items VALUES (1, replace(hex(zeroblob(5000)), '0', hex(randomblob(4))))")
 	}
 	g.waitForCompaction("levels")
@@ -121,6 +122,11 @@ func (g *generator) writeUncompactedHistory() {
 	g.insertRows("forked", 2)
 	g.requireSuccess(g.admin.RestoreTenant(ctx, "forked", chain.AtTxid(g.tenants["forked"].States[1].Txid)))
 	g.recordState("forked")
+
+	g.requireSuccess(g.admin.ForkTenantWithExpiry(ctx, "levels", "shared", chain.AtTxid(5), "168h"))
+	g.recordState("shared")
+	g.insertRows("shared", 2)
+	g.tenants["shared"].Expiring = true
 
 	// A transaction of this size is uploaded as a level-0 segment instead of in a pack.
 	g.createTenant("bulk", "node-3", adminapi.CreateRequest{PageSize: 65536, AutoVacuum: 1})
@@ -164,12 +170,14 @@ func listFeatures(report inspect.Report) []string {
 		}
 	case *manifest.Manifest:
 		addIf(content.IsDeleted(), "deleted tenant")
+		addIf(content.IsShared(), "shared fork")
+		addIf(len(content.Pins) > 0, "pin")
 		addIf(len(content.Tokens.Revoked) > 0, "revoked token")
 		for _, generation := range content.Generations {
 			features = append(features, generation.Reason)
 			for _, ref := range generation.Segments {
 				features = append(features, fmt.Sprint("level ", ref.Level))
-				addIf(ref.HasMerged(), "merged section")
+				addIf(ref.IsLayer(), "layer")
 			}
 		}
 	}
