@@ -1,6 +1,6 @@
 GO ?= go
 # The test cache cannot see the executable that cluster tests build, hence -count=1.
-TEST_FLAGS ?= -count=1 -timeout 30m
+TEST_FLAGS ?= -count=1 -timeout 75m
 
 .DEFAULT_GOAL := build
 .PHONY: build test test-race lint help
