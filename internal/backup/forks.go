@@ -22,6 +22,9 @@ func (t *Tenant) Pin(ctx context.Context, pin manifest.Pin) error {
 	return err
 }
 
+// PreparePin starts the read that a Pin needs, so that it overlaps the check of the fork's name.
+func (t *Tenant) PreparePin() { t.tasks.Go(t.committer.PrepareSwap) }
+
 // FindParent returns the parent link of a fork at position, without pinning it.
 func (t *Tenant) FindParent(ctx context.Context, position chain.Position) (manifest.Parent, error) {
 	return readArchives(ctx, t, func(m *manifest.Manifest) (manifest.Parent, error) {

@@ -138,10 +138,11 @@ func TestPinHasALongTailCompacted(t *testing.T) {
 		for range longTailPieceCount {
 			n.commitTransactions(d, 1)
 		}
-		head := d.getHead().position
+		head, writeCount := d.getHead().position, n.service.Stats().ManifestWriteCount
 		require.NoError(t, d.tenant.Pin(n.ctx, manifest.Pin{Fork: chain.NewTenantID(), Txid: head.Txid}))
 		advanceClock(time.Millisecond)
 		require.Equal(t, head, d.tenant.Manifest().Compacted)
+		require.Equal(t, writeCount+2, n.service.Stats().ManifestWriteCount, "one pin and one compaction")
 	})
 }
 

@@ -201,6 +201,22 @@ func TestPinThatRacesWithExpiryIsRefusedOrKeepsItsObjects(t *testing.T) {
 	})
 }
 
+func TestPreparedPinNeedsNoRead(t *testing.T) {
+	runWithSharedForks(t, func(t *testing.T, n *node) {
+		root := n.createDatabase()
+		advanceClock(time.Second)
+		root.tenant.PreparePin()
+		advanceClock(time.Millisecond)
+		n.failRequests(http.MethodGet, catalog.ManifestKey(root.id))
+		n.requireFork(root, 0)
+		n.store.SetHook(nil)
+		n.requireFork(root, 0)
+		stored, err := catalog.ReadManifest(n.ctx, n.store, root.id)
+		require.NoError(t, err)
+		require.Len(t, stored.Manifest.Pins, 2)
+	})
+}
+
 func TestLostForkPinsItsSourceForOneRetentionPeriod(t *testing.T) {
 	runNode(t, Options{Retention: 10 * time.Hour}, func(t *testing.T, n *node) {
 		n.forkLifetime = time.Hour

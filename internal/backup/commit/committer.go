@@ -52,6 +52,9 @@ type Committer struct {
 	current atomic.Pointer[catalog.Versioned]
 	// unresolved is a manifest whose compare-and-swap failed but may still take effect.
 	unresolved atomic.Pointer[manifest.Manifest]
+	// prepared is what PrepareSwap has read, and isPreparing is set while it reads.
+	prepared    atomic.Pointer[catalog.Versioned]
+	isPreparing atomic.Bool
 }
 
 // New returns the Committer of current, whose owner writes streamEpoch of its stream.
@@ -117,6 +120,15 @@ func (c *Committer) Update(ctx context.Context, change func(*manifest.Manifest) 
 	})
 }
 
+// PrepareSwap does the read with which a swap begins, for an Update that is expected at once. It holds no lock.
+func (c *Committer) PrepareSwap(ctx context.Context) {
+	if c.isPreparing.CompareAndSwap(false, true) {
+		defer c.isPreparing.Store(false)
+		stored, _ := catalog.HealManifestForSwap(ctx, c.tenant.Store, c.tenant.ID) // After an error, the swap reads.
+		c.prepared.Store(stored)
+	}
+}
+
 // Reload reads and heals the stored manifest. It returns failure.NotOwner if that names another owner.
 func (c *Committer) Reload(ctx context.Context) error {
 	return c.lock.Run(ctx, func() error { return c.reloadManifest(ctx, nil) })
@@ -164,7 +176,12 @@ func (c *Committer) prepareChange(change func(*manifest.Manifest) error) (*manif
 }
 
 func (c *Committer) swapManifest(ctx context.Context, next *manifest.Manifest) error {
-	committed, err := catalog.SwapManifest(ctx, c.tenant.Store, c.current.Load(), next)
+	previous := c.current.Load()
+	if stored := c.prepared.Swap(nil); stored != nil && stored.Revision == previous.Revision &&
+		bytes.Equal(stored.Data, previous.Data) {
+		previous = stored
+	}
+	committed, err := catalog.SwapManifest(ctx, c.tenant.Store, previous, next)
 	if err != nil {
 		c.unresolved.Store(next)
 		c.observer.OnUnresolvedSwap()

@@ -50,6 +50,7 @@ func (m *Manager) resolveForFork(ctx context.Context, request resolveRequest) (r
 	if response.Position, err = tenant.resolvePoint(ctx, tenant.host.Store, request.Point); err != nil {
 		return response, err
 	}
+	tenant.getBackup().PreparePin()
 	response.Parent, err = tenant.getBackup().FindParent(ctx, response.Position)
 	// The tail is read first: a compaction in between then leaves an overlap and not a gap.
 	response.Tail = m.host.Stream.Tail(tenant.id)
