@@ -173,3 +173,17 @@ func TestImplicitRollbackFailsLaterWrites(t *testing.T) {
 			requireCodes(t, "", "SQLITE_ERROR", "")
 	}
 }
+
+func TestMalformedCommitDoesNotEndAFailedTransaction(t *testing.T) {
+	const code = "SQLITE_CONSTRAINT"
+	s, insert := startServer(t, Options{}, engine.Limits{}), buildExecute(insertSQL)
+	failing := buildExecute("INSERT OR ROLLBACK INTO items VALUES (1, 1)")
+	for malformed, expectedCode := range map[string]string{
+		"COMMIT WORK": "SQLITE_ERROR", "ROLLBACK SAVEPOINT s": "SQLITE_ERROR", "END IF": "SQLITE_ERROR",
+		"COMMIT; BEGIN": engine.CodeManyStatements,
+	} {
+		s.postPipeline("", buildExecute("BEGIN"), insert, failing, buildExecute(malformed), insert, closeRequest).
+			requireCodes(t, "", "", code, expectedCode, code, "")
+	}
+	require.EqualValues(t, 1, s.Store.Position().Txid)
+}

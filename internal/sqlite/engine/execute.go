@@ -106,6 +106,7 @@ func (e *execution) execute(ctx context.Context) error {
 	if err := e.prepare(keyword); err != nil {
 		return err
 	}
+	s.failure.recordCompiled(e.effect)
 	if err := s.connection.current.bindArguments(e.statement); err != nil {
 		return err
 	}

@@ -26,7 +26,14 @@ type transactionFailure struct {
 
 // beginStatement precedes a statement with effect. isOpen says whether a transaction is open.
 func (f *transactionFailure) beginStatement(effect Effect, isOpen bool) {
-	if effect.endsTransaction() || (effect == EffectBegin && !isOpen) {
+	if effect == EffectBegin && !isOpen {
+		*f = transactionFailure{}
+	}
+}
+
+// recordCompiled follows the compilation of a statement with effect. A malformed COMMIT ends no transaction.
+func (f *transactionFailure) recordCompiled(effect Effect) {
+	if effect.endsTransaction() {
 		*f = transactionFailure{}
 	}
 }
