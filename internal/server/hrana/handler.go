@@ -30,7 +30,7 @@ type requestHandler struct {
 	hasRolledBackAtLimit bool
 	// hasSkippedFinish is set if rejection prevented a statement that ends a transaction.
 	hasSkippedFinish bool
-	// hasUnstartedTransaction is set if the body ended with a failed BEGIN or a refused write lock.
+	// hasUnstartedTransaction is set if the body had a refusal, or ended with a failed BEGIN or a busy write lock.
 	hasUnstartedTransaction bool
 }
 
@@ -41,7 +41,8 @@ func (h *requestHandler) runBody(ctx context.Context, body *requestBody) error {
 		// A repetition of the body would add its writes to the open transaction, and commit them twice.
 		h.stream.session.Close()
 	}
-	h.hasUnstartedTransaction = h.stream.session.HasUnstartedTransaction()
+	// A refusal can precede the session, which then does not know that it was a BEGIN that failed.
+	h.hasUnstartedTransaction = h.refusal != nil || h.stream.session.HasUnstartedTransaction()
 	// A refused request without any effect fails as a whole, so that it can be
 	// repeated. Its results are discarded, which leaves nothing to confirm.
 	if h.refusal != nil && body.baton == "" && !h.stream.session.HasCommitted() {

@@ -12,7 +12,7 @@ import (
 // The response to a Message has these headers, beside the body for the client.
 const (
 	batonHeader = "Bilberry-Baton"
-	// unstartedHeader reports engine.Session.HasUnstartedTransaction.
+	// unstartedHeader reports requestHandler.hasUnstartedTransaction.
 	unstartedHeader = "Bilberry-Unstarted-Transaction"
 )
 

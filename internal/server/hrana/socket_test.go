@@ -132,6 +132,23 @@ func TestSocketNeverCommitsTheRestOfAFailedTransaction(t *testing.T) {
 	}
 }
 
+// The stream stays portable, so the messages after BEGIN would run on the tenant's next owner.
+func TestSocketRefusesTheRestOfATransactionWhoseDatabaseClosedBeforeBegin(t *testing.T) {
+	s, closing := openSocket(t, engine.Limits{}), enginetest.Open(t, enginetest.Options{}).Database
+	s.sendRequests(buildExecute("SELECT 1"))
+	s.requireCodes("")
+	openSession := s.target.OpenSession
+	s.target.OpenSession = func(ctx context.Context) (*engine.Session, error) {
+		s.target.OpenSession = openSession
+		defer closing.Close()
+		return closing.OpenSession(ctx, false)
+	}
+	const code = string(failure.Unavailable)
+	s.sendRequests(buildExecute("BEGIN"), buildExecute(insertSQL), buildExecute("COMMIT"))
+	s.requireCodes(code, code, code)
+	require.EqualValues(t, 1, s.Store.Position().Txid)
+}
+
 func TestSocketStreamContinuesOnceItsLostTransactionIsEnded(t *testing.T) {
 	s := openSocket(t, engine.Limits{TransactionTimeout: time.Millisecond})
 	s.sendRequests(buildExecute("PRAGMA recursive_triggers=ON"), buildExecute("BEGIN IMMEDIATE"))
