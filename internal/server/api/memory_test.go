@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -58,6 +59,31 @@ func TestEntryNodeAndOwnerEachChargeARequest(t *testing.T) {
 		require.NoError(t, getError(nodes[0].admin.ExecuteSQL(t.Context(), "shop", "SELECT ?", make([]byte, 400_000))))
 		waitUntilReserved(t, memory, 0, 0)
 	}
+}
+
+func TestEntryNodeOfASocketRefusesAResponseBeyondItsMemory(t *testing.T) {
+	nodes := startCluster(t, 2).nodes
+	nodes[1].createTenant("shop")
+	socket, upgrade, err := new(websocket.Dialer).Dial("ws://"+nodes[0].server.Listener.Addr().String()+"/db/shop", nil)
+	require.NoError(t, err)
+	defer socket.Close()
+	require.NoError(t, upgrade.Body.Close())
+	requireReply := func(message string, expected failure.Code) {
+		t.Helper()
+		var reply struct{ Error struct{ Code failure.Code } }
+		require.NoError(t, socket.WriteMessage(websocket.TextMessage, []byte(message)))
+		require.NoError(t, socket.ReadJSON(&reply))
+		require.Equal(t, expected, reply.Error.Code)
+	}
+	const query = `{"type":"request","request_id":2,
+		"request":{"type":"execute","stream_id":0,"stmt":{"sql":"SELECT zeroblob(6000000)"}}}`
+	requireReply(`{"type":"hello","jwt":"`+adminToken+`"}`, "")
+	requireReply(`{"type":"request","request_id":1,"request":{"type":"open_stream","stream_id":0}}`, "")
+	memory := nodes[0].handler.options.Resources.Memory
+	memory.SetCapacity(4 << 20)
+	requireReply(query, failure.OutcomeUnknown)
+	memory.SetCapacity(1 << 30)
+	requireReply(query, "")
 }
 
 func TestForwardingReservesADescriptor(t *testing.T) {

@@ -63,7 +63,6 @@ func (h *Handler) forwardCall(c *call, target peer.Address) error {
 		_, _ = io.Copy(io.Discard, response.Body) // Lets the transport reuse the connection.
 		return failure.Errorf(failure.NotOwner, "node %s is not the owner", target.Node)
 	}
-	c.memory.ForceResize(c.memory.GetUsedBytes() + min(max(0, response.ContentLength), maxSocketBufferBytes))
 	if err := c.relayResponse(response); err != nil {
 		return delivery.NewLostResponseError(request, err)
 	}
@@ -95,6 +94,9 @@ func (h *Handler) newForwardedRequest(c *call, nodeURL string) (*http.Request, e
 // relayResponse starts the response only with the first bytes of its body, so
 // that a failure before then can still be reported as an error.
 func (c *call) relayResponse(response *http.Response) error {
+	if err := c.chargeResponse(max(0, response.ContentLength)); err != nil {
+		return err
+	}
 	buffer, _ := copyBuffers.Get().(*copyBuffer)
 	defer copyBuffers.Put(buffer)
 	writer := relayWriter{&c.writer, response}
@@ -102,6 +104,15 @@ func (c *call) relayResponse(response *http.Response) error {
 		return err
 	}
 	writer.startResponse()
+	return nil
+}
+
+// chargeResponse can refuse only a large response to a WebSocket's message, which is held whole until the client reads.
+func (c *call) chargeResponse(byteCount int64) error {
+	if c.message != nil && byteCount > int64(len(copyBuffer{})) {
+		return c.memory.Charge(byteCount)
+	}
+	c.memory.ForceResize(c.memory.GetUsedBytes() + min(byteCount, maxSocketBufferBytes))
 	return nil
 }
 
