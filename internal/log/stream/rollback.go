@@ -127,10 +127,22 @@ func (u *unindexedSlots) listReplicas(index *pack.Index, owner string) []string 
 	replicas := slices.Clone(index.Replicas)
 	if last := u.findLastPack(); last != nil {
 		for _, node := range slices.Sorted(maps.Keys(last.CopyOffsets)) {
-			if _, isKnown := index.CopyOffsets[node]; !isKnown && node != owner && !slices.Contains(replicas, node) {
+			if node != owner && !slices.Contains(replicas, node) && u.wasOmitted(index, node) {
 				replicas = append(replicas, node)
 			}
 		}
 	}
 	return replicas
+}
+
+// wasOmitted reports whether index or a later pack does not name node. It tells a node that has joined,
+// or left and joined again, from one that index has just removed.
+func (u *unindexedSlots) wasOmitted(index *pack.Index, node string) bool {
+	omitsNode := func(progress *pack.Progress) bool {
+		_, isNamed := progress.CopyOffsets[node]
+		return !isNamed
+	}
+	return omitsNode(&index.Progress) || slices.ContainsFunc(u.all, func(current slot) bool {
+		return current.directory != nil && !current.isSeal() && omitsNode(&current.directory.Progress)
+	})
 }
