@@ -40,7 +40,7 @@ Reviews and runs: [Review of imports, configuration, SQL replies and store error
 - [Bulk transactions, backlogs and outages](stream-bulk.md)
 - [Txids after an accepted loss](accepted-loss.md)
 
-Reviews and runs: [Review of the log, the stream and the accepted loss](review-log.md); [A damaged pack after an accepted loss](damaged-pack-after-loss.md).
+Reviews and runs: [Review of the log, the stream and the accepted loss](review-log.md); [Review of failover and the commit path](review-failover.md); [A damaged pack after an accepted loss](damaged-pack-after-loss.md).
 
 ## Time
 

@@ -35,4 +35,3 @@ was already damaged, and the owner's disk is lost before the upload ends.
 - Two sparse copies that each lack a part of one 8 MiB range are not combined.
 - A standby whose hydration stalls for a whole retention period is not replaced. A claim replaces its files.
 - Dropping a table that refers to itself does not clear its deferred violations, so that commit fails.
-- A malformed `COMMIT` ends a failed transaction's refusal of writes, as a valid one does.
