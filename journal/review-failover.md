@@ -7,7 +7,7 @@ WebSocket, Protobuf, multiplexed forwarding and the time slicer. Each finding ha
 |-|-|
 | Over WebSocket, a `BEGIN` that met a closing database never reached the session's record of failures. The stream stayed portable, and the writes sent behind it committed one by one. A `BEGIN` whose memory was refused took the same path. | Every refusal makes the socket refuse what was already sent on that stream. |
 | A socket's node holds a forwarded response whole, and charged it without a limit. The owner's limit does not help, because the owner frees each response once it is relayed. | A response above 64 KiB is charged first. A refusal gives `outcome_unknown`. |
-| A malformed `COMMIT` or `ROLLBACK` ended a failed transaction's refusal of writes. | Only one that compiles ends it. |
+| A malformed `COMMIT` or `ROLLBACK` ended a failed transaction's refusal of writes. | Only one that compiles ends it. A socket whose session is lost checks the statement's form instead. |
 | The index version that removes a replica still has its offset. If the replica rejoined, as after a restart among three nodes, and the store rolled back to that version, a recovery ignored it. | A pack that omits the node, followed by one that names it, shows that it has rejoined. |
 
 ## Two intermittent tests
@@ -28,6 +28,5 @@ release. That fits three runs that stalled at the same moment, but it was not re
 - A rolled-back index still hides a rejoined replica if no pack was cut during its absence. A loss also needs the owner's
   disk to fail while the other replica lags.
 - A removed node that was only cut off stays removed until it restarts or its stream is abandoned.
-- On a socket whose session is closed, a malformed `COMMIT` still makes the stream usable again.
 - A node remembers 8,192 used batons. After a move, a duplicate of a write that is still running could run too, once
   both nodes have forgotten its baton.

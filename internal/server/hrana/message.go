@@ -68,8 +68,7 @@ func (m *Message) getEffect() engine.Effect {
 }
 
 func (m *Message) endsTransaction() bool {
-	effect := m.getEffect()
-	return effect == engine.EffectCommit || effect == engine.EffectRollback
+	return m.request.kind == "execute" && engine.IsTransactionEnd(m.request.statement.sql.text)
 }
 
 // Encode returns the body for ServeForwardedMessage on another node.

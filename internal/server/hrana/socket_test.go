@@ -154,6 +154,10 @@ func TestSocketStreamContinuesOnceItsLostTransactionIsEnded(t *testing.T) {
 	s.sendRequests(buildExecute("PRAGMA recursive_triggers=ON"), buildExecute("BEGIN IMMEDIATE"))
 	s.requireCodes("", "")
 	s.waitUntilNoSessions()
+	for _, malformed := range []string{"COMMIT WORK", "END TRANSACTION; BEGIN"} {
+		s.sendRequests(buildExecute(malformed))
+		s.requireCodes(engine.CodeTransactionTimeout)
+	}
 	s.sendRequests(buildExecute(insertSQL), buildExecute("ROLLBACK"), buildExecute("PRAGMA recursive_triggers"))
 	require.Contains(t, s.requireCodes(engine.CodeTransactionTimeout, engine.CodeTransactionTimeout, ""), `"value":"1"`)
 	require.EqualValues(t, 1, s.Store.Position().Txid)

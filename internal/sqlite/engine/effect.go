@@ -91,6 +91,15 @@ func parseDroppedTable(sql string) (name string, isDrop bool) {
 // IsRollback reports whether the first statement of sql is a ROLLBACK.
 func IsRollback(sql string) bool { return isWord(findVerb(sql), "rollback") }
 
+// IsTransactionEnd reports whether sql is only COMMIT, END or ROLLBACK, with an optional "TRANSACTION [name]".
+func IsTransactionEnd(sql string) bool {
+	_, rest := cutToken(skipSeparators(sql))
+	if next, after := cutToken(rest); isWord(next, "transaction") {
+		_, rest = cutToken(after)
+	}
+	return ClassifyStatement(sql).endsTransaction() && skipSeparators(rest) == ""
+}
+
 // findVerb returns the first word of the first statement of sql that is not part of a WITH clause.
 func findVerb(sql string) string {
 	token, rest := cutToken(skipSeparators(sql))
