@@ -172,6 +172,8 @@ func TestForkThatIsDeletedBeforeItsHydrationSharesItsSourceUntilItIsUndeleted(t 
 		time.Sleep(3 * time.Minute)
 		require.True(f.t, f.readManifest().IsExpired(), "the pin no longer delays the source's expiry")
 		require.Empty(f.t, f.listKeysWithPrefix(fork.ID.KeyPrefix()+"snapshots/"))
+		files := f.FindMachine(fork.Owner).ListFiles("tenants/" + fork.ID.String())
+		require.Contains(f.t, strings.Join(files, " "), ".sparse", "the hydration has stopped")
 
 		f.requireSuccess(f.admin.RestoreTenant(f.ctx, "copy", chain.AtTxid(expected)))
 		f.waitUntilUnpinned()
