@@ -37,6 +37,9 @@ func KeyPrefix(stream chain.StreamID) string { return stream.KeyPrefix() + "pack
 // IndexKey returns the register key of the index of stream.
 func IndexKey(stream chain.StreamID) string { return stream.KeyPrefix() + "index" }
 
+// AbandonmentKey returns the key of the object that records an abandonment outside the index.
+func AbandonmentKey(stream chain.StreamID) string { return stream.KeyPrefix() + "abandoned" }
+
 // ParseKey is the inverse of ID.Key.
 func ParseKey(stream chain.StreamID, key string) (id ID, ok bool) {
 	_, err := fmt.Sscanf(strings.TrimPrefix(key, KeyPrefix(stream)), "%d-%d", &id.Epoch, &id.Sequence)

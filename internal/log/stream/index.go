@@ -128,6 +128,11 @@ func OpenEpoch(
 }
 
 func (s storage) openEpoch(ctx context.Context, epoch, writerID uint64, replicas []string) (storedIndex, error) {
+	if epoch > 1 {
+		if err := s.repeatAbandonment(ctx, epoch-1); err != nil {
+			return storedIndex{}, err
+		}
+	}
 	stored, err := s.changeIndex(ctx, func(index *pack.Index) (bool, error) {
 		switch {
 		case index.State == pack.StateSealed && index.Epoch+1 == epoch:
@@ -187,5 +192,23 @@ func Abandon(ctx context.Context, store objectstore.Store, id chain.StreamID, ep
 		index.State = pack.StateAbandoned
 		return changed, nil
 	})
+	if err == nil {
+		marker := pack.Index{State: pack.StateAbandoned, Epoch: epoch}
+		_, err = store.Put(ctx, pack.AbandonmentKey(id), marker.Encode(), objectstore.PutOptions{})
+	}
 	return err
+}
+
+// repeatAbandonment abandons the stream again if a rollback of its index has undone that.
+// Other nodes may still be claiming its tenants, so a new epoch would give them two owners.
+func (s storage) repeatAbandonment(ctx context.Context, sealedEpoch uint64) error {
+	if _, err := s.store.Head(ctx, pack.AbandonmentKey(s.id)); errors.Is(err, objectstore.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := Abandon(ctx, s.store, s.id, sealedEpoch); !errors.Is(err, ErrReopened) {
+		return err
+	}
+	return nil
 }

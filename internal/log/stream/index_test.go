@@ -6,8 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/store/register"
 )
 
 func (f *fixture) damageIndex(action string) {
@@ -75,6 +78,26 @@ func TestEpochThatAPeerHasSealedIsNotFollowedByOneWithoutLogCopies(t *testing.T)
 		index, err := stream.ReadIndex(f.Context(), f.store, streamID)
 		require.NoError(f, err)
 		require.EqualValues(f, 1, index.Epoch)
+	})
+}
+
+func TestRollbackOfTheIndexDoesNotUndoAnAbandonment(t *testing.T) {
+	runWithWriter(t, func(f *fixture) {
+		f.sealEpoch()
+		keys := register.CopyKeys(pack.IndexKey(streamID))
+		sealed, err := f.store.Get(f.Context(), keys[0])
+		require.NoError(f, err)
+		require.NoError(f, stream.Abandon(f.Context(), f.store, streamID, 1))
+		for _, key := range keys {
+			_, err = f.store.Put(f.Context(), key, sealed.Data, objectstore.PutOptions{})
+			require.NoError(f, err)
+		}
+		_, err = stream.OpenEpoch(f.Context(), f.store, streamID, 2, replicas)
+		require.ErrorIs(f, err, stream.ErrAbandoned)
+		marker, err := f.store.Get(f.Context(), pack.AbandonmentKey(streamID))
+		require.NoError(f, err)
+		_, err = pack.DecodeIndex(marker.Data)
+		require.NoError(f, err)
 	})
 }
 

@@ -66,6 +66,7 @@ var formats = []format{
 	{"streams/*/*/packs/*", "pack", false, decodeWith(pack.Decode)},
 	{"tenants/*/manifest.[01]", "manifest", true, decodeWith(manifest.Decode)},
 	{"streams/*/*/index.[01]", "stream_index", true, decodeWith(pack.DecodeIndex)},
+	{"streams/*/*/abandoned", "stream_marker", false, decodeWith(pack.DecodeIndex)},
 	{"names/*/index.[01]", "name_index", true, decodeWith(manifest.DecodeBinding)},
 	{"names/*/deleted-*", "name_marker", false, decodeWith(manifest.DecodeBinding)},
 	{"names/*/former-*", "name_marker", false, decodeWith(manifest.DecodeBinding)},
