@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"sort"
 	"sync"
@@ -219,6 +220,18 @@ func (l *Log) TrimBefore(offset uint64) error {
 		}
 	}
 	return nil
+}
+
+// RemoveFiles removes the directory of a closed log. After a crash, what remains is a shorter log without damage.
+func (l *Log) RemoveFiles() error {
+	err := l.TrimBefore(l.End())
+	if err == nil {
+		err = errors.Join(l.disk.RemoveAll(filepath.Join(l.Directory(), endRecordName)), l.disk.Sync(l.Directory()))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return l.disk.RemoveAll(l.Directory())
 }
 
 // Close ends appending and discards nothing that Sync has returned. Reads and

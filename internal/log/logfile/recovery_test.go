@@ -181,6 +181,21 @@ func TestPowerLossAfterATrimLeavesNoHole(t *testing.T) {
 	}
 }
 
+func TestPowerLossDuringARemovalIsNotDamage(t *testing.T) {
+	const frameSize = 400_000
+	original := memfs.NewDisk(0)
+	writeLog(t, original.NewProcess(nil), 3, frameSize-frameHeaderSize)
+	for seed := range uint64(60) {
+		disk := original.Clone()
+		log, err := Open(disk.NewProcess(nil), testDirectory, 0)
+		require.NoError(t, err)
+		require.NoError(t, log.RemoveFiles())
+		disk.CutPower(seed)
+		_, damagedFrames := reopenLog(t, disk, frameSize)
+		require.Empty(t, damagedFrames, "seed %d", seed)
+	}
+}
+
 func TestEndRecordSurvivesAPowerLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := memfs.NewDisk(0)

@@ -69,7 +69,7 @@ func (l *Log) removeReleasedFiles() error {
 			}
 			break
 		}
-		if err := errors.Join(l.disk.RemoveAll(oldest.directory), l.disk.Sync(filepath.Dir(l.directory))); err != nil {
+		if err := errors.Join(oldest.file.RemoveFiles(), l.disk.Sync(filepath.Dir(l.directory))); err != nil {
 			return err
 		}
 		l.earlier = l.earlier[1:]
