@@ -89,5 +89,11 @@ func (r *run) beforeFileCall(machine *cluster.Machine, call memfs.Call) error {
 
 func (r *run) afterStoreRequest(machine *cluster.Machine, method, key string) {
 	r.lastRequestTimes.Store(history.TrimCopySuffix(key), time.Now())
+	if method == http.MethodPut && strings.Contains(key, "/segments/") {
+		// A hedged upload may end after its writer has read the segment back.
+		if _, isRepeated := r.uploadedSegments.LoadOrStore(key, nil); isRepeated {
+			return
+		}
+	}
 	r.schedule.handleEvent(event{machine, "after " + method + " " + key})
 }

@@ -56,6 +56,8 @@ type run struct {
 	manifests sync.Map
 	// heldKeys has the objects that have outlived their generation for the sake of a fork.
 	heldKeys sync.Map
+	// uploadedSegments has the key of each segment for which a PUT has ended.
+	uploadedSegments sync.Map
 	// lastRequestTimes maps the key of a record to the time of the last request for it.
 	lastRequestTimes sync.Map
 	bulkWriteCount   atomic.Int64

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 )
@@ -23,7 +24,10 @@ func (o *Oracle) judgeAction(change action) {
 	lost := o.listRetainedLosses(before.findReconstructible(), after.findReconstructible())
 	if change.kind == KindUndoPoint {
 		for _, at := range lost {
-			o.overwritten[at] = change.description
+			// A source's database is no copy that its forks are promised.
+			if strings.Contains(change.directory, at.tenant.String()) {
+				o.overwritten[at] = change.description
+			}
 		}
 	} else if len(lost) > 0 {
 		o.reportLoss(change.kind, change.description, formatPoints(lost))
