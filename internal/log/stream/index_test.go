@@ -8,6 +8,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/log/stream/streamtest"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -98,6 +99,18 @@ func TestRollbackOfTheIndexDoesNotUndoAnAbandonment(t *testing.T) {
 		require.NoError(f, err)
 		_, err = pack.DecodeIndex(marker.Data)
 		require.NoError(f, err)
+	})
+}
+
+func TestPublishedIndexHasTheReplicasThatARecoveryWaitsFor(t *testing.T) {
+	runWithWriter(t, func(f *fixture) {
+		require.NoError(f, f.writer.PublishPack(f.Context()))
+		index, err := stream.ReadPublishedIndex(f.Context(), f.store, streamID)
+		require.NoError(f, err)
+		recovery, err := stream.BeginRecovery(f.Context(), f.store, streamID, 1)
+		require.NoError(f, err)
+		require.Contains(f, recovery.Replicas, streamtest.CopyNode)
+		require.Equal(f, recovery.Replicas, index.Replicas)
 	})
 }
 

@@ -117,6 +117,7 @@ func applyTenantPacks(index *pack.Index, slots []slot, tenant chain.TenantID) er
 // Its CopyOffsets are those that BeginRecovery would return.
 func ReadPublishedIndex(ctx context.Context, store objectstore.Store, id chain.StreamID) (pack.Index, error) {
 	index, found, err := storage{store, id}.readState(ctx)
+	index.Replicas = found.listReplicas(&index, id.Node) // as a recovery counts them
 	if found.applyIntactPrefix(&index); found.copyOffsets != nil {
 		index.CopyOffsets = found.copyOffsets
 	}
