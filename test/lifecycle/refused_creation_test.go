@@ -41,3 +41,15 @@ func TestCreationThatLosesItsNameButIsNotMarkedDeletedHasAnUnknownOutcome(t *tes
 		f.requireCode(failure.OutcomeUnknown, waitForCreation())
 	})
 }
+
+func TestCreationThatMeetsADamagedNameAfterItsManifestHasAnUnknownOutcome(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.runAfterPut("manifest.0", func(*cluster.Machine) {
+			for _, suffix := range []string{".0", ".1"} {
+				require.NoError(f.t, f.ReplaceObject(catalog.NameKey(name)+suffix, []byte("torn")))
+			}
+		})
+		_, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+		f.requireCode(failure.OutcomeUnknown, err)
+	})
+}

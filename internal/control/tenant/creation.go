@@ -102,6 +102,10 @@ func (c *creation) createTenant(ctx context.Context, shared *host) (*Tenant, err
 			lifecycle.PinSource:      c.waitForSource,
 			lifecycle.BindName: func(ctx context.Context) (lifecycle.Event, error) {
 				result, err := names.bindName(ctx, catalog.BindNewName)
+				if failure.IsDamage(err) {
+					// The name stays pending, and is bound if its record is repaired.
+					err = failure.Errorf(failure.Unavailable, "%w", err)
+				}
 				return result, markPartialEffect(err)
 			},
 			lifecycle.RecordName:  reportOutcome(c.recordName),
