@@ -13,7 +13,7 @@ import (
 // rollBackIndex gives both copies of a node's stream index their content of some seconds ago, or of the start
 // of a round. The node often restarts in between and crashes afterwards, so that it cannot heal them from memory.
 func (a actor) rollBackIndex() injection {
-	machine := a.pickMachine()
+	machine := pickOne(a.random, a.pickOwner(), a.pickMachine())
 	earlier := pickOne(a.random, a.cluster.CloneStore(), a.cluster.CloneStore(), pickOne(a.random, a.storeImages...))
 	var key string
 	for _, candidate := range earlier.Keys() {
@@ -35,7 +35,7 @@ func (a actor) rollBackIndex() injection {
 	if a.random.IntN(3) > 0 {
 		a.schedule.add(a.killNode(machine))
 		a.trace.Printf("fault", "%s is rolled back", key)
-		time.Sleep(drawDuration(a.random, 12*time.Second))
+		time.Sleep(drawDuration(a.random, 30*time.Second))
 	}
 	return injection{description: fmt.Sprintf("roll both copies of %s back", key)}
 }

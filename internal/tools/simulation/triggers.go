@@ -5,7 +5,6 @@ package simulation
 import (
 	"net/http"
 	"strings"
-	"sync"
 	"time"
 
 	"bilberry.dev/bilberry/internal/tools/emulator"
@@ -44,28 +43,43 @@ func (a actor) armHydrationTrigger() injection {
 // interruptRestart restarts a node, and interrupts it several times while it seals one epoch and opens the next.
 func (a actor) interruptRestart() injection {
 	machine := a.pickMachine()
-	pattern := "streams/" + machine.ID + "/"
 	a.trace.Printf("fault", "restart %s", machine.ID)
 	machine.Stop(pickOne(a.random, 0, stopTimeout, stopTimeout))
 	for _, faults := range [][]machineFault{{actor.pauseNode, actor.pauseNode, actor.cutPower}, {actor.killNode}} {
-		injector, selected, duration := a.split(), pickOne(a.random, faults...), drawDuration(a.random, 8*time.Second)
-		interruptions := make(chan injection, 1)
-		armed := a.schedule.arm(&trigger{"after PUT", pattern, a.random.IntN(4), func(event) injection {
-			interruption := selected(injector, machine)
-			interruption.heal = sync.OnceFunc(interruption.heal)
-			interruptions <- interruption
-			return interruption
-		}})
-		select {
-		case interruption := <-interruptions:
-			time.Sleep(duration)
+		injector, selected := a.split(), pickOne(a.random, faults...)
+		var interruption injection
+		skipCount := pickOne(a.random, 0, 1, a.random.IntN(6))
+		if a.runAfterIndexWrite(machine, skipCount, func() { interruption = selected(injector, machine) }) {
+			a.trace.Printf("fault", "%s", interruption.description)
+			// The node returns at some step of the recovery that the others start.
+			a.runAfterIndexWrite(machine, 2+a.random.IntN(4), func() {})
 			a.trace.Printf("heal", "%s", interruption.description)
 			interruption.heal()
-		case <-time.After(5 * time.Second):
 		}
-		armed.heal()
 	}
 	return injection{description: "interrupt the restart of " + machine.ID}
+}
+
+// runAfterIndexWrite calls action as a write to a stream index of machine ends, and reports whether one did soon.
+func (a actor) runAfterIndexWrite(machine *cluster.Machine, skipCount int, action func()) bool {
+	fired := make(chan struct{})
+	armed := a.schedule.arm(&trigger{"after PUT streams/" + machine.ID + "/", "/index.", skipCount,
+		func(event) injection {
+			action()
+			close(fired)
+			return injection{description: "continue the interrupted restart", heal: func() {}}
+		}})
+	select {
+	case <-fired:
+	case <-time.After(8 * time.Second):
+	}
+	armed.heal()
+	select {
+	case <-fired:
+		return true
+	default:
+		return false
+	}
 }
 
 // armCorruptUpload damages a segment before its writer gets the store's confirmation. Any later read shows that.

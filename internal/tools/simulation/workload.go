@@ -111,7 +111,15 @@ func (a actor) pickName() string {
 
 // pickMachine prefers the owner of the first name.
 func (a actor) pickMachine() *cluster.Machine {
-	if last := a.recorder.findStatus(a.plan.names[0]); last != nil && a.random.IntN(3) == 0 {
+	if a.random.IntN(3) == 0 {
+		return a.pickOwner()
+	}
+	return pickOne(a.random, a.cluster.Machines...)
+}
+
+// pickOwner returns the owner of the first name, or else any machine.
+func (a actor) pickOwner() *cluster.Machine {
+	if last := a.recorder.findStatus(a.plan.names[0]); last != nil {
 		if current := a.readManifest(last.Status.ID); current != nil &&
 			a.cluster.FindMachine(current.Owner.Stream.Node) != nil {
 			return a.cluster.FindMachine(current.Owner.Stream.Node)
