@@ -7,7 +7,7 @@ build-simulation: ## Build SIMULATION_BINARY, in which every seed of the whole-n
 	@$(GO) test -c -o $(SIMULATION_BINARY) -overlay .tools/replay/overlay.json -tags replay -vet=off \
 		./internal/tools/simulation
 
-simulate-nodes: build-simulation ## Simulate 20,000 seeds: about 17 hours of CPU time (SIMULATION_FLAGS selects others)
+simulate-nodes: build-simulation ## Simulate 20,000 seeds: about 27 hours of CPU time (SIMULATION_FLAGS selects others)
 	$(SIMULATION_BINARY) -test.v -test.run='^TestSeeds$$' -seeds 20000 $(SIMULATION_FLAGS)
 
 replay-seed: build-simulation ## Print the trace of SEED, which is the same in every run of one commit
