@@ -20,5 +20,7 @@ func Listen(ctx context.Context, network, address string) (net.Listener, error) 
 			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 		})
 	}}
+	// Go listens with Multipath TCP by default, and such a socket does not apply the option to a TCP client.
+	config.SetMultipathTCP(false)
 	return config.Listen(ctx, network, address)
 }
