@@ -61,8 +61,8 @@ func TestMissingFeatureIsNamed(t *testing.T) {
 				writeS3Error(writer, request, http.StatusNotImplemented, "NotImplemented")
 			}
 		},
-		`PUT is refused with If-Match: "\w+"`:  refuseQuotedETag(http.StatusPreconditionFailed, "PreconditionFailed"),
-		"PUT with If-Match: .*InvalidArgument": refuseQuotedETag(http.StatusBadRequest, "InvalidArgument"),
+		`PUT is refused with If-Match: "\w+-1"`: refuseQuotedETag(http.StatusPreconditionFailed, "PreconditionFailed"),
+		"PUT with If-Match: .*InvalidArgument":  refuseQuotedETag(http.StatusBadRequest, "InvalidArgument"),
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			client := openInterceptedStore(t, staticKeys, handler)

@@ -55,8 +55,9 @@ func (s *Store) syncDirectory(directory string) error {
 	return vfs.OS.Sync(directory)
 }
 
-// FormatETag returns the ETag of content with the given hash.
-func FormatETag(hash xxh3.Uint128) string { return fmt.Sprintf(`"%x"`, hash.Bytes()) }
+// FormatETag returns the ETag of content with the given hash. It has the form of a multipart
+// upload's, because clients take 32 hexadecimal digits for an MD5 and check the content against it.
+func FormatETag(hash xxh3.Uint128) string { return fmt.Sprintf(`"%x-1"`, hash.Bytes()) }
 
 // Stage returns an object with the content that write produces. Pass it to Put or Discard.
 func (s *Store) Stage(write func(io.Writer) error) (*Object, error) {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"strings"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -32,6 +33,16 @@ type Object struct {
 	Headers map[string]string `json:"headers,omitempty"`
 	// ReadFailure, if not empty, names the way in which reads of the content are made to fail.
 	ReadFailure string `json:"read_failure,omitempty"`
+}
+
+// UnmarshalJSON adds the suffix of FormatETag to an ETag that was stored without it.
+func (o *Object) UnmarshalJSON(encoded []byte) error {
+	type fields Object
+	err := json.Unmarshal(encoded, (*fields)(o))
+	if start, isQuoted := strings.CutSuffix(o.ETag, `"`); isQuoted && !strings.Contains(start, "-") {
+		o.ETag = start + `-1"`
+	}
+	return err
 }
 
 // Size returns the length of the content.
