@@ -35,6 +35,9 @@ type collector struct {
 	getCompactedTxid CompactedTxidFunc
 
 	lastPassTime, lastSweepTime time.Time
+	// sweptKey is where the next sweep starts, because a versioned bucket scans a delete marker for each
+	// earlier pack. A write that lands before it after the grace period stays until the next epoch's first sweep.
+	sweptKey string
 }
 
 func (c *collector) run(ctx context.Context) error {
@@ -96,16 +99,19 @@ func (c *collector) deleteReleasedPacks(ctx context.Context) error {
 	if err := w.collectRuns(ctx, expired, &index); err != nil {
 		return err
 	}
-	if stored := w.getStoredIndex(); time.Since(c.lastSweepTime) >= sweepInterval {
-		if err := w.deleteVoidPacks(ctx, &stored.Index); err != nil {
-			return err
-		}
-		c.lastSweepTime = time.Now()
-	}
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
 	// This needs no index write of its own: a successor would only repeat the deletes.
 	w.index.RemoveRuns(expired)
+	w.mutex.Unlock()
+	if time.Since(c.lastSweepTime) < sweepInterval {
+		return nil
+	}
+	stored := w.getStoredIndex()
+	if err := w.deleteVoidPacks(ctx, &stored.Index, c.sweptKey); err != nil {
+		return err
+	}
+	last := expired[len(expired)-1]
+	c.lastSweepTime, c.sweptKey = time.Now(), pack.ID{Epoch: last.Epoch, Sequence: last.Last}.Key(w.id)
 	return nil
 }
 
@@ -177,7 +183,7 @@ func CollectAbandoned(
 	if err != nil || len(stored.Runs) > 0 {
 		return false, errors.Join(err, tenantErr)
 	}
-	err = objects.deleteVoidPacks(ctx, &stored.Index)
+	err = objects.deleteVoidPacks(ctx, &stored.Index, "")
 	return err == nil, err
 }
 
@@ -239,10 +245,10 @@ func (s storage) emptySeal(ctx context.Context, id pack.ID, loss *pack.Loss) err
 // isEmptiedSeal relies on the index of every other seal listing that seal.
 func isEmptiedSeal(seal *pack.Pack) bool { return len(seal.SealedIndex.Seals) == 0 }
 
-// deleteVoidPacks deletes the listed packs that the stored index does not account for.
-func (s storage) deleteVoidPacks(ctx context.Context, stored *pack.Index) error {
+// deleteVoidPacks deletes the packs listed after startAfter that the stored index does not account for.
+func (s storage) deleteVoidPacks(ctx context.Context, stored *pack.Index, startAfter string) error {
 	var ids []pack.ID
-	for id, err := range s.listPacks(ctx, "") {
+	for id, err := range s.listPacks(ctx, startAfter) {
 		if err != nil {
 			return err
 		}

@@ -11,6 +11,8 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 )
 
 // commitTogether commits a transaction of each tenant into one pack and returns its key.
@@ -148,4 +150,24 @@ func TestCollectedSealKeepsItsFenceAndLosesItsData(t *testing.T) {
 			require.Zero(f, head.Txid)
 		})
 	}
+}
+
+func TestFailedSweepDoesNotRepeatDeletions(t *testing.T) {
+	runWithWriter(t, func(f *fixture) {
+		tenant := f.attachTenant()
+		key := f.commitTogether(tenant)
+		var deletionCount atomic.Int32
+		f.setHook(func(_ context.Context, request memstore.Request, apply func() error) error {
+			if request.Method == objectstore.MethodList {
+				return errInjected
+			}
+			if request.Method == objectstore.MethodDelete && request.Key == key {
+				deletionCount.Add(1)
+			}
+			return apply()
+		})
+		f.writer.SetCompacted(tenant.id, 1)
+		advanceTime(10 * gcGrace)
+		require.EqualValues(f, 1, deletionCount.Load())
+	})
 }

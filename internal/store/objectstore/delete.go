@@ -47,10 +47,14 @@ func (c *Client) Delete(ctx context.Context, keys ...string) error {
 func (c *Client) deleteBatch(ctx context.Context, target *endpoint, batch []types.ObjectIdentifier) error {
 	options := callOptions{method: MethodDelete, key: fmt.Sprintf("%d keys", len(batch)), class: classWrite, stallAfter: 2 * bulkStallAfter}
 	var partialFailureCount atomic.Int32
+	// Attempts may overlap. Every key that is absent from the failures of any one of them is deleted.
+	var remaining atomic.Pointer[[]types.ObjectIdentifier]
+	remaining.Store(&batch)
 	_, err := executeCall(ctx, target, options, func(ctx context.Context) (struct{}, error) {
+		sent := *remaining.Load()
 		// The S3 reference requires Content-MD5, and the SDK sends only a CRC32.
 		output, err := target.api.DeleteObjects(ctx, &s3.DeleteObjectsInput{
-			Bucket: &c.location.Bucket, Delete: &types.Delete{Objects: batch, Quiet: aws.Bool(true)},
+			Bucket: &c.location.Bucket, Delete: &types.Delete{Objects: sent, Quiet: aws.Bool(true)},
 		}, s3.WithAPIOptions(smithyhttp.AddContentChecksumMiddleware))
 		if err != nil {
 			return struct{}{}, err
@@ -60,6 +64,7 @@ func (c *Client) deleteBatch(ctx context.Context, target *endpoint, batch []type
 		if len(failures) == 0 {
 			return struct{}{}, nil
 		}
+		remaining.Store(new(selectFailedObjects(sent, failures)))
 		if partialFailureCount.Add(1) == overwriteAfterFailureCount {
 			c.overwriteUndeletable(ctx, failures)
 		}
@@ -67,6 +72,18 @@ func (c *Client) deleteBatch(ctx context.Context, target *endpoint, batch []type
 		return struct{}{}, fmt.Errorf("key %s: %w", aws.ToString(failures[0].Key), cause)
 	})
 	return err
+}
+
+// selectFailedObjects returns all of sent if a failure names none of its keys.
+func selectFailedObjects(sent []types.ObjectIdentifier, failures []types.Error) (selected []types.ObjectIdentifier) {
+	for _, failed := range failures {
+		hasKey := func(object types.ObjectIdentifier) bool { return *object.Key == aws.ToString(failed.Key) }
+		if !slices.ContainsFunc(sent, hasKey) {
+			return sent
+		}
+		selected = append(selected, types.ObjectIdentifier{Key: failed.Key})
+	}
+	return selected
 }
 
 // overwriteUndeletable empties the objects whose deletion fails with an internal error. MinIO cannot

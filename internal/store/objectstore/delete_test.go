@@ -1,0 +1,36 @@
+package objectstore_test
+
+import (
+	"encoding/xml"
+	"fmt"
+	"net/http"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestDeleteRepeatsOnlyTheFailedKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var batches [][]string
+		client := openInterceptedStore(t, staticKeys, func(writer http.ResponseWriter, request *http.Request) {
+			var document struct {
+				Keys []string `xml:"Object>Key"`
+			}
+			assert.NoError(t, xml.NewDecoder(request.Body).Decode(&document))
+			batches = append(batches, document.Keys)
+			fmt.Fprint(writer, "<DeleteResult>")
+			for index := 99; index < len(document.Keys); index += 100 {
+				fmt.Fprintf(writer, "<Error><Key>%s</Key><Code>InternalError</Code></Error>", document.Keys[index])
+			}
+			fmt.Fprint(writer, "</DeleteResult>")
+		})
+		var keys []string
+		for index := range 200 {
+			keys = append(keys, fmt.Sprint("key-", index))
+		}
+		require.NoError(t, client.Delete(t.Context(), keys...))
+		require.Equal(t, [][]string{{batches[0][99], batches[0][199]}}, batches[1:])
+	})
+}
