@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"maps"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -189,7 +190,9 @@ func listNodeIDs(ctx context.Context, store objectstore.Store) (nodes []string, 
 			return nil, fmt.Errorf("list nodes: %w", err)
 		}
 		node, _, _ := strings.Cut(strings.TrimPrefix(object.Key, recordPrefix), "/")
-		nodes = append(nodes, node)
+		if slices.Contains(register.CopyKeys(getRecordKey(node)), object.Key) {
+			nodes = append(nodes, node)
+		}
 	}
 	return nodes, nil
 }

@@ -152,7 +152,7 @@ func (s storage) openEpoch(ctx context.Context, epoch, writerID uint64, replicas
 		return storedIndex{}, failure.NewMissing(s.getIndexKeys()[0])
 	}
 	// A pack shows that the index was lost. An empty one would hide the stream's transactions.
-	for _, err := range s.store.List(ctx, pack.KeyPrefix(s.id), "") {
+	for _, err := range s.listPacks(ctx, "") {
 		if err != nil {
 			return storedIndex{}, err
 		}

@@ -124,7 +124,9 @@ func (n *node) checkStreamIsUnused(ctx context.Context, id chain.StreamID) error
 		if err != nil {
 			return err
 		}
-		return fmt.Errorf("pack %s exists, but %w", object.Key, missing)
+		if _, isPack := pack.ParseKey(id, object.Key); isPack {
+			return fmt.Errorf("pack %s exists, but %w", object.Key, missing)
+		}
 	}
 	return nil
 }

@@ -157,7 +157,11 @@ func scanNames(ctx context.Context, store objectstore.Store, prefix, after strin
 				yield(listedName{}, fmt.Errorf("list tenant names: %w", err))
 				return
 			}
-			if name, _, _ := strings.Cut(strings.TrimPrefix(object.Key, namePrefix), "/"); name != current.name {
+			name, _, isDirectory := strings.Cut(strings.TrimPrefix(object.Key, namePrefix), "/")
+			if !isDirectory || name == after || ValidateName(name) != nil {
+				continue // Another program wrote the key.
+			}
+			if name != current.name {
 				if current.name != "" && !yield(current, nil) {
 					return
 				}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"path"
 	"slices"
 	"strings"
 
@@ -21,7 +22,7 @@ type listCursor struct {
 	isLastPage bool
 }
 
-// List implements Store. It merges the listings of all endpoints.
+// List implements Store. It merges the listings of all endpoints, and omits directory metadata.
 func (c *Client) List(ctx context.Context, prefix, startAfter string) iter.Seq2[ObjectInfo, error] {
 	input := s3.ListObjectsV2Input{Bucket: &c.location.Bucket, Prefix: aws.String(c.BucketKey(prefix))}
 	if startAfter != "" {
@@ -38,11 +39,21 @@ func (c *Client) List(ctx context.Context, prefix, startAfter string) iter.Seq2[
 				return
 			}
 			cursors = slices.DeleteFunc(cursors, func(cursor *listCursor) bool { return len(cursor.page) == 0 })
-			if len(cursors) == 0 || !yield(c.popFirstObject(cursors), nil) {
+			if len(cursors) == 0 {
+				return
+			}
+			if object := c.popFirstObject(cursors); !isDirectoryMetadata(object.Key) && !yield(object, nil) {
 				return
 			}
 		}
 	}
+}
+
+// isDirectoryMetadata recognises the directory markers and hidden files that copying tools and file managers add.
+func isDirectoryMetadata(key string) bool {
+	_, name := path.Split(key)
+	return name == "" || name[0] == '.' || strings.HasSuffix(name, "_$folder$") ||
+		name == "Thumbs.db" || name == "desktop.ini"
 }
 
 func (c *Client) popFirstObject(cursors []*listCursor) ObjectInfo {
