@@ -132,7 +132,7 @@ func (l *dumpLoader) runStatement(statement sqlscript.Statement) error {
 		return err
 	}
 	l.current = statement
-	return l.executeStatement(statement.Text)
+	return l.executeDumpStatement(statement.Text)
 }
 
 // setBatching saves a commit for each row of a dump that has no transaction. Any error discards the whole result.
@@ -169,6 +169,11 @@ func (l *dumpLoader) finishDump() error {
 		const cause = "the dump is empty: it defines no table, as when sqlite3 is given a path that does not exist"
 		if err := l.options.refuseUnlessAllowed(adminapi.AllowEmpty, cause); err != nil {
 			return err
+		}
+	}
+	if err == nil {
+		if err := l.mergeSequences(); err != nil {
+			return explainStatementError(l.last, err)
 		}
 	}
 	if size, err := l.file.Size(); err != nil || size > 0 {
