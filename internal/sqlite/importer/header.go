@@ -32,9 +32,12 @@ func IsWALMode(prefix []byte) bool {
 		prefix[readVersionOffset] == walVersion
 }
 
-// readPrefix returns the first HeaderSize bytes of file, or all of a shorter one.
+// prefixSize covers the header of a database and that of a tar archive.
+const prefixSize = 512
+
+// readPrefix returns the first prefixSize bytes of file, or all of a shorter one.
 func readPrefix(file io.ReaderAt) ([]byte, error) {
-	prefix := make([]byte, HeaderSize)
+	prefix := make([]byte, prefixSize)
 	count, err := file.ReadAt(prefix, 0)
 	if errors.Is(err, io.EOF) {
 		err = nil

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"regexp"
@@ -94,18 +93,4 @@ func newChecksumError() error {
 func newMemoryError(limit int64, cause any) error {
 	return newRefusal("a statement, row or schema is too large or too deeply nested for sql_memory_limit of %d bytes "+
 		"(%v); simplify a nested expression, or raise that setting", limit, cause)
-}
-
-// newUnknownFormatError explains an input that starts with prefix, and is neither a database nor SQL.
-func newUnknownFormatError(prefix []byte) error {
-	hasSignature := func(signature string) bool { return bytes.HasPrefix(prefix, []byte(signature)) }
-	switch {
-	case len(prefix) == 0:
-		return newRefusal(`the input is empty; "bilberry tenant create" makes an empty tenant`)
-	case hasSignature("\x1f\x8b"), hasSignature("\x28\xb5\x2f\xfd"), hasSignature("PK\x03\x04"), hasSignature("\xfd7zXZ"):
-		return newRefusal("the input is compressed (gzip, zstd, zip or xz); decompress it first")
-	case hasSignature("\xff\xfe"), hasSignature("\xfe\xff"):
-		return newRefusal(`the input is UTF-16 text; convert it with "iconv -f UTF-16 -t UTF-8"`)
-	}
-	return newInvalidError("it has no SQLite header; if it is encrypted (SQLCipher, SEE or libSQL), import a decrypted copy")
 }
