@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +25,7 @@ func newHTTPClient() *awshttp.BuildableClient {
 		transport.MaxIdleConns = 0
 		transport.MaxIdleConnsPerHost = maxIdleConnections
 		transport.DisableCompression = true
-		transport.DialContext = bindDialToAttempt(transport.DialContext)
+		transport.DialContext = bindDialToAttempt(paceDials(transport.DialContext))
 		// Bandwidth is limited per connection, and a hedge needs a connection of its own.
 		transport.Protocols = new(http.Protocols)
 		transport.Protocols.SetHTTP1(true)
@@ -92,7 +93,9 @@ func selectHTTPClient(client aws.HTTPClient, options Options) aws.HTTPClient {
 		if err != nil {
 			return nil, err
 		}
-		if serverTime, err := http.ParseTime(response.Header.Get("Date")); err == nil {
+		// A cache adds Age, and repeats the Date of the response that it stored.
+		ageSeconds, _ := strconv.Atoi(response.Header.Get("Age"))
+		if serverTime, err := http.ParseTime(response.Header.Get("Date")); err == nil && ageSeconds == 0 {
 			options.OnServerTime(sent, time.Now(), serverTime)
 		}
 		return response, nil
