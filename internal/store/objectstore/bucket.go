@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"context"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
@@ -10,28 +11,43 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
-// Versioning describes how the store keeps an object.
-type Versioning struct {
-	IsEnabled bool
+// ServerAmazon is the Server header of S3 itself.
+const ServerAmazon = "AmazonS3"
+
+// ObjectSettings describes how the store keeps an object.
+type ObjectSettings struct {
+	// IsVersioned includes suspended versioning, which keeps the earlier versions and still adds delete markers.
+	IsVersioned           bool
+	UsesKMS, HasBucketKey bool
 	// Server is the response's Server header, such as AmazonS3 or MinIO.
 	Server string
 }
 
-// ReadVersioning reports whether the object at key has a version id. Unlike GetBucketVersioning,
-// that needs no further permission and takes MinIO's excluded prefixes into account.
-func (c *Client) ReadVersioning(ctx context.Context, key string) (Versioning, error) {
+// ReadObjectSettings prefers the headers of the object at key to the bucket's configuration,
+// because they need no further permission.
+func (c *Client) ReadObjectSettings(ctx context.Context, key string) (ObjectSettings, error) {
 	target := c.selectEndpoint(c.BucketKey(key))
-	return executeCall(ctx, target, target.newReadOptions(MethodHead, key), func(ctx context.Context) (Versioning, error) {
+	options := target.newReadOptions(MethodHead, key)
+	return executeCall(ctx, target, options, func(ctx context.Context) (ObjectSettings, error) {
 		output, err := target.api.HeadObject(ctx, c.buildHeadInput(key))
 		if err != nil {
-			return Versioning{}, err
+			return ObjectSettings{}, err
 		}
-		versionID := aws.ToString(output.VersionId)
-		versioning := Versioning{IsEnabled: versionID != "" && versionID != "null"}
+		settings := ObjectSettings{
+			UsesKMS:      strings.HasPrefix(string(output.ServerSideEncryption), string(types.ServerSideEncryptionAwsKms)),
+			HasBucketKey: aws.ToBool(output.BucketKeyEnabled),
+		}
 		if response, ok := awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response); ok {
-			versioning.Server = response.Header.Get("Server")
+			settings.Server = response.Header.Get("Server")
 		}
-		return versioning, nil
+		// S3 sends the id "null" only while versioning is suspended. Other stores may send it always, or never.
+		versionID := aws.ToString(output.VersionId)
+		settings.IsVersioned = versionID != "" && (versionID != "null" || settings.Server == ServerAmazon)
+		if !settings.IsVersioned {
+			bucket, err := target.api.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: &c.location.Bucket})
+			settings.IsVersioned = err == nil && bucket.Status == types.BucketVersioningStatusSuspended
+		}
+		return settings, nil
 	})
 }
 

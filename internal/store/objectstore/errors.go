@@ -3,6 +3,8 @@ package objectstore
 import (
 	"errors"
 	"net/http"
+	"regexp"
+	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/smithy-go"
@@ -50,12 +52,24 @@ func ClassifyReadError(key string, err error) error {
 
 func isArchived(err error) bool { return getErrorCode(err) == "InvalidObjectState" }
 
+// kmsPattern matches codes such as KMS.DisabledException and kms:NotAuthorized, and messages that name KMS.
+var kmsPattern = regexp.MustCompile(`(^|\s)(KMS|kms:)`)
+
+// isKMSError reports whether the store blames its key management service.
+func isKMSError(err error) bool {
+	apiError, ok := errors.AsType[smithy.APIError](err)
+	return ok && kmsPattern.MatchString(apiError.ErrorCode()+" "+apiError.ErrorMessage())
+}
+
 // mayBeCausedByObject excludes the failures that only the request rate, the signature or the configuration explains.
 func mayBeCausedByObject(err error) bool {
 	status := getStatusCode(err)
 	switch {
 	case errors.Is(err, errStaleSignature), errors.Is(err, errNoCredentials), errors.Is(err, errWrongRegion):
 		return false
+	case isKMSError(err):
+		// Only a key that no longer exists makes an object unreadable for good.
+		return strings.Contains(getErrorCode(err), "NotFound")
 	case isThrottled(err):
 		// Stores also send this for other failures. If it is throttling, it fails the control rounds too.
 		return getErrorCode(err) == "SlowDown" && status == http.StatusServiceUnavailable
@@ -64,7 +78,7 @@ func mayBeCausedByObject(err error) bool {
 }
 
 func isThrottled(err error) bool {
-	return getStatusCode(err) == http.StatusTooManyRequests ||
+	return getStatusCode(err) == http.StatusTooManyRequests || getErrorCode(err) == "KMS.ThrottlingException" ||
 		retry.IsErrorThrottles(retry.DefaultThrottles).IsErrorThrottle(err).Bool()
 }
 

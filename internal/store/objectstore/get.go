@@ -141,8 +141,13 @@ func (c *Client) buildHeadInput(key string) *s3.HeadObjectInput {
 
 func (c *Client) sendHead(ctx context.Context, target *endpoint, key string) (ObjectInfo, error) {
 	output, err := target.api.HeadObject(ctx, c.buildHeadInput(key))
-	if getStatusCode(err) == http.StatusNotFound {
-		err = c.explainNotFound(ctx, target, key)
+	switch status := getStatusCode(err); {
+	case status == http.StatusNotFound:
+		err = c.explainFailedHead(ctx, target, key)
+	case (status == http.StatusBadRequest || status == http.StatusForbidden) && mayBeCausedByObject(err):
+		if cause := c.explainFailedHead(ctx, target, key); isKMSError(cause) {
+			err = cause
+		}
 	}
 	if err != nil {
 		return ObjectInfo{}, err
@@ -155,9 +160,9 @@ func (c *Client) sendHead(ctx context.Context, target *endpoint, key string) (Ob
 // errHeadContradicted has no status, so the HEAD request is retried.
 var errHeadContradicted = errors.New("HEAD returned status 404 for an object that GET finds")
 
-// explainNotFound returns the error of a GET after a HEAD with status 404. That response has no body,
-// so it does not tell an absent key from an absent bucket or a proxy without a route.
-func (c *Client) explainNotFound(ctx context.Context, target *endpoint, key string) error {
+// explainFailedHead returns the error of a GET after a failed HEAD. That response has no body, so it does
+// not tell an absent key from an absent bucket or a proxy without a route, nor a refusal by KMS from another.
+func (c *Client) explainFailedHead(ctx context.Context, target *endpoint, key string) error {
 	output, err := target.api.GetObject(ctx, c.buildGetInput(key, aws.String(formatByteRange(0, 1))))
 	if err == nil {
 		_ = output.Body.Close()

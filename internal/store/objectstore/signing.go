@@ -12,6 +12,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"bilberry.dev/bilberry/internal/base/failure"
 )
 
 const (
@@ -51,6 +53,10 @@ func (c refusalClassifier) handleFinalize(
 func (c refusalClassifier) classifyError(ctx context.Context, request *http.Request, err error) error {
 	if isCertificateError(err) {
 		return fmt.Errorf("%w; name a private certificate authority with store_ca_file or --store-ca-file", err)
+	}
+	if isKMSError(err) {
+		return failure.Errorf(failure.Unavailable, "the store cannot use its KMS key; check the key's state, "+
+			"the permissions kms:Decrypt and kms:GenerateDataKey, and the KMS request quota: %w", err)
 	}
 	responseError, ok := errors.AsType[*smithyhttp.ResponseError](err)
 	if !ok || !isRefusalStatus(responseError.HTTPStatusCode()) {

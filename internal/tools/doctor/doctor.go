@@ -60,7 +60,7 @@ func CheckStore(ctx context.Context, store objectstore.Store) []Check {
 	}
 	var bucketChecks []Check
 	if bucket, ok := store.(bucketStore); ok {
-		bucketChecks = append(bucketChecks, checkLifecycle(ctx, bucket, key))
+		bucketChecks = append(bucketChecks, checkLifecycle(ctx, bucket, key), checkEncryption(ctx, bucket, key))
 	}
 	return append([]Check{
 		write,

@@ -18,30 +18,31 @@ const lifecycleCheckName = "store lifecycle"
 // bucketStore is a store that has bucket settings, as objectstore.Client does.
 type bucketStore interface {
 	objectstore.Store
-	ReadVersioning(ctx context.Context, key string) (objectstore.Versioning, error)
+	ReadObjectSettings(ctx context.Context, key string) (objectstore.ObjectSettings, error)
 	ReadLifecycleRules(ctx context.Context) ([]types.LifecycleRule, error)
 }
 
 // checkLifecycle checks that the bucket's rules keep current objects and bound the others. probeKey must exist.
 func checkLifecycle(ctx context.Context, store bucketStore, probeKey string) Check {
-	versioning, err := store.ReadVersioning(ctx, probeKey)
+	settings, err := store.ReadObjectSettings(ctx, probeKey)
 	if err != nil {
 		return NewCheck(lifecycleCheckName, err, "")
 	}
 	rules, err := store.ReadLifecycleRules(ctx)
 	switch {
-	case err != nil && versioning.IsEnabled:
-		err = fmt.Errorf("the bucket is versioned, and checking its rules needs s3:GetLifecycleConfiguration: %w", err)
+	case err != nil && settings.IsVersioned:
+		err = fmt.Errorf("versioning is enabled or suspended, and checking the rules needs "+
+			"s3:GetLifecycleConfiguration: %w", err)
 		return NewCheck(lifecycleCheckName, err, "")
 	case err != nil:
 		return NewCheck(lifecycleCheckName, nil, "not versioned; the rules are unreadable and were not checked")
 	}
 	prefix := store.BucketKey("")
 	err = checkCurrentObjectsStay(rules, prefix)
-	if !versioning.IsEnabled {
+	if !settings.IsVersioned {
 		return NewCheck(lifecycleCheckName, err, "not versioned; no rule removes current objects")
 	}
-	err = errors.Join(err, checkVersionsAreBounded(rules, prefix, versioning.Server))
+	err = errors.Join(err, checkVersionsAreBounded(rules, prefix, settings.Server))
 	return NewCheck(lifecycleCheckName, err, "versioned; rules expire noncurrent versions and keep current objects")
 }
 
@@ -100,8 +101,8 @@ func checkVersionsAreBounded(rules []types.LifecycleRule, prefix, server string)
 	if len(missingActions) == 0 {
 		return nil
 	}
-	return fmt.Errorf("versions accumulate: no enabled rule for all of prefix %q has %s; "+
-		"see \"Versioned buckets\" in docs/object-store.md", prefix, strings.Join(missingActions, ", or "))
+	return fmt.Errorf("versions accumulate, also while versioning is suspended: no enabled rule for all of prefix %q "+
+		"has %s; see \"Versioned buckets\" in docs/object-store.md", prefix, strings.Join(missingActions, ", or "))
 }
 
 // ruleScope is the filter of a rule, which the API can express in three forms.

@@ -16,14 +16,14 @@ import (
 // fakeBucket has the prefix production/. Its rules are JSON, or empty if they are unreadable.
 type fakeBucket struct {
 	objectstore.Store
-	versioning objectstore.Versioning
-	rules      string
+	settings objectstore.ObjectSettings
+	rules    string
 }
 
 func (fakeBucket) BucketKey(key string) string { return "production/" + key }
 
-func (b fakeBucket) ReadVersioning(context.Context, string) (objectstore.Versioning, error) {
-	return b.versioning, nil
+func (b fakeBucket) ReadObjectSettings(context.Context, string) (objectstore.ObjectSettings, error) {
+	return b.settings, nil
 }
 
 func (b fakeBucket) ReadLifecycleRules(context.Context) (rules []types.LifecycleRule, err error) {
@@ -44,11 +44,11 @@ func TestLifecycleCheck(t *testing.T) {
 		expiry     = `"ID": "old", "Expiration": {"Days": 90}`
 	)
 	formatRules := func(fields string) string { return `[{"Status": "Enabled", ` + fields + `}]` }
-	unversioned := objectstore.Versioning{}
-	amazon := objectstore.Versioning{IsEnabled: true, Server: "AmazonS3"}
-	minIO := objectstore.Versioning{IsEnabled: true, Server: "MinIO"}
+	unversioned := objectstore.ObjectSettings{}
+	amazon := objectstore.ObjectSettings{IsVersioned: true, Server: "AmazonS3"}
+	minIO := objectstore.ObjectSettings{IsVersioned: true, Server: "MinIO"}
 	for _, scenario := range []struct {
-		versioning    objectstore.Versioning
+		settings      objectstore.ObjectSettings
 		rules         string
 		expectedError string
 	}{
@@ -77,7 +77,7 @@ func TestLifecycleCheck(t *testing.T) {
 		{minIO, formatRules(bounds), "has NewerNoncurrentVersions alone;"},
 		{minIO, formatRules(bounds + `}, {"Status": "Enabled", ` + countLimit), ""},
 	} {
-		check := checkLifecycle(t.Context(), fakeBucket{versioning: scenario.versioning, rules: scenario.rules}, "key")
+		check := checkLifecycle(t.Context(), fakeBucket{settings: scenario.settings, rules: scenario.rules}, "key")
 		require.Equal(t, scenario.expectedError == "", check.OK, "%+v: %s", scenario, check.Detail)
 		assert.Contains(t, check.Detail, scenario.expectedError, "%+v", scenario)
 	}
