@@ -4,7 +4,7 @@ VERSION := $(VERSION)
 DIST_ARCHITECTURES ?= amd64 arm64
 DIST_DIRECTORY ?= dist
 
-.PHONY: demo dist test-install
+.PHONY: demo dist test-install check-vulnerabilities
 
 demo: build ## Start a cluster, drop a table, and fork to the second before
 	@scripts/demo.sh "$(CURDIR)/bilberry"
@@ -23,3 +23,6 @@ dist-linux-%:
 
 test-install: ## Run a TLS cluster from the release archive and from a clone, on the emulator and on BILBERRY_TEST_S3_URL
 	$(GO) test $(TEST_FLAGS) -v ./test/install -install
+
+check-vulnerabilities: ## Run govulncheck; needs access to vuln.go.dev, so CI does not run it
+	$(GO) run golang.org/x/vuln/cmd/govulncheck@v1.10.0 ./...

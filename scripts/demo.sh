@@ -1,9 +1,9 @@
 #!/bin/sh
 # Starts a cluster, drops a table, and forks the tenant to the second before the drop.
-# Usage: demo.sh ABSOLUTE_PATH_OF_BILBERRY
+# Usage: demo.sh PATH_OF_BILBERRY
 set -eu
 
-binary=$1
+binary=$(realpath "$1")
 work_directory=$(mktemp -d)
 cd "$work_directory"
 unset BILBERRY_URL BILBERRY_TOKEN BILBERRY_STORE_URL BILBERRY_DEV_DIR

@@ -3,7 +3,9 @@ package main
 import (
 	"log/slog"
 	"os"
+	"os/signal"
 	"runtime"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -25,11 +27,12 @@ func newNodeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run a node, or manage the nodes of a cluster",
-		Long:  "Run a node. On SIGINT or SIGTERM it publishes the tail of its log and exits.",
+		Long:  "Run a node. On SIGINT or SIGTERM it publishes the tail of its log and exits. It ignores SIGHUP.",
 		Example: `  bilberry node --config /etc/bilberry/node.yaml
   bilberry node --config node.yaml --set retention=168h`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			signal.Ignore(syscall.SIGHUP) // Log rotation and a closed terminal send it.
 			settings, err := config.Load(configPath, overrides)
 			if err != nil {
 				return markUsageError(err)

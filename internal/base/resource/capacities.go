@@ -2,6 +2,7 @@ package resource
 
 import (
 	"math"
+	"os"
 	"runtime"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -26,7 +27,9 @@ func (c Capacities) ApplyDefaults() Capacities {
 		c.CPUs = int64(runtime.GOMAXPROCS(0))
 	}
 	if c.MemoryBytes == 0 {
-		c.MemoryBytes = findLowestLimit(memlimit.FromCgroup, memlimit.FromSystem)
+		c.MemoryBytes = findLowestLimit(memlimit.FromCgroup, memlimit.FromSystem, func() (uint64, error) {
+			return readMemoryHigh(os.DirFS("/"))
+		})
 	}
 	if c.Descriptors == 0 {
 		c.Descriptors = readDescriptorLimit()

@@ -114,3 +114,11 @@ func createTemporaryFile(files FS, directory, prefix string) (File, error) {
 	name := prefix + strconv.FormatInt(rand.Int64(), 10)
 	return files.OpenFile(filepath.Join(directory, name), os.O_RDWR|os.O_CREATE|os.O_EXCL)
 }
+
+// IgnoreUnsupported filters the error of a call that a file system need not support.
+func IgnoreUnsupported(err error) error {
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}

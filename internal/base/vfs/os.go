@@ -41,7 +41,8 @@ func (osFS) ReadFreeBytes(path string) (int64, error) {
 	if err := unix.Statfs(path, &status); err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: path, Err: err}
 	}
-	return int64(status.Bavail) * status.Bsize, nil
+	// Bsize is the preferred transfer size, which on virtiofs and some FUSE file systems is far above the unit.
+	return int64(status.Bavail) * status.Frsize, nil
 }
 
 type osFile struct{ *os.File }

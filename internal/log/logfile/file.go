@@ -87,15 +87,17 @@ func allocateFile(disk vfs.FS, path string, capacity int64, zeroFill bool) (resu
 			err = errors.Join(fmt.Errorf("allocate %d bytes for %s: %w", capacity, path, err), disk.Remove(path))
 		}
 	}()
-	if err := handle.Allocate(vfs.ExtendSize, 0, capacity); err != nil {
+	if err := handle.Allocate(vfs.ExtendSize, 0, capacity); errors.Is(err, errors.ErrUnsupported) {
+		zeroFill = true
+	} else if err != nil {
 		return file{}, err
 	}
 	for offset := int64(0); zeroFill && offset < capacity; offset += zeroFillStep {
-		if _, err := handle.WriteAt(zeroBlock[:], offset); err != nil {
+		if _, err := handle.WriteAt(zeroBlock[:min(zeroFillStep, capacity-offset)], offset); err != nil {
 			return file{}, err
 		}
 		// Small flushes keep the device queue short for the commits that share it.
-		if err := handle.Writeback(vfs.WaitAfter, offset, zeroFillStep); err != nil {
+		if err := vfs.IgnoreUnsupported(handle.Writeback(vfs.WaitAfter, offset, zeroFillStep)); err != nil {
 			return file{}, err
 		}
 	}

@@ -31,5 +31,5 @@ func adjustBallast(files vfs.FS, directory string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Allocate(vfs.KeepSize, 0, ballastSize), file.Close())
+	return errors.Join(vfs.IgnoreUnsupported(file.Allocate(vfs.KeepSize, 0, ballastSize)), file.Close())
 }

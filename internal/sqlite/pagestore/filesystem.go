@@ -119,13 +119,5 @@ func (p *writebackPacer) recordWrite(target vfs.File, byteCount int) error {
 		return nil
 	}
 	*p = writebackPacer{}
-	return ignoreUnsupported(target.Writeback(vfs.WaitBefore, 0, 0))
-}
-
-// ignoreUnsupported filters the error of a call that a file system need not support.
-func ignoreUnsupported(err error) error {
-	if errors.Is(err, errors.ErrUnsupported) {
-		return nil
-	}
-	return err
+	return vfs.IgnoreUnsupported(target.Writeback(vfs.WaitBefore, 0, 0))
 }

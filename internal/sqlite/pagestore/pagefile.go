@@ -104,7 +104,7 @@ func (f *pageFile) fillHole(pages block) error {
 			err := writeBlock(part)
 			if err == nil && len(part.data) >= minWritebackBytes {
 				offset := computeDataSize(part.first-1, part.pageSize)
-				err = ignoreUnsupported(f.data.Writeback(vfs.WaitAfter, offset, int64(len(part.data))))
+				err = vfs.IgnoreUnsupported(f.data.Writeback(vfs.WaitAfter, offset, int64(len(part.data))))
 			}
 			if err != nil {
 				return err
@@ -131,10 +131,10 @@ func (f *pageFile) allocatePages(afterPage, lastPage uint32, pageSize int) error
 		return nil
 	}
 	count := lastPage - afterPage
-	if err := ignoreUnsupported(f.data.Allocate(vfs.KeepSize, computeDataSize(afterPage, pageSize), computeDataSize(count, pageSize))); err != nil {
+	if err := vfs.IgnoreUnsupported(f.data.Allocate(vfs.KeepSize, computeDataSize(afterPage, pageSize), computeDataSize(count, pageSize))); err != nil {
 		return err
 	}
-	return ignoreUnsupported(f.hashes.Allocate(vfs.KeepSize, computeHashesSize(afterPage), int64(count)*chain.ChecksumSize))
+	return vfs.IgnoreUnsupported(f.hashes.Allocate(vfs.KeepSize, computeHashesSize(afterPage), int64(count)*chain.ChecksumSize))
 }
 
 func (f *pageFile) truncatePages(pageCount uint32, pageSize int) error {
