@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -80,10 +81,12 @@ func TestDeletedTenantGivesUpItsFilesWhenDiskSpaceIsLow(t *testing.T) {
 	waitForFiles := func(areExpected bool) {
 		f.waitUntil(func() error {
 			size, err := measureDirectory(directory)
-			if size >= 1<<20 != areExpected {
-				return fmt.Errorf("the tenant's files have %d bytes", size)
+			// Files are renamed to retired/, so it is read second.
+			retired, globErr := filepath.Glob(filepath.Join(f.Nodes[0].DataDir, "retired", "*"))
+			if size >= 1<<20 != areExpected || len(retired) > 0 {
+				return fmt.Errorf("the tenant's files have %d bytes, and the retired copies are %q", size, retired)
 			}
-			return err
+			return errors.Join(err, globErr)
 		})
 	}
 	waitForFiles(true)

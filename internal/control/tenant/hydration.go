@@ -73,7 +73,8 @@ func (h *hydration) runAttempts(ctx context.Context, wakeup contextutil.Signal) 
 }
 
 func (h *hydration) runAttempt(ctx context.Context) (isStillNeeded bool) {
-	err := h.hydratePages(ctx)
+	isStandby := func() bool { return h.executor.getTenant() == nil }
+	err := h.executor.host.hydrations.runHydration(ctx, h.executor.local.MeasureAbsentPages(), isStandby, h.hydratePages)
 	var previousDamage *error
 	if failure.IsDamage(err) {
 		previousDamage = h.damage.Swap(&err)
@@ -99,11 +100,6 @@ func (h *hydration) runAttempt(ctx context.Context) (isStillNeeded bool) {
 
 func (h *hydration) hydratePages(ctx context.Context) error {
 	shared, local := h.executor.host, h.executor.local
-	release, err := shared.hydrations.acquireMemory(ctx, local.MeasureAbsentPages())
-	if err != nil {
-		return err
-	}
-	defer release()
 	cpuShare := shared.Scheduler.OpenGroup(hydrationShare)
 	defer cpuShare.Close()
 	tenant := h.executor.getTenant()

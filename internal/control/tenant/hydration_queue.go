@@ -21,16 +21,21 @@ const (
 )
 
 // hydrationQueue bounds the memory of the running hydrations, and starts the smallest first.
+// Owners go before standbys, which serve no request, and preempt them.
 type hydrationQueue struct {
 	mutex     sync.Mutex
 	freeBytes int64
 	// waiting is ascending by absentBytes.
 	waiting []*queuedHydration
+	running []*queuedHydration
 }
 
 type queuedHydration struct {
 	absentBytes int64
-	admitted    chan struct{}
+	// isStandby changes its result when the standby is promoted.
+	isStandby func() bool
+	admitted  chan struct{}
+	cancel    context.CancelFunc
 }
 
 func (q *queuedHydration) getMemoryBytes() int64 {
@@ -42,33 +47,55 @@ func newHydrationQueue(memoryBytes int64) *hydrationQueue {
 	return &hydrationQueue{freeBytes: largeCount*maxHydrationBytes + smallHydrationBytes}
 }
 
-func (q *hydrationQueue) acquireMemory(ctx context.Context, absentBytes int64) (release func(), err error) {
-	entry := &queuedHydration{absentBytes: absentBytes, admitted: make(chan struct{})}
+// runHydration calls hydrate once it has memory. It cancels a standby's call when an owner needs that memory.
+func (q *hydrationQueue) runHydration(
+	ctx context.Context, absentBytes int64, isStandby func() bool, hydrate func(context.Context) error,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	entry := &queuedHydration{absentBytes, isStandby, make(chan struct{}), cancel}
 	q.updateAndAdmit(func() {
 		index := sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].absentBytes > absentBytes })
 		q.waiting = slices.Insert(q.waiting, index, entry)
 	})
-	release = func() {
-		q.updateAndAdmit(func() {
-			if index := slices.Index(q.waiting, entry); index >= 0 {
-				q.waiting = slices.Delete(q.waiting, index, index+1)
-			} else {
-				q.freeBytes += entry.getMemoryBytes()
-			}
-		})
-	}
+	defer q.updateAndAdmit(func() {
+		if slices.Contains(q.running, entry) {
+			q.freeBytes += entry.getMemoryBytes()
+		}
+		isEntry := func(other *queuedHydration) bool { return other == entry }
+		q.waiting, q.running = slices.DeleteFunc(q.waiting, isEntry), slices.DeleteFunc(q.running, isEntry)
+	})
 	if !contextutil.WaitForEvent(ctx, entry.admitted) {
-		release()
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
-	return release, nil
+	return hydrate(ctx)
 }
 
 func (q *hydrationQueue) updateAndAdmit(update func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for update(); len(q.waiting) > 0 && q.waiting[0].getMemoryBytes() <= q.freeBytes; q.waiting = q.waiting[1:] {
-		q.freeBytes -= q.waiting[0].getMemoryBytes()
-		close(q.waiting[0].admitted)
+	for update(); len(q.waiting) > 0; {
+		ownerIndex := slices.IndexFunc(q.waiting, func(entry *queuedHydration) bool { return !entry.isStandby() })
+		index := max(ownerIndex, 0)
+		next := q.waiting[index]
+		if missingBytes := next.getMemoryBytes() - q.freeBytes; missingBytes > 0 {
+			if ownerIndex >= 0 {
+				q.preemptStandbys(missingBytes)
+			}
+			return
+		}
+		q.freeBytes -= next.getMemoryBytes()
+		q.waiting, q.running = slices.Delete(q.waiting, index, index+1), append(q.running, next)
+		close(next.admitted)
+	}
+}
+
+// preemptStandbys frees up to missingBytes. A standby keeps the pages that it has, and its next attempt continues.
+func (q *hydrationQueue) preemptStandbys(missingBytes int64) {
+	for _, entry := range q.running {
+		if missingBytes > 0 && entry.isStandby() {
+			entry.cancel()
+			missingBytes -= entry.getMemoryBytes()
+		}
 	}
 }

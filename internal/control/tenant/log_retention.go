@@ -57,11 +57,13 @@ func (r *logRetention) closeIdleDatabase(ctx context.Context, timeout time.Durat
 	if pages == nil || !r.database.isIdle(timeout) {
 		return nil
 	}
+	startTime := time.Now()
 	if err := pages.Checkpoint(ctx); err != nil {
 		return err
 	}
 	r.checkpointedTxid.Store(uint64(pages.CheckpointedTxid()))
-	r.database.closeIf(func() bool { return r.database.isIdleLocked(timeout) })
+	// The checkpoint may have taken longer than timeout, and lacks the commits since startTime.
+	r.database.closeIf(func() bool { return r.database.isIdleLocked(timeout + time.Since(startTime)) })
 	return nil
 }
 
