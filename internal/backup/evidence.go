@@ -116,6 +116,45 @@ func (t *Tenant) RecoverUndoPoints(ctx context.Context, openSource func(chain.Po
 	})
 }
 
+// RecoverLostPoints uploads snapshots from the copy that openSource reads, whose files are at txids, if the backup
+// has lost those. The intact segments that follow then restore too. It skips a point that the copy does not provide.
+func (t *Tenant) RecoverLostPoints(
+	ctx context.Context, txids []chain.Txid, openSource func(chain.Position) chain.PageSource,
+) error {
+	for _, txid := range slices.Sorted(slices.Values(txids)) {
+		// An expired state may lead to the oldest retained one.
+		txid = max(txid, t.Manifest().Horizon.Txid, t.Manifest().OldestBase().Txid)
+		if err := t.recordLossOf(ctx, txid); err != nil {
+			return err
+		}
+		if _, isLost := t.Manifest().FindLostRange(txid); !isLost {
+			continue
+		}
+		err := t.runExplicit(ctx, t.locks.verification, func(ctx context.Context) error {
+			return t.repairer.RecoverLostPoint(ctx, txid, openSource)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recordLossOf runs a verification if txid does not restore and is not listed as lost yet.
+func (t *Tenant) recordLossOf(ctx context.Context, txid chain.Txid) error {
+	if _, isListed := t.Manifest().FindLostRange(txid); isListed || txid > t.chain.GetHeadTxid() {
+		return nil
+	}
+	options, err := t.resources.BuildRestoreOptions(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err = t.chain.NewReader().Verify(ctx, chain.AtTxid(txid), options); failure.IsDamage(err) {
+		_, err = t.checkAndRepair(ctx, txid)
+	}
+	return err
+}
+
 // ProveLogRedundant returns nil if the records of log up to through have expired or are in intact segments.
 // The error is failure.NotBackedUp while the owner has not compacted them.
 func (s *Service) ProveLogRedundant(ctx context.Context, tenant chain.TenantID, log Log, through chain.Txid) error {

@@ -27,9 +27,9 @@ func TestOfferDoesNotOverwriteTheOnlyCopyOfALostPoint(t *testing.T) {
 		f.insertRows(1)
 		f.damageOnlySnapshot()
 		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
-		bringBack()
 		require.Error(f.t, f.checkTxids(6))
-		f.requireRetiredTxid(f.owner, 4)
+		bringBack()
+		f.requireRecoveredTxids(4, 5, 6)
 	})
 }
 
@@ -51,7 +51,7 @@ func TestRebuildKeepsFilesThatAreRolledBackDuringItsDownload(t *testing.T) {
 		})
 		bringBack()
 		f.requireRowCount(f.admin, 5)
-		f.requireRetiredTxid(f.owner, 4)
+		f.requireRecoveredTxids(4)
 	})
 }
 
@@ -74,7 +74,7 @@ func TestCollectorKeepsFilesThatChangeDuringTheirProof(t *testing.T) {
 			}
 		})
 		f.moveTenant(f.Machines[1])
-		f.requireRetiredTxid(f.owner, 4)
+		f.requireRecoveredTxids(4)
 	})
 }
 
@@ -82,8 +82,7 @@ func TestUnprovedCopyIsCollectedOnceItsPointExpires(t *testing.T) {
 	settings := config.Default()
 	settings.Retention, settings.VerifyInterval = 10*time.Minute, 4*time.Minute
 	runWithSettings(t, settings, func(f *fixture) {
-		_, bringBack := f.createLostPoint()
-		bringBack()
+		f.createUnrecoverablePoint()
 		f.requireRetiredTxid(f.owner, 4)
 		f.requireQuarantineProblem(f.owner, 1)
 		f.takeDown(f.owner)()

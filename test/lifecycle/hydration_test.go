@@ -149,7 +149,7 @@ func TestFailoverOntoADamagedBackupIsHydratedFromTheFormerOwner(t *testing.T) {
 		bringBack()
 		f.requireWholeDatabase(5)
 		require.Equal(f.t, successor.ID, f.waitForStatus().Owner)
-		f.requireRetiredTxid(f.owner, 6)
+		f.requireRecoveredTxids(5, 6, 7)
 	})
 }
 
@@ -189,7 +189,7 @@ func TestRebuildIsHydratedFromItsRetiredFilesIfTheBackupIsDamaged(t *testing.T) 
 		bringBack()
 		f.requireRowCount(f.admin, 5)
 		f.requireWholeDatabase(5)
-		f.requireRetiredTxid(f.owner, 5)
+		f.requireRecoveredTxids(5, 6, 7)
 	})
 }
 

@@ -247,7 +247,7 @@ func TestRecordsThatTheSealLeftOutNeverEnterTheBackup(t *testing.T) {
 	})
 }
 
-func TestFormerOwnerKeepsTheOnlyCopyOfALostPoint(t *testing.T) {
+func TestDrainOfAFormerOwnerRecoversALostPoint(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
 		bringBack := f.takeDown(f.owner)
@@ -255,17 +255,23 @@ func TestFormerOwnerKeepsTheOnlyCopyOfALostPoint(t *testing.T) {
 		f.waitForStatus()
 		f.insertRows(1)
 		f.damageOnlySnapshot()
-		bringBack()
-		f.waitUntil(func() error { return f.checkTxids(5) })
 		require.Error(f.t, f.checkTxids(4))
+		bringBack()
+		f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))
+		require.NoError(f.t, f.checkTxids(4, 5))
+	})
+}
+
+func TestFormerOwnerKeepsTheOnlyCopyOfALostPoint(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createUnrecoverablePoint()
 		f.requireDrainWaitsForTxid(f.owner, 4)
 	})
 }
 
 func TestTenantThatMovesBackDoesNotOverwriteTheOnlyCopyOfALostPoint(t *testing.T) {
 	runScenario(t, func(f *fixture) {
-		_, bringBack := f.createLostPoint()
-		bringBack()
+		f.createUnrecoverablePoint()
 		f.moveTenant(f.owner)
 		f.requireRowCount(f.admin, 4)
 		f.requireDrainWaitsForTxid(f.owner, 4)

@@ -3,7 +3,6 @@ package lifecycle_test
 import (
 	"context"
 	"fmt"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/format/manifest"
-	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -45,26 +43,11 @@ func (f *fixture) createLostView() (successor *cluster.Machine, bringBack func()
 	return successor, bringBack
 }
 
-// requireRetiredView checks that the retired files have an intact snapshot view of txid.
-func (f *fixture) requireRetiredView(machine *cluster.Machine, txid chain.Txid) {
-	f.t.Helper()
-	directory := filepath.Dir(f.waitForRetiredFile(machine))
-	pages, err := pagestore.Open(directory, pagestore.Options{FS: machine.Disk.Clone().NewProcess(nil)})
-	require.NoError(f.t, err)
-	defer pages.Close()
-	require.Len(f.t, pages.SnapshotViewNames(), 1)
-	view, err := pages.OpenSnapshotView(pages.SnapshotViewNames()[0])
-	require.NoError(f.t, err)
-	file := make([]byte, int(view.Position().PageCount)*view.PageSize())
-	require.NoError(f.t, view.ReadPages(f.ctx, 1, file))
-	require.Equal(f.t, f.checksums[txid], chain.SumPages(1, file, view.PageSize()))
-}
-
 func TestFormerOwnerRetiresAViewThatTheBackupLacks(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		_, bringBack := f.createLostView()
 		bringBack()
-		f.requireRetiredView(f.owner, 4)
+		f.requireRecoveredTxids(4)
 	})
 }
 
@@ -85,7 +68,7 @@ func TestReplacementRetiresAViewThatTheBackupLacks(t *testing.T) {
 		bringBack()
 		require.Equal(f.t, f.owner, f.waitForFailover(successor))
 		f.requireRowCount(f.admin, 6)
-		f.requireRetiredView(f.owner, 4)
+		f.requireRecoveredTxids(4)
 	})
 }
 
@@ -94,7 +77,7 @@ func TestReplayToTheHeadRetiresACheckpointThatTheBackupLacks(t *testing.T) {
 		f.createLostCheckpoint()
 		f.moveTenant(f.owner)
 		f.requireRowCount(f.admin, 5)
-		f.requireRetiredTxid(f.owner, 4)
+		f.requireRecoveredTxids(4)
 	})
 }
 
@@ -117,7 +100,7 @@ func TestOwnerRetiresRolledBackFilesThatTheBackupLacks(t *testing.T) {
 		}
 		bringBack()
 		f.requireRowCount(f.admin, 5)
-		f.requireRetiredTxid(f.owner, 4)
+		f.requireRecoveredTxids(4)
 	})
 }
 
@@ -136,6 +119,8 @@ func TestFailedGenerationRetiresAViewThatTheBackupLacks(t *testing.T) {
 		time.Sleep(time.Minute)
 		f.refuseUploads()
 		f.requireRetiredTxid(f.owner, 4)
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name)) // The collector waits for the log that follows the copy.
+		f.requireRecoveredTxids(4)
 		f.waitUntil(func() error {
 			if paths := f.owner.ListFiles("tenants/" + f.id.String() + "/pages-view-"); len(paths) > 0 {
 				return fmt.Errorf("the view files %q remain", paths)
@@ -169,7 +154,7 @@ func TestReplayThatNoSnapshotCanReplaceRetiresTheStateBeforeAnInPlaceRestore(t *
 				}
 				bringBack()
 				f.requireRowCount(f.admin, 2)
-				f.requireRetiredTxid(f.owner, 4)
+				f.requireRecoveredTxids(4)
 			})
 		})
 	}
@@ -213,7 +198,6 @@ func TestFormerOwnerKeepsFilesThatASnapshotOvertakesDuringItsProof(t *testing.T)
 		bringBack()
 		time.Sleep(time.Minute)
 		require.True(f.t, hasSnapshot.Load())
-		require.Error(f.t, f.checkTxids(4))
-		require.True(f.t, f.hasDatabaseFile(f.owner))
+		f.requireRecoveredTxids(4, 5)
 	})
 }

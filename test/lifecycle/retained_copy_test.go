@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -39,6 +38,36 @@ func (f *fixture) createLostPoint() (successor *cluster.Machine, bringBack func(
 	return successor, bringBack
 }
 
+// createUnrecoverablePoint leaves the only copy of txid 4 in the retired files of f.owner.
+// No generation can start there, because it lies within a lost segment.
+func (f *fixture) createUnrecoverablePoint() {
+	f.createTenant(3)
+	time.Sleep(2 * config.Default().IdleTimeout) // The files are checkpointed at txid 4.
+	bringBack := f.takeDown(f.owner)
+	f.useOtherNode(f.owner, f.waitForFailover(f.owner))
+	f.waitForStatus()
+	f.insertRows(1)
+	f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+	require.Len(f.t, f.listKeys(manifest.KindSegment), 1)
+	f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+	time.Sleep(5 * time.Second) // The successor's log is released.
+	f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix(f.id.KeyPrefix()+"segments/")...)
+	bringBack()
+}
+
+// requireRecoveredTxids waits until txids, which only the files of f.owner had, restore, and those files are collected.
+func (f *fixture) requireRecoveredTxids(txids ...chain.Txid) {
+	f.t.Helper()
+	f.waitUntil(func() error { return f.checkTxids(txids...) })
+	time.Sleep(waitTimeout)
+	require.Empty(f.t, f.listDatabaseFiles(f.owner, "retired"))
+	require.NoError(f.t, f.checkTxids(txids...))
+	for _, txid := range txids {
+		lost, isLost := f.readManifest().FindLostRange(txid)
+		require.False(f.t, isLost, "%+v", lost)
+	}
+}
+
 func (f *fixture) drainOtherNodes(excluded ...*cluster.Machine) {
 	for _, machine := range f.Machines {
 		if !slices.Contains(excluded, machine) {
@@ -47,16 +76,12 @@ func (f *fixture) drainOtherNodes(excluded ...*cluster.Machine) {
 	}
 }
 
-// requireFileAtTxid checks that the database file at path, with the transactions that the store has, gives txid.
+// requireFileAtTxid checks that the database file at path is at txid.
 func (f *fixture) requireFileAtTxid(machine *cluster.Machine, path string, txid chain.Txid) {
 	f.t.Helper()
 	pages, err := pagestore.Open(filepath.Dir(path), pagestore.Options{FS: machine.Disk.Clone().NewProcess(nil)})
 	require.NoError(f.t, err)
 	defer pages.Close()
-	if after := pages.Position().Txid; after < txid {
-		reader := restore.NewReader(f.CloneStore(), f.readManifest(), nil)
-		require.NoError(f.t, pages.Replay(f.ctx, reader.ReadSurvivingRecords(f.ctx, after, txid)))
-	}
 	require.NoError(f.t, pages.Verify(f.ctx))
 	require.Equal(f.t, f.checksums[txid], pages.Position().Checksum)
 }
@@ -96,7 +121,7 @@ func TestClaimDoesNotOverwriteTheOnlyCopyOfALostPoint(t *testing.T) {
 		f.takeDown(successor)
 		require.Equal(f.t, f.owner, f.waitForFailover(successor))
 		f.requireRowCount(f.admin, 4)
-		f.requireRetiredTxid(f.owner, 4)
+		f.requireRecoveredTxids(4)
 	})
 }
 
@@ -109,7 +134,7 @@ func TestUndeletionAfterAMoveDoesNotOverwriteTheOnlyCopyOfALostPoint(t *testing.
 		f.requireSuccess(f.admin.DrainNode(f.ctx, successor.ID))
 		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(5)))
 		f.requireRowCount(f.admin, 4)
-		f.requireRetiredTxid(f.owner, 4)
+		f.requireRecoveredTxids(4)
 	})
 }
 
@@ -232,17 +257,15 @@ func (f *fixture) createLostCheckpoint() {
 	f.waitForStatus()
 	f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
 	f.damageObjects(emulator.DamageDelete, snapshotKey)
-	bringBack()
-	time.Sleep(time.Minute)
 	require.NoError(f.t, f.checkTxids(6))
 	require.Error(f.t, f.checkTxids(4))
-	require.True(f.t, f.hasDatabaseFile(f.owner))
+	bringBack()
 }
 
 func TestFormerOwnerKeepsFilesThatAreOlderThanTheOnlyIntactSnapshot(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createLostCheckpoint()
-		f.requireDrainWaitsForTxid(f.owner, 4)
+		f.requireRecoveredTxids(4, 5)
 	})
 }
 
@@ -252,7 +275,7 @@ func TestReturningTenantDoesNotOverwriteFilesThatAreOlderThanTheOnlyIntactSnapsh
 		f.insertRows(1)
 		f.moveTenant(f.owner)
 		f.requireRowCount(f.admin, 6)
-		f.requireRetiredTxid(f.owner, 4)
+		f.requireRecoveredTxids(4)
 	})
 }
 
@@ -296,7 +319,7 @@ func TestViewOfAnUncommittedGenerationIsRetiredIfTheBackupLacksIt(t *testing.T) 
 		time.Sleep(2 * config.Default().FailoverTimeout)
 		bringBack()
 		f.requireRowCount(f.admin, 4)
-		f.requireRetiredTxid(f.owner, 4)
+		f.requireRecoveredTxids(4)
 	})
 }
 

@@ -41,7 +41,7 @@ func (s *Snapshotter) RebuildOldestSnapshot(ctx context.Context) error {
 	return s.replaceSnapshot(ctx, *oldest, uploaded)
 }
 
-// AddSnapshot gives a superseded generation the snapshot of source, which is at its base.
+// AddSnapshot gives a generation without a usable snapshot that of source, which is at its base.
 // The caller excludes the same jobs as for RebuildOldestSnapshot.
 func (s *Snapshotter) AddSnapshot(ctx context.Context, generation manifest.Generation, source chain.PageSource) error {
 	uploaded, err := Upload(ctx, s.Tenant, generation.ID+"-"+newRandomSuffix(), generation.Base, source, "")

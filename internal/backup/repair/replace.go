@@ -44,9 +44,7 @@ func (r *Repairer) commitReplacements(
 	ctx context.Context, generationID string, ref segment.Ref, replacements []segment.Ref,
 ) error {
 	return r.commitEdit(ctx, generationID, func(generation *manifest.Generation) error {
-		index := slices.IndexFunc(generation.Segments, func(other segment.Ref) bool {
-			return slices.Equal(other.Objects, ref.Objects)
-		})
+		index := findSegmentIndex(generation.Segments, ref)
 		if index < 0 {
 			return errUnreferenced
 		}

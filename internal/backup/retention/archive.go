@@ -94,10 +94,21 @@ func listCopyKeys(archive manifest.Archive) []string {
 func EditGeneration(
 	ctx context.Context, tenant *resources.Tenant, m *manifest.Manifest, generationID string, edit func(*manifest.Generation) error,
 ) (func(*manifest.Manifest) error, error) {
-	if m.FindGeneration(generationID) != nil {
+	return EditGenerationList(ctx, tenant, m, generationID, func(generations *[]manifest.Generation, index int) error {
+		return edit(&(*generations)[index])
+	})
+}
+
+// EditGenerationList is EditGeneration for an edit of the list that has the generation at index.
+func EditGenerationList(
+	ctx context.Context, tenant *resources.Tenant, m *manifest.Manifest, generationID string,
+	edit func(generations *[]manifest.Generation, index int) error,
+) (func(*manifest.Manifest) error, error) {
+	hasID := func(generation manifest.Generation) bool { return generation.ID == generationID }
+	if slices.ContainsFunc(m.Generations, hasID) {
 		return func(next *manifest.Manifest) error {
-			if generation := next.FindGeneration(generationID); generation != nil {
-				return edit(generation)
+			if index := slices.IndexFunc(next.Generations, hasID); index >= 0 {
+				return edit(&next.Generations, index)
 			}
 			return ErrStale
 		}, nil
@@ -107,11 +118,11 @@ func EditGeneration(
 		if err != nil && !failure.IsDamage(err) {
 			return nil, err
 		}
-		index := slices.IndexFunc(generations, func(generation manifest.Generation) bool { return generation.ID == generationID })
+		index := slices.IndexFunc(generations, hasID)
 		if index < 0 {
 			continue
 		}
-		if err := edit(&generations[index]); err != nil {
+		if err := edit(&generations, index); err != nil {
 			return nil, err
 		}
 		edited, err := catalog.WriteArchive(ctx, tenant.DataStore, m.Tenant, generations)

@@ -17,6 +17,8 @@ type Offer struct {
 	LastTxid chain.Txid
 	// Database, if not nil, is the latest position to which Copy.Open comes without the store.
 	Database *chain.Position
+	// Txids are those of the states in the files.
+	Txids []chain.Txid
 }
 
 // buildOffer hashes the files that it offers, and writes nothing.
@@ -31,6 +33,9 @@ func (c *collection) buildOffer(ctx context.Context) (Offer, error) {
 	states, err := c.listStates(c.directories...)
 	if err != nil {
 		return offer, err
+	}
+	for _, held := range states {
+		offer.Txids = append(offer.Txids, held.position.Txid)
 	}
 	for _, held := range states {
 		txid := held.position.Txid

@@ -21,6 +21,8 @@ type offerRequest struct {
 	History *segment.Ref
 	// Database, if not nil, is the position of the node's files, which it has just hashed.
 	Database *chain.Position
+	// Txids are those of the states in the node's retired files.
+	Txids []chain.Txid `json:",omitempty"`
 }
 
 // sendOffer returns nil once the owner has used what it can. It fails if the owner is moving the tenant here.
@@ -28,11 +30,14 @@ func (h *host) sendOffer(ctx context.Context, offer localcopy.Offer) error {
 	current := offer.Manifest
 	// The damage may be why no other node has claimed the tenant.
 	if tenant, err := h.loadTenant(ctx, current.Tenant); err == nil {
-		return ignoreDamage(tenant.repairWithCopy(ctx, h.Config.NodeID))
+		return ignoreDamage(tenant.repairWithCopy(ctx, h.Config.NodeID, offer.Txids))
 	} else if failure.CodeOf(err) != failure.NotOwner {
 		return ignoreDamage(err)
 	}
 	request := offerRequest{Tenant: current.Tenant, Node: h.Config.NodeID, Database: offer.Database}
+	if h.Membership.FormatGate.IsOpen() {
+		request.Txids = offer.Txids
+	}
 	if offer.Records != nil {
 		// The owner's orphan sweep deletes the segment later.
 		writer := compaction.Writer{Store: h.Store, Tenant: current.Tenant}
@@ -75,7 +80,7 @@ func (m *Manager) acceptOffer(ctx context.Context, request offerRequest) (isMovi
 			return false, markTransient(err)
 		}
 	}
-	if err := tenant.repairWithCopy(ctx, request.Node); !failure.IsDamage(err) {
+	if err := tenant.repairWithCopy(ctx, request.Node, request.Txids); !failure.IsDamage(err) {
 		return false, markTransient(err)
 	}
 	if isMoving, err = leadsToHead(ctx, tenant, request.Database); isMoving {
@@ -89,17 +94,21 @@ func (m *Manager) acceptOffer(ctx context.Context, request offerRequest) (isMovi
 	return isMoving, err
 }
 
-// repairWithCopy repairs the latest state, and then takes undo points from the retired files on node.
-// It returns damage only if the latest state stays unrestorable.
-func (t *Tenant) repairWithCopy(ctx context.Context, node string) error {
+// repairWithCopy repairs the latest state, and then takes undo points and lost points from the retired
+// files on node, which are at txids. It returns damage only if the latest state stays unrestorable.
+func (t *Tenant) repairWithCopy(ctx context.Context, node string, txids []chain.Txid) error {
 	t.getBackup().RequestVerification()
 	// An earlier release serves no pages.
 	if _, err := t.verifyBackup(ctx); err != nil || !t.host.Membership.FormatGate.IsOpen() {
 		return err
 	}
-	return ignoreDamage(t.getBackup().RecoverUndoPoints(ctx, func(position chain.Position) chain.PageSource {
+	openSource := func(position chain.Position) chain.PageSource {
 		return t.executor.local.NewPeerSource(node, position, t.getBackup().Manifest().PageSize)
-	}))
+	}
+	if err := ignoreDamage(t.getBackup().RecoverUndoPoints(ctx, openSource)); err != nil {
+		return err
+	}
+	return ignoreDamage(t.getBackup().RecoverLostPoints(ctx, txids, openSource))
 }
 
 // leadsToHead reports whether start is on the tenant's chain, and the store has every later transaction.

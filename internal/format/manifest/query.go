@@ -17,6 +17,9 @@ const (
 	ReasonReplayCost    = "replay_cost"
 	ReasonRetention     = "retention"
 	ReasonFormatUpgrade = "format_upgrade"
+	// ReasonRecovery marks a generation that was inserted later, at a lost point of which a node had a copy.
+	// It takes over the later segments of its predecessor. No existing parent link changes.
+	ReasonRecovery = "recovery"
 )
 
 // IsPending reports whether the generation still waits for its snapshot.

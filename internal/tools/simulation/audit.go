@@ -109,7 +109,14 @@ func hasExpectedParent(generation adminapi.Generation, earlier []adminapi.Genera
 		(parent.Txid < generation.BaseTxid) != (generation.Reason == manifest.ReasonAcceptedLoss) {
 		return false
 	}
-	for _, candidate := range slices.Backward(earlier) {
+	for index, candidate := range slices.Backward(earlier) {
+		// A recovery inserts its generation after the links were made, and it may outlast the one that they name.
+		if candidate.Reason == manifest.ReasonRecovery && candidate.ID != parent.Generation {
+			if index == 0 {
+				return true
+			}
+			continue
+		}
 		if candidate.BaseTxid <= parent.Txid {
 			return candidate.ID == parent.Generation
 		}

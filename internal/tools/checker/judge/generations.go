@@ -2,6 +2,8 @@ package judge
 
 import "bilberry.dev/bilberry/internal/tools/checker/history"
 
+const reasonRecovery = "recovery"
+
 func (t *tenant) listGenerationEvents() []*history.Event {
 	return t.selectEvents(func(event *history.Event) bool { return isAcknowledgedKind(event, history.KindGenerations) })
 }
@@ -33,7 +35,13 @@ func (t *tenant) deriveParent(event *history.Event, index int) history.Parent {
 	generations := event.Reply.Generations
 	switch {
 	case index > 0:
-		return history.Parent{Tenant: t.name, Generation: generations[index-1].ID, Txid: generations[index].BaseTxid}
+		// A recovery may have been inserted after the link was made.
+		previous := index - 1
+		for previous > 0 && generations[previous].Reason == reasonRecovery &&
+			generations[previous].ID != generations[index].Parent.Generation {
+			previous--
+		}
+		return history.Parent{Tenant: t.name, Generation: generations[previous].ID, Txid: generations[index].BaseTxid}
 	case t.source == nil:
 		return history.Parent{}
 	}

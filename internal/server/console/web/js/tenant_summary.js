@@ -12,6 +12,7 @@ const reasonLabels = {
   create: "Created", import: "Imported", fork: "Forked", restore: "Restored in place", repair: "Repaired after damage",
   snapshot: "Requested snapshot", replay_cost: "Automatic snapshot", retention: "Retention snapshot", accepted_loss: "Continued after a loss",
   format_upgrade: "Format upgrade",
+  recovery: "Recovered point",
 };
 
 /** @param {Generation} generation */

@@ -1,0 +1,94 @@
+package lifecycle_test
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/vfs/memfs"
+	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
+)
+
+// requireLostTxids checks that exactly expected are listed as lost, and that every other txid restores.
+func (f *fixture) requireLostTxids(expected ...chain.Txid) {
+	f.t.Helper()
+	var listed []chain.Txid
+	for txid := range f.checksums {
+		_, isLost := f.readManifest().FindLostRange(txid)
+		if require.Equal(f.t, isLost, f.checkTxids(txid) != nil, "txid %d", txid); isLost {
+			listed = append(listed, txid)
+		}
+	}
+	require.ElementsMatch(f.t, expected, listed)
+}
+
+func TestLostPointWithinASegmentIsRecoveredWithTheLaterTxids(t *testing.T) {
+	for location, snapshotCount := range map[string]int{"manifest": 1, "archive": 17} {
+		t.Run(location, func(t *testing.T) {
+			settings := config.Default()
+			settings.GCGrace = 10 * time.Second
+			runWithSettings(t, settings, func(f *fixture) {
+				f.createTenant(3)
+				time.Sleep(2 * settings.IdleTimeout) // The files are checkpointed at txid 4.
+				snapshotKey, bringBack := f.listKeys(manifest.KindSnapshot)[0], f.takeDown(f.owner)
+				f.useOtherNode(f.owner, f.waitForFailover(f.owner))
+				f.waitForStatus()
+				for range 3 {
+					f.insertRows(2)
+					f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+				}
+				segmentKeys := f.listKeys(manifest.KindSegment)
+				require.Len(f.t, segmentKeys, 3, "they end at txids 6, 8 and 10")
+				for range snapshotCount {
+					f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+				}
+				time.Sleep(time.Minute)
+				require.Equal(f.t, location == "archive", len(f.readManifest().Archives) > 0)
+				f.damageObjects(emulator.DamageDelete, snapshotKey, segmentKeys[2])
+				f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
+				f.requireLostTxids(1, 2, 3, 4, 5, 6, 7, 8, 9)
+
+				bringBack()
+				f.requireRecoveredTxids(4, 5, 6, 7, 8)
+				report, err := f.admin.VerifyTenant(f.ctx, name)
+				require.NoError(f.t, err)
+				require.True(f.t, report.OK && report.Protected, "%+v", report)
+				f.requireLostTxids(1, 2, 3, 9)
+				f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(7)))
+				f.requireRowCount(f.admin, 6)
+			})
+		})
+	}
+}
+
+func TestIdleDatabaseIsClosedWithACommitThatArrivedDuringItsCheckpoint(t *testing.T) {
+	settings := config.Default()
+	settings.IdleTimeout = 100 * time.Millisecond
+	runWithSettings(t, settings, func(f *fixture) {
+		f.createTenant(1)
+		time.Sleep(time.Second)
+		f.refuseUploads("/segments/") // No release of the log causes a checkpoint.
+		var hasStarted atomic.Bool
+		f.fileHook.Store(new(fileHook(func(_ *cluster.Machine, call memfs.Call) error {
+			isSync := call.Operation == memfs.Sync && strings.HasSuffix(call.Path, "/database.sqlite")
+			if isSync && hasStarted.CompareAndSwap(false, true) {
+				time.Sleep(5 * time.Second)
+			}
+			return nil
+		})))
+		f.insertRows(1)
+		time.Sleep(time.Second)
+		assert.True(f.t, hasStarted.Load())
+		f.insertRows(1)
+		time.Sleep(10 * time.Second)
+		f.requireFileAtTxid(f.owner, f.listDatabaseFiles(f.owner, "tenants")[0], 4)
+	})
+}
