@@ -69,7 +69,7 @@ func (f *fixture) requireExactOrNamed(damagedKey string, expected exportedState,
 
 func TestVerifyRepairsAChainWithoutItsOnlySnapshot(t *testing.T) {
 	f := startFixture(t, 3, nil)
-	f.createTenant("shop")
+	f.importEmptyTenant("shop")
 	old := f.insertRow("shop", 10_000)
 	f.insertRow("shop", 10_000)
 	f.syncTenant("shop")

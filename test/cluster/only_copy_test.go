@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -11,13 +12,26 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
+// importEmptyTenant is createTenant for a tenant whose first snapshot cannot be regenerated.
+func (f *fixture) importEmptyTenant(name string) {
+	path := filepath.Join(f.t.TempDir(), "empty.sqlite")
+	require.NoError(f.t, engine.CreateFile(vfs.OS, path, 4096, 0))
+	content, err := os.ReadFile(path)
+	require.NoError(f.t, err)
+	_, err = f.admin.ImportTenant(f.t.Context(), name, bytes.NewReader(content), int64(len(content)))
+	require.NoError(f.t, err)
+	f.execute(name, "CREATE TABLE items(id INTEGER PRIMARY KEY, payload)")
+}
+
 // destroyOnlySnapshot creates the tenant shop and leaves its owner with the only copy of the database, at path.
 func (f *fixture) destroyOnlySnapshot() (owner *devcluster.Process, state exportedState, path string) {
-	f.createTenant("shop")
+	f.importEmptyTenant("shop")
 	state = f.insertRow("shop", 10_000)
 	f.syncTenant("shop")
 	owner = f.FindNode(f.waitForStatus("shop").Owner)

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -24,10 +25,12 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/server/client"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/tools/emulator"
@@ -162,9 +165,19 @@ func (f *fixture) requireCode(expected failure.Code, err error) {
 }
 
 // createTenant makes the tenant on f.owner, with a table at txid 1 and rowCount rows.
+// It imports an empty database, so that damage to the first snapshot is a loss: a created one would be regenerated.
 func (f *fixture) createTenant(rowCount int) {
-	status, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+	path := filepath.Join(f.t.TempDir(), "empty.sqlite")
+	require.NoError(f.t, engine.CreateFile(vfs.OS, path, 4096, 0))
+	content, err := os.ReadFile(path)
 	require.NoError(f.t, err)
+	status, err := f.admin.ImportTenant(f.ctx, name, bytes.NewReader(content), int64(len(content)))
+	require.NoError(f.t, err)
+	f.fillTenant(status, rowCount)
+}
+
+// fillTenant moves the empty tenant of status to f.owner, and adds the table and the rows.
+func (f *fixture) fillTenant(status adminapi.TenantStatus, rowCount int) {
 	f.id = status.ID
 	f.moveTenant(f.owner)
 	if status.Owner != f.owner.ID {

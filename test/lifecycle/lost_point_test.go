@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 	"bilberry.dev/bilberry/internal/control/config"
@@ -64,6 +65,31 @@ func TestLostPointWithinASegmentIsRecoveredWithTheLaterTxids(t *testing.T) {
 				f.requireLostTxids(1, 2, 3, 9)
 				f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(7)))
 				f.requireRowCount(f.admin, 6)
+			})
+		})
+	}
+}
+
+func TestLostEmptySnapshotOfACreatedTenantIsRegenerated(t *testing.T) {
+	for _, files := range []string{"present", "absent"} {
+		t.Run(files, func(t *testing.T) {
+			runScenario(t, func(f *fixture) {
+				status, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+				require.NoError(f.t, err)
+				f.fillTenant(status, 3)
+				f.damageOnlySnapshot()
+				require.Error(f.t, f.checkTxids(1))
+				if files == "absent" {
+					bringBack := f.takeDown(f.owner)
+					require.NoError(f.t, f.owner.Disk.NewProcess(nil).Remove(f.listDatabaseFiles(f.owner, "tenants")[0]))
+					bringBack()
+				} else {
+					f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
+				}
+				f.requireRowCount(f.admin, 3)
+				f.waitUntilNothingIsLost()
+				f.insertRows(1)
+				f.requireLostTxids()
 			})
 		})
 	}

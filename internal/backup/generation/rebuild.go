@@ -16,12 +16,15 @@ import (
 
 // RebuildOldestSnapshot replaces the oldest generation's snapshot if it is marked as damaged and its base has another
 // path: through the source of a fork, or through expired generations that are not deleted yet. Neither path lasts.
-// The caller excludes the orphan sweep and the jobs that write archives.
+// An empty base is regenerated. The caller excludes the orphan sweep and the jobs that write archives.
 func (s *Snapshotter) RebuildOldestSnapshot(ctx context.Context) error {
 	m := s.Committer.Manifest()
 	oldest, expired, err := s.findRebuildInputs(ctx, m)
 	if oldest == nil {
 		return err
+	}
+	if empty := regenerateEmptyBase(*oldest, m.PageSize); empty != nil {
+		return s.AddSnapshot(ctx, *oldest, empty)
 	}
 	path := manifest.Manifest{
 		Tenant: m.Tenant, Name: m.Name, PageSize: m.PageSize, Owner: m.Owner, Compacted: m.Compacted,
@@ -67,6 +70,9 @@ func (s *Snapshotter) findRebuildInputs(
 	oldest, err := verify.ReadOldestGeneration(ctx, s.Tenant.DataStore, m)
 	if err != nil || oldest == nil || oldest.IsPending() || !m.IsSnapshotDamaged(oldest.ID) {
 		return nil, nil, err
+	}
+	if regenerateEmptyBase(*oldest, m.PageSize) != nil {
+		return oldest, nil, nil
 	}
 	expired, err := s.readExpiredGenerations(ctx, m)
 	if err != nil || (len(expired) == 0 && !oldest.IsForkBase(m.Tenant)) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"path/filepath"
 
@@ -97,7 +98,7 @@ func (s *Snapshotter) removeScratchPath(path string) {
 
 // fileSource reads a restored database file.
 type fileSource struct {
-	file     vfs.File
+	file     io.ReaderAt
 	position chain.Position
 	pageSize int
 }
