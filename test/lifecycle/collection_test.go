@@ -106,3 +106,16 @@ func TestFileThatAnEarlierReleaseSalvagedStaysAndBlocksADrain(t *testing.T) {
 		f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))
 	})
 }
+
+func TestProofThatTimesOutDeletesNothing(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		_, bringBack := f.createLostPoint()
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name)) // A deleted tenant's points are retained too.
+		f.refuseDownloads("/snapshots/")
+		bringBack()
+		f.waitForRetiredFile(f.owner)
+		f.endStoreFaults()
+		f.requireRecoveredTxids(4)
+	})
+}
