@@ -42,12 +42,16 @@ func (f *fixture) createLostPoint() (successor *cluster.Machine, bringBack func(
 // No generation can start there, because it lies within a lost segment.
 func (f *fixture) createUnrecoverablePoint() {
 	f.createTenant(3)
-	time.Sleep(2 * config.Default().IdleTimeout) // The files are checkpointed at txid 4.
+	f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+	f.takeDown(f.owner)()
+	time.Sleep(2 * config.Default().IdleTimeout) // The files are at txid 4, and the log of the first epoch is removed.
 	bringBack := f.takeDown(f.owner)
 	f.useOtherNode(f.owner, f.waitForFailover(f.owner))
 	f.waitForStatus()
-	f.insertRows(1)
-	f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+	for range 7 { // Eight segments are merged.
+		f.insertRows(1)
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+	}
 	require.Len(f.t, f.listKeys(manifest.KindSegment), 1)
 	f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
 	time.Sleep(5 * time.Second) // The successor's log is released.
