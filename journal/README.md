@@ -87,6 +87,7 @@ Reviews and runs: [Review of compaction, retention, collection and repair](revie
 - [Tenant lifecycle](tenant-lifecycle.md)
 - [Retire and collect](retire-and-collect.md)
 - [Lazy open, hydration and standbys](lazy-open-and-standbys.md)
+- [Recovering a lost point from a retired copy](lost-point-recovery.md)
 
 Reviews and runs: [Review of the tenant lifecycle](review-tenant.md); [Review of local copies, hydration and the in-place restore](review-copies.md); [A request paused by a deletion was answered by the deleted tenant](deletion-name-reuse.md); [A failover claim that reached a drained node](drain-claims.md); [A drain that missed a tenant, and the expiry of an interrupted fork](drain-triage.md); [Status during an undeletion](status-during-undeletion.md).
 

@@ -28,7 +28,7 @@ The other copy is rarely at the base: its checkpoint is behind its log, and afte
 
 An owner does not advance its standby while it is itself sparse or repairing, so a standby is never ahead of a base that it may have to serve.
 
-While no copy has a lost page, writes are refused: no restore could give them back. The repair's snapshot is taken at the latest txid. So the txids between the claim and the repair stay listed as lost, although the live database has their rows, and the former owner keeps its retired copy. Before, the claim's own txid was repaired, and the later ones could not exist.
+While no copy has a lost page, writes are refused: no restore could give them back. The repair's snapshot is taken at the latest txid. The txids from the claim to the repair are then [recovered](lost-point-recovery.md) from the former owner's retired copy.
 
 Retention needed no new rule. A snapshot waits for hydration, so no later snapshot can let the base expire.
 

@@ -108,11 +108,10 @@ func (t *Tenant) RecoverUndoPoints(ctx context.Context, openSource func(chain.Po
 	return t.runExplicit(ctx, t.locks.rewrite, func(ctx context.Context) error {
 		missing, err := listMissing(ctx)
 		for _, generation := range missing {
-			if err := t.snapshotter.AddSnapshot(ctx, generation, openSource(generation.Base)); err != nil {
-				t.resources.NewLogger().Warn("an undo point is not recovered", "txid", generation.Base.Txid, "error", err)
-			}
+			uploadErr := t.snapshotter.AddSnapshot(ctx, generation, openSource(generation.Base))
+			err = cmp.Or(err, t.repairer.IgnoreUnusableCopy(ctx, generation.Base.Txid, uploadErr))
 		}
-		return cmp.Or(err, ctx.Err())
+		return err
 	})
 }
 

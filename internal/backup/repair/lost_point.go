@@ -9,6 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/generation"
 	"bilberry.dev/bilberry/internal/backup/retention"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -41,16 +42,18 @@ func (r *Repairer) RecoverLostPoint(
 		case holder.IsPending() || holder.IsShared || r.Committer.Manifest().HasUsableSnapshot(holder):
 			return nil
 		default:
-			return r.skipUnlessCancelled(ctx, txid, r.Snapshotter.AddSnapshot(ctx, holder, openSource(holder.Base)))
+			return r.IgnoreUnusableCopy(ctx, txid, r.Snapshotter.AddSnapshot(ctx, holder, openSource(holder.Base)))
 		}
 	})
 }
 
-// skipUnlessCancelled logs uploadErr. The copy stays, and is offered again.
-func (r *Repairer) skipUnlessCancelled(ctx context.Context, txid chain.Txid, uploadErr error) error {
-	if uploadErr != nil {
-		r.Tenant.NewLogger().Warn("a lost point is not recovered", "txid", txid, "error", uploadErr)
+// IgnoreUnusableCopy returns nil if uploadErr states that a copy does not provide txid. After any
+// other error, such as that of a node that is still starting, the copy is soon offered again.
+func (r *Repairer) IgnoreUnusableCopy(ctx context.Context, txid chain.Txid, uploadErr error) error {
+	if failure.CodeOf(uploadErr) != failure.Internal && !failure.IsDamage(uploadErr) {
+		return uploadErr
 	}
+	r.Tenant.NewLogger().Warn("a point is not recovered from a copy", "txid", txid, "error", uploadErr)
 	return ctx.Err()
 }
 
@@ -78,7 +81,7 @@ func (r *Repairer) splitGeneration(
 	id := generation.NewID(r.Tenant.Clock.Now())
 	uploaded, err := generation.Upload(ctx, r.Tenant, id, base, openSource(base), "")
 	if err != nil {
-		return r.skipUnlessCancelled(ctx, base.Txid, err)
+		return r.IgnoreUnusableCopy(ctx, base.Txid, err)
 	}
 	parts := []segment.Ref{ref}
 	if base != ref.Last {
