@@ -273,7 +273,7 @@ func TestTenantThatMovesBackDoesNotOverwriteTheOnlyCopyOfALostPoint(t *testing.T
 	runScenario(t, func(f *fixture) {
 		f.createUnrecoverablePoint()
 		f.moveTenant(f.owner)
-		f.requireRowCount(f.admin, 10)
+		f.requireRowCount(f.admin, 11)
 		f.requireDrainWaitsForTxid(f.owner, 4)
 	})
 }

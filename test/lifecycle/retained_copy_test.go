@@ -53,6 +53,7 @@ func (f *fixture) createUnrecoverablePoint() {
 		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
 	}
 	require.Len(f.t, f.listKeys(manifest.KindSegment), 1)
+	f.insertRows(1) // The end of that segment is lost too, and the files do not lead to it.
 	f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
 	time.Sleep(5 * time.Second) // The successor's log is released.
 	f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix(f.id.KeyPrefix()+"segments/")...)

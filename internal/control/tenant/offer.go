@@ -21,8 +21,8 @@ type offerRequest struct {
 	History *segment.Ref
 	// Database, if not nil, is the position of the node's files, which it has just hashed.
 	Database *chain.Position
-	// Txids are those of the states in the node's retired files.
-	Txids []chain.Txid `json:",omitempty"`
+	// Txids are those of the states in the node's retired files. An earlier release ignores them.
+	Txids []chain.Txid
 }
 
 // sendOffer returns nil once the owner has used what it can. It fails if the owner is moving the tenant here.
@@ -34,10 +34,7 @@ func (h *host) sendOffer(ctx context.Context, offer localcopy.Offer) error {
 	} else if failure.CodeOf(err) != failure.NotOwner {
 		return ignoreDamage(err)
 	}
-	request := offerRequest{Tenant: current.Tenant, Node: h.Config.NodeID, Database: offer.Database}
-	if h.Membership.FormatGate.IsOpen() {
-		request.Txids = offer.Txids
-	}
+	request := offerRequest{Tenant: current.Tenant, Node: h.Config.NodeID, Database: offer.Database, Txids: offer.Txids}
 	if offer.Records != nil {
 		// The owner's orphan sweep deletes the segment later.
 		writer := compaction.Writer{Store: h.Store, Tenant: current.Tenant}
