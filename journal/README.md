@@ -19,6 +19,11 @@ Reviews and runs: [Large tenants: 60 GB, VACUUM, moves and bulk segments](large-
 - [Connections, timeouts and the Hrana request path](sql-request-path.md)
 - [Ineffective pragmas, repeated requests and pooled state](sql-retries-and-migrations.md)
 - [Forwarding and authorisation](request-forwarding.md)
+- [Streams that outlive their session](portable-streams.md)
+- [Hrana over WebSocket, and multiplexed forwarding](websocket.md)
+- [No commit delay for a sequential client](sequential-clients.md)
+- [CPU time of a transaction at saturation](transaction-batching.md)
+- [Fewer wake-ups below saturation](wake-ups.md)
 - [What an import checks](import-checks.md)
 - [Paths, URLs and secrets: refuse, do not expand](configuration-literals.md)
 - [Console](console.md)

@@ -36,6 +36,6 @@ Three runs of 6 s each, with `--size-scale 0.1`. The machine's speed changed by 
 | 2 cores | 7,492, 6,199, 6,114 | 8,801, 6,909, 7,048 | 8,884, 13,576, 9,936 |
 | 8 cores | 15,039 (47% stolen), 28,980, 34,634 | 27,108, 29,184, 32,571 | 31,433, 32,271, 35,986 |
 
-**That misses the targets of 1.5 and 1.7 times.** The compaction that follows fell from 65 to 75 µs a transaction to 35 to 39 in the same runs, through page-major layers.
+**That misses the targets of 1.5 and 1.7 times.** The compaction that follows fell from 65 to 75 µs a transaction to 35 to 39 in the same runs, probably through page-major layers.
 
 What remains over HTTP on 8 cores: SQLite with its page store and the commit 33%, the rest of the engine 10%, writing the response 8%, the wait for durability 4%, reading the request 4%, and JSON 3%. Allocation is 6% across these. No function but `memmove` exceeds 2.5%.
