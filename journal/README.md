@@ -50,6 +50,7 @@ Reviews and runs: [Review of the log, the stream and the accepted loss](review-l
 ## Time
 
 - [A clock that one machine cannot move](bounded-clock.md)
+- [Recording uncertain time](uncertain-time.md)
 - [Closing time on an idle node](idle-closed-time.md)
 - [Retention belongs to the tenant](stored-retention.md)
 
