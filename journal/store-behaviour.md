@@ -6,7 +6,7 @@ A restore probes 32 pack slots at once, and a new process opened a connection fo
 
 - Probing fewer slots was rejected unbuilt: the wide probe also finds the packs after a run of lost ones.
 - Lower concurrency was rejected unbuilt: it adds round trips to every fork and failover.
-- Dials are paced instead, by 2 ms each and 20 ms at most. A store that answers more slowly than that still gets 32 connections, but each restore then takes longer too.
+- Dials are paced instead, by 2 ms each and 20 ms at most. Five alternating restores of a tiny tenant from the emulator without latency, on a busy machine, opened 12 to 27 connections in 62 to 71 ms before, and 4 to 7 in 61 to 69 ms after. A store that answers more slowly than that still gets 32 connections, but each restore then takes longer too.
 
 ## KMS errors
 

@@ -43,9 +43,11 @@ func (c *Client) ReadObjectSettings(ctx context.Context, key string) (ObjectSett
 		// S3 sends the id "null" only while versioning is suspended. Other stores may send it always, or never.
 		versionID := aws.ToString(output.VersionId)
 		settings.IsVersioned = versionID != "" && (versionID != "null" || settings.Server == ServerAmazon)
-		if !settings.IsVersioned {
+		if versionID == "" || versionID == "null" {
 			bucket, err := target.api.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: &c.location.Bucket})
-			settings.IsVersioned = err == nil && bucket.Status == types.BucketVersioningStatusSuspended
+			if err == nil {
+				settings.IsVersioned = bucket.Status == types.BucketVersioningStatusSuspended
+			}
 		}
 		return settings, nil
 	})

@@ -15,6 +15,9 @@ func TestDeleteRepeatsOnlyTheFailedKeys(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var batches [][]string
 		client := openInterceptedStore(t, staticKeys, func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method != http.MethodPost {
+				return
+			}
 			var document struct {
 				Keys []string `xml:"Object>Key"`
 			}
