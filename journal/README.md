@@ -113,6 +113,7 @@ Reviews and runs: [Overload scenarios](overload-scenarios.md); [Safety review of
 - [One file system interface, and a disk in memory](file-system-seam.md)
 - [Simulating whole nodes](whole-node-simulation.md)
 - [Replaying a seed exactly](exact-replay.md)
+- [The simulation's blind spots](simulation-blind-spots.md)
 - [Data after a failed fsync](failed-fsync.md)
 - [The last-copy oracle](last-copy-oracle.md)
 
