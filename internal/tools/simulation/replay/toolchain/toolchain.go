@@ -32,6 +32,8 @@ func BuildOverlay(ctx context.Context) (overlay.Overlay, error) {
 		filepath.Join(sourceDirectory, "runtime/replay.go"):               schedulerSource,
 		filepath.Join(sourceDirectory, "internal/runtime/maps/replay.go"): mapHashSource,
 	}
+	files[filepath.Join(sourceDirectory, "internal/sync/replay.go")] =
+		strings.Replace(mapHashSource, "package maps", "package sync", 1)
 	edits := slices.Concat(listSchedulerEdits(), listRandomnessEdits(), listMapEdits(), listLockEdits())
 	if err := files.Apply(sourceDirectory, edits...); err != nil {
 		return nil, fmt.Errorf("exact replay does not support this Go release: %w", err)
@@ -81,6 +83,8 @@ func listMapEdits() []overlay.Edit {
 	const directory = "internal/runtime/maps/"
 	edits := []overlay.Edit{
 		{File: "runtime/alg.go", Anchor: "bootstrapRand()", Replacement: "replayScramble(uint64(i))", IsRepeated: true},
+		replace("internal/sync/hashtriemap.go", "ht.keyHash = mapType.Hasher",
+			"ht.keyHash = func(key unsafe.Pointer, _ uintptr) uintptr { return hashRepeatably(mapType, key, 0) }"),
 		// A full table of colliding keys would be split without end.
 		replace(directory+"table.go", "const maxTableCapacity = 1024", "const maxTableCapacity = 1 << 13"),
 	}
