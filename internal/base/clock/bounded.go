@@ -189,6 +189,10 @@ func (b *Bounded) runElection() {
 	if previous.confidence == unchecked {
 		b.uncertainty.agreedAt = chain.Time(startTime + next.offset)
 	}
+	if isJump {
+		// The monotonic clock does not support the new time, so the store's step no longer proves the store wrong.
+		b.readings.hasStoreStepped, votes.hasStoreStepped = false, false
+	}
 	b.errorBound = votes.boundError(next.offset)
 	lastOld, firstNew := chain.Time(endTime+previous.offset), chain.Time(startTime+next.offset)
 	b.uncertainty.recordError(lastOld, firstNew, b.errorBound)

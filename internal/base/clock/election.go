@@ -129,6 +129,10 @@ func (e election) countVotes(candidate offset) (count int) {
 func (e election) boundError(elected offset) interval {
 	agrees := func(remote interval) bool { return !remote.contradicts(elected) }
 	wall, hasPeerSupport := interval{e.wall, e.wall}, slices.ContainsFunc(e.peers, agrees)
+	if !agrees(wall) {
+		// After a suspension, the earlier readings are as late as the monotonic clock.
+		hasPeerSupport = slices.ContainsFunc(e.peers[e.outdatedCount:], agrees)
+	}
 	// A pause of this machine looks like a forward step of every other clock. It explains no other step.
 	isStoreWrong := e.hasStoreStepped && (hasPeerSupport || (agrees(wall) && e.store.high < elected))
 	plausible := interval{elected, elected}

@@ -39,6 +39,8 @@ func (r reading) hasExpired() bool {
 // readings holds what a node last saw of each clock.
 type readings struct {
 	wall offset
+	// wallSteppedAt is when the last step of wall was noticed.
+	wallSteppedAt time.Time
 	// store is nil until the store has answered.
 	store           *reading
 	hasStoreStepped bool
@@ -49,6 +51,7 @@ type readings struct {
 // setWall reports whether the machine's clock has stepped.
 func (r *readings) setWall(wall offset) (hasStepped bool) {
 	if hasStepped = (wall - r.wall).Abs() > tolerance; hasStepped {
+		r.wallSteppedAt = time.Now()
 		r.markPeersOutdated()
 	}
 	r.wall = wall

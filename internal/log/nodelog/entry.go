@@ -7,8 +7,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/format/segment"
 )
 
@@ -30,6 +32,9 @@ const (
 // hashesFlag is added to the stored KindRecord if the record's hashes follow it. Format 1 lacks it.
 const hashesFlag = 0x40
 
+// timeErrorFlag is added to the stored KindRecord if the entry ends with its TimeError. Format 1 lacks it.
+const timeErrorFlag = 0x20
+
 // Entry is the payload of one log frame.
 type Entry struct {
 	Kind   Kind
@@ -38,6 +43,8 @@ type Entry struct {
 	Offset, End uint64
 
 	Record chain.Record // KindRecord
+	// TimeError, in a Final record, is the possible error of its commit time.
+	TimeError clock.ErrorBound
 
 	OwnershipEpoch uint64         // KindAttach and KindDetach
 	Head           chain.Position // KindAttach and KindDetach
@@ -56,6 +63,9 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 	kind := entry.Kind
 	if entry.Record.HasHashes {
 		kind |= hashesFlag
+	}
+	if entry.TimeError != (clock.ErrorBound{}) {
+		kind |= timeErrorFlag
 	}
 	buffer = append(buffer, byte(kind))
 	buffer = append(buffer, entry.Tenant[:]...)
@@ -83,6 +93,10 @@ func AppendEntry(buffer []byte, entry *Entry) []byte {
 	if record.HasHashes {
 		buffer = segment.AppendHashes(buffer, record)
 	}
+	if kind&timeErrorFlag != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(entry.TimeError.Ahead))
+		buffer = binary.AppendUvarint(buffer, uint64(entry.TimeError.Behind))
+	}
 	return buffer
 }
 
@@ -91,12 +105,12 @@ func DecodeEntry(payload []byte, entry *Entry) error {
 	decoder := chain.NewDecoder(payload)
 	*entry = Entry{Record: chain.Record{Patches: entry.Record.Patches[:0]}}
 	kind := decoder.ReadUvarint()
-	entry.Kind = Kind(kind) &^ hashesFlag
+	entry.Kind = Kind(kind) &^ (hashesFlag | timeErrorFlag)
 	entry.Tenant = decoder.ReadTenantID()
 	switch kind {
-	case uint64(KindRecord):
+	case uint64(KindRecord), uint64(KindRecord | timeErrorFlag):
 		decodeRecord(decoder, &entry.Record)
-	case uint64(KindRecord | hashesFlag):
+	case uint64(KindRecord | hashesFlag), uint64(KindRecord | hashesFlag | timeErrorFlag):
 		decodeRecord(decoder, &entry.Record)
 		segment.ReadHashes(decoder, &entry.Record)
 	case uint64(KindAttach), uint64(KindDetach):
@@ -109,6 +123,10 @@ func DecodeEntry(payload []byte, entry *Entry) error {
 		}
 	default:
 		decoder.Fail()
+	}
+	if kind&timeErrorFlag != 0 {
+		entry.TimeError.Ahead = time.Duration(decoder.ReadTime())
+		entry.TimeError.Behind = time.Duration(decoder.ReadTime())
 	}
 	if decoder.Len() != 0 {
 		decoder.Fail()

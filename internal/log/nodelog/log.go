@@ -29,6 +29,7 @@ type Leader interface {
 type TimeObserver interface {
 	ObserveCommit(tenant chain.TenantID, commitTime, now chain.Time)
 	ObserveAttach(tenant chain.TenantID, headTime, now chain.Time)
+	BoundError() clock.ErrorBound
 }
 
 // Log is the current epoch's log together with what earlier epochs retained.

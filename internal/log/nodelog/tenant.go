@@ -172,6 +172,10 @@ func (t *TenantLog) appendEntry(entry *Entry) (end uint64, err error) {
 		t.truncateLocked(record.Txid)
 	}
 	if record.Final {
+		// The bound is read first, because a correction of the clock in between would clear it.
+		if observer := t.log.TimeObserver; observer != nil && t.log.FormatGate.IsOpen() {
+			entry.TimeError = observer.BoundError()
+		}
 		now := t.log.clock.Now()
 		record.Time = max(now, t.log.closedTime+1, t.minTime+1)
 		if observer := t.log.TimeObserver; observer != nil {

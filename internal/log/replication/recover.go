@@ -130,6 +130,7 @@ func (s *Service) attemptRecovery(ctx context.Context, reader *tailReader, accep
 		return report, s.reportNoQuorum(report)
 	}
 	sealOptions := stream.SealOptions{Clock: s.options.Clock, LacksQuorum: !report.HasQuorum}
+	sealOptions.TimeRecorder = s.options.TimeRecorder
 	sealOptions.RemovedNodes, sealOptions.Recovery = report.ListNodes(protocol.ConditionRemoved), recovery
 	if err := stream.Seal(ctx, s.options.Store, log.Stream, log.Epoch, report.End, reader.bindCopies(ctx, report.Copies), sealOptions); err != nil {
 		return report, fmt.Errorf("seal %s at offset %d: %w", log, report.End, err)

@@ -20,6 +20,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/timerecord"
 )
 
 const (
@@ -40,6 +41,8 @@ type Options struct {
 	Store objectstore.Store
 	// Clock gives the time that a seal closes.
 	Clock clock.Clock
+	// TimeRecorder is that of stream.SealOptions.
+	TimeRecorder *timerecord.Recorder
 	// ReplicaCount is the number of other nodes that hold this node's log.
 	ReplicaCount   int
 	SuspectTimeout time.Duration

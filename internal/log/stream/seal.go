@@ -17,6 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/store/segmentstore"
+	"bilberry.dev/bilberry/internal/store/timerecord"
 )
 
 // Recovery is what the store knows about the log of an epoch.
@@ -75,6 +76,8 @@ func BeginRecovery(ctx context.Context, store objectstore.Store, id chain.Stream
 type SealOptions struct {
 	// Clock gives the time that the seal closes.
 	Clock clock.Clock
+	// TimeRecorder, if set, stores the uncertain commit times of the entries before the seal publishes them.
+	TimeRecorder *timerecord.Recorder
 	// LacksQuorum states that acknowledged entries may exist above the end of the log.
 	LacksQuorum bool
 	// RemovedNodes lists the copies that count as empty only because an operator has removed their nodes.
@@ -229,9 +232,11 @@ func (s sealer) applyLogTail(ctx context.Context, index *pack.Index, seal *pack.
 
 func (s sealer) scanTail(ctx context.Context, index *pack.Index, policy invalidEntryPolicy) (*batcher, error) {
 	tail, dropped := newBatcher(index), map[chain.TenantID]bool{}
+	uncertain := timerecord.RecoveredCommits{}
 	for entry, err := range readRange(s.read, index.ShippedOffset, s.end) {
 		if err == nil && !dropped[entry.Tenant] && !index.IsShipped(entry.Tenant, entry.Offset) {
 			err = tail.addEntry(&entry)
+			uncertain.AddCommit(entry.Tenant, entry.Record.Time, entry.TimeError)
 		}
 		if policy == dropRestOfTenant && errors.Is(err, ErrInvalidLog) {
 			dropped[entry.Tenant], err = true, nil
@@ -240,7 +245,10 @@ func (s sealer) scanTail(ctx context.Context, index *pack.Index, policy invalidE
 			return nil, err
 		}
 	}
-	return tail, nil
+	if s.TimeRecorder != nil && len(uncertain) > 0 {
+		s.TimeRecorder.StoreRecovered(ctx, uncertain)
+	}
+	return tail, ctx.Err()
 }
 
 func (s sealer) uploadSegments(ctx context.Context, tail *batcher) error {

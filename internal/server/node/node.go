@@ -148,7 +148,7 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	if n.store, err = objectstore.Open(lifetime, settings.StoreURL, storeOptions); err != nil {
 		return nil, err
 	}
-	n.timeRecorder = timerecord.NewRecorder(n.store, n.clock.ListUncertainRanges)
+	n.timeRecorder = timerecord.NewRecorder(n.store, n.clock)
 	self := cluster.Record{Address: peer.Address{Node: settings.NodeID, URL: settings.AdvertiseURL}, FailureDomain: settings.FailureDomain}
 	n.storeGate, n.location = newStoreGate(n.store), peer.NewLocation(n.store)
 	if n.binding, err = loadStoreBinding(n.files, settings); err != nil {
@@ -188,6 +188,7 @@ func (n *node) newReplication(lifetime context.Context) (*replication.Service, e
 	return replication.NewService(replication.Options{
 		FS:                   n.files,
 		Clock:                n.clock.Now,
+		TimeRecorder:         n.timeRecorder,
 		NodeID:               settings.NodeID,
 		Directory:            settings.DataDir,
 		Store:                n.storeGate,

@@ -28,11 +28,19 @@ const (
 	fullScanInterval = time.Hour
 )
 
+// Clock is what a Recorder needs of a clock.Bounded.
+type Clock interface {
+	Now() chain.Time
+	BoundError() clock.ErrorBound
+	HasUncheckedStep() bool
+	ListUncertainRanges() []clock.UncertainRange
+}
+
 // Recorder writes a node's uncertain ranges to the records of the tenants that
 // committed in them, wherever those are owned by then. It is safe for concurrent use.
 type Recorder struct {
-	store      objectstore.Store
-	listRanges func() []clock.UncertainRange
+	Clock
+	store objectstore.Store
 
 	// flushMutex guards the fields of the last full scan.
 	flushMutex    contextutil.Mutex
@@ -58,9 +66,9 @@ type tenantTimes struct {
 	failedAt  time.Time
 }
 
-// NewRecorder returns a Recorder of the results of listRanges.
-func NewRecorder(store objectstore.Store, listRanges func() []clock.UncertainRange) *Recorder {
-	return &Recorder{store: store, listRanges: listRanges, tenants: map[chain.TenantID]*tenantTimes{}}
+// NewRecorder returns a Recorder of the ranges of nodeClock.
+func NewRecorder(store objectstore.Store, nodeClock Clock) *Recorder {
+	return &Recorder{store: store, Clock: nodeClock, tenants: map[chain.TenantID]*tenantTimes{}}
 }
 
 // ObserveCommit notes that a commit of tenant got commitTime when the node's clock read now.
@@ -73,7 +81,7 @@ func (r *Recorder) ObserveCommit(tenant chain.TenantID, commitTime, now chain.Ti
 		return
 	}
 	times.addHeld(commitTime, commitTime, -lead)
-	for _, uncertain := range r.listRanges() {
+	for _, uncertain := range r.ListUncertainRanges() {
 		// The clock may be behind, and its range does not reach this commit time.
 		if uncertain.IsProvisional() && uncertain.Offset > 0 {
 			times.addHeld(commitTime, commitTime, uncertain.Offset)
@@ -83,12 +91,13 @@ func (r *Recorder) ObserveCommit(tenant chain.TenantID, commitTime, now chain.Ti
 
 // ObserveAttach notes that tenant, whose last commit has headTime, joined the node's stream at now.
 func (r *Recorder) ObserveAttach(tenant chain.TenantID, headTime, now chain.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.markChanged(tenant, now) // A new tenant's creation time is from this clock, even if it never commits.
 	lead := time.Duration(headTime - now)
 	if lead <= clock.Resolution {
 		return
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	// The former owner may not have known that it was ahead. It was by lead plus the unknown age of that commit.
 	age := min(lead, clock.MaxStoreSkew)
 	r.markChanged(tenant, headTime).addHeld(now, headTime, -lead-age)
@@ -132,6 +141,7 @@ func (t *tenantTimes) listUnstored(nodeRanges []clock.UncertainRange) []clock.Un
 func (r *Recorder) FlushRanges(ctx context.Context) {
 	r.flushMutex.Lock()
 	defer r.flushMutex.Unlock()
+	r.checkClockStep(ctx)
 	var group errgroup.Group
 	group.SetLimit(writeConcurrency)
 	for times, ranges := range r.takeUnstored() {
@@ -143,10 +153,19 @@ func (r *Recorder) FlushRanges(ctx context.Context) {
 	_ = group.Wait()
 }
 
+// checkClockStep gets any answer from the store, whose Date header tells the clock whether the machine was suspended.
+func (r *Recorder) checkClockStep(ctx context.Context) {
+	for r.HasUncheckedStep() {
+		if _, err := ReadRanges(ctx, r.store, chain.TenantID{}); !isOutage(err) || !contextutil.Sleep(ctx, outageRetryDelay) {
+			return
+		}
+	}
+}
+
 func (r *Recorder) takeUnstored() map[*tenantTimes][]clock.UncertainRange {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	nodeRanges, candidates := r.listRanges(), r.changed
+	nodeRanges, candidates := r.ListUncertainRanges(), r.changed
 	r.changed = nil
 	if !slices.Equal(nodeRanges, r.scannedRanges) || time.Since(r.scannedAt) > fullScanInterval {
 		r.scannedRanges, r.scannedAt, candidates = nodeRanges, time.Now(), nil

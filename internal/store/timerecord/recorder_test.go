@@ -12,10 +12,17 @@ import (
 	"bilberry.dev/bilberry/internal/store/register"
 )
 
+type fakeClock struct {
+	Clock
+	ranges *[]clock.UncertainRange
+}
+
+func (c fakeClock) ListUncertainRanges() []clock.UncertainRange { return *c.ranges }
+
 func TestOnlyTenantsThatCommittedInARangeGetOneWrite(t *testing.T) {
 	var nodeRanges []clock.UncertainRange
 	store, idle, busy := memstore.New(), chain.TenantID{1}, chain.TenantID{2}
-	recorder := NewRecorder(store, func() []clock.UncertainRange { return nodeRanges })
+	recorder := NewRecorder(store, fakeClock{clock.NewBounded(nil), &nodeRanges})
 	requireRecord := func(expectedRevision uint64) {
 		t.Helper()
 		recorder.FlushRanges(t.Context())

@@ -1,0 +1,28 @@
+# Wrong timestamps after a suspension
+
+Five of 20,000 simulation seeds resolved a timestamp to a commit that was really made after it.
+
+| Seeds | Cause | Change |
+|-|-|-|
+| 3234, 5185, 10095, 18817 | The owner committed after a suspension, and was killed or fenced before the store answered it. Only its memory held the evidence, so the seal published those commits as certain. | The final log record carries the time's possible error. A recovery stores the ranges before its seal. |
+| 8321 | All nodes stepped back just after a suspension. They jumped to their own time, and took the store's step as proof that the store was wrong. | After a jump the monotonic clock supports neither side, so the disagreement is recorded. |
+| 4591 (a later campaign) | A fork that was made during a step had no record until it committed, so it gave `point_expired`. | An attach counts as a use of the clock. |
+
+Reading the code showed two more windows. A pack could be the first request after a suspension, and so precede its range: the writer now asks the store first if the machine's clock has stepped ahead. And peer readings from before the suspension refuted the store for 2 s: they no longer do while the machine's clock disagrees too.
+
+## Options
+
+| Option | Result |
+|-|-|
+| Hold commits until the store has answered | A clock step during a store outage would stop writes. |
+| The sealer applies its own ranges | It has none after a restart, or if only the owner was suspended. |
+| `CLOCK_BOOTTIME` | It counts a system suspend, but not every pause of a virtual machine. |
+| A flag in the log record | Chosen. It is as durable as the commit, and adds no bytes while the clocks agree. |
+
+A step of one machine's clock looks like a suspension until another clock is read. The sealer discards the bound if the time that this clock showed has still not come, so a large step before a crash stays exact.
+
+## What remains
+
+- The flag needs format 2. Until every node is upgraded, a crash loses the range as before.
+- A pause that also stops the wall clock leaves no evidence on the node. A crash before its range is stored still loses it.
+- A suspension, a large forward step of the same machine and a crash, all before the store answers, count as the step alone unless the sealer saw the suspension.

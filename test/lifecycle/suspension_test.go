@@ -1,0 +1,84 @@
+package lifecycle_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+)
+
+// suspendMachines adds a sample near the end of the suspension.
+func (l *timeline) suspendMachines(duration time.Duration) {
+	txid := l.waitForStatus().CommitTxid
+	l.skipped += duration
+	l.samples = append(l.samples, timeSample{chain.Now().Add(l.skipped - sampleDistance), txid})
+	l.setClockErrors(0, 0)
+}
+
+func (l *timeline) commitWithoutSync() {
+	l.requireSuccess(l.admin.ExecuteSQL(l.ctx, name, "INSERT INTO items VALUES (1)"))
+}
+
+// commitBeforeCrash commits after fault, and kills every node before the store answers again.
+func (l *timeline) commitBeforeCrash(fault func()) {
+	l.commitRows(3)
+	outage := emulator.Rule{Fault: emulator.FaultTimeout, DelayMilliseconds: 20_000}
+	require.NoError(l.t, l.Store.SetFaults(1, outage))
+	time.Sleep(time.Second)
+	fault()
+	l.commitWithoutSync()
+	l.restartAllNodes(l.endStoreFaults)
+	l.commitRows(2)
+}
+
+func TestCommitAfterASuspensionStaysUncertainAfterACrash(t *testing.T) {
+	for label, nodeCount := range map[string]int{"single node": 1, "cluster": 3} {
+		t.Run(label, func(t *testing.T) {
+			runTimeline(t, nodeCount, func(l *timeline) {
+				l.commitBeforeCrash(func() { l.suspendMachines(20 * time.Second) })
+				require.Equal(l.t, 1, l.countInexactSamples())
+			})
+		})
+	}
+}
+
+func TestRecoveryRefutesAClockStepBeforeACrash(t *testing.T) {
+	runTimeline(t, 1, func(l *timeline) {
+		l.commitRows(3)
+		l.setClockErrors(10*time.Minute, 0)
+		l.commitWithoutSync()
+		l.restartAllNodes(func() { l.setClockErrors(0, 0) })
+		l.samples = append(l.samples, timeSample{chain.Now(), l.waitForStatus().CommitTxid})
+		time.Sleep(time.Minute)
+		require.Zero(l.t, l.countInexactSamples())
+	})
+}
+
+func TestStepOfAllNodesDuringASuspensionIsUncertain(t *testing.T) {
+	runTimeline(t, 3, func(l *timeline) {
+		l.commitRows(3)
+		l.suspendMachines(time.Minute)
+		l.setClockErrors(-20*time.Second, 0)
+		time.Sleep(time.Minute)
+		l.commitRows(8)
+		require.NotZero(l.t, l.countInexactSamples())
+	})
+}
+
+func TestTimesOfAnIdleForkMadeDuringAStepAreUncertainAndNotExpired(t *testing.T) {
+	runTimeline(t, 3, func(l *timeline) {
+		l.setClockErrors(time.Hour, time.Hour)
+		time.Sleep(3 * time.Minute)
+		l.requireSuccess(l.admin.ForkTenant(l.ctx, name, "idle-fork", chain.Point{}))
+		time.Sleep(sampleDistance)
+		afterFork := chain.AtTime(chain.Now())
+		l.setClockErrors(0, 0)
+		time.Sleep(3 * time.Minute)
+		_, err := l.admin.ResolvePoint(l.ctx, "idle-fork", afterFork)
+		l.requireCode(failure.TimestampUncertain, err)
+	})
+}
