@@ -16,7 +16,7 @@ func TestSQLReadsAPastPointThroughANodeOrFromTheStore(t *testing.T) {
 		s.requireFailure(1, "read-only", append(command, "--txid", "2", "DELETE FROM notes")...)
 	}
 	for _, node := range cluster.Nodes {
-		node.Kill()
+		assert.NoError(t, node.Kill())
 	}
 	assert.Equal(t, "body\nnew\n", s.withInput("SELECT body FROM notes;").run("sql", "notes", "--store",
 		cluster.Info.Store.URL))
