@@ -114,6 +114,7 @@ Reviews and runs: [Overload scenarios](overload-scenarios.md); [Safety review of
 - [Simulating whole nodes](whole-node-simulation.md)
 - [Replaying a seed exactly](exact-replay.md)
 - [The simulation's blind spots](simulation-blind-spots.md)
+- [What catches a planted bug](planted-bugs.md)
 - [Data after a failed fsync](failed-fsync.md)
 - [The last-copy oracle](last-copy-oracle.md)
 
