@@ -6,7 +6,7 @@ The first 13 bugs came from the simulation's own author, so they could not show 
 |-|-|-|
 | Caught by the listed packages' tests at c677c7a | 33 | 20 |
 | With the tests that were then added | 40 | 27 |
-| Caught by seeds 1 to 500 at 09720c5 | **24** | 15 |
+| Caught by seeds 1 to 500 at 09720c5 | **24** | 14 |
 
 **The simulation misses its target of nine in ten**, so a whole `make test-mutations` fails.
 
