@@ -23,6 +23,7 @@ A step of one machine's clock looks like a suspension until another clock is rea
 
 ## What remains
 
+- In seed 12858 a refusal's `to_txid` was too low. The likely cause is that the candidates end at the last published commit. It is not fixed.
 - The flag needs format 2. Until every node is upgraded, a crash loses the range as before.
 - A pause that also stops the wall clock leaves no evidence on the node. A crash before its range is stored still loses it.
 - A suspension, a large forward step of the same machine and a crash, all before the store answers, count as the step alone unless the sealer saw the suspension.

@@ -90,7 +90,7 @@ func executeCommand(ctx context.Context, root *cobra.Command, arguments []string
 		root.PrintErrln("bilberry:", err)
 	}
 	// A signal is the normal end of a node, so an error of its shutdown keeps its own exit code.
-	if ctx.Err() != nil && command.Name() != "node" {
+	if ctx.Err() != nil && command.Name() != "node" || errors.Is(err, errPromptInterrupted) {
 		return exitInterrupted
 	}
 	if exitCode, found := exitCodes[failure.CodeOf(err)]; found {

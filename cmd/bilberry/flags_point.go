@@ -11,31 +11,38 @@ import (
 )
 
 // addPointFlags adds --txid and --timestamp, which parsePointFlags reads.
-func addPointFlags(command *cobra.Command) {
+func addPointFlags(command *cobra.Command) { addPrefixedPointFlags(command, "", "the state", "latest") }
+
+func addPrefixedPointFlags(command *cobra.Command, prefix, usage, defaultName string) {
 	// A string flag, because pflag's integer flags read "010" as octal.
-	command.Flags().String("txid", "", "the state after transaction `N` (default: the latest)")
-	command.Flags().String("timestamp", "", "the state at `TIME`, such as \"2026-03-01 14:03:07 +01:00\" or \"10m ago\"")
-	command.MarkFlagsMutuallyExclusive("txid", "timestamp")
-	setFlagCompletions(command, "txid")
-	setFlagCompletions(command, "timestamp")
+	command.Flags().String(prefix+"txid", "", usage+" after transaction `N` (default: the "+defaultName+")")
+	command.Flags().String(prefix+"timestamp", "",
+		usage+" at `TIME`, such as \"2026-03-01 14:03:07 +01:00\" or \"10m ago\"")
+	command.MarkFlagsMutuallyExclusive(prefix+"txid", prefix+"timestamp")
+	setFlagCompletions(command, prefix+"txid")
+	setFlagCompletions(command, prefix+"timestamp")
 }
 
 // parsePointFlags returns the point that the flags select. An empty value is an
 // error, so that an unset shell variable does not select the latest state.
 func parsePointFlags(command *cobra.Command) (chain.Point, error) {
-	if flag := command.Flag("txid"); flag.Changed {
+	return parsePrefixedPointFlags(command, "")
+}
+
+func parsePrefixedPointFlags(command *cobra.Command, prefix string) (chain.Point, error) {
+	if flag := command.Flag(prefix + "txid"); flag.Changed {
 		txid, err := strconv.ParseUint(flag.Value.String(), 10, 64)
 		if err != nil {
-			return chain.Point{}, newUsageError("--txid is %q, expected a non-negative integer", flag.Value)
+			return chain.Point{}, newUsageError("--%s is %q, expected a non-negative integer", flag.Name, flag.Value)
 		}
 		return chain.AtTxid(chain.Txid(txid)), nil
 	}
-	if flag := command.Flag("timestamp"); flag.Changed {
+	if flag := command.Flag(prefix + "timestamp"); flag.Changed {
 		instant, err := timestamp.Parse(flag.Value.String(), time.Now())
 		if err != nil {
 			return chain.Point{}, markUsageError(err)
 		}
-		printNotice(command, "--timestamp %q is %s", flag.Value, formatTime(instant))
+		printNotice(command, "--%s %q is %s", flag.Name, flag.Value, formatTime(instant))
 		return chain.AtTime(chain.TimeOf(instant)), nil
 	}
 	return chain.Point{}, nil

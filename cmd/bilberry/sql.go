@@ -22,6 +22,9 @@ A script must be UTF-8, and stops at its first error. One of more than 100 state
 prints only its queries' rows and a summary. With --json the output is a list
 with one result per statement, in which a blob is {"base64": "..."}.
 
+The prompt has line editing, .tables and .schema. Ctrl-C cancels a statement, and ends its
+transaction. The history is in bilberry/sql_history under $XDG_CACHE_HOME or ~/.cache.
+
 With --txid or --timestamp it reads a past point, and cannot write. With --store it reads
 the backup alone, needs no running node, and also takes id:ID as TENANT.`,
 		Example: `  bilberry sql shop "SELECT count(*), bilberry_txid() FROM orders"
@@ -73,13 +76,13 @@ func runSQL(command *cobra.Command, arguments []string) error {
 func runStream(command *cobra.Command, stream *client.Stream, arguments []string) (err error) {
 	switch {
 	case len(arguments) == 2:
-		err = runScript(command, stream, arguments[1])
+		err = runScript(command.Context(), command, stream, arguments[1])
 	case isTerminal(command.InOrStdin()):
 		err = runPrompt(command, stream, arguments[0])
 	default:
 		var script string
 		if script, err = readStandardInput(command); err == nil {
-			err = runScript(command, stream, script)
+			err = runScript(command.Context(), command, stream, script)
 		}
 	}
 	if err == nil && stream.InTransaction() {

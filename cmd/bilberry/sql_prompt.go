@@ -1,11 +1,14 @@
 package main
 
 import (
-	"bufio"
+	"context"
 	"errors"
 	"io"
+	"os"
+	"os/signal"
 	"regexp"
 
+	"github.com/ergochat/readline"
 	"github.com/spf13/cobra"
 
 	"bilberry.dev/bilberry/internal/server/client"
@@ -17,35 +20,66 @@ var (
 	rollbackPattern = regexp.MustCompile(`(?i)^\s*rollback(\s+transaction)?[\s;]*$`)
 )
 
+// A statement is cancelled by abandoning its request, which loses the response and the stream.
+var errEntryCancelled = errors.New("cancelled; an open transaction is abandoned, and a commit may have completed")
+
+var errPromptInterrupted = errors.New("interrupted by a signal")
+
 // runPrompt runs each complete entry until the input ends.
 func runPrompt(command *cobra.Command, stream *client.Stream, tenant string) error {
 	// A wrong tenant, token or URL fails before the first prompt.
 	if _, err := stream.ExecuteBatch(command.Context(), []client.Statement{{SQL: "SELECT 1"}}); err != nil {
 		return err
 	}
-	command.PrintErrln("End each statement with a semicolon. Exit with .quit or Ctrl-D.")
-	input := bufio.NewReader(command.InOrStdin())
-	for inTransaction := false; ; {
+	editor, err := openLineEditor(command)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = editor.Close() }()
+	// SIGINT no longer ends the command's context, nor the process between two entries.
+	signal.Ignore(os.Interrupt)
+	signal.Notify(make(chan os.Signal, 1), os.Interrupt)
+	command.PrintErrln(promptHelp)
+	for inTransaction := false; command.Context().Err() == nil; {
 		if !inTransaction {
 			closeStream(command.Context(), stream) // An open stream would expire while the prompt waits.
 		}
-		script, err := readEntry(command, input, tenant+"> ")
-		if errors.Is(err, io.EOF) {
+		script, err := readEntry(command.Context(), editor, tenant+"> ")
+		switch {
+		case errors.Is(err, readline.ErrInterrupt):
+			continue
+		case errors.Is(err, io.EOF):
 			return nil
-		} else if err != nil {
+		case err != nil:
 			return err
 		}
-		inTransaction = runEntry(command, stream, script, inTransaction)
+		ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt)
+		if inTransaction = runEntry(ctx, command, stream, script, inTransaction); ctx.Err() != nil {
+			err = editor.discardInput()
+		}
+		if stop(); err != nil {
+			return err
+		}
 	}
+	return context.Cause(command.Context())
 }
 
 // runEntry keeps a stream that failed inside a transaction until the user enters
 // ROLLBACK, so that the rest of that transaction cannot run in autocommit mode.
 func runEntry(
-	command *cobra.Command, stream *client.Stream, script string, wasInTransaction bool,
+	ctx context.Context, command *cobra.Command, stream *client.Stream, script string, wasInTransaction bool,
 ) (inTransaction bool) {
 	wasRolledBack := wasInTransaction && !stream.InTransaction()
-	switch err := runScript(command, stream, script); {
+	var err error
+	if match := dotCommandPattern.FindStringSubmatch(script); match != nil {
+		err = runDotCommand(ctx, command, stream, match[1], match[2])
+	} else {
+		err = runScript(ctx, command, stream, script)
+	}
+	if err != nil && ctx.Err() != nil {
+		err = errEntryCancelled
+	}
+	switch {
 	case err == nil:
 		return stream.InTransaction() || wasRolledBack
 	case !wasInTransaction && !stream.InTransaction():
@@ -61,18 +95,21 @@ func runEntry(
 }
 
 // readEntry returns io.EOF at the end of the input and for a quit command.
-func readEntry(command *cobra.Command, input *bufio.Reader, prompt string) (string, error) {
+func readEntry(ctx context.Context, editor *lineEditor, prompt string) (string, error) {
+	// The editor reads Ctrl-C as a key, so this signal comes from another process.
+	ctx, stop := signal.NotifyContext(ctx, os.Interrupt)
+	defer stop()
 	for script := ""; ; prompt = "...> " {
-		command.PrintErr(prompt)
-		line, err := readInterruptibly(command.Context(), func() (string, error) { return input.ReadString('\n') })
-		if err != nil {
-			command.PrintErrln()
+		line, err := editor.readLine(ctx, prompt)
+		if ctx.Err() != nil {
+			return "", errPromptInterrupted
+		} else if err != nil {
 			return "", err
 		}
-		if script += line; quitPattern.MatchString(script) {
+		if script += line + "\n"; quitPattern.MatchString(script) {
 			return "", io.EOF
 		}
-		if sqlscript.IsComplete(script) {
+		if dotCommandPattern.MatchString(script) || sqlscript.IsComplete(script) {
 			return script, nil
 		}
 	}

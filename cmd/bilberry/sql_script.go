@@ -30,13 +30,13 @@ type scriptRunner struct {
 	completedCount int
 }
 
-func runScript(command *cobra.Command, stream *client.Stream, script string) error {
+func runScript(ctx context.Context, command *cobra.Command, stream *client.Stream, script string) error {
 	if err := cmp.Or(client.ValidateText(script), checkDumpErrors(script)); err != nil {
 		return fmt.Errorf("no statement was run: %w", err)
 	}
 	printer := sqlResultPrinter{command: command, isQuiet: isLongScript(script)}
 	runner := scriptRunner{stream: stream, onResults: printer.printResults}
-	err := runner.runStatements(command.Context(), newScriptScanner(script))
+	err := runner.runStatements(ctx, newScriptScanner(script))
 	if runner.completedCount > 0 && exitCodes[failure.CodeOf(err)] == exitCodes[failure.Unavailable] {
 		err = failure.Errorf(failure.OutcomeUnknown, "earlier statements may have committed: %w", err)
 	}

@@ -21,7 +21,7 @@ func newTenantCommand() *cobra.Command {
 		newTenantCreateCommand(), newTenantImportCommand(), newTenantExportCommand(), newTenantDeleteCommand(),
 		newTenantListCommand(), newTenantStatusCommand(), newTenantChainCommand(),
 		newTenantForkCommand(), newTenantForksCommand(), newTenantResetCommand(),
-		newTenantRestoreCommand(), newTenantMoveCommand(),
+		newTenantBisectCommand(), newTenantRestoreCommand(), newTenantMoveCommand(),
 		newTenantSetRetentionCommand(), newTenantSyncCommand(),
 		newTenantJobCommand("snapshot", "Start a new generation and upload its snapshot", (*client.Client).SnapshotTenant),
 		newTenantJobCommand("compact", "Compact everything published to the top level", (*client.Client).CompactTenant))

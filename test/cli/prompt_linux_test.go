@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -67,4 +68,23 @@ func TestInterruptAtThePromptReleasesTheWriteLock(t *testing.T) {
 func TestPromptDoesNotOpenForAnAbsentTenant(t *testing.T) {
 	s, _ := startShop(t)
 	s.startPrompt("absent").requireExitCode(3)
+}
+
+func TestInterruptCancelsAStatementAndKeepsThePrompt(t *testing.T) {
+	s, _ := startShopWithSettings(t, map[string]string{"transaction_timeout": "1h", "query_timeout": "1h"})
+	p := s.startPrompt("shop")
+	p.readUntil("shop> ")
+	_, err := fmt.Fprintln(p.controller, "BEGIN; DELETE FROM orders; SELECT 'started' AS state;", endlessQuery)
+	require.NoError(t, err)
+	p.readUntil("started\n")
+	time.Sleep(200 * time.Millisecond) // The node usually runs the query by then.
+	require.NoError(t, p.command.Process.Signal(os.Interrupt))
+	assert.Regexp(t, `cancelled.*\nEnter ROLLBACK;`, p.readUntil("shop> "))
+	p.enterLine("ROLLBACK;")
+	assert.Equal(t, "orders\nshop> ", p.enterLine(".tables"))
+	assert.Equal(t, "CREATE TABLE orders (item);\nshop> ", p.enterLine(".schema ord%"))
+	assert.Contains(t, p.enterLine(".absent"), "unknown command")
+	assert.Contains(t, p.enterLine("DELETE FROM orders;"), "1 row changed")
+	require.NoError(t, p.command.Process.Signal(unix.SIGTERM))
+	p.requireExitCode(130)
 }
