@@ -145,6 +145,14 @@ func (s storage) openEpoch(ctx context.Context, epoch, writerID uint64, replicas
 		}
 		return false, s.newStateError(ErrNotSealed, index)
 	})
+	if err == nil && epoch > 1 {
+		// An abandonment and its rollback may both have followed the first check.
+		hasMarker, err := s.hasAbandonmentMarker(ctx)
+		if hasMarker {
+			err = fmt.Errorf("%w: %s exists", ErrAbandoned, pack.AbandonmentKey(s.id))
+		}
+		return stored, err
+	}
 	if !errors.Is(err, objectstore.ErrNotFound) {
 		return stored, err
 	}
@@ -163,14 +171,37 @@ func (s storage) openEpoch(ctx context.Context, epoch, writerID uint64, replicas
 	return s.swapIndex(ctx, register.Value{}, index)
 }
 
-// ReadAbandonedIndex is ReadIndex. If the result is abandoned, both copies hold that state, so tenants may be claimed.
+// ReadAbandonedIndex is ReadIndex. If the result is abandoned, tenants may be claimed:
+// both copies held that state when the marker already existed, so no rollback lets the owner reopen the stream.
 func ReadAbandonedIndex(ctx context.Context, store objectstore.Store, id chain.StreamID) (pack.Index, error) {
-	value, isCommitted, err := register.ReadCommitted(ctx, store, pack.IndexKey(id))
-	stored, err := storage{store, id}.decodeIndex(value, err)
-	if err == nil && stored.State == pack.StateAbandoned && !isCommitted {
-		err = Abandon(ctx, store, id, stored.Epoch)
+	objects := storage{store, id}
+	for range 2 {
+		hasMarker, err := objects.hasAbandonmentMarker(ctx)
+		if err != nil {
+			return pack.Index{}, err
+		}
+		value, isCommitted, err := register.ReadCommitted(ctx, store, pack.IndexKey(id))
+		stored, err := objects.decodeIndex(value, err)
+		if err != nil || stored.State != pack.StateAbandoned || hasMarker && isCommitted {
+			return stored.Index, err
+		}
+		if err := Abandon(ctx, store, id, stored.Epoch); err != nil || hasMarker {
+			return stored.Index, err
+		}
 	}
-	return stored.Index, err
+	return pack.Index{}, failure.Errorf(failure.Unavailable, "%s is absent after its PUT", pack.AbandonmentKey(id))
+}
+
+// hasAbandonmentMarker counts an unreadable marker, since only its existence matters.
+func (s storage) hasAbandonmentMarker(ctx context.Context) (bool, error) {
+	switch _, err := s.store.Head(ctx, pack.AbandonmentKey(s.id)); {
+	case err == nil, errors.Is(err, objectstore.ErrUnreadable):
+		return true, nil
+	case errors.Is(err, objectstore.ErrNotFound):
+		return false, nil
+	default:
+		return false, err
+	}
 }
 
 // Abandon ends the stream permanently after its sealed epoch, so that other nodes
@@ -202,9 +233,7 @@ func Abandon(ctx context.Context, store objectstore.Store, id chain.StreamID, ep
 // repeatAbandonment abandons the stream again if a rollback of its index has undone that.
 // Other nodes may still be claiming its tenants, so a new epoch would give them two owners.
 func (s storage) repeatAbandonment(ctx context.Context, sealedEpoch uint64) error {
-	if _, err := s.store.Head(ctx, pack.AbandonmentKey(s.id)); errors.Is(err, objectstore.ErrNotFound) {
-		return nil
-	} else if err != nil {
+	if hasMarker, err := s.hasAbandonmentMarker(ctx); !hasMarker {
 		return err
 	}
 	if err := Abandon(ctx, s.store, s.id, sealedEpoch); !errors.Is(err, ErrReopened) {

@@ -9,9 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/log/stream/streamtest"
-	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
-	"bilberry.dev/bilberry/internal/store/register"
 )
 
 func (f *fixture) damageIndex(action string) {
@@ -85,15 +83,10 @@ func TestEpochThatAPeerHasSealedIsNotFollowedByOneWithoutLogCopies(t *testing.T)
 func TestRollbackOfTheIndexDoesNotUndoAnAbandonment(t *testing.T) {
 	runWithWriter(t, func(f *fixture) {
 		f.sealEpoch()
-		keys := register.CopyKeys(pack.IndexKey(streamID))
-		sealed, err := f.store.Get(f.Context(), keys[0])
-		require.NoError(f, err)
+		rollBack := f.saveIndex()
 		require.NoError(f, stream.Abandon(f.Context(), f.store, streamID, 1))
-		for _, key := range keys {
-			_, err = f.store.Put(f.Context(), key, sealed.Data, objectstore.PutOptions{})
-			require.NoError(f, err)
-		}
-		_, err = stream.OpenEpoch(f.Context(), f.store, streamID, 2, replicas)
+		rollBack()
+		_, err := stream.OpenEpoch(f.Context(), f.store, streamID, 2, replicas)
 		require.ErrorIs(f, err, stream.ErrAbandoned)
 		marker, err := f.store.Get(f.Context(), pack.AbandonmentKey(streamID))
 		require.NoError(f, err)

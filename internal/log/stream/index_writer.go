@@ -167,6 +167,8 @@ func (w *Writer) writeIndex(ctx context.Context, options Options, isRetry bool) 
 	w.mutex.Unlock()
 
 	unreferenced, now := next.FindUnreferenced(), options.Clock.Now()
+	// The pack at the mark is kept, because after a rollback of the index nothing else shows the stream's end.
+	delete(unreferenced, pack.ID{Epoch: next.Epoch, Sequence: next.Mark})
 	next.Release(unreferenced, now)
 	stored.Index = next
 	if stored.value, err = write(ctx, w.store, pack.IndexKey(w.id), previous, next.Encode()); err != nil {
@@ -191,7 +193,8 @@ type registerWriteFunc = func(context.Context, objectstore.Store, string, regist
 // reloadIndex returns the register value to replace after a failed write and how to do so, or ErrFenced.
 func (w *Writer) reloadIndex(ctx context.Context, onLost func()) (register.Value, registerWriteFunc, error) {
 	current, err := w.healIndex(ctx)
-	isRolledBack := err == nil && current.value.Revision < w.getStoredIndex().value.Revision
+	isEarlierEpoch := err == nil && current.Epoch < w.getStoredIndex().Epoch && current.State != pack.StateAbandoned
+	isRolledBack := isEarlierEpoch || err == nil && current.value.Revision < w.getStoredIndex().value.Revision
 	if onLost != nil && (isRolledBack || IsIndexLost(err)) {
 		onLost()
 	}
@@ -199,7 +202,8 @@ func (w *Writer) reloadIndex(ctx context.Context, onLost func()) (register.Value
 	case IsIndexLost(err):
 		slog.Error("both copies of the stream index are lost", "stream", w.id.String(), "error", err)
 		return w.getStoredIndex().value, register.Recreate, w.prepareRecreation(ctx)
-	case err == nil && (current.State != pack.StateOpen || current.WriterID != w.getStoredIndex().WriterID):
+	case err == nil && !isEarlierEpoch &&
+		(current.State != pack.StateOpen || current.WriterID != w.getStoredIndex().WriterID):
 		err = w.newStateError(ErrFenced, &current.Index)
 	case isRolledBack:
 		slog.Error("both copies of the stream index were rolled back", "stream", w.id.String())

@@ -60,7 +60,7 @@ func BeginRecovery(ctx context.Context, store objectstore.Store, id chain.Stream
 	if stored.IsSealed(epoch) {
 		return Recovery{AlreadySealed: true}, nil
 	}
-	found, err := objects.readUnindexedSlots(ctx, &stored.Index, 0)
+	found, err := objects.readThroughListedPacks(ctx, &stored.Index)
 	if err != nil {
 		return Recovery{}, err
 	}
@@ -145,7 +145,7 @@ func (s sealer) readRecoveryState(ctx context.Context) (*recoveryState, error) {
 	if stored.Epoch != s.epoch || stored.State != pack.StateRecovering {
 		return nil, s.newStateError(fmt.Errorf("the recovery of epoch %d has not begun", s.epoch), &stored.Index)
 	}
-	found, err := s.readUnindexedSlots(ctx, &stored.Index, 0)
+	found, err := s.readThroughListedPacks(ctx, &stored.Index)
 	if err != nil {
 		return nil, err
 	}

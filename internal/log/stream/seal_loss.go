@@ -54,20 +54,6 @@ func (s sealer) writeSealWithLoss(ctx context.Context, index *pack.Index) error 
 	return s.storeSeal(ctx, seal, index, body)
 }
 
-// readThroughListedPacks also finds the packs that follow more than maxInFlight lost ones.
-func (s sealer) readThroughListedPacks(ctx context.Context, index *pack.Index) (unindexedSlots, error) {
-	var lastSequence uint64
-	for id, err := range s.listPacks(ctx, pack.ID{Epoch: s.epoch, Sequence: index.Mark}.Key(s.id)) {
-		if err != nil {
-			return unindexedSlots{}, err
-		}
-		if id.Epoch == s.epoch {
-			lastSequence = max(lastSequence, id.Sequence)
-		}
-	}
-	return s.readUnindexedSlots(ctx, index, lastSequence)
-}
-
 // applyAcrossLostPacks applies the packs of slots to index. For each tenant of which
 // a lost pack may have held the latest commit, it returns the closed time before that pack.
 func applyAcrossLostPacks(index *pack.Index, slots []slot) map[chain.TenantID]chain.Time {

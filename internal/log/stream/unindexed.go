@@ -59,6 +59,32 @@ func (s storage) readUnindexedSlots(ctx context.Context, index *pack.Index, minS
 	return result, nil
 }
 
+// readThroughListedPacks is readUnindexedSlots that also finds the packs after more than maxInFlight absent
+// ones, which are lost, or were collected before index was rolled back. The listing is concurrent with the reads.
+func (s storage) readThroughListedPacks(ctx context.Context, index *pack.Index) (found unindexedSlots, err error) {
+	var lastSequence uint64
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		found, err = s.readUnindexedSlots(groupCtx, index, 0)
+		return err
+	})
+	group.Go(func() error {
+		for id, err := range s.listPacks(groupCtx, pack.ID{Epoch: index.Epoch, Sequence: index.Mark}.Key(s.id)) {
+			if err != nil {
+				return err
+			}
+			if id.Epoch == index.Epoch {
+				lastSequence = max(lastSequence, id.Sequence)
+			}
+		}
+		return nil
+	})
+	if err := group.Wait(); err != nil || lastSequence <= index.Mark+uint64(len(found.all)) {
+		return found, err
+	}
+	return s.readUnindexedSlots(ctx, index, lastSequence)
+}
+
 // readSlots reads the slots above the mark of index until the last maxInFlight are absent and above minSequence.
 func (s storage) readSlots(ctx context.Context, index *pack.Index, minSequence uint64) ([]slot, error) {
 	var slots []slot
