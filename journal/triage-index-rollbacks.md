@@ -1,0 +1,37 @@
+# Nodes that stayed unavailable after an index rollback
+
+Five seeds of a campaign of the whole-node simulation ended with a node that was not ready, or had exited, after both copies of its stream index were rolled back.
+
+| Seed | Cause | Fix |
+|-|-|-|
+| 9760, 17794 | The owner had collected its newest packs. A replica sealed the old index in the slot of one of them, so the owner refused the store as an outdated copy at every start. | 1, 2 |
+| 7678 | The same. The operator then put the open index back, but the replicas had removed their logs after the seal, so no recovery had a quorum. | 1, 2 |
+| 15547 | The index went back to sealed epoch 1, and every pack of epoch 2 was collected. A peer abandoned epoch 1. The rest is as in 7678. | 1 |
+| 18643 | A live writer in epoch 2 read an open index of epoch 1, took the other writer id for a fence, and exited. | 3 |
+
+## Fixes
+
+1. The pack at the stored mark is not released until the mark advances. The earlier repair of rollbacks assumed that packs show a stream's end, but a stream without tenants writes no heartbeats, and had no pack after `gc_grace`. This costs one pack of about 90 bytes per quiet stream.
+2. A recovery lists the packs above the mark, concurrently with its reads. The reads alone stop after one batch of absent slots, and would miss the kept pack after a longer run of collected ones.
+3. A writer treats an index of an earlier epoch, unless it is abandoned, like a lost one: it confirms a pack, which shows that its epoch has no seal, and rewrites the index.
+
+Relaxing the owner's check of the store was rejected: a seal in the slot of a missing pack is also what a recovery on an outdated copy of the bucket writes.
+
+Each fix has a test in `internal/log/stream/index_rollback_test.go` that failed first. The five seeds pass, which is weak evidence, because any added request changes a seed's schedule.
+
+## Review of the abandonment marker
+
+Three windows allowed two owners after a rollback to the sealed index:
+
+- The marker's PUT failed, as it did in seed 7678, and other nodes claimed on the index alone. A claimer now stores a missing marker.
+- The owner reopened the stream before that PUT. A claimer now needs an abandoned index that it read *after* it saw the marker.
+- The abandonment, a claim and the rollback all fell between the owner's check of the marker and its index write. The owner now checks again *after* that write.
+
+So each side writes first and then reads the other's object, and at least one sees the other. This costs one HEAD per restart, and one before each index read for a claim, which a node shares between the tenants of a stream. The latency was not measured.
+
+The first release ignores the marker. It lists `packs/`, and `streams/<node>/` only for stream numbers; this was read in its source, not run. It neither writes nor checks the marker, so the protection is complete only when the owner and the claimers are upgraded. If such an owner reopens a stream that has a marker, its first restart after the upgrade fails the stream over.
+
+## Left
+
+- A rollback together with the loss of the kept pack, or with a stale listing, can still end as seed 9760 did. The node then needs an empty `data_dir`.
+- Putting an index back after its replicas have sealed an older version still needs `accept-loss`.
