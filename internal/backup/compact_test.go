@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
@@ -43,7 +44,7 @@ func TestEveryTransactionSurvivesAllLevelsAndCollection(t *testing.T) {
 		require.Equal(t, []int{3, 3}, listLevels(d))
 		advanceClock(3 * time.Hour)
 		require.Len(t, n.listKeys("/segments/"), 2)
-		require.Empty(t, n.listKeys("/packs/"))
+		require.Empty(t, n.listPacksBeforeMark(t))
 		require.Empty(t, d.tenant.Manifest().Garbage)
 		n.requireExactHistory(d)
 	})
@@ -225,4 +226,16 @@ func TestCompactPlansAgainAfterASwapWithALostResponse(t *testing.T) {
 			})
 		})
 	}
+}
+
+// listPacksBeforeMark returns the pack keys of an idle stream except the last, which must hold no transaction.
+func (n *node) listPacksBeforeMark(t *testing.T) []string {
+	keys := n.listKeys("/packs/")
+	require.NotEmpty(t, keys)
+	object, err := n.store.Get(n.ctx, keys[len(keys)-1])
+	require.NoError(t, err)
+	last, err := pack.Decode(object.Data)
+	require.NoError(t, err)
+	require.Empty(t, last.Events)
+	return keys[:len(keys)-1]
 }

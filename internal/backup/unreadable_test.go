@@ -104,9 +104,9 @@ func TestOnlySkippedPacksAreKeptAndOnlyUntilTheyExpire(t *testing.T) {
 	runNode(t, Options{Retention: 3 * day}, func(t *testing.T, n *node) {
 		_, packKeys := n.skipUnreadablePack()
 		advanceClock(day)
-		require.Equal(t, packKeys, n.listKeys("/packs/"))
+		require.Equal(t, packKeys, n.listPacksBeforeMark(t))
 		advanceClock(4 * day)
-		require.Empty(t, n.listKeys("/packs/"))
+		require.Empty(t, n.listPacksBeforeMark(t))
 	})
 }
 
