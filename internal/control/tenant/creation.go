@@ -153,6 +153,7 @@ func (c *creation) installFiles(ctx context.Context) error {
 func (c *creation) commitCreation(ctx context.Context) error {
 	shared, owner := c.executor.host, &c.request.Owner
 	if c.checkBase != nil {
+		c.executor.hydration.forkTime.Store(new(time.Now()))
 		c.checking.Go(func() error { return c.checkBase(ctx) })
 	}
 	owner.ClosedTime = max(shared.Clock.Now(), owner.Start.Time)

@@ -15,13 +15,21 @@ import (
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
-const maxHydrationRetryDelay = 30 * time.Second
+const (
+	maxHydrationRetryDelay = 30 * time.Second
+	// forkHydrationDelay keeps a hydration of minDelayedBytes or more from
+	// competing with its fork's creation and first statements.
+	forkHydrationDelay = 2 * time.Second
+	minDelayedBytes    = 32 << 20
+)
 
 // hydration fills the sparse files of one tenant or standby in the background.
 type hydration struct {
 	executor *executor
 	// damage is the error of the last attempt, if no copy had a page that the backup has lost.
 	damage atomic.Pointer[error]
+	// forkTime is nil unless this node has created the tenant as a sparse fork.
+	forkTime atomic.Pointer[time.Time]
 
 	mutex contextutil.Mutex
 	// wakeup is nil unless the hydration is running.
@@ -61,6 +69,9 @@ func (h *hydration) startIfNeeded() (attemptEnded <-chan struct{}) {
 }
 
 func (h *hydration) runAttempts(ctx context.Context, wakeup contextutil.Signal) {
+	if forkTime := h.forkTime.Load(); forkTime != nil && h.executor.local.MeasureAbsentPages() >= minDelayedBytes {
+		contextutil.Sleep(ctx, forkHydrationDelay-time.Since(*forkTime))
+	}
 	delays := backoff.NewExponentialBackOff()
 	delays.MaxInterval = maxHydrationRetryDelay
 	for h.runAttempt(ctx) && contextutil.Sleep(ctx, retryInterval) {
