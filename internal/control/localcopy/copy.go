@@ -58,13 +58,14 @@ func (c *Copy) openDirectory(directory string) (*pagestore.Store, error) {
 // CreateDirectory creates the tenant's directory durably, unless it exists.
 func (c *Copy) CreateDirectory() error { return vfs.CreateDirectory(c.options.FS, c.GetDirectory()) }
 
-// MeasureDatabase returns the size in bytes of the database file.
-func (c *Copy) MeasureDatabase() (int64, error) {
+// MeasureDatabase returns the size in bytes of the database file, without its absent pages.
+func (c *Copy) MeasureDatabase(pageSize int) (int64, error) {
 	info, err := c.options.FS.Stat(c.getPath(pagestore.DatabaseFileName))
 	if err != nil {
 		return 0, err
 	}
-	return info.Size(), nil
+	hydration, err := pagestore.ReadHydration(c.options.FS, c.GetDirectory())
+	return info.Size() - int64(hydration.AbsentCount)*int64(pageSize), err
 }
 
 // mayHoldDatabase is false only if the file system states that directory has no database file.

@@ -63,7 +63,7 @@ func (s *storedSpace) measureFile(tenant *Tenant) (fileBytes int64, isKnown bool
 	if wasMeasured {
 		return 0, false
 	}
-	fileBytes, err := tenant.executor.local.MeasureDatabase()
+	fileBytes, err := tenant.executor.local.MeasureDatabase(tenant.getBackup().Manifest().PageSize)
 	return fileBytes, err == nil
 }
 
