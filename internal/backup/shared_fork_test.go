@@ -266,3 +266,34 @@ func TestHeldObjectsOutlastASweepAndAnUnreadableForkManifest(t *testing.T) {
 		n.requireExactHistory(fork)
 	})
 }
+
+func TestExpiryKeepsThePathAroundAPinnedSnapshotWithUndetectedDamage(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		runWithSharedForks(t, func(t *testing.T, n *node) {
+			root := n.createDatabase()
+			for range 2 {
+				n.commitTransactions(root, 4)
+				require.NoError(t, root.tenant.Snapshot(n.ctx))
+			}
+			if isDeleted {
+				require.NoError(t, root.tenant.SetRetention(n.ctx, time.Hour))
+			}
+			fork := n.requireFork(root, 6)
+			advanceClock(10 * time.Second)
+			key := root.tenant.Manifest().Generations[1].Snapshot.Chunks[0].Key
+			require.NoError(t, n.store.Delete(n.ctx, key))
+			if isDeleted {
+				// The tenant expires before any of its history does.
+				require.NoError(t, root.tenant.Update(n.ctx, func(m *manifest.Manifest) error {
+					m.DeletedAt = m.CreatedAt.Add(-time.Hour)
+					return nil
+				}))
+			}
+
+			advanceClock(10 * time.Minute)
+			require.NotEmpty(t, root.tenant.Manifest().Held)
+			require.Equal(t, isDeleted, root.tenant.Manifest().IsExpired())
+			n.requireExactHistory(fork)
+		})
+	}
+}

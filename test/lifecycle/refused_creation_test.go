@@ -1,13 +1,16 @@
 package lifecycle_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -51,5 +54,21 @@ func TestCreationThatMeetsADamagedNameAfterItsManifestHasAnUnknownOutcome(t *tes
 		})
 		_, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
 		f.requireCode(failure.OutcomeUnknown, err)
+	})
+}
+
+func TestForkWhoseNewFilesAreDamagedNamesNoObjectAndCanBeRepeated(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createForkSource()
+		f.fileHook.Store(new(fileHook(func(machine *cluster.Machine, call memfs.Call) error {
+			if call.Operation == memfs.Open && strings.HasSuffix(call.Path, ".sparse") &&
+				machine.Disk.FlipByte(call.Path, 71) == nil {
+				f.fileHook.Store(nil)
+			}
+			return nil
+		})))
+		_, err := f.admin.ForkTenantWithExpiry(f.ctx, name, "copy", chain.Point{}, "1h")
+		f.requireCode(failure.OutcomeUnknown, err)
+		f.requireExactFork(f.createFork(name, "copy", "1h"))
 	})
 }

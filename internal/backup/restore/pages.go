@@ -161,6 +161,10 @@ func (p *Pages) runWithPlan(ctx context.Context, path *pagePlan, use func(*pageP
 		}
 		return err
 	})
+	if failure.IsDamage(err) && !p.options.IgnoreRetention && p.reader.Manifest().IsBeforeHistory(p.position.Txid) {
+		// The point has expired since it was resolved.
+		err, hasBypassed = checkPoint(p.reader.Manifest(), chain.AtTxid(p.position.Txid), true), false
+	}
 	if p.options.OnDamage != nil && (hasBypassed || failure.IsDamage(err)) {
 		p.options.OnDamage()
 	}

@@ -355,3 +355,17 @@ func TestReadaheadFollowsScatteredChildrenButNotRandomReads(t *testing.T) {
 	slices.Sort(children)
 	require.Equal(t, childCount, countMisses(children))
 }
+
+func TestPointThatExpiresDuringAPageReadIsNotReportedAsDamage(t *testing.T) {
+	f, store, _ := newLayeredFixture(t)
+	cache := blockcache.New(1 << 20)
+	pages := f.requirePages(65, PageOptions{Cache: cache, OnDamage: func() { t.Error("expiry is reported as damage") }})
+	for _, ref := range f.manifest.CurrentGeneration().Segments {
+		require.NoError(t, store.Delete(t.Context(), ref.Objects[0].Key))
+	}
+	f.manifest.DeletedAt, f.manifest.ExpiredAt, f.manifest.Generations = 1, 2, nil
+	f.saveManifest()
+	evictEverything(cache)
+	err := pages.ReadPages(t.Context(), 1, make([]byte, pages.PageSize()))
+	require.Equal(t, failure.PointExpired, failure.CodeOf(err), err)
+}

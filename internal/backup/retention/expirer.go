@@ -101,6 +101,7 @@ func (e *Expirer) ExpireHistory(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var checked []manifest.Generation
 	applyExpiry := func(m *manifest.Manifest) error {
 		if m.Retention != planned.Retention || m.Protection() != manifest.Protected {
 			return ErrStale
@@ -111,6 +112,9 @@ func (e *Expirer) ExpireHistory(ctx context.Context) error {
 		if err := expiry.ApplyTo(m, cutoff, e.Tenant.Clock.Now()); err != nil {
 			return err
 		}
+		if len(listUncheckedSnapshots(m.Held, checked)) > 0 {
+			return ErrStale
+		}
 		return e.Chain.RecordDamage(ctx, m, nil)
 	}
 	if expiry == nil {
@@ -120,12 +124,52 @@ func (e *Expirer) ExpireHistory(ctx context.Context) error {
 	if err := verify.CheckSnapshot(ctx, store, expiry.Oldest); err != nil {
 		return err
 	}
+	trial := planned.Clone()
+	if err := expiry.ApplyTo(trial, cutoff, e.Tenant.Clock.Now()); err != nil {
+		return err
+	}
+	if checked, err = e.checkHeldSnapshots(ctx, trial.Held, planned.Held); err != nil {
+		return err
+	}
 	return e.RewriteLock.Run(ctx, func() error {
 		if err := expiry.WriteRemainder(ctx, store, e.Tenant.ID); err != nil {
 			return err
 		}
 		return e.Committer.Update(ctx, applyExpiry)
 	})
+}
+
+// listUncheckedSnapshots returns the generations of held, except those of checked,
+// whose snapshot replaces the path from a parent to a pinned txid.
+func listUncheckedSnapshots(held, checked []manifest.Generation) []manifest.Generation {
+	return slices.DeleteFunc(slices.Clone(held), func(generation manifest.Generation) bool {
+		return generation.Snapshot == nil || generation.Superseded || generation.Parent == nil ||
+			slices.ContainsFunc(checked, func(other manifest.Generation) bool { return other.ID == generation.ID })
+	})
+}
+
+// checkHeldSnapshots reads the snapshots that held adds to checked, and returns held.
+func (e *Expirer) checkHeldSnapshots(
+	ctx context.Context, held, checked []manifest.Generation,
+) ([]manifest.Generation, error) {
+	for _, generation := range listUncheckedSnapshots(held, checked) {
+		if err := verify.CheckSnapshot(ctx, e.Tenant.DataStore, generation); err != nil {
+			return nil, err
+		}
+	}
+	return held, nil
+}
+
+// markExpired sets m.ExpiredAt, and holds what the pins of m need.
+func (e *Expirer) markExpired(ctx context.Context, m *manifest.Manifest, now chain.Time) error {
+	if m.ExpiredAt = now; len(m.Pins) == 0 {
+		return nil
+	}
+	generations, err := catalog.ReadGenerations(ctx, e.Tenant.DataStore, m)
+	if err == nil {
+		m.HoldPinnedObjects(generations)
+	}
+	return err
 }
 
 // AdvanceIdleHorizon advances the horizon of m if it retains no commit. Adding it
@@ -178,17 +222,25 @@ func (e *Expirer) findTenantExpiry(m *manifest.Manifest) chain.Time {
 
 // ExpireTenant turns the manifest of a deleted tenant into a tombstone, and everything that it references into garbage.
 func (e *Expirer) ExpireTenant(ctx context.Context) error {
+	planned := e.Committer.Manifest()
+	trial := planned.Clone()
+	if err := e.markExpired(ctx, trial, e.Tenant.Clock.Now()); err != nil {
+		return err
+	}
+	checked, err := e.checkHeldSnapshots(ctx, trial.Held, planned.Held)
+	if err != nil {
+		return err
+	}
 	return e.Committer.Update(ctx, func(m *manifest.Manifest) error {
 		now := e.Tenant.Clock.Now()
 		if e.Tenant.ExpiryClock.Now() < e.findTenantExpiry(m) {
 			return ErrStale
 		}
-		if m.ExpiredAt = now; len(m.Pins) > 0 {
-			generations, err := catalog.ReadGenerations(ctx, e.Tenant.DataStore, m)
-			if err != nil {
-				return err
-			}
-			m.HoldPinnedObjects(generations)
+		if err := e.markExpired(ctx, m, now); err != nil {
+			return err
+		}
+		if len(listUncheckedSnapshots(m.Held, checked)) > 0 {
+			return ErrStale
 		}
 		m.AddGarbage(manifest.Garbage{Generations: m.Generations, Archives: m.Archives}, now)
 		*m = manifest.Manifest{

@@ -167,6 +167,10 @@ func (c *creation) commitCreation(ctx context.Context) error {
 		return markOutcomeUnknown(err)
 	}
 	tenantBackup, err := shared.Backups.Create(ctx, c.request, source{c.tenant})
+	if failure.IsDamage(err) {
+		// New files that are damaged have no backup to be rebuilt from, so no object is at fault.
+		err = failure.Errorf(failure.Unavailable, "the files or the manifest of the new tenant are damaged: %s", err.Error())
+	}
 	if err != nil {
 		return markOutcomeUnknown(err)
 	}
