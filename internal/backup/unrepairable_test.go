@@ -118,3 +118,23 @@ func TestLiveTenantWithoutLocalFilesListsItsLossAndIsRepairedIfTheyReturn(t *tes
 		})
 	}
 }
+
+func TestSharedForkWithoutLocalFilesListsTheLossOfItsBase(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		n.forkLifetime = time.Hour
+		root := n.createDatabase()
+		n.writeSegments(root, 1, 2)
+		key := n.listKeys("/segments/")[0]
+		fork := n.requireFork(root, 2)
+		n.commitTransactions(fork, 2)
+		root.tenant.Close() // The source sends no notification.
+		require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
+		fork.eraseLocalState()
+		fork.viewErr = failure.NewMissing(key)
+		report, err := fork.tenant.Verify(n.ctx)
+		require.NoError(t, err)
+		require.Len(t, report.Lost, 1)
+		require.Equal(t, []chain.Txid{2, 4}, []chain.Txid{report.Lost[0].FromTxid, report.Lost[0].ToTxid})
+		require.True(t, fork.tenant.Manifest().DependsOnSource(), "the pin stays, since the object may return")
+	})
+}

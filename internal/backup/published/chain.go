@@ -97,5 +97,7 @@ func (c *Chain) RecordDamage(ctx context.Context, m *manifest.Manifest, marks []
 func (c *Chain) RecordUnrepairable(ctx context.Context, m *manifest.Manifest, marks []manifest.Damage) error {
 	head := c.FindHead(m)
 	m.MarkUnrepairable(head.Position.Txid, head.ClosedTime)
+	// The source may never report damage to a shared base. Its pending snapshot either copies it or lists its loss.
+	m.StopSharing()
 	return c.RecordDamage(ctx, m, marks)
 }
