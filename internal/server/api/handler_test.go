@@ -45,7 +45,7 @@ func TestInvalidRequestsNameTheCauseAndHaveNoEffect(t *testing.T) {
 		{restore, `{"txid": 1`, "unexpected EOF"},
 		{restore, `txid=1`, "syntax error at byte 2"},
 		{restore, `[1]`, "expected an object"},
-		{restore + "?txid=1", "", `unknown query parameter "txid"; this call accepts none`},
+		{restore + "?txid=1", "", `unknown query parameter "txid"; this call accepts expected_id`},
 		{"GET /v1/tenants/shop/export?txid=1", "", `unknown query parameter "txid"`},
 		{"GET /v1/tenants/shop/download", `{"txid": 1}`, `unknown field "txid"`},
 		{"GET /v1/tenants/shop/point?txid=", "", "non-negative integer"},

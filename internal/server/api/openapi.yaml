@@ -106,7 +106,9 @@ paths:
     post:
       operationId: fork
       summary: Create a tenant from a point. An owner token suffices.
-      parameters: *async
+      parameters: &async_with_id
+        - {$ref: "#/components/parameters/prefer"}
+        - {name: expected_id, in: query, description: The call fails with conflict if the named tenant has another id., schema: {type: string}}
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ForkRequest"}}}}
       responses:
         "200": {description: The fork accepts writes., content: {application/json: {schema: {$ref: "#/components/schemas/ForkResult"}}}}
@@ -137,7 +139,7 @@ paths:
     post:
       operationId: restore
       summary: Restore a point in place, as one new transaction. An owner token suffices.
-      parameters: *async
+      parameters: *async_with_id
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Point"}}}}
       responses:
         "200": {description: Restored., content: {application/json: {schema: {$ref: "#/components/schemas/RestoreResult"}}}}

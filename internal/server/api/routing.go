@@ -47,6 +47,17 @@ func (h *Handler) routeToOwner(serve tenantHandler) func(*call) error {
 	}
 }
 
+// requireExpectedID refuses a call whose optional expected_id is not the id of the tenant that has the name now.
+func requireExpectedID(serve tenantHandler) tenantHandler {
+	return func(c *call, tenant Tenant) error {
+		if expected := c.query.Get("expected_id"); c.query.Has("expected_id") && expected != tenant.ID().String() {
+			return failure.Errorf(failure.Conflict, "the name %q belongs to another tenant: its id is %s, expected %.100q",
+				c.tenantName, tenant.ID(), expected)
+		}
+		return serve(c, tenant)
+	}
+}
+
 // isMisrouted reports whether err proves that a request did not reach the owner.
 func isMisrouted(err error) bool {
 	return failure.CodeOf(err) == failure.NotOwner || errors.Is(err, delivery.ErrNotSent)

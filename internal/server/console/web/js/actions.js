@@ -18,17 +18,18 @@ import { createReceipt, describeCommitExactly } from "./receipt.js";
  */
 export function createActions(name, signal, onFinished) {
   const outcome = createElement("div", { id: "outcome", class: "stack", tabindex: "-1", "aria-live": "polite" });
-  const verifyButton = createButton("Verify backup now", { id: "verify", class: "small" }, () => runExclusively(() => runOperation("verify")));
+  const verifyButton = createButton("Verify backup now", { id: "verify", class: "small" }, () => runExclusively(() => runOperation(tenantId, "verify")));
   const choices = [
     { id: "fork", label: "Fork to a new tenant…", run: forkCommit, help: "A separate copy. The live database does not change." },
     { id: "download", label: "Download SQLite file", run: downloadCommit, help: "A verified file to send to the customer." },
     { id: "restore", label: "Restore in place…", run: restoreCommit, help: "Replaces the live database. It can be undone." },
   ];
   const buttons = choices.map(({ id, label, run }, index) =>
-    createButton(label, { id, class: index === 0 ? "primary" : "" }, () => runExclusively(async () => selectedCommit && run(selectedCommit))));
+    createButton(label, { id, class: index === 0 ? "primary" : "" }, () => runExclusively(async () => selectedCommit && run(selectedCommit, tenantId))));
   /** @type {Receipt | undefined} */
   let selectedCommit;
   let isBusy = false;
+  let tenantId = "";
 
   function updateButtons() {
     buttons.forEach((button) => (button.disabled = isBusy || !selectedCommit));
@@ -69,12 +70,13 @@ export function createActions(name, signal, onFinished) {
   async function followOperation(started) {
     const finished = await waitForOperation(started, signal, (operation) =>
       patchChildren(outcome, createProgress(operation.kind, operation.completed_bytes, operation.total_bytes)));
-    return createResult(finished, (txid) => runExclusively(async () => restoreCommit(await resolvePoint(name, { txid: String(txid) }, signal))));
+    return createResult(finished, (txid) => runExclusively(async () =>
+      restoreCommit(await resolvePoint(name, { txid: String(txid) }, signal), finished.tenantId)));
   }
 
-  /** @type {(kind: Operation["kind"], body?: object) => Promise<void>} */
-  function runOperation(kind, body) {
-    return showOutcome(kind, async () => followOperation(await startOperation(name, kind, body)));
+  /** @type {(expectedId: string, kind: Operation["kind"], body?: object) => Promise<void>} */
+  function runOperation(expectedId, kind, body) {
+    return showOutcome(kind, async () => followOperation(await startOperation(name, expectedId, kind, body)));
   }
 
   /** @param {Receipt} commit was previewed, possibly before the name was deleted and used again */
@@ -85,21 +87,21 @@ export function createActions(name, signal, onFinished) {
     }
   }
 
-  /** @param {Receipt} commit */
-  async function forkCommit(commit) {
+  /** @type {(commit: Receipt, expectedId: string) => Promise<void>} */
+  async function forkCommit(commit, expectedId) {
     const forkName = await promptForForkName(name, commit);
     if (!forkName) return;
     await checkCommit(commit);
-    await runOperation("fork", { name: forkName, txid: commit.txid });
+    await runOperation(expectedId, "fork", { name: forkName, txid: commit.txid });
   }
 
-  /** @param {Receipt} commit */
-  async function restoreCommit(commit) {
+  /** @type {(commit: Receipt, expectedId: string) => Promise<void>} */
+  async function restoreCommit(commit, expectedId) {
     /** @type {TenantStatus} */
     const status = await callApi(getTenantPath(name), { query: { include_deleted: "true" }, signal });
     if (!(await confirmRestore(name, commit, countCommitsBetween(status, commit.txid, status.commit_txid)))) return;
     await checkCommit(commit);
-    await runOperation("restore", { txid: commit.txid });
+    await runOperation(expectedId, "restore", { txid: commit.txid });
   }
 
   /** @param {Receipt} commit */
@@ -112,13 +114,18 @@ export function createActions(name, signal, onFinished) {
     });
   }
 
-  const lastOperation = loadLastOperation(name);
-  if (lastOperation) runExclusively(() => showOutcome(lastOperation.kind, () => followOperation(lastOperation)));
   return {
     element: createElement("div", "actions",
       ...choices.map(({ help }, index) => createElement("div", "stack compact", buttons[index], createElement("p", "muted", help)))),
     outcome,
     verifyButton,
+    /** @param {string} id of the tenant that has the name from now on */
+    setTenantId(id) {
+      tenantId = id;
+      setChildren(outcome, outcome.querySelector("[role=alert]"));
+      const lastOperation = loadLastOperation(id);
+      if (lastOperation) runExclusively(() => showOutcome(lastOperation.kind, () => followOperation(lastOperation)));
+    },
     /** @param {Receipt | undefined} commit */
     setCommit(commit) {
       selectedCommit = commit;

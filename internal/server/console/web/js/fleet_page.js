@@ -24,17 +24,20 @@ function createTenantCard(title, caption, tenants, emptyText) {
 /** @param {Fleet} fleet */
 function createSummary(fleet) {
   const unreachableCount = fleet.nodes.filter((node) => node.error).length;
+  const storeOutageCount = fleet.nodes.filter((node) => !node.error && !node.health.store_available).length;
   const healthyCount = fleet.nodes.filter((node) => classifyNode(node).tone === "good").length;
   const laggingCount = fleet.lag.reduce((sum, bucket) => sum + (getLagTone(bucket.max_seconds ?? Infinity) ? bucket.tenant_count : 0), 0);
+  const formatTotal = (/** @type {number} */ count) => (unreachableCount === 0 ? formatCount(count) : count > 0 ? `At least ${formatCount(count)}` : "Unknown");
   return [
     unreachableCount > 0 && createNotice("warning", `${formatQuantity(unreachableCount, "node")} did not answer`,
       "The figures below omit the tenants of unreachable nodes."),
+    storeOutageCount > 0 && createNotice("bad", `${formatQuantity(storeOutageCount, "node")} cannot reach the object store`),
     createElement("div", "statistics",
-      createStatistic("Tenants", formatCount(fleet.tenant_count), `${formatBytes(fleet.size_bytes)} in total`),
-      createStatistic("Lagging", formatCount(laggingCount), `backup more than ${lagTargetSeconds} s behind`, laggingCount > 0 && "warning"),
-      createStatistic("Unprotected", formatCount(fleet.unprotected_count), "backup under repair", fleet.unprotected_count > 0 && "bad"),
+      createStatistic("Tenants", formatTotal(fleet.tenant_count), `${formatBytes(fleet.size_bytes)} in total`),
+      createStatistic("Lagging", formatTotal(laggingCount), `backup more than ${lagTargetSeconds} s behind`, laggingCount > 0 && "warning"),
+      createStatistic("Unprotected", formatTotal(fleet.unprotected_count), "backup under repair", fleet.unprotected_count > 0 && "bad"),
       createStatistic("Healthy nodes", formatCount(healthyCount), `of ${formatCount(fleet.nodes.length)}`, healthyCount < fleet.nodes.length && "warning")),
-    fleet.tenant_count === 0
+    fleet.tenant_count === 0 && unreachableCount === 0
       ? createCard("Backup lag", null, createElement("p", "empty", "No tenants. Create one with ", createElement("code", {}, "bilberry tenant create NAME")))
       : createCard("Backup lag", createElement("span", "muted", "Tenants by the age of their oldest commit that is not backed up · logarithmic scale"),
         createLagHistogram(fleet.lag)),

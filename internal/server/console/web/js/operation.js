@@ -6,20 +6,22 @@ import { sleep } from "./tasks.js";
 
 const maxFailedPollCount = 30;
 
-/** @param {Operation} operation */
-function saveOperation(operation) {
-  sessionStorage.setItem(`operation:${operation.tenant}`, JSON.stringify(operation));
-  return operation;
+/** @type {(tenantId: string, operation: Operation) => Operation} */
+function saveOperation(tenantId, operation) {
+  const saved = { ...operation, tenantId };
+  sessionStorage.setItem(`operation:${tenantId}`, JSON.stringify(saved));
+  return saved;
 }
 
-/** @type {(name: string) => Operation | null} */
-export function loadLastOperation(name) {
-  return JSON.parse(sessionStorage.getItem(`operation:${name}`) ?? "null");
+/** @type {(tenantId: string) => Operation | null} */
+export function loadLastOperation(tenantId) {
+  return JSON.parse(sessionStorage.getItem(`operation:${tenantId}`) ?? "null");
 }
 
-/** @type {(name: string, kind: Operation["kind"], body?: object) => Promise<Operation>} */
-export async function startOperation(name, kind, body) {
-  return saveOperation(await callApi(`${getTenantPath(name)}/${kind}`, { method: "POST", body }));
+/** @type {(name: string, tenantId: string, kind: Operation["kind"], body?: object) => Promise<Operation>} */
+export async function startOperation(name, tenantId, kind, body) {
+  const query = kind === "verify" ? undefined : { expected_id: tenantId };
+  return saveOperation(tenantId, await callApi(`${getTenantPath(name)}/${kind}`, { method: "POST", query, body }));
 }
 
 /** @type {(operation: Operation, signal: AbortSignal, onProgress: (operation: Operation) => void) => Promise<Operation>} */
@@ -27,7 +29,8 @@ export async function waitForOperation(operation, signal, onProgress) {
   for (let failedPollCount = 0; operation.state === "running";) {
     onProgress(operation);
     try {
-      operation = saveOperation(await callApi(`v1/operations/${encodeURIComponent(operation.id)}`, { query: { wait: "500ms" }, signal }));
+      operation = saveOperation(operation.tenantId,
+        await callApi(`v1/operations/${encodeURIComponent(operation.id)}`, { query: { wait: "500ms" }, signal }));
       failedPollCount = 0;
     } catch (error) {
       signal.throwIfAborted();

@@ -5,6 +5,7 @@ import { createButton, createCard, createErrorNotice, createNotice, createTenant
 import { createElement } from "./dom.js";
 import { formatBytes, formatError, formatQuantity } from "./format.js";
 import { createReceipt, describeCommitExactly } from "./receipt.js";
+import { describeRange } from "./tenant_summary.js";
 import { formatTime } from "./zone.js";
 
 const maxListedObjectCount = 10;
@@ -32,8 +33,12 @@ export function createFailure(kind, error) {
 /** @type {(operation: Operation, onUndo: (txid: number) => void) => HTMLElement} */
 export function createResult({ tenant, result, finished_at: finishedAt }, onUndo) {
   if ("ok" in result) {
-    if (result.ok) return createNotice("good", "Verification found no new damage", `It finished at ${formatTime(finishedAt)}.`);
-    return createNotice("bad", `Verification found ${formatQuantity(result.damaged.length, "damaged object")}`,
+    const isIntact = result.protected && result.lost.length === 0;
+    return createNotice(isIntact ? (result.ok ? "good" : "warning") : "bad",
+      `Verification found ${result.ok ? "no new damage" : formatQuantity(result.damaged.length, "damaged object")}`,
+      result.protected ? `The backup ${result.ok ? "" : "is repaired and "}protects new commits.` : "The backup is not repaired.",
+      ...(isIntact ? ["No history is lost."] : result.lost.map((range) => `Lost: ${describeRange(range)}.`)),
+      `It finished at ${formatTime(finishedAt)}.`,
       ...result.damaged.slice(0, maxListedObjectCount).map((object) => formatError(object.message)));
   }
   const details = { ...describeCommitExactly(result.receipt), Finished: formatTime(finishedAt) };

@@ -89,6 +89,10 @@ export function createPointPicker(name, onChange) {
         createElement("p", "muted", "Also accepted: 2026-03-01 14:03:07 +01:00 · 10m ago · now · txid 1042")),
       preview),
     applyZone,
+    clearSelection() {
+      input.value = "";
+      updatePreview(0);
+    },
     focusInput: () => input.focus({ preventScroll: true }),
     /** @param {TenantStatus} current */
     setStatus(current) {

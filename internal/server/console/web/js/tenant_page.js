@@ -28,6 +28,7 @@ export function createTenantPage(name, pageSignal) {
   const task = new LatestTask();
   /** @type {Generation[]} */
   let generations = [];
+  let tenantId = "";
 
   /** @param {AbortSignal} signal */
   async function loadTenant(signal) {
@@ -35,6 +36,12 @@ export function createTenantPage(name, pageSignal) {
     const status = await callApi(getTenantPath(name), { query: { include_deleted: "true" }, signal });
     patchChildren(summary, ...createTenantSummary(status));
     picker.setStatus(status);
+    if (status.id !== tenantId) {
+      tenantId = status.id;
+      generations = [];
+      picker.clearSelection();
+      actions.setTenantId(tenantId);
+    }
     timeline.setHistory(status, generations);
     if (body.hidden) {
       body.hidden = false;

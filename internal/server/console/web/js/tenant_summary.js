@@ -21,7 +21,7 @@ export function describeReason(generation) {
 }
 
 /** @param {TxidRange} range */
-function describeRange(range) {
+export function describeRange(range) {
   return `${formatTime(range.from_time)} to ${formatTime(range.to_time)} (transactions ${range.from_txid} to ${range.to_txid})`;
 }
 

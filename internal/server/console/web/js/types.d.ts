@@ -52,12 +52,14 @@ export interface Fleet {
 }
 
 export interface RecoveryResult extends TenantStatus { receipt: Receipt; undo_txid?: number }
-export interface VerifyResult { ok: boolean; damaged: Failure[]; lost: TxidRange[] }
+export interface VerifyResult { ok: boolean; damaged: Failure[]; lost: TxidRange[]; protected: boolean }
 
 export interface Operation {
   id: string;
   kind: "fork" | "restore" | "verify";
   tenant: string;
+  /** Added by the console, because a name can be reused. */
+  tenantId: string;
   state: "running" | "succeeded" | "failed";
   completed_bytes: number;
   total_bytes: number;
