@@ -35,3 +35,14 @@ The first release ignores the marker. It lists `packs/`, and `streams/<node>/` o
 
 - A rollback together with the loss of the kept pack, or with a stale listing, can still end as seed 9760 did. The node then needs an empty `data_dir`.
 - Putting an index back after its replicas have sealed an older version still needs `accept-loss`.
+
+## One failed fsync emptied a log copy
+
+Seeds 10085 and 18100 of an earlier campaign lost the quorum with one damaged disk and one failed fsync on another. They were first taken for false reports, and the simulation was narrowed to one of the two faults per round. That restriction is removed.
+
+| Seed | Cause | Fix |
+|-|-|-|
+| 10085 | An fsync failed while the owner loaded its log, and the process cached the copy as empty. | A load gets three attempts, and the next request repeats a failed one. |
+| 18100 | A member discarded its whole copy after the failed fsync of an append. That guard predates `logfile.Open` rewriting the frames that are not known to be durable. | The guard is removed, and the reload gets three attempts. |
+
+A copy whose load keeps failing still counts as empty. Otherwise its node could not start, and the leader could not reset it.

@@ -21,6 +21,8 @@ type ownCopy struct {
 	leader *Leader
 	stored *protocol.Copy
 	fenced bool
+	// isUnreadable makes the next request load the log again.
+	isUnreadable bool
 }
 
 // ChooseReplicas creates the empty copies of an epoch that the caller is about to open, so that an empty
@@ -110,12 +112,13 @@ func (s *Service) prepareLeader(log protocol.LogID) (*Leader, error) {
 func (s *Service) answerAsOwner(request protocol.Message, reply sendFunc) {
 	s.ownMutex.Lock()
 	defer s.ownMutex.Unlock()
-	if s.ownCopies[request.Log] == nil {
+	if previous := s.ownCopies[request.Log]; previous == nil || previous.isUnreadable {
 		loaded, err := s.loadOwnCopy(request.Log)
 		if err != nil {
 			slog.Warn("loading the node's own log failed", "log", request.Log, "error", err)
 			return
 		}
+		loaded.fenced = previous != nil && previous.fenced
 		s.ownCopies[request.Log] = loaded
 	}
 	own := s.ownCopies[request.Log]
@@ -137,21 +140,24 @@ func (s *Service) answerAsOwner(request protocol.Message, reply sendFunc) {
 func (s *Service) loadOwnCopy(log protocol.LogID) (*ownCopy, error) {
 	var file *logfile.Log
 	directory := s.OwnLogDirectory(log.Stream, log.Epoch)
-	_, err := s.options.FS.Stat(directory)
-	if err == nil {
-		file, err = logfile.Open(s.options.FS, directory, 0)
-	}
-	if err == nil {
-		err = file.Close()
-	}
+	err := retryLoad(func() (err error) {
+		if _, err = s.options.FS.Stat(directory); err == nil {
+			file, err = logfile.Open(s.options.FS, directory, 0)
+		}
+		if err == nil {
+			err = file.Close()
+		}
+		return err
+	})
 	if logfile.IsResourceShortage(err) {
 		return nil, err
 	}
 	if err != nil {
-		if !errors.Is(err, fs.ErrNotExist) {
+		isUnreadable := !errors.Is(err, fs.ErrNotExist)
+		if isUnreadable {
 			slog.Warn("unreadable own log counts as empty", "log", log, "error", err)
 		}
-		return &ownCopy{stored: protocol.NewCopy(log, generateNonce())}, nil
+		return &ownCopy{stored: protocol.NewCopy(log, generateNonce()), isUnreadable: isUnreadable}, nil
 	}
 	stored := protocol.LoadCopy(protocol.Metadata{Log: log, Fenced: true}, file.Start(), file.End(), generateNonce())
 	return &ownCopy{file: file, stored: stored}, nil

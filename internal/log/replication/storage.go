@@ -15,7 +15,22 @@ import (
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
 )
 
-const metadataFileName = "metadata"
+const (
+	metadataFileName = "metadata"
+	// maxLoadAttempts tells a transient I/O error from an unreadable copy, which counts as empty.
+	maxLoadAttempts = 3
+)
+
+// retryLoad repeats load after an I/O error. A failed fsync is safe to repeat, because logfile.Open
+// first rewrites the frames that are not known to be durable.
+func retryLoad(load func() error) (err error) {
+	for range maxLoadAttempts {
+		if err = load(); err == nil || errors.Is(err, fs.ErrNotExist) || logfile.IsResourceShortage(err) {
+			break
+		}
+	}
+	return err
+}
 
 // copyStorage is the directory of a replica copy: the metadata file, and a log
 // in a subdirectory named after Metadata.Base, so that one rename resets the copy.
@@ -23,8 +38,6 @@ type copyStorage struct {
 	disk      vfs.FS
 	directory string
 	file      atomic.Pointer[logfile.Log]
-	// syncFailure is set until the next reset: after a failed fsync, reads may return frames that are not on disk.
-	syncFailure error
 }
 
 // readMetadata returns fs.ErrNotExist if there is no copy. Frames outlive a damaged or missing metadata
@@ -51,13 +64,16 @@ func (c *copyStorage) readMetadata(log protocol.LogID) (protocol.Metadata, error
 // empty, unless the cause is temporary: the leader resets an empty copy.
 func (c *copyStorage) loadCopy(log protocol.LogID) (*protocol.Copy, error) {
 	c.closeFile()
-	metadata, err := c.readMetadata(log)
-	if err == nil {
-		err = errors.Join(c.syncFailure, c.disk.Sync(c.directory)) // A killed process may not have fsynced its rename.
-	}
-	if err == nil {
-		err = c.openFile(metadata.Base)
-	}
+	var metadata protocol.Metadata
+	err := retryLoad(func() (err error) {
+		if metadata, err = c.readMetadata(log); err == nil {
+			err = c.disk.Sync(c.directory) // A killed process may not have fsynced its rename.
+		}
+		if err == nil {
+			err = c.openFile(metadata.Base)
+		}
+		return err
+	})
 	if logfile.IsResourceShortage(err) {
 		return nil, err
 	}
@@ -106,9 +122,6 @@ func (c *copyStorage) performWork(work protocol.DiskWork) error {
 		}
 	}
 	_, err := file.Sync()
-	if !errors.Is(err, logfile.ErrAllocation) && !logfile.IsResourceShortage(err) {
-		c.syncFailure = err
-	}
 	return err
 }
 

@@ -136,13 +136,8 @@ func (a actor) acceptLossEarly() injection {
 }
 
 // failNextSync is no damage to the disk: the node learns of the failure, and must not trust that data afterwards.
-// It is still the round's one disk fault, because a log copy that cannot be fsynced counts as empty.
 func (a actor) failNextSync() injection {
-	if a.diskState != disksIntact {
-		return injection{}
-	}
-	a.diskState = oneDiskDamaged
-	machine := a.pickDisk()
+	machine := a.pickMachine()
 	planned := &syncFailure{
 		machine: machine, pathPattern: pickOne(a.random, "", ".log", ".log", "/tenants/"),
 		seed: a.random.Uint64(), isFatal: a.random.IntN(2) == 0,
