@@ -51,6 +51,8 @@ func TestRebuildKeepsFilesThatAreRolledBackDuringItsDownload(t *testing.T) {
 		})
 		bringBack()
 		f.requireRowCount(f.admin, 5)
+		// The collector waits for the compaction of the log, whose scheduled time depends on the random tenant id.
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
 		f.requireRecoveredTxids(4)
 	})
 }
