@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"sync"
 
 	"bilberry.dev/bilberry/internal/backup/commit"
 	"bilberry.dev/bilberry/internal/backup/compaction"
@@ -58,6 +59,10 @@ type Snapshotter struct {
 	// CountFailures returns the number of consecutive failures of the job CompleteNextSnapshot.
 	CountFailures       func() int
 	RequestVerification func()
+
+	mutex sync.Mutex
+	// failedIDs lists the generations whose commit has failed, but may still take effect.
+	failedIDs []string
 }
 
 // NewID returns a unique generation identifier that starts with the UTC time.
@@ -115,10 +120,23 @@ func (s *Snapshotter) commitGeneration(
 		})
 	})
 	if err != nil {
-		// If the swap still takes effect, the snapshot job finds no view and supersedes the generation.
-		RemoveView(s.Database, id)
+		s.removeUncommittedViews(id)
 	}
 	return id, err
+}
+
+// removeUncommittedViews waits for a later call while a swap is unresolved: that may still commit
+// a generation whose view is the only copy of its base.
+func (s *Snapshotter) removeUncommittedViews(failedIDs ...string) {
+	var resolvedIDs []string
+	s.mutex.Lock()
+	if s.failedIDs = append(s.failedIDs, failedIDs...); s.Committer.FindResolveTime(nil, 0) == scheduler.Never {
+		resolvedIDs, s.failedIDs = s.failedIDs, nil
+	}
+	s.mutex.Unlock()
+	for _, id := range slices.DeleteFunc(resolvedIDs, s.Committer.Manifest().IsSnapshotPending) {
+		RemoveView(s.Database, id)
+	}
 }
 
 // FindRebuildDamage returns the damage that kept CommitGeneration from rebuilding an absent database, or nil.
@@ -278,6 +296,7 @@ func (s *Snapshotter) cancelSnapshot(ctx context.Context, generationID string, m
 
 // RemoveFinishedViews removes the local state of the snapshots that are pending in previous and not in current.
 func (s *Snapshotter) RemoveFinishedViews(previous, current *manifest.Manifest) {
+	s.removeUncommittedViews()
 	for _, generation := range previous.Generations {
 		if generation.IsPending() && !current.IsSnapshotPending(generation.ID) {
 			RemoveView(s.Database, generation.ID)
