@@ -51,6 +51,21 @@ func resolveAtGap(m *manifest.Manifest, point chain.Point) (position chain.Posit
 	return chain.Position{}, false, nil
 }
 
+// findUncertaintyInGap returns failure.TimestampUncertain if limit is in a gap but may really follow it,
+// because a clock was ahead when the gap ended. Otherwise it returns nil.
+func (v *view) findUncertaintyInGap(ctx context.Context, limit chain.Time) error {
+	for _, gap := range v.manifest.Gaps {
+		if limit < gap.FromTime || limit >= gap.Base.Time {
+			continue
+		}
+		err := v.checkCertain(ctx, limit, gap.Parent)
+		if failure.CodeOf(err) == failure.TimestampUncertain && *failure.From(err).ToTxid >= gap.Base.Txid {
+			return fmt.Errorf("%w; txids %d to %d are lost", err, gap.Parent.Txid+1, gap.Base.Txid-1)
+		}
+	}
+	return nil
+}
+
 // ReadSurvivingRecords is ReadRecords for a range that may span gaps, whose txids it leaves out.
 func (r *Reader) ReadSurvivingRecords(ctx context.Context, after, through chain.Txid) chain.Records {
 	return func(yield func(chain.Record, error) bool) {

@@ -8,11 +8,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/store/timerecord"
 )
 
 // sealStream ends the owner's stream at closedTime, with a loss if isLossy, and returns the key of the seal.
@@ -181,4 +183,42 @@ func TestTimeSinceASealIncludesTheCommitsOfALaterOwner(t *testing.T) {
 	f.shipPack(10, 20)
 	_, err := f.restorePoint(reader, chain.AtTime(f.getPosition(15).Time), 15)
 	require.NoError(t, err)
+}
+
+func TestTimestampInAGapThatAFastClockExtendedIsUncertain(t *testing.T) {
+	t.Parallel()
+	f, store := newSmallFixture(t)
+	f.shipPack(0, 10)
+	head := f.getPosition(10)
+	endTime := head.Time.Add(time.Hour)
+	key := f.sealStream(endTime, true)
+	gap := f.addGap(head, endTime, key)
+	late := clock.UncertainRange{First: head.Time.Add(time.Minute), Last: gap.Base.Time, Offset: -time.Minute}
+	require.NoError(t, timerecord.AddRanges(t.Context(), store, f.manifest.Tenant, []clock.UncertainRange{late}))
+
+	_, err := f.openReader().Verify(t.Context(), chain.AtTime(endTime.Add(-time.Second)), Options{})
+	require.Equal(t, failure.TimestampUncertain, failure.CodeOf(err), err)
+	require.Equal(t, head.Txid, *failure.From(err).FromTxid)
+	require.Equal(t, gap.Base.Txid, *failure.From(err).ToTxid)
+	require.ErrorContains(t, err, "are lost")
+	f.requireFailure(chain.AtTime(endTime.Add(-2*time.Minute)), failure.ObjectMissing, key)
+}
+
+func TestRolledBackIndexOfAFormerOwnerIsNamed(t *testing.T) {
+	t.Parallel()
+	f, store := newSmallFixture(t)
+	f.shipPack(0, 4)
+	f.changeOwner(4)
+	formerOwner := f.manifest.Owner
+	f.shipPack(4, 7)
+	// The stored index precedes both packs, so the stream appears to end at the absent one.
+	require.NoError(t, store.Delete(t.Context(), f.shipPack(7, 10)))
+	f.changeOwner(10)
+	f.shipPack(10, 15)
+	f.changeOwner(15)
+
+	f.requireExactTxids(0, 7)
+	for _, point := range []chain.Point{chain.AtTxid(8), chain.AtTxid(15), chain.AtTime(f.getPosition(9).Time)} {
+		f.requireFailure(point, failure.ObjectMissing, getIndexKey(formerOwner))
+	}
 }

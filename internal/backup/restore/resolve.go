@@ -20,6 +20,9 @@ func (v *view) resolvePoint(ctx context.Context, point chain.Point, ignoreRetent
 	}
 	position, err := v.resolveRetainedPoint(ctx, point)
 	if point.Time != nil && failure.IsDamage(err) {
+		if refusal := v.findUncertaintyInGap(ctx, *point.Time); refusal != nil {
+			return chain.Position{}, refusal
+		}
 		position, err = v.resolveBeforeLoss(ctx, *point.Time, err)
 	}
 	if point.Time != nil && err == nil {

@@ -197,6 +197,13 @@ func (v *view) describeGap(ctx context.Context, first, last chain.Txid) error {
 			return v.describeUnpublished(loaded, chain.AtTxid(first))
 		}
 		key = getIndexKey(m.Owner)
+	} else if first > m.Compacted.Txid {
+		// The index of the stream that published first no longer lists it, so that index was rolled back.
+		for _, owner := range m.FormerOwners {
+			if owner.Start.Txid < first {
+				key = getIndexKey(owner)
+			}
+		}
 	}
 	err := failure.Errorf(failure.ObjectMissing, "%s references no object for txids %d to %d", key, first, last).WithKey(key)
 	return fmt.Errorf("generation %s: %w", v.findGenerationID(first), err)
