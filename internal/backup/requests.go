@@ -121,7 +121,28 @@ func (t *Tenant) checkAndRepair(ctx context.Context, suspectTxids ...chain.Txid)
 	if err != nil {
 		return nil, err
 	}
-	return findings, t.completeRepair(ctx)
+	if err := t.completeRepair(ctx); err != nil {
+		return nil, err
+	}
+	return findings, t.completeRepairedForkBase(ctx)
+}
+
+// completeRepairedForkBase copies the pending base of a repaired fork, or lists its loss.
+// The repair marks no object of the source, so only that snapshot shows which points remain.
+func (t *Tenant) completeRepairedForkBase(ctx context.Context) error {
+	m := t.Manifest()
+	isRepair := func(generation manifest.Generation) bool { return generation.Reason == manifest.ReasonRepair }
+	if !m.DependsOnSource() || !slices.ContainsFunc(m.Generations, isRepair) {
+		return nil
+	}
+	err := t.runExplicit(ctx, t.locks.snapshot, func(ctx context.Context) error {
+		return t.snapshotter.CompleteSnapshot(ctx, m.Generations[0].ID)
+	})
+	if err != nil {
+		return err
+	}
+	// The job that this request has preempted may have started another repair.
+	return t.completeRepair(ctx)
 }
 
 // completeRepair uploads the snapshot that an unprotected tenant waits for, if there is one.

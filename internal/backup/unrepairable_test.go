@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -136,5 +137,31 @@ func TestSharedForkWithoutLocalFilesListsTheLossOfItsBase(t *testing.T) {
 		require.Len(t, report.Lost, 1)
 		require.Equal(t, []chain.Txid{2, 4}, []chain.Txid{report.Lost[0].FromTxid, report.Lost[0].ToTxid})
 		require.True(t, fork.tenant.Manifest().DependsOnSource(), "the pin stays, since the object may return")
+	})
+}
+
+func TestVerifyOfARepairedSharedForkListsTheLossOfItsBase(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		n.forkLifetime = time.Hour
+		root := n.createDatabase()
+		n.writeSegments(root, 1, 2)
+		key := n.listKeys("/segments/")[0]
+		fork := n.requireFork(root, 2)
+		n.commitTransactions(fork, 2)
+		root.tenant.Close() // The source sends no notification.
+		require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
+		require.NoError(t, fork.RemoveSnapshotView(fork.tenant.Manifest().Generations[0].ID))
+		n.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
+			if request.Key == key {
+				time.Sleep(time.Second) // The background job finds the damage only after the repair.
+			}
+			return apply()
+		})
+		report, err := fork.tenant.Verify(n.ctx)
+		require.NoError(t, err)
+		require.True(t, report.Protected)
+		require.Len(t, report.Lost, 1)
+		require.Equal(t, []chain.Txid{2, 3}, []chain.Txid{report.Lost[0].FromTxid, report.Lost[0].ToTxid})
+		n.requireExactRange(fork, 4, 4)
 	})
 }
