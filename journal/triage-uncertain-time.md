@@ -21,8 +21,16 @@ Reading the code showed two more windows. A pack could be the first request afte
 
 A step of one machine's clock looks like a suspension until another clock is read. The sealer discards the bound if the time that this clock showed has still not come, so a large step before a crash stays exact.
 
+## Early expiry
+
+The simulation applied shared clock faults only under a long retention, which hid a real fault. A commit or deletion that is timed early made the state before it expire early by as much. The expiry clock did not prevent that, since it only delays a jump, and a restart forgets up to 15 minutes of it.
+
+Expiry now moves its cutoff before every such commit in the time record, which costs two GETs for each run. A detach counts as a use of the clock, so a deletion has a range too. The first version ignored `until`, and kept deleted tenants for the whole size of a brief step (seeds 168 and 181).
+
 ## What remains
 
+- The lifetime of an expiring fork starts at the node's time, so a clock that is behind shortens it. Its backup stays for its retention.
+- In seed 199 a time before a fork's creation was refused as uncertain, with a wrong candidate, and not as expired.
 - In seed 12858 a refusal's `to_txid` was too low. The likely cause is that the candidates end at the last published commit. It is not fixed.
 - The flag needs format 2. Until every node is upgraded, a crash loses the range as before.
 - A pause that also stops the wall clock leaves no evidence on the node. A crash before its range is stored still loses it.

@@ -8,7 +8,9 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
 // suspendMachines adds a sample near the end of the suspension.
@@ -81,4 +83,32 @@ func TestTimesOfAnIdleForkMadeDuringAStepAreUncertainAndNotExpired(t *testing.T)
 		_, err := l.admin.ResolvePoint(l.ctx, "idle-fork", afterFork)
 		l.requireCode(failure.TimestampUncertain, err)
 	})
+}
+
+func TestChangeThatIsTimedEarlyExpiresNothingEarly(t *testing.T) {
+	for label, change := range map[string]func(*timeline){
+		"commit":   func(l *timeline) { l.insertRows(1) },
+		"deletion": func(l *timeline) { l.requireSuccess(l.admin.DeleteTenant(l.ctx, name)) },
+	} {
+		t.Run(label, func(t *testing.T) {
+			settings := config.Default()
+			settings.LogReplicas, settings.Retention = 0, 10*time.Minute
+			runWithOptions(t, cluster.Options{Settings: settings, NodeCount: 1}, func(f *fixture) {
+				l := &timeline{fixture: f}
+				l.setClockErrors(-10*time.Minute, -10*time.Minute)
+				time.Sleep(3 * time.Hour)
+				l.createTenant(1)
+				replaced := chain.AtTxid(l.waitForStatus().CommitTxid)
+				l.restartAllNodes(func() { l.setClockErrors(-10*time.Minute, 0) })
+				change(l)
+				time.Sleep(10 * time.Second)
+				l.restartAllNodes(func() { l.setClockErrors(0, 0) })
+				time.Sleep(8 * time.Minute)
+				l.requireSuccess(l.restorePoint(replaced))
+				time.Sleep(time.Hour)
+				_, err := l.restorePoint(replaced)
+				require.Error(l.t, err, "the point expires after its retention")
+			})
+		})
+	}
 }

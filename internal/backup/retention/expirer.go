@@ -14,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/timerecord"
 )
 
 // Expirer removes the references to what a tenant no longer retains. A Collector deletes the objects later.
@@ -86,12 +87,25 @@ func (e *Expirer) findCutoff(m *manifest.Manifest) (cutoff chain.Time, ok bool) 
 	return e.Tenant.ExpiryClock.Now().Add(-period), period > 0 && m.Protection() == manifest.Protected
 }
 
+// readCertainCutoff moves cutoff before each commit or deletion whose recorded time may be too early.
+func (e *Expirer) readCertainCutoff(ctx context.Context, m *manifest.Manifest, cutoff chain.Time) (chain.Time, error) {
+	ranges, err := timerecord.ReadRanges(ctx, e.Tenant.Store, m.Tenant)
+	if failure.IsDamage(err) {
+		return cutoff.Add(-e.GetPeriod(m)), nil // A damaged record doubles the retention, but must not stop it.
+	}
+	return timerecord.FindCertainTime(ranges, cutoff), err
+}
+
 // ExpireHistory advances the horizon and removes the generations before it.
 func (e *Expirer) ExpireHistory(ctx context.Context) error {
 	planned, store := e.Committer.Manifest(), e.Tenant.DataStore
 	cutoff, ok := e.findCutoff(planned)
 	if !ok {
 		return nil
+	}
+	cutoff, err := e.readCertainCutoff(ctx, planned, cutoff)
+	if err != nil {
+		return err
 	}
 	horizon, err := e.resolveHorizon(ctx, planned, cutoff)
 	if err != nil {
@@ -176,7 +190,9 @@ func (e *Expirer) markExpired(ctx context.Context, m *manifest.Manifest, now cha
 // to another change saves a dormant tenant a manifest write.
 func (e *Expirer) AdvanceIdleHorizon(m *manifest.Manifest) {
 	cutoff, ok := e.findCutoff(m)
-	if horizon, isIdle := e.findIdleHorizon(m, cutoff); ok && isIdle {
+	horizon, isIdle := e.findIdleHorizon(m, cutoff)
+	// Only ExpireHistory expires a txid, because that needs the time record.
+	if ok && isIdle && horizon.Txid <= max(m.Horizon.Txid, m.OldestBase().Txid) {
 		AdvanceHorizon(m, horizon)
 	}
 }
@@ -223,6 +239,11 @@ func (e *Expirer) findTenantExpiry(m *manifest.Manifest) chain.Time {
 // ExpireTenant turns the manifest of a deleted tenant into a tombstone, and everything that it references into garbage.
 func (e *Expirer) ExpireTenant(ctx context.Context) error {
 	planned := e.Committer.Manifest()
+	cutoff, _ := e.findCutoff(planned)
+	cutoff, err := e.readCertainCutoff(ctx, planned, cutoff)
+	if err != nil {
+		return err
+	}
 	trial := planned.Clone()
 	if err := e.markExpired(ctx, trial, e.Tenant.Clock.Now()); err != nil {
 		return err
@@ -233,7 +254,7 @@ func (e *Expirer) ExpireTenant(ctx context.Context) error {
 	}
 	return e.Committer.Update(ctx, func(m *manifest.Manifest) error {
 		now := e.Tenant.Clock.Now()
-		if e.Tenant.ExpiryClock.Now() < e.findTenantExpiry(m) {
+		if e.Tenant.ExpiryClock.Now() < e.findTenantExpiry(m) || cutoff < m.DeletedAt {
 			return ErrStale
 		}
 		if err := e.markExpired(ctx, m, now); err != nil {

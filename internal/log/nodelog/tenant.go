@@ -143,6 +143,9 @@ func (t *TenantLog) Detach(ownershipEpoch uint64, head chain.Position) (chain.Ti
 		return 0, describeAppendError(err)
 	}
 	t.attached = false
+	if observer := t.log.TimeObserver; observer != nil {
+		observer.ObserveCommit(t.id, closedTime, t.log.clock.Now()) // A deleted tenant's retention starts here.
+	}
 	return closedTime, nil
 }
 

@@ -30,13 +30,6 @@ func (a actor) stepClocks(subject string, setOffset clockSetter, offset time.Dur
 	}}
 }
 
-func (a actor) stepSharedClocks(subject string, setOffset clockSetter, offset time.Duration) injection {
-	if a.plan.hasShortRetention() {
-		return a.stepOneClock()
-	}
-	return a.stepClocks(subject, setOffset, offset)
-}
-
 func (a actor) drawClockOffset() time.Duration {
 	offset := pickOne(a.random, 5*time.Second, time.Minute, time.Hour, a.plan.settings.Retention+24*time.Hour)
 	return pickOne(a.random, offset, offset, -offset)
@@ -54,18 +47,18 @@ func (a actor) stepOneClock() injection {
 }
 
 func (a actor) stepStoreClock() injection {
-	return a.stepSharedClocks("the store", a.cluster.SetStoreClockOffset, a.drawClockOffset())
+	return a.stepClocks("the store", a.cluster.SetStoreClockOffset, a.drawClockOffset())
 }
 
 // stepNodeClocks is a wrong time server.
 func (a actor) stepNodeClocks() injection {
-	return a.stepSharedClocks("every node", a.setNodeClockOffsets, a.drawClockOffset())
+	return a.stepClocks("every node", a.setNodeClockOffsets, a.drawClockOffset())
 }
 
 // stepEveryClock leaves only the monotonic clocks to reveal the step, and only for as long as the step is.
 // So no node may restart while it lasts, and it must heal sooner than that.
 func (a actor) stepEveryClock() injection {
-	return a.stepSharedClocks("every node and the store", func(offset time.Duration) {
+	return a.stepClocks("every node and the store", func(offset time.Duration) {
 		a.setNodeClockOffsets(offset)
 		a.cluster.SetStoreClockOffset(offset)
 	}, pickOne(a.random, time.Hour, -time.Hour, a.plan.settings.Retention+24*time.Hour))
@@ -73,7 +66,7 @@ func (a actor) stepEveryClock() injection {
 
 // suspendMachines is the suspension of a host that runs every node and the store.
 func (a actor) suspendMachines() injection {
-	if a.hasWrongClock || a.plan.hasShortRetention() {
+	if a.hasWrongClock {
 		return injection{}
 	}
 	duration := pickOne(a.random, 5*time.Second, 20*time.Second, time.Minute)

@@ -3,7 +3,6 @@ package simulation
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"bilberry.dev/bilberry/internal/control/config"
@@ -88,13 +87,6 @@ func pickFaults(random *rand.Rand) []fault {
 			return enabled
 		}
 	}
-}
-
-// hasShortRetention reports whether points may expire during the seed. Expiry follows commit times, so a
-// fault that makes those uncertain moves it by the same few seconds, which only such a retention would show.
-func (p plan) hasShortRetention() bool {
-	return p.settings.Retention < time.Hour ||
-		slices.ContainsFunc(p.faults, func(enabled fault) bool { return enabled.name == "other_settings" })
 }
 
 func (p plan) String() string {
