@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"errors"
+	"net"
 	"net/http"
 	"regexp"
 	"strings"
@@ -64,8 +65,12 @@ func isKMSError(err error) bool {
 // mayBeCausedByObject excludes the failures that only the request rate, the signature or the configuration explains.
 func mayBeCausedByObject(err error) bool {
 	status := getStatusCode(err)
+	networkErr, isNetworkError := errors.AsType[*net.OpError](err)
 	switch {
 	case errors.Is(err, errStaleSignature), errors.Is(err, errNoCredentials), errors.Is(err, errWrongRegion):
+		return false
+	case isNetworkError && networkErr.Op == "dial":
+		// The store never saw the key, and a control round may pass on a connection that is still open.
 		return false
 	case isKMSError(err):
 		// Only a key that no longer exists makes an object unreadable for good.
