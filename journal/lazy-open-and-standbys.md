@@ -57,3 +57,11 @@ So this standby costs about 0.2 cores and 26 GETs a second. At $30 a core-month 
 - A rebuild from a pending snapshot's view retired that view, so the snapshot would have been superseded. A snapshot is now also taken from retired files.
 - A checkpoint at a restore generation's base was taken for a rollback. The last release started that generation after the restoring transaction, so its intact files were retired. The generation's id now tells the two apart.
 - A drain waited without a bound for a repair that could not upload.
+
+## Later measurements
+
+- **A fork's hydration slowed its own first write.** At 1 GB, three alternating runs gave a median of 2.30, 2.19 and 2.12 s, and 0.69, 0.68 and 0.59 s once a fork of 32 MiB or more waits 2 s before it hydrates. A separate limit for urgent range reads gave 1.96 s alone, and was discarded.
+- **The standby read the owner's index and every later pack** at each step. The owner now sends the tail. `one-server` went from 17.5 to 27 reads a second to 12.6, in runs of different sizes and on differently loaded machines.
+- **Closed sparse files counted with their whole size.** After 500 expiring forks of a 60 GB tenant and a restart, a node had reserved 8.9 TB and refused forks. That voided two runs, whose queries took a median of 0.62 and 1.33 s and whose scans reached 55 and 61 MB/s. No test had restarted a node with many shared forks. Absent pages are now subtracted.
+- **A rewind of 200 commits takes 2.3 s at 60 GB** (five samples, at most 2.6 s), against 0.97 s at 1 GB. Each sample followed a restart, and all but the first an unfinished snapshot. The cause was not traced.
+- Time to full rate with and without a standby has not been compared on an idle machine.
