@@ -9,6 +9,8 @@ Five seeds of a campaign of the whole-node simulation ended with a node that was
 | 15547 | The index went back to sealed epoch 1, and every pack of epoch 2 was collected. A peer abandoned epoch 1. The rest is as in 7678. | 1 |
 | 18643 | A live writer in epoch 2 read an open index of epoch 1, took the other writer id for a fence, and exited. | 3 |
 
+A second campaign without these fixes found two more: 17027 has the cause of 9760, and 2904 that of 18643.
+
 ## Fixes
 
 1. The pack at the stored mark is not released until the mark advances. The earlier repair of rollbacks assumed that packs show a stream's end, but a stream without tenants writes no heartbeats, and had no pack after `gc_grace`. This costs one pack of about 90 bytes per quiet stream.
@@ -46,3 +48,7 @@ Seeds 10085 and 18100 of an earlier campaign lost the quorum with one damaged di
 | 18100 | A member discarded its whole copy after the failed fsync of an append. That guard predates `logfile.Open` rewriting the frames that are not known to be durable. | The guard is removed, and the reload gets three attempts. |
 
 A copy whose load keeps failing still counts as empty. Otherwise its node could not start, and the leader could not reset it.
+
+## A shutdown waited for the end of a store outage
+
+In seed 9331 a node that could not reach the store never returned from `node.Run`. Its recovery of another node's log held the time recorder's mutex and retried until the replication service stopped. That stop follows the shutdown's own flush, which waited for the mutex beyond its timeout. The wait now ends with its context.

@@ -1,6 +1,9 @@
 package contextutil
 
-import "sync"
+import (
+	"context"
+	"sync"
+)
 
 // Mutex is a lock that may be held across a wait for time, the network or the store. Its waiters block
 // on a channel, so they do not stop the clock of testing/synctest as those of a sync.Mutex do.
@@ -12,6 +15,16 @@ type Mutex struct {
 
 // Lock waits until the mutex is free and takes it.
 func (m *Mutex) Lock() { m.getChannel() <- struct{}{} }
+
+// LockUnlessCancelled is Lock, but returns false without the mutex if ctx ends first.
+func (m *Mutex) LockUnlessCancelled(ctx context.Context) bool {
+	select {
+	case m.getChannel() <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
 
 // IsLocked reports whether the mutex is held at this instant.
 func (m *Mutex) IsLocked() bool { return len(m.getChannel()) > 0 }

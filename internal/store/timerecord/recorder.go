@@ -139,7 +139,9 @@ func (t *tenantTimes) listUnstored(nodeRanges []clock.UncertainRange) []clock.Un
 // FlushRanges stores the ranges of every commit so far. It sends no request while the clocks agree.
 // It waits out a store outage, but not a record that cannot be written, so that one tenant stops no other.
 func (r *Recorder) FlushRanges(ctx context.Context) {
-	r.flushMutex.Lock()
+	if !r.flushMutex.LockUnlessCancelled(ctx) {
+		return
+	}
 	defer r.flushMutex.Unlock()
 	r.checkClockStep(ctx)
 	var group errgroup.Group
