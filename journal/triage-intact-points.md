@@ -13,6 +13,17 @@ The last two fixes have tests in `internal/backup/restore/loss_test.go` that fai
 
 A seed that passes on a later commit proves little, because its schedule differs. So the four fixes were applied to `2095613`, where seven of the seeds repeat their traces up to the first changed result, and then pass. Seeds 15767 and 16904 diverge earlier, so their diagnoses rest on the original traces.
 
+## A later campaign
+
+The same fixes were applied to `a4f1fe5`, on which it ran.
+
+| Seed | Cause | Result |
+|-|-|-|
+| 138 (variants 2 and 11), 7303, 1399 | Expiry during a page read. | They pass. Seed 1399 diverges early. |
+| 18 (variant 2), 2253, 4613, 9679, 15791 | The manifest was named for a former owner's index. | They pass. |
+| 9417 | A timestamp follows the gap, but its uncertainty reaches back into it. | Not fixed: it is reported as lost. |
+| 18078 | An accepted loss took the source txids from which two forks start. The status of the one examined lists all its txids as lost, and timestamps after the loss fail. | Not fixed. The refusal is right; probably the listed time range ends too early. |
+
 ## Open
 
 - Nothing restores the rolled-back index of an abandoned stream. In seed 7256 txids 6 to 16 were recorded as lost for a while, and restored again by the end. In seed 16904 the status listed txid 155 as restorable, though with `protected` false, while it failed.
