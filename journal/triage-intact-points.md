@@ -21,7 +21,7 @@ The same fixes were applied to `a4f1fe5`, on which it ran.
 |-|-|-|
 | 138 (variants 2 and 11), 7303, 1399 | Expiry during a page read. | They pass. Seed 1399 diverges early. |
 | 18 (variant 2), 2253, 4613, 9679, 15791 | The manifest was named for a former owner's index. | They pass. |
-| 9417 | A timestamp follows the gap, but its uncertainty reaches back into it. | Not fixed: it is reported as lost. |
+| 9417 | A timestamp follows the gap, but its uncertainty reaches back into it. | `timestamp_uncertain`, with a test that failed first. |
 | 18078 | An accepted loss took the source txids from which two forks start. The status of the one examined lists all its txids as lost, and timestamps after the loss fail. | Not fixed. The refusal is right; probably the listed time range ends too early. |
 
 ## Open

@@ -222,3 +222,19 @@ func TestRolledBackIndexOfAFormerOwnerIsNamed(t *testing.T) {
 		f.requireFailure(point, failure.ObjectMissing, getIndexKey(formerOwner))
 	}
 }
+
+func TestTimestampWhoseUncertaintyReachesBackIntoAGapIsUncertain(t *testing.T) {
+	t.Parallel()
+	f, store := newSmallFixture(t)
+	f.shipPack(0, 10)
+	head := f.getPosition(10)
+	endTime := head.Time.Add(time.Hour)
+	gap := f.addGap(head, endTime, f.sealStream(endTime, true))
+	early := clock.UncertainRange{First: head.Time.Add(time.Minute), Last: gap.Base.Time, Offset: 5 * time.Second}
+	require.NoError(t, timerecord.AddRanges(t.Context(), store, f.manifest.Tenant, []clock.UncertainRange{early}))
+
+	_, err := f.openReader().Verify(t.Context(), chain.AtTime(gap.Base.Time), Options{})
+	require.Equal(t, failure.TimestampUncertain, failure.CodeOf(err), err)
+	require.Equal(t, head.Txid, *failure.From(err).FromTxid)
+	require.Equal(t, gap.Base.Txid, *failure.From(err).ToTxid)
+}

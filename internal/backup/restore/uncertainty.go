@@ -89,6 +89,11 @@ func (v *view) findFirstCandidate(
 	if first.Time > early.Last || first.Time <= certainTime {
 		return first, nil
 	}
+	for _, gap := range v.manifest.Gaps {
+		if gap.FromTime <= certainTime && certainTime < gap.Base.Time {
+			return gap.Parent, nil
+		}
+	}
 	return v.resolveRetainedPoint(ctx, chain.AtTime(certainTime))
 }
 
