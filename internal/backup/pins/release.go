@@ -45,11 +45,13 @@ const (
 )
 
 // findNextCheck returns the first check of pin after lastCheck: one second
-// after its creation, then at intervals of half its age.
-func findNextCheck(pin manifest.Pin, lastCheck chain.Time) chain.Time {
+// after its creation, then at intervals of half its age. Each fork in a chain adds
+// one such delay, so a short retention, unless it is zero, also bounds it.
+func findNextCheck(pin manifest.Pin, lastCheck chain.Time, retention time.Duration) chain.Time {
+	maxDelay := min(max(cmp.Or(retention, maxCheckDelay), scheduler.MinPeriod), maxCheckDelay)
 	age, lastAge := scheduler.MinPeriod, time.Duration(lastCheck-pin.CreatedAt)
-	if lastAge >= 2*maxCheckDelay {
-		age = lastAge.Truncate(maxCheckDelay) + maxCheckDelay
+	if lastAge >= 2*maxDelay {
+		age = lastAge.Truncate(maxDelay) + maxDelay
 	}
 	for age <= lastAge {
 		age += max(age/2, scheduler.MinPeriod)
@@ -61,16 +63,16 @@ func findNextCheck(pin manifest.Pin, lastCheck chain.Time) chain.Time {
 func (r *Registry) FindCheckTime(m *manifest.Manifest, lastRun chain.Time) chain.Time {
 	dueTime := scheduler.Never
 	for _, pin := range m.Pins {
-		dueTime = min(dueTime, findNextCheck(pin, chain.Time(r.lastCheck.Load())))
+		dueTime = min(dueTime, findNextCheck(pin, chain.Time(r.lastCheck.Load()), r.GetRetention(m)))
 	}
 	return max(dueTime, lastRun.Add(scheduler.MinPeriod))
 }
 
 // ReleasePins removes the due pins of the forks that no longer need this tenant.
 func (r *Registry) ReleasePins(ctx context.Context) error {
-	now := r.Tenant.Clock.Now()
+	now, retention := r.Tenant.Clock.Now(), r.GetRetention(r.Committer.Manifest())
 	states := r.readForkStates(ctx, slices.DeleteFunc(slices.Clone(r.Committer.Manifest().Pins),
-		func(pin manifest.Pin) bool { return findNextCheck(pin, chain.Time(r.lastCheck.Load())) > now }))
+		func(pin manifest.Pin) bool { return findNextCheck(pin, chain.Time(r.lastCheck.Load()), retention) > now }))
 	err := r.Committer.Update(ctx, func(m *manifest.Manifest) error {
 		var remaining []manifest.Pin
 		for _, pin := range m.Pins {
