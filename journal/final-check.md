@@ -32,7 +32,7 @@ No run reported a lost write, and no real process returned wrong content. Nearly
 
 ### Real processes
 
-- **Separate machines, `damage_report`.** The checker's machine opened 151,254 connections for 3,530 runs of `bilberry restore`, and used up its 16,384 ephemeral ports. Exact restores then warned that they could not read the end of the stream, and the judge takes such a warning for a report of damage. Another 141 and 74 restores were refused for the same cause. The first guess, that intact objects were called unreadable, was wrong.
+- **Separate machines, `damage_report`.** The checker's machine opened 151,254 connections for 3,530 runs of `bilberry restore`, and used up its 16,384 ephemeral ports. Exact restores then warned that they could not read the end of the stream, and the judge takes such a warning for a report of damage. One warning of the second run named a timeout instead. Another 141 and 74 restores were refused for lack of a port. The first guess, that intact objects were called unreadable, was wrong.
 - **Seed 7109, `damage_report`.** A sparse copy needed a damaged layer. `verify` returned before the repair, and the next one reported the same object. The repair ended within a second.
 
 ### Simulation
@@ -53,9 +53,9 @@ No run reported a lost write, and no real process returned wrong content. Nearly
 | `node_not_ready`; `local_damage` | | 16174; 8224 |
 | Timeout after 60 s | 19144, 19985 | |
 
-- **Seed 7273 is a silently wrong fork.** A tenant was deleted and its name reused while its former owner was paused. A fork of that name, sent to the paused node, succeeded with the deleted tenant's txid 4. The seed has no damage and no clock fault.
+- **Seed 7273 is a silently wrong fork.** A tenant was deleted and its name reused while its former owner was paused. A fork of that name, sent to the paused node, succeeded with the deleted tenant's txid 4. The seed has no damage and no clock fault. `buildForkRequest` confirmed ownership only for tenant tokens, so the fenced owner gave an administrator's fork its outdated source id.
 - Each `timestamp_untrue` is a refusal whose candidates lack the right txid. None is a silent answer.
-- Between the commits, 57c3e60 changed expiry and let shared clock faults meet short retentions. That probably explains the growth; it was not bisected.
+- Between the commits, 57c3e60 changed expiry and let shared clock faults meet short retentions. That probably explains the growth, since 68 of the 72 leaks follow a clock fault. It was not bisected.
 - Of the 125 failures, 83 were replayed on b3234ba, and 78 still failed.
 - The two seeds that timed out pass with the default timeout, in 55 and 78 s of CPU time.
 - This check did not diagnose the other seeds. Some `last_copy_*` reports may be [false](simulation-blind-spots.md#campaigns); treat them as losses until each is explained.
