@@ -80,10 +80,15 @@ func (h *Handler) buildForkRequest(c *call, source Tenant, body adminapi.ForkReq
 		return request, err
 	}
 	request.Lifetime, err = parseForkLifetime(body.ExpiresIn, h.options.Membership.FormatGate)
-	if err != nil || c.identity.Admin {
+	if err != nil {
 		return request, err
 	}
-	request.Creator = manifest.Creator{Tenant: c.identity.Tenant, TokenID: c.identity.TokenID, Share: source.GetShare()}
+	if !c.identity.Admin {
+		request.Creator = manifest.Creator{
+			Tenant: c.identity.Tenant, TokenID: c.identity.TokenID, Share: source.GetShare(),
+		}
+	}
+	// A fenced owner may not know that the name now refers to another tenant.
 	return request, c.confirmOwnership(source)
 }
 
