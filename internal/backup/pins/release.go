@@ -72,7 +72,9 @@ func (r *Registry) FindCheckTime(m *manifest.Manifest, lastRun chain.Time) chain
 func (r *Registry) ReleasePins(ctx context.Context) error {
 	now, retention := r.Tenant.Clock.Now(), r.GetRetention(r.Committer.Manifest())
 	states := r.readForkStates(ctx, slices.DeleteFunc(slices.Clone(r.Committer.Manifest().Pins),
-		func(pin manifest.Pin) bool { return findNextCheck(pin, chain.Time(r.lastCheck.Load()), retention) > now }))
+		func(pin manifest.Pin) bool {
+			return findNextCheck(pin, chain.Time(r.lastCheck.Load()), retention) > now
+		}))
 	err := r.Committer.Update(ctx, func(m *manifest.Manifest) error {
 		var remaining []manifest.Pin
 		for _, pin := range m.Pins {
