@@ -76,7 +76,7 @@ func (a actor) checkForksDeleted(limit time.Time) {
 // mayExpireEveryTenant reports whether something is shared, and its release would be due within the seed.
 // Damage to a fork's records or snapshots rightly keeps its pin.
 func (a actor) mayExpireEveryTenant() bool {
-	return max(a.plan.settings.Retention, a.plan.settings.GCGrace) < time.Hour &&
+	return max(a.plan.settings.Retention, a.plan.settings.GCGrace, a.maxSharedClockStep) < time.Hour &&
 		len(a.recorder.cloneHistory().Damages) == 0 && len(a.listSharedReferences()) > 0
 }
 

@@ -76,8 +76,9 @@ type faultState struct {
 	storeRules     []*emulator.Rule
 	lostRecords    []lostRecord
 	// lostMachine never returns.
-	lostMachine   *cluster.Machine
-	hasWrongClock bool
+	lostMachine        *cluster.Machine
+	hasWrongClock      bool
+	maxSharedClockStep time.Duration
 }
 
 // Run simulates seed and writes its trace to output. It must be called in a testing/synctest bubble,
