@@ -89,3 +89,9 @@ No rule about content, txids or lost writes is weaker.
 | `TestBackupTimeResolvesAfterAnOwnerWhoseClockWasAhead` | **Weaker.** A timestamp that has resolved may later give `timestamp_uncertain`, though never another txid. P3's limit now says so. |
 | A fork without its own snapshot may stay down after damage | Wider than P10's limit: damage to any tenant's object excuses it, not only an ancestor's. Unchanged. |
 | 77fca85, d3820ce | As strict. The one pack that may remain must be empty, and the explicit compaction changes no assertion. |
+
+## After the check
+
+- An administrator's fork now confirms the source's owner (seed 7273). That change has no test of its own.
+- `shared_object_leaked` no longer applies after a shared clock step of an hour or more, since expiry then waits beyond the rule's 30 minutes. A second reader agreed for steps that delay expiry, and noted that the other direction may not need the exemption. A deadline that grows with the step would keep more coverage.
+- Neither change has had a campaign.

@@ -32,7 +32,9 @@ func (a actor) stepClocks(subject string, setOffset clockSetter, offset time.Dur
 
 // recordSharedStep returns offset. A step that cannot be outvoted rightly delays expiry.
 func (a actor) recordSharedStep(offset time.Duration) time.Duration {
-	a.maxSharedClockStep = max(a.maxSharedClockStep, offset.Abs())
+	if !a.hasWrongClock { // Otherwise stepClocks injects nothing.
+		a.maxSharedClockStep = max(a.maxSharedClockStep, offset.Abs())
+	}
 	return offset
 }
 
