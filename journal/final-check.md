@@ -95,3 +95,4 @@ No rule about content, txids or lost writes is weaker.
 - An administrator's fork now confirms the source's owner (seed 7273). That change has no test of its own.
 - `shared_object_leaked` no longer applies after a shared clock step of an hour or more, since expiry then waits beyond the rule's 30 minutes. A second reader agreed for steps that delay expiry, and noted that the other direction may not need the exemption. A deadline that grows with the step would keep more coverage.
 - Neither change has had a campaign.
+- One later run of the 200 seeds in `make test` failed seed 199. After every node's clock was a minute behind, a fork's timestamp was refused with candidates 2 to 4, although txid 2 committed after it. That is not fixed.
