@@ -5,7 +5,7 @@ compatibility-fixture: ## Record the current formats in test/compatibility/testd
 	$(GO) test -count=1 ./test/compatibility -run TestGenerateFixture -generate "$(FIXTURE)"
 	$(GO) test -count=1 ./test/compatibility
 
-RELEASED_COMMIT ?= 8b00272
+RELEASED_COMMIT ?= ad6a748
 
 .PHONY: test-upgrade
 test-upgrade: ## Upgrade a cluster node by node under load, from RELEASED_COMMIT of this repository

@@ -16,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
@@ -83,7 +84,7 @@ func countNodesWithOpenGate(cluster testCluster) (count int) {
 	for _, node := range cluster.Nodes {
 		record, err := register.Read(cluster.t.Context(), store, "nodes/"+node.ID+"/index")
 		require.NoError(cluster.t, err)
-		count += strings.Count(string(record.Data), `"version":2`)
+		count += strings.Count(string(record.Data), fmt.Sprintf(`"version":%d`, formatgate.CurrentFormat))
 	}
 	return count
 }

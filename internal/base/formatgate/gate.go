@@ -1,19 +1,35 @@
-// Package formatgate tells writers whether every node of the cluster reads the current format.
+// Package formatgate tells writers which format every node of the cluster reads.
 package formatgate
 
 import "sync/atomic"
 
-// CurrentFormat is the highest format that this release reads and writes. It is not the version
-// byte of an object: version 129 belongs to format 1.
-const CurrentFormat = 2
+// Formats are not the version bytes of objects: version 129 belongs to format 1.
+const (
+	// LayerFormat is the first format that needs the gate.
+	LayerFormat = 2
+	// SafeguardFormat adds the fields and objects that detect outdated records and protect last copies.
+	SafeguardFormat = 3
+	// CurrentFormat is the highest format that this release reads and writes.
+	CurrentFormat = SafeguardFormat
+)
 
-// Gate starts closed, opens once, and never closes. It is safe for concurrent use.
+// Gate starts closed, and opens for ever higher formats. It is safe for concurrent use.
 type Gate struct {
-	isOpen atomic.Bool
+	isAllowed [CurrentFormat + 1]atomic.Bool
 }
 
 // Open allows writes in CurrentFormat.
-func (g *Gate) Open() { g.isOpen.Store(true) }
+func (g *Gate) Open() { g.OpenFor(CurrentFormat) }
 
-// IsOpen reports whether CurrentFormat may be written. A nil Gate has no cluster to wait for, and is open.
-func (g *Gate) IsOpen() bool { return g == nil || g.isOpen.Load() }
+// OpenFor allows writes in format and in every lower one.
+func (g *Gate) OpenFor(format int) {
+	for lower := LayerFormat; lower <= format; lower++ {
+		g.isAllowed[lower].Store(true)
+	}
+}
+
+// Allows reports whether format may be written. A nil Gate has no cluster to wait for, and allows all.
+func (g *Gate) Allows(format int) bool { return g == nil || g.isAllowed[format].Load() }
+
+// IsOpen reports whether LayerFormat may be written.
+func (g *Gate) IsOpen() bool { return g.Allows(LayerFormat) }

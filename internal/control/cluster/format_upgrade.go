@@ -16,95 +16,104 @@ import (
 
 const formatCheckInterval = 2 * time.Second
 
-// formatSupport is what a node's record says about the current format. A higher value decides for the cluster.
+// formatSupport is what a node's record says about one format. A higher value decides for the cluster.
 type formatSupport int
 
 const (
-	// formatReadable: the node reads the current format, or holds no data.
+	// formatReadable: the node reads the format, or holds no data.
 	formatReadable formatSupport = iota
 	formatUnreadable
-	// formatInUse: the node has found that every node reads the current format, and may have written it.
+	// formatInUse: the node has found that every node reads the format, and may have written it.
 	formatInUse
 )
 
-func classifyFormatSupport(record Record, isRunning bool) formatSupport {
+func classifyFormatSupport(record Record, format int, isRunning bool) formatSupport {
 	switch {
-	case record.Version == upgradedRecordVersion:
+	case record.Version >= format:
 		return formatInUse
-	case record.MaxFormat >= formatgate.CurrentFormat, (record.Draining || record.Removed) && !isRunning:
+	case record.MaxFormat >= format, (record.Draining || record.Removed) && !isRunning:
 		return formatReadable
 	default:
 		return formatUnreadable
 	}
 }
 
-// FormatUpgrade opens the format gate of its Membership once every node reads the current format.
+// FormatUpgrade opens the format gate of its Membership for each format once every node reads it.
 type FormatUpgrade struct {
 	Membership *Membership
 
-	awaitedNode atomic.Pointer[string]
+	awaitedNodes [formatgate.CurrentFormat + 1]atomic.Pointer[string] // by format
 }
 
-// GetAwaitedNode returns a node that keeps the gate closed, or "".
-func (u *FormatUpgrade) GetAwaitedNode() string {
-	if node := u.awaitedNode.Load(); node != nil && !u.Membership.FormatGate.IsOpen() {
+// GetAwaitedNode returns a node that keeps the gate closed for format, or "".
+func (u *FormatUpgrade) GetAwaitedNode(format int) string {
+	if node := u.awaitedNodes[format].Load(); node != nil && !u.Membership.FormatGate.Allows(format) {
 		return *node
 	}
 	return ""
 }
 
-// Run repeats Check until the gate is open or ctx ends.
+// Run repeats Check until the gate allows the current format or ctx ends.
 func (u *FormatUpgrade) Run(ctx context.Context) {
-	for !u.Membership.FormatGate.IsOpen() && contextutil.Sleep(ctx, formatCheckInterval) {
+	for !u.Membership.FormatGate.Allows(formatgate.CurrentFormat) && contextutil.Sleep(ctx, formatCheckInterval) {
 		if err := u.Check(ctx); err != nil {
 			slog.Debug("checking the formats of the other nodes failed", "error", err)
 		}
 	}
 }
 
-// Check opens the gate if the other nodes allow it. This node must be registered.
+// Check opens the gate for the highest format that the other nodes allow. This node must be registered.
 func (u *FormatUpgrade) Check(ctx context.Context) error {
-	m := u.Membership
-	if m.Self().Version != upgradedRecordVersion {
-		node, err := u.findOutdatedNode(ctx)
-		if err != nil {
-			return err
-		}
-		if node != "" {
-			if previous := u.awaitedNode.Swap(&node); previous == nil || *previous != node {
-				slog.Info("the previous format is written until every node is upgraded", "awaited_node", node)
-			}
-			return nil
-		}
-		if _, err := m.Register(ctx, func(record *Record) { record.Version = upgradedRecordVersion }); err != nil {
+	gate := u.Membership.FormatGate
+	gate.OpenFor(u.Membership.Self().Version)
+	for format := formatgate.CurrentFormat; format >= formatgate.LayerFormat && !gate.Allows(format); format-- {
+		if err := u.checkUpgradeTo(ctx, format); err != nil {
 			return err
 		}
 	}
-	m.FormatGate.Open()
 	return nil
 }
 
-func (u *FormatUpgrade) findOutdatedNode(ctx context.Context) (string, error) {
+func (u *FormatUpgrade) checkUpgradeTo(ctx context.Context, format int) error {
+	node, err := u.findOutdatedNode(ctx, format)
+	if err != nil {
+		return err
+	}
+	if node != "" {
+		if previous := u.awaitedNodes[format].Swap(&node); previous == nil || *previous != node {
+			slog.Info("the previous format is written until every node is upgraded", "awaited_node", node, "format", format)
+		}
+		return nil
+	}
+	if _, err := u.Membership.Register(ctx, func(record *Record) { record.Version = format }); err != nil {
+		return err
+	}
+	u.Membership.FormatGate.OpenFor(format)
+	return nil
+}
+
+func (u *FormatUpgrade) findOutdatedNode(ctx context.Context, format int) (string, error) {
 	// An upgrade may take hours, during which each node polls one record instead of all.
-	if awaited := u.GetAwaitedNode(); awaited != "" {
-		if node, err := u.findOutdatedNodeAmong(ctx, []string{awaited}); node != "" || err != nil {
+	if awaited := u.GetAwaitedNode(format); awaited != "" {
+		if node, err := u.findOutdatedNodeAmong(ctx, format, []string{awaited}); node != "" || err != nil {
 			return node, err
 		}
 	}
 	if err := u.Membership.refreshRing(ctx, 0); err != nil {
 		return "", err
 	}
-	return u.findOutdatedNodeAmong(ctx, u.Membership.getRing()[1:])
+	return u.findOutdatedNodeAmong(ctx, format, u.Membership.getRing()[1:])
 }
 
 // FindOutdatedNodeExcept returns a node that would keep the gate closed even without excluded, or "".
 func (u *FormatUpgrade) FindOutdatedNodeExcept(ctx context.Context, excluded string) (string, error) {
 	nodes := slices.Clone(u.Membership.getRing()[1:])
-	return u.findOutdatedNodeAmong(ctx, slices.DeleteFunc(nodes, func(node string) bool { return node == excluded }))
+	nodes = slices.DeleteFunc(nodes, func(node string) bool { return node == excluded })
+	return u.findOutdatedNodeAmong(ctx, formatgate.LayerFormat, nodes)
 }
 
-func (u *FormatUpgrade) findOutdatedNodeAmong(ctx context.Context, nodes []string) (string, error) {
-	isUpgraded := func(node string) bool { return u.Membership.getMember(node).record.Version == upgradedRecordVersion }
+func (u *FormatUpgrade) findOutdatedNodeAmong(ctx context.Context, format int, nodes []string) (string, error) {
+	isUpgraded := func(node string) bool { return u.Membership.getMember(node).record.Version >= format }
 	if slices.ContainsFunc(u.Membership.getRing(), isUpgraded) {
 		return "", nil
 	}
@@ -113,7 +122,7 @@ func (u *FormatUpgrade) findOutdatedNodeAmong(ctx context.Context, nodes []strin
 		var group errgroup.Group
 		for index, node := range batch {
 			group.Go(func() (err error) {
-				supports[index], err = u.readFormatSupport(ctx, node)
+				supports[index], err = u.readFormatSupport(ctx, node, format)
 				return err
 			})
 		}
@@ -127,7 +136,7 @@ func (u *FormatUpgrade) findOutdatedNodeAmong(ctx context.Context, nodes []strin
 	return "", nil
 }
 
-func (u *FormatUpgrade) readFormatSupport(ctx context.Context, node string) (formatSupport, error) {
+func (u *FormatUpgrade) readFormatSupport(ctx context.Context, node string, format int) (formatSupport, error) {
 	stored, err := u.Membership.reloadRecord(ctx, node)
 	switch {
 	case failure.CodeOf(err) == failure.NotFound:
@@ -137,17 +146,18 @@ func (u *FormatUpgrade) readFormatSupport(ctx context.Context, node string) (for
 	}
 	// A node that was rolled back keeps the stored max_format, so the running process has the last word.
 	if status, err := u.Membership.Probe(ctx, node, time.Second); err == nil {
-		return classifyFormatSupport(status.Record, true), nil
+		return classifyFormatSupport(status.Record, format, true), nil
 	}
-	return classifyFormatSupport(stored, false), nil
+	return classifyFormatSupport(stored, format, false), nil
 }
 
 // checkFormat refuses a node of an earlier release that starts after the gate has opened, so that it
 // receives no tenant and no log.
 func (m *Membership) checkFormat(record Record) error {
-	if m.FormatGate.IsOpen() && record.MaxFormat < formatgate.CurrentFormat {
+	unreadable := max(record.MaxFormat+1, formatgate.LayerFormat)
+	if unreadable <= formatgate.CurrentFormat && m.FormatGate.Allows(unreadable) {
 		return failure.Errorf(failure.Unavailable, "node %s runs a release that cannot read format %d; upgrade it",
-			record.Node, formatgate.CurrentFormat)
+			record.Node, unreadable)
 	}
 	return nil
 }

@@ -29,7 +29,7 @@ func TestFormatGateWaitsForTheLastNode(t *testing.T) {
 		upgraded := fleet.addNode(t, "")
 		upgrade := checkUpgrade(t, upgraded)
 		require.False(t, upgraded.FormatGate.IsOpen())
-		require.Equal(t, outdated.nodeID, upgrade.GetAwaitedNode())
+		require.Equal(t, outdated.nodeID, upgrade.GetAwaitedNode(formatgate.LayerFormat))
 
 		fleet.isPoweredOff.Store(true)
 		time.Sleep(time.Minute)
@@ -40,7 +40,7 @@ func TestFormatGateWaitsForTheLastNode(t *testing.T) {
 		registerMaxFormat(t, outdated, formatgate.CurrentFormat)
 		upgrade.Run(t.Context())
 		require.True(t, upgraded.FormatGate.IsOpen())
-		require.Empty(t, upgrade.GetAwaitedNode())
+		require.Empty(t, upgrade.GetAwaitedNode(formatgate.LayerFormat))
 		stored, err := upgraded.ReadOwnRecord(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, upgradedRecordVersion, stored.Version)
@@ -52,7 +52,7 @@ func TestRolledBackNodeKeepsTheFormatGateClosed(t *testing.T) {
 		fleet := newMemoryFleet()
 		rolledBack := fleet.addNode(t, "")
 		rolledBack.updateMember(rolledBack.nodeID, func(self *member) { self.record.MaxFormat = 0 })
-		require.Equal(t, rolledBack.nodeID, checkUpgrade(t, fleet.addNode(t, "")).GetAwaitedNode())
+		require.Equal(t, rolledBack.nodeID, checkUpgrade(t, fleet.addNode(t, "")).GetAwaitedNode(formatgate.LayerFormat))
 	})
 }
 
@@ -62,7 +62,7 @@ func TestDrainedAndStoppedNodeDoesNotKeepTheFormatGateClosed(t *testing.T) {
 		_, err := fleet.addNode(t, "").Register(t.Context(), func(record *Record) { record.MaxFormat, record.Draining = 0, true })
 		require.NoError(t, err)
 		upgraded := fleet.addNode(t, "")
-		require.NotEmpty(t, checkUpgrade(t, upgraded).GetAwaitedNode())
+		require.NotEmpty(t, checkUpgrade(t, upgraded).GetAwaitedNode(formatgate.LayerFormat))
 		fleet.isPoweredOff.Store(true)
 		time.Sleep(time.Minute)
 		checkUpgrade(t, upgraded)
@@ -85,5 +85,31 @@ func TestOutdatedNodeIsRefusedOnceTheFormatGateIsOpen(t *testing.T) {
 		later := fleet.addNode(t, "")
 		checkUpgrade(t, later)
 		require.True(t, later.FormatGate.IsOpen())
+	})
+}
+
+func TestFormatGateOpensForTheHighestFormatThatEveryNodeReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := newMemoryFleet()
+		outdated := fleet.addNode(t, "")
+		registerMaxFormat(t, outdated, formatgate.LayerFormat)
+		upgraded := fleet.addNode(t, "")
+		upgrade := checkUpgrade(t, upgraded)
+		require.True(t, upgraded.FormatGate.IsOpen())
+		require.False(t, upgraded.FormatGate.Allows(formatgate.SafeguardFormat))
+		require.Equal(t, formatgate.LayerFormat, upgraded.Self().Version, "the node can still be rolled back")
+		require.Equal(t, outdated.nodeID, upgrade.GetAwaitedNode(formatgate.SafeguardFormat))
+		_, err := upgraded.Probe(t.Context(), outdated.nodeID, 0)
+		require.NoError(t, err)
+
+		registerMaxFormat(t, outdated, formatgate.SafeguardFormat)
+		upgrade.Run(t.Context())
+		require.True(t, upgraded.FormatGate.Allows(formatgate.SafeguardFormat))
+		require.Equal(t, formatgate.SafeguardFormat, upgraded.Self().Version)
+
+		late := fleet.addNode(t, "")
+		registerMaxFormat(t, late, formatgate.LayerFormat)
+		_, err = upgraded.Probe(t.Context(), late.nodeID, 0)
+		require.ErrorContains(t, err, "cannot read format 3")
 	})
 }

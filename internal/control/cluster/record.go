@@ -18,6 +18,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -27,9 +28,9 @@ import (
 const (
 	recordPrefix  = "nodes/"
 	recordVersion = 1
-	// upgradedRecordVersion marks a node that may have written format 2. An earlier release
+	// A version above recordVersion is the highest format that the node may have written. An earlier release
 	// cannot rewrite such a record, so it never starts on data that it cannot read.
-	upgradedRecordVersion = 2
+	upgradedRecordVersion = formatgate.CurrentFormat
 	// streamLookahead is the number of consecutive absent indexes that ends the search for a node's streams.
 	streamLookahead = 3
 )
