@@ -190,6 +190,17 @@ func (d *database) ReadRecords(after, through chain.Txid) (chain.Records, bool) 
 	return parallel.FromSlice(records), true
 }
 
+func (d *database) FindLastTxid(maxTxid chain.Txid) (last chain.Txid) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for txid := range d.records {
+		if txid <= maxTxid {
+			last = max(last, txid)
+		}
+	}
+	return last
+}
+
 func (d *database) ReleaseLog(through chain.Txid) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -139,6 +139,43 @@ func (t *Tenant) RecoverLostPoints(
 	return nil
 }
 
+// RecoverCheckpoints follows RecoverLostPoints, and uploads those positions of the copy's files that are still lost.
+func (t *Tenant) RecoverCheckpoints(
+	ctx context.Context, checkpoints []chain.Position, openSource func(chain.Position) chain.PageSource,
+) error {
+	for _, checkpoint := range checkpoints {
+		if _, isLost := t.Manifest().FindLostRange(checkpoint.Txid); !isLost {
+			continue
+		}
+		err := t.runExplicit(ctx, t.locks.verification, func(ctx context.Context) error {
+			return t.repairer.RecoverCheckpoint(ctx, checkpoint, openSource)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RecoverHeldPoints is RecoverLostPoints for the expired txids that forks pin. The tenant itself may have expired.
+func (t *Tenant) RecoverHeldPoints(
+	ctx context.Context, txids []chain.Txid, openSource func(chain.Position) chain.PageSource,
+) error {
+	acceptManifest := func(*manifest.Manifest) error { return nil }
+	for _, txid := range slices.Sorted(slices.Values(txids)) {
+		if len(t.Manifest().ListHeldTxids(txid)) == 0 {
+			break
+		}
+		err := t.runExplicitAfter(ctx, acceptManifest, t.locks.rewrite, func(ctx context.Context) error {
+			return t.repairer.RecoverHeldPoints(ctx, txid, openSource)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // recordLossOf runs a verification if txid does not restore and is not listed as lost yet.
 func (t *Tenant) recordLossOf(ctx context.Context, txid chain.Txid) error {
 	if _, isListed := t.Manifest().FindLostRange(txid); isListed || txid > t.chain.GetHeadTxid() {
@@ -163,8 +200,17 @@ func (s *Service) ProveLogRedundant(ctx context.Context, tenant chain.TenantID, 
 // ProveRedundant returns nil if position has expired or restores from the store. It needs no ownership,
 // and writes nothing. The error is failure.Conflict if the store has other content at the txid.
 func (s *Service) ProveRedundant(ctx context.Context, tenant chain.TenantID, position chain.Position) error {
-	return release.ProveRedundant(ctx, s.resources.DataStore, tenant, position, restore.Options{
+	return release.ProveRedundant(ctx, s.resources.DataStore, tenant, position, s.buildProofOptions(ctx))
+}
+
+// ProveHeldTxid is release.ProveHeldTxid within the node's budget.
+func (s *Service) ProveHeldTxid(ctx context.Context, reader *restore.Reader, txid chain.Txid) error {
+	return release.ProveHeldTxid(ctx, reader, txid, s.buildProofOptions(ctx))
+}
+
+func (s *Service) buildProofOptions(ctx context.Context) restore.Options {
+	return restore.Options{
 		Concurrency: resources.GetChunkConcurrency(ctx), Throttle: s.resources.Budget.AcquireCPU,
 		IgnoreRetention: true, FS: s.options.FS, TempDirectory: s.options.TempDirectory,
-	})
+	}
 }

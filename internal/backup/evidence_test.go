@@ -98,6 +98,29 @@ func TestProveRedundantNeedsThePositionAndTheLogInTheStore(t *testing.T) {
 	})
 }
 
+func TestLogWithHolesNeedsTheSegmentsAroundItsRecords(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d := n.createDatabase()
+		n.commitTransactions(d, 3)
+		log := d.copyLog()
+		require.NoError(t, d.tenant.Compact(n.ctx))
+		key := n.listKeys("/segments/")[0]
+		require.NoError(t, d.tenant.Snapshot(n.ctx))
+		n.commitTransactions(d, 1)
+		log.records[4] = d.copyLog().records[4]
+		require.NoError(t, d.tenant.Compact(n.ctx))
+		d.tenant.Close()
+		delete(log.records, 1)
+		delete(log.records, 3)
+		require.NoError(t, n.service.ProveLogRedundant(n.ctx, d.id, log, 4))
+
+		require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
+		require.ErrorContains(t, n.service.ProveLogRedundant(n.ctx, d.id, log, 4), key, "the log has txid 2")
+		delete(log.records, 2)
+		require.NoError(t, n.service.ProveLogRedundant(n.ctx, d.id, log, 4))
+	})
+}
+
 // skipDamagedPack returns a tenant whose new owner lacks txids 3 and 4 of a former one, and has committed 7 and 8.
 func (n *node) skipDamagedPack(action string) (d, formerLog *database, key string) {
 	d = n.createDatabase()

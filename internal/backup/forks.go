@@ -45,8 +45,10 @@ func (t *Tenant) HandleSourceDamage(ctx context.Context) error {
 	})
 }
 
-// IsDeletionDue reports whether the tenant is a live fork whose lifetime has ended.
-func (t *Tenant) IsDeletionDue() bool {
-	m := t.Manifest()
-	return m.ExpiresAt != 0 && !m.IsDeleted() && m.ExpiresAt <= t.resources.ExpiryClock.Now()
+// MayDeletionBeDue reports, without I/O, whether ConfirmDeletionDue is worth a call.
+func (t *Tenant) MayDeletionBeDue() bool { return t.expirer.MayLifetimeHaveEnded() }
+
+// ConfirmDeletionDue reports whether the tenant is a live fork whose lifetime has certainly ended.
+func (t *Tenant) ConfirmDeletionDue(ctx context.Context) (bool, error) {
+	return t.expirer.ConfirmLifetimeEnded(ctx)
 }

@@ -118,7 +118,7 @@ func (t *Tenant) connectRepairWorkers() {
 	t.repairer = &repair.Repairer{
 		Tenant: tenant, Committer: committer, Chain: t.chain, Position: t.position,
 		Compactor: t.compactor, Snapshotter: t.snapshotter, Scrubber: scrubber, RewriteLock: t.locks.rewrite,
-		PreemptRewrites: func() { t.planner.Preempt(t.locks.rewrite) },
+		PreemptRewrites: func() { t.planner.Preempt(t.locks.rewrite) }, FormatGate: t.service.options.FormatGate,
 	}
 	t.releaser.FillSkippedRanges = t.repairer.FillSkippedRanges
 	t.reporter = &repair.Reporter{Committer: committer, Position: t.position}
@@ -127,6 +127,7 @@ func (t *Tenant) connectRepairWorkers() {
 		Healer:   &repair.RecordHealer{Tenant: tenant, Committer: committer, Names: t.source, Index: t.service.options.Stream},
 		Scrubber: scrubber, Repairer: t.repairer, Reporter: t.reporter, Lifetime: t.tasks.Context(),
 		VerifyLocal: t.source.VerifyLocal, AdvanceIdleHorizon: t.expirer.AdvanceIdleHorizon, RequestScrub: t.RequestVerification,
+		CompactAncestors: t.source.CompactAncestors,
 	}
 }
 

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,5 +45,47 @@ func TestListedLossStaysListedUntilTheRepairHasItsSnapshot(t *testing.T) {
 		require.True(t, report.Protected)
 		require.Equal(t, chain.Txid(1), report.Lost[0].ToTxid)
 		n.requireExactRange(d, 2, 2)
+	})
+}
+
+func TestLostRangeOfTheLastCommitCoversTheTimesAfterIt(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d := n.createDatabase()
+		n.writeSegments(d, 1, 2)
+		d.viewErr = failure.NewMissing(n.deleteSnapshot(d.tenant.Manifest().Generations[0]))
+		_, err := d.tenant.Verify(n.ctx)
+		require.NoError(t, err)
+		limit := chain.Now()
+		advanceClock(time.Minute)
+		n.commitTransactions(n.createDatabase(), 1) // Its pack closes the time of d too.
+
+		_, err = n.restorePoint(d, chain.AtTime(limit))
+		require.True(t, failure.IsDamage(err), "%v", err)
+		require.GreaterOrEqual(t, d.tenant.Status().Lost[0].ToTime, limit)
+	})
+}
+
+func TestRepairedForkListsNoPointThroughItsDamagedSource(t *testing.T) {
+	runWithoutVerification(t, day, time.Hour, func(t *testing.T, n *node) {
+		root := n.createDatabase()
+		n.writeSegments(root, 1, 2)
+		fork := n.requireFork(root, 2)
+		n.writeSegments(fork, 1, 2)
+		require.NoError(t, n.store.Delete(n.ctx, n.listKeys(root.id.KeyPrefix()+"segments/")...))
+		// The snapshot of the base stays pending after the repair.
+		n.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
+			if strings.HasPrefix(request.Key, root.id.KeyPrefix()) && !fork.tenant.Manifest().IsShared() {
+				return errUnavailable
+			}
+			return apply()
+		})
+		fork.tenant.RequestVerification()
+		advanceClock(time.Minute)
+		require.True(t, fork.tenant.Manifest().IsBaseUnderRepair())
+
+		status := fork.tenant.Status()
+		require.True(t, status.Protected)
+		require.Len(t, status.Restorable, 1)
+		n.requireExactRange(fork, status.Restorable[0].FromTxid, 4)
 	})
 }

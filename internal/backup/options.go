@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"runtime"
 	"time"
 
@@ -35,6 +36,8 @@ type Source interface {
 	release.Log
 	repair.NameChecker
 	pins.ForkNotifier
+	// CompactAncestors has the tenants whose objects a fork reads call CompactTail. It ignores their failures.
+	CompactAncestors(context.Context)
 	// Directory returns the directory for progress and scratch files.
 	Directory() string
 	// OnOwnershipLost and OnExpired run on their own goroutine and may call Tenant.Close.
@@ -46,8 +49,8 @@ type Source interface {
 type (
 	// View is an immutable state of the live database.
 	View = generation.View
-	// Log is a copy of a tenant's recent transactions outside the store.
-	Log = compaction.Log
+	// Log tells which of a tenant's transactions a log outside the store holds.
+	Log = release.LogIndex
 	// Status is the state of a tenant's backup.
 	Status = published.Status
 	// Report is the result of Tenant.Verify.
@@ -63,8 +66,8 @@ type Options struct {
 	Store  objectstore.Store
 	Stream Stream
 	Clock  clock.Clock
-	// ExpiryClock decides what has expired. It is at or behind Clock, which is the default.
-	ExpiryClock clock.Clock
+	// FindCutoff decides what has expired. The default trusts Clock.
+	FindCutoff clock.CutoffFinder
 	// FormatGate is closed while a node of the previous release may read the backup.
 	FormatGate *formatgate.Gate
 	// TempDirectory receives the spill files of ProveRedundant. The default is the system's.
@@ -97,8 +100,8 @@ const (
 
 func (o Options) applyDefaults() Options {
 	o.FS = vfs.OrOS(o.FS)
-	if o.ExpiryClock == nil {
-		o.ExpiryClock = o.Clock
+	if o.FindCutoff == nil {
+		o.FindCutoff = func(period time.Duration) chain.Time { return o.Clock.Now().Add(-period) }
 	}
 	o.Retention = cmp.Or(o.Retention, retention.DefaultPeriod)
 	o.GCGrace = cmp.Or(o.GCGrace, time.Hour)

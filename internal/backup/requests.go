@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/backup/commit"
+	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/repair"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/backup/verify"
@@ -23,13 +24,20 @@ const scanDelay = 500 * time.Millisecond
 // runExplicit runs a client's request on the caller's goroutine, outside the
 // queues. It cancels the background jobs that use lock; they are retried later.
 func (t *Tenant) runExplicit(ctx context.Context, lock scheduler.Lock, work func(context.Context) error) error {
+	return t.runExplicitAfter(ctx, commit.CheckNotExpired, lock, work)
+}
+
+// runExplicitAfter is runExplicit with checkManifest in place of the refusal of an expired tenant.
+func (t *Tenant) runExplicitAfter(
+	ctx context.Context, checkManifest func(*manifest.Manifest) error, lock scheduler.Lock, work func(context.Context) error,
+) error {
 	ctx, end, ok := t.tasks.Begin(scheduler.WithClass(ctx, scheduler.Explicit))
 	if !ok {
 		return t.committer.NewNotOwnerError()
 	}
 	defer end()
-	if m := t.Manifest(); m.IsExpired() || m.CheckUnderstood() != nil {
-		return cmp.Or(commit.CheckNotExpired(m), m.CheckUnderstood())
+	if err := cmp.Or(checkManifest(t.Manifest()), t.Manifest().CheckUnderstood()); err != nil {
+		return err
 	}
 	t.planner.Preempt(lock)
 	err := t.confirmDamage(ctx, lock.Run(ctx, func() error { return work(ctx) }))
@@ -55,6 +63,13 @@ func readArchives[T any](ctx context.Context, t *Tenant, read func(*manifest.Man
 // Compact returns once everything that was published before the call is in top-level segments.
 func (t *Tenant) Compact(ctx context.Context) error {
 	return t.runExplicit(ctx, t.locks.rewrite, t.compactor.CompactAll)
+}
+
+// CompactTail returns once everything that was published before the call is in segments, so that no restore needs a pack.
+func (t *Tenant) CompactTail(ctx context.Context) error {
+	return t.runExplicit(ctx, nil, func(ctx context.Context) error {
+		return t.compactor.CompactTail(ctx, t.chain.GetHeadTxid(), compaction.ReturnDamage)
+	})
 }
 
 // StartRestoreGeneration calls stopWriters, and commits a generation at the latest
@@ -128,11 +143,9 @@ func (t *Tenant) checkAndRepair(ctx context.Context, suspectTxids ...chain.Txid)
 }
 
 // completeRepairedForkBase copies the pending base of a repaired fork, or lists its loss.
-// The repair marks no object of the source, so only that snapshot shows which points remain.
 func (t *Tenant) completeRepairedForkBase(ctx context.Context) error {
 	m := t.Manifest()
-	isRepair := func(generation manifest.Generation) bool { return generation.Reason == manifest.ReasonRepair }
-	if !m.DependsOnSource() || !slices.ContainsFunc(m.Generations, isRepair) {
+	if !m.IsBaseUnderRepair() {
 		return nil
 	}
 	err := t.runExplicit(ctx, t.locks.snapshot, func(ctx context.Context) error {

@@ -58,7 +58,7 @@ func NewService(options Options) *Service {
 		options: options,
 		resources: &resources.Node{
 			Store: options.Store, DataStore: budget.LimitStore(options.Store), Budget: budget, FS: options.FS,
-			Clock: options.Clock, ExpiryClock: options.ExpiryClock, PieceStore: cmp.Or(options.PieceStore, options.Store),
+			Clock: options.Clock, FindCutoff: options.FindCutoff, PieceStore: cmp.Or(options.PieceStore, options.Store),
 		},
 		pool: scheduler.NewPool(options.Workers), compaction: options.buildCompactionSettings(), schedule: options.buildSchedule(),
 		tenants: map[chain.TenantID]*Tenant{},

@@ -20,6 +20,9 @@ import (
 	"bilberry.dev/bilberry/internal/store/register"
 )
 
+// CompactAncestors needs peer calls, which test/lifecycle covers.
+func (d *database) CompactAncestors(context.Context) {}
+
 // NotifyForkOfDamage needs a peer call, which test/lifecycle covers.
 func (d *database) NotifyForkOfDamage(context.Context, chain.TenantID) error { return nil }
 

@@ -63,6 +63,8 @@ type fixture struct {
 	checksums map[chain.Txid]chain.Checksum
 	hook      atomic.Pointer[storeHook]
 	fileHook  atomic.Pointer[fileHook]
+	// hasDamagedPage is set once createUnrecoverablePoint has damaged the files of owner.
+	hasDamagedPage bool
 }
 
 func runScenario(t *testing.T, scenario func(*fixture)) {

@@ -209,3 +209,29 @@ func TestRetentionKeepsTheBaseOfSparseFiles(t *testing.T) {
 		require.NotContains(f.t, f.CloneStore().Keys(), chunkKey)
 	})
 }
+
+func TestVerifyOfASparseCopyReturnsAfterItsRepair(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createLargeTenant()
+		for range 2 {
+			f.commit("UPDATE bulk SET content = randomblob(9e5) WHERE rowid IN (12, 13, 14)")
+			time.Sleep(10 * time.Minute)
+		}
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name)) // The inputs of the merge can repair its output.
+		f.damageObjects(emulator.DamageFlip, f.listKeys(manifest.KindSegment)[0])
+		f.refuseUploads("/segments/")
+		f.takeDown(f.owner)
+		f.useOtherNode(f.owner, f.waitForFailover(f.owner))
+		time.Sleep(5 * time.Minute)
+		require.False(f.t, f.waitForStatus().Hydrated)
+		f.endStoreFaults()
+
+		report, err := f.admin.VerifyTenant(f.ctx, name)
+		require.NoError(f.t, err)
+		require.True(f.t, report.Protected)
+		report, err = f.admin.VerifyTenant(f.ctx, name)
+		require.NoError(f.t, err)
+		require.Empty(f.t, report.Damaged)
+		require.NoError(f.t, f.checkTxids(5, 6, 7))
+	})
+}

@@ -70,6 +70,88 @@ func TestLostPointWithinASegmentIsRecoveredWithTheLaterTxids(t *testing.T) {
 	}
 }
 
+// failOverAtCheckpoint leaves files at txid 4, and no log, on f.owner, which is down. The next owner has txid 7.
+func (f *fixture) failOverAtCheckpoint() (bringBack func()) {
+	f.createTenant(3)
+	time.Sleep(2 * config.Default().IdleTimeout)
+	image := f.owner.Disk.CaptureImage()
+	f.insertRows(2)
+	bringBack = f.takeDown(f.owner)
+	f.useOtherNode(f.owner, f.waitForFailover(f.owner))
+	f.waitForStatus()
+	f.insertRows(1)
+	f.owner.Disk.RestoreImage(image)
+	require.NoError(f.t, f.owner.Disk.NewProcess(nil).RemoveAll(cluster.DataDirectory+"/log"))
+	return bringBack
+}
+
+func TestLostPointWithinADamagedSegmentIsRecoveredAndExpires(t *testing.T) {
+	for _, action := range []string{emulator.DamageDelete, emulator.DamageFlip} {
+		t.Run(action, func(t *testing.T) {
+			settings := config.Default()
+			settings.GCGrace, settings.VerifyInterval = 10*time.Second, 15*time.Second
+			const sweepDelay = 3 * time.Minute // It exceeds the period of the orphan sweep.
+			runWithSettings(t, settings, func(f *fixture) {
+				bringBack := f.failOverAtCheckpoint()
+				f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+				segmentKeys := f.listKeys(manifest.KindSegment)
+				require.Len(f.t, segmentKeys, 1)
+				time.Sleep(time.Minute)
+				f.damageObjects(action, segmentKeys[0])
+				f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
+				f.requireLostTxids(1, 2, 3, 4, 5, 6)
+
+				bringBack()
+				f.requireRecoveredTxids(4)
+				time.Sleep(sweepDelay)
+				report, err := f.admin.VerifyTenant(f.ctx, name)
+				require.NoError(f.t, err)
+				require.True(f.t, report.OK && report.Protected, "%+v", report)
+				f.requireLostTxids(1, 2, 3, 5, 6)
+				recovered := f.readManifest().Recovered[0]
+				restored, err := f.restorePoint(chain.AtTime(recovered.Base.Time))
+				require.NoError(f.t, err)
+				require.Equal(f.t, recovered.Base, restored.Position)
+				_, err = f.restorePoint(chain.AtTime(recovered.Base.Time + 1))
+				require.Equal(f.t, action == emulator.DamageDelete, err != nil, "only the layer's table has the time of txid 5: %v", err)
+				fork, err := f.admin.ForkTenant(f.ctx, name, "copy", chain.AtTxid(4))
+				require.NoError(f.t, err)
+				require.NoError(f.t, f.checkForkBases(fork))
+				f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(4)))
+				f.requireRowCount(f.admin, 3)
+
+				f.requireSuccess(f.admin.UpdateSettings(f.ctx, name, adminapi.TenantSettings{Retention: "10s"}))
+				time.Sleep(sweepDelay)
+				require.Empty(f.t, f.readManifest().Recovered)
+				require.Empty(f.t, f.listKeysWithPrefix(recovered.Snapshot.Chunks[0].Key))
+			})
+		})
+	}
+}
+
+func TestLostPointWithinASkippedRangeIsRecoveredAndListedAgainAfterDamage(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.refuseUploads("/segments/")
+		bringBack := f.failOverAtCheckpoint()
+		time.Sleep(time.Minute) // The next owner is hydrated.
+		f.damageObjects(emulator.DamageDelete, f.listKeys(manifest.KindPack)...)
+		restart := f.takeDown(f.FindMachine(f.readManifest().Owner.Stream.Node)) // Its compaction has read the packs.
+		f.refuseUploads()
+		restart()
+		f.waitForStatus()
+		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
+		require.NotEmpty(f.t, f.readManifest().ListSkippedRanges())
+		require.Error(f.t, f.checkTxids(4))
+
+		bringBack()
+		f.requireRecoveredTxids(4)
+		f.requireLostTxids(1, 2, 3, 5, 6)
+		f.damageObjects(emulator.DamageFlip, f.readManifest().Recovered[0].Snapshot.Chunks[0].Key)
+		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
+		f.requireLostTxids(1, 2, 3, 4, 5, 6)
+	})
+}
+
 func TestLostEmptySnapshotOfACreatedTenantIsRegenerated(t *testing.T) {
 	for _, files := range []string{"present", "absent"} {
 		t.Run(files, func(t *testing.T) {

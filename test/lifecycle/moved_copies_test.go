@@ -115,8 +115,13 @@ func TestStandbyThatAMoveHasAdvancedIgnoresAnEarlierPosition(t *testing.T) {
 	})
 }
 
+// listViewFiles returns the files of the tenant's snapshot views. The first of each view holds its position.
+func (f *fixture) listViewFiles(machine *cluster.Machine) []string {
+	return slices.Sorted(slices.Values(machine.ListFiles("tenants/" + f.id.String() + "/pages-view-")))
+}
+
 func TestUndoPointThatAFailoverLeftBehindIsRecoveredFromTheFormerOwner(t *testing.T) {
-	runWithStandby(t, func(f *fixture, _ *cluster.Machine, chunkKey string) {
+	runWithStandby(t, func(f *fixture, standby *cluster.Machine, chunkKey string) {
 		f.insertRows(1)
 		f.damageObjects(emulator.DamageFlip, chunkKey)
 		f.refuseUploads("/snapshots/")
@@ -124,6 +129,10 @@ func TestUndoPointThatAFailoverLeftBehindIsRecoveredFromTheFormerOwner(t *testin
 		require.NoError(f.t, err)
 		bringBack := f.takeDown(f.owner)
 		f.waitForFailover(f.owner)
+		time.Sleep(time.Minute)
+		startSuccessor := f.takeDown(standby)
+		require.NoError(f.t, standby.Disk.FlipByte(f.listViewFiles(standby)[0], 20)) // It loses its own view.
+		startSuccessor()
 		f.refuseUploads()
 		time.Sleep(time.Minute)
 		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
@@ -133,5 +142,42 @@ func TestUndoPointThatAFailoverLeftBehindIsRecoveredFromTheFormerOwner(t *testin
 		f.waitUntil(func() error { return f.checkTxids(restored.UndoTxid) })
 		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(restored.UndoTxid)))
 		f.requireWholeDatabase(4)
+	})
+}
+
+func TestStandbyKeepsAnUndoPointThroughDamageAndTheLossOfTheOwnersDisk(t *testing.T) {
+	for testName, followTime := range map[string]time.Duration{"followed": time.Minute, "behind": 0} {
+		t.Run(testName, func(t *testing.T) {
+			runWithStandby(t, func(f *fixture, _ *cluster.Machine, chunkKey string) {
+				f.insertRows(1)
+				f.damageObjects(emulator.DamageFlip, chunkKey)
+				f.refuseUploads("/snapshots/")
+				restored, err := f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(5))
+				require.NoError(f.t, err)
+				time.Sleep(followTime)
+				f.takeDown(f.owner)
+				f.owner.Disk.Erase()
+				f.waitForFailover(f.owner)
+				f.refuseUploads()
+				f.waitUntil(func() error { return f.checkTxids(restored.UndoTxid) })
+				f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(restored.UndoTxid)))
+				f.requireWholeDatabase(4)
+			})
+		})
+	}
+}
+
+func TestIdleStandbyRemovesItsViewOnceTheUndoPointIsUploaded(t *testing.T) {
+	runWithStandby(t, func(f *fixture, standby *cluster.Machine, _ string) {
+		f.insertRows(1)
+		f.refuseUploads("/snapshots/")
+		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(5)))
+		time.Sleep(time.Minute)
+		require.NotEmpty(f.t, f.listViewFiles(standby))
+		readCount := f.countRequests(standby, "/snapshots/")
+		f.refuseUploads()
+		time.Sleep(3 * time.Minute)
+		require.Empty(f.t, f.listViewFiles(standby))
+		require.Zero(f.t, readCount.Load())
 	})
 }

@@ -117,8 +117,9 @@ func TestFailedGenerationRetiresAViewThatTheBackupLacks(t *testing.T) {
 		cancel()
 		require.Error(f.t, waitForSnapshot())
 		time.Sleep(time.Minute)
-		f.refuseUploads()
+		f.refuseUploads("/segments/") // A scheduled compaction, whose time depends on the tenant id, would end the wait.
 		f.requireRetiredTxid(f.owner, 4)
+		f.refuseUploads()
 		f.requireSuccess(f.admin.CompactTenant(f.ctx, name)) // The collector waits for the log that follows the copy.
 		f.requireRecoveredTxids(4)
 		f.waitUntil(func() error {

@@ -39,7 +39,7 @@ func (f *fixture) createLostPoint() (successor *cluster.Machine, bringBack func(
 }
 
 // createUnrecoverablePoint leaves the only copy of txid 4 in the retired files of f.owner.
-// No generation can start there, because it lies within a lost segment.
+// It lies within a lost segment, and the files cannot give a snapshot, because their last page is damaged.
 func (f *fixture) createUnrecoverablePoint() {
 	f.createTenant(3)
 	f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
@@ -57,6 +57,8 @@ func (f *fixture) createUnrecoverablePoint() {
 	f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
 	time.Sleep(5 * time.Second) // The successor's log is released.
 	f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix(f.id.KeyPrefix()+"segments/")...)
+	require.NoError(f.t, f.owner.Disk.FlipByte(f.listDatabaseFiles(f.owner, "tenants")[0], 2*4096-1))
+	f.hasDamagedPage = true
 	bringBack()
 }
 
@@ -87,7 +89,8 @@ func (f *fixture) requireFileAtTxid(machine *cluster.Machine, path string, txid 
 	pages, err := pagestore.Open(filepath.Dir(path), pagestore.Options{FS: machine.Disk.Clone().NewProcess(nil)})
 	require.NoError(f.t, err)
 	defer pages.Close()
-	require.NoError(f.t, pages.Verify(f.ctx))
+	err = pages.Verify(f.ctx)
+	require.Equal(f.t, f.hasDamagedPage, err != nil, "%v", err)
 	require.Equal(f.t, f.checksums[txid], pages.Position().Checksum)
 }
 

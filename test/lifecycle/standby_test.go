@@ -16,7 +16,7 @@ import (
 
 // runWithStandby runs scenario with a large tenant whose standby is hydrated.
 func runWithStandby(t *testing.T, scenario func(f *fixture, standby *cluster.Machine, chunkKey string)) {
-	settings := config.Default()
+	settings := newSettingsWithoutVerification()
 	settings.StandbySizeBytes = 1 << 20
 	runWithSettings(t, settings, func(f *fixture) {
 		chunkKey := f.createLargeTenant()

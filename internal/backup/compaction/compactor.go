@@ -63,7 +63,7 @@ func (c *Compactor) CompactAll(ctx context.Context) error {
 }
 
 // FindBatchTime is the due time of CompactNextBatch.
-func (c *Compactor) FindBatchTime(m *manifest.Manifest, _ chain.Time) chain.Time {
+func (c *Compactor) FindBatchTime(m *manifest.Manifest, lastRun chain.Time) chain.Time {
 	byteCount, oldest := c.Chain.Stream.Uncompacted(c.Tenant.ID)
 	repair := m.RepairGeneration()
 	switch {
@@ -78,6 +78,8 @@ func (c *Compactor) FindBatchTime(m *manifest.Manifest, _ chain.Time) chain.Time
 	case repair != nil && repair.Base.Txid > m.Compacted.Txid:
 		// A restart may have interrupted the repair of a pack.
 		return scheduler.Immediately
+	case c.Tenant.IsFutureTime(oldest):
+		oldest = lastRun
 	}
 	return oldest.Add(c.Settings.Interval*3/4 + scheduler.ComputePhase(c.Tenant.ID, c.Settings.Interval/2))
 }

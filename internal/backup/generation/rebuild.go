@@ -1,7 +1,6 @@
 package generation
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -11,7 +10,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
-	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
 // RebuildOldestSnapshot replaces the oldest generation's snapshot if it is marked as damaged and its base has another
@@ -74,30 +72,11 @@ func (s *Snapshotter) findRebuildInputs(
 	if regenerateEmptyBase(*oldest, m.PageSize) != nil {
 		return oldest, nil, nil
 	}
-	expired, err := s.readExpiredGenerations(ctx, m)
-	if err != nil || (len(expired) == 0 && !oldest.IsForkBase(m.Tenant)) {
+	expired, err := retention.ReadExpiredGenerations(ctx, s.Tenant.DataStore, m.Garbage, m.Held)
+	if err != nil || (!manifest.EndsAtBaseOf(expired, *oldest) && !oldest.IsForkBase(m.Tenant)) {
 		return nil, nil, err
 	}
 	return oldest, expired, nil
-}
-
-// readExpiredGenerations returns the generations in the garbage of m, oldest first, without those of a damaged archive.
-func (s *Snapshotter) readExpiredGenerations(
-	ctx context.Context, m *manifest.Manifest,
-) (expired []manifest.Generation, err error) {
-	for _, garbage := range m.Garbage {
-		for _, archive := range garbage.Archives {
-			generations, err := catalog.ReadArchive(ctx, s.Tenant.DataStore, archive)
-			if err != nil && !failure.IsDamage(err) {
-				return nil, err
-			}
-			expired = append(expired, generations...)
-		}
-		expired = append(expired, garbage.Generations...)
-	}
-	// Generations that were held for forks become garbage after later ones.
-	slices.SortStableFunc(expired, func(a, b manifest.Generation) int { return cmp.Compare(a.Base.Txid, b.Base.Txid) })
-	return expired, nil
 }
 
 func (s *Snapshotter) replaceSnapshot(ctx context.Context, damaged manifest.Generation, uploaded manifest.Snapshot) error {

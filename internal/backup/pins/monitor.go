@@ -67,7 +67,11 @@ func (m *Monitor) ScrubHeldObjects(ctx context.Context) error {
 
 // listHeldObjects omits the snapshots whose damage was known, and so reported to the forks, before they were held.
 func (m *Monitor) listHeldObjects(ctx context.Context) iter.Seq2[verify.Object, error] {
-	held := slices.Clone(m.Committer.Manifest().Held)
+	current := m.Committer.Manifest()
+	held := slices.Clone(current.Held)
+	if current.IsExpired() {
+		held = append(held, current.Recovered...) // No verification reads them any more.
+	}
 	for index := range held {
 		if held[index].Superseded {
 			held[index].Snapshot = nil

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"bilberry.dev/bilberry/internal/backup/retention"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -59,23 +60,30 @@ func findNextCheck(pin manifest.Pin, lastCheck chain.Time, retention time.Durati
 	return pin.CreatedAt.Add(age)
 }
 
+// findDueTime is findNextCheck, unless the clock has jumped back since one of its times.
+func (r *Registry) findDueTime(pin manifest.Pin, period time.Duration) chain.Time {
+	lastCheck := chain.Time(r.lastCheck.Load())
+	if r.Tenant.IsFutureTime(max(pin.CreatedAt, lastCheck)) {
+		return scheduler.Immediately
+	}
+	return findNextCheck(pin, lastCheck, period)
+}
+
 // FindCheckTime is the due time of ReleasePins.
 func (r *Registry) FindCheckTime(m *manifest.Manifest, lastRun chain.Time) chain.Time {
 	dueTime := scheduler.Never
 	for _, pin := range m.Pins {
-		dueTime = min(dueTime, findNextCheck(pin, chain.Time(r.lastCheck.Load()), r.GetRetention(m)))
+		dueTime = min(dueTime, r.findDueTime(pin, r.GetRetention(m)))
 	}
 	return max(dueTime, lastRun.Add(scheduler.MinPeriod))
 }
 
 // ReleasePins removes the due pins of the forks that no longer need this tenant.
 func (r *Registry) ReleasePins(ctx context.Context) error {
-	now, retention := r.Tenant.Clock.Now(), r.GetRetention(r.Committer.Manifest())
+	now, period := r.Tenant.Clock.Now(), r.GetRetention(r.Committer.Manifest())
 	states := r.readForkStates(ctx, slices.DeleteFunc(slices.Clone(r.Committer.Manifest().Pins),
-		func(pin manifest.Pin) bool {
-			return findNextCheck(pin, chain.Time(r.lastCheck.Load()), retention) > now
-		}))
-	err := r.Committer.Update(ctx, func(m *manifest.Manifest) error {
+		func(pin manifest.Pin) bool { return r.findDueTime(pin, period) > now }))
+	err := retention.RemovePins(ctx, r.Tenant, r.Committer, func(m *manifest.Manifest) {
 		var remaining []manifest.Pin
 		for _, pin := range m.Pins {
 			if isNeeded := r.applyState(m, &pin, states[pin.Fork]); isNeeded {
@@ -83,8 +91,6 @@ func (r *Registry) ReleasePins(ctx context.Context) error {
 			}
 		}
 		m.Pins = remaining
-		m.ReleaseHeldObjects(r.Tenant.Clock.Now())
-		return nil
 	})
 	if err == nil {
 		r.lastCheck.Store(int64(now))
@@ -95,13 +101,16 @@ func (r *Registry) ReleasePins(ctx context.Context) error {
 // applyState records state in pin. An operator can put a lost manifest
 // back, so a lost fork keeps its pin for as long as a deleted one would.
 func (r *Registry) applyState(m *manifest.Manifest, pin *manifest.Pin, state forkState) (isNeeded bool) {
+	if r.Tenant.IsFutureTime(pin.CreatedAt) {
+		pin.CreatedAt = r.Tenant.Clock.Now()
+	}
 	switch {
 	case state == forkDependent, state == forkShared:
 		pin.IsForkCreated, pin.ForkLostAt, pin.IsShared = true, 0, pin.IsShared || state == forkShared
 	case state == forkLost && r.FormatGate.IsOpen():
 		pin.ForkLostAt = cmp.Or(pin.ForkLostAt, r.Tenant.Clock.Now())
 		retention := r.GetRetention(m)
-		return retention == 0 || r.Tenant.ExpiryClock.Now() < pin.ForkLostAt.Add(max(retention, r.NodeRetention))
+		return retention == 0 || r.Tenant.FindCutoff(max(retention, r.NodeRetention)) < pin.ForkLostAt
 	}
 	return state != forkIndependent
 }
@@ -134,7 +143,7 @@ func (r *Registry) readForkState(ctx context.Context, pin manifest.Pin, proofs *
 	fork, err := catalog.HealManifest(ctx, store, pin.Fork)
 	if errors.Is(err, objectstore.ErrNotFound) && !pin.IsForkCreated {
 		retention := cmp.Or(r.GetRetention(r.Committer.Manifest()), maxForkTimeout)
-		if now < pin.CreatedAt.Add(min(max(retention, minForkTimeout), maxForkTimeout)) {
+		if r.Tenant.FindCutoff(min(max(retention, minForkTimeout), maxForkTimeout)) < pin.CreatedAt {
 			return forkUnknown, nil
 		}
 		fork, err = catalog.FenceManifest(ctx, store, pin.Fork, now)
@@ -149,7 +158,7 @@ func (r *Registry) readForkState(ctx context.Context, pin manifest.Pin, proofs *
 	case fork.Manifest.IsShared():
 		return forkShared, nil
 	}
-	if err := fork.Manifest.CheckUnderstood(); err != nil || fork.Manifest.DependsOnSource() || fork.Manifest.HoldsForkBase() {
+	if err := fork.Manifest.CheckUnderstood(); err != nil || fork.Manifest.NeedsSourcePin() {
 		return forkDependent, err
 	}
 	if err := proofs.Acquire(ctx, 1); err != nil {
@@ -164,6 +173,11 @@ func (r *Registry) readForkState(ctx context.Context, pin manifest.Pin, proofs *
 
 // proveIndependent reads the snapshot that has replaced the pinned point as the start of the history of fork.
 func (r *Registry) proveIndependent(ctx context.Context, fork *manifest.Manifest) (bool, error) {
+	if len(fork.Held) > 0 && fork.Held[0].IsForkBase(fork.Tenant) {
+		// The base has expired, but the fork's own forks start from it.
+		err := verify.CheckSnapshot(ctx, r.Tenant.DataStore, fork.Held[0])
+		return err == nil, err
+	}
 	oldest, err := verify.ReadOldestGeneration(ctx, r.Tenant.DataStore, fork)
 	switch {
 	case err != nil:

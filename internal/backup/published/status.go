@@ -32,7 +32,7 @@ func (p *Position) Status() Status {
 	status := Status{
 		BackupTxid: state.txid, BackupTime: state.time, VerifiedAt: m.Verification.VerifiedAt,
 		Protected:  m.Protection() == manifest.Protected && !state.isFrozen && !state.isSuspended() && !isLost,
-		Restorable: listRestorable(m, state), Lost: listLost(m),
+		Restorable: listRestorable(m, state), Lost: listLost(m, state, p.Chain.FindHead(m)),
 	}
 	for _, generation := range m.Generations {
 		if status.Generation = generation.ID; generation.IsPending() && status.SnapshotPendingSince == 0 {
@@ -65,12 +65,29 @@ func listRestorable(m *manifest.Manifest, state positionState) []chain.Range {
 			FromTxid: base.Txid, FromTime: base.Time, ToTxid: state.txid, ToTime: state.time,
 		}})
 	}
+	if m.IsBaseUnderRepair() {
+		excluded = append(excluded, findRangeThroughSource(m, state)...)
+	}
 	return verify.ListRestorableRanges(m, excluded, state.txid, state.time)
+}
+
+// findRangeThroughSource returns the points of the fork m that precede its first usable snapshot, if there are any.
+func findRangeThroughSource(m *manifest.Manifest, state positionState) []manifest.LostRange {
+	base, next := m.Generations[0].Base, chain.Position{Txid: state.txid + 1, Time: state.time + 1}
+	if index := slices.IndexFunc(m.Generations, m.HasUsableSnapshot); index >= 0 {
+		next = m.Generations[index].Base
+	}
+	if next.Txid <= base.Txid {
+		return nil
+	}
+	return []manifest.LostRange{{Range: chain.Range{
+		FromTxid: base.Txid, FromTime: base.Time, ToTxid: next.Txid - 1, ToTime: next.Time - 1,
+	}}}
 }
 
 // listLost leaves out what the pending snapshot of a repair will make restorable. A txid that was
 // listed before the repair started stays listed until that snapshot is committed, since the repair can fail.
-func listLost(m *manifest.Manifest) (ranges []chain.Range) {
+func listLost(m *manifest.Manifest, state positionState, head manifest.Head) (ranges []chain.Range) {
 	repair := m.RepairGeneration()
 	for _, lost := range m.Lost {
 		if repair != nil && lost.ToTxid >= max(repair.Base.Txid, m.Hold.ListedLossEnd) {
@@ -82,6 +99,10 @@ func listLost(m *manifest.Manifest) (ranges []chain.Range) {
 				continue
 			}
 			lost.ToTxid, lost.ToTime = end.Txid-1, max(lost.FromTime, end.Time-1)
+		}
+		if lost.ToTxid >= head.Position.Txid {
+			// Every time after the last commit selects that commit.
+			lost.ToTime = max(lost.ToTime, head.ClosedTime, state.time)
 		}
 		if lost.ToTxid >= m.Horizon.Txid {
 			ranges = append(ranges, lost.Range)

@@ -3,10 +3,7 @@ package release
 import (
 	"cmp"
 	"context"
-	"slices"
-	"strings"
 
-	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -19,36 +16,19 @@ import (
 
 // ProvePosition restores position from the store alone, without an output file. It returns the damage
 // that the restore bypassed. The error is failure.Conflict if the store has other content at that txid.
-// A restore that bypassed the snapshot of a fork through its unpinned source is no proof.
 func ProvePosition(
 	ctx context.Context, reader *restore.Reader, position chain.Position, options restore.Options,
 ) (bypassed []manifest.Damage, err error) {
+	options.RequirePins = true
 	result, err := reader.Verify(ctx, chain.AtTxid(position.Txid), options)
 	if err != nil {
 		return nil, err
 	}
-	m := reader.Manifest()
 	if result.Position.Checksum != position.Checksum {
 		return nil, failure.Errorf(failure.Conflict, "txid %d of tenant %q has checksum %s in the store, expected %s",
-			position.Txid, m.Name, result.Position.Checksum, position.Checksum)
+			position.Txid, reader.Manifest().Name, result.Position.Checksum, position.Checksum)
 	}
-	return result.Damaged, checkPathIsRetained(m, result)
-}
-
-// checkPathIsRetained returns damage if result started from the source of a fork that no longer pins it.
-func checkPathIsRetained(m *manifest.Manifest, result restore.Result) error {
-	usesSource := slices.ContainsFunc(result.Objects, func(object restore.Object) bool {
-		return object.Kind == manifest.KindSnapshot && !strings.HasPrefix(object.Key, m.Tenant.KeyPrefix())
-	})
-	if !usesSource || m.DependsOnSource() {
-		return nil
-	}
-	cause := manifest.Damage{Key: register.CopyKeys(catalog.ManifestKey(m.Tenant))[0], Code: failure.ObjectMissing}
-	if causes := slices.Concat(result.Damaged, m.Damaged); len(causes) > 0 {
-		cause = causes[0]
-	}
-	return failure.Errorf(cause.Code, "txid %d of fork %q restores only through its source, which may expire: %s: %s",
-		result.Position.Txid, m.Name, cause.Code, cause.Key).WithKey(cause.Key)
+	return result.Damaged, nil
 }
 
 // ProveRedundant returns nil if position has expired or restores from the store.
@@ -70,7 +50,7 @@ func ProveRedundant(
 
 // ProveLogRedundant returns nil if the records of log up to through have expired or are in intact segments.
 func ProveLogRedundant(
-	ctx context.Context, store objectstore.Store, tenant chain.TenantID, log compaction.Log, through chain.Txid,
+	ctx context.Context, store objectstore.Store, tenant chain.TenantID, log LogIndex, through chain.Txid,
 ) error {
 	return proveUnlessExpired(ctx, store, tenant, through, func(reader *restore.Reader) error {
 		return proveLogCovered(ctx, store, reader.Manifest(), log, through)
@@ -98,7 +78,7 @@ func proveUnlessExpired(
 }
 
 func proveLogCovered(
-	ctx context.Context, store objectstore.Store, m *manifest.Manifest, log compaction.Log, through chain.Txid,
+	ctx context.Context, store objectstore.Store, m *manifest.Manifest, log LogIndex, through chain.Txid,
 ) error {
 	if overlapsLog(log, m.Compacted.Txid+1, through, through) {
 		return failure.Errorf(

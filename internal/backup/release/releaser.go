@@ -19,8 +19,16 @@ import (
 // Log is a tenant's local log.
 type Log interface {
 	compaction.Log
+	LogIndex
 	// ReleaseLog states that the backup needs no local record at or below through. It does not block.
 	ReleaseLog(through chain.Txid)
+}
+
+// LogIndex tells which transactions a log holds. They need not be consecutive: a restart
+// indexes the released records of earlier ownerships again, and damaged records are dropped.
+type LogIndex interface {
+	// FindLastTxid returns the highest txid up to maxTxid that the log holds, or 0.
+	FindLastTxid(maxTxid chain.Txid) chain.Txid
 }
 
 // Releaser releases an owner's log. A commit in the manifest is not enough: the segment
@@ -89,9 +97,9 @@ func (r *Releaser) CheckCoveringSegments(ctx context.Context, m *manifest.Manife
 	return verify.CheckSegments(ctx, r.Tenant.DataStore, slices.DeleteFunc(segments, m.IsSegmentDamaged)...)
 }
 
-// overlapsLog reports whether log, whose records are consecutive, holds any of the txids first to last at or below through.
-func overlapsLog(log compaction.Log, first, last, through chain.Txid) bool {
-	return first <= through && (compaction.HoldsTxid(log, first) || compaction.HoldsTxid(log, min(last, through)))
+// overlapsLog reports whether log holds any of the txids first to last at or below through.
+func overlapsLog(log LogIndex, first, last, through chain.Txid) bool {
+	return log.FindLastTxid(min(last, through)) >= max(first, 1)
 }
 
 func findReleasableTxid(m *manifest.Manifest) chain.Txid {

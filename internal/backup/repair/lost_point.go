@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/retention"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -36,7 +37,7 @@ func (r *Repairer) RecoverLostPoint(
 		}
 		switch holder := generations[next-1]; {
 		case txid > holder.End().Txid:
-			return nil // Compaction has skipped txid, so nothing shows that the copy is on the chain.
+			return nil // Compaction has skipped txid, which is left to RecoverCheckpoint.
 		case txid > holder.Base.Txid:
 			return r.splitGeneration(ctx, holder, txid, generations[next].CreatedAt, openSource)
 		case holder.IsPending() || holder.IsShared || r.Committer.Manifest().HasUsableSnapshot(holder):
@@ -44,6 +45,70 @@ func (r *Repairer) RecoverLostPoint(
 		default:
 			return r.IgnoreUnusableCopy(ctx, txid, r.Snapshotter.AddSnapshot(ctx, holder, openSource(holder.Base)))
 		}
+	})
+}
+
+// RecoverCheckpoint gives a snapshot to checkpoint, the position of a copy's files, if that is lost within a damaged
+// segment or a skipped range. Files hold only durable commits, whose txids keep their meaning unless a gap retires
+// them, so it needs no object to confirm the position. The caller excludes verifications.
+func (r *Repairer) RecoverCheckpoint(
+	ctx context.Context, checkpoint chain.Position, openSource func(chain.Position) chain.PageSource,
+) error {
+	m, txid := r.Committer.Manifest(), checkpoint.Txid
+	lost, isLost := m.FindLostRange(txid)
+	if _, isInGap := m.FindGap(max(txid, 1)-1, txid); isInGap || !isLost || txid < m.Horizon.Txid {
+		return nil
+	}
+	// Anywhere else a generation can start, sooner or later, which also recovers the txids that follow.
+	generations, err := catalog.ReadGenerations(ctx, r.Tenant.DataStore, m)
+	if err != nil || !isWithinUnusableHistory(m, generations, txid) {
+		return err
+	}
+	switch stored, err := r.Chain.NewReader().Resolve(ctx, chain.AtTxid(txid)); {
+	case failure.CodeOf(err) == failure.PointExpired:
+		return nil
+	case err != nil && !failure.IsDamage(err):
+		return err
+	case err == nil && stored != checkpoint, err != nil && (checkpoint.Time < lost.FromTime || checkpoint.Time > lost.ToTime):
+		return r.IgnoreUnusableCopy(ctx, txid, fmt.Errorf("the files are at %+v, which is not on the chain", checkpoint))
+	}
+	r.PreemptRewrites()
+	return r.RewriteLock.Run(ctx, func() error { return r.recoverSinglePoint(ctx, checkpoint, openSource) })
+}
+
+// isWithinUnusableHistory reports whether txid and the next one are in one damaged segment or skipped range.
+func isWithinUnusableHistory(m *manifest.Manifest, generations []manifest.Generation, txid chain.Txid) bool {
+	next := slices.IndexFunc(generations, func(other manifest.Generation) bool { return other.Base.Txid > txid })
+	if next < 1 {
+		return false
+	}
+	holder := generations[next-1]
+	return txid > holder.End().Txid || slices.ContainsFunc(holder.Segments, func(ref segment.Ref) bool {
+		return ref.FirstTxid <= txid && txid < ref.Last.Txid && m.IsSegmentDamaged(ref)
+	})
+}
+
+// recoverSinglePoint adds position to Manifest.Recovered. The caller holds RewriteLock.
+// Until every node reads that field it does nothing, so the copy stays on its disk and is offered again.
+func (r *Repairer) recoverSinglePoint(
+	ctx context.Context, position chain.Position, openSource func(chain.Position) chain.PageSource,
+) error {
+	if !r.FormatGate.Allows(formatgate.SafeguardFormat) {
+		return nil
+	}
+	id := generation.NewID(r.Tenant.Clock.Now())
+	uploaded, err := generation.Upload(ctx, r.Tenant, id, position, openSource(position), "")
+	if err != nil {
+		return r.IgnoreUnusableCopy(ctx, position.Txid, err)
+	}
+	return r.Committer.Update(ctx, func(m *manifest.Manifest) error {
+		m.AddRecovered(manifest.Generation{
+			ID: id, Reason: manifest.ReasonRecovery, CreatedAt: r.Tenant.Clock.Now(), Base: position, Snapshot: &uploaded,
+		})
+		if m.IsExpired() {
+			return nil
+		}
+		return r.Chain.RecordDamage(ctx, m, nil)
 	})
 }
 

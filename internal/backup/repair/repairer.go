@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
@@ -35,6 +36,7 @@ type Repairer struct {
 	RewriteLock scheduler.Lock
 	// PreemptRewrites cancels the background job that holds RewriteLock, since a merge of layers takes up to a minute.
 	PreemptRewrites func()
+	FormatGate      *formatgate.Gate
 }
 
 // freezePosition stops the position, and withdraws the points that found may affect until their repair is recorded.

@@ -53,6 +53,8 @@ type Verifier struct {
 	AdvanceIdleHorizon func(*manifest.Manifest)
 	// RequestScrub runs RunScrub in the background.
 	RequestScrub func()
+	// CompactAncestors replaces the packs that a fork shares with segments from their owners' logs.
+	CompactAncestors func(context.Context)
 
 	// repairCount counts the repairs that have started.
 	repairCount atomic.Uint64
@@ -281,6 +283,7 @@ func (v *Verifier) runRepair(ctx context.Context, found scrub.Result) error {
 			return err
 		}
 	}
+	v.CompactAncestors(ctx)
 	return v.Repairer.repairChain(ctx, found)
 }
 

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync/atomic"
-	"time"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
@@ -28,15 +27,16 @@ type Node struct {
 	PieceStore objectstore.Store
 	Budget     *scheduler.Budget
 	Clock      clock.Clock
-	// ExpiryClock decides what has expired. It is at or behind Clock.
-	ExpiryClock clock.Clock
-	FS          vfs.FS
-	Counters    Counters
+	// FindCutoff decides what has expired.
+	FindCutoff clock.CutoffFinder
+	FS         vfs.FS
+	Counters   Counters
 }
 
-// ConvertExpiryTime returns what Clock reads when ExpiryClock reaches expiryTime, at their present distance.
-func (n *Node) ConvertExpiryTime(expiryTime chain.Time) chain.Time {
-	return expiryTime.Add(max(time.Duration(n.Clock.Now()-n.ExpiryClock.Now()), 0))
+// IsFutureTime reports whether a clock has jumped back since it gave recordedTime.
+// A job that counted from such a time would stop for as long as the jump was.
+func (n *Node) IsFutureTime(recordedTime chain.Time) bool {
+	return recordedTime > n.Clock.Now().Add(clock.Resolution)
 }
 
 // Counters are the cumulative statistics of a Node.

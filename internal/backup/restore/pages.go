@@ -23,7 +23,11 @@ type PageOptions struct {
 	Cache *blockcache.Cache
 	// MayRestoreFully replaces ErrNeedsFullRestore by a restore into an unlinked file.
 	MayRestoreFully bool
-	// Options configures such a restore. Its Throttle also applies to reads on demand.
+	// SkipsTopPages is for a caller that runs no SQL, and so needs no prefetch of the tops of the b-trees.
+	SkipsTopPages bool
+	// SkipsSmallSnapshot is for a caller that opens many tenants at once. Others prefetch a small snapshot whole.
+	SkipsSmallSnapshot bool
+	// Options configures such a restore. Its Throttle and RequirePins also apply to reads on demand.
 	Options
 	// OnDamage, if not nil, is called after a read has met a referenced object that is missing or corrupt.
 	OnDamage func()
@@ -76,7 +80,7 @@ func (r *Reader) OpenPages(ctx context.Context, at chain.Position, options PageO
 func (r *Reader) PlanPages(ctx context.Context, at chain.Position, options PageOptions) (*Pages, error) {
 	damage := &damageSet{}
 	err := r.runWithReload(ctx, damage, func(current *view) error {
-		_, err := (&planner{damage: damage}).planPages(ctx, current, at.Txid, options)
+		_, err := (&planner{damage: damage, requiresPins: options.RequirePins}).planPages(ctx, current, at.Txid, options)
 		return err
 	})
 	if err != nil {
@@ -151,7 +155,7 @@ func (p *Pages) runWithPlan(ctx context.Context, path *pagePlan, use func(*pageP
 			path = nil
 			return use(previous)
 		}
-		pathPlanner := planner{damage: damage}
+		pathPlanner := planner{damage: damage, requiresPins: p.options.RequirePins}
 		next, err := p.openPlan(ctx, &pathPlanner, current)
 		if err == nil {
 			err = use(next)

@@ -369,3 +369,17 @@ func TestPointThatExpiresDuringAPageReadIsNotReportedAsDamage(t *testing.T) {
 	err := pages.ReadPages(t.Context(), 1, make([]byte, pages.PageSize()))
 	require.Equal(t, failure.PointExpired, failure.CodeOf(err), err)
 }
+
+func TestPagesOfAnExpiredTenantAreNotReportedAsDamage(t *testing.T) {
+	f, store, _ := newLayeredFixture(t)
+	head := f.manifest.Compacted
+	f.manifest.DeletedAt, f.manifest.ExpiredAt, f.manifest.Generations = 1, 2, nil
+	f.saveManifest()
+	reader := NewReader(store, f.manifest, nil)
+	options := PageOptions{Cache: blockcache.New(1 << 20), Options: Options{IgnoreRetention: true}}
+	_, planErr := reader.PlanPages(t.Context(), head, options)
+	_, openErr := reader.OpenPages(t.Context(), head, options)
+	for _, err := range []error{planErr, openErr} {
+		require.Equal(t, failure.PointExpired, failure.CodeOf(err), err)
+	}
+}

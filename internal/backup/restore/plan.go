@@ -30,7 +30,8 @@ func getSnapshotID(tenant chain.TenantID, generation manifest.Generation) inputI
 
 // planner makes one plan.
 type planner struct {
-	damage *damageSet
+	damage       *damageSet
+	requiresPins bool
 	// avoided lists the damaged inputs that are still referenced and that the plan would otherwise use.
 	avoided []manifest.Damage
 	// tenants lists those on the path of parent links so far.
@@ -50,6 +51,18 @@ func (p *planner) avoidInput(input inputID) error {
 // costs more than a snapshot, so that is the plan from the nearest usable snapshot.
 // Without a plan, it returns the error of the damage nearest to target.
 func (p *planner) planPath(ctx context.Context, v *view, target chain.Txid) (*plan, error) {
+	recovered, isRecovered := v.manifest.FindRecovered(target)
+	if isRecovered && p.avoidInput(getSnapshotID(v.manifest.Tenant, recovered)) == nil {
+		return &plan{tenant: v.manifest.Tenant, generation: recovered}, nil
+	}
+	// The expiry of a source is damage to its fork.
+	if v.manifest.IsExpired() && len(p.tenants) == 0 {
+		return nil, checkPoint(v.manifest, chain.AtTxid(target), true)
+	}
+	return p.planGenerations(ctx, v, target)
+}
+
+func (p *planner) planGenerations(ctx context.Context, v *view, target chain.Txid) (*plan, error) {
 	p.tenants = append(p.tenants, v.manifest.Tenant)
 	var nearestErr error
 	var lastResort *plan // starts from a snapshot that the manifest marks as damaged

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -38,7 +39,7 @@ func (p *planner) startManifestReads(ctx context.Context, store objectstore.Stor
 }
 
 func (p *planner) openSource(ctx context.Context, fork *view, generation manifest.Generation) (*view, error) {
-	if fork.source != nil && len(p.damage.inputs)+len(p.damage.messages) == 0 {
+	if fork.source != nil && !p.requiresPins && len(p.damage.inputs)+len(p.damage.messages) == 0 {
 		return fork.source, nil
 	}
 	parent := generation.Parent
@@ -47,7 +48,33 @@ func (p *planner) openSource(ctx context.Context, fork *view, generation manifes
 	if err != nil {
 		return nil, err
 	}
+	if p.requiresPins {
+		if err := p.checkPinned(fork.manifest, source.Manifest, parent.Txid); err != nil {
+			return nil, err
+		}
+	}
 	return newView(fork.store, source.Manifest.SelectHistoryOf(parent.Txid), nil), nil
+}
+
+// checkPinned returns damage unless source has a pin of txid for fork, and the manifest of fork keeps it from being released.
+func (p *planner) checkPinned(fork, source *manifest.Manifest, txid chain.Txid) error {
+	// The view of an ancestor may have only its held generations.
+	if readManifest := p.sources[fork.Tenant]; readManifest != nil {
+		stored, err := readManifest()
+		if err != nil {
+			return err
+		}
+		fork = stored.Manifest
+	}
+	if fork.NeedsSourcePin() && source.HasPin(fork.Tenant, txid) {
+		return nil
+	}
+	cause := manifest.Damage{Key: getManifestKey(fork.Tenant), Code: failure.ObjectMissing}
+	if len(fork.Damaged) > 0 {
+		cause = fork.Damaged[0]
+	}
+	return failure.Errorf(cause.Code, "the base of fork %q restores only through its source, which may expire: %s: %s",
+		fork.Name, cause.Code, cause.Key).WithKey(cause.Key)
 }
 
 // planSource plans the base of a fork's first generation in the fork's source, followed by later.

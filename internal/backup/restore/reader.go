@@ -25,6 +25,8 @@ const maxPlanCount = 256
 type Reader struct {
 	store objectstore.Store
 	view  atomic.Pointer[view]
+	// pinnedTxid, if not nil, selects the history of each manifest that is read.
+	pinnedTxid *chain.Txid
 }
 
 // Open reads the manifest of tenant.
@@ -41,6 +43,17 @@ func Open(ctx context.Context, store objectstore.Store, tenant chain.TenantID) (
 func NewReader(store objectstore.Store, m *manifest.Manifest, tail *stream.Tail) *Reader {
 	reader := &Reader{store: store}
 	reader.view.Store(newView(store, m, tail))
+	return reader
+}
+
+// SelectHistoryOf returns r or, if txid has expired, a Reader of the generations that are held for forks.
+func (r *Reader) SelectHistoryOf(txid chain.Txid) *Reader {
+	selected := r.Manifest().SelectHistoryOf(txid)
+	if selected == r.Manifest() {
+		return r
+	}
+	reader := NewReader(r.store, selected, nil)
+	reader.pinnedTxid = &txid
 	return reader
 }
 
@@ -89,6 +102,11 @@ func (r *Reader) runWithReload(ctx context.Context, damage *damageSet, attempt f
 		}
 		isNewDamage := damage.recordError(err)
 		newer, reloadErr := current.readNewerManifest(ctx)
+		if newer != nil && r.pinnedTxid != nil {
+			if newer = newer.SelectHistoryOf(*r.pinnedTxid); hasSameReferences(newer, current.manifest) {
+				newer = nil
+			}
+		}
 		switch {
 		case reloadErr != nil:
 			return reloadErr

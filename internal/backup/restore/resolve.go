@@ -14,6 +14,9 @@ import (
 	"bilberry.dev/bilberry/internal/store/segmentstore"
 )
 
+// ErrTenantExpired is the cause of failure.PointExpired if the tenant has no point left.
+var ErrTenantExpired = errors.New("the tenant was deleted and its backup expired")
+
 func (v *view) resolvePoint(ctx context.Context, point chain.Point, ignoreRetention bool) (chain.Position, error) {
 	if err := checkPoint(v.manifest, point, ignoreRetention); err != nil {
 		return chain.Position{}, v.refineExpiry(ctx, point, err)
@@ -77,7 +80,7 @@ func checkPoint(m *manifest.Manifest, point chain.Point, ignoreRetention bool) e
 		return failure.Errorf(failure.InvalidRequest, "a point has either a txid or a timestamp, not both")
 	}
 	if m.IsExpired() {
-		return failure.Errorf(failure.PointExpired, "the tenant was deleted and its backup expired at %s", m.ExpiredAt)
+		return failure.Errorf(failure.PointExpired, "%w at %s", ErrTenantExpired, m.ExpiredAt)
 	}
 	oldest := m.OldestBase()
 	isPinned := point.Txid != nil && slices.ContainsFunc(m.Pins, func(pin manifest.Pin) bool { return pin.Txid == *point.Txid })

@@ -28,6 +28,9 @@ type Options struct {
 	Slots *semaphore.Weighted
 	// IgnoreRetention accepts a point before the retention horizon while its objects are referenced.
 	IgnoreRetention bool
+	// RequirePins refuses a path through a fork's source that does not keep its point for that fork.
+	// Such a path gives exact pages, but may expire at any time, so it proves nothing.
+	RequirePins bool
 	// TempDirectory receives the unlinked spill file of a long history. The default
 	// is the output's directory, or os.TempDir for Verify.
 	TempDirectory string
@@ -92,7 +95,7 @@ func (r *Reader) restorePoint(ctx context.Context, point chain.Point, options Op
 		if err != nil {
 			return err
 		}
-		pathPlanner := planner{damage: damage}
+		pathPlanner := planner{damage: damage, requiresPins: options.RequirePins}
 		path, err := pathPlanner.planPath(ctx, current, target.Txid)
 		if err != nil {
 			return err

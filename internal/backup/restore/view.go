@@ -47,6 +47,7 @@ func newView(store objectstore.Store, m *manifest.Manifest, ownerTail *stream.Ta
 	for _, archive := range m.Archives {
 		v.addPositions(archive.Base, archive.Last)
 	}
+	v.addGenerationPositions(m.Recovered)
 	v.addGenerationPositions(m.Generations)
 	return v
 }
@@ -159,7 +160,8 @@ func hasSameReferences(a, b *manifest.Manifest) bool {
 		return a.ID == b.ID && (a.Snapshot == nil) == (b.Snapshot == nil) && slices.EqualFunc(a.Segments, b.Segments, isSameSegment)
 	}
 	return a.Owner == b.Owner && a.Compacted == b.Compacted && a.Horizon == b.Horizon && slices.Equal(a.Lost, b.Lost) &&
-		slices.Equal(a.Archives, b.Archives) && slices.EqualFunc(a.Generations, b.Generations, isSameGeneration)
+		slices.Equal(a.Archives, b.Archives) && slices.EqualFunc(a.Generations, b.Generations, isSameGeneration) &&
+		slices.EqualFunc(a.Recovered, b.Recovered, isSameGeneration)
 }
 
 // loadArchivesWhere makes the positions in the archives that satisfy isNeeded known.

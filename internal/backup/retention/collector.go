@@ -32,19 +32,38 @@ type Collector struct {
 
 	// lastAttempt is the time of the last completed collection. What was due then and remains waits another period.
 	lastAttempt atomic.Int64
+	// futureEntry is an entry whose RemovedAt is in the future. Its grace period, which
+	// includes that of the earlier entries, is measured with the monotonic clock.
+	futureEntry atomic.Pointer[observedEvent]
 }
 
 // FindCollectionTime is the due time of CollectGarbage.
-func (c *Collector) FindCollectionTime(m *manifest.Manifest, _ chain.Time) chain.Time {
+func (c *Collector) FindCollectionTime(m *manifest.Manifest, lastRun chain.Time) chain.Time {
 	if len(m.Garbage) == 0 {
-		return scheduler.ScheduleIf(isExpiryComplete(m), m.ExpiredAt.Add(c.Grace))
+		return scheduler.ScheduleIf(isExpiryComplete(m), min(m.ExpiredAt, lastRun).Add(c.Grace))
 	}
+	return min(c.findGraceEnd(m), c.findFutureGraceEnd(m))
+}
+
+func (c *Collector) findGraceEnd(m *manifest.Manifest) chain.Time {
 	// Waiting up to half a grace period longer lets later entries share the requests.
 	dueTime := min(m.Garbage[0].RemovedAt.Add(c.Grace/2), m.Garbage[len(m.Garbage)-1].RemovedAt).Add(c.Grace)
-	if lastAttempt := chain.Time(c.lastAttempt.Load()); m.Garbage[0].RemovedAt.Add(c.Grace) <= lastAttempt {
+	lastAttempt := chain.Time(c.lastAttempt.Load())
+	if m.Garbage[0].RemovedAt.Add(c.Grace) <= lastAttempt && !c.Tenant.IsFutureTime(lastAttempt) {
 		return lastAttempt.Add(max(c.Grace/2, scheduler.MinPeriod))
 	}
 	return dueTime
+}
+
+func (c *Collector) findFutureGraceEnd(m *manifest.Manifest) chain.Time {
+	if last := m.Garbage[len(m.Garbage)-1].RemovedAt; c.Tenant.IsFutureTime(last) {
+		c.futureEntry.CompareAndSwap(nil, &observedEvent{recordedTime: last, observedAt: time.Now()})
+	}
+	entry := c.futureEntry.Load()
+	if entry == nil {
+		return scheduler.Never
+	}
+	return scheduler.ScheduleAfter(c.Tenant.Clock, max(c.Grace, scheduler.MinPeriod)-time.Since(entry.observedAt))
 }
 
 func isExpiryComplete(m *manifest.Manifest) bool {
@@ -55,12 +74,19 @@ func isExpiryComplete(m *manifest.Manifest) bool {
 // meets, and keeps the garbage concerned as the source of the repair.
 func (c *Collector) CollectGarbage(ctx context.Context) error {
 	now, inspected := c.Tenant.Clock.Now(), c.Committer.Manifest()
+	cutoff := now.Add(-c.Grace)
+	if entry := c.futureEntry.Swap(nil); entry != nil && time.Since(entry.observedAt) >= c.Grace {
+		cutoff = max(cutoff, entry.recordedTime)
+	}
 	due := slices.DeleteFunc(slices.Clone(inspected.Garbage), func(garbage manifest.Garbage) bool {
-		return garbage.RemovedAt.Add(c.Grace) > now
+		return garbage.RemovedAt > cutoff
 	})
 	deletable, damage := c.selectDeletable(ctx, inspected, due)
 	if damage != nil && !failure.IsDamage(damage) {
 		return damage
+	}
+	if err := c.proveHeldSnapshots(ctx, inspected, deletable); err != nil {
+		return err
 	}
 	// Only the current owner deletes, and only for a manifest that it fully understands.
 	if err := c.Committer.Reload(ctx); err != nil {

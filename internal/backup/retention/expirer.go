@@ -26,6 +26,8 @@ type Expirer struct {
 	Setting time.Duration
 	// RewriteLock is held from the upload of an archive to its commit.
 	RewriteLock scheduler.Lock
+
+	lifetimeTimer, deletionTimer Timer
 }
 
 // GetPeriod returns the retention period of m, or zero if nothing may expire.
@@ -84,10 +86,10 @@ func (e *Expirer) FindHistoryExpiryTime(m *manifest.Manifest, lastRun chain.Time
 // findCutoff returns the time before which the points of m have expired. ok is false if none may expire.
 func (e *Expirer) findCutoff(m *manifest.Manifest) (cutoff chain.Time, ok bool) {
 	period := e.GetPeriod(m)
-	return e.Tenant.ExpiryClock.Now().Add(-period), period > 0 && m.Protection() == manifest.Protected
+	return e.Tenant.FindCutoff(period), period > 0 && m.Protection() == manifest.Protected
 }
 
-// readCertainCutoff moves cutoff before each commit or deletion whose recorded time may be too early.
+// readCertainCutoff moves cutoff before each commit whose recorded time may be too early.
 func (e *Expirer) readCertainCutoff(ctx context.Context, m *manifest.Manifest, cutoff chain.Time) (chain.Time, error) {
 	ranges, err := timerecord.ReadRanges(ctx, e.Tenant.Store, m.Tenant)
 	if failure.IsDamage(err) {
@@ -177,6 +179,7 @@ func (e *Expirer) checkHeldSnapshots(
 // markExpired sets m.ExpiredAt, and holds what the pins of m need.
 func (e *Expirer) markExpired(ctx context.Context, m *manifest.Manifest, now chain.Time) error {
 	if m.ExpiredAt = now; len(m.Pins) == 0 {
+		m.Recovered = nil
 		return nil
 	}
 	generations, err := catalog.ReadGenerations(ctx, e.Tenant.DataStore, m)
@@ -223,25 +226,29 @@ func (e *Expirer) resolveHorizon(ctx context.Context, m *manifest.Manifest, cuto
 
 // FindTenantExpiryTime is the due time of ExpireTenant.
 func (e *Expirer) FindTenantExpiryTime(m *manifest.Manifest, _ chain.Time) chain.Time {
-	return e.Tenant.ConvertExpiryTime(e.findTenantExpiry(m))
+	if m.DeletedAt == 0 {
+		e.deletionTimer.Reset() // Commit times may stand still, so the next deletion may have the same time.
+		return scheduler.Never
+	}
+	// The timer also runs while a pin prevents the expiry.
+	remainder := e.deletionTimer.MeasureRemainder(e.Tenant, m.DeletedAt, e.GetPeriod(m))
+	return scheduler.ScheduleIf(e.mayExpireTenant(m), scheduler.ScheduleAfter(e.Tenant.Clock, remainder))
 }
 
-// findTenantExpiry returns a time of the expiry clock.
-func (e *Expirer) findTenantExpiry(m *manifest.Manifest) chain.Time {
-	period := e.GetPeriod(m)
+// mayExpireTenant reports whether only its retention keeps m from becoming a tombstone.
+func (e *Expirer) mayExpireTenant(m *manifest.Manifest) bool {
 	// A tombstone holds only snapshots and segments, and only for shared forks.
 	isPinned := slices.ContainsFunc(m.Pins, func(pin manifest.Pin) bool {
 		return !pin.IsShared || pin.Txid > m.Compacted.Txid
 	})
-	return scheduler.ScheduleIf(m.DeletedAt != 0 && !isPinned && !m.IsExpired() && period > 0, m.DeletedAt.Add(period))
+	return m.DeletedAt != 0 && !isPinned && !m.IsExpired() && e.GetPeriod(m) > 0
 }
 
 // ExpireTenant turns the manifest of a deleted tenant into a tombstone, and everything that it references into garbage.
 func (e *Expirer) ExpireTenant(ctx context.Context) error {
 	planned := e.Committer.Manifest()
-	cutoff, _ := e.findCutoff(planned)
-	cutoff, err := e.readCertainCutoff(ctx, planned, cutoff)
-	if err != nil {
+	period := e.GetPeriod(planned)
+	if isDue, err := e.deletionTimer.ConfirmElapsed(ctx, e.Tenant, planned.DeletedAt, period); !isDue {
 		return err
 	}
 	trial := planned.Clone()
@@ -254,7 +261,7 @@ func (e *Expirer) ExpireTenant(ctx context.Context) error {
 	}
 	return e.Committer.Update(ctx, func(m *manifest.Manifest) error {
 		now := e.Tenant.Clock.Now()
-		if e.Tenant.ExpiryClock.Now() < e.findTenantExpiry(m) || cutoff < m.DeletedAt {
+		if !e.mayExpireTenant(m) || m.DeletedAt != planned.DeletedAt || e.GetPeriod(m) > period {
 			return ErrStale
 		}
 		if err := e.markExpired(ctx, m, now); err != nil {
@@ -267,7 +274,7 @@ func (e *Expirer) ExpireTenant(ctx context.Context) error {
 		*m = manifest.Manifest{
 			Tenant: m.Tenant, Name: m.Name, PageSize: m.PageSize, CreatedAt: m.CreatedAt, DeletedAt: m.DeletedAt, ExpiredAt: now,
 			Owner: m.Owner, Compacted: e.Chain.FindHead(m).Position, Tokens: m.Tokens, Garbage: m.Garbage,
-			Pins: m.Pins, Held: m.Held, Retention: m.Retention, Origin: m.Origin,
+			Pins: m.Pins, Held: m.Held, Recovered: m.Recovered, Retention: m.Retention, Origin: m.Origin,
 		}
 		return nil
 	})

@@ -95,7 +95,8 @@ func (s *Sweeper) addOrphans(ctx context.Context, m, inspected *manifest.Manifes
 func (s *Sweeper) removeReferencedKeys(ctx context.Context, m *manifest.Manifest, keys map[string]bool) error {
 	// Expired generations that the Collector keeps for a repair are not orphans.
 	all := manifest.Manifest{
-		Archives: slices.Clone(m.Archives), Generations: slices.Concat(m.Held, m.Generations), Damaged: m.Damaged,
+		Archives: slices.Clone(m.Archives), Generations: slices.Concat(m.Held, m.Recovered, m.Generations),
+		Damaged: m.Damaged,
 	}
 	all.Generations = append(all.Generations, manifest.Generation{Segments: m.SkippedData.Segments})
 	for _, garbage := range m.Garbage {

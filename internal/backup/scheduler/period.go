@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 )
 
 // The due times of a job that must run at once, and of one that has nothing to do.
@@ -22,6 +23,14 @@ func ScheduleIf(isNeeded bool, dueTime chain.Time) chain.Time {
 		return dueTime
 	}
 	return Never
+}
+
+// ScheduleAfter returns the due time that is delay from now. A Planner reads nodeClock first, so that cannot be now.
+func ScheduleAfter(nodeClock clock.Clock, delay time.Duration) chain.Time {
+	if delay <= 0 {
+		return Immediately
+	}
+	return nodeClock.Now().Add(delay)
 }
 
 // ComputePhase returns the tenant's fixed offset in [0, period). Offsets are uniform over tenants.

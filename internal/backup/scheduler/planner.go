@@ -16,6 +16,7 @@ const (
 	minRetryDelay = 250 * time.Millisecond
 	// maxRetryDoublings limits the delay between attempts to between 16 s and 32 s.
 	maxRetryDoublings = 6
+	maxRetryDelay     = 2 * minRetryDelay << maxRetryDoublings
 )
 
 // Kind is the index of a Job in PlannerOptions.Jobs.
@@ -68,7 +69,7 @@ type jobState struct {
 	// isActive is set from submission to completion.
 	isActive     bool
 	isRequested  bool
-	failureCount int
+	failureCount int32
 	lastRun      chain.Time
 	retryAt      chain.Time
 	// cancel is set while the job runs.
@@ -107,7 +108,7 @@ func (p *Planner) Request(kind Kind) {
 }
 
 // CountFailures returns the number of failed runs of kind since its last successful one.
-func (p *Planner) CountFailures(kind Kind) int { return p.getState(kind).failureCount }
+func (p *Planner) CountFailures(kind Kind) int { return int(p.getState(kind).failureCount) }
 
 // Preempt cancels the running jobs that use lock. They are retried later.
 func (p *Planner) Preempt(lock Lock) {
@@ -148,6 +149,7 @@ func (p *Planner) submitDueJobs() {
 		return
 	}
 	now, nextDueTime := p.options.Clock.Now(), Never
+	p.limitRecordedTimes()
 	for kind := range Kind(len(p.options.Jobs)) {
 		if p.getState(kind).isActive {
 			continue
@@ -160,6 +162,20 @@ func (p *Planner) submitDueJobs() {
 	}
 	if nextDueTime != Never {
 		p.Wake(time.Duration(nextDueTime - now))
+	}
+}
+
+// limitRecordedTimes keeps the jobs from waiting, after a jump back, until the clock reaches its earlier readings.
+func (p *Planner) limitRecordedTimes() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := p.options.Clock.Now()
+	for kind := range p.states {
+		state := &p.states[kind]
+		if state.lastRun > now.Add(clock.Resolution) {
+			state.lastRun = now
+		}
+		state.retryAt = min(state.retryAt, now.Add(maxRetryDelay))
 	}
 }
 

@@ -79,7 +79,7 @@ func (s *Scrubber) FindDamage(
 	if err := s.addReferencedDamage(ctx, &found, group.addCheck(s.bindScrub(recent))); err != nil {
 		return found, err
 	}
-	hasOlder := len(older.Archives)+len(older.Generations) > 0
+	hasOlder := len(older.Archives)+len(older.Generations)+len(older.Recovered) > 0
 	if hasOlder && len(found.Findings) > 0 && !scheduler.IsExplicit(ctx) {
 		// A repair reads every archive to compute the lost ranges, so it must mark a lost one too.
 		_, err := catalog.ReadGenerations(ctx, s.Tenant.DataStore, &older)
@@ -106,6 +106,7 @@ func splitAtLatestSnapshot(m *manifest.Manifest) (older, latest manifest.Manifes
 	index := m.FindLatestSnapshotIndex()
 	older, latest = *m, *m
 	older.Generations, latest.Archives, latest.Generations = m.Generations[:index], nil, m.Generations[index:]
+	latest.Recovered = nil
 	return older, latest
 }
 

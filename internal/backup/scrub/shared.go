@@ -22,15 +22,17 @@ const (
 func verifySample(
 	ctx context.Context, reader *restore.Reader, txid chain.Txid, options restore.Options,
 ) (restore.Result, error) {
+	// Only a repair makes a point outlast an ancestor that nothing pins. A fork without its name may still await its pin.
+	options.RequirePins = reader.Manifest().PendingName == nil
 	if reader.Manifest().IsShared() && !scheduler.IsExplicit(ctx) {
-		if err := readChangedPages(ctx, reader, txid); !errors.Is(err, restore.ErrNeedsFullRestore) {
+		if err := readChangedPages(ctx, reader, txid, options.RequirePins); !errors.Is(err, restore.ErrNeedsFullRestore) {
 			return restore.Result{}, err
 		}
 	}
 	return reader.Verify(ctx, chain.AtTxid(txid), options)
 }
 
-func readChangedPages(ctx context.Context, reader *restore.Reader, txid chain.Txid) error {
+func readChangedPages(ctx context.Context, reader *restore.Reader, txid chain.Txid, requiresPins bool) error {
 	position, err := reader.Resolve(ctx, chain.AtTxid(txid))
 	if err != nil {
 		return err
@@ -40,7 +42,9 @@ func readChangedPages(ctx context.Context, reader *restore.Reader, txid chain.Tx
 		return err
 	}
 	// A block in the node's cache is no evidence that its object is intact.
-	pages, err := reader.OpenPages(ctx, position, restore.PageOptions{Cache: blockcache.New(sampleCacheBytes)})
+	pages, err := reader.OpenPages(ctx, position, restore.PageOptions{
+		Cache: blockcache.New(sampleCacheBytes), Options: restore.Options{RequirePins: requiresPins},
+	})
 	if err != nil {
 		return err
 	}

@@ -59,7 +59,7 @@ func ListObjects(ctx context.Context, store objectstore.Store, m *manifest.Manif
 				return
 			}
 		}
-		yieldGenerations(m.Generations)
+		yieldGenerations(slices.Concat(m.Generations, m.Recovered))
 	})
 }
 

@@ -45,8 +45,8 @@ func UpdateLostRanges(ctx context.Context, store objectstore.Store, m *manifest.
 			return generation.Base.Txid < damage.Range.FromTxid && damage.Range.FromTxid <= generation.End().Txid
 		})
 	})
-	dropExpiredMarks(m, generations)
-	m.Lost = computeLostRanges(m, generations, head)
+	dropExpiredMarks(m, slices.Concat(generations, m.Recovered))
+	m.Lost = omitRecoveredTxids(m, computeLostRanges(m, generations, head))
 	return nil
 }
 
@@ -87,6 +87,31 @@ func computeLostRanges(m *manifest.Manifest, generations []manifest.Generation, 
 		}
 	}
 	return mergeOverlaps(ranges)
+}
+
+// omitRecoveredTxids splits ranges, which are ascending and disjoint, at the bases of m.Recovered.
+func omitRecoveredTxids(m *manifest.Manifest, ranges []manifest.LostRange) []manifest.LostRange {
+	for _, recovered := range m.Recovered {
+		base := recovered.Base
+		index := slices.IndexFunc(ranges, func(lost manifest.LostRange) bool {
+			return lost.FromTxid <= base.Txid && base.Txid <= lost.ToTxid
+		})
+		if index < 0 || !m.HasUsableSnapshot(recovered) {
+			continue
+		}
+		before, after := ranges[index], ranges[index]
+		before.ToTxid, before.ToTime = base.Txid-1, max(before.FromTime, base.Time-1)
+		after.FromTxid, after.FromTime, after.ToTime = base.Txid+1, base.Time+1, max(after.ToTime, base.Time+1)
+		var parts []manifest.LostRange
+		if before.FromTxid < base.Txid {
+			parts = append(parts, before)
+		}
+		if base.Txid < after.ToTxid {
+			parts = append(parts, after)
+		}
+		ranges = slices.Replace(ranges, index, index+1, parts...)
+	}
+	return ranges
 }
 
 func findNextSnapshotBase(

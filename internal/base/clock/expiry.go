@@ -6,36 +6,74 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 )
 
-// catchUpDivisor lets expiry make up a jump by one part in this many of the elapsed time.
-const catchUpDivisor = 10
+const (
+	// catchUpDivisor lets GetExpiryTime make up a jump by one part in this many of the elapsed time.
+	catchUpDivisor = 10
+	// maxJumpCount bounds a jumpSum. Beyond it the two oldest jumps are merged.
+	maxJumpCount = 256
+)
 
-// jumpSum is the part of the node's jumps that expiry has not followed yet.
-type jumpSum struct {
-	size      time.Duration
-	changedAt time.Time
+// CutoffFinder returns the latest time of which it is certain that period has passed since.
+type CutoffFinder func(period time.Duration) chain.Time
+
+// jumpSum holds the node's forward jumps that were not reverted, oldest first. No monotonic clock confirms them.
+type jumpSum []forwardJump
+
+type forwardJump struct {
+	size     time.Duration
+	jumpedAt time.Time
 }
 
-func (s jumpSum) getRemainder() time.Duration {
-	followed := time.Since(s.changedAt) / catchUpDivisor
-	return s.size - min(max(s.size, -followed), followed)
+// addJump lets a jump back revert only earlier jumps. It may be a correction, which justifies no later jump forward.
+func (s *jumpSum) addJump(size time.Duration) {
+	jumps := append(*s, forwardJump{size, time.Now()})
+	for len(jumps) > 0 && jumps[len(jumps)-1].size <= 0 {
+		last := len(jumps) - 1
+		if last > 0 {
+			jumps[last-1].size += jumps[last].size
+		}
+		jumps = jumps[:last]
+	}
+	if len(jumps) > maxJumpCount {
+		jumps[1].size += jumps[0].size
+		jumps = jumps[1:]
+	}
+	*s = jumps
 }
 
-func (s *jumpSum) addJump(size time.Duration) { *s = jumpSum{s.getRemainder() + size, time.Now()} }
+// FindCutoff is a CutoffFinder. Expiry is final, so it takes the earliest plausible clock, and
+// counts no jump as elapsed time. A jump older than period does not matter: what precedes it is old enough.
+func (b *Bounded) FindCutoff(period time.Duration) chain.Time {
+	return b.subtractJumps(func(size, age time.Duration) time.Duration {
+		if age >= period {
+			return 0
+		}
+		return size
+	}).Add(-period)
+}
 
-// GetExpiryTime is the Clock of decisions that destroy something. They are final, so it advances
-// with the monotonic clock, follows a jump slowly, and passes neither Now nor any other plausible clock.
+// GetExpiryTime is the Clock of final decisions whose period is unknown, so it follows a jump slowly.
 func (b *Bounded) GetExpiryTime() chain.Time {
+	return b.subtractJumps(func(size, age time.Duration) time.Duration { return max(size-age/catchUpDivisor, 0) })
+}
+
+// subtractJumps returns Now less the remainder of each jump, or any earlier plausible time.
+func (b *Bounded) subtractJumps(getRemainder func(size, age time.Duration) time.Duration) chain.Time {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.Now().Add(-max(b.jumps.getRemainder(), -b.errorBound.low))
+	var lag time.Duration
+	for _, forward := range b.jumps {
+		lag += getRemainder(forward.size, time.Since(forward.jumpedAt))
+	}
+	return b.Now().Add(-max(lag, -b.errorBound.low))
 }
 
-// ContinueExpiry takes an expiry time of the node's previous process, or zero. No monotonic
-// clock has measured the time since then, so what exceeds MaxStoreSkew counts as a jump.
+// ContinueExpiry takes an expiry time of the node's previous process, or zero.
+// No monotonic clock has measured the time since then, so all of it counts as a jump.
 func (b *Bounded) ContinueExpiry(saved chain.Time) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if skipped := time.Duration(b.Now()-saved) - MaxStoreSkew; saved != 0 && skipped > 0 {
+	if skipped := time.Duration(b.Now() - saved); saved != 0 && skipped > 0 {
 		b.jumps.addJump(skipped)
 	}
 }

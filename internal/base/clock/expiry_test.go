@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,6 +24,32 @@ func TestExpiryFollowsAJumpSlowly(t *testing.T) {
 			time.Sleep(catchUpDivisor * time.Hour / 2)
 		}
 	})
+}
+
+func TestCutoffCountsNoJumpAsElapsedTime(t *testing.T) {
+	for label, test := range map[string]struct {
+		jumps       []time.Duration
+		expectedLag time.Duration
+	}{
+		"forward":               {[]time.Duration{time.Minute, time.Hour}, time.Hour + time.Minute},
+		"reverted":              {[]time.Duration{time.Minute, time.Hour, -time.Hour}, time.Minute},
+		"both reverted at once": {[]time.Duration{time.Minute, time.Hour, -2 * time.Hour}, 0},
+		"after a correction":    {[]time.Duration{-time.Minute, time.Hour}, time.Hour},
+		"more than are kept":    {slices.Repeat([]time.Duration{time.Hour}, 2*maxJumpCount), 2 * maxJumpCount * time.Hour},
+	} {
+		t.Run(label, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				bounded := NewBounded(chain.Now)
+				for _, size := range test.jumps {
+					bounded.jumps.addJump(size)
+				}
+				time.Sleep(month - time.Second)
+				assert.Equal(t, chain.Now().Add(-month-test.expectedLag), bounded.FindCutoff(month))
+				time.Sleep(time.Second)
+				assert.Equal(t, chain.Now().Add(-month), bounded.FindCutoff(month))
+			})
+		})
+	}
 }
 
 func TestSingleNodeOutlastsABriefStepOfAMonth(t *testing.T) {

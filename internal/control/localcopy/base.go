@@ -93,8 +93,8 @@ func (b *base) ReadPages(ctx context.Context, firstPage uint32, buffer []byte) e
 		return nil
 	}
 	err := b.readBackup(ctx, firstPage, buffer)
-	if failure.CodeOf(err) == failure.PointExpired {
-		// Only files that stayed closed for the whole retention period outlive their base.
+	if failure.CodeOf(err) == failure.PointExpired && !errors.Is(err, restore.ErrTenantExpired) {
+		// Only files that stayed closed for the whole retention period outlive their base. A rebuild gives them a later one.
 		go b.copy.reportDamage(b.pages, err)
 	}
 	if !failure.IsDamage(err) {
@@ -176,8 +176,12 @@ func (c *Copy) openReader(ctx context.Context, txid chain.Txid) (*restore.Reader
 	return c.openLatestReader(ctx, txid)
 }
 
-func (c *Copy) openLatestReader(ctx context.Context, _ chain.Txid) (*restore.Reader, error) {
-	return restore.Open(ctx, c.options.Store, c.id)
+func (c *Copy) openLatestReader(ctx context.Context, txid chain.Txid) (*restore.Reader, error) {
+	reader, err := restore.Open(ctx, c.options.Store, c.id)
+	if err != nil {
+		return nil, err
+	}
+	return reader.SelectHistoryOf(txid), nil
 }
 
 func (c *Copy) reportBackupDamage() {

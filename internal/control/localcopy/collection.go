@@ -114,8 +114,13 @@ func (c *collection) deleteRedundantData(ctx context.Context) (err error) {
 // checkOwner keeps the files while an owner that may have started sparse can still need their pages.
 func (c *collection) checkOwner(ctx context.Context) error {
 	current := c.reader.Manifest()
-	if len(c.directories) == 0 || !c.options.FormatGate.IsOpen() || current.IsExpired() || current.IsShared() ||
-		estimateRestoreBytes(current, c.head) < c.options.Config.SparseThresholdBytes {
+	if len(c.directories) == 0 || !c.options.FormatGate.IsOpen() || current.IsExpired() || current.IsShared() {
+		return nil
+	}
+	// What counts is the start of the ownership, when any fork may have been shared, and the tenant larger.
+	_, isFork := current.FindOrigin()
+	restoreBytes := max(estimateRestoreBytes(current, c.head), estimateRestoreBytes(current, current.Owner.Start))
+	if !isFork && restoreBytes < c.options.Config.SparseThresholdBytes {
 		return nil
 	}
 	return c.options.CheckOwnerIsHydrated(ctx, current)
@@ -149,7 +154,11 @@ func (c *collection) deleteDirectories(ctx context.Context) (err error) {
 }
 
 func (c *collection) isContinuedByLog(held state) bool {
-	return compaction.HoldsTxid(c.getRecords(), held.position.Txid+1)
+	records := c.getRecords()
+	if c.reader.Manifest().IsBeforeHistory(held.position.Txid) {
+		records = c.getLog() // Nothing confirms expired records, which may still lead to a pinned txid.
+	}
+	return compaction.HoldsTxid(records, held.position.Txid+1)
 }
 
 // getRecords returns the records that are on the chain, which all those of a log in use are.
@@ -178,6 +187,14 @@ func (c *collection) proveLog(ctx context.Context) (err error) {
 	return c.options.Backups.ProveLogRedundant(ctx, c.id, c.records, last)
 }
 
+// FindLastTxid is nodelog.TenantLog.FindLastTxid without the records after last.
+func (r confirmedRecords) FindLastTxid(maxTxid chain.Txid) chain.Txid {
+	if r.last == nil {
+		return 0
+	}
+	return r.log.FindLastTxid(min(maxTxid, r.last.Txid))
+}
+
 // proveStates restores each of states. Files that hold none are damaged, and the latest state stands in for theirs.
 func (c *collection) proveStates(ctx context.Context, states []state) error {
 	if len(states) == 0 {
@@ -197,6 +214,9 @@ func (c *collection) proveStates(ctx context.Context, states []state) error {
 		}
 		if errors.Is(err, restore.ErrNeedsFullRestore) {
 			err = c.options.Backups.ProveRedundant(ctx, c.id, position)
+		}
+		if err == nil {
+			err = c.provePinnedTxid(ctx, held)
 		}
 		if err != nil {
 			return err

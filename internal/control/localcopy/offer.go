@@ -17,8 +17,8 @@ type Offer struct {
 	LastTxid chain.Txid
 	// Database, if not nil, is the latest position to which Copy.Open comes without the store.
 	Database *chain.Position
-	// Txids are those of the states in the files.
-	Txids []chain.Txid
+	// Checkpoints are the states in the files.
+	Checkpoints []chain.Position
 }
 
 // buildOffer hashes the files that it offers, and writes nothing.
@@ -35,7 +35,7 @@ func (c *collection) buildOffer(ctx context.Context) (Offer, error) {
 		return offer, err
 	}
 	for _, held := range states {
-		offer.Txids = append(offer.Txids, held.position.Txid)
+		offer.Checkpoints = append(offer.Checkpoints, held.position)
 	}
 	for _, held := range states {
 		txid := held.position.Txid

@@ -116,6 +116,11 @@ func (c *Copy) continueFiles(ctx context.Context, head chain.Position, role Role
 	if !c.disk.Collector.holdsLog(c.id) { // A retired log may have void records.
 		records.log = c.getLog()
 	}
+	if role.Manifest != nil && c.IsStandby() {
+		if err := keepUndoPoints(ctx, records, pages, role.Manifest, head); err != nil {
+			return nil, err
+		}
+	}
 	return pages, records.advancePages(ctx, pages, head)
 }
 
@@ -131,7 +136,8 @@ func (c *Copy) checkRole(current *manifest.Manifest, pages *pagestore.Store, hea
 	if _, err := c.options.FS.Stat(c.getPath(standbyMarker)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if isAtHead {
+	// A claim that was lost may have replayed the log onto an earlier checkpoint, which another owner has overtaken.
+	if isAtHead && pages.CheckpointedTxid() == head.Txid {
 		// If a power loss removes the marker, the files are retired.
 		return vfs.WriteFile(c.options.FS, c.getPath(standbyMarker), nil)
 	}

@@ -19,10 +19,6 @@ const (
 
 // provePresentPages reads only what sparse files hold, which for a shared fork is a tiny part of a huge database.
 func (c *collection) provePresentPages(ctx context.Context, held state) error {
-	// Pages do not tell whether they came from a source that is no longer pinned, which is no proof.
-	if _, isFork := c.reader.Manifest().FindOrigin(); isFork && !c.reader.Manifest().DependsOnSource() {
-		return restore.ErrNeedsFullRestore
-	}
 	if stored, err := c.reader.Resolve(ctx, chain.AtTxid(held.position.Txid)); err != nil || stored != held.position {
 		return restore.ErrNeedsFullRestore // That tells an expired point from a diverged one, or repeats err.
 	}
@@ -33,6 +29,7 @@ func (c *collection) provePresentPages(ctx context.Context, held state) error {
 	defer pages.Close()
 	options := c.buildPageOptions()
 	options.Cache = blockcache.New(pageProofCacheBytes) // A block in the node's cache is no evidence of its object.
+	options.RequirePins = true
 	source, err := c.reader.OpenPages(ctx, held.position, options)
 	if err != nil {
 		return err

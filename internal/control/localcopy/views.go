@@ -51,6 +51,9 @@ func (c *Copy) CollectView(ctx context.Context, pages *pagestore.Store, name str
 	defer view.Close()
 	if view.Position() != pages.Position() {
 		err = c.options.Backups.ProveRedundant(ctx, c.id, view.Position())
+		if err == nil {
+			err = c.provePinnedTxid(ctx, state{position: view.Position()})
+		}
 	}
 	if isMissingFromStore(err) || failure.CodeOf(err) == failure.NotBackedUp {
 		err = c.retireView(ctx, view)

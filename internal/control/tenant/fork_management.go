@@ -98,9 +98,19 @@ func (t *Tenant) Reset(
 	})
 }
 
-// isDeletionDue reports whether the tenant is a fork whose lifetime has ended, and no other task runs.
-func (t *Tenant) isDeletionDue() bool {
-	return t.getBackup().IsDeletionDue() && t.executor.getState().Task == lifecycle.NoTask
+// mayDeletionBeDue reports whether the tenant is a fork whose lifetime may have ended, and no other task runs.
+func (t *Tenant) mayDeletionBeDue() bool {
+	return t.getBackup().MayDeletionBeDue() && t.executor.getState().Task == lifecycle.NoTask
+}
+
+func (t *Tenant) deleteIfDue(ctx context.Context) error {
+	if !t.mayDeletionBeDue() {
+		return nil
+	}
+	if isDue, err := t.getBackup().ConfirmDeletionDue(ctx); !isDue {
+		return err
+	}
+	return ignoreRefusal(t.Delete(ctx))
 }
 
 // restoreShare gives a fork that has changed its node the share that its manifest records.

@@ -147,7 +147,7 @@ func (m *Manager) reportDamage(ctx context.Context, id chain.TenantID) (struct{}
 // NotifyForkOfDamage implements pins.ForkNotifier. A fork may have expired, and still hold objects for its own forks.
 func (s source) NotifyForkOfDamage(ctx context.Context, fork chain.TenantID) error {
 	current, err := catalog.ReadManifest(ctx, s.host.Store, fork)
-	if err != nil || (!current.Manifest.DependsOnSource() && !current.Manifest.HoldsForkBase()) {
+	if err != nil || !current.Manifest.NeedsSourcePin() {
 		return err
 	}
 	_, err = cluster.Call(ctx, s.host.Membership, current.Manifest.Owner.Stream.Node, sourceDamageMethod, fork)

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -28,6 +29,8 @@ type hydration struct {
 	executor *executor
 	// damage is the error of the last attempt, if no copy had a page that the backup has lost.
 	damage atomic.Pointer[error]
+	// attemptCount counts the attempts that have started, and damagedAttempt is the number of the last that met damage.
+	attemptCount, damagedAttempt atomic.Uint64
 	// forkTime is nil unless this node has created the tenant as a sparse fork.
 	forkTime atomic.Pointer[time.Time]
 
@@ -39,7 +42,7 @@ type hydration struct {
 	peers []string
 }
 
-// isNeeded is false for a shared fork, which stays sparse.
+// isNeeded is false for a shared fork, which stays sparse, and for an expired tenant.
 func (h *hydration) isNeeded() bool {
 	if h.executor.local.IsHydrated() {
 		return false
@@ -48,7 +51,7 @@ func (h *hydration) isNeeded() bool {
 	if tenant == nil {
 		return h.executor.local.IsStandby()
 	}
-	return tenant.getBackup() != nil && !tenant.getBackup().Manifest().IsShared()
+	return tenant.getBackup() != nil && !tenant.getBackup().Manifest().IsShared() && !tenant.getBackup().Manifest().IsExpired()
 }
 
 // startIfNeeded starts the hydration, or ends the delay before its next attempt. It returns nil if none is needed.
@@ -84,11 +87,12 @@ func (h *hydration) runAttempts(ctx context.Context, wakeup contextutil.Signal) 
 }
 
 func (h *hydration) runAttempt(ctx context.Context) (isStillNeeded bool) {
-	isStandby := func() bool { return h.executor.getTenant() == nil }
+	attempt, isStandby := h.attemptCount.Add(1), func() bool { return h.executor.getTenant() == nil }
 	err := h.executor.host.hydrations.runHydration(ctx, h.executor.local.MeasureAbsentPages(), isStandby, h.hydratePages)
 	var previousDamage *error
 	if failure.IsDamage(err) {
 		previousDamage = h.damage.Swap(&err)
+		h.damagedAttempt.Store(attempt)
 	} else if err == nil {
 		previousDamage = h.damage.Swap(nil)
 	}
@@ -139,14 +143,23 @@ func (h *hydration) getDamage() error {
 	return nil
 }
 
-// waitUntilDone returns the damage that an attempt meets meanwhile. It outlasts other errors.
+// confirmDamage is getDamage after another attempt, because a repair may have replaced the damaged object.
+func (h *hydration) confirmDamage(ctx context.Context) error {
+	if h.getDamage() == nil {
+		return nil
+	}
+	return cmp.Or(h.waitUntilDone(ctx), h.getDamage())
+}
+
+// waitUntilDone returns the damage of an attempt that starts after the call. It outlasts other errors.
 func (h *hydration) waitUntilDone(ctx context.Context) error {
+	earlierCount := h.attemptCount.Load()
 	for attemptEnded := h.startIfNeeded(); attemptEnded != nil; attemptEnded = h.startIfNeeded() {
 		if !contextutil.WaitForEvent(ctx, attemptEnded) {
 			return failure.Errorf(failure.NotBackedUp, "node %s has not hydrated tenant %s yet: %w",
 				h.executor.host.Config.NodeID, h.executor.id, ctx.Err())
 		}
-		if damage := h.getDamage(); damage != nil {
+		if damage := h.getDamage(); damage != nil && h.damagedAttempt.Load() > earlierCount {
 			return damage
 		}
 	}
@@ -171,14 +184,4 @@ func (h *hydration) listPeers() (nodes []string) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return append(nodes, h.peers...)
-}
-
-// reportBaseDamage has the owner of the damaged objects verify and repair its backup.
-func (t *Tenant) reportBaseDamage(ctx context.Context) {
-	t.getBackup().ReportRebuildFailure()
-	if current := t.getBackup().Manifest(); current.DependsOnSource() {
-		parent := current.Generations[0].Parent
-		// If this call fails, the source's audit still finds the damage.
-		_, _ = callOwner(ctx, t.host, Reference{Name: parent.TenantName, ID: parent.Tenant}, reportDamageMethod, parent.Tenant)
-	}
 }

@@ -62,7 +62,7 @@ func (m *maintenance) maintainTenants(ctx context.Context) {
 func needsMaintenance(tenant *Tenant) bool {
 	hasAbortedParts := tenant.database.isOpen() && tenant.log.HasUnfinishedParts()
 	isIdle := tenant.database.isOpen() && tenant.database.isIdle(tenant.host.selectIdleTimeout())
-	return hasReleasableLog(tenant) || isIdle || hasAbortedParts || eviction{tenant}.isDue() || tenant.isDeletionDue()
+	return hasReleasableLog(tenant) || isIdle || hasAbortedParts || eviction{tenant}.isDue() || tenant.mayDeletionBeDue()
 }
 
 func hasReleasableLog(tenant *Tenant) bool {
@@ -80,10 +80,7 @@ func (m *maintenance) maintainTenant(ctx context.Context, tenant *Tenant) {
 	}
 	err = errors.Join(err, tenant.retention.closeIdleDatabase(ctx, m.host.selectIdleTimeout()))
 	m.checkpoints.Release(1)
-	err = errors.Join(err, tenant.retention.voidAbortedParts(ctx), eviction{tenant}.evictIfDue(ctx))
-	if tenant.isDeletionDue() {
-		err = errors.Join(err, ignoreRefusal(tenant.Delete(ctx)))
-	}
+	err = errors.Join(err, tenant.retention.voidAbortedParts(ctx), eviction{tenant}.evictIfDue(ctx), tenant.deleteIfDue(ctx))
 	if err != nil && tenant.requests.getClosedError() == nil && contextutil.Sleep(ctx, reduceInterval) {
 		slog.Warn("tenant maintenance failed and is retried", "tenant", tenant.name, "error", err)
 	}

@@ -15,6 +15,7 @@ const (
 	resolveMethod      peer.Method[resolveRequest, resolveResponse] = "resolve"
 	pinMethod          peer.Method[pinRequest, struct{}]            = "pin"
 	reportDamageMethod peer.Method[chain.TenantID, struct{}]        = "report-damage"
+	compactTailMethod  peer.Method[chain.TenantID, struct{}]        = "compact-tail"
 	sourceDamageMethod peer.Method[chain.TenantID, struct{}]        = "source-damage"
 	tokensMethod       peer.Method[chain.TenantID, manifest.Tokens] = "tokens"
 	copyMethod         peer.Method[chain.TenantID, chain.StreamID]  = "copy"
@@ -32,6 +33,7 @@ func HandlePeers(server *peer.Server, getManager func() (*Manager, error)) {
 	handleMethod(server, getManager, resolveMethod, (*Manager).resolveForFork)
 	handleMethod(server, getManager, pinMethod, (*Manager).pinForFork)
 	handleMethod(server, getManager, reportDamageMethod, (*Manager).reportDamage)
+	handleMethod(server, getManager, compactTailMethod, (*Manager).compactTail)
 	handleMethod(server, getManager, sourceDamageMethod, (*Manager).handleSourceDamage)
 	handleMethod(server, getManager, tokensMethod, (*Manager).readTokens)
 	handleMethod(server, getManager, copyMethod, (*Manager).copyForMove)

@@ -21,20 +21,27 @@ type offerRequest struct {
 	History *segment.Ref
 	// Database, if not nil, is the position of the node's files, which it has just hashed.
 	Database *chain.Position
-	// Txids are those of the states in the node's retired files. An earlier release ignores them.
+	// Txids are those of the states in the node's retired files.
 	Txids []chain.Txid
+	// Checkpoints are the positions of Txids. A release before format 3 neither sends nor reads them.
+	Checkpoints []chain.Position
 }
 
 // sendOffer returns nil once the owner has used what it can. It fails if the owner is moving the tenant here.
 func (h *host) sendOffer(ctx context.Context, offer localcopy.Offer) error {
 	current := offer.Manifest
+	request := offerRequest{
+		Tenant: current.Tenant, Node: h.Config.NodeID, Database: offer.Database, Checkpoints: offer.Checkpoints,
+	}
+	for _, checkpoint := range offer.Checkpoints {
+		request.Txids = append(request.Txids, checkpoint.Txid)
+	}
 	// The damage may be why no other node has claimed the tenant.
 	if tenant, err := h.loadTenant(ctx, current.Tenant); err == nil {
-		return ignoreDamage(tenant.repairWithCopy(ctx, h.Config.NodeID, offer.Txids))
+		return ignoreDamage(tenant.repairWithCopy(ctx, request))
 	} else if failure.CodeOf(err) != failure.NotOwner {
 		return ignoreDamage(err)
 	}
-	request := offerRequest{Tenant: current.Tenant, Node: h.Config.NodeID, Database: offer.Database, Txids: offer.Txids}
 	if offer.Records != nil {
 		// The owner's orphan sweep deletes the segment later.
 		writer := compaction.Writer{Store: h.Store, Tenant: current.Tenant}
@@ -77,7 +84,7 @@ func (m *Manager) acceptOffer(ctx context.Context, request offerRequest) (isMovi
 			return false, markTransient(err)
 		}
 	}
-	if err := tenant.repairWithCopy(ctx, request.Node, request.Txids); !failure.IsDamage(err) {
+	if err := tenant.repairWithCopy(ctx, request); !failure.IsDamage(err) {
 		return false, markTransient(err)
 	}
 	if isMoving, err = leadsToHead(ctx, tenant, request.Database); isMoving {
@@ -91,21 +98,28 @@ func (m *Manager) acceptOffer(ctx context.Context, request offerRequest) (isMovi
 	return isMoving, err
 }
 
-// repairWithCopy repairs the latest state, and then takes undo points and lost points from the retired
-// files on node, which are at txids. It returns damage only if the latest state stays unrestorable.
-func (t *Tenant) repairWithCopy(ctx context.Context, node string, txids []chain.Txid) error {
+// repairWithCopy repairs the latest state, and takes the points of forks, undo points and lost points from the
+// retired files that offer describes. It returns damage only if the latest state stays unrestorable.
+func (t *Tenant) repairWithCopy(ctx context.Context, offer offerRequest) error {
+	openSource := func(position chain.Position) chain.PageSource {
+		return t.executor.local.NewPeerSource(offer.Node, position, t.getBackup().Manifest().PageSize)
+	}
+	err := ignoreDamage(t.getBackup().RecoverHeldPoints(ctx, offer.Txids, openSource))
+	if err != nil || t.getBackup().Manifest().IsExpired() {
+		return err
+	}
 	t.getBackup().RequestVerification()
 	// An earlier release serves no pages.
 	if _, err := t.verifyBackup(ctx); err != nil || !t.host.Membership.FormatGate.IsOpen() {
 		return err
 	}
-	openSource := func(position chain.Position) chain.PageSource {
-		return t.executor.local.NewPeerSource(node, position, t.getBackup().Manifest().PageSize)
-	}
 	if err := ignoreDamage(t.getBackup().RecoverUndoPoints(ctx, openSource)); err != nil {
 		return err
 	}
-	return ignoreDamage(t.getBackup().RecoverLostPoints(ctx, txids, openSource))
+	if err := ignoreDamage(t.getBackup().RecoverLostPoints(ctx, offer.Txids, openSource)); err != nil {
+		return err
+	}
+	return ignoreDamage(t.getBackup().RecoverCheckpoints(ctx, offer.Checkpoints, openSource))
 }
 
 // leadsToHead reports whether start is on the tenant's chain, and the store has every later transaction.

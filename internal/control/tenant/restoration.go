@@ -176,6 +176,14 @@ func (r *restoration) preserveState(ctx context.Context) (err error) {
 // proveSharedFork spares a shared fork the snapshot that would end its sharing. It reads from the store every page
 // that the fork has ever changed. The others are its source's, whose damage a shared fork shares anyway.
 func (r *restoration) proveSharedFork(ctx context.Context, undo chain.Position) error {
+	group, ctx := errgroup.WithContext(ctx)
+	// A restore from the store alone also reads every pack that the stored index does not cover, which may be damaged.
+	group.Go(func() error { return r.tenant.host.Stream.FlushIndex(ctx) })
+	group.Go(func() error { return r.compareChangedPages(ctx, undo) })
+	return group.Wait()
+}
+
+func (r *restoration) compareChangedPages(ctx context.Context, undo chain.Position) error {
 	reader := r.tenant.getBackup().NewReader()
 	changedPages, err := reader.ListChangedPages(ctx, reader.Manifest().OldestBase().Txid, undo.Txid)
 	if err != nil {

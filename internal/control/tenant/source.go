@@ -19,7 +19,7 @@ type source struct{ *Tenant }
 
 // CreateSnapshotView fails while the files lack a page that is lost, so that a repair records the loss.
 func (s source) CreateSnapshotView(ctx context.Context, generationID string) (backup.View, error) {
-	if err := s.executor.hydration.getDamage(); err != nil {
+	if err := s.executor.hydration.confirmDamage(ctx); err != nil {
 		return nil, err
 	}
 	return s.database.openView(ctx, func(pages *pagestore.Store) (*pagestore.View, error) {
@@ -103,6 +103,8 @@ func (s source) removeViewWithProof(ctx context.Context, pages *pagestore.Store,
 func (s source) ReadRecords(after, through chain.Txid) (chain.Records, bool) {
 	return s.log.ReadRecords(after, through)
 }
+
+func (s source) FindLastTxid(maxTxid chain.Txid) chain.Txid { return s.log.FindLastTxid(maxTxid) }
 
 // ReleaseLog takes effect once maintenance has checkpointed through.
 func (s source) ReleaseLog(through chain.Txid) { s.retention.coveredTxid.Store(uint64(through)) }

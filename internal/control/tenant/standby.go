@@ -75,7 +75,7 @@ func (e *executor) checkMayFollow(sizeBytes int64) error {
 
 func (e *executor) advanceStandby(ctx context.Context, request followRequest) (isAtHead bool, err error) {
 	local := e.local
-	if request.IsIdle && local.IsStandby() && local.IsHydrated() {
+	if request.IsIdle && local.IsStandby() && local.IsHydrated() && !local.HasOpenViews() {
 		return true, local.CheckpointAndClose(ctx)
 	}
 	defer e.hydration.startIfNeeded()

@@ -65,10 +65,19 @@ func (m *Manifest) DependsOnSource() bool {
 	})
 }
 
+// IsBaseUnderRepair reports whether the tenant is a repaired fork that still reads its source. A repair marks
+// no object of the source, so only the snapshot of the base shows whether the points that need it remain.
+func (m *Manifest) IsBaseUnderRepair() bool {
+	return m.DependsOnSource() && slices.ContainsFunc(m.Generations, func(g Generation) bool { return g.Reason == ReasonRepair })
+}
+
 // HoldsForkBase reports whether the tenant's own forks read its source through Held.
 func (m *Manifest) HoldsForkBase() bool {
 	return len(m.Held) > 0 && m.Held[0].IsForkBase(m.Tenant) && !m.HasUsableSnapshot(m.Held[0])
 }
+
+// NeedsSourcePin reports whether the tenant or one of its own forks reads its source.
+func (m *Manifest) NeedsSourcePin() bool { return m.DependsOnSource() || m.HoldsForkBase() }
 
 // ListAncestors returns, nearest first, the other tenants whose objects a read of txid needs.
 func (m *Manifest) ListAncestors(txid chain.Txid) []chain.TenantID {

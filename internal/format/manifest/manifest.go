@@ -46,6 +46,9 @@ type Manifest struct {
 	Tokens      Tokens       `json:"tokens,omitzero"`
 	// Held, oldest first, is what shared pins need of the generations that have expired. It may have holes.
 	Held []Generation `json:"held,omitempty"`
+	// Recovered has the snapshots of single lost txids at which no generation can start, because a segment or a
+	// skipped range spans them. Each has no segments, and gives only its base.
+	Recovered []Generation `json:"recovered,omitempty"`
 
 	// Retention is zero if a release that does not know the field wrote the manifest last.
 	Retention Retention `json:"retention,omitzero"`

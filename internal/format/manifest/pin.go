@@ -44,6 +44,7 @@ func (m *Manifest) SelectHistoryOf(txid chain.Txid) *Manifest {
 	}
 	return &Manifest{
 		Tenant: m.Tenant, Name: m.Name, PageSize: m.PageSize, Owner: m.Owner, Compacted: m.Compacted, Generations: m.Held,
+		Recovered: m.Recovered,
 	}
 }
 
@@ -59,14 +60,44 @@ func (g Generation) GetPrecedingTxid() chain.Txid {
 // removed from m. Call it before their damage marks are dropped.
 func (m *Manifest) HoldPinnedObjects(expired []Generation) {
 	m.Held = m.selectPinnedObjects(slices.Concat(m.Held, expired))
+	m.pruneRecovered()
 }
 
 // ReleaseHeldObjects follows the removal of pins. The collector skips what stays in Held.
 func (m *Manifest) ReleaseHeldObjects(now chain.Time) {
+	m.pruneRecovered()
 	if held := m.selectPinnedObjects(m.Held); !reflect.DeepEqual(held, m.Held) {
 		m.AddGarbage(Garbage{Generations: m.Held}, now)
 		m.Held = held
 	}
+}
+
+// ListHeldWithoutPath returns the held generations whose snapshot is the only path to their
+// base, and would not be with the generations of earlier, which include those of Held.
+func (m *Manifest) ListHeldWithoutPath(earlier []Generation) []Generation {
+	return slices.DeleteFunc(slices.Clone(m.Held), func(held Generation) bool {
+		return !m.HasUsableSnapshot(held) || !reachesBase(earlier, held) || reachesBase(m.Held, held)
+	})
+}
+
+// EndsAtBaseOf reports whether the segments of the last of generations lead to the base of next.
+func EndsAtBaseOf(generations []Generation, next Generation) bool {
+	return len(generations) > 0 && generations[len(generations)-1].End().Txid >= next.GetPrecedingTxid()
+}
+
+func reachesBase(generations []Generation, next Generation) bool {
+	index := slices.IndexFunc(generations, func(g Generation) bool { return g.ID == next.ID })
+	return index > 0 && EndsAtBaseOf(generations[:index], next)
+}
+
+// BypassHeldSnapshot stops relying on the snapshot of generationID, and holds the path to its base
+// that earlier has. earlier includes the generations of Held, and none of its objects is deleted yet.
+func (m *Manifest) BypassHeldSnapshot(generationID string, earlier []Generation) {
+	earlier = slices.Clone(earlier)
+	for index := range earlier {
+		earlier[index].Superseded = earlier[index].Superseded || earlier[index].ID == generationID
+	}
+	m.Held = m.selectPinnedObjects(earlier)
 }
 
 // selectPinnedObjects returns, for each pin before the history of m, the nearest usable

@@ -115,7 +115,7 @@ func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
 		PieceStore:         n.packs,
 		FS:                 tenant.NewScratchFS(n.files, n.resources.Disk),
 		Clock:              n.clock.Now,
-		ExpiryClock:        n.clock.GetExpiryTime,
+		FindCutoff:         n.clock.FindCutoff,
 		Store:              n.store,
 		Stream:             writer,
 		FormatGate:         n.membership.FormatGate,

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
@@ -130,7 +129,7 @@ func (n *node) saveStreamPosition(position streamPosition) {
 		RegistrationID: n.membership.Self().RegistrationID,
 		LocationID:     n.location.GetID(),
 		Stream:         position,
-		ExpiryTime:     chain.TimeOf(n.clock.GetExpiryTime().AsTime().Truncate(time.Minute)),
+		ExpiryTime:     n.clock.GetExpiryTime(),
 		PeerNodes:      n.membership.GetReachability().AnsweredNodes,
 	})
 	if err != nil {

@@ -42,7 +42,7 @@ type bindingState struct {
 	Stream         streamPosition  `json:"stream"`
 	// PeerNodes lists, in id order, some of the nodes that have proved to use the same store.
 	PeerNodes []string `json:"peer_nodes,omitempty"`
-	// ExpiryTime is a minute that expiry has reached, so that a restart does not complete a jump of the clock.
+	// ExpiryTime is a time that expiry has reached, so that a restart does not complete a jump of the clock.
 	ExpiryTime chain.Time `json:"expiry_time,omitempty"`
 }
 
@@ -155,7 +155,12 @@ func (b *storeBinding) save(state bindingState) error {
 	}
 	state.PeerNodes = state.PeerNodes[:min(len(state.PeerNodes), maxPeerNodeCount)]
 	slices.Sort(state.PeerNodes)
-	if reflect.DeepEqual(state, b.saved) {
+	// The passing of time alone causes one write a minute.
+	unchanged := b.saved
+	if time.Duration(state.ExpiryTime-unchanged.ExpiryTime).Abs() < time.Minute {
+		unchanged.ExpiryTime = state.ExpiryTime
+	}
+	if reflect.DeepEqual(state, unchanged) {
 		return nil
 	}
 	content, err := encodeBindingState(state)

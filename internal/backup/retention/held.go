@@ -1,0 +1,160 @@
+package retention
+
+import (
+	"cmp"
+	"context"
+	"reflect"
+	"slices"
+
+	"bilberry.dev/bilberry/internal/backup/commit"
+	"bilberry.dev/bilberry/internal/backup/resources"
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+// This file reads each snapshot of Manifest.Held before the other path to its base is released or deleted.
+
+// RemovePins commits editPins, and releases the held objects that the remaining pins do not need.
+func RemovePins(
+	ctx context.Context, tenant *resources.Tenant, committer *commit.Committer, editPins func(*manifest.Manifest),
+) error {
+	applyChange := func(m *manifest.Manifest) (withoutPath []manifest.Generation) {
+		earlier := m.Held
+		editPins(m)
+		m.ReleaseHeldObjects(tenant.Clock.Now())
+		return m.ListHeldWithoutPath(earlier)
+	}
+	var checked []manifest.Generation
+	if planned := committer.Manifest(); len(planned.Held) > 0 {
+		trial := planned.Clone()
+		checked = applyChange(trial)
+		if damagedID, err := findDamagedSnapshot(ctx, tenant, checked); err != nil {
+			return err
+		} else if damagedID != "" {
+			return bypassSnapshot(ctx, committer, damagedID, planned, planned.Held)
+		}
+		if err := checkSnapshotAfterHeld(ctx, tenant.DataStore, planned, trial.Held); err != nil {
+			return err
+		}
+	}
+	return committer.Update(ctx, func(m *manifest.Manifest) error {
+		if len(listUncheckedSnapshots(applyChange(m), checked)) > 0 {
+			return ErrStale
+		}
+		return nil
+	})
+}
+
+// checkSnapshotAfterHeld reads the oldest retained snapshot if m.Held leads to its base and remaining does not.
+// Once that snapshot is marked, the Collector keeps the released objects for its repair.
+func checkSnapshotAfterHeld(
+	ctx context.Context, store objectstore.Store, m *manifest.Manifest, remaining []manifest.Generation,
+) error {
+	if reflect.DeepEqual(m.Held, remaining) {
+		return nil
+	}
+	oldest, err := verify.ReadOldestGeneration(ctx, store, m)
+	if err != nil || oldest == nil || !m.HasUsableSnapshot(*oldest) ||
+		!manifest.EndsAtBaseOf(m.Held, *oldest) || manifest.EndsAtBaseOf(remaining, *oldest) {
+		return err
+	}
+	return verify.CheckSnapshot(ctx, store, *oldest)
+}
+
+// proveHeldSnapshots returns nil if entries have no path that a pin of m needs.
+func (c *Collector) proveHeldSnapshots(ctx context.Context, m *manifest.Manifest, entries []manifest.Garbage) error {
+	if len(m.Held) == 0 {
+		return nil
+	}
+	expired, err := ReadExpiredGenerations(ctx, c.Tenant.DataStore, entries, m.Held)
+	if err != nil {
+		return err
+	}
+	damagedID, err := findDamagedSnapshot(ctx, c.Tenant, m.ListHeldWithoutPath(expired))
+	if damagedID == "" {
+		return err
+	}
+	// The path may continue in entries that are not due yet.
+	if expired, err = ReadExpiredGenerations(ctx, c.Tenant.DataStore, m.Garbage, m.Held); err != nil {
+		return err
+	}
+	return bypassSnapshot(ctx, c.Committer, damagedID, m, expired)
+}
+
+// findDamagedSnapshot returns the id of the first of held whose snapshot is damaged, or "".
+func findDamagedSnapshot(ctx context.Context, tenant *resources.Tenant, held []manifest.Generation) (string, error) {
+	for _, generation := range held {
+		if err := verify.CheckSnapshot(ctx, tenant.DataStore, generation); failure.IsDamage(err) {
+			tenant.NewLogger().Error("a snapshot that forks share is damaged, so the path to its base is kept",
+				"generation", generation.ID, "error", err)
+			tenant.Counters.DamagedObjects.Add(1)
+			return generation.ID, nil
+		} else if err != nil {
+			return "", err
+		}
+	}
+	return "", nil
+}
+
+// bypassSnapshot holds the path to the base of damagedID, among expired, which includes inspected.Held.
+// It then returns ErrStale, since the caller's next attempt must read the snapshot at which that path starts.
+func bypassSnapshot(
+	ctx context.Context, committer *commit.Committer, damagedID string, inspected *manifest.Manifest,
+	expired []manifest.Generation,
+) error {
+	err := committer.Update(ctx, func(m *manifest.Manifest) error {
+		if !reflect.DeepEqual(m.Held, inspected.Held) {
+			return ErrStale
+		}
+		m.BypassHeldSnapshot(damagedID, expired)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return ErrStale
+}
+
+// ReadExpiredGenerations returns each generation of garbage and held once, oldest first, with all segments
+// that either lists. It leaves out those of a damaged archive.
+func ReadExpiredGenerations(
+	ctx context.Context, store objectstore.Store, garbage []manifest.Garbage, held []manifest.Generation,
+) ([]manifest.Generation, error) {
+	var listed []manifest.Generation
+	for _, entry := range garbage {
+		for _, archive := range entry.Archives {
+			generations, err := catalog.ReadArchive(ctx, store, archive)
+			if err != nil && !failure.IsDamage(err) {
+				return nil, err
+			}
+			listed = append(listed, generations...)
+		}
+		listed = append(listed, entry.Generations...)
+	}
+	return mergeGenerations(append(listed, held...)), nil
+}
+
+// mergeGenerations relies on each version of a generation having a prefix of its segments.
+func mergeGenerations(versions []manifest.Generation) (merged []manifest.Generation) {
+	indexes := map[string]int{}
+	for _, version := range versions {
+		index, isListed := indexes[version.ID]
+		if !isListed {
+			indexes[version.ID], merged = len(merged), append(merged, version)
+			continue
+		}
+		if len(version.Segments) > len(merged[index].Segments) {
+			merged[index].Segments = version.Segments
+		}
+		merged[index].Superseded = merged[index].Superseded || version.Superseded
+	}
+	// Generations that were held for forks become garbage after later ones. Of two with one base, the earlier is empty.
+	slices.SortStableFunc(merged, func(a, b manifest.Generation) int {
+		return cmp.Or(
+			cmp.Compare(a.Base.Txid, b.Base.Txid), cmp.Compare(a.End().Txid, b.End().Txid), cmp.Compare(a.CreatedAt, b.CreatedAt))
+	})
+	return merged
+}

@@ -1,0 +1,66 @@
+package retention
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"bilberry.dev/bilberry/internal/backup/resources"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/store/timerecord"
+)
+
+// Timer decides whether a period has passed since a tenant's creation or deletion. Either of two proofs
+// suffices: the latest time that the event may have, or the monotonic time since this owner first saw it.
+// So a wrong clock never shortens the period, and at most restarts it. The zero Timer is ready for use.
+type Timer struct {
+	observed atomic.Pointer[observedEvent]
+}
+
+type observedEvent struct {
+	// latestTime is recordedTime until the time record has been read.
+	recordedTime, latestTime chain.Time
+	observedAt               time.Time
+}
+
+func (t *Timer) observeEvent(recordedTime chain.Time) observedEvent {
+	event := t.observed.Load()
+	if event == nil || event.recordedTime != recordedTime {
+		event = &observedEvent{recordedTime: recordedTime, latestTime: recordedTime, observedAt: time.Now()}
+		t.observed.Store(event)
+	}
+	return *event
+}
+
+// Reset forgets the event.
+func (t *Timer) Reset() { t.observed.Store(nil) }
+
+// MeasureRemainder returns the time until ConfirmElapsed is worth a call. It does no I/O.
+func (t *Timer) MeasureRemainder(tenant *resources.Tenant, recordedTime chain.Time, period time.Duration) time.Duration {
+	event := t.observeEvent(recordedTime)
+	return min(period-time.Since(event.observedAt), time.Duration(event.latestTime-tenant.FindCutoff(period)))
+}
+
+// ConfirmElapsed reports whether period has certainly passed since the event that has recordedTime.
+func (t *Timer) ConfirmElapsed(
+	ctx context.Context, tenant *resources.Tenant, recordedTime chain.Time, period time.Duration,
+) (bool, error) {
+	event := t.observeEvent(recordedTime)
+	if time.Since(event.observedAt) >= period {
+		return true, nil
+	}
+	// A jump after the read has no range in its result.
+	cutoff := tenant.FindCutoff(period)
+	ranges, err := timerecord.ReadRanges(ctx, tenant.Store, tenant.ID)
+	switch {
+	case failure.IsDamage(err):
+		event.latestTime = recordedTime.Add(period) // As for history, a damaged record doubles the period.
+	case err != nil:
+		return false, err
+	default:
+		event.latestTime = timerecord.FindLatestTime(ranges, recordedTime)
+	}
+	t.observed.Store(&event)
+	return event.latestTime <= cutoff, nil
+}
