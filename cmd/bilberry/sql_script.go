@@ -48,10 +48,14 @@ func newScriptScanner(script string) *sqlscript.Scanner {
 }
 
 func checkDumpErrors(script string) error {
-	for scanner := newScriptScanner(script); scanner.Scan(); {
+	scanner := newScriptScanner(script)
+	for scanner.Scan() {
 		if err := scanner.Statement().CheckDumpError(); err != nil {
 			return markUsageError(err)
 		}
+	}
+	if err := scanner.Trailer().CheckDumpError(); err != nil {
+		return markUsageError(err)
 	}
 	return nil
 }

@@ -28,9 +28,9 @@ var (
 )
 
 // convertDump replaces the SQL text at path by the database that it builds.
-// It returns the lower-case names of the tables whose INSERT statements state the rowid.
-func convertDump(ctx context.Context, path string, options Options) (numberedTables map[string]bool, err error) {
-	numberedTables = map[string]bool{}
+// It returns the names of a rowid for which its INSERT statements state values.
+func convertDump(ctx context.Context, path string, options Options) (numberedTables map[rowIDColumn]bool, err error) {
+	numberedTables = map[rowIDColumn]bool{}
 	outputPath := path + ".loading"
 	defer func() { _ = options.FS.Remove(outputPath) }() // It is absent after the rename.
 	err = withFile(options.FS, path, func(dump vfs.File) error {
@@ -50,7 +50,7 @@ func convertDump(ctx context.Context, path string, options Options) (numberedTab
 type dumpLoader struct {
 	*connection
 	options        Options
-	numberedTables map[string]bool
+	numberedTables map[rowIDColumn]bool
 	// isBatching is set while the loader's own transaction groups INSERT statements.
 	isBatching bool
 	// current is the running statement, and last is the latest one that succeeded.
@@ -98,6 +98,9 @@ func (l *dumpLoader) runStatements(dump io.Reader) error {
 	}
 	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
 		return newMemoryError(l.options.MemoryBytes, scanner.Err())
+	}
+	if err := scanner.Trailer().CheckDumpError(); err != nil {
+		return newRefusal("%s", err)
 	}
 	// A statement that is cut short can be valid, and then lacks rows or a clause.
 	if scanner.Err() == nil && !scanner.IsComplete() && !l.last.HasKeyword("commit", "end", "rollback") {
@@ -159,7 +162,7 @@ func (l *dumpLoader) finishDump() error {
 	case !l.GetAutocommit():
 		return newRefusal("the dump ends inside a transaction after line %d, so it may be truncated; "+
 			"make it again, or end it with COMMIT", l.last.Line)
-	case strings.EqualFold(l.last.Text, "ROLLBACK"):
+	case l.last.HasKeyword("rollback"):
 		return newRefusal(`the dump ends with ROLLBACK, as that of a damaged database does; ` +
 			`import the output of "sqlite3 FILE .recover"`)
 	}
@@ -182,15 +185,17 @@ func (l *dumpLoader) finishDump() error {
 	return l.Exec("PRAGMA user_version=0") // SQLite writes no header until the first change.
 }
 
-func (l *dumpLoader) authorize(action sqlite3.AuthorizerActionCode, first, _, _, _ string) sqlite3.AuthorizerReturnCode {
+func (l *dumpLoader) authorize(action sqlite3.AuthorizerActionCode, first, _, _, trigger string) sqlite3.AuthorizerReturnCode {
 	switch {
 	// Plain VACUUM attaches an anonymous database. The name is empty too if ATTACH computes it.
 	case action == sqlite3.AUTH_ATTACH && (first != "" || !l.current.HasKeyword("vacuum")):
 		return sqlite3.AUTH_DENY
 	case action == sqlite3.AUTH_PRAGMA && slices.Contains(ignoredPragmas, strings.ToLower(first)):
 		return sqlite3.AUTH_IGNORE
-	case action == sqlite3.AUTH_INSERT && numberedInsertPattern.MatchString(l.current.Text):
-		l.numberedTables[strings.ToLower(first)] = true
+	case action == sqlite3.AUTH_INSERT && trigger == "" && l.current.HasKeyword("insert", "replace"):
+		for _, name := range listStatedRowIDNames(l.current.Text) {
+			l.numberedTables[rowIDColumn{table: strings.ToLower(first), name: name}] = true
+		}
 	}
 	return sqlite3.AUTH_OK
 }

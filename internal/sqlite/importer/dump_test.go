@@ -2,6 +2,7 @@ package importer_test
 
 import (
 	"context"
+	"encoding/json"
 	"os"
 	"strings"
 	"testing"
@@ -124,4 +125,25 @@ func TestFaultOfTheNodeIsNotBlamedOnTheDump(t *testing.T) {
 	defer cancel()
 	_, err = importer.PrepareDatabase(ctx, writeFile(t, []byte(endless+"max(i) FROM n")), adminapi.FormatDump, options)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestDumpThatEndsWithASignOfAnErrorIsRefused(t *testing.T) {
+	const rows = "CREATE TABLE t (v); INSERT INTO t VALUES (1);"
+	for ending, cause := range map[string]string{
+		"\n/****** CORRUPTION ERROR *******/\n":                        "omits data",
+		"BEGIN; INSERT INTO t VALUES (2); ROLLBACK TRANSACTION;":       "ends with ROLLBACK",
+		"BEGIN; INSERT INTO t VALUES (2); ROLLBACK /* errors */ ;":     "ends with ROLLBACK",
+		"BEGIN; INSERT INTO t VALUES (2); rollback transaction named;": "ends with ROLLBACK",
+	} {
+		_, _, err := prepareInput(t, adminapi.FormatDump, []byte(rows+ending))
+		requireRefusal(t, err, cause)
+	}
+}
+
+func TestReportWithoutNotesHasEmptyArrays(t *testing.T) {
+	_, report, err := prepareInput(t, adminapi.FormatDump, []byte("CREATE TABLE t (v);"))
+	require.NoError(t, err)
+	encoded, err := json.Marshal(report)
+	require.NoError(t, err)
+	require.Contains(t, string(encoded), `"changes":[],"differences":[]`)
 }

@@ -40,7 +40,7 @@ func PrepareDatabase(
 ) (adminapi.ImportReport, error) {
 	report := adminapi.ImportReport{Format: format, Changes: []adminapi.ImportNote{},
 		Differences: []adminapi.ImportNote{}}
-	var numberedTables map[string]bool
+	var numberedTables map[rowIDColumn]bool
 	if format == adminapi.FormatDump {
 		progress.Report(ctx, "load", 0, 0)
 		var err error
@@ -84,7 +84,7 @@ func checkContent(c *connection, report *adminapi.ImportReport) error {
 	if err != nil {
 		return err
 	}
-	report.Differences = slices.Concat(report.Differences, differences, unusable)
+	report.Differences = append(report.Differences, slices.Concat(differences, unusable)...)
 	return countContent(c, report)
 }
 

@@ -2,7 +2,7 @@ package importer
 
 import (
 	"errors"
-	"regexp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -12,7 +12,6 @@ import (
 )
 
 const (
-	namePattern = "('(?:[^']|'')*'|\"(?:[^\"]|\"\")*\"|`[^`]*`|\\[[^]]*]|[^\\s,()]+)"
 	rowIDRemedy = `import the file itself, or the output of ".dump --preserve-rowids"`
 	// implicitRowIDTablesQuery lists the tables that have a rowid, but no INTEGER PRIMARY KEY that stores it in a dump.
 	implicitRowIDTablesQuery = `
@@ -21,16 +20,15 @@ const (
 			OR EXISTS (SELECT 1 FROM pragma_index_list(t.name) WHERE origin = 'pk'))`
 )
 
-var (
-	numberedInsertPattern = regexp.MustCompile(`(?i)^INSERT INTO ` + namePattern + ` ?\((rowid|_rowid_|oid),`)
-	contentOptionPattern  = regexp.MustCompile(`(?i)[(,]\s*content\s*=\s*` + namePattern)
-	triggerRowIDPattern   = regexp.MustCompile(`(?i)\bnew\W{1,3}(rowid|_rowid_|oid)\b`)
-	insertTargetPattern   = regexp.MustCompile(`(?i)\bINTO\s+` + namePattern)
-)
+// rowIDColumn is one of rowIDNames in a table. Both are in lower case.
+type rowIDColumn struct{ table, name string }
+
+// renumberedTables maps the lower-case name of each table whose rows a dump numbered from 1 to the names of its rowid.
+type renumberedTables map[string][]string
 
 // checkNewRowIDs handles what refers to the rows that a dump numbered from 1, because it omits implicit rowids.
 // It rebuilds an FTS5 index with external content. Nothing else that stores such rowids can be corrected.
-func checkNewRowIDs(c *connection, numbered map[string]bool, options Options, report *adminapi.ImportReport) error {
+func checkNewRowIDs(c *connection, numbered map[rowIDColumn]bool, options Options, report *adminapi.ImportReport) error {
 	renumbered, err := listRenumberedTables(c, numbered)
 	if err != nil || len(renumbered) == 0 {
 		return err
@@ -39,72 +37,88 @@ func checkNewRowIDs(c *connection, numbered map[string]bool, options Options, re
 	if err != nil {
 		return err
 	}
-	sources, externalIndexes := slices.Clone(renumbered), []string{}
+	var externalIndexes []string
 	for _, object := range objects {
-		if object.kind == "view" {
-			sources = append(sources, strings.ToLower(object.name))
+		if !strings.HasPrefix(strings.ToUpper(object.sql), "CREATE VIRTUAL") {
+			continue
 		}
-	}
-	for _, object := range objects {
-		match := contentOptionPattern.FindStringSubmatch(object.sql)
-		switch {
-		case match == nil || !strings.HasPrefix(strings.ToUpper(object.sql), "CREATE VIRTUAL"):
-		case normalizeName(match[1]) == "":
-			report.Differences = append(report.Differences,
-				newNote("new_rowids", "the dump gives new rowids to the rows of "+
-					"%.200q; if contentless %s refers to those, %s", strings.Join(renumbered, ", "), object,
-					rowIDRemedy))
-		case slices.Contains(sources, normalizeName(match[1])):
+		if isContentless(object.sql) {
+			report.Differences = append(report.Differences, newNote("new_rowids",
+				"the dump gives new rowids to the rows of %.200q; if contentless %s refers to those, %s",
+				strings.Join(slices.Sorted(maps.Keys(renumbered)), ", "), object, rowIDRemedy))
+			continue
+		}
+		isAffected, err := renumbered.isRowIDReadByScan(c, object.name)
+		if err == nil && isAffected {
 			externalIndexes = append(externalIndexes, strings.ToLower(object.name))
-			if err := rebuildIfStale(c, object.name, report); err != nil {
-				return err
-			}
+			err = rebuildIfStale(c, object.name, report)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	for _, object := range objects {
-		if slices.Contains(renumbered, strings.ToLower(object.table)) && storesRowID(object, externalIndexes) {
+		if table := renumbered.findStoredRowIDs(object, externalIndexes); table != "" {
 			return options.refuseUnlessAllowed(adminapi.AllowNewRowIDs,
-				"%s stores the rowids of table %q, but the dump gives its rows new ones; %s", object, object.table,
-				rowIDRemedy)
+				"%s stores the rowids of table %q, but the dump gives its rows new ones; %s", object, table, rowIDRemedy)
 		}
 	}
 	return nil
 }
 
-// listRenumberedTables returns lower-case names.
-func listRenumberedTables(c *connection, numbered map[string]bool) (renumbered []string, err error) {
-	names, err := c.queryColumn(implicitRowIDTablesQuery)
+func listRenumberedTables(c *connection, numbered map[rowIDColumn]bool) (renumberedTables, error) {
+	tables, err := c.queryColumn(implicitRowIDTablesQuery)
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range names {
-		rows, err := c.queryColumn("SELECT 1 FROM main." + sqlite3.QuoteIdentifier(name) + " LIMIT 1")
-		if err != nil {
+	renumbered := renumberedTables{}
+	for _, table := range tables {
+		rows, rowsError := c.queryColumn("SELECT 1 FROM main." + sqlite3.QuoteIdentifier(table) + " LIMIT 1")
+		columns, columnsError := c.queryColumn("SELECT lower(name) FROM pragma_table_xinfo(" + sqlite3.Quote(table) + ")")
+		if err := errors.Join(rowsError, columnsError); err != nil {
 			return nil, err
 		}
-		if name = strings.ToLower(name); len(rows) > 0 && !numbered[name] {
-			renumbered = append(renumbered, name)
+		table = strings.ToLower(table)
+		names := slices.DeleteFunc(slices.Clone(rowIDNames), func(name string) bool { return slices.Contains(columns, name) })
+		if len(rows) > 0 && !slices.ContainsFunc(names, func(name string) bool { return numbered[rowIDColumn{table, name}] }) {
+			renumbered[table] = names
 		}
 	}
 	return renumbered, nil
 }
 
-// storesRowID recognises a trigger that reads a new row's rowid, and inserts into a table other than externalIndexes.
-func storesRowID(object schemaObject, externalIndexes []string) bool {
-	if object.kind != "trigger" || !triggerRowIDPattern.MatchString(object.sql) {
-		return false
-	}
-	return slices.ContainsFunc(insertTargetPattern.FindAllStringSubmatch(object.sql, -1), func(match []string) bool {
-		return !slices.Contains(externalIndexes, normalizeName(match[1]))
+// isRowIDReadByScan asks SQLite whether a virtual table takes its rows from the new rowids, directly or through views.
+func (r renumberedTables) isRowIDReadByScan(c *connection, virtualTable string) (isRead bool, err error) {
+	err = c.SetAuthorizer(func(action sqlite3.AuthorizerActionCode, table, column, _, _ string) sqlite3.AuthorizerReturnCode {
+		isRead = isRead || action == sqlite3.AUTH_READ && column == "ROWID" && len(r[strings.ToLower(table)]) > 0
+		return sqlite3.AUTH_OK
 	})
+	if err != nil {
+		return false, err
+	}
+	// A scan that fails after it has read a rowid fails again in rebuildIfStale.
+	_ = c.executeStatement("SELECT * FROM main." + sqlite3.QuoteIdentifier(virtualTable) + " LIMIT 1")
+	return isRead, c.SetAuthorizer(nil)
 }
 
-// normalizeName converts a match of namePattern to lower case, without its quotes.
-func normalizeName(name string) string {
-	if quote := name[:1]; len(name) >= 2 && strings.ContainsAny(quote, "'\"`[") {
-		name = strings.ReplaceAll(name[1:len(name)-1], quote+quote, quote)
+// findStoredRowIDs returns a table whose new rowids a trigger uses to write another table, apart from externalIndexes.
+func (r renumberedTables) findStoredRowIDs(trigger schemaObject, externalIndexes []string) string {
+	if trigger.kind != "trigger" {
+		return ""
 	}
-	return strings.ToLower(name)
+	for _, statement := range splitTriggerBody(trigger.sql) {
+		target := statement.findWrittenTable()
+		if target == "" || slices.Contains(externalIndexes, target) {
+			continue
+		}
+		for index, token := range statement {
+			source := statement.findRowIDSource(index, trigger.table)
+			if source != target && slices.Contains(r[source], token.Name()) {
+				return source
+			}
+		}
+	}
+	return ""
 }
 
 // rebuildIfStale compares an FTS5 index with its external content, which PRAGMA integrity_check does not.

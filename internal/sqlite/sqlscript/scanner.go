@@ -52,6 +52,7 @@ func (s Statement) CheckDumpError() error {
 type Scanner struct {
 	input      *bufio.Scanner
 	preamble   string
+	trailer    string
 	startLine  int
 	nextLine   int
 	isComplete bool
@@ -72,6 +73,9 @@ func (s *Scanner) Scan() bool { return s.input.Scan() }
 func (s *Scanner) Statement() Statement {
 	return Statement{Text: s.input.Text(), Line: s.startLine, Preamble: s.preamble}
 }
+
+// Trailer returns, once Scan has reached the end, an empty statement whose Preamble follows the last statement.
+func (s *Scanner) Trailer() Statement { return Statement{Line: s.nextLine, Preamble: s.trailer} }
 
 // Err returns the error that ended the scan, or nil.
 func (s *Scanner) Err() error { return s.input.Err() }
@@ -98,6 +102,8 @@ func (s *Scanner) splitStatement(data []byte, isAtEOF bool) (advance int, text [
 		return 0, nil, nil
 	case start == len(data):
 		s.isComplete = s.isComplete && !isCommentOpen
+		s.trailer += string(data)
+		s.nextLine += bytes.Count(data, []byte("\n"))
 		return len(data), nil, nil
 	default:
 		advance, s.isComplete = end, false

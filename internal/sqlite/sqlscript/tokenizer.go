@@ -33,7 +33,11 @@ func readToken(data []byte) (kind tokenKind, length int) {
 	case first == ' ' || first >= '\t' && first <= '\r':
 		return tokenSpace, 1
 	case first == '\'' || first == '"' || first == '`':
-		return tokenOther, skipPast(data, 1, first)
+		length = skipPast(data, 1, first)
+		for length < len(data) && data[length] == first { // A doubled quote is part of the text.
+			length = skipPast(data, length+1, first)
+		}
+		return tokenOther, length
 	case first == '[':
 		return tokenOther, skipPast(data, 1, ']')
 	case bytes.HasPrefix(data, []byte("--")):

@@ -1,0 +1,43 @@
+package sqlscript
+
+import (
+	"iter"
+	"strings"
+)
+
+// Token is a word, a quoted text with its quotes, or one other character.
+type Token string
+
+// Is reports whether the token is one of the unquoted words, ignoring case.
+func (t Token) Is(words ...string) bool {
+	for _, word := range words {
+		if strings.EqualFold(string(t), word) {
+			return true
+		}
+	}
+	return false
+}
+
+// Name returns the token in lower case, without its quotes.
+func (t Token) Name() string {
+	name := string(t)
+	if len(name) >= 2 && strings.ContainsAny(name[:1], "'\"`[") {
+		quote := name[len(name)-1:]
+		name = strings.ReplaceAll(name[1:len(name)-1], quote+quote, quote)
+	}
+	return strings.ToLower(name)
+}
+
+// ScanTokens yields the tokens of sql, without white space and comments.
+func ScanTokens(sql string) iter.Seq[Token] {
+	return func(yield func(Token) bool) {
+		data := []byte(sql)
+		for offset := 0; offset < len(data); {
+			kind, length := readToken(data[offset:])
+			if (kind == tokenOther || kind == tokenSemicolon) && !yield(Token(sql[offset:offset+length])) {
+				return
+			}
+			offset += length
+		}
+	}
+}
