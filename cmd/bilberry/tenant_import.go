@@ -6,9 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -104,74 +101,4 @@ func newUpload(ctx context.Context, input io.Reader, size int64, allowsWALMode b
 			snapshotRemedy, adminapi.AllowMissingWAL)
 	}
 	return upload, nil
-}
-
-// openImportInput checks a file that is redirected to standard input as it does a named one.
-func openImportInput(standardInput io.Reader, path string) (_ io.ReadCloser, size int64, err error) {
-	if path != "-" {
-		return openImportFile(path)
-	}
-	if file, ok := standardInput.(*os.File); ok {
-		info, statErr := file.Stat()
-		offset, seekErr := file.Seek(0, io.SeekCurrent)
-		target, linkErr := filepath.EvalSymlinks(file.Name())
-		if errors.Join(statErr, seekErr, linkErr) == nil && info.Mode().IsRegular() && offset == 0 {
-			return &stableFileReader{ReadCloser: file, path: target, info: info}, info.Size(),
-				checkUnchanged(target, info)
-		}
-	}
-	return io.NopCloser(standardInput), -1, nil
-}
-
-// openImportFile returns a size of -1 for a pipe.
-func openImportFile(path string) (_ io.ReadCloser, size int64, err error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, 0, markUsageError(err)
-	}
-	info, err := file.Stat()
-	switch {
-	case err != nil:
-	case info.IsDir():
-		err = newUsageError("%s is a directory, expected a SQLite file or a SQL dump", path)
-	case !info.Mode().IsRegular():
-		return file, -1, nil
-	default:
-		err = checkUnchanged(path, info)
-	}
-	if err != nil {
-		return nil, 0, errors.Join(err, file.Close())
-	}
-	return &stableFileReader{ReadCloser: file, path: path, info: info}, info.Size(), nil
-}
-
-// checkUnchanged requires that the file at path is complete by itself, and still as info describes it.
-func checkUnchanged(path string, info fs.FileInfo) error {
-	if journal := findJournal(path); journal != "" {
-		return newUsageError("%s is a WAL or hot journal, so %s alone may lack transactions; %s", journal, path, snapshotRemedy)
-	}
-	current, err := os.Stat(path)
-	if err == nil && (current.Size() != info.Size() || !current.ModTime().Equal(info.ModTime())) {
-		return newUsageError("%s changed during the upload; %s", path, snapshotRemedy)
-	}
-	return err
-}
-
-// stableFileReader withholds the last bytes of a file that changed while it was read. Pages
-// of two states can pass an integrity check, so the node must not receive them all.
-type stableFileReader struct {
-	io.ReadCloser
-	path      string
-	info      fs.FileInfo
-	byteCount int64
-}
-
-func (r *stableFileReader) Read(buffer []byte) (int, error) {
-	count, err := r.ReadCloser.Read(buffer)
-	if r.byteCount += int64(count); count > 0 && r.byteCount >= r.info.Size() {
-		if err := checkUnchanged(r.path, r.info); err != nil {
-			return 0, err
-		}
-	}
-	return count, err
 }
