@@ -7,9 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-
-	"golang.org/x/sys/unix"
 
 	"bilberry.dev/bilberry/internal/base/failure"
 )
@@ -47,38 +44,16 @@ func checkDatabaseOutputPath(path string, force bool) error {
 	if err := checkOutputPath(path, force); err != nil {
 		return err
 	}
-	if isInUse(path) {
+	switch isOpen, err := isInUse(path); {
+	case err != nil:
+		return failure.Errorf(failure.Conflict,
+			"cannot tell whether another process has %s open (%w); run as its owner, remove it or choose another path", path, err)
+	case isOpen:
 		return failure.Errorf(failure.Conflict,
 			"another process has %s open, and its next write would damage the output; stop it or choose another path",
 			path)
 	}
 	return nil
-}
-
-// isInUse reports whether another process has a lock on the file at path, or has it open.
-func isInUse(path string) bool {
-	file, err := os.Open(path)
-	if err != nil {
-		// Without read access, only the WAL index shows a connection.
-		_, indexErr := os.Stat(path + "-shm")
-		return !errors.Is(err, fs.ErrNotExist) && indexErr == nil
-	}
-	defer func() { _ = file.Close() }() // It also ends the lease.
-	// In WAL mode a connection holds a shared lock from its first read until it closes.
-	lock := unix.Flock_t{Type: unix.F_WRLCK}
-	if unix.FcntlFlock(file.Fd(), unix.F_GETLK, &lock) == nil && lock.Type != unix.F_UNLCK {
-		return true
-	}
-	// Any other descriptor prevents a write lease. Only the file's owner may request one.
-	_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
-	return errors.Is(err, unix.EAGAIN) && !isOnNetworkFileSystem(file)
-}
-
-// isOnNetworkFileSystem recognises the file systems that also refuse a lease which their server has not delegated.
-func isOnNetworkFileSystem(file *os.File) bool {
-	var status unix.Statfs_t
-	types := []uint32{unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC}
-	return unix.Fstatfs(int(file.Fd()), &status) == nil && slices.Contains(types, uint32(status.Type))
 }
 
 // findJournal returns the path of a WAL or rollback journal that SQLite would apply to a database, or "".
