@@ -6,7 +6,8 @@ A restore probes 32 pack slots at once, and a new process opened a connection fo
 
 - Probing fewer slots was rejected unbuilt: the wide probe also finds the packs after a run of lost ones.
 - Lower concurrency was rejected unbuilt: it adds round trips to every fork and failover.
-- Dials are paced instead, by 2 ms each and 20 ms at most. Five alternating restores of a tiny tenant from the emulator without latency, on a busy machine, opened 12 to 27 connections in 62 to 71 ms before, and 4 to 7 in 61 to 69 ms after. A store that answers more slowly than that still gets 32 connections, but each restore then takes longer too.
+- Pacing dials by 2 ms each, and 20 ms at most (commit `c1ca730`), cut 12 to 27 connections to 4 to 7 on an emulator without latency. On profile `s3` a request outlasts that delay, so a restore still opened 32, and the ports ran out again. It was removed.
+- The command now reads a database below 64 MiB with six connections. A read that waits 300 ms ends that limit, for a long tail or a slow store. Five alternating restores on profile `s3` opened 6 to 8 connections instead of 32, and took 492 to 550 ms instead of 351 to 491. Larger databases and nodes have no limit.
 
 ## KMS errors
 

@@ -107,6 +107,14 @@ func openStoreWithClocks(command *cobra.Command) (*objectstore.Client, restore.C
 	return store, restore.Clocks{Store: func() chain.Time { return chain.Time(storeTime.Load()) }}, err
 }
 
+// A database below smallDatabaseBytes starts with smallReadCount connections. The search for the end of
+// its stream would open 32, and each keeps a port for a minute after the process ends.
+const (
+	smallDatabaseBytes = 64 << 20
+	smallReadCount     = 6
+	maxSmallReadWait   = 300 * time.Millisecond
+)
+
 func openBackup(ctx context.Context, store objectstore.Store, clocks restore.Clocks, name string) (*restore.Reader,
 	error) {
 	tenant, err := resolveTenant(ctx, store, name)
@@ -116,6 +124,11 @@ func openBackup(ctx context.Context, store objectstore.Store, clocks restore.Clo
 	reader, err := restore.Open(ctx, store, tenant)
 	if err != nil {
 		return nil, fmt.Errorf("restore %q: %w", name, err)
+	}
+	current := reader.Manifest()
+	pageCount := max(current.Compacted.PageCount, current.Owner.Start.PageCount)
+	if int64(pageCount)*int64(current.PageSize) < smallDatabaseBytes {
+		reader = restore.NewReader(objectstore.LimitReads(store, smallReadCount, maxSmallReadWait), current, nil)
 	}
 	reader.UseClocks(clocks)
 	return reader, nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 
@@ -95,9 +96,9 @@ func (c *Client) ReadRange(ctx context.Context, key string, offset int64, buffer
 		// One attempt owns buffer until it fails; a concurrent one needs its own.
 		if isBufferOwned.Swap(true) {
 			private := make([]byte, len(buffer))
-			return private, readRangeBody(output, offset, private)
+			return private, c.completeRange(ctx, target, key, output, offset, private)
 		}
-		err = readRangeBody(output, offset, buffer)
+		err = c.completeRange(ctx, target, key, output, offset, buffer)
 		isBufferOwned.Store(err == nil)
 		return buffer, err
 	})
@@ -107,15 +108,41 @@ func (c *Client) ReadRange(ctx context.Context, key string, offset int64, buffer
 	return err
 }
 
-func readRangeBody(output *s3.GetObjectOutput, offset int64, destination []byte) error {
-	if output.ContentLength != nil && *output.ContentLength < int64(len(destination)) {
-		return ErrInvalidRange
+// completeRange fills destination from output, and requests the rest if the store answers with part of the range.
+func (c *Client) completeRange(
+	ctx context.Context, target *endpoint, key string, output *s3.GetObjectOutput, offset int64, destination []byte,
+) error {
+	count, err := readRangeBody(output, offset, destination)
+	for err == nil && count < len(destination) {
+		offset, destination = offset+int64(count), destination[count:]
+		target.counters.byMethod[MethodGet].requests.Add(1)
+		output, err = target.api.GetObject(ctx, c.buildGetInput(key, aws.String(formatByteRange(offset, len(destination)))))
+		if err == nil {
+			count, err = readRangeBody(output, offset, destination)
+			_ = output.Body.Close()
+		}
 	}
-	if contentRange := aws.ToString(output.ContentRange); !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", offset)) {
-		return fmt.Errorf("%w: Content-Range is %q for offset %d", ErrUnsupportedStore, contentRange, offset)
-	}
-	_, err := io.ReadFull(output.Body, destination)
 	return err
+}
+
+// readRangeBody returns the number of bytes in the response. Only the object's size proves that it is too short.
+func readRangeBody(output *s3.GetObjectOutput, offset int64, destination []byte) (int, error) {
+	contentRange := aws.ToString(output.ContentRange)
+	_, sizeText, _ := strings.Cut(contentRange, "/")
+	size, err := strconv.ParseInt(sizeText, 10, 64)
+	if contentRange == "" && output.ContentLength != nil { // The response is the whole object.
+		size, err = *output.ContentLength, nil
+	}
+	if err == nil && size < offset+int64(len(destination)) {
+		return 0, ErrInvalidRange
+	}
+	if !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", offset)) {
+		return 0, fmt.Errorf("%w: Content-Range is %q for offset %d", ErrUnsupportedStore, contentRange, offset)
+	}
+	if length := aws.ToInt64(output.ContentLength); length > 0 && length < int64(len(destination)) {
+		destination = destination[:length]
+	}
+	return io.ReadFull(output.Body, destination)
 }
 
 // checkOffset handles the ranges that a Range header cannot express.

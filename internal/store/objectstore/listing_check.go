@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -52,7 +53,9 @@ func CheckListing(ctx context.Context, store Store) error {
 }
 
 // checkListedKeys repeats an incomplete listing, and then accepts it, because listings may be stale.
+// An empty one under a prefix with a backslash is taken to stay empty, as it does on SeaweedFS.
 func checkListedKeys(ctx context.Context, store Store, prefix string, keys []string) error {
+	hasListedKey := false
 	for range maxListingAttemptCount {
 		totalCount, err := countOrderedKeys(ctx, store, prefix, "")
 		if err != nil {
@@ -65,7 +68,11 @@ func checkListedKeys(ctx context.Context, store Store, prefix string, keys []str
 		if totalCount == len(keys) && laterCount == len(keys[2:]) {
 			return nil
 		}
+		hasListedKey = hasListedKey || totalCount > 0
 		contextutil.Sleep(ctx, listingRetryInterval)
+	}
+	if ctx.Err() == nil && !hasListedKey && strings.Contains(store.BucketKey(""), `\`) {
+		return fmt.Errorf("%w: it lists nothing under a prefix with a backslash; write / instead of %%5C", ErrUnsupportedStore)
 	}
 	return ctx.Err()
 }

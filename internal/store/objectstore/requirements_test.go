@@ -81,3 +81,25 @@ func TestStaleListingsAreAccepted(t *testing.T) {
 		assert.NoError(t, objectstore.CheckRequirements(t.Context(), bucket.client))
 	})
 }
+
+// backslashPrefixStore has a backslash in its prefix. With isListingEmpty it lists nothing, as SeaweedFS does.
+type backslashPrefixStore struct {
+	objectstore.Store
+	isListingEmpty bool
+}
+
+func (backslashPrefixStore) BucketKey(key string) string { return `team\production/` + key }
+
+func (s backslashPrefixStore) List(ctx context.Context, prefix, startAfter string) iter.Seq2[objectstore.ObjectInfo, error] {
+	if s.isListingEmpty {
+		return func(func(objectstore.ObjectInfo, error) bool) {}
+	}
+	return s.Store.List(ctx, prefix, startAfter)
+}
+
+func TestPrefixWithABackslashIsRefusedIfNothingIsListedUnderIt(t *testing.T) {
+	require.NoError(t, objectstore.CheckListing(t.Context(), backslashPrefixStore{Store: memstore.New()}))
+	err := objectstore.CheckListing(t.Context(), backslashPrefixStore{Store: memstore.New(), isListingEmpty: true})
+	require.ErrorIs(t, err, objectstore.ErrUnsupportedStore)
+	require.ErrorContains(t, err, "backslash")
+}

@@ -25,7 +25,7 @@ func newHTTPClient() *awshttp.BuildableClient {
 		transport.MaxIdleConns = 0
 		transport.MaxIdleConnsPerHost = maxIdleConnections
 		transport.DisableCompression = true
-		transport.DialContext = bindDialToAttempt(paceDials(transport.DialContext))
+		transport.DialContext = bindDialToAttempt(transport.DialContext)
 		// Bandwidth is limited per connection, and a hedge needs a connection of its own.
 		transport.Protocols = new(http.Protocols)
 		transport.Protocols.SetHTTP1(true)
