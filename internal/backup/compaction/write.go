@@ -17,6 +17,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/layer"
 	"bilberry.dev/bilberry/internal/format/segment"
@@ -100,9 +101,12 @@ func (w Writer) readBackLayers(ctx context.Context, refs []segment.Ref, lastTxid
 	return nil
 }
 
-// newReadBackError does not wrap cause: the output is unreferenced, so its damage is not the backup's.
+// newReadBackError does not wrap damage: the output is unreferenced, so its damage is not the backup's.
 func newReadBackError(cause error) error {
-	return fmt.Errorf("read back a new segment: %s", cause.Error())
+	if failure.IsDamage(cause) {
+		return fmt.Errorf("read back a new segment: %s", cause.Error())
+	}
+	return fmt.Errorf("read back a new segment: %w", cause)
 }
 
 // WriteHistory stores records, which must end at lastTxid, as one segment in txid order. That keeps their hashes.

@@ -45,3 +45,22 @@ func TestSegmentThatTheStoreCorruptsIsNotReturned(t *testing.T) {
 		}
 	}
 }
+
+type unavailableReadStore struct{ objectstore.Store }
+
+func (unavailableReadStore) ReadRange(context.Context, string, int64, []byte) error {
+	return failure.Errorf(failure.Unavailable, "object store made no progress")
+}
+
+func (s unavailableReadStore) Get(ctx context.Context, key string) (objectstore.Object, error) {
+	return objectstore.Object{}, s.ReadRange(ctx, key, 0, nil)
+}
+
+func TestOutageDuringTheReadBackKeepsItsCode(t *testing.T) {
+	history := historytest.New(1, 512, 8)
+	history.CommitRandom(5)
+	writer := Writer{Store: unavailableReadStore{memstore.New()}, Tenant: chain.NewTenantID()}
+	_, err := writer.WriteSegments(t.Context(), 1, history.ReadRecords(0, 5), 5)
+	require.ErrorContains(t, err, "read back a new segment")
+	require.Equal(t, failure.Unavailable, failure.CodeOf(err))
+}
