@@ -4,6 +4,8 @@ package doctor
 import (
 	"context"
 	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -124,7 +126,8 @@ func measureSync(directory string) (time.Duration, error) {
 	return time.Since(startTime), errors.Join(writeError, syncError, file.Close(), os.Remove(file.Name()))
 }
 
-// CheckCertificate checks that the node's certificate covers advertise_url and does not expire soon.
+// CheckCertificate checks that the node's certificate covers advertise_url, is one that a node with
+// the same tls_ca_file accepts, and does not expire soon.
 func CheckCertificate(settings config.Config) Check {
 	server, err := settings.LoadServerTLS()
 	if server == nil {
@@ -139,6 +142,24 @@ func CheckCertificate(settings config.Config) Check {
 	if time.Until(certificate.NotAfter) < minCertificateLifetime {
 		err = errors.Join(err, fmt.Errorf("the certificate is valid only until %s", expiry))
 	}
-	_, peerError := settings.LoadPeerTLS()
+	peer, peerError := settings.LoadPeerTLS()
+	if peerError == nil {
+		peerError = verifyChain(server.Certificates[0], peer.RootCAs)
+	}
 	return NewCheck("certificate", errors.Join(err, peerError), "valid until %s", expiry)
+}
+
+func verifyChain(presented tls.Certificate, roots *x509.CertPool) error {
+	intermediates := x509.NewCertPool()
+	for _, encoded := range presented.Certificate[1:] {
+		intermediate, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return fmt.Errorf("parse tls_cert_file: %w", err)
+		}
+		intermediates.AddCert(intermediate)
+	}
+	if _, err := presented.Leaf.Verify(x509.VerifyOptions{Roots: roots, Intermediates: intermediates}); err != nil {
+		return fmt.Errorf("other nodes would reject tls_cert_file, which must lead to tls_ca_file or a system root: %w", err)
+	}
+	return nil
 }
