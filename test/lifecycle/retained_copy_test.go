@@ -78,7 +78,10 @@ func (f *fixture) requireRecoveredTxids(txids ...chain.Txid) {
 func (f *fixture) drainOtherNodes(excluded ...*cluster.Machine) {
 	for _, machine := range f.Machines {
 		if !slices.Contains(excluded, machine) {
-			f.requireSuccess(f.admin.DrainNode(f.ctx, machine.ID))
+			// While a node is down, another log may need this one as its replica. It accepts no tenant all the same.
+			if _, err := f.admin.DrainNode(f.ctx, machine.ID); err != nil {
+				require.ErrorContains(f.t, err, "no other node has replaced it")
+			}
 		}
 	}
 }

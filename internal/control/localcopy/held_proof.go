@@ -39,7 +39,9 @@ func (c *Copy) provePinnedTxid(ctx context.Context, expired state) error {
 
 // checkPath returns nil if the log and then the store have the transactions above after, up to through.
 func (c *collection) checkPath(ctx context.Context, after, through chain.Txid) error {
-	if last, ok := c.getLog().ReadLastPosition(through); ok && last.Txid > after {
+	if last, ok, err := c.getLog().ReadLastPosition(through); err != nil {
+		return err
+	} else if ok && last.Txid > after {
 		if _, ok := c.getLog().ReadRecords(after, last.Txid); ok {
 			after = last.Txid
 		}

@@ -55,19 +55,21 @@ func (c *Copy) confirmRecords(
 	ctx context.Context, reader *restore.Reader, head chain.Position,
 ) (_ confirmedRecords, err error) {
 	confirmed := confirmedRecords{log: c.getLog()}
-	last, hasRecords := confirmed.log.ReadLastPosition(head.Txid)
-	if !hasRecords {
-		return confirmed, nil
+	last, hasRecords, err := confirmed.log.ReadLastPosition(head.Txid)
+	if err != nil || !hasRecords {
+		return confirmed, err
 	}
 	for _, recorded := range listRecordedPositions(reader.Manifest(), head) {
-		if local, ok := confirmed.log.ReadLastPosition(recorded.Txid); ok && local == recorded {
+		if local, ok, err := confirmed.log.ReadLastPosition(recorded.Txid); err != nil {
+			return confirmed, err
+		} else if ok && local == recorded {
 			confirmed.last = &local
 			break
 		}
 	}
 	isBeyondChain := func(txid int) bool {
-		local, ok := confirmed.log.ReadLastPosition(chain.Txid(txid))
-		if !ok || confirmed.last != nil && local.Txid <= confirmed.last.Txid {
+		local, ok, readErr := confirmed.log.ReadLastPosition(chain.Txid(txid))
+		if err = cmp.Or(err, readErr); !ok || confirmed.last != nil && local.Txid <= confirmed.last.Txid {
 			return false
 		}
 		if _, isInGap := reader.Manifest().FindGap(local.Txid-1, local.Txid); isInGap {
@@ -128,7 +130,7 @@ func (c *Copy) DropVoidRecords(ctx context.Context, reader *restore.Reader, head
 	if err != nil {
 		return err
 	}
-	last, hasRecords := c.getLog().ReadLastPosition(head.Txid)
+	last, hasRecords, err := c.getLog().ReadLastPosition(head.Txid)
 	if after := cmp.Or(confirmed.last, &chain.Position{}).Txid; confirmed.damage != nil && hasRecords && last.Txid > after {
 		err = c.retireRecords(ctx, after, last)
 	}
@@ -141,10 +143,10 @@ func (c *Copy) DropVoidRecords(ctx context.Context, reader *restore.Reader, head
 // retireRecordsInGap retires the records in a gap of current, whose chain ends at head. They were
 // published in a pack that is lost, so they lie below the seal, where the quarantine does not look.
 func (c *Copy) retireRecordsInGap(ctx context.Context, current *manifest.Manifest, head chain.Position) error {
-	last, hasRecords := c.getLog().ReadLastPosition(head.Txid)
+	last, hasRecords, err := c.getLog().ReadLastPosition(head.Txid)
 	gap, isInGap := current.FindGap(last.Txid-1, last.Txid)
-	if !hasRecords || !isInGap {
-		return nil
+	if err != nil || !hasRecords || !isInGap {
+		return err
 	}
 	return c.retireRecords(ctx, gap.Parent.Txid, last)
 }

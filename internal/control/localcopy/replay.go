@@ -2,6 +2,7 @@ package localcopy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -58,10 +59,13 @@ func (r replay) crossGaps(ctx context.Context, pages *pagestore.Store, head chai
 
 func (r replay) applyRecords(ctx context.Context, pages *pagestore.Store, through chain.Txid) error {
 	if r.log != nil {
-		last, _ := r.log.ReadLastPosition(through)
+		last, _, err := r.log.ReadLastPosition(through)
+		if err != nil {
+			return err
+		}
 		if records, ok := r.log.ReadRecords(pages.Position().Txid, last.Txid); ok {
-			if err := pages.Replay(ctx, records); failure.CodeOf(err) == failure.Unavailable {
-				return err // An absent page will be readable again.
+			if err := pages.Replay(ctx, records); failure.CodeOf(err) == failure.Unavailable || errors.Is(err, nodelog.ErrTemporary) {
+				return err // An absent page or the log will be readable again, and the backup may lack these records.
 			} else if err != nil {
 				slog.Warn("replaying the local log failed", "error", err)
 			}

@@ -31,7 +31,11 @@ func (r *logRetention) hasCoveredRecords() bool {
 // releaseCoveredRecords calls getProtection after the checkpoint, since a repair that began meanwhile may need the records.
 func (r *logRetention) releaseCoveredRecords(ctx context.Context, getProtection func() lifecycle.Protection) error {
 	txid := chain.Txid(r.coveredTxid.Load())
-	if _, retained := r.log.ReadLastPosition(txid); retained && txid > chain.Txid(r.checkpointedTxid.Load()) {
+	_, retained, err := r.log.ReadLastPosition(txid)
+	if err != nil {
+		return err
+	}
+	if retained && txid > chain.Txid(r.checkpointedTxid.Load()) {
 		err := r.database.withPages(ctx, func(pages *pagestore.Store) error {
 			if pages.CheckpointedTxid() >= txid {
 				return nil

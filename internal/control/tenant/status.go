@@ -74,7 +74,7 @@ func (t *Tenant) measureLag(commitTxid, backupTxid chain.Txid, backupTime chain.
 	if backupTxid >= commitTxid {
 		return 0
 	}
-	if oldest, ok := t.log.ReadLastPosition(backupTxid + 1); ok && oldest.Txid > backupTxid {
+	if oldest, ok, err := t.log.ReadLastPosition(backupTxid + 1); err == nil && ok && oldest.Txid > backupTxid {
 		backupTime = oldest.Time
 	}
 	return max(0, time.Duration(t.host.Clock.Now()-backupTime))

@@ -161,3 +161,10 @@ func isMediaError(err error) bool {
 func IsResourceShortage(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
+
+// IsTemporary reports whether err, from a read, is an error of the operating system that
+// does not show stored bytes to be damaged or gone. The frames may be intact, and must be kept.
+func IsTemporary(err error) bool {
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	return isSystemError && !errors.Is(err, ErrCorruptFrame)
+}

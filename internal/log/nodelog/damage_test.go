@@ -74,7 +74,7 @@ func TestDamagedFrameCostsOnlyItsTransactionWhileTheLogIsOpen(t *testing.T) {
 	shipAll(t, log)
 	flipByte(t, log, tenant.log.extents[5].offset, payloadField)
 
-	last, ok := tenant.log.ReadLastPosition(3)
+	last, ok := readLastPosition(t, tenant.log, 3)
 	require.True(t, ok)
 	require.Equal(t, tenant.positions[2], last)
 	expected := []chain.Txid{1, 2, 4, 5}
@@ -165,14 +165,14 @@ func (m *tenantModel) confirmRecords(t *testing.T, seed uint64) {
 	t.Helper()
 	confirmed := m.positions[len(m.positions)-1]
 	for _, position := range slices.Backward(m.positions[1:]) {
-		if found, _ := m.log.ReadLastPosition(position.Txid); found == position {
+		if found, _ := readLastPosition(t, m.log, position.Txid); found == position {
 			confirmed = position
 			break
 		}
 	}
 	require.NoError(t, m.log.TruncateAt(confirmed))
 	for _, position := range m.positions {
-		if found, ok := m.log.ReadLastPosition(position.Txid); ok {
+		if found, ok := readLastPosition(t, m.log, position.Txid); ok {
 			require.Equal(t, m.positions[found.Txid], found, "seed %d", seed)
 		}
 	}
@@ -223,7 +223,14 @@ func TestDamagedFirstEntryOfAnEpochKeepsTheRecordsOfEarlierEpochs(t *testing.T) 
 
 		log := openEpoch(t, root, 3).OpenTenant(tenant.id)
 		require.Equal(t, []chain.Txid{1, 2, 3}, listReadableTxids(t, log, 1, 2, 3))
-		last, _ := log.ReadLastPosition(3)
+		last, _ := readLastPosition(t, log, 3)
 		require.Equal(t, committed, last)
 	}
+}
+
+func readLastPosition(t *testing.T, log *TenantLog, maxTxid chain.Txid) (chain.Position, bool) {
+	t.Helper()
+	position, ok, err := log.ReadLastPosition(maxTxid)
+	require.NoError(t, err)
+	return position, ok
 }

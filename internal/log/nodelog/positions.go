@@ -1,6 +1,8 @@
 package nodelog
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"sort"
 
@@ -8,14 +10,12 @@ import (
 	"bilberry.dev/bilberry/internal/log/logfile"
 )
 
-// ReadLastPosition returns the position of the tenant's last readable transaction at or below maxTxid.
-func (t *TenantLog) ReadLastPosition(maxTxid chain.Txid) (chain.Position, bool) {
-	position, ok, _ := t.findLastPosition(maxTxid)
-	return position, ok
-}
+// ErrTemporary marks a read error after which the log still has the records.
+var ErrTemporary = errors.New("temporary read error")
 
-// findLastPosition is ReadLastPosition. It returns an error if the failure of a read is temporary.
-func (t *TenantLog) findLastPosition(maxTxid chain.Txid) (position chain.Position, ok bool, err error) {
+// ReadLastPosition returns the position of the tenant's last readable transaction at or below maxTxid.
+// It skips damaged transactions. After any other read error it is unknown what the log holds.
+func (t *TenantLog) ReadLastPosition(maxTxid chain.Txid) (position chain.Position, ok bool, err error) {
 	for {
 		t.log.mutex.Lock()
 		index := t.searchLocked(min(maxTxid, t.head.Txid)+1, 0)
@@ -30,11 +30,18 @@ func (t *TenantLog) findLastPosition(maxTxid chain.Txid) (position chain.Positio
 		cursor := recordCursor{tenant: t, txid: last.txid, through: last.txid, part: last.part}
 		if err = cursor.readNext(); err == nil {
 			return cursor.entry.Record.Position, cursor.entry.Record.Final, nil
-		} else if logfile.IsResourceShortage(err) {
-			return chain.Position{}, false, err
+		} else if logfile.IsTemporary(err) {
+			return chain.Position{}, false, t.describeReadError(last.txid, err)
 		}
 		t.dropUnreadable(last.txid, err)
 	}
+}
+
+func (t *TenantLog) describeReadError(txid chain.Txid, err error) error {
+	if logfile.IsTemporary(err) {
+		err = fmt.Errorf("%w: %w", ErrTemporary, err)
+	}
+	return fmt.Errorf("read txid %d of tenant %s from the local log: %w", txid, t.id, err)
 }
 
 // LocateTransaction returns the directory of the log that holds txid, and the offset after its last record.
@@ -53,9 +60,9 @@ func (t *TenantLog) LocateTransaction(txid chain.Txid) (directory string, end ui
 // stream does not include, so without that exact transaction no record stays.
 // After an error the records are unchanged.
 func (t *TenantLog) TruncateAt(position chain.Position) error {
-	found, ok, err := t.findLastPosition(position.Txid)
+	found, ok, err := t.ReadLastPosition(position.Txid)
 	if err != nil {
-		return fmt.Errorf("read txid %d of tenant %s from the local log: %w", position.Txid, t.id, err)
+		return err
 	}
 	t.log.mutex.Lock()
 	defer t.log.mutex.Unlock()
@@ -70,12 +77,17 @@ func (t *TenantLog) TruncateAt(position chain.Position) error {
 
 // ReadPositionsAround returns those of the last commit at or before point and
 // its successor that the log holds, up to maxTxid. point has a txid or a time.
+// The result is a hint that saves reads of the store, so it omits a position that cannot be read.
 func (t *TenantLog) ReadPositionsAround(point chain.Point, maxTxid chain.Txid) (positions []chain.Position) {
 	if point.Txid == nil {
-		point = chain.AtTxid(t.searchTime(*point.Time, maxTxid))
+		txid, err := t.searchTime(*point.Time, maxTxid)
+		if err != nil {
+			return nil
+		}
+		point = chain.AtTxid(txid)
 	}
 	for _, txid := range []chain.Txid{*point.Txid, *point.Txid + 1} {
-		if position, ok := t.ReadLastPosition(min(txid, maxTxid)); ok && position.Txid == txid {
+		if position, ok, err := t.ReadLastPosition(min(txid, maxTxid)); err == nil && ok && position.Txid == txid {
 			positions = append(positions, position)
 		}
 	}
@@ -83,9 +95,11 @@ func (t *TenantLog) ReadPositionsAround(point chain.Point, maxTxid chain.Txid) (
 }
 
 // searchTime returns the txid before the first record whose commit time exceeds limit, or maxTxid.
-func (t *TenantLog) searchTime(limit chain.Time, maxTxid chain.Txid) chain.Txid {
-	return chain.Txid(sort.Search(int(maxTxid), func(txid int) bool {
-		next, ok := t.ReadLastPosition(chain.Txid(txid + 1))
+func (t *TenantLog) searchTime(limit chain.Time, maxTxid chain.Txid) (_ chain.Txid, err error) {
+	found := sort.Search(int(maxTxid), func(txid int) bool {
+		next, ok, readErr := t.ReadLastPosition(chain.Txid(txid + 1))
+		err = cmp.Or(err, readErr)
 		return ok && next.Time > limit
-	}))
+	})
+	return chain.Txid(found), err
 }

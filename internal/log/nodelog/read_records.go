@@ -49,7 +49,7 @@ func (t *TenantLog) readEntries(after, through chain.Txid) Entries {
 		for cursor.txid <= through {
 			if err := cursor.readNext(); err != nil {
 				t.dropUnreadable(cursor.txid, err)
-				yield(Entry{}, fmt.Errorf("read txid %d of tenant %s from the local log: %w", cursor.txid, t.id, err))
+				yield(Entry{}, t.describeReadError(cursor.txid, err))
 				return
 			}
 			if !yield(cursor.entry, nil) {

@@ -108,8 +108,12 @@ func (s scanner) recordDamage(directory string, cause error) {
 	}
 }
 
-func (s *scanState) applyAttachment(directory string, entry *Entry) (err error) {
-	if txid, isKnown := s.findRetainedTxid(directory, entry); isKnown {
+func (s *scanState) applyAttachment(directory string, entry *Entry) error {
+	txid, isKnown, err := s.findRetainedTxid(directory, entry)
+	if err != nil {
+		return err
+	}
+	if isKnown {
 		s.log.truncateLocked(min(s.log.head.Txid, txid) + 1)
 		s.log.head = entry.Head
 	} else {
@@ -120,17 +124,20 @@ func (s *scanState) applyAttachment(directory string, entry *Entry) (err error) 
 }
 
 // findRetainedTxid returns the txid through which the indexed records precede entry, an attach or detach entry.
-func (s *scanState) findRetainedTxid(directory string, entry *Entry) (txid chain.Txid, isKnown bool) {
+func (s *scanState) findRetainedTxid(directory string, entry *Entry) (txid chain.Txid, isKnown bool, err error) {
 	switch {
 	case s.directory == directory || entry.Head == s.last:
-		return entry.Head.Txid, true
+		return entry.Head.Txid, true, nil
 	case entry.RetainedTime == 0:
-		return 0, false
+		return 0, false, nil
 	case entry.RetainedTime == s.last.Time:
-		return s.last.Txid, true
+		return s.last.Txid, true, nil
 	}
-	found, _ := s.log.ReadLastPosition(s.log.searchTime(entry.RetainedTime, s.log.head.Txid))
-	return found.Txid, found.Time == entry.RetainedTime || s.continuity == mayLackRecords
+	if txid, err = s.log.searchTime(entry.RetainedTime, s.log.head.Txid); err != nil {
+		return 0, false, err
+	}
+	found, _, err := s.log.ReadLastPosition(txid)
+	return found.Txid, found.Time == entry.RetainedTime || s.continuity == mayLackRecords, err
 }
 
 func (s *scanState) applyRecord(directory string, file *logfile.Log, entry *Entry) {

@@ -256,7 +256,7 @@ func (t *TenantLog) truncateLocked(firstTxid chain.Txid) {
 
 // dropUnreadable forgets the records of txid, unless the read error err is temporary.
 func (t *TenantLog) dropUnreadable(txid chain.Txid, err error) {
-	if logfile.IsResourceShortage(err) {
+	if logfile.IsTemporary(err) {
 		return
 	}
 	t.log.mutex.Lock()

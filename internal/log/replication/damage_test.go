@@ -210,7 +210,7 @@ func TestDamageWithoutReplicasNeedsAcceptLoss(t *testing.T) {
 		require.False(t, owner.recoverLog(true).HasQuorum)
 		require.Len(t, c.readIndex().Tenants, damagedIndex)
 		c.openEpoch()
-		require.Len(t, owner.service.ListQuarantinedLogs(), 1)
+		require.Len(t, listQuarantinedLogs(t, owner.service), 1)
 	}
 }
 
@@ -228,15 +228,15 @@ func TestCommitsBeyondAnAcceptedLossAreQuarantined(t *testing.T) {
 	c.nodes[2].startService()
 	c.nodes[2].recoverLog(true)
 	c.nodes[2].waitForCopyRemoval()
-	require.Empty(t, c.nodes[2].service.ListQuarantinedLogs())
+	require.Empty(t, listQuarantinedLogs(t, c.nodes[2].service))
 
 	// The member returns only after a later epoch has begun.
 	c.nodes[0].startService()
 	c.openEpoch()
 	c.nodes[1].startService()
 	for _, n := range c.nodes[:2] {
-		c.waitUntil("the quarantine on "+n.options.NodeID, func() bool { return len(n.service.ListQuarantinedLogs()) == 1 })
-		directory := n.service.ListQuarantinedLogs()[0]
+		c.waitUntil("the quarantine on "+n.options.NodeID, func() bool { return len(listQuarantinedLogs(t, n.service)) == 1 })
+		directory := listQuarantinedLogs(t, n.service)[0]
 		content, err := os.ReadFile(filepath.Join(directory, quarantineReportName))
 		require.NoError(t, err)
 		var report quarantineReport
@@ -246,7 +246,7 @@ func TestCommitsBeyondAnAcceptedLossAreQuarantined(t *testing.T) {
 		require.FileExists(t, filepath.Join(directory, "000000000000.log"))
 
 		require.NoError(t, os.RemoveAll(directory))
-		require.Empty(t, n.service.ListQuarantinedLogs())
+		require.Empty(t, listQuarantinedLogs(t, n.service))
 	}
 
 	// The owner may need the records below the seal to repair a pack.
@@ -272,7 +272,7 @@ func TestUnacknowledgedTailIsNotQuarantined(t *testing.T) {
 	c.setPartition("n0", false)
 	owner.startService()
 	c.openEpoch()
-	require.Empty(t, owner.service.ListQuarantinedLogs())
+	require.Empty(t, listQuarantinedLogs(t, owner.service))
 }
 
 func TestOwnerRestartDoesNotWaitForAMemberThatWasLostEarlier(t *testing.T) {
@@ -287,4 +287,11 @@ func TestOwnerRestartDoesNotWaitForAMemberThatWasLostEarlier(t *testing.T) {
 	c.nodes[0].startService()
 	c.nodes[1].startService()
 	c.requireSealWithoutLoss()
+}
+
+func listQuarantinedLogs(t *testing.T, service *Service) []string {
+	t.Helper()
+	paths, err := service.ListQuarantinedLogs()
+	require.NoError(t, err)
+	return paths
 }

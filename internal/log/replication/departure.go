@@ -45,12 +45,17 @@ func (s *Service) isReleasedFrom(ctx context.Context, log protocol.LogID) bool {
 	if isSealed {
 		return true
 	}
-	owner, query := log.Stream.Node, protocol.Message{Kind: protocol.KindQuery, Log: log}
-	states, _ := s.callNodes(ctx, []string{owner}, query, protocol.SuspectTicks/4) // It fails only when ctx ends.
-	if states[owner].Has(protocol.FlagAlive | protocol.FlagReleased) {
-		return states[owner].Has(protocol.FlagReleased)
+	if state := s.queryOwner(ctx, log); state.Has(protocol.FlagAlive | protocol.FlagReleased) {
+		return state.Has(protocol.FlagReleased)
 	}
 	state, members := s.readEpochState(ctx, log)
 	isMember := slices.Contains(members, s.options.NodeID)
 	return state == protocol.EpochSealed || (state != protocol.EpochUnknown && !isMember)
+}
+
+// queryOwner returns the KindState of the owner of log, or the zero Message if it does not reply.
+func (s *Service) queryOwner(ctx context.Context, log protocol.LogID) protocol.Message {
+	owner, query := log.Stream.Node, protocol.Message{Kind: protocol.KindQuery, Log: log}
+	states, _ := s.callNodes(ctx, []string{owner}, query, protocol.SuspectTicks/4) // It fails only when ctx ends.
+	return states[owner]
 }

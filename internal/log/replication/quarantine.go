@@ -43,15 +43,15 @@ type commitRange struct {
 
 // ListQuarantinedLogs returns the directories of the log copies that hold commits
 // beyond a seal that accepted loss. They stay until an operator removes them.
-func (s *Service) ListQuarantinedLogs() []string {
+func (s *Service) ListQuarantinedLogs() ([]string, error) {
 	names, err := listSubdirectories(s.options.FS, s.getQuarantineDirectory())
 	if err != nil {
-		slog.Warn("listing the quarantined log copies failed", "error", err)
+		return nil, fmt.Errorf("list the quarantined log copies: %w", err)
 	}
 	for index, name := range names {
 		names[index] = filepath.Join(s.getQuarantineDirectory(), name)
 	}
-	return names
+	return names, nil
 }
 
 // quarantineOwnLogs moves the earlier logs of this node that hold lost commits

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
@@ -27,6 +28,8 @@ type replica struct {
 	storage   copyStorage
 	cancel    context.CancelCauseFunc
 	workReady contextutil.Signal
+	// isCompared is set once the epoch is sealed, and any commits beyond the seal are in the quarantine.
+	isCompared atomic.Bool
 
 	mutex   sync.Mutex // Held during disk I/O only while the copy is loaded.
 	copy    *protocol.Copy
@@ -104,6 +107,7 @@ func (r *replica) removeCopy(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.isCompared.Store(true)
 	return r.storage.disk.RemoveAll(r.storage.directory)
 }
 
@@ -116,6 +120,9 @@ func (r *replica) answerRequest(request protocol.Message, reply sendFunc) {
 	defer r.mutex.Unlock()
 	switch request.Kind {
 	case protocol.KindAppend:
+		if len(request.Frames) > 0 && r.service.isFrozen.Load() {
+			return
+		}
 		r.replyRoutes[request.From] = reply
 		r.silentSince = time.Now()
 		r.watcher.ReceiveAppend(request)

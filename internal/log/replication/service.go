@@ -81,7 +81,7 @@ type Service struct {
 
 	replyHandlers sync.Map // Message.Request to func(protocol.Message).
 
-	isLeaving                         atomic.Bool
+	isLeaving, isFrozen               atomic.Bool
 	suspicionCount, writeFailureCount atomic.Uint64
 }
 

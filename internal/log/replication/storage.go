@@ -158,7 +158,7 @@ func answerRead(request protocol.Message, file *logfile.Log) []protocol.Message 
 		if reply.Frames, err = file.ReadFrames(request.Offset, batchBytes); err != nil {
 			slog.Warn("reading a log copy for recovery failed", "log", request.Log, "error", err)
 		}
-		if logfile.IsResourceShortage(err) {
+		if logfile.IsTemporary(err) {
 			return nil
 		}
 	}

@@ -254,10 +254,17 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 		drains.Wait()
 		stopServing(nil)
 	})()
-	if err := n.runIncarnations(serving); err != nil || ctx.Err() != nil {
+	switch err := n.runIncarnations(serving); {
+	case err != nil:
 		return err
+	case ctx.Err() == nil:
+		return context.Cause(serving)
 	}
-	return context.Cause(serving)
+	err := n.sealRemainingLog(context.WithoutCancel(ctx))
+	if n.membership.Self().Draining {
+		err = errors.Join(err, n.replication.FreezeCopies(context.WithoutCancel(ctx)))
+	}
+	return err
 }
 
 func (n *node) addPeerRoutes(publicHandler *api.Handler) http.Handler {

@@ -77,7 +77,11 @@ func (b backend) Health(ctx context.Context) adminapi.Health {
 
 // countQuarantinedCopies counts the logs and database files that wait for an operator.
 func (n *node) countQuarantinedCopies() int {
-	count := len(n.replication.ListQuarantinedLogs())
+	logs, err := n.replication.ListQuarantinedLogs()
+	if err != nil {
+		slog.Warn("listing the quarantined log copies failed", "error", err)
+	}
+	count := len(logs)
 	if current := n.current.Load(); current != nil {
 		unproved, err := current.tenants.ListUnprovedPaths()
 		if err != nil {

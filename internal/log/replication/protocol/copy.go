@@ -54,6 +54,9 @@ func LoadCopy(metadata Metadata, start, end, incarnation uint64) *Copy {
 // NeedsReload reports whether a write failed and the driver should load a new incarnation from disk.
 func (c *Copy) NeedsReload() bool { return c.failed && !c.metadata.Fenced }
 
+// GetEnd returns the end of the received frames.
+func (c *Copy) GetEnd() uint64 { return c.end }
+
 // ReceiveAppend handles KindAppend. Heartbeats and new rounds are answered without waiting for the disk.
 func (c *Copy) ReceiveAppend(request Message) []Message {
 	replyNow := len(request.Frames) == 0 || request.Round != c.lastAppend.Round

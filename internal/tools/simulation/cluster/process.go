@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
@@ -22,6 +23,7 @@ type process struct {
 	lifetime  context.Context
 	terminate context.CancelFunc
 	kill      func()
+	exitErr   atomic.Pointer[error]
 }
 
 func (m *Machine) startProcess(ctx context.Context, number int, settings config.Config) *process {
@@ -56,9 +58,18 @@ func (m *Machine) startProcess(ctx context.Context, number int, settings config.
 		defer p.kill()
 		trace.RunAs(running, source, func(ctx context.Context) {
 			if err := node.Run(ctx, settings, "simulation", environment); lifetime.Err() == nil {
+				p.exitErr.Store(&err)
 				options.Trace.Printf(source, "EXIT error=%v", err)
 			}
 		})
 	})
 	return p
+}
+
+// GetExitError returns the error with which the last process that started has exited by itself, or nil.
+func (m *Machine) GetExitError() error {
+	if err := m.getProcess().exitErr.Load(); err != nil {
+		return *err
+	}
+	return nil
 }

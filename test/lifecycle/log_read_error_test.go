@@ -1,0 +1,52 @@
+package lifecycle_test
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/vfs/memfs"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
+)
+
+func TestReadErrorDoesNotDiscardARetiredLog(t *testing.T) {
+	for subtest, readErr := range map[string]error{"EMFILE": syscall.EMFILE, "EACCES": syscall.EACCES} {
+		t.Run(subtest, func(t *testing.T) {
+			runScenario(t, func(f *fixture) {
+				f.createTenant(3)
+				keys := f.listKeys(manifest.KindPack)
+				time.Sleep(10 * time.Second) // The stream index covers the packs.
+				bringBack := f.takeDown(f.owner)
+				f.damageObjects(emulator.DamageDelete, keys[len(keys)-1])
+				time.Sleep(20 * time.Second)
+				f.acceptLoss(f.owner)
+				f.waitUntilLossIsListed()
+
+				var failureCount atomic.Int64
+				f.fileHook.Store(new(fileHook(func(machine *cluster.Machine, call memfs.Call) error {
+					if machine == f.owner && call.Operation == memfs.Rename && strings.Contains(call.NewPath, "/retired/") {
+						failureCount.Store(1)
+					}
+					if machine == f.owner && call.Operation == memfs.Open && failureCount.Load() > 0 &&
+						strings.Contains(call.Path, "/log/0000000001-0000000001/") {
+						failureCount.Add(1)
+						return readErr
+					}
+					return nil
+				})))
+				bringBack()
+				time.Sleep(20 * time.Second)
+				require.Greater(f.t, failureCount.Load(), int64(1))
+				f.fileHook.Store(nil)
+				f.requireRowCount(f.admin, 3)
+				f.waitUntilNothingIsLost()
+			})
+		})
+	}
+}
