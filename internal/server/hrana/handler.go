@@ -135,7 +135,7 @@ func (h *requestHandler) runRequest(ctx context.Context, request *streamRequest)
 }
 
 func (h *requestHandler) runSequence(ctx context.Context, reference sqlReference) error {
-	sql, err := h.resolveQuery(reference)
+	sql, err := h.resolveStatement(reference)
 	if err != nil {
 		return err
 	}
@@ -154,6 +154,15 @@ func (h *requestHandler) runDescribe(ctx context.Context, reference sqlReference
 	h.output.columnsError = nil
 	h.wire.writeDescription(description)
 	return cmp.Or(err, h.output.columnsError)
+}
+
+// resolveStatement is resolveQuery for a statement that would run, and so may be the BEGIN of the following ones.
+func (h *requestHandler) resolveStatement(reference sqlReference) (string, error) {
+	sql, err := h.resolveQuery(reference)
+	if err != nil {
+		h.stream.session.RecordRefusal(err)
+	}
+	return sql, err
 }
 
 // resolveQuery returns the text of a statement whose result must fit in the response.
@@ -178,7 +187,7 @@ func (h *requestHandler) resolveQuery(reference sqlReference) (string, error) {
 
 // runStatement writes the statement's whole result, or nothing if it fails.
 func (h *requestHandler) runStatement(ctx context.Context, statement *statement) (_ engine.Result, err error) {
-	if statement.SQL, err = h.resolveQuery(statement.sql); err != nil {
+	if statement.SQL, err = h.resolveStatement(statement.sql); err != nil {
 		return engine.Result{}, err
 	}
 	start, startTime := h.output.getLength(), time.Now()

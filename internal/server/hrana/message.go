@@ -6,12 +6,13 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/resource"
-	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
 // The response to a Message has these headers, beside the body for the client.
 const (
 	batonHeader = "Bilberry-Baton"
+	// fallbackHeader has the portable baton from which the stream continues if it loses its transaction.
+	fallbackHeader = "Bilberry-Fallback-Baton"
 	// unstartedHeader reports requestHandler.hasUnstartedTransaction.
 	unstartedHeader = "Bilberry-Unstarted-Transaction"
 )
@@ -57,18 +58,6 @@ func (m *Message) resolveStoredSQL(stored map[int32]string) {
 	for index := range m.request.steps {
 		resolve(&m.request.steps[index].statement.sql)
 	}
-}
-
-// getEffect returns engine.EffectWrite unless the message is a single statement.
-func (m *Message) getEffect() engine.Effect {
-	if m.request.kind != "execute" {
-		return engine.EffectWrite
-	}
-	return engine.ClassifyStatement(m.request.statement.sql.text)
-}
-
-func (m *Message) endsTransaction() bool {
-	return m.request.kind == "execute" && engine.IsTransactionEnd(m.request.statement.sql.text)
 }
 
 // Encode returns the body for ServeForwardedMessage on another node.

@@ -18,12 +18,12 @@ func (s *Server) suspendStream(current *stream, body *requestBody, target Target
 	switch next.state, isPortable = session.AppendState(nil); {
 	case isPortable && len(current.storedSQL) == 0:
 		next.kind = streamPortable
-	case !session.IsAutocommit():
+	case !session.IsAutocommit() || session.HasFailedTransaction():
 		next.kind = streamInTransaction
 	case session.Err() != nil:
 		next.kind = streamFailed
 	}
-	isAbandoned := next.kind == streamFailed && body.message != nil && body.message.endsTransaction()
+	isAbandoned := next.kind == streamFailed && body.message != nil && body.message.findBoundaries().last.isEnd()
 	if isAbandoned || (next.kind == streamPortable && !session.HasSettings()) {
 		current.close() // An open session would delay a move, and keep an idle database open.
 		if body.message == nil {
@@ -45,6 +45,13 @@ func (s *Server) openStream(ctx context.Context, body *requestBody, target Targe
 	presented, err := decodeBaton(body.baton, target.getScope())
 	if err != nil {
 		return nil, nil, err
+	}
+	if presented.id == (BatonID{}) && body.message != nil {
+		// A hello may have changed the access level. The state in a portable baton grants nothing.
+		if other, _ := decodeBaton(body.baton, streamScope{target.Tenant, !target.ReadOnly}); other.kind == streamPortable {
+			presented = other
+			s.batons.expireStream(other.id)
+		}
 	}
 	resumed := s.batons.takeStream(presented.id, target.getScope())
 	switch {

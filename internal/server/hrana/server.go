@@ -111,7 +111,12 @@ func (s *Server) serveDecoded(
 	// @libsql/client would continue its transaction on a new stream.
 	var next string
 	if !current.isClosed {
-		next = s.suspendStream(current, body, target).encode(current.scope)
+		suspended := s.suspendStream(current, body, target)
+		next = suspended.encode(current.scope)
+		if body.message != nil && (suspended.kind == streamInTransaction || suspended.kind == streamFailed) {
+			fallback := baton{kind: streamPortable, issuer: s.options.NodeID, state: current.session.AppendStateAfterRollback(nil)}
+			writer.Header().Set(fallbackHeader, fallback.encode(current.scope))
+		}
 	}
 	if body.message == nil {
 		wire.writeBaton(next)

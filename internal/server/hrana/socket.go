@@ -197,7 +197,7 @@ func (s *socket) openStream(id int32) error {
 	}
 	err := s.reserveMemory(streamBytes)
 	if err == nil {
-		s.streams[id] = &socketStream{socket: s, fallbackBaton: new("")}
+		s.streams[id] = &socketStream{socket: s, socketTransaction: socketTransaction{fallbackBaton: new("")}}
 	}
 	return err
 }

@@ -22,9 +22,6 @@ const (
 	closeStreamTimeout = 5 * time.Second
 )
 
-var errFollowsFailure = failure.Errorf(failure.Unavailable,
-	"the request was not run, because it was sent before an earlier request of its stream was known to have failed")
-
 // socketStream runs the messages of one stream of a socket, in order.
 type socketStream struct {
 	socket *socket
@@ -37,13 +34,8 @@ type socketStream struct {
 
 	// The goroutine that runs the queue owns the rest.
 	cadence inbound.Cadence
-	baton   string
-	// fallbackBaton is the state from before the open transaction. It is nil if that was not portable.
-	fallbackBaton *string
-	// minPongCount refuses the messages that the client sent without knowing of a failure.
-	// They may be the rest of a transaction, which must not commit alone.
-	minPongCount uint64
-	cursor       socketCursor
+	socketTransaction
+	cursor socketCursor
 }
 
 // socketCursor holds the entries that have not been fetched, or why the batch did not run.
@@ -97,39 +89,9 @@ func (s *socketStream) runQueue() {
 	}
 }
 
-// runSQL returns the body of the owner's response.
-func (s *socketStream) runSQL(message *Message) ([]byte, error) {
-	if s.socket.ctx.Err() != nil || (message.pongCount < s.minPongCount && message.getEffect() != engine.EffectRollback) {
-		return nil, errFollowsFailure
-	}
-	message.IsSequential = s.cadence.BeginRequest(time.Now())
-	response, err := s.routeMessage(s.socket.ctx, message)
-	s.cadence.EndRequest(time.Now())
-	if err != nil || response.header.Get(unstartedHeader) != "" {
-		// The ping precedes the error, because some clients read only while they wait for a response.
-		s.minPongCount = s.socket.connection.sendPing()
-	}
-	isLost := err != nil && slices.Contains([]string{codeStreamExpired, string(failure.OutcomeUnknown)}, getErrorCode(err))
-	if err == nil {
-		s.baton = response.header.Get(batonHeader)
-		switch kind, _ := inspectBaton(s.baton); kind {
-		case streamPortable:
-			s.fallbackBaton = new(s.baton)
-		case streamAttached:
-			s.fallbackBaton = nil
-		default:
-			isLost = kind == streamFailed
-		}
-	}
-	// Drivers pool a stream whose transaction has failed, and never replace it.
-	if isLost && s.fallbackBaton != nil && message.endsTransaction() {
-		s.baton = *s.fallbackBaton
-	}
-	return response.body, err
-}
-
 func (s *socketStream) routeMessage(ctx context.Context, message *Message) (*messageResponse, error) {
-	message.baton = s.baton
+	message.baton, message.IsSequential = s.baton, s.cadence.BeginRequest(time.Now())
+	defer func() { s.cadence.EndRequest(time.Now()) }()
 	response := &messageResponse{header: http.Header{}, memory: &message.memory}
 	if err := message.caller.RouteMessage(ctx, response, message); err != nil || response.statusCode == http.StatusOK {
 		return response, err

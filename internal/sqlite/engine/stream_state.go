@@ -1,0 +1,29 @@
+package engine
+
+import "maps"
+
+// RecordRefusal notes that a statement failed with err before it reached the session. It may have been a BEGIN,
+// so writes are refused as after a failed one.
+func (s *Session) RecordRefusal(err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.failure.kind == failureNone {
+		s.failure = transactionFailure{kind: failureNotStarted, cause: err}
+	}
+}
+
+// HasFailedTransaction reports whether the session refuses writes until its client ends a transaction that was rolled back.
+func (s *Session) HasFailedTransaction() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.closedError == nil && s.failure.kind == failureRolledBack
+}
+
+// AppendStateAfterRollback is AppendState for the counters and settings alone, which outlast a transaction.
+func (s *Session) AppendStateAfterRollback(buffer []byte) []byte {
+	s.mutex.Lock()
+	portable := &Session{confirmedTxid: s.confirmedTxid, counters: s.counters, settings: maps.Clone(s.settings)}
+	s.mutex.Unlock()
+	buffer, _ = portable.AppendState(buffer)
+	return buffer
+}
