@@ -2,8 +2,10 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -104,6 +106,27 @@ func TestDamagedMergeInputCommitsNoOutput(t *testing.T) {
 		require.NoError(t, d.tenant.Compact(n.ctx), "compaction continues around recorded damage")
 		n.requireExactRange(d, 0, 2)
 		n.requireExactRange(d, 6, 6)
+	})
+}
+
+func TestMergeInputsThatALateSwapHasReplacedAreNoDamage(t *testing.T) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		d := n.createDatabase()
+		n.writeSegments(d, 3, 2)
+		inputKeys := n.listKeys("/segments/")
+		var hasSwapped atomic.Bool
+		n.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
+			if request.Method == http.MethodGet && request.Key == inputKeys[1] && hasSwapped.CompareAndSwap(false, true) {
+				// This merge holds no lock, like a cancelled one whose swap takes effect later.
+				if err := errors.Join(d.tenant.compactor.CompactAll(n.ctx), n.store.Delete(n.ctx, inputKeys...)); err != nil {
+					return err
+				}
+			}
+			return apply()
+		})
+		require.NoError(t, d.tenant.Compact(n.ctx))
+		require.True(t, hasSwapped.Load())
+		n.requireExactHistory(d)
 	})
 }
 

@@ -149,6 +149,61 @@ func TestRepairedLayerCanStillBeReadByPage(t *testing.T) {
 	}
 }
 
+// writeLayerWithParity returns a tenant whose first 300 txids are in a merged layer that its log lacks.
+func (n *node) writeLayerWithParity() (*database, *segmentstore.Layer) {
+	d := n.createDatabase()
+	n.commitTransactions(d, 300)
+	records, _ := d.ReadRecords(0, 300)
+	options := segmentstore.UploadOptions{Level: compaction.TopLevel, BlockSize: 40, ObjectSize: 20_000}
+	refs, err := segmentstore.UploadLayers(n.ctx, n.store, d.id, records, options)
+	require.NoError(n.t, err)
+	input, err := segmentstore.OpenLayer(n.ctx, n.store, refs[0])
+	require.NoError(n.t, err)
+	merged, err := segmentstore.MergeLayers(n.ctx, n.store, d.id, []*segmentstore.Layer{input}, options)
+	require.NoError(n.t, err)
+	advanceClock(7 * time.Minute)
+	n.replaceFirstSegment(d, merged)
+	n.writeSegments(d, 1, 2)
+	opened, err := segmentstore.OpenLayer(n.ctx, n.store, merged)
+	require.NoError(n.t, err)
+	return d, opened
+}
+
+func TestParityOfAMergedLayerRecoversTwoAdjacentBlocks(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		// blockIndexes count from the first block of the table.
+		blockIndexes []int
+		isLost       bool
+	}{
+		"runs":                 {blockIndexes: []int{-6}},
+		"table":                {blockIndexes: []int{5}},
+		"adjacent":             {blockIndexes: []int{-1, 0}},
+		"two of one class":     {blockIndexes: []int{-6, -4}, isLost: true},
+		"the parity by itself": {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runNode(t, withoutVerification, func(t *testing.T, n *node) {
+				d, opened := n.writeLayerWithParity()
+				for _, blockIndex := range scenario.blockIndexes {
+					key, offset := opened.LocateBlock(len(opened.Index.Blocks) + blockIndex)
+					n.flipByte(key, offset+block.Overhead)
+				}
+				if last := opened.Ref.Objects[len(opened.Ref.Objects)-1]; scenario.blockIndexes == nil {
+					n.flipByte(last.Key, last.Size-20)
+				}
+				report, err := d.tenant.Verify(n.ctx)
+				require.NoError(t, err)
+				require.False(t, report.OK)
+				require.Equal(t, scenario.isLost, len(report.Lost) > 0)
+				if !scenario.isLost {
+					n.requireExactHistory(d)
+					n.requirePageReads(d, 150)
+				}
+			})
+		})
+	}
+}
+
 func TestScrubFindsAPageSetThatLacksAPage(t *testing.T) {
 	runNode(t, withoutVerification, func(t *testing.T, n *node) {
 		d := n.createDatabase()

@@ -42,6 +42,7 @@ func (n *node) markSegmentOfResizes(choosePageCount func(index int) int) (d *dat
 		n.commitResize(d, choosePageCount(2*index+1))
 		advanceClock(time.Second)
 	}
+	require.NoError(n.t, d.tenant.Compact(n.ctx)) // Whether a merge would be due depends on how the transactions were batched.
 	advanceClock(3 * time.Hour)
 	ref := d.tenant.Manifest().Generations[0].Segments[0]
 	n.flipByte(ref.Objects[0].Key, ref.StoredBytes()-10_000)

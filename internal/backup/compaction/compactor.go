@@ -1,6 +1,7 @@
 package compaction
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -247,11 +248,28 @@ func (c *Compactor) MergeNextSegments(ctx context.Context) error {
 func (c *Compactor) mergeSegments(ctx context.Context, merge Merge) (err error) {
 	output := merge.Inputs[0]
 	if output.Level = merge.Level; len(merge.Inputs) > 1 {
-		if output, err = c.WriteMerge(ctx, merge.Level, merge.Inputs); err != nil {
+		if output, err = c.WriteMerge(ctx, merge.Level, merge.Inputs); failure.IsDamage(err) {
+			return cmp.Or(c.checkInputsAreCurrent(ctx, merge), err)
+		} else if err != nil {
 			return err
 		}
 	}
 	return c.Committer.Update(ctx, func(m *manifest.Manifest) error {
 		return ReplaceSegments(m, merge, output, c.Tenant.Clock.Now())
 	})
+}
+
+// checkInputsAreCurrent returns ErrStale if the swap of a cancelled merge has replaced an input, which is then collected.
+func (c *Compactor) checkInputsAreCurrent(ctx context.Context, merge Merge) error {
+	if err := c.Committer.ConfirmOwnership(ctx); err != nil {
+		return err
+	}
+	generation := c.Committer.Manifest().FindGeneration(merge.Generation)
+	for _, input := range merge.Inputs {
+		isInput := func(ref segment.Ref) bool { return slices.Equal(ref.Objects, input.Objects) }
+		if generation == nil || !slices.ContainsFunc(generation.Segments, isInput) {
+			return ErrStale
+		}
+	}
+	return nil
 }

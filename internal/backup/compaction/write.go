@@ -59,13 +59,12 @@ func (w Writer) WriteSegments(
 
 // MergeSegments stores the segment that replaces inputs, which are either all layers or none.
 func (w Writer) MergeSegments(ctx context.Context, level int, inputs []segment.Ref) (segment.Ref, error) {
-	lastTxid := inputs[len(inputs)-1].Last.Txid
 	if !inputs[0].IsLayer() {
 		parts := make([]chain.Records, len(inputs))
 		for index, input := range inputs {
 			parts[index] = segmentstore.ReadRecords(ctx, w.Store, w.Tenant, input)
 		}
-		return w.WriteHistory(ctx, level, ConcatRecords(parts), lastTxid)
+		return w.WriteHistory(ctx, level, ConcatRecords(parts), inputs[len(inputs)-1].Last.Txid)
 	}
 	// A repair merges garbage. The commit compares the output's last position with the manifest's.
 	openLayer := func(ctx context.Context, input segment.Ref) (*segmentstore.Layer, error) {
@@ -79,11 +78,15 @@ func (w Writer) MergeSegments(ctx context.Context, level int, inputs []segment.R
 		}
 		layers = append(layers, opened)
 	}
+	return w.mergeLayers(ctx, level, layers...)
+}
+
+func (w Writer) mergeLayers(ctx context.Context, level int, layers ...*segmentstore.Layer) (segment.Ref, error) {
 	ref, err := segmentstore.MergeLayers(ctx, w.Store, w.Tenant, layers, w.buildOptions(level))
 	if err != nil {
 		return segment.Ref{}, err
 	}
-	return ref, w.readBackLayers(ctx, []segment.Ref{ref}, lastTxid)
+	return ref, w.readBackLayers(ctx, []segment.Ref{ref}, layers[len(layers)-1].Ref.Last.Txid)
 }
 
 func (w Writer) buildOptions(level int) segmentstore.UploadOptions {

@@ -75,8 +75,8 @@ func (r *Repairer) commitEdit(
 	})
 }
 
-// rewriteSegment takes each transaction from the log, from the intact blocks of ref, or from a
-// segment that ref has replaced and that is not deleted yet. It returns no segment if one is in none.
+// rewriteSegment takes each transaction from the log, from the intact blocks and the parity of ref, or from
+// a segment that ref has replaced and that is not deleted yet. It returns no segment if one is in none.
 func (r *Repairer) rewriteSegment(
 	ctx context.Context, ref segment.Ref, measureExtent func() (verify.Extent, error),
 ) ([]segment.Ref, error) {
@@ -95,6 +95,11 @@ func (r *Repairer) rewriteSegment(
 	if inputs := selectMergeInputs(ref, extent, replaced); inputs != nil {
 		if merged, err := r.Compactor.WriteMerge(ctx, ref.Level, inputs); !failure.IsDamage(err) {
 			return []segment.Ref{merged}, err
+		}
+	}
+	if ref.IsLayer() {
+		if recovered, err := r.Compactor.WriteRecoveredLayer(ctx, ref); !failure.IsDamage(err) {
+			return []segment.Ref{recovered}, err
 		}
 	}
 	if lostTxid := extent.Range.FromTxid; !extent.IsZero() && !r.hasOtherCopy(lostTxid, replaced) {

@@ -1,7 +1,6 @@
 package restore
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -61,8 +60,8 @@ func (v *view) findSealedTime(ctx context.Context, seal *stream.SealInfo, localT
 		return 0, ctx.Err()
 	}
 	// A node that takes the tenant over changes the manifest before its first commit.
-	if newer, err := v.readNewerManifest(ctx); err != nil || newer != nil {
-		return 0, cmp.Or[error](err, errStaleManifest)
+	if err := v.checkManifestCurrent(ctx); err != nil {
+		return 0, err
 	}
 	sealerTime := seal.ClosedTime + storeTime - chain.TimeOf(object.LastModified)
 	return min(localTime, storeTime, sealerTime).Add(-sealedTimeMargin), nil

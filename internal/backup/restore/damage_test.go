@@ -14,8 +14,10 @@ import (
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/store/segmentstore"
 	"bilberry.dev/bilberry/internal/testsupport/historytest"
 	"bilberry.dev/bilberry/internal/testsupport/mergedtest"
@@ -235,4 +237,21 @@ func TestWrongMergedSectionWithValidChecksumsFallsBackToHistory(t *testing.T) {
 	require.Len(t, result.Damaged, 1)
 	require.Equal(t, ref.Objects[0].Key, result.Damaged[0].Key)
 	require.Contains(t, result.Warnings[1], "without merged sections")
+}
+
+func TestStaleReaderNamesTheDamagedManifestInsteadOfACollectedObject(t *testing.T) {
+	t.Parallel()
+	f, store := newSmallFixture(t)
+	mergedKey := f.addSegment(10, false).Objects[0].Key
+	reader := f.openReader()
+	f.manifest.Generations[0].Segments = nil
+	f.addSegment(20, false)
+	require.NoError(t, store.Delete(t.Context(), mergedKey))
+	for _, key := range register.CopyKeys(catalog.ManifestKey(f.manifest.Tenant)) {
+		require.NoError(t, store.Damage(key, memstore.DamageFlip))
+	}
+	_, err := f.restorePoint(reader, chain.AtTxid(10), 10)
+	require.Equal(t, failure.ObjectCorrupt, failure.CodeOf(err))
+	require.Contains(t, failure.From(err).Key, "/manifest.")
+	require.ErrorContains(t, err, mergedKey)
 }

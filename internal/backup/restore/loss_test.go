@@ -12,8 +12,10 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/store/timerecord"
 )
 
@@ -183,6 +185,44 @@ func TestTimeSinceASealIncludesTheCommitsOfALaterOwner(t *testing.T) {
 	f.shipPack(10, 20)
 	_, err := f.restorePoint(reader, chain.AtTime(f.getPosition(15).Time), 15)
 	require.NoError(t, err)
+}
+
+func TestTimeSinceASealDoesNotResolveIfTheManifestIsLost(t *testing.T) {
+	t.Parallel()
+	f, _ := newSmallFixture(t)
+	f.shipPack(0, 10)
+	sealTime := f.getPosition(10).Time
+	f.sealStream(sealTime, false)
+	f.store = storeWithWriteTime{f.store, sealTime}
+	reader, readClock := f.openReader(), func() chain.Time { return f.GetHead().Time.Add(time.Hour) }
+	reader.UseClocks(Clocks{Local: readClock, Store: readClock})
+
+	f.changeOwner(10)
+	f.shipPack(10, 20)
+	f.deleteManifest()
+	_, err := reader.Resolve(t.Context(), chain.AtTime(f.GetHead().Time))
+	require.Equal(t, failure.ObjectMissing, failure.CodeOf(err), err)
+	require.Equal(t, getManifestKey(f.manifest.Tenant), failure.From(err).Key)
+}
+
+func TestLatestPointOfAForgottenAttachmentDoesNotResolveIfTheManifestIsLost(t *testing.T) {
+	t.Parallel()
+	f, _ := newSmallFixture(t)
+	f.shipPack(0, 10)
+	reader := f.openReader()
+	f.addSegment(10, false)
+	delete(f.index.Tenants, f.manifest.Tenant)
+	f.saveIndex()
+	f.deleteManifest()
+	_, err := reader.Resolve(t.Context(), chain.Point{})
+	require.Equal(t, failure.ObjectMissing, failure.CodeOf(err), err)
+	require.Equal(t, getManifestKey(f.manifest.Tenant), failure.From(err).Key)
+}
+
+func (f *fixture) deleteManifest() {
+	for _, key := range register.CopyKeys(catalog.ManifestKey(f.manifest.Tenant)) {
+		require.NoError(f.t, f.store.Delete(f.t.Context(), key))
+	}
 }
 
 func TestTimestampInAGapThatAFastClockExtendedIsUncertain(t *testing.T) {

@@ -41,6 +41,8 @@ type runBatch struct {
 	isOptional bool
 	// blocks is nil until the batch is read, and after ignored damage.
 	blocks [][]layer.Run
+	// laterOrigins has the origin of each page of a damaged block that blocks lacks.
+	laterOrigins map[uint32]int
 }
 
 func newRangeReplay(reader blockReader, histories []pageHistory, interval pageInterval, checksTags bool) *rangeReplay {
@@ -129,6 +131,8 @@ func (r *rangeReplay) readBatches(ctx context.Context, windowBytes int) iter.Seq
 		}
 		if batch.isOptional && failure.IsDamage(err) {
 			batch.blocks, err = nil, nil
+		} else if failure.IsDamage(err) {
+			return r.bypassDamage(ctx, batch, err)
 		}
 		return batch, err
 	})
@@ -152,11 +156,8 @@ func (r *rangeReplay) replayPages(ctx context.Context, windowBytes int, loadBase
 			return nil, err
 		}
 	}
-	for index, origin := range r.origins {
-		if origin != fromBase && !state.isReplaced[index] {
-			return nil, r.histories[origin].describeMismatch(fmt.Errorf("page %d lacks its image",
-				int(r.interval.first)+index))
-		}
+	if err := state.checkImages(); err != nil {
+		return nil, err
 	}
 	return loadBase()
 }
@@ -173,9 +174,23 @@ type replayState struct {
 	uncheckedIndex int
 }
 
+// checkImages follows the last batch. It fails unless each page that skipped the base has received an image.
+func (s *replayState) checkImages() error {
+	for index, origin := range s.origins {
+		if origin != fromBase && !s.isReplaced[index] {
+			return s.histories[origin].describeMismatch(fmt.Errorf("page %d lacks its image",
+				int(s.interval.first)+index))
+		}
+	}
+	return nil
+}
+
 func (s *replayState) applyBatch(batch runBatch) error {
 	if batch.blocks == nil {
 		s.uncheckedIndex = batch.historyIndex
+	}
+	if len(batch.laterOrigins) > 0 {
+		s.postponeOrigins(batch.laterOrigins)
 	}
 	for _, block := range batch.blocks {
 		for runs := range layer.SplitByPage(selectRuns(block, s.interval)) {

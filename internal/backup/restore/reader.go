@@ -115,10 +115,24 @@ func (r *Reader) runWithReload(ctx context.Context, damage *damageSet, attempt f
 			next.clocks, next.cache = current.clocks, current.cache
 			r.view.CompareAndSwap(current, next)
 		case !isNewDamage:
-			return err
+			return current.attributeMissingObject(ctx, err)
 		}
 	}
 	return err
+}
+
+// attributeMissingObject names the stored manifest instead of err's object if that manifest is damaged, since
+// a later revision than v's may have replaced the object. An owner's view is the latest one.
+func (v *view) attributeMissingObject(ctx context.Context, err error) error {
+	// The manifest of a new fork may not exist yet.
+	if v.ownerTail != nil || v.source != nil || failure.CodeOf(err) != failure.ObjectMissing {
+		return err
+	}
+	_, manifestErr := catalog.ReadManifest(ctx, v.store, v.manifest.Tenant)
+	if !failure.IsDamage(manifestErr) {
+		return err
+	}
+	return fmt.Errorf("%w; with an earlier revision of it: %s", manifestErr, err.Error())
 }
 
 func (r *Reader) describeError(operation string, err error) error {

@@ -60,7 +60,7 @@ func (v *view) readTail(ctx context.Context) (*tail, error) {
 	m := v.manifest
 	localTime, storeTime := v.readClocks()
 	var streamTail stream.Tail
-	var indexErr error
+	var indexErr, manifestErr error
 	if v.ownerTail != nil {
 		streamTail = *v.ownerTail
 	} else if streamTail, indexErr = v.readStreamTail(ctx, m.Owner); indexErr != nil && !failure.IsDamage(indexErr) {
@@ -68,9 +68,10 @@ func (v *view) readTail(ctx context.Context) (*tail, error) {
 	}
 	if !streamTail.Found {
 		// The stream also forgets a tenant that left it and was compacted after m was read.
-		newer, err := v.readNewerManifest(ctx)
-		if err != nil || newer != nil {
-			return nil, cmp.Or[error](err, errStaleManifest)
+		if err := v.checkManifestCurrent(ctx); err != nil && !failure.IsDamage(err) {
+			return nil, err
+		} else if v.ownerTail == nil && v.source == nil {
+			manifestErr = err // An owner's manifest is the latest one, and a new fork's is not stored yet.
 		}
 	}
 
@@ -81,7 +82,7 @@ func (v *view) readTail(ctx context.Context) (*tail, error) {
 		closedTime:     head.ClosedTime,
 		streamTxid:     streamTail.Head.Txid,
 		indexErr:       indexErr,
-		damageErr:      cmp.Or(indexErr, streamTail.Damage),
+		damageErr:      cmp.Or(indexErr, streamTail.Damage, manifestErr),
 		unconfirmedErr: streamTail.Unconfirmed,
 		nextKey:        streamTail.NextKey,
 		loss:           findEvidentLoss(m, streamTail),

@@ -154,6 +154,16 @@ func (v *view) readNewerManifest(ctx context.Context) (*manifest.Manifest, error
 	return stored.Manifest, nil
 }
 
+// checkManifestCurrent returns errStaleManifest if the stored manifest references other data than v's.
+// A damaged one is an error too, since it may have recorded a later owner.
+func (v *view) checkManifestCurrent(ctx context.Context) error {
+	stored, err := catalog.ReadManifest(ctx, v.store, v.manifest.Tenant)
+	if err == nil && !hasSameReferences(stored.Manifest, v.manifest) {
+		return errStaleManifest
+	}
+	return err
+}
+
 func hasSameReferences(a, b *manifest.Manifest) bool {
 	isSameSegment := func(a, b segment.Ref) bool { return slices.Equal(a.Objects, b.Objects) }
 	isSameGeneration := func(a, b manifest.Generation) bool {

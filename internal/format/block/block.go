@@ -31,7 +31,7 @@ const (
 // Kind identifies the payload of a block.
 type Kind uint8
 
-// The kinds of block. Pages to Runs count First and Last in pages, the others in txids.
+// The kinds of block. Pages to Runs count First and Last in pages, Parity in classes, and the others in txids.
 const (
 	History Kind = iota + 1
 	Merged
@@ -42,15 +42,17 @@ const (
 	Runs
 	Transactions
 	LayerIndex
+	Parity
 )
 
 // String returns the name of k.
 func (k Kind) String() string {
-	if k < History || k > LayerIndex {
+	if k < History || k > Parity {
 		return fmt.Sprintf("kind_%d", uint8(k))
 	}
 	return [...]string{
 		"history", "merged", "directory", "pages", "chunk_list", "page_index", "runs", "transactions", "layer_index",
+		"parity",
 	}[k-History]
 }
 
@@ -83,11 +85,7 @@ func Append(dst []byte, header Header, raw []byte) []byte {
 // appendBlock appends a block whose payload is the concatenation of parts, each in a zstd frame of its own.
 func appendBlock(dst []byte, header Header, version byte, parts ...[]byte) []byte {
 	start, rawSize := len(dst), 0
-	dst = append(append(dst, Magic...), version, byte(header.Kind), codecZstd)
-	dst = append(dst, header.Tenant[:]...)
-	dst = binary.BigEndian.AppendUint64(dst, header.First)
-	dst = binary.BigEndian.AppendUint64(dst, header.Last)
-	dst = binary.BigEndian.AppendUint64(dst, 0) // The two sizes are set below.
+	dst = appendHeader(dst, header, version)
 	for _, part := range parts {
 		dst, rawSize = compress(dst, part, header.Kind), rawSize+len(part)
 	}
@@ -97,6 +95,19 @@ func appendBlock(dst []byte, header Header, version byte, parts ...[]byte) []byt
 			dst = append(dst, part...)
 		}
 	}
+	return finishBlock(dst, start, rawSize)
+}
+
+func appendHeader(dst []byte, header Header, version byte) []byte {
+	dst = append(append(dst, Magic...), version, byte(header.Kind), codecZstd)
+	dst = append(dst, header.Tenant[:]...)
+	dst = binary.BigEndian.AppendUint64(dst, header.First)
+	dst = binary.BigEndian.AppendUint64(dst, header.Last)
+	return binary.BigEndian.AppendUint64(dst, 0) // finishBlock sets the two sizes.
+}
+
+// finishBlock completes the block from start, whose payload ends dst.
+func finishBlock(dst []byte, start, rawSize int) []byte {
 	binary.BigEndian.PutUint32(dst[start+39:], uint32(rawSize))
 	binary.BigEndian.PutUint32(dst[start+43:], uint32(len(dst)-start-headerSize))
 	return binary.BigEndian.AppendUint64(dst, xxh3.Hash(dst[start:]))

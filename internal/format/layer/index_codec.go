@@ -17,7 +17,7 @@ const indexBlockSize = 4 << 20
 
 // Summary is what a manifest records of a layer.
 type Summary struct {
-	// IndexSize is the stored size of the index, which ends the layer's last object.
+	// IndexSize is the stored size of the index and any Parity, which end the layer's last object.
 	IndexSize int64 `json:"index_size"`
 	// IndexChecksum is that of the uncompressed index, so it also proves an index that was derived from the blocks.
 	IndexChecksum uint64 `json:"index_checksum,string"`

@@ -24,6 +24,8 @@ type Layer struct {
 	tenant chain.TenantID
 	// blockOffsets and objectOffsets hold each start in the concatenation of Ref.Objects, and the last end.
 	blockOffsets, objectOffsets []int64
+	// recoveredBlocks replace the stored ones at their indexes.
+	recoveredBlocks map[int][]byte
 }
 
 // OpenLayer reads the index of ref. If only that is corrupt, it reads the whole layer and derives the index again.
@@ -136,6 +138,9 @@ func (l *Layer) getBlockSpan(blockIndex int) Span {
 
 // parseBlock validates the checksum and the header of the block that starts data.
 func (l *Layer) parseBlock(blockIndex int, data []byte) (block.Block, error) {
+	if recovered, isRecovered := l.recoveredBlocks[blockIndex]; isRecovered {
+		data = recovered
+	}
 	span := l.describeBlock(blockIndex)
 	blocks, err := block.ParseAll(data[:min(int(span.Size), len(data))], span.Kind, l.tenant)
 	if err != nil {

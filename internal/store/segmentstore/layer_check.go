@@ -42,12 +42,9 @@ func CheckLayerObject(
 
 // FindDamagedBlocks yields the number and the fault of each block of object that data, its content, lacks.
 func (l *Layer) FindDamagedBlocks(object chain.ObjectRef, data []byte) iter.Seq2[int, error] {
-	objectIndex := slices.Index(l.Ref.Objects, object)
-	startOffset, endOffset := l.objectOffsets[objectIndex], l.objectOffsets[objectIndex+1]
 	return func(yield func(int, error) bool) {
-		index, _ := slices.BinarySearch(l.blockOffsets, startOffset)
-		for ; index < l.countBlocks() && l.blockOffsets[index] < endOffset; index++ {
-			parsed, err := l.parseBlock(index, data[min(int(l.blockOffsets[index]-startOffset), len(data)):])
+		for index, stored := range l.splitObject(slices.Index(l.Ref.Objects, object), data) {
+			parsed, err := l.parseBlock(index, stored)
 			if err == nil && parsed.Kind == block.Runs {
 				_, err = l.decodeRuns(index, parsed)
 			} else if err == nil {
@@ -56,6 +53,18 @@ func (l *Layer) FindDamagedBlocks(object chain.ObjectRef, data []byte) iter.Seq2
 			if err != nil && !yield(index, err) {
 				return
 			}
+		}
+	}
+}
+
+// splitObject yields the number of each block of an object, and the part of it that data, the object's content, has.
+func (l *Layer) splitObject(objectIndex int, data []byte) iter.Seq2[int, []byte] {
+	startOffset, endOffset := l.objectOffsets[objectIndex], l.objectOffsets[objectIndex+1]
+	locate := func(index int) int { return min(int(l.blockOffsets[index]-startOffset), len(data)) }
+	return func(yield func(int, []byte) bool) {
+		index, _ := slices.BinarySearch(l.blockOffsets, startOffset)
+		for index < l.countBlocks() && l.blockOffsets[index] < endOffset && yield(index, data[locate(index):locate(index+1)]) {
+			index++
 		}
 	}
 }

@@ -42,7 +42,7 @@ func MergeLayers(
 	}
 	writer := &layerWriter{store: store, tenant: tenant, options: options}
 	ref, err := writer.writeLayer(ctx, layerInput{
-		firstTxid: inputs[0].Ref.FirstTxid, runs: layer.MergeRuns(blocks), transactions: transactions,
+		firstTxid: inputs[0].Ref.FirstTxid, runs: layer.MergeRuns(blocks), transactions: transactions, isMerge: true,
 	})
 	if err != nil {
 		return segment.Ref{}, err

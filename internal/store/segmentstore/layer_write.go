@@ -20,6 +20,8 @@ type layerInput struct {
 	firstTxid    chain.Txid
 	runs         iter.Seq2[layer.Run, error]
 	transactions iter.Seq2[layer.Transaction, error]
+	// isMerge gives a large layer a parity, since each of its run blocks is needed from nearly its first txid on.
+	isMerge bool
 }
 
 // layerWriter stores layers. It builds each index from the decoded output, never from the input.
@@ -64,18 +66,27 @@ func (w *layerWriter) writeBlocks(ctx context.Context, objects *objectWriter, in
 		return result, err
 	}
 	var content blockContent
+	var parity layer.Parity
+	blockCount := 0
 	for encoded, err := range parallel.Map(ctx, w.listEncoders(input), window, encode) {
 		if err != nil {
 			return segment.Ref{}, err
 		}
 		content.extend(encoded.content)
 		objects.writeBlock(ctx, encoded.data)
+		if input.isMerge {
+			parity.AddBlock(blockCount, encoded.data)
+			blockCount++
+		}
 	}
 	index := &content.index
 	if err := index.Check(); err != nil {
 		return segment.Ref{}, fmt.Errorf("%w: %w", ErrNotEquivalent, err)
 	}
 	encodedIndex, checksum := index.Encode(w.tenant)
+	if blockCount >= minParityBlockCount {
+		encodedIndex = parity.Append(encodedIndex, w.tenant)
+	}
 	if decoded, _, err := layer.DecodeIndex(encodedIndex, checksum); err != nil || !decoded.Equal(index) {
 		return segment.Ref{}, errors.Join(fmt.Errorf("%w: the index decodes to other entries", ErrNotEquivalent), err)
 	}
