@@ -34,7 +34,7 @@ func (s *Service) Adopt(current *catalog.Versioned, source Source) *Tenant {
 		service: s, source: source, tasks: task.NewGroup(context.Background()),
 		resources: &resources.Tenant{Node: s.resources, ID: m.Tenant, Name: m.Name, Directory: source.Directory()},
 	}
-	t.committer = commit.New(t.resources, current, s.options.Stream.Epoch(), manifestObserver{t})
+	t.committer = commit.New(t.resources, current, s.options.Stream.Epoch(), s.options.FormatGate, manifestObserver{t})
 	t.connectStorageWorkers()
 	t.connectRepairWorkers()
 	t.planner = scheduler.NewPlanner(scheduler.PlannerOptions{
@@ -56,6 +56,9 @@ func (t *Tenant) Close() {
 
 // Manifest returns the last committed manifest. Callers must not modify it.
 func (t *Tenant) Manifest() *manifest.Manifest { return t.committer.Manifest() }
+
+// GetManifestVersion returns the version of Manifest.
+func (t *Tenant) GetManifestVersion() manifest.Version { return t.committer.Current().GetVersion() }
 
 // Update applies change to a copy of the manifest and commits it. See commit.Committer.Update.
 func (t *Tenant) Update(ctx context.Context, change func(*manifest.Manifest) error) error {

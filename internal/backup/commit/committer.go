@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -45,6 +46,7 @@ type Observer interface {
 type Committer struct {
 	tenant      *resources.Tenant
 	observer    Observer
+	gate        *formatgate.Gate
 	stream      chain.StreamID
 	incarnation manifest.Incarnation
 
@@ -58,10 +60,12 @@ type Committer struct {
 }
 
 // New returns the Committer of current, whose owner writes streamEpoch of its stream.
-func New(tenant *resources.Tenant, current *catalog.Versioned, streamEpoch uint64, observer Observer) *Committer {
+func New(
+	tenant *resources.Tenant, current *catalog.Versioned, streamEpoch uint64, gate *formatgate.Gate, observer Observer,
+) *Committer {
 	owner := current.Manifest.Owner
 	committer := &Committer{
-		tenant: tenant, observer: observer, stream: owner.Stream, lock: scheduler.NewLock(),
+		tenant: tenant, observer: observer, gate: gate, stream: owner.Stream, lock: scheduler.NewLock(),
 		incarnation: manifest.Incarnation{OwnershipEpoch: owner.Epoch, StreamEpoch: streamEpoch},
 	}
 	committer.current.Store(current)
@@ -147,13 +151,18 @@ func (c *Committer) FindResolveTime(*manifest.Manifest, chain.Time) chain.Time {
 	return scheduler.ScheduleIf(c.unresolved.Load() != nil, scheduler.Immediately)
 }
 
-// ResolveSwap returns once no earlier compare-and-swap can take effect any more.
+// needsFence reports whether a swap of this or an earlier incarnation could still take effect.
+func (c *Committer) needsFence() bool {
+	return c.unresolved.Load() != nil || c.Manifest().Writer != c.incarnation
+}
+
+// ResolveSwap returns once no earlier compare-and-swap, of any incarnation, can take effect any more.
 func (c *Committer) ResolveSwap(ctx context.Context) error {
 	return c.Update(ctx, func(*manifest.Manifest) error { return nil })
 }
 
 // prepareChange returns the manifest to write, or nil if there is nothing to write.
-// While a swap is unresolved even an empty change is written, because that fences the swap.
+// Even an empty change is written if needsFence holds, since the cached manifest may not be the last.
 func (c *Committer) prepareChange(change func(*manifest.Manifest) error) (*manifest.Manifest, error) {
 	current := c.current.Load()
 	if !c.IsOwnerOf(current.Manifest) {
@@ -168,10 +177,10 @@ func (c *Committer) prepareChange(change func(*manifest.Manifest) error) (*manif
 		return nil, err
 	}
 	encoded, err := manifest.Encode(next)
-	if err != nil || (bytes.Equal(encoded, current.Data) && c.unresolved.Load() == nil) {
+	if err != nil || (bytes.Equal(encoded, current.Data) && !c.needsFence()) {
 		return nil, err
 	}
-	next.Writer = c.incarnation
+	next.SetWriter(c.incarnation, c.gate.Allows(formatgate.SafeguardFormat))
 	return next, nil
 }
 

@@ -16,7 +16,7 @@ import (
 func (c *Committer) healManifest(ctx context.Context) (*catalog.Versioned, error) {
 	store, key := c.tenant.Store, catalog.ManifestKey(c.tenant.ID)
 	stored, damage := catalog.HealManifest(ctx, store, c.tenant.ID)
-	if damage == nil && (stored.Manifest.IsFence() || c.isRolledBack(stored)) {
+	if damage == nil && (stored.Manifest.IsFence() || c.Current().Supersedes(stored)) {
 		damage = failure.NewMissing(register.CopyKeys(key)[0])
 	}
 	if !failure.IsDamage(damage) {
@@ -30,27 +30,30 @@ func (c *Committer) healManifest(ctx context.Context) (*catalog.Versioned, error
 	}
 	c.tenant.NewLogger().Error("both manifest copies are damaged and are rewritten from memory", "error", damage)
 	if stored != nil {
-		return catalog.SwapManifest(ctx, store, stored, c.Manifest())
+		return catalog.SupersedeManifest(ctx, store, stored, c.Current())
 	}
 	return catalog.RecreateManifest(ctx, store, c.Current(), c.Manifest())
-}
-
-// isRolledBack reports whether stored precedes the current manifest. A later writer that
-// replaced a fence may also have a lower revision.
-func (c *Committer) isRolledBack(stored *catalog.Versioned) bool {
-	isOfThisOrEarlierWriter := stored.Manifest.Owner.Epoch < c.incarnation.OwnershipEpoch || c.IsOwnerOf(stored.Manifest)
-	return stored.Revision < c.Current().Revision && isOfThisOrEarlierWriter
 }
 
 // isMemoryCurrent reports whether no other writer can have changed the manifest. Ownership
 // changes only by this incarnation's own swap, or after its epoch of the stream is sealed.
 func (c *Committer) isMemoryCurrent(ctx context.Context) (bool, error) {
+	isOpen, err := c.isEpochOpen(ctx)
+	unresolved := c.unresolved.Load()
+	return isOpen && (unresolved == nil || c.IsOwnerOf(unresolved)), err
+}
+
+func (c *Committer) isEpochOpen(ctx context.Context) (bool, error) {
 	index, err := stream.ReadIndex(ctx, c.tenant.Store, c.stream)
-	if err != nil {
-		return false, err
+	return err == nil && index.State == pack.StateOpen && index.Epoch == c.incarnation.StreamEpoch, err
+}
+
+// CheckHasNoSuccessor returns nil only if no later incarnation had started before the call.
+// The manifest cannot show that until such an incarnation has written it.
+func (c *Committer) CheckHasNoSuccessor(ctx context.Context) error {
+	isOpen, err := c.isEpochOpen(ctx)
+	if err == nil && !isOpen {
+		return c.NewNotOwnerError()
 	}
-	if unresolved := c.unresolved.Load(); unresolved != nil && !c.IsOwnerOf(unresolved) {
-		return false, nil
-	}
-	return index.State == pack.StateOpen && index.Epoch == c.incarnation.StreamEpoch, nil
+	return err
 }

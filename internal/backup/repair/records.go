@@ -49,7 +49,7 @@ func (h *RecordHealer) healManifest(ctx context.Context, healed verify.Findings)
 	if err := healed.AddDamage(err); err != nil {
 		return err
 	}
-	if len(healed) > 0 || len(stored.Degraded) > 0 || stored.Revision != revision {
+	if len(healed) > 0 || len(stored.Degraded) > 0 || stored.Revision != revision || stored.LacksWitness() {
 		return h.reloadManifest(ctx)
 	}
 	return nil

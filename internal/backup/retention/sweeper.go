@@ -65,6 +65,10 @@ func (s *Sweeper) SweepOrphans(ctx context.Context) error {
 	if err := s.removeReferencedKeys(ctx, inspected, orphans); err != nil || len(orphans) == 0 {
 		return err
 	}
+	// The uploads of a successor that has not written the manifest yet look abandoned too.
+	if err := s.Committer.CheckHasNoSuccessor(ctx); err != nil {
+		return err
+	}
 	return s.Committer.Update(ctx, func(m *manifest.Manifest) error { return s.addOrphans(ctx, m, inspected, orphans) })
 }
 

@@ -113,7 +113,7 @@ func (c *claim) commitClaim(ctx context.Context, hasDatabase bool) (*catalog.Ver
 	}
 	setOwner(next, owner)
 	next.PlacedUntil = 0
-	claimed, err := catalog.SwapManifest(ctx, c.local.host.Store, c.previous, next)
+	claimed, err := c.local.host.swapAsOwner(ctx, c.previous, next)
 	if err == nil {
 		slog.Info("claimed a tenant",
 			"tenant", next.Name, "from_stream", c.previous.Manifest.Owner.Stream, "txid", owner.Start.Txid)

@@ -95,6 +95,11 @@ func (i incomingMove) copyDatabase(ctx context.Context) (lifecycle.Event, error)
 }
 
 func (i incomingMove) checkMove(current *manifest.Manifest) error {
+	// The index and the log forget a tenant that has left, so only the manifest shows every later move.
+	if i.owner != nil && current.Owner.Epoch >= i.owner.Epoch {
+		return failure.Errorf(failure.Conflict, "tenant %s is in ownership epoch %d, expected less than %d",
+			current.Tenant, current.Owner.Epoch, i.owner.Epoch)
+	}
 	shared, log := i.local.host, i.local.getLog()
 	// A draining node takes back a tenant that only its files can repair, and moves it on afterwards.
 	isReturning := current.Protection() == manifest.Unrepairable && i.local.HasData()

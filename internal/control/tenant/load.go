@@ -103,7 +103,7 @@ func (l *load) fenceIfDetached(ctx context.Context) error {
 		return nil
 	}
 	l.mayBeUndeleted = true // An earlier release records no pending name.
-	return l.swapManifest(ctx, l.current.Manifest)
+	return l.swapManifest(ctx, l.current.Manifest.Clone())
 }
 
 // renewOwnershipIfAhead starts an ownership epoch if the tenant's segments or
@@ -146,7 +146,7 @@ func (l *load) findHead() manifest.Head {
 }
 
 func (l *load) swapManifest(ctx context.Context, next *manifest.Manifest) (err error) {
-	l.current, err = catalog.SwapManifest(ctx, l.executor.host.Store, l.current, next)
+	l.current, err = l.executor.host.swapAsOwner(ctx, l.current, next)
 	return err
 }
 

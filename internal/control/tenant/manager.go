@@ -52,6 +52,8 @@ type Options struct {
 	Log        *nodelog.Log
 	Stream     *stream.Writer
 	Backups    *backup.Service
+	// KnownVersions is what the data directory has recorded. It is not modified.
+	KnownVersions ManifestVersions
 	// IsStoreHealthy reports whether recent requests to Store have succeeded.
 	IsStoreHealthy func() bool
 	// MeasureSyncLatency times an fsync in data_dir.

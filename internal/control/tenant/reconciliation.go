@@ -105,6 +105,9 @@ func (r *reconciliation) inspectManifest(ctx context.Context) (lifecycle.Event, 
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return r.inspectWithoutManifest(ctx, err)
 	}
+	if err == nil {
+		err = shared.checkKnownVersion(current)
+	}
 	if err == nil && current.Manifest.Owner.Stream == shared.Stream.ID() {
 		current, err = r.executor.local.applyOwnLoss(ctx, current)
 	}

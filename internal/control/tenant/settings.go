@@ -12,7 +12,7 @@ func (t *Tenant) SetRetention(ctx context.Context, period time.Duration) error {
 	if err := t.confirmServing(ctx); err != nil {
 		return err
 	}
-	return markOutcomeUnknown(t.getBackup().SetRetention(ctx, period))
+	return t.confirmChange(ctx, t.getBackup().SetRetention(ctx, period))
 }
 
 func (t *Tenant) getSettings() (settings adminapi.TenantSettings) {

@@ -90,7 +90,7 @@ func (t *Tenant) Tokens() manifest.Tokens { return t.getBackup().Manifest().Toke
 
 // UpdateTokens durably applies update to the token revocation state.
 func (t *Tenant) UpdateTokens(ctx context.Context, update func(*manifest.Tokens) error) error {
-	return markOutcomeUnknown(t.getBackup().Update(ctx, func(next *manifest.Manifest) error { return update(&next.Tokens) }))
+	return t.confirmChange(ctx, t.getBackup().Update(ctx, func(next *manifest.Manifest) error { return update(&next.Tokens) }))
 }
 
 // runTask runs the task that request starts, unless t has been unloaded.

@@ -28,6 +28,8 @@ type Manifest struct {
 	Owner Ownership `json:"owner"`
 	// Writer is the last incarnation of an owner that changed the manifest.
 	Writer Incarnation `json:"writer,omitzero"`
+	// IsWitnessed makes every writer store the manifest's witness. It keeps a release that would not from writing.
+	IsWitnessed bool `json:"witnessed,omitempty"`
 	// PlacedUntil is the time before which rebalancing leaves the tenant with Owner.
 	PlacedUntil chain.Time `json:"placed_until,omitempty"`
 	// FormerOwners, oldest first, are those whose streams still hold uncompacted

@@ -77,6 +77,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 		current.cancel(leader.Err())
 	})
 	current.tenants = tenant.Start(current.lifetime, n.newTenantOptions(current))
+	n.binding.tenants.Store(current.tenants)
 	// Only a pack shows that this epoch exists if the index is rolled back, so one precedes the first request.
 	if err := writer.PublishPack(ctx); err != nil && ctx.Err() == nil {
 		current.stop()
@@ -107,6 +108,7 @@ func (n *node) newTenantOptions(current *incarnation) tenant.Options {
 		Log:                current.log,
 		Stream:             current.writer,
 		Backups:            current.backups,
+		KnownVersions:      n.binding.listManifestVersions(n.binding.getState()),
 	}
 }
 

@@ -118,7 +118,10 @@ func (n *node) saveSealedBinding(ctx context.Context, writer *stream.Writer) {
 	id, epoch := writer.ID(), writer.Epoch()
 	index, err := stream.ReadIndex(ctx, n.store, id)
 	if mark, found := findMark(index, epoch); err == nil && found {
-		n.saveStreamPosition(streamPosition{Number: id.Number, Epoch: epoch, StoredMark: mark, PublishedMark: mark})
+		n.saveStreamPosition(streamPosition{
+			Number: id.Number, Epoch: epoch, StoredMark: mark, PublishedMark: mark,
+			HasStopMarker: writeStopMarker(ctx, n.store, id, epoch) == nil,
+		})
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -22,6 +23,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/control/tenant"
 )
 
 const (
@@ -44,6 +46,8 @@ type bindingState struct {
 	PeerNodes []string `json:"peer_nodes,omitempty"`
 	// ExpiryTime is a time that expiry has reached, so that a restart does not complete a jump of the clock.
 	ExpiryTime chain.Time `json:"expiry_time,omitempty"`
+	// Manifests is not modified once it is saved.
+	Manifests tenant.ManifestVersions `json:"manifests,omitempty"`
 }
 
 // streamPosition is a state of the node's own stream that the store has confirmed. A mark is a pack's sequence.
@@ -55,6 +59,8 @@ type streamPosition struct {
 	PublishedMark uint64 `json:"published_mark"`
 	// IsOpen is set if the pack at StoredMark is known not to be the epoch's seal.
 	IsOpen bool `json:"open,omitempty"`
+	// HasStopMarker is set if the store has confirmed the stopMarker of this epoch.
+	HasStopMarker bool `json:"stop_marker,omitempty"`
 }
 
 // storeBinding ties a data directory to its store.
@@ -64,6 +70,8 @@ type storeBinding struct {
 
 	mutex contextutil.Mutex
 	saved bindingState
+	// tenants is the latest Manager, even if it is closed. It supplies bindingState.Manifests.
+	tenants atomic.Pointer[tenant.Manager]
 }
 
 // loadStoreBinding reads the binding of the data directory. If the file is damaged, or the directory
@@ -140,6 +148,14 @@ func (b *storeBinding) restoreRecord(record *cluster.Record) {
 	record.RegistrationID = cmp.Or(record.RegistrationID, state.RegistrationID)
 }
 
+// listManifestVersions returns the latest versions that this process knows, or else those of saved.
+func (b *storeBinding) listManifestVersions(saved bindingState) tenant.ManifestVersions {
+	if manager := b.tenants.Load(); manager != nil {
+		return manager.ListManifestVersions()
+	}
+	return saved.Manifests
+}
+
 // save replaces the state, but keeps the known peers that are unreachable now.
 func (b *storeBinding) save(state bindingState) error {
 	b.mutex.Lock()
@@ -148,6 +164,7 @@ func (b *storeBinding) save(state bindingState) error {
 	if next, saved := &state.Stream, b.saved.Stream; next.Number == saved.Number && next.Epoch == saved.Epoch {
 		next.StoredMark = max(next.StoredMark, saved.StoredMark)
 	}
+	state.Manifests = b.listManifestVersions(b.saved)
 	for _, node := range b.saved.PeerNodes {
 		if !slices.Contains(state.PeerNodes, node) {
 			state.PeerNodes = append(state.PeerNodes, node)

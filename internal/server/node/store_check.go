@@ -43,7 +43,10 @@ func (b *storeBinding) checkStore(ctx context.Context, store objectstore.Store, 
 	if state.Stream.Number == 0 {
 		return nil
 	}
-	return b.checkStream(ctx, store, state, stored)
+	if err := b.checkStream(ctx, store, state, stored); err != nil || state.StoreURL == b.settings.StoreURL {
+		return err
+	}
+	return b.checkCopy(ctx, store, state)
 }
 
 // checkTenants identifies the cluster by its tenants, whose ids are random. The registration cannot

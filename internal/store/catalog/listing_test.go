@@ -79,7 +79,7 @@ func (f listingFixture) failPuts(keyPart string) {
 }
 
 func TestListingReadsNothingOfDeletedAndExpiredTenantsAfterItHasMarkedThem(t *testing.T) {
-	const readsPerTenant = 4
+	const readsPerTenant = 5 // Two copies of the binding and of the manifest, and its witness.
 	f := listingFixture{t, memstore.New()}
 	var liveNames, retainedNames []string
 	for index := range 30 {

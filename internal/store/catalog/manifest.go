@@ -19,7 +19,12 @@ import (
 type Versioned struct {
 	Manifest *manifest.Manifest
 	register.Value
+
+	witness witnessState
 }
+
+// GetVersion returns the position of v among the manifests of its tenant.
+func (v *Versioned) GetVersion() manifest.Version { return v.Manifest.GetVersion(v.Revision) }
 
 // ManifestKey returns the register key of the manifest of id.
 func ManifestKey(id chain.TenantID) string { return id.KeyPrefix() + "manifest" }
@@ -27,20 +32,32 @@ func ManifestKey(id chain.TenantID) string { return id.KeyPrefix() + "manifest" 
 // ReadManifest returns the newest manifest of id without writing to the store.
 // If neither copy exists, the error has code failure.ObjectMissing and wraps objectstore.ErrNotFound.
 func ReadManifest(ctx context.Context, store objectstore.Store, id chain.TenantID) (*Versioned, error) {
-	value, err := register.Read(ctx, store, ManifestKey(id))
-	return decodeManifest(id, value, err)
+	current, _, err := readCommittedManifest(ctx, store, id)
+	return current, err
 }
 
-// HealManifest is ReadManifest for callers that act on the result: both copies hold it on return.
+// readCommittedManifest is ReadManifest, and also reports whether the result is known to be committed.
+func readCommittedManifest(
+	ctx context.Context, store objectstore.Store, id chain.TenantID,
+) (_ *Versioned, isCommitted bool, _ error) {
+	current, err := readWithWitness(ctx, store, id, func() (value register.Value, err error) {
+		value, isCommitted, err = register.ReadCommitted(ctx, store, ManifestKey(id))
+		return value, err
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	return current.selectLatest(), isCommitted, nil
+}
+
+// HealManifest is ReadManifest for callers that act on the result: both copies and the witness hold it on return.
 func HealManifest(ctx context.Context, store objectstore.Store, id chain.TenantID) (*Versioned, error) {
-	value, err := register.Heal(ctx, store, ManifestKey(id))
-	return decodeManifest(id, value, err)
+	return healWithWitness(ctx, store, id, register.Heal)
 }
 
 // HealManifestForSwap is HealManifest, and saves the read of a SwapManifest that follows at once.
 func HealManifestForSwap(ctx context.Context, store objectstore.Store, id chain.TenantID) (*Versioned, error) {
-	value, err := register.HealForSwap(ctx, store, ManifestKey(id))
-	return decodeManifest(id, value, err)
+	return healWithWitness(ctx, store, id, register.HealForSwap)
 }
 
 func decodeManifest(id chain.TenantID, value register.Value, readErr error) (*Versioned, error) {
@@ -79,7 +96,7 @@ func SwapManifest(
 	if err != nil {
 		return nil, fmt.Errorf("write manifest of tenant %s: %w", next.Tenant, err)
 	}
-	return &Versioned{Manifest: next, Value: value}, nil
+	return witnessChange(ctx, store, previous, next, value)
 }
 
 // FenceManifest creates a tombstone for id unless it has a manifest, so that a

@@ -50,8 +50,7 @@ func readMarkedState(ctx context.Context, store objectstore.Store, name string) 
 	if err != nil {
 		return nil, markerNone, err
 	}
-	value, isCommitted, err := register.ReadCommitted(ctx, store, ManifestKey(id))
-	stored, err := decodeManifest(id, value, err)
+	stored, isCommitted, err := readCommittedManifest(ctx, store, id)
 	if err != nil {
 		return nil, markerNone, err
 	}

@@ -20,5 +20,15 @@ func RecreateManifest(ctx context.Context, store objectstore.Store, previous *Ve
 	if err != nil {
 		return nil, fmt.Errorf("recreate manifest of tenant %s: %w", next.Tenant, err)
 	}
-	return &Versioned{Manifest: next, Value: value}, nil
+	return witnessChange(ctx, store, previous, next, value)
+}
+
+// SupersedeManifest stores known again, in place of a fence or of a version to which the store has rolled back.
+func SupersedeManifest(ctx context.Context, store objectstore.Store, stored, known *Versioned) (*Versioned, error) {
+	id := known.Manifest.Tenant
+	value, err := register.Supersede(ctx, store, ManifestKey(id), stored.Value, known.Value)
+	if err != nil {
+		return nil, fmt.Errorf("rewrite manifest of tenant %s: %w", id, err)
+	}
+	return witnessChange(ctx, store, stored, known.Manifest, value)
 }

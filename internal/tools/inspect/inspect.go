@@ -65,6 +65,7 @@ var formats = []format{
 	{"tenants/*/manifest-archives/*", "archive", false, decodeWith(manifest.DecodeArchive)},
 	{"streams/*/*/packs/*", "pack", false, decodeWith(pack.Decode)},
 	{"tenants/*/manifest.[01]", "manifest", true, decodeWith(manifest.Decode)},
+	{"change-witnesses/*", "manifest_witness", false, decodeWitness},
 	{"streams/*/*/index.[01]", "stream_index", true, decodeWith(pack.DecodeIndex)},
 	{"streams/*/*/abandoned", "stream_marker", false, decodeWith(pack.DecodeIndex)},
 	{"names/*/index.[01]", "name_index", true, decodeWith(manifest.DecodeBinding)},
@@ -75,6 +76,7 @@ var formats = []format{
 	{"name-holders/*", "name_holder", false, decodeWith(manifest.DecodeBinding)},
 	{"time-records/*.[01]", "time_record", true, decodeWith(timerecord.DecodeRanges)},
 	{"nodes/*/index.[01]", "node_index", true, decodeWith(decodeJSON)},
+	{"writer-stops/*", "stop_marker", false, decodeWith(decodeJSON)},
 }
 
 // DescribeObject reads the object at key, which is relative to the bucket or to the
@@ -125,6 +127,15 @@ func decodeWith[T any](decode func([]byte) (T, error)) func(*Report, []byte) err
 		report.Content, err = decode(data)
 		return err
 	}
+}
+
+func decodeWitness(report *Report, data []byte) error {
+	value, err := register.DecodeCopy(data)
+	if err != nil {
+		return err
+	}
+	report.Revision = value.Revision
+	return decodeWith(manifest.Decode)(report, value.Data)
 }
 
 func decodeJSON(data []byte) (content json.RawMessage, err error) {

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+// A copy of the bucket may have a node's whole stream and still be incomplete. At a new store_url, an owner therefore
+// checks its tenants. The other nodes must refuse the copy too, or they would write to it and fail those tenants over.
+// So each clean stop leaves a marker that sorts after all data, which an interrupted copy in key order lacks.
+
+const copyCheckConcurrency = 8
+
+// stopMarker is the epoch that a node sealed at its last clean stop.
+type stopMarker struct {
+	Number uint64 `json:"number"`
+	Epoch  uint64 `json:"epoch"`
+}
+
+func formatStopMarkerKey(node string) string { return "writer-stops/" + node }
+
+func writeStopMarker(ctx context.Context, store objectstore.Store, id chain.StreamID, epoch uint64) error {
+	data, err := json.Marshal(stopMarker{Number: id.Number, Epoch: epoch})
+	if err == nil {
+		_, err = store.Put(ctx, formatStopMarkerKey(id.Node), data, objectstore.PutOptions{})
+	}
+	return err
+}
+
+// checkCopy returns errWrongStore if store, which is at a new URL, lacks something that the node has left at the old one.
+func (b *storeBinding) checkCopy(ctx context.Context, store objectstore.Store, state bindingState) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(copyCheckConcurrency)
+	check := func(findOmission func() error) {
+		group.Go(func() error {
+			err := findOmission()
+			if failure.IsDamage(err) {
+				return b.newWrongStoreError("%v, so the store is an incomplete copy", err)
+			}
+			return err
+		})
+	}
+	if state.Stream.HasStopMarker {
+		check(func() error { return checkStopMarker(ctx, store, b.settings.NodeID, state.Stream) })
+	}
+	for id, version := range state.Manifests {
+		check(func() error { return checkTenantCopy(ctx, store, id, version) })
+	}
+	return group.Wait()
+}
+
+func checkStopMarker(ctx context.Context, store objectstore.Store, node string, expected streamPosition) error {
+	key := formatStopMarkerKey(node)
+	_, err := objectstore.GetValidated(ctx, store, key, func(data []byte) error {
+		var stored stopMarker
+		err := json.Unmarshal(data, &stored)
+		if err == nil && slices.Compare([]uint64{stored.Number, stored.Epoch}, []uint64{expected.Number, expected.Epoch}) < 0 {
+			return fmt.Errorf("it has epoch %d of stream %d, expected epoch %d of stream %d",
+				stored.Epoch, stored.Number, expected.Epoch, expected.Number)
+		}
+		return err
+	})
+	return err
+}
+
+// checkTenantCopy returns damage unless store has the manifest of id at known or later, and the objects that it references.
+func checkTenantCopy(ctx context.Context, store objectstore.Store, id chain.TenantID, known manifest.Version) error {
+	current, err := catalog.ReadManifest(ctx, store, id)
+	if err != nil {
+		return err
+	}
+	if err := current.CheckNotBefore(known); err != nil {
+		return err
+	}
+	m, findings := current.Manifest, verify.Findings{}
+	unmarked := func(yield func(verify.Object, error) bool) {
+		for object, err := range verify.ListObjects(ctx, store, m) {
+			if (err != nil || !verify.IsMarked(m, object)) && !yield(object, err) {
+				return
+			}
+		}
+	}
+	if err := findings.AuditObjects(ctx, store, id, unmarked); err != nil {
+		return err
+	}
+	return findings.GetFirstError()
+}

@@ -1,0 +1,26 @@
+# e602. A manifest that is rolled back across a move loses commits
+
+**Found by:** an independent tester.
+
+**Symptom:** Both manifest copies were put back to a version from before a move. The former owner served its old state and reused txids, and nothing was listed as lost.
+
+**Cause:** Only a running owner compared the manifest with anything. A detach entry precedes a handoff that may fail, so no other object showed that an ownership had ended.
+
+**Fix:** Each change is also written to a **witness**, a third copy outside the tenant's prefix, before anyone acts on it (`store/catalog/witness.go`). Every read takes the later of the two, and every heal rewrites the copies from a later witness. So no operator is needed, and restores, forks and routes are covered like loads and claims. Manifests are ordered by ownership epoch, the writer's stream epoch and revision.
+
+The data directory also records the version of each owned manifest. If the witness is rolled back too, that owner stops the tenant and keeps its files.
+
+| Option | Judgement |
+|-|-|
+| A create-only object for each ownership | It misses revocations, deletions, pins and compactions. |
+| A witness with a hash of some fields | It can only stop the tenant. Each further field needs a rule for when it is written, and a rollback of a compaction needs a second mechanism. |
+| A whole copy, written in the background | The stream drops compacted pieces before the witness has their segments. |
+| **A whole copy, as the last step of each swap** | One rule, in one package. |
+
+The key sorts before `tenants/`. A later one would, in a copy of a live bucket, reference segments that the copy lacks.
+
+The cost, counted and not timed: a third serial PUT in each manifest change, so also in a move's pause, a claim and a fork; a third parallel GET in each read; and one more object for each tenant, which stays like its tombstone. The field `witnessed` is set only in format 3, and keeps an earlier release, which may restart revisions, from writing.
+
+What remains: a rollback before format 3, or of the witness too, goes unnoticed if the last owner is down and another node takes the tenant. No object or reachable disk shows the later state then. A manifest that has lost both copies still stops its tenant, because such a loss rarely comes alone; the operator can copy the witness into place.
+
+**Test:** `test/lifecycle/manifest_rollback_test.go`.
