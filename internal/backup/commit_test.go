@@ -139,6 +139,6 @@ func TestIdleTenantsUseNoGoroutineAndWriteOnlyForVerification(t *testing.T) {
 		advanceClock(4 * time.Hour)
 		verifiedCount := n.service.Stats().VerificationCount - verifiedBefore
 		require.InDelta(t, tenantCount/6, verifiedCount, tenantCount/10, "verifications spread over the day")
-		require.Equal(t, 2*verifiedCount, putCount.Load())
+		require.Equal(t, 3*verifiedCount, putCount.Load(), "two copies and the witness")
 	})
 }

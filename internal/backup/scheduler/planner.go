@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+	"unique"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
@@ -24,8 +25,8 @@ type Kind int
 
 // Job defines one kind of background work. A tenant runs at most one job of a kind at a time.
 type Job struct {
-	Name string
-	Cost Cost
+	// label is shared by all tenants, most of which are idle.
+	label unique.Handle[jobLabel]
 	// Lock is held during Run.
 	Lock Lock
 	// FindDueTime does no I/O. lastRun is the start of the last successful run, or the time of NewPlanner.
@@ -33,11 +34,16 @@ type Job struct {
 	Run         func(context.Context) error
 }
 
+type jobLabel struct {
+	name string
+	cost Cost
+}
+
 // NewJob returns the Job with these fields.
 func NewJob(
 	name string, cost Cost, lock Lock, findDueTime func(*manifest.Manifest, chain.Time) chain.Time, run func(context.Context) error,
 ) Job {
-	return Job{Name: name, Cost: cost, Lock: lock, FindDueTime: findDueTime, Run: run}
+	return Job{label: unique.Make(jobLabel{name, cost}), Lock: lock, FindDueTime: findDueTime, Run: run}
 }
 
 // PlannerOptions configures a Planner.
@@ -233,6 +239,6 @@ func (p *Planner) runJob(kind Kind) {
 		state.failureCount++
 	})
 	if err != nil && ctx.Err() == nil {
-		p.options.OnFailure(ctx, job.Name, err)
+		p.options.OnFailure(ctx, job.label.Value().name, err)
 	}
 }

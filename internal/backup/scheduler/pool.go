@@ -64,12 +64,13 @@ func (p *Pool) CountWaitingJobs() (waitingCount int) {
 }
 
 func (p *Pool) selectQueue(job *Job, databaseBytes int64) *Queue {
-	key := queueKey{jobName: job.Name, isLarge: job.Cost == CostDatabase && databaseBytes >= largeDatabaseBytes}
+	label := job.label.Value()
+	key := queueKey{jobName: label.name, isLarge: label.cost == CostDatabase && databaseBytes >= largeDatabaseBytes}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.queues[key] == nil {
 		concurrency := p.dataConcurrency
-		if job.Cost == CostMetadata {
+		if label.cost == CostMetadata {
 			concurrency = metadataConcurrency
 		} else if key.isLarge {
 			concurrency = minDataConcurrency
