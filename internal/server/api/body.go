@@ -49,6 +49,9 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	}
 	controller := http.NewResponseController(r.call.writer.ResponseWriter)
 	_ = controller.SetReadDeadline(time.Now().Add(transferTimeout)) // Fails only without a connection.
+	if r.call.isUploadInterrupted.Load() {
+		r.call.interruptUpload() // The new deadline has replaced that of the interruption.
+	}
 	byteCount, err := r.call.request.Body.Read(buffer)
 	_ = controller.SetReadDeadline(time.Time{})
 	r.byteCount += int64(byteCount)
@@ -64,16 +67,35 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+// interruptUpload fails the current read of the body, and the later ones.
+func (c *call) interruptUpload() {
+	c.isUploadInterrupted.Store(true)
+	_ = http.NewResponseController(c.writer.ResponseWriter).SetReadDeadline(time.Now()) // Fails only without a connection.
+}
+
 func newTooLargeError(limit int64) error {
 	return failure.Errorf(failure.TooLarge, "the request body exceeds this call's limit of %d bytes", limit)
 }
 
 // bufferBody reads the body into c.body, so that the request can be routed more than once.
-func (h *Handler) bufferBody(c *call) (err error) {
-	switch {
-	case c.request.ContentLength == 0 || c.isImport():
+func (h *Handler) bufferBody(c *call) error {
+	if c.request.ContentLength == 0 || c.isImport() {
 		return nil
-	case c.endpoint.body == hranaBody:
+	}
+	if c.identity.Admin || c.fromPeer {
+		return h.readBody(c)
+	}
+	stopWatching := h.watchUpload(c)
+	err := h.readBody(c)
+	if refusal := stopWatching(); refusal != nil {
+		c.writer.Header().Set("Connection", "close") // Otherwise the server would wait for the rest of the body.
+		return refusal
+	}
+	return err
+}
+
+func (h *Handler) readBody(c *call) (err error) {
+	if c.endpoint.body == hranaBody {
 		return h.bufferSQLBody(c)
 	}
 	c.body, err = io.ReadAll(&bodyReader{call: c, limit: smallBodyBytes})

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"mime"
 	"net/http"
@@ -16,6 +15,12 @@ import (
 	"bilberry.dev/bilberry/internal/server/hrana"
 )
 
+// credentials describes the sender of a call.
+type credentials struct {
+	identity             auth.Identity
+	token, clientAddress string
+}
+
 // call is the state of one request.
 type call struct {
 	writer   responseWriter
@@ -25,7 +30,7 @@ type call struct {
 	tenantName string
 	// pointText is what follows NAME@ in the path of a SQL route, or nil.
 	pointText *string
-	identity  auth.Identity
+	credentials
 	// fromPeer is set if another node sent the request. Such a request is never forwarded.
 	fromPeer bool
 	query    url.Values
@@ -33,6 +38,8 @@ type call struct {
 	isSequential bool
 	// message replaces body if the call is a message of a WebSocket.
 	message *hrana.Message
+	// onlyAuthorizes is set for a call of authorizeAtOwner.
+	onlyAuthorizes bool
 	// isUpgraded is set once the call has served a WebSocket.
 	isUpgraded bool
 	// body is the whole request body, except for an import, which streams.
@@ -41,7 +48,9 @@ type call struct {
 	hasWholeBody bool
 	// isBodyConsumed is set once reading an import has begun, after which it cannot go to another node.
 	isBodyConsumed atomic.Bool
-	reservations   []reservation
+	// isUploadInterrupted fails the reads of the body.
+	isUploadInterrupted atomic.Bool
+	reservations        []reservation
 	// memory counts what a SQL request holds until its response is written.
 	memory resource.Allowance
 	// decoding schedules the copying and decoding of a large SQL request.
@@ -58,15 +67,14 @@ func newCall(writer http.ResponseWriter, request *http.Request, route *endpoint)
 
 func (c *call) getContext() context.Context { return c.request.Context() }
 
-// getScope returns the name of the tenant whose limits apply, or "". A token's requests count
-// against its own share whatever they address, and so do those of the forks that it made.
-func (c *call) getScope() string {
-	return cmp.Or(c.identity.ShareName, c.identity.TenantName, c.tenantName)
-}
+func (c *call) getScope() scope { return selectScope(c.identity, c.tenantName) }
 
 // getOwner returns whose share of the node's resources the call uses.
 func (c *call) getOwner() resource.Owner {
-	return resource.SelectOwner(c.getScope(), c.identity.Access == adminapi.AccessReadOnly)
+	if c.onlyAuthorizes {
+		return c.getScope().getOwner() + "/authorization" // The requests that it checks may have used up their share.
+	}
+	return c.getScope().getOwner()
 }
 
 func (c *call) getClientAddress() string {

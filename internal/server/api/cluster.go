@@ -71,7 +71,7 @@ func (h *Handler) servePositions(c *call) error {
 
 func (h *Handler) serveDrain(c *call) error {
 	return h.routeToNode(c, c.request.PathValue("node"), func() error {
-		return h.runOperation(c, nil, func(ctx context.Context) (result any, err error) {
+		return h.runOperation(c, func(ctx context.Context) (result any, err error) {
 			err = h.auditLog.runAudited(c, nil, func() (err error) {
 				result, err = h.backend.Drain(ctx)
 				return err
@@ -110,7 +110,7 @@ func (h *Handler) serveAcceptLoss(c *call) error {
 		return failure.Errorf(failure.InvalidRequest,
 			`this call can discard acknowledged writes; send {"dry_run": true} to see what is at risk, or {"confirm": %.100q}`, node)
 	}
-	return h.runOperation(c, nil, func(ctx context.Context) (any, error) {
+	return h.runOperation(c, func(ctx context.Context) (any, error) {
 		details := auditDetails{"node": node}
 		err := h.auditLog.runAudited(c, details, func() (err error) {
 			details["result"], err = h.backend.AcceptLoss(ctx, node, false)

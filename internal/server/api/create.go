@@ -78,7 +78,7 @@ func (h *Handler) createTenant(c *call) error {
 	if err := engine.ValidateFileOptions(options.PageSize, options.AutoVacuum); err != nil {
 		return err
 	}
-	return h.runOperation(c, nil, func(ctx context.Context) (any, error) {
+	return h.runOperation(c, func(ctx context.Context) (any, error) {
 		var tenant Tenant
 		details := auditDetails{"request": options}
 		err := h.auditLog.runAudited(c, details, func() (err error) {
@@ -113,9 +113,9 @@ func (h *Handler) importTenant(c *call) error {
 		return h.runImport(ctx, c, input, options)
 	}
 	if !c.prefersAsync() {
-		return h.runOperation(c, nil, work)
+		return h.runOperation(c, work)
 	}
-	started, err := h.startOperation(c, nil, work)
+	started, err := h.startOperation(c, work)
 	if err != nil {
 		return err
 	}

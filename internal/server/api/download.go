@@ -18,7 +18,7 @@ const exportChunkBytes = 1 << 20
 // that ends in failure.NotOwner would keep its reservation until the call ends.
 func (h *Handler) limitOperations(serve tenantHandler) tenantHandler {
 	return func(c *call, tenant Tenant) error {
-		reserved, err := h.limits.operations.reserve(c.tenantName, 1)
+		reserved, err := h.limits.operations.reserve(c.getScope(), 1)
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
@@ -12,7 +13,9 @@ import (
 
 func (t *fakeTenant) GetCreator() manifest.Creator { return manifest.Creator{} }
 
-func (t *fakeTenant) GetShare() manifest.Share { return manifest.Share{Tenant: t.id, Name: t.name} }
+func (t *fakeTenant) GetShare() manifest.Share {
+	return cmp.Or(t.share, manifest.Share{Tenant: t.id, Name: t.name})
+}
 
 func (t *fakeTenant) ReadCreatorTokens(context.Context, string) (manifest.Tokens, error) {
 	return manifest.Tokens{}, nil

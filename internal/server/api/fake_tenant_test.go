@@ -9,7 +9,6 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
@@ -26,6 +25,7 @@ type fakeTenant struct {
 	owner       *fakeNode
 	tokens      manifest.Tokens
 	statusError error
+	share       manifest.Share
 	// corruptsExport flips a bit in each exported chunk.
 	corruptsExport bool
 }
@@ -118,6 +118,6 @@ func (f *fakeTenant) Move(_ context.Context, id string) error {
 	return nil
 }
 
-func (f *fakeTenant) OpenPastSession(context.Context, chain.Point) (*engine.Session, error) {
-	return nil, failure.Errorf(failure.NotBackedUp, "the fake tenant has no backup")
+func (f *fakeTenant) OpenPastSession(ctx context.Context, _ chain.Point) (*engine.Session, error) {
+	return f.OpenSession(ctx, true)
 }

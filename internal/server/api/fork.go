@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -102,7 +101,10 @@ func (h *Handler) serveFork(c *call, source Tenant) error {
 	if err != nil {
 		return err
 	}
-	return h.runOperation(c, source, func(ctx context.Context) (any, error) {
+	if request.Lifetime != 0 {
+		body.ExpiresIn = request.Lifetime.String() // The client's text has no bound on its length.
+	}
+	return h.runOperation(c, func(ctx context.Context) (any, error) {
 		var result adminapi.ForkResult
 		details := auditDetails{"request": body}
 		err := h.auditLog.runAudited(c, details, func() (err error) {
@@ -115,7 +117,7 @@ func (h *Handler) serveFork(c *call, source Tenant) error {
 			}
 			token, err := h.authenticator.IssueToken(auth.Grant{
 				Tenant: result.ID, TenantName: request.Name, Access: adminapi.AccessOwner, ExpiresAt: c.identity.ExpiresAt,
-				ShareName: request.Creator.Share.Name,
+				ShareName: request.Creator.Share.Name, ShareID: request.Creator.Share.Tenant,
 			})
 			result.Token, details["token_id"] = token.Token, token.ID
 			return err
@@ -146,7 +148,11 @@ func (h *Handler) forkLocally(ctx context.Context, request ForkRequest) (adminap
 }
 
 func (h *Handler) forkForPeer(ctx context.Context, request ForkRequest) (adminapi.ForkResult, error) {
-	reserved, err := h.limits.operations.reserve(cmp.Or(request.Creator.Share.Name, request.SourceName), 1)
+	caller := scope{name: request.SourceName}
+	if share := request.Creator.Share; share.Name != "" {
+		caller = scope{name: share.Name, tenant: share.Tenant, isToken: true}
+	}
+	reserved, err := h.limits.operations.reserve(caller, 1)
 	if err != nil {
 		return adminapi.ForkResult{}, err
 	}

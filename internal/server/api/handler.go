@@ -64,6 +64,7 @@ type Handler struct {
 	limits         *limits
 	sequential     *sequentialClients
 	operations     *operationTable
+	tokenChecks    *tokenChecks
 	auditLog       auditLog
 	pastAuditTimes *pastAuditTimes
 	routeTimeout   time.Duration
@@ -86,6 +87,7 @@ func NewHandler(options Options) *Handler {
 		sequential:     newSequentialClients(options.Resources.Machine.CPUs),
 		operations:     newOperationTable(settings.NodeID),
 		auditLog:       auditLog{files: vfs.OrOS(options.FS), path: filepath.Join(settings.DataDir, "audit.log"), node: settings.NodeID},
+		tokenChecks:    newTokenChecks(),
 		pastAuditTimes: newPastAuditTimes(),
 		routeTimeout:   defaultRouteTimeout,
 	}
@@ -194,6 +196,12 @@ func (h *Handler) serveCall(c *call) error {
 	if err := c.parseQuery(); err != nil {
 		return err
 	}
+	if c.onlyAuthorizes {
+		return c.endpoint.serve(c)
+	}
+	if err := h.recheckRefusedToken(c.getContext(), c.credentials); err != nil {
+		return err
+	}
 	releaseConnection, err := inbound.Protect(c.getContext(), c.getOwner())
 	if inbound.ShouldClose(c.getContext()) {
 		c.writer.Header().Set("Connection", "close")
@@ -224,12 +232,14 @@ func (h *Handler) authenticateCall(c *call) (err error) {
 			return failure.Errorf(failure.Unauthorized, "the forwarding node's cluster_secret differs from this node's")
 		}
 		c.fromPeer = true
+		c.onlyAuthorizes = c.endpoint.body == hranaBody && c.request.Header.Get(authorizeOnlyHeader) != ""
 	}
 	scheme, token, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		token = ""
 	}
-	if c.identity, err = h.authenticator.Authenticate(strings.TrimSpace(token)); err != nil {
+	c.token, c.clientAddress = strings.TrimSpace(token), c.getClientAddress()
+	if c.identity, err = h.authenticator.Authenticate(c.token); err != nil {
 		return err
 	}
 	return c.identity.CheckAccess(c.tenantName, c.endpoint.access)

@@ -67,11 +67,11 @@ func TestOneTenantGetsHalfOfTheOperations(t *testing.T) {
 }
 
 func TestLimiterEnforcesTheNodeLimitAndRemovesIdleTenants(t *testing.T) {
-	requests := newLimiter("requests", 3, 2)
-	first, err := requests.reserve("first", 2)
+	requests := newLimiter("requests", 3, 2, func(scope) bool { return false })
+	first, err := requests.reserve(scope{name: "first"}, 2)
 	require.NoError(t, err)
-	requireCode(t, failure.RateLimited, getError(requests.reserve("second", 2)))
+	requireCode(t, failure.RateLimited, getError(requests.reserve(scope{name: "second"}, 2)))
 	first.release()
 	assert.Empty(t, requests.tenantUsage)
-	require.NoError(t, getError(requests.reserve("second", 2)))
+	require.NoError(t, getError(requests.reserve(scope{name: "second"}, 2)))
 }

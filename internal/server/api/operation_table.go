@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"crypto/rand"
 	"encoding/json"
 	"maps"
@@ -15,14 +14,17 @@ import (
 	"bilberry.dev/bilberry/internal/server/auth"
 )
 
-const maxFinishedOperations = 4096
+const (
+	maxFinishedOperations = 4096
+	// maxScopeOperations is how many results a scope may have before its new ones evict its own rather than the oldest.
+	maxScopeOperations = 1024
+)
 
 // operation is a call that continues after its request has returned.
 type operation struct {
 	creator auth.Identity
-	// tenant is the tenant on which creator was authorised. It is nil for admin-only calls without one.
-	tenant Tenant
-	done   chan struct{}
+	scope   scope
+	done    chan struct{}
 
 	mutex sync.Mutex
 	state adminapi.Operation
@@ -50,26 +52,24 @@ func (o *operation) setOutcome(result json.RawMessage, err *failure.Error) {
 	close(o.done)
 }
 
-// isVisibleTo admits administrators, and the creating token until it is revoked.
-func (o *operation) isVisibleTo(ctx context.Context, identity auth.Identity) bool {
-	if identity.Admin {
-		return true
-	}
-	return !o.creator.Admin && identity.TokenID == o.creator.TokenID &&
-		checkToken(ctx, identity, o.getState().Tenant, o.tenant) == nil
+// isVisibleTo admits administrators and the creating token, which may since have been revoked.
+func (o *operation) isVisibleTo(identity auth.Identity) bool {
+	return identity.Admin || !o.creator.Admin && identity.TokenID == o.creator.TokenID
 }
 
 // operationTable holds the running operations of a node and the most recently finished ones.
 type operationTable struct {
 	node string
 
-	mutex       sync.Mutex
-	operations  map[string]*operation
-	finishedIDs []string
+	mutex      sync.Mutex
+	operations map[string]*operation
+	// finished is in order of completion, and finishedCounts has its entries by scope.
+	finished       []*operation
+	finishedCounts map[scope]int
 }
 
 func newOperationTable(node string) *operationTable {
-	return &operationTable{node: node, operations: map[string]*operation{}}
+	return &operationTable{node: node, operations: map[string]*operation{}, finishedCounts: map[scope]int{}}
 }
 
 // getOperationNode returns the id of the node that runs an operation, which is part of the operation's id.
@@ -78,8 +78,8 @@ func getOperationNode(operationID string) string {
 	return node
 }
 
-func (t *operationTable) addOperation(c *call, tenant Tenant) *operation {
-	added := &operation{creator: c.identity, tenant: tenant, done: make(chan struct{}), state: adminapi.Operation{
+func (t *operationTable) addOperation(c *call) *operation {
+	added := &operation{creator: c.identity, scope: c.getScope(), done: make(chan struct{}), state: adminapi.Operation{
 		ID: rand.Text() + "-" + t.node, Kind: c.endpoint.name, Tenant: c.tenantName,
 		State: adminapi.OperationRunning, StartedAt: time.Now().UTC(),
 	}}
@@ -99,10 +99,16 @@ func (t *operationTable) finishOperation(finished *operation, result json.RawMes
 	finished.setOutcome(result, err)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.finishedIDs = append(t.finishedIDs, finished.getState().ID)
-	if len(t.finishedIDs) > maxFinishedOperations {
-		delete(t.operations, t.finishedIDs[0])
-		t.finishedIDs = t.finishedIDs[1:]
+	t.finished = append(t.finished, finished)
+	if t.finishedCounts[finished.scope]++; len(t.finished) <= maxFinishedOperations {
+		return
+	}
+	index := max(0, slices.IndexFunc(t.finished, func(o *operation) bool { return t.finishedCounts[o.scope] > maxScopeOperations }))
+	evicted := t.finished[index]
+	t.finished = slices.Delete(t.finished, index, index+1)
+	delete(t.operations, evicted.getState().ID)
+	if t.finishedCounts[evicted.scope]--; t.finishedCounts[evicted.scope] == 0 {
+		delete(t.finishedCounts, evicted.scope)
 	}
 }
 

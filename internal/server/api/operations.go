@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/progress"
 )
@@ -19,9 +20,9 @@ const (
 type operationFunc func(ctx context.Context) (any, error)
 
 // runOperation answers with the result of work, or at once with an operation if the client prefers that.
-func (h *Handler) runOperation(c *call, tenant Tenant, work operationFunc) error {
+func (h *Handler) runOperation(c *call, work operationFunc) error {
 	if c.prefersAsync() {
-		started, err := h.startOperation(c, tenant, work)
+		started, err := h.startOperation(c, work)
 		if err != nil {
 			return err
 		}
@@ -35,12 +36,12 @@ func (h *Handler) runOperation(c *call, tenant Tenant, work operationFunc) error
 	return c.writeResult(work(c.getContext()))
 }
 
-func (h *Handler) startOperation(c *call, tenant Tenant, work operationFunc) (*operation, error) {
+func (h *Handler) startOperation(c *call, work operationFunc) (*operation, error) {
 	reserved, err := h.limits.operations.reserve(c.getScope(), 1)
 	if err != nil {
 		return nil, err
 	}
-	started := h.operations.addOperation(c, tenant)
+	started := h.operations.addOperation(c)
 	go func() {
 		result, publicError := h.encodeOutcome(work(progress.WithFunc(h.lifetime, started.setProgress)))
 		reserved.release()
@@ -82,7 +83,7 @@ func (h *Handler) serveOperation(c *call) error {
 		"operation %.100q is unknown; a node keeps its last %d operations, until it restarts", id, maxFinishedOperations)
 	err := h.routeToNode(c, getOperationNode(id), func() error {
 		found := h.operations.findOperation(id)
-		if found == nil || !found.isVisibleTo(c.getContext(), c.identity) {
+		if found == nil || !found.isVisibleTo(c.identity) {
 			return notFound
 		}
 		select {
@@ -90,10 +91,37 @@ func (h *Handler) serveOperation(c *call) error {
 		case <-time.After(wait):
 		case <-c.getContext().Done():
 		}
-		return c.writeJSON(http.StatusOK, found.getState())
+		state := found.getState()
+		err := h.authorizePoll(c, state)
+		if isTokenRefusal(err) {
+			return notFound
+		}
+		return c.writeResult(state, err)
 	})
 	if failure.CodeOf(err) == failure.NotFound {
 		return notFound
 	}
 	return err
+}
+
+// authorizePoll asks the current owner of the token's tenant whether c may see state. The operation itself
+// can pause that tenant, so mere progress is withheld only from a token that the owner refuses in time.
+func (h *Handler) authorizePoll(c *call, state adminapi.Operation) error {
+	ctx, isRunning := c.getContext(), state.State == adminapi.OperationRunning
+	if c.identity.Admin {
+		return nil
+	}
+	if isRunning {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, briefCheckTimeout)
+		defer cancel()
+	}
+	switch err := h.authorizeAtOwner(ctx, c.credentials, c.identity.TenantName); {
+	case err == nil || isTokenRefusal(err):
+		return err
+	case isRunning:
+		return nil
+	default:
+		return failure.Errorf(failure.Unavailable, "the owner of tenant %q has not confirmed the token: %s", c.identity.TenantName, err.Error())
+	}
 }

@@ -65,9 +65,9 @@ func TestAsynchronousImportReadsTheWholeBody(t *testing.T) {
 
 func TestOperationTableEvictsOnlyTheOldestFinished(t *testing.T) {
 	table, request := newOperationTable("node"), &call{endpoint: &endpoint{}}
-	running := table.addOperation(request, nil)
+	running := table.addOperation(request)
 	for range maxFinishedOperations + 10 {
-		table.finishOperation(table.addOperation(request, nil), nil, nil)
+		table.finishOperation(table.addOperation(request), nil, nil)
 	}
 	assert.Len(t, table.operations, maxFinishedOperations+1)
 	assert.Same(t, running, table.findOperation(running.getState().ID))

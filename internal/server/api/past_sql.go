@@ -68,20 +68,21 @@ func (h *Handler) bindPoint(c *call, tenant Tenant, target *hrana.Target) error 
 	// The point has an id of its own, so that its streams cannot be resumed on another database.
 	pointID := sha256.Sum256(append(target.Tenant[:], point.String()...))
 	target.ReadOnly, target.Tenant = true, chain.TenantID(pointID[:])
-	target.OpenSession = func(ctx context.Context) (*engine.Session, error) {
-		session, err := tenant.OpenPastSession(ctx, point)
-		if err == nil {
-			h.auditPastAccess(c, pastAccess{tenant: tenant.ID(), actor: c.identity.String(), point: point.String()})
-		}
-		return session, err
-	}
+	target.OpenSession = func(ctx context.Context) (*engine.Session, error) { return tenant.OpenPastSession(ctx, point) }
+	target.AdmitToSession = func() error { return h.auditPastAccess(c, tenant, point) }
 	return nil
 }
 
-// auditPastAccess does not record every stream, because drivers open one for each statement.
-func (h *Handler) auditPastAccess(c *call, access pastAccess) {
-	if recordTime, _ := h.pastAuditTimes.Get(access); time.Since(recordTime) >= pastAuditInterval {
-		h.auditLog.writeRecord(c, "ok", auditDetails{"tenant_id": access.tenant, "point": access.point})
-		h.pastAuditTimes.Add(access, time.Now())
+// auditPastAccess does not record every request, because drivers send one for each statement.
+func (h *Handler) auditPastAccess(c *call, tenant Tenant, point chain.Point) error {
+	access := pastAccess{tenant: tenant.ID(), actor: c.identity.String(), point: point.String()}
+	if recordTime, _ := h.pastAuditTimes.Get(access); time.Since(recordTime) < pastAuditInterval {
+		return nil
 	}
+	if err := h.limits.checkAuditRate(c); err != nil {
+		return err
+	}
+	h.auditLog.writeRecord(c, "ok", auditDetails{"tenant_id": access.tenant, "point": access.point})
+	h.pastAuditTimes.Add(access, time.Now())
+	return nil
 }

@@ -80,6 +80,9 @@ func (h *Handler) newForwardedRequest(c *call, nodeURL string) (*http.Request, e
 		}
 	}
 	request.Header.Set(clientAddressHeader, c.getClientAddress())
+	if c.onlyAuthorizes {
+		request.Header.Set(authorizeOnlyHeader, "true")
+	}
 	if c.isSequential {
 		request.Header.Set(sequentialHeader, "true")
 	}

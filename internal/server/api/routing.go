@@ -1,8 +1,11 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"net/http"
+	"slices"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -30,10 +33,7 @@ func (h *Handler) routeToOwner(serve tenantHandler) func(*call) error {
 			if route.Local == nil {
 				return h.forwardCall(c, route.Owner)
 			}
-			if err := c.admitToTenant(route.Local); err != nil {
-				return err
-			}
-			return serve(c, route.Local)
+			return h.serveLocally(c, route.Local, serve)
 		}
 		if !c.fromPeer {
 			return h.retryRoute(c.getContext(), c.tenantName, attempt)
@@ -45,6 +45,29 @@ func (h *Handler) routeToOwner(serve tenantHandler) func(*call) error {
 		}
 		return err
 	}
+}
+
+// stateDependentCodes are those of the refusals that a fenced owner could derive from an outdated tenant.
+var stateDependentCodes = []failure.Code{failure.InvalidRequest, failure.Conflict, failure.Forbidden, failure.TenantNotFound}
+
+func (h *Handler) serveLocally(c *call, tenant Tenant, serve tenantHandler) error {
+	if err := c.admitToTenant(tenant); err != nil {
+		return err
+	}
+	if c.endpoint.body == hranaBody {
+		return serve(c, tenant)
+	}
+	// Apart from past SQL, a token's calls are audited unless they only read.
+	if c.request.Method != http.MethodGet && c.request.Method != http.MethodHead {
+		if err := h.limits.checkAuditRate(c); err != nil {
+			return err
+		}
+	}
+	err := serve(c, tenant)
+	if err != nil && c.writer.statusCode == 0 && slices.Contains(stateDependentCodes, failure.CodeOf(err)) {
+		return cmp.Or(c.confirmOwnership(tenant), err)
+	}
+	return err
 }
 
 // requireExpectedID refuses a call whose optional expected_id is not the id of the tenant that has the name now.

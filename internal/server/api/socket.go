@@ -42,12 +42,13 @@ func (h *Handler) serveSocket(c *call) error {
 }
 
 func (h *Handler) authenticateSocket(upgrade *http.Request, token string) (*hrana.SocketCaller, error) {
-	route, template := h.newMessageEndpoint(), upgrade.Clone(upgrade.Context())
-	template.Method, template.ContentLength = http.MethodPost, 0
-	template.URL, template.Header = upgrade.URL.JoinPath(messageRoute), http.Header{"Authorization": {"Bearer " + token}}
-	template.URL.RawQuery = ""
+	route, database := h.newMessageEndpoint(), upgrade.PathValue("name")
+	template := newMessageRequest(upgrade.Context(), database, token, upgrade.RemoteAddr)
 	hello := newCall(nil, template, &route)
 	if err := h.authenticateCall(hello); err != nil {
+		return nil, err
+	}
+	if err := h.checkHello(upgrade.Context(), hello.credentials); err != nil {
 		return nil, err
 	}
 	routeMessage := func(ctx context.Context, writer http.ResponseWriter, message *hrana.Message) error {
@@ -65,6 +66,13 @@ func (h *Handler) authenticateSocket(upgrade *http.Request, token string) (*hran
 	}
 	return &hrana.SocketCaller{
 		Owner: hello.getOwner(), CPUShare: h.limits.getCPUShare(hello.getScope()), RouteMessage: routeMessage,
+		Authorize: func(ctx context.Context) error { return h.authorizeAtOwner(ctx, hello.credentials, database) },
+		FindRefusal: func(ctx context.Context) error {
+			if err := h.checkHolder(ctx, hello.credentials); isTokenRefusal(err) {
+				return err
+			}
+			return nil
+		},
 	}, nil
 }
 

@@ -23,10 +23,13 @@ func (h *Handler) newSQLEndpoint(path, name string, format hrana.Format) endpoin
 
 // serveSQL builds the Target of every SQL transport.
 func (h *Handler) serveSQL(c *call, tenant Tenant, serve func(context.Context, hrana.Target) error) error {
-	if err := h.limits.checkRate(tenant.GetShare().Tenant); err != nil {
-		return err
+	if c.onlyAuthorizes {
+		return h.answerAuthorization(c, tenant)
 	}
 	readOnly := c.identity.Access == adminapi.AccessReadOnly
+	if err := h.limits.checkRate(tenant.GetShare().Tenant, readOnly); err != nil {
+		return err
+	}
 	ctx, err := c.applyQueryTimeout(c.getContext())
 	if err != nil {
 		return err

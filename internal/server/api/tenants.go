@@ -44,7 +44,7 @@ func (h *Handler) servePoint(c *call, tenant Tenant) error {
 // newJobHandler returns a handler that runs job and answers with the tenant's status.
 func (h *Handler) newJobHandler(job func(Tenant, context.Context) error) tenantHandler {
 	return func(c *call, tenant Tenant) error {
-		return h.runOperation(c, tenant, func(ctx context.Context) (any, error) {
+		return h.runOperation(c, func(ctx context.Context) (any, error) {
 			if err := job(tenant, ctx); err != nil {
 				return nil, err
 			}
@@ -77,7 +77,7 @@ func (h *Handler) serveReplacement(
 	if err != nil {
 		return err
 	}
-	return h.runOperation(c, tenant, func(ctx context.Context) (any, error) {
+	return h.runOperation(c, func(ctx context.Context) (any, error) {
 		var result adminapi.RestoreResult
 		details := auditDetails{"request": body}
 		err := h.auditLog.runAudited(c, details, func() error {
@@ -96,7 +96,7 @@ func (h *Handler) serveReplacement(
 }
 
 func (h *Handler) serveVerify(c *call, tenant Tenant) error {
-	return h.runOperation(c, tenant, func(ctx context.Context) (any, error) {
+	return h.runOperation(c, func(ctx context.Context) (any, error) {
 		result, err := tenant.Verify(ctx)
 		for index := range result.Damaged {
 			damaged := &result.Damaged[index]
@@ -114,7 +114,7 @@ func (h *Handler) serveMove(c *call, tenant Tenant) error {
 	if body.Node == "" {
 		return failure.Errorf(failure.InvalidRequest, `field "node" is required`)
 	}
-	return h.runOperation(c, tenant, func(ctx context.Context) (any, error) {
+	return h.runOperation(c, func(ctx context.Context) (any, error) {
 		if err := h.auditLog.runAudited(c, auditDetails{"request": body}, func() error { return tenant.Move(ctx, body.Node) }); err != nil {
 			return nil, err
 		}

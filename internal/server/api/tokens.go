@@ -31,7 +31,7 @@ func (h *Handler) serveCreateToken(c *call, tenant Tenant) error {
 	}
 	token, err := h.authenticator.IssueToken(auth.Grant{
 		Tenant: tenant.ID(), TenantName: c.tenantName, Access: body.Access, Epoch: tenant.Tokens().Epoch, ExpiresAt: expiresAt,
-		ShareName: tenant.GetShare().Name,
+		ShareName: tenant.GetShare().Name, ShareID: tenant.GetShare().Tenant,
 	})
 	if err != nil {
 		return err

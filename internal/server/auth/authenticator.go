@@ -27,10 +27,11 @@ type digest = [sha256.Size]byte
 // claims is the payload of a tenant token. Its subject is the tenant's name.
 type claims struct {
 	jwt.RegisteredClaims
-	Tenant chain.TenantID  `json:"tenant"`
-	Access adminapi.Access `json:"access"`
-	Epoch  uint64          `json:"epoch"`
-	Share  string          `json:"share,omitempty"`
+	Tenant  chain.TenantID  `json:"tenant"`
+	Access  adminapi.Access `json:"access"`
+	Epoch   uint64          `json:"epoch"`
+	Share   string          `json:"share,omitempty"`
+	ShareID chain.TenantID  `json:"share_id,omitzero"`
 }
 
 // Authenticator verifies the admin token, the cluster secret and tenant tokens.
@@ -106,7 +107,7 @@ func (a *Authenticator) ParseToken(token string) (Identity, error) {
 
 func (c claims) getIdentity() Identity {
 	identity := Identity{TokenID: c.ID, Grant: Grant{
-		Tenant: c.Tenant, TenantName: c.Subject, Access: c.Access, Epoch: c.Epoch, ShareName: c.Share,
+		Tenant: c.Tenant, TenantName: c.Subject, Access: c.Access, Epoch: c.Epoch, ShareName: c.Share, ShareID: c.ShareID,
 	}}
 	if c.ExpiresAt != nil {
 		identity.ExpiresAt = new(c.ExpiresAt.UTC())
@@ -122,6 +123,9 @@ func (a *Authenticator) IssueToken(grant Grant) (adminapi.Token, error) {
 	}
 	if grant.ShareName != grant.TenantName {
 		payload.Share = grant.ShareName
+	}
+	if grant.ShareID != grant.Tenant {
+		payload.ShareID = grant.ShareID
 	}
 	if grant.ExpiresAt != nil {
 		payload.ExpiresAt = jwt.NewNumericDate(*grant.ExpiresAt)

@@ -24,8 +24,10 @@ type Grant struct {
 	// Epoch is the tenant's manifest.Tokens.Epoch when the token was issued.
 	Epoch     uint64
 	ExpiresAt *time.Time
-	// ShareName, if not empty, is the tenant against whose request limits the token counts.
+	// ShareName and ShareID, if not empty, are those of the tenant against whose request limits the token counts.
+	// A token of an earlier release has no ShareID.
 	ShareName string
+	ShareID   chain.TenantID
 }
 
 // Identity is an authenticated caller: an administrator, or the holder of a tenant token.

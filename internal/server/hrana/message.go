@@ -3,6 +3,7 @@ package hrana
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/resource"
@@ -40,7 +41,8 @@ type Message struct {
 	caller *SocketCaller
 	memory resource.Allowance
 	// pongCount is that of the socket when the message arrived.
-	pongCount uint64
+	pongCount   uint64
+	arrivalTime time.Time
 }
 
 // resolveStoredSQL replaces the ids that stored has by their texts.

@@ -47,6 +47,8 @@ type Target struct {
 	Owner resource.Owner
 	// OpenSession opens a session that enforces ReadOnly.
 	OpenSession func(ctx context.Context) (*engine.Session, error)
+	// AdmitToSession, if not nil, may refuse a request once it has a session, new or resumed.
+	AdmitToSession func() error
 }
 
 // Stats holds a Server's gauges.
@@ -95,6 +97,9 @@ func (s *Server) serveDecoded(
 	current, rejection, err := s.openStream(ctx, body, target)
 	if err != nil {
 		return err
+	}
+	if target.AdmitToSession != nil {
+		rejection = cmp.Or(rejection, target.AdmitToSession())
 	}
 	output := newEncoder(s.options.MaxResponseBytes, format.IsCursor, target.Memory, body.resultCount*resultBytes)
 	defer output.release()

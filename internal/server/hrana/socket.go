@@ -1,11 +1,14 @@
 package hrana
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/base/resource"
@@ -13,8 +16,9 @@ import (
 )
 
 const (
-	helloTimeout  = 10 * time.Second
-	maxHelloBytes = 8 << 10
+	helloTimeout        = 10 * time.Second
+	defaultStallTimeout = time.Minute
+	maxHelloBytes       = 8 << 10
 	// maxSocketStreams bounds the open streams of a socket. At maxUnansweredCount it is not read any further.
 	maxSocketStreams   = 1024
 	maxUnansweredCount = 1024
@@ -28,6 +32,9 @@ type SocketOptions struct {
 	MaxMessageBytes int64
 	// Authenticate checks the token of a hello.
 	Authenticate func(token string) (*SocketCaller, error)
+	// StallTimeout bounds a pause inside a message or between the fetches of a cursor, and the time
+	// for which a socket stays open without a valid token. Default 1 min.
+	StallTimeout time.Duration
 	// When Stopping ends, the socket answers the messages that it has read, and closes.
 	Stopping context.Context
 }
@@ -38,10 +45,17 @@ type SocketCaller struct {
 	Owner    resource.Owner
 	CPUShare *timeslice.Group
 	// RouteMessage passes message to ServeMessage on the tenant's owner. That may write an error, or return it.
-	RouteMessage func(ctx context.Context, writer http.ResponseWriter, message *Message) error
+	RouteMessage RouteFunc
+	// Authorize, if not nil, returns nil if the owner would now accept a message.
+	Authorize func(ctx context.Context) error
+	// FindRefusal, if not nil, returns the owner's refusal of the token, or nil if there is none or no answer.
+	FindRefusal func(ctx context.Context) error
 }
 
-// socket is the state of one WebSocket. Except for ctx, connection, workers and unanswered, only its reader uses it.
+// RouteFunc delivers message to the owner of its tenant.
+type RouteFunc func(ctx context.Context, writer http.ResponseWriter, message *Message) error
+
+// socket is the state of one WebSocket. Except for the first group of fields, only its reader uses it.
 type socket struct {
 	SocketOptions
 	// ctx ends when the client disconnects.
@@ -49,6 +63,8 @@ type socket struct {
 	connection *socketConn
 	workers    *parallel.Workers
 	unanswered chan struct{}
+	// latestCaller is a copy of caller.
+	latestCaller atomic.Pointer[SocketCaller]
 
 	pool             *resource.Pool
 	caller           *SocketCaller
@@ -65,12 +81,14 @@ func (s *Server) ServeSocket(writer http.ResponseWriter, request *http.Request, 
 	}
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
+	options.StallTimeout = cmp.Or(options.StallTimeout, defaultStallTimeout)
 	current := &socket{
 		SocketOptions: options, ctx: ctx, connection: connection, pool: s.options.Memory,
 		workers: parallel.NewWorkers(maxIdleWorkers), unanswered: make(chan struct{}, maxUnansweredCount),
 		streams: map[int32]*socketStream{}, cursors: map[int32]*socketStream{},
 	}
 	context.AfterFunc(ctx, connection.abort)
+	go current.watchToken()
 	defer context.AfterFunc(options.Stopping, func() {
 		connection.stopReading(failure.Errorf(failure.Unavailable, "the node is stopping"))
 	})()
@@ -84,6 +102,26 @@ func (s *Server) ServeSocket(writer http.ResponseWriter, request *http.Request, 
 	current.memory.Release()
 	connection.closeWithError(err)
 	return nil
+}
+
+// watchToken closes the socket, and so frees its memory, once two consecutive checks have refused the same hello.
+func (s *socket) watchToken() {
+	var refused *SocketCaller
+	for contextutil.Sleep(s.ctx, s.StallTimeout/2) {
+		caller := s.latestCaller.Load()
+		if caller == nil || caller.FindRefusal == nil {
+			continue
+		}
+		switch err := caller.FindRefusal(s.ctx); {
+		case err == nil:
+			refused = nil
+		case refused == caller:
+			s.connection.stopReading(err)
+			return
+		default:
+			refused = caller
+		}
+	}
 }
 
 func (s *socket) readMessages() error {
@@ -115,10 +153,10 @@ func (s *socket) readMessage(message *Message) (err error) {
 	if s.caller != nil {
 		maxBytes, message.memory = s.MaxMessageBytes, s.pool.NewAllowance(s.caller.Owner, bulkMessageBytes)
 	}
-	if message.data, err = s.connection.readMessage(maxBytes, &message.memory); err != nil {
+	if message.data, err = s.connection.readMessage(maxBytes, &message.memory, s.StallTimeout); err != nil {
 		return err
 	}
-	message.pongCount = s.connection.pongCount
+	message.pongCount, message.arrivalTime = s.connection.pongCount, time.Now()
 	var decoding timeslice.Task
 	if len(message.data) > maxShortMessageBytes {
 		decoding.Start(s.ctx, s.caller.CPUShare)
@@ -138,6 +176,7 @@ func (s *socket) handleHello(token string) error {
 		s.memory = s.pool.NewAllowance(caller.Owner, bulkMessageBytes)
 	}
 	s.caller = caller
+	s.latestCaller.Store(caller)
 	return nil
 }
 

@@ -97,8 +97,9 @@ func upgradeConnection(writer http.ResponseWriter, request *http.Request) (_ *so
 	return c, nil
 }
 
-// readMessage charges the message's buffer to memory as it arrives.
-func (c *socketConn) readMessage(maxBytes int64, memory *resource.Allowance) (data []byte, _ error) {
+// readMessage charges the message's buffer to memory as it arrives. A message may not pause for stallTimeout.
+func (c *socketConn) readMessage(maxBytes int64, memory *resource.Allowance, stallTimeout time.Duration) (data []byte, _ error) {
+	c.setReadDeadline(time.Time{})
 	_, reader, err := c.framed.NextReader()
 	for err == nil {
 		if len(data) == cap(data) {
@@ -108,6 +109,7 @@ func (c *socketConn) readMessage(maxBytes int64, memory *resource.Allowance) (da
 			}
 			data = append(make([]byte, 0, capacity), data...)
 		}
+		c.setReadDeadline(time.Now().Add(stallTimeout))
 		var byteCount int
 		byteCount, err = reader.Read(data[len(data):cap(data)])
 		if data = data[:len(data)+byteCount]; int64(len(data)) > maxBytes {
@@ -121,6 +123,13 @@ func (c *socketConn) readMessage(maxBytes int64, memory *resource.Allowance) (da
 		return nil, errDisconnected
 	}
 	return data, nil
+}
+
+// setReadDeadline keeps the deadline of stopReading.
+func (c *socketConn) setReadDeadline(deadline time.Time) {
+	if _ = c.raw.SetReadDeadline(deadline); c.stopError.Load() != nil { // A closed connection ends the read too.
+		_ = c.raw.SetReadDeadline(time.Now())
+	}
 }
 
 // stopReading makes readMessage fail with reason.

@@ -3,6 +3,7 @@ package hrana
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"strconv"
@@ -15,12 +16,8 @@ import (
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
-const (
-	// maxFetchBytes ends a response to fetch_cursor before its max_count.
-	maxFetchBytes = 32 << 10
-	// closeStreamTimeout bounds the rollback that follows a disconnection.
-	closeStreamTimeout = 5 * time.Second
-)
+// closeStreamTimeout bounds the rollback that follows a disconnection.
+const closeStreamTimeout = 5 * time.Second
 
 // socketStream runs the messages of one stream of a socket, in order.
 type socketStream struct {
@@ -35,14 +32,7 @@ type socketStream struct {
 	// The goroutine that runs the queue owns the rest.
 	cadence inbound.Cadence
 	socketTransaction
-	cursor socketCursor
-}
-
-// socketCursor holds the entries that have not been fetched, or why the batch did not run.
-type socketCursor struct {
-	entries []byte
-	err     error
-	memory  resource.Allowance
+	cursor *socketCursor
 }
 
 func (s *socketStream) enqueueMessage(message *Message) {
@@ -75,7 +65,7 @@ func (s *socketStream) runQueue() {
 		case "fetch_cursor":
 			s.fetchCursor(message)
 		case "close_cursor":
-			s.replaceCursor(socketCursor{})
+			s.closeCursor()
 			s.socket.connection.sendOutcome(message, nil)
 		default:
 			if response, err := s.runSQL(message); err != nil {
@@ -92,8 +82,21 @@ func (s *socketStream) runQueue() {
 func (s *socketStream) routeMessage(ctx context.Context, message *Message) (*messageResponse, error) {
 	message.baton, message.IsSequential = s.baton, s.cadence.BeginRequest(time.Now())
 	defer func() { s.cadence.EndRequest(time.Now()) }()
+	return sendMessage(ctx, message.caller.RouteMessage, message)
+}
+
+// SendEmptyMessage passes a message without any effect to route, and returns its error as a failure.Error.
+func SendEmptyMessage(ctx context.Context, route RouteFunc) error {
+	_, err := sendMessage(ctx, route, &Message{request: streamRequest{kind: "close_stream"}})
+	if remote, ok := errors.AsType[*engine.Error](err); ok {
+		return failure.Errorf(failure.Code(remote.Code), "%s", remote.Message)
+	}
+	return err
+}
+
+func sendMessage(ctx context.Context, route RouteFunc, message *Message) (*messageResponse, error) {
 	response := &messageResponse{header: http.Header{}, memory: &message.memory}
-	if err := message.caller.RouteMessage(ctx, response, message); err != nil || response.statusCode == http.StatusOK {
+	if err := route(ctx, response, message); err != nil || response.statusCode == http.StatusOK {
 		return response, err
 	}
 	remote := new(engine.Error)
@@ -104,7 +107,7 @@ func (s *socketStream) routeMessage(ctx context.Context, message *Message) (*mes
 }
 
 func (s *socketStream) closeStream(message *Message) {
-	s.replaceCursor(socketCursor{})
+	s.closeCursor()
 	if _, hasSession := inspectBaton(s.baton); hasSession {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(s.socket.ctx), closeStreamTimeout)
 		defer cancel()
@@ -113,31 +116,6 @@ func (s *socketStream) closeStream(message *Message) {
 	if len(message.data) > 0 {
 		s.socket.connection.sendOutcome(message, nil)
 	}
-}
-
-func (s *socketStream) replaceCursor(next socketCursor) {
-	s.cursor.memory.Release()
-	s.cursor = next
-}
-
-// openCursor runs the whole batch, because no row may be sent before the session is confirmed.
-func (s *socketStream) openCursor(message *Message) {
-	entries, err := s.runSQL(message)
-	s.replaceCursor(socketCursor{entries, err, message.memory})
-	message.memory = resource.Allowance{}
-	s.socket.connection.sendOutcome(message, err)
-}
-
-func (s *socketStream) fetchCursor(message *Message) {
-	if s.cursor.err != nil {
-		s.socket.connection.sendOutcome(message, s.cursor.err)
-		return
-	}
-	s.socket.connection.sendEncoded(message, func(wire wireEncoder) {
-		wire.beginResponse(message.request.kind)
-		s.cursor.entries = wire.writeEntries(s.cursor.entries, message.maxCount)
-		wire.endResponse()
-	})
 }
 
 // messageResponse is the http.ResponseWriter that receives the owner's response.

@@ -33,7 +33,7 @@ type testSocket struct {
 	refusalCount atomic.Int64
 }
 
-func dialSocket(t *testing.T, limits engine.Limits) *testSocket {
+func dialSocket(t *testing.T, limits engine.Limits, adjustments ...func(*SocketOptions)) *testSocket {
 	memory := resource.NewPool(resource.Memory, 1<<30)
 	s := &testSocket{testServer: startServer(t, Options{Memory: memory}, limits)}
 	caller := &SocketCaller{Owner: "tenant", RouteMessage: func(ctx context.Context, writer http.ResponseWriter, message *Message) error {
@@ -51,6 +51,9 @@ func dialSocket(t *testing.T, limits engine.Limits) *testSocket {
 		}
 		return caller, nil
 	}}
+	for _, adjust := range adjustments {
+		adjust(&options)
+	}
 	options.Stopping, s.stop = context.WithCancel(t.Context())
 	ended := make(chan error, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
