@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -138,9 +139,7 @@ func TestDrainMovesATenantWhoseManifestWasMissingAtStartup(t *testing.T) {
 			f.takeDown(owner)()
 			time.Sleep(3 * time.Minute)
 		}
-		store, err := f.OpenStore(f.ctx)
-		require.NoError(f.t, err)
-		f.requireSuccess(catalog.CreateManifest(f.ctx, store, original))
+		f.putBackManifest(owner, original)
 
 		f.requireSuccess(f.admin.DrainNode(f.ctx, owner.ID))
 		require.NotEqual(f.t, owner.ID, f.readManifest().Owner.Stream.Node)
@@ -208,11 +207,19 @@ func TestDrainMovesADetachedTenantWhoseManifestWasMissingAtStartup(t *testing.T)
 		bringBack()
 		time.Sleep(3 * time.Minute) // The stream's index drops the tenants that have left.
 		f.takeDown(f.owner)()
-		store, err := f.OpenStore(f.ctx)
-		require.NoError(f.t, err)
-		f.requireSuccess(catalog.CreateManifest(f.ctx, store, original))
+		f.putBackManifest(f.owner, original)
 
 		f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))
 		require.NotEqual(f.t, f.owner.ID, f.readManifest().Owner.Stream.Node)
 	})
+}
+
+// putBackManifest keeps owner from the store meanwhile. It would heal the second copy from the first,
+// and the creation would then report a conflict although it took effect.
+func (f *fixture) putBackManifest(owner *cluster.Machine, original *manifest.Manifest) {
+	store, err := f.OpenStore(f.ctx)
+	require.NoError(f.t, err)
+	defer owner.BlockStore()()
+	time.Sleep(time.Second) // Its requests in flight end.
+	f.requireSuccess(catalog.CreateManifest(f.ctx, store, original))
 }
