@@ -41,9 +41,6 @@ func runPrompt(command *cobra.Command, stream *client.Stream, tenant string) err
 	signal.Notify(make(chan os.Signal, 1), os.Interrupt)
 	command.PrintErrln(promptHelp)
 	for inTransaction := false; command.Context().Err() == nil; {
-		if !inTransaction {
-			closeStream(command.Context(), stream) // An open stream would expire while the prompt waits.
-		}
 		script, err := readEntry(command.Context(), editor, tenant+"> ")
 		switch {
 		case errors.Is(err, readline.ErrInterrupt):
@@ -84,14 +81,23 @@ func runEntry(
 		return stream.InTransaction() || wasRolledBack
 	case !wasInTransaction && !stream.InTransaction():
 		command.PrintErrln("Error:", err)
+		if stream.IsLost() {
+			replaceConnection(command, stream)
+		}
 		return false
 	case rollbackPattern.MatchString(script):
-		command.PrintErrln("The transaction has ended. The next statement opens a new connection.")
+		command.PrintErrln("The transaction has ended.")
+		replaceConnection(command, stream)
 		return false
 	default:
 		command.PrintErrf("Error: %v\nEnter ROLLBACK; by itself to leave the transaction.\n", err)
 		return true
 	}
+}
+
+func replaceConnection(command *cobra.Command, stream *client.Stream) {
+	closeStream(command.Context(), stream)
+	command.PrintErrln("The next statement opens a new connection: pragma settings and temporary tables are gone.")
 }
 
 // readEntry returns io.EOF at the end of the input and for a quit command.

@@ -88,3 +88,20 @@ func TestInterruptCancelsAStatementAndKeepsThePrompt(t *testing.T) {
 	require.NoError(t, p.command.Process.Signal(unix.SIGTERM))
 	p.requireExitCode(130)
 }
+
+func TestPromptKeepsItsConnectionBetweenEntries(t *testing.T) {
+	s, cluster := startShop(t)
+	p := s.startPrompt("shop")
+	p.readUntil("shop> ")
+	p.enterLine("PRAGMA query_only=ON;")
+	assert.Contains(t, p.enterLine("DELETE FROM orders;"), "readonly")
+	p.enterLine("PRAGMA query_only=OFF; CREATE TEMP TABLE orders (item);")
+	p.enterLine("DELETE FROM orders;")
+	require.Contains(t, s.run("sql", "shop", selectOrders), "tea")
+
+	for _, node := range cluster.Nodes {
+		s.run("tenant", "move", "shop", node.ID)
+	}
+	assert.Contains(t, p.enterLine("DELETE FROM orders;"), "temporary tables are gone")
+	assert.Contains(t, p.enterLine(selectOrders+";"), "tea")
+}

@@ -1,6 +1,14 @@
 package client
 
-import "context"
+import (
+	"context"
+	"slices"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+)
+
+// refusalCodes are those of a request that did not reach its stream.
+var refusalCodes = []failure.Code{failure.RateLimited, failure.Unavailable, failure.TooLarge}
 
 // Stream is a SQL connection that spans requests, for interactive transactions.
 // It is not safe for concurrent use.
@@ -9,6 +17,7 @@ type Stream struct {
 	tenant        string
 	baton         string
 	inTransaction bool
+	isLost        bool
 }
 
 // OpenStream returns a Stream. It makes no request.
@@ -20,6 +29,7 @@ func (s *Stream) ExecuteBatch(ctx context.Context, statements []Statement) ([]Re
 		return nil, err
 	}
 	response, err := s.client.sendPipeline(ctx, s.tenant, s.baton, newBatchRequest(statements), streamRequest{Type: "get_autocommit"})
+	s.isLost = err != nil && (ctx.Err() != nil || !slices.Contains(refusalCodes, failure.CodeOf(err)))
 	if err != nil {
 		// The old baton stays, so that later statements fail instead of running outside the transaction.
 		return nil, err
@@ -31,11 +41,14 @@ func (s *Stream) ExecuteBatch(ctx context.Context, statements []Statement) ([]Re
 // InTransaction reports whether the last response left a transaction open or failed.
 func (s *Stream) InTransaction() bool { return s.inTransaction }
 
+// IsLost reports whether the last request failed in a way that may have ended the connection.
+func (s *Stream) IsLost() bool { return s.isLost }
+
 // Close rolls back an open transaction. The next ExecuteBatch opens a new connection.
 func (s *Stream) Close(ctx context.Context) (err error) {
 	if s.baton != "" {
 		_, err = s.client.sendPipeline(ctx, s.tenant, s.baton, streamRequest{Type: "close"})
 	}
-	s.baton, s.inTransaction = "", false
+	s.baton, s.inTransaction, s.isLost = "", false, false
 	return err
 }
