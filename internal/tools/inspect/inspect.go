@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/block"
@@ -17,6 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/store/snapshot"
@@ -72,6 +74,7 @@ var formats = []format{
 	{"names/*/deleted-*", "name_marker", false, decodeWith(manifest.DecodeBinding)},
 	{"names/*/former-*", "name_marker", false, decodeWith(manifest.DecodeBinding)},
 	{"forks/*/*/*", "fork_entry", false, decodeWith(manifest.DecodeBinding)},
+	{"forks/*/*/*/*", "fork_entry", false, decodeWith(manifest.DecodeBinding)},
 	{"names/*/expired-*", "name_marker", false, decodeWith(manifest.DecodeBinding)},
 	{"name-holders/*", "name_holder", false, decodeWith(manifest.DecodeBinding)},
 	{"time-records/*.[01]", "time_record", true, decodeWith(timerecord.DecodeRanges)},
@@ -102,8 +105,10 @@ func (f format) readObject(ctx context.Context, store objectstore.Store, key str
 		return f.decode(&report, data)
 	}
 	if !f.isRegister {
-		_, err := objectstore.GetValidated(ctx, store, key, decode)
-		return report, err
+		if _, err := objectstore.GetValidated(ctx, store, key, decode); err != nil || report.Blocks == nil {
+			return report, err
+		}
+		return report, checkReference(ctx, store, key, report)
 	}
 	value, err := register.Read(ctx, store, strings.TrimSuffix(key, path.Ext(key)))
 	if errors.Is(err, objectstore.ErrNotFound) {
@@ -120,6 +125,36 @@ func (f format) readObject(ctx context.Context, store objectstore.Store, key str
 		report.DegradedCopies = append(report.DegradedCopies, store.BucketKey(degraded))
 	}
 	return report, nil
+}
+
+// checkReference compares an object of blocks with its reference, because its blocks stay valid if it is
+// truncated between two. An object that no readable manifest refers to has only its blocks checked.
+func checkReference(ctx context.Context, store objectstore.Store, key string, report Report) error {
+	var tenant chain.TenantID
+	if tenant.UnmarshalText([]byte(strings.Split(key, "/")[1])) != nil {
+		return nil
+	}
+	current, err := catalog.ReadManifest(ctx, store, tenant)
+	if err != nil {
+		return keepOutage(err)
+	}
+	for object, err := range verify.ListObjects(ctx, store, current.Manifest) {
+		if err != nil {
+			return keepOutage(err)
+		}
+		if object.Key == key && object.Checksum != report.Checksum {
+			return failure.NewCorrupt(key, fmt.Errorf("it has %d bytes with checksum %s, expected %d bytes with checksum %s",
+				report.Size, report.Checksum, object.Size, object.Checksum))
+		}
+	}
+	return nil
+}
+
+func keepOutage(err error) error {
+	if failure.CodeOf(err) == failure.Unavailable {
+		return err
+	}
+	return nil
 }
 
 func decodeWith[T any](decode func([]byte) (T, error)) func(*Report, []byte) error {

@@ -13,10 +13,12 @@ import (
 	"bilberry.dev/bilberry/internal/format/block"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/store/segmentstore"
 	"bilberry.dev/bilberry/internal/store/snapshot"
 	"bilberry.dev/bilberry/internal/testsupport/historytest"
@@ -128,4 +130,37 @@ func FuzzDecodeBlocks(f *testing.F) {
 			require.Len(t, data, last.Offset+last.Size)
 		}
 	})
+}
+
+func TestEntryOfAnOwnerTokensForkIsDescribed(t *testing.T) {
+	store, fork := memstore.New(), chain.NewTenantID()
+	require.NoError(t, catalog.BindName(t.Context(), store, "copy", fork))
+	binding, err := register.Read(t.Context(), store, "names/copy/index")
+	require.NoError(t, err)
+	key := "forks/" + chain.NewTenantID().String() + "/copy/token/" + fork.String()
+	_, err = store.Put(t.Context(), key, binding.Data, objectstore.PutOptions{})
+	require.NoError(t, err)
+	report, err := DescribeObject(t.Context(), store, key)
+	require.NoError(t, err)
+	require.Equal(t, "fork_entry", report.Kind)
+}
+
+func TestObjectThatIsTruncatedAtABlockBoundaryIsCorrupt(t *testing.T) {
+	ctx, store, tenant, history := t.Context(), memstore.New(), chain.NewTenantID(), historytest.New(1, 512, 9)
+	history.CommitRandom(5)
+	ref, err := segmentstore.Upload(ctx, store, tenant, history.ReadRecords(0, 5), segmentstore.UploadOptions{})
+	require.NoError(t, err)
+	generation := manifest.Generation{ID: "g", Base: history.GetState(0).Position(), Segments: []segment.Ref{ref}}
+	_, err = catalog.CreateManifest(ctx, store, &manifest.Manifest{Tenant: tenant, PageSize: 512, Compacted: ref.Last,
+		Generations: []manifest.Generation{generation}})
+	require.NoError(t, err)
+	key := ref.Objects[0].Key
+	report, err := DescribeObject(ctx, store, key)
+	require.NoError(t, err)
+	intact, err := store.Get(ctx, key)
+	require.NoError(t, err)
+	_, err = store.Put(ctx, key, intact.Data[:report.Blocks[1].Offset], objectstore.PutOptions{})
+	require.NoError(t, err)
+	_, err = DescribeObject(ctx, store, key)
+	require.Equal(t, failure.ObjectCorrupt, failure.CodeOf(err))
 }
