@@ -2,7 +2,7 @@
 
 **Found by.** An independent tester.
 
-**Symptom.** The entry gave `invalid_request`. A segment that was cut between two blocks was described as valid.
+**Symptom.** The entry gave `invalid_request`. A segment that was cut between two blocks (n302, from a second tester) was described as valid.
 
 **Cause.** The table of keys lacked the entry's longer form. Blocks were checked one by one, and nothing was compared with the whole object.
 

@@ -53,6 +53,8 @@ type dumpLoader struct {
 	numberedTables map[rowIDColumn]bool
 	// isBatching is set while the loader's own transaction groups INSERT statements.
 	isBatching bool
+	// endsWithRollback is set while only pragmas have followed a ROLLBACK.
+	endsWithRollback bool
 	// current is the running statement, and last is the latest one that succeeded.
 	current, last sqlscript.Statement
 }
@@ -92,6 +94,7 @@ func (l *dumpLoader) runStatements(dump io.Reader) error {
 			return explainStatementError(statement, err)
 		}
 		l.last = statement
+		l.endsWithRollback = statement.HasKeyword("rollback") || l.endsWithRollback && statement.HasKeyword("pragma")
 		if err := l.checkEncoding(statement); err != nil {
 			return err
 		}
@@ -162,7 +165,7 @@ func (l *dumpLoader) finishDump() error {
 	case !l.GetAutocommit():
 		return newRefusal("the dump ends inside a transaction after line %d, so it may be truncated; "+
 			"make it again, or end it with COMMIT", l.last.Line)
-	case l.last.HasKeyword("rollback"):
+	case l.endsWithRollback:
 		return newRefusal(`the dump ends with ROLLBACK, as that of a damaged database does; ` +
 			`import the output of "sqlite3 FILE .recover"`)
 	}

@@ -131,6 +131,7 @@ func TestDumpThatEndsWithASignOfAnErrorIsRefused(t *testing.T) {
 	const rows = "CREATE TABLE t (v); INSERT INTO t VALUES (1);"
 	for ending, cause := range map[string]string{
 		"\n/****** CORRUPTION ERROR *******/\n":                        "omits data",
+		"BEGIN; DELETE FROM t; ROLLBACK; PRAGMA foreign_keys=ON;":      "ends with ROLLBACK",
 		"BEGIN; INSERT INTO t VALUES (2); ROLLBACK TRANSACTION;":       "ends with ROLLBACK",
 		"BEGIN; INSERT INTO t VALUES (2); ROLLBACK /* errors */ ;":     "ends with ROLLBACK",
 		"BEGIN; INSERT INTO t VALUES (2); rollback transaction named;": "ends with ROLLBACK",
