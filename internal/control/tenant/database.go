@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -28,6 +29,9 @@ const (
 
 // database is a loaded tenant's page store and SQL engine. They are open only while they are in use.
 type database struct {
+	// ownership is allocated separately, because batons refer to it after the unload.
+	ownership atomic.Pointer[engine.Ownership]
+
 	executor *executor
 	name     string
 	// getBackup returns nil until the tenant's backup has started.
@@ -269,4 +273,12 @@ func (d *database) endSessions() {
 		time.Sleep(pollInterval)
 	}
 	sessions.Close()
+}
+
+// GetOwnership returns the period from the load of t to its unload.
+func (t *Tenant) GetOwnership() *engine.Ownership {
+	if t.database.ownership.Load() == nil {
+		t.database.ownership.CompareAndSwap(nil, new(engine.Ownership))
+	}
+	return t.database.ownership.Load()
 }

@@ -99,6 +99,8 @@ type Tenant interface {
 	// UpdateTokens durably applies update to a copy of the revocation state.
 	UpdateTokens(ctx context.Context, update func(*manifest.Tokens) error) error
 
+	// GetOwnership returns the same value for as long as this node owns the tenant without interruption.
+	GetOwnership() *engine.Ownership
 	OpenSession(ctx context.Context, readOnly bool) (*engine.Session, error)
 	// OpenPastSession waits like ResolvePoint, and starts a read-only session at point.
 	OpenPastSession(ctx context.Context, point chain.Point) (*engine.Session, error)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -23,6 +24,8 @@ const (
 	redeemBatonTimeout                                               = 2 * time.Second
 	// unusedBatonsFileName holds concatenated ids. They are random, so damage only makes some unknown.
 	unusedBatonsFileName = "unused-batons"
+	// batonSeparator has the length of an id. It follows the batons with hrana.BatonUnusedLatest, and precedes the others.
+	batonSeparator = "end of the latest batons"
 )
 
 func (h *Handler) redeemBatonAtIssuer(ctx context.Context, issuer string, id hrana.BatonID) hrana.BatonStatus {
@@ -40,11 +43,15 @@ func (h *Handler) redeemBatonAtIssuer(ctx context.Context, issuer string, id hra
 }
 
 func (h *Handler) redeemBatonForPeer(_ context.Context, id hrana.BatonID) (hrana.BatonStatus, error) {
-	return h.sqlServer.RedeemBaton(id), nil
+	status := h.sqlServer.RedeemBaton(id)
+	if status == hrana.BatonUnusedLatest && !h.options.Membership.FormatGate.Allows(formatgate.SafeguardFormat) {
+		return hrana.BatonUnused, nil // An earlier release would refuse the write.
+	}
+	return status, nil
 }
 
 // takeUnusedBatons returns the saved batons once their file is durably removed, so that no later process gets them too.
-func takeUnusedBatons(files vfs.FS, dataDirectory string) (ids []hrana.BatonID) {
+func takeUnusedBatons(files vfs.FS, dataDirectory string) hrana.UnusedBatons {
 	path := filepath.Join(dataDirectory, unusedBatonsFileName)
 	content, err := vfs.ReadFile(files, path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -54,20 +61,24 @@ func takeUnusedBatons(files vfs.FS, dataDirectory string) (ids []hrana.BatonID) 
 		slog.Warn("reading the unused batons failed", "error", err)
 		return nil
 	}
+	unused, status := hrana.UnusedBatons{}, hrana.BatonUnusedLatest
 	for id := range slices.Chunk(content, len(hrana.BatonID{})) {
-		if len(id) == len(hrana.BatonID{}) {
-			ids = append(ids, hrana.BatonID(id))
+		if string(id) == batonSeparator {
+			status = hrana.BatonUnused
+		} else if len(id) == len(hrana.BatonID{}) {
+			unused[status] = append(unused[status], hrana.BatonID(id))
 		}
 	}
-	return ids
+	return unused
 }
 
-func saveUnusedBatons(files vfs.FS, dataDirectory string, ids []hrana.BatonID) {
-	if len(ids) == 0 {
+func saveUnusedBatons(files vfs.FS, dataDirectory string, unused hrana.UnusedBatons) {
+	if len(unused) == 0 {
 		return
 	}
 	var content []byte
-	for _, id := range ids {
+	separator := []hrana.BatonID{hrana.BatonID([]byte(batonSeparator))}
+	for _, id := range slices.Concat(unused[hrana.BatonUnusedLatest], separator, unused[hrana.BatonUnused]) {
 		content = append(content, id[:]...)
 	}
 	if err := vfs.WriteFile(files, filepath.Join(dataDirectory, unusedBatonsFileName), content); err != nil {

@@ -25,6 +25,7 @@ type fakeTenant struct {
 	owner       *fakeNode
 	tokens      manifest.Tokens
 	statusError error
+	ownership   engine.Ownership
 	share       manifest.Share
 	// corruptsExport flips a bit in each exported chunk.
 	corruptsExport bool
@@ -39,6 +40,8 @@ func (f *fakeTenant) Deleted() bool                      { return f.deletedAt.Lo
 func (f *fakeTenant) Sync(ctx context.Context) error     { return f.cluster.runJob(ctx) }
 func (f *fakeTenant) Snapshot(ctx context.Context) error { return f.cluster.runJob(ctx) }
 func (f *fakeTenant) Compact(ctx context.Context) error  { return f.cluster.runJob(ctx) }
+
+func (f *fakeTenant) GetOwnership() *engine.Ownership { return &f.ownership }
 
 func (f *fakeTenant) SetRetention(context.Context, time.Duration) error { return nil }
 

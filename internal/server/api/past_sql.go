@@ -67,7 +67,7 @@ func (h *Handler) bindPoint(c *call, tenant Tenant, target *hrana.Target) error 
 	}
 	// The point has an id of its own, so that its streams cannot be resumed on another database.
 	pointID := sha256.Sum256(append(target.Tenant[:], point.String()...))
-	target.ReadOnly, target.Tenant = true, chain.TenantID(pointID[:])
+	target.ReadOnly, target.Tenant, target.Ownership = true, chain.TenantID(pointID[:]), nil
 	target.OpenSession = func(ctx context.Context) (*engine.Session, error) { return tenant.OpenPastSession(ctx, point) }
 	target.AdmitToSession = func() error { return h.auditPastAccess(c, tenant, point) }
 	return nil

@@ -43,7 +43,7 @@ type pipelineResponse struct {
 func startServer(t testing.TB, options Options, limits engine.Limits) *testServer {
 	s := &testServer{Fixture: enginetest.Open(t, enginetest.Options{Limits: limits}), t: t, server: NewServer(options)}
 	t.Cleanup(func() { s.server.Close() })
-	s.target = Target{Tenant: chain.NewTenantID(), Owner: "tenant", OpenSession: func(ctx context.Context) (*engine.Session, error) {
+	s.target = Target{Tenant: chain.NewTenantID(), Owner: "tenant", Ownership: new(engine.Ownership), OpenSession: func(ctx context.Context) (*engine.Session, error) {
 		return s.Database.OpenSession(ctx, s.target.ReadOnly)
 	}}
 	s.postPipeline("", buildExecute("CREATE TABLE items(id INTEGER PRIMARY KEY, value)"), closeRequest).requireCodes(t, "", "")

@@ -32,6 +32,8 @@ type requestBody struct {
 	resultCount int
 	// message is set if the body stands for a WebSocket message, which is never delivered twice.
 	message *Message
+	// runningBaton is set if batonTable.endRequest must follow the body.
+	runningBaton *BatonID
 }
 
 // streamRequest is one element of a pipeline.

@@ -27,11 +27,11 @@ func (s *Server) suspendStream(current *stream, body *requestBody, target Target
 	if isAbandoned || (next.kind == streamPortable && !session.HasSettings()) {
 		current.close() // An open session would delay a move, and keep an idle database open.
 		if body.message == nil {
-			next.id = s.batons.issueID(nil)
+			next.id = s.batons.issueID(current.getOrigin(), nil)
 		}
 	} else {
 		current.recordMemory(s.options.Memory, target.Owner)
-		next.id = s.batons.issueID(current)
+		next.id = s.batons.issueID(current.getOrigin(), current)
 	}
 	return next
 }
@@ -53,6 +53,14 @@ func (s *Server) openStream(ctx context.Context, body *requestBody, target Targe
 			s.batons.expireStream(other.id)
 		}
 	}
+	needsProof := presented.kind == streamPortable && !target.ReadOnly && body.message == nil && body.mayHaveCommitted(false)
+	if needsProof {
+		// This precedes the reading of the database's txid, which therefore follows the commits of any earlier delivery.
+		if !s.batons.beginRequest(presented.id) {
+			return nil, nil, newStaleBatonError(true, "another request with the baton is in progress")
+		}
+		body.runningBaton = &presented.id
+	}
 	resumed := s.batons.takeStream(presented.id, target.getScope())
 	switch {
 	case resumed != nil && (presented.kind != streamPortable || resumed.session.Err() == nil):
@@ -61,7 +69,7 @@ func (s *Server) openStream(ctx context.Context, body *requestBody, target Targe
 		return nil, nil, s.explainLostStream(presented, body, target)
 	case resumed != nil:
 		resumed.close()
-		s.batons.markUnused(presented.id)
+		s.batons.markUnused(presented.id, resumed.origin)
 	}
 	// The session comes first: if the tenant is moving, the baton must stay unused for the next owner.
 	if resumed, err = newStream(ctx, target); err != nil {
@@ -72,11 +80,11 @@ func (s *Server) openStream(ctx context.Context, body *requestBody, target Targe
 		resumed.close()
 		return nil, nil, errMalformedBaton
 	}
-	if target.ReadOnly || body.message != nil || !body.mayHaveCommitted(false) {
+	if !needsProof {
 		s.batons.redeemID(presented.id)
 		return resumed, nil, nil
 	}
-	switch s.redeemForWrite(ctx, presented, isDatabaseUnchanged) {
+	switch s.redeemForWrite(ctx, presented, resumed.getOrigin(), isDatabaseUnchanged) {
 	case BatonUnused:
 		return resumed, nil, nil
 	case BatonUsed:
@@ -84,34 +92,46 @@ func (s *Server) openStream(ctx context.Context, body *requestBody, target Targe
 		return nil, nil, newStaleBatonError(true, "the baton was already used")
 	default:
 		// Drivers discard a stream whose request fails as a whole, and Knex never opens another.
-		return resumed, newStaleBatonError(true, "the node that issued the baton has crashed or is unreachable"), nil
+		return resumed, newStaleBatonError(true, "the baton's issuer has crashed or is unreachable, or another owner may have accepted the baton"), nil
 	}
 }
 
 // redeemForWrite returns BatonUnused only with proof that no other request with presented has committed, or will.
-func (s *Server) redeemForWrite(ctx context.Context, presented baton, isDatabaseUnchanged bool) BatonStatus {
-	status := s.batons.redeemID(presented.id)
-	if status != BatonUnknown || s.batons.isIssuer(presented.id) {
+// resumed has the current ownership and the baton's txid.
+func (s *Server) redeemForWrite(ctx context.Context, presented baton, resumed batonOrigin, isDatabaseUnchanged bool) BatonStatus {
+	status := s.batons.redeemIDDuring(presented.id, resumed.ownership)
+	if status == BatonUnknown && s.batons.isIssuer(presented.id) {
 		return status
 	}
-	if !s.batons.markUsed(presented.id) {
-		return BatonUsed
+	if status == BatonUnknown {
+		if !s.batons.markUsed(presented.id) {
+			return BatonUsed
+		}
+		if presented.issuer != s.options.NodeID && s.options.RedeemAtIssuer != nil {
+			status = s.options.RedeemAtIssuer(ctx, presented.issuer, presented.id)
+		}
 	}
-	if presented.issuer != s.options.NodeID && s.options.RedeemAtIssuer != nil {
-		status = s.options.RedeemAtIssuer(ctx, presented.issuer, presented.id)
-	}
-	if status == BatonUnknown && isDatabaseUnchanged {
+	switch ownership := resumed.ownership; {
+	case status == BatonUsed || status == BatonUnused:
+		return status
+	case isDatabaseUnchanged:
+		if status != BatonUnusedLatest {
+			ownership.HasUnverifiedResumption.Store(true)
+		}
+		return BatonUnused
+	// Only the owner that committed the txid after the baton's can have accepted it without its issuer.
+	case status == BatonUnusedLatest && ownership.GetStartTxid() == resumed.txid && !ownership.HasUnverifiedResumption.Load():
 		return BatonUnused
 	}
-	return status
+	return BatonUnknown
 }
 
 // explainLostStream returns the error for a stream that was not portable.
 func (s *Server) explainLostStream(presented baton, body *requestBody, target Target) error {
 	inTransaction, status := presented.kind == streamInTransaction, s.batons.redeemID(presented.id)
 	switch {
-	case status == BatonUnused:
-		s.batons.markUnused(presented.id)
+	case status == BatonUnused || status == BatonUnusedLatest:
+		s.batons.markUnused(presented.id, batonOrigin{isLatest: status == BatonUnusedLatest})
 		return newStaleBatonError(false,
 			fmt.Sprintf("the stream expired after %s without a request, or its node restarted", s.batons.timeout))
 	case s.batons.isIssuer(presented.id) && !s.batons.hasStream(presented.id):

@@ -26,7 +26,7 @@ type Options struct {
 	NodeID         string
 	RedeemAtIssuer func(ctx context.Context, issuer string, id BatonID) BatonStatus
 	// UnusedBatons is the result of Close in the node's previous process. No other Server may get it.
-	UnusedBatons []BatonID
+	UnusedBatons UnusedBatons
 	// StreamTimeout is how long a stream keeps its session without a request. Default 30 s.
 	StreamTimeout time.Duration
 	// MaxResponseBytes bounds the results in a response. Default 32 MiB.
@@ -45,6 +45,8 @@ type Target struct {
 	Decoding *timeslice.Task
 	// Owner is charged for the stream between its requests.
 	Owner resource.Owner
+	// Ownership is shared by the sessions of the database until its owner changes. It is nil for one that cannot change.
+	Ownership *engine.Ownership
 	// OpenSession opens a session that enforces ReadOnly.
 	OpenSession func(ctx context.Context) (*engine.Session, error)
 	// AdmitToSession, if not nil, may refuse a request once it has a session, new or resumed.
@@ -89,12 +91,15 @@ func (s *Server) ServeBody(ctx context.Context, writer http.ResponseWriter, data
 func (s *Server) Stats() Stats { return Stats{IdleStreams: s.batons.countStreams()} }
 
 // Close closes the idle streams, and each other stream when its request ends. It returns the unused batons.
-func (s *Server) Close() []BatonID { return s.batons.close() }
+func (s *Server) Close() UnusedBatons { return s.batons.close() }
 
 func (s *Server) serveDecoded(
 	ctx context.Context, writer http.ResponseWriter, body *requestBody, format Format, target Target,
 ) error {
 	current, rejection, err := s.openStream(ctx, body, target)
+	if body.runningBaton != nil {
+		defer s.batons.endRequest(*body.runningBaton)
+	}
 	if err != nil {
 		return err
 	}
@@ -112,6 +117,7 @@ func (s *Server) serveDecoded(
 		current.close()
 		return err
 	}
+	current.ownership.RecordConfirmed(current.session)
 	// A stream whose session has failed keeps a baton too. Given none,
 	// @libsql/client would continue its transaction on a new stream.
 	var next string

@@ -18,11 +18,13 @@ const (
 // stream is an engine session and its stored SQL. One request uses it at a time.
 type stream struct {
 	sqlStore
-	session  *engine.Session
-	scope    streamScope
-	isClosed bool
-	memory   *resource.Reservation // nil until the stream outlives a request
-	expiry   *time.Timer           // runs while the stream waits for its next request
+	session   *engine.Session
+	ownership *engine.Ownership
+	origin    batonOrigin // of the baton that continues the stream
+	scope     streamScope
+	isClosed  bool
+	memory    *resource.Reservation // nil until the stream outlives a request
+	expiry    *time.Timer           // runs while the stream waits for its next request
 }
 
 // streamScope is the database and the access with which a stream was opened.
@@ -35,7 +37,19 @@ func (t Target) getScope() streamScope { return streamScope{t.Tenant, t.ReadOnly
 
 func newStream(ctx context.Context, target Target) (*stream, error) {
 	session, err := target.OpenSession(ctx)
-	return &stream{session: session, scope: target.getScope()}, err
+	if err != nil {
+		return nil, err
+	}
+	opened := &stream{session: session, ownership: target.Ownership, scope: target.getScope()}
+	if opened.ownership == nil {
+		opened.ownership = new(engine.Ownership)
+	}
+	opened.ownership.RecordOpen(session)
+	return opened, nil
+}
+
+func (s *stream) getOrigin() batonOrigin {
+	return batonOrigin{ownership: s.ownership, txid: s.session.GetConfirmedTxid()}
 }
 
 func (s *stream) close() {

@@ -1,0 +1,44 @@
+package engine
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+)
+
+// Ownership describes one uninterrupted period in which this process commits to a database, however often the
+// Database is closed and opened meanwhile. It shows which owner can have committed the txid after a session's last one.
+type Ownership struct {
+	startOnce     sync.Once
+	startTxid     chain.Txid
+	confirmedTxid atomic.Uint64
+	// HasUnverifiedResumption is set once a session has resumed for a write without the consent of its former node.
+	HasUnverifiedResumption atomic.Bool
+}
+
+// GetStartTxid returns the last txid before the period's first session.
+func (o *Ownership) GetStartTxid() chain.Txid { return o.startTxid }
+
+// GetConfirmedTxid returns the highest durable txid that a session of the period has seen.
+func (o *Ownership) GetConfirmedTxid() chain.Txid { return chain.Txid(o.confirmedTxid.Load()) }
+
+// RecordOpen must precede the first statement of each session of the period.
+func (o *Ownership) RecordOpen(session *Session) {
+	o.startOnce.Do(func() { o.startTxid = session.database.store.Position().Txid })
+}
+
+// RecordConfirmed follows a successful Confirm of session.
+func (o *Ownership) RecordConfirmed(session *Session) {
+	txid := uint64(session.GetConfirmedTxid())
+	for previous := o.confirmedTxid.Load(); previous < txid; previous = o.confirmedTxid.Load() {
+		o.confirmedTxid.CompareAndSwap(previous, txid)
+	}
+}
+
+// GetConfirmedTxid returns the highest txid that the session has reported to its client.
+func (s *Session) GetConfirmedTxid() chain.Txid {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.confirmedTxid
+}
