@@ -244,7 +244,7 @@ func (r *Router) rereadOwner(ctx context.Context, tenant chain.TenantID, previou
 			return chain.StreamID{}, err
 		}
 	}
-	current, err := catalog.ReadManifest(ctx, r.membership.store, tenant)
+	current, err := catalog.ReadManifestHint(ctx, r.membership.store, tenant)
 	if err != nil {
 		return chain.StreamID{}, err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -63,4 +64,79 @@ func findLiveHolder(ctx context.Context, store objectstore.Store, name string) (
 		return holder.Tenant, true, nil
 	}
 	return holder.Tenant, err == nil && !current.Manifest.IsDeleted(), err
+}
+
+// findNewestTenant returns bound, the tenant in the binding of name, unless the store has rolled both copies back.
+// A holder that merely lags is recorded as a former tenant, or has expired.
+func findNewestTenant(
+	ctx context.Context, store objectstore.Store, name string, bound, holder chain.TenantID,
+) (chain.TenantID, error) {
+	if holder == bound || holder == (chain.TenantID{}) {
+		return bound, nil
+	}
+	if isLagging, err := isFormerTenant(ctx, store, name, holder); err != nil || isLagging {
+		return bound, err
+	}
+	isReplaced, err := isFormerTenant(ctx, store, name, bound)
+	if err != nil {
+		return bound, err
+	}
+	// The first release replaces a binding without either record, so a live tenant keeps its name.
+	if !isReplaced {
+		if predecessor, err := ReadManifest(ctx, store, bound); err != nil || !predecessor.Manifest.IsDeleted() {
+			return bound, ignoreDamage(err)
+		}
+	}
+	successor, err := ReadManifest(ctx, store, holder)
+	if failure.IsDamage(err) {
+		return holder, nil // Its owner may still serve it.
+	}
+	if err != nil || successor.Manifest.IsExpired() && !successor.Manifest.IsFence() {
+		return bound, err
+	}
+	return holder, nil
+}
+
+func isFormerTenant(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) (bool, error) {
+	switch _, err := store.Head(ctx, formatFormerPrefix(name)+id.String()); {
+	case err == nil, errors.Is(err, objectstore.ErrUnreadable):
+		return true, nil
+	case errors.Is(err, objectstore.ErrNotFound):
+		return false, nil
+	default:
+		return false, err
+	}
+}
+
+func ignoreDamage(err error) error {
+	if failure.IsDamage(err) {
+		return nil
+	}
+	return err
+}
+
+// readHolderID returns zero if the holder of name is absent or damaged.
+func readHolderID(ctx context.Context, store objectstore.Store, name string) (chain.TenantID, error) {
+	holder, _, err := readHolder(ctx, store, name)
+	if errors.Is(err, objectstore.ErrUnreadable) {
+		return chain.TenantID{}, nil
+	}
+	return holder.Tenant, err
+}
+
+// startNewestLookup reads the holder of name meanwhile. Its result is findNewestTenant for a binding that the caller reads.
+func startNewestLookup(
+	ctx context.Context, store objectstore.Store, name string,
+) func(bound chain.TenantID) (chain.TenantID, error) {
+	waitForHolder := parallel.Start(func() (chain.TenantID, error) { return readHolderID(ctx, store, name) })
+	return func(bound chain.TenantID) (chain.TenantID, error) {
+		holder, err := waitForHolder()
+		if err == nil {
+			bound, err = findNewestTenant(ctx, store, name, bound, holder)
+		}
+		if err != nil {
+			return chain.TenantID{}, fmt.Errorf("compare the tenant name %q with its holder: %w", name, err)
+		}
+		return bound, nil
+	}
 }

@@ -3,32 +3,49 @@ package catalog
 import (
 	"context"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
 )
 
+// ReadManifestHint is ReadManifest without the witness, for routes, which many nodes poll during a failover. A route
+// from a rolled-back manifest leads to a former owner or to a claim, and either of those undoes the rollback.
+func ReadManifestHint(ctx context.Context, store objectstore.Store, id chain.TenantID) (*Versioned, error) {
+	value, err := register.Read(ctx, store, ManifestKey(id))
+	return decodeManifest(id, value, err)
+}
+
 // ReadManifestByName returns the manifest of the newest tenant of name, or
-// failure.TenantNotFound if there is none or it has expired.
+// failure.TenantNotFound if there is none or it has expired. It reads that with ReadManifestHint.
 func ReadManifestByName(ctx context.Context, store objectstore.Store, name string) (*manifest.Manifest, error) {
-	return readManifestByName(ctx, store, name, newHolderLookup(ctx, store, name))
+	return readManifestByName(ctx, store, name, newHolderLookup(ctx, store, name), ReadManifestHint)
 }
 
 // ReadManifestOfNewName is ReadManifestByName for a valid name that is expected
 // to be unused. It reads the holder beside the binding, instead of after it.
 func ReadManifestOfNewName(ctx context.Context, store objectstore.Store, name string) (*manifest.Manifest, error) {
-	return readManifestByName(ctx, store, name, parallel.Start(newHolderLookup(ctx, store, name)))
+	return readManifestByName(ctx, store, name, parallel.Start(newHolderLookup(ctx, store, name)), ReadManifest)
 }
 
 func readManifestByName(
 	ctx context.Context, store objectstore.Store, name string, lookUpHolder holderLookup,
+	readManifest func(context.Context, objectstore.Store, chain.TenantID) (*Versioned, error),
 ) (*manifest.Manifest, error) {
 	id, err := resolveName(ctx, store, name, lookUpHolder)
 	if err != nil {
 		return nil, err
 	}
-	current, err := ReadManifest(ctx, store, id)
+	current, err := readManifest(ctx, store, id)
+	// The owner of a deleted tenant notices a rollback of its name, but an expired one has no owner.
+	if err == nil && current.Manifest.IsExpired() {
+		var newest chain.TenantID
+		if newest, err = startNewestLookup(ctx, store, name)(id); err == nil && newest != id {
+			current, err = readManifest(ctx, store, newest)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
