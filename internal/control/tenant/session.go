@@ -42,6 +42,7 @@ func (t *Tenant) newEngineOptions() engine.Options {
 		Gate:          commitGate{t},
 		FS:            t.host.FS,
 		Disk:          t.host.Resources.Disk,
+		Descriptors:   t.host.Resources.Descriptors,
 		Owner:         t.share,
 		TempDirectory: filepath.Join(settings.DataDir, localcopy.TemporaryDirectory),
 		Scheduler:     t.host.Scheduler,

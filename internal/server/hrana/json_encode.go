@@ -114,25 +114,26 @@ func (e jsonEncoder) writeColumnText(text string) {
 }
 
 // WriteColumns implements engine.RowWriter.
-func (e jsonEncoder) WriteColumns(columns []engine.Column) {
+func (e jsonEncoder) WriteColumns(columns []engine.Column) error {
 	if e.isCursor {
 		e.writeRaw(`{"type":"step_begin","step":`)
 		e.writeInteger(int64(e.step))
 		e.writeRaw(",")
 		e.writeColumnsField(columns)
 		e.writeRaw("}\n")
-		return
+		return e.columnsError
 	}
 	e.writeSeparator()
 	e.writeRaw("{")
 	e.writeColumnsField(columns)
 	e.writeRaw(`,"rows":[`)
+	return e.columnsError
 }
 
 // WriteRow implements engine.RowWriter.
 func (e jsonEncoder) WriteRow(row []engine.Value) error {
-	if e.discardRows || e.columnsError != nil {
-		return e.columnsError
+	if e.discardRows {
+		return nil
 	}
 	if e.isCursor {
 		e.writeRaw(`{"type":"row","row":`)

@@ -158,14 +158,14 @@ func (e protobufEncoder) writeColumns(number protowire.Number, columns []engine.
 }
 
 // WriteColumns implements engine.RowWriter.
-func (e protobufEncoder) WriteColumns(columns []engine.Column) {
+func (e protobufEncoder) WriteColumns(columns []engine.Column) error {
 	switch {
 	case e.isCursor:
 		e.beginEntry(stepBeginField)
 		e.tail = appendVarintField(e.tail, 1, uint64(e.step))
 		e.writeColumns(2, columns)
 		e.endMessages(2)
-		return
+		return e.columnsError
 	case e.isBatch:
 		e.beginMessage(1)
 		e.tail = appendVarintField(e.tail, 1, uint64(e.step))
@@ -174,12 +174,13 @@ func (e protobufEncoder) WriteColumns(columns []engine.Column) {
 		e.beginMessage(1)
 	}
 	e.writeColumns(1, columns)
+	return e.columnsError
 }
 
 // WriteRow implements engine.RowWriter.
 func (e protobufEncoder) WriteRow(row []engine.Value) error {
-	if e.discardRows || e.columnsError != nil {
-		return e.columnsError
+	if e.discardRows {
+		return nil
 	}
 	openCount := len(e.lengthOffsets)
 	if e.isCursor {

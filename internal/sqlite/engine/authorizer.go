@@ -62,9 +62,11 @@ func (c *connection) authorize(action sqlite3.AuthorizerActionCode, first, secon
 			return c.deny("VACUUM INTO is not allowed: use export or fork to copy the database")
 		}
 	case sqlite3.AUTH_PRAGMA:
-		return c.authorizePragma(strings.ToLower(first), strings.ToLower(second))
+		return c.authorizePragma(schema, strings.ToLower(first), strings.ToLower(second))
 	case sqlite3.AUTH_READ:
 		c.hasSessionState = c.hasSessionState || isWord(first, "pragma_data_version") // as PRAGMA data_version
+		statement.checksIntegrity = statement.checksIntegrity || isWord(first, "pragma_integrity_check") || isWord(first, "pragma_quick_check")
+		statement.readsMain = statement.readsMain || schema == "main"
 	case sqlite3.AUTH_FUNCTION:
 		if trigger != "" && second == "changes" {
 			statement.hasNestedChangesCall = true
@@ -76,16 +78,17 @@ func (c *connection) authorize(action sqlite3.AuthorizerActionCode, first, secon
 		}
 		// Schema changes are reported as changes to the schema table.
 		if schema == "temp" {
-			statement.writesTemp, c.hasSessionState = true, true
+			statement.writesTemp = true
 		} else {
 			statement.writesMain = true
+			statement.addWrittenTable(first)
 		}
 	default:
 	}
 	return sqlite3.AUTH_OK
 }
 
-func (c *connection) authorizePragma(name, value string) sqlite3.AuthorizerReturnCode {
+func (c *connection) authorizePragma(schema, name, value string) sqlite3.AuthorizerReturnCode {
 	policy := pragmaPolicies[name]
 	switch {
 	case policy == pragmaRefused:
@@ -95,16 +98,14 @@ func (c *connection) authorizePragma(name, value string) sqlite3.AuthorizerRetur
 		return c.deny("the function pragma_optimize is not allowed: use PRAGMA optimize")
 	case name == "data_version" && c.current.keyword == keywordPragma:
 		c.hasSessionState = true // its values are comparable only within one connection
+	case name == "integrity_check" || name == "quick_check":
+		c.current.checksIntegrity = true
 	case value == "":
-	case (policy == pragmaSetting || policy == pragmaConnection) && c.current.isDescribed:
-		return sqlite3.AUTH_IGNORE
-	case policy == pragmaSetting && len(value) <= maxSettingBytes:
-		c.session.recordSetting(name, value)
-		if name == foreignKeysPragmaName {
-			c.current.foreignKeysPragma = parseForeignKeysPragma(value)
-		}
 	case policy == pragmaSetting || policy == pragmaConnection:
-		c.hasSessionState = true
+		c.current.assignment = pragmaAssignment{schema: schema, name: name, value: value}
+		if !c.current.isValidated {
+			return sqlite3.AUTH_IGNORE
+		}
 	case policy == pragmaIgnored:
 		return sqlite3.AUTH_IGNORE
 	case policy == pragmaQueryOnly && !c.isCurrentValue(name, value):

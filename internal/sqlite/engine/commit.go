@@ -14,9 +14,10 @@ import (
 
 // writeState is what mainFile tracks about its write transaction.
 type writeState struct {
-	writtenPages []uint32 // in write order, with repeats
-	basePage     []byte
-	isDeleting   bool
+	writtenPages  []uint32     // in write order, with repeats
+	writtenHeader cachedHeader // every commit writes page 1
+	basePage      []byte
+	isDeleting    bool
 }
 
 const (
@@ -49,7 +50,7 @@ func (f *mainFile) WriteAt(image []byte, offset int64) (int, error) {
 		return 0, f.files.recordError(fmt.Errorf("unexpected write of %d bytes at offset %d", len(image), offset))
 	}
 	if offset == 0 {
-		f.cacheKey = [cacheKeySize]byte(image[changeCounterOffset:])
+		f.cacheKey, f.writtenHeader = [cacheKeySize]byte(image[changeCounterOffset:]), parseCachedHeader(image)
 		image = append(f.scratchPage[:0], image...)
 		copy(image[formatVersionsOffset:], f.storedFormatVersions[:])
 	}
@@ -85,7 +86,7 @@ func (f *mainFile) CommitPhaseTwo() error {
 		return sqlite3.IOERR
 	}
 	// SQLite ignores some I/O errors, but a page that it could not write or restore must never commit.
-	if f.files.hasFailed {
+	if f.files.hasFailed || f.hasFailedRead {
 		return f.files.recordError(errors.New("the transaction was rolled back after an earlier I/O error"))
 	}
 	if isChanged, err := f.isChanged(); err != nil || !isChanged {

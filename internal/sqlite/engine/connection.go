@@ -16,6 +16,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/timeslice"
 )
 
@@ -30,23 +31,33 @@ type connection struct {
 	session    *Session           // nil while idle
 	current    *preparedStatement // the client's statement being prepared or run
 	schemaTxid chain.Txid         // the txid at which the cached schema was last valid
+	header     cachedHeader       // at schemaTxid
 	idleBytes  int64              // the connection's memory when it was last pooled
 
-	hasSessionState bool // a pragma or temporary object ties the connection to its session
-	isBroken        bool // SQLite's state is undefined after a panic
-	isAborting      bool // the commit hook must turn a commit into a rollback
+	hasSessionState   bool // a pragma ties the connection to its session
+	hasTemporaryState bool // so does the content of the temporary database
+	isRetired         bool // it differs from a new connection, and is closed once its session releases it
+	lacksSettings     bool // its session's settings have not been applied yet
+	isBroken          bool // SQLite's state is undefined after a panic
+	isAborting        bool // the commit hook must turn a commit into a rollback
 
+	hasOutdatedStatements   bool  // the schema has changed since statements was filled
+	mayDeferForeignKeys     bool  // its session has set defer_foreign_keys
+	hasChangedSchema        bool  // in the current transaction
 	hasChangedSearchOption  bool  // in the current transaction
 	hasSuspendedForeignKeys bool  // for the current statement
 	commitError             error // if not nil, it fails a commit by the current statement
 }
 
-// openConnection reads the database under ctx.
-func openConnection(ctx context.Context, database *Database) (opened *connection, err error) {
+// openConnection reads the schema as part of the running statement. It takes over allowance, even if it fails.
+func (s *Session) openConnection(allowance resource.Allowance) (opened *connection, err error) {
+	ctx, database := s.running.Context, s.database
 	c := &connection{database: database, files: registerFileSystem(database)}
+	c.files.watchdog.startCharging(allowance)
 	defer func() {
 		if opened == nil {
-			c.close()
+			defer c.close()
+			c.files.watchdog.finishWatch()
 		}
 	}()
 	c.files.main.lockForWrite = func() error { return c.session.lockForWrite(c.getContext()) }
@@ -63,7 +74,11 @@ func openConnection(ctx context.Context, database *Database) (opened *connection
 		return nil, c.translateError(err)
 	}
 	c.files.watchdog.attachHeap(c.sqlite)
-	if err := c.configure(); err != nil {
+	s.watchConnection(c)
+	if err = c.configure(); err == nil {
+		c.header, err = c.readHeader()
+	}
+	if err != nil || c.files.main.hasFailedRead {
 		return nil, c.translateError(err)
 	}
 	c.files.main.unpinView()
@@ -99,43 +114,6 @@ func (c *connection) configure() error {
 	)
 }
 
-// pinSnapshot fixes the state that the next statement reads and returns its txid.
-func (c *connection) pinSnapshot() (chain.Txid, error) {
-	txid := c.files.main.pinView()
-	if external := c.database.commits.findExternal(txid); txid != c.schemaTxid && c.schemaTxid < external {
-		if err := c.resetSchema(); err != nil {
-			return txid, err
-		}
-	}
-	c.schemaTxid = txid
-	return txid, nil
-}
-
-// resetSchema drops the cached schema and disconnects the virtual tables.
-// Prepared statements notice that and compile themselves again.
-func (c *connection) resetSchema() error { return c.executeInternal("PRAGMA writable_schema=RESET") }
-
-// isolateState keeps from other sessions what the last statement left in the connection.
-func (c *connection) isolateState() {
-	if c.isBroken {
-		return
-	}
-	c.resumeForeignKeys()
-	// FTS5 keeps an option in memory even if its transaction rolls back.
-	if c.hasChangedSearchOption && c.sqlite.GetAutocommit() {
-		c.hasChangedSearchOption = false
-		_ = c.resetSchema() // a failure discards the connection
-	}
-	// Pragmas and ANALYZE change the temporary database without the authorizer's knowledge, but must open it.
-	c.hasSessionState = c.hasSessionState || c.sqlite.Filename("temp") != nil
-}
-
-// refreshSchema reloads the schema if another connection changed it. SQLite
-// checks that only when it runs a statement, not when it compiles one.
-func (c *connection) refreshSchema() error {
-	return c.executeInternal("SELECT 1 FROM main.sqlite_schema LIMIT 0")
-}
-
 // executeInternal runs the engine's own sql, without authorization or interruption.
 func (c *connection) executeInternal(sql string) error {
 	current, interrupt := c.current, c.sqlite.SetInterrupt(context.Background())
@@ -147,6 +125,37 @@ func (c *connection) executeInternal(sql string) error {
 		c.isBroken = true
 	}
 	return err
+}
+
+// visitRows passes each row of the engine's own sql to visit as text, without authorization.
+func (c *connection) visitRows(sql string, visit func(row []string) error) error {
+	current := c.current
+	c.current = nil
+	defer func() { c.current = current }()
+	statement, _, err := c.sqlite.Prepare(sql)
+	if err != nil {
+		return err
+	}
+	defer finalizeStatement(statement)
+	for statement.Step() {
+		row := make([]string, statement.ColumnCount())
+		for index := range row {
+			row[index] = statement.ColumnText(index)
+		}
+		if err := visit(row); err != nil {
+			return err
+		}
+	}
+	return statement.Err()
+}
+
+// queryInternal returns the rows of visitRows.
+func (c *connection) queryInternal(sql string) (rows [][]string, err error) {
+	err = c.visitRows(sql, func(row []string) error {
+		rows = append(rows, row)
+		return nil
+	})
+	return rows, err
 }
 
 // translateError prefers the cause recorded by the VFS or the authorizer to SQLite's summary of it.
@@ -165,10 +174,6 @@ func (c *connection) translateErrorAfterCommit(err error) error {
 	}
 	return failure.Errorf(failure.OutcomeUnknown, "the statement failed after it committed txid %d: %s",
 		c.files.main.committedTxid, c.translateError(err).Error())
-}
-
-func (c *connection) isReusable() bool {
-	return !c.isBroken && !c.hasSessionState && c.sqlite.GetAutocommit()
 }
 
 // close rolls back any transaction and frees the connection's memory.

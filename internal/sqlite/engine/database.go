@@ -76,6 +76,8 @@ type Options struct {
 	// Disk, if not nil, provides the space of temporary files, in the share of Owner.
 	Disk  *resource.Pool
 	Owner resource.Owner
+	// Descriptors, if not nil, provides one descriptor for each temporary file on disk.
+	Descriptors *resource.Pool
 	// TempDirectory receives the journals and temporary files that exceed their memory buffer.
 	TempDirectory string
 	// FS holds TempDirectory. The default is vfs.OS.

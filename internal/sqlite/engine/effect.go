@@ -57,15 +57,6 @@ func hasWord(sql, word string) bool {
 	return false
 }
 
-// skipPragma returns the text after the PRAGMA statement that starts sql.
-func skipPragma(sql string) string {
-	token, rest := cutToken(skipSeparators(sql))
-	for token != "" && token != ";" {
-		token, rest = cutToken(rest)
-	}
-	return rest
-}
-
 // parseDroppedTable returns the unquoted name if sql starts with "DROP TABLE [IF EXISTS] [schema.]name".
 // The authorizer cannot provide it: SQLite compiles IF EXISTS against a schema that may be outdated.
 func parseDroppedTable(sql string) (name string, isDrop bool) {
@@ -74,18 +65,45 @@ func parseDroppedTable(sql string) (name string, isDrop bool) {
 		return "", false
 	}
 	object, rest := cutWord(rest)
-	name, rest = cutToken(rest)
-	if next, after := cutToken(rest); isWord(name, "if") && isWord(next, "exists") {
-		name, rest = cutToken(after)
+	first, after := cutToken(rest)
+	if second, after := cutToken(after); isWord(first, "if") && isWord(second, "exists") {
+		rest = after
 	}
+	name, _ = cutTableName(rest)
+	return name, isWord(object, "table")
+}
+
+// parseRenamedTable returns the unquoted names if sql starts with "ALTER TABLE [schema.]name RENAME TO name".
+func parseRenamedTable(sql string) (oldName, newName string, isRename bool) {
+	oldName, action, rest := parseAlterTable(sql)
+	preposition, rest := cutToken(rest)
+	newName, _ = cutTableName(rest)
+	return oldName, newName, isWord(action, "rename") && isWord(preposition, "to")
+}
+
+// parseAlterTable splits "ALTER TABLE [schema.]name action rest". The action is empty for any other statement.
+func parseAlterTable(sql string) (name, action, rest string) {
+	verb, rest := cutToken(skipSeparators(sql))
+	if !isWord(verb, "alter") {
+		return "", "", ""
+	}
+	_, rest = cutToken(rest)
+	name, rest = cutTableName(rest)
+	action, rest = cutToken(rest)
+	return name, action, rest
+}
+
+// cutTableName returns the unquoted name of the "[schema.]name" that starts sql, and the text after it.
+func cutTableName(sql string) (name, rest string) {
+	name, rest = cutToken(sql)
 	if next, after := cutToken(rest); next == "." {
-		name, _ = cutToken(after)
+		name, rest = cutToken(after)
 	}
 	if len(name) > 1 && !isWordByte(name[0]) {
 		quote := name[len(name)-1:]
 		name = strings.ReplaceAll(name[1:len(name)-1], quote+quote, quote)
 	}
-	return name, isWord(object, "table")
+	return name, rest
 }
 
 // IsRollback reports whether the first statement of sql is a ROLLBACK.
@@ -123,18 +141,8 @@ func findVerb(sql string) string {
 
 // isAlterColumn reports whether sql starts with "ALTER TABLE [schema.]name ALTER".
 func isAlterColumn(sql string) bool {
-	if !isWord(findVerb(sql), "alter") {
-		return false
-	}
-	token, rest := "", skipSeparators(sql)
-	for range 4 { // up to the token after the first name
-		token, rest = cutToken(rest)
-	}
-	if token == "." {
-		_, rest = cutToken(rest)
-		token, _ = cutToken(rest)
-	}
-	return isWord(token, "alter")
+	_, action, _ := parseAlterTable(sql)
+	return isWord(action, "alter")
 }
 
 // cutToken returns the word, quoted token or single character that follows white space and comments,

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/ncruces/go-sqlite3"
 
@@ -61,6 +62,17 @@ func (e *Error) Error() string { return e.Message }
 func newError(code, format string, arguments ...any) error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
+
+// stalledReadDuration is the time after which a read of an absent page indicates an outage of the store.
+const stalledReadDuration = 5 * time.Second
+
+// expiredReadError is a read of an absent page that had run for duration when its statement timed out.
+type expiredReadError struct {
+	error
+	duration time.Duration
+}
+
+func (e *expiredReadError) Unwrap() error { return e.error }
 
 // transientCodes are the codes of errors in a running statement that a later attempt may not have.
 var transientCodes = []string{CodeFull, CodeInterrupt, CodeNoMemory, CodeTransactionTimeout, "SQLITE_IOERR", "SQLITE_LOCKED"}

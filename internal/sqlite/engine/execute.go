@@ -43,7 +43,7 @@ func (s *Session) Describe(ctx context.Context, sql string) (description Descrip
 	if err := checkText(sql); err != nil {
 		return description, err
 	}
-	call := execution{session: s, statement: &Statement{SQL: sql}, isDescribed: true}
+	call := execution{session: s, statement: &Statement{SQL: sql}}
 	err = s.runGuarded(ctx, EffectRead, func(ctx context.Context) error {
 		description, err = call.describe(ctx)
 		return err
@@ -60,11 +60,10 @@ func checkText(sql string) error {
 
 // execution is the state of one statement in one session.
 type execution struct {
-	session     *Session
-	statement   *Statement
-	output      RowWriter
-	allowsTail  bool
-	isDescribed bool
+	session    *Session
+	statement  *Statement
+	output     RowWriter
+	allowsTail bool
 
 	effect Effect
 	tail   string
@@ -80,12 +79,6 @@ func (e *execution) runStatement(ctx context.Context) error {
 func (e *execution) execute(ctx context.Context) error {
 	s := e.session
 	keyword, mode := parsePrefix(e.statement.SQL)
-	// A pragma acts while it is compiled, so a second statement must be refused before that.
-	if keyword == keywordPragma {
-		if err := e.setTail(skipPragma(e.statement.SQL)); err != nil {
-			return err
-		}
-	}
 	if (mode == beginDeferred || mode == beginReadOnly) && !s.transaction.isOpen {
 		return e.deferBegin(mode)
 	}
@@ -99,21 +92,25 @@ func (e *execution) execute(ctx context.Context) error {
 	if err := e.connect(ctx); err != nil {
 		return err
 	}
-	droppedTable, isDrop := parseDroppedTable(e.statement.SQL)
-	if isDrop {
+	if _, isDrop := parseDroppedTable(e.statement.SQL); isDrop {
 		s.connection.suspendForeignKeys()
 	}
 	if err := e.prepare(keyword); err != nil {
 		return err
 	}
-	s.failure.recordCompiled(e.effect)
 	if err := s.connection.current.bindArguments(e.statement); err != nil {
 		return err
+	}
+	s.failure.recordCompiled(e.effect)
+	if s.connection.current.assignment.name != "" {
+		if err := s.applyAssignment(e.statement.SQL); err != nil {
+			return err
+		}
 	}
 	if err := e.lockIfWrite(ctx); err != nil {
 		return err
 	}
-	if err := s.applyForeignKeyRules(e.effect, droppedTable); err != nil {
+	if err := s.applyForeignKeyRules(e.statement.SQL, e.effect); err != nil {
 		return err
 	}
 	if keyword == keywordVacuum && !containsInto(e.statement.SQL[:len(e.statement.SQL)-len(e.tail)]) {
@@ -134,7 +131,7 @@ func (e *execution) deferBegin(mode beginMode) error {
 	s.transaction = transactionState{isPending: true, isReadOnly: mode == beginReadOnly}
 	e.setTxid(s.database.store.Position().Txid)
 	if e.output != nil {
-		e.output.WriteColumns(nil)
+		return e.output.WriteColumns(nil)
 	}
 	return nil
 }
@@ -165,10 +162,14 @@ func (e *execution) connect(ctx context.Context) error {
 			return err
 		}
 	}
+	s.watchConnection(s.connection)
 	s.running.task.SetObserver(&s.connection.files.watchdog)
 	s.running.task.Poll()
 	s.connection.sqlite.SetInterrupt(&s.running)
-	if err := e.pinSnapshot(); err != nil || !s.transaction.isPending {
+	if err := e.pinSnapshot(); err != nil {
+		return err
+	}
+	if err := s.connection.applySettings(s.settings); err != nil || !s.transaction.isPending {
 		return err
 	}
 	s.transaction.isPending = false
@@ -176,7 +177,7 @@ func (e *execution) connect(ctx context.Context) error {
 }
 
 func (e *execution) prepare(keyword keyword) error {
-	tail, err := e.session.connection.prepare(e.statement.SQL, keyword, e.isDescribed)
+	tail, err := e.session.connection.prepare(e.statement.SQL, keyword, false)
 	if err != nil {
 		return err
 	}
@@ -189,9 +190,6 @@ func (e *execution) describe(ctx context.Context) (Description, error) {
 	}
 	c := e.session.connection
 	c.statements.Remove(e.statement.SQL) // it may have been compiled for an older schema
-	if err := c.refreshSchema(); err != nil {
-		return Description{}, err
-	}
 	keyword, _ := parsePrefix(e.statement.SQL)
 	if err := e.prepare(keyword); err != nil {
 		return Description{}, err
@@ -222,6 +220,14 @@ func (e *execution) lockIfWrite(ctx context.Context) error {
 
 func (e *execution) run() error {
 	s, c := e.session, e.session.connection
+	if c.current.checksIntegrity {
+		if err := c.refreshVirtualTables(); err != nil {
+			return err
+		}
+	}
+	if err := s.checkRunnable(); err != nil {
+		return err
+	}
 	s.database.statementCount.Add(1)
 	previousTotalChanges := s.counters.totalChanges
 	s.counters.beginStatement(c.sqlite)

@@ -45,7 +45,10 @@ func (s *Session) Query(ctx context.Context, sql string, arguments ...any) (*Row
 }
 
 // WriteColumns implements RowWriter.
-func (r *Rows) WriteColumns(columns []Column) { r.Columns = columns }
+func (r *Rows) WriteColumns(columns []Column) error {
+	r.Columns = columns
+	return nil
+}
 
 // WriteRow implements RowWriter.
 func (r *Rows) WriteRow(row []Value) error {

@@ -2,9 +2,9 @@ package engine
 
 import (
 	"errors"
-	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/ncruces/go-sqlite3"
 )
@@ -17,24 +17,28 @@ import (
 //   - A transaction that drops and recreates a parent table cannot commit new orphans.
 //   - PRAGMA foreign_keys also works inside a transaction.
 
-const foreignKeysPragmaName = "foreign_keys"
-
-// foreignKeysPragma is what a statement sets with PRAGMA foreign_keys.
-type foreignKeysPragma uint8
-
 const (
-	foreignKeysUnchanged foreignKeysPragma = iota
-	foreignKeysEnabled
-	foreignKeysDisabled
+	foreignKeysPragmaName      = "foreign_keys"
+	deferForeignKeysPragmaName = "defer_foreign_keys"
 )
 
-// parseForeignKeysPragma reads the lower-case value. SQLite takes every value that it does not know as false.
-func parseForeignKeysPragma(value string) foreignKeysPragma {
+// parseBoolean reads the lower-case value of a pragma. SQLite takes every value that it does not know as false.
+func parseBoolean(value string) bool {
 	number, err := strconv.ParseUint(value, 10, 8)
-	if (err == nil && number != 0) || slices.Contains([]string{"on", "yes", "true"}, value) {
-		return foreignKeysEnabled
+	return (err == nil && number != 0) || slices.Contains([]string{"on", "yes", "true"}, value)
+}
+
+// applyForeignKeyPragma follows the compilation of a statement with assignment.
+func (s *Session) applyForeignKeyPragma(assignment pragmaAssignment) {
+	switch assignment.name {
+	case deferForeignKeysPragmaName:
+		s.connection.mayDeferForeignKeys = true
+	case foreignKeysPragmaName:
+		isEnforced := parseBoolean(assignment.value)
+		if s.connection.setForeignKeys(isEnforced); isEnforced {
+			delete(s.settings, foreignKeysPragmaName) // the default
+		}
 	}
-	return foreignKeysDisabled
 }
 
 // setForeignKeys also works inside a transaction. Prepared statements compile themselves again after a change.
@@ -55,23 +59,28 @@ func (c *connection) resumeForeignKeys() {
 	}
 }
 
-// applyForeignKeyRules runs before the current statement, which has effect and may drop droppedTable.
-func (s *Session) applyForeignKeyRules(effect Effect, droppedTable string) error {
-	c, statement := s.connection, s.connection.current
+// applyForeignKeyRules runs before the current statement, which has the text sql and effect.
+func (s *Session) applyForeignKeyRules(sql string, effect Effect) error {
+	c, changes := s.connection, &s.transaction.tableChanges
 	switch {
-	case statement.foreignKeysPragma == foreignKeysDisabled:
-		c.setForeignKeys(false)
-	case statement.foreignKeysPragma == foreignKeysEnabled:
-		c.setForeignKeys(true)
-		delete(s.settings, foreignKeysPragmaName) // the default
-	case c.hasSuspendedForeignKeys && s.transaction.isOpen:
-		return s.recordDrop(droppedTable)
+	case !s.transaction.isOpen:
+	case c.hasSuspendedForeignKeys:
+		table, _ := parseDroppedTable(sql)
+		return s.recordDrop(table)
+	case c.current.changesRows:
+		for table := range c.current.writtenTables {
+			changes.add(table, tableWritten)
+		}
+	case c.current.keyword == keywordSchema:
+		if oldName, newName, isRename := parseRenamedTable(sql); isRename {
+			changes.add(newName, changes.get(oldName))
+		}
 	case effect == EffectCommit:
-		return s.checkOrphans()
+		return s.checkRebuild()
 	case effect == EffectRelease:
 		// Only SQLite knows whether the savepoint is the outermost, so the commit hook reports a violation.
-		err := s.checkOrphans()
-		if _, isViolation := errors.AsType[*Error](err); !isViolation {
+		err := s.checkRebuild()
+		if violation, ok := errors.AsType[*Error](err); !ok || violation.Code != resultCodeNames[sqlite3.CONSTRAINT] {
 			return err
 		}
 		c.commitError = err
@@ -79,94 +88,91 @@ func (s *Session) applyForeignKeyRules(effect Effect, droppedTable string) error
 	return nil
 }
 
-// recordDrop prepares checkOrphans for the drop of table. Orphans that exist already must not fail a migration.
+// recordDrop precedes the drop of table while foreign keys are suspended.
 func (s *Session) recordDrop(table string) error {
-	children, err := s.connection.listChildTables(table)
-	if err != nil {
+	c, name := s.connection, sqlite3.Quote(table)
+	children, err := c.queryInternal(`SELECT 1 FROM main.sqlite_schema t, pragma_foreign_key_list(t.name, 'main') k
+		WHERE t.type = 'table' AND k."table" = ` + name + ` COLLATE NOCASE
+		AND EXISTS (SELECT 1 FROM main.sqlite_schema WHERE type = 'table' AND name = ` + name + ` COLLATE NOCASE) LIMIT 1`)
+	switch {
+	case err != nil:
 		return err
-	}
-	// Only an enforced drop clears the table's own deferred violations. A temporary table may have unlisted children.
-	if len(children) == 0 && !s.connection.current.writesTemp {
-		s.connection.resumeForeignKeys()
-		return nil
-	}
-	if _, found := s.transaction.orphanCounts[table]; found {
-		return nil
-	}
-	orphanCount, err := s.connection.countOrphans(table)
-	if err != nil {
-		return err
-	}
-	if s.transaction.orphanCounts == nil {
-		s.transaction.orphanCounts = map[string]int{}
-	}
-	s.transaction.orphanCounts[table] = orphanCount
-	return nil
-}
-
-// checkOrphans fails if the transaction has recreated a parent table without rows that its children refer to.
-func (s *Session) checkOrphans() error {
-	if len(s.transaction.orphanCounts) == 0 {
-		return nil
-	}
-	for _, parent := range slices.Sorted(maps.Keys(s.transaction.orphanCounts)) {
-		orphanCount, err := s.connection.countOrphans(parent)
-		if err != nil {
-			return err
-		}
-		if addedCount := orphanCount - s.transaction.orphanCounts[parent]; addedCount > 0 {
-			return newError(resultCodeNames[sqlite3.CONSTRAINT], "FOREIGN KEY constraint failed: table %.100q was "+
-				"dropped and recreated without the parents of %d rows; PRAGMA foreign_key_check lists them",
-				parent, addedCount)
-		}
+	case len(children) > 0:
+		s.transaction.tableChanges.add(table, tableDropped)
+	case !c.current.writesTemp: // A temporary table may have unlisted children.
+		c.resumeForeignKeys() // Only an enforced drop clears the table's own deferred violations.
 	}
 	return nil
 }
 
-// listChildTables returns one row with the name of each table that refers to parent, or none if parent does not exist.
-func (c *connection) listChildTables(parent string) ([][]string, error) {
-	return c.queryInternal(`SELECT DISTINCT t.name FROM main.sqlite_schema t, pragma_foreign_key_list(t.name, 'main') k
-		WHERE t.type = 'table' AND k."table" = ?1 COLLATE NOCASE
-		AND EXISTS (SELECT 1 FROM main.sqlite_schema WHERE type = 'table' AND name = ?1 COLLATE NOCASE)`, parent)
+// checkRebuild precedes the commit of a transaction. SQLite only counts deferred violations, and after
+// the drop of a parent that count can be too low or too high, so a comparison of the orphans replaces it.
+func (s *Session) checkRebuild() error {
+	if !s.transaction.tableChanges.hasDroppedParent {
+		return nil
+	}
+	if err := s.checkOrphans(); err != nil {
+		return err
+	}
+	return s.connection.clearDeferredViolations()
 }
 
-// countOrphans returns the number of references to rows that the table parent lacks.
-func (c *connection) countOrphans(parent string) (orphanCount int, err error) {
-	children, err := c.listChildTables(parent)
-	for _, child := range children {
-		rows, err := c.queryInternal(
-			"SELECT count(*) FROM pragma_foreign_key_check(?1, 'main') WHERE parent = ?2 COLLATE NOCASE", child[0],
-			parent)
-		if errors.Is(err, sqlite3.ERROR) {
-			continue // A foreign key of the child matches no unique key, so SQLite cannot check it.
-		} else if err != nil {
-			return 0, err
-		}
-		rowCount, _ := strconv.Atoi(rows[0][0])
-		orphanCount += rowCount
+// clearDeferredViolations resets SQLite's count, unless it may include a violation in the temporary database.
+func (c *connection) clearDeferredViolations() error {
+	if violationCount, _, err := c.sqlite.Status(sqlite3.DBSTATUS_DEFERRED_FKS, false); err != nil || violationCount == 0 {
+		return err
 	}
-	return orphanCount, err
+	rows, err := c.queryInternal(`SELECT defer_foreign_keys FROM pragma_defer_foreign_keys
+		WHERE NOT EXISTS (SELECT 1 FROM temp.sqlite_schema t, pragma_foreign_key_list(t.name, 'temp'))`)
+	if err != nil || len(rows) == 0 {
+		return err
+	}
+	return c.executeInternal("PRAGMA defer_foreign_keys=OFF; PRAGMA defer_foreign_keys=" + rows[0][0])
 }
 
-// queryInternal returns the rows of the engine's own sql as text, without authorization.
-func (c *connection) queryInternal(sql string, arguments ...string) (rows [][]string, err error) {
-	current := c.current
-	c.current = nil
-	defer func() { c.current = current }()
-	statement, _, err := c.sqlite.Prepare(sql)
-	if err != nil {
-		return nil, err
-	}
-	defer finalizeStatement(statement)
-	for index, argument := range arguments {
-		err = errors.Join(err, statement.BindText(index+1, argument))
-	}
-	for err == nil && statement.Step() {
-		row := make([]string, statement.ColumnCount())
-		for index := range row {
-			row[index] = statement.ColumnText(index)
+// tableChange is a set of what a transaction has done to the tables that have had one name.
+type tableChange uint8
+
+const (
+	tableWritten tableChange = 1 << iota
+	tableDropped             // as a parent, with foreign keys suspended
+)
+
+// maxChangedNameBytes bounds the names in tableChanges, because no budget covers them.
+const maxChangedNameBytes = 64 << 10
+
+// tableChanges selects the foreign keys that checkOrphans reads. It may include changes that were undone.
+type tableChanges struct {
+	byName           map[string]tableChange
+	nameBytes        int
+	ofAnyTable       tableChange // the changes for whose names there was no space
+	hasDroppedParent bool
+}
+
+func (t *tableChanges) add(table string, change tableChange) {
+	t.hasDroppedParent = t.hasDroppedParent || change&tableDropped != 0
+	name := foldName(table)
+	if _, found := t.byName[name]; !found {
+		if t.nameBytes += len(name); t.nameBytes > maxChangedNameBytes {
+			t.ofAnyTable |= change
+			return
 		}
-		rows = append(rows, row)
+		name = strings.Clone(name) // table may be part of a large request buffer
 	}
-	return rows, errors.Join(err, statement.Err())
+	if t.byName == nil {
+		t.byName = map[string]tableChange{}
+	}
+	t.byName[name] |= change
+}
+
+func (t *tableChanges) get(table string) tableChange { return t.byName[foldName(table)] | t.ofAnyTable }
+
+// foldName returns the form in which SQLite compares names: only ASCII letters have a case.
+func foldName(name string) string {
+	return strings.Map(func(character rune) rune {
+		if character >= 'A' && character <= 'Z' {
+			return character + 'a' - 'A'
+		}
+		return character
+	}, name)
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/ncruces/go-sqlite3"
-	"github.com/ncruces/go-sqlite3/vfs"
 )
 
 // unsetRowID is the connection's last rowid at the start of each statement. Only a change of that value shows
@@ -78,11 +77,9 @@ func (c *connection) registerFunctions() error {
 // computeTxid implements bilberry_txid(). In a transaction that has read
 // nothing yet it starts the snapshot, so that later statements read that txid.
 func (c *connection) computeTxid(call sqlite3.Context, _ ...sqlite3.Value) {
-	if c.files.main.level == vfs.LOCK_NONE && !c.sqlite.GetAutocommit() {
-		if err := c.refreshSchema(); err != nil {
-			call.ResultError(err)
-			return
-		}
+	if err := c.retainSnapshot(); err != nil {
+		call.ResultError(err)
+		return
 	}
 	call.ResultInt64(int64(c.files.main.txid))
 }

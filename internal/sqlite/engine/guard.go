@@ -1,15 +1,12 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"time"
 
-	"github.com/ncruces/go-sqlite3"
-
-	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
 )
 
@@ -34,6 +31,7 @@ func (s *Session) runGuarded(requestContext context.Context, effect Effect, acti
 	wasOpen := s.transaction.isOpen
 	s.failure.beginStatement(effect, wasOpen)
 	s.startTask(ctx)
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		s.finishTask()
 		if recovered := recover(); recovered != nil {
@@ -46,34 +44,27 @@ func (s *Session) runGuarded(requestContext context.Context, effect Effect, acti
 			s.failure.recordError(err, effect, wasOpen, s.transaction.isOpen)
 		}
 	}()
-	if err = action(ctx); err != nil {
-		err = s.translateError(requestContext, err)
-	}
-	if s.connection != nil {
-		s.connection.finishStatement()
-	}
-	return err
+	return s.settleStatement(requestContext, effect, s.runWatched(ctx, action))
 }
 
-func (s *Session) translateError(requestContext context.Context, err error) error {
-	if c := s.connection; c != nil {
-		if c.files.main.committedTxid != 0 {
-			return c.translateErrorAfterCommit(err)
+// runWatched runs action. Each connection that it uses is under the watchdog from watchConnection onward.
+func (s *Session) runWatched(ctx context.Context, action func(context.Context) error) error {
+	defer func() {
+		if s.connection != nil {
+			s.connection.files.watchdog.finishWatch()
 		}
-		err = cmp.Or(c.files.cause, err)
-	}
-	isContextError := errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
-	if errors.Is(err, sqlite3.INTERRUPT) || isContextError && failure.CodeOf(err) == failure.Internal {
-		err = newError(CodeInterrupt, "the statement exceeded the query timeout of %s", s.queryTimeout)
-		if cause := context.Cause(requestContext); cause != nil {
-			err = newError(CodeInterrupt, "the statement was interrupted: %v", cause)
+	}()
+	for {
+		if err := action(ctx); !errors.Is(err, errOutdatedConnection) {
+			return err
 		}
+		s.releaseConnection()
+		s.releasePermit()
 	}
-	if s.database.isClosed.Load() {
-		return errDatabaseClosed
-	}
-	return convertError(err)
 }
+
+// watchConnection subjects c to the timeout of the running statement, and charges its heap.
+func (s *Session) watchConnection(c *connection) { c.files.watchdog.startWatch(s.statement.Load()) }
 
 // updateState brings the session in line with its connection after a statement that ended with err.
 func (s *Session) updateState(err error) {
@@ -85,11 +76,11 @@ func (s *Session) updateState(err error) {
 		wasRefused := errors.Is(err, resource.ErrExhausted) && !s.transaction.isPending
 		// A broken connection's heap may be revoked, so GetAutocommit comes last.
 		isIncomplete := c.isBroken || s.transaction.hasRefusedWrite || wasRefused && c.sqlite.GetAutocommit()
-		if c.isBroken && c.hasSessionState || s.transaction.isOpen && isIncomplete {
+		if c.isBroken && c.holdsState() || s.transaction.isOpen && isIncomplete {
 			s.closeLocked(fmt.Errorf("the session was closed and its transaction rolled back: %w", err))
 			return
 		}
-		if c.isBroken || c.isReusable() {
+		if c.isBroken || c.isReleasable() {
 			s.releaseConnection()
 		} else if refusal := c.files.watchdog.chargeHeap(); refusal != nil {
 			// The statement's own result stands, because it may have committed.

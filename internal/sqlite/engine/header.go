@@ -1,14 +1,20 @@
 package engine
 
-import "bytes"
+import (
+	"bytes"
+	"encoding/binary"
+)
 
 // Offsets in the database header (https://sqlite.org/fileformat2.html).
 const (
-	formatVersionsOffset  = 18 // write and read version: 1 for a rollback journal, 2 for WAL
-	changeCounterOffset   = 24
-	pageCountOffset       = 28
-	versionValidForOffset = 92
-	headerSize            = 100
+	formatVersionsOffset    = 18 // write and read version: 1 for a rollback journal, 2 for WAL
+	changeCounterOffset     = 24
+	pageCountOffset         = 28
+	schemaCookieOffset      = 40
+	textEncodingOffset      = 56
+	incrementalVacuumOffset = 64
+	versionValidForOffset   = 92
+	headerSize              = 100
 )
 
 // cacheKeySize is the length of the header range at changeCounterOffset that
@@ -19,6 +25,22 @@ const cacheKeySize = 16
 var invalidCacheKey = [cacheKeySize]byte{7: 1, 12: 0xfe}
 
 var rollbackFormatVersions = [2]byte{1, 1}
+
+// cachedHeader has the fields of the header that SQLite keeps with the schema of a connection.
+type cachedHeader struct {
+	// schemaFields are the schema cookie, the schema format, the default cache size and the auto-vacuum root page.
+	schemaFields      [textEncodingOffset - schemaCookieOffset]byte
+	textEncoding      uint32 // 0 until the first table is created
+	incrementalVacuum uint32
+}
+
+func parseCachedHeader(header []byte) cachedHeader {
+	return cachedHeader{
+		schemaFields:      [textEncodingOffset - schemaCookieOffset]byte(header[schemaCookieOffset:]),
+		textEncoding:      binary.BigEndian.Uint32(header[textEncodingOffset:]),
+		incrementalVacuum: binary.BigEndian.Uint32(header[incrementalVacuumOffset:]),
+	}
+}
 
 // isFirstPageUnchanged reports whether two images of page 1 differ only in
 // the fields that SQLite rewrites at every commit.

@@ -83,6 +83,7 @@ type heapMeter struct {
 	heapBytes int64
 	// writtenBytes is what the page store may keep in memory for the connection's transaction.
 	writtenBytes int64
+	bufferBytes  int64 // of the temporary files that are in memory
 }
 
 func (m *heapMeter) addWrittenPage(pageSize int) {
@@ -95,7 +96,7 @@ func (m *heapMeter) recordHeap(heapBytes int) int64 {
 		m.heapBytes += growth
 		mappedHeapBytes.Add(growth)
 	}
-	return m.heapBytes + m.writtenBytes + connectionOverheadBytes
+	return m.heapBytes + m.writtenBytes + m.bufferBytes + connectionOverheadBytes
 }
 
 // measureHeap reads a length that SQLite may be increasing. A stale value only delays the charge.
@@ -119,6 +120,24 @@ func (w *watchdog) chargeHeap() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.chargeHeapLocked()
+}
+
+// chargeBuffer adds byteCount to the buffers of temporary files, unless their sum would exceed limit or is refused.
+func (w *watchdog) chargeBuffer(byteCount, limit int64) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.meter.bufferBytes += byteCount; w.meter.bufferBytes > limit || w.chargeHeapLocked() != nil {
+		w.meter.bufferBytes -= byteCount
+		return false
+	}
+	return true
+}
+
+// releaseBuffer undoes chargeBuffer. The next charge reduces the reservation.
+func (w *watchdog) releaseBuffer(byteCount int64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.meter.bufferBytes -= byteCount
 }
 
 // stopCharging releases the reservation and records that the heap has heapBytes.

@@ -116,8 +116,8 @@ func TestTemporaryFilesLeaveTheDiskReserve(t *testing.T) {
 
 type rowCallback func() error
 
-func (rowCallback) WriteColumns([]engine.Column)    {}
-func (c rowCallback) WriteRow([]engine.Value) error { return c() }
+func (rowCallback) WriteColumns([]engine.Column) error { return nil }
+func (c rowCallback) WriteRow([]engine.Value) error    { return c() }
 
 func TestWriteThatStopsBetweenRowsIsRolledBack(t *testing.T) {
 	_, session := openWithTable(t, engine.Limits{})

@@ -46,7 +46,7 @@ type mainFile struct {
 
 	storedFormatVersions [2]byte    // hidden from SQLite, which would look for a WAL file
 	committedTxid        chain.Txid // set by a commit and cleared by the session
-	hasFailedFetch       bool       // in the current statement
+	hasFailedRead        bool       // in the current statement
 	scratchPage          []byte
 	absentPage           []byte
 }
@@ -152,9 +152,12 @@ func (f *mainFile) readAbsent(buffer []byte, offset int64) (int, error) {
 		f.absentPage = make([]byte, f.pageSize)
 	}
 	f.files.watchdog.SetWaiting(true)
+	startTime, isFirstError := time.Now(), f.files.cause == nil
 	byteCount, err := f.awaitBytes(f.absentPage[:min(len(buffer), f.pageSize)], offset)
 	f.files.watchdog.SetWaiting(false)
-	f.hasFailedFetch = f.hasFailedFetch || errors.Is(err, sqlite3.IOERR)
+	if cause := f.files.cause; isFirstError && errors.Is(cause, context.DeadlineExceeded) && f.getContext().Err() != nil {
+		f.files.cause = &expiredReadError{error: cause, duration: time.Since(startTime)}
+	}
 	if !f.files.watchdog.lockHeap() {
 		return 0, sqlite3.IOERR
 	}
@@ -199,18 +202,23 @@ func (f *mainFile) readBytes(buffer []byte, offset int64) (int, error) {
 	page, start := uint32(offset/int64(f.pageSize))+1, offset%int64(f.pageSize)
 	if start != 0 || len(buffer) != f.pageSize {
 		if err := f.readPage(page, f.scratchPage); err != nil {
-			return 0, f.files.recordError(err)
+			return 0, f.recordReadError(err)
 		}
 		return copy(buffer, f.scratchPage[start:]), nil
 	}
 	if err := f.readPage(page, buffer); err != nil {
-		return 0, f.files.recordError(err)
+		return 0, f.recordReadError(err)
 	}
 	if page == 1 && !f.hasWrites() {
 		// SQLite reads page 1 first, once it has validated or emptied its cache.
 		f.cacheTxid, f.isCacheValid, f.cacheKey = f.txid, true, [cacheKeySize]byte(buffer[changeCounterOffset:])
 	}
 	return len(buffer), nil
+}
+
+func (f *mainFile) recordReadError(err error) error {
+	f.hasFailedRead = true
+	return f.files.recordError(err)
 }
 
 func (f *mainFile) readPage(page uint32, buffer []byte) (err error) {

@@ -124,7 +124,7 @@ func TestPinnedConnectionsDelayNoStatement(t *testing.T) {
 // callbackWriter calls its function while the statement is running.
 type callbackWriter func()
 
-func (callbackWriter) WriteColumns([]engine.Column) {}
+func (callbackWriter) WriteColumns([]engine.Column) error { return nil }
 
 func (w callbackWriter) WriteRow([]engine.Value) error {
 	w()

@@ -91,22 +91,20 @@ func (s *Session) obtainConnection(owner resource.Owner) error {
 		c.close() // A new connection is smaller.
 		c = nil
 	}
-	if c == nil {
+	if c != nil {
+		c.files.watchdog.startCharging(allowance)
+	} else {
 		if !d.store.IsHydrated() {
 			s.releaseCPU() // Opening reads the schema.
 		}
 		var err error
-		if c, err = openConnection(s.running.Context, d); err != nil {
-			allowance.Release()
+		if c, err = s.openConnection(allowance); err != nil {
 			return err
 		}
 	}
-	c.files.watchdog.startCharging(allowance)
-	s.connection, c.session = c, s
-	if c == parked || len(s.settings) == 0 {
-		return nil
-	}
-	return c.applySettings(s.settings)
+	c.files.owner = owner
+	s.connection, c.session, c.lacksSettings = c, s, c != parked
+	return nil
 }
 
 // releaseConnection pools c, or closes it if it carries state of its session or has grown large.

@@ -24,13 +24,17 @@ type preparedStatement struct {
 	changesRows    bool // INSERT, UPDATE or DELETE
 	isInsert       bool
 	hasEmptyString bool // determined only for pragmas
-	isDescribed    bool // it does not run, so a pragma must not take effect
+	isValidated    bool // its text and arguments have been checked, so a pragma may take effect
 
 	// Recorded by the authorizer.
 	writesMain, writesTemp, hasNestedChangesCall bool
-	foreignKeysPragma                            foreignKeysPragma
+	readsMain, checksIntegrity                   bool
+	assignment                                   pragmaAssignment
+	writtenTables                                map[string]struct{} // of the main database, by triggers too
 
 	returnedRowCount int64 // of the latest run
+	// hasUndefinedEffect means that the latest run failed, and that SQLite has not undone exactly that run.
+	hasUndefinedEffect bool
 
 	columns        []Column
 	reprepareCount int // SQLite's count when columns was read
@@ -38,26 +42,25 @@ type preparedStatement struct {
 
 // prepare compiles the first statement of sql, or takes it from the cache, and
 // makes it current. It returns the text after that statement.
-func (c *connection) prepare(sql string, keyword keyword, isDescribed bool) (tail string, err error) {
+func (c *connection) prepare(sql string, keyword keyword, isValidated bool) (tail string, err error) {
+	if c.hasOutdatedStatements {
+		c.hasOutdatedStatements = false
+		c.statements.Purge()
+	}
 	if cached, found := c.statements.Get(sql); found {
 		c.current = cached
 		return "", nil
 	}
 	// Pragmas take effect, and EXPLAIN reads the schema, while they are compiled.
 	actsWhenCompiled := keyword == keywordPragma || keyword == keywordExplain
-	if actsWhenCompiled {
-		if err := c.updateSchemaFor(sql); err != nil {
-			return "", err
-		}
-	}
-	isCacheable := !actsWhenCompiled && len(sql) <= maxCachedSQLBytes
+	isCacheable := !actsWhenCompiled && keyword != keywordSchema && len(sql) <= maxCachedSQLBytes
 	if isCacheable {
 		sql = strings.Clone(sql) // sql may be part of a large request buffer
 	}
 	statement := &preparedStatement{
 		keyword:        keyword,
 		hasEmptyString: actsWhenCompiled && hasEmptyString(sql),
-		isDescribed:    isDescribed,
+		isValidated:    isValidated,
 	}
 	c.current = statement
 	if statement.sqlite, tail, err = c.compile(sql); err != nil {
@@ -72,20 +75,6 @@ func (c *connection) prepare(sql string, keyword keyword, isDescribed bool) (tai
 		c.statements.Add(sql, statement)
 	}
 	return tail, nil
-}
-
-// updateSchemaFor brings the cached schema up to date for the PRAGMA or EXPLAIN statement sql.
-func (c *connection) updateSchemaFor(sql string) error {
-	name := parsePragmaName(sql)
-	switch policy := pragmaPolicies[name]; {
-	case policy == pragmaSetting || policy == pragmaConnection || policy == pragmaIgnored:
-		return nil // a read would start the snapshot of a deferred transaction
-	case name == "integrity_check" || name == "quick_check":
-		// FTS5 checks its index against a cached structure that it does not
-		// validate, and reports corruption if another connection has changed it.
-		return c.resetSchema()
-	}
-	return c.refreshSchema()
 }
 
 // compile compiles the first statement of sql. The binding copies all the text
@@ -108,7 +97,8 @@ func (c *connection) compile(sql string) (*sqlite3.Stmt, string, error) {
 }
 
 func (p *preparedStatement) inspect(sql string) {
-	p.isReadOnly = p.sqlite.ReadOnly()
+	// DROP TRIGGER IF EXISTS, for one, is a read only until another commit makes SQLite compile it again.
+	p.isReadOnly = p.sqlite.ReadOnly() && p.keyword != keywordSchema
 	p.changesRows = p.keyword == keywordChange || p.keyword == keywordWith && !p.isReadOnly
 	if p.changesRows {
 		verb := findVerb(sql)
@@ -118,6 +108,13 @@ func (p *preparedStatement) inspect(sql string) {
 	for index := range p.parameterNames {
 		p.parameterNames[index] = p.sqlite.BindName(index + 1)
 	}
+}
+
+func (p *preparedStatement) addWrittenTable(table string) {
+	if p.writtenTables == nil {
+		p.writtenTables = map[string]struct{}{}
+	}
+	p.writtenTables[table] = struct{}{}
 }
 
 // isWrite reports whether running the statement may change any database.
@@ -173,7 +170,9 @@ func (p *preparedStatement) writeRows(output RowWriter) error {
 		return p.sqlite.Err()
 	}
 	columns := p.getColumns()
-	output.WriteColumns(columns)
+	if err := output.WriteColumns(columns); err != nil {
+		return err
+	}
 	row := make([]Value, len(columns))
 	for ; hasRow; hasRow = p.sqlite.Step() {
 		p.returnedRowCount++
@@ -197,36 +196,38 @@ func finalizeStatement(statement *sqlite3.Stmt) {
 // run runs the current statement and resets it.
 func (c *connection) run(output RowWriter) error {
 	statement, wasWriting := c.current, c.files.main.transaction != nil
-	err := c.files.watchdog.runWatched(c.session.statement.Load(), func() error { return statement.writeRows(output) })
-	if err == nil && c.files.main.hasFailedFetch {
-		err = sqlite3.IOERR // integrity_check, for one, would report the page as corrupt.
+	if statement.keyword == keywordSchema {
+		c.hasChangedSchema, c.hasOutdatedStatements = true, true
 	}
+	c.session.watchConnection(c) // charges the compilation
+	err := statement.writeRows(output)
+	c.files.watchdog.finishWatch()
 	if err == nil {
-		return statement.sqlite.Reset()
+		if err = statement.sqlite.Reset(); err == nil && statement.readsMain {
+			err = c.retainSnapshot() // SQLite takes no lock for a view that reads no table.
+		}
+		return err
 	}
-	// A write that stopped between its RETURNING rows, or was interrupted after its last instruction,
-	// would keep its changes. Roll the transaction back, as SQLite does for any other interrupted write.
-	c.isAborting = statement.isWrite() && (statement.sqlite.Busy() || errors.Is(err, sqlite3.INTERRUPT))
+	// A write keeps its changes if it stopped between its RETURNING rows, or if only its output failed.
+	c.isAborting = statement.isWrite() && (statement.sqlite.Busy() || statement.sqlite.Err() == nil)
 	_ = statement.sqlite.Reset() // repeats err, or reports the rollback
 	// A RELEASE whose commit fails discards the changes, but SQLite leaves the transaction open.
-	hasLostChanges := wasWriting && c.files.main.transaction == nil
-	if (c.isAborting || hasLostChanges) && !c.sqlite.GetAutocommit() {
-		_ = c.executeInternal("ROLLBACK") // a failure discards the connection, which rolls back too
-	}
+	statement.hasUndefinedEffect = c.isAborting || wasWriting && c.files.main.transaction == nil
 	c.isAborting = false
 	return err
 }
 
 // finishStatement frees the current statement's arguments, and the statement unless it is cached.
-func (c *connection) finishStatement() {
+func (c *connection) finishStatement(hasKeptChanges bool) {
 	if statement := c.current; statement != nil && statement.isCached {
 		_ = statement.sqlite.ClearBindings() // cannot fail
+		statement.hasUndefinedEffect = false
 	} else if statement != nil {
 		finalizeStatement(statement.sqlite)
 	}
-	c.isolateState()
-	c.current, c.files.cause, c.commitError = nil, nil, nil
-	c.files.main.hasFailedFetch = false
 	c.sqlite.SetInterrupt(context.Background())
+	c.isolateState(hasKeptChanges)
+	c.current, c.files.cause, c.commitError = nil, nil, nil
+	c.files.main.hasFailedRead = false
 	c.files.main.unpinView()
 }

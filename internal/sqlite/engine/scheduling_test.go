@@ -20,7 +20,7 @@ const thousandRows = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FR
 // timedRows gives each row a duration, because computation takes no time under synctest.
 type timedRows struct{ rowDuration time.Duration }
 
-func (timedRows) WriteColumns([]engine.Column) {}
+func (timedRows) WriteColumns([]engine.Column) error { return nil }
 
 func (r timedRows) WriteRow([]engine.Value) error {
 	time.Sleep(r.rowDuration)

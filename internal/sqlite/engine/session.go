@@ -52,8 +52,7 @@ type transactionState struct {
 	isReadOnly   bool
 	deadline     time.Time
 	idleDeadline time.Time
-	// orphanCounts has the number of orphans that each dropped parent table had before its drop.
-	orphanCounts map[string]int
+	tableChanges tableChanges
 	// hasRefusedWrite is set if the gate refused a statement after it had admitted deletions, which must not commit alone.
 	hasRefusedWrite bool
 }

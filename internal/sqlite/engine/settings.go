@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"maps"
 	"slices"
 
@@ -9,6 +10,28 @@ import (
 
 // A session whose only state is settings does not hold a connection between statements. It parks the connection,
 // which then counts as idle: it reserves no memory, and the HeapBudget may close it to reclaim its page cache.
+
+// pragmaAssignment is a value for a pragma with the policy pragmaSetting or pragmaConnection. The texts are lower case.
+type pragmaAssignment struct{ schema, name, value string }
+
+// applyAssignment lets the current statement, which is known to be valid, set its pragma. SQLite does that while
+// it compiles sql, before it has seen the end of the text, so the authorizer suppressed it the first time.
+func (s *Session) applyAssignment(sql string) error {
+	c := s.connection
+	keyword, assignment := c.current.keyword, c.current.assignment
+	finalizeStatement(c.current.sqlite)
+	c.sqlite.SetInterrupt(context.Background()) // Once it has taken effect, it must not fail.
+	if _, err := c.prepare(sql, keyword, true); err != nil {
+		return err
+	}
+	if pragmaPolicies[assignment.name] == pragmaSetting && len(assignment.value) <= maxSettingBytes && assignment.schema != "temp" {
+		s.recordSetting(assignment.name, assignment.value)
+	} else {
+		c.hasSessionState = true
+	}
+	s.applyForeignKeyPragma(assignment)
+	return nil
+}
 
 // recordSetting notes that the session has set the pragma name, which has the policy pragmaSetting.
 func (s *Session) recordSetting(name, value string) {
@@ -20,6 +43,10 @@ func (s *Session) recordSetting(name, value string) {
 
 // applySettings repeats the settings of a session on a connection that has none.
 func (c *connection) applySettings(settings map[string]string) error {
+	lacksSettings := c.lacksSettings
+	if c.lacksSettings = false; !lacksSettings || len(settings) == 0 {
+		return nil
+	}
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		if err := c.executeInternal("PRAGMA " + name + "=" + sqlite3.Quote(settings[name])); err != nil {
 			return err

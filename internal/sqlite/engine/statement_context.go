@@ -13,7 +13,7 @@ type statementContext struct {
 	context.Context
 	// monitorIndex is guarded by the monitor's mutex.
 	monitorIndex int
-	watchdog     atomic.Pointer[watchdog] // nil until SQLite runs the statement
+	watchdog     atomic.Pointer[watchdog] // nil until the statement has a connection
 	hasEnded     atomic.Bool
 	endTime      atomic.Pointer[time.Time] // of the first sample after the end
 

@@ -13,6 +13,7 @@ const (
 	keywordExplain
 	keywordPragma
 	keywordVacuum
+	keywordSchema // CREATE, DROP, ALTER, ANALYZE or REINDEX
 )
 
 var keywords = []struct {
@@ -21,7 +22,8 @@ var keywords = []struct {
 }{
 	{"insert", keywordChange}, {"update", keywordChange}, {"delete", keywordChange}, {"replace", keywordChange},
 	{"with", keywordWith}, {"begin", keywordBegin}, {"explain", keywordExplain}, {"pragma", keywordPragma},
-	{"vacuum", keywordVacuum},
+	{"vacuum", keywordVacuum}, {"create", keywordSchema}, {"drop", keywordSchema}, {"alter", keywordSchema},
+	{"analyze", keywordSchema}, {"reindex", keywordSchema},
 }
 
 // beginMode is the kind of transaction that a BEGIN statement starts.

@@ -14,6 +14,8 @@ import (
 const (
 	// tempMemoryBytes is the size above which a temporary file moves to disk.
 	tempMemoryBytes = 2 << 20
+	// The buffers of a connection's temporary files take at most 1/tempMemoryDivisor of Limits.MemoryBytes.
+	tempMemoryDivisor = 4
 	// retainedJournalBytes bounds the buffer that an idle connection keeps.
 	retainedJournalBytes = 256 << 10
 	// smallTempBytes of temporary files are available to a tenant that may no longer grow.
@@ -23,13 +25,14 @@ const (
 )
 
 // tempFile is a rollback journal, statement journal, sorter run or temporary
-// database. It lives in memory until it exceeds tempMemoryBytes, then in an unlinked file.
+// database. It lives in memory until growBuffer refuses, then in an unlinked file.
 type tempFile struct {
 	volatileFile
-	files  *fileSystem
-	size   int64
-	memory []byte
-	disk   vfs.File
+	files      *fileSystem
+	size       int64
+	memory     []byte
+	disk       vfs.File
+	descriptor *resource.Reservation // for disk
 }
 
 func (f *tempFile) ReadAt(buffer []byte, offset int64) (int, error) {
@@ -69,21 +72,36 @@ func (f *tempFile) grow(size int64) error {
 	if f != &f.files.journal && f.files.tempBytes+size-f.size > limit {
 		return newError(CodeFull, "temporary files exceed the limit of %d bytes", limit)
 	}
-	if f.disk != nil || size > tempMemoryBytes {
+	if f.disk != nil || !f.growBuffer(size) {
 		if err := f.files.reserveTempSpace(size - f.getDiskSize()); err != nil {
 			return err
 		}
-	}
-	if f.disk == nil && size > tempMemoryBytes {
-		if err := f.spill(main.database.options.FS, main.database.options.TempDirectory); err != nil {
+		if err := f.spill(main.database.options); err != nil {
 			return fmt.Errorf("create a temporary file: %w", err)
 		}
 	}
-	if f.disk == nil {
-		f.memory = append(f.memory, make([]byte, size-f.size)...)
-	}
 	f.setSize(size)
 	return nil
+}
+
+// growBuffer extends the file's memory to size, and reports whether the limits and the connection's allowance permit that.
+func (f *tempFile) growBuffer(size int64) bool {
+	if oldCapacity := int64(cap(f.memory)); size > oldCapacity {
+		capacity := min(max(size, 2*oldCapacity), tempMemoryBytes)
+		limit := f.files.main.database.options.Limits.MemoryBytes / tempMemoryDivisor
+		if size > capacity || !f.files.watchdog.chargeBuffer(capacity-oldCapacity, limit) {
+			return false
+		}
+		f.memory = append(make([]byte, 0, capacity), f.memory...)
+	}
+	f.memory = f.memory[:size]
+	clear(f.memory[f.size:])
+	return true
+}
+
+func (f *tempFile) releaseBuffer() {
+	f.files.watchdog.releaseBuffer(int64(cap(f.memory)))
+	f.memory = nil
 }
 
 func (f *tempFile) getDiskSize() int64 {
@@ -122,18 +140,31 @@ func (s *fileSystem) releaseTempSpace() {
 	}
 }
 
-func (f *tempFile) spill(files vfs.FS, directory string) error {
-	if err := vfs.MkdirAll(files, directory); err != nil {
+// spill moves the file to disk, unless it is there.
+func (f *tempFile) spill(options Options) (err error) {
+	if f.disk != nil {
+		return nil
+	}
+	if f.descriptor, err = options.Descriptors.Reserve(f.files.owner, 1); err != nil {
 		return err
 	}
-	disk, err := vfs.CreateUnlinkedFile(files, directory, "sqlite-")
+	defer func() {
+		if f.disk == nil {
+			f.descriptor.Release()
+		}
+	}()
+	if err := vfs.MkdirAll(options.FS, options.TempDirectory); err != nil {
+		return err
+	}
+	disk, err := vfs.CreateUnlinkedFile(options.FS, options.TempDirectory, "sqlite-")
 	if err != nil {
 		return err
 	}
 	if _, err := disk.Write(f.memory); err != nil {
 		return errors.Join(err, disk.Close())
 	}
-	f.disk, f.memory = disk, nil
+	f.disk = disk
+	f.releaseBuffer()
 	f.files.diskBytes += f.size
 	return nil
 }
@@ -160,13 +191,15 @@ func (f *tempFile) Truncate(size int64) error {
 func (f *tempFile) Close() error {
 	if f.disk != nil {
 		_ = f.disk.Close() // the content is discarded, so a write-back error does not matter
+		f.descriptor.Release()
 		f.setSize(0)
 		f.disk = nil
 	}
-	if cap(f.memory) > retainedJournalBytes {
-		f.memory = nil
+	err := f.Truncate(0)
+	if f != &f.files.journal || cap(f.memory) > retainedJournalBytes {
+		f.releaseBuffer()
 	}
-	return f.Truncate(0)
+	return err
 }
 
 func (f *tempFile) Size() (int64, error)           { return f.size, nil }

@@ -47,7 +47,8 @@ type Column struct {
 
 // RowWriter receives a statement's columns, then its rows. It must not call the Session.
 type RowWriter interface {
-	WriteColumns(columns []Column)
+	// WriteColumns precedes the rows. An error fails the statement.
+	WriteColumns(columns []Column) error
 	// WriteRow must copy what it keeps of row. An error fails the statement.
 	WriteRow(row []Value) error
 }

@@ -21,6 +21,7 @@ type fileSystem struct {
 	name      string
 	main      mainFile
 	watchdog  watchdog
+	owner     resource.Owner // of the descriptors of temporary files
 	getTask   func() *timeslice.Task
 	journal   tempFile // reused by every transaction, with its buffer
 	tempBytes int64    // total size of the open temporary files

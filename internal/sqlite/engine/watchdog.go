@@ -3,7 +3,6 @@ package engine
 import (
 	"log/slog"
 	"reflect"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,7 +32,7 @@ type watchdog struct {
 
 	meter     heapMeter
 	yields    yieldMeter
-	isWaiting bool // for a core or a page
+	isWaiting bool // for a core, a page or the write lock
 }
 
 // attachHeap uses reflection because the binding has no accessor for its memory.
@@ -42,18 +41,19 @@ func (w *watchdog) attachHeap(sqlite *sqlite3.Conn) {
 	w.mapping = (*w.heap)[:cap(*w.heap)]
 }
 
-// runWatched runs action, and makes it panic if it outlasts ctx by abortGracePeriod or its memory is refused.
-func (w *watchdog) runWatched(ctx *statementContext, action func() error) error {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	if err := w.arm(ctx); err != nil {
+// startWatch makes any use of the heap panic once statement has outlasted its context by abortGracePeriod, or its
+// memory is refused. The goroutine must have debug.SetPanicOnFault, and call finishWatch even if it panics.
+func (w *watchdog) startWatch(statement *statementContext) {
+	if err := w.arm(statement); err != nil {
 		panic(err) // Only discarding the connection frees its heap.
 	}
-	defer func() {
-		if !w.disarm() {
-			panic(w.abortCause) // replaces the fault, or precedes it if action has just returned
-		}
-	}()
-	return action()
+}
+
+// finishWatch panics with the cause of an abort, which replaces the fault or precedes it. It is idempotent.
+func (w *watchdog) finishWatch() {
+	if !w.disarm() {
+		panic(w.abortCause)
+	}
 }
 
 // arm charges the heap now, and with each sample of statement until disarm.

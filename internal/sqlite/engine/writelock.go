@@ -81,7 +81,9 @@ func (s *Session) releaseWriterSlot() {
 // lockForWrite starts the store's write transaction. If SQLite has not read
 // yet, the view moves to the latest state; otherwise it must be the latest.
 func (s *Session) lockForWrite(ctx context.Context) error {
-	main := &s.connection.files.main
+	main, watchdog := &s.connection.files.main, &s.connection.files.watchdog
+	watchdog.SetWaiting(true)
+	defer watchdog.SetWaiting(false)
 	var err error
 	if main.transaction == nil {
 		err = s.beginWrite(ctx, main)

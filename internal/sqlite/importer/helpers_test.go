@@ -91,7 +91,7 @@ func queryText(t *testing.T, session *engine.Session, sql string) string {
 // textRows collects the first value of each row.
 type textRows []string
 
-func (*textRows) WriteColumns([]engine.Column) {}
+func (*textRows) WriteColumns([]engine.Column) error { return nil }
 
 func (r *textRows) WriteRow(row []engine.Value) error {
 	if row[0].Type == engine.Integer {

@@ -18,7 +18,7 @@ import (
 // slowRows takes simulated time for each row, which makes a statement long.
 type slowRows struct{}
 
-func (slowRows) WriteColumns([]engine.Column) {}
+func (slowRows) WriteColumns([]engine.Column) error { return nil }
 
 func (slowRows) WriteRow([]engine.Value) error {
 	time.Sleep(100 * time.Microsecond)
