@@ -93,6 +93,7 @@ type database struct {
 	tenant *Tenant
 
 	isNameBound, isOwnershipLost, isExpired atomic.Bool
+	notificationCount                       atomic.Int64
 
 	mutex        sync.Mutex
 	states       []databaseState

@@ -64,6 +64,7 @@ func TestPathThroughAnUnpinnedAncestorIsNoProof(t *testing.T) {
 			require.NoError(t, n.service.ProveRedundant(n.ctx, leaf.id, head))
 
 			key := n.deleteSnapshot(independent.tenant.Manifest().Generations[0])
+			require.Error(t, n.service.ProveRedundant(n.ctx, independent.id, independent.getHead().position))
 			err := n.service.ProveRedundant(n.ctx, leaf.id, head)
 			require.Error(t, err)
 			require.Equal(t, key, failure.From(err).Key)
@@ -157,4 +158,52 @@ func TestCollectorKeepsThePathToAHeldSnapshotThatIsDamagedAfterItsExpiry(t *test
 			n.requireExactHistory(fork)
 		})
 	}
+}
+
+func TestCollectorKeepsTheInputsOfAMergedSegmentThatIsHeldAndDamaged(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		runWithoutVerification(t, time.Minute, time.Hour, func(t *testing.T, n *node) {
+			root := n.createDatabase()
+			for range 2 {
+				n.commitTransactions(root, 2)
+				require.NoError(t, root.tenant.CoverLog(n.ctx, root.getHead().position.Txid))
+			}
+			inputKeys := n.listKeys(root.id.KeyPrefix() + "segments/")
+			n.requireFork(root, 3)
+			require.NoError(t, root.tenant.Snapshot(n.ctx))
+			require.NoError(t, root.tenant.Compact(n.ctx))
+			if isDeleted {
+				require.NoError(t, root.tenant.Update(n.ctx, markDeleted))
+			}
+			advanceClock(10 * time.Minute)
+			merged := root.tenant.Manifest().Held[0].Segments[0].Objects[0].Key
+			require.NotContains(t, inputKeys, merged)
+			require.NoError(t, n.store.Delete(n.ctx, merged))
+
+			advanceClock(3 * time.Hour)
+			require.Subset(t, n.listKeys(root.id.KeyPrefix()), inputKeys)
+		})
+	}
+}
+
+func TestNotificationOfHeldDamageOutlastsARestartAndSparesLaterPins(t *testing.T) {
+	runWithoutVerification(t, time.Hour, time.Minute, func(t *testing.T, n *node) {
+		root := n.createGenerations()
+		n.requireFork(root, 2)
+		n.advanceClockUntil(func() bool { return len(root.tenant.Manifest().Held) > 0 })
+		n.deleteSnapshot(root.tenant.Manifest().Held[0])
+		require.NoError(t, root.tenant.pinMonitor.ScrubHeldObjects(n.ctx))
+		advanceClock(time.Second)
+
+		n.requireFork(root, 12)
+		n.commitTransactions(root, 1)
+		require.NoError(t, root.tenant.Snapshot(n.ctx))
+		n.advanceClockUntil(func() bool { return len(root.tenant.Manifest().ListHeldTxids(0)) == 2 })
+		advanceClock(time.Second)
+		require.EqualValues(t, 1, root.notificationCount.Swap(0))
+
+		n.restartProcess()
+		advanceClock(time.Second)
+		require.EqualValues(t, 1, root.notificationCount.Load())
+	})
 }

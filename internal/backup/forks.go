@@ -36,7 +36,9 @@ func (t *Tenant) FindParent(ctx context.Context, position chain.Position) (manif
 // still has a path. Otherwise the fork is repaired from its live database, and lists what is lost.
 func (t *Tenant) HandleSourceDamage(ctx context.Context) error {
 	if t.Manifest().HoldsForkBase() {
-		t.pinMonitor.MarkHeldPathDamaged()
+		if err := t.pinMonitor.MarkHeldPathDamaged(ctx); err != nil {
+			return err
+		}
 		t.planner.Wake(0)
 	}
 	return t.Update(ctx, func(m *manifest.Manifest) error {

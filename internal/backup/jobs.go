@@ -85,6 +85,7 @@ func (t *Tenant) connectStorageWorkers() {
 	t.releaser = &release.Releaser{Tenant: tenant, Committer: committer, Log: t.source}
 	t.expirer = &retention.Expirer{
 		Tenant: tenant, Committer: committer, Chain: t.chain, Setting: options.Retention, RewriteLock: t.locks.rewrite,
+		FormatGate: options.FormatGate,
 	}
 	t.collector = &retention.Collector{Tenant: tenant, Committer: committer, Grace: options.GCGrace, OnExpired: func() {
 		t.tasks.Cancel()
@@ -96,7 +97,7 @@ func (t *Tenant) connectStorageWorkers() {
 		NodeRetention: options.Retention,
 	}
 	t.pinMonitor = &pins.Monitor{
-		Tenant: tenant, Committer: committer, Notifier: t.source,
+		Tenant: tenant, Committer: committer, Notifier: t.source, FormatGate: options.FormatGate,
 		AuditPeriod: t.service.schedule.Audit, ScrubPeriod: t.service.schedule.Scrub,
 	}
 	t.snapshotter = &generation.Snapshotter{
@@ -145,7 +146,7 @@ func (w *workers) defineJobs() []scheduler.Job {
 		jobArchive:         define("archive generations", metadata, locks.rewrite, w.expirer.FindArchiveTime, w.expirer.ArchiveGenerations),
 		jobRecordRetention: define("record retention", metadata, nil, w.expirer.FindRecordTime, w.expirer.RecordRetention),
 		jobExpireHistory:   define("expire history", database, nil, w.expirer.FindHistoryExpiryTime, w.expirer.ExpireHistory),
-		jobExpireTenant:    define("expire tenant", metadata, nil, w.expirer.FindTenantExpiryTime, w.expirer.ExpireTenant),
+		jobExpireTenant:    define("expire tenant", database, nil, w.expirer.FindTenantExpiryTime, w.expirer.ExpireTenant),
 		jobCollectGarbage:  define("collect garbage", database, nil, w.collector.FindCollectionTime, w.collector.CollectGarbage),
 		jobSweepOrphans:    define("sweep orphans", segment, locks.rewrite, w.sweeper.FindSweepTime, w.sweeper.SweepOrphans),
 		jobReleasePins:     define("release pins", database, nil, w.pins.FindCheckTime, w.pins.ReleasePins),

@@ -66,8 +66,8 @@ type Options struct {
 	Store  objectstore.Store
 	Stream Stream
 	Clock  clock.Clock
-	// FindCutoff decides what has expired. The default trusts Clock.
-	FindCutoff clock.CutoffFinder
+	// FindCutoff decides what has expired, and FindLifetimeCutoff which forks are deleted. The defaults trust Clock.
+	FindCutoff, FindLifetimeCutoff clock.CutoffFinder
 	// FormatGate is closed while a node of the previous release may read the backup.
 	FormatGate *formatgate.Gate
 	// TempDirectory receives the spill files of ProveRedundant. The default is the system's.
@@ -102,6 +102,9 @@ func (o Options) applyDefaults() Options {
 	o.FS = vfs.OrOS(o.FS)
 	if o.FindCutoff == nil {
 		o.FindCutoff = func(period time.Duration) chain.Time { return o.Clock.Now().Add(-period) }
+	}
+	if o.FindLifetimeCutoff == nil {
+		o.FindLifetimeCutoff = o.FindCutoff
 	}
 	o.Retention = cmp.Or(o.Retention, retention.DefaultPeriod)
 	o.GCGrace = cmp.Or(o.GCGrace, time.Hour)

@@ -59,6 +59,7 @@ func NewService(options Options) *Service {
 		resources: &resources.Node{
 			Store: options.Store, DataStore: budget.LimitStore(options.Store), Budget: budget, FS: options.FS,
 			Clock: options.Clock, FindCutoff: options.FindCutoff, PieceStore: cmp.Or(options.PieceStore, options.Store),
+			FindLifetimeCutoff: options.FindLifetimeCutoff,
 		},
 		pool: scheduler.NewPool(options.Workers), compaction: options.buildCompactionSettings(), schedule: options.buildSchedule(),
 		tenants: map[chain.TenantID]*Tenant{},

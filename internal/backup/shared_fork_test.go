@@ -23,8 +23,11 @@ import (
 // CompactAncestors needs peer calls, which test/lifecycle covers.
 func (d *database) CompactAncestors(context.Context) {}
 
-// NotifyForkOfDamage needs a peer call, which test/lifecycle covers.
-func (d *database) NotifyForkOfDamage(context.Context, chain.TenantID) error { return nil }
+// NotifyForkOfDamage only counts its calls. It needs a peer call, which test/lifecycle covers.
+func (d *database) NotifyForkOfDamage(context.Context, chain.TenantID) error {
+	d.notificationCount.Add(1)
+	return nil
+}
 
 func runWithSharedForks(t *testing.T, test func(*testing.T, *node)) {
 	runNode(t, Options{Retention: 20 * time.Second, GCGrace: 2 * time.Second}, func(t *testing.T, n *node) {

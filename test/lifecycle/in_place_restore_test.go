@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
+	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -24,10 +25,11 @@ func TestUndoReadsTheViewWhileItsSnapshotIsPending(t *testing.T) {
 		f.createTenant(3)
 		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
 		time.Sleep(5 * time.Second) // The log is released.
-		f.damageObjects(emulator.DamageDelete, f.listKeys(manifest.KindSegment)...)
-		f.refuseUploads("/snapshots/")
+		segmentKeys := f.listKeys(manifest.KindSegment)
+		f.refuseUploads(manifest.UndoSuffix)
 		restored, err := f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(0))
 		require.NoError(f.t, err)
+		f.damageObjects(emulator.DamageDelete, segmentKeys...)
 		require.Equal(f.t, restored.UndoTxid, f.readManifest().CurrentGeneration().Base.Txid)
 		require.Error(f.t, f.checkTxids(restored.UndoTxid))
 
@@ -49,21 +51,85 @@ func TestInPlaceRestoreWithoutItsGenerationChangesNothing(t *testing.T) {
 	})
 }
 
-func TestInPlaceRestoreToASmallStateDoesNotDownloadTheLargeOne(t *testing.T) {
+func TestInPlaceRestoreToASmallStateWritesNoCopyOfTheLargeOne(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(1)
 		f.commit("INSERT INTO items VALUES (randomblob(2000000))")
 		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
 		time.Sleep(5 * time.Second)
-		largeSnapshot, readCount := "/snapshots/"+f.readManifest().CurrentGeneration().ID, new(atomic.Int64)
-		f.hook.Store(new(storeHook(func(_ *cluster.Machine, method, key string) {
-			if method == "GET" && strings.Contains(key, largeSnapshot) {
-				readCount.Add(1)
+		scratchBytes := new(atomic.Int64)
+		f.fileHook.Store(new(fileHook(func(machine *cluster.Machine, call memfs.Call) error {
+			isScratch := strings.Contains(call.Path, "/"+localcopy.TemporaryDirectory+"/") || strings.Contains(call.Path, "/backup/")
+			if machine == f.owner && call.Operation == memfs.Write && isScratch {
+				scratchBytes.Add(int64(len(call.Data)))
 			}
+			return nil
 		})))
+		f.refuseUploads("/snapshots/") // An upload records its progress in the scratch directory.
 		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(2)))
-		require.Zero(f.t, readCount.Load(), "a full disk has no space for a second copy")
+		require.Less(f.t, scratchBytes.Load(), int64(4096), "a full disk has no space for a second copy")
 		f.requireRowCount(f.admin, 1)
+	})
+}
+
+func TestUndoPointOutlastsEarlierDamageAndTheLossOfTheOwnersDisk(t *testing.T) {
+	for _, kind := range []manifest.ObjectKind{manifest.KindSegment, manifest.KindSnapshot} {
+		t.Run(string(kind), func(t *testing.T) {
+			runWithSettings(t, newSettingsWithoutVerification(), func(f *fixture) {
+				f.createTenant(1)
+				f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+				f.commit("INSERT INTO items VALUES (randomblob(100000))")
+				f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+				f.insertRows(2)
+				f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+				time.Sleep(5 * time.Second) // The log is released.
+				damagedKeys := f.listKeys(kind)
+				if kind == manifest.KindSnapshot { // The other path to its base is damaged too.
+					damagedKeys = append(damagedKeys, f.listKeysWithPrefix(f.id.KeyPrefix()+"segments/00000000000000000003")...)
+				}
+				f.damageObjects(emulator.DamageDelete, damagedKeys...)
+				f.refuseUploads(manifest.UndoSuffix)
+
+				restored, err := f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(0))
+				require.NoError(f.t, err)
+				f.takeDown(f.owner)
+				f.owner.Disk.Erase()
+				require.NoError(f.t, f.checkTxids(restored.UndoTxid))
+			})
+		})
+	}
+}
+
+func TestResetLeavesAForkWithALongHistoryShared(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createForkSource()
+		fork := f.createFork(name, "shared", "1h")
+		for range 24 {
+			f.requireSuccess(f.admin.ExecuteSQL(f.ctx, fork.Name, "UPDATE items SET payload = randomblob(3900) WHERE rowid BETWEEN 2 AND 65"))
+		}
+		reset, err := f.admin.ResetFork(f.ctx, fork.Name, chain.Point{})
+		require.NoError(f.t, err)
+		require.True(f.t, reset.Shared)
+		require.NoError(f.t, f.restoreForkTxid(fork, reset.UndoTxid))
+	})
+}
+
+func TestResetKeepsTheLastCopyOfAPageOfTheSource(t *testing.T) {
+	runWithSettings(t, newSettingsWithoutVerification(), func(f *fixture) {
+		f.createForkSource()
+		fork := f.createFork(name, "shared", "1h")
+		f.requireExactFork(fork) // The fork now has every page.
+		chunkKey := f.listKeys(manifest.KindSnapshot)[0]
+		f.commit("UPDATE items SET payload = randomblob(100) || zeroblob(3800) WHERE rowid BETWEEN 2 AND 700")
+		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		time.Sleep(5 * time.Second) // The log is released.
+		f.damageObjects(emulator.DamageFlip, chunkKey)
+		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix(f.id.KeyPrefix()+"segments/00000000000000000001")...)
+
+		reset, err := f.admin.ResetFork(f.ctx, fork.Name, chain.Point{})
+		require.NoError(f.t, err)
+		require.NoError(f.t, f.restoreForkTxid(fork, reset.UndoTxid))
 	})
 }
 

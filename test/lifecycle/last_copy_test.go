@@ -290,6 +290,7 @@ func TestInPlaceRestoreOverUndetectedDamageCanBeUndone(t *testing.T) {
 		f.damageObjects(emulator.DamageDelete, keys[len(keys)-1])
 		restored, err := f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(0))
 		require.NoError(f.t, err)
+		require.NoError(f.t, f.checkTxids(restored.UndoTxid))
 		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(restored.UndoTxid)))
 		f.requireRowCount(f.admin, 8)
 	})
@@ -306,7 +307,6 @@ func TestInPlaceRestorePreservesACommitThatFollowsItsReads(t *testing.T) {
 		restored, err := f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(0))
 		require.NoError(f.t, err)
 		require.Equal(f.t, chain.Txid(4), restored.UndoTxid)
-		time.Sleep(time.Second) // The snapshot is uploaded.
 		require.NoError(f.t, f.checkTxids(restored.UndoTxid))
 	})
 }

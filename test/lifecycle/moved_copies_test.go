@@ -22,13 +22,20 @@ func (f *fixture) startMove(target *cluster.Machine) (wait func() error) {
 	return startCall(func() (adminapi.TenantStatus, error) { return f.admin.MoveTenant(f.ctx, name, target.ID) })
 }
 
+// leaveUndoPointInView restores in place, and then damages the backup while the undo point's snapshot cannot be uploaded.
+func (f *fixture) leaveUndoPointInView(chunkKey string) adminapi.RestoreResult {
+	f.insertRows(1)
+	f.refuseUploads("/snapshots/")
+	restored, err := f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(5))
+	require.NoError(f.t, err)
+	f.damageObjects(emulator.DamageFlip, chunkKey)
+	require.Error(f.t, f.checkTxids(restored.UndoTxid))
+	return restored
+}
+
 func TestMoveKeepsAnUndoPointWhoseSnapshotIsPending(t *testing.T) {
 	runWithStandby(t, func(f *fixture, standby *cluster.Machine, chunkKey string) {
-		f.insertRows(1)
-		f.damageObjects(emulator.DamageFlip, chunkKey)
-		f.refuseUploads("/snapshots/")
-		restored, err := f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(5))
-		require.NoError(f.t, err)
+		restored := f.leaveUndoPointInView(chunkKey)
 		waitForMove := f.startMove(standby)
 		time.Sleep(10 * time.Second)
 		f.refuseUploads()
@@ -122,11 +129,7 @@ func (f *fixture) listViewFiles(machine *cluster.Machine) []string {
 
 func TestUndoPointThatAFailoverLeftBehindIsRecoveredFromTheFormerOwner(t *testing.T) {
 	runWithStandby(t, func(f *fixture, standby *cluster.Machine, chunkKey string) {
-		f.insertRows(1)
-		f.damageObjects(emulator.DamageFlip, chunkKey)
-		f.refuseUploads("/snapshots/")
-		restored, err := f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(5))
-		require.NoError(f.t, err)
+		restored := f.leaveUndoPointInView(chunkKey)
 		bringBack := f.takeDown(f.owner)
 		f.waitForFailover(f.owner)
 		time.Sleep(time.Minute)
@@ -149,11 +152,7 @@ func TestStandbyKeepsAnUndoPointThroughDamageAndTheLossOfTheOwnersDisk(t *testin
 	for testName, followTime := range map[string]time.Duration{"followed": time.Minute, "behind": 0} {
 		t.Run(testName, func(t *testing.T) {
 			runWithStandby(t, func(f *fixture, _ *cluster.Machine, chunkKey string) {
-				f.insertRows(1)
-				f.damageObjects(emulator.DamageFlip, chunkKey)
-				f.refuseUploads("/snapshots/")
-				restored, err := f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(5))
-				require.NoError(f.t, err)
+				restored := f.leaveUndoPointInView(chunkKey)
 				time.Sleep(followTime)
 				f.takeDown(f.owner)
 				f.owner.Disk.Erase()

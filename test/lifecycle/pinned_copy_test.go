@@ -14,6 +14,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
@@ -97,4 +99,67 @@ func TestExpiredFilesRepairThePointsThatForksPin(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestTombstoneThatHoldsObjectsHealsItsManifest(t *testing.T) {
+	copyKeys := func(f *fixture) []string { return register.CopyKeys(catalog.ManifestKey(f.id)) }
+	for label, damage := range map[string]func(*fixture){
+		"one copy after the other": func(f *fixture) {
+			f.damageObjects(emulator.DamageDelete, copyKeys(f)[0])
+			time.Sleep(2 * time.Minute)
+			f.damageObjects(emulator.DamageDelete, copyKeys(f)[1])
+		},
+		"both copies": func(f *fixture) {
+			f.damageObjects(emulator.DamageDelete, copyKeys(f)...)
+			time.Sleep(2 * time.Minute)
+		},
+	} {
+		t.Run(label, func(t *testing.T) {
+			settings := config.Default()
+			settings.GCGrace, settings.VerifyInterval = 5*time.Second, 24*time.Minute
+			runWithSettings(t, settings, func(f *fixture) {
+				forks, _ := f.expireWithForks(true, 4)
+				damage(f)
+				require.NoError(f.t, f.checkForkBases(forks...))
+			})
+		})
+	}
+}
+
+func TestDeletedSourceRepairsWhatItsForksNeedBeforeItExpires(t *testing.T) {
+	for _, kind := range []manifest.ObjectKind{manifest.KindSnapshot, manifest.KindSegment} {
+		t.Run(string(kind), func(t *testing.T) {
+			runWithSettings(t, newSettingsWithoutVerification(), func(f *fixture) {
+				f.createTenant(3)
+				f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+				fork, damagedKey := f.createFork(name, "copy", "72h"), f.listKeys(kind)[0]
+				f.requireSuccess(f.admin.UpdateSettings(f.ctx, name, adminapi.TenantSettings{Retention: "60s"}))
+				f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+				time.Sleep(30 * time.Second)
+				f.damageObjects(emulator.DamageDelete, damagedKey)
+				require.Error(f.t, f.checkForkBases(fork))
+
+				time.Sleep(3 * time.Minute)
+				require.True(f.t, f.readManifest().IsExpired())
+				require.NoError(f.t, f.checkForkBases(fork))
+			})
+		})
+	}
+}
+
+func TestDrainSavesAPinnedTxidThatOnlyTheFilesOfATombstoneHave(t *testing.T) {
+	runWithSettings(t, newSettingsWithoutVerification(), func(f *fixture) {
+		f.createTenant(3)
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		fork := f.createFork(name, "copy", "72h")
+		f.requireSuccess(f.admin.MoveTenant(f.ctx, fork.Name, f.Machines[1].ID))
+		f.requireSuccess(f.admin.UpdateSettings(f.ctx, name, adminapi.TenantSettings{Retention: "10s"}))
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		time.Sleep(2 * time.Minute)
+		require.True(f.t, f.readManifest().IsExpired())
+		f.damageObjects(emulator.DamageDelete, f.getHeldKey(manifest.KindSnapshot))
+
+		f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))
+		require.NoError(f.t, f.checkForkBases(fork))
+	})
 }

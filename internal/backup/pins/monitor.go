@@ -1,6 +1,7 @@
 package pins
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
@@ -31,9 +33,10 @@ type Monitor struct {
 	Tenant                   *resources.Tenant
 	Committer                *commit.Committer
 	Notifier                 ForkNotifier
+	FormatGate               *formatgate.Gate
 	AuditPeriod, ScrubPeriod time.Duration
 
-	// isHeldPathDamaged is set once Manifest.Held, or the source below it, is known to be damaged.
+	// isHeldPathDamaged stands for manifest.Pin.IsPathDamaged until FormatGate allows that field.
 	isHeldPathDamaged atomic.Bool
 	// notified has a chain.TenantID key for each fork that has been notified since the last audit.
 	notified sync.Map
@@ -47,10 +50,16 @@ func (m *Monitor) FindAuditTime(current *manifest.Manifest, lastRun chain.Time) 
 // AuditHeldObjects checks that every held object exists. It also repeats
 // the notifications, since a fork that only passes them on may have restarted.
 func (m *Monitor) AuditHeldObjects(ctx context.Context) error {
-	findings := verify.Findings{}
 	defer m.notified.Clear()
-	defer m.reportFindings(findings)
-	return findings.AuditObjects(ctx, m.Tenant.DataStore, m.Tenant.ID, m.listHeldObjects(ctx))
+	// A tombstone has no other audit, and its manifest is the only list of the held objects.
+	if m.Committer.Manifest().IsExpired() {
+		if err := m.Committer.Reload(ctx); err != nil {
+			return err
+		}
+	}
+	findings := verify.Findings{}
+	err := findings.AuditObjects(ctx, m.Tenant.DataStore, m.Tenant.ID, m.listHeldObjects(ctx))
+	return cmp.Or(m.reportFindings(ctx, findings), err)
 }
 
 // FindScrubTime is the due time of ScrubHeldObjects.
@@ -61,8 +70,8 @@ func (m *Monitor) FindScrubTime(current *manifest.Manifest, lastRun chain.Time) 
 // ScrubHeldObjects reads every byte of the held objects.
 func (m *Monitor) ScrubHeldObjects(ctx context.Context) error {
 	findings := verify.Findings{}
-	defer m.reportFindings(findings)
-	return findings.ScrubObjects(ctx, m.Tenant.DataStore, m.listHeldObjects(ctx), m.Tenant.Budget.AcquireCPU)
+	err := findings.ScrubObjects(ctx, m.Tenant.DataStore, m.listHeldObjects(ctx), m.Tenant.Budget.AcquireCPU)
+	return cmp.Or(m.reportFindings(ctx, findings), err)
 }
 
 // listHeldObjects omits the snapshots whose damage was known, and so reported to the forks, before they were held.
@@ -80,22 +89,36 @@ func (m *Monitor) listHeldObjects(ctx context.Context) iter.Seq2[verify.Object, 
 	return verify.ListObjects(ctx, m.Tenant.DataStore, &manifest.Manifest{Generations: held})
 }
 
-func (m *Monitor) reportFindings(findings verify.Findings) {
+func (m *Monitor) reportFindings(ctx context.Context, findings verify.Findings) error {
 	for key, damage := range findings {
 		m.Tenant.NewLogger().Error("an object that forks share is damaged",
 			"key", m.Tenant.Store.BucketKey(key), "error", damage)
 		m.Tenant.Counters.DamagedObjects.Add(1)
-		m.MarkHeldPathDamaged()
 	}
+	if len(findings) == 0 {
+		return nil
+	}
+	return m.MarkHeldPathDamaged(ctx)
 }
 
-// MarkHeldPathDamaged has every fork that reads held objects notified.
-func (m *Monitor) MarkHeldPathDamaged() { m.isHeldPathDamaged.Store(true) }
+// MarkHeldPathDamaged has every fork that reads held objects notified, also by a later owner.
+func (m *Monitor) MarkHeldPathDamaged(ctx context.Context) error {
+	if !m.FormatGate.Allows(formatgate.SafeguardFormat) {
+		m.isHeldPathDamaged.Store(true)
+		return nil
+	}
+	return m.Committer.Update(ctx, func(current *manifest.Manifest) error {
+		for index, pin := range current.Pins {
+			current.Pins[index].IsPathDamaged = pin.IsPathDamaged || current.IsBeforeHistory(pin.Txid)
+		}
+		return nil
+	})
+}
 
 func (m *Monitor) needsNotification(current *manifest.Manifest, pin manifest.Pin) bool {
 	_, isDamaged := current.FindLostRange(pin.Txid)
 	if current.IsBeforeHistory(pin.Txid) {
-		isDamaged = m.isHeldPathDamaged.Load()
+		isDamaged = pin.IsPathDamaged || m.isHeldPathDamaged.Load()
 	}
 	if !pin.IsShared || !isDamaged {
 		return false

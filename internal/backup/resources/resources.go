@@ -27,10 +27,10 @@ type Node struct {
 	PieceStore objectstore.Store
 	Budget     *scheduler.Budget
 	Clock      clock.Clock
-	// FindCutoff decides what has expired.
-	FindCutoff clock.CutoffFinder
-	FS         vfs.FS
-	Counters   Counters
+	// FindCutoff decides what has expired, and FindLifetimeCutoff which forks are deleted.
+	FindCutoff, FindLifetimeCutoff clock.CutoffFinder
+	FS                             vfs.FS
+	Counters                       Counters
 }
 
 // IsFutureTime reports whether a clock has jumped back since it gave recordedTime.

@@ -20,12 +20,21 @@ const minListableBytes = 4 << 20
 // patched. A truncation patches no page. It returns ErrNeedsFullRestore if that history is incomplete, or
 // if reading it would cost more than comparing every page.
 func (r *Reader) ListChangedPages(ctx context.Context, after, through chain.Txid) (iter.Seq[uint32], error) {
+	return r.listChangedPages(ctx, after, through, true)
+}
+
+// ListChangedPagesAtAnyCost is ListChangedPages for a caller that cannot compare every page instead.
+func (r *Reader) ListChangedPagesAtAnyCost(ctx context.Context, after, through chain.Txid) (iter.Seq[uint32], error) {
+	return r.listChangedPages(ctx, after, through, false)
+}
+
+func (r *Reader) listChangedPages(ctx context.Context, after, through chain.Txid, limitsCost bool) (iter.Seq[uint32], error) {
 	if _, hasGap := r.Manifest().FindGap(after, through); hasGap {
 		return nil, ErrNeedsFullRestore
 	}
 	var changed pageBitmap
 	err := r.runWithReload(ctx, &damageSet{}, func(current *view) error {
-		return current.addChangedPages(ctx, after, through, &changed)
+		return current.addChangedPages(ctx, after, through, limitsCost, &changed)
 	})
 	if failure.IsDamage(err) {
 		return nil, fmt.Errorf("%w: %s", ErrNeedsFullRestore, err.Error())
@@ -35,13 +44,13 @@ func (r *Reader) ListChangedPages(ctx context.Context, after, through chain.Txid
 	return changed.visitPages, nil
 }
 
-func (v *view) addChangedPages(ctx context.Context, after, through chain.Txid, changed *pageBitmap) error {
+func (v *view) addChangedPages(ctx context.Context, after, through chain.Txid, limitsCost bool, changed *pageBitmap) error {
 	steps, err := v.listSteps(ctx, after, through)
 	if err != nil {
 		return err
 	}
 	databaseBytes := int64(v.manifest.Compacted.PageCount) * int64(v.manifest.PageSize)
-	if estimateLogSize(steps) > max(databaseBytes, minListableBytes) {
+	if limitsCost && estimateLogSize(steps) > max(databaseBytes, minListableBytes) {
 		return ErrNeedsFullRestore
 	}
 	listPages := func(ctx context.Context, group stepGroup) ([]uint32, error) { return group.listPages(ctx, v.store) }

@@ -135,9 +135,6 @@ func (c *Collector) finishExpiry(ctx context.Context) error {
 func (c *Collector) selectDeletable(
 	ctx context.Context, m *manifest.Manifest, entries []manifest.Garbage,
 ) (deletable []manifest.Garbage, damage error) {
-	if m.IsExpired() {
-		return entries, nil
-	}
 	proof := replacementProof{tenant: c.Tenant, manifest: m, results: map[string]error{}}
 	for _, entry := range entries {
 		switch err := proof.checkEntry(ctx, entry); {
@@ -167,6 +164,9 @@ func (p replacementProof) checkEntry(ctx context.Context, entry manifest.Garbage
 			replaced = append(replaced, segment.Ref{FirstTxid: firstTxid, Last: chain.Position{Txid: firstTxid}})
 		}
 		hasArchive = hasArchive || strings.HasPrefix(key, catalog.ArchivePrefix(p.tenant.ID))
+	}
+	if err := p.checkHeldReplacements(ctx, replaced); err != nil || p.manifest.IsExpired() {
+		return err
 	}
 	if hasArchive {
 		if err := p.runOnce("archives", func() error { return p.checkArchives(ctx) }); err != nil {
@@ -211,9 +211,7 @@ func (p replacementProof) checkOldestSnapshot(ctx context.Context) error {
 // checkReplacements reads the segments that hold any txid of replaced.
 func (p replacementProof) checkReplacements(ctx context.Context, replaced []segment.Ref) error {
 	segments, isComplete, err := verify.ListSegments(ctx, p.tenant.DataStore, p.manifest, func(first, last chain.Txid) bool {
-		return slices.ContainsFunc(replaced, func(ref segment.Ref) bool {
-			return first <= ref.Last.Txid && ref.FirstTxid <= last
-		})
+		return overlapsSegments(replaced, first, last)
 	})
 	if err != nil {
 		return err
@@ -221,6 +219,21 @@ func (p replacementProof) checkReplacements(ctx context.Context, replaced []segm
 	if !isComplete || slices.ContainsFunc(segments, p.manifest.IsSegmentDamaged) {
 		return errReplacementMarked
 	}
+	return p.checkSegments(ctx, segments)
+}
+
+// checkHeldReplacements is checkReplacements for the segments that have expired since, and that forks still read.
+func (p replacementProof) checkHeldReplacements(ctx context.Context, replaced []segment.Ref) error {
+	return p.checkSegments(ctx, p.manifest.ListHeldSegments(func(first, last chain.Txid) bool {
+		return overlapsSegments(replaced, first, last)
+	}))
+}
+
+func overlapsSegments(segments []segment.Ref, first, last chain.Txid) bool {
+	return slices.ContainsFunc(segments, func(ref segment.Ref) bool { return first <= ref.Last.Txid && ref.FirstTxid <= last })
+}
+
+func (p replacementProof) checkSegments(ctx context.Context, segments []segment.Ref) error {
 	for _, ref := range segments {
 		checkSegment := func() error { return verify.CheckSegments(ctx, p.tenant.DataStore, ref) }
 		if err := p.runOnce(ref.Objects[0].Key, checkSegment); err != nil {

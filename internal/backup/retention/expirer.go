@@ -2,7 +2,9 @@ package retention
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"bilberry.dev/bilberry/internal/backup/commit"
@@ -12,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/timerecord"
@@ -26,8 +29,11 @@ type Expirer struct {
 	Setting time.Duration
 	// RewriteLock is held from the upload of an archive to its commit.
 	RewriteLock scheduler.Lock
+	FormatGate  *formatgate.Gate
 
 	lifetimeTimer, deletionTimer Timer
+	// hasSearchedArchive is set once recordOrigin has read the oldest archive.
+	hasSearchedArchive atomic.Bool
 }
 
 // GetPeriod returns the retention period of m, or zero if nothing may expire.
@@ -56,12 +62,15 @@ func (e *Expirer) FindRolloverTime(m *manifest.Manifest) chain.Time {
 }
 
 // FindArchiveTime is the due time of ArchiveGenerations.
-func (e *Expirer) FindArchiveTime(m *manifest.Manifest, _ chain.Time) chain.Time {
-	return scheduler.ScheduleIf(CountArchivable(m) > 0, scheduler.Immediately)
+func (e *Expirer) FindArchiveTime(m *manifest.Manifest, lastRun chain.Time) chain.Time {
+	return min(scheduler.ScheduleIf(CountArchivable(m) > 0, scheduler.Immediately), e.findOriginTime(m, lastRun))
 }
 
 // ArchiveGenerations moves closed generations out of the manifest. The caller holds RewriteLock.
 func (e *Expirer) ArchiveGenerations(ctx context.Context) error {
+	if err := e.recordOrigin(ctx); err != nil {
+		return err
+	}
 	m := e.Committer.Manifest()
 	count := CountArchivable(m)
 	if count == 0 {
@@ -71,7 +80,10 @@ func (e *Expirer) ArchiveGenerations(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return e.Committer.Update(ctx, change)
+	return e.Committer.Update(ctx, func(m *manifest.Manifest) error {
+		e.keepOrigin(m)
+		return change(m)
+	})
 }
 
 // FindHistoryExpiryTime is the due time of ExpireHistory. A tenant with
@@ -100,6 +112,14 @@ func (e *Expirer) readCertainCutoff(ctx context.Context, m *manifest.Manifest, c
 
 // ExpireHistory advances the horizon and removes the generations before it.
 func (e *Expirer) ExpireHistory(ctx context.Context) error {
+	err := e.attemptHistoryExpiry(ctx)
+	if errors.Is(err, ErrStale) {
+		return e.attemptHistoryExpiry(ctx) // A pin that arrived during the reads may need further objects.
+	}
+	return err
+}
+
+func (e *Expirer) attemptHistoryExpiry(ctx context.Context) error {
 	planned, store := e.Committer.Manifest(), e.Tenant.DataStore
 	cutoff, ok := e.findCutoff(planned)
 	if !ok {
@@ -125,10 +145,11 @@ func (e *Expirer) ExpireHistory(ctx context.Context) error {
 		if AdvanceHorizon(m, horizon); expiry == nil {
 			return nil
 		}
+		e.keepOrigin(m)
 		if err := expiry.ApplyTo(m, cutoff, e.Tenant.Clock.Now()); err != nil {
 			return err
 		}
-		if len(listUncheckedSnapshots(m.Held, checked)) > 0 {
+		if len(listUncheckedObjects(m.Held, checked)) > 0 {
 			return ErrStale
 		}
 		return e.Chain.RecordDamage(ctx, m, nil)
@@ -144,36 +165,16 @@ func (e *Expirer) ExpireHistory(ctx context.Context) error {
 	if err := expiry.ApplyTo(trial, cutoff, e.Tenant.Clock.Now()); err != nil {
 		return err
 	}
-	if checked, err = e.checkHeldSnapshots(ctx, trial.Held, planned.Held); err != nil {
+	if err := checkNewlyHeldObjects(ctx, store, planned, trial.Held); err != nil {
 		return err
 	}
+	checked = trial.Held
 	return e.RewriteLock.Run(ctx, func() error {
 		if err := expiry.WriteRemainder(ctx, store, e.Tenant.ID); err != nil {
 			return err
 		}
 		return e.Committer.Update(ctx, applyExpiry)
 	})
-}
-
-// listUncheckedSnapshots returns the generations of held, except those of checked,
-// whose snapshot replaces the path from a parent to a pinned txid.
-func listUncheckedSnapshots(held, checked []manifest.Generation) []manifest.Generation {
-	return slices.DeleteFunc(slices.Clone(held), func(generation manifest.Generation) bool {
-		return generation.Snapshot == nil || generation.Superseded || generation.Parent == nil ||
-			slices.ContainsFunc(checked, func(other manifest.Generation) bool { return other.ID == generation.ID })
-	})
-}
-
-// checkHeldSnapshots reads the snapshots that held adds to checked, and returns held.
-func (e *Expirer) checkHeldSnapshots(
-	ctx context.Context, held, checked []manifest.Generation,
-) ([]manifest.Generation, error) {
-	for _, generation := range listUncheckedSnapshots(held, checked) {
-		if err := verify.CheckSnapshot(ctx, e.Tenant.DataStore, generation); err != nil {
-			return nil, err
-		}
-	}
-	return held, nil
 }
 
 // markExpired sets m.ExpiredAt, and holds what the pins of m need.
@@ -231,7 +232,7 @@ func (e *Expirer) FindTenantExpiryTime(m *manifest.Manifest, _ chain.Time) chain
 		return scheduler.Never
 	}
 	// The timer also runs while a pin prevents the expiry.
-	remainder := e.deletionTimer.MeasureRemainder(e.Tenant, m.DeletedAt, e.GetPeriod(m))
+	remainder := e.deletionTimer.MeasureRemainder(e.Tenant.FindCutoff, m.DeletedAt, e.GetPeriod(m))
 	return scheduler.ScheduleIf(e.mayExpireTenant(m), scheduler.ScheduleAfter(e.Tenant.Clock, remainder))
 }
 
@@ -241,22 +242,23 @@ func (e *Expirer) mayExpireTenant(m *manifest.Manifest) bool {
 	isPinned := slices.ContainsFunc(m.Pins, func(pin manifest.Pin) bool {
 		return !pin.IsShared || pin.Txid > m.Compacted.Txid
 	})
-	return m.DeletedAt != 0 && !isPinned && !m.IsExpired() && e.GetPeriod(m) > 0
+	// The snapshot of a repair may be the only path to a pinned txid.
+	awaitsRepair := len(m.Pins) > 0 && m.Protection() == manifest.Repairing
+	return m.DeletedAt != 0 && !isPinned && !awaitsRepair && !m.IsExpired() && e.GetPeriod(m) > 0
 }
 
 // ExpireTenant turns the manifest of a deleted tenant into a tombstone, and everything that it references into garbage.
 func (e *Expirer) ExpireTenant(ctx context.Context) error {
 	planned := e.Committer.Manifest()
 	period := e.GetPeriod(planned)
-	if isDue, err := e.deletionTimer.ConfirmElapsed(ctx, e.Tenant, planned.DeletedAt, period); !isDue {
+	if isDue, err := e.deletionTimer.ConfirmElapsed(ctx, e.Tenant, e.Tenant.FindCutoff, planned.DeletedAt, period); !isDue {
 		return err
 	}
 	trial := planned.Clone()
 	if err := e.markExpired(ctx, trial, e.Tenant.Clock.Now()); err != nil {
 		return err
 	}
-	checked, err := e.checkHeldSnapshots(ctx, trial.Held, planned.Held)
-	if err != nil {
+	if err := checkNewlyHeldObjects(ctx, e.Tenant.DataStore, planned, trial.Held); err != nil {
 		return err
 	}
 	return e.Committer.Update(ctx, func(m *manifest.Manifest) error {
@@ -267,9 +269,10 @@ func (e *Expirer) ExpireTenant(ctx context.Context) error {
 		if err := e.markExpired(ctx, m, now); err != nil {
 			return err
 		}
-		if len(listUncheckedSnapshots(m.Held, checked)) > 0 {
+		if len(listUncheckedObjects(m.Held, trial.Held)) > 0 {
 			return ErrStale
 		}
+		e.keepOrigin(m)
 		m.AddGarbage(manifest.Garbage{Generations: m.Generations, Archives: m.Archives}, now)
 		*m = manifest.Manifest{
 			Tenant: m.Tenant, Name: m.Name, PageSize: m.PageSize, CreatedAt: m.CreatedAt, DeletedAt: m.DeletedAt, ExpiredAt: now,

@@ -11,11 +11,48 @@ import (
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-// This file reads each snapshot of Manifest.Held before the other path to its base is released or deleted.
+// No repair replaces an object of Manifest.Held. So each is read when it becomes held, and
+// again before another path to its txids is released or deleted.
+
+// checkNewlyHeldObjects reads the objects that held adds to m.Held, except those that m marks as damaged.
+func checkNewlyHeldObjects(ctx context.Context, store objectstore.Store, m *manifest.Manifest, held []manifest.Generation) error {
+	for _, generation := range listUncheckedObjects(held, m.Held) {
+		generation.Segments = slices.DeleteFunc(generation.Segments, m.IsSegmentDamaged)
+		if err := verify.CheckSnapshot(ctx, store, generation); err != nil {
+			return err
+		}
+		if err := verify.CheckSegments(ctx, store, generation.Segments...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listUncheckedObjects returns the generations of held with only those usable snapshots and segments
+// that checked lacks. It omits a generation that has none.
+func listUncheckedObjects(held, checked []manifest.Generation) (unchecked []manifest.Generation) {
+	for _, generation := range held {
+		var known manifest.Generation
+		if index := slices.IndexFunc(checked, func(other manifest.Generation) bool { return other.ID == generation.ID }); index >= 0 {
+			known = checked[index]
+		}
+		if generation.Superseded || reflect.DeepEqual(generation.Snapshot, known.Snapshot) {
+			generation.Snapshot = nil
+		}
+		generation.Segments = slices.DeleteFunc(slices.Clone(generation.Segments), func(ref segment.Ref) bool {
+			return slices.ContainsFunc(known.Segments, func(other segment.Ref) bool { return slices.Equal(other.Objects, ref.Objects) })
+		})
+		if generation.Snapshot != nil || len(generation.Segments) > 0 {
+			unchecked = append(unchecked, generation)
+		}
+	}
+	return unchecked
+}
 
 // RemovePins commits editPins, and releases the held objects that the remaining pins do not need.
 func RemovePins(
@@ -41,7 +78,7 @@ func RemovePins(
 		}
 	}
 	return committer.Update(ctx, func(m *manifest.Manifest) error {
-		if len(listUncheckedSnapshots(applyChange(m), checked)) > 0 {
+		if len(listUncheckedObjects(applyChange(m), checked)) > 0 {
 			return ErrStale
 		}
 		return nil

@@ -16,7 +16,7 @@ func getLifetime(m *manifest.Manifest) (lifetime time.Duration, ok bool) {
 func (e *Expirer) MayLifetimeHaveEnded() bool {
 	m := e.Committer.Manifest()
 	lifetime, ok := getLifetime(m)
-	return ok && e.lifetimeTimer.MeasureRemainder(e.Tenant, m.CreatedAt, lifetime) <= 0
+	return ok && e.lifetimeTimer.MeasureRemainder(e.Tenant.FindLifetimeCutoff, m.CreatedAt, lifetime) <= 0
 }
 
 // ConfirmLifetimeEnded reports whether the tenant is a live fork whose lifetime has certainly ended.
@@ -26,7 +26,7 @@ func (e *Expirer) ConfirmLifetimeEnded(ctx context.Context) (bool, error) {
 	if !ok {
 		return false, nil
 	}
-	hasEnded, err := e.lifetimeTimer.ConfirmElapsed(ctx, e.Tenant, m.CreatedAt, lifetime)
+	hasEnded, err := e.lifetimeTimer.ConfirmElapsed(ctx, e.Tenant, e.Tenant.FindLifetimeCutoff, m.CreatedAt, lifetime)
 	// The fork may have become permanent during the read.
 	_, ok = getLifetime(e.Committer.Manifest())
 	return hasEnded && ok, err

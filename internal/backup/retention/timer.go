@@ -7,6 +7,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/backup/resources"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/timerecord"
 )
@@ -37,21 +38,21 @@ func (t *Timer) observeEvent(recordedTime chain.Time) observedEvent {
 func (t *Timer) Reset() { t.observed.Store(nil) }
 
 // MeasureRemainder returns the time until ConfirmElapsed is worth a call. It does no I/O.
-func (t *Timer) MeasureRemainder(tenant *resources.Tenant, recordedTime chain.Time, period time.Duration) time.Duration {
+func (t *Timer) MeasureRemainder(findCutoff clock.CutoffFinder, recordedTime chain.Time, period time.Duration) time.Duration {
 	event := t.observeEvent(recordedTime)
-	return min(period-time.Since(event.observedAt), time.Duration(event.latestTime-tenant.FindCutoff(period)))
+	return min(period-time.Since(event.observedAt), time.Duration(event.latestTime-findCutoff(period)))
 }
 
 // ConfirmElapsed reports whether period has certainly passed since the event that has recordedTime.
 func (t *Timer) ConfirmElapsed(
-	ctx context.Context, tenant *resources.Tenant, recordedTime chain.Time, period time.Duration,
+	ctx context.Context, tenant *resources.Tenant, findCutoff clock.CutoffFinder, recordedTime chain.Time, period time.Duration,
 ) (bool, error) {
 	event := t.observeEvent(recordedTime)
 	if time.Since(event.observedAt) >= period {
 		return true, nil
 	}
 	// A jump after the read has no range in its result.
-	cutoff := tenant.FindCutoff(period)
+	cutoff := findCutoff(period)
 	ranges, err := timerecord.ReadRanges(ctx, tenant.Store, tenant.ID)
 	switch {
 	case failure.IsDamage(err):

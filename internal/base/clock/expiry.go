@@ -22,11 +22,13 @@ type jumpSum []forwardJump
 type forwardJump struct {
 	size     time.Duration
 	jumpedAt time.Time
+	// isDowntime is set for the time between two processes, which is a jump only if every clock was stepped meanwhile.
+	isDowntime bool
 }
 
 // addJump lets a jump back revert only earlier jumps. It may be a correction, which justifies no later jump forward.
 func (s *jumpSum) addJump(size time.Duration) {
-	jumps := append(*s, forwardJump{size, time.Now()})
+	jumps := append(*s, forwardJump{size: size, jumpedAt: time.Now()})
 	for len(jumps) > 0 && jumps[len(jumps)-1].size <= 0 {
 		last := len(jumps) - 1
 		if last > 0 {
@@ -44,26 +46,37 @@ func (s *jumpSum) addJump(size time.Duration) {
 // FindCutoff is a CutoffFinder. Expiry is final, so it takes the earliest plausible clock, and
 // counts no jump as elapsed time. A jump older than period does not matter: what precedes it is old enough.
 func (b *Bounded) FindCutoff(period time.Duration) chain.Time {
-	return b.subtractJumps(func(size, age time.Duration) time.Duration {
-		if age >= period {
+	return b.findCutoff(period, true)
+}
+
+// FindLifetimeCutoff is FindCutoff for the deletion of a fork. That can be undone, so the node's downtime counts as elapsed.
+func (b *Bounded) FindLifetimeCutoff(period time.Duration) chain.Time {
+	return b.findCutoff(period, false)
+}
+
+func (b *Bounded) findCutoff(period time.Duration, subtractsDowntime bool) chain.Time {
+	return b.subtractJumps(func(jump forwardJump) time.Duration {
+		if time.Since(jump.jumpedAt) >= period || jump.isDowntime && !subtractsDowntime {
 			return 0
 		}
-		return size
+		return jump.size
 	}).Add(-period)
 }
 
 // GetExpiryTime is the Clock of final decisions whose period is unknown, so it follows a jump slowly.
 func (b *Bounded) GetExpiryTime() chain.Time {
-	return b.subtractJumps(func(size, age time.Duration) time.Duration { return max(size-age/catchUpDivisor, 0) })
+	return b.subtractJumps(func(jump forwardJump) time.Duration {
+		return max(jump.size-time.Since(jump.jumpedAt)/catchUpDivisor, 0)
+	})
 }
 
 // subtractJumps returns Now less the remainder of each jump, or any earlier plausible time.
-func (b *Bounded) subtractJumps(getRemainder func(size, age time.Duration) time.Duration) chain.Time {
+func (b *Bounded) subtractJumps(getRemainder func(forwardJump) time.Duration) chain.Time {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	var lag time.Duration
 	for _, forward := range b.jumps {
-		lag += getRemainder(forward.size, time.Since(forward.jumpedAt))
+		lag += getRemainder(forward)
 	}
 	return b.Now().Add(-max(lag, -b.errorBound.low))
 }
@@ -74,6 +87,6 @@ func (b *Bounded) ContinueExpiry(saved chain.Time) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if skipped := time.Duration(b.Now() - saved); saved != 0 && skipped > 0 {
-		b.jumps.addJump(skipped)
+		b.jumps = append(b.jumps, forwardJump{size: skipped, jumpedAt: time.Now(), isDowntime: true})
 	}
 }

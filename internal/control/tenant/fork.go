@@ -10,8 +10,10 @@ import (
 
 	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/backup/retention"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -50,6 +52,9 @@ func (m *Manager) Fork(ctx context.Context, request ForkRequest) (*Tenant, chain
 		task.origin = &manifest.Origin{
 			Tenant: parent.Tenant, TenantName: parent.TenantName, Txid: parent.Txid, Creator: request.Name.Creator,
 		}
+	}
+	if request.Lifetime > 0 && shared.Membership.FormatGate.Allows(formatgate.SafeguardFormat) {
+		task.origin.PermanentRetention = retention.ChooseForFork(point.Manifest.Retention, shared.Config.Retention)
 	}
 	if task.isShared() && point.PinCount >= maxPinCount {
 		return nil, chain.Position{}, failure.Errorf(failure.Conflict,

@@ -3,8 +3,10 @@ package tenant
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/backup/retention"
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -111,6 +113,36 @@ func (t *Tenant) deleteIfDue(ctx context.Context) error {
 		return err
 	}
 	return ignoreRefusal(t.Delete(ctx))
+}
+
+// checkLifetime refuses a task for a fork that is due for deletion, which a series of tasks would postpone.
+func (t *Tenant) checkLifetime(ctx context.Context) error {
+	if !t.getBackup().MayDeletionBeDue() {
+		return nil
+	}
+	if isDue, err := t.getBackup().ConfirmDeletionDue(ctx); !isDue {
+		return markTransient(err)
+	}
+	return failure.Errorf(failure.Conflict, "fork %q is past its expires_at, %s, and is being deleted",
+		t.name, t.getBackup().Manifest().ExpiresAt)
+}
+
+// readSourceRetention returns the argument of MakePermanent. It does I/O only if
+// pending undeletes an expiring fork that has not recorded the retention that it inherited.
+func (t *Tenant) readSourceRetention(ctx context.Context, pending manifest.PendingName) (time.Duration, error) {
+	current := t.getBackup().Manifest()
+	origin, isFork := current.FindOrigin()
+	if !isFork || pending.DeletedAt == 0 || current.ExpiresAt == 0 || origin.PermanentRetention.Period != 0 {
+		return 0, nil
+	}
+	switch source, err := catalog.ReadManifest(ctx, t.host.Store, origin.Tenant); {
+	case failure.IsDamage(err):
+		return retention.DefaultPeriod, nil
+	case err != nil:
+		return 0, err
+	default:
+		return source.Manifest.Retention.Period, nil
+	}
 }
 
 // restoreShare gives a fork that has changed its node the share that its manifest records.

@@ -57,6 +57,10 @@ func (n naming) recordName(ctx context.Context) error {
 
 // clearPendingName ends the creation or undeletion that pending records.
 func clearPendingName(ctx context.Context, tenant *Tenant, pending manifest.PendingName) error {
+	sourcePeriod, err := tenant.readSourceRetention(ctx, pending)
+	if err != nil {
+		return markPartialEffect(err)
+	}
 	var recording sync.WaitGroup
 	defer recording.Wait()
 	recording.Go(func() { recordHolder(context.WithoutCancel(ctx), tenant) })
@@ -65,7 +69,7 @@ func clearPendingName(ctx context.Context, tenant *Tenant, pending manifest.Pend
 			return nil
 		}
 		if next.PendingName = nil; pending.DeletedAt != 0 {
-			next.MakePermanent() // The lifetime of an undeleted fork may have ended.
+			next.MakePermanent(sourcePeriod) // The lifetime of an undeleted fork may have ended.
 		}
 		return nil
 	}))

@@ -3,7 +3,6 @@ package tenant
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"time"
 
@@ -15,16 +14,12 @@ import (
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
-	"bilberry.dev/bilberry/internal/store/blockcache"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // generationTimeout bounds the time for which writers wait while an in-place restore starts its generation.
 const generationTimeout = 20 * time.Second
-
-// proofCacheBytes is the capacity of the private block cache of proveSharedFork.
-const proofCacheBytes = 256 << 20
 
 // Restore commits one transaction after which the database equals point, and
 // undeletes the tenant. undoTxid is the last txid before that transaction.
@@ -42,8 +37,16 @@ type targetResolver func(context.Context) (*restore.Reader, chain.Position, erro
 func (t *Tenant) restoreFrom(
 	ctx context.Context, resolve targetResolver,
 ) (restored chain.Position, undoTxid chain.Txid, err error) {
-	task, names := &restoration{detachment: detachment{tenant: t}, resolve: resolve}, naming{executor: t.executor}
-	if t.Deleted() {
+	task := &restoration{detachment: detachment{tenant: t}, target: restoreTarget{tenant: t}, isUndeletion: t.Deleted()}
+	// A running task refuses deletions and moves, so the wait for an unpublished point precedes it.
+	if task.target.reader, task.target.position, err = resolve(ctx); err != nil {
+		return restored, 0, err
+	}
+	if err := t.checkLifetime(ctx); err != nil {
+		return restored, 0, err
+	}
+	names := naming{executor: t.executor}
+	if task.isUndeletion {
 		defer t.startNameMarkerUpdate()
 	}
 	defer task.close()
@@ -60,15 +63,18 @@ func (t *Tenant) restoreFrom(
 		lifecycle.RecordName:        reportOutcome(names.recordName),
 		lifecycle.MarkDeleted:       reportOutcome(names.markDeleted),
 	})
-	return task.position, task.undoTxid, err
+	return task.target.position, task.undoTxid, err
 }
 
 // restoration is an in-place restore.
 type restoration struct {
 	detachment
-	resolve targetResolver
+	target restoreTarget
+	// isUndeletion is set if the tenant was deleted when the request arrived.
+	isUndeletion bool
 
-	position chain.Position
+	// provedTxid is a recent txid that has restored from the store during the task.
+	provedTxid chain.Txid
 	// While replacement is not nil, it keeps the database open.
 	replacement *pagestore.Replacement
 	undoTxid    chain.Txid
@@ -83,28 +89,29 @@ func (r *restoration) close() {
 	}
 }
 
-// readTarget stages the pages that differ. Writers go on meanwhile.
-func (r *restoration) readTarget(ctx context.Context) (err error) {
-	t, target := r.tenant, restoreTarget{tenant: r.tenant}
-	if target.reader, target.position, err = r.resolve(ctx); err != nil {
-		return err
+// readTarget stages the pages that differ, and proves the state that they replace. Writers go on meanwhile.
+func (r *restoration) readTarget(ctx context.Context) error {
+	t := r.tenant
+	if t.Deleted() && !r.isUndeletion {
+		return failure.Errorf(failure.Conflict, "tenant %q was deleted before its restore began", t.name)
 	}
-	r.position = target.position
 	pages, err := t.database.acquirePages(ctx)
 	if err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	// The generation needs a checkpoint and a published base. This leaves little of both for the write lock.
-	group.Go(func() error { return pages.Checkpoint(ctx) })
-	group.Go(func() error { return r.publishThrough(ctx, pages.Position().Txid) })
+	group, groupCtx := errgroup.WithContext(ctx)
+	// The generation needs a checkpoint. This leaves little of it for the write lock.
+	group.Go(func() error { return pages.Checkpoint(groupCtx) })
 	group.Go(func() (err error) {
-		if r.replacement, err = target.prepareReplacement(ctx, pages); err != nil {
+		if r.replacement, err = r.target.prepareReplacement(groupCtx, pages); err != nil {
 			t.database.releasePages()
 		}
 		return err
 	})
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return r.proveRecentState(ctx, pages)
 }
 
 func (r *restoration) publishThrough(ctx context.Context, txid chain.Txid) error {
@@ -137,8 +144,8 @@ func (r *restoration) rebindName(_ context.Context, store objectstore.Store, nam
 	})
 }
 
-// preserveState takes the write lock, and starts a generation at the state that the restore replaces. The database
-// may be the only intact copy of that state, so the generation's view keeps it until its snapshot is uploaded.
+// preserveState takes the write lock, and completes the proof of the state that the restore replaces.
+// Except in a shared fork it starts a generation there, whose view also outlasts damage that follows the proof.
 func (r *restoration) preserveState(ctx context.Context) (err error) {
 	defer func() {
 		if err != nil {
@@ -163,45 +170,18 @@ func (r *restoration) preserveState(ctx context.Context) (err error) {
 		return r.publishThrough(ctx, undo.Txid)
 	})
 	tenantBackup := r.tenant.getBackup()
-	if tenantBackup.Manifest().IsShared() && stopWriters() == nil && r.proveSharedFork(ctx, undo) == nil {
-		return nil
+	if tenantBackup.Manifest().IsShared() {
+		err = stopWriters()
+	} else {
+		err = tenantBackup.StartRestoreGeneration(ctx, stopWriters)
 	}
-	err = tenantBackup.StartRestoreGeneration(ctx, stopWriters)
+	if err == nil {
+		err = r.proveLaterCommits(ctx, undo.Txid)
+	}
 	if err != nil && errors.Is(context.Cause(ctx), errTimeout) {
 		return errTimeout
 	}
 	return err
-}
-
-// proveSharedFork spares a shared fork the snapshot that would end its sharing. It reads from the store every page
-// that the fork has ever changed. The others are its source's, whose damage a shared fork shares anyway.
-func (r *restoration) proveSharedFork(ctx context.Context, undo chain.Position) error {
-	group, ctx := errgroup.WithContext(ctx)
-	// A restore from the store alone also reads every pack that the stored index does not cover, which may be damaged.
-	group.Go(func() error { return r.tenant.host.Stream.FlushIndex(ctx) })
-	group.Go(func() error { return r.compareChangedPages(ctx, undo) })
-	return group.Wait()
-}
-
-func (r *restoration) compareChangedPages(ctx context.Context, undo chain.Position) error {
-	reader := r.tenant.getBackup().NewReader()
-	changedPages, err := reader.ListChangedPages(ctx, reader.Manifest().OldestBase().Txid, undo.Txid)
-	if err != nil {
-		return err
-	}
-	// A cached block is no evidence that its object is intact.
-	stored, err := restoreTarget{r.tenant, reader, undo}.openStoredPages(ctx, blockcache.New(proofCacheBytes))
-	if err != nil {
-		return err
-	}
-	defer stored.Close()
-	return r.tenant.database.withPages(ctx, func(pages *pagestore.Store) error {
-		current := pages.BeginRead()
-		defer current.Close()
-		return current.VisitDifferences(ctx, stored, changedPages, func(page uint32, _ []byte) error {
-			return fmt.Errorf("page %d differs from the backup at txid %d", page, undo.Txid)
-		})
-	})
 }
 
 func (r *restoration) overwriteDatabase(ctx context.Context) (lifecycle.Event, error) {

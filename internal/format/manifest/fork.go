@@ -1,7 +1,9 @@
 package manifest
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 )
@@ -13,6 +15,9 @@ type Origin struct {
 	Txid       chain.Txid     `json:"txid"`
 	// Creator is zero unless an owner token made the fork.
 	Creator Creator `json:"creator,omitzero"`
+	// PermanentRetention is what an expiring fork retains once it is permanent: the period that it inherited,
+	// or that an operator has set since. It is zero before format 3.
+	PermanentRetention Retention `json:"permanent_retention,omitzero"`
 }
 
 // Creator is the owner token that made a fork, and may manage it.
@@ -102,9 +107,16 @@ func (m *Manifest) StopSharing() {
 	}
 }
 
+// GetPermanentRetention returns Origin.PermanentRetention, or the zero value.
+func (m *Manifest) GetPermanentRetention() Retention {
+	origin, _ := m.FindOrigin()
+	return origin.PermanentRetention
+}
+
 // MakePermanent ends the sharing of a fork, and removes its expiry and the short retention that came with that.
-func (m *Manifest) MakePermanent() {
+// sourcePeriod, the retention of its source, stands in for a PermanentRetention that is not recorded.
+func (m *Manifest) MakePermanent(sourcePeriod time.Duration) {
 	if m.StopSharing(); m.ExpiresAt != 0 {
-		m.ExpiresAt, m.Retention.IsExplicit = 0, false
+		m.ExpiresAt, m.Retention = 0, cmp.Or(m.GetPermanentRetention(), Retention{Period: max(m.Retention.Period, sourcePeriod)})
 	}
 }

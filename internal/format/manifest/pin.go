@@ -20,6 +20,8 @@ type Pin struct {
 	// IsShared is set if the fork takes no snapshot. Other pins are brief, and delay expiry.
 	// This one lasts for days, so expiry goes on and moves what it needs to Manifest.Held.
 	IsShared bool `json:"shared,omitempty"`
+	// IsPathDamaged is set once Manifest.Held, or the source below it, is known to be damaged. The fork is then notified.
+	IsPathDamaged bool `json:"path_damaged,omitempty"`
 }
 
 // HasPin reports whether txid is pinned for fork.
@@ -78,6 +80,18 @@ func (m *Manifest) ListHeldWithoutPath(earlier []Generation) []Generation {
 	return slices.DeleteFunc(slices.Clone(m.Held), func(held Generation) bool {
 		return !m.HasUsableSnapshot(held) || !reachesBase(earlier, held) || reachesBase(m.Held, held)
 	})
+}
+
+// ListHeldSegments returns the segments of Held for whose first and last txid isSelected is true.
+func (m *Manifest) ListHeldSegments(isSelected func(first, last chain.Txid) bool) (segments []segment.Ref) {
+	for _, generation := range m.Held {
+		for _, ref := range generation.Segments {
+			if isSelected(ref.FirstTxid, ref.Last.Txid) {
+				segments = append(segments, ref)
+			}
+		}
+	}
+	return segments
 }
 
 // EndsAtBaseOf reports whether the segments of the last of generations lead to the base of next.

@@ -117,6 +117,16 @@ func (v *View) readComparedRun(ctx context.Context, other chain.PageSource, run 
 // IsShrinking reports whether the target is smaller than the view. The replacement then counts as a deletion.
 func (r *Replacement) IsShrinking() bool { return r.target.PageCount < r.state.position.PageCount }
 
+// ListReplacedPages returns the pages of the view that the target changes or truncates, in any order. It precedes Begin.
+func (r *Replacement) ListReplacedPages() (pages []uint32) {
+	for page := uint32(1); page <= r.state.position.PageCount; page++ {
+		if page > r.target.PageCount || r.staged.pages[page] != nil || r.staged.spilledPages.hasPage(page) {
+			pages = append(pages, page)
+		}
+	}
+	return pages
+}
+
 func (r *Replacement) stagePage(page uint32, data []byte) error {
 	s := r.state.store
 	if len(r.staged.pages)*s.pageSize >= s.limits.overlayBytes {

@@ -1,0 +1,111 @@
+package lifecycle_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+)
+
+func (f *fixture) requireDeleted(forkName string) {
+	f.t.Helper()
+	_, err := f.admin.ExecuteSQL(f.ctx, forkName, "SELECT 1")
+	f.requireCode(failure.TenantNotFound, err)
+}
+
+func TestUndeletedForkHasTheRetentionOfAPermanentOne(t *testing.T) {
+	setRetention := func(f *fixture, tenant, period string) {
+		f.requireSuccess(f.admin.UpdateSettings(f.ctx, tenant, adminapi.TenantSettings{Retention: period}))
+	}
+	for label, test := range map[string]struct {
+		change   func(*fixture, adminapi.ForkResult)
+		expected string
+	}{
+		"inherited":          {func(f *fixture, _ adminapi.ForkResult) { setRetention(f, name, "1h") }, "2160h0m0s"},
+		"set by an operator": {func(f *fixture, fork adminapi.ForkResult) { setRetention(f, fork.Name, "2h") }, "2h0m0s"},
+		"fork of format 2": {func(f *fixture, fork adminapi.ForkResult) {
+			(&timeline{fixture: f}).restartAllNodes(func() {
+				store, err := f.OpenStore(f.ctx)
+				require.NoError(f.t, err)
+				stored, err := catalog.HealManifest(f.ctx, store, fork.ID)
+				require.NoError(f.t, err)
+				next := stored.Manifest.Clone()
+				next.Origin.PermanentRetention = manifest.Retention{}
+				f.requireSuccess(catalog.SwapManifest(f.ctx, store, stored, next))
+			})
+		}, "2160h0m0s"},
+	} {
+		t.Run(label, func(t *testing.T) {
+			runScenario(t, func(f *fixture) {
+				f.createTenant(1)
+				setRetention(f, name, "2160h")
+				test.change(f, f.createFork(name, "copy", "4s"))
+				f.waitForForkStatus("copy", func(status adminapi.TenantStatus) bool { return status.DeletedAt != nil })
+				f.requireSuccess(f.admin.RestoreTenant(f.ctx, "copy", chain.Point{}))
+				time.Sleep(5 * time.Second)
+				status, err := f.admin.GetStatus(f.ctx, "copy")
+				require.NoError(f.t, err)
+				require.Equal(f.t, test.expected, status.Settings.Retention)
+			})
+		})
+	}
+}
+
+// repeatRestore restores fork to point with an owner token, from two clients, until stop is called.
+func (f *fixture) repeatRestore(fork adminapi.ForkResult, point chain.Point) (stop func()) {
+	token, err := f.admin.CreateToken(f.ctx, fork.Name, adminapi.TokenRequest{Access: adminapi.AccessOwner})
+	require.NoError(f.t, err)
+	ctx, cancel := context.WithCancel(f.ctx)
+	for range 2 {
+		go func() {
+			caller := f.NewClient(f.FindMachine(fork.Owner), token.Token)
+			for ctx.Err() == nil {
+				_, _ = caller.RestoreTenant(ctx, fork.Name, point)
+				time.Sleep(time.Millisecond)
+			}
+		}()
+	}
+	return cancel
+}
+
+func TestRefusedRestoresDelayNoDeletion(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(1)
+		defer f.repeatRestore(f.createFork(name, "expiring", "3s"), chain.AtTxid(1_000_000))()
+		defer f.repeatRestore(f.createFork(name, "deleted", "1h"), chain.AtTxid(1_000_000))()
+		time.Sleep(time.Second)
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, "deleted"))
+		time.Sleep(3 * time.Second)
+		f.requireDeleted("expiring")
+	})
+}
+
+func TestSuccessfulRestoresDoNotProlongAFork(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(1)
+		fork := f.createFork(name, "copy", "3s")
+		f.delayStoreResponses(100 * time.Millisecond)
+		defer f.repeatRestore(fork, chain.AtTxid(fork.Receipt.Txid))()
+		time.Sleep(8 * time.Second)
+		f.requireDeleted(fork.Name)
+	})
+}
+
+func TestRestoreThatADeletionOvertakesDoesNotUndelete(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(1)
+		point := chain.AtTime(chain.Now().Add(2 * time.Second))
+		waitForRestore := startCall(func() (adminapi.RestoreResult, error) { return f.admin.RestoreTenant(f.ctx, name, point) })
+		time.Sleep(time.Second)
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		require.Error(f.t, waitForRestore())
+		f.requireDeleted(name)
+	})
+}
