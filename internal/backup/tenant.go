@@ -161,12 +161,8 @@ func (o manifestObserver) OnManifest(previous, current *manifest.Manifest, origi
 		t.planner.Preempt(t.locks.snapshot)
 	}
 	t.snapshotter.RemoveFinishedViews(previous, current)
-	var skipped []chain.Range
-	for _, mark := range current.ListSkippedRanges() {
-		skipped = append(skipped, mark.Range)
-	}
 	// A segment is read back before its commit, and from then on no restore or repair reads the packs that it covers.
-	t.service.options.Stream.SetCompacted(current.Tenant, current.Compacted.Txid, skipped...)
+	t.service.options.Stream.SetCompacted(current.Tenant, current.Compacted.Txid, current.ListRangesKeptInPacks()...)
 	if origin == commit.Swapped {
 		t.releaser.ReleaseNewSegment(previous, current)
 	}

@@ -250,3 +250,45 @@ func (f *fixture) readRetiredRecords(machine *cluster.Machine) map[chain.Txid]ch
 	}
 	return checksums
 }
+
+func TestIntactPackInAGapIsKeptUntilTheGapExpires(t *testing.T) {
+	for streamState, isAbandoned := range map[string]bool{"open": false, "abandoned": true} {
+		t.Run(streamState, func(t *testing.T) {
+			runScenario(t, func(f *fixture) { f.requirePackInGapIsKept(isAbandoned) })
+		})
+	}
+}
+
+func (f *fixture) requirePackInGapIsKept(isAbandoned bool) {
+	settings := config.Default()
+	settings.Retention, settings.GCGrace = 10*time.Minute, time.Second
+	for _, machine := range f.Machines {
+		machine.SetSettings(settings)
+		f.takeDown(machine)()
+	}
+	f.createTenant(3)
+	keys := f.listKeys(manifest.KindPack)
+	f.refuseUploads("/segments/")
+	time.Sleep(30 * time.Second) // The stream index covers the packs.
+	bringBack := f.takeDown(f.owner)
+	f.owner.Disk.Erase()
+	f.damageObjects(emulator.DamageDelete, keys[2])
+	f.loseDisks(f.Machines[1:])
+	f.acceptLoss(f.owner)
+	if !isAbandoned {
+		bringBack()
+	}
+	f.refuseUploads()
+	f.requireRowCount(f.admin, 1)
+
+	time.Sleep(settings.Retention / 2)
+	require.NotEmpty(f.t, f.readManifest().Gaps)
+	require.NotEmpty(f.t, f.listKeysWithPrefix(keys[3]))
+	report, err := f.admin.VerifyTenant(f.ctx, name)
+	require.NoError(f.t, err)
+	require.True(f.t, report.OK, "%+v", report)
+
+	time.Sleep(settings.Retention)
+	require.Empty(f.t, f.readManifest().Gaps)
+	require.Empty(f.t, f.listKeysWithPrefix(keys[3]))
+}

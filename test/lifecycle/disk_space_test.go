@@ -52,9 +52,13 @@ func (f *fixture) limitDisks() (usedReserve *atomic.Bool) {
 		maxUsedBytes[machine] = machine.Disk.UsedBytes() + usableBytes
 		machine.Disk.SetCapacity(maxUsedBytes[machine] + reserveBytes)
 	}
+	return f.watchDiskUse(maxUsedBytes)
+}
+
+func (f *fixture) watchDiskUse(maxUsedBytes map[*cluster.Machine]int64) (usedReserve *atomic.Bool) {
 	usedReserve = new(atomic.Bool)
 	f.fileHook.Store(new(fileHook(func(machine *cluster.Machine, _ memfs.Call) error {
-		if machine.Disk.UsedBytes() > maxUsedBytes[machine] {
+		if limit, found := maxUsedBytes[machine]; found && machine.Disk.UsedBytes() > limit {
 			usedReserve.Store(true)
 		}
 		return nil

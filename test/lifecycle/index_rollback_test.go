@@ -8,21 +8,24 @@ import (
 
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
-	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
 // saveOwnerIndex returns a function that puts both copies of the owner's stream index back to their current content.
 func (f *fixture) saveOwnerIndex() (rollBack func()) {
-	saved, key := f.CloneStore(), pack.IndexKey(f.readManifest().Owner.Stream)
+	return f.saveRegister(pack.IndexKey(f.readManifest().Owner.Stream))
+}
+
+// saveRegister returns a function that puts both copies of the register at key back to their current content.
+func (f *fixture) saveRegister(key string) (putBack func()) {
+	saved := f.CloneStore()
 	return func() {
-		store, err := f.OpenStore(f.ctx)
-		require.NoError(f.t, err)
+		// No time passes between the copies, in which a node could heal the first from the second.
 		for _, copyKey := range register.CopyKeys(key) {
 			object, err := saved.Get(f.ctx, copyKey)
 			require.NoError(f.t, err)
-			f.requireSuccess(store.Put(f.ctx, copyKey, object.Data, objectstore.PutOptions{}))
+			require.NoError(f.t, f.ReplaceObject(copyKey, object.Data))
 		}
 	}
 }
@@ -91,4 +94,33 @@ func TestIndexRolledBackBeyondItsPacksNeedsAnAcceptedLoss(t *testing.T) {
 		require.NotEmpty(f.t, status.Lost)
 		require.Greater(f.t, status.CommitTxid, manifest.GapTxidCount)
 	})
+}
+
+func TestTenantIsClaimedAfterTheIndexOfItsAbandonedStreamIsRolledBack(t *testing.T) {
+	for _, state := range []pack.State{pack.StateOpen, pack.StateSealed} {
+		t.Run(state.String(), func(t *testing.T) {
+			runScenario(t, func(f *fixture) {
+				f.createTenant(2)
+				id, rollBack := f.readManifest().Owner.Stream, f.saveOwnerIndex()
+				f.refuseUploads("/manifest")
+				release := f.owner.KeepDown()
+				require.True(f.t, f.owner.Stop(time.Minute))
+				if state == pack.StateSealed {
+					rollBack = f.saveOwnerIndex()
+				}
+				time.Sleep(time.Minute)
+				// The owner begins its next stream, and so never reads this index again.
+				release()
+				f.waitUntilReady(f.owner)
+				require.Equal(f.t, id, f.readManifest().Owner.Stream)
+				rollBack()
+				time.Sleep(10 * time.Minute) // No node has the abandoned index in its cache.
+				f.refuseUploads()
+				f.waitForStatus()
+				f.requireRowCount(f.admin, 2)
+				f.insertRows(1)
+				require.Empty(f.t, f.waitForStatus().Lost)
+			})
+		})
+	}
 }

@@ -22,6 +22,7 @@ func TestReadErrorDoesNotDiscardARetiredLog(t *testing.T) {
 				f.createTenant(3)
 				keys := f.listKeys(manifest.KindPack)
 				time.Sleep(10 * time.Second) // The stream index covers the packs.
+				f.refuseUploads(keys...)     // The log replicas would write the pack again.
 				bringBack := f.takeDown(f.owner)
 				f.damageObjects(emulator.DamageDelete, keys[len(keys)-1])
 				time.Sleep(20 * time.Second)

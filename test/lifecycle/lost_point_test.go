@@ -134,9 +134,11 @@ func TestLostPointWithinASkippedRangeIsRecoveredAndListedAgainAfterDamage(t *tes
 		f.refuseUploads("/segments/")
 		bringBack := f.failOverAtCheckpoint()
 		time.Sleep(time.Minute) // The next owner is hydrated.
-		f.damageObjects(emulator.DamageDelete, f.listKeys(manifest.KindPack)...)
+		keys := f.listKeys(manifest.KindPack)
+		f.refuseUploads(append(keys, "/segments/")...) // The log replicas would write the packs again.
+		f.damageObjects(emulator.DamageDelete, keys...)
 		restart := f.takeDown(f.FindMachine(f.readManifest().Owner.Stream.Node)) // Its compaction has read the packs.
-		f.refuseUploads()
+		f.refuseUploads(keys...)
 		restart()
 		f.waitForStatus()
 		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))

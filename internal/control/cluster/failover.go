@@ -78,6 +78,10 @@ func retryUntilDone(ctx context.Context, id chain.StreamID, step func(context.Co
 }
 
 func (f *Failover) reassignTenants(ctx context.Context, id chain.StreamID) error {
+	// A claim does nothing while the index is rolled back, and that index may lack tenants. This read repairs it.
+	if _, err := stream.ReadAbandonedIndex(ctx, f.Membership.store, id); err != nil && !stream.IsIndexLost(err) {
+		return err
+	}
 	tenants, err := ListStreamTenants(ctx, f.Membership.store, id)
 	if err != nil {
 		return err

@@ -102,7 +102,7 @@ func (a *admission) computeDiskUtilization(sample *spaceSample) float64 {
 // deletion after an admitted write sets that limit: a trigger could otherwise log without bound.
 func (a *admission) admitDeletion(ctx context.Context, tenantBytes int64, logLimit *atomic.Int64) error {
 	sample := a.latest.Load()
-	if a.computeUtilization(sample) < refuseHeavyThreshold {
+	if a.computeUtilization(sample) < refuseHeavyThreshold && !sample.AreReplicasFull {
 		logLimit.Store(0)
 		return a.admitWrite(ctx, tenantBytes)
 	}
@@ -122,7 +122,8 @@ func (a *admission) admitWrite(ctx context.Context, tenantBytes int64) error {
 	sample := a.latest.Load()
 	utilization, diskUtilization := a.computeLogUtilization(sample), a.computeDiskUtilization(sample)
 	// If databases fill the disk, the largest log may be that of a quiet tenant.
-	if diskUtilization >= 1 || tenantBytes >= a.config.MinFreeDiskBytes/heavyLogDivisor {
+	hasLargeLog := tenantBytes >= a.config.MinFreeDiskBytes/heavyLogDivisor
+	if diskUtilization >= 1 || hasLargeLog {
 		utilization = max(utilization, diskUtilization)
 	}
 	heavy := tenantBytes > 0 && tenantBytes*int64(sample.TenantCount) >= sample.Bytes
@@ -133,6 +134,10 @@ func (a *admission) admitWrite(ctx context.Context, tenantBytes int64) error {
 			"the write is refused until space is freed: the node log holds %d bytes (this tenant %d, max_log_bytes %d) "+
 				"and the disk has %d bytes free (min_free_disk_bytes %d)",
 			sample.Bytes, tenantBytes, a.config.MaxLogBytes, sample.diskFreeBytes, a.config.MinFreeDiskBytes)
+	case heavy && hasLargeLog && sample.AreReplicasFull:
+		a.refusedCount.Add(1)
+		return failure.Errorf(failure.BacklogFull,
+			"the write is refused until a log replica has disk space: the node log holds %d bytes (this tenant %d)", sample.Bytes, tenantBytes)
 	case heavy && utilization >= throttleThreshold:
 		a.throttledCount.Add(1)
 		fraction := (utilization - throttleThreshold) / (refuseHeavyThreshold - throttleThreshold)

@@ -43,11 +43,25 @@ func (m *Manifest) PruneSkippedData() {
 	}
 }
 
+// ListRangesKeptInPacks returns the txids that compaction has passed and no segment holds, so that their packs may be
+// the last copy: the skipped ranges, and those that a gap has retired although a stream had published them.
+func (m *Manifest) ListRangesKeptInPacks() (ranges []chain.Range) {
+	for _, mark := range m.ListSkippedRanges() {
+		ranges = append(ranges, mark.Range)
+	}
+	for _, gap := range m.Gaps {
+		if formerHead := gap.Base.Txid - GapTxidCount; formerHead > gap.Parent.Txid {
+			ranges = append(ranges, chain.Range{FromTxid: gap.Parent.Txid + 1, ToTxid: formerHead})
+		}
+	}
+	return ranges
+}
+
 // FindFormerStreamReleaseTxid returns the txid through which the streams of former owners need to keep no pack.
 func (m *Manifest) FindFormerStreamReleaseTxid() chain.Txid {
 	txid := m.Compacted.Txid
-	for _, mark := range m.ListSkippedRanges() {
-		txid = min(txid, mark.Range.FromTxid-1)
+	for _, kept := range m.ListRangesKeptInPacks() {
+		txid = min(txid, kept.FromTxid-1)
 	}
 	return txid
 }

@@ -20,10 +20,12 @@ func IsNoSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
+// MaxFileSize is the most disk space that a log allocates at once.
+const MaxFileSize = 64 << 20
+
 const (
 	minFileSize        = 1 << 20
 	maxZeroFilledSize  = 8 << 20
-	maxFileSize        = 64 << 20
 	bulkFillTime       = 500 * time.Millisecond
 	allocationInterval = 100 * time.Millisecond
 )
@@ -69,7 +71,7 @@ func (a *allocator) prepareSpareLocked() error {
 	// Zero-filling doubles the bytes written, so a log that fills quickly goes without.
 	size := min(2*a.lastSize, maxZeroFilledSize)
 	if a.bulk {
-		size = min(2*a.lastSize, maxFileSize)
+		size = min(2*a.lastSize, MaxFileSize)
 	}
 	if size == 0 || a.lastFailure.Load() != nil {
 		size = minFileSize

@@ -33,6 +33,10 @@ func listFiles(disk vfs.FS, directory string, start uint64) (files []file, nextN
 			isValid, err = found.recoverStart(files, start)
 		}
 		if err != nil {
+			// A starting node scans a sealed log while a peer's query loads it, and both remove its unused file.
+			if current, listErr := disk.ReadDir(directory); listErr == nil && len(current) < len(entries) {
+				return listFiles(disk, directory, start)
+			}
 			return nil, 0, err
 		}
 		if isValid {

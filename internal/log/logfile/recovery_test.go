@@ -3,6 +3,7 @@ package logfile
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -162,6 +163,25 @@ func TestEndAfterAFailedSyncIsDurable(t *testing.T) {
 		durableEnd, damagedFrames := reopenLog(t, disk.CloneDurable(), frameSize)
 		require.Equal(t, reportedEnd, durableEnd, "seed %d", seed)
 		require.Empty(t, damagedFrames, "seed %d", seed)
+	}
+}
+
+func TestUnusedFileThatAnotherReaderRemovesIsNotDamage(t *testing.T) {
+	for _, operation := range []memfs.Operation{memfs.Open, memfs.Remove} {
+		disk := memfs.NewDisk(0)
+		expectedEnd := writeLog(t, disk.NewProcess(nil), 1, 100).End()
+		unusedPath := filepath.Join(testDirectory, fmt.Sprintf(fileNameFormat, 99))
+		_, err := allocateFile(disk.NewProcess(nil), unusedPath, minFileSize, true)
+		require.NoError(t, err)
+		log, err := Open(disk.NewProcess(func(call memfs.Call) error {
+			if call.Operation == operation && call.Path == unusedPath {
+				reopenLog(t, disk, expectedEnd)
+			}
+			return nil
+		}), testDirectory, 0)
+		require.NoError(t, err, operation)
+		require.Equal(t, expectedEnd, log.End())
+		require.NoError(t, log.Close())
 	}
 }
 

@@ -33,6 +33,10 @@ func (l *Log) Sync() (uint64, error) {
 	return l.synced, err
 }
 
+// RecordEnd writes the end record without delay, so that it outlasts the process.
+// Open then takes damage to the frames of the last Sync for damage, and not for a torn write.
+func (l *Log) RecordEnd() { l.endRecord.writeEnd() }
+
 // writeToLastFile makes durable as many of frames as fit the last file.
 func (l *Log) writeToLastFile(frames []byte) (written int, err error) {
 	l.mutex.Lock()

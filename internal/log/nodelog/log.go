@@ -23,6 +23,8 @@ type Leader interface {
 	WaitDurable(ctx context.Context, offset uint64) error
 	CopyOffsets() map[string]uint64
 	ReleaseReplicas(offset uint64)
+	RetainReplicas(offset uint64)
+	AreReplicasFull() bool
 }
 
 // TimeObserver learns how a Log's commit times relate to its clock. Its methods must not block or call the Log.
@@ -155,13 +157,15 @@ type Usage struct {
 	CappedBytes int64
 	// TenantCount is the number of tenants that have retained records.
 	TenantCount int
+	// AreReplicasFull is set while the log should grow only by small transactions.
+	AreReplicasFull bool
 }
 
 // MeasureUsage sums the retained records of all tenants.
 func (l *Log) MeasureUsage(tenantCap int64) Usage {
+	usage := Usage{AreReplicasFull: l.AreReplicasFull()}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	var usage Usage
 	for _, tenant := range l.tenants {
 		if size := tenant.Size(); size > 0 {
 			usage.Bytes += size

@@ -25,6 +25,8 @@ type localLeader struct {
 func (l *localLeader) File() *logfile.Log             { return l.Log }
 func (l *localLeader) DurableOffset() uint64          { return l.durable }
 func (l *localLeader) CopyOffsets() map[string]uint64 { return nil }
+func (l *localLeader) AreReplicasFull() bool          { return false }
+func (l *localLeader) RetainReplicas(uint64)          {}
 func (l *localLeader) ReleaseReplicas(uint64)         {}
 
 func (l *localLeader) WaitDurable(context.Context, uint64) (err error) {

@@ -151,6 +151,10 @@ func (t *TenantLog) Detach(ownershipEpoch uint64, head chain.Position) (chain.Ti
 
 // Append logs record. For a Final record it assigns and returns the commit time.
 func (t *TenantLog) Append(record chain.Record) (chain.Time, error) {
+	// The log is a sequence, so a part that no replica can store would stop the commits of every tenant.
+	if !record.Final && t.log.AreReplicasFull() {
+		return 0, failure.Errorf(failure.BacklogFull, "no log replica has disk space for part %d of the transaction", record.Part)
+	}
 	entry := Entry{Kind: KindRecord, Tenant: t.id, Record: record}
 	end, err := t.appendEntry(&entry)
 	if err == nil && !record.Final && end > bulkWindow {

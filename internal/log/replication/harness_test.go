@@ -172,6 +172,7 @@ func (unshippedLog) DurableOffset() uint64                     { return 0 }
 func (unshippedLog) WaitDurable(context.Context, uint64) error { return nil }
 func (unshippedLog) ReadEntries(_, _ uint64) nodelog.Entries   { return nodelog.ReadEntries(nil, 0, 0) }
 func (unshippedLog) CopyOffsets() map[string]uint64            { return nil }
+func (unshippedLog) RetainReplicas(uint64)                     {}
 func (unshippedLog) ReleaseReplicas(uint64)                    {}
 
 func (c *testCluster) openEpoch() {

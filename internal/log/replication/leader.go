@@ -47,7 +47,7 @@ type Leader struct {
 	// lastAppendTime is the input of the pacer, in Unix nanoseconds.
 	lastAppendTime atomic.Int64
 
-	sentBytes atomic.Uint64
+	sentBytes, retainedOffset atomic.Uint64
 }
 
 // LeaderStats holds the counters and gauges of a Leader.

@@ -37,6 +37,9 @@ func (l *Leader) syncAppendedFrames() {
 			l.stopWithError(fmt.Errorf("fsync the log of %s: %w", l.log, err))
 			return
 		}
+		if l.service.options.ReplicaCount == 0 {
+			l.file.RecordEnd() // No other copy proves the end of the acknowledged frames.
+		}
 		l.updateMachine(func() { l.machine.RecordSynced(end) })
 		if err != nil && contextutil.Sleep(l.ctx, diskRetryDelay) {
 			l.syncReady.Notify()
@@ -89,6 +92,7 @@ func (l *Leader) sendNextAppend(ctx context.Context, node string) {
 	if !due {
 		return
 	}
+	message.Synced = message.Start - min(message.Start, l.retainedOffset.Load())
 	var err error
 	if withFrames {
 		message.Frames, err = l.file.ReadFrames(message.Offset, int(min(end-message.Offset, batchBytes)))

@@ -45,6 +45,27 @@ func TestOwnLogCountsAgainOnceItCanBeLoaded(t *testing.T) {
 	require.Equal(t, c.leader.DurableOffset(), report.End)
 }
 
+func TestOwnLogThatWasReclaimedAfterAQueryIsEmptyAndNotDamaged(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0)
+	owner := c.nodes[0]
+	c.openEpoch()
+	c.commitEntries(3)
+	owner.stopService()
+	owner.startService()
+	log := protocol.LogID{Stream: c.id, Epoch: 1}
+	queryEnd := func() (end uint64) {
+		owner.service.answerAsOwner(protocol.Message{Kind: protocol.KindQuery, Log: log}, func(replies ...protocol.Message) {
+			end = replies[0].Offset
+		})
+		return end
+	}
+	require.Equal(t, c.leader.DurableOffset(), queryEnd())
+
+	require.NoError(t, vfs.OS.RemoveAll(owner.service.OwnLogDirectory(c.id, 1)))
+	require.Zero(t, queryEnd())
+}
+
 func TestReplicaCopyIsEmptyOnlyIfItsFsyncsKeepFailing(t *testing.T) {
 	t.Parallel()
 	for initialFailureCount, isKept := range map[int64]bool{1: true, 2: true, 1000: false} {

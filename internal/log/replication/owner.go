@@ -112,7 +112,7 @@ func (s *Service) prepareLeader(log protocol.LogID) (*Leader, error) {
 func (s *Service) answerAsOwner(request protocol.Message, reply sendFunc) {
 	s.ownMutex.Lock()
 	defer s.ownMutex.Unlock()
-	if previous := s.ownCopies[request.Log]; previous == nil || previous.isUnreadable {
+	if previous := s.ownCopies[request.Log]; previous == nil || previous.isUnreadable || s.isRemoved(previous) {
 		loaded, err := s.loadOwnCopy(request.Log)
 		if err != nil {
 			slog.Warn("loading the node's own log failed", "log", request.Log, "error", err)
@@ -133,6 +133,15 @@ func (s *Service) answerAsOwner(request protocol.Message, reply sendFunc) {
 	default:
 		reply(own.stored.ReceiveQuery(request, false))
 	}
+}
+
+// isRemoved reports whether the node log has reclaimed the files of an earlier process since own was loaded.
+func (s *Service) isRemoved(own *ownCopy) bool {
+	if own.leader != nil || own.file == nil {
+		return false
+	}
+	_, err := s.options.FS.Stat(own.file.Directory())
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // loadOwnCopy opens the log of an earlier process for reading. It needs no

@@ -52,7 +52,10 @@ func (s *Service) AssessLoss(ctx context.Context, id chain.StreamID) (Report, er
 	for {
 		report, err := s.assessIndex(ctx, id, index, reader.damage)
 		if err == nil && report.HasQuorum {
-			err = reader.checkFrames(ctx, report)
+			err = stream.CheckLogTail(ctx, &index, report.End, reader.bindCopies(ctx, report.Copies))
+		}
+		if errors.Is(err, stream.ErrInvalidLog) {
+			report.HasQuorum, report.InvalidEntry, err = false, err, nil
 		}
 		if !errors.Is(err, errCopiesDamaged) {
 			return report, err
@@ -129,10 +132,22 @@ func (s *Service) attemptRecovery(ctx context.Context, reader *tailReader, accep
 		}
 		return report, s.reportNoQuorum(report)
 	}
+	if !report.HasQuorum {
+		s.repairPiecesBeforeLoss(ctx, log, report.Copies)
+	}
 	sealOptions := stream.SealOptions{Clock: s.options.Clock, LacksQuorum: !report.HasQuorum}
 	sealOptions.TimeRecorder = s.options.TimeRecorder
 	sealOptions.RemovedNodes, sealOptions.Recovery = report.ListNodes(protocol.ConditionRemoved), recovery
-	if err := stream.Seal(ctx, s.options.Store, log.Stream, log.Epoch, report.End, reader.bindCopies(ctx, report.Copies), sealOptions); err != nil {
+	read := reader.bindCopies(ctx, report.Copies)
+	err = stream.Seal(ctx, s.options.Store, log.Stream, log.Epoch, report.End, read, sealOptions)
+	if errors.Is(err, stream.ErrInvalidLog) {
+		if report.HasQuorum, report.InvalidEntry = false, err; !acceptLoss {
+			return report, s.reportNoQuorum(report)
+		}
+		sealOptions.LacksQuorum = true
+		err = stream.Seal(ctx, s.options.Store, log.Stream, log.Epoch, report.End, read, sealOptions)
+	}
+	if err != nil {
 		return report, fmt.Errorf("seal %s at offset %d: %w", log, report.End, err)
 	}
 	report.Sealed = true

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/log/logfile"
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
 	"bilberry.dev/bilberry/internal/log/stream"
 )
@@ -30,6 +31,9 @@ type replica struct {
 	workReady contextutil.Signal
 	// isCompared is set once the epoch is sealed, and any commits beyond the seal are in the quarantine.
 	isCompared atomic.Bool
+	isSpaceLow atomic.Bool
+	// sealedFile, if not nil, is the closed log of a sealed epoch.
+	sealedFile *logfile.Log
 
 	mutex   sync.Mutex // Held during disk I/O only while the copy is loaded.
 	copy    *protocol.Copy
@@ -38,6 +42,8 @@ type replica struct {
 	replyRoutes map[string]sendFunc
 	// silentSince is the time of the last KindAppend, or zero after a KindFence of the owner.
 	silentSince time.Time
+	// retainedOffset is the start of the frames whose pieces may be uncompacted.
+	retainedOffset uint64
 }
 
 // openReplica requires s.mutex.
@@ -68,6 +74,7 @@ func (r *replica) runUntilCancelled(ctx context.Context) {
 	watching.Go(func() { r.watchOwner(ctx) })
 	r.writeQueuedWork(ctx)
 	watching.Wait()
+	r.sealedFile = r.storage.file.Load()
 	r.storage.closeFile()
 	if !errors.Is(context.Cause(ctx), errSealed) {
 		return
@@ -108,6 +115,9 @@ func (r *replica) removeCopy(ctx context.Context) error {
 		return err
 	}
 	r.isCompared.Store(true)
+	if r.guardPieces(ctx); ctx.Err() != nil {
+		return ctx.Err()
+	}
 	return r.storage.disk.RemoveAll(r.storage.directory)
 }
 
@@ -124,7 +134,7 @@ func (r *replica) answerRequest(request protocol.Message, reply sendFunc) {
 			return
 		}
 		r.replyRoutes[request.From] = reply
-		r.silentSince = time.Now()
+		r.silentSince, r.retainedOffset = time.Now(), request.Start-min(request.Start, request.Synced)
 		r.watcher.ReceiveAppend(request)
 		r.sendReplies(r.copy.ReceiveAppend(request))
 	case protocol.KindFence:
@@ -142,7 +152,8 @@ func (r *replica) answerRequest(request protocol.Message, reply sendFunc) {
 // sendReplies requires r.mutex.
 func (r *replica) sendReplies(replies []protocol.Message) {
 	for _, reply := range replies {
-		reply.Flags |= protocol.FlagLeaving.When(r.service.isLeaving.Load())
+		reply.Flags |= protocol.FlagLeaving.When(r.service.isLeaving.Load()) |
+			protocol.FlagFull.When(r.service.isCopyFull(r.copy.GetRetainedBytes()))
 		r.replyRoutes[reply.To](reply)
 	}
 }
@@ -150,7 +161,10 @@ func (r *replica) sendReplies(replies []protocol.Message) {
 func (r *replica) receiveState(state protocol.Message) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.copy.Release(r.watcher.ReceiveState(state))
+	if released := r.watcher.ReceiveState(state); released > 0 {
+		r.copy.Release(released)
+		r.stopRetaining()
+	}
 	r.workReady.Notify()
 }
 
@@ -165,8 +179,10 @@ func (r *replica) writeQueuedWork(ctx context.Context) {
 			}
 		}
 		work, found := r.copy.TakeWork()
+		work.TrimBefore = r.findTrimOffset()
 		r.mutex.Unlock()
 		if !found {
+			_ = r.storage.trimFile(work.TrimBefore) // The next batch reports an error.
 			continue
 		}
 		err := r.storage.performWork(work)
@@ -191,6 +207,7 @@ func (r *replica) watchOwner(ctx context.Context) {
 		round, due := r.watcher.TakeIndexRead()
 		r.mutex.Unlock()
 		r.service.transport.sendMessages(queries...)
+		r.isSpaceLow.Store(r.service.isSpaceLow())
 		if due {
 			r.handleTimeout(ctx, round)
 		}

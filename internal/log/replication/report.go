@@ -23,6 +23,8 @@ type Report struct {
 	// ProvenEnd is the highest offset that any copy is known to have held.
 	ProvenEnd uint64
 	Copies    []protocol.CopyReport
+	// InvalidEntry, if not nil, describes an entry that only a seal with a loss can pass. HasQuorum is then false.
+	InvalidEntry error
 }
 
 func newReport(record protocol.LogRecord, assessment protocol.Assessment) Report {
@@ -58,7 +60,9 @@ func (r Report) String() string {
 		}
 		parts = append(parts, part)
 	}
-	if !r.HasQuorum {
+	if r.InvalidEntry != nil {
+		parts = append(parts, fmt.Sprintf("a tenant's transactions are at risk from an %s", r.InvalidEntry))
+	} else if !r.HasQuorum {
 		parts = append(parts, fmt.Sprintf(
 			"acknowledged transactions above offset %d are at risk (the store holds the log up to offset %d)", r.End, r.StoredOffset))
 	}

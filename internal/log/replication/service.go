@@ -17,8 +17,10 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
+	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/timerecord"
 )
@@ -39,6 +41,13 @@ type Options struct {
 	// FS holds Directory. The default is vfs.OS.
 	FS    vfs.FS
 	Store objectstore.Store
+	// Disk, if set, is the space of FS above DiskReserveBytes.
+	Disk             *resource.Pool
+	DiskReserveBytes int64
+	// MaxRetainedBytes bounds the released frames that a replica copy keeps until they are compacted.
+	MaxRetainedBytes int64
+	// CompactedTxid, if set, makes a sealed copy stay until the pieces of its epoch end at or below that txid.
+	CompactedTxid stream.CompactedTxidFunc
 	// Clock gives the time that a seal closes.
 	Clock clock.Clock
 	// TimeRecorder is that of stream.SealOptions.

@@ -99,11 +99,16 @@ func (c *copyStorage) closeFile() {
 	}
 }
 
-func (c *copyStorage) performWork(work protocol.DiskWork) error {
+func (c *copyStorage) trimFile(offset uint64) error {
 	if file := c.file.Load(); file != nil {
-		if err := file.TrimBefore(work.TrimBefore); err != nil {
-			return err
-		}
+		return file.TrimBefore(offset)
+	}
+	return nil
+}
+
+func (c *copyStorage) performWork(work protocol.DiskWork) error {
+	if err := c.trimFile(work.TrimBefore); err != nil {
+		return err
 	}
 	if work.Metadata != nil {
 		if err := c.writeMetadata(*work.Metadata); err != nil {

@@ -52,7 +52,8 @@ func (r *tailReader) readFrames(ctx context.Context, offset uint64) ([]byte, err
 	r.mutex.Unlock()
 	var silentNodes []string
 	for _, source := range sources {
-		if offset < source.Start || offset >= source.End {
+		// A copy may still have frames below its Start, which a rolled-back index needs again.
+		if offset >= source.End {
 			continue
 		}
 		frames, replied := r.service.readRemoteFrames(ctx, source.Node, r.log, offset)
@@ -73,14 +74,4 @@ func (r *tailReader) readFrames(ctx context.Context, offset uint64) ([]byte, err
 		return nil, fmt.Errorf("read %s at offset %d: %w", r.log, offset, errCopiesDamaged)
 	}
 	return nil, fmt.Errorf("no copy of %s supplied the frame at offset %d; nodes without a reply: %q", r.log, offset, silentNodes)
-}
-
-// checkFrames reads the frames that a seal according to report would publish.
-func (r *tailReader) checkFrames(ctx context.Context, report Report) error {
-	for _, err := range r.bindCopies(ctx, report.Copies)(report.StoredOffset, report.End) {
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -37,10 +37,14 @@ type batcher struct {
 	// active holds the queues that may have unshipped entries.
 	active      map[chain.TenantID]*tenantQueue
 	inlineBytes int
+	// dropOffsets has the first entry of each tenant that a seal with a loss has left out.
+	dropOffsets map[chain.TenantID]uint64
 }
 
 func newBatcher(index *pack.Index) *batcher {
-	b := &batcher{queues: map[chain.TenantID]*tenantQueue{}, active: map[chain.TenantID]*tenantQueue{}}
+	b := &batcher{
+		queues: map[chain.TenantID]*tenantQueue{}, active: map[chain.TenantID]*tenantQueue{}, dropOffsets: map[chain.TenantID]uint64{},
+	}
 	for id, tenant := range index.Tenants {
 		b.queues[id] = &tenantQueue{
 			id: id, ownershipEpoch: tenant.OwnershipEpoch, attached: tenant.Attached,
@@ -77,6 +81,12 @@ func (b *batcher) addEntry(entry *nodelog.Entry) error {
 		b.addPart(queue, entry)
 	}
 	return nil
+}
+
+// isStaleAttachment reports whether entry, which addEntry has refused, is an attach or detach entry
+// at a txid that its tenant has passed. A commit that continues from it is refused too.
+func (b *batcher) isStaleAttachment(entry *nodelog.Entry) bool {
+	return entry.Kind != nodelog.KindRecord && entry.Head.Txid < b.queues[entry.Tenant].head.Txid
 }
 
 func (b *batcher) activateQueue(id chain.TenantID) *tenantQueue {

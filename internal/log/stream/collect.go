@@ -135,7 +135,8 @@ func readCompactedTxids(ctx context.Context, index *pack.Index, getCompactedTxid
 		} else if txid, err := getCompactedTxid(ctx, id); err == nil {
 			txids[id] = txid
 		} else if firstErr == nil {
-			firstErr = fmt.Errorf("compacted txid of tenant %s: %w", id, err)
+			// The cause is not wrapped, because a lost manifest would then satisfy IsIndexLost.
+			firstErr = fmt.Errorf("compacted txid of tenant %s: %s", id, err.Error())
 		}
 	}
 	return txids, firstErr
@@ -162,6 +163,9 @@ func CollectAbandoned(
 ) (done bool, err error) {
 	objects := storage{store, id}
 	stored, err := objects.healIndex(ctx)
+	if err == nil && stored.State != pack.StateAbandoned {
+		stored.Index, err = ReadAbandonedIndex(ctx, store, id) // It repairs a rollback.
+	}
 	if err != nil {
 		return false, err
 	}

@@ -171,3 +171,16 @@ func TestFailedSweepDoesNotRepeatDeletions(t *testing.T) {
 		require.EqualValues(f, 1, deletionCount.Load())
 	})
 }
+
+func TestLostManifestIsNotReportedAsALostIndex(t *testing.T) {
+	runWithWriter(t, func(f *fixture) {
+		f.commitPacks(f.attachTenant(), 1)
+		f.writer.stop()
+		f.sealEpoch()
+		require.NoError(f, stream.Abandon(f.Context(), f.store, streamID, 1))
+		_, err := stream.CollectAbandoned(f.Context(), f.store, streamID, nil, gcGrace,
+			func(context.Context, chain.TenantID) (chain.Txid, error) { return 0, objectstore.ErrNotFound })
+		require.Error(f, err)
+		require.False(f, stream.IsIndexLost(err))
+	})
+}

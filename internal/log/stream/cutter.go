@@ -165,7 +165,7 @@ func (c *cutter) submitPack(ctx context.Context, kind packKind, directory *pack.
 	c.sequence++
 	c.lastPackTime = time.Now()
 	directory.Stream, directory.ID = c.writer.id, pack.ID{Epoch: c.writer.epoch, Sequence: c.sequence}
-	directory.ConfirmedSequence, directory.CopyOffsets = c.writer.getCutterInput().mark, c.log.CopyOffsets()
+	directory.ConfirmedSequence, directory.CopyOffsets = c.writer.getCutterInput().mark, c.writer.selectPackOffsets(c.log.CopyOffsets())
 	c.publisher.submitPack(ctx, &pendingPack{
 		kind: kind, directory: directory, encoded: directory.Encode(body), flushCount: c.closure.flushCount,
 		packRequestCount: c.packRequestCount,

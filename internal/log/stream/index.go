@@ -182,6 +182,10 @@ func ReadAbandonedIndex(ctx context.Context, store objectstore.Store, id chain.S
 		}
 		value, isCommitted, err := register.ReadCommitted(ctx, store, pack.IndexKey(id))
 		stored, err := objects.decodeIndex(value, err)
+		if err == nil && hasMarker && stored.State != pack.StateAbandoned {
+			stored, err = objects.restoreAbandonment(ctx)
+			return stored.Index, err
+		}
 		if err != nil || stored.State != pack.StateAbandoned || hasMarker && isCommitted {
 			return stored.Index, err
 		}

@@ -2,9 +2,12 @@ package stream_test
 
 import (
 	"context"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
@@ -128,6 +131,35 @@ func TestCollectedEpochPreventsTheAbandonmentOfAnEarlierOne(t *testing.T) {
 	})
 }
 
+func TestSealOfARolledBackIndexFollowsPacksThatWereUploadedConcurrently(t *testing.T) {
+	runWithWriter(t, func(f *fixture) {
+		rollBack := f.saveIndex()
+		f.setHook(func(_ context.Context, request memstore.Request, apply func() error) error {
+			if request.Method == objectstore.MethodPut && strings.Contains(request.Key, "/packs/") {
+				time.Sleep(3 * time.Second)
+			}
+			return apply()
+		})
+		var uploads errgroup.Group
+		for range 3 {
+			uploads.Go(func() error { return f.writer.PublishPack(f.Context()) })
+			time.Sleep(time.Second)
+		}
+		require.NoError(f, uploads.Wait())
+		f.store.SetHook(nil)
+		require.NoError(f, f.writer.FlushIndex(f.Context()))
+		advanceTime(3 * gcGrace)
+		storedMark, _ := f.writer.GetMarks()
+		f.writer.stop()
+		rollBack()
+		f.sealEpoch()
+		index, err := stream.ReadIndex(f.Context(), f.store, streamID)
+		require.NoError(f, err)
+		require.Greater(f, index.Mark, storedMark)
+		require.Empty(f, index.Losses)
+	})
+}
+
 func TestSealOfARolledBackIndexFollowsTheCollectedPacks(t *testing.T) {
 	for _, packCount := range []int{2, 60} {
 		runWithWriter(t, func(f *fixture) {
@@ -146,4 +178,40 @@ func TestSealOfARolledBackIndexFollowsTheCollectedPacks(t *testing.T) {
 			require.Empty(f, index.Losses)
 		})
 	}
+}
+
+func TestRolledBackIndexHidesNoReplicaThatHasRejoined(t *testing.T) {
+	for _, isRejoined := range []bool{false, true} {
+		runWithWriter(t, func(f *fixture) {
+			f.writer.log.SetCopyNodes(streamID.Node, "a", "b")
+			require.NoError(f, f.writer.SetReplicas(f.Context(), []string{"a"}))
+			rollBack, expected := f.saveIndex(), []string{"a"}
+			require.NoError(f, f.writer.PublishPack(f.Context())) // The leader has not learned of the removal yet.
+			if isRejoined {
+				expected = []string{"a", "b"}
+				require.NoError(f, f.writer.SetReplicas(f.Context(), expected))
+			}
+			f.writer.stop()
+			rollBack()
+			recovery, err := stream.BeginRecovery(f.Context(), f.store, streamID, 1)
+			require.NoError(f, err)
+			require.Equal(f, expected, recovery.Replicas)
+		})
+	}
+}
+
+func TestReaderOfARolledBackIndexDoesNotStopAtCollectedPacks(t *testing.T) {
+	runWithWriter(t, func(f *fixture) {
+		tenant := f.attachTenant()
+		f.commitPacks(tenant, 2)
+		f.waitUntilIdle()
+		rollBack := f.saveIndex()
+		f.commitPacks(tenant, 60)
+		f.writer.SetCompacted(tenant.id, tenant.head.Txid)
+		advanceTime(3 * gcGrace)
+		f.commitPacks(tenant, 2)
+		f.writer.stop()
+		rollBack()
+		require.ErrorContains(f, f.readTail(tenant).Damage, "/packs/")
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -86,6 +87,11 @@ func (w *Writer) FlushIndex(ctx context.Context) error {
 // have recorded a recovery, which relies on the replica set that it read.
 func (w *Writer) SetReplicas(ctx context.Context, replicas []string) error {
 	// The pack names the new replicas, so that a recovery finds them even if the index is rolled back.
+	// No pack from it on names a removed one, for which a recovery would wait. The others hold all its frames.
+	w.mutex.Lock()
+	w.proposedReplicas = slices.Clone(replicas)
+	w.knownReplicas = slices.Compact(slices.Sorted(slices.Values(slices.Concat(w.knownReplicas, w.index.Replicas, replicas))))
+	w.mutex.Unlock()
 	if err := w.PublishPack(ctx); err != nil {
 		return err
 	}
@@ -99,6 +105,22 @@ func (w *Writer) SetReplicas(ctx context.Context, replicas []string) error {
 	w.replicasVersion = w.version
 	w.mutex.Unlock()
 	return w.FlushIndex(ctx)
+}
+
+// omitOtherReplicas returns copyOffsets without the known replicas that are not in replicas. It requires the mutex.
+func (w *Writer) omitOtherReplicas(copyOffsets map[string]uint64, replicas []string) map[string]uint64 {
+	copyOffsets = maps.Clone(copyOffsets)
+	maps.DeleteFunc(copyOffsets, func(node string, _ uint64) bool {
+		return slices.Contains(w.knownReplicas, node) && !slices.Contains(replicas, node)
+	})
+	return copyOffsets
+}
+
+// selectPackOffsets returns those of copyOffsets that the next pack states.
+func (w *Writer) selectPackOffsets(copyOffsets map[string]uint64) map[string]uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.omitOtherReplicas(copyOffsets, w.proposedReplicas)
 }
 
 // HealIndex reads both copies of the index and rewrites them unless they hold
@@ -148,6 +170,7 @@ func (w *Writer) maintainIndex(ctx context.Context, log Log, options Options) er
 		if err != nil {
 			return err
 		}
+		log.RetainReplicas(w.findRetainedOffset(&stored.Index))
 		log.ReleaseReplicas(stored.ShippedOffset)
 		w.collectorSignal.Notify()
 	}
@@ -162,13 +185,18 @@ func (w *Writer) writeIndex(ctx context.Context, options Options, isRetry bool) 
 		}
 	}
 	w.mutex.Lock()
-	next, version := w.index.Clone(), w.version
+	next, version, confirmedSequence := w.index.Clone(), w.version, w.confirmedSequence
+	// The index names only its own replicas, so a later pack that names another node shows that it is joining.
+	next.CopyOffsets = w.omitOtherReplicas(next.CopyOffsets, next.Replicas)
 	w.changes = indexChanges{}
 	w.mutex.Unlock()
 
 	unreferenced, now := next.FindUnreferenced(), options.Clock.Now()
 	// The pack at the mark is kept, because after a rollback of the index nothing else shows the stream's end.
-	delete(unreferenced, pack.ID{Epoch: next.Epoch, Sequence: next.Mark})
+	// So are the packs that it does not confirm, whose empty slots would look like unfinished uploads.
+	for sequence := next.Mark; sequence > confirmedSequence; sequence-- {
+		delete(unreferenced, pack.ID{Epoch: next.Epoch, Sequence: sequence})
+	}
 	next.Release(unreferenced, now)
 	stored.Index = next
 	if stored.value, err = write(ctx, w.store, pack.IndexKey(w.id), previous, next.Encode()); err != nil {

@@ -85,7 +85,11 @@ func (p *publisher) run(ctx context.Context) error {
 func (w *Writer) publishPack(confirmed *pendingPack) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if len(confirmed.directory.Events) > 0 {
+		w.packStarts = append(w.packStarts, packStart{confirmed.directory.Sequence, w.index.ShippedOffset})
+	}
 	w.index.Apply(confirmed.directory)
+	w.confirmedSequence = confirmed.directory.ConfirmedSequence
 	w.servedFlushCount, w.packLatency = confirmed.flushCount, time.Since(confirmed.submitTime)
 	w.servedPackRequestCount = confirmed.packRequestCount
 	w.stats.addPack(confirmed)

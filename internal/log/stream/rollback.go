@@ -70,7 +70,7 @@ func (s storage) advanceToLastEpoch(ctx context.Context, index *pack.Index) (isA
 			break
 		}
 		if !index.IsSealed(index.Epoch) {
-			found, err := s.readUnindexedSlots(ctx, index, 0)
+			found, err := s.readThroughListedPacks(ctx, index)
 			if err != nil {
 				return false, err
 			}
@@ -90,9 +90,32 @@ func (s storage) advanceToLastEpoch(ctx context.Context, index *pack.Index) (isA
 	return true, s.restoreReplicas(ctx, index)
 }
 
+// restoreAbandonment abandons a stream that has its marker again, after a rollback of its index. The owner cannot
+// reopen it, and does not read it once it has begun its next stream. An epoch without a seal stays as it is.
+func (s storage) restoreAbandonment(ctx context.Context) (storedIndex, error) {
+	return s.updateIndex(ctx, func(index *pack.Index) (bool, error) {
+		isAdvanced, err := s.advanceToLastEpoch(ctx, index)
+		if err != nil || index.State == pack.StateAbandoned {
+			return false, err
+		}
+		if !index.IsSealed(index.Epoch) {
+			found, err := s.readThroughListedPacks(ctx, index)
+			if err != nil || !found.getEnd().isIntactSeal() {
+				return isAdvanced, err
+			}
+			if err := s.adoptSeal(index, found.getEnd().directory); err != nil {
+				return false, err
+			}
+		}
+		slog.Error("the index of an abandoned stream was rolled back and is abandoned again", "stream", s.id.String())
+		index.State = pack.StateAbandoned
+		return true, nil
+	})
+}
+
 // restoreReplicas takes the replica set of index, which is at the start of an epoch, from that epoch's slots.
 func (s storage) restoreReplicas(ctx context.Context, index *pack.Index) error {
-	found, err := s.readUnindexedSlots(ctx, index, 0)
+	found, err := s.readThroughListedPacks(ctx, index)
 	switch {
 	case err != nil:
 		return err

@@ -168,7 +168,7 @@ func (s sealer) writeSeal(ctx context.Context, index *pack.Index, found unindexe
 		slog.Error("a confirmed pack is damaged and is replaced from the log",
 			"stream", s.id.String(), "error", found.all[count].damage)
 	}
-	body, err := s.applyLogTail(ctx, index, seal, failSeal)
+	body, _, err := s.applyLogTail(ctx, index, seal, failSeal)
 	if err != nil {
 		return err
 	}
@@ -210,16 +210,23 @@ const (
 	dropRestOfTenant
 )
 
-// applyLogTail adds the unshipped entries to seal, applies it to index, and returns its body.
-func (s sealer) applyLogTail(ctx context.Context, index *pack.Index, seal *pack.Pack, policy invalidEntryPolicy) ([]byte, error) {
+// applyLogTail adds the unshipped entries to seal, and applies it to index.
+// It returns the seal's body, and the offset below which it has dropped no entry.
+func (s sealer) applyLogTail(
+	ctx context.Context, index *pack.Index, seal *pack.Pack, policy invalidEntryPolicy,
+) (body []byte, completeOffset uint64, err error) {
 	tail, err := s.scanTail(ctx, index, policy)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if err := s.uploadSegments(ctx, tail); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	body := tail.fillPack(seal)
+	completeOffset = s.end
+	for _, offset := range tail.dropOffsets {
+		completeOffset = min(completeOffset, offset)
+	}
+	body = tail.fillPack(seal)
 	// What still lags after the scan is transactions without a final part, which are void. The exceptions
 	// of the last pack stay if the log is incomplete, because they bound their tenants' closed times.
 	seal.Progress = pack.Progress{ScannedOffset: max(s.end, index.ScannedOffset)}
@@ -227,19 +234,30 @@ func (s sealer) applyLogTail(ctx context.Context, index *pack.Index, seal *pack.
 		seal.Lagging = index.Lagging
 	}
 	index.ApplySeal(seal, maxInFlight)
-	return body, nil
+	return body, completeOffset, nil
+}
+
+// CheckLogTail returns ErrInvalidLog if the entries below the offset end that index lacks can be sealed only with a loss.
+func CheckLogTail(ctx context.Context, index *pack.Index, end uint64, read func(from, to uint64) nodelog.Entries) error {
+	_, err := sealer{end: end, read: read}.scanTail(ctx, index, failSeal)
+	return err
 }
 
 func (s sealer) scanTail(ctx context.Context, index *pack.Index, policy invalidEntryPolicy) (*batcher, error) {
-	tail, dropped := newBatcher(index), map[chain.TenantID]bool{}
+	tail := newBatcher(index)
 	uncertain := timerecord.RecoveredCommits{}
 	for entry, err := range readRange(s.read, index.ShippedOffset, s.end) {
-		if err == nil && !dropped[entry.Tenant] && !index.IsShipped(entry.Tenant, entry.Offset) {
+		if _, isDropped := tail.dropOffsets[entry.Tenant]; err == nil && !isDropped && !index.IsShipped(entry.Tenant, entry.Offset) {
 			err = tail.addEntry(&entry)
 			uncertain.AddCommit(entry.Tenant, entry.Record.Time, entry.TimeError)
 		}
-		if policy == dropRestOfTenant && errors.Is(err, ErrInvalidLog) {
-			dropped[entry.Tenant], err = true, nil
+		switch {
+		case !errors.Is(err, ErrInvalidLog):
+		case tail.isStaleAttachment(&entry):
+			slog.Error("a seal leaves out a log entry that holds no commit", "error", err)
+			err = nil
+		case policy == dropRestOfTenant:
+			tail.dropOffsets[entry.Tenant], err = entry.Offset, nil
 		}
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return nil, err

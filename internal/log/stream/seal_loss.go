@@ -43,11 +43,11 @@ func (s sealer) writeSealWithLoss(ctx context.Context, index *pack.Index) error 
 		}
 		closedTimeLimits = applyAcrossLostPacks(index, found.all[intactCount:slotCount])
 	}
-	body, err := s.applyLogTail(ctx, index, seal, dropRestOfTenant)
+	body, completeOffset, err := s.applyLogTail(ctx, index, seal, dropRestOfTenant)
 	if err != nil {
 		return err
 	}
-	loss.EndTime = s.computeEndTime(index, found)
+	loss.EndOffset, loss.EndTime = min(loss.EndOffset, completeOffset), s.computeEndTime(index, found)
 	index.RecordLoss(loss, closedTimeLimits)
 	slog.Error("sealing an epoch that may lack acknowledged transactions",
 		"stream", s.id.String(), "epoch", s.epoch, "first_lost_pack", loss.Slot.Key(s.id), "tenant_count", len(index.Tenants))

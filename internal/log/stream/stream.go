@@ -52,6 +52,8 @@ type Log interface {
 	CopyOffsets() map[string]uint64
 	// ReleaseReplicas states that the stored index covers every entry below offset.
 	ReleaseReplicas(offset uint64)
+	// RetainReplicas states that verified segments cover every commit below offset.
+	RetainReplicas(offset uint64)
 }
 
 // CompactedTxidFunc returns the txid through which the tenant's stored manifest

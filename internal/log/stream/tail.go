@@ -70,7 +70,7 @@ func ReadTail(ctx context.Context, store objectstore.Store, id chain.StreamID, t
 			found = unindexedSlots{}
 		}
 		if isAdvanced && err == nil && !index.IsSealed(index.Epoch) {
-			found, err = objects.readUnindexedSlots(ctx, &index, 0)
+			found, err = objects.readCurrentSlots(ctx, &index)
 		}
 	}
 	if errors.Is(err, objectstore.ErrNotFound) {
@@ -154,7 +154,7 @@ func (s storage) readState(ctx context.Context) (pack.Index, unindexedSlots, err
 	startTime := time.Now()
 	index, err := ReadIndex(ctx, s.store, s.id)
 	for err == nil && !index.IsSealed(index.Epoch) {
-		found, slotErr := s.readUnindexedSlots(ctx, &index, 0)
+		found, slotErr := s.readCurrentSlots(ctx, &index)
 		if slotErr != nil || time.Since(startTime) < minGrace {
 			return index, found, slotErr
 		}

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // slotBatchSize is the number of slots read at once: the packs of one index
@@ -83,6 +85,22 @@ func (s storage) readThroughListedPacks(ctx context.Context, index *pack.Index) 
 		return found, err
 	}
 	return s.readUnindexedSlots(ctx, index, lastSequence)
+}
+
+// readCurrentSlots is readThroughListedPacks for a reader. It lists only if the pack at the mark of index is
+// absent. That pack is kept until a later index is stored, so index may then have been rolled back.
+func (s storage) readCurrentSlots(ctx context.Context, index *pack.Index) (unindexedSlots, error) {
+	var markErr error
+	var markRead sync.WaitGroup
+	if index.Mark > 0 {
+		key := pack.ID{Epoch: index.Epoch, Sequence: index.Mark}.Key(s.id)
+		markRead.Go(func() { markErr = s.store.ReadRange(ctx, key, 0, make([]byte, 1)) })
+	}
+	found, err := s.readUnindexedSlots(ctx, index, 0)
+	if markRead.Wait(); err != nil || markErr == nil && (index.Mark > 0 || found.all[0].exists()) {
+		return found, err
+	}
+	return s.readThroughListedPacks(ctx, index)
 }
 
 // readSlots reads the slots above the mark of index until the last maxInFlight are absent and above minSequence.
@@ -161,4 +179,19 @@ func (u *unindexedSlots) applyIntactPrefix(index *pack.Index) (count int) {
 		index.Apply(u.all[count].directory)
 	}
 	return count
+}
+
+// HasSlotFrom reports whether the store has a pack or seal of the epoch of first, at or after that slot.
+// If isPack is set, first is known to have held a pack, so a seal in it does not count.
+func HasSlotFrom(ctx context.Context, store objectstore.Store, id chain.StreamID, first pack.ID, isPack bool) (bool, error) {
+	objects := storage{store, id}
+	for listed, err := range objects.listPacks(ctx, pack.ID{Epoch: first.Epoch, Sequence: max(first.Sequence, 1) - 1}.Key(id)) {
+		if err != nil || listed.Epoch != first.Epoch {
+			return false, err
+		}
+		if content, _, err := objects.readSlot(ctx, listed); err != nil || content.directory != nil {
+			return err == nil && (!isPack || listed != first || !content.isSeal()), err
+		}
+	}
+	return false, nil
 }

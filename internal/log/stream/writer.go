@@ -29,14 +29,20 @@ type Writer struct {
 	mutex sync.Mutex
 	// index is the published state: stored, the confirmed prefix of packs, and local changes.
 	index pack.Index
+	// confirmedSequence is the ConfirmedSequence of the pack at index.Mark.
+	confirmedSequence uint64
+	// packStarts covers the published packs that may have uncompacted pieces.
+	packStarts []packStart
 	// stored is the last index that is known to be written. It is replaced, never modified.
 	stored  storedIndex
 	changes indexChanges
 	// version counts the changes to index, and storedVersion those that stored includes.
 	version, storedVersion uint64
 	// replicasVersion is the version of the last SetReplicas.
-	replicasVersion              uint64
-	flushCount, servedFlushCount uint64
+	replicasVersion uint64
+	// proposedReplicas is the argument of the last SetReplicas, and knownReplicas has the nodes of every replica set so far.
+	proposedReplicas, knownReplicas []string
+	flushCount, servedFlushCount    uint64
 	// packRequestCount counts the calls of PublishPack.
 	packRequestCount, servedPackRequestCount uint64
 	// isRecreated is set once the writer has begun to replace a lost index.

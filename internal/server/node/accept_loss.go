@@ -146,5 +146,8 @@ func (b backend) assessTenant(ctx context.Context, id chain.StreamID, tenantID c
 		return adminapi.TenantAtRisk{ID: tenantID}, true, err
 	}
 	head, _, err := reader.Head(ctx)
+	if err == nil {
+		head, err = reader.FindLastReadable(ctx, head) // The tenant continues from there if a pack is lost too.
+	}
 	return adminapi.TenantAtRisk{Name: reader.Manifest().Name, ID: tenantID, BackupTxid: head.Txid}, true, err
 }

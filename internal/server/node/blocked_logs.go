@@ -98,6 +98,8 @@ func describeRemedy(report replication.Report) string {
 	unreachable := report.ListNodes(protocol.ConditionUnreachable)
 	acceptance := fmt.Sprintf("bilberry node accept-loss %s --dry-run", report.Stream.Node)
 	switch {
+	case report.InvalidEntry != nil:
+		return "it has an invalid entry, so run: " + acceptance
 	case len(unreachable) == 0:
 		return "too few of its copies are intact; if no missing disk can return, run: " + acceptance
 	case len(unreachable) == 1 && len(report.ListNodes(protocol.ConditionIntact)) == max(1, len(report.Copies)-1):

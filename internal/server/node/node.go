@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -30,6 +31,7 @@ import (
 	"bilberry.dev/bilberry/internal/server/console"
 	"bilberry.dev/bilberry/internal/server/metrics"
 	"bilberry.dev/bilberry/internal/store/blockcache"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/timerecord"
 )
@@ -187,6 +189,10 @@ func (n *node) newReplication(lifetime context.Context) (*replication.Service, e
 	settings := n.config
 	return replication.NewService(replication.Options{
 		FS:                   n.files,
+		Disk:                 n.resources.Disk,
+		DiskReserveBytes:     settings.MinFreeDiskBytes,
+		MaxRetainedBytes:     settings.MaxLogBytes,
+		CompactedTxid:        n.readCompactedTxid,
 		Clock:                n.clock.Now,
 		TimeRecorder:         n.timeRecorder,
 		NodeID:               settings.NodeID,
@@ -206,6 +212,18 @@ func (n *node) newReplication(lifetime context.Context) (*replication.Service, e
 			}
 		},
 	})
+}
+
+// readCompactedTxid implements replication.Options.CompactedTxid.
+func (n *node) readCompactedTxid(ctx context.Context, id chain.TenantID) (chain.Txid, error) {
+	current, err := catalog.ReadManifest(ctx, n.storeGate, id)
+	switch {
+	case err != nil:
+		return 0, err
+	case current.Manifest.IsExpired():
+		return math.MaxUint64, nil
+	}
+	return current.Manifest.Compacted.Txid, nil
 }
 
 // serve answers requests and runs incarnations until ctx ends or either fails permanently.

@@ -94,7 +94,16 @@ func (b *storeBinding) checkStream(ctx context.Context, store objectstore.Store,
 		return err
 	case index.WriterID == 0:
 		return nil // An operator has had the index rebuilt, from packs of which the newest may have been collected.
-	case index.Epoch < position.Epoch:
+	}
+	if state.StoreURL == b.settings.StoreURL && !index.IsSealed(position.Epoch) &&
+		(index.Epoch < position.Epoch || index.Mark < expectedMark) {
+		// If only the index is rolled back, a recovery advances it from the packs and the logs.
+		slot := pack.ID{Epoch: position.Epoch, Sequence: expectedMark}
+		if isStored, err := stream.HasSlotFrom(ctx, store, id, slot, position.IsOpen); isStored || err != nil {
+			return err
+		}
+	}
+	if index.Epoch < position.Epoch {
 		return b.newWrongStoreError("stream %s is in epoch %d, expected at least %d, so the store is an outdated copy",
 			id, index.Epoch, position.Epoch)
 	}

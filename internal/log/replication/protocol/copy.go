@@ -54,8 +54,14 @@ func LoadCopy(metadata Metadata, start, end, incarnation uint64) *Copy {
 // NeedsReload reports whether a write failed and the driver should load a new incarnation from disk.
 func (c *Copy) NeedsReload() bool { return c.failed && !c.metadata.Fenced }
 
+// GetStart returns the offset below which the frames are released.
+func (c *Copy) GetStart() uint64 { return c.start }
+
 // GetEnd returns the end of the received frames.
 func (c *Copy) GetEnd() uint64 { return c.end }
+
+// GetRetainedBytes returns the size of the frames that are not released.
+func (c *Copy) GetRetainedBytes() uint64 { return c.end - min(c.start, c.end) }
 
 // ReceiveAppend handles KindAppend. Heartbeats and new rounds are answered without waiting for the disk.
 func (c *Copy) ReceiveAppend(request Message) []Message {

@@ -36,6 +36,8 @@ type peer struct {
 	lagTicks    int // Ticks since the peer reached a target.
 	stallTicks  int // Ticks since the peer reached a target or proven grew.
 
+	isFull bool
+
 	isLeaving    bool
 	leavingTicks int // Ticks since this incarnation set FlagLeaving.
 }
@@ -127,7 +129,7 @@ func (l *Leader) IsAppendDue(node string) bool {
 }
 
 func (l *Leader) canSendFrames(p *peer) bool {
-	return p.incarnation != 0 && max(p.next, l.released) < min(l.end, p.synced+l.options.WindowBytes)
+	return p.incarnation != 0 && max(p.next, l.released) < min(l.end, p.synced+l.options.WindowBytes) && !l.isSpared(p)
 }
 
 // PrepareAppend returns the next message for node, if one is due. If withFrames is true, the
@@ -179,7 +181,7 @@ func (l *Leader) ReceiveStatus(status Message) {
 		p.next, p.rewindRound = status.Offset, l.round
 	}
 	p.answeredRound, p.silentTicks = max(p.answeredRound, status.Round), 0
-	p.isLeaving = p.isLeaving || status.Has(FlagLeaving)
+	p.isLeaving, p.isFull = p.isLeaving || status.Has(FlagLeaving), status.Has(FlagFull)
 	if status.Has(FlagPresent) {
 		p.recordSynced(status.Synced, l.end)
 	}
@@ -202,7 +204,8 @@ func (l *Leader) ReceiveStateRequest(request Message) Message {
 		l.Stop()
 	}
 	alive := !l.stopped && l.unconfirmedTicks < 2*SuspectTicks
-	reply := request.NewReply(KindState, FlagPresent|FlagVerified|FlagFenced.When(l.stopped)|FlagAlive.When(alive))
+	// Until Open, another process with this node's id may be the one that has opened the epoch.
+	reply := request.NewReply(KindState, FlagPresent|FlagVerified.When(l.opened)|FlagFenced.When(l.stopped)|FlagAlive.When(alive))
 	reply.Flags |= FlagReleased.When(l.isReleased(request.From))
 	reply.Incarnation, reply.Start, reply.Synced, reply.Proofs = l.options.Request, l.released, l.synced, l.ListProofs()
 	return reply

@@ -50,6 +50,7 @@ const (
 	FlagAlive                      // The sender is the working leader, or recently received a message from it.
 	FlagLeaving                    // The sender of a KindStatus asks not to be a member.
 	FlagReleased                   // The leader states in a KindState that its receiver may stop.
+	FlagFull                       // The sender of a KindStatus asks for no more frames.
 )
 
 // When returns f if condition is true, and no flags otherwise.
@@ -74,7 +75,8 @@ type Message struct {
 	Start uint64
 	// Offset is the position of Frames, or the end of the received frames (KindStatus).
 	Offset uint64
-	// Synced is the end of the copy's fsynced frames.
+	// Synced is the end of the copy's fsynced frames. In KindAppend it is the number
+	// of bytes below Start that the copy should keep, since their pieces are not compacted.
 	Synced uint64
 	Proofs Proofs
 	Frames []byte

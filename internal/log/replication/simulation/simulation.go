@@ -9,6 +9,7 @@ import (
 	"container/heap"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
@@ -49,6 +50,8 @@ const leavingStartTime = 3 * suspectTimeout
 type simulation struct {
 	// leavingNode, unless it is "", asks not to be a member.
 	leavingNode string
+	// fullNodes ask for no more frames.
+	fullNodes []*node
 
 	random *rand.Rand
 	defect Defect
@@ -76,6 +79,9 @@ func Run(seed uint64, defect Defect) (Result, error) {
 	s.drawScenario()
 	if seed%4 == 0 && s.scenario.kind != oneFaultyReplica {
 		s.leavingNode = s.nodes[2].name
+	}
+	if seed%3 == 0 {
+		s.fullNodes = s.nodes[1 : 2+seed%2]
 	}
 	for _, n := range s.nodes {
 		n.startProcess()
@@ -124,6 +130,7 @@ func (s *simulation) sendMessages(messages ...protocol.Message) {
 		if message.From == s.leavingNode && s.now >= leavingStartTime {
 			message.Flags |= protocol.FlagLeaving
 		}
+		message.Flags |= protocol.FlagFull.When(slices.Contains(s.fullNodes, s.findNode(message.From)))
 		deliveryCount := 1
 		if !s.healed && s.drawChance(s.scenario.lossPercent) {
 			deliveryCount = 2 * s.random.IntN(2)

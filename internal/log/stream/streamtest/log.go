@@ -30,13 +30,14 @@ type Log struct {
 	end, durableOffset, releasedOffset uint64
 	lastTime                           chain.Time
 	clockOffset                        time.Duration
+	copyNodes                          []string
 	isSyncPaused                       bool
 	synced                             contextutil.Broadcast
 }
 
 // NewLog returns an empty Log whose commit times exceed closedTime.
 func NewLog(closedTime chain.Time) *Log {
-	return &Log{lastTime: closedTime}
+	return &Log{lastTime: closedTime, copyNodes: []string{CopyNode}}
 }
 
 // Attach appends an attach entry.
@@ -175,7 +176,22 @@ func (l *Log) findFrame(offset uint64) int {
 }
 
 // CopyOffsets implements stream.Log.
-func (l *Log) CopyOffsets() map[string]uint64 { return map[string]uint64{CopyNode: l.DurableOffset()} }
+func (l *Log) CopyOffsets() map[string]uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	offsets := map[string]uint64{}
+	for _, node := range l.copyNodes {
+		offsets[node] = l.durableOffset
+	}
+	return offsets
+}
+
+// SetCopyNodes replaces CopyNode in CopyOffsets with nodes.
+func (l *Log) SetCopyNodes(nodes ...string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.copyNodes = nodes
+}
 
 // ReleaseReplicas implements stream.Log. It discards the entries below offset.
 func (l *Log) ReleaseReplicas(offset uint64) {
@@ -191,3 +207,6 @@ func (l *Log) ReleasedOffset() uint64 {
 	defer l.mutex.Unlock()
 	return l.releasedOffset
 }
+
+// RetainReplicas implements stream.Log.
+func (l *Log) RetainReplicas(uint64) {}

@@ -1,0 +1,28 @@
+package replication
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestProcessThatHasNotOpenedAnEpochDoesNotSealItWithItsEmptyCopy(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 2)
+	replaced := &testNode{Store: c.store, cluster: c, options: c.nodes[0].options}
+	replaced.options.Directory, replaced.options.Store = t.TempDir(), c.store
+	replaced.startService()
+	c.openEpoch()
+	c.commitEntries(3)
+	c.setStoreBlocked(true)
+	c.nodes[0].stopService()
+
+	c.setPartition("n0", true) // The replaced process has no answer from the members before it decides.
+	_, err := replaced.service.prepareLeader(c.leader.log)
+	require.NoError(t, err)
+	_, err = replaced.service.Recover(t.Context(), c.id, false)
+	require.ErrorIs(t, err, ErrNoQuorum)
+	c.setPartition("n0", false)
+	c.setStoreBlocked(false)
+	c.requireSealWithoutLoss()
+}

@@ -1,0 +1,185 @@
+package stream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/log/nodelog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+// pieceReadConcurrency bounds the packs that RepairPieces reads at once.
+const pieceReadConcurrency = 8
+
+// TenantPiece is a piece with its tenant.
+type TenantPiece struct {
+	Tenant chain.TenantID
+	pack.Piece
+}
+
+// ListUncompactedPieces returns the pieces of index that lie in packs of epoch, and end above their tenant's compacted txid.
+func ListUncompactedPieces(
+	ctx context.Context, index *pack.Index, epoch uint64, getCompactedTxid CompactedTxidFunc,
+) (pieces []TenantPiece) {
+	for _, id := range pack.SortTenants(index.Tenants) {
+		tenant := index.Tenants[id]
+		// After an error the txid is 0, so the pieces count as uncompacted.
+		getTxid := sync.OnceValue(func() chain.Txid { txid, _ := getCompactedTxid(ctx, id); return txid })
+		for _, attachment := range append(slices.Clip(tenant.Former), tenant.Attachment) {
+			for _, piece := range attachment.Pieces {
+				if piece.Pack.Epoch == epoch && piece.LastTxid > getTxid() {
+					pieces = append(pieces, TenantPiece{id, piece})
+				}
+			}
+		}
+	}
+	return pieces
+}
+
+// RepairPieces reads the packs of pieces, and writes each damaged piece again from entries, which are those of
+// its epoch's log. The piece gets its former byte range, so no index changes. A pack that has lost its
+// directory does not get one: nothing reads it below the mark, and above a rolled-back mark it still counts as lost.
+func RepairPieces(ctx context.Context, store objectstore.Store, id chain.StreamID, pieces []TenantPiece, entries nodelog.Entries) error {
+	objects := storage{store, id}
+	damaged, err := objects.findDamagedPieces(ctx, pieces)
+	if err != nil || len(damaged) == 0 {
+		return err
+	}
+	encoded := encodePieces(damaged, entries)
+	for slotID, repaired := range groupByPack(damaged) {
+		err = errors.Join(err, objects.rewritePieces(ctx, slotID, repaired, encoded))
+	}
+	return err
+}
+
+func groupByPack(pieces []TenantPiece) map[pack.ID][]TenantPiece {
+	groups := map[pack.ID][]TenantPiece{}
+	for _, piece := range pieces {
+		groups[piece.Pack] = append(groups[piece.Pack], piece)
+	}
+	return groups
+}
+
+func (s storage) findDamagedPieces(ctx context.Context, pieces []TenantPiece) (damaged []TenantPiece, _ error) {
+	var mutex sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(pieceReadConcurrency)
+	for slotID, held := range groupByPack(pieces) {
+		group.Go(func() error {
+			content, object, err := s.readSlot(ctx, slotID)
+			if err != nil || content.damage == nil || content.isUnreadable {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			damaged = append(damaged, slices.DeleteFunc(held, func(piece TenantPiece) bool { return piece.isIntactIn(object.Data) })...)
+			return nil
+		})
+	}
+	err := group.Wait()
+	return damaged, err
+}
+
+func (p TenantPiece) isIntactIn(packData []byte) bool {
+	if p.Offset+p.Length > int64(len(packData)) {
+		return false
+	}
+	for _, err := range segment.DecodeInline(p.Tenant, packData[p.Offset:p.Offset+p.Length]) {
+		return err == nil // Every checksum is validated before the first record.
+	}
+	return false
+}
+
+// pieceEncoder collects the transactions of one piece.
+type pieceEncoder struct {
+	TenantPiece
+	segment.InlineEncoder
+	nextTxid chain.Txid
+}
+
+// encodePieces returns the bytes of those of pieces whose transactions entries has, up to its first error.
+func encodePieces(pieces []TenantPiece, entries nodelog.Entries) map[TenantPiece][]byte {
+	// pending has each tenant's unfinished encoders in txid order, and openParts the parts of its current transaction.
+	pending, openParts := map[chain.TenantID][]*pieceEncoder{}, map[chain.TenantID][]chain.Record{}
+	for _, piece := range slices.SortedFunc(slices.Values(pieces), func(a, b TenantPiece) int { return cmp.Compare(a.FirstTxid, b.FirstTxid) }) {
+		encoder := &pieceEncoder{TenantPiece: piece, nextTxid: piece.FirstTxid}
+		encoder.Reset(piece.Tenant)
+		pending[piece.Tenant] = append(pending[piece.Tenant], encoder)
+	}
+	encoded := map[TenantPiece][]byte{}
+	for entry, err := range entries {
+		if err != nil {
+			slog.Warn("a log copy cannot supply every damaged piece", "error", err)
+			break
+		}
+		id, record := entry.Tenant, entry.Record
+		for len(pending[id]) > 0 && pending[id][0].nextTxid < record.Txid {
+			pending[id] = pending[id][1:] // The log starts too late for this piece.
+		}
+		if endsOpenTransaction(&entry) {
+			openParts[id] = nil
+		}
+		if entry.Kind != nodelog.KindRecord || len(pending[id]) == 0 ||
+			record.Txid != pending[id][0].nextTxid || int(record.Part) != len(openParts[id]) {
+			continue
+		}
+		if openParts[id] = append(openParts[id], cloneRecord(record)); !record.Final {
+			continue
+		}
+		encoder := pending[id][0]
+		for _, part := range openParts[id] {
+			encoder.Add(part)
+		}
+		if encoder.nextTxid++; record.Txid == encoder.LastTxid {
+			if pending[id] = pending[id][1:]; record.Time == encoder.LastTime {
+				encoded[encoder.TenantPiece] = encoder.Finish(nil)
+			}
+		}
+	}
+	return encoded
+}
+
+// rewritePieces puts the bytes in encoded of pieces into the object in slotID, and keeps its other bytes.
+func (s storage) rewritePieces(ctx context.Context, slotID pack.ID, pieces []TenantPiece, encoded map[TenantPiece][]byte) (err error) {
+	key := slotID.Key(s.id)
+	content, object, readErr := s.readSlot(ctx, slotID)
+	if readErr != nil || content.damage == nil || content.isUnreadable {
+		return readErr
+	}
+	data, repairedCount := slices.Clone(object.Data), 0
+	if len(data) < chain.FormatHeaderSize {
+		data = pack.NewBody()
+	}
+	for _, piece := range pieces {
+		if piece.isIntactIn(data) {
+			continue // The other replica was first.
+		}
+		if int64(len(encoded[piece])) != piece.Length {
+			err = fmt.Errorf("the log does not reproduce txids %d to %d of tenant %s: %w", piece.FirstTxid, piece.LastTxid, piece.Tenant, content.damage)
+			continue
+		}
+		data = append(data, make([]byte, max(0, piece.Offset+piece.Length-int64(len(data))))...)
+		copy(data[piece.Offset:], encoded[piece])
+		repairedCount++
+	}
+	if repairedCount == 0 {
+		return err
+	}
+	options := objectstore.PutOptions{IfAbsent: failure.CodeOf(content.damage) == failure.ObjectMissing, IfMatch: object.ETag}
+	if _, putErr := s.store.Put(ctx, key, data, options); putErr != nil {
+		return errors.Join(err, putErr)
+	}
+	slog.Error("pieces of a damaged pack are written again from a log replica", "piece_count", repairedCount, "error", content.damage)
+	return err
+}
