@@ -10,6 +10,7 @@ build: ## Build ./bilberry
 
 test: ## Run the tests
 	$(GO) test $(TEST_FLAGS) ./...
+	$(MAKE) test-seeds
 
 test-race: ## Run the tests of the internal packages with the race detector (needs a C compiler)
 	$(GO) test -race $(TEST_FLAGS) ./internal/...

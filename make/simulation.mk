@@ -1,4 +1,4 @@
-.PHONY: build-simulation simulate-nodes replay-seed test-replay
+.PHONY: build-simulation test-seeds simulate-nodes replay-seed test-replay
 
 SIMULATION_BINARY ?= bin/simulation.test
 
@@ -6,6 +6,9 @@ build-simulation: ## Build SIMULATION_BINARY, in which every seed of the whole-n
 	@$(GO) run ./internal/tools/simulation/replay/generate .tools/replay
 	@$(GO) test -c -o $(SIMULATION_BINARY) -overlay .tools/replay/overlay.json -tags replay -vet=off \
 		./internal/tools/simulation
+
+test-seeds: build-simulation ## Simulate seeds 1 to 200, with the same result in every run of one commit
+	$(SIMULATION_BINARY) -test.v -test.run='^TestSeeds$$' $(SIMULATION_FLAGS)
 
 simulate-nodes: build-simulation ## Simulate 20,000 seeds: about 27 hours of CPU time (SIMULATION_FLAGS selects others)
 	$(SIMULATION_BINARY) -test.v -test.run='^TestSeeds$$' -seeds 20000 $(SIMULATION_FLAGS)

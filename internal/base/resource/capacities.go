@@ -18,6 +18,9 @@ const (
 // Capacities is what a process may use of its machine.
 type Capacities struct {
 	CPUs, MemoryBytes, Descriptors int64
+	// WastedLogBytes is the size of released log from which retained records are relocated.
+	// It stays zero unless a test sets it; the limits of the log and the disk then decide.
+	WastedLogBytes int64
 }
 
 // ApplyDefaults replaces each zero field with the limit of this process.

@@ -116,7 +116,7 @@ func (c *claim) commitClaim(ctx context.Context, hasDatabase bool) (*catalog.Ver
 	claimed, err := c.local.host.swapAsOwner(ctx, c.previous, next)
 	if err == nil {
 		slog.Info("claimed a tenant",
-			"tenant", next.Name, "from_stream", c.previous.Manifest.Owner.Stream, "txid", owner.Start.Txid)
+			"tenant", next.Name, "tenant_id", next.Tenant, "from_stream", c.previous.Manifest.Owner.Stream, "txid", owner.Start.Txid)
 	}
 	return claimed, err
 }

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -129,7 +130,8 @@ func (h *host) reclaimLog(ctx context.Context) {
 	for contextutil.Sleep(ctx, reclaimInterval) {
 		maxWastedBytes := min(h.Config.MaxLogBytes, h.admission.latest.Load().diskFreeBytes) / 8
 		// Below the size of a few log files, copying frees nothing.
-		if err := h.Log.Reclaim(ctx, max(maxWastedBytes, 128<<20)); err != nil && ctx.Err() == nil {
+		maxWastedBytes = cmp.Or(h.Resources.Machine.WastedLogBytes, max(maxWastedBytes, 128<<20))
+		if err := h.Log.Reclaim(ctx, maxWastedBytes); err != nil && ctx.Err() == nil {
 			slog.Warn("reclaiming log space failed and is retried", "error", err)
 		}
 	}

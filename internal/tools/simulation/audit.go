@@ -151,7 +151,25 @@ func (a actor) auditStore() {
 		for range timeSampleCount {
 			a.restoreFromStore(history.RestoreTime, status, a.pickTime(status), last)
 		}
+		for _, point := range listOvertakenTimes(calls, status.ID, a.recorder.listCommitTimes(status.ID)) {
+			a.restoreFromStore(history.RestoreTime, status, point, last)
+		}
 	}
+}
+
+// listOvertakenTimes returns the answered timestamps of the tenant id at or before which a later commit has its time.
+func listOvertakenTimes(calls []*history.Call, id chain.TenantID, commitTimes []time.Time) (points []chain.Point) {
+	for _, call := range calls {
+		if call.Tenant != id || call.Point.Time == nil || call.State == nil || call.State.CommitTime.IsZero() {
+			continue
+		}
+		if slices.ContainsFunc(commitTimes, func(commitTime time.Time) bool {
+			return commitTime.After(call.State.CommitTime) && !commitTime.After(call.Point.Time.AsTime())
+		}) {
+			points = append(points, call.Point)
+		}
+	}
+	return points
 }
 
 // listKnownTxids returns the txids of the tenant id that any call returned or listed, and those between them.

@@ -37,6 +37,18 @@ func (c caller) callAsAdministrator(call *history.Call, send func(context.Contex
 		call.Tenant = boundID
 	}
 	c.recorder.endCall(call, err)
+	if err != nil {
+		return call
+	}
+	if call.Status != nil {
+		c.monitor.RecordClosedTime(call.Status.ID, chain.TimeOf(call.Status.BackupTime))
+	}
+	if call.Kind == history.Restore {
+		c.checkRestoreDurability(call, call.State.Checksum)
+	}
+	if call.Kind == history.Reset {
+		c.checkRestoreDurability(call, call.Source.State.Checksum)
+	}
 	return call
 }
 

@@ -30,14 +30,6 @@ func (a actor) stepClocks(subject string, setOffset clockSetter, offset time.Dur
 	}}
 }
 
-// recordSharedStep returns offset. A step that cannot be outvoted rightly delays expiry.
-func (a actor) recordSharedStep(offset time.Duration) time.Duration {
-	if !a.hasWrongClock { // Otherwise stepClocks injects nothing.
-		a.maxSharedClockStep = max(a.maxSharedClockStep, offset.Abs())
-	}
-	return offset
-}
-
 func (a actor) drawClockOffset() time.Duration {
 	offset := pickOne(a.random, 5*time.Second, time.Minute, time.Hour, a.plan.settings.Retention+24*time.Hour)
 	return pickOne(a.random, offset, offset, -offset)
@@ -55,12 +47,12 @@ func (a actor) stepOneClock() injection {
 }
 
 func (a actor) stepStoreClock() injection {
-	return a.stepClocks("the store", a.cluster.SetStoreClockOffset, a.recordSharedStep(a.drawClockOffset()))
+	return a.stepClocks("the store", a.cluster.SetStoreClockOffset, a.drawClockOffset())
 }
 
 // stepNodeClocks is a wrong time server.
 func (a actor) stepNodeClocks() injection {
-	return a.stepClocks("every node", a.setNodeClockOffsets, a.recordSharedStep(a.drawClockOffset()))
+	return a.stepClocks("every node", a.setNodeClockOffsets, a.drawClockOffset())
 }
 
 // stepEveryClock leaves only the monotonic clocks to reveal the step, and only for as long as the step is.
@@ -69,7 +61,7 @@ func (a actor) stepEveryClock() injection {
 	return a.stepClocks("every node and the store", func(offset time.Duration) {
 		a.setNodeClockOffsets(offset)
 		a.cluster.SetStoreClockOffset(offset)
-	}, a.recordSharedStep(pickOne(a.random, time.Hour, -time.Hour, a.plan.settings.Retention+24*time.Hour)))
+	}, pickOne(a.random, time.Hour, -time.Hour, a.plan.settings.Retention+24*time.Hour))
 }
 
 // suspendMachines is the suspension of a host that runs every node and the store.

@@ -1,11 +1,16 @@
 package simulation
 
 import (
+	"path"
+	"regexp"
 	"slices"
 	"strings"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
+	"bilberry.dev/bilberry/internal/store/snapshot"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 	"bilberry.dev/bilberry/internal/tools/simulation/history"
 	"bilberry.dev/bilberry/internal/tools/simulation/replay"
@@ -21,7 +26,7 @@ func ListRequiredCounts() []string {
 	names := []string{
 		"files_compared", "recoveries", "fault.triggered", "databases_checked",
 		"sparse.write", "sparse.read", "sparse.crash", "standby.promoted", "layer.merged",
-		"shared.held", "shared.released",
+		"shared.held", "shared.released", "log.relocated", "claim.damaged_backup",
 	}
 	for _, kind := range []history.Kind{
 		history.Write, history.Read, history.Create, history.Import, history.Export, history.Download, history.Resolve,
@@ -57,8 +62,16 @@ func (r *run) countSparseAccess(call *history.Call) {
 
 func (r *run) countSparseCrash(machine *cluster.Machine) {
 	isSparse := func(path string) bool { return strings.HasSuffix(path, sparseFileName) }
-	if slices.ContainsFunc(machine.ListFiles("tenants/"), isSparse) {
+	paths := slices.DeleteFunc(machine.ListFiles("tenants/"), func(path string) bool { return !isSparse(path) })
+	if len(paths) > 0 {
 		r.recorder.addCount("sparse.crash")
+	}
+	for _, sparsePath := range paths {
+		claimed, _ := r.claims.Load(path.Base(path.Dir(sparsePath)))
+		if current, _ := claimed.(*manifest.Manifest); current != nil && current.Owner.Stream.Node == machine.ID &&
+			!current.IsShared() {
+			r.recorder.addCount("claim.crash_before_hydration")
+		}
 	}
 }
 
@@ -94,5 +107,29 @@ func countLayers(current *manifest.Manifest) (count int) {
 func (r *run) countLogRecord(_, record string) {
 	if strings.Contains(record, "rebalanced a tenant") {
 		r.recorder.addCount("rebalance.moved")
+	}
+	var id chain.TenantID
+	if match := claimPattern.FindStringSubmatch(record); match != nil && id.UnmarshalText([]byte(match[1])) == nil {
+		r.countClaim(id)
+	}
+}
+
+var claimPattern = regexp.MustCompile(`claimed a tenant.* tenant_id=(\w+)`)
+
+// countClaim counts a claim of a tenant whose current generation has a damaged object.
+func (r *run) countClaim(id chain.TenantID) {
+	stored, _ := r.manifests.Load(id)
+	current, _ := stored.(*manifest.Manifest)
+	if current == nil || current.IsExpired() {
+		return
+	}
+	r.claims.Store(id.String(), current)
+	generation := current.CurrentGeneration()
+	for _, damage := range r.recorder.cloneFaults().Damages {
+		isDamaged := func(ref segment.Ref) bool { return ref.Objects[0].Key == damage.Key }
+		if strings.HasPrefix(damage.Key, snapshot.KeyPrefix(id)+generation.ID) || slices.ContainsFunc(generation.Segments, isDamaged) {
+			r.recorder.addCount("claim.damaged_backup")
+			return
+		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/tools/emulator"
@@ -84,11 +86,28 @@ func (a actor) applyDamage(store *memstore.Store, key string, kind history.Damag
 		damage.Offset = new(a.random.Int64N(max(1, info.Size)))
 		description += fmt.Sprintf(" at %d of %d", *damage.Offset, info.Size)
 	}
-	a.recordDamage(history.Damage{Key: key, Kind: kind})
+	a.recordDamage(history.Damage{Key: key, Kind: kind, PackTenants: a.listPackTenants(store, key)})
 	if err := a.cluster.Store.Damage(damage); err != nil {
 		return fmt.Sprintf("%s failed: %v", description, err)
 	}
 	return description
+}
+
+// listPackTenants returns nil unless the object at key is a pack whose directory is intact.
+func (a actor) listPackTenants(store *memstore.Store, key string) []chain.TenantID {
+	if !strings.Contains(key, "/packs/") {
+		return nil
+	}
+	object, _ := store.Get(a.lifetime, key)
+	directory, _ := pack.Decode(object.Data)
+	if directory == nil {
+		return nil
+	}
+	tenants := []chain.TenantID{}
+	for _, event := range directory.Events {
+		tenants = append(tenants, event.Tenant)
+	}
+	return tenants
 }
 
 // recordDamage precedes the change of the object.

@@ -28,13 +28,16 @@ const (
 // pickDisk returns the machine of the next disk fault.
 func (a actor) pickDisk() *cluster.Machine { return cmp.Or(a.damagedMachine, a.pickMachine()) }
 
-// recordDiskFault precedes a change of files on machine.
-func (a actor) recordDiskFault(machine *cluster.Machine, kind history.DiskFaultKind) {
+// recordDiskFault precedes a change on machine that may leave the databases among affectedFiles unusable.
+// recordDiskFault completes fault, which needs only its Kind and Path.
+func (a actor) recordDiskFault(machine *cluster.Machine, fault history.DiskFault, affectedFiles ...string) {
 	a.oracle.BeforeDiskDamage(machine.ID)
-	fault := history.DiskFault{
-		Time: a.clock.Now(), Node: machine.ID, Kind: kind, ExceedsBound: a.diskState == severalDisksErased,
-	}
-	for _, file := range machine.ListFiles("") {
+	fault.Time, fault.Node, fault.ExceedsBound = a.clock.Now(), machine.ID, a.diskState == severalDisksErased
+	for _, file := range affectedFiles {
+		// A retired copy is the only complete one until the next owner is hydrated.
+		if _, name, isRetired := strings.Cut(file, "/retired/"); isRetired {
+			file = "tenants/" + strings.Replace(name, "-", "/", 1)
+		}
 		if id, found := parseTenantID(file); found && !slices.Contains(fault.Tenants, id) {
 			fault.Tenants = append(fault.Tenants, id)
 		}
@@ -83,7 +86,7 @@ func (a actor) damageOneDisk(machine *cluster.Machine, damage func() string) inj
 
 func (a actor) eraseFiles(machine *cluster.Machine) func() string {
 	return func() string {
-		a.recordDiskFault(machine, history.DiskReplacement)
+		a.recordDiskFault(machine, history.DiskFault{Kind: history.DiskReplacement}, machine.ListFiles("")...)
 		machine.Disk.Erase()
 		return "erase its disk"
 	}
@@ -185,14 +188,14 @@ func (a actor) rollBackDisk() injection {
 	machine := a.pickDiskAndReduceCopies()
 	image := a.pickImage(machine)
 	return a.damageOneDisk(machine, func() string {
-		a.recordDiskFault(machine, history.DiskReplacement)
+		a.recordDiskFault(machine, history.DiskFault{Kind: history.DiskReplacement}, machine.ListFiles("")...)
 		machine.Disk.RestoreImage(image.Image)
 		return fmt.Sprintf("roll its disk back by %s", time.Since(image.time))
 	})
 }
 
 // flipByte prefers the end of the data, which in a log is what the store may lack.
-func (a actor) flipByte(machine *cluster.Machine, files []string) string {
+func (a actor) flipByte(machine *cluster.Machine, kind history.DiskFaultKind, files []string) string {
 	files = slices.DeleteFunc(files, func(file string) bool {
 		end, _ := machine.Disk.FindDataEnd(file)
 		return end == 0
@@ -203,6 +206,11 @@ func (a actor) flipByte(machine *cluster.Machine, files []string) string {
 	file := pickOne(a.random, pickOne(a.random, files...), files[len(files)-1])
 	end, _ := machine.Disk.FindDataEnd(file)
 	offset := end - 1 - a.random.Int64N(max(1, min(end, pickOne(a.random, 8<<10, end))))
+	if strings.HasPrefix(file, cluster.DataDirectory+"/log/") {
+		a.recordDiskFault(machine, history.DiskFault{Kind: kind, Path: file}, machine.ListFiles("tenants/")...) // Any of them may need the log.
+	} else {
+		a.recordDiskFault(machine, history.DiskFault{Kind: kind, Path: file}, file)
+	}
 	return fmt.Sprintf("flip byte %d of %d in %s of %s (error: %v)", offset, end, file, machine.ID,
 		machine.Disk.FlipByte(file, offset))
 }
@@ -211,12 +219,11 @@ func (a actor) flipLogByte() injection {
 	machine := a.pickDiskAndReduceCopies()
 	flip := func() string {
 		a.damagedMachine = machine
-		a.recordDiskFault(machine, history.LogDamage)
 		files := machine.ListFiles(pickOne(a.random, "log/", "log/", "replicas/"))
 		if a.random.IntN(4) > 0 {
 			files = slices.DeleteFunc(files, func(file string) bool { return path.Ext(file) != ".log" })
 		}
-		return a.flipByte(machine, files)
+		return a.flipByte(machine, history.LogDamage, files)
 	}
 	if a.diskState != disksIntact || a.random.IntN(3) > 0 {
 		return a.damageOneDisk(machine, flip)
@@ -228,9 +235,7 @@ func (a actor) flipLogByte() injection {
 // flipTenantByte damages a database file while its node may be running.
 func (a actor) flipTenantByte() injection {
 	machine := a.pickMachine()
-	files := machine.ListFiles("tenants/")
-	a.recordDiskFault(machine, history.DatabaseDamage)
-	return injection{description: a.flipByte(machine, files)}
+	return injection{description: a.flipByte(machine, history.DatabaseDamage, machine.ListFiles("tenants/"))}
 }
 
 // loseTenantWrites gives the tenants' files older content while their node may be running.
@@ -238,7 +243,7 @@ func (a actor) loseTenantWrites() injection {
 	machine := a.pickMachine()
 	image := a.pickImage(machine)
 	files := machine.ListFiles("tenants/")
-	a.recordDiskFault(machine, history.DatabaseDamage)
+	a.recordDiskFault(machine, history.DiskFault{Kind: history.DatabaseDamage}, files...)
 	files = slices.DeleteFunc(files, func(file string) bool { return machine.Disk.RestoreFile(image.Image, file) != nil })
 	return injection{description: fmt.Sprintf("roll %d tenant files of %s back by %s", len(files), machine.ID,
 		time.Since(image.time))}
@@ -246,6 +251,7 @@ func (a actor) loseTenantWrites() injection {
 
 func (a actor) fillDisk(machine *cluster.Machine) injection {
 	freeBytes := pickOne[int64](a.random, 1, 64<<10, 2*a.plan.settings.MinFreeDiskBytes)
+	a.monitor.RecordDiskLimit(machine.ID)
 	machine.Disk.SetCapacity(machine.Disk.UsedBytes() + freeBytes)
 	return injection{
 		description: fmt.Sprintf("leave %d free bytes on %s", freeBytes, machine.ID),

@@ -4,11 +4,13 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"path"
 	"slices"
 	"strings"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 	"bilberry.dev/bilberry/internal/log/logfile"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
@@ -22,20 +24,41 @@ const requiredCopyCount = 2
 // checkDurability checks that a power loss on every machine, and then the loss of one disk,
 // would keep the txid that call has just returned.
 func (r *run) checkDurability(call *history.Call) {
+	if err := r.checkCopies(call, call.State.Txid); err != nil {
+		r.recorder.reportViolation("not_durable", "%v: %s", err, call)
+	}
+}
+
+// checkRestoreDurability is checkDurability for an in-place restore or a reset that has selected checksum.
+func (r *run) checkRestoreDurability(call *history.Call, checksum chain.Checksum) {
+	// A restore of the current content takes no txid.
+	if err := r.checkCopies(call, call.UndoTxid+1); err != nil && r.hasOtherChecksum(call.Tenant, call.UndoTxid, checksum) {
+		r.recorder.reportViolation("not_durable", "%v: %s", err, call)
+	}
+}
+
+// checkCopies counts only the copies that a recovery of the log would read.
+func (r *run) checkCopies(call *history.Call, txid chain.Txid) error {
 	// A read may return a txid that was acknowledged at any earlier time.
 	var since time.Time
-	if call.Kind == history.Write {
+	if call.Kind != history.Read {
 		since = call.Start
 	}
-	nodes := r.oracle.ListDurableLogCopies(call.Tenant, call.State.Txid)
+	nodes := r.oracle.ListDurableLogCopies(call.Tenant, txid)
 	for _, machine := range r.cluster.Machines {
 		if r.mayLackFrames(machine, since) && !slices.Contains(nodes, machine.ID) {
 			nodes = append(nodes, machine.ID)
 		}
 	}
-	if len(nodes) < requiredCopyCount && !r.oracle.WasStored(call.Tenant, call.State.Txid) {
-		r.recorder.reportViolation("not_durable", "the store lacks the txid, and only %v fsynced it: %s", nodes, call)
+	isRollback := func(damage history.Damage) bool { return damage.IsRollback && !strings.HasPrefix(damage.Key, "names/") }
+	logNodes := r.listLogNodes(call.Tenant)
+	if logNodes != nil && !slices.ContainsFunc(r.recorder.cloneFaults().Damages, isRollback) {
+		nodes = slices.DeleteFunc(nodes, func(node string) bool { return !slices.Contains(logNodes, node) })
 	}
+	if len(nodes) >= requiredCopyCount || r.oracle.WasStored(call.Tenant, txid) {
+		return nil
+	}
+	return fmt.Errorf("the store lacks txid %d, and of the log's nodes %v only %v fsynced it", txid, logNodes, nodes)
 }
 
 // mayLackFrames reports whether a fault may have destroyed log frames that machine wrote after since.

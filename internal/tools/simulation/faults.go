@@ -45,6 +45,8 @@ func listFaults() []fault {
 		{"stop", 0.15, actor.stopNode},
 		{"pause", 0.15, machineFault(actor.pauseNode).injectAnywhere},
 		{"partition", 0.2, actor.partitionNetwork},
+		{"isolate_replicas", 0.08, actor.isolateReplicas},
+		{"hidden_seal", 0.11, actor.hideSeal},
 		{"reset", 0.08, machineFault(actor.resetConnections).injectAnywhere},
 		{"store_partition", 0.15, machineFault(actor.partitionFromStore).injectAnywhere},
 		{"store_outage", 0.25, actor.startStoreOutage},
@@ -53,17 +55,23 @@ func listFaults() []fault {
 		{"store_trigger", 0.3, actor.armStoreTrigger},
 		{"file_trigger", 0.15, actor.armFileTrigger},
 		{"hydration_trigger", 0.2, actor.armHydrationTrigger},
+		{"slow_hydration", 0.1, actor.delayHydration},
+		{"stalled_snapshot", 0.08, actor.stallSnapshot},
+		{"throttled_fork", 0.06, actor.throttleFork},
 		{"interrupted_restart", 0.15, actor.interruptRestart},
 		{"corrupt_upload", 0.12, actor.armCorruptUpload},
 		{"damage_data", 0.5, actor.damageDataObject},
 		{"damage_record", 0.25, actor.damageRecordCopy},
 		{"lose_record", 0.12, actor.damageBothCopies},
-		{"roll_back_index", 0.1, actor.rollBackIndex},
+		{"roll_back_index", 0.14, actor.rollBackIndex},
+		{"roll_back_manifest", 0.08, actor.rollBackManifest},
+		{"roll_back_name", 0.08, actor.rollBackName},
 		{"erase_disk", 0.12, actor.eraseDisk},
 		{"erase_disks", 0.1, actor.eraseSeveralDisks},
 		{"accept_loss_early", 0.1, actor.acceptLossEarly},
-		{"fail_fsync", 0.12, actor.failNextSync},
+		{"fail_fsync", 0.18, actor.failNextSync},
 		{"roll_back_disk", 0.15, actor.rollBackDisk},
+		{"late_intact_copy", 0.11, actor.delayIntactCopy},
 		{"flip_log", 0.15, actor.flipLogByte},
 		{"flip_file", 0.08, actor.flipTenantByte},
 		{"lose_writes", 0.06, actor.loseTenantWrites},
@@ -118,12 +126,9 @@ func (a actor) resetConnections(machine *cluster.Machine) injection {
 // partitionNetwork blocks one or both directions between a node and some or all others. Clients reach every node.
 func (a actor) partitionNetwork() injection {
 	machine := a.pickMachine()
-	others := slices.DeleteFunc(slices.Clone(a.cluster.Machines), func(other *cluster.Machine) bool {
-		return other == machine
-	})
 	directions := pickOne(a.random, "in", "out", "both", "both")
 	var links []network.Link
-	for _, other := range pickSubset(a.random, others, pickOne(a.random, 0.5, 1)) {
+	for _, other := range pickSubset(a.random, a.listOtherMachines(machine), pickOne(a.random, 0.5, 1)) {
 		if directions != "in" {
 			links = append(links, network.Link{From: machine.ID, To: other.ID})
 		}
@@ -131,6 +136,10 @@ func (a actor) partitionNetwork() injection {
 			links = append(links, network.Link{From: other.ID, To: machine.ID})
 		}
 	}
+	return a.blockLinks(links)
+}
+
+func (a actor) blockLinks(links []network.Link) injection {
 	return injection{description: fmt.Sprintf("block the links %v", links), heal: a.cluster.Network.Block(links...),
 		isStall: true}
 }
@@ -145,7 +154,7 @@ func (a actor) startStoreOutage() injection {
 }
 
 // keyPatterns select the kinds of objects. The empty one selects all.
-var keyPatterns = []string{"", "/packs/", "/snapshots/", "/segments/", "/manifest", "names/", "/index"}
+var keyPatterns = []string{"", "/packs/", "/snapshots/", "/segments/", "/manifest", "witnesses/", "names/", "/index"}
 
 func (a actor) addStoreFault() injection {
 	rule := emulator.Rule{

@@ -6,11 +6,14 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/tools/simulation/history"
 )
 
 const (
 	forkNameCount = 4
+	// maxShortLifetime is the longest lifetime that ends during a seed.
+	maxShortLifetime = 20 * time.Second
 	// releaseTimeout covers the retention and the pin checks of each level of the deepest chain of forks.
 	releaseTimeout = 30 * time.Minute
 )
@@ -24,7 +27,7 @@ func (a actor) pickForkName() string {
 
 // drawLifetime returns an expires_in with which a fork stays shared. Half of them end during the seed.
 func (a actor) drawLifetime() time.Duration {
-	return pickOne(a.random, 3*time.Second, 20*time.Second, 48*time.Hour, 48*time.Hour)
+	return pickOne(a.random, 3*time.Second, maxShortLifetime, 48*time.Hour, 48*time.Hour)
 }
 
 func (a actor) forkTenant(source string) {
@@ -62,11 +65,19 @@ func (a actor) resetFork(string) {
 
 // checkForksDeleted checks that no fork is live whose lifetime had ended at limit.
 func (a actor) checkForksDeleted(limit time.Time) {
-	if len(a.recorder.cloneHistory().ClockFaults) > 0 {
-		return // Expiry follows a jump of the clocks only slowly.
+	hasClockFault := len(a.recorder.cloneHistory().ClockFaults) > 0
+	isOverdue := func(current *manifest.Manifest) bool {
+		hasEnded := current.ExpiresAt < chain.TimeOf(limit)
+		if hasClockFault {
+			hasEnded = current.ExpiresAt <= current.CreatedAt.Add(maxShortLifetime)
+		}
+		return current.ExpiresAt != 0 && hasEnded && !current.IsDeleted()
+	}
+	if hasClockFault && slices.ContainsFunc(a.listManifests(), isOverdue) {
+		time.Sleep(maxShortLifetime) // A wrong clock may restart a lifetime, at the latest with the fork's last owner.
 	}
 	for _, current := range a.listManifests() {
-		if current.ExpiresAt != 0 && current.ExpiresAt < chain.TimeOf(limit) && !current.IsDeleted() {
+		if isOverdue(current) {
 			a.recorder.reportViolation("fork_not_deleted", "%s (%s) is live, but expired at %s",
 				current.Name, current.Tenant, current.ExpiresAt)
 		}
@@ -76,7 +87,7 @@ func (a actor) checkForksDeleted(limit time.Time) {
 // mayExpireEveryTenant reports whether something is shared, and its release would be due within the seed.
 // Damage to a fork's records or snapshots rightly keeps its pin.
 func (a actor) mayExpireEveryTenant() bool {
-	return max(a.plan.settings.Retention, a.plan.settings.GCGrace, a.maxSharedClockStep) < time.Hour &&
+	return max(a.plan.settings.Retention, a.plan.settings.GCGrace) < time.Hour &&
 		len(a.recorder.cloneHistory().Damages) == 0 && len(a.listSharedReferences()) > 0
 }
 

@@ -24,6 +24,8 @@ type plan struct {
 	// maxBurstSize is the most requests that a client sends at almost the same time.
 	maxBurstSize    int
 	maxSyncDuration time.Duration
+	// maxWastedLogBytes, unless it is zero, is small enough that log records are relocated.
+	maxWastedLogBytes int64
 	// writeInterval and operationInterval are the longest pauses of a client.
 	writeInterval, operationInterval time.Duration
 
@@ -56,6 +58,9 @@ func drawPlan(random *rand.Rand) plan {
 	}
 	if random.IntN(3) == 0 {
 		p.lastRound = new(pickOne(random, listLastRounds()...))
+	}
+	if random.IntN(6) == 0 {
+		p.maxWastedLogBytes = 32 << 10
 	}
 	p.settings.BackgroundWorkers = 2
 	p.settings.Retention = pickOne(random, p.settings.Retention, p.settings.Retention, 40*time.Second, 90*time.Second)
@@ -93,7 +98,8 @@ func (p plan) String() string {
 	s := p.settings
 	return fmt.Sprintf("nodes=%d rounds=%d names=%v idle=%q bulk_writes=%d last_round=%v ",
 		p.nodeCount, p.roundCount, p.names, p.idleName, p.bulkWrites, p.lastRound) +
-		fmt.Sprintf("max_burst_size=%d max_sync_duration=%s ", p.maxBurstSize, p.maxSyncDuration) +
+		fmt.Sprintf("max_burst_size=%d max_sync_duration=%s max_wasted_log_bytes=%d ",
+			p.maxBurstSize, p.maxSyncDuration, p.maxWastedLogBytes) +
 		fmt.Sprintf("operations=%v faults=%v damage_targets=%v damage_actions=%v ",
 			p.operations, p.faults, p.damageTargets, p.damageActions) +
 		fmt.Sprintf("retention=%s gc_grace=%s compaction_interval=%s verify_interval=%s ",

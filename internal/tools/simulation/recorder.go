@@ -105,6 +105,26 @@ func (r *recorder) cloneHistory() history.History {
 	}
 }
 
+// cloneFaults returns the damages and the disk faults.
+func (r *recorder) cloneFaults() history.History {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return history.History{Damages: slices.Clone(r.history.Damages), DiskFaults: slices.Clone(r.history.DiskFaults)}
+}
+
+// listCommitTimes returns those that calls have revealed of the tenant id, if they are times of this run.
+func (r *recorder) listCommitTimes(id chain.TenantID) (commitTimes []time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, call := range r.history.Calls {
+		if call.Tenant == id && call.State != nil && call.State.CommitTime.After(r.startTime) &&
+			call.State.CommitTime.Before(r.clock.Now()) {
+			commitTimes = append(commitTimes, call.State.CommitTime)
+		}
+	}
+	return commitTimes
+}
+
 func (r *recorder) hasDiskFault(matches func(history.DiskFault) bool) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -96,9 +96,18 @@ func (a actor) findProblems(verifies bool) []problem {
 	if len(problems) > 0 {
 		return problems
 	}
-	for _, name := range a.listNames() {
-		if found := a.findTenantProblem(name, verifies); found != nil {
-			problems = append(problems, *found)
+	// An unanswered fork may get its name while the others are checked.
+	checked := map[string]bool{}
+	for checkedCount := -1; checkedCount < len(checked); {
+		checkedCount = len(checked)
+		for _, name := range a.listNames() {
+			if checked[name] {
+				continue
+			}
+			checked[name] = true
+			if found := a.findTenantProblem(name, verifies); found != nil {
+				problems = append(problems, *found)
+			}
 		}
 	}
 	return problems

@@ -24,7 +24,8 @@ type schedule struct {
 // event is a store request or a file call of a node.
 type event struct {
 	machine *cluster.Machine
-	// description is "before METHOD KEY", "after METHOD KEY" or "file OPERATION PATH".
+	// description is "before METHOD KEY", "after METHOD KEY" or "file OPERATION PATH". After a PUT
+	// that gives an index a new state, that state follows, and "owned" after one that gives a manifest a new owner.
 	description string
 }
 
@@ -59,12 +60,28 @@ func (s *schedule) hasTrigger() bool {
 
 // healOne ends a random fault, and reports whether there was one.
 func (s *schedule) healOne(random *rand.Rand) bool {
+	return s.healSelected(func() int { return random.IntN(len(s.injections)) })
+}
+
+// heal ends the last fault with description, which must be in effect.
+func (s *schedule) heal(description string) {
+	s.healSelected(func() (last int) {
+		for index, injected := range s.injections {
+			if injected.description == description {
+				last = index
+			}
+		}
+		return last
+	})
+}
+
+func (s *schedule) healSelected(selectIndex func() int) bool {
 	s.mutex.Lock()
 	if len(s.injections) == 0 {
 		s.mutex.Unlock()
 		return false
 	}
-	index := random.IntN(len(s.injections))
+	index := selectIndex()
 	injected := s.injections[index]
 	s.injections = slices.Delete(s.injections, index, index+1)
 	s.mutex.Unlock()
@@ -115,7 +132,6 @@ func (a actor) runFaults() {
 	for _, machine := range a.cluster.Machines {
 		a.images[machine] = append(a.images[machine], captureImage(machine))
 	}
-	a.storeImages = append(a.storeImages, a.cluster.CloneStore())
 	for range 2 + a.random.IntN(7) {
 		time.Sleep(a.drawPause())
 		if a.random.IntN(5) == 0 && a.schedule.healOne(a.random) {

@@ -14,10 +14,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 	"bilberry.dev/bilberry/internal/tools/simulation/history"
+	"bilberry.dev/bilberry/internal/tools/simulation/invariant"
 	"bilberry.dev/bilberry/internal/tools/simulation/judge"
 	"bilberry.dev/bilberry/internal/tools/simulation/lastcopy"
 	"bilberry.dev/bilberry/internal/tools/simulation/replay"
@@ -48,21 +48,27 @@ type run struct {
 	cluster   *cluster.Cluster
 	schedule  *schedule
 	oracle    *lastcopy.Oracle
+	versions  recordVersions
+	monitor   *invariant.Monitor
 	faultState
 
 	// tokens maps a tenant id to its token, and ledgers a database checksum to its *ledger.Ledger.
 	tokens, ledgers sync.Map
 	// manifests maps a tenant id to the last *manifest.Manifest that replaced another.
 	manifests sync.Map
+	// claims maps the id of each claimed tenant, as text, to the manifest of its last claim.
+	claims sync.Map
 	// heldKeys has the objects that have outlived their generation for the sake of a fork.
 	heldKeys sync.Map
 	// uploadedSegments has the key of each segment for which a PUT has ended.
 	uploadedSegments sync.Map
 	// lastRequestTimes maps the key of a record to the time of the last request for it.
 	lastRequestTimes sync.Map
-	bulkWriteCount   atomic.Int64
-	isDraining       atomic.Bool
-	nextSyncFailure  atomic.Pointer[syncFailure]
+	// recordStates maps the key of a record copy to its last state, and transitions to one that no event has named yet.
+	recordStates, transitions sync.Map
+	bulkWriteCount            atomic.Int64
+	isDraining                atomic.Bool
+	nextSyncFailure           atomic.Pointer[syncFailure]
 }
 
 // faultState belongs to the goroutine that runs the schedule.
@@ -71,14 +77,12 @@ type faultState struct {
 	// damagedMachine has a log with a flipped byte, which may stay unnoticed through a recovery.
 	damagedMachine *cluster.Machine
 	images         map[*cluster.Machine][]diskImage
-	storeImages    []*memstore.Store
-	rollbacks      []indexRollback
+	rollbacks      []recordRollback
 	storeRules     []*emulator.Rule
 	lostRecords    []lostRecord
 	// lostMachine never returns.
-	lostMachine        *cluster.Machine
-	hasWrongClock      bool
-	maxSharedClockStep time.Duration
+	lostMachine   *cluster.Machine
+	hasWrongClock bool
 }
 
 // Run simulates seed and writes its trace to output. It must be called in a testing/synctest bubble,
@@ -89,17 +93,19 @@ func Run(ctx context.Context, seed uint64, output io.Writer) Result {
 	r := &run{
 		lifetime: ctx, startTime: clock.Now(), clock: clock, plan: drawPlan(random), trace: events,
 		recorder: newRecorder(events, clock), schedule: &schedule{trace: events},
+		versions:   recordVersions{contents: map[string][][]byte{}},
 		faultState: faultState{images: map[*cluster.Machine][]diskImage{}},
 	}
 	slog.SetDefault(events.NewLogger(r.checkLogRecord, r.countLogRecord))
 	events.Printf("plan", "seed=%d %s", seed, r.plan)
-	r.oracle = r.newOracle()
+	r.oracle, r.monitor = r.newOracle(), r.newMonitor()
 	var err error
 	r.cluster, err = cluster.Start(ctx, cluster.Options{
 		Seed: seed, NodeCount: r.plan.nodeCount, Settings: r.plan.settings, Trace: events, Clock: clock,
 		StoreHooks:        emulator.Hooks{OnRequest: r.beforeStoreRequest, BeforeReplace: r.beforeReplace},
 		BeforeFileCall:    r.beforeFileCall,
 		AfterStoreRequest: r.afterStoreRequest,
+		MaxWastedLogBytes: r.plan.maxWastedLogBytes,
 	})
 	if err != nil {
 		r.recorder.reportViolation("simulation_error", "%v", err)

@@ -48,6 +48,9 @@ func getDefaultSeedCount() int {
 		slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		return 16
 	}
+	if !replay.IsEnabled {
+		return 0 // The Go scheduler would choose other schedules in each run, and a failure could not be replayed.
+	}
 	return 200
 }
 
@@ -60,6 +63,9 @@ func newSeedCommand(ctx context.Context, seed uint64) *exec.Cmd {
 func TestSeeds(t *testing.T) {
 	if *singleSeed != 0 {
 		t.Skip("-seed selects TestOneSeed")
+	}
+	if *seedCount == 0 {
+		t.Skip("make test-seeds runs this test with exact replay; -seeds runs it without")
 	}
 	summary, err := campaign.Run(t.Context(), campaign.Options{
 		FirstSeed: *firstSeed, SeedCount: *seedCount, Concurrency: *concurrency, Timeout: *seedTimeout,

@@ -23,6 +23,7 @@ func listLastRounds() []lastRound {
 		{"destroy_machine", actor.destroyMachine},
 		{"fail_machine", actor.failMachine},
 		{"fail_during_restart", actor.failMachineDuringRestart},
+		{"fail_during_restart", actor.failMachineDuringRestart}, // It has the most interleavings.
 		{"remove_node", actor.removeDestroyedNode},
 		{"degrade_disk", actor.degradeDisk},
 		{"step_every_clock", actor.stepEveryClockBriefly},
@@ -42,8 +43,8 @@ func (a actor) runLastRound(round lastRound) bool {
 	return a.waitUntilRecovered(true)
 }
 
-func (a actor) loseMachine(fail machineFault) {
-	a.lostMachine = a.pickMachine()
+func (a actor) loseMachine(machine *cluster.Machine, fail machineFault) {
+	a.lostMachine = machine
 	a.trace.Printf("fault", "%s for good", fail(a, a.lostMachine).description)
 }
 
@@ -51,15 +52,18 @@ func (a actor) destroyDisk(machine *cluster.Machine) injection {
 	return a.crashAndDamageDisk(machine, a.eraseFiles(machine))
 }
 
-func (a actor) destroyMachine() { a.loseMachine(actor.destroyDisk) }
+func (a actor) destroyMachine() { a.loseMachine(a.pickMachine(), actor.destroyDisk) }
 
-func (a actor) failMachine() {
-	a.loseMachine(pickOne[machineFault](a.random, actor.killNode, actor.cutPower, actor.pauseNode, actor.destroyDisk))
+func (a actor) failMachine() { a.loseMachine(a.pickMachine(), a.pickFailure()) }
+
+func (a actor) pickFailure() machineFault {
+	return pickOne[machineFault](a.random, actor.killNode, actor.cutPower, actor.pauseNode, actor.destroyDisk)
 }
 
 // failMachineDuringRestart fails one machine at any moment of a step of a rolling upgrade.
 func (a actor) failMachineDuringRestart() {
-	restarted := pickOne(a.random, a.cluster.Machines...)
+	failing := pickOne(a.random, a.pickOwner(), a.pickOwner(), a.pickMachine())
+	restarted := pickOne(a.random, append(a.listOtherMachines(failing), a.pickMachine())...)
 	if a.random.IntN(3) == 0 {
 		a.newOperator().drainNode(restarted.ID)
 	}
@@ -72,7 +76,7 @@ func (a actor) failMachineDuringRestart() {
 		time.Sleep(downtime)
 	})
 	time.Sleep(drawDuration(a.random, pickOne(a.random, 500*time.Millisecond, 4*time.Second)))
-	a.failMachine()
+	a.loseMachine(failing, a.pickFailure())
 	restart.Wait()
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/adminapi"
@@ -28,15 +29,26 @@ import (
 func (r *run) restoreFromStore(
 	kind history.Kind, status *adminapi.TenantStatus, point chain.Point, basis *history.Call,
 ) *history.Call {
-	const path = "/restored.sqlite"
 	call := &history.Call{Kind: kind, Name: status.Name, Tenant: status.ID, Point: point, Basis: basis}
+	return r.runRestore(call, func(store objectstore.Store) (*restore.Reader, error) {
+		return restore.Open(r.lifetime, store, status.ID)
+	})
+}
+
+func (r *run) runRestore(call *history.Call, openReader func(objectstore.Store) (*restore.Reader, error)) *history.Call {
+	const path = "/restored.sqlite"
 	r.recorder.beginCall(call)
 	files := memfs.NewDisk(0).NewProcess(nil)
 	var result restore.Result
 	var file []byte
-	reader, err := restore.Open(r.lifetime, r.cluster.CloneStore(), status.ID)
+	clocks := r.freezeClocks()
+	reader, err := openReader(r.cluster.CloneStore())
 	if err == nil {
-		result, err = reader.ToFile(r.lifetime, point, path, restore.Options{FS: files})
+		// A closed time must restore without clocks. With them, as in the restore command, a time after a seal does too.
+		if call.Kind == history.RestoreTime {
+			reader.UseClocks(clocks)
+		}
+		result, err = reader.ToFile(r.lifetime, call.Point, path, restore.Options{FS: files})
 	}
 	if err == nil {
 		file, err = vfs.ReadFile(files, path)
@@ -48,6 +60,37 @@ func (r *run) restoreFromStore(
 	}
 	r.recorder.endCall(call, err)
 	return call
+}
+
+// freezeClocks returns clocks that stand still, as the content of a clone of the store does.
+func (r *run) freezeClocks() restore.Clocks {
+	localTime, storeTime := chain.TimeOf(r.clock.Now()), chain.TimeOf(r.cluster.ReadStoreClock().Truncate(time.Second))
+	return restore.Clocks{Local: func() chain.Time { return localTime }, Store: func() chain.Time { return storeTime }}
+}
+
+// hasOtherChecksum reports whether the store has txid of the tenant id, with a checksum other than checksum.
+func (r *run) hasOtherChecksum(id chain.TenantID, txid chain.Txid, checksum chain.Checksum) bool {
+	reader, err := restore.Open(r.lifetime, r.cluster.CloneStore(), id)
+	if err != nil {
+		return false
+	}
+	position, err := reader.Resolve(r.lifetime, chain.AtTxid(txid))
+	return err == nil && position.Checksum != checksum
+}
+
+// listLogNodes returns the owner of the tenant id and the replicas of its log, or nil if the store does not tell.
+func (r *run) listLogNodes(id chain.TenantID) []string {
+	store := r.cluster.CloneStore()
+	current, err := catalog.ReadManifest(r.lifetime, store, id)
+	if err != nil {
+		return nil
+	}
+	streamID := current.Manifest.Owner.Stream
+	index, err := stream.ReadIndex(r.lifetime, store, streamID)
+	if err != nil {
+		return nil
+	}
+	return append([]string{streamID.Node}, index.Replicas...)
 }
 
 // inspectFile checks a database file against its receipt and its own ledger.
@@ -107,6 +150,9 @@ func listHeldObjects(current *manifest.Manifest) (objects []chain.ObjectRef) {
 	for _, generation := range current.Held {
 		if generation.Snapshot != nil {
 			objects = append(objects, generation.Snapshot.Chunks...)
+			if list := generation.Snapshot.ChunkList; list != nil {
+				objects = append(objects, *list)
+			}
 		}
 		for _, ref := range generation.Segments {
 			objects = append(objects, ref.Objects...)
@@ -126,11 +172,16 @@ func isRecordReadable(ctx context.Context, store objectstore.Store, key string) 
 	return err == nil
 }
 
-// isIndexBehind reports whether the stream index at key is readable in both stores, and covers less in store.
-func isIndexBehind(ctx context.Context, store, other objectstore.Store, key string) bool {
+// parseStreamID takes the key of an object of a stream.
+func parseStreamID(key string) chain.StreamID {
 	parts := strings.Split(key, "/")
 	number, _ := strconv.ParseUint(parts[2], 10, 64)
-	id := chain.StreamID{Node: parts[1], Number: number}
+	return chain.StreamID{Node: parts[1], Number: number}
+}
+
+// isIndexBehind reports whether the stream index at key is readable in both stores, and covers less in store.
+func isIndexBehind(ctx context.Context, store, other objectstore.Store, key string) bool {
+	id := parseStreamID(key)
 	index, err := stream.ReadIndex(ctx, store, id)
 	otherIndex, otherErr := stream.ReadIndex(ctx, other, id)
 	return err == nil && otherErr == nil &&

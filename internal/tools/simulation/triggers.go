@@ -12,6 +12,9 @@ import (
 	"bilberry.dev/bilberry/internal/tools/simulation/history"
 )
 
+// transitionPatterns select the writes that change the state of a stream or the owner of a tenant.
+var transitionPatterns = []string{" recovering", " sealed", " open", " abandoned", " owned"}
+
 func (a actor) armTrigger(prefix, pattern string, skipCount int, faults ...machineFault) injection {
 	injector, selected := a.split(), pickOne(a.random, faults...)
 	return a.schedule.arm(&trigger{prefix, pattern, skipCount, func(happened event) injection {
@@ -23,7 +26,11 @@ func (a actor) armTrigger(prefix, pattern string, skipCount int, faults ...machi
 func (a actor) armStoreTrigger() injection {
 	prefix := pickOne(a.random, "before ", "after ") +
 		pickOne(a.random, http.MethodPut, http.MethodPut, http.MethodPut, "")
-	return a.armTrigger(prefix, pickOne(a.random, append(keyPatterns, "/manifest", "names/")...), a.random.IntN(4),
+	pattern, skipCount := pickOne(a.random, append(keyPatterns, "/manifest", "names/")...), a.random.IntN(4)
+	if a.random.IntN(4) == 0 {
+		prefix, pattern, skipCount = "after PUT", pickOne(a.random, transitionPatterns...), a.random.IntN(2)
+	}
+	return a.armTrigger(prefix, pattern, skipCount,
 		actor.killNode, actor.killNode, actor.cutPower, actor.pauseNode, actor.partitionFromStore)
 }
 
@@ -48,11 +55,12 @@ func (a actor) interruptRestart() injection {
 	for _, faults := range [][]machineFault{{actor.pauseNode, actor.pauseNode, actor.cutPower}, {actor.killNode}} {
 		injector, selected := a.split(), pickOne(a.random, faults...)
 		var interruption injection
-		skipCount := pickOne(a.random, 0, 1, a.random.IntN(6))
-		if a.runAfterIndexWrite(machine, skipCount, func() { interruption = selected(injector, machine) }) {
+		pattern := pickOne(a.random, "/index.", " recovering", " sealed", " open", " open")
+		if a.runAfterIndexWrite(machine, pattern, pickOne(a.random, 0, 0, 1), func() { interruption = selected(injector, machine) }) {
 			a.trace.Printf("fault", "%s", interruption.description)
 			// The node returns at some step of the recovery that the others start.
-			a.runAfterIndexWrite(machine, 2+a.random.IntN(4), func() {})
+			pattern = pickOne(a.random, " recovering", " sealed", " sealed", " abandoned")
+			a.runAfterIndexWrite(machine, pattern, a.random.IntN(2), func() {})
 			a.trace.Printf("heal", "%s", interruption.description)
 			interruption.heal()
 		}
@@ -60,18 +68,24 @@ func (a actor) interruptRestart() injection {
 	return injection{description: "interrupt the restart of " + machine.ID}
 }
 
-// runAfterIndexWrite calls action as a write to a stream index of machine ends, and reports whether one did soon.
-func (a actor) runAfterIndexWrite(machine *cluster.Machine, skipCount int, action func()) bool {
+// runAfterIndexWrite calls action as a write with pattern to a stream of machine ends, and reports whether one did soon.
+func (a actor) runAfterIndexWrite(machine *cluster.Machine, pattern string, skipCount int, action func()) bool {
+	awaited := trigger{prefix: "after PUT streams/" + machine.ID + "/", pattern: pattern, skipCount: skipCount}
+	return a.runAfterEvent(awaited, 8*time.Second, action)
+}
+
+// runAfterEvent calls action at the event that awaited selects, and reports whether that happened within timeout.
+func (a actor) runAfterEvent(awaited trigger, timeout time.Duration, action func()) bool {
 	fired := make(chan struct{})
-	armed := a.schedule.arm(&trigger{"after PUT streams/" + machine.ID + "/", "/index.", skipCount,
-		func(event) injection {
-			action()
-			close(fired)
-			return injection{description: "continue the interrupted restart", heal: func() {}}
-		}})
+	awaited.inject = func(event) injection {
+		action()
+		close(fired)
+		return injection{description: "continue the fault", heal: func() {}}
+	}
+	armed := a.schedule.arm(&awaited)
 	select {
 	case <-fired:
-	case <-time.After(8 * time.Second):
+	case <-time.After(timeout):
 	}
 	armed.heal()
 	select {

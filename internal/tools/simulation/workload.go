@@ -7,13 +7,16 @@ import (
 	"sync"
 	"time"
 
+	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 	"bilberry.dev/bilberry/internal/tools/simulation/history"
+	"bilberry.dev/bilberry/internal/tools/simulation/lastcopy"
 )
 
 const (
@@ -142,6 +145,12 @@ func (a actor) pickPoint(name string) chain.Point {
 }
 
 func (a actor) pickTime(status *adminapi.TenantStatus) chain.Point {
+	// No random time equals a commit time, where a comparison decides the answer.
+	if a.random.IntN(4) == 0 {
+		if commitTimes := a.recorder.listCommitTimes(status.ID); len(commitTimes) > 0 {
+			return chain.AtTime(chain.TimeOf(pickOne(a.random, commitTimes...)) - pickOne[chain.Time](a.random, 0, 0, 1))
+		}
+	}
 	now := a.clock.Now()
 	age := min(now.Sub(status.CreatedAt), now.Sub(a.startTime), pickOne(a.random, 3*time.Second, time.Hour))
 	return chain.AtTime(chain.TimeOf(now.Add(-drawDuration(a.random, age))))
@@ -304,7 +313,24 @@ func (a actor) auditTenant() {
 	if last := a.recorder.findStatus(name); last != nil {
 		a.auditStatus(last)
 		a.restoreFromStore(history.RestoreTime, last.Status, a.pickTime(last.Status), last)
+		a.resumeRestore(last)
 	}
+}
+
+// resumeRestore restores a recent time as a process would that was suspended after it had read the manifest.
+func (a actor) resumeRestore(last *history.Call) {
+	id := last.Status.ID
+	key := catalog.ManifestKey(id)
+	versions := a.versions.listEarlierVersions(key)
+	if len(versions) == 0 || a.random.IntN(2) == 0 {
+		return
+	}
+	earlier := lastcopy.DecodeManifest(key+".1", pickOne(a.random, versions...))
+	point := chain.AtTime(chain.TimeOf(a.clock.Now().Add(-drawDuration(a.random, closingDelay))))
+	call := &history.Call{Kind: history.RestoreTime, Name: last.Status.Name, Tenant: id, Point: point, Basis: last}
+	a.runRestore(call, func(store objectstore.Store) (*restore.Reader, error) {
+		return restore.NewReader(store, earlier, nil), nil
+	})
 }
 
 // auditStatus restores txids that the status of call, if it has one, vouches for.

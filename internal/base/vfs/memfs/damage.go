@@ -32,6 +32,15 @@ func (d *Disk) Clone() *Disk {
 	return clone
 }
 
+// CloneSynced is Clone without the data of failed fsyncs, which no further fsync would store.
+func (d *Disk) CloneSynced() *Disk {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	clone := NewDisk(0)
+	clone.reboot(d.root.copyTree(func(n *inode) map[string]*inode { return n.entries }, (*inode).getSyncedContent))
+	return clone
+}
+
 // ListFiles returns the absolute path of every file, in a fixed order.
 func (d *Disk) ListFiles() (paths []string) {
 	d.mutex.Lock()

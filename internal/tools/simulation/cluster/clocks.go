@@ -20,7 +20,8 @@ func (c *TrueClock) SuspendMachines(duration time.Duration) { c.suspendedDuratio
 // SetStoreClockOffset makes the store's clock differ from true time by offset.
 func (c *Cluster) SetStoreClockOffset(offset time.Duration) { c.storeClockOffset.Store(int64(offset)) }
 
-func (c *Cluster) readStoreClock() time.Time {
+// ReadStoreClock returns the time of the store.
+func (c *Cluster) ReadStoreClock() time.Time {
 	return c.options.Clock.Now().Add(time.Duration(c.storeClockOffset.Load()))
 }
 

@@ -45,6 +45,8 @@ type Options struct {
 	Clock *TrueClock
 	// Descriptors is the descriptor limit of each node. The default is 65,536.
 	Descriptors int64
+	// MaxWastedLogBytes is WastedLogBytes of resource.Capacities.
+	MaxWastedLogBytes int64
 	// StoreHooks see keys that start with KeyPrefix.
 	StoreHooks emulator.Hooks
 	// BeforeFileCall precedes each file call of a node and must not wait. An error fails the call.
@@ -73,7 +75,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	c := &Cluster{Network: network.New(options.Seed), options: options, clientTransport: client.NewTransport(nil)}
 	var err error
 	c.Store, err = emulator.NewInProcess(emulator.InProcessOptions{
-		Seed: options.Seed, Hooks: options.StoreHooks, Clock: c.readStoreClock,
+		Seed: options.Seed, Hooks: options.StoreHooks, Clock: c.ReadStoreClock,
 	})
 	if err != nil {
 		return nil, err

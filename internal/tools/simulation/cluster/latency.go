@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"math/rand/v2"
+	"path"
 	"runtime"
 	"time"
 
@@ -16,6 +17,13 @@ const delayedCallPeriod = 8
 // SetMaxSyncDuration lets each later fsync on m take up to limit. It has no effect unless replay.IsEnabled.
 func (m *Machine) SetMaxSyncDuration(limit time.Duration) { m.maxSyncDuration.Store(int64(limit)) }
 
+// StallFiles delays the calls on the files of m that have name, until resume is called.
+// It has no effect unless replay.IsEnabled.
+func (m *Machine) StallFiles(name string) (resume func()) {
+	stall, _ := m.fileStalls.LoadOrStore(name, &gate{})
+	return stall.(*gate).close()
+}
+
 // delayFileCall waits for the duration of call and of a pause. It fails if p is killed meanwhile.
 func (p *process) delayFileCall(call memfs.Call) error {
 	// The caller may hold a mutex, and time in an ordinary bubble stops while any goroutine waits for one.
@@ -29,6 +37,9 @@ func (p *process) delayFileCall(call memfs.Call) error {
 		contextutil.Sleep(p.lifetime, rand.N(limit))
 	} else if limit > 0 && rand.IntN(delayedCallPeriod) == 0 {
 		contextutil.Sleep(p.lifetime, rand.N(limit)/delayedCallPeriod)
+	}
+	if stall, found := p.machine.fileStalls.Load(path.Base(call.Path)); found && call.Operation.IsMutation() {
+		_ = stall.(*gate).waitUntilOpen(p.lifetime) // The next wait has the same error.
 	}
 	if p.machine.paused.waitUntilOpen(p.lifetime) != nil {
 		return memfs.ErrKilled

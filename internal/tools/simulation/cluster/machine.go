@@ -33,6 +33,8 @@ type Machine struct {
 	paused gate
 	// storePartition delays store requests until their caller gives up.
 	storePartition gate
+	// fileStalls maps a file name to the *gate of its calls.
+	fileStalls sync.Map
 
 	mutex sync.Mutex
 	// settings apply to the next process.

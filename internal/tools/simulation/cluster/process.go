@@ -54,6 +54,7 @@ func (m *Machine) startProcess(ctx context.Context, number int, settings config.
 		StoreTransport: &storeTransport{process: p, source: source, next: m.cluster.Store.NewTransport(m.ID)},
 		FS:             files,
 	}
+	environment.Capacities.WastedLogBytes = options.MaxWastedLogBytes
 	m.cluster.goroutines.Go(func() {
 		defer p.kill()
 		trace.RunAs(running, source, func(ctx context.Context) {

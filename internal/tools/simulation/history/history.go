@@ -191,7 +191,9 @@ type Damage struct {
 	// Key is relative to the store's prefix.
 	Key  string
 	Kind DamageKind
-	// IsRollback is set for a stream index that has an earlier content, which may name packs that are collected.
+	// PackTenants is nil unless Key is that of a readable pack. It then has the tenant of each event.
+	PackTenants []chain.TenantID
+	// IsRollback is set for a record that has an earlier content, which may name objects that are collected.
 	IsRollback bool
 	// RecoveryTime is when a record whose copies were both destroyed was known to be readable again.
 	RecoveryTime time.Time
@@ -220,7 +222,9 @@ type DiskFault struct {
 	Time time.Time
 	Node string
 	Kind DiskFaultKind
-	// Tenants are those that had files on the disk.
+	// Path is the file in which it flipped a byte, if it did.
+	Path string
+	// Tenants are those whose database on the disk it may have destroyed.
 	Tenants []chain.TenantID
 	// ExceedsBound is set if another disk was lost too, so that acknowledged writes may be gone.
 	ExceedsBound bool

@@ -120,9 +120,6 @@ func (t *tenant) mayBeCreatedBy(fork *history.Call) bool {
 // newExpiry returns the end of the lifetime of fork, as an unanswered deletion.
 func (j *Judge) newExpiry(fork *history.Call) *history.Call {
 	start := fork.Start.Add(fork.Lifetime - ClockTolerance)
-	if j.hasClockFault(fork.End) {
-		start = fork.Start // The lifetime began at an uncertain time.
-	}
 	return &history.Call{Kind: history.Delete, Name: fork.Target, Start: start, End: start, Outcome: history.Unknown}
 }
 

@@ -69,6 +69,15 @@ func (b *builder) addFailure(kind history.Kind, point chain.Point, code failure.
 	call.Point, call.Err, call.Basis = point, &failure.Error{Code: code, Key: key}, basis
 }
 
+// addOvertakenAnswer resolves a time to txid 2, and then commits txid 3 with an earlier time.
+func (b *builder) addOvertakenAnswer() chain.Point {
+	b.ClockFaults = append(b.ClockFaults, b.now)
+	point := chain.AtTime(chain.TimeOf(b.advance()))
+	b.addState(history.Resolve, 2, "2,3,").Point = point
+	b.addState(history.Write, 3, "2,3,5,").State.CommitTime = point.Time.AsTime().Add(-time.Second)
+	return point
+}
+
 // addFailedTxid adds a status that lists lost, and a failed restore of txid 1.
 func (b *builder) addFailedTxid(code failure.Code, key string, restorable, lost []adminapi.Range) {
 	basis := b.addStatus(history.Status, firstID, 2)
@@ -130,6 +139,23 @@ func TestRules(t *testing.T) {
 		"a write is applied twice": {func(b *builder) {
 			b.addState(history.Read, 3, "2,3,3,")
 		}, []string{"unexplained_txid"}},
+		"a commit has a time that was closed": {func(b *builder) {
+			closedTime := b.now
+			b.addStatus(history.Status, firstID, 2).Status.BackupTime = closedTime
+			b.addState(history.Write, 3, "2,3,5,").State.CommitTime = closedTime.Add(-time.Second)
+		}, []string{"timestamp_meaning"}},
+		"a wrong clock labels a later commit with an answered time, which is not asked again": {func(b *builder) {
+			b.addOvertakenAnswer()
+		}, []string{"timestamp_meaning"}},
+		"an answered time is uncertain after a later commit got it": {func(b *builder) {
+			point := b.addOvertakenAnswer()
+			b.addFailure(history.Resolve, point, failure.TimestampUncertain, "", nil)
+			b.Calls[len(b.Calls)-1].Err.FromTxid = new(chain.Txid(2))
+		}, nil},
+		"an answered time selects a later commit that got it": {func(b *builder) {
+			point := b.addOvertakenAnswer()
+			b.addState(history.Resolve, 3, "2,3,5,").Point = point
+		}, []string{"timestamp_meaning", "timestamp_untrue"}},
 		"a read is stale": {func(b *builder) { b.addState(history.Read, 1, "2,") }, []string{"lost_write"}},
 		"a txid is reused after an accepted loss": {func(b *builder) {
 			b.addAcceptedLoss()
@@ -237,6 +263,19 @@ func TestRules(t *testing.T) {
 			b.addVerify()
 			b.addFailedTxid(failure.ObjectMissing, packKey, second, first)
 		}, []string{"log_discarded"}},
+		"a former owner returns with its log": {func(b *builder) {
+			b.addDamage(packKey, history.DataObject)
+			b.addVerify()
+			b.addFailedTxid(failure.ObjectMissing, packKey, second, first)
+			b.addState(history.RestorePublished, 1, "2,").Point = chain.AtTxid(1)
+		}, nil},
+		"an owner does not repair a pack from its log": {func(b *builder) {
+			b.addDamage(packKey, history.DataObject)
+			b.addVerify()
+			b.addFailedTxid(failure.ObjectMissing, packKey, second, first)
+			b.Calls[len(b.Calls)-1].Basis.Status.Owner = "node-1"
+			b.addState(history.RestorePublished, 1, "2,").Point = chain.AtTxid(1)
+		}, []string{"log_discarded"}},
 		"an in-place restore ignores damage": {func(b *builder) {
 			b.addDamage(segmentKey, history.DataObject)
 			restored := b.addStatus(history.Restore, firstID, 3)
@@ -264,11 +303,44 @@ func TestRules(t *testing.T) {
 func TestForkSharesDamageOnlyUntilItHasItsOwnSnapshot(t *testing.T) {
 	for _, isShared := range []bool{false, true} {
 		b := newBuilder()
-		fork := b.addStatus(history.Fork, secondID, 2)
-		fork.Tenant, fork.Target, fork.Status.Name, fork.Status.Shared = firstID, "copy", "copy", isShared
+		b.addFork(firstID, secondID).Status.Shared = isShared
 		b.addDamage(segmentKey, history.DataObject)
 		assert.Equal(t, isShared, New(b.History).MayHaveLostDatabase(secondID))
 	}
+}
+
+// addFork adds a shared fork, whose name is its id.
+func (b *builder) addFork(source, id chain.TenantID) *history.Call {
+	fork := b.addStatus(history.Fork, id, 2)
+	fork.Tenant, fork.Target, fork.Status.Name, fork.Status.Shared = source, id.String(), id.String(), true
+	fork.Status.ForkedFrom = &adminapi.ForkOrigin{TenantID: source}
+	return fork
+}
+
+func TestForkSharesDamageOnlyWithItsAncestors(t *testing.T) {
+	leafID, siblingID := chain.TenantID{3}, chain.TenantID{4}
+	for damagedID, expected := range map[chain.TenantID]bool{firstID: true, secondID: true, leafID: true, siblingID: false} {
+		for _, damage := range []history.Damage{
+			{Key: damagedID.KeyPrefix() + "segments/1"}, {Key: packKey, PackTenants: []chain.TenantID{damagedID}},
+		} {
+			b := newBuilder()
+			b.addFork(firstID, secondID)
+			b.addFork(firstID, siblingID)
+			b.addFork(secondID, leafID)
+			damage.Time, damage.Kind = b.advance(), history.DataObject
+			b.Damages = append(b.Damages, damage)
+			assert.Equal(t, expected, New(b.History).MayHaveLostDatabase(leafID), "%+v", damage)
+		}
+	}
+}
+
+func TestRepairedDamageDoesNotExcuseTheLossOfADeletedTenant(t *testing.T) {
+	b := newBuilder()
+	b.addCall(history.Delete, history.Acknowledged)
+	b.addDamage(segmentKey, history.DataObject)
+	assert.True(t, New(b.History).MayHaveLostDatabase(firstID))
+	b.addVerify()
+	assert.False(t, New(b.History).MayHaveLostDatabase(firstID))
 }
 
 func TestDatabaseIsLostOnlyWithDamageAndADiskFaultBetweenTwoVerifications(t *testing.T) {
@@ -280,4 +352,6 @@ func TestDatabaseIsLostOnlyWithDamageAndADiskFaultBetweenTwoVerifications(t *tes
 	assert.False(t, New(b.History).MayHaveLostDatabase(firstID), "after the repair")
 	b.addDamage(segmentKey, history.DataObject)
 	assert.True(t, New(b.History).MayHaveLostDatabase(firstID))
+	b.addVerify()
+	assert.False(t, New(b.History).MayHaveLostDatabase(firstID), "after the second repair")
 }

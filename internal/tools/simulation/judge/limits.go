@@ -9,11 +9,12 @@ import (
 	"strings"
 	"time"
 
-	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/tools/simulation/history"
 )
 
 var keyPattern = regexp.MustCompile(`\b(tenants|streams|names|nodes)/[\w/-]+`)
+
+var indexKeyPattern = regexp.MustCompile(`^streams/.*/index\b`)
 
 func isAnyDamage(damage history.Damage) bool { return damage.Kind != history.OneRecordCopy }
 
@@ -49,12 +50,23 @@ func (j *Judge) isDamaged(key string, limit time.Time) bool {
 
 // namesDamagedObject reports whether the error of call names a damaged object. The error of a SQL statement has only a message.
 func (j *Judge) namesDamagedObject(call *history.Call) bool {
-	if !call.Kind.IsSQL() {
-		return j.isDamaged(call.Err.Key, call.End)
+	keys := []string{call.Err.Key}
+	if call.Kind.IsSQL() {
+		keys = keyPattern.FindAllString(call.Err.Message, -1)
 	}
-	return slices.ContainsFunc(keyPattern.FindAllString(call.Err.Message, -1), func(key string) bool {
-		return j.isDamaged(key, call.End)
+	return slices.ContainsFunc(keys, func(key string) bool {
+		// If a manifest lacks a compaction, the stream's index no longer has the txids that the manifest leaves to it.
+		return j.isDamaged(key, call.End) || indexKeyPattern.MatchString(key) && j.readsRolledBackManifest(call)
 	})
+}
+
+// readsRolledBackManifest reports whether a fault has rolled back the manifest of the tenant of call, or an ancestor's.
+func (j *Judge) readsRolledBackManifest(call *history.Call) bool {
+	tenants := append(j.listPossibleAncestors(j.tenants[call.Tenant]), call.Tenant)
+	return j.countDamages(call.End, func(damage history.Damage) bool {
+		// After both copies are destroyed, a delayed upload may bring an earlier version back too.
+		return damage.Kind == history.BothRecordCopies && strings.HasPrefix(damage.Key, "tenants/") && mayBelongTo(damage, tenants...)
+	}) > 0
 }
 
 // mayLackRecord reports whether both copies of some record were destroyed during call.
@@ -90,49 +102,4 @@ func (j *Judge) findLastAcceptedLoss(limit time.Time) *history.Call {
 		}
 	}
 	return nil
-}
-
-// MayHaveLostDatabase reports whether faults may have destroyed both the backup and the files of the tenant id:
-// a data object and a disk with its files were damaged, and no verification came between.
-// A deleted tenant needs no disk fault, because it may change owners without its files while its backup is intact.
-// Nor does a fork without a snapshot of its own, whose files may lack pages.
-func (j *Judge) MayHaveLostDatabase(id chain.TenantID) bool {
-	t := j.tenants[id]
-	if t == nil {
-		t = &tenant{id: id}
-	}
-	for _, damage := range j.history.Damages {
-		isOthers := strings.HasPrefix(damage.Key, "tenants/") && !strings.HasPrefix(damage.Key, id.KeyPrefix())
-		if damage.Kind != history.DataObject || isOthers && len(t.statuses) > 0 && !j.mayBeFork(t) {
-			continue
-		}
-		if mayTakeEffectBetween(j.listEffectiveCalls(t, history.Delete), time.Time{}, damage.Time) {
-			return true
-		}
-		if j.mayBeFork(t) && !t.hasOwnSnapshotBefore(damage.Time) {
-			return true
-		}
-		for _, fault := range j.history.DiskFaults {
-			if slices.Contains(fault.Tenants, id) && !t.isProtectedBetween(damage.Time, fault.Time) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-func (t *tenant) hasOwnSnapshotBefore(limit time.Time) bool {
-	return slices.ContainsFunc(t.statuses, func(call *history.Call) bool {
-		status := call.Status
-		return call.End.Before(limit) && status.Protected && !status.Shared && status.SnapshotPendingSince == nil
-	})
-}
-
-func (t *tenant) isProtectedBetween(first, second time.Time) bool {
-	if second.Before(first) {
-		first, second = second, first
-	}
-	return slices.ContainsFunc(t.calls, func(call *history.Call) bool {
-		return call.Verification != nil && call.Verification.Protected && call.Start.After(first) && call.End.Before(second)
-	})
 }

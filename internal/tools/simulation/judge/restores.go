@@ -3,6 +3,7 @@ package judge
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -68,16 +69,29 @@ func (j *Judge) checkFailedTxid(t *tenant, call *history.Call) {
 			j.report("unlisted_loss", "%s, after %s", call, call.Basis)
 		}
 	}
-	if strings.Contains(call.Err.Key, "/packs/") && j.isVerified(t, call) && !j.hasDiskFault(call.End) {
+	if strings.Contains(call.Err.Key, "/packs/") && j.isVerified(t, call) && !j.hasDiskFault(call.End) &&
+		!t.isRecoveredFromFormerOwner(call) {
 		j.report("log_discarded", "no disk failed, but the repair of a pack that no segment covers lost a txid: %s", call)
 	}
+}
+
+// isRecoveredFromFormerOwner reports whether failed met a pack of another node than the owner, and its txid
+// restored later. That node has kept its log, and was down during the repair.
+func (t *tenant) isRecoveredFromFormerOwner(failed *history.Call) bool {
+	status := failed.Basis.Status
+	return status != nil && !strings.HasPrefix(failed.Err.Key, "streams/"+status.Owner+"/") &&
+		slices.ContainsFunc(t.calls, func(later *history.Call) bool {
+			return later.Kind == history.RestorePublished && later.State != nil &&
+				later.State.Txid == *failed.Point.Txid && later.Start.After(failed.End)
+		})
 }
 
 // checkFailedUndo checks that no damage from before an in-place restore keeps its undo_txid from restoring.
 func (j *Judge) checkFailedUndo(t *tenant, call *history.Call) {
 	restored := call.Basis
 	hasNewDamage := j.countDamages(call.End, isAnyDamage) > j.countDamages(restored.Start, isAnyDamage)
-	if !hasNewDamage && restored.Status.CommitTxid > restored.UndoTxid && !j.MayHaveLostDatabase(t.id) {
+	if !hasNewDamage && restored.Status.CommitTxid > restored.UndoTxid &&
+		!j.mayHaveLostDatabaseDuring(t.id, restored.Start, call.End) {
 		j.report("undo_failed", "%s, after %s", call, restored)
 	}
 }
@@ -127,7 +141,27 @@ func (j *Judge) mayBeInAcceptedLoss(t *tenant, call *history.Call) bool {
 		isConclusive := call.Point.Txid != nil || listing.End.Before(call.Start)
 		hasLaterStatus = hasLaterStatus || (isConclusive && listing.Start.After(j.findLastAcceptedLoss(call.End).End))
 	}
-	return !hasLaterStatus
+	return !hasLaterStatus || t.followsLostHead(call)
+}
+
+// followsLostHead reports whether the last status before call lists its backup_txid as lost, and ends before the
+// timestamp of call. No status can list a time that was not closed yet, and that time still selects a lost txid.
+func (t *tenant) followsLostHead(call *history.Call) bool {
+	for _, listing := range slices.Backward(t.statuses) {
+		if status := listing.Status; listing.End.Before(call.Start) {
+			return call.Point.Time != nil && call.Point.Time.AsTime().After(status.BackupTime) &&
+				containsTxid(status.Lost, status.BackupTxid) && !t.hasWriteBetween(listing.End, call.Point.Time.AsTime())
+		}
+	}
+	return false
+}
+
+// hasWriteBetween reports whether an acknowledged write certainly committed after start and before end.
+func (t *tenant) hasWriteBetween(start, end time.Time) bool {
+	return slices.ContainsFunc(t.heads, func(observed head) bool {
+		write := observed.call
+		return write.Kind == history.Write && write.Start.After(start) && write.End.Before(end.Add(-ClockTolerance))
+	})
 }
 
 // mayHold reports whether point may select a txid of span.

@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -18,13 +20,14 @@ func (j *Judge) checkTimestamps(t *tenant) {
 			break
 		}
 	}
+	j.checkBackupTimes(t, facts)
 	answers := slices.DeleteFunc(slices.Clone(t.calls), func(call *history.Call) bool {
 		return call.Point.Time == nil || call.State == nil
 	})
 	for _, answer := range answers {
 		limit, txid := answer.Point.Time.AsTime(), answer.State.Txid
 		if index := slices.IndexFunc(facts, func(known *fact) bool {
-			return (known.Txid <= txid) == known.CommitTime.After(limit)
+			return (known.Txid <= txid) == known.CommitTime.After(limit) && (known.Txid <= txid || !j.isOvertakenByWrongClock(t, answer))
 		}); index >= 0 {
 			j.report("timestamp_meaning", "%s contradicts the commit time of %s", answer, facts[index].sources)
 		}
@@ -34,6 +37,38 @@ func (j *Judge) checkTimestamps(t *tenant) {
 			j.report("timestamp_meaning", "%s contradicts %s", answer, answers[index])
 		}
 		j.checkTrueTime(t, answer, txid, txid)
+	}
+}
+
+// isOvertakenByWrongClock reports whether answer was true, although a wrong clock gave later commits earlier times:
+// the next commit's call began after the selected time, and ended after answer. That time must since have been asked
+// again, and have been refused or have kept its txid.
+func (j *Judge) isOvertakenByWrongClock(t *tenant, answer *history.Call) bool {
+	next := t.facts[answer.State.Txid+1]
+	return next != nil && slices.ContainsFunc(next.sources, func(commit *history.Call) bool {
+		return slices.Contains([]history.Kind{history.Write, history.Restore, history.Reset}, commit.Kind) &&
+			commit.Start.After(answer.Point.Time.AsTime()) && commit.End.After(answer.End) && j.hasClockFault(commit.End) &&
+			slices.ContainsFunc(t.calls, func(call *history.Call) bool {
+				return call.Point.Time != nil && *call.Point.Time == *answer.Point.Time && call.Start.After(commit.End) &&
+					(call.State == nil || call.State.Txid == answer.State.Txid)
+			})
+	})
+}
+
+// checkBackupTimes checks that no txid after the backup_txid of a status has a time before its backup_time.
+func (j *Judge) checkBackupTimes(t *tenant, facts []*fact) {
+	// A lost pack may have been the only record of a closed time.
+	if end := j.history.Calls[len(j.history.Calls)-1].End; j.countDamages(end, isStreamDamage) > 0 || j.hasAcceptedLoss(end) {
+		return
+	}
+	for _, call := range t.statuses {
+		if index := slices.IndexFunc(facts, func(known *fact) bool {
+			return known.Txid > call.Status.BackupTxid && known.CommitTime.Before(call.Status.BackupTime)
+		}); index >= 0 {
+			j.report("timestamp_meaning", "%s closed the time %s, but then %s", call,
+				call.Status.BackupTime.Format(time.RFC3339Nano), facts[index].sources)
+			return
+		}
 	}
 }
 
@@ -57,7 +92,7 @@ func (j *Judge) checkUncertainTimestamp(t *tenant, call *history.Call) {
 		j.report("false_uncertainty", "no clock was wrong: %s", call)
 	}
 	if call.Err.FromTxid != nil {
-		j.checkTrueTime(t, call, *call.Err.FromTxid, *call.Err.ToTxid)
+		j.checkTrueTime(t, call, *call.Err.FromTxid, *cmp.Or(call.Err.ToTxid, new(chain.Txid(math.MaxUint64))))
 	}
 }
 

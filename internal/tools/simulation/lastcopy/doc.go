@@ -9,6 +9,9 @@
 // They may be anywhere, and a fork's base follows from its source's point. An action is a
 // violation if a retained point is reconstructible before it and not after it.
 //
+// A damaged layer still leads to each point whose restore reads none of its damaged blocks: a block whose
+// patches are all later, whose pages are truncated or have images in later layers, or with other txids' positions.
+//
 // # Evidence
 //
 // No service can know of damage that follows its last check. So the state after an action
@@ -33,6 +36,7 @@
 //
 // A retired database, view or log counts like any other. Memory is no copy.
 // If no copy of a manifest is valid, its last known content applies.
+// After a rollback of both copies, its witness applies.
 //
 // # Actions
 //

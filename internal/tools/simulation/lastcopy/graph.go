@@ -17,16 +17,20 @@ type point struct {
 
 // edge states that intact bytes turn the database at from into that at to.
 // A whole database needs no earlier state, and its from is the zero point.
-type edge struct{ from, to point }
+type edge struct {
+	from, to point
+	// isFinal is set if no other edge continues the result.
+	isFinal bool
+}
 
 // graph holds what a set of copies can produce.
 type graph map[edge]struct{}
 
-func (g graph) addEdge(from, to point) { g[edge{from, to}] = struct{}{} }
+func (g graph) addEdge(from, to point) { g[edge{from: from, to: to}] = struct{}{} }
 
 func (g graph) addDatabase(at point) { g[edge{to: at}] = struct{}{} }
 
-func (g graph) addTransaction(at point) { g[edge{point{at.tenant, at.txid - 1}, at}] = struct{}{} }
+func (g graph) addTransaction(at point) { g.addEdge(point{at.tenant, at.txid - 1}, at) }
 
 // listTargetsOutside returns the targets of the edges that other lacks.
 func (g graph) listTargetsOutside(other graph) (targets []point) {
@@ -39,15 +43,16 @@ func (g graph) listTargetsOutside(other graph) (targets []point) {
 }
 
 func (g graph) findReconstructible() map[point]bool {
-	successors := make(map[point][]point, len(g))
+	outgoing := make(map[point][]edge, len(g))
 	for current := range g {
-		successors[current.from] = append(successors[current.from], current.to)
+		outgoing[current.from] = append(outgoing[current.from], current)
 	}
 	reached := make(map[point]bool, len(g))
-	for queue := successors[point{}]; len(queue) > 0; queue = queue[1:] {
-		if next := queue[0]; !reached[next] {
-			reached[next] = true
-			queue = append(queue, successors[next]...)
+	for queue := outgoing[point{}]; len(queue) > 0; queue = queue[1:] {
+		next := queue[0]
+		if reached[next.to] = true; !next.isFinal {
+			queue = append(queue, outgoing[next.to]...)
+			delete(outgoing, next.to)
 		}
 	}
 	return reached

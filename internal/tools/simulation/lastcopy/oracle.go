@@ -134,7 +134,7 @@ func (o *Oracle) isHarmlessReplacement(key string, next *object) bool {
 	previous, current := o.known.manifests[registerKey], next.getManifest()
 	return previous != nil && current != nil &&
 		reflect.DeepEqual(previous.Generations, current.Generations) && reflect.DeepEqual(previous.Held, current.Held) &&
-		slices.Equal(previous.Archives, current.Archives) &&
+		reflect.DeepEqual(previous.Recovered, current.Recovered) && slices.Equal(previous.Archives, current.Archives) &&
 		slices.Equal(listPinnedForks(previous), listPinnedForks(current))
 }
 

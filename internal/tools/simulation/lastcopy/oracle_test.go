@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/lastcopy"
 )
@@ -241,6 +242,26 @@ func TestExpiredSourceIsACopyOfAForkWithoutSnapshot(t *testing.T) {
 			require.Contains(t, f.violations[0].Detail, "last copy of txids 2 to 2 of tenant "+fork.String())
 		})
 	}
+}
+
+func TestManifestThatTheStoreRollsBackKeepsItsReferences(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		keys := register.CopyKeys(catalog.ManifestKey(f.tenant))
+		earlier, err := f.store.Get(t.Context(), keys[0])
+		require.NoError(t, err)
+		f.updateManifest(func(next *manifest.Manifest) { next.IsWitnessed = true })
+		ref := f.uploadSegment(0, 3)
+		f.commitSegments(ref)
+		for _, key := range keys {
+			_, err := f.store.Put(t.Context(), key, earlier.Data, objectstore.PutOptions{})
+			require.NoError(t, err)
+		}
+		f.violations = nil
+		f.deleteObject(ref.Objects[0].Key)
+		require.Len(t, f.violations, 1)
+		require.Contains(t, f.violations[0].Detail, "txids 1 to 3 ")
+	})
 }
 
 func TestObjectThatIsUploadedAgainAfterDamageIsACopy(t *testing.T) {

@@ -37,6 +37,20 @@ func (k *knowledge) contradictsStore(tenant chain.TenantID, position chain.Posit
 	return isKnown && checksum != position.Checksum
 }
 
+// findLatestManifest returns the newest valid copy at registerKey, or its witness if the store has rolled both back.
+func findLatestManifest(objects bucket, registerKey string) *manifest.Manifest {
+	newest := objects.findNewestCopy(registerKey)
+	current := newest.getManifest()
+	if current == nil {
+		return nil
+	}
+	witness := objects.getObject(catalog.WitnessKey(current.Tenant))
+	if later := witness.getManifest(); later != nil && later.GetVersion(witness.getRevision()).Compare(current.GetVersion(newest.getRevision())) > 0 {
+		return later
+	}
+	return current
+}
+
 // scanStore returns the copies in objects, and learns from them.
 func (k *knowledge) scanStore(objects bucket) graph {
 	for key, current := range objects {
@@ -45,12 +59,12 @@ func (k *knowledge) scanStore(objects bucket) graph {
 				return event.Kind != pack.EventPiece
 			})
 		} else if registerKey := getRegisterKey(key); path.Base(registerKey) == "manifest" {
-			if newest := objects.findNewestCopy(registerKey).getManifest(); newest != nil {
-				k.manifests[registerKey] = newest
+			if latest := findLatestManifest(objects, registerKey); latest != nil {
+				k.manifests[registerKey] = latest
 			}
 		}
 	}
-	copies := graph{}
+	copies, paths := graph{}, newLayerPaths(objects)
 	for key, pieces := range k.pieces {
 		for _, piece := range pieces {
 			k.checksums[point{piece.Tenant, piece.Head.Txid}] = piece.Head.Checksum
@@ -60,15 +74,16 @@ func (k *knowledge) scanStore(objects bucket) graph {
 		}
 	}
 	for _, current := range k.manifests {
-		for _, generation := range slices.Concat(current.Held, readArchives(objects, current), current.Generations) {
-			k.scanGeneration(objects, current, generation, copies)
+		for _, generation := range slices.Concat(current.Held, current.Recovered, readArchives(objects, current), current.Generations) {
+			k.scanGeneration(objects, current, generation, copies, paths)
 		}
 	}
 	for key, pieces := range k.pieces {
 		for _, piece := range pieces {
-			k.scanPiece(objects, key, piece, copies)
+			k.scanPiece(objects, key, piece, copies, paths)
 		}
 	}
+	paths.addEdges(copies)
 	return copies
 }
 
@@ -83,12 +98,15 @@ func (k *knowledge) areCompacted(pieces []pack.Event) bool {
 	return true
 }
 
-func (k *knowledge) scanPiece(objects bucket, packKey string, piece pack.Event, copies graph) {
+func (k *knowledge) scanPiece(objects bucket, packKey string, piece pack.Event, copies graph, paths *layerPaths) {
 	var isIntact bool
 	if piece.Segment != nil {
 		isIntact = hasIntactHistory(objects, *piece.Segment)
 	} else {
 		isIntact = objects.getObject(packKey).hasIntactBlocks(piece.Offset, piece.Offset+piece.Length)
+	}
+	if isIntact && !k.compacted[point{piece.Tenant, piece.Head.Txid}] {
+		paths.addStep(point{piece.Tenant, piece.FirstTxid - 1}, piece.Tenant, piece.Head)
 	}
 	for txid := piece.FirstTxid; isIntact && txid <= piece.Head.Txid; txid++ {
 		at := point{piece.Tenant, txid}
@@ -98,7 +116,9 @@ func (k *knowledge) scanPiece(objects bucket, packKey string, piece pack.Event, 
 	}
 }
 
-func (k *knowledge) scanGeneration(objects bucket, owner *manifest.Manifest, generation manifest.Generation, copies graph) {
+func (k *knowledge) scanGeneration(
+	objects bucket, owner *manifest.Manifest, generation manifest.Generation, copies graph, paths *layerPaths,
+) {
 	tenant := owner.Tenant
 	base := point{tenant, generation.Base.Txid}
 	k.checksums[base] = generation.Base.Checksum
@@ -107,7 +127,9 @@ func (k *knowledge) scanGeneration(objects bucket, owner *manifest.Manifest, gen
 	}
 	parent := generation.Parent
 	if parent != nil && parent.Checksum == generation.Base.Checksum && k.mayUseParent(owner, parent.Tenant) {
-		copies[edge{point{parent.Tenant, parent.Txid}, base}] = struct{}{}
+		from := point{parent.Tenant, parent.Txid}
+		copies.addEdge(from, base)
+		paths.addStep(from, tenant, generation.Base)
 	}
 	if generation.Snapshot != nil && isSnapshotIntact(objects, *generation.Snapshot) {
 		k.snapshotted[base] = true
@@ -116,8 +138,9 @@ func (k *knowledge) scanGeneration(objects bucket, owner *manifest.Manifest, gen
 	for _, ref := range generation.Segments {
 		last := point{tenant, ref.Last.Txid}
 		k.checksums[last] = ref.Last.Checksum
+		paths.addSegment(tenant, ref)
 		if ref.HasMerged() && hasIntactRange(objects, ref, ref.History.Size+ref.History.DirectorySize, ref.Merged.Size) {
-			copies[edge{point{tenant, ref.FirstTxid - 1}, last}] = struct{}{}
+			copies.addEdge(point{tenant, ref.FirstTxid - 1}, last)
 		}
 		if !hasIntactHistory(objects, ref) {
 			continue
