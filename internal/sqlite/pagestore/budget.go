@@ -10,8 +10,8 @@ import (
 const budgetExemptBytes = 128 << 10
 
 // Budget bounds the dirty memory of all stores of a node. Above half of its
-// limit, the store with the most dirty memory checkpoints early. At the limit,
-// a writer waits for its own store's checkpoint, never for another's. The total
+// limit, the store with the most dirty memory checkpoints early. From three quarters,
+// a writer follows the pace of its own store's checkpoint, never another's. The total
 // can exceed the limit by 128 KiB and one in-memory transaction per store.
 type Budget struct {
 	limitBytes int64
@@ -30,7 +30,7 @@ func NewBudget(limitBytes int64) *Budget {
 func (b *Budget) UsedBytes() int64 { return b.usedBytes.Load() }
 
 func (b *Budget) isExceededBy(storeBytes int64) bool {
-	return b != nil && storeBytes > budgetExemptBytes && b.UsedBytes() >= b.limitBytes
+	return b != nil && storeBytes > budgetExemptBytes && b.UsedBytes() >= b.limitBytes/4*3
 }
 
 // addDirtyBytes records that the dirty memory of store changed by delta to storeBytes.

@@ -13,6 +13,14 @@ type checkpoint struct {
 	header header
 }
 
+// copyPages passes the pages of c to write.
+func (c *checkpoint) copyPages(ctx context.Context, write func(block) error) error {
+	return c.state.copyPages(ctx, c.pages, func(pages block) error {
+		defer c.state.store.recordCheckpointProgress(len(pages.data))
+		return write(pages)
+	})
+}
+
 // Checkpoint waits until every transaction committed so far is durable and
 // writes it to the database file. Checkpoints also start automatically.
 func (s *Store) Checkpoint(ctx context.Context) error {
@@ -113,7 +121,7 @@ func (s *Store) applyJournaled(ctx context.Context) error {
 	obsoletePages.removeSet(newDenseSet(plan.header.position.PageCount))
 	obsoletePages.addSet(plan.pages)
 	err := applyCheckpoint(s.database, plan.header, obsoletePages, func(write func(block) error) error {
-		return plan.state.copyPages(ctx, plan.pages, write)
+		return plan.copyPages(ctx, write)
 	})
 	if err != nil {
 		return s.checkKeptPages(err)

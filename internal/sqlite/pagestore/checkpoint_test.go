@@ -108,6 +108,33 @@ func TestWriterWaitsOnlyAtTheDirtyLimit(t *testing.T) {
 	})
 }
 
+func TestWriterAdvancesWithASlowCheckpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pageCount = 128
+		f := newFixture(t, func(f *fixture) {
+			f.initialPageCount, f.limits.checkpointBytes, f.limits.dirtyBytes = 2*pageCount, pageCount/2<<10, pageCount/2<<10
+		})
+		unblock := f.blockDurability()
+		for page := 1; page <= pageCount; page += 2 {
+			f.commitPages(page, page, 2*pageCount)
+		}
+		f.files.setHook(func(operation, path string) error {
+			if operation == "write" && path == databasePath {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		time.AfterFunc(time.Second, unblock)
+		page := pageCount
+		for ; f.store.CheckpointedTxid() == 0; page++ {
+			f.commitPages(page, page, 2*pageCount)
+			require.LessOrEqual(t, f.store.Stats().DirtyBytes, f.limits.dirtyBytes*5/4+1<<10)
+		}
+		require.Greater(t, page-pageCount, pageCount/10, "commits during the checkpoint")
+		f.files.setHook(nil)
+	})
+}
+
 func TestBudgetCheckpointsTheLargestStoreEarly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget := NewBudget(400 << 10)

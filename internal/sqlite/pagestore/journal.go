@@ -36,7 +36,7 @@ func writeJournal(ctx context.Context, location directory, plan *checkpoint, spa
 		buffer = buffer[:0]
 		return pacer.recordWrite(journal, byteCount)
 	}
-	err = plan.state.copyPages(ctx, plan.pages, func(pages block) error {
+	err = plan.copyPages(ctx, func(pages block) error {
 		plan.header.journalSum = plan.header.journalSum.Add(pages.sumHashes())
 		buffer = binary.BigEndian.AppendUint32(buffer, pages.first)
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(pages.count))

@@ -14,7 +14,24 @@ type checkpointScheduler struct {
 	isRunning   bool                  // the background goroutine exists
 	isRequested bool                  // a checkpoint is due regardless of the limits
 	lastErr     error                 // result of the last attempt that was not cancelled
-	finished    contextutil.Broadcast // notified when an attempt ends
+	progressed  contextutil.Broadcast // notified when an attempt ends or allowedBytes grows
+	// allowedBytes is the dirty memory below which writers continue although a limit is reached.
+	// It is zero until a writer waits for the current attempt.
+	allowedBytes int64
+}
+
+// A checkpoint frees its memory only at its end, which on a slow disk is beyond the timeout of a statement.
+// So a waiting writer may add one byte for each writtenPerAllowedByte that the checkpoint writes. A
+// checkpoint writes each page twice, so that adds at most a quarter of its size.
+const writtenPerAllowedByte = 8
+
+func (s *Store) recordCheckpointProgress(writtenBytes int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.scheduler.allowedBytes > 0 {
+		s.scheduler.allowedBytes += int64(writtenBytes / writtenPerAllowedByte)
+		s.scheduler.progressed.NotifyAll()
+	}
 }
 
 func (s *Store) isCheckpointDueLocked() bool {
@@ -50,7 +67,7 @@ func (s *Store) runDueCheckpoints() {
 		s.mutex.Lock()
 		isDue = s.isCheckpointDueLocked()
 		s.scheduler.isRunning = isDue
-		s.scheduler.finished.NotifyAll()
+		s.scheduler.progressed.NotifyAll()
 		s.mutex.Unlock()
 	}
 }
@@ -60,6 +77,7 @@ func (s *Store) runDueCheckpoints() {
 func (s *Store) recordCheckpointResult(err error, isCancelled bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.scheduler.allowedBytes = 0
 	hasFailed := err != nil && !isCancelled
 	if err == nil || hasFailed {
 		s.scheduler.lastErr = err
@@ -68,18 +86,18 @@ func (s *Store) recordCheckpointResult(err error, isCancelled bool) {
 		s.scheduler.isRequested = true
 		s.startCheckpointIfDueLocked()
 	}
-	s.scheduler.finished.NotifyAll()
+	s.scheduler.progressed.NotifyAll()
 }
 
 // waitForCapacity delays a writer while checkpoints lag, and refuses it while they fail.
 func (s *Store) waitForCapacity(ctx context.Context) error {
 	for {
-		finished, err := s.checkCapacity()
-		if finished == nil {
+		progressed, err := s.checkCapacity()
+		if progressed == nil {
 			return err
 		}
 		select {
-		case <-finished:
+		case <-progressed:
 		case <-s.lifetime.Done():
 			return ErrClosed
 		case <-ctx.Done():
@@ -93,8 +111,9 @@ func (s *Store) checkCapacity() (<-chan struct{}, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	dirtyBytes := s.dirtyBytes.Load()
-	isFull := dirtyBytes >= s.limits.dirtyBytes || len(s.spilledCommits) >= s.limits.spilledCommitCount ||
-		s.options.Budget.isExceededBy(dirtyBytes)
+	isMemoryFull := dirtyBytes >= s.scheduler.allowedBytes &&
+		(dirtyBytes >= s.limits.dirtyBytes || s.options.Budget.isExceededBy(dirtyBytes))
+	isFull := isMemoryFull || len(s.spilledCommits) >= s.limits.spilledCommitCount
 	if s.fatalErr != nil || !isFull {
 		return nil, s.fatalErr
 	}
@@ -102,8 +121,11 @@ func (s *Store) checkCapacity() (<-chan struct{}, error) {
 	if err := s.scheduler.lastErr; err != nil {
 		return nil, fmt.Errorf("writes are refused until a checkpoint succeeds: %w", err)
 	}
+	if isMemoryFull && s.scheduler.allowedBytes == 0 {
+		s.scheduler.allowedBytes = dirtyBytes
+	}
 	s.counters.WriterWaits++
-	return s.scheduler.finished.GetChannel(), nil
+	return s.scheduler.progressed.GetChannel(), nil
 }
 
 func (s *Store) addDirtyBytesLocked(delta int64) {

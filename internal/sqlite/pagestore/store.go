@@ -73,7 +73,7 @@ type limits struct {
 	overlayBytes           int           // a transaction spills to disk at this size
 	checkpointBytes        int64         // dirty memory that starts a checkpoint
 	checkpointTransactions chain.Txid    // transactions that start a checkpoint, which bounds replay time
-	dirtyBytes             int64         // dirty memory at which writers wait
+	dirtyBytes             int64         // dirty memory from which writers follow the checkpoint's pace
 	spilledCommitCount     int           // spilled transactions at which writers wait
 	retryInterval          time.Duration // delay after a failed background checkpoint
 }
