@@ -74,7 +74,7 @@ func (c *connection) authorize(action sqlite3.AuthorizerActionCode, first, secon
 	case sqlite3.AUTH_INSERT, sqlite3.AUTH_UPDATE, sqlite3.AUTH_DELETE:
 		// A running statement compiles this write when it sets an option of an FTS5 table.
 		if strings.HasSuffix(first, "_config") && statement.sqlite != nil && statement.sqlite.Busy() {
-			c.hasChangedSearchOption = true
+			c.files.main.hasChangedSearchOption = true
 		}
 		// Schema changes are reported as changes to the schema table.
 		if schema == "temp" {

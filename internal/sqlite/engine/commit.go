@@ -92,7 +92,8 @@ func (f *mainFile) CommitPhaseTwo() error {
 	if isChanged, err := f.isChanged(); err != nil || !isChanged {
 		return f.files.recordError(err)
 	}
-	txid, err := f.database.commits.trackCommit(f.txid, func() (chain.Txid, error) {
+	// A rebuild resets the counter by which FTS5 detects another connection's change of an option.
+	txid, err := f.database.commits.trackCommit(f.txid, f.hasChangedSearchOption, func() (chain.Txid, error) {
 		position, _, err := f.transaction.Commit(f.getContext())
 		return position.Txid, err
 	})

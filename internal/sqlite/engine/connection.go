@@ -42,9 +42,8 @@ type connection struct {
 	isAborting        bool // the commit hook must turn a commit into a rollback
 
 	hasOutdatedStatements   bool  // the schema has changed since statements was filled
-	mayDeferForeignKeys     bool  // its session has set defer_foreign_keys
+	mayDeferForeignKeys     bool  // defer_foreign_keys may be on, or was in the current transaction
 	hasChangedSchema        bool  // in the current transaction
-	hasChangedSearchOption  bool  // in the current transaction
 	hasSuspendedForeignKeys bool  // for the current statement
 	commitError             error // if not nil, it fails a commit by the current statement
 }

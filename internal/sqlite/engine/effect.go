@@ -57,6 +57,18 @@ func hasWord(sql, word string) bool {
 	return false
 }
 
+// hasCall reports whether sql has the unquoted word name before an opening parenthesis.
+func hasCall(sql, name string) bool {
+	previous := ""
+	for token, rest := cutToken(sql); token != ""; token, rest = cutToken(rest) {
+		if token == "(" && isWord(previous, name) {
+			return true
+		}
+		previous = token
+	}
+	return false
+}
+
 // parseDroppedTable returns the unquoted name if sql starts with "DROP TABLE [IF EXISTS] [schema.]name".
 // The authorizer cannot provide it: SQLite compiles IF EXISTS against a schema that may be outdated.
 func parseDroppedTable(sql string) (name string, isDrop bool) {

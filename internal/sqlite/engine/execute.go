@@ -92,6 +92,9 @@ func (e *execution) execute(ctx context.Context) error {
 	if err := e.connect(ctx); err != nil {
 		return err
 	}
+	if err := s.beginPendingTransaction(); err != nil {
+		return err
+	}
 	if _, isDrop := parseDroppedTable(e.statement.SQL); isDrop {
 		s.connection.suspendForeignKeys()
 	}
@@ -113,15 +116,27 @@ func (e *execution) execute(ctx context.Context) error {
 	if err := s.applyForeignKeyRules(e.statement.SQL, e.effect); err != nil {
 		return err
 	}
-	if keyword == keywordVacuum && !containsInto(e.statement.SQL[:len(e.statement.SQL)-len(e.tail)]) {
-		// The size of the database bounds VACUUM, so the query timeout does not apply.
-		s.statement.Load().removeDeadline()
+	if keyword == keywordVacuum {
+		if err := s.exemptVacuum(e.statement.SQL[:len(e.statement.SQL)-len(e.tail)]); err != nil {
+			return err
+		}
 	}
 	return e.run()
 }
 
-// containsInto detects VACUUM INTO, whose operand is an arbitrary expression.
-func containsInto(sql string) bool { return strings.Contains(strings.ToLower(sql), "into") }
+// exemptVacuum removes the timeout of the VACUUM statement sql if the size of the database bounds it, which is so
+// unless it evaluates expressions: the operand of INTO, or an index that SQLite cannot copy because it has a RAISE.
+func (s *Session) exemptVacuum(sql string) error {
+	hasExpression := hasWord(sql, "into")
+	err := s.connection.visitRows("SELECT sql FROM main.sqlite_schema WHERE type = 'index'", func(row []string) error {
+		hasExpression = hasExpression || hasCall(row[0], "raise")
+		return nil
+	})
+	if err == nil && !hasExpression {
+		s.statement.Load().removeDeadline()
+	}
+	return err
+}
 
 func (e *execution) deferBegin(mode beginMode) error {
 	s := e.session
@@ -169,8 +184,13 @@ func (e *execution) connect(ctx context.Context) error {
 	if err := e.pinSnapshot(); err != nil {
 		return err
 	}
-	if err := s.connection.applySettings(s.settings); err != nil || !s.transaction.isPending {
-		return err
+	return s.connection.applySettings(s.settings)
+}
+
+// beginPendingTransaction precedes a statement that runs. A description must not start the transaction's snapshot.
+func (s *Session) beginPendingTransaction() error {
+	if !s.transaction.isPending {
+		return nil
 	}
 	s.transaction.isPending = false
 	return s.connection.executeInternal("BEGIN")

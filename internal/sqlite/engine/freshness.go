@@ -29,10 +29,9 @@ func (c *connection) pinSnapshot() (chain.Txid, error) {
 		return txid, err
 	}
 	// SQLite fixes the encoding for the lifetime of a connection.
-	if header.textEncoding != c.header.textEncoding {
-		if c.isRetired = true; c.isReleasable() {
-			return txid, errOutdatedConnection
-		}
+	hasOtherEncoding := header.textEncoding != c.header.textEncoding
+	if c.isRetired = c.isRetired || hasOtherEncoding; hasOtherEncoding && c.isReleasable() {
+		return txid, errOutdatedConnection
 	}
 	if header != c.header || c.schemaTxid < external {
 		if err := c.resetSchema(); err != nil {
@@ -40,6 +39,9 @@ func (c *connection) pinSnapshot() (chain.Txid, error) {
 		}
 	}
 	c.schemaTxid, c.header = txid, header
+	if hasOtherEncoding {
+		return txid, c.refreshSchema() // fails, which ends the session, if SQLite cannot adopt the encoding
+	}
 	return txid, nil
 }
 
@@ -104,16 +106,21 @@ func (c *connection) isolateState(hasKeptChanges bool) {
 	if !c.sqlite.GetAutocommit() {
 		return
 	}
+	if c.mayDeferForeignKeys {
+		// SQLite turns the pragma off without expiring the statements that were compiled under it.
+		rows, err := c.queryInternal("PRAGMA defer_foreign_keys")
+		c.hasOutdatedStatements, c.mayDeferForeignKeys = true, err != nil || rows[0][0] != "0"
+	}
 	// A failed read can leave the schema without its statistics, and a rolled-back first table fixes the encoding.
 	c.isRetired = c.isRetired || main.hasFailedRead || c.hasChangedSchema && c.header.textEncoding == 0
 	if c.sqlite.Filename("temp") != nil {
 		c.inspectTemporaryDatabase(hasKeptChanges && c.hasChangedSchema)
 	}
 	// FTS5 keeps an option in memory even if its transaction rolls back.
-	if c.hasChangedSearchOption || main.hasFailedRead {
+	if main.hasChangedSearchOption || main.hasFailedRead {
 		_ = c.resetSchema() // a failure discards the connection
 	}
-	c.hasChangedSearchOption, c.hasChangedSchema = false, false
+	main.hasChangedSearchOption, c.hasChangedSchema = false, false
 }
 
 // inspectTemporaryDatabase sets hasTemporaryState. ALTER TABLE and the integrity checks open that

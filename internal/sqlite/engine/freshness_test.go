@@ -145,3 +145,46 @@ func TestOnlyContentOfTheTemporaryDatabaseIsState(t *testing.T) {
 		require.Equal(t, isPortable, actual, script)
 	}
 }
+
+func TestStatementDoesNotStayDeferredAfterItsTransaction(t *testing.T) {
+	const insert = "INSERT INTO child VALUES (7)"
+	for _, script := range [][]string{
+		{"BEGIN", "PRAGMA defer_foreign_keys=ON", insert, "ROLLBACK"}, {"PRAGMA defer_foreign_keys=ON", "BEGIN", insert, "ROLLBACK"},
+	} {
+		_, session := openWithTable(t, engine.Limits{})
+		executeAll(t, session, "CREATE TABLE child(parent REFERENCES items)")
+		executeAll(t, session, append(script, "BEGIN")...)
+		requireErrorCode(t, session, insert, "SQLITE_CONSTRAINT")
+		requireValue(t, session, "SELECT count(*) FROM child", 0)
+	}
+}
+
+func TestCompilationDoesNotStartTheTransactionSnapshot(t *testing.T) {
+	fixture, session := openWithTable(t, engine.Limits{})
+	executeAll(t, session, "CREATE VIRTUAL TABLE search USING fts5(body)", "BEGIN")
+	_, err := session.Describe(t.Context(), "INSERT INTO search VALUES ('a')")
+	require.NoError(t, err)
+	requireErrorCode(t, session, "SELECT * FROM absent", "SQLITE_ERROR")
+	executeAll(t, fixture.OpenSession(t), "INSERT INTO items VALUES (1, 1)")
+	require.False(t, executeAll(t, session, "INSERT INTO search VALUES ('a')").HasCommitted)
+	require.True(t, executeAll(t, session, "COMMIT").HasCommitted)
+}
+
+func TestSearchOptionReachesOtherConnectionsAfterARebuild(t *testing.T) {
+	const search = "SELECT title FROM documents('berry') ORDER BY rank LIMIT 1"
+	fixture, session := openWithTable(t, engine.Limits{})
+	executeAll(t, session, "CREATE VIRTUAL TABLE documents USING fts5(title, body)",
+		"INSERT INTO documents VALUES ('berry', 'a b c'), ('other', 'berry berry berry')")
+	requireValue(t, session, search, "other")
+	executeOnOtherConnection(t, fixture, `INSERT INTO documents(documents, rank) VALUES ('rank', 'bm25(10.0, 1.0)');
+		INSERT INTO documents(documents) VALUES ('rebuild')`)
+	requireValue(t, session, search, "berry")
+}
+
+func TestSessionWithStateEndsWhenItsEncodingIsReplaced(t *testing.T) {
+	fixture, session := openWithTable(t, engine.Limits{})
+	executeAll(t, session, "CREATE TEMP TABLE scratch(value)")
+	replaceContent(t, fixture, "PRAGMA encoding='UTF-16le'; CREATE TABLE items(value)")
+	requireErrorCode(t, session, "SELECT hex('a')", "SQLITE_ERROR")
+	require.Error(t, session.Err())
+}

@@ -44,11 +44,12 @@ type mainFile struct {
 	isCacheValid bool
 	cacheKey     [cacheKeySize]byte // as SQLite last read or wrote it
 
-	storedFormatVersions [2]byte    // hidden from SQLite, which would look for a WAL file
-	committedTxid        chain.Txid // set by a commit and cleared by the session
-	hasFailedRead        bool       // in the current statement
-	scratchPage          []byte
-	absentPage           []byte
+	storedFormatVersions   [2]byte    // hidden from SQLite, which would look for a WAL file
+	committedTxid          chain.Txid // set by a commit and cleared by the session
+	hasFailedRead          bool       // in the current statement
+	hasChangedSearchOption bool       // in the current transaction
+	scratchPage            []byte
+	absentPage             []byte
 }
 
 func newMainFile(database *Database, files *fileSystem) mainFile {

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"errors"
 	"strconv"
 	"strings"
 
@@ -88,12 +87,7 @@ func (c *connection) compile(sql string) (*sqlite3.Stmt, string, error) {
 		}
 		finalizeStatement(statement)
 	}
-	statement, tail, err := c.sqlite.Prepare(sql)
-	// SQLite suspects an outdated schema only after some compile errors.
-	if errors.Is(err, sqlite3.ERROR) && c.refreshSchema() == nil {
-		return c.sqlite.Prepare(sql)
-	}
-	return statement, tail, err
+	return c.sqlite.Prepare(sql)
 }
 
 func (p *preparedStatement) inspect(sql string) {

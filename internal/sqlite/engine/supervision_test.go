@@ -117,3 +117,12 @@ func TestTemporaryFilesCannotTakeAllDescriptors(t *testing.T) {
 	require.Zero(t, descriptors.GetUsage().Reserved)
 	requireValue(t, session, "SELECT (SELECT length(v) FROM input GROUP BY v)", 1000)
 }
+
+func TestVacuumThatEvaluatesAnIndexEndsAtTheTimeout(t *testing.T) {
+	t.Parallel()
+	_, session := openWithTable(t, engine.Limits{})
+	executeAll(t, session, "CREATE INDEX partial ON items(id) WHERE (1 OR raise(ignore)) AND length(hex(zeroblob(value)))",
+		"INSERT INTO items(value) SELECT 200000 FROM generate_series(1, 3000)")
+	err := session.ExecuteScript(engine.WithQueryTimeout(t.Context(), 20*time.Millisecond), "VACUUM")
+	require.ErrorContains(t, err, "exceeded the query timeout")
+}

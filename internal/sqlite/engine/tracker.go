@@ -17,12 +17,16 @@ type commitTracker struct {
 }
 
 // trackCommit runs commit, which returns the store's resulting txid.
-func (t *commitTracker) trackCommit(base chain.Txid, commit func() (chain.Txid, error)) (chain.Txid, error) {
+// With isExternal, it counts as an external transaction.
+func (t *commitTracker) trackCommit(base chain.Txid, isExternal bool, commit func() (chain.Txid, error)) (chain.Txid, error) {
 	t.findExternal(base)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	txid, err := commit()
 	if err == nil {
+		if isExternal {
+			t.external.Store(uint64(txid))
+		}
 		t.known.Store(uint64(txid))
 	}
 	return txid, err
