@@ -102,7 +102,9 @@ func parseAbsolute(date, clock, zone string, now time.Time) (time.Time, error) {
 	case "today":
 		date = now.In(location).Format(time.DateOnly)
 	case "yesterday":
-		date = now.In(location).AddDate(0, 0, -1).Format(time.DateOnly)
+		// The current time of day may not have existed on that date in location.
+		year, month, day := now.In(location).Date()
+		date = time.Date(year, month, day-1, 0, 0, 0, 0, time.UTC).Format(time.DateOnly)
 	}
 	wallClock, err := time.Parse(time.DateTime, strings.ReplaceAll(date, "/", "-")+" "+clock)
 	if err != nil {

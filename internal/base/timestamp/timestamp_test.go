@@ -163,3 +163,12 @@ func FuzzParseAgreesWithRFC3339(f *testing.F) {
 		}
 	})
 }
+
+func TestYesterdayIsTheCalendarDayAfterAChangeOfOffsetAtMidnight(t *testing.T) {
+	havana, err := time.LoadLocation("America/Havana")
+	require.NoError(t, err)
+	// 00:00 to 01:00 on March 9 did not exist.
+	parsed, err := Parse("yesterday 14:00 local", time.Date(2025, 3, 10, 0, 30, 0, 0, havana))
+	require.NoError(t, err)
+	require.Equal(t, "2025-03-09T18:00:00Z", parsed.UTC().Format(time.RFC3339))
+}
