@@ -45,7 +45,12 @@ func (m *Manager) Import(
 // prepareUpload waits until the importer's SQLite connection has its memory, because a refusal would waste the upload.
 func prepareUpload(ctx context.Context, shared *host, upload *temporaryFile, options adminapi.ImportOptions) (adminapi.ImportReport, error) {
 	memory, heapBytes := shared.Resources.Memory, shared.Config.SQLMemoryLimit
-	reservation, err := waitForReservation(ctx, memory, creationShare, min(heapBytes, memory.GetUsage().Capacity/8))
+	info, err := upload.files.Stat(upload.path)
+	if err != nil {
+		return adminapi.ImportReport{}, err
+	}
+	amount := computeImportReservation(options.Format, info.Size(), heapBytes, memory.GetUsage().Capacity)
+	reservation, err := waitForReservation(ctx, memory, creationShare, amount)
 	if err != nil {
 		return adminapi.ImportReport{}, err
 	}
@@ -53,6 +58,16 @@ func prepareUpload(ctx context.Context, shared *host, upload *temporaryFile, opt
 	return importer.PrepareDatabase(ctx, upload.path, options.Format, importer.Options{
 		FS: upload.files, MemoryBytes: heapBytes, Overrides: options.Overrides,
 	})
+}
+
+// computeImportReservation returns the most memory that an import can use. An owner gets at most half of
+// capacity, so an import that may need over a quarter reserves just enough to exclude a second one.
+func computeImportReservation(format adminapi.ImportFormat, uploadBytes, heapBytes, capacity int64) int64 {
+	const statementCopyCount = 4 // the scanner's buffer, and the texts that the loader keeps and compiles
+	if format == adminapi.FormatDump {
+		heapBytes += statementCopyCount * min(uploadBytes, heapBytes)
+	}
+	return min(heapBytes, capacity/4+1)
 }
 
 func receiveFile(upload *temporaryFile, content io.Reader) error {

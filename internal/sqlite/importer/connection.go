@@ -56,11 +56,13 @@ func withConnection(ctx context.Context, file vfs.File, options Options, use fun
 	sqlite.SetInterrupt(ctx)
 	c := &connection{Conn: sqlite, file: file}
 	cachePragma := fmt.Sprintf("PRAGMA cache_size=-%d", options.MemoryBytes/memoryBytesPerCacheByte>>10)
-	// Both steps parse the schema.
-	if err := cmp.Or(engine.ConfigureStandalone(sqlite), c.Exec(cachePragma)); err != nil {
-		return explainSchemaError(c, err)
-	}
-	return use(c)
+	return engine.RunStandalone(ctx, sqlite, func() error {
+		// Both steps parse the schema.
+		if err := cmp.Or(engine.ConfigureStandalone(sqlite), c.Exec(cachePragma)); err != nil {
+			return explainSchemaError(c, err)
+		}
+		return use(c)
+	})
 }
 
 // queryRows returns each value as text.

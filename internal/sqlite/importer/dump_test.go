@@ -148,3 +148,20 @@ func TestReportWithoutNotesHasEmptyArrays(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, string(encoded), `"changes":[],"differences":[]`)
 }
+
+func TestCancelledImportEndsWithinALongInstruction(t *testing.T) {
+	const quadratic = "SELECT printf('%.*c', 20000000, 'a') LIKE '%' || printf('%.*c', 40000, 'a') || 'b';"
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	path, result := writeFile(t, []byte(quadratic)), make(chan error, 1)
+	go func() {
+		_, err := importer.PrepareDatabase(ctx, path, adminapi.FormatDump, importer.Options{FS: vfs.OS, MemoryBytes: 256 << 20})
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	case <-time.After(time.Minute):
+		t.Fatal("the import ignores its context; the statement takes hours")
+	}
+}
