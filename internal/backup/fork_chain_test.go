@@ -160,7 +160,7 @@ func TestCollectorKeepsThePathToAHeldSnapshotThatIsDamagedAfterItsExpiry(t *test
 	}
 }
 
-func TestCollectorKeepsTheInputsOfAMergedSegmentThatIsHeldAndDamaged(t *testing.T) {
+func TestCollectorRepairsAHeldSegmentFromTheInputsOfItsMerge(t *testing.T) {
 	for _, isDeleted := range []bool{false, true} {
 		runWithoutVerification(t, time.Minute, time.Hour, func(t *testing.T, n *node) {
 			root := n.createDatabase()
@@ -169,7 +169,7 @@ func TestCollectorKeepsTheInputsOfAMergedSegmentThatIsHeldAndDamaged(t *testing.
 				require.NoError(t, root.tenant.CoverLog(n.ctx, root.getHead().position.Txid))
 			}
 			inputKeys := n.listKeys(root.id.KeyPrefix() + "segments/")
-			n.requireFork(root, 3)
+			fork := n.requireFork(root, 3)
 			require.NoError(t, root.tenant.Snapshot(n.ctx))
 			require.NoError(t, root.tenant.Compact(n.ctx))
 			if isDeleted {
@@ -181,7 +181,9 @@ func TestCollectorKeepsTheInputsOfAMergedSegmentThatIsHeldAndDamaged(t *testing.
 			require.NoError(t, n.store.Delete(n.ctx, merged))
 
 			advanceClock(3 * time.Hour)
-			require.Subset(t, n.listKeys(root.id.KeyPrefix()), inputKeys)
+			require.Empty(t, root.tenant.Manifest().Garbage)
+			require.True(t, fork.tenant.Manifest().IsShared())
+			n.requireExactHistory(fork)
 		})
 	}
 }
@@ -205,5 +207,37 @@ func TestNotificationOfHeldDamageOutlastsARestartAndSparesLaterPins(t *testing.T
 		n.restartProcess()
 		advanceClock(time.Second)
 		require.EqualValues(t, 1, root.notificationCount.Load())
+	})
+}
+
+func TestVerifyReportsADamagedHeldObjectOnceAndNotifiesItsForks(t *testing.T) {
+	runWithoutVerification(t, time.Hour, time.Minute, func(t *testing.T, n *node) {
+		root := n.createGenerations()
+		n.requireFork(root, 2)
+		n.advanceClockUntil(func() bool { return len(root.tenant.Manifest().Held) > 0 })
+		key := n.deleteSnapshot(root.tenant.Manifest().Held[0])
+
+		report, err := root.tenant.Verify(n.ctx)
+		require.NoError(t, err)
+		require.Len(t, report.Damaged, 1)
+		require.Equal(t, key, report.Damaged[0].Key)
+		require.NotZero(t, root.notificationCount.Load())
+		report, err = root.tenant.Verify(n.ctx)
+		require.NoError(t, err)
+		require.True(t, report.OK)
+	})
+}
+
+func TestDamageThatAForkReportsIsFoundAmongTheHeldObjectsOfATombstone(t *testing.T) {
+	runWithoutVerification(t, time.Hour, time.Minute, func(t *testing.T, n *node) {
+		root := n.createGenerations()
+		n.requireFork(root, 2)
+		require.NoError(t, root.tenant.Update(n.ctx, markDeleted))
+		n.advanceClockUntil(func() bool { return root.tenant.Manifest().IsExpired() })
+		n.deleteSnapshot(root.tenant.Manifest().Held[0])
+
+		root.tenant.ReportRestoreDamage()
+		advanceClock(time.Second)
+		require.NotZero(t, root.notificationCount.Load())
 	})
 }

@@ -2,7 +2,9 @@ package backup
 
 import (
 	"context"
+	"maps"
 
+	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
@@ -44,6 +46,26 @@ func (t *Tenant) HandleSourceDamage(ctx context.Context) error {
 	return t.Update(ctx, func(m *manifest.Manifest) error {
 		m.StopSharing()
 		return nil
+	})
+}
+
+func (t *Tenant) requestHeldScrub() {
+	if len(t.Manifest().Held) > 0 {
+		t.planner.Request(jobScrubHeld)
+	}
+}
+
+// verifyHeldObjects adds the damage of the objects that only forks still read to findings, and notifies those forks.
+func (t *Tenant) verifyHeldObjects(ctx context.Context, findings verify.Findings) error {
+	if len(t.Manifest().Held) == 0 {
+		return nil
+	}
+	return t.runExplicit(ctx, nil, func(ctx context.Context) error {
+		heldFindings, err := t.pinMonitor.CheckHeldObjects(ctx)
+		if maps.Copy(findings, heldFindings); len(heldFindings) > 0 && err == nil {
+			_ = t.pinMonitor.NotifyForks(ctx) // The job repeats a failed notification.
+		}
+		return err
 	})
 }
 

@@ -121,6 +121,7 @@ func (t *Tenant) connectRepairWorkers() {
 		Compactor: t.compactor, Snapshotter: t.snapshotter, Scrubber: scrubber, RewriteLock: t.locks.rewrite,
 		PreemptRewrites: func() { t.planner.Preempt(t.locks.rewrite) }, FormatGate: t.service.options.FormatGate,
 	}
+	t.pinMonitor.ReplaceSegments, t.pinMonitor.RequestScrub = t.repairer.ReplaceHeldSegments, t.requestHeldScrub
 	t.releaser.FillSkippedRanges = t.repairer.FillSkippedRanges
 	t.reporter = &repair.Reporter{Committer: committer, Position: t.position}
 	t.verifier = &repair.Verifier{

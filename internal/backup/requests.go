@@ -110,6 +110,9 @@ func (t *Tenant) Snapshot(ctx context.Context) error {
 // Calls that wait for the same running check share the next one, since that starts after each of them.
 func (t *Tenant) Verify(ctx context.Context) (Report, error) {
 	findings, err := t.checkAndRepair(ctx)
+	if err == nil {
+		err = t.verifyHeldObjects(ctx, findings)
+	}
 	if err != nil {
 		return Report{}, err
 	}

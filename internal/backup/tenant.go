@@ -94,7 +94,10 @@ func (t *Tenant) NewReaderOf(store objectstore.Store) *restore.Reader {
 }
 
 // RequestVerification checks every retained object in the background, and repairs what is damaged.
-func (t *Tenant) RequestVerification() { t.planner.Request(jobScrub) }
+func (t *Tenant) RequestVerification() {
+	t.planner.Request(jobScrub)
+	t.requestHeldScrub()
+}
 
 // ReportRestoreDamage states that a restore met damage. It requests a verification, whose findings the next Verify reports.
 func (t *Tenant) ReportRestoreDamage() {

@@ -1,9 +1,10 @@
 package pins
 
 import (
-	"cmp"
 	"context"
 	"iter"
+	"maps"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,10 @@ type Monitor struct {
 	Notifier                 ForkNotifier
 	FormatGate               *formatgate.Gate
 	AuditPeriod, ScrubPeriod time.Duration
+	// ReplaceSegments rewrites the damaged segments of Manifest.Held, as far as it can.
+	ReplaceSegments func(context.Context, verify.Findings) error
+	// RequestScrub runs ScrubHeldObjects in the background.
+	RequestScrub func()
 
 	// isHeldPathDamaged stands for manifest.Pin.IsPathDamaged until FormatGate allows that field.
 	isHeldPathDamaged atomic.Bool
@@ -59,7 +64,10 @@ func (m *Monitor) AuditHeldObjects(ctx context.Context) error {
 	}
 	findings := verify.Findings{}
 	err := findings.AuditObjects(ctx, m.Tenant.DataStore, m.Tenant.ID, m.listHeldObjects(ctx))
-	return cmp.Or(m.reportFindings(ctx, findings), err)
+	if len(m.omitKnownDamage(findings)) > 0 {
+		m.RequestScrub()
+	}
+	return err
 }
 
 // FindScrubTime is the due time of ScrubHeldObjects.
@@ -67,11 +75,59 @@ func (m *Monitor) FindScrubTime(current *manifest.Manifest, lastRun chain.Time) 
 	return scheduler.ScheduleIf(len(current.Held) > 0, scheduler.FindNextRun(current.Tenant, m.ScrubPeriod, lastRun))
 }
 
-// ScrubHeldObjects reads every byte of the held objects.
+// ScrubHeldObjects is CheckHeldObjects as a job.
 func (m *Monitor) ScrubHeldObjects(ctx context.Context) error {
-	findings := verify.Findings{}
-	err := findings.ScrubObjects(ctx, m.Tenant.DataStore, m.listHeldObjects(ctx), m.Tenant.Budget.AcquireCPU)
-	return cmp.Or(m.reportFindings(ctx, findings), err)
+	_, err := m.CheckHeldObjects(ctx)
+	return err
+}
+
+// CheckHeldObjects reads every byte of the held objects, and returns the damage that was not known.
+// It replaces what it can, and marks the pins of the forks that are then notified of the rest.
+func (m *Monitor) CheckHeldObjects(ctx context.Context) (verify.Findings, error) {
+	findings, err := m.readHeldObjects(ctx)
+	if err != nil {
+		return nil, err
+	}
+	remaining, unknown := findings, m.omitKnownDamage(findings)
+	for key, damage := range unknown {
+		m.Tenant.NewLogger().Error("an object that forks share is damaged",
+			"key", m.Tenant.Store.BucketKey(key), "error", damage)
+		m.Tenant.Counters.DamagedObjects.Add(1)
+	}
+	if len(findings) > 0 {
+		if err = m.ReplaceSegments(ctx, findings); err == nil {
+			remaining, err = m.readHeldObjects(ctx)
+		}
+	}
+	if err == nil && len(m.omitKnownDamage(remaining)) > 0 {
+		err = m.MarkHeldPathDamaged(ctx)
+	}
+	if err == nil && m.FormatGate.Allows(formatgate.SafeguardFormat) {
+		err = m.Committer.Update(ctx, func(current *manifest.Manifest) error {
+			current.DamagedHeldKeys = slices.Sorted(maps.Keys(remaining))
+			return nil
+		})
+	}
+	return unknown, err
+}
+
+// readHeldObjects omits an object whose last pin was removed during the reads, since that may be deleted.
+func (m *Monitor) readHeldObjects(ctx context.Context) (verify.Findings, error) {
+	for {
+		findings, held := verify.Findings{}, m.Committer.Manifest().Held
+		err := findings.ScrubObjects(ctx, m.Tenant.DataStore, m.listHeldObjects(ctx), m.Tenant.Budget.AcquireCPU)
+		if err != nil || len(findings) == 0 || reflect.DeepEqual(held, m.Committer.Manifest().Held) {
+			return findings, err
+		}
+	}
+}
+
+func (m *Monitor) omitKnownDamage(findings verify.Findings) verify.Findings {
+	unknown := maps.Clone(findings)
+	for _, key := range m.Committer.Manifest().DamagedHeldKeys {
+		delete(unknown, key)
+	}
+	return unknown
 }
 
 // listHeldObjects omits the snapshots whose damage was known, and so reported to the forks, before they were held.
@@ -87,18 +143,6 @@ func (m *Monitor) listHeldObjects(ctx context.Context) iter.Seq2[verify.Object, 
 		}
 	}
 	return verify.ListObjects(ctx, m.Tenant.DataStore, &manifest.Manifest{Generations: held})
-}
-
-func (m *Monitor) reportFindings(ctx context.Context, findings verify.Findings) error {
-	for key, damage := range findings {
-		m.Tenant.NewLogger().Error("an object that forks share is damaged",
-			"key", m.Tenant.Store.BucketKey(key), "error", damage)
-		m.Tenant.Counters.DamagedObjects.Add(1)
-	}
-	if len(findings) == 0 {
-		return nil
-	}
-	return m.MarkHeldPathDamaged(ctx)
 }
 
 // MarkHeldPathDamaged has every fork that reads held objects notified, also by a later owner.

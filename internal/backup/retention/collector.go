@@ -224,9 +224,11 @@ func (p replacementProof) checkReplacements(ctx context.Context, replaced []segm
 
 // checkHeldReplacements is checkReplacements for the segments that have expired since, and that forks still read.
 func (p replacementProof) checkHeldReplacements(ctx context.Context, replaced []segment.Ref) error {
-	return p.checkSegments(ctx, p.manifest.ListHeldSegments(func(first, last chain.Txid) bool {
-		return overlapsSegments(replaced, first, last)
-	}))
+	segments := p.manifest.ListHeldSegments(func(first, last chain.Txid) bool { return overlapsSegments(replaced, first, last) })
+	if slices.ContainsFunc(segments, p.manifest.IsHeldSegmentDamaged) {
+		return errReplacementMarked
+	}
+	return p.checkSegments(ctx, segments)
 }
 
 func overlapsSegments(segments []segment.Ref, first, last chain.Txid) bool {

@@ -48,13 +48,15 @@ type deleteBatch struct {
 	held  []manifest.Generation
 }
 
-// omitHeldObjects relies on each held generation being a prefix of the expired one.
+// omitHeldObjects relies on each held generation having a prefix of the txids of the expired one.
 func (b *deleteBatch) omitHeldObjects(generation manifest.Generation) manifest.Generation {
 	for _, held := range b.held {
 		if held.ID != generation.ID {
 			continue
 		}
-		generation.Segments = generation.Segments[min(len(held.Segments), len(generation.Segments)):]
+		generation.Segments = slices.DeleteFunc(slices.Clone(generation.Segments), func(ref segment.Ref) bool {
+			return ref.FirstTxid <= held.End().Txid
+		})
 		if held.Snapshot != nil {
 			generation.Snapshot = nil
 		}

@@ -16,8 +16,8 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-// No repair replaces an object of Manifest.Held. So each is read when it becomes held, and
-// again before another path to its txids is released or deleted.
+// The live database cannot repair an object of Manifest.Held. So each is read when it becomes
+// held, and again before another path to its txids is released or deleted.
 
 // checkNewlyHeldObjects reads the objects that held adds to m.Held, except those that m marks as damaged.
 func checkNewlyHeldObjects(ctx context.Context, store objectstore.Store, m *manifest.Manifest, held []manifest.Generation) error {
@@ -174,7 +174,8 @@ func ReadExpiredGenerations(
 	return mergeGenerations(append(listed, held...)), nil
 }
 
-// mergeGenerations relies on each version of a generation having a prefix of its segments.
+// mergeGenerations relies on each later version of a generation having a prefix of its txids. It prefers
+// the segments of that version, which a repair may have replaced.
 func mergeGenerations(versions []manifest.Generation) (merged []manifest.Generation) {
 	indexes := map[string]int{}
 	for _, version := range versions {
@@ -183,9 +184,10 @@ func mergeGenerations(versions []manifest.Generation) (merged []manifest.Generat
 			indexes[version.ID], merged = len(merged), append(merged, version)
 			continue
 		}
-		if len(version.Segments) > len(merged[index].Segments) {
-			merged[index].Segments = version.Segments
-		}
+		later := slices.DeleteFunc(slices.Clone(merged[index].Segments), func(ref segment.Ref) bool {
+			return ref.FirstTxid <= version.End().Txid
+		})
+		merged[index].Segments = slices.Concat(version.Segments, later)
 		merged[index].Superseded = merged[index].Superseded || version.Superseded
 	}
 	// Generations that were held for forks become garbage after later ones. Of two with one base, the earlier is empty.

@@ -48,6 +48,8 @@ type Manifest struct {
 	Tokens      Tokens       `json:"tokens,omitzero"`
 	// Held, oldest first, is what shared pins need of the generations that have expired. It may have holes.
 	Held []Generation `json:"held,omitempty"`
+	// DamagedHeldKeys, ascending, lists the objects of Held that the last check found damaged and could not replace.
+	DamagedHeldKeys []string `json:"damaged_held_keys,omitempty"`
 	// Recovered has the snapshots of single lost txids at which no generation can start, because a segment or a
 	// skipped range spans them. Each has no segments, and gives only its base.
 	Recovered []Generation `json:"recovered,omitempty"`

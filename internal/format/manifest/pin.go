@@ -94,6 +94,11 @@ func (m *Manifest) ListHeldSegments(isSelected func(first, last chain.Txid) bool
 	return segments
 }
 
+// IsHeldSegmentDamaged reports whether DamagedHeldKeys has an object of ref.
+func (m *Manifest) IsHeldSegmentDamaged(ref segment.Ref) bool {
+	return slices.ContainsFunc(ref.Objects, func(object chain.ObjectRef) bool { return slices.Contains(m.DamagedHeldKeys, object.Key) })
+}
+
 // EndsAtBaseOf reports whether the segments of the last of generations lead to the base of next.
 func EndsAtBaseOf(generations []Generation, next Generation) bool {
 	return len(generations) > 0 && generations[len(generations)-1].End().Txid >= next.GetPrecedingTxid()
