@@ -241,3 +241,21 @@ func TestDamageThatAForkReportsIsFoundAmongTheHeldObjectsOfATombstone(t *testing
 		require.NotZero(t, root.notificationCount.Load())
 	})
 }
+
+func TestScrubOfATombstoneBypassesADamagedHeldSnapshotThroughItsGarbage(t *testing.T) {
+	runWithoutVerification(t, day, time.Hour, func(t *testing.T, n *node) {
+		root := n.createGenerations()
+		fork := n.requireFork(root, 12)
+		require.NoError(t, root.tenant.Compact(n.ctx))
+		require.NoError(t, root.tenant.SetRetention(n.ctx, time.Second))
+		require.NoError(t, root.tenant.Update(n.ctx, markDeleted))
+		n.advanceClockUntil(func() bool { return root.tenant.Manifest().IsExpired() })
+		n.deleteSnapshot(root.tenant.Manifest().Held[0])
+
+		require.NoError(t, root.tenant.pinMonitor.ScrubHeldObjects(n.ctx))
+		n.requireExactHistory(fork)
+		advanceClock(3 * time.Hour)
+		require.Zero(t, root.notificationCount.Load())
+		n.requireExactHistory(fork)
+	})
+}

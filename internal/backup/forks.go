@@ -55,6 +55,19 @@ func (t *Tenant) requestHeldScrub() {
 	}
 }
 
+func (t *Tenant) repairHeldObjects(ctx context.Context, findings verify.Findings) error {
+	if err := t.repairer.ReplaceHeldSegments(ctx, findings); err != nil {
+		return err
+	}
+	return t.collector.BypassDamagedHeldSnapshots(ctx)
+}
+
+// RequestPinCheck states that a fork may no longer need its pin.
+func (t *Tenant) RequestPinCheck() {
+	t.pins.RequestCheck()
+	t.planner.Wake(0)
+}
+
 // verifyHeldObjects adds the damage of the objects that only forks still read to findings, and notifies those forks.
 func (t *Tenant) verifyHeldObjects(ctx context.Context, findings verify.Findings) error {
 	if len(t.Manifest().Held) == 0 {

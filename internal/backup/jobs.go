@@ -94,7 +94,7 @@ func (t *Tenant) connectStorageWorkers() {
 	t.sweeper = &retention.Sweeper{Tenant: tenant, Committer: committer, Chain: t.chain, Period: options.getSweepPeriod()}
 	t.pins = &pins.Registry{
 		Tenant: tenant, Committer: committer, FormatGate: options.FormatGate, GetRetention: t.expirer.GetPeriod,
-		NodeRetention: options.Retention,
+		NodeRetention: options.Retention, Notifier: t.source,
 	}
 	t.pinMonitor = &pins.Monitor{
 		Tenant: tenant, Committer: committer, Notifier: t.source, FormatGate: options.FormatGate,
@@ -121,7 +121,7 @@ func (t *Tenant) connectRepairWorkers() {
 		Compactor: t.compactor, Snapshotter: t.snapshotter, Scrubber: scrubber, RewriteLock: t.locks.rewrite,
 		PreemptRewrites: func() { t.planner.Preempt(t.locks.rewrite) }, FormatGate: t.service.options.FormatGate,
 	}
-	t.pinMonitor.ReplaceSegments, t.pinMonitor.RequestScrub = t.repairer.ReplaceHeldSegments, t.requestHeldScrub
+	t.pinMonitor.Repair, t.pinMonitor.RequestScrub = t.repairHeldObjects, t.requestHeldScrub
 	t.releaser.FillSkippedRanges = t.repairer.FillSkippedRanges
 	t.reporter = &repair.Reporter{Committer: committer, Position: t.position}
 	t.verifier = &repair.Verifier{

@@ -36,6 +36,7 @@ type Source interface {
 	release.Log
 	repair.NameChecker
 	pins.ForkNotifier
+	pins.SourceNotifier
 	// CompactAncestors has the tenants whose objects a fork reads call CompactTail. It ignores their failures.
 	CompactAncestors(context.Context)
 	// Directory returns the directory for progress and scratch files.

@@ -23,6 +23,9 @@ import (
 // CompactAncestors needs peer calls, which test/lifecycle covers.
 func (d *database) CompactAncestors(context.Context) {}
 
+// RequestPinCheck needs a peer call, which test/lifecycle covers.
+func (d *database) RequestPinCheck(context.Context, chain.TenantID) {}
+
 // NotifyForkOfDamage only counts its calls. It needs a peer call, which test/lifecycle covers.
 func (d *database) NotifyForkOfDamage(context.Context, chain.TenantID) error {
 	d.notificationCount.Add(1)

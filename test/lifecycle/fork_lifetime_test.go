@@ -2,6 +2,7 @@ package lifecycle_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
 func (f *fixture) requireDeleted(forkName string) {
@@ -56,6 +58,44 @@ func TestUndeletedForkHasTheRetentionOfAPermanentOne(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestForksAreDeletedOnTimeAfterALongStop(t *testing.T) {
+	runTimeline(t, 1, func(l *timeline) {
+		l.createFork(name, "overdue", "1h")
+		running := l.createFork(name, "running", "130m")
+		l.restartAllNodes(func() { time.Sleep(2 * time.Hour) })
+		l.createFork(name, "recent", "5s")
+		time.Sleep(7 * time.Second)
+		l.requireDeleted("overdue")
+		l.requireDeleted("recent")
+		time.Sleep(time.Until(*running.ExpiresAt) - 2*time.Second)
+		l.requireSuccess(l.admin.ExecuteSQL(l.ctx, running.Name, "SELECT 1"))
+		time.Sleep(5 * time.Second)
+		l.requireDeleted(running.Name)
+	})
+}
+
+func TestPinsOfAChainAreReleasedWithinAnHourOfItsLastFork(t *testing.T) {
+	settings := newSettingsWithoutVerification()
+	settings.Retention, settings.LogReplicas = time.Hour, 0
+	runWithOptions(t, cluster.Options{Settings: settings, NodeCount: 1}, func(f *fixture) {
+		f.createTenant(1)
+		leaf := name
+		for level := range 6 {
+			source := leaf
+			leaf = f.createFork(source, fmt.Sprint("level-", level), "24h").Name
+			if level > 0 {
+				f.requireSuccess(f.admin.DeleteTenant(f.ctx, source))
+			}
+			time.Sleep(time.Minute) // Each pin is checked just before the next one.
+		}
+		time.Sleep(2 * time.Hour)
+		require.Len(f.t, f.readManifest().Pins, 1)
+		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, leaf))
+		time.Sleep(time.Hour)
+		require.Empty(f.t, f.readManifest().Pins)
+	})
 }
 
 // repeatRestore restores fork to point with an owner token, from two clients, until stop is called.

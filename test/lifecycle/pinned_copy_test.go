@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -161,5 +162,22 @@ func TestDrainSavesAPinnedTxidThatOnlyTheFilesOfATombstoneHave(t *testing.T) {
 
 		f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))
 		require.NoError(f.t, f.checkForkBases(fork))
+	})
+}
+
+func TestExpiredLogStaysWhileItIsTheLastCopyOfAPinnedTxid(t *testing.T) {
+	settings := newSettingsWithoutVerification()
+	settings.GCGrace = 5 * time.Second
+	runWithSettings(t, settings, func(f *fixture) {
+		forks, bringBack := f.expireWithForks(true, 2) // The files are past that txid.
+		f.damageObjects(emulator.DamageDelete, f.getHeldKey(manifest.KindSegment))
+		bringBack()
+		_, err := f.admin.DrainNode(f.ctx, f.owner.ID)
+		f.requireCode(failure.Conflict, err)
+
+		f.requireSuccess(f.admin.UpdateSettings(f.ctx, forks[0].Name, adminapi.TenantSettings{Retention: "10s"}))
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, forks[0].Name))
+		f.waitUntilUnpinned()
+		f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))
 	})
 }

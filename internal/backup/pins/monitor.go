@@ -36,8 +36,8 @@ type Monitor struct {
 	Notifier                 ForkNotifier
 	FormatGate               *formatgate.Gate
 	AuditPeriod, ScrubPeriod time.Duration
-	// ReplaceSegments rewrites the damaged segments of Manifest.Held, as far as it can.
-	ReplaceSegments func(context.Context, verify.Findings) error
+	// Repair replaces or bypasses the damaged objects of Manifest.Held, as far as it can.
+	Repair func(context.Context, verify.Findings) error
 	// RequestScrub runs ScrubHeldObjects in the background.
 	RequestScrub func()
 
@@ -95,7 +95,7 @@ func (m *Monitor) CheckHeldObjects(ctx context.Context) (verify.Findings, error)
 		m.Tenant.Counters.DamagedObjects.Add(1)
 	}
 	if len(findings) > 0 {
-		if err = m.ReplaceSegments(ctx, findings); err == nil {
+		if err = m.Repair(ctx, findings); err == nil {
 			remaining, err = m.readHeldObjects(ctx)
 		}
 	}

@@ -17,6 +17,12 @@ import (
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
+// SourceNotifier reaches the owner of a fork's source.
+type SourceNotifier interface {
+	// RequestPinCheck has the owner of source call Registry.RequestCheck. It ignores a failure.
+	RequestPinCheck(ctx context.Context, source chain.TenantID)
+}
+
 // Registry adds and releases the pins of one source tenant.
 type Registry struct {
 	Tenant     *resources.Tenant
@@ -26,11 +32,14 @@ type Registry struct {
 	GetRetention func(*manifest.Manifest) time.Duration
 	// NodeRetention is the node's setting, which a fork gets if it is longer than its source's retention.
 	NodeRetention time.Duration
+	Notifier      SourceNotifier
 
 	// requested has a *manifest.Pin key for each running call of Pin.
 	requested sync.Map
 	// lastCheck is the chain.Time at which the last completed ReleasePins began.
 	lastCheck atomic.Int64
+	// isCheckRequested makes every pin due.
+	isCheckRequested atomic.Bool
 }
 
 // AddPin keeps the txid of pin, which must be published, restorable for its fork. It is idempotent.

@@ -46,8 +46,7 @@ const (
 )
 
 // findNextCheck returns the first check of pin after lastCheck: one second
-// after its creation, then at intervals of half its age. Each fork in a chain adds
-// one such delay, so a short retention, unless it is zero, also bounds it.
+// after its creation, then at intervals of half its age. A short retention, unless it is zero, also bounds them.
 func findNextCheck(pin manifest.Pin, lastCheck chain.Time, retention time.Duration) chain.Time {
 	maxDelay := min(max(cmp.Or(retention, maxCheckDelay), scheduler.MinPeriod), maxCheckDelay)
 	age, lastAge := scheduler.MinPeriod, time.Duration(lastCheck-pin.CreatedAt)
@@ -60,10 +59,10 @@ func findNextCheck(pin manifest.Pin, lastCheck chain.Time, retention time.Durati
 	return pin.CreatedAt.Add(age)
 }
 
-// findDueTime is findNextCheck, unless the clock has jumped back since one of its times.
+// findDueTime is findNextCheck, unless a check is requested or the clock has jumped back since one of its times.
 func (r *Registry) findDueTime(pin manifest.Pin, period time.Duration) chain.Time {
 	lastCheck := chain.Time(r.lastCheck.Load())
-	if r.Tenant.IsFutureTime(max(pin.CreatedAt, lastCheck)) {
+	if r.isCheckRequested.Load() || r.Tenant.IsFutureTime(max(pin.CreatedAt, lastCheck)) {
 		return scheduler.Immediately
 	}
 	return findNextCheck(pin, lastCheck, period)
@@ -78,10 +77,17 @@ func (r *Registry) FindCheckTime(m *manifest.Manifest, lastRun chain.Time) chain
 	return max(dueTime, lastRun.Add(scheduler.MinPeriod))
 }
 
+// RequestCheck makes every pin due.
+func (r *Registry) RequestCheck() { r.isCheckRequested.Store(true) }
+
 // ReleasePins removes the due pins of the forks that no longer need this tenant.
 func (r *Registry) ReleasePins(ctx context.Context) error {
-	now, period := r.Tenant.Clock.Now(), r.GetRetention(r.Committer.Manifest())
-	states := r.readForkStates(ctx, slices.DeleteFunc(slices.Clone(r.Committer.Manifest().Pins),
+	if r.isCheckRequested.Swap(false) {
+		r.lastCheck.Store(0)
+	}
+	previous := r.Committer.Manifest()
+	now, period := r.Tenant.Clock.Now(), r.GetRetention(previous)
+	states := r.readForkStates(ctx, slices.DeleteFunc(slices.Clone(previous.Pins),
 		func(pin manifest.Pin) bool { return r.findDueTime(pin, period) > now }))
 	err := retention.RemovePins(ctx, r.Tenant, r.Committer, func(m *manifest.Manifest) {
 		var remaining []manifest.Pin
@@ -94,6 +100,10 @@ func (r *Registry) ReleasePins(ctx context.Context) error {
 	})
 	if err == nil {
 		r.lastCheck.Store(int64(now))
+	}
+	// Otherwise each fork of a chain would add its own interval to the release of the first pin.
+	if previous.HoldsForkBase() && !r.Committer.Manifest().NeedsSourcePin() {
+		r.Notifier.RequestPinCheck(ctx, previous.Held[0].Parent.Tenant)
 	}
 	return err
 }

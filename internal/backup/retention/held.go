@@ -3,6 +3,7 @@ package retention
 import (
 	"cmp"
 	"context"
+	"errors"
 	"reflect"
 	"slices"
 
@@ -18,6 +19,9 @@ import (
 
 // The live database cannot repair an object of Manifest.Held. So each is read when it becomes
 // held, and again before another path to its txids is released or deleted.
+
+// maxBypassCount bounds the snapshots that one call of BypassDamagedHeldSnapshots bypasses.
+const maxBypassCount = 16
 
 // checkNewlyHeldObjects reads the objects that held adds to m.Held, except those that m marks as damaged.
 func checkNewlyHeldObjects(ctx context.Context, store objectstore.Store, m *manifest.Manifest, held []manifest.Generation) error {
@@ -99,6 +103,17 @@ func checkSnapshotAfterHeld(
 		return err
 	}
 	return verify.CheckSnapshot(ctx, store, *oldest)
+}
+
+// BypassDamagedHeldSnapshots holds the garbage that leads to the base of a damaged held snapshot, before it is due.
+func (c *Collector) BypassDamagedHeldSnapshots(ctx context.Context) error {
+	for range maxBypassCount {
+		m := c.Committer.Manifest()
+		if err := c.proveHeldSnapshots(ctx, m, m.Garbage); !errors.Is(err, ErrStale) {
+			return err
+		}
+	}
+	return ErrStale
 }
 
 // proveHeldSnapshots returns nil if entries have no path that a pin of m needs.

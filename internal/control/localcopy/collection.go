@@ -184,6 +184,9 @@ func (c *collection) proveLog(ctx context.Context) (err error) {
 		return failure.Errorf(failure.NotBackedUp, "the segments and snapshots of tenant %q cover txid %d, expected %d",
 			current.Name, current.FindReleasableTxid(), last)
 	}
+	if err := c.provePinnedRecords(ctx); err != nil {
+		return err
+	}
 	return c.options.Backups.ProveLogRedundant(ctx, c.id, c.records, last)
 }
 

@@ -2,8 +2,10 @@ package localcopy
 
 import (
 	"context"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 )
@@ -35,6 +37,21 @@ func (c *Copy) provePinnedTxid(ctx context.Context, expired state) error {
 		return err
 	}
 	return proofErr
+}
+
+// provePinnedRecords reads the held segments of the expired txids that the log has and a fork pins.
+func (c *collection) provePinnedRecords(ctx context.Context) error {
+	current := c.reader.Manifest()
+	txids := slices.DeleteFunc(current.ListHeldTxids(0), func(txid chain.Txid) bool {
+		_, isRecovered := current.FindRecovered(txid)
+		return isRecovered || c.getLog().FindLastTxid(txid) != txid
+	})
+	if len(txids) == 0 {
+		return nil
+	}
+	return verify.CheckSegments(ctx, c.options.Store, current.ListHeldSegments(func(first, last chain.Txid) bool {
+		return c.getLog().FindLastTxid(min(last, slices.Max(txids))) >= first
+	})...)
 }
 
 // checkPath returns nil if the log and then the store have the transactions above after, up to through.

@@ -12,7 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
-// This file has the calls by which a fork that meets damage gets it repaired by the tenant that holds the object.
+// This file has the calls by which a fork has its ancestors repair or release the objects that it shares.
 
 const (
 	// ancestorCallTimeout bounds the delay of a fork's own repair.
@@ -52,12 +52,31 @@ func (t *Tenant) callAncestors(ctx context.Context, method peer.Method[chain.Ten
 	base := current.Generations[0]
 	for _, id := range append([]chain.TenantID{base.Parent.Tenant}, base.Ancestors...) {
 		group.Go(func() error {
-			ancestor, err := catalog.ReadManifest(ctx, t.host.Store, id)
-			if err == nil {
-				_, err = cluster.Call(ctx, t.host.Membership, ancestor.Manifest.Owner.Stream.Node, method, id)
-			}
-			return err
+			return t.callAncestor(ctx, id, method)
 		})
 	}
 	_ = group.Wait()
+}
+
+func (t *Tenant) callAncestor(ctx context.Context, id chain.TenantID, method peer.Method[chain.TenantID, struct{}]) error {
+	ancestor, err := catalog.ReadManifest(ctx, t.host.Store, id)
+	if err == nil {
+		_, err = cluster.Call(ctx, t.host.Membership, ancestor.Manifest.Owner.Stream.Node, method, id)
+	}
+	return err
+}
+
+// RequestPinCheck implements pins.SourceNotifier. If the call fails, the scheduled check releases the pin.
+func (s source) RequestPinCheck(ctx context.Context, id chain.TenantID) {
+	ctx, cancel := context.WithTimeout(ctx, ancestorCallTimeout)
+	defer cancel()
+	_ = s.callAncestor(ctx, id, checkPinsMethod)
+}
+
+func (m *Manager) checkPins(ctx context.Context, id chain.TenantID) (struct{}, error) {
+	tenant, err := m.Load(ctx, id)
+	if err == nil {
+		tenant.getBackup().RequestPinCheck()
+	}
+	return struct{}{}, err
 }

@@ -16,6 +16,7 @@ const (
 	pinMethod          peer.Method[pinRequest, struct{}]            = "pin"
 	reportDamageMethod peer.Method[chain.TenantID, struct{}]        = "report-damage"
 	compactTailMethod  peer.Method[chain.TenantID, struct{}]        = "compact-tail"
+	checkPinsMethod    peer.Method[chain.TenantID, struct{}]        = "check-pins"
 	sourceDamageMethod peer.Method[chain.TenantID, struct{}]        = "source-damage"
 	tokensMethod       peer.Method[chain.TenantID, manifest.Tokens] = "tokens"
 	copyMethod         peer.Method[chain.TenantID, chain.StreamID]  = "copy"
@@ -34,6 +35,7 @@ func HandlePeers(server *peer.Server, getManager func() (*Manager, error)) {
 	handleMethod(server, getManager, pinMethod, (*Manager).pinForFork)
 	handleMethod(server, getManager, reportDamageMethod, (*Manager).reportDamage)
 	handleMethod(server, getManager, compactTailMethod, (*Manager).compactTail)
+	handleMethod(server, getManager, checkPinsMethod, (*Manager).checkPins)
 	handleMethod(server, getManager, sourceDamageMethod, (*Manager).handleSourceDamage)
 	handleMethod(server, getManager, tokensMethod, (*Manager).readTokens)
 	handleMethod(server, getManager, copyMethod, (*Manager).copyForMove)

@@ -118,6 +118,7 @@ func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
 		FS:                 tenant.NewScratchFS(n.files, n.resources.Disk),
 		Clock:              n.clock.Now,
 		FindCutoff:         n.clock.FindCutoff,
+		FindLifetimeCutoff: n.clock.FindLifetimeCutoff,
 		Store:              n.store,
 		Stream:             writer,
 		FormatGate:         n.membership.FormatGate,
