@@ -103,6 +103,8 @@ func TestIntegrityCheckKeepsThePendingTermsOfATransaction(t *testing.T) {
 		fixture, session := openWithTable(t, engine.Limits{})
 		executeAll(t, session, "CREATE VIRTUAL TABLE search USING fts5(body)", "INSERT INTO search VALUES ('first')",
 			"BEGIN", "INSERT INTO search VALUES ('apple')")
+		_, err := session.Describe(t.Context(), check)
+		require.NoError(t, err)
 		requireValue(t, session, check, "ok")
 		executeAll(t, session, "INSERT INTO search VALUES ('pear')")
 		requireValue(t, session, "SELECT count(*) FROM search('apple OR pear')", 2)
