@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/literal"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
@@ -31,12 +32,17 @@ func checkArgumentCount(command *cobra.Command, arguments []string) error {
 	return nil
 }
 
+// acceptsIDAnnotation marks a command whose only name, TENANT, may have the form id:ID.
+const acceptsIDAnnotation = "accepts-id"
+
 // validateNames checks tenant names and node ids before they become part of a
 // URL, in which "", "." and ".." would select another route.
 func validateNames(command *cobra.Command, arguments []string) error {
 	for index, placeholder := range listPlaceholders(command)[:len(arguments)] {
 		switch err := catalog.ValidateName(arguments[index]); {
 		case err == nil:
+		case placeholder == "TENANT" && command.Annotations[acceptsIDAnnotation] != "" && strings.HasPrefix(arguments[index], "id:"):
+			return markUsageError(new(chain.TenantID).UnmarshalText([]byte(strings.TrimPrefix(arguments[index], "id:"))))
 		case placeholder == "NODE": // Every node id is also a valid name.
 			return newUsageError("node id %.140q is invalid; `bilberry node list` shows the ids", arguments[index])
 		case placeholder == "TENANT" || strings.HasSuffix(placeholder, "NAME"):

@@ -13,10 +13,12 @@ import (
 
 func newTenantSetRetentionCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "set-retention TENANT DURATION",
-		Short:   "Set how long a tenant's transactions stay restorable",
-		Example: "  bilberry tenant set-retention shop 90d\n  bilberry tenant set-retention shop 7d --force",
-		Args:    checkArgumentCount,
+		Use:         "set-retention TENANT DURATION",
+		Short:       "Set how long a tenant's transactions stay restorable",
+		Long:        "Set how long a tenant's transactions stay restorable. TENANT may be id:ID, for a deleted tenant whose name was reused.",
+		Example:     "  bilberry tenant set-retention shop 90d\n  bilberry tenant set-retention shop 7d --force",
+		Annotations: map[string]string{acceptsIDAnnotation: "true"},
+		Args:        checkArgumentCount,
 	}
 	force := command.Flags().Bool("force", false, "confirm a shorter retention")
 	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {

@@ -52,10 +52,11 @@ func formatOptionalTime(t *time.Time, absent string) string {
 
 func newTenantStatusCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "status TENANT",
-		Short:   "Show a tenant's positions, lag and restorable ranges",
-		Example: "  bilberry tenant status shop",
-		Args:    checkArgumentCount,
+		Use:         "status TENANT",
+		Short:       "Show a tenant's positions, lag and restorable ranges",
+		Example:     "  bilberry tenant status shop",
+		Annotations: map[string]string{acceptsIDAnnotation: "true"},
+		Args:        checkArgumentCount,
 	}
 	includeDeleted := command.Flags().Bool("deleted", false, "show the tenant even if it is deleted")
 	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {

@@ -26,6 +26,9 @@ func (c *call) admitToTenant(tenant Tenant) error {
 	if c.endpoint.body == hranaBody && c.authorizeTenant(tenant) == nil {
 		return nil
 	}
+	if c.isAddressedByID() {
+		return c.confirmOwnership(tenant) // AdmitRequest would refuse a tenant that has lost its name.
+	}
 	if err := tenant.AdmitRequest(c.getContext()); err != nil {
 		return err
 	}

@@ -141,6 +141,15 @@ func (h *Handler) bufferSQLBody(c *call) error {
 	return reader.err
 }
 
+// readSmallBody reports whether c.body is whole and has at most smallBodyBytes, after reading the rest of such a body.
+func (c *call) readSmallBody() bool {
+	if !c.hasWholeBody && c.request.ContentLength <= smallBodyBytes && c.request.Header.Get("Expect") == "" {
+		rest, err := io.ReadAll(&bodyReader{call: c, limit: smallBodyBytes, byteCount: int64(len(c.body))})
+		c.body, c.hasWholeBody = append(c.body, rest...), err == nil
+	}
+	return c.hasWholeBody && len(c.body) <= smallBodyBytes
+}
+
 // discardRefusedBody reads the rest of a SQL request that was refused with err. Closing the connection
 // with unread data would reset it, and the client could not tell that the request had no effect.
 func (h *Handler) discardRefusedBody(c *call, err error) {

@@ -46,6 +46,8 @@ type call struct {
 	body []byte
 	// hasWholeBody is set once the body of a SQL request has been read.
 	hasWholeBody bool
+	// hasReachedSQLServer is set once the body has been passed to this node's hrana.Server.
+	hasReachedSQLServer bool
 	// isBodyConsumed is set once reading an import has begun, after which it cannot go to another node.
 	isBodyConsumed atomic.Bool
 	// isUploadInterrupted fails the reads of the body.

@@ -30,9 +30,13 @@ type endpoint struct {
 	forkRule forkRule
 	query    []string
 	body     bodyKind
+	// sqlFormat is set for the SQL routes that clients use over HTTP.
+	sqlFormat *hrana.Format
 	// allowsDeleted lets an administrator use the route on a deleted tenant.
 	allowsDeleted bool
-	serve         func(*call) error
+	// allowsID lets an administrator address the tenant as id:ID, which reaches one whose name was reused.
+	allowsID bool
+	serve    func(*call) error
 }
 
 //go:embed openapi.yaml
@@ -62,8 +66,10 @@ func (h *Handler) listEndpoints() []endpoint {
 		{pattern: "GET /db/{name}/v3", name: "probe_v3", public: true, serve: serveHranaVersion},
 
 		{pattern: "PUT " + tenant, name: "create", query: []string{"dry_run", "allow"}, body: jsonOrDatabaseBody, serve: h.serveCreate},
-		{pattern: "GET " + tenant, name: "get_status", access: owner, query: []string{"include_deleted"}, allowsDeleted: true, serve: onOwner(serveStatus)},
-		{pattern: "PATCH " + tenant, name: "update_settings", body: jsonBody, allowsDeleted: true, serve: onOwner(h.serveUpdateSettings)},
+		{pattern: "GET " + tenant, name: "get_status", access: owner, query: []string{"include_deleted"}, allowsDeleted: true,
+			allowsID: true, serve: onOwner(serveStatus)},
+		{pattern: "PATCH " + tenant, name: "update_settings", body: jsonBody, allowsDeleted: true,
+			allowsID: true, serve: onOwner(h.serveUpdateSettings)},
 		{pattern: "DELETE " + tenant, name: "delete", access: owner, forkRule: creatorOrForkToken,
 			serve: onOwner(h.serveDelete)},
 		{pattern: "GET " + tenant + "/export", name: "export", serve: onOwner(h.limitOperations(h.serveExport))},

@@ -34,6 +34,11 @@ func (n *fakeNode) Route(_ context.Context, name string, refresh bool) (Route, e
 	return Route{Owner: n.routes[name]}, nil
 }
 
+// RouteByID finds nothing. test/lifecycle covers it on whole nodes.
+func (n *fakeNode) RouteByID(_ context.Context, id chain.TenantID) (Route, error) {
+	return Route{}, failure.Errorf(failure.TenantNotFound, "no tenant has the id %s", id)
+}
+
 // PlaceTenant selects the last node that is not excluded. It does not know which nodes are down or draining.
 func (n *fakeNode) PlaceTenant(_ context.Context, excluded []string) (peer.Address, error) {
 	for _, node := range slices.Backward(n.cluster.nodes) {

@@ -164,7 +164,7 @@ func (h *Handler) registerEndpoint(route endpoint) {
 	h.mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
 		startTime := time.Now()
 		c := newCall(writer, request, &route)
-		if err := h.serveCall(c); err != nil {
+		if err := h.serveCall(c); err != nil && !c.answerRefusedEnd(err) {
 			h.discardRefusedBody(c, err)
 			h.writeError(c, c.hideUnknownName(err))
 		}
@@ -186,7 +186,7 @@ func (h *Handler) serveCall(c *call) error {
 	if err := h.authenticateCall(c); err != nil {
 		return err
 	}
-	if c.tenantName != "" {
+	if c.tenantName != "" && !c.isAddressedByID() {
 		if err := catalog.ValidateName(c.tenantName); err != nil && !c.identity.Admin {
 			return c.identity.NewOtherTenantError()
 		} else if err != nil {

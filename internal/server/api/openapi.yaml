@@ -49,11 +49,19 @@ paths:
     get:
       operationId: get_status
       summary: Get the status. An owner token suffices.
-      parameters: [*include_deleted]
+      parameters:
+        - &name_or_id
+          name: name
+          in: path
+          required: true
+          description: A name or, with the admin token, `id:ID`, which also reaches a deleted tenant whose name was reused.
+          schema: {type: string, pattern: "^([A-Za-z0-9][A-Za-z0-9._-]{0,127}|id:[0-9a-f]{32})$"}
+        - *include_deleted
       responses: {"200": &status {$ref: "#/components/responses/Status"}, default: *error}
     patch:
       operationId: update_settings
       summary: Set the retention, whatever the nodes' settings. History beyond a shorter one expires for good.
+      parameters: [*name_or_id]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TenantSettings"}}}}
       responses: {"200": *status, default: *error}
     delete:

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/delivery"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -117,9 +119,26 @@ func (h *Handler) tryRoute(ctx context.Context, name string, refresh bool, attem
 	return attempt(route)
 }
 
+// parseTenantID parses the form id:ID of a tenant's name. No name contains a colon.
+func parseTenantID(name string) (id chain.TenantID, isID bool) {
+	text, isID := strings.CutPrefix(name, "id:")
+	return id, isID && id.UnmarshalText([]byte(text)) == nil
+}
+
+func (c *call) isAddressedByID() bool {
+	if !c.endpoint.allowsID || !c.identity.Admin {
+		return false
+	}
+	_, isID := parseTenantID(c.tenantName)
+	return isID
+}
+
 // findRoute looks up a second time if the first lookup fails early: the backend shares
 // a lookup among concurrent requests, and this one may have joined just before its timeout.
 func (h *Handler) findRoute(ctx context.Context, name string, refresh bool) (Route, error) {
+	if id, isID := parseTenantID(name); isID {
+		return h.backend.RouteByID(ctx, id)
+	}
 	deadline := time.Now().Add(h.routeTimeout)
 	route, err := h.backend.Route(ctx, name, refresh)
 	if failure.CodeOf(err) != failure.Unavailable || !time.Now().Before(deadline) {

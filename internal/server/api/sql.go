@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/server/hrana"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
@@ -12,13 +13,24 @@ import (
 func (h *Handler) newSQLEndpoint(path, name string, format hrana.Format) endpoint {
 	serve := func(c *call, tenant Tenant) error {
 		return h.serveSQL(c, tenant, func(ctx context.Context, target hrana.Target) error {
+			c.hasReachedSQLServer = true
 			return h.sqlServer.ServeBody(ctx, &c.writer, c.body, format, target)
 		})
 	}
 	return endpoint{
 		pattern: "POST /db/{name}/" + path, name: name, access: adminapi.AccessReadOnly, body: hranaBody,
-		serve: h.routeToOwner(serve),
+		sqlFormat: &format, serve: h.routeToOwner(serve),
 	}
+}
+
+// answerRefusedEnd passes a SQL request whose baton may have stayed valid despite err to hrana.WriteRefusedEnd.
+func (c *call) answerRefusedEnd(err error) (isAnswered bool) {
+	code := failure.CodeOf(err)
+	isUndelivered := !c.hasReachedSQLServer && (code == failure.Unavailable || code == failure.OutcomeUnknown)
+	if c.endpoint.sqlFormat == nil || c.writer.statusCode != 0 || code != failure.RateLimited && !isUndelivered {
+		return false
+	}
+	return c.readSmallBody() && hrana.WriteRefusedEnd(&c.writer, c.body, *c.endpoint.sqlFormat, err)
 }
 
 // serveSQL builds the Target of every SQL transport.

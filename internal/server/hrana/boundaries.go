@@ -11,11 +11,12 @@ import (
 type boundary uint8
 
 const (
+	// The values are part of a marked baton.
 	boundaryNone boundary = iota
 	boundaryBegin
 	// boundarySavepoint begins a transaction unless one is open.
 	boundarySavepoint
-	// boundaryRelease may end a transaction: RELEASE, ROLLBACK TO, a conditional COMMIT, or a text that is unknown.
+	// boundaryRelease may end a transaction: RELEASE, ROLLBACK TO, a conditional COMMIT, or a message whose text is unknown.
 	boundaryRelease
 	boundaryCommit
 	boundaryRollback
@@ -26,7 +27,7 @@ func (b boundary) isEnd() bool { return b == boundaryCommit || b == boundaryRoll
 // mayEnd reports whether the sender of the statement expects an open transaction, and may consider it ended afterwards.
 func (b boundary) mayEnd() bool { return b.isEnd() || b == boundaryRelease }
 
-// boundaries summarizes the statements of a message.
+// boundaries summarizes the statements of a request.
 type boundaries struct {
 	// first and last skip the statements with boundaryNone.
 	first, last boundary
@@ -46,17 +47,15 @@ func (b *boundaries) addBoundary(added boundary) {
 	}
 }
 
-func classifyBoundary(sql sqlReference, isConditional bool) boundary {
-	switch effect := engine.ClassifyStatement(sql.text); {
-	case !sql.hasText:
-		return boundaryRelease
+func classifyBoundary(sql string, isConditional bool) boundary {
+	switch effect := engine.ClassifyStatement(sql); {
 	case effect == engine.EffectBegin:
 		return boundaryBegin
 	case effect == engine.EffectSavepoint:
 		return boundarySavepoint
 	case !effect.IsFinish():
 		return boundaryNone
-	case !engine.IsTransactionEnd(sql.text):
+	case !engine.IsTransactionEnd(sql):
 		return boundaryRelease
 	case effect == engine.EffectRollback:
 		return boundaryRollback
@@ -66,19 +65,37 @@ func classifyBoundary(sql sqlReference, isConditional bool) boundary {
 	return boundaryCommit
 }
 
-// findBoundaries reads the whole SQL text of m, so only a stream that has met a failure calls it.
-func (m *Message) findBoundaries() (found boundaries) {
-	switch sql := m.request.statement.sql; {
-	case m.request.kind == "sequence" && sql.hasText:
-		for scanner := sqlscript.NewScanner(strings.NewReader(sql.text), len(sql.text)+1); scanner.Scan(); {
-			found.addBoundary(classifyBoundary(sqlReference{text: scanner.Statement().Text, hasText: true}, false))
+// findBoundaries reads the whole SQL text of b, so only a stream that has met a failure calls it.
+// A text that an earlier body has stored counts as no boundary, since only the owner knows it.
+func (b *requestBody) findBoundaries() (found boundaries) {
+	addStatement := func(sql sqlReference, isConditional bool) {
+		if !sql.hasText && b.message != nil {
+			found.addBoundary(boundaryRelease)
+		} else {
+			found.addBoundary(classifyBoundary(sql.text, isConditional))
 		}
-	case m.request.kind == "sequence" || m.request.kind == "execute":
-		found.addBoundary(classifyBoundary(sql, false))
 	}
-	for index := range m.request.steps {
-		step := &m.request.steps[index]
-		found.addBoundary(classifyBoundary(step.statement.sql, step.condition != nil))
+	requests := b.requests
+	if len(requests) == 0 {
+		requests = []streamRequest{{steps: b.steps}}
+	}
+	for _, request := range requests {
+		switch sql := request.statement.sql; {
+		case request.kind == "sequence" && sql.hasText:
+			for scanner := sqlscript.NewScanner(strings.NewReader(sql.text), len(sql.text)+1); scanner.Scan(); {
+				found.addBoundary(classifyBoundary(scanner.Statement().Text, false))
+			}
+		case request.kind == "sequence" || request.kind == "execute":
+			addStatement(sql, false)
+		}
+		for _, step := range request.steps {
+			addStatement(step.statement.sql, step.condition != nil)
+		}
 	}
 	return found
+}
+
+func (m *Message) findBoundaries() boundaries {
+	body := requestBody{requests: []streamRequest{m.request}, message: m}
+	return body.findBoundaries()
 }

@@ -84,6 +84,7 @@ func (s *Server) ServeBody(ctx context.Context, writer http.ResponseWriter, data
 	if err != nil {
 		return err
 	}
+	body.baton, body.refusedEnd = cutRefusedEnd(body.baton)
 	return s.serveDecoded(ctx, writer, &body, format, target)
 }
 
@@ -103,6 +104,7 @@ func (s *Server) serveDecoded(
 	if err != nil {
 		return err
 	}
+	rejection = cmp.Or(rejection, current.resolveRefusedEnd(ctx, body))
 	if target.AdmitToSession != nil {
 		rejection = cmp.Or(rejection, target.AdmitToSession())
 	}
@@ -124,6 +126,9 @@ func (s *Server) serveDecoded(
 	if !current.isClosed {
 		suspended := s.suspendStream(current, body, target)
 		next = suspended.encode(current.scope)
+		if body.message == nil && suspended.kind == streamInTransaction {
+			next = body.findRefusedEnd(handler.hasUnstartedTransaction || rejection != nil).markBaton(next)
+		}
 		if body.message != nil && (suspended.kind == streamInTransaction || suspended.kind == streamFailed) {
 			fallback := baton{kind: streamPortable, issuer: s.options.NodeID, state: current.session.AppendStateAfterRollback(nil)}
 			writer.Header().Set(fallbackHeader, fallback.encode(current.scope))

@@ -119,6 +119,9 @@ func (c *socketConn) readMessage(maxBytes int64, memory *resource.Allowance, sta
 	if stopError := c.stopError.Load(); stopError != nil {
 		return nil, *stopError
 	}
+	if netError, ok := errors.AsType[net.Error](err); ok && netError.Timeout() && reader != nil {
+		return nil, newProtocolError(codeProtocolError, "the message made no progress for %s", stallTimeout)
+	}
 	if reader == nil || !errors.Is(err, io.EOF) {
 		return nil, errDisconnected
 	}

@@ -36,7 +36,7 @@ func TestStalledMessageClosesTheSocketButIdlingDoesNot(t *testing.T) {
 	require.NoError(t, err)
 	_, err = writer.Write([]byte(strings.Repeat(" ", 50_000)))
 	require.NoError(t, err)
-	s.requireClosed(websocket.CloseAbnormalClosure)
+	s.requireClosed(websocket.ClosePolicyViolation)
 }
 
 func TestUnfetchedCursorReleasesItsMemory(t *testing.T) {

@@ -1,6 +1,7 @@
 package hrana
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 
@@ -12,16 +13,10 @@ import (
 // Every outcome passes through this file, which keeps two rules:
 //
 //   - A message that was sent without knowledge of a failure does not run if it may be the rest of a transaction.
-//   - A statement does not run in a transaction that its client may consider ended.
+//   - A statement does not run in a transaction that its client may consider ended: see refusedEnd.
 
-var (
-	errFollowsFailure = failure.Errorf(failure.Unavailable,
-		"the request was not run, because it was sent before an earlier request of its stream was known to have failed")
-	errFollowsRefusedRelease = failure.Errorf(failure.Unavailable,
-		"the request was not run, because an earlier one that could have ended the transaction was refused; repeat that or send ROLLBACK")
-	errFollowsRefusedEnd = newProtocolError(codeStreamExpired,
-		"the request was not run, and the transaction whose end had been refused was rolled back; the stream is now in autocommit mode")
-)
+var errFollowsFailure = failure.Errorf(failure.Unavailable,
+	"the request was not run, because it was sent before an earlier request of its stream was known to have failed")
 
 const rollbackMessage = `{"type":"request","request":{"type":"execute","stmt":{"sql":"ROLLBACK"}}}`
 
@@ -30,8 +25,7 @@ type socketTransaction struct {
 	baton string
 	// fallbackBaton is the state without the open transaction. It is nil if that is not portable.
 	fallbackBaton *string
-	// refusedEnd is the boundary of a failed message that may have been meant to end the open transaction.
-	refusedEnd boundary
+	refusedEnd    refusedEnd
 	// A message is refused until its pongCount shows that the client has read the last failure, and also the
 	// last errFollowsFailure that left a transaction incomplete. The end of that transaction clears the second
 	// count, so that a client that never pauses is served again.
@@ -84,7 +78,7 @@ func (s *socketStream) skipMessage(found boundaries) bool {
 	switch {
 	case found.last.isEnd():
 		s.minTransactionPongCount = 0
-	case found.last != boundaryNone || s.isInTransaction() && s.refusedEnd == boundaryNone:
+	case found.last != boundaryNone || s.isInTransaction() && !s.refusedEnd.isPending():
 		s.minTransactionPongCount = s.socket.connection.sendPing()
 	}
 	if !found.onlyRollsBack {
@@ -93,35 +87,23 @@ func (s *socketStream) skipMessage(found boundaries) bool {
 	return !found.onlyRollsBack
 }
 
-// recordRefusal follows a failed message whose last boundary is last. A refused ROLLBACK is never overridden.
+// recordRefusal follows a failed message whose last boundary is last.
 func (t *socketTransaction) recordRefusal(last boundary) {
-	if last.mayEnd() && t.isInTransaction() && (t.refusedEnd == boundaryNone || last.isEnd() && t.refusedEnd != boundaryRollback) {
-		t.refusedEnd = last
+	if t.isInTransaction() {
+		t.refusedEnd.recordFailure(last)
 	}
 }
 
-// resolveRefusedEnd precedes next. After a refused COMMIT or ROLLBACK, one client repeats it, while a connection
-// pool reuses the stream for writes that the transaction would acknowledge and then lose.
+// resolveRefusedEnd precedes next, and returns its refusal or nil.
 func (s *socketStream) resolveRefusedEnd(next *Message) error {
-	if s.refusedEnd == boundaryNone {
+	if !s.refusedEnd.isPending() {
 		return nil
 	}
-	found, refused := next.findBoundaries(), s.refusedEnd
-	switch {
-	case found.statementCount == 0 || found.onlyRollsBack:
-		return nil
-	case refused == boundaryCommit && found.first == boundaryCommit, refused == boundaryRelease && found.first.mayEnd():
-		return nil
-	case refused == boundaryRelease && found.first != boundaryBegin:
-		return errFollowsRefusedRelease
+	mustRollBack, refusal := s.refusedEnd.checkNextRequest(next.findBoundaries())
+	if mustRollBack {
+		return cmp.Or(s.rollBackTransaction(next.caller), refusal)
 	}
-	if err := s.rollBackTransaction(next.caller); err != nil {
-		return err
-	}
-	if found.first.mayEnd() || refused == boundaryCommit && found.first != boundaryBegin {
-		return errFollowsRefusedEnd // The client may mean to continue the transaction.
-	}
-	return nil
+	return refusal
 }
 
 // rollBackTransaction succeeds once the stream has no transaction.
@@ -152,8 +134,8 @@ func (s *socketStream) sendToSession(message *Message) (body []byte, hasFailed b
 	if isLost && s.fallbackBaton != nil && message.findBoundaries().last.isEnd() {
 		s.baton = *s.fallbackBaton
 	}
-	if s.refusedEnd != boundaryNone && (!s.isInTransaction() || !hasFailed && message.findBoundaries().statementCount > 0) {
-		s.refusedEnd = boundaryNone
+	if s.refusedEnd.isPending() && (!s.isInTransaction() || !hasFailed && message.findBoundaries().statementCount > 0) {
+		s.refusedEnd = refusedEnd{}
 	}
 	return response.body, hasFailed, err
 }

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"bilberry.dev/bilberry/internal/backup/commit"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/server/api"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+func (b backend) RouteByID(ctx context.Context, id chain.TenantID) (api.Route, error) {
+	if err := b.waitUntilJoined(ctx); err != nil {
+		return api.Route{}, err
+	}
+	current, err := catalog.ReadManifest(ctx, b.store, id)
+	switch {
+	case errors.Is(err, objectstore.ErrNotFound):
+		return api.Route{}, failure.Errorf(failure.TenantNotFound, "no tenant has the id %s", id)
+	case failure.CodeOf(err) == failure.Internal:
+		return api.Route{}, failure.Errorf(failure.Unavailable, "locate tenant %s: %w", id, err)
+	case err != nil:
+		return api.Route{}, err
+	}
+	if err := commit.CheckNotExpired(current.Manifest); err != nil {
+		return api.Route{}, err
+	}
+	if owner := current.Manifest.Owner.Stream.Node; owner != b.config.NodeID {
+		record, err := b.membership.GetRecord(ctx, owner)
+		return api.Route{Owner: record.Address}, err
+	}
+	local, err := b.loadTenant(ctx, id)
+	return api.Route{Local: apiTenant{local, b.node}}, err
+}
