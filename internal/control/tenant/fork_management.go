@@ -79,7 +79,7 @@ func describeFork(current *manifest.Manifest) adminapi.ForkStatus {
 	return status
 }
 
-// Reset is Restore for a point of the fork's source. mayUseDeleted allows a source that is deleted.
+// Reset is RestoreUnlessDeleted for a point of the fork's source. mayUseDeleted allows a source that is deleted.
 func (t *Tenant) Reset(
 	ctx context.Context, point chain.Point, mayUseDeleted bool,
 ) (restored chain.Position, undoTxid chain.Txid, err error) {
@@ -88,7 +88,7 @@ func (t *Tenant) Reset(
 		return restored, 0, failure.Errorf(failure.InvalidRequest, "tenant %q is not a fork, so it has no source", t.name)
 	}
 	source := Reference{Name: origin.TenantName, ID: origin.Tenant}
-	return t.restoreFrom(ctx, func(ctx context.Context) (*restore.Reader, chain.Position, error) {
+	return t.restoreFrom(ctx, t.refuseUndeletion(func(ctx context.Context) (*restore.Reader, chain.Position, error) {
 		resolved, err := callOwner(ctx, t.host, source, resolveMethod, resolveRequest{source.ID, point})
 		if err == nil && resolved.Manifest.IsDeleted() && !mayUseDeleted {
 			err = failure.Errorf(failure.Conflict, "the source %q of fork %q is deleted", source.Name, t.name)
@@ -97,7 +97,7 @@ func (t *Tenant) Reset(
 			return nil, chain.Position{}, err
 		}
 		return resolved.newReader(t.host.Store), resolved.Position, nil
-	})
+	}))
 }
 
 // mayDeletionBeDue reports whether the tenant is a fork whose lifetime may have ended, and no other task runs.

@@ -24,10 +24,29 @@ const generationTimeout = 20 * time.Second
 // Restore commits one transaction after which the database equals point, and
 // undeletes the tenant. undoTxid is the last txid before that transaction.
 func (t *Tenant) Restore(ctx context.Context, point chain.Point) (restored chain.Position, undoTxid chain.Txid, err error) {
-	return t.restoreFrom(ctx, func(ctx context.Context) (*restore.Reader, chain.Position, error) {
+	return t.restoreFrom(ctx, t.newPointResolver(point))
+}
+
+// RestoreUnlessDeleted is Restore for a caller who may not undelete the tenant.
+func (t *Tenant) RestoreUnlessDeleted(ctx context.Context, point chain.Point) (restored chain.Position, undoTxid chain.Txid, err error) {
+	return t.restoreFrom(ctx, t.refuseUndeletion(t.newPointResolver(point)))
+}
+
+func (t *Tenant) newPointResolver(point chain.Point) targetResolver {
+	return func(ctx context.Context) (*restore.Reader, chain.Position, error) {
 		position, err := t.resolvePoint(ctx, t.host.Store, point)
 		return t.getBackup().NewReader(), position, err
-	})
+	}
+}
+
+// refuseUndeletion checks inside the restore's task, because a deletion can complete after the request's admission.
+func (t *Tenant) refuseUndeletion(resolve targetResolver) targetResolver {
+	return func(ctx context.Context) (*restore.Reader, chain.Position, error) {
+		if t.Deleted() {
+			return nil, chain.Position{}, t.newDeletedWhileWaitingError()
+		}
+		return resolve(ctx)
+	}
 }
 
 // targetResolver returns a position, and a reader of the backup that has it: the tenant's own, or its source's.

@@ -120,6 +120,8 @@ type Tenant interface {
 	// Restore restores point in place, undeleting the tenant if necessary. It returns the
 	// position that point resolved to, and the last txid before the restore.
 	Restore(ctx context.Context, point chain.Point) (restored chain.Position, undoTxid chain.Txid, err error)
+	// RestoreUnlessDeleted is Restore without undeletion.
+	RestoreUnlessDeleted(ctx context.Context, point chain.Point) (restored chain.Position, undoTxid chain.Txid, err error)
 	Snapshot(ctx context.Context) error
 	Compact(ctx context.Context) error
 	Verify(ctx context.Context) (adminapi.VerifyResult, error)

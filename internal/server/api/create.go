@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"io"
 
@@ -27,7 +28,7 @@ func (h *Handler) serveCreate(c *call) error {
 	if c.fromPeer {
 		return h.createLocally(c)
 	}
-	return h.runOnPlacedNode(c.getContext(), func(target peer.Address) (err error) {
+	return h.runOnPlacedNode(c.getContext(), false, func(target peer.Address) (err error) {
 		if target.Node == h.options.Config.NodeID {
 			err = h.createLocally(c)
 		} else {
@@ -42,19 +43,23 @@ func (h *Handler) serveCreate(c *call) error {
 
 // runOnPlacedNode calls create with the node that should own a new tenant. A node may stop or begin
 // to drain after it was chosen, so another is tried for as long as the error proves that nothing happened.
-func (h *Handler) runOnPlacedNode(ctx context.Context, create func(peer.Address) error) error {
+// Placement does not know the tenant's size, so a call that isRepeatable also goes on after a lack of space.
+func (h *Handler) runOnPlacedNode(ctx context.Context, isRepeatable bool, create func(peer.Address) error) error {
 	var excluded []string
+	var spaceErr error
 	for {
 		target, err := h.backend.PlaceTenant(ctx, excluded)
 		if err != nil {
-			return err
+			return cmp.Or(spaceErr, err)
 		}
-		if err = create(target); !isMisrouted(err) {
+		if err = create(target); isRepeatable && failure.CodeOf(err) == failure.BacklogFull {
+			spaceErr = err
+		} else if !isMisrouted(err) {
 			return err
 		}
 		if excluded = append(excluded, target.Node); len(excluded) == maxPlacementCount {
-			return failure.Errorf(failure.Unavailable, "nodes %q refused the tenant; the request had no effect: %s",
-				excluded, err.Error())
+			return cmp.Or[error](spaceErr, failure.Errorf(failure.Unavailable,
+				"nodes %q refused the tenant; the request had no effect: %s", excluded, err.Error()))
 		}
 	}
 }

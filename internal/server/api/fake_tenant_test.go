@@ -102,6 +102,10 @@ func (f *fakeTenant) Restore(ctx context.Context, point chain.Point) (chain.Posi
 	return resolveFakePoint(point), 99, f.cluster.runJob(ctx)
 }
 
+func (f *fakeTenant) RestoreUnlessDeleted(ctx context.Context, point chain.Point) (chain.Position, chain.Txid, error) {
+	return resolveFakePoint(point), 99, f.cluster.runJob(ctx)
+}
+
 func (f *fakeTenant) Verify(context.Context) (adminapi.VerifyResult, error) {
 	return adminapi.VerifyResult{Damaged: []adminapi.DamagedObject{{Key: "tenants/1", Message: "object tenants/1 is missing"}}}, nil
 }

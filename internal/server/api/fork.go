@@ -127,7 +127,7 @@ func (h *Handler) serveFork(c *call, source Tenant) error {
 }
 
 func (h *Handler) forkOnPlacedNode(ctx context.Context, request ForkRequest) (result adminapi.ForkResult, err error) {
-	err = h.runOnPlacedNode(ctx, func(target peer.Address) (err error) {
+	err = h.runOnPlacedNode(ctx, true, func(target peer.Address) (err error) {
 		if target.Node == h.options.Config.NodeID {
 			result, err = h.forkLocally(ctx, request)
 		} else {

@@ -59,8 +59,12 @@ func (h *Handler) serveDelete(c *call, tenant Tenant) error {
 }
 
 func (h *Handler) serveRestore(c *call, tenant Tenant) error {
+	restore := tenant.RestoreUnlessDeleted
+	if c.identity.Admin {
+		restore = tenant.Restore
+	}
 	return h.serveReplacement(c, tenant, func(ctx context.Context, point chain.Point) (chain.Position, chain.Txid, error) {
-		restored, undoTxid, err := tenant.Restore(ctx, point)
+		restored, undoTxid, err := restore(ctx, point)
 		return restored, undoTxid, h.explainPointError(ctx, c, point, err)
 	})
 }

@@ -157,6 +157,14 @@ func TestWritesAfterAnUnresolvedBeginFail(t *testing.T) {
 	s.requireValues("")
 }
 
+func TestWritesAfterABeginWithANulCharacterFail(t *testing.T) {
+	s := startServer(t, Options{}, engine.Limits{})
+	for _, begin := range []string{`{"type":"execute","stmt":{"sql":"BEGIN\u0000"}}`, `{"type":"sequence","sql":"BEGIN; SELECT '\u0000'"}`} {
+		s.postPipeline("", begin, buildExecute(insertSQL), closeRequest).requireCodes(t, engine.CodeInvalidSQL, engine.CodeInvalidSQL, "")
+	}
+	s.requireValues("")
+}
+
 func TestLostStreamRecoversWithItsLatestSettings(t *testing.T) {
 	for _, rollback := range []string{"ROLLBACK", buildSequence("ROLLBACK;"), buildBatch("ROLLBACK", "ROLLBACK")} {
 		s := openSocket(t, engine.Limits{TransactionTimeout: time.Hour})

@@ -12,6 +12,7 @@ var errManyStatements = newError(CodeManyStatements, "the SQL text contains more
 // Execute runs exactly one statement and passes its rows to output, which may be nil.
 func (s *Session) Execute(ctx context.Context, statement *Statement, output RowWriter) (Result, error) {
 	if err := checkText(statement.SQL); err != nil {
+		s.RecordRefusal(err)
 		return Result{}, err
 	}
 	call := execution{session: s, statement: statement, output: output}
@@ -22,6 +23,7 @@ func (s *Session) Execute(ctx context.Context, statement *Statement, output RowW
 // ExecuteScript runs the statements of sql in order, discards their rows and stops at the first error.
 func (s *Session) ExecuteScript(ctx context.Context, sql string) error {
 	if err := checkText(sql); err != nil {
+		s.RecordRefusal(err)
 		return err
 	}
 	hasCommitted := false
