@@ -33,6 +33,7 @@ type Service struct {
 	pool       *scheduler.Pool
 	compaction compaction.Settings
 	schedule   repair.Schedule
+	indexLost  contextutil.Signal
 
 	mutex   sync.Mutex
 	tenants map[chain.TenantID]*Tenant
@@ -62,12 +63,15 @@ func NewService(options Options) *Service {
 			FindLifetimeCutoff: options.FindLifetimeCutoff,
 		},
 		pool: scheduler.NewPool(options.Workers), compaction: options.buildCompactionSettings(), schedule: options.buildSchedule(),
-		tenants: map[chain.TenantID]*Tenant{},
+		tenants: map[chain.TenantID]*Tenant{}, indexLost: contextutil.NewSignal(),
 	}
 }
 
 // Run schedules jobs and audits the stream index until ctx ends. Then it closes every tenant and returns nil.
 func (s *Service) Run(ctx context.Context) error {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { s.watchForFurtherLoss(ctx) })
 	s.pool.SetRunning(true)
 	for _, tenant := range s.listTenants() {
 		tenant.planner.Wake(0)
@@ -99,6 +103,7 @@ func (s *Service) NotifyPublished(id chain.TenantID) {
 // NotifyIndexLost is the stream writer's OnIndexLost callback. Whatever destroyed the index may have destroyed
 // other objects, so each tenant is unprotected until its own are checked. It does not block.
 func (s *Service) NotifyIndexLost() {
+	s.indexLost.Notify()
 	for _, tenant := range s.listTenants() {
 		tenant.withdrawProtection()
 	}

@@ -17,6 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
@@ -218,6 +219,17 @@ func TestResetGivesAForkAnyPointOfItsSource(t *testing.T) {
 	})
 }
 
+// markNamePending gives the fork f.id the manifest with which the previous release acknowledged it.
+func (f *fixture) markNamePending() {
+	store, err := f.OpenStore(f.ctx)
+	require.NoError(f.t, err)
+	current, err := catalog.ReadManifest(f.ctx, store, f.id)
+	require.NoError(f.t, err)
+	next := current.Manifest.Clone()
+	next.PendingName = &manifest.PendingName{Txid: next.Owner.Start.Txid}
+	f.requireSuccess(catalog.SwapManifest(f.ctx, store, current, next))
+}
+
 func TestAcknowledgedForkSurvivesACrashBeforeItsNameIsRecorded(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createForkSource()
@@ -228,8 +240,8 @@ func TestAcknowledgedForkSurvivesACrashBeforeItsNameIsRecorded(t *testing.T) {
 		f.requireSuccess(f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
 		bringBack := f.takeDown(f.FindMachine(fork.Owner))
 		f.id = fork.ID
-		require.NotNil(f.t, f.readManifest().PendingName)
 		f.refuseUploads()
+		f.markNamePending()
 		bringBack()
 		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, "copy", "INSERT INTO items VALUES (1)"))
 		f.requireExactFork(fork)
@@ -249,8 +261,8 @@ func TestAcknowledgedForkSurvivesTheExpiryOfItsSourceBeforeItsNameIsRecorded(t *
 		require.True(f.t, f.readManifest().IsExpired())
 		bringBack := f.takeDown(f.FindMachine(fork.Owner))
 		f.id = fork.ID
-		require.NotNil(f.t, f.readManifest().PendingName)
 		f.refuseUploads()
+		f.markNamePending()
 		bringBack()
 		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, "copy", "INSERT INTO items VALUES (1)"))
 		f.requireExactFork(fork)

@@ -46,6 +46,8 @@ type Reachability struct {
 	AnsweredNodes []string
 	// OtherStoreNodes lists the nodes at whose registered address a node of another store answered.
 	OtherStoreNodes []string
+	// JoinedElsewhereNodes lists those of OtherStoreNodes that work on that store, and do not just wait.
+	JoinedElsewhereNodes []string
 }
 
 // GetReachability returns the Reachability of the other nodes, without I/O.
@@ -54,6 +56,9 @@ func (m *Membership) GetReachability() (result Reachability) {
 		switch known := m.getMember(node); {
 		case errors.Is(known.probeErr, peer.ErrOtherStore):
 			result.OtherStoreNodes = append(result.OtherStoreNodes, node)
+			if errors.Is(known.probeErr, peer.ErrOtherStoreInUse) {
+				result.JoinedElsewhereNodes = append(result.JoinedElsewhereNodes, node)
+			}
 		case known.probeErr == nil && !known.probedAt.IsZero():
 			result.AnsweredNodes = append(result.AnsweredNodes, node)
 		}

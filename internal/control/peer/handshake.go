@@ -24,6 +24,9 @@ const (
 // ErrOtherStore reports a node that does not see what this node writes to its store.
 var ErrOtherStore = errors.New("it uses another store than this node, such as the original or a copy of this node's bucket")
 
+// ErrOtherStoreInUse is ErrOtherStore for a node that has passed its own checks, and so writes to that store.
+var ErrOtherStoreInUse = fmt.Errorf("%w, and has joined the cluster there", ErrOtherStore)
+
 const handshakeMethod Method[handshakeRequest, handshakeResponse] = "handshake"
 
 type handshakeRequest struct {
@@ -38,6 +41,8 @@ type handshakeResponse struct {
 	// Location is set if the caller is proved to use the receiver's store.
 	Location LocationID `json:"location,omitempty"`
 	Process  LocationID `json:"process"`
+	// HasJoined is set for a caller that is not proved, once the receiver has accepted its own store.
+	HasJoined bool `json:"joined,omitempty"`
 }
 
 // handshakeResult is the last conclusive handshake with an address.
@@ -58,7 +63,9 @@ func (l *Location) answerHandshake(ctx context.Context, request handshakeRequest
 		}
 	}
 	if !isProved {
-		return handshakeResponse{IsAdmitted: l.admitsCaller(request.Locations[0]), Process: l.processID}, nil
+		return handshakeResponse{
+			IsAdmitted: l.admitsCaller(request.Locations[0]), Process: l.processID, HasJoined: l.hasJoined.Load(),
+		}, nil
 	}
 	l.addProvedID(request.Locations[0])
 	return handshakeResponse{IsAdmitted: true, Location: l.GetID(), Process: l.processID}, nil
@@ -119,6 +126,8 @@ func (c *Client) performHandshake(ctx context.Context, address Address) error {
 	switch {
 	case err != nil:
 		return err
+	case !response.IsAdmitted && response.HasJoined:
+		return ErrOtherStoreInUse
 	case !response.IsAdmitted:
 		return ErrOtherStore
 	case response.Location != "":

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -22,6 +23,7 @@ type Location struct {
 	store objectstore.Store
 	// processID is the id with which this process started.
 	processID LocationID
+	hasJoined atomic.Bool
 
 	mutex sync.RWMutex
 	// history holds the ids that this process has presented, the current one first.
@@ -53,6 +55,12 @@ func (l *Location) SetInheritedID(id LocationID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.inherited = id
+}
+
+// MarkJoined states that this process has accepted its store. It ends the inherited id.
+func (l *Location) MarkJoined() {
+	l.SetInheritedID("")
+	l.hasJoined.Store(true)
 }
 
 func (l *Location) isProved(id LocationID) bool {

@@ -3,6 +3,7 @@ package tenant
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,8 +20,8 @@ import (
 )
 
 const (
-	firstOwnershipEpoch  = 1
-	refusedForkRetention = time.Minute
+	firstOwnershipEpoch      = 1
+	refusedCreationRetention = time.Minute
 )
 
 // NameRequest is the name of a new tenant.
@@ -33,7 +34,7 @@ type NameRequest struct {
 }
 
 func (r NameRequest) mayReplace(current *manifest.Manifest) bool {
-	isOwnFork := r.Creator != (manifest.Creator{}) && current.GetCreator().Tenant == r.Creator.Tenant
+	isOwnFork := r.Creator != (manifest.Creator{}) && catalog.MayReuseName(r.Creator, current)
 	return current.IsDeleted() && (r.MayReuse || isOwnFork)
 }
 
@@ -60,6 +61,9 @@ func createFromFile(ctx context.Context, file *temporaryFile, name, reason strin
 
 // checkNameIsFree refuses a name early. Binding the name decides.
 func checkNameIsFree(ctx context.Context, store objectstore.Store, request NameRequest) error {
+	if err := catalog.ValidateNewName(request.Name); err != nil {
+		return err
+	}
 	current, err := catalog.ReadManifestOfNewName(ctx, store, request.Name)
 	if failure.CodeOf(err) == failure.TenantNotFound {
 		return nil
@@ -101,7 +105,7 @@ func (c *creation) createTenant(ctx context.Context, shared *host) (*Tenant, err
 			lifecycle.CommitCreation: reportOutcome(c.commitCreation),
 			lifecycle.PinSource:      c.waitForSource,
 			lifecycle.BindName: func(ctx context.Context) (lifecycle.Event, error) {
-				result, err := names.bindName(ctx, catalog.BindNewName)
+				result, err := names.bindName(ctx, c.bindName)
 				if failure.IsDamage(err) {
 					// The name stays pending, and is bound if its record is repaired.
 					err = failure.Errorf(failure.Unavailable, "%w", err)
@@ -187,26 +191,28 @@ func (c *creation) waitForSource(context.Context) (lifecycle.Event, error) {
 	return classifyPin(pinErr, c.name.Name)
 }
 
-// markDeleted ends a refused creation. Nobody can ask for its backup, which would keep the source of a fork pinned.
+// markDeleted ends a refused creation. No listing shows its backup, which would hold imported data or pin a fork's source.
 func (c *creation) markDeleted(context.Context) error {
 	return markPartialEffect(c.tenant.commitChange(func(next *manifest.Manifest) error {
 		next.DeletedAt, next.PendingName = cmp.Or(next.DeletedAt, c.executor.host.Clock.Now()), nil
-		if c.pin != nil && !next.IsExpired() {
-			next.Retention = manifest.Retention{Period: min(next.Retention.Period, refusedForkRetention), IsExplicit: true}
+		if !next.IsExpired() {
+			next.Retention = manifest.Retention{Period: min(next.Retention.Period, refusedCreationRetention), IsExplicit: true}
 		}
 		return nil
 	}))
 }
 
-// recordName lets the reply precede its three store requests, unless the tenant has data of its own. After a crash in
-// between, recovery binds the name again, and deletes the tenant only if the binding is also lost and the name taken.
+// bindName applies the rule of checkNameIsFree again, since a tenant may have been created and deleted meanwhile.
+func (c *creation) bindName(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
+	return catalog.BindNewNameAs(ctx, store, name, id, c.name.Creator)
+}
+
+// recordName precedes the reply. Recovery deletes a tenant whose name is pending and taken, and without its holder
+// a name that loses its binding is free.
 func (c *creation) recordName(ctx context.Context) error {
-	shared := c.executor.host
-	if c.request.Reason == manifest.ReasonImport || !shared.Membership.FormatGate.IsOpen() {
-		return naming{executor: c.executor}.recordName(ctx)
+	holderErr, err := clearPendingName(ctx, c.tenant, *c.request.PendingName)
+	if errors.Is(holderErr, objectstore.ErrPreconditionFailed) {
+		holderErr = recordHolder(ctx, c.tenant) // The write was torn, or met a delayed one.
 	}
-	shared.tasks.Go(func(ctx context.Context) {
-		_ = clearPendingName(ctx, c.tenant, *c.request.PendingName) // The tenant's next load repeats it.
-	})
-	return nil
+	return cmp.Or(err, markPartialEffect(holderErr))
 }

@@ -13,6 +13,9 @@ func (t *Tenant) Delete(ctx context.Context) error {
 	if err := t.publishTail(ctx); err != nil {
 		return err
 	}
+	if t.executor.getState().HoldsName() {
+		t.hasHeldName.Store(true)
+	}
 	detached := &detachment{tenant: t}
 	defer t.startNameMarkerUpdate()
 	defer t.host.tasks.Go(t.shareBaseIfDeleted)

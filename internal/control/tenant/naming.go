@@ -5,8 +5,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -49,22 +50,22 @@ func (n naming) recordName(ctx context.Context) error {
 	pending := tenant.getBackup().Manifest().PendingName
 	if pending == nil {
 		// An earlier release may have bound the name, and written no holder.
-		tenant.host.tasks.Go(func(ctx context.Context) { recordHolder(ctx, tenant) })
+		tenant.host.tasks.Go(func(ctx context.Context) { _ = recordHolder(ctx, tenant) })
 		return nil
 	}
-	return clearPendingName(ctx, tenant, *pending)
+	_, err := clearPendingName(ctx, tenant, *pending)
+	return err
 }
 
-// clearPendingName ends the creation or undeletion that pending records.
-func clearPendingName(ctx context.Context, tenant *Tenant, pending manifest.PendingName) error {
+// clearPendingName ends the creation or undeletion that pending records, and records the name's holder meanwhile.
+func clearPendingName(ctx context.Context, tenant *Tenant, pending manifest.PendingName) (holderErr, _ error) {
 	sourcePeriod, err := tenant.readSourceRetention(ctx, pending)
 	if err != nil {
-		return markPartialEffect(err)
+		return nil, markPartialEffect(err)
 	}
-	var recording sync.WaitGroup
-	defer recording.Wait()
-	recording.Go(func() { recordHolder(context.WithoutCancel(ctx), tenant) })
-	return markPartialEffect(tenant.commitChange(func(next *manifest.Manifest) error {
+	var recording errgroup.Group
+	recording.Go(func() error { return recordHolder(context.WithoutCancel(ctx), tenant) })
+	err = markPartialEffect(tenant.commitChange(func(next *manifest.Manifest) error {
 		if next.PendingName == nil || next.PendingName.DeletedAt != pending.DeletedAt {
 			return nil
 		}
@@ -73,15 +74,18 @@ func clearPendingName(ctx context.Context, tenant *Tenant, pending manifest.Pend
 		}
 		return nil
 	}))
+	return recording.Wait(), err
 }
 
-func recordHolder(ctx context.Context, tenant *Tenant) {
+// recordHolder also logs its error.
+func recordHolder(ctx context.Context, tenant *Tenant) error {
 	ctx, cancel := progress.WithStallTimeout(ctx, holderTimeout)
 	defer cancel()
 	err := catalog.RecordHolder(ctx, tenant.host.Store, tenant.name, tenant.id)
 	if err != nil && tenant.host.tasks.Context().Err() == nil {
 		slog.Warn("the holder of a tenant name is recorded at the next audit", "tenant", tenant.name, "error", err)
 	}
+	return err
 }
 
 // startNameMarkerUpdate follows a deletion, undeletion or expiry. If it fails, the next listing does its work.
@@ -105,7 +109,7 @@ func (t *Tenant) findForkEntry() (catalog.ForkEntry, bool) {
 	return catalog.ForkEntry{Source: origin.Tenant, Fork: t.id, Name: t.name, TokenID: origin.Creator.TokenID}, isFork
 }
 
-// repairListings writes the missing objects through which listings find a fork, or a tenant whose name was reused.
+// repairListings writes the missing objects through which listings find a fork or a deleted tenant.
 func (t *Tenant) repairListings(ctx context.Context) {
 	current := t.getBackup().Manifest()
 	if current.IsExpired() {
@@ -113,7 +117,10 @@ func (t *Tenant) repairListings(ctx context.Context) {
 	}
 	var err error
 	if current.IsDeleted() {
-		err = catalog.RecordIfReplaced(ctx, t.host.Store, current)
+		var hasHeldName bool
+		if hasHeldName, err = catalog.RepairDeletedName(ctx, t.host.Store, current, t.hasHeldName.Load()); hasHeldName {
+			t.hasHeldName.Store(true)
+		}
 	}
 	if entry, isFork := t.findForkEntry(); isFork {
 		err = errors.Join(err, entry.WriteIfMissing(ctx, t.host.Store))
@@ -138,6 +145,7 @@ func (n naming) markDeleted(context.Context) error {
 
 // checkName repairs the binding of tenant unless bound, the tenant that an audit found in it, is the expected one.
 func (n naming) checkName(ctx context.Context, tenant *Tenant, bound chain.TenantID) (isRepaired bool, err error) {
+	defer tenant.repairListings(ctx)
 	if bound != tenant.id || !n.executor.getState().HoldsName() {
 		err = tenant.runTask(ctx, lifecycle.NameCheckRequested, handlers{
 			lifecycle.BindName: func(ctx context.Context) (lifecycle.Event, error) {
@@ -151,7 +159,7 @@ func (n naming) checkName(ctx context.Context, tenant *Tenant, bound chain.Tenan
 		}
 	}
 	if n.executor.getState().HoldsName() {
-		recordHolder(ctx, tenant)
+		_ = recordHolder(ctx, tenant)
 	}
 	return isRepaired, nil
 }

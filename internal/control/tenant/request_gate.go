@@ -25,9 +25,12 @@ func (t *Tenant) AdmitRequest(ctx context.Context) error {
 	ctx, cancel := progress.WithStallTimeout(ctx, bindingTimeout)
 	defer cancel()
 	switch bound, err := catalog.ResolveName(ctx, t.host.Store, t.name); {
-	case failure.CodeOf(err) == failure.Internal:
-		return failure.Errorf(failure.Unavailable, "resolve the name %q: %w", t.name, err)
+	case failure.CodeOf(err) == failure.Internal, failure.CodeOf(err) == failure.Unavailable:
+		// The entry node then drops its route and asks its peers, one of which may serve a new tenant of the name.
+		return failure.Errorf(failure.NotOwner, "tenant %s is deleted, and its name %q may have been reused: %v", t.id, t.name, err)
 	case err == nil && bound != t.id:
+		// A route that was read from a rolled-back binding leads here again. After an error, so does the next request.
+		_ = catalog.UndoNameRollback(ctx, t.host.Store, t.name)
 		return failure.Errorf(failure.NotOwner, "the name %q now refers to tenant %s, expected %s", t.name, bound, t.id)
 	default:
 		return err

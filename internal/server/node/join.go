@@ -46,13 +46,14 @@ func (n *node) joinCluster(ctx context.Context) error {
 			err = n.membership.Join(ctx)
 		}
 		if err == nil {
-			err = cmp.Or(n.binding.checkPeers(n.membership.GetReachability()), n.clock.CheckUndisputed())
+			peers := n.membership.GetReachability()
+			err = cmp.Or(n.binding.checkPeers(peers), n.binding.checkNoPeerWorksElsewhere(peers), n.clock.CheckUndisputed())
 		}
 		if err == nil {
 			err = n.upgrade.Check(ctx)
 		}
 		if err == nil {
-			n.location.SetInheritedID("")
+			n.location.MarkJoined()
 			n.clock.ContinueExpiry(n.binding.saved.ExpiryTime)
 			n.storeGate.open()
 		}

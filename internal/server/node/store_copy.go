@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -95,4 +96,17 @@ func checkTenantCopy(ctx context.Context, store objectstore.Store, id chain.Tena
 		return err
 	}
 	return findings.GetFirstError()
+}
+
+// checkNoPeerWorksElsewhere keeps even a majority waiting while a former peer works on another store.
+// That peer may hold commits that this store lacks, and each side would take over the tenants of the other.
+func (b *storeBinding) checkNoPeerWorksElsewhere(peers cluster.Reachability) error {
+	formerPeers := b.getState().PeerNodes
+	for _, node := range peers.JoinedElsewhereNodes {
+		if slices.Contains(formerPeers, node) {
+			return fmt.Errorf("node %q used this node's store and still runs, but store_url now leads it and this node to "+
+				"different stores; correct store_url here, or stop that node if its store is the wrong one", node)
+		}
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -106,4 +107,41 @@ func TestOperatorCanAcceptAnIncompleteCopy(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(node.settings.DataDir, bindingFileName)))
 	startNodes(node)
 	node.requireRowCount(2)
+}
+
+func TestMajorityWaitsWhileAFormerPeerRunsOnTheOriginal(t *testing.T) {
+	network := newTestNetwork(t)
+	original := network.newStore()
+	nodes := append(network.newCluster("host", original), network.newNode("node-3", "host-3", original, 2))
+	startNodes(nodes...)
+	nodes[0].createShop()
+	moved := nodes[:3]
+	for _, node := range moved { // A restart probes every node.
+		node.stop()
+		startNodes(node)
+	}
+	for _, node := range moved {
+		node.cancel()
+	}
+	for _, node := range moved {
+		require.NoError(t, node.waitForExit())
+	}
+	copied := network.copyStore(original)
+	for _, node := range moved {
+		node.store = copied
+		node.start()
+	}
+	for _, node := range moved {
+		network.waitUntil(func() error {
+			if health, err := node.getHealth(); !strings.Contains(fmt.Sprint(health.Problems), "and still runs") {
+				return fmt.Errorf("the problems are %q, with error %w", health.Problems, err)
+			}
+			return nil
+		})
+	}
+
+	nodes[3].stop()
+	for _, node := range moved {
+		node.waitUntilReady()
+	}
 }

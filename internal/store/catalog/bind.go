@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -33,14 +34,37 @@ func BindNameIfNewest(ctx context.Context, store objectstore.Store, name string,
 
 // BindNewName is BindName for a name that the caller has just found to be free. It saves a read if the name was never bound.
 func BindNewName(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
+	return BindNewNameAs(ctx, store, name, id, manifest.Creator{})
+}
+
+// BindNewNameAs is BindNewName, and returns failure.TenantExists unless MayReuseName holds for creator.
+func BindNewNameAs(ctx context.Context, store objectstore.Store, name string, id chain.TenantID, creator manifest.Creator) error {
 	if err := ValidateName(name); err != nil {
 		return err
 	}
-	err := binder{store: store, name: name, id: id}.swapBinding(ctx, register.Value{})
-	if !errors.Is(err, register.ErrConflict) {
+	newBinder := binder{store: store, name: name, id: id, creator: creator}
+	if err := newBinder.swapBinding(ctx, register.Value{}); !errors.Is(err, register.ErrConflict) {
 		return err
 	}
-	return BindName(ctx, store, name, id)
+	return newBinder.bindName(ctx)
+}
+
+// UndoNameRollback binds name to its newest tenant again if the store has rolled the binding back.
+func UndoNameRollback(ctx context.Context, store objectstore.Store, name string) error {
+	findNewest := startNewestLookup(ctx, store, name)
+	previous, err := register.Heal(ctx, store, NameKey(name))
+	if err != nil {
+		return err
+	}
+	binding, err := decodeBindingValue(name, previous)
+	if err != nil {
+		return err
+	}
+	newest, err := findNewest(binding.Tenant)
+	if err = cmp.Or(err, binding.CheckUnderstood()); err != nil || newest == binding.Tenant {
+		return err
+	}
+	return binder{store: store, name: name, id: newest}.swapBinding(ctx, previous)
 }
 
 // replacementRule states which existing binding a binder writes over.
@@ -57,6 +81,8 @@ type binder struct {
 	name  string
 	id    chain.TenantID
 	rule  replacementRule
+	// creator is zero unless an owner token asks for the name.
+	creator manifest.Creator
 }
 
 func (b binder) bindName(ctx context.Context) error {
@@ -73,6 +99,7 @@ func (b binder) bindName(ctx context.Context) error {
 }
 
 func (b binder) tryBindName(ctx context.Context) error {
+	findNewest := startNewestLookup(ctx, b.store, b.name)
 	previous, err := register.Heal(ctx, b.store, NameKey(b.name))
 	if errors.Is(err, objectstore.ErrNotFound) || failure.IsDamage(err) {
 		return b.createBinding(ctx)
@@ -84,11 +111,15 @@ func (b binder) tryBindName(ctx context.Context) error {
 	if err != nil || binding.Tenant == b.id && b.rule != replaceOnlyItself {
 		return err
 	}
-	if binding.Tenant != b.id {
-		if err := b.checkReplacement(ctx, binding.Tenant); err != nil {
+	newest, err := findNewest(binding.Tenant)
+	if err != nil {
+		return err
+	}
+	if newest != b.id {
+		if err := b.checkReplacement(ctx, newest); err != nil {
 			return err
 		}
-		if err := recordFormerTenant(ctx, b.store, b.name, binding.Tenant); err != nil {
+		if err := recordFormerTenant(ctx, b.store, b.name, newest); err != nil {
 			return err
 		}
 	}
@@ -110,14 +141,27 @@ func (b binder) checkReplacement(ctx context.Context, bound chain.TenantID) erro
 		return err
 	case !other.Manifest.IsDeleted():
 		return b.newExistsError()
+	case !MayReuseName(b.creator, other.Manifest):
+		return b.newExistsError()
 	case b.rule == replaceDeleted:
 		return nil
 	}
 	own, err := ReadManifest(ctx, b.store, b.id)
-	if err == nil && own.Manifest.CreatedAt < other.Manifest.CreatedAt {
+	switch {
+	case err != nil:
+		return err
+	case own.Manifest.CreatedAt < other.Manifest.CreatedAt:
 		return reusedErr
+	case own.Manifest.PendingName != nil && !MayReuseName(own.Manifest.GetCreator(), other.Manifest):
+		return b.newExistsError() // Recovery finishes a fork only as its creator could have.
 	}
-	return err
+	return nil
+}
+
+// MayReuseName reports whether creator may give a new tenant the name of deleted. The zero creator is the
+// administrator. An owner token may reuse only a name that has expired, or that of a fork of its own tenant's tokens.
+func MayReuseName(creator manifest.Creator, deleted *manifest.Manifest) bool {
+	return creator == manifest.Creator{} || deleted.IsExpired() || deleted.GetCreator().Tenant == creator.Tenant
 }
 
 // createBinding binds a name that has no valid copy, unless its holder shows that it is in use.

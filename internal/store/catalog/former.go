@@ -30,21 +30,45 @@ func recordFormerTenant(ctx context.Context, store objectstore.Store, name strin
 	return nil
 }
 
-// RecordIfReplaced records the deleted tenant as a former one if a later tenant has its name. That
-// replaces a record which is lost, or which the release that reused the name did not write.
-func RecordIfReplaced(ctx context.Context, store objectstore.Store, deleted *manifest.Manifest) error {
-	if _, err := store.Head(ctx, formatFormerPrefix(deleted.Name)+deleted.Tenant.String()); err == nil {
-		return nil
+// RepairDeletedName writes the binding or the former tenant's record through which a name finds deleted, if that is
+// lost or an earlier release wrote none. A refused creation gets neither. So the call needs evidence that deleted has
+// held its name: isKnownHolder, or what the store still shows. It reports whether it had such evidence.
+func RepairDeletedName(
+	ctx context.Context, store objectstore.Store, deleted *manifest.Manifest, isKnownHolder bool,
+) (hasHeldName bool, _ error) {
+	name, id := deleted.Name, deleted.Tenant
+	if isFormer, err := isFormerTenant(ctx, store, name, id); err != nil || isFormer {
+		return isKnownHolder || isFormer, err
 	}
-	bound, err := ResolveName(ctx, store, deleted.Name)
-	if err != nil || bound == deleted.Tenant {
-		return err
+	bound, err := ResolveName(ctx, store, name)
+	if err == nil && bound == id {
+		return true, nil
 	}
+	if !isKnownHolder {
+		if isKnownHolder, err = showsEarlierHolder(ctx, store, deleted, bound, err); !isKnownHolder {
+			return false, err
+		}
+	}
+	if err = BindNameIfNewest(ctx, store, name, id); failure.CodeOf(err) == failure.TenantExists {
+		err = recordFormerTenant(ctx, store, name, id)
+	}
+	return true, err
+}
+
+// showsEarlierHolder reports whether the store shows that deleted has held its name. bound and resolveErr are from ResolveName.
+func showsEarlierHolder(
+	ctx context.Context, store objectstore.Store, deleted *manifest.Manifest, bound chain.TenantID, resolveErr error,
+) (bool, error) {
+	if failure.CodeOf(resolveErr) == failure.TenantNotFound || failure.IsDamage(resolveErr) {
+		holder, err := readHolderID(ctx, store, deleted.Name)
+		return holder == deleted.Tenant, err
+	}
+	if resolveErr != nil {
+		return false, resolveErr
+	}
+	// The winner of a race for the name was created before the loser was deleted.
 	successor, err := ReadManifest(ctx, store, bound)
-	if err != nil || successor.Manifest.CreatedAt < deleted.DeletedAt {
-		return err // The tenant lost a race for the name, and never held it.
-	}
-	return recordFormerTenant(ctx, store, deleted.Name, deleted.Tenant)
+	return err == nil && successor.Manifest.CreatedAt >= deleted.DeletedAt, err
 }
 
 // RemoveFormerTenant follows the expiry of the tenant id.

@@ -46,7 +46,7 @@ func UpdateNameMarker(ctx context.Context, store objectstore.Store, name string)
 
 // readMarkedState returns the manifest of the newest tenant of name, and the marker that it justifies.
 func readMarkedState(ctx context.Context, store objectstore.Store, name string) (*manifest.Manifest, markerKind, error) {
-	id, err := ResolveName(ctx, store, name)
+	id, err := resolveName(ctx, store, name, newHolderLookup(ctx, store, name))
 	if err != nil {
 		return nil, markerNone, err
 	}

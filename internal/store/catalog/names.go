@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -27,12 +28,34 @@ func ValidateName(name string) error {
 	return nil
 }
 
+// reservedSuffixes end the directories that SeaweedFS and MinIO omit from their listings.
+var reservedSuffixes = []string{".versions", "__XLDIR__"}
+
+// ValidateNewName is ValidateName, and also refuses a name that only an existing tenant may have.
+func ValidateNewName(name string) error {
+	for _, suffix := range reservedSuffixes {
+		if strings.HasSuffix(name, suffix) {
+			return failure.Errorf(failure.InvalidRequest,
+				"tenant name %.140q ends in %q, which some object stores omit from listings", name, suffix)
+		}
+	}
+	return ValidateName(name)
+}
+
 // NameKey returns the register key of the binding of name.
 func NameKey(name string) string { return namePrefix + name + "/index" }
 
 // ResolveName returns the newest tenant with name, deleted or not, or failure.TenantNotFound.
 func ResolveName(ctx context.Context, store objectstore.Store, name string) (chain.TenantID, error) {
-	return resolveName(ctx, store, name, newHolderLookup(ctx, store, name))
+	if err := ValidateName(name); err != nil {
+		return chain.TenantID{}, err
+	}
+	findNewest := startNewestLookup(ctx, store, name)
+	bound, err := resolveName(ctx, store, name, newHolderLookup(ctx, store, name))
+	if err != nil {
+		return bound, err
+	}
+	return findNewest(bound)
 }
 
 func resolveName(

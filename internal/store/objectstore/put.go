@@ -149,6 +149,7 @@ func (u *upload) readBack(ctx context.Context) (stored Object, isEqual bool, err
 }
 
 func (u *upload) mayReplace(stored Object) bool {
-	isTorn := u.options.IfAbsent && !u.options.KeepTorn && bytes.HasPrefix(u.data, stored.Data)
+	// An empty object is a prefix of any upload, so it may be that of the writer who won the key.
+	isTorn := u.options.IfAbsent && !u.options.KeepTorn && len(stored.Data) > 0 && bytes.HasPrefix(u.data, stored.Data)
 	return u.isUnconditional() || stored.ETag == u.options.IfMatch || isTorn
 }

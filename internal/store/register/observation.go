@@ -57,7 +57,7 @@ func (o observation) getNewestIndex() int {
 func (o observation) getNewest() record { return o[o.getNewestIndex()].record }
 
 // findDamage returns nil if a copy is valid, and for the states that an interrupted
-// creation can leave: no copy 1, and no copy 0 or a torn one.
+// creation can leave: no copy 1, and no copy 0 or a torn first revision.
 func (o observation) findDamage(key string) error {
 	if o.getNewest().revision > 0 {
 		return nil
@@ -70,7 +70,7 @@ func (o observation) findDamage(key string) error {
 	if o[1].condition == copyCorrupt {
 		return failure.NewCorrupt(formatCopyKey(key, 1), o[1].damage)
 	}
-	if o[0].condition == copyCorrupt && !errors.Is(o[0].damage, errTruncated) {
+	if o[0].condition == copyCorrupt && (!errors.Is(o[0].damage, errTruncated) || errors.Is(o[0].damage, errAfterCreation)) {
 		return failure.NewCorrupt(formatCopyKey(key, 0), o[0].damage)
 	}
 	return nil

@@ -19,7 +19,11 @@ const (
 	saltSize      = 4
 )
 
-var errTruncated = errors.New("register copy is truncated")
+var (
+	errTruncated = errors.New("register copy is truncated")
+	// errAfterCreation accompanies errTruncated if no interrupted creation can have left the copy.
+	errAfterCreation = errors.New("its header shows a revision after the first")
+)
 
 // changeID identifies one Swap. The nonce distinguishes racing writers that
 // propose equal data. The zero value stands for a register that does not exist.
@@ -62,9 +66,16 @@ func newPlaceholder() []byte {
 	return append(make([]byte, headerSize+checksumSize), rand.Text()...)
 }
 
+func newTruncationError(encoded []byte) error {
+	if len(encoded) >= 16 && string(encoded[:len(magic)]) == magic && binary.LittleEndian.Uint64(encoded[8:]) > 1 {
+		return fmt.Errorf("%w to %d bytes, and %w", errTruncated, len(encoded), errAfterCreation)
+	}
+	return fmt.Errorf("%w to %d bytes", errTruncated, len(encoded))
+}
+
 func decodeRecord(encoded []byte) (record, error) {
 	if len(encoded) < headerSize+checksumSize {
-		return record{}, fmt.Errorf("%w: %d bytes", errTruncated, len(encoded))
+		return record{}, newTruncationError(encoded)
 	}
 	if string(encoded[:len(magic)]) != magic {
 		return record{}, fmt.Errorf("magic number is %q, expected %q", encoded[:len(magic)], magic)
@@ -75,7 +86,7 @@ func decodeRecord(encoded []byte) (record, error) {
 	version, revision := binary.LittleEndian.Uint32(encoded[4:]), binary.LittleEndian.Uint64(encoded[8:])
 	switch {
 	case !intact && uint64(len(data)) < declaredSize:
-		return record{}, fmt.Errorf("%w: %d of %d data bytes", errTruncated, len(data), declaredSize)
+		return record{}, newTruncationError(encoded)
 	case !intact:
 		return record{}, errors.New("register checksum does not match")
 	case version != formatVersion:
