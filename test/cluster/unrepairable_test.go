@@ -29,6 +29,7 @@ func (f *fixture) destroyLatestPoint() (owner *devcluster.Process, intact export
 	require.NoError(f.t, errors.Join(owner.Kill(), owner.EraseDisk()))
 	objects := f.requireExactRestore("shop", latest).Objects
 	key = objects[len(objects)-1].Key
+	f.refuseUploads(key) // The log replicas would write the pack again.
 	require.NoError(f.t, f.Emulator.Damage(f.t.Context(), emulator.Damage{Key: key, Action: emulator.DamageDelete}))
 	return owner, intact, key
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,6 +49,10 @@ func (n *node) joinAndServe(ctx context.Context, storePassed <-chan struct{}) er
 	}
 	for delay := time.Duration(0); contextutil.Sleep(ctx, delay); delay = min(delay+startupRetryInterval, time.Second) {
 		current, err := n.startIncarnation(ctx)
+		if errors.Is(err, stream.ErrNotSealed) {
+			// Another process with this node's id has opened the epoch, and a recovery would fence it.
+			err = cmp.Or(n.waitUntilStoreMatches(ctx), err)
+		}
 		if isMisconfigured(err) {
 			return err
 		}
