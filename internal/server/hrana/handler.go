@@ -193,11 +193,6 @@ func (h *requestHandler) runStatement(ctx context.Context, statement *statement)
 	start, startTime := h.output.getLength(), time.Now()
 	h.output.discardRows, h.output.columnsError = statement.discardRows, nil
 	result, err := h.stream.session.Execute(ctx, &statement.Statement, h.wire)
-	if err == nil && h.output.columnsError != nil {
-		if err = h.output.columnsError; result.HasCommitted {
-			err = engine.NewPartialCommitError(err)
-		}
-	}
 	if err != nil {
 		err = h.recordMemoryError(err)
 		h.recordRefusal(err)

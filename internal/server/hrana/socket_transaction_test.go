@@ -187,6 +187,14 @@ func TestStreamRecoversFromARollbackByErrorAndAMove(t *testing.T) {
 	s.requireValues("later")
 }
 
+func TestStreamRecoversAfterARefusedRollbackAndARestart(t *testing.T) {
+	s := openTransaction(t, "BEGIN")
+	s.refuseRequest("ROLLBACK")
+	s.loseSessions()
+	s.runRequest(buildInsert("later"), "")
+	s.requireValues("later")
+}
+
 func TestPortableStreamSurvivesAChangeOfTheAccessLevel(t *testing.T) {
 	s := openSocket(t, engine.Limits{})
 	s.runRequest("PRAGMA recursive_triggers=ON", "")
