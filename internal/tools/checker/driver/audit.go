@@ -72,7 +72,11 @@ func (d *Driver) auditTenant(ctx context.Context, t *tenant) error {
 
 func (d *Driver) auditLiveTenant(ctx context.Context, t *tenant) error {
 	restoreLatest := func(ctx context.Context, t *tenant) *history.Event { return d.restorePoint(ctx, t, history.Point{}) }
-	err := d.requireRequests(ctx, t, d.sendWrite, d.verifyTenant, d.syncTenant, d.exportTenant, restoreLatest, d.compactTenant, d.listGenerations)
+	readLatestAsPast := func(ctx context.Context, t *tenant) *history.Event {
+		return d.sendPastRead(ctx, t, newTxidPoint(t.commitTxid))
+	}
+	err := d.requireRequests(ctx, t, d.sendWrite, d.verifyTenant, d.syncTenant, d.exportTenant, restoreLatest, readLatestAsPast,
+		d.compactTenant, d.listGenerations)
 	if err != nil {
 		return err
 	}

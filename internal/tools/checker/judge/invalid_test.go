@@ -131,6 +131,11 @@ var invalidHistories = map[Check]map[string]func(*fixture){
 			f.addStatus(history.KindStatus, 3).BackupTime = getCommitTime(5)
 			setFailure(f.addTimestampAnswer(getCommitTime(5), 3), history.Refused, history.CodeNotBackedUp)
 		},
+		"a time is uncertain although no fault concerned a clock": func(f *fixture) {
+			f.header.IsExternal = true
+			f.addFault(history.ClassExternal, "partition")
+			setFailure(f.addTimestampAnswer(getCommitTime(2), 2), history.Refused, history.CodeTimestampUncertain)
+		},
 		"a retained txid has expired": func(f *fixture) {
 			setFailure(f.addReceipt(history.KindDownload, 1), history.Refused, history.CodePointExpired)
 		},
@@ -294,6 +299,11 @@ var invalidHistories = map[Check]map[string]func(*fixture){
 	CheckLogRetention: {
 		"a pack is lost after damage to a record copy": func(f *fixture) {
 			f.addClusterEvent(history.KindDamage).Key = nameKey
+			f.addClusterEvent(history.KindDamage).Key = packKey
+			f.addFinalLoss()
+		},
+		"a pack is lost during a store fault": func(f *fixture) {
+			f.addFault(history.ClassStore, history.FaultRefusedUploads)
 			f.addClusterEvent(history.KindDamage).Key = packKey
 			f.addFinalLoss()
 		},

@@ -22,11 +22,12 @@ func (t *tenant) checkLogRetention() {
 	}
 }
 
-// mustHoldLog reports whether, during interval, the tenant had one owner and no fault but damage to that owner's packs.
+// mustHoldLog reports whether, during interval, the tenant had one owner, which no fault can have
+// fenced or deprived of its files, and no damage but to that owner's packs.
 func (t *tenant) mustHoldLog(interval *history.Event) bool {
 	owners, _ := t.listOwners(interval)
 	hasMove := slices.ContainsFunc(t.events, func(event *history.Event) bool { return event.Kind == history.KindMove && event.Overlaps(interval) })
-	if hasMove || len(owners) != 1 || t.hasDamagedObject(interval) || slices.ContainsFunc(t.byKind[history.KindFault], interval.Overlaps) {
+	if hasMove || len(owners) != 1 || t.hasDamagedObject(interval) || len(t.listViewLossCauses(interval)) > 0 {
 		return false
 	}
 	return !slices.ContainsFunc(t.byKind[history.KindDamage], func(damage *history.Event) bool {

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"regexp"
 	"slices"
 	"time"
 
@@ -54,6 +55,9 @@ func (t *tenant) mayBeAbsent(event *history.Event) bool {
 	})
 }
 
+// clockFaultPattern matches the external faults that can move or stop a clock. Local nodes share one.
+var clockFaultPattern = regexp.MustCompile(`clock|pause|suspend`)
+
 func (t *tenant) isFailureAllowed(event *history.Event, isPublished bool) bool {
 	switch code := event.GetErrorCode(); {
 	case isDamageFailure(event), code == history.CodeTenantNotFound:
@@ -61,7 +65,9 @@ func (t *tenant) isFailureAllowed(event *history.Event, isPublished bool) bool {
 	case code == history.CodeNotBackedUp:
 		return !isPublished
 	case code == history.CodeTimestampUncertain:
-		return t.header.IsExternal // Only there can clocks differ.
+		return slices.ContainsFunc(t.byKind[history.KindFault], func(fault *history.Event) bool {
+			return fault.FaultClass == history.ClassExternal && clockFaultPattern.MatchString(fault.Name)
+		})
 	case code == history.CodePointExpired:
 		return event.Point.Timestamp != nil && event.Point.Timestamp.Before(t.findCreationTime())
 	case event.Kind != history.KindRestore:

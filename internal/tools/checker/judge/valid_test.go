@@ -51,6 +51,11 @@ var validHistories = map[string]func(*fixture){
 		f.addFinalLoss()
 		f.addDamageFailure(segmentKey)
 	},
+	"a time is uncertain after a clock fault": func(f *fixture) {
+		f.header.IsExternal = true
+		f.addFault(history.ClassExternal, "clock_step")
+		setFailure(f.addTimestampAnswer(getCommitTime(2), 2), history.Refused, history.CodeTimestampUncertain)
+	},
 	"a pack is lost after a move": func(f *fixture) {
 		f.addEvent(history.KindMove)
 		f.addClusterEvent(history.KindDamage).Key = packKey
