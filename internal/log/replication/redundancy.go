@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,12 +22,12 @@ const maxReportedPaths = 10
 
 // CheckDiskIsRedundant follows LeaveMemberSets. It waits until the store has the frames of each replica copy,
 // and returns failure.Conflict with the directory of a copy that is quarantined, or still needed by its log.
-// mustRelease lists the owners whose logs must not depend on this node for their further commits.
-func (s *Service) CheckDiskIsRedundant(ctx context.Context, mustRelease []string) error {
+// mustRelease reports whether the log of owner must not depend on this node for its further commits.
+func (s *Service) CheckDiskIsRedundant(ctx context.Context, mustRelease func(ctx context.Context, owner string) (bool, error)) error {
 	for _, r := range s.listReplicas() {
-		if slices.Contains(mustRelease, r.log.Stream.Node) {
-			if err := r.checkIsReleased(ctx); err != nil {
-				return err
+		if conflict := r.checkIsReleased(ctx); conflict != nil {
+			if isRequired, err := mustRelease(ctx, r.log.Stream.Node); isRequired || err != nil {
+				return cmp.Or(err, conflict)
 			}
 		}
 		if err := r.waitUntilPublished(ctx); err != nil {

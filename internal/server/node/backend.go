@@ -181,26 +181,8 @@ func (b backend) Drain(ctx context.Context) (adminapi.DrainResult, error) {
 	}
 	movedCount, err := manager.Drain(ctx)
 	if err == nil {
-		err = b.releaseLogCopies(ctx)
+		b.replication.LeaveMemberSets(ctx)
+		err = b.replication.CheckDiskIsRedundant(ctx, b.mayReplaceReplica)
 	}
 	return adminapi.DrainResult{Node: b.config.NodeID, MovedCount: movedCount}, err
-}
-
-// releaseLogCopies ends a drain. If at most one node is not drained, only a drained one can be its log replica.
-func (b backend) releaseLogCopies(ctx context.Context) error {
-	b.replication.LeaveMemberSets(ctx)
-	records, err := b.membership.ListRecords(ctx)
-	if err != nil {
-		return err
-	}
-	var activeNodes []string
-	for _, record := range records {
-		if !record.Draining && record.Node != b.config.NodeID {
-			activeNodes = append(activeNodes, record.Node)
-		}
-	}
-	if len(activeNodes) == 1 {
-		activeNodes = nil
-	}
-	return b.replication.CheckDiskIsRedundant(ctx, activeNodes)
 }
