@@ -9,6 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -228,4 +229,25 @@ func TestOwnerStopsATenantWhoseManifestAndWitnessAreBothRolledBack(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestNewOwnerRecordsTheManifestVersionBeforeItServes(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		requireRecorded := func(status adminapi.TenantStatus, err error) {
+			require.NoError(f.t, err)
+			owner := f.FindMachine(status.Owner)
+			binding, err := vfs.ReadFile(owner.Disk.CloneDurable().NewProcess(nil), owner.ListFiles("store-binding")[0])
+			require.NoError(f.t, err)
+			require.Contains(f.t, string(binding), status.ID.String())
+		}
+		for _, tenant := range []string{"a", "b", "c"} {
+			created, err := f.admin.CreateTenant(f.ctx, tenant, adminapi.CreateRequest{})
+			requireRecorded(created, err)
+			target := f.Machines[0]
+			if target.ID == created.Owner {
+				target = f.Machines[1]
+			}
+			requireRecorded(f.admin.MoveTenant(f.ctx, tenant, target.ID))
+		}
+	})
 }

@@ -54,6 +54,8 @@ type Options struct {
 	Backups    *backup.Service
 	// KnownVersions is what the data directory has recorded. It is not modified.
 	KnownVersions ManifestVersions
+	// SaveVersions records Manager.ListManifestVersions in the data directory now, unless its disk fails.
+	SaveVersions func()
 	// IsStoreHealthy reports whether recent requests to Store have succeeded.
 	IsStoreHealthy func() bool
 	// MeasureSyncLatency times an fsync in data_dir.

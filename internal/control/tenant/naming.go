@@ -74,6 +74,7 @@ func clearPendingName(ctx context.Context, tenant *Tenant, pending manifest.Pend
 		}
 		return nil
 	}))
+	tenant.host.SaveVersions()
 	return recording.Wait(), err
 }
 

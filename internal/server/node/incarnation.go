@@ -109,6 +109,7 @@ func (n *node) newTenantOptions(current *incarnation) tenant.Options {
 		Stream:             current.writer,
 		Backups:            current.backups,
 		KnownVersions:      n.binding.listManifestVersions(n.binding.getState()),
+		SaveVersions:       func() { n.saveStoreBinding(current.writer) },
 	}
 }
 
