@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/commit"
 	"bilberry.dev/bilberry/internal/backup/resources"
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/stream"
@@ -116,4 +117,26 @@ func TestChangeThatSpansAFenceIsNotAcknowledged(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReplacedProcessCannotResumeItsUndeletion(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(2)
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name)) // The undeletion's first write then follows its detachment.
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		replaced := f.cloneCommitter()
+		f.refuseUploads(catalog.ManifestKey(f.id))
+		waitForCall := startCall(func() (any, error) { return f.admin.RestoreTenant(f.ctx, name, chain.Point{}) })
+		time.Sleep(5 * time.Second)
+		bringBack := f.takeDown(f.owner)
+		require.Error(f.t, waitForCall())
+		f.refuseUploads()
+		bringBack()
+		require.Equal(f.t, f.owner.ID, f.waitForStatus().Owner)
+
+		f.requireCode(failure.NotOwner, replaced.Update(f.ctx, func(next *manifest.Manifest) error {
+			next.DeletedAt = 0
+			return nil
+		}))
+	})
 }
