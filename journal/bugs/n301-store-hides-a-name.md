@@ -8,4 +8,4 @@
 
 **Fix:** A create, import or fork refuses both, on every store, since a bucket may move. Existing tenants stay reachable by name. They stay unlisted on those stores; after a bucket move their owners bind the names again from the holders, also those of [deleted tenants](e213-rebuild-omits-listings.md).
 
-**Test:** `TestNewNameWithASuffixThatAStoreHidesIsRefused` in `test/lifecycle`.
+**Test:** `TestNewNameWithASuffixThatAStoreHidesIsRefused` in `test/lifecycle`. `TestExistingTenantWithAReservedSuffixIsListed` in `internal/store/catalog` is expected to fail: merging a listing of the holders into every page was not built.
