@@ -1,4 +1,4 @@
-# s1. A reader whose manifest was lost took its own copy for the latest
+# s3. A reader whose manifest was lost took its own copy for the latest
 
 **Found by.** The simulation.
 

@@ -1,4 +1,4 @@
-# s2. `compact` reported a merge input as missing that nothing had damaged
+# s4. `compact` reported a merge input as missing that nothing had damaged
 
 **Found by.** The fault campaign on starved machines.
 
