@@ -28,18 +28,23 @@ func runWithClockOffset(machine *cluster.Machine, offset time.Duration, action f
 	time.Sleep(stepDuration)
 }
 
-// requireCurrentSecond commits a row on each side of a second, and expects that second to restore the first.
-func (f *fixture) requireCurrentSecond() {
-	f.t.Helper()
+// commitAroundSecond commits a row on each side of a second, and returns that second with the first txid.
+func (f *fixture) commitAroundSecond() timeSample {
 	f.insertRows(1)
 	expected := f.waitForStatus().BackupTxid
 	time.Sleep(2 * time.Second)
 	second := chain.TimeOf(time.Now().Truncate(time.Second))
 	time.Sleep(time.Second)
 	f.insertRows(1)
-	result, err := f.restorePoint(chain.AtTime(second))
+	return timeSample{second, expected}
+}
+
+func (f *fixture) requireCurrentSecond() {
+	f.t.Helper()
+	sample := f.commitAroundSecond()
+	result, err := f.restorePoint(chain.AtTime(sample.trueTime))
 	require.NoError(f.t, err)
-	require.Equal(f.t, expected, result.Position.Txid)
+	require.Equal(f.t, sample.txid, result.Position.Txid)
 }
 
 func TestTimestampIsExactDuringAndAfterAClockStep(t *testing.T) {
@@ -99,16 +104,19 @@ func TestRevocationSurvivesAClockStepBeyondTheTokensExpiry(t *testing.T) {
 // A store that runs on a node's machine shares its clock, which then has two votes.
 func TestClockStepOfAMachineWithANodeAndTheStoreMovesNoNode(t *testing.T) {
 	runScenario(t, func(f *fixture) {
+		l := &timeline{fixture: f}
 		f.createTenant(2)
 		time.Sleep(stepDuration) // The readings of start-up and placement expire.
 		for _, stepped := range f.Machines {
 			f.SetStoreClockOffset(beyondRetention)
 			runWithClockOffset(stepped, beyondRetention, func() {
 				time.Sleep(time.Minute)
-				f.requireCurrentSecond()
+				l.samples = append(l.samples, f.commitAroundSecond())
+				l.countInexactSamples() // Until the store's clock returns, the other nodes may have been paused.
 			})
 			f.SetStoreClockOffset(0)
 			time.Sleep(stepDuration)
+			require.Zero(f.t, l.countInexactSamples())
 		}
 		require.NoError(f.t, f.checkEveryTxid())
 	})

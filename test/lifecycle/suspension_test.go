@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -48,12 +49,66 @@ func TestCommitAfterASuspensionStaysUncertainAfterACrash(t *testing.T) {
 	}
 }
 
+func TestSuspensionWithAForwardStepStaysUncertainAfterACrash(t *testing.T) {
+	runTimeline(t, 1, func(l *timeline) {
+		l.commitRows(3)
+		l.suspendMachines(20 * time.Second)
+		l.setClockErrors(10*time.Minute, 0)
+		l.commitWithoutSync()
+		l.restartAllNodes(func() { l.setClockErrors(0, 0) })
+		l.commitRows(2)
+		require.Equal(l.t, 1, l.countInexactSamples())
+	})
+}
+
+// pauseMachines is suspendMachines that also stops the wall clock of every node.
+func (l *timeline) pauseMachines(duration time.Duration) {
+	l.samples = append(l.samples, timeSample{chain.Now().Add(l.skipped + duration/2), l.waitForStatus().CommitTxid})
+	l.skipped += duration
+	l.SetStoreClockOffset(l.skipped)
+}
+
+func TestCommitAfterAPauseOfTheWallClocksStaysUncertainAfterACrash(t *testing.T) {
+	const pause = 20 * time.Second
+	for label, scenario := range map[string]func(*timeline){
+		"before the store answers": func(l *timeline) { l.commitBeforeCrash(func() { l.pauseMachines(pause) }) },
+		"after the upload of its pack": func(l *timeline) {
+			l.commitRows(3)
+			outage := emulator.Rule{Fault: emulator.FaultTimeout, DelayMilliseconds: 20_000, KeyContains: "time-records/"}
+			require.NoError(l.t, l.Store.SetFaults(1, outage))
+			l.pauseMachines(pause)
+			l.commitWithoutSync()
+			time.Sleep(10 * time.Second) // An index write is due in this time.
+			l.restartAllNodes(l.endStoreFaults)
+		},
+		"before the clocks are corrected": func(l *timeline) {
+			l.commitRows(3)
+			l.pauseMachines(pause)
+			l.commitRows(1)
+			l.restartAllNodes(func() { l.setClockErrors(0, 0) })
+		},
+	} {
+		for _, nodeCount := range []int{1, 3} {
+			t.Run(fmt.Sprintf("%s/nodes=%d", label, nodeCount), func(t *testing.T) {
+				runTimeline(t, nodeCount, func(l *timeline) {
+					scenario(l)
+					l.setClockErrors(0, 0)
+					l.commitRows(2)
+					require.NotZero(l.t, l.countInexactSamples())
+					require.True(l.t, l.checkSample(l.samples[0]), "a timestamp long before the pause")
+				})
+			})
+		}
+	}
+}
+
 func TestRecoveryRefutesAClockStepBeforeACrash(t *testing.T) {
 	runTimeline(t, 1, func(l *timeline) {
 		l.commitRows(3)
 		l.setClockErrors(10*time.Minute, 0)
 		l.commitWithoutSync()
 		l.restartAllNodes(func() { l.setClockErrors(0, 0) })
+		time.Sleep(sampleDistance) // Until the recovery, the step may have hidden a suspension.
 		l.samples = append(l.samples, timeSample{chain.Now(), l.waitForStatus().CommitTxid})
 		time.Sleep(time.Minute)
 		require.Zero(l.t, l.countInexactSamples())
@@ -81,6 +136,8 @@ func TestTimesOfAnIdleForkMadeDuringAStepAreUncertainAndNotExpired(t *testing.T)
 		l.setClockErrors(0, 0)
 		time.Sleep(3 * time.Minute)
 		_, err := l.admin.ResolvePoint(l.ctx, "idle-fork", afterFork)
+		l.requireCode(failure.TimestampUncertain, err)
+		_, err = l.admin.ExecuteSQL(l.ctx, "idle-fork@"+afterFork.Time.String(), "SELECT 1")
 		l.requireCode(failure.TimestampUncertain, err)
 	})
 }

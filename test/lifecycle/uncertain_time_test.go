@@ -2,6 +2,7 @@ package lifecycle_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/store/timerecord"
@@ -92,7 +94,7 @@ func (l *timeline) checkSample(sample timeSample) (isExact bool) {
 		}
 		l.requireCode(failure.TimestampUncertain, err)
 		refusal, _ := errors.AsType[*failure.Error](err)
-		require.True(l.t, *refusal.FromTxid <= sample.txid && sample.txid <= *refusal.ToTxid,
+		require.True(l.t, *refusal.FromTxid <= sample.txid && (refusal.ToTxid == nil || sample.txid <= *refusal.ToTxid),
 			"expected txid %d: %v", sample.txid, err)
 	}
 	return false
@@ -147,6 +149,7 @@ func TestClockFaultNeverSelectsAnotherCommit(t *testing.T) {
 			l.skipped += 20 * time.Second
 			l.SetStoreClockOffset(l.skipped)
 		}, "commit times are uncertain"},
+		"all nodes are paused":        {3, func(l *timeline) { l.pauseMachines(20 * time.Second) }, "commit times are uncertain"},
 		"single node runs slow":       {1, slew(300 * time.Millisecond), "commit times are uncertain"},
 		"all nodes run fast":          {3, slew(-300 * time.Millisecond), "commit times are uncertain"},
 		"node and store step forward": {1, func(l *timeline) { l.setClockErrors(step, step) }, ""},
@@ -200,6 +203,10 @@ func TestFaultThatOtherClocksRefuteLeavesEveryTimestampExact(t *testing.T) {
 				require.Zero(l.t, l.countInexactSamples())
 				ranges, err := timerecord.ReadRanges(l.ctx, l.CloneStore(), l.id)
 				require.NoError(l.t, err)
+				if errors.store > clock.Resolution {
+					// Until the store's clock returned, every node may have been paused.
+					ranges = slices.DeleteFunc(ranges, func(r clock.UncertainRange) bool { return r.Until == r.First })
+				}
 				require.Empty(l.t, ranges)
 			})
 		})
@@ -244,6 +251,19 @@ func TestCommitsOfAnIdleTenantAfterAStepBackAreUncertain(t *testing.T) {
 		l.setClockErrors(0, 0)
 		l.commitRows(3)
 		require.GreaterOrEqual(t, l.countInexactSamples(), 2)
+	})
+}
+
+func TestCommitsAfterAStepBackThatACrashOutlastsAreUncertain(t *testing.T) {
+	runTimeline(t, 1, func(l *timeline) {
+		l.commitRows(1)
+		l.setClockErrors(-time.Minute, -time.Minute)
+		l.requireSuccess(l.admin.VerifyTenant(l.ctx, name))
+		l.commitRows(3)
+		l.restartAllNodes(func() { l.setClockErrors(0, 0) })
+		l.commitRows(2)
+		require.NotZero(t, l.countInexactSamples())
+		require.True(t, l.checkSample(l.samples[len(l.samples)-2]), "a timestamp after the fault")
 	})
 }
 

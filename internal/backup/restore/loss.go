@@ -59,7 +59,10 @@ func (v *view) findUncertaintyInGap(ctx context.Context, limit chain.Time) error
 			continue
 		}
 		err := v.checkCertain(ctx, limit, gap.Parent)
-		if failure.CodeOf(err) == failure.TimestampUncertain && *failure.From(err).ToTxid >= gap.Base.Txid {
+		if failure.CodeOf(err) != failure.TimestampUncertain {
+			continue
+		}
+		if toTxid := failure.From(err).ToTxid; toTxid == nil || *toTxid >= gap.Base.Txid {
 			return fmt.Errorf("%w; txids %d to %d are lost", err, gap.Parent.Txid+1, gap.Base.Txid-1)
 		}
 	}

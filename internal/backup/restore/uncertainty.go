@@ -11,72 +11,134 @@ import (
 	"bilberry.dev/bilberry/internal/store/timerecord"
 )
 
+// candidates bounds the txids that may be the last commit at or before a timestamp in true time.
+type candidates struct {
+	first, last chain.Position
+	// hasExpired is set if a txid before first, which is the oldest base, is a candidate too.
+	hasExpired bool
+	// hasUnpublished is set if a txid after last, which is the stored head, may become a candidate.
+	hasUnpublished bool
+}
+
 // checkCertain returns failure.TimestampUncertain if a recorded clock fault allows another last commit
-// at or before limit than resolved. A range is stored before the pack that closes its times, so
-// the record is read after the stream.
+// at or before limit than resolved.
 func (v *view) checkCertain(ctx context.Context, limit chain.Time, resolved chain.Position) error {
-	ranges, err := timerecord.ReadRanges(ctx, v.store, v.manifest.Tenant)
-	if err != nil {
-		return fmt.Errorf("read the uncertain commit times: %w", err)
+	ranges, err := v.readRanges(ctx, limit)
+	if err != nil || len(ranges) == 0 {
+		return err
 	}
-	ranges = slices.DeleteFunc(ranges, func(r clock.UncertainRange) bool { return !r.IsProvisional() && limit >= r.Until })
-	first, last := resolved, resolved
-	// A commit that one range moves across limit can expose its neighbor to another range.
-	for isWidened := len(ranges) > 0; isWidened; {
-		previousCount := last.Txid - first.Txid
-		for _, uncertain := range ranges {
-			if uncertain.Offset > 0 {
-				first, err = v.findFirstCandidate(ctx, limit, first, uncertain)
-			} else {
-				last, err = v.findLastCandidate(ctx, limit, last, uncertain)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		isWidened = last.Txid-first.Txid > previousCount
+	found, err := v.findCandidates(ctx, limit, resolved, ranges)
+	if err != nil || found.first.Txid == found.last.Txid && !found.hasExpired && !found.hasUnpublished {
+		return err
 	}
-	if first.Txid == last.Txid {
-		return nil
-	}
-	return newUncertaintyError(limit, first.Txid, last.Txid)
+	return found.newError(limit)
 }
 
 // refineExpiry returns err, the refusal of point, unless point is a time that may really follow
-// the tenant's first state, because a clock was ahead when that was created.
+// the tenant's creation, because a clock was ahead then.
 func (v *view) refineExpiry(ctx context.Context, point chain.Point, err error) error {
-	if point.Time == nil || failure.CodeOf(err) != failure.PointExpired || v.manifest.IsExpired() ||
-		v.manifest.Horizon.Txid > v.manifest.OldestBase().Txid {
+	// The horizon of a fork starts at its creation. Only expiry moves firstTime beyond that, and it ignores clock jumps.
+	m, base := v.manifest, v.manifest.OldestBase()
+	firstTime := max(base.Time, m.Horizon.Time)
+	if point.Time == nil || failure.CodeOf(err) != failure.PointExpired || m.IsExpired() || firstTime > m.CreatedAt {
 		return err
 	}
-	ranges, readErr := timerecord.ReadRanges(ctx, v.store, v.manifest.Tenant)
+	limit := *point.Time
+	ranges, readErr := v.readRanges(ctx, limit)
 	if readErr != nil {
-		return fmt.Errorf("read the uncertain commit times: %w", readErr)
+		return readErr
 	}
-	limit, base := *point.Time, v.manifest.OldestBase()
-	// The horizon of a fork starts at its creation.
-	firstTime := max(base.Time, v.manifest.Horizon.Time)
-	var possibleTime chain.Time
-	for _, late := range ranges {
-		if late.First <= max(firstTime, v.manifest.CreatedAt) {
-			possibleTime = max(possibleTime, min(limit.Add(-late.Offset), late.Last))
-		}
-	}
-	if possibleTime < firstTime {
+	if !slices.ContainsFunc(ranges, func(late clock.UncertainRange) bool {
+		return late.First <= m.CreatedAt && firstTime <= getLastPossibleTime(late, limit)
+	}) {
 		return err
 	}
-	last, err := v.resolveStoredTime(ctx, possibleTime)
+	found, err := v.findCandidates(ctx, limit, base, ranges)
 	if err != nil {
 		return err
 	}
-	return newUncertaintyError(limit, base.Txid, last.Txid)
+	return found.newError(limit)
 }
 
-func newUncertaintyError(limit chain.Time, first, last chain.Txid) error {
+// readRanges returns the uncertain ranges that affect limit. A range is stored before the pack that
+// closes its times, so the record is read after the stream.
+func (v *view) readRanges(ctx context.Context, limit chain.Time) ([]clock.UncertainRange, error) {
+	ranges, err := timerecord.ReadRanges(ctx, v.store, v.manifest.Tenant)
+	if err != nil {
+		return nil, fmt.Errorf("read the uncertain commit times: %w", err)
+	}
+	return slices.DeleteFunc(ranges, func(r clock.UncertainRange) bool { return !r.IsProvisional() && limit >= r.Until }), nil
+}
+
+// findCandidates widens resolved, the answer by commit time, by every commit that ranges can move across limit.
+func (v *view) findCandidates(
+	ctx context.Context, limit chain.Time, resolved chain.Position, ranges []clock.UncertainRange,
+) (found candidates, err error) {
+	found = candidates{first: resolved, last: resolved}
+	// A commit that one range moves across limit can expose its neighbor to another range.
+	for isWidened := true; isWidened; {
+		previousCount := found.last.Txid - found.first.Txid
+		for _, uncertain := range ranges {
+			if uncertain.Offset > 0 {
+				found.first, err = v.findFirstCandidate(ctx, limit, found.first, uncertain)
+			} else {
+				found.last, err = v.findLastCandidate(ctx, limit, found.last, uncertain)
+			}
+			if err != nil {
+				return candidates{}, err
+			}
+		}
+		isWidened = found.last.Txid-found.first.Txid > previousCount
+	}
+	// Only a commit of the tenant itself follows its creation, so such a base had predecessors.
+	if base := v.manifest.OldestBase(); found.first.Txid == base.Txid && base.Time > v.manifest.CreatedAt {
+		found.hasExpired = slices.ContainsFunc(ranges, func(early clock.UncertainRange) bool {
+			return early.First <= base.Time && base.Time <= early.Last && base.Time.Add(early.Offset) > limit
+		})
+	}
+	found.hasUnpublished, err = v.hasUnpublishedCandidate(ctx, limit, found.last, ranges)
+	return found, err
+}
+
+// hasUnpublishedCandidate reports whether the commit after last is not stored, and may really precede limit.
+func (v *view) hasUnpublishedCandidate(
+	ctx context.Context, limit chain.Time, last chain.Position, ranges []clock.UncertainRange,
+) (bool, error) {
+	var possibleTime chain.Time
+	for _, late := range ranges {
+		possibleTime = max(possibleTime, getLastPossibleTime(late, limit))
+	}
+	if last.Txid < v.manifest.Compacted.Txid || possibleTime < last.Time || v.manifest.DeletedAt != 0 {
+		return false, nil
+	}
+	loaded, err := v.loadTail(ctx)
+	if err != nil {
+		return false, err
+	}
+	return last.Txid == loaded.head.Txid && possibleTime > loaded.closedTime, nil
+}
+
+// getLastPossibleTime returns the last commit time that late can move to limit or before, or zero if there is none.
+func getLastPossibleTime(late clock.UncertainRange, limit chain.Time) chain.Time {
+	if possibleTime := min(limit.Add(-late.Offset), late.Last); late.Offset < 0 && possibleTime >= late.First {
+		return possibleTime
+	}
+	return 0
+}
+
+// newError returns the refusal of limit. Its FromTxid and ToTxid include the expired and unpublished candidates.
+func (c candidates) newError(limit chain.Time) error {
+	fromTxid, toTxid, others := c.first.Txid, &c.last.Txid, ""
+	if c.hasExpired {
+		fromTxid, others = 0, ", or an earlier one that has expired"
+	}
+	if c.hasUnpublished {
+		toTxid, others = nil, others+", or a later one that is not backed up yet"
+	}
 	refusal := failure.Errorf(failure.TimestampUncertain,
-		"clocks disagreed or jumped, so the last commit at or before %s is one of txids %d to %d; select one by txid",
-		limit, first, last)
-	refusal.FromTxid, refusal.ToTxid = &first, &last
+		"clocks disagreed or jumped, so the last commit at or before %s is one of txids %d to %d%s; select one by txid",
+		limit, c.first.Txid, c.last.Txid, others)
+	refusal.FromTxid, refusal.ToTxid = &fromTxid, toTxid
 	return refusal
 }
 
@@ -84,10 +146,13 @@ func newUncertaintyError(limit chain.Time, first, last chain.Txid) error {
 func (v *view) findFirstCandidate(
 	ctx context.Context, limit chain.Time, first chain.Position, early clock.UncertainRange,
 ) (chain.Position, error) {
-	certainTime := max(limit.Add(-early.Offset), early.First-1, v.manifest.OldestBase().Time)
+	certainTime := max(limit.Add(-early.Offset), early.First-1)
 	// Commits are ordered, so a commit after the range proves that those in it precede limit.
 	if first.Time > early.Last || first.Time <= certainTime {
 		return first, nil
+	}
+	if base := v.manifest.OldestBase(); certainTime < base.Time {
+		return base, nil
 	}
 	for _, gap := range v.manifest.Gaps {
 		if gap.FromTime <= certainTime && certainTime < gap.Base.Time {
@@ -101,8 +166,8 @@ func (v *view) findFirstCandidate(
 func (v *view) findLastCandidate(
 	ctx context.Context, limit chain.Time, last chain.Position, late clock.UncertainRange,
 ) (chain.Position, error) {
-	possibleTime := min(limit.Add(-late.Offset), late.Last)
-	if possibleTime < late.First || possibleTime <= max(limit, last.Time) {
+	possibleTime := getLastPossibleTime(late, limit)
+	if possibleTime <= max(limit, last.Time) {
 		return last, nil
 	}
 	if late.First > max(limit, last.Time) {

@@ -131,6 +131,9 @@ func (b *Bounded) ObserveStore(sent, received, storeTime time.Time) {
 	b.readWall()
 	if b.readings.setStore(next, b.current.Load()) {
 		b.stepped.Notify()
+		if !next.contradicts(b.current.Load().offset) {
+			b.uncertainty.refutePause(b.Now())
+		}
 	}
 	b.runElection()
 	if elected := b.current.Load().offset; !next.contradicts(elected) && b.errorBound == (interval{}) {
@@ -193,9 +196,11 @@ func (b *Bounded) runElection() {
 		// The monotonic clock does not support the new time, so the store's step no longer proves the store wrong.
 		b.readings.hasStoreStepped, votes.hasStoreStepped = false, false
 	}
-	b.errorBound = votes.boundError(next.offset)
+	disputedBound := votes.boundError(next.offset)
+	b.errorBound = disputedBound.extendTo(votes.boundPause(next.offset))
 	lastOld, firstNew := chain.Time(endTime+previous.offset), chain.Time(startTime+next.offset)
 	b.uncertainty.recordError(lastOld, firstNew, b.errorBound)
+	b.uncertainty.recordSupport(max(lastOld, firstNew), disputedBound == interval{} && !isJump)
 	if isJump {
 		// Now returns the machine's time, which is up to tolerance away from the elected one.
 		b.uncertainty.recordJump(lastOld.Add(tolerance), firstNew.Add(-tolerance), size)

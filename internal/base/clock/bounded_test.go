@@ -162,3 +162,25 @@ func TestMachineWithAPeerAndTheStoreCannotExpireHistory(t *testing.T) {
 		assert.InDelta(t, month, measureError(bounded), float64(tolerance))
 	})
 }
+
+func TestSuspectedPauseIsRefutedOnlyByAStepOfTheStore(t *testing.T) {
+	const pause = 5 * time.Second
+	for label, correction := range map[string]time.Duration{"store steps back": pause, "nodes slew": pause / 20} {
+		t.Run(label, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				errors := &clockErrors{peers: make([]time.Duration, 2)}
+				bounded := errors.newBounded()
+				errors.exchangeMessages(bounded, func() {})
+				commitTime := bounded.Now()
+				for errors.store = pause; errors.store >= 0; errors.store -= correction {
+					errors.exchangeMessages(bounded, func() {})
+				}
+				require.Zero(t, bounded.MeasureUncertainty())
+				ranges := bounded.ListUncertainRanges()
+				require.NotEmpty(t, ranges)
+				expected := UncertainRange{First: commitTime, Last: commitTime, Offset: pause, Until: commitTime.Add(pause)}
+				assert.Equal(t, correction < pause, ranges[0].Covers(expected), "%+v", ranges)
+			})
+		})
+	}
+}

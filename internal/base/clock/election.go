@@ -124,6 +124,15 @@ func (e election) countVotes(candidate offset) (count int) {
 	return count
 }
 
+// boundPause returns how far the true time is after elected if every node was paused with its wall
+// clock. That looks like a forward step of the store, which the other nodes then seem to refute.
+func (e election) boundPause(elected offset) interval {
+	if !e.store.contradicts(elected) || e.store.high < elected {
+		return interval{}
+	}
+	return interval{0, e.store.high - elected}
+}
+
 // boundError returns how far the true time may be from elected, according to the clocks that contradict
 // it and are not known to be wrong. The result includes zero, and is zero if there is no such clock.
 func (e election) boundError(elected offset) interval {

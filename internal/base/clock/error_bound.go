@@ -23,6 +23,16 @@ func (b *Bounded) BoundError() ErrorBound {
 	return ErrorBound{Ahead: -bound.low, Behind: bound.high}
 }
 
+// MeasureSetback returns the size of the last jump if it was backwards, and Now has not made it up yet.
+func (b *Bounded) MeasureSetback() time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if last := b.uncertainty.lastJump; last.size < 0 && b.Now() <= last.from {
+		return -last.size
+	}
+	return 0
+}
+
 // HasUncheckedStep reports whether only an answer of the store can tell a suspension from a wrong machine clock.
 func (b *Bounded) HasUncheckedStep() bool {
 	b.mutex.Lock()

@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -53,6 +54,9 @@ type uncertainty struct {
 type dispute struct {
 	first, leaseEnd chain.Time
 	errorBound      interval
+	// supportedSince is since when the other nodes have supported this node's time against a store
+	// that stepped forward, so that only a pause of every node is suspected. It is zero otherwise.
+	supportedSince chain.Time
 }
 
 type jump struct {
@@ -72,12 +76,30 @@ func (u *uncertainty) recordError(before, now chain.Time, errorBound interval) {
 		return
 	}
 	if u.dispute == nil {
-		u.dispute = &dispute{first: u.agreedAt}
+		u.dispute = &dispute{first: u.agreedAt, supportedSince: u.agreedAt}
 	}
 	u.dispute.first = min(u.dispute.first, now)
 	// Rounding keeps a drifting clock from changing the range with every reading.
 	roundUp := func(size time.Duration) time.Duration { return (size + Resolution - 1).Truncate(Resolution) }
 	u.dispute.errorBound = u.dispute.errorBound.extendTo(interval{-roundUp(-errorBound.low), roundUp(errorBound.high)})
+}
+
+// recordSupport follows recordError. isSupported states that only a pause of every node would make now wrong.
+func (u *uncertainty) recordSupport(now chain.Time, isSupported bool) {
+	if current := u.dispute; current != nil && isSupported {
+		current.supportedSince = cmp.Or(current.supportedSince, now)
+	} else if current != nil {
+		current.supportedSince = 0
+	}
+}
+
+// refutePause follows a step of the store back to the node's time, now. It replaces the provisional
+// ranges by ones that do not affect the timestamps at which only a pause was suspected.
+func (u *uncertainty) refutePause(now chain.Time) {
+	if current := u.dispute; current != nil && current.supportedSince != 0 {
+		u.addEnded(current.listRanges(now, current.supportedSince)...)
+		u.dispute = nil
+	}
 }
 
 // recordJump notes that the node's time moved by size, between the times from and to.

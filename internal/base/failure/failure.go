@@ -45,7 +45,8 @@ type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
 	Key     string `json:"key,omitempty"`
-	// FromTxid and ToTxid bound the candidates of TimestampUncertain.
+	// FromTxid and ToTxid bound the candidates of TimestampUncertain. ToTxid is nil if they may include
+	// a commit that is not backed up yet.
 	FromTxid *chain.Txid `json:"from_txid,omitempty"`
 	ToTxid   *chain.Txid `json:"to_txid,omitempty"`
 	cause    error

@@ -18,9 +18,11 @@ func (t *Tenant) OpenPastSession(ctx context.Context, point chain.Point) (*engin
 	if err := t.AdmitRequest(ctx); err != nil {
 		return nil, err
 	}
-	// A point that is still open may have expired.
-	if err := restore.CheckRetained(t.getBackup().Manifest(), point); err != nil {
-		return nil, err
+	// A point that is still open may have expired. Only its resolution tells that from an uncertain timestamp.
+	if restore.CheckRetained(t.getBackup().Manifest(), point) != nil {
+		if _, err := t.resolvePoint(ctx, t.host.Store, point); err != nil {
+			return nil, markTransient(err)
+		}
 	}
 	key := pastsql.Key{Owner: t.share, Tenant: t.id, Point: point.String()}
 	return t.host.pastPoints.OpenSession(ctx, key, func(ctx context.Context) (*pastsql.Database, error) {

@@ -27,11 +27,14 @@ type Leader interface {
 	AreReplicasFull() bool
 }
 
-// TimeObserver learns how a Log's commit times relate to its clock. Its methods must not block or call the Log.
+// TimeObserver learns how a Log's commit times relate to its clock.
+// Its methods must not call the Log, and only FlushRanges may block.
 type TimeObserver interface {
 	ObserveCommit(tenant chain.TenantID, commitTime, now chain.Time)
 	ObserveAttach(tenant chain.TenantID, headTime, now chain.Time)
 	BoundError() clock.ErrorBound
+	NeedsFlush(tenant chain.TenantID) bool
+	FlushRanges(ctx context.Context)
 }
 
 // Log is the current epoch's log together with what earlier epochs retained.

@@ -157,6 +157,9 @@ func (t *TenantLog) Append(record chain.Record) (chain.Time, error) {
 	}
 	entry := Entry{Kind: KindRecord, Tenant: t.id, Record: record}
 	end, err := t.appendEntry(&entry)
+	if errors.Is(err, errUnrecordedTime) {
+		end, err = t.appendAfterFlush(&entry)
+	}
 	if err == nil && !record.Final && end > bulkWindow {
 		// Closing the leader ends this wait.
 		err = t.log.WaitDurable(context.Background(), end-bulkWindow)
@@ -179,14 +182,8 @@ func (t *TenantLog) appendEntry(entry *Entry) (end uint64, err error) {
 		t.truncateLocked(record.Txid)
 	}
 	if record.Final {
-		// The bound is read first, because a correction of the clock in between would clear it.
-		if observer := t.log.TimeObserver; observer != nil && t.log.FormatGate.IsOpen() {
-			entry.TimeError = observer.BoundError()
-		}
-		now := t.log.clock.Now()
-		record.Time = max(now, t.log.closedTime+1, t.minTime+1)
-		if observer := t.log.TimeObserver; observer != nil {
-			observer.ObserveCommit(t.id, record.Time, now)
+		if err := t.assignCommitTimeLocked(entry); err != nil {
+			return 0, err
 		}
 	}
 	if entry.Offset, entry.End, err = t.log.appendLocked(entry); err != nil {

@@ -190,6 +190,9 @@ func (w *Writer) writeIndex(ctx context.Context, options Options, isRetry bool) 
 	next.CopyOffsets = w.omitOtherReplicas(next.CopyOffsets, next.Replicas)
 	w.changes = indexChanges{}
 	w.mutex.Unlock()
+	if options.BeforePack != nil {
+		options.BeforePack(ctx)
+	}
 
 	unreferenced, now := next.FindUnreferenced(), options.Clock.Now()
 	// The pack at the mark is kept, because after a rollback of the index nothing else shows the stream's end.

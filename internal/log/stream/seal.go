@@ -112,6 +112,8 @@ type sealer struct {
 	SealOptions
 	epoch, end uint64
 	read       func(from, to uint64) nodelog.Entries
+	// indexedTenants is that of the stored index, as the current attempt read it.
+	indexedTenants map[chain.TenantID]pack.Tenant
 }
 
 // sealEpoch makes one attempt. If state is outdated, the seal's slot is taken or the index has changed.
@@ -122,6 +124,7 @@ func (s sealer) sealEpoch(ctx context.Context, state *recoveryState) (err error)
 		}
 	}
 	index, found := state.stored.Clone(), state.found
+	s.indexedTenants = state.stored.Tenants
 	switch {
 	case found.getEnd().isIntactSeal():
 		err = s.adoptSeal(&index, found.getEnd().directory)
@@ -168,7 +171,7 @@ func (s sealer) writeSeal(ctx context.Context, index *pack.Index, found unindexe
 		slog.Error("a confirmed pack is damaged and is replaced from the log",
 			"stream", s.id.String(), "error", found.all[count].damage)
 	}
-	body, _, err := s.applyLogTail(ctx, index, seal, failSeal)
+	body, _, err := s.applyLogTail(ctx, index, found, seal, failSeal)
 	if err != nil {
 		return err
 	}
@@ -213,9 +216,10 @@ const (
 // applyLogTail adds the unshipped entries to seal, and applies it to index.
 // It returns the seal's body, and the offset below which it has dropped no entry.
 func (s sealer) applyLogTail(
-	ctx context.Context, index *pack.Index, seal *pack.Pack, policy invalidEntryPolicy,
+	ctx context.Context, index *pack.Index, found unindexedSlots, seal *pack.Pack, policy invalidEntryPolicy,
 ) (body []byte, completeOffset uint64, err error) {
-	tail, err := s.scanTail(ctx, index, policy)
+	var recovered timerecord.RecoveredCommits
+	tail, err := s.scanTail(ctx, index, policy, &recovered)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -227,6 +231,9 @@ func (s sealer) applyLogTail(
 		completeOffset = min(completeOffset, offset)
 	}
 	body = tail.fillPack(seal)
+	if err := s.storeUncertainTimes(ctx, recovered, found, seal); err != nil {
+		return nil, 0, err
+	}
 	// What still lags after the scan is transactions without a final part, which are void. The exceptions
 	// of the last pack stay if the log is incomplete, because they bound their tenants' closed times.
 	seal.Progress = pack.Progress{ScannedOffset: max(s.end, index.ScannedOffset)}
@@ -239,17 +246,18 @@ func (s sealer) applyLogTail(
 
 // CheckLogTail returns ErrInvalidLog if the entries below the offset end that index lacks can be sealed only with a loss.
 func CheckLogTail(ctx context.Context, index *pack.Index, end uint64, read func(from, to uint64) nodelog.Entries) error {
-	_, err := sealer{end: end, read: read}.scanTail(ctx, index, failSeal)
+	_, err := sealer{end: end, read: read}.scanTail(ctx, index, failSeal, &timerecord.RecoveredCommits{})
 	return err
 }
 
-func (s sealer) scanTail(ctx context.Context, index *pack.Index, policy invalidEntryPolicy) (*batcher, error) {
+func (s sealer) scanTail(
+	ctx context.Context, index *pack.Index, policy invalidEntryPolicy, recovered *timerecord.RecoveredCommits,
+) (*batcher, error) {
 	tail := newBatcher(index)
-	uncertain := timerecord.RecoveredCommits{}
 	for entry, err := range readRange(s.read, index.ShippedOffset, s.end) {
 		if _, isDropped := tail.dropOffsets[entry.Tenant]; err == nil && !isDropped && !index.IsShipped(entry.Tenant, entry.Offset) {
 			err = tail.addEntry(&entry)
-			uncertain.AddCommit(entry.Tenant, entry.Record.Time, entry.TimeError)
+			recovered.AddErrorBound(entry.Record.Time, entry.TimeError)
 		}
 		switch {
 		case !errors.Is(err, ErrInvalidLog):
@@ -262,9 +270,6 @@ func (s sealer) scanTail(ctx context.Context, index *pack.Index, policy invalidE
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return nil, err
 		}
-	}
-	if s.TimeRecorder != nil && len(uncertain) > 0 {
-		s.TimeRecorder.StoreRecovered(ctx, uncertain)
 	}
 	return tail, ctx.Err()
 }

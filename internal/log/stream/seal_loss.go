@@ -43,7 +43,7 @@ func (s sealer) writeSealWithLoss(ctx context.Context, index *pack.Index) error 
 		}
 		closedTimeLimits = applyAcrossLostPacks(index, found.all[intactCount:slotCount])
 	}
-	body, completeOffset, err := s.applyLogTail(ctx, index, seal, dropRestOfTenant)
+	body, completeOffset, err := s.applyLogTail(ctx, index, found, seal, dropRestOfTenant)
 	if err != nil {
 		return err
 	}

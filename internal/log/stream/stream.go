@@ -74,7 +74,8 @@ type Options struct {
 	IndexInterval time.Duration
 	// GCGrace is how long a pack outlives its last reference. The default is 1 h.
 	GCGrace time.Duration
-	// BeforePack, if set, is called before each pack is uploaded, to store what its readers must find first.
+	// BeforePack, if set, is called before each pack is uploaded, to store what its readers must find first,
+	// and again before an index covers the pack, to store what the upload has revealed.
 	BeforePack func(context.Context)
 	// OnPublished, if set, is called after a tenant's entries are published. It must not block.
 	OnPublished func(chain.TenantID)

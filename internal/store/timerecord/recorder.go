@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +34,7 @@ type Clock interface {
 	Now() chain.Time
 	BoundError() clock.ErrorBound
 	HasUncheckedStep() bool
+	MeasureSetback() time.Duration
 	ListUncertainRanges() []clock.UncertainRange
 }
 
@@ -81,6 +83,10 @@ func (r *Recorder) ObserveCommit(tenant chain.TenantID, commitTime, now chain.Ti
 		return
 	}
 	times.addHeld(commitTime, commitTime, -lead)
+	// If the jump back was wrong, true time has passed commitTime. Doubling keeps the writes few.
+	if lag := r.MeasureSetback() - lead; lag > clock.Resolution {
+		times.addHeld(commitTime, commitTime, clock.Resolution<<bits.Len64(uint64(lag/clock.Resolution)))
+	}
 	for _, uncertain := range r.ListUncertainRanges() {
 		// The clock may be behind, and its range does not reach this commit time.
 		if uncertain.IsProvisional() && uncertain.Offset > 0 {
@@ -136,6 +142,18 @@ func (t *tenantTimes) listUnstored(nodeRanges []clock.UncertainRange) []clock.Un
 	})
 }
 
+// NeedsFlush reports whether the stored ranges may not cover the commits of tenant so far.
+// Like FlushRanges, it passes over a record that cannot be written.
+func (r *Recorder) NeedsFlush(tenant chain.TenantID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	times := r.tenants[tenant]
+	return times != nil && !times.hasFailedRecently() &&
+		(r.HasUncheckedStep() || len(times.listUnstored(r.ListUncertainRanges())) > 0)
+}
+
+func (t *tenantTimes) hasFailedRecently() bool { return time.Since(t.failedAt) < failureRetryDelay }
+
 // FlushRanges stores the ranges of every commit so far. It sends no request while the clocks agree.
 // It waits out a store outage, but not a record that cannot be written, so that one tenant stops no other.
 func (r *Recorder) FlushRanges(ctx context.Context) {
@@ -180,7 +198,7 @@ func (r *Recorder) takeUnstored() map[*tenantTimes][]clock.UncertainRange {
 	unstored := map[*tenantTimes][]clock.UncertainRange{}
 	for _, times := range candidates {
 		times.isChanged = false
-		if ranges := times.listUnstored(nodeRanges); time.Since(times.failedAt) < failureRetryDelay {
+		if ranges := times.listUnstored(nodeRanges); times.hasFailedRecently() {
 			r.markChanged(times.id, times.last)
 		} else if len(ranges) > 0 {
 			unstored[times] = ranges

@@ -4,54 +4,64 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 )
 
-// maxBoundExcess is how far the store's resolution and rounding can take an error bound beyond the real error.
-const maxBoundExcess = 2 * clock.Resolution
-
-// RecoveredCommits holds the uncertain commits of a log whose writer may have stopped before it stored their ranges.
-type RecoveredCommits map[chain.TenantID]recoveredRange
-
-type recoveredRange struct {
-	first, last chain.Time
-	bound       clock.ErrorBound
-	// earliestClaim is the lowest time that another clock showed for a commit whose time may be behind, or zero.
-	earliestClaim chain.Time
+// RecoveredCommits holds the last commits of a log, whose writer may have stopped before it stored their ranges.
+// A writer learns of a pause only after its first commits, so the error bound of one commit applies to all.
+type RecoveredCommits struct {
+	spans map[chain.TenantID]timeSpan
+	bound clock.ErrorBound
+	// firstBehindTime is the first commit time whose bound had a Behind, or zero.
+	firstBehindTime chain.Time
 }
 
-// AddCommit takes a tenant's commits in order. It ignores those with a zero bound.
-func (c RecoveredCommits) AddCommit(tenant chain.TenantID, commitTime chain.Time, bound clock.ErrorBound) {
-	if bound == (clock.ErrorBound{}) {
+type timeSpan struct{ first, last chain.Time }
+
+// AddCommits adds the commits of tenant with times from first through last. Calls are in the order of the log.
+func (c *RecoveredCommits) AddCommits(tenant chain.TenantID, first, last chain.Time) {
+	if c.spans == nil {
+		c.spans = map[chain.TenantID]timeSpan{}
+	}
+	c.spans[tenant] = timeSpan{cmp.Or(c.spans[tenant].first, first), max(c.spans[tenant].last, last)}
+}
+
+// AddErrorBound adds the bound that the writer logged with commitTime.
+func (c *RecoveredCommits) AddErrorBound(commitTime chain.Time, bound clock.ErrorBound) {
+	c.bound = clock.ErrorBound{Ahead: max(c.bound.Ahead, bound.Ahead), Behind: max(c.bound.Behind, bound.Behind)}
+	if bound.Behind != 0 {
+		c.firstBehindTime = min(cmp.Or(c.firstBehindTime, commitTime), commitTime)
+	}
+}
+
+// boundLag returns how far the commit times may be behind, given the time and the ranges of the recovering node.
+func (c *RecoveredCommits) boundLag(now chain.Time, nodeRanges []clock.UncertainRange) time.Duration {
+	if slices.ContainsFunc(nodeRanges, func(uncertain clock.UncertainRange) bool { return uncertain.Last >= c.firstBehindTime }) {
+		return c.bound.Behind
+	}
+	// The commits precede now. That refutes a large step of the writer's clock, but not a suspension within it.
+	return min(c.bound.Behind, max(0, time.Duration(now-c.firstBehindTime)+clock.Resolution))
+}
+
+// StoreRecovered is FlushRanges that also stores the ranges of recovered. It sends no request while the clocks agree.
+func (r *Recorder) StoreRecovered(ctx context.Context, recovered RecoveredCommits) {
+	nodeRanges := r.ListUncertainRanges()
+	// A pause that stopped the writer's wall clock may have stopped this node's too.
+	lag := max(recovered.boundLag(r.Now(), nodeRanges), r.BoundError().Behind)
+	if len(recovered.spans) == 0 || lag == 0 && recovered.bound.Ahead == 0 && len(nodeRanges) == 0 {
 		return
 	}
-	commits := c[tenant]
-	commits.first, commits.last = cmp.Or(commits.first, commitTime), commitTime
-	commits.bound.Ahead = max(commits.bound.Ahead, bound.Ahead)
-	commits.bound.Behind = max(commits.bound.Behind, bound.Behind)
-	if claim := commitTime.Add(bound.Behind); bound.Behind != 0 {
-		commits.earliestClaim = min(cmp.Or(commits.earliestClaim, claim), claim)
-	}
-	c[tenant] = commits
-}
-
-// StoreRecovered is FlushRanges that also stores the ranges of recovered.
-func (r *Recorder) StoreRecovered(ctx context.Context, recovered RecoveredCommits) {
-	now, nodeRanges := r.Now(), r.ListUncertainRanges()
 	r.mutex.Lock()
-	for tenant, commits := range recovered {
-		times := r.markChanged(tenant, commits.last)
-		times.first = min(times.first, commits.first)
-		if commits.bound.Ahead != 0 {
-			times.addHeld(commits.first, commits.last, -commits.bound.Ahead)
-		}
-		// A clock was wrong if the time that it showed has still not come, by a clock that has been certain since.
-		overlaps := func(uncertain clock.UncertainRange) bool { return uncertain.Last >= commits.first }
-		isRefuted := commits.earliestClaim > now.Add(maxBoundExcess) && !slices.ContainsFunc(nodeRanges, overlaps)
-		if commits.bound.Behind != 0 && !isRefuted {
-			times.addHeld(commits.first, commits.last, commits.bound.Behind)
+	for tenant, span := range recovered.spans {
+		times := r.markChanged(tenant, span.last)
+		times.first = min(times.first, span.first)
+		for _, offset := range []time.Duration{-recovered.bound.Ahead, lag} {
+			if offset != 0 {
+				times.addHeld(span.first, span.last, offset)
+			}
 		}
 	}
 	r.mutex.Unlock()
