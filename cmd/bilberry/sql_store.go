@@ -77,7 +77,7 @@ func openStoredPages(
 	go reader.PrefetchPoint(command.Context(), point, options)
 	position, err := reader.Resolve(ctx, point)
 	if err != nil {
-		return nil, err
+		return nil, restore.RefuseUnboundedCandidates(err)
 	}
 	return reader.OpenPages(ctx, position, options)
 }

@@ -88,6 +88,9 @@ func (l *timeline) checkSample(sample timeSample) (isExact bool) {
 		require.Equal(l.t, sample.txid, result.Position.Txid, point.String())
 		return true
 	}
+	if refusal := failure.From(clusterErr); refusal.Code == failure.TimestampUncertain {
+		require.NotNil(l.t, refusal.ToTxid, "the owner knows its last commit")
+	}
 	for _, err := range []error{clusterErr, storeErr} {
 		if failure.CodeOf(err) == failure.NotBackedUp {
 			continue
@@ -157,7 +160,13 @@ func TestClockFaultNeverSelectsAnotherCommit(t *testing.T) {
 		"every machine steps forward": {3, func(l *timeline) { l.setClockErrors(step, step) }, ""},
 		"store is ahead at a start":   {3, startWith(0, step), "commit times are uncertain"},
 		"node is behind at a start":   {1, startWith(-time.Minute, 0), "commit times are uncertain"},
-		"nodes are ahead at a start":  {3, startWith(step, 0), "commit times are uncertain"},
+		"store is behind at a start": {1, func(l *timeline) {
+			l.restartAllNodes(func() {
+				time.Sleep(time.Minute)
+				l.setClockErrors(0, -20*time.Second)
+			})
+		}, "commit times are uncertain"},
+		"nodes are ahead at a start": {3, startWith(step, 0), "commit times are uncertain"},
 	} {
 		t.Run(label, func(t *testing.T) {
 			runTimeline(t, fault.nodeCount, func(l *timeline) {

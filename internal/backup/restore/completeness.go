@@ -7,6 +7,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/stopmarker"
 )
 
 // sealedTimeMargin covers the skew between nodes and the one-second resolution of the store's times.
@@ -64,5 +65,13 @@ func (v *view) findSealedTime(ctx context.Context, seal *stream.SealInfo, localT
 		return 0, err
 	}
 	sealerTime := seal.ClosedTime + storeTime - chain.TimeOf(object.LastModified)
-	return min(localTime, storeTime, sealerTime).Add(-sealedTimeMargin), nil
+	if sealerTime < min(localTime, storeTime).Add(-clock.Resolution) {
+		// A copy of the bucket has the time of the copy as LastModified.
+		owner := v.manifest.Owner.Stream
+		marker, err := stopmarker.Read(ctx, v.store, owner.Node)
+		if err == nil && marker.Number == owner.Number && marker.Epoch == seal.Epoch {
+			sealerTime = storeTime.Add(-marker.StoreLead)
+		}
+	}
+	return min(localTime, storeTime, sealerTime).Add(-sealedTimeMargin), ctx.Err()
 }

@@ -16,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/store/register"
+	"bilberry.dev/bilberry/internal/store/stopmarker"
 	"bilberry.dev/bilberry/internal/store/timerecord"
 )
 
@@ -277,4 +278,26 @@ func TestTimestampWhoseUncertaintyReachesBackIntoAGapIsUncertain(t *testing.T) {
 	require.Equal(t, failure.TimestampUncertain, failure.CodeOf(err), err)
 	require.Equal(t, head.Txid, *failure.From(err).FromTxid)
 	require.Equal(t, gap.Base.Txid, *failure.From(err).ToTxid)
+}
+
+func TestTimeSinceACleanStopResolvesInACopyOfTheBucket(t *testing.T) {
+	t.Parallel()
+	f, _ := newSmallFixture(t)
+	f.shipPack(0, 20)
+	sealTime, owner := f.GetHead().Time, f.manifest.Owner.Stream
+	f.sealStream(sealTime, false)
+	now := sealTime.Add(time.Hour)
+	f.store = storeWithWriteTime{f.store, now}
+	for marker, expected := range map[stopmarker.Marker]chain.Time{
+		{Number: owner.Number, Epoch: 1}:                         now.Add(-sealedTimeMargin),
+		{Number: owner.Number, Epoch: 1, StoreLead: time.Minute}: now.Add(-time.Minute - sealedTimeMargin),
+		{Number: owner.Number + 1, Epoch: 1}:                     sealTime,
+	} {
+		require.NoError(t, stopmarker.Write(t.Context(), f.store, owner.Node, marker))
+		reader, readClock := f.openReader(), func() chain.Time { return now }
+		reader.UseClocks(Clocks{Local: readClock, Store: readClock})
+		completeness, err := reader.FindCompleteness(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, expected, completeness.Through, "%+v", marker)
+	}
 }

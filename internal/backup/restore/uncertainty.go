@@ -23,8 +23,8 @@ type candidates struct {
 // checkCertain returns failure.TimestampUncertain if a recorded clock fault allows another last commit
 // at or before limit than resolved.
 func (v *view) checkCertain(ctx context.Context, limit chain.Time, resolved chain.Position) error {
-	ranges, err := v.readRanges(ctx, limit)
-	if err != nil || len(ranges) == 0 {
+	ranges, err := v.readRanges(ctx, v.manifest.Tenant, limit)
+	if err != nil {
 		return err
 	}
 	found, err := v.findCandidates(ctx, limit, resolved, ranges)
@@ -44,7 +44,7 @@ func (v *view) refineExpiry(ctx context.Context, point chain.Point, err error) e
 		return err
 	}
 	limit := *point.Time
-	ranges, readErr := v.readRanges(ctx, limit)
+	ranges, readErr := v.readRanges(ctx, m.Tenant, limit)
 	if readErr != nil {
 		return readErr
 	}
@@ -62,12 +62,12 @@ func (v *view) refineExpiry(ctx context.Context, point chain.Point, err error) e
 
 // readRanges returns the uncertain ranges that affect limit. A range is stored before the pack that
 // closes its times, so the record is read after the stream.
-func (v *view) readRanges(ctx context.Context, limit chain.Time) ([]clock.UncertainRange, error) {
-	ranges, err := timerecord.ReadRanges(ctx, v.store, v.manifest.Tenant)
+func (v *view) readRanges(ctx context.Context, record chain.TenantID, limit chain.Time) ([]clock.UncertainRange, error) {
+	ranges, err := timerecord.ReadRanges(ctx, v.store, record)
 	if err != nil {
 		return nil, fmt.Errorf("read the uncertain commit times: %w", err)
 	}
-	return slices.DeleteFunc(ranges, func(r clock.UncertainRange) bool { return !r.IsProvisional() && limit >= r.Until }), nil
+	return slices.DeleteFunc(ranges, func(r clock.UncertainRange) bool { return !r.Affects(limit) }), nil
 }
 
 // findCandidates widens resolved, the answer by commit time, by every commit that ranges can move across limit.
@@ -104,18 +104,20 @@ func (v *view) findCandidates(
 func (v *view) hasUnpublishedCandidate(
 	ctx context.Context, limit chain.Time, last chain.Position, ranges []clock.UncertainRange,
 ) (bool, error) {
-	var possibleTime chain.Time
-	for _, late := range ranges {
-		possibleTime = max(possibleTime, getLastPossibleTime(late, limit))
-	}
-	if last.Txid < v.manifest.Compacted.Txid || possibleTime < last.Time || v.manifest.DeletedAt != 0 {
+	if last.Txid < v.manifest.Compacted.Txid || v.manifest.DeletedAt != 0 {
 		return false, nil
 	}
 	loaded, err := v.loadTail(ctx)
-	if err != nil {
+	if err != nil || last.Txid != loaded.head.Txid {
 		return false, err
 	}
-	return last.Txid == loaded.head.Txid && possibleTime > loaded.closedTime, nil
+	isAfterClosedTime := func(late clock.UncertainRange) bool { return getLastPossibleTime(late, limit) > loaded.closedTime }
+	if hasCandidate := slices.ContainsFunc(ranges, isAfterClosedTime); hasCandidate || loaded.isSealed {
+		return hasCandidate, nil
+	}
+	// The tenant's record gets a range of its owner only with the first commit in that range.
+	ranges, err = v.readRanges(ctx, timerecord.GetNodeRecordID(v.manifest.Owner.Stream.Node), limit)
+	return slices.ContainsFunc(ranges, isAfterClosedTime), err
 }
 
 // getLastPossibleTime returns the last commit time that late can move to limit or before, or zero if there is none.
@@ -140,6 +142,29 @@ func (c candidates) newError(limit chain.Time) error {
 		limit, c.first.Txid, c.last.Txid, others)
 	refusal.FromTxid, refusal.ToTxid = &fromTxid, toTxid
 	return refusal
+}
+
+// BoundCandidates returns err with lastTxid as its ToTxid, if err refuses a timestamp whose candidates include
+// unpublished commits. lastTxid is the last commit that the tenant's owner has acknowledged.
+func BoundCandidates(err error, lastTxid chain.Txid) error {
+	if !hasUnboundedCandidates(err) {
+		return err
+	}
+	refusal := *failure.From(err)
+	refusal.ToTxid = new(max(lastTxid, *refusal.FromTxid))
+	return &refusal
+}
+
+// RefuseUnboundedCandidates is BoundCandidates without an owner. Only the message of its result names candidates.
+func RefuseUnboundedCandidates(err error) error {
+	if !hasUnboundedCandidates(err) {
+		return err
+	}
+	return failure.Errorf(failure.NotBackedUp, "%s", failure.From(err).Message)
+}
+
+func hasUnboundedCandidates(err error) bool {
+	return failure.CodeOf(err) == failure.TimestampUncertain && failure.From(err).ToTxid == nil
 }
 
 // findFirstCandidate steps back from first over the commits of early that may really follow limit.

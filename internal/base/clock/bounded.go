@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -98,6 +99,20 @@ func (b *Bounded) ListUncertainRanges() []UncertainRange {
 	return b.uncertainty.listRanges(b.Now())
 }
 
+// GetConfirmedTime returns the last time on which the store and every plausible clock agreed, or zero.
+func (b *Bounded) GetConfirmedTime() chain.Time {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.uncertainty.confirmedAt
+}
+
+// ContinueConfirmedTime takes a result of GetConfirmedTime in the node's previous process.
+func (b *Bounded) ContinueConfirmedTime(saved chain.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.uncertainty.confirmedAt = cmp.Or(b.uncertainty.confirmedAt, saved)
+}
+
 // CheckUndisputed returns an error while the machine's and the store's clocks differ by
 // over MaxStoreSkew and there is no telling which is right.
 func (b *Bounded) CheckUndisputed() error {
@@ -132,12 +147,13 @@ func (b *Bounded) ObserveStore(sent, received, storeTime time.Time) {
 	if b.readings.setStore(next, b.current.Load()) {
 		b.stepped.Notify()
 		if !next.contradicts(b.current.Load().offset) {
-			b.uncertainty.refutePause(b.Now())
+			b.uncertainty.recordStoreReturn(b.Now())
 		}
 	}
 	b.runElection()
 	if elected := b.current.Load().offset; !next.contradicts(elected) && b.errorBound == (interval{}) {
 		b.uncertainty.agreedAt = chain.Time(sent.Sub(b.origin) + elected)
+		b.uncertainty.confirmedAt = b.uncertainty.agreedAt
 	}
 }
 
@@ -196,7 +212,7 @@ func (b *Bounded) runElection() {
 		// The monotonic clock does not support the new time, so the store's step no longer proves the store wrong.
 		b.readings.hasStoreStepped, votes.hasStoreStepped = false, false
 	}
-	disputedBound := votes.boundError(next.offset)
+	disputedBound := votes.boundError(next)
 	b.errorBound = disputedBound.extendTo(votes.boundPause(next.offset))
 	lastOld, firstNew := chain.Time(endTime+previous.offset), chain.Time(startTime+next.offset)
 	b.uncertainty.recordError(lastOld, firstNew, b.errorBound)

@@ -133,9 +133,10 @@ func (e election) boundPause(elected offset) interval {
 	return interval{0, e.store.high - elected}
 }
 
-// boundError returns how far the true time may be from elected, according to the clocks that contradict
+// boundError returns how far the true time may be from next.offset, according to the clocks that contradict
 // it and are not known to be wrong. The result includes zero, and is zero if there is no such clock.
-func (e election) boundError(elected offset) interval {
+func (e election) boundError(next decision) interval {
+	elected := next.offset
 	agrees := func(remote interval) bool { return !remote.contradicts(elected) }
 	wall, hasPeerSupport := interval{e.wall, e.wall}, slices.ContainsFunc(e.peers, agrees)
 	if !agrees(wall) {
@@ -145,11 +146,13 @@ func (e election) boundError(elected offset) interval {
 	// A pause of this machine looks like a forward step of every other clock. It explains no other step.
 	isStoreWrong := e.hasStoreStepped && (hasPeerSupport || (agrees(wall) && e.store.high < elected))
 	plausible := interval{elected, elected}
-	if !agrees(e.store) && !isStoreWrong {
+	isStorePlausible := !agrees(e.store) && !isStoreWrong
+	if isStorePlausible {
 		plausible = plausible.extendTo(e.store)
-		if !agrees(wall) {
-			plausible = plausible.extendTo(wall)
-		}
+	}
+	// An unconfirmed time may be the store's alone, which refutes no other clock.
+	if !agrees(wall) && (isStorePlausible || next.confidence == unconfirmed) {
+		plausible = plausible.extendTo(wall)
 	}
 	// The store may run on this machine, so its agreement does not refute all other machines.
 	if recent := e.peers[e.outdatedCount:]; len(recent) >= 2 && !hasPeerSupport && agrees(wall) {

@@ -20,6 +20,10 @@ func (b *Bounded) BoundError() ErrorBound {
 			bound = bound.extendTo(interval{ended.Offset, ended.Offset})
 		}
 	}
+	// If a jump back was wrong, true time has moved on while commit times stand still.
+	if setback := b.measureSetback(); setback != 0 {
+		bound = bound.extendTo(interval{0, time.Duration(b.Now()-b.uncertainty.lastJump.from) + setback + Resolution})
+	}
 	return ErrorBound{Ahead: -bound.low, Behind: bound.high}
 }
 
@@ -27,6 +31,10 @@ func (b *Bounded) BoundError() ErrorBound {
 func (b *Bounded) MeasureSetback() time.Duration {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	return b.measureSetback()
+}
+
+func (b *Bounded) measureSetback() time.Duration {
 	if last := b.uncertainty.lastJump; last.size < 0 && b.Now() <= last.from {
 		return -last.size
 	}

@@ -24,6 +24,13 @@ type UncertainRange struct {
 	Offset time.Duration `json:"offset"`
 	// Until is the first timestamp that the range no longer affects. It is zero in a provisional range.
 	Until chain.Time `json:"until,omitempty"`
+	// Since is the first timestamp that the range affects, or zero. Its commits were really made after that time.
+	Since chain.Time `json:"since,omitempty"`
+}
+
+// Affects reports whether r may change the last commit at or before timestamp.
+func (r UncertainRange) Affects(timestamp chain.Time) bool {
+	return timestamp >= r.Since && (r.IsProvisional() || timestamp < r.Until)
 }
 
 // IsProvisional reports whether the clocks still disagreed, so that a later version of r may replace it.
@@ -38,13 +45,15 @@ func (r UncertainRange) HasSameDirection(other UncertainRange) bool {
 func (r UncertainRange) Covers(other UncertainRange) bool {
 	return r.First <= other.First && r.Last >= other.Last &&
 		r.HasSameDirection(other) && r.Offset.Abs() >= other.Offset.Abs() &&
-		r.IsProvisional() == other.IsProvisional() && r.Until >= other.Until
+		r.IsProvisional() == other.IsProvisional() && r.Until >= other.Until && r.Since <= other.Since
 }
 
 // uncertainty turns a node's disputes and jumps into ranges of its commit times.
 type uncertainty struct {
 	// agreedAt is the node's time at the last reading of the store that agreed with it.
 	agreedAt chain.Time
+	// confirmedAt is agreedAt, except that only such a reading sets it, in this process or in an earlier one.
+	confirmedAt chain.Time
 	// dispute is nil while no plausible clock contradicts the node's time.
 	dispute  *dispute
 	lastJump jump
@@ -93,19 +102,25 @@ func (u *uncertainty) recordSupport(now chain.Time, isSupported bool) {
 	}
 }
 
-// refutePause follows a step of the store back to the node's time, now. It replaces the provisional
-// ranges by ones that do not affect the timestamps at which only a pause was suspected.
-func (u *uncertainty) refutePause(now chain.Time) {
-	if current := u.dispute; current != nil && current.supportedSince != 0 {
-		u.addEnded(current.listRanges(now, current.supportedSince)...)
-		u.dispute = nil
+// recordStoreReturn follows a step of the store back to the node's time, now. It replaces the provisional ranges
+// by ones that affect neither the timestamps at which only a pause was suspected, nor those before the dispute.
+func (u *uncertainty) recordStoreReturn(now chain.Time) {
+	if u.dispute == nil {
+		return
 	}
+	ranges := u.dispute.listRanges(now, cmp.Or(u.dispute.supportedSince, now))
+	for index := range ranges {
+		ranges[index].Since = u.confirmedAt
+	}
+	u.addEnded(ranges...)
+	u.dispute = nil
 }
 
 // recordJump notes that the node's time moved by size, between the times from and to.
 // No clock tells whether it was wrong before or after.
 func (u *uncertainty) recordJump(from, to chain.Time, size time.Duration) {
 	previous := u.lastJump
+	u.confirmedAt = 0
 	before := UncertainRange{First: min(u.agreedAt, to), Last: from, Offset: size, Until: max(from, to)}
 	u.lastJump, u.agreedAt = jump{first: before.First, from: from, size: size}, to
 	switch {

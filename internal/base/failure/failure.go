@@ -46,7 +46,7 @@ type Error struct {
 	Message string `json:"message"`
 	Key     string `json:"key,omitempty"`
 	// FromTxid and ToTxid bound the candidates of TimestampUncertain. ToTxid is nil if they may include
-	// a commit that is not backed up yet.
+	// a commit that is not backed up yet, in which case no client receives the error as it is.
 	FromTxid *chain.Txid `json:"from_txid,omitempty"`
 	ToTxid   *chain.Txid `json:"to_txid,omitempty"`
 	cause    error

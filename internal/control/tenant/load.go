@@ -117,10 +117,13 @@ func (l *load) renewOwnershipIfAhead(ctx context.Context) error {
 	if !head.IsAheadOfStream {
 		return nil
 	}
-	next := l.current.Manifest.Clone()
+	next, closedTime := l.current.Manifest.Clone(), max(head.ClosedTime, head.Position.Time)
+	if writer := l.executor.host.Stream; !writer.Tail(l.executor.id).Found {
+		// The index drops a tenant that is detached and compacted, and with it the time that clients saw closed.
+		closedTime = max(closedTime, writer.Index().ClosedTime)
+	}
 	setOwner(next, manifest.Ownership{
-		Stream: next.Owner.Stream, Epoch: next.Owner.Epoch + 1, Start: head.Position,
-		ClosedTime: max(head.ClosedTime, head.Position.Time),
+		Stream: next.Owner.Stream, Epoch: next.Owner.Epoch + 1, Start: head.Position, ClosedTime: closedTime,
 	})
 	return l.swapManifest(ctx, next)
 }

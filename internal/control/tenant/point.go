@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/contextutil"
@@ -43,7 +44,7 @@ func (t *Tenant) resolvePoint(ctx context.Context, store objectstore.Store, poin
 	if failure.IsDamage(err) {
 		t.getBackup().ReportRestoreDamage()
 	}
-	return position, err
+	return position, restore.BoundCandidates(err, t.log.DurableTxid())
 }
 
 func (t *Tenant) waitUntilPublished(ctx context.Context, point chain.Point) error {

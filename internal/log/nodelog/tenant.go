@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/log/logfile"
 )
@@ -118,7 +119,12 @@ func (t *TenantLog) Attach(ctx context.Context, ownershipEpoch uint64, head chai
 		t.attached, t.ownershipEpoch, t.head, t.minTime = true, ownershipEpoch, head, max(closedTime, head.Time)
 		t.attachCount++
 		if observer := t.log.TimeObserver; observer != nil {
-			observer.ObserveAttach(t.id, head.Time, t.log.clock.Now())
+			now := t.log.clock.Now()
+			observer.ObserveAttach(t.id, head.Time, now)
+			if nextTime := max(t.minTime, t.log.closedTime) + 1; nextTime > now.Add(clock.Resolution) {
+				// The next commit gets nextTime but really precedes it, so no timestamp until then has a final answer.
+				observer.ObserveCommit(t.id, nextTime, now)
+			}
 		}
 	}
 	t.log.mutex.Unlock()

@@ -46,6 +46,7 @@ func (t *Tail) GetEnd() manifest.StreamEnd {
 // SealInfo identifies the seal of a stream's last epoch.
 type SealInfo struct {
 	Key        string
+	Epoch      uint64
 	ClosedTime chain.Time
 }
 
@@ -96,7 +97,7 @@ func ReadTail(ctx context.Context, store objectstore.Store, id chain.StreamID, t
 func FindTail(id chain.StreamID, index *pack.Index, tenant chain.TenantID, ownershipEpoch uint64) Tail {
 	tail := storage{id: id}.buildTail(findAttachment(index, tenant, ownershipEpoch))
 	if index.IsSealed(index.Epoch) && index.Tenants[tenant].OwnershipEpoch <= ownershipEpoch {
-		tail.Seal = &SealInfo{Key: pack.ID{Epoch: index.Epoch, Sequence: index.Mark}.Key(id), ClosedTime: index.ClosedTime}
+		tail.Seal = &SealInfo{Key: pack.ID{Epoch: index.Epoch, Sequence: index.Mark}.Key(id), Epoch: index.Epoch, ClosedTime: index.ClosedTime}
 	}
 	return tail
 }

@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/stopmarker"
 )
 
 // errUnusableStore reports a store that refuses this node's requests or ignores conditions.
@@ -40,6 +41,8 @@ func (n *node) retryStartupStep(ctx context.Context, step func(context.Context) 
 
 // joinCluster waits for the store and registers the node. It changes nothing in the data directory.
 func (n *node) joinCluster(ctx context.Context) error {
+	n.clock.ContinueConfirmedTime(n.binding.saved.ConfirmedTime)
+	n.timeRecorder.Node, n.timeRecorder.FormatGate = n.config.NodeID, n.membership.FormatGate
 	return n.retryStartupStep(ctx, func(ctx context.Context) error {
 		err := n.registerNode(ctx)
 		if err == nil {
@@ -119,9 +122,10 @@ func (n *node) saveSealedBinding(ctx context.Context, writer *stream.Writer) {
 	id, epoch := writer.ID(), writer.Epoch()
 	index, err := stream.ReadIndex(ctx, n.store, id)
 	if mark, found := findMark(index, epoch); err == nil && found {
+		marker := stopmarker.Marker{Number: id.Number, Epoch: epoch, StoreLead: n.clock.MeasureStoreError()}
 		n.saveStreamPosition(streamPosition{
 			Number: id.Number, Epoch: epoch, StoredMark: mark, PublishedMark: mark,
-			HasStopMarker: writeStopMarker(ctx, n.store, id, epoch) == nil,
+			HasStopMarker: stopmarker.Write(ctx, n.store, id.Node, marker) == nil,
 		})
 	}
 }
@@ -133,6 +137,7 @@ func (n *node) saveStreamPosition(position streamPosition) {
 		RegistrationID: n.membership.Self().RegistrationID,
 		LocationID:     n.location.GetID(),
 		Stream:         position,
+		ConfirmedTime:  n.clock.GetConfirmedTime(),
 		ExpiryTime:     n.clock.GetExpiryTime(),
 		PeerNodes:      n.membership.GetReachability().AnsweredNodes,
 	})

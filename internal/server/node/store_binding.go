@@ -46,6 +46,8 @@ type bindingState struct {
 	PeerNodes []string `json:"peer_nodes,omitempty"`
 	// ExpiryTime is a time that expiry has reached, so that a restart does not complete a jump of the clock.
 	ExpiryTime chain.Time `json:"expiry_time,omitempty"`
+	// ConfirmedTime is a time on which the clocks agreed, so that the commits of the next process really follow it.
+	ConfirmedTime chain.Time `json:"confirmed_time,omitempty"`
 	// Manifests is not modified once it is saved.
 	Manifests tenant.ManifestVersions `json:"manifests,omitempty"`
 }
@@ -59,7 +61,7 @@ type streamPosition struct {
 	PublishedMark uint64 `json:"published_mark"`
 	// IsOpen is set if the pack at StoredMark is known not to be the epoch's seal.
 	IsOpen bool `json:"open,omitempty"`
-	// HasStopMarker is set if the store has confirmed the stopMarker of this epoch.
+	// HasStopMarker is set if the store has confirmed the stop marker of this epoch.
 	HasStopMarker bool `json:"stop_marker,omitempty"`
 }
 
@@ -176,6 +178,7 @@ func (b *storeBinding) save(state bindingState) error {
 	unchanged := b.saved
 	if time.Duration(state.ExpiryTime-unchanged.ExpiryTime).Abs() < time.Minute {
 		unchanged.ExpiryTime = state.ExpiryTime
+		unchanged.ConfirmedTime = max(unchanged.ConfirmedTime, state.ConfirmedTime)
 	}
 	if reflect.DeepEqual(state, unchanged) {
 		return nil

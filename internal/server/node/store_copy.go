@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/stopmarker"
 )
 
 // A copy of the bucket may have a node's whole stream and still be incomplete. At a new store_url, an owner therefore
@@ -22,22 +23,6 @@ import (
 // So each clean stop leaves a marker that sorts after all data, which an interrupted copy in key order lacks.
 
 const copyCheckConcurrency = 8
-
-// stopMarker is the epoch that a node sealed at its last clean stop.
-type stopMarker struct {
-	Number uint64 `json:"number"`
-	Epoch  uint64 `json:"epoch"`
-}
-
-func formatStopMarkerKey(node string) string { return "writer-stops/" + node }
-
-func writeStopMarker(ctx context.Context, store objectstore.Store, id chain.StreamID, epoch uint64) error {
-	data, err := json.Marshal(stopMarker{Number: id.Number, Epoch: epoch})
-	if err == nil {
-		_, err = store.Put(ctx, formatStopMarkerKey(id.Node), data, objectstore.PutOptions{})
-	}
-	return err
-}
 
 // checkCopy returns errWrongStore if store, which is at a new URL, lacks something that the node has left at the old one.
 func (b *storeBinding) checkCopy(ctx context.Context, store objectstore.Store, state bindingState) error {
@@ -62,9 +47,8 @@ func (b *storeBinding) checkCopy(ctx context.Context, store objectstore.Store, s
 }
 
 func checkStopMarker(ctx context.Context, store objectstore.Store, node string, expected streamPosition) error {
-	key := formatStopMarkerKey(node)
-	_, err := objectstore.GetValidated(ctx, store, key, func(data []byte) error {
-		var stored stopMarker
+	_, err := objectstore.GetValidated(ctx, store, stopmarker.GetKey(node), func(data []byte) error {
+		var stored stopmarker.Marker
 		err := json.Unmarshal(data, &stored)
 		if err == nil && slices.Compare([]uint64{stored.Number, stored.Epoch}, []uint64{expected.Number, expected.Epoch}) < 0 {
 			return fmt.Errorf("it has epoch %d of stream %d, expected epoch %d of stream %d",

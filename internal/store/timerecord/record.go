@@ -6,11 +6,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
@@ -28,38 +30,107 @@ var recordFormat = chain.Format{Name: "time record", Magic: "BBTR", Version: 1}
 // prefix, where an owner deletes what the manifest does not reference.
 func GetKey(tenant chain.TenantID) string { return "time-records/" + tenant.String() }
 
+// GetNodeRecordID returns the id of the record of the times that node has closed, which no tenant has.
+// It shows a reader that the first commit of a tenant without a record may precede the closed time.
+func GetNodeRecordID(node string) (id chain.TenantID) {
+	digest := sha256.Sum256([]byte("node/" + node))
+	copy(id[:], digest[:])
+	return id
+}
+
+// storedRecord is the register and the witness of one record.
+type storedRecord struct {
+	value register.Value
+	// valueErr is objectstore.ErrNotFound or the damage of a register that has no valid copy.
+	valueErr    error
+	valueRanges []clock.UncertainRange
+	witness     witness
+}
+
+// readRecord returns damage only if neither the register nor the witness has the ranges.
+func readRecord(
+	ctx context.Context, store objectstore.Store, tenant chain.TenantID,
+	readRegister func(context.Context, objectstore.Store, string) (register.Value, error),
+) (stored storedRecord, err error) {
+	var witnessRead sync.WaitGroup
+	witnessRead.Go(func() { stored.witness, err = readWitness(ctx, store, tenant) })
+	stored.value, stored.valueErr = readRegister(ctx, store, GetKey(tenant))
+	witnessRead.Wait()
+	isAbsent := errors.Is(stored.valueErr, objectstore.ErrNotFound)
+	switch {
+	case err != nil:
+	case stored.valueErr == nil:
+		stored.valueRanges, err = decodeRecord(tenant, stored.value.Data)
+	case isAbsent:
+		err = stored.witness.damage
+	case !failure.IsDamage(stored.valueErr) || stored.witness.ranges == nil:
+		err = stored.valueErr
+	}
+	return stored, err
+}
+
+// listRanges includes those of the witness, which a register that was rolled back lacks.
+func (s storedRecord) listRanges() []clock.UncertainRange {
+	return mergeRanges(slices.Clone(s.witness.ranges), s.valueRanges)
+}
+
 // ReadRanges returns the uncertain ranges of tenant, in ascending order of First.
 func ReadRanges(ctx context.Context, store objectstore.Store, tenant chain.TenantID) ([]clock.UncertainRange, error) {
-	value, err := register.Read(ctx, store, GetKey(tenant))
-	if errors.Is(err, objectstore.ErrNotFound) {
-		return nil, nil
-	}
+	stored, err := readRecord(ctx, store, tenant, register.Read)
 	if err != nil {
 		return nil, err
 	}
-	return decodeRecord(tenant, value.Data)
+	return stored.listRanges(), nil
 }
 
 // AddRanges adds ranges to the record of tenant. Any node may call it, also one that no longer owns the tenant.
 func AddRanges(ctx context.Context, store objectstore.Store, tenant chain.TenantID, ranges []clock.UncertainRange) error {
 	for {
-		var stored []clock.UncertainRange
-		previous, err := register.Heal(ctx, store, GetKey(tenant))
-		if err == nil {
-			stored, err = decodeRecord(tenant, previous.Data)
-		}
-		if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
-			return err
-		}
-		body, err := json.Marshal(mergeRanges(stored, ranges))
-		if err != nil {
-			return err
-		}
-		data := chain.AppendChecksum(append(recordFormat.EncodeHeader(), body...))
-		if _, err = register.Swap(ctx, store, GetKey(tenant), previous, data); !errors.Is(err, register.ErrConflict) {
+		err := writeRecord(ctx, store, tenant, ranges)
+		if !errors.Is(err, register.ErrConflict) && !errors.Is(err, objectstore.ErrPreconditionFailed) {
 			return err
 		}
 	}
+}
+
+func writeRecord(ctx context.Context, store objectstore.Store, tenant chain.TenantID, added []clock.UncertainRange) error {
+	stored, err := readRecord(ctx, store, tenant, register.Heal)
+	if err != nil {
+		return err
+	}
+	ranges := mergeRanges(stored.listRanges(), added)
+	body, err := json.Marshal(ranges)
+	if err != nil {
+		return err
+	}
+	data, write := chain.AppendChecksum(append(recordFormat.EncodeHeader(), body...)), register.Swap
+	if stored.valueErr != nil && !errors.Is(stored.valueErr, objectstore.ErrNotFound) {
+		write = register.Recreate
+	}
+	if !slices.Equal(ranges, stored.valueRanges) {
+		_, err = write(ctx, store, GetKey(tenant), stored.value, data)
+	}
+	if err != nil || slices.Equal(ranges, stored.witness.ranges) {
+		return err
+	}
+	return stored.witness.replace(ctx, store, tenant, data)
+}
+
+// HealRecord rewrites the damaged or outdated copies of the record of tenant, if it has one. It returns the damage
+// of a register without a valid copy, and an error if the witness cannot replace that. A write in progress
+// looks like the damage of a single copy, so that is not returned.
+func HealRecord(ctx context.Context, store objectstore.Store, tenant chain.TenantID) (healed, err error) {
+	stored, err := readRecord(ctx, store, tenant, register.Read)
+	if err != nil || len(stored.value.Degraded) == 0 && slices.Equal(stored.valueRanges, stored.witness.ranges) {
+		return nil, err
+	}
+	if healed = stored.valueErr; errors.Is(healed, objectstore.ErrNotFound) {
+		// The register is written first, but its read may have preceded both writes.
+		if _, healed = register.Read(ctx, store, GetKey(tenant)); errors.Is(healed, objectstore.ErrNotFound) {
+			healed = failure.NewMissing(register.CopyKeys(GetKey(tenant))[1])
+		}
+	}
+	return healed, AddRanges(ctx, store, tenant, nil)
 }
 
 func decodeRecord(tenant chain.TenantID, data []byte) ([]clock.UncertainRange, error) {
@@ -109,6 +180,7 @@ func mergeOldest(ranges []clock.UncertainRange) []clock.UncertainRange {
 	}
 	removed := ranges[removedIndex]
 	kept := &ranges[slices.IndexFunc(ranges, removed.HasSameDirection)]
+	kept.Since = min(kept.Since, removed.Since)
 	kept.Last = max(kept.Last, removed.Last)
 	kept.Until = max(cmp.Or(kept.Until, math.MaxInt64), cmp.Or(removed.Until, math.MaxInt64))
 	if removed.Offset.Abs() > kept.Offset.Abs() {

@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -42,7 +43,10 @@ type Clock interface {
 // committed in them, wherever those are owned by then. It is safe for concurrent use.
 type Recorder struct {
 	Clock
-	store objectstore.Store
+	// Node, if set, gets a record of its own, and FormatGate is that of its cluster. Both are set before the first use.
+	Node       string
+	FormatGate *formatgate.Gate
+	store      objectstore.Store
 
 	// flushMutex guards the fields of the last full scan.
 	flushMutex    contextutil.Mutex
@@ -71,6 +75,17 @@ type tenantTimes struct {
 // NewRecorder returns a Recorder of the ranges of nodeClock.
 func NewRecorder(store objectstore.Store, nodeClock Clock) *Recorder {
 	return &Recorder{store: store, Clock: nodeClock, tenants: map[chain.TenantID]*tenantTimes{}}
+}
+
+// ListUncertainRanges returns the ranges of the Clock, without the fields that a node of the cluster would refuse.
+func (r *Recorder) ListUncertainRanges() []clock.UncertainRange {
+	ranges := r.Clock.ListUncertainRanges()
+	if !r.FormatGate.Allows(formatgate.SafeguardFormat) {
+		for index := range ranges {
+			ranges[index].Since = 0
+		}
+	}
+	return ranges
 }
 
 // ObserveCommit notes that a commit of tenant got commitTime when the node's clock read now.
@@ -185,7 +200,11 @@ func (r *Recorder) checkClockStep(ctx context.Context) {
 func (r *Recorder) takeUnstored() map[*tenantTimes][]clock.UncertainRange {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	nodeRanges, candidates := r.ListUncertainRanges(), r.changed
+	nodeRanges := r.ListUncertainRanges()
+	if r.Node != "" && len(nodeRanges) > 0 {
+		r.markChanged(GetNodeRecordID(r.Node), r.Now()).first = 0
+	}
+	candidates := r.changed
 	r.changed = nil
 	if !slices.Equal(nodeRanges, r.scannedRanges) || time.Since(r.scannedAt) > fullScanInterval {
 		r.scannedRanges, r.scannedAt, candidates = nodeRanges, time.Now(), nil

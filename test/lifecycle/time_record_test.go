@@ -1,0 +1,131 @@
+package lifecycle_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/store/register"
+	"bilberry.dev/bilberry/internal/store/timerecord"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+)
+
+func TestDestroyedTimeRecordStillRefusesItsTimestamps(t *testing.T) {
+	for label, actions := range map[string][2]string{
+		"truncated and lost": {emulator.DamageTruncate, emulator.DamageDelete},
+		"both lost":          {emulator.DamageDelete, emulator.DamageDelete},
+		"both truncated":     {emulator.DamageTruncate, emulator.DamageTruncate},
+	} {
+		t.Run(label, func(t *testing.T) {
+			runTimeline(t, 1, func(l *timeline) {
+				l.commitRows(1)
+				l.pauseMachines(20 * time.Second)
+				l.commitRows(1)
+				l.setClockErrors(0, 0)
+				time.Sleep(time.Minute)
+				inexactCount := l.countInexactSamples()
+				require.NotZero(l.t, inexactCount)
+				for index, key := range register.CopyKeys(timerecord.GetKey(l.id)) {
+					l.damageObjects(actions[index], key)
+				}
+				require.Equal(l.t, inexactCount, l.countInexactSamples())
+			})
+		})
+	}
+}
+
+func TestUnpublishedCommitIsACandidateWhileTheClocksAreAhead(t *testing.T) {
+	for label, idleDuration := range map[string]time.Duration{"busy tenant": 0, "idle tenant": 5 * time.Minute} {
+		t.Run(label, func(t *testing.T) {
+			runTimeline(t, 3, func(l *timeline) {
+				l.restartAllNodes(func() { l.setClockErrors(20*time.Second, 0) })
+				l.commitRows(2)
+				time.Sleep(idleDuration)
+				publishedTxid := l.waitForStatus().CommitTxid
+				l.refuseUploads("/packs/")
+				l.commitWithoutSync()
+				time.Sleep(sampleDistance)
+				require.False(l.t, l.checkSample(timeSample{chain.Now(), publishedTxid + 1}))
+				l.refuseUploads()
+			})
+		})
+	}
+}
+
+// resolveBeforeARestartWithAWrongStoreClock returns a sample that was exact before the store's clock stepped back.
+func (l *timeline) resolveBeforeARestartWithAWrongStoreClock() timeSample {
+	l.commitRows(2)
+	resolved := l.samples[1]
+	require.True(l.t, l.checkSample(resolved))
+	time.Sleep(10 * time.Second) // The data directory records the agreement of the clocks with the next pack.
+	l.restartAllNodes(func() { l.setClockErrors(0, -time.Minute) })
+	l.commitRows(2)
+	return resolved
+}
+
+func TestResolvedTimestampIsExactOnceTheStoreClockIsCorrected(t *testing.T) {
+	runTimeline(t, 3, func(l *timeline) {
+		resolved := l.resolveBeforeARestartWithAWrongStoreClock()
+		l.setClockErrors(0, 0)
+		l.commitRows(2)
+		l.countInexactSamples()
+		require.True(l.t, l.checkSample(resolved))
+	})
+}
+
+func TestResolvedTimestampIsExactWhileTheStoreClockIsWrong(t *testing.T) {
+	runTimeline(t, 3, func(l *timeline) {
+		resolved := l.resolveBeforeARestartWithAWrongStoreClock()
+		_, err := l.restorePoint(chain.AtTime(resolved.trueTime))
+		knownbug.ExpectFailure(l.t, "e608", "clocks disagreed or jumped", err)
+	})
+}
+
+// findWrongAnswer returns an error if the store resolves sample to another txid.
+func (l *timeline) findWrongAnswer(sample timeSample) error {
+	result, err := l.restorePoint(chain.AtTime(sample.trueTime))
+	if err != nil {
+		l.requireCode(failure.TimestampUncertain, err)
+	} else if result.Position.Txid != sample.txid {
+		return fmt.Errorf("%s selects txid %d, expected %d", sample.trueTime, result.Position.Txid, sample.txid)
+	}
+	return nil
+}
+
+func TestClockErrorThatNoRemainingClockShowsSelectsNoOtherCommit(t *testing.T) {
+	for label, scenario := range map[string]func(*timeline) timeSample{
+		"pause and crash before the store answers": func(l *timeline) timeSample {
+			l.commitRows(1)
+			require.NoError(l.t, l.Store.SetFaults(1, emulator.Rule{Fault: emulator.FaultTimeout, DelayMilliseconds: 20_000}))
+			time.Sleep(time.Second)
+			l.pauseMachines(20 * time.Second)
+			l.commitWithoutSync()
+			l.restartAllNodes(func() {
+				l.endStoreFaults()
+				l.setClockErrors(0, 0)
+			})
+			return l.samples[1]
+		},
+		"every clock steps back while the node is down": func(l *timeline) timeSample {
+			l.restartAllNodes(func() {
+				time.Sleep(time.Minute)
+				l.setClockErrors(-20*time.Second, -20*time.Second)
+			})
+			l.commitRows(2)
+			return l.samples[0]
+		},
+	} {
+		t.Run(label, func(t *testing.T) {
+			runTimeline(t, 1, func(l *timeline) {
+				sample := scenario(l)
+				time.Sleep(time.Minute)
+				knownbug.ExpectFailure(l.t, "j9", `selects txid \d+, expected`, l.findWrongAnswer(sample))
+			})
+		})
+	}
+}
