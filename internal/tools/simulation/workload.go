@@ -3,7 +3,6 @@ package simulation
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
-	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
@@ -233,24 +231,7 @@ func (a actor) restoreAndUndo(name string) {
 	if a.random.IntN(2) == 0 {
 		a.pickCaller().restoreTenant(name, undoPoint)
 	}
-	if a.waitForUndoSnapshot(restored) {
-		a.restoreFromStore(history.RestoreUndo, restored.Status, undoPoint, restored)
-	}
-}
-
-// waitForUndoSnapshot returns false if the snapshot stays pending. Until then only the owner need have the undo point.
-func (a actor) waitForUndoSnapshot(restored *history.Call) bool {
-	isAwaited := func(generation manifest.Generation) bool {
-		return generation.Base.Txid == restored.UndoTxid && generation.IsPending()
-	}
-	for range 10 {
-		current, err := catalog.ReadManifest(a.lifetime, a.cluster.CloneStore(), restored.Tenant)
-		if err != nil || !slices.ContainsFunc(current.Manifest.Generations, isAwaited) {
-			return err == nil
-		}
-		time.Sleep(500 * time.Millisecond)
-	}
-	return false
+	a.restoreFromStore(history.RestoreUndo, restored.Status, undoPoint, restored)
 }
 
 // deleteAndRevive deletes a tenant. Some time later it may undelete it, reuse its name, or try both at once.
