@@ -107,9 +107,45 @@ func (b *browser) requireElementCount(selector string, expected int) {
 	require.Equal(b.t, fmt.Sprint(expected), b.evaluateScript("document.querySelectorAll(%q).length", selector), selector)
 }
 
+// aimScript returns the centre of the visible element of a selector. Until window.endClick is called, it
+// suppresses the mouse events that reach another element. endClick reports whether the element was clicked.
+const aimScript = `((selector) => {
+	const element = document.querySelector(selector);
+	if (!element?.checkVisibility()) return "";
+	element.scrollIntoView({block: "nearest", inline: "nearest"});
+	const controller = new AbortController();
+	let isClicked = false;
+	for (const type of ["pointerdown", "mousedown", "pointerup", "mouseup", "click"]) {
+		addEventListener(type, (event) => {
+			if (event.target.closest(selector)) return void (isClicked ||= type === "click");
+			event.preventDefault();
+			event.stopPropagation();
+		}, {capture: true, signal: controller.signal});
+	}
+	window.endClick = () => (controller.abort(), isClicked);
+	const box = element.getBoundingClientRect();
+	return (box.x + box.width / 2) + " " + (box.y + box.height / 2);
+})(%q)`
+
+// clickElement repeats a click that misses: the page can move or disable the element after its coordinates were read.
 func (b *browser) clickElement(selector string) {
 	b.t.Helper()
-	b.runActions(chromedp.Click(chromedp.CSS(selector)))
+	for deadline := time.Now().Add(waitTimeout); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		var x, y float64
+		if _, err := fmt.Sscan(b.evaluateScript(aimScript, selector), &x, &y); err != nil {
+			continue
+		}
+		b.runActions(chromedp.MouseClickXY(x, y))
+		if b.evaluateScript("endClick()") == "true" {
+			return
+		}
+	}
+	require.FailNow(b.t, "no click reached "+selector, b.evaluateScript("document.body.innerText"))
+}
+
+func (b *browser) readText(selector string) string {
+	b.t.Helper()
+	return b.evaluateScript("document.querySelector(%q).innerText", selector)
 }
 
 // typeText replaces the content of an input.

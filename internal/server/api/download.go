@@ -5,6 +5,7 @@ import (
 	"io"
 	"mime"
 	"strconv"
+	"strings"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -96,7 +97,7 @@ func (c *call) writeRestoredFile(file vfs.File, position chain.Position) error {
 
 func (c *call) setDatabaseHeaders(position chain.Position, size int64) {
 	header := c.writer.Header()
-	fileName := fmt.Sprintf("%s-%d.db", c.tenantName, position.Txid)
+	fileName := fmt.Sprintf("%s-%d.db", strings.Replace(c.tenantName, "id:", "id-", 1), position.Txid)
 	header.Set("Content-Type", adminapi.SQLiteMediaType)
 	header.Set("Content-Length", strconv.FormatInt(size, 10))
 	header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": fileName}))

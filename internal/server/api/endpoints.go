@@ -51,7 +51,7 @@ func serveOpenAPI(c *call) error {
 // listEndpoints returns the routes that openapi.yaml describes.
 func (h *Handler) listEndpoints() []endpoint {
 	const tenant, reader, owner = "/v1/tenants/{name}", adminapi.AccessReadOnly, adminapi.AccessOwner
-	point := []string{"txid", "timestamp"}
+	point, expectedID := []string{"txid", "timestamp", "expected_id"}, []string{"expected_id"}
 	onOwner := h.routeToOwner
 	return []endpoint{
 		h.newSQLEndpoint("v2/pipeline", "pipeline_v2", hrana.Format{}),
@@ -73,21 +73,24 @@ func (h *Handler) listEndpoints() []endpoint {
 		{pattern: "DELETE " + tenant, name: "delete", access: owner, forkRule: creatorOrForkToken,
 			serve: onOwner(h.serveDelete)},
 		{pattern: "GET " + tenant + "/export", name: "export", serve: onOwner(h.limitOperations(h.serveExport))},
-		{pattern: "GET " + tenant + "/download", name: "download", query: point, allowsDeleted: true, serve: onOwner(h.limitOperations(h.serveDownload))},
-		{pattern: "GET " + tenant + "/point", name: "resolve_point", access: owner, query: point, allowsDeleted: true, serve: onOwner(h.servePoint)},
-		{pattern: "GET " + tenant + "/generations", name: "list_generations", allowsDeleted: true, serve: onOwner(serveGenerations)},
+		{pattern: "GET " + tenant + "/download", name: "download", query: point, allowsDeleted: true,
+			allowsID: true, serve: onOwner(h.limitOperations(h.serveDownload))},
+		{pattern: "GET " + tenant + "/point", name: "resolve_point", access: owner, query: point, allowsDeleted: true,
+			allowsID: true, serve: onOwner(h.servePoint)},
+		{pattern: "GET " + tenant + "/generations", name: "list_generations", query: expectedID, allowsDeleted: true,
+			allowsID: true, serve: onOwner(serveGenerations)},
 		{pattern: "POST " + tenant + "/sync", name: "sync", serve: onOwner(h.newJobHandler(Tenant.Sync))},
 		{pattern: "POST " + tenant + "/fork", name: "fork", access: owner, body: jsonBody, allowsDeleted: true,
-			query: []string{"expected_id"}, serve: onOwner(requireExpectedID(h.serveFork))},
+			query: expectedID, serve: onOwner(h.serveFork)},
 		{pattern: "POST " + tenant + "/restore", name: "restore", access: owner, body: jsonBody, allowsDeleted: true,
-			query: []string{"expected_id"}, serve: onOwner(requireExpectedID(h.serveRestore))},
+			query: []string{"expected_id", "keep_deleted"}, serve: onOwner(h.serveRestore)},
 		{pattern: "GET " + tenant + "/forks", name: "list_forks", access: owner, query: []string{"cursor", "limit"},
 			allowsDeleted: true, serve: onOwner(serveForkList)},
 		{pattern: "POST " + tenant + "/reset", name: "reset", access: owner, forkRule: creatorOnly,
 			body: jsonBody, serve: onOwner(h.serveReset)},
 		{pattern: "POST " + tenant + "/snapshot", name: "snapshot", serve: onOwner(h.newJobHandler(Tenant.Snapshot))},
 		{pattern: "POST " + tenant + "/compact", name: "compact", serve: onOwner(h.newJobHandler(Tenant.Compact))},
-		{pattern: "POST " + tenant + "/verify", name: "verify", allowsDeleted: true, serve: onOwner(h.serveVerify)},
+		{pattern: "POST " + tenant + "/verify", name: "verify", query: expectedID, allowsDeleted: true, serve: onOwner(h.serveVerify)},
 		{pattern: "POST " + tenant + "/move", name: "move", body: jsonBody, allowsDeleted: true, serve: onOwner(h.serveMove)},
 		{pattern: "POST " + tenant + "/tokens", name: "create_token", access: owner, forkRule: creatorOnly,
 			body: jsonBody, serve: onOwner(h.serveCreateToken)},

@@ -81,7 +81,11 @@ paths:
     get:
       operationId: download
       summary: Download the database at a point, restored from the backup.
-      parameters: &point [{$ref: "#/components/parameters/txid"}, {$ref: "#/components/parameters/timestamp"}]
+      parameters: &point
+        - *name_or_id
+        - {$ref: "#/components/parameters/txid"}
+        - {$ref: "#/components/parameters/timestamp"}
+        - &expected_id {name: expected_id, in: query, description: The call fails with conflict if the named tenant has another id., schema: {type: string}}
       responses: *database
   /v1/tenants/{name}/point:
     parameters: *tenant
@@ -97,6 +101,7 @@ paths:
     get:
       operationId: list_generations
       summary: List the generations, oldest first.
+      parameters: [*name_or_id, *expected_id]
       responses:
         "200": {description: The chain., content: {application/json: {schema: {$ref: "#/components/schemas/GenerationList"}}}}
         default: *error
@@ -114,9 +119,7 @@ paths:
     post:
       operationId: fork
       summary: Create a tenant from a point. An owner token suffices.
-      parameters: &async_with_id
-        - {$ref: "#/components/parameters/prefer"}
-        - {name: expected_id, in: query, description: The call fails with conflict if the named tenant has another id., schema: {type: string}}
+      parameters: &async_with_id [{$ref: "#/components/parameters/prefer"}, *expected_id]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ForkRequest"}}}}
       responses:
         "200": {description: The fork accepts writes., content: {application/json: {schema: {$ref: "#/components/schemas/ForkResult"}}}}
@@ -147,7 +150,10 @@ paths:
     post:
       operationId: restore
       summary: Restore a point in place, as one new transaction. An owner token suffices.
-      parameters: *async_with_id
+      parameters:
+        - {$ref: "#/components/parameters/prefer"}
+        - *expected_id
+        - {name: keep_deleted, in: query, description: Fail with tenant_not_found instead of undeleting a deleted tenant., schema: {type: boolean}}
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Point"}}}}
       responses:
         "200": {description: Restored., content: {application/json: {schema: {$ref: "#/components/schemas/RestoreResult"}}}}
@@ -158,7 +164,7 @@ paths:
     post:
       operationId: verify
       summary: Check every retained object and repair the chain.
-      parameters: *async
+      parameters: *async_with_id
       responses:
         "200": {description: Checked., content: {application/json: {schema: {$ref: "#/components/schemas/VerifyResult"}}}}
         "202": *operation

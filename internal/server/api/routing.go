@@ -65,22 +65,23 @@ func (h *Handler) serveLocally(c *call, tenant Tenant, serve tenantHandler) erro
 			return err
 		}
 	}
-	err := serve(c, tenant)
+	err := c.checkExpectedID(tenant)
+	if err == nil {
+		err = serve(c, tenant)
+	}
 	if err != nil && c.writer.statusCode == 0 && slices.Contains(stateDependentCodes, failure.CodeOf(err)) {
 		return cmp.Or(c.confirmOwnership(tenant), err)
 	}
 	return err
 }
 
-// requireExpectedID refuses a call whose optional expected_id is not the id of the tenant that has the name now.
-func requireExpectedID(serve tenantHandler) tenantHandler {
-	return func(c *call, tenant Tenant) error {
-		if expected := c.query.Get("expected_id"); c.query.Has("expected_id") && expected != tenant.ID().String() {
-			return failure.Errorf(failure.Conflict, "the name %q belongs to another tenant: its id is %s, expected %.100q",
-				c.tenantName, tenant.ID(), expected)
-		}
-		return serve(c, tenant)
+// checkExpectedID refuses a call whose optional expected_id is not the id of the tenant that has the name now.
+func (c *call) checkExpectedID(tenant Tenant) error {
+	if expected := c.query.Get("expected_id"); c.query.Has("expected_id") && expected != tenant.ID().String() {
+		return failure.Errorf(failure.Conflict, "the name %q belongs to another tenant: its id is %s, expected %.100q",
+			c.tenantName, tenant.ID(), expected)
 	}
+	return nil
 }
 
 // isMisrouted reports whether err proves that a request did not reach the owner.

@@ -59,8 +59,15 @@ func (h *Handler) serveDelete(c *call, tenant Tenant) error {
 }
 
 func (h *Handler) serveRestore(c *call, tenant Tenant) error {
+	keepDeleted, err := c.getBoolParameter("keep_deleted")
+	if err != nil {
+		return err
+	}
+	if keepDeleted && tenant.Deleted() {
+		return newDeletedError(c.tenantName)
+	}
 	restore := tenant.RestoreUnlessDeleted
-	if c.identity.Admin {
+	if c.identity.Admin && !keepDeleted {
 		restore = tenant.Restore
 	}
 	return h.serveReplacement(c, tenant, func(ctx context.Context, point chain.Point) (chain.Position, chain.Txid, error) {

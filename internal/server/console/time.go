@@ -1,13 +1,13 @@
 package console
 
 import (
+	"cmp"
 	"net/http"
 	"regexp"
 	"strings"
 	"time"
 	_ "time/tzdata" // A server may have no time zone database.
 
-	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/timestamp"
 )
@@ -15,30 +15,54 @@ import (
 var (
 	dayLastPattern  = regexp.MustCompile(`(?i)^(\S+) +(today|yesterday)\b`)
 	zonelessPattern = regexp.MustCompile(`(?i)(^|[ t])\d\d?:[\d:.,]+$`)
+	localPattern    = regexp.MustCompile(`(?i)local\b`)
 )
 
-// serveTime converts the query parameters text and zone, an IANA name, to a point.
+// parsedTime is the reply of serveTime.
+type parsedTime struct {
+	Timestamp time.Time `json:"timestamp"`
+	// IsLocal is set if the text is a wall clock time in the page's zone.
+	IsLocal bool `json:"local"`
+}
+
+// serveTime parses the query parameter text. The browser's zone rules may differ from the node's, so the page
+// sends its zone's current offset, and applies its own rules to a local time. A page of the
+// previous release sends only zone, an IANA name.
 func serveTime(writer http.ResponseWriter, request *http.Request) {
 	query := request.URL.Query()
-	instant, err := parsePastTime(query.Get("text"), query.Get("zone"), time.Now())
+	instant, err := parsePastTime(query.Get("text"), cmp.Or(query.Get("offset"), query.Get("zone")), time.Now())
 	if err != nil {
 		writeError(writer, err)
 		return
 	}
-	writeJSON(writer, http.StatusOK, adminapi.Point{Timestamp: &instant})
+	writeJSON(writer, http.StatusOK, parsedTime{instant, localPattern.MatchString(normalizeTimeText(query.Get("text")))})
 }
 
-// parsePastTime reads text in zoneName unless text has its own zone.
-func parsePastTime(text, zoneName string, now time.Time) (time.Time, error) {
-	location, err := time.LoadLocation(zoneName)
-	if err != nil || zoneName == "" {
-		return time.Time{}, failure.Errorf(failure.InvalidRequest, "time zone %.100q is unknown", zoneName)
-	}
+// normalizeTimeText gives a time of day without a zone the zone "local".
+func normalizeTimeText(text string) string {
 	text = dayLastPattern.ReplaceAllString(strings.TrimSpace(text), "$2 $1")
 	if zonelessPattern.MatchString(text) {
 		text += " local"
 	}
-	instant, err := timestamp.Parse(text, now.In(location))
+	return text
+}
+
+// loadZone accepts an IANA name, or an offset such as +01:00.
+func loadZone(zoneName string) (*time.Location, error) {
+	if parsed, err := time.Parse("-07:00", zoneName); err == nil {
+		_, offset := parsed.Zone()
+		return time.FixedZone(zoneName, offset), nil
+	}
+	return time.LoadLocation(zoneName)
+}
+
+// parsePastTime reads text in zoneName unless text has its own zone.
+func parsePastTime(text, zoneName string, now time.Time) (time.Time, error) {
+	location, err := loadZone(zoneName)
+	if err != nil || zoneName == "" {
+		return time.Time{}, failure.Errorf(failure.InvalidRequest, "time zone %.100q is unknown", zoneName)
+	}
+	instant, err := timestamp.Parse(normalizeTimeText(text), now.In(location))
 	if err != nil {
 		return time.Time{}, failure.Errorf(failure.InvalidRequest, "%w", err)
 	}

@@ -2,38 +2,43 @@
 /** @import { Operation, Receipt, TenantStatus } from "./types.js" */
 /** @import { ActionKind } from "./outcome.js" */
 import { countCommitsBetween } from "./activity.js";
-import { callApi, getTenantPath, resolvePoint } from "./api.js";
+import { hasErrorCode, loadStatus, reloadStatus, resolvePoint } from "./api.js";
 import { createButton, createErrorNotice } from "./components.js";
-import { confirmRestore, promptForForkName } from "./dialogs.js";
+import { confirmNameReuse, confirmRestore, promptForForkName } from "./dialogs.js";
 import { createElement, patchChildren, setChildren } from "./dom.js";
 import { startDownload } from "./download.js";
-import { loadLastOperation, startOperation, waitForOperation } from "./operation.js";
+import { findLastRestore, loadLastOperation, startOperation, waitForOperation } from "./operation.js";
 import { createFailure, createProgress, createResult } from "./outcome.js";
 import { createReceipt, describeCommitExactly } from "./receipt.js";
 
 /**
- * @param {string} name
+ * @param {TenantStatus} tenant
  * @param {AbortSignal} signal aborts when the page is left
  * @param {() => void} onFinished
  */
-export function createActions(name, signal, onFinished) {
+export function createActions(tenant, signal, onFinished) {
   const outcome = createElement("div", { id: "outcome", class: "stack", tabindex: "-1", "aria-live": "polite" });
-  const verifyButton = createButton("Verify backup now", { id: "verify", class: "small" }, () => runExclusively(() => runOperation(tenantId, "verify")));
+  const verifyButton = createButton("Verify backup now", { id: "verify", class: "small" }, () => runExclusively(() => runOperation("verify")));
   const choices = [
     { id: "fork", label: "Fork to a new tenant…", run: forkCommit, help: "A separate copy. The live database does not change." },
     { id: "download", label: "Download SQLite file", run: downloadCommit, help: "A verified file to send to the customer." },
     { id: "restore", label: "Restore in place…", run: restoreCommit, help: "Replaces the live database. It can be undone." },
   ];
   const buttons = choices.map(({ id, label, run }, index) =>
-    createButton(label, { id, class: index === 0 ? "primary" : "" }, () => runExclusively(async () => selectedCommit && run(selectedCommit, tenantId))));
+    createButton(label, { id, class: index === 0 ? "primary" : "" }, () => runExclusively(async () => selectedCommit && run(selectedCommit))));
   /** @type {Receipt | undefined} */
   let selectedCommit;
   let isBusy = false;
-  let tenantId = "";
+  let status = tenant;
+  let isReplaced = false;
+  /** @type {Operation | undefined} the finished operation whose result is shown */
+  let shownOperation;
 
   function updateButtons() {
-    buttons.forEach((button) => (button.disabled = isBusy || !selectedCommit));
-    verifyButton.disabled = isBusy;
+    // The calls that change something need the tenant's name.
+    const isReadOnly = tenant.address !== tenant.name;
+    buttons.forEach((button) => (button.disabled = isBusy || !selectedCommit || (isReadOnly && button.id !== "download")));
+    verifyButton.disabled = isBusy || isReadOnly;
   }
 
   /** @param {() => Promise<void>} action */
@@ -43,9 +48,9 @@ export function createActions(name, signal, onFinished) {
     isBusy = true;
     updateButtons();
     await action().catch((error) => {
-      // The previous receipt stays, because it may hold the undo button.
-      setChildren(outcome, createErrorNotice("The action was not started", error), outcome.querySelector(".receipt"));
+      setOutcome(createErrorNotice("The action was not started", error));
       revealOutcome();
+      onFinished();
     });
     isBusy = false;
     updateButtons();
@@ -57,74 +62,98 @@ export function createActions(name, signal, onFinished) {
     outcome.scrollIntoView({ block: "nearest" });
   }
 
-  /** @type {(kind: ActionKind, produceResult: () => Promise<HTMLElement>) => Promise<void>} */
+  /** @param {Operation} operation has succeeded */
+  function renderResult(operation) {
+    return createResult(operation, status, (txid, warning) => runExclusively(async () =>
+      restoreCommit(await resolvePoint(tenant, { txid: String(txid) }, signal), warning)));
+  }
+
+  /**
+   * Shows the receipt of the last restore below result, because it has the undo button.
+   * @param {HTMLElement | Operation} result
+   */
+  function setOutcome(result) {
+    shownOperation = result instanceof HTMLElement ? undefined : result;
+    const lastRestore = isReplaced || shownOperation?.kind === "restore" ? undefined : findLastRestore(tenant);
+    setChildren(outcome, result instanceof HTMLElement ? result : renderResult(result), lastRestore && renderResult(lastRestore));
+  }
+
+  /** @type {(kind: ActionKind, produceResult: () => Promise<HTMLElement | Operation>) => Promise<void>} */
   async function showOutcome(kind, produceResult) {
+    shownOperation = undefined;
     setChildren(outcome, createProgress(kind));
     revealOutcome();
-    setChildren(outcome, await produceResult().catch((error) => createFailure(kind, error)));
+    setOutcome(await produceResult().catch((error) => createFailure(kind, error)));
     if (document.activeElement === outcome) revealOutcome();
     onFinished();
   }
 
   /** @param {Operation} started */
-  async function followOperation(started) {
-    const finished = await waitForOperation(started, signal, (operation) =>
+  function followOperation(started) {
+    return waitForOperation(tenant, started, signal, (operation) =>
       patchChildren(outcome, createProgress(operation.kind, operation.completed_bytes, operation.total_bytes)));
-    return createResult(finished, (txid) => runExclusively(async () =>
-      restoreCommit(await resolvePoint(name, { txid: String(txid) }, signal), finished.tenantId)));
   }
 
-  /** @type {(expectedId: string, kind: Operation["kind"], body?: object) => Promise<void>} */
-  function runOperation(expectedId, kind, body) {
-    return showOutcome(kind, async () => followOperation(await startOperation(name, expectedId, kind, body)));
-  }
-
-  /** @param {Receipt} commit was previewed, possibly before the name was deleted and used again */
-  async function checkCommit(commit) {
-    const current = await resolvePoint(name, { txid: String(commit.txid) }, signal);
-    if (current.checksum !== commit.checksum || current.timestamp !== commit.timestamp) {
-      throw new Error(`the name “${name}” now belongs to another tenant; pick the point again`);
-    }
-  }
-
-  /** @type {(commit: Receipt, expectedId: string) => Promise<void>} */
-  async function forkCommit(commit, expectedId) {
-    const forkName = await promptForForkName(name, commit);
-    if (!forkName) return;
-    await checkCommit(commit);
-    await runOperation(expectedId, "fork", { name: forkName, txid: commit.txid });
-  }
-
-  /** @type {(commit: Receipt, expectedId: string) => Promise<void>} */
-  async function restoreCommit(commit, expectedId) {
-    /** @type {TenantStatus} */
-    const status = await callApi(getTenantPath(name), { query: { include_deleted: "true" }, signal });
-    if (!(await confirmRestore(name, commit, countCommitsBetween(status, commit.txid, status.commit_txid)))) return;
-    await checkCommit(commit);
-    await runOperation(expectedId, "restore", { txid: commit.txid });
+  /** @type {(kind: Operation["kind"], body?: object, isUndeletion?: boolean) => Promise<void>} */
+  function runOperation(kind, body, isUndeletion) {
+    return showOutcome(kind, async () => followOperation(await startOperation(tenant, kind, body, isUndeletion)));
   }
 
   /** @param {Receipt} commit */
-  async function downloadCommit(commit) {
-    await checkCommit(commit);
-    await showOutcome("download", async () => {
-      await startDownload(name, commit.txid);
-      return createReceipt("Download started", { Tenant: name, File: `${name}-${commit.txid}.db`, ...describeCommitExactly(commit) },
+  async function forkCommit(commit) {
+    const forkName = await promptForForkName(tenant.name, commit);
+    if (!forkName) return;
+    const holder = await loadStatus(forkName, signal).catch((error) => {
+      if (!hasErrorCode(error, "tenant_not_found")) throw error;
+    });
+    if (holder?.deleted_at && !(await confirmNameReuse(holder))) return;
+    await runOperation("fork", { name: forkName, txid: commit.txid });
+  }
+
+  /**
+   * Asks again if the tenant was deleted or undeleted while the dialog was open.
+   * @type {(commit: Receipt, warning?: string) => Promise<void>}
+   */
+  async function restoreCommit(commit, warning) {
+    let confirmed, current = await reloadStatus(tenant, signal);
+    do {
+      confirmed = current;
+      if (!(await confirmRestore(confirmed, commit, countCommitsBetween(confirmed, commit.txid, confirmed.commit_txid), warning))) return;
+      current = await reloadStatus(tenant, signal);
+    } while (current.deleted_at !== confirmed.deleted_at);
+    await runOperation("restore", { txid: commit.txid }, Boolean(confirmed.deleted_at));
+  }
+
+  /** @param {Receipt} commit */
+  function downloadCommit(commit) {
+    return showOutcome("download", async () => {
+      await startDownload(tenant, commit.txid);
+      const fileName = `${tenant.address.replace("id:", "id-")}-${commit.txid}.db`;
+      return createReceipt("Download started", { Tenant: tenant.name, File: fileName, ...describeCommitExactly(commit) },
         createElement("span", "muted", "The browser’s download list shows its progress."));
     });
   }
 
+  updateButtons();
   return {
     element: createElement("div", "actions",
       ...choices.map(({ help }, index) => createElement("div", "stack compact", buttons[index], createElement("p", "muted", help)))),
     outcome,
     verifyButton,
-    /** @param {string} id of the tenant that has the name from now on */
-    setTenantId(id) {
-      tenantId = id;
-      setChildren(outcome, outcome.querySelector("[role=alert]"));
-      const lastOperation = loadLastOperation(id);
+    resumeLastOperation() {
+      const lastOperation = loadLastOperation(tenant);
       if (lastOperation) runExclusively(() => showOutcome(lastOperation.kind, () => followOperation(lastOperation)));
+    },
+    /** Removes the receipts, whose undo button cannot work once the name belongs to another tenant. */
+    markReplaced() {
+      isReplaced = true;
+      outcome.querySelectorAll(".receipt").forEach((receipt) => receipt.remove());
+    },
+    /** @param {TenantStatus} current */
+    setStatus(current) {
+      status = current;
+      const notice = shownOperation?.kind === "verify" && renderResult(shownOperation);
+      if (notice && !notice.isEqualNode(outcome.firstChild)) outcome.firstChild?.replaceWith(notice);
     },
     /** @param {Receipt | undefined} commit */
     setCommit(commit) {

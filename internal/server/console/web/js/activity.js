@@ -22,6 +22,11 @@ export function containsTime(range, time) {
   return Date.parse(range.from_time) < time && time <= Date.parse(range.to_time);
 }
 
+/** @type {(status: TenantStatus, txid: number) => TxidRange | undefined} */
+export function findLostRange(status, txid) {
+  return status.lost.find((range) => range.from_txid <= txid && txid <= range.to_txid);
+}
+
 /**
  * Returns the txid at time, or NaN if it is lost or has expired.
  * @type {(status: TenantStatus, time: number, signal: AbortSignal) => Promise<number>}
@@ -32,7 +37,7 @@ async function findTxid(status, time, signal) {
   if (ranges.every((range) => time <= Date.parse(range.from_time))) return Math.min(status.backup_txid, ...ranges.map((range) => range.from_txid));
   if (!status.restorable.some((range) => containsTime(range, time))) return NaN;
   try {
-    return (await resolvePoint(status.name, { timestamp: new Date(time).toISOString() }, signal)).txid;
+    return (await resolvePoint(status, { timestamp: new Date(time).toISOString() }, signal)).txid;
   } catch (error) {
     if (hasErrorCode(error, "point_expired", "object_missing", "object_corrupt")) return NaN;
     throw error;

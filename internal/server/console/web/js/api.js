@@ -1,5 +1,5 @@
 // Requests to the node. The session is an HttpOnly cookie, so no script holds a secret.
-/** @import { Failure, Receipt } from "./types.js" */
+/** @import { Failure, Receipt, TenantReference, TenantStatus } from "./types.js" */
 
 export class ApiError extends Error {
   /** @param {Failure} failure */
@@ -50,12 +50,53 @@ export async function callApi(path, { method, query, body, signal } = {}) {
   return result;
 }
 
-/** @param {string} name */
-export function getTenantPath(name) {
-  return `v1/tenants/${encodeURIComponent(name)}`;
+/** @param {string} address a name or id:ID */
+export function getTenantPath(address) {
+  return `v1/tenants/${encodeURIComponent(address)}`;
 }
 
-/** @type {(name: string, point: Record<string, string>, signal: AbortSignal) => Promise<Receipt>} */
-export function resolvePoint(name, point, signal) {
-  return callApi(`${getTenantPath(name)}/point`, { query: point, signal });
+/** @type {(address: string, signal?: AbortSignal) => Promise<TenantStatus>} */
+export async function loadStatus(address, signal) {
+  return { ...(await callApi(getTenantPath(address), { query: { include_deleted: "true" }, signal })), address };
+}
+
+/**
+ * Fails with conflict if the name now belongs to another tenant.
+ * @type {(tenant: TenantReference, signal?: AbortSignal) => Promise<TenantStatus>}
+ */
+export async function reloadStatus(tenant, signal) {
+  const status = await loadStatus(tenant.address, signal);
+  if (status.id !== tenant.id) throw new ApiError({ code: "conflict", message: `the name “${tenant.name}” now belongs to another tenant` });
+  return status;
+}
+
+/**
+ * Passes the query parameters preconditions to send. A node of the previous release refuses some as unknown.
+ * The call is then repeated without that one, after a check of the tenant's id.
+ * @template Result
+ * @param {TenantReference} tenant
+ * @param {(preconditions: Record<string, string>) => Promise<Result>} send
+ * @param {Record<string, string>} preconditions
+ * @returns {Promise<Result>}
+ */
+export async function sendWithPreconditions(tenant, send, preconditions = { expected_id: tenant.id }) {
+  try {
+    return await send(preconditions);
+  } catch (error) {
+    const unknownName = error instanceof ApiError && /^unknown query parameter "(\w+)"/.exec(error.message)?.[1];
+    if (!unknownName || !(unknownName in preconditions)) throw error;
+    await reloadStatus(tenant);
+    return sendWithPreconditions(tenant, send, Object.fromEntries(Object.entries(preconditions).filter(([name]) => name !== unknownName)));
+  }
+}
+
+/** @type {(tenant: TenantReference, resource: string, query: Record<string, string>, signal: AbortSignal) => Promise<any>} */
+export function readTenantResource(tenant, resource, query, signal) {
+  return sendWithPreconditions(tenant, (preconditions) =>
+    callApi(`${getTenantPath(tenant.address)}/${resource}`, { query: { ...query, ...preconditions }, signal }));
+}
+
+/** @type {(tenant: TenantReference, point: Record<string, string>, signal: AbortSignal) => Promise<Receipt>} */
+export function resolvePoint(tenant, point, signal) {
+  return readTenantResource(tenant, "point", point, signal);
 }

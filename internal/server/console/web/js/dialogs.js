@@ -1,5 +1,5 @@
 // The modal dialogs that precede a fork or a restore.
-/** @import { Child, Receipt } from "./types.js" */
+/** @import { Child, Receipt, TenantStatus } from "./types.js" */
 import { createButton, createFields, createNotice } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatQuantity } from "./format.js";
@@ -44,17 +44,31 @@ export function promptForForkName(name, commit) {
   });
 }
 
-/** @type {(name: string, commit: Receipt, laterCommitCount: number) => Promise<boolean>} */
-export async function confirmRestore(name, commit, laterCommitCount) {
+/** @type {(deleted: TenantStatus) => Promise<boolean>} */
+export async function confirmNameReuse({ name, id }) {
   return Boolean(await promptForText({
-    title: `Restore ${name} in place?`,
+    title: `Reuse the name ${name}?`,
+    content: [createNotice("warning", "A deleted tenant has this name",
+      `It can no longer be undeleted or forked afterwards. Until its retention ends, the search finds it, and it can be downloaded as id:${id}.`)],
+    label: `Type “${name}” to confirm`,
+    button: createElement("button", "primary bad", "Reuse the name"),
+    isValid: (text) => text === name,
+  }));
+}
+
+/** @type {(status: TenantStatus, commit: Receipt, laterCommitCount: number, warning?: string) => Promise<boolean>} */
+export async function confirmRestore({ name, deleted_at: deletedAt }, commit, laterCommitCount, warning) {
+  return Boolean(await promptForText({
+    title: deletedAt ? `Undelete and restore ${name}?` : `Restore ${name} in place?`,
     content: [
+      deletedAt && createNotice("warning", "The tenant is deleted, and this undeletes it", "It serves SQL again. The console cannot delete it."),
+      warning && createNotice("warning", warning),
       createNotice("warning", `This reverts ${formatQuantity(laterCommitCount, "later commit")} in the live database`,
         "Commits made before the restore finishes are reverted too. All of them stay in the backup, so you can undo the restore."),
       createFields(describeCommit(commit)),
     ],
     label: `Type “${name}” to confirm`,
-    button: createElement("button", "primary bad", "Restore in place"),
+    button: createElement("button", "primary bad", deletedAt ? "Undelete and restore" : "Restore in place"),
     isValid: (text) => text === name,
   }));
 }

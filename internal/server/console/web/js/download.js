@@ -1,5 +1,6 @@
 // Starts a download in a hidden frame, so that the browser streams it to disk.
-import { ApiError, getTenantPath } from "./api.js";
+/** @import { TenantReference } from "./types.js" */
+import { ApiError, getTenantPath, sendWithPreconditions } from "./api.js";
 import { createElement } from "./dom.js";
 import { sleep } from "./tasks.js";
 
@@ -17,12 +18,18 @@ function readError(frame) {
 
 /**
  * Resolves once the node has restored and verified the file and begins to send it.
- * @type {(name: string, txid: number) => Promise<void>}
+ * @type {(tenant: TenantReference, txid: number) => Promise<void>}
  */
-export async function startDownload(name, txid) {
+export function startDownload(tenant, txid) {
+  return sendWithPreconditions(tenant, (preconditions) =>
+    loadInFrame(`api/${getTenantPath(tenant.address)}/download?${new URLSearchParams({ txid: String(txid), ...preconditions })}`));
+}
+
+/** @param {string} url has a query string */
+async function loadInFrame(url) {
   const requestId = crypto.getRandomValues(new Uint32Array(2)).join("");
   const cookieName = `bilberry_download_${requestId}`;
-  const frame = createElement("iframe", { hidden: "", src: `api/${getTenantPath(name)}/download?txid=${txid}&request_id=${requestId}` });
+  const frame = createElement("iframe", { hidden: "", src: `${url}&request_id=${requestId}` });
   /** @type {Error | undefined} */
   let error;
   frame.addEventListener("load", () => (error = readError(frame)));

@@ -5,11 +5,12 @@ import { createCard, createErrorNotice, createNotice, createStatistic, createTab
 import { createElement, patchChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatQuantity } from "./format.js";
 import { createLagHistogram, getLagTone, lagTargetSeconds } from "./lag.js";
-import { classifyNode, createNodeTable } from "./node_table.js";
+import { classifyNode, createNodeTable, hasCountedTenants } from "./node_table.js";
 import { pollWhileVisible } from "./tasks.js";
 import { formatTime } from "./zone.js";
 
 const refreshPeriod = 10_000;
+const maxListedNameCount = 100;
 
 /** @type {(title: string, caption: string, tenants: TenantStatus[], emptyText: string) => HTMLElement} */
 function createTenantCard(title, caption, tenants, emptyText) {
@@ -27,24 +28,33 @@ function createSummary(fleet) {
   const storeOutageCount = fleet.nodes.filter((node) => !node.error && !node.health.store_available).length;
   const healthyCount = fleet.nodes.filter((node) => classifyNode(node).tone === "good").length;
   const laggingCount = fleet.lag.reduce((sum, bucket) => sum + (getLagTone(bucket.max_seconds ?? Infinity) ? bucket.tenant_count : 0), 0);
-  const formatTotal = (/** @type {number} */ count) => (unreachableCount === 0 ? formatCount(count) : count > 0 ? `At least ${formatCount(count)}` : "Unknown");
+  const notReadyCount = fleet.nodes.filter((node) => !node.error && !node.health.ready).length;
+  const isComplete = fleet.nodes.every(hasCountedTenants);
+  const waitingNames = [...new Set(fleet.nodes.flatMap((node) => node.health.waiting_tenants ?? []))].sort();
+  const describeEmptyList = (/** @type {string} */ text) => (isComplete ? text : "None on the nodes that are counted. The others are unknown.");
+  const formatTotal = (/** @type {number} */ count) => (isComplete ? formatCount(count) : count > 0 ? `At least ${formatCount(count)}` : "Unknown");
   return [
     unreachableCount > 0 && createNotice("warning", `${formatQuantity(unreachableCount, "node")} did not answer`,
       "The figures below omit the tenants of unreachable nodes."),
+    notReadyCount > 0 && createNotice("warning", `${formatQuantity(notReadyCount, "node")} not ready`,
+      "The figures below omit the tenants that a starting node has not loaded."),
+    waitingNames.length > 0 && createNotice("bad", `${formatQuantity(waitingNames.length, "tenant")} without an owner`,
+      `Down, and counted as unprotected: ${waitingNames.slice(0, maxListedNameCount).join(", ")}${waitingNames.length > maxListedNameCount ? ", …" : ""}.`,
+      "The problems of the nodes below give the cause."),
     storeOutageCount > 0 && createNotice("bad", `${formatQuantity(storeOutageCount, "node")} cannot reach the object store`),
     createElement("div", "statistics",
-      createStatistic("Tenants", formatTotal(fleet.tenant_count), `${formatBytes(fleet.size_bytes)} in total`),
+      createStatistic("Tenants", formatTotal(fleet.tenant_count), `${formatBytes(fleet.size_bytes)} ${isComplete && waitingNames.length === 0 ? "in total" : "or more"}`),
       createStatistic("Lagging", formatTotal(laggingCount), `backup more than ${lagTargetSeconds} s behind`, laggingCount > 0 && "warning"),
-      createStatistic("Unprotected", formatTotal(fleet.unprotected_count), "backup under repair", fleet.unprotected_count > 0 && "bad"),
+      createStatistic("Unprotected", formatTotal(fleet.unprotected_count), "backup damaged, or no owner", fleet.unprotected_count > 0 && "bad"),
       createStatistic("Healthy nodes", formatCount(healthyCount), `of ${formatCount(fleet.nodes.length)}`, healthyCount < fleet.nodes.length && "warning")),
-    fleet.tenant_count === 0 && unreachableCount === 0
+    fleet.tenant_count === 0 && isComplete
       ? createCard("Backup lag", null, createElement("p", "empty", "No tenants. Create one with ", createElement("code", {}, "bilberry tenant create NAME")))
       : createCard("Backup lag", createElement("span", "muted", "Tenants by the age of their oldest commit that is not backed up · logarithmic scale"),
         createLagHistogram(fleet.lag)),
     createElement("div", "columns",
-      createTenantCard("Highest lag", `Top ${fleet.worst.length}`, fleet.worst, "No tenant has a commit waiting for backup."),
+      createTenantCard("Highest lag", `Top ${fleet.worst.length}`, fleet.worst, describeEmptyList("No tenant has a commit waiting for backup.")),
       createTenantCard("Unprotected tenants", `${fleet.unprotected.length} of ${formatCount(fleet.unprotected_count)}`,
-        fleet.unprotected, "No backup is under repair.")),
+        fleet.unprotected, waitingNames.length > 0 ? "See the tenants without an owner above." : describeEmptyList("No backup is under repair."))),
   ];
 }
 

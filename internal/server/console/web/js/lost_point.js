@@ -1,6 +1,6 @@
 // The explanation of a lost point, with the nearest restorable ones.
 /** @import { TenantStatus } from "./types.js" */
-import { containsTime } from "./activity.js";
+import { containsTime, findLostRange } from "./activity.js";
 import { createButton, createNotice } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatPreciseTime } from "./zone.js";
@@ -10,7 +10,7 @@ import { formatPreciseTime } from "./zone.js";
  * @type {(status: TenantStatus, point: {txid: number, time?: number}, selectTxid: (txid: number) => void) => HTMLElement | undefined}
  */
 export function createLostNotice(status, { txid, time = NaN }, selectTxid) {
-  const lost = status.lost.find((range) => containsTime(range, time) || (range.from_txid <= txid && txid <= range.to_txid));
+  const lost = status.lost.find((range) => containsTime(range, time)) ?? findLostRange(status, txid);
   if (!lost) return undefined;
   const earlier = status.restorable.findLast((range) => range.to_txid < lost.from_txid);
   const later = status.restorable.find((range) => range.from_txid > lost.to_txid);

@@ -4,6 +4,7 @@ import { createButton, createErrorNotice } from "./components.js";
 import { createElement, setChildren } from "./dom.js";
 import { createFleetPage } from "./fleet_page.js";
 import { createLoginForm } from "./login.js";
+import { clearOperations } from "./operation.js";
 import { createSearch } from "./search.js";
 import { createTenantPage } from "./tenant_page.js";
 import { createZoneSelect } from "./zone.js";
@@ -40,6 +41,7 @@ function showLogin() {
 }
 
 function signOut() {
+  clearOperations();
   callApi("session", { method: "DELETE" }).then(showLogin, (error) => main.prepend(createErrorNotice("You are still signed in", error)));
 }
 

@@ -14,6 +14,14 @@ export function classifyNode({ error, health, draining }) {
   return draining ? { severity: 1, tone: "neutral", label: "Draining" } : { severity: 0, tone: "good", label: "Healthy" };
 }
 
+/**
+ * A node that is not ready answers with only the tenants that it has loaded.
+ * @param {FleetNode} node
+ */
+export function hasCountedTenants(node) {
+  return !node.error && node.health.ready;
+}
+
 /** @param {FleetNode} node */
 function createStateCell(node) {
   const { tone, label } = classifyNode(node);
@@ -36,9 +44,9 @@ export function createNodeTable() {
       { title: "State", render: createStateCell },
       { title: "Failure domain", render: (node) => node.failure_domain || "–" },
       { title: "Version", render: (node) => node.version || "–" },
-      { title: "Tenants", numeric: true, render: (node) => (node.error ? "–" : formatCount(node.tenant_count)) },
-      { title: "Log size", numeric: true, render: (node) => (node.error ? "–" : formatBytes(node.log_bytes)) },
-      { title: "Free disk", numeric: true, render: (node) => (node.error ? "–" : formatBytes(node.disk_free_bytes)) },
+      { title: "Tenants", numeric: true, render: (node) => (hasCountedTenants(node) ? formatCount(node.tenant_count) : "–") },
+      { title: "Log size", numeric: true, render: (node) => (hasCountedTenants(node) ? formatBytes(node.log_bytes) : "–") },
+      { title: "Free disk", numeric: true, render: (node) => (hasCountedTenants(node) ? formatBytes(node.disk_free_bytes) : "–") },
     ]));
   }
 

@@ -1,36 +1,86 @@
-// Starts and follows a tenant's asynchronous operation. The tab remembers the
-// last one, so its progress, receipt and undo button survive a reload.
-/** @import { Operation } from "./types.js" */
-import { ApiError, callApi, getTenantPath, hasErrorCode } from "./api.js";
+// Starts and follows a tenant's asynchronous operation. The tab remembers the last
+// one and the last restore, so their progress, receipt and undo button survive a reload.
+/** @import { Operation, TenantReference } from "./types.js" */
+import { ApiError, callApi, getTenantPath, hasErrorCode, sendWithPreconditions } from "./api.js";
 import { sleep } from "./tasks.js";
 
+/**
+ * @typedef {object} OperationRecord
+ * @property {number} attemptId distinguishes the replies to this attempt from late ones to an earlier attempt
+ * @property {Operation} operation
+ * @property {Operation} [previousRestore] the result of findLastRestore when the attempt began
+ */
+
 const maxFailedPollCount = 30;
+const keyPrefix = "operations:";
+const missingReply = { state: "failed", error: { code: "outcome_unknown", message: "the page was left before the node replied" } };
 
-/** @type {(tenantId: string, operation: Operation) => Operation} */
-function saveOperation(tenantId, operation) {
-  const saved = { ...operation, tenantId };
-  sessionStorage.setItem(`operation:${tenantId}`, JSON.stringify(saved));
-  return saved;
+/** @type {(tenant: TenantReference) => OperationRecord | null} */
+function loadRecord(tenant) {
+  return JSON.parse(sessionStorage.getItem(keyPrefix + tenant.id) ?? "null");
 }
 
-/** @type {(tenantId: string) => Operation | null} */
-export function loadLastOperation(tenantId) {
-  return JSON.parse(sessionStorage.getItem(`operation:${tenantId}`) ?? "null");
+/**
+ * Stores nothing if a sign-out or a later attempt has replaced the record of attemptId.
+ * @type {(tenant: TenantReference, attemptId: number | undefined, changes: Partial<Operation>) => void}
+ */
+function updateOperation(tenant, attemptId, changes) {
+  const record = loadRecord(tenant);
+  if (!record || record.attemptId !== attemptId) return;
+  sessionStorage.setItem(keyPrefix + tenant.id, JSON.stringify({ ...record, operation: { ...record.operation, ...changes } }));
 }
 
-/** @type {(name: string, tenantId: string, kind: Operation["kind"], body?: object) => Promise<Operation>} */
-export async function startOperation(name, tenantId, kind, body) {
-  const query = kind === "verify" ? undefined : { expected_id: tenantId };
-  return saveOperation(tenantId, await callApi(`${getTenantPath(name)}/${kind}`, { method: "POST", query, body }));
+/** Also removes the keys of the previous release, whose prefix is "operation:". */
+export function clearOperations() {
+  Object.keys(sessionStorage).filter((key) => key.startsWith("operation")).forEach((key) => sessionStorage.removeItem(key));
 }
 
-/** @type {(operation: Operation, signal: AbortSignal, onProgress: (operation: Operation) => void) => Promise<Operation>} */
-export async function waitForOperation(operation, signal, onProgress) {
+/** @param {TenantReference} tenant */
+export function loadLastOperation(tenant) {
+  return loadRecord(tenant)?.operation;
+}
+
+/**
+ * Returns the tab's last restore that succeeded, unless a later one may have taken effect.
+ * @type {(tenant: TenantReference) => Operation | undefined}
+ */
+export function findLastRestore(tenant) {
+  const record = loadRecord(tenant);
+  if (record?.operation.kind !== "restore") return record?.previousRestore;
+  const { state, error } = record.operation;
+  if (state === "succeeded") return record.operation;
+  return error && error.code !== "outcome_unknown" ? record.previousRestore : undefined;
+}
+
+/**
+ * Records the attempt before it sends the request, because the page may be reloaded before the reply.
+ * @type {(tenant: TenantReference, kind: Operation["kind"], body?: object, isUndeletion?: boolean) => Promise<Operation>}
+ */
+export async function startOperation(tenant, kind, body, isUndeletion) {
+  const attemptId = Math.random();
+  const record = { attemptId, operation: { ...missingReply, kind, isUndeletion }, previousRestore: findLastRestore(tenant) };
+  sessionStorage.setItem(keyPrefix + tenant.id, JSON.stringify(record));
+  try {
+    const started = await sendWithPreconditions(tenant,
+      (query) => callApi(`${getTenantPath(tenant.address)}/${kind}`, { method: "POST", query, body }),
+      { expected_id: tenant.id, ...(kind === "restore" && !isUndeletion && { keep_deleted: "true" }) });
+    updateOperation(tenant, attemptId, { error: undefined, ...started });
+    return { ...started, isUndeletion };
+  } catch (error) {
+    if (error instanceof ApiError) updateOperation(tenant, attemptId, { error: { code: error.code, message: error.message } });
+    throw error;
+  }
+}
+
+/** @type {(tenant: TenantReference, operation: Operation, signal: AbortSignal, onProgress: (operation: Operation) => void) => Promise<Operation>} */
+export async function waitForOperation(tenant, operation, signal, onProgress) {
+  signal.throwIfAborted();
+  const attemptId = loadRecord(tenant)?.attemptId;
   for (let failedPollCount = 0; operation.state === "running";) {
     onProgress(operation);
     try {
-      operation = saveOperation(operation.tenantId,
-        await callApi(`v1/operations/${encodeURIComponent(operation.id)}`, { query: { wait: "500ms" }, signal }));
+      operation = { ...operation, ...(await callApi(`v1/operations/${encodeURIComponent(operation.id)}`, { query: { wait: "500ms" }, signal })) };
+      updateOperation(tenant, attemptId, operation);
       failedPollCount = 0;
     } catch (error) {
       signal.throwIfAborted();

@@ -1,5 +1,5 @@
 // The progress, result or failure of an action.
-/** @import { Operation } from "./types.js" */
+/** @import { Operation, TenantStatus, VerifyResult } from "./types.js" */
 import { hasErrorCode } from "./api.js";
 import { createButton, createCard, createErrorNotice, createNotice, createTenantLink } from "./components.js";
 import { createElement } from "./dom.js";
@@ -30,20 +30,32 @@ export function createFailure(kind, error) {
     "Before you repeat it, check the generations below or search for the fork.");
 }
 
-/** @type {(operation: Operation, onUndo: (txid: number) => void) => HTMLElement} */
-export function createResult({ tenant, result, finished_at: finishedAt }, onUndo) {
-  if ("ok" in result) {
-    const isIntact = result.protected && result.lost.length === 0;
-    return createNotice(isIntact ? (result.ok ? "good" : "warning") : "bad",
-      `Verification found ${result.ok ? "no new damage" : formatQuantity(result.damaged.length, "damaged object")}`,
-      result.protected ? `The backup ${result.ok ? "" : "is repaired and "}protects new commits.` : "The backup is not repaired.",
-      ...(isIntact ? ["No history is lost."] : result.lost.map((range) => `Lost: ${describeRange(range)}.`)),
-      `It finished at ${formatTime(finishedAt)}.`,
-      ...result.damaged.slice(0, maxListedObjectCount).map((object) => formatError(object.message)));
+/** @type {(result: VerifyResult, finishedAt: string, status: TenantStatus) => HTMLElement} */
+function createVerificationNotice(result, finishedAt, status) {
+  const title = `Verification found ${result.ok ? "no new damage" : formatQuantity(result.damaged.length, "damaged object")}`;
+  const details = [`It finished at ${formatTime(finishedAt)}.`,
+    ...result.damaged.slice(0, maxListedObjectCount).map((object) => formatError(object.message))];
+  const hasOtherLoss = status.lost.some((range) => !result.lost.some((known) => known.from_txid <= range.from_txid && range.to_txid <= known.to_txid));
+  if (hasOtherLoss || (result.protected && !status.protected)) {
+    return createNotice("warning", title, "The tenant’s status above shows damage that this result does not include.", ...details);
   }
+  const isIntact = result.protected && result.lost.length === 0;
+  return createNotice(isIntact ? (result.ok ? "good" : "warning") : "bad", title,
+    result.protected ? `The backup ${result.ok ? "" : "is repaired and "}protects new commits.` : "The backup is not repaired.",
+    ...(isIntact ? ["No history is lost."] : result.lost.map((range) => `Lost: ${describeRange(range)}.`)), ...details);
+}
+
+/** @type {(operation: Operation, status: TenantStatus, onUndo: (txid: number, warning?: string) => void) => HTMLElement} */
+export function createResult({ tenant, result, finished_at: finishedAt, isUndeletion }, status, onUndo) {
+  if ("ok" in result) return createVerificationNotice(result, finishedAt, status);
   const details = { ...describeCommitExactly(result.receipt), Finished: formatTime(finishedAt) };
   const undoTxid = result.undo_txid;
   if (undoTxid === undefined) return createReceipt("Fork created", { "New tenant": createTenantLink(result.name), Source: tenant, ...details });
-  return createReceipt("Restored in place", { Tenant: tenant, ...details, "To undo": `restore txid ${undoTxid}` },
-    createButton("Undo restore…", { id: "undo" }, () => onUndo(undoTxid)));
+  if (!isUndeletion) {
+    return createReceipt("Restored in place", { Tenant: tenant, ...details, "To undo": `restore txid ${undoTxid}` },
+      createButton("Undo restore…", { id: "undo" }, () => onUndo(undoTxid)));
+  }
+  const command = `bilberry tenant delete ${tenant}`;
+  return createReceipt("Undeleted and restored in place", { Tenant: tenant, ...details, "To undo": `restore txid ${undoTxid}, then run ${command}` },
+    createButton("Undo the change of content…", { id: "undo" }, () => onUndo(undoTxid, `The tenant stays live. To delete it again, run ${command}.`)));
 }

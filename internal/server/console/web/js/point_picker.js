@@ -1,11 +1,12 @@
 // The time field, and the preview of the commit that its text resolves to.
 /** @import { Receipt, TenantStatus } from "./types.js" */
-import { ApiError, callApi, resolvePoint } from "./api.js";
+import { ApiError, resolvePoint } from "./api.js";
 import { createButton, createErrorNotice, createFields } from "./components.js";
 import { createElement, setChildren } from "./dom.js";
 import { createLostNotice } from "./lost_point.js";
 import { describeCommit } from "./receipt.js";
 import { LatestTask } from "./tasks.js";
+import { parseTypedTime } from "./typed_time.js";
 import { formatPreciseTime, formatTime, getZone } from "./zone.js";
 
 const typingDelay = 300;
@@ -17,19 +18,25 @@ const errorTitles = {
   not_backed_up: "This point is not in the backup yet",
 };
 
+/** @param {TenantStatus} status */
+function listLostTxids(status) {
+  return status.lost.map((range) => `${range.from_txid}-${range.to_txid}`).join();
+}
+
 /**
- * @param {string} name
+ * @param {TenantStatus} tenant
  * @param {(commit?: Receipt, time?: number) => void} onChange commit is set only while the preview shows it
  */
-export function createPointPicker(name, onChange) {
+export function createPointPicker(tenant, onChange) {
   const input = createElement("input", {
     id: "point", placeholder: "yesterday 14:03:07", autocomplete: "off", spellcheck: "false", maxlength: "100", "aria-describedby": "zone-hint",
   });
   const zoneName = createElement("strong", {});
   const preview = createElement("div", { class: "stack compact preview", "aria-live": "polite" });
   const task = new LatestTask();
-  /** @type {TenantStatus} */
-  let status;
+  let status = tenant;
+  /** @type {Record<string, string> | undefined} the txid or timestamp that the text means */
+  let selectedPoint;
 
   /** @type {(commit: Receipt, time?: number) => void} */
   function showCommit(commit, time) {
@@ -43,27 +50,40 @@ export function createPointPicker(name, onChange) {
     onChange(commit, time ?? Date.parse(commit.timestamp));
   }
 
+  /** @param {unknown} error */
+  function showError(error) {
+    setChildren(preview, createErrorNotice((error instanceof ApiError && errorTitles[error.code]) || "Cannot find the commit", error));
+  }
+
+  /** @type {(point: Record<string, string>, signal: AbortSignal) => Promise<void>} */
+  async function previewPoint(point, signal) {
+    const time = point.timestamp ? Date.parse(point.timestamp) : undefined;
+    onChange(undefined, time);
+    const lostNotice = createLostNotice(status, { txid: Number(point.txid), time }, selectTxid);
+    if (lostNotice) return setChildren(preview, lostNotice);
+    const commit = await resolvePoint(tenant, point, signal);
+    // A time after the end of a lost range can still select its last txid.
+    const lostCommitNotice = createLostNotice(status, commit, selectTxid);
+    if (lostCommitNotice) setChildren(preview, lostCommitNotice);
+    else showCommit(commit, time);
+  }
+
   /** @type {(text: string, signal: AbortSignal) => Promise<void>} */
   async function resolveText(text, signal) {
     const txid = /^txid *(\d+)$/i.exec(text)?.[1];
-    /** @type {Record<string, string>} */
-    const point = txid ? { txid } : await callApi("time", { query: { text, zone: getZone() }, signal });
-    const time = txid ? undefined : Date.parse(point.timestamp);
-    onChange(undefined, time);
-    const lostNotice = createLostNotice(status, { txid: Number(txid), time }, selectTxid);
-    if (lostNotice) setChildren(preview, lostNotice);
-    else showCommit(await resolvePoint(name, point, signal), time);
+    selectedPoint = txid ? { txid } : { timestamp: await parseTypedTime(text, signal) };
+    await previewPoint(selectedPoint, signal);
   }
 
   /** @type {(delay: number, cursorTime?: number) => Promise<void>} */
   async function updatePreview(delay, cursorTime) {
     const text = input.value.trim();
     task.abort();
+    selectedPoint = undefined;
     onChange(undefined, cursorTime);
     setChildren(preview, createElement("p", "empty", text ? "Finding the commit…" : "Type a time or click the timeline to see its commit."));
     if (!text) return;
-    await task.run(delay, (signal) => resolveText(text, signal), (error) =>
-      setChildren(preview, createErrorNotice((error instanceof ApiError && errorTitles[error.code]) || "Cannot find the commit", error)));
+    await task.run(delay, (signal) => resolveText(text, signal), showError);
   }
 
   /** @param {number} txid */
@@ -89,14 +109,13 @@ export function createPointPicker(name, onChange) {
         createElement("p", "muted", "Also accepted: 2026-03-01 14:03:07 +01:00 · 10m ago · now · txid 1042")),
       preview),
     applyZone,
-    clearSelection() {
-      input.value = "";
-      updatePreview(0);
-    },
     focusInput: () => input.focus({ preventScroll: true }),
     /** @param {TenantStatus} current */
     setStatus(current) {
+      const hasLossChanged = listLostTxids(current) !== listLostTxids(status);
+      const point = selectedPoint;
       status = current;
+      if (hasLossChanged && point) task.run(0, (signal) => previewPoint(point, signal), showError);
     },
     /** @param {number} time */
     selectTime(time) {

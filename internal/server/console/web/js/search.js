@@ -5,6 +5,7 @@ import { createBadge, getTenantHash } from "./components.js";
 import { createElement, setChildren } from "./dom.js";
 import { formatError } from "./format.js";
 import { LatestTask } from "./tasks.js";
+import { formatTime } from "./zone.js";
 
 const maxMatchCount = 8;
 
@@ -12,9 +13,19 @@ const maxMatchCount = 8;
 async function findTenants(prefix, signal) {
   /** @type {{tenants: TenantEntry[]}} */
   const page = await callApi("v1/tenants", { query: { prefix, limit: `${maxMatchCount + 1}`, include_deleted: "true" }, signal });
-  return page.tenants
-    .filter((tenant) => !("name_reused" in tenant))
-    .sort((first, second) => (first.name < second.name ? -1 : 1));
+  const getSortKey = (/** @type {TenantEntry} */ tenant) => `${tenant.name} ${tenant.name_reused ? tenant.id : ""}`;
+  return page.tenants.sort((first, second) => (getSortKey(first) < getSortKey(second) ? -1 : 1));
+}
+
+/** @param {TenantEntry} tenant */
+function getAddress(tenant) {
+  return tenant.name_reused ? `id:${tenant.id}` : tenant.name;
+}
+
+/** @param {TenantEntry} tenant */
+function createStateLabel({ owner, deleted_at: deletedAt, name_reused: isNameReused }) {
+  if (!deletedAt) return createElement("span", "muted", owner);
+  return createBadge("neutral", isNameReused ? `Deleted ${formatTime(deletedAt)}, name reused` : "Deleted");
 }
 
 export function createSearch() {
@@ -40,8 +51,8 @@ export function createSearch() {
   /** @type {(tenant: TenantEntry, index: number) => HTMLElement} */
   function createOption(tenant, index) {
     const option = createElement("li", { id: `match-${index}`, role: "option", class: "row spread" },
-      tenant.name, tenant.deleted_at ? createBadge("neutral", "Deleted") : createElement("span", "muted", tenant.owner));
-    option.addEventListener("pointerdown", () => openTenant(tenant.name));
+      tenant.name, createStateLabel(tenant));
+    option.addEventListener("pointerdown", () => openTenant(getAddress(tenant)));
     return option;
   }
 
@@ -78,7 +89,7 @@ export function createSearch() {
     if (event.key === "ArrowDown") activateOption(Math.min(activeIndex + 1, matches.length - 1));
     else if (event.key === "ArrowUp") activateOption(Math.max(activeIndex - 1, -1));
     else if (event.key === "Escape") closeList();
-    else if (event.key === "Enter" && input.value.trim()) openTenant(matches[activeIndex]?.name ?? input.value.trim());
+    else if (event.key === "Enter" && input.value.trim()) openTenant(activeIndex < 0 ? input.value.trim() : getAddress(matches[activeIndex]));
     else return;
     event.preventDefault();
   });

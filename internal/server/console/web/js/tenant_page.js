@@ -1,9 +1,9 @@
 // Loads a tenant and connects the timeline, the point picker and the actions.
 /** @import { Generation, TenantStatus } from "./types.js" */
 import { createActions } from "./actions.js";
-import { callApi, getTenantPath, hasErrorCode } from "./api.js";
-import { createCard, createErrorNotice } from "./components.js";
-import { createElement, patchChildren } from "./dom.js";
+import { hasErrorCode, loadStatus, readTenantResource } from "./api.js";
+import { createButton, createCard, createErrorNotice, createNotice, getTenantHash } from "./components.js";
+import { createElement, patchChildren, setChildren } from "./dom.js";
 import { createPointPicker } from "./point_picker.js";
 import { LatestTask, pollWhileVisible } from "./tasks.js";
 import { createGenerationTable, createTenantSummary } from "./tenant_summary.js";
@@ -11,46 +11,79 @@ import { Timeline } from "./timeline.js";
 
 const refreshPeriod = 5000;
 
-/** @type {(name: string, pageSignal: AbortSignal) => HTMLElement} */
-export function createTenantPage(name, pageSignal) {
-  const errorSlot = createElement("div", "stack", createElement("p", "empty", "Loading…"));
+/** @type {(shown: TenantStatus, successor: TenantStatus) => HTMLElement} */
+function createReplacementNotice(shown, successor) {
+  return createElement("div", { id: "replaced", class: "stack" },
+    createElement("h1", {}, shown.name),
+    createNotice("warning", "This tenant was replaced",
+      `The tenant with the ID ${shown.id} was deleted, and its name now belongs to another tenant, with the ID ${successor.id}.`),
+    createElement("div", "row",
+      createButton("Open the new tenant", { id: "open-successor" }, () => dispatchEvent(new Event("hashchange"))),
+      createElement("a", { href: getTenantHash(`id:${shown.id}`) }, "Open the deleted tenant")));
+}
+
+/**
+ * Returns the parts of the page, which belong to the id of tenant for good.
+ * @type {(tenant: TenantStatus, pageSignal: AbortSignal, onChanged: () => void) => {
+ *   element: HTMLElement, start(): void, update(status: TenantStatus, signal: AbortSignal): Promise<void>}}
+ */
+function createTenantView(tenant, pageSignal, onChanged) {
   const summary = createElement("div", "stack");
   const generationSlot = createElement("div", "stack");
-  const actions = createActions(name, pageSignal, refreshTenant);
+  const actions = createActions(tenant, pageSignal, onChanged);
   const timeline = new Timeline(pageSignal, (time) => picker.selectTime(time));
-  const picker = createPointPicker(name, (commit, time) => {
+  const picker = createPointPicker(tenant, (commit, time) => {
     actions.setCommit(commit);
     timeline.setCursor(time);
   });
-  const body = createElement("div", { class: "stack", hidden: "" },
-    timeline.element, createCard("Recover a point in time", null, picker.element, actions.element), actions.outcome,
+  const element = createElement("div", "stack",
+    summary, timeline.element, createCard("Recover a point in time", null, picker.element, actions.element), actions.outcome,
     createCard("Backup generations", actions.verifyButton, generationSlot));
-  const task = new LatestTask();
   /** @type {Generation[]} */
   let generations = [];
-  let tenantId = "";
+
+  addEventListener("zonechange", picker.applyZone, { signal: pageSignal });
+  return {
+    element,
+    start() {
+      if (document.activeElement?.matches("main")) picker.focusInput();
+      actions.resumeLastOperation();
+    },
+    async update(status, signal) {
+      if (status.id !== tenant.id) {
+        actions.markReplaced();
+        if (element.contains(summary)) setChildren(element, createReplacementNotice(tenant, status), actions.outcome);
+        return;
+      }
+      patchChildren(summary, ...createTenantSummary(status));
+      picker.setStatus(status);
+      actions.setStatus(status);
+      timeline.setHistory(status, generations);
+      ({ generations } = await readTenantResource(tenant, "generations", {}, signal));
+      timeline.setHistory(status, generations);
+      patchChildren(generationSlot, createGenerationTable(generations));
+    },
+  };
+}
+
+/** @type {(address: string, pageSignal: AbortSignal) => HTMLElement} */
+export function createTenantPage(address, pageSignal) {
+  const errorSlot = createElement("div", "stack", createElement("p", "empty", "Loading…"));
+  const page = createElement("div", "stack", errorSlot);
+  const task = new LatestTask();
+  /** @type {ReturnType<typeof createTenantView> | undefined} */
+  let view;
 
   /** @param {AbortSignal} signal */
   async function loadTenant(signal) {
-    /** @type {TenantStatus} */
-    const status = await callApi(getTenantPath(name), { query: { include_deleted: "true" }, signal });
-    patchChildren(summary, ...createTenantSummary(status));
-    picker.setStatus(status);
-    if (status.id !== tenantId) {
-      tenantId = status.id;
-      generations = [];
-      picker.clearSelection();
-      actions.setTenantId(tenantId);
-    }
-    timeline.setHistory(status, generations);
-    if (body.hidden) {
-      body.hidden = false;
+    const status = await loadStatus(address, signal);
+    if (!view) {
+      view = createTenantView(status, pageSignal, refreshTenant);
       patchChildren(errorSlot);
-      if (document.activeElement?.matches("main")) picker.focusInput();
+      page.append(view.element);
+      view.start();
     }
-    ({ generations } = await callApi(`${getTenantPath(name)}/generations`, { signal }));
-    timeline.setHistory(status, generations);
-    patchChildren(generationSlot, createGenerationTable(generations));
+    await view.update(status, signal);
     patchChildren(errorSlot);
   }
 
@@ -62,10 +95,7 @@ export function createTenantPage(name, pageSignal) {
     });
   }
 
-  addEventListener("zonechange", () => {
-    picker.applyZone();
-    refreshTenant();
-  }, { signal: pageSignal });
+  addEventListener("zonechange", refreshTenant, { signal: pageSignal });
   pollWhileVisible(refreshPeriod, pageSignal, refreshTenant);
-  return createElement("div", "stack", errorSlot, summary, body);
+  return page;
 }

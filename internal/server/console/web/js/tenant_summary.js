@@ -1,5 +1,6 @@
 // The read-only parts of the tenant page.
 /** @import { Generation, TenantStatus, TxidRange } from "./types.js" */
+import { findLostRange } from "./activity.js";
 import { getServerTime } from "./api.js";
 import { createBadge, createNotice, createStatistic, createTable, createTenantLink } from "./components.js";
 import { createElement } from "./dom.js";
@@ -35,27 +36,40 @@ function createAgeStatistic(label, time, absentText) {
 /** @param {TenantStatus} status */
 function createStateBadge(status) {
   if (status.deleted_at) return createBadge("neutral", "Deleted");
-  if (!status.protected) return createBadge("bad", "Unprotected");
+  if (!status.protected || findLostRange(status, status.backup_txid)) return createBadge("bad", "Unprotected");
   const lagTone = getLagTone(status.lag_seconds);
   return lagTone ? createBadge(lagTone, "Lagging") : createBadge("good", "Protected");
 }
 
 /** @param {TenantStatus} status */
+function createBackupStatistic(status) {
+  if (findLostRange(status, status.backup_txid)) {
+    const lastTxid = status.restorable.at(-1)?.to_txid;
+    return createStatistic("Backup", "Latest point lost",
+      lastTxid === undefined ? "nothing is restorable" : `restorable up to transaction ${lastTxid} of ${status.commit_txid}`, "bad");
+  }
+  if (!status.protected) return createStatistic("Backup", "Damaged", `transaction ${status.commit_txid} may not restore`, "bad");
+  return createStatistic("Backup", status.lag_seconds > 0 ? `${formatDuration(status.lag_seconds)} behind` : "Up to date",
+    `transaction ${status.backup_txid} of ${status.commit_txid}`, getLagTone(status.lag_seconds));
+}
+
+/** @param {TenantStatus} status */
 export function createTenantSummary(status) {
+  const isAddressedById = status.address !== status.name;
   return [
     createElement("div", "row spread",
       createElement("div", "row", createElement("h1", {}, status.name), createStateBadge(status)),
       createElement("span", "muted", "Tenant ID ", createElement("code", {}, status.id))),
     createElement("div", "statistics",
-      createStatistic("Backup", status.lag_seconds > 0 ? `${formatDuration(status.lag_seconds)} behind` : "Up to date",
-        `transaction ${status.backup_txid} of ${status.commit_txid}`, getLagTone(status.lag_seconds)),
+      createBackupStatistic(status),
       createAgeStatistic("Oldest restorable point", status.restorable[0]?.from_time, "nothing is restorable"),
       createAgeStatistic("Last successful verification", status.verified_at, "not verified yet"),
       createStatistic("Database size", formatBytes(status.size_bytes), `on ${status.owner}`)),
     status.deleted_at && createNotice("neutral", `Deleted at ${formatTime(status.deleted_at)}`,
-      "The backup stays restorable until retention ends. A restore in place undeletes the tenant."),
-    !status.protected && createNotice("bad", "The backup is damaged and under repair",
-      `Transactions after ${status.backup_txid} may not be restorable until a new snapshot is uploaded.`),
+      `The backup stays restorable until retention ends.${isAddressedById ? "" : " A restore in place undeletes the tenant."}`),
+    isAddressedById && createNotice("neutral", "Opened by its ID", "Any point can be downloaded. The other actions need a tenant that has its name."),
+    !status.protected && createNotice("bad", "The backup is damaged",
+      "The latest transactions may not be restorable until a repair uploads a new snapshot, which needs an intact database on a node."),
     status.lost.length > 0 && createNotice("warning", "Part of the history is lost and cannot be restored", ...status.lost.map(describeRange)),
   ];
 }

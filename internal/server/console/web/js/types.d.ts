@@ -3,9 +3,11 @@
 export interface Receipt { txid: number; timestamp: string; checksum: string }
 export interface TxidRange { from_txid: number; to_txid: number; from_time: string; to_time: string }
 export interface Failure { code: string; message: string }
-export interface TenantEntry { name: string; id: string; owner: string; created_at: string; deleted_at?: string }
+export interface TenantEntry { name: string; id: string; owner: string; created_at: string; deleted_at?: string; name_reused?: boolean }
+/** The console adds address, the name or `id:ID` in the tenant's paths. A name can be reused, so calls also send id. */
+export interface TenantReference { address: string; name: string; id: string }
 
-export interface TenantStatus extends TenantEntry {
+export interface TenantStatus extends TenantEntry, TenantReference {
   commit_txid: number;
   backup_txid: number;
   backup_time: string;
@@ -33,7 +35,7 @@ export interface FleetNode {
   id: string;
   failure_domain: string;
   draining: boolean;
-  health: { ready: boolean; store_available: boolean; problems: string[] };
+  health: { ready: boolean; store_available: boolean; problems: string[]; waiting_tenants?: string[] };
   version: string;
   tenant_count: number;
   log_bytes: number;
@@ -58,8 +60,8 @@ export interface Operation {
   id: string;
   kind: "fork" | "restore" | "verify";
   tenant: string;
-  /** Added by the console, because a name can be reused. */
-  tenantId: string;
+  /** Added by the console to a restore of a deleted tenant. */
+  isUndeletion?: boolean;
   state: "running" | "succeeded" | "failed";
   completed_bytes: number;
   total_bytes: number;
