@@ -30,8 +30,4 @@ Expiry now moves its cutoff before every such commit in the time record, which c
 ## What remains
 
 - The lifetime of an expiring fork starts at the node's time, so a clock that is behind shortens it. Its backup stays for its retention.
-- In seed 199 a time before a fork's creation was refused as uncertain, with a wrong candidate, and not as expired.
-- In seed 12858 a refusal's `to_txid` was too low. The likely cause is that the candidates end at the last published commit. It is not fixed.
-- The flag needs format 2. Until every node is upgraded, a crash loses the range as before.
-- A pause that also stops the wall clock leaves no evidence on the node. A crash before its range is stored still loses it.
-- A suspension, a large forward step of the same machine and a crash, all before the store answers, count as the step alone unless the sealer saw the suspension.
+- The wrong candidates of seeds 199 and 12858 led to [j10](bugs/j10-candidates-lack-the-right-txid.md), and the ranges that a crash lost to [j9](bugs/j9-silent-clock-errors.md), which lists what is still open.

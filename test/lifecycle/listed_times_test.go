@@ -29,7 +29,7 @@ func TestTimesOfTheRangeBeforeALostPackRestore(t *testing.T) {
 				f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
 				f.takeDown(f.owner)
 				f.damageObjects(emulator.DamageDelete, key)
-				f.refuseUploads()
+				f.refuseUploads(key) // A replica would rewrite the pack.
 				f.waitForFailover(f.owner)
 				f.waitUntilLossIsListed()
 

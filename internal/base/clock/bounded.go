@@ -212,9 +212,14 @@ func (b *Bounded) runElection() {
 		// The monotonic clock does not support the new time, so the store's step no longer proves the store wrong.
 		b.readings.hasStoreStepped, votes.hasStoreStepped = false, false
 	}
+	lastOld, firstNew := chain.Time(endTime+previous.offset), chain.Time(startTime+next.offset)
+	if previous.confidence == unconfirmed && next.confidence == confirmed && size > Resolution {
+		// A peer has replaced the provisional time, whose error bound does not apply to later commits.
+		b.uncertainty.recordError(lastOld, firstNew, interval{})
+		b.uncertainty.agreedAt = firstNew
+	}
 	disputedBound := votes.boundError(next)
 	b.errorBound = disputedBound.extendTo(votes.boundPause(next.offset))
-	lastOld, firstNew := chain.Time(endTime+previous.offset), chain.Time(startTime+next.offset)
 	b.uncertainty.recordError(lastOld, firstNew, b.errorBound)
 	b.uncertainty.recordSupport(max(lastOld, firstNew), disputedBound == interval{} && !isJump)
 	if isJump {

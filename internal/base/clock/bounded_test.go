@@ -184,3 +184,30 @@ func TestSuspectedPauseIsRefutedOnlyByAStepOfTheStore(t *testing.T) {
 		})
 	}
 }
+
+func TestErrorBoundOfAProvisionalTimeEndsWithItsConfirmation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		errors := &clockErrors{store: -time.Minute}
+		bounded := errors.newBounded()
+		errors.exchangeMessages(bounded, func() {})
+		require.InDelta(t, time.Minute, bounded.BoundError().Behind, float64(Resolution))
+
+		errors.peers = make([]time.Duration, 2)
+		errors.exchangeMessages(bounded, func() {})
+		for _, uncertain := range bounded.ListUncertainRanges() {
+			require.Equal(t, uncertain.Offset < 0, uncertain.IsProvisional(), "%+v", uncertain)
+		}
+	})
+}
+
+func TestErrorBoundAfterAJumpBackCoversTheTimeSince(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		errors := &clockErrors{peers: make([]time.Duration, 2)}
+		bounded := errors.newBounded()
+		errors.exchangeMessages(bounded, func() {})
+		*errors = clockErrors{machine: -time.Hour, store: -time.Hour, peers: []time.Duration{-time.Hour, -time.Hour}}
+		errors.exchangeMessages(bounded, func() {})
+		time.Sleep(time.Minute)
+		require.InDelta(t, time.Minute, bounded.BoundError().Behind, float64(10*time.Second))
+	})
+}
