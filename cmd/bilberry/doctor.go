@@ -11,6 +11,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/server/node"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/tools/doctor"
 )
@@ -66,7 +67,13 @@ func checkNodeConfiguration(command *cobra.Command, path string) []doctor.Check 
 	}
 	checks = append(checks, doctor.CheckDisk(settings), doctor.CheckCertificate(settings))
 	store, err := objectstore.Open(command.Context(), settings.StoreURL, settings.GetStoreOptions())
-	return append(checks, checkOpenedStore(command, store, err)...)
+	storeChecks := checkOpenedStore(command, store, err)
+	checks = append(checks, storeChecks...)
+	if !storeChecks[0].OK { // The store cannot be reached.
+		return checks
+	}
+	err = node.CheckDataDirectory(command.Context(), settings, store)
+	return append(checks, doctor.NewCheck("data_dir", err, "is unused, or belongs to this node and store"))
 }
 
 func checkOpenedStore(command *cobra.Command, store *objectstore.Client, openError error) []doctor.Check {
@@ -104,17 +111,15 @@ func checkRunningCluster(command *cobra.Command) []doctor.Check {
 
 // checkNodeHealth ignores a node that was drained and then stopped.
 func checkNodeHealth(nodes []adminapi.FleetNode) doctor.Check {
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node adminapi.FleetNode) bool { return node.Draining && node.Error != "" })
+	nodes = slices.DeleteFunc(slices.Clone(nodes), adminapi.FleetNode.IsDrainedAndStopped)
 	var err error
-	var waitingTenants []string
 	for _, node := range nodes {
-		waitingTenants = append(waitingTenants, node.Health.WaitingTenants...)
 		if problems := describeNodeProblems(node); problems != "" {
 			err = errors.Join(err, fmt.Errorf("%s: %s", node.ID, problems))
 		}
 	}
-	if slices.Sort(waitingTenants); len(waitingTenants) > 0 {
-		err = errors.Join(err, fmt.Errorf("waiting tenants: %s", strings.Join(slices.Compact(waitingTenants), ", ")))
+	if waitingTenants := (adminapi.Fleet{Nodes: nodes}).ListWaitingTenants(); len(waitingTenants) > 0 {
+		err = errors.Join(err, fmt.Errorf("waiting tenants: %s", strings.Join(waitingTenants, ", ")))
 	}
 	if !slices.ContainsFunc(nodes, func(node adminapi.FleetNode) bool { return !node.Draining }) {
 		err = errors.Join(err, errors.New("every node is draining, so no tenant can be created"))

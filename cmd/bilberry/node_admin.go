@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -71,6 +72,10 @@ func formatFleetSummary(fleet adminapi.Fleet) string {
 	if len(fleet.Worst) > 0 {
 		text += fmt.Sprintf(", highest lag %.3f s (%s)", fleet.Worst[0].LagSeconds, fleet.Worst[0].Name)
 	}
+	isUncounted := func(node adminapi.FleetNode) bool { return !node.Health.Ready && !node.IsDrainedAndStopped() }
+	if slices.ContainsFunc(fleet.Nodes, isUncounted) {
+		text += "; incomplete, because a node is unreachable or not ready"
+	}
 	return text
 }
 
@@ -100,7 +105,7 @@ It also rebuilds a stream index that has lost both copies, and reassigns the nod
 tenants whose latest point is damaged in the store. Their intact points can then be forked.
 
 If one of the missing disks can return, wait for it instead. If only one machine is gone,
-"bilberry node remove" recovers its tenants without a loss.`,
+"bilberry node remove NODE --force" recovers its tenants without a loss.`,
 		Example: "  bilberry node accept-loss node-3 --dry-run\n  bilberry node accept-loss node-3 --force",
 		Args:    checkArgumentCount,
 	}

@@ -75,3 +75,12 @@ func TestFleetTotalsAreIncompleteWhileANodeIsNotReady(t *testing.T) {
 	require.NotContains(t, b.readText("main"), "No backup is under repair")
 	require.NotContains(t, b.readText("main"), "No tenant has a commit waiting")
 }
+
+func TestFleetNamesEachTenantWithoutAnOwnerOnce(t *testing.T) {
+	nodes := buildLargeFleet().Nodes[:2]
+	nodes[0].Health.WaitingTenants, nodes[1].Health.WaitingTenants = []string{"shop"}, []string{"shop"}
+	b := openStubConsole(t, newStubResponse(adminapi.Fleet{TenantCount: 1, UnprotectedCount: 1, Nodes: nodes}), "")
+	b.waitForText("[role=alert]", "1 tenant without an owner")
+	b.waitForText("[role=alert]", "unprotected: shop.")
+	require.NotContains(t, b.readText("main"), "No backup is under repair")
+}

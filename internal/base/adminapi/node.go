@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"slices"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -40,7 +41,8 @@ type Health struct {
 	StoreAvailable bool `json:"store_available"`
 	// Problems describes each condition that needs attention, without tenant names.
 	Problems List[string] `json:"problems"`
-	// WaitingTenants names the tenants of the logs that the node cannot recover. Only an administrator gets it.
+	// WaitingTenants names the tenants that the node cannot give an owner, because a log cannot be
+	// recovered or their backups are damaged. Only an administrator gets it.
 	WaitingTenants []string `json:"waiting_tenants,omitempty"`
 }
 
@@ -105,6 +107,15 @@ type Fleet struct {
 	Unprotected List[TenantStatus] `json:"unprotected"`
 }
 
+// ListWaitingTenants returns the sorted union of the nodes' Health.WaitingTenants.
+func (f Fleet) ListWaitingTenants() (names []string) {
+	for _, node := range f.Nodes {
+		names = append(names, node.Health.WaitingTenants...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // LagBucket counts the tenants whose lag exceeds the previous bucket's bound and
 // is at most MaxSeconds, which is nil in the last bucket.
 type LagBucket struct {
@@ -119,4 +130,9 @@ type FleetNode struct {
 	// Time is the node's clock when it answered.
 	Time  time.Time `json:"time"`
 	Error string    `json:"error,omitempty"`
+	// MayOwnTenants is set for a draining node that did not answer, unless the store shows that it has no tenant left.
+	MayOwnTenants bool `json:"may_own_tenants,omitempty"`
 }
+
+// IsDrainedAndStopped reports whether the node's silence is expected, and hides no tenant.
+func (n FleetNode) IsDrainedAndStopped() bool { return n.Draining && n.Error != "" && !n.MayOwnTenants }

@@ -43,7 +43,7 @@ func (h *Handler) serveFleet(c *call) error {
 		})
 	}
 	err = group.Wait()
-	return c.writeResult(mergeSummaries(summaries), err)
+	return c.writeResult(addWaitingTenants(mergeSummaries(summaries)), err)
 }
 
 func (h *Handler) fetchSummary(ctx context.Context, node adminapi.Node) adminapi.Fleet {
@@ -52,12 +52,16 @@ func (h *Handler) fetchSummary(ctx context.Context, node adminapi.Node) adminapi
 	}
 	ctx, cancel := context.WithTimeout(ctx, fleetNodeTimeout)
 	defer cancel()
+	// The store is read beside the call, which may take the whole timeout.
+	mayOwnTenants := make(chan bool, 1)
+	go func() { mayOwnTenants <- node.Draining && h.options.Membership.MayOwnTenants(ctx, node.ID) }()
 	summary, err := client.Call[adminapi.Fleet](ctx, h.newPeerClient(getAddress(node)), http.MethodGet, "/v1/fleet?local=true", nil)
 	if err == nil && (len(summary.Nodes) != 1 || summary.Nodes[0].ID != node.ID) {
 		err = fmt.Errorf("another node answers at %s", node.URL)
 	}
 	if err != nil {
-		return adminapi.Fleet{Nodes: []adminapi.FleetNode{{NodeStatus: adminapi.NodeStatus{Node: node}, Error: err.Error()}}}
+		unreachable := adminapi.FleetNode{NodeStatus: adminapi.NodeStatus{Node: node}, Error: err.Error(), MayOwnTenants: <-mayOwnTenants}
+		return adminapi.Fleet{Nodes: []adminapi.FleetNode{unreachable}}
 	}
 	return summary
 }
@@ -100,6 +104,14 @@ func mergeSummaries(summaries []adminapi.Fleet) adminapi.Fleet {
 		}
 	}
 	return truncateSummary(merged)
+}
+
+// addWaitingTenants counts the tenants that no node has loaded as unprotected. Several nodes may report each.
+func addWaitingTenants(fleet adminapi.Fleet) adminapi.Fleet {
+	count := len(fleet.ListWaitingTenants())
+	fleet.TenantCount += count
+	fleet.UnprotectedCount += count
+	return fleet
 }
 
 func newSummary() adminapi.Fleet {

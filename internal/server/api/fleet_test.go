@@ -41,6 +41,15 @@ func TestFleetMergesNodesAndNamesUnreachableOnes(t *testing.T) {
 	assert.Equal(t, []int{3, 6, 9, 15, 30, 87, 0, 0, 0}, bucketCounts)
 }
 
+func TestFleetCountsEachWaitingTenantOnceAsUnprotected(t *testing.T) {
+	nodes := startFleet(t, 2)
+	nodes[0].health.WaitingTenants, nodes[1].health.WaitingTenants = []string{"shop"}, []string{"blog", "shop"}
+	fleet, err := nodes[0].admin.GetFleet(t.Context())
+	require.NoError(t, err)
+	assert.Equal(t, 102, fleet.TenantCount)
+	assert.Equal(t, 4, fleet.UnprotectedCount)
+}
+
 func BenchmarkFleetOf400Nodes(b *testing.B) {
 	nodes := startFleet(b, 400)
 	for b.Loop() {

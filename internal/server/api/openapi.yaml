@@ -12,7 +12,7 @@ paths:
   /v1/tenants:
     get:
       operationId: list_tenants
-      summary: List tenants in the byte order of NAME/, so shop-2 precedes shop. Only the last page has no next_cursor; any page may be short.
+      summary: List tenants in the order in which the store sorts NAME/. That is byte order, so shop-2 precedes shop, except that SeaweedFS puts a name before those that extend it. Only the last page has no next_cursor; any page may be short.
       parameters:
         - &cursor {$ref: "#/components/parameters/cursor"}
         - &limit {$ref: "#/components/parameters/limit"}
@@ -544,7 +544,7 @@ components:
         ready: *boolean
         store_available: *boolean
         problems: &strings {type: array, items: *string}
-        waiting_tenants: {type: array, items: *string, description: The tenants of the logs that the node cannot recover. Needs the admin token.}
+        waiting_tenants: {type: array, items: *string, description: The tenants that are down because a log cannot be recovered or their backups are damaged. Needs the admin token.}
     RemoveNodeRequest: {type: object, required: [confirm], properties: {confirm: {type: string, description: The node id.}}}
     RemoveNodeResult: {type: object, properties: {node: *string}}
     DrainResult: {type: object, properties: {node: *string, moved_count: *integer}}
@@ -584,6 +584,7 @@ components:
             disk_free_bytes: *integer
             time: *time
             error: {type: string, description: Set if the node did not answer. Its tenants are then not counted.}
+            may_own_tenants: {type: boolean, description: Set for a draining node that did not answer and whose tenants are not known to have left.}
     Fleet:
       type: object
       properties:

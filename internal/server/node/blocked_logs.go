@@ -103,7 +103,7 @@ func describeRemedy(report replication.Report) string {
 	case len(unreachable) == 0:
 		return "too few of its copies are intact; if no missing disk can return, run: " + acceptance
 	case len(unreachable) == 1 && len(report.ListNodes(protocol.ConditionIntact)) == max(1, len(report.Copies)-1):
-		return fmt.Sprintf("start node %[1]s, or if its machine is gone for good, run: bilberry node remove %[1]s",
+		return fmt.Sprintf("start node %[1]s, or if its machine is gone for good, run: bilberry node remove %[1]s --force",
 			unreachable[0])
 	default:
 		return fmt.Sprintf("start the unreachable nodes (%s); only if that is impossible, run: %s",
