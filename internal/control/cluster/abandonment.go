@@ -36,23 +36,33 @@ func (f *Failover) GetRestartTimeout() time.Duration {
 // HandleSeal fails the stream over unless its owner reopens it in time. silentSince is the time of the
 // last message of an owner that has failed. It is zero if the owner may have stopped cleanly.
 func (f *Failover) HandleSeal(ctx context.Context, id chain.StreamID, epoch uint64, silentSince time.Time) {
-	deadline := time.Now().Add(f.GetRestartTimeout())
+	restartDeadline := time.Now().Add(f.GetRestartTimeout())
+	deadline := restartDeadline
 	if !silentSince.IsZero() {
 		deadline = silentSince.Add(f.FailoverTimeout)
 	}
-	isFirstReplica := make(chan bool, 1)
+	replicaIndexes := make(chan int, 1)
 	go func() {
 		index, _ := stream.ReadIndex(ctx, f.Membership.store, id) // After an error it lists no replica.
-		isFirst := slices.Index(index.Replicas, f.Membership.nodeID) == 0 && index.Epoch == epoch
-		if isFirstReplica <- isFirst; isFirst && !silentSince.IsZero() && f.Prepare != nil {
+		replicaIndex := -1
+		if index.Epoch == epoch {
+			replicaIndex = slices.Index(index.Replicas, f.Membership.nodeID)
+		}
+		if replicaIndexes <- replicaIndex; replicaIndex == 0 && !silentSince.IsZero() && f.Prepare != nil {
 			f.Prepare(ctx, id, &index)
 		}
 	}()
-	if f.waitForOwner(ctx, id, epoch, deadline) {
+	owner := &ownerWait{failover: f, id: id, epoch: epoch}
+	if owner.waitForReopening(ctx, deadline) {
 		return
 	}
-	if !<-isFirstReplica {
-		if f.waitForOwner(ctx, id, epoch, time.Now().Add(secondaryDelay)) {
+	if replicaIndex := <-replicaIndexes; replicaIndex != 0 {
+		deadline = time.Now().Add(secondaryDelay)
+		// Only members learn of a clean stop, so the silentSince of a learner or a former member proves no failure.
+		if replicaIndex < 0 && time.Now().Before(restartDeadline) {
+			deadline = restartDeadline.Add(secondaryDelay)
+		}
+		if owner.waitForReopening(ctx, deadline) {
 			return
 		}
 		if index, err := stream.ReadIndex(ctx, f.Membership.store, id); err == nil && index.State == pack.StateAbandoned {
@@ -61,27 +71,48 @@ func (f *Failover) HandleSeal(ctx context.Context, id chain.StreamID, epoch uint
 	}
 	// After a store error the wait starts again: the owner needs the store to restart.
 	for f.abandonStream(ctx, id, epoch) != nil {
-		if ctx.Err() != nil || f.waitForOwner(ctx, id, epoch, time.Now().Add(max(f.FailoverTimeout, time.Second))) {
+		owner.hasSeenOutage = true
+		delay := max(f.FailoverTimeout, time.Second)
+		// Nodes that start in an outage cannot probe each other, so the owner may be no worse than this node.
+		for !f.Membership.getOwnStatus().Ready && contextutil.Sleep(ctx, watchInterval) {
+			delay = f.GetRestartTimeout()
+		}
+		if ctx.Err() != nil || owner.waitForReopening(ctx, time.Now().Add(delay)) {
 			return
 		}
 	}
 }
 
-// waitForOwner probes the owner of id until deadline, which each answer extends.
+// ownerWait is the wait for the owner of a sealed epoch.
+type ownerWait struct {
+	failover *Failover
+	id       chain.StreamID
+	epoch    uint64
+	// hasSeenOutage is set once this node has lacked the store too. The owner may notice its return later.
+	hasSeenOutage   bool
+	lacksStoreSince time.Time
+}
+
+// waitForReopening probes the owner until deadline, which each answer of a starting owner extends.
 // It reports whether the owner has opened a later epoch.
-func (f *Failover) waitForOwner(ctx context.Context, id chain.StreamID, epoch uint64, deadline time.Time) bool {
+func (w *ownerWait) waitForReopening(ctx context.Context, deadline time.Time) bool {
+	f := w.failover
 	for limit := time.Now().Add(maxRestartTimeouts * f.GetRestartTimeout()); ctx.Err() == nil; {
 		timeout := min(max(time.Until(deadline), watchInterval), probeTimeout)
-		status, err := f.Membership.sendProbe(ctx, id.Node, timeout)
-		if status.Record.StreamNumber > id.Number {
+		status, err := f.Membership.sendProbe(ctx, w.id.Node, timeout)
+		if status.Record.StreamNumber > w.id.Number || status.Failed && !w.hasSeenOutage {
 			return false
 		}
 		if status.Ready {
-			if index, err := stream.ReadIndex(ctx, f.Membership.store, id); err == nil && index.Epoch > epoch {
+			if index, err := stream.ReadIndex(ctx, f.Membership.store, w.id); err == nil && index.Epoch > w.epoch {
 				return true
 			}
 		}
-		if err == nil && time.Until(deadline) < f.FailoverTimeout {
+		if err == nil && f.Membership.getOwnStatus().LacksStore {
+			// The owner's time to start begins once the store is back.
+			w.hasSeenOutage, limit = true, time.Now().Add(maxRestartTimeouts*f.GetRestartTimeout())
+		}
+		if err == nil && time.Until(deadline) < f.FailoverTimeout && w.mayStart(ctx, status) {
 			deadline = time.Now().Add(f.FailoverTimeout)
 		}
 		remaining := min(time.Until(deadline), time.Until(limit))
@@ -91,6 +122,33 @@ func (f *Failover) waitForOwner(ctx context.Context, id chain.StreamID, epoch ui
 		contextutil.Sleep(ctx, min(remaining, watchInterval))
 	}
 	return false
+}
+
+// mayStart is false if the owner has failed, or has for FailoverTimeout lacked a store that this node reaches.
+func (w *ownerWait) mayStart(ctx context.Context, status Status) bool {
+	if !status.LacksStore || w.hasSeenOutage {
+		w.lacksStoreSince = time.Time{}
+		return !status.Failed
+	}
+	if w.lacksStoreSince.IsZero() {
+		w.lacksStoreSince = time.Now()
+	}
+	w.hasSeenOutage = !w.failover.Membership.isStoreReadable(ctx, probeTimeout)
+	return w.hasSeenOutage || time.Since(w.lacksStoreSince) < w.failover.FailoverTimeout
+}
+
+// ReleaseStream abandons this node's own stream after its sealed epoch, and gives the tenants
+// to other nodes. It waits for them for a bounded time, since this node would otherwise claim them back.
+func (f *Failover) ReleaseStream(ctx context.Context, id chain.StreamID, epoch uint64) error {
+	if err := stream.Abandon(ctx, f.Membership.store, id, epoch); err != nil {
+		return err
+	}
+	f.count.Add(1)
+	attemptCtx, cancel := context.WithTimeout(ctx, maxRestartTimeouts*f.GetRestartTimeout())
+	defer cancel()
+	_ = f.reassignTenants(attemptCtx, id) // AdoptStreams repeats it, and logs its errors.
+	f.AdoptStreams(ctx, id)
+	return nil
 }
 
 func (f *Failover) abandonStream(ctx context.Context, id chain.StreamID, epoch uint64) error {

@@ -48,6 +48,10 @@ type Membership struct {
 	isRegistered                  bool // guarded by registerMutex
 	watchProbes                   singleflight.Group
 	claimers                      claimerTable
+	// statusFunc is the argument of HandleProbes.
+	statusFunc atomic.Pointer[func() Status]
+	// lastProbedAt is when another node last probed this one.
+	lastProbedAt atomic.Pointer[time.Time]
 
 	mutex    sync.Mutex
 	members  map[string]*member
@@ -83,6 +87,7 @@ func NewMembership(store objectstore.Store, client *peer.Client, self Record) *M
 	self.MaxFormat = formatgate.CurrentFormat
 	membership.claimers.byNode = map[string]*failedNode{}
 	membership.storeRecord(self)
+	membership.lastProbedAt.Store(new(time.Now()))
 	return membership
 }
 
@@ -122,6 +127,15 @@ func (m *Membership) getRing() []string {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.ring
+}
+
+// getActiveRing returns the ring without the other nodes that are known to be removed. Those accumulate for ever.
+func (m *Membership) getActiveRing() []string {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(m.ring), func(node string) bool {
+		return node != m.nodeID && m.members[node].record.Removed
+	})
 }
 
 func (m *Membership) updateMember(node string, update func(*member)) {

@@ -26,13 +26,16 @@ func (m *Membership) Join(ctx context.Context) error {
 	if err := m.refreshRing(ctx, 0); err != nil {
 		return err
 	}
-	others := m.getRing()[1:]
-	if len(others) <= 2*neighborCount {
-		m.probeNodes(ctx, others)
+	others := m.getActiveRing()[1:]
+	// Another node takes the position of one that turns out to be removed.
+	for previousCount := -1; len(others) != previousCount && ctx.Err() == nil; {
+		m.loadRecords(ctx, selectNeighbors(others))
+		previousCount, others = len(others), m.getActiveRing()[1:]
+	}
+	if m.probeNodes(ctx, selectNeighbors(others)); len(others) <= 2*neighborCount {
 		return nil
 	}
 	lastIndex := len(others) - neighborCount
-	m.probeNodes(ctx, slices.Concat(others[:neighborCount], others[lastIndex:]))
 	for nodes := range slices.Chunk(others[neighborCount:min(lastIndex, maxCandidateCount)], neighborCount) {
 		if m.Self().FailureDomain == "" || m.rankCandidates()[1].rank == rankNewDomain {
 			break
@@ -40,6 +43,22 @@ func (m *Membership) Join(ctx context.Context) error {
 		m.probeNodes(ctx, nodes)
 	}
 	return nil
+}
+
+// selectNeighbors returns the first and the last neighborCount of others.
+func selectNeighbors(others []string) []string {
+	if len(others) <= 2*neighborCount {
+		return others
+	}
+	return slices.Concat(others[:neighborCount], others[len(others)-neighborCount:])
+}
+
+func (m *Membership) loadRecords(ctx context.Context, nodes []string) {
+	var group sync.WaitGroup
+	for _, node := range nodes {
+		group.Go(func() { _, _ = m.GetRecord(ctx, node) }) // A probe repeats a failed read.
+	}
+	group.Wait()
 }
 
 func (m *Membership) probeNodes(ctx context.Context, nodes []string) {
@@ -55,7 +74,7 @@ func (m *Membership) probeNodes(ctx context.Context, nodes []string) {
 func (m *Membership) SampleClocks(ctx context.Context) {
 	for contextutil.Sleep(ctx, clockSampleInterval) {
 		answeredCount := 0
-		for _, node := range m.getRing()[1:] {
+		for _, node := range m.getActiveRing()[1:] {
 			if _, err := m.Probe(ctx, node, clockSampleInterval/2); err == nil {
 				answeredCount++
 			}
@@ -72,7 +91,7 @@ func (m *Membership) discoverNodes(ctx context.Context) {
 	if err := m.Join(ctx); err != nil && ctx.Err() == nil {
 		slog.Warn("node discovery failed", "error", err)
 	}
-	if len(m.getRing()) > 1 {
+	if len(m.getActiveRing()) > 1 {
 		contextutil.Sleep(ctx, listingLifetime)
 	}
 	contextutil.Sleep(ctx, refreshTimeout)

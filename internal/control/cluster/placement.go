@@ -17,6 +17,8 @@ import (
 const (
 	placementSampleSize = 3
 	targetSampleSize    = 4
+	// maxHealthSampleSize bounds the search for a healthy node, which finds none in a store outage.
+	maxHealthSampleSize = 4 * placementSampleSize
 	// targetListingLifetime is long because every node lists, even an idle one. A new node tells its neighbors itself.
 	targetListingLifetime = 10 * time.Minute
 	// loadMargin is the difference in load that overrides the order of the
@@ -32,7 +34,7 @@ const (
 func (m *Membership) PlaceTenant(ctx context.Context, excluded ...string) (Record, error) {
 	// A new node announces itself to its neighbors, so the listing need not delay this placement.
 	go m.loadRing(context.WithoutCancel(ctx), listingLifetime)
-	ring := m.getRing()
+	ring := m.getActiveRing()
 	first := (m.placementCursor.Add(1) - 1) % uint64(len(ring))
 	return m.chooseNode(ctx, slices.Concat(ring[first:], ring[:first]), excluded)
 }
@@ -43,36 +45,45 @@ func (m *Membership) chooseClaimer(
 	ctx context.Context, tenant chain.TenantID, preferred string, excluded []string,
 ) (Record, error) {
 	if preferred != "" {
-		if record, err := m.chooseNode(ctx, []string{preferred}, excluded); err == nil {
+		record, err := m.chooseNode(ctx, []string{preferred}, excluded)
+		if err == nil && m.getMember(preferred).status.IsHealthy() {
 			return record, nil
 		}
 	}
 	go m.loadRing(context.WithoutCancel(ctx), listingLifetime)
 	seed := xxh3.Hash(tenant[:])
-	candidates := slices.SortedFunc(slices.Values(m.getRing()), func(a, b string) int {
+	candidates := slices.SortedFunc(slices.Values(m.getActiveRing()), func(a, b string) int {
 		return cmp.Compare(xxh3.HashStringSeed(a, seed), xxh3.HashStringSeed(b, seed))
 	})
 	return m.chooseNode(ctx, candidates, excluded)
 }
 
 // chooseNode returns the least loaded of the first few candidates that accept tenants.
+// It returns an unhealthy node only if it finds no other, as in a store outage.
 func (m *Membership) chooseNode(ctx context.Context, candidates, excluded []string) (Record, error) {
 	candidates = slices.DeleteFunc(candidates, func(node string) bool { return slices.Contains(excluded, node) })
+	var best *Status
+	probedCount := 0
 	for sample := range slices.Chunk(candidates, placementSampleSize) {
-		var best *Status
 		for _, status := range m.probeSample(ctx, sample) {
 			if status.AcceptsTenants() && (best == nil || isBetterOwner(status, *best)) {
 				best = &status
 			}
 		}
-		if best != nil {
-			return best.Record, nil
+		if probedCount += len(sample); best != nil && (best.IsHealthy() || probedCount >= maxHealthSampleSize) {
+			break
 		}
+	}
+	if best != nil {
+		return best.Record, nil
 	}
 	return Record{}, failure.Errorf(failure.Unavailable, "none of %d nodes accepts a tenant: each is down, starting, draining or out of space; see `bilberry node list`", len(candidates))
 }
 
 func isBetterOwner(candidate, best Status) bool {
+	if candidate.IsHealthy() != best.IsHealthy() {
+		return candidate.IsHealthy()
+	}
 	isSlow := func(status Status) bool { return status.Usage != nil && status.Usage.IsDiskSlow }
 	if isSlow(candidate) != isSlow(best) {
 		return isSlow(best)
@@ -80,16 +91,25 @@ func isBetterOwner(candidate, best Status) bool {
 	return candidate.Load+max(loadMargin, best.Load/loadMarginDivisor) <= best.Load
 }
 
+// HasOwnFault reports whether a failure on node need not repeat elsewhere: node is unhealthy, and another is not.
+func (m *Membership) HasOwnFault(ctx context.Context, node string) bool {
+	if status, err := m.Probe(ctx, node, 0); err == nil && status.IsHealthy() {
+		return false
+	}
+	return m.CanServeWithout(ctx, node, 1)
+}
+
 // SampleTargets returns the nodes that accept tenants, among included and a few others that differ in each call.
 func (m *Membership) SampleTargets(ctx context.Context, included string) (targets []rebalance.Target) {
-	others := m.loadRing(ctx, targetListingLifetime)[1:]
+	m.loadRing(ctx, targetListingLifetime)
+	others := m.getActiveRing()[1:]
 	first := int(m.targetCursor.Add(targetSampleSize) % uint64(max(1, len(others))))
 	nodes := slices.Concat(others[first:], others[:first])[:min(len(others), targetSampleSize)]
 	if included != "" && !slices.Contains(nodes, included) {
 		nodes = append(nodes, included)
 	}
 	for _, status := range m.probeSample(ctx, nodes) {
-		if status.AcceptsTenants() && status.Usage != nil {
+		if status.AcceptsTenants() && status.IsHealthy() && status.Usage != nil {
 			targets = append(targets, rebalance.Target{Node: status.Record.Node, Usage: *status.Usage})
 		}
 	}

@@ -27,6 +27,13 @@ type Status struct {
 	Record Record `json:"record"`
 	// Ready is true while the node serves the tenants of Record.Stream.
 	Ready bool `json:"ready"`
+	// Failed is true while the node has stopped serving because of a fault of its own machine.
+	// Nothing waits for such a node, although it answers.
+	Failed bool `json:"failed,omitempty"`
+	// LacksStore is true while the node's requests to the store fail.
+	LacksStore bool `json:"lacks_store,omitempty"`
+	// Suspect is true while the node has a sign of a fault that may still pass.
+	Suspect bool `json:"suspect,omitempty"`
 	// Full is true while the node lacks the disk or log space for another tenant.
 	Full bool `json:"full"`
 	// Load is the node's tenant count, with busy tenants weighted higher.
@@ -44,12 +51,17 @@ type Status struct {
 // AcceptsTenants reports whether the node may be given another tenant.
 func (s Status) AcceptsTenants() bool { return s.Ready && !s.Full && !s.Record.Draining }
 
+// IsHealthy reports whether the node serves, and knows of no fault of its disk, network or store access.
+func (s Status) IsHealthy() bool { return s.Ready && !s.LacksStore && !s.Suspect }
+
 const probeMethod peer.Method[Record, Status] = "probe"
 
 // HandleProbes answers probes with getStatus, and learns each caller's record.
 func (m *Membership) HandleProbes(server *peer.Server, getStatus func() Status) {
+	m.statusFunc.Store(&getStatus)
 	reloadRecordMethod.Handle(server, m.reloadRecord)
 	listClaimersMethod.Handle(server, m.claimers.listClaimers)
+	probeCallerMethod.Handle(server, m.probeCaller)
 	probeMethod.Handle(server, func(ctx context.Context, caller Record) (Status, error) {
 		status := getStatus()
 		if err := m.learnRecord(ctx, caller, status.Ready); err != nil {
@@ -58,6 +70,14 @@ func (m *Membership) HandleProbes(server *peer.Server, getStatus func() Status) 
 		status.Record = m.Self()
 		return status, nil
 	})
+}
+
+// getOwnStatus returns what this node answers to probes, without its Record.
+func (m *Membership) getOwnStatus() Status {
+	if getStatus := m.statusFunc.Load(); getStatus != nil {
+		return (*getStatus)()
+	}
+	return Status{}
 }
 
 // learnRecord stores the record of a node that has sent a probe. Its address must not contradict the
@@ -74,6 +94,10 @@ func (m *Membership) learnRecord(ctx context.Context, caller Record, isProved bo
 		}
 	}
 	if caller.Node != m.nodeID {
+		m.lastProbedAt.Store(new(time.Now()))
+		if known.Removed && isProved {
+			go m.revokeRemoval(known)
+		}
 		m.updateMember(caller.Node, func(known *member) {
 			known.record, known.status.Record = caller, caller
 			known.readAt, known.answeredAt, known.unansweredSince = time.Now(), time.Now(), time.Time{}
@@ -112,7 +136,9 @@ func (m *Membership) sendProbe(ctx context.Context, node string, timeout time.Du
 		return status, err
 	}
 	if err == nil && node != m.nodeID {
-		m.storeRecord(status.Record)
+		if m.storeRecord(status.Record); record.Removed {
+			go m.revokeRemoval(record)
+		}
 		err = m.checkFormat(status.Record)
 	}
 	m.updateMember(node, func(known *member) {
@@ -140,7 +166,8 @@ func (m *Membership) getUnansweredDuration(node string) time.Duration {
 	return 0
 }
 
-// watchNode returns a context that ends once the process at address has answered no probe for timeout.
+// watchNode returns a context that ends once the process at address has answered no probe for timeout,
+// or reports that it has failed.
 // A call may take any time, and the kernel of a paused node still accepts its bytes, so no fixed
 // timeout can replace this. A call that ends within watchInterval causes no probe.
 func (m *Membership) watchNode(ctx context.Context, address peer.Address, timeout time.Duration) (context.Context, func()) {
@@ -150,9 +177,12 @@ func (m *Membership) watchNode(ctx context.Context, address peer.Address, timeou
 			known := m.getMember(address.Node)
 			// After a change of address, the answers are those of another process.
 			isReplaced := known.record.URL != "" && known.record.URL != address.URL
-			if time.Since(startTime) > timeout && (isReplaced || m.getUnansweredDuration(address.Node) > timeout) {
+			switch isOverdue := time.Since(startTime) > timeout; {
+			case isOverdue && (isReplaced || m.getUnansweredDuration(address.Node) > timeout):
 				cancel(failure.Errorf(failure.Unavailable, "node %s has not answered a probe for %s", address.Node, timeout))
-			} else if time.Since(known.probedAt) >= watchInterval {
+			case isOverdue && known.status.Failed && known.probedAt.After(startTime):
+				cancel(failure.Errorf(failure.Unavailable, "node %s has stopped serving because of a fault of its machine", address.Node))
+			case time.Since(known.probedAt) >= watchInterval:
 				m.startSharedProbe(address.Node)
 			}
 		}

@@ -15,7 +15,8 @@ import (
 // reloadRecordMethod tells a node that the stored record of the named node has changed.
 const reloadRecordMethod peer.Method[string, Record] = "reload_record"
 
-// RemoveNode records that the machine of node is gone for good. The node's next registration ends that.
+// RemoveNode records that the machine of node is gone for good. The node's next registration
+// or probe ends that.
 func (m *Membership) RemoveNode(ctx context.Context, node string) error {
 	record, err := m.FindNode(ctx, node)
 	if err != nil {
@@ -67,6 +68,28 @@ func (m *Membership) announceRecordChange(ctx context.Context, node string) {
 	}
 	if err := group.Wait(); err != nil && !errors.Is(err, context.Canceled) {
 		slog.Debug("a node has not heard of a removal", "removed_node", node, "error", err)
+	}
+}
+
+// revokeRemoval follows a probe from or to a running node whose record was removed: that node was only cut off.
+// While it counts as removed, a recovery would take its silence for an empty disk.
+func (m *Membership) revokeRemoval(removed Record) {
+	ctx, cancel := context.WithTimeout(context.Background(), recordLifetime)
+	defer cancel()
+	stored, err := readRecord(ctx, m.store, removed.Node)
+	if err == nil && stored.Removed {
+		revoked := stored
+		revoked.Removed = false
+		_, err = writeRecord(ctx, m.store, revoked, func(current Record) error {
+			if current != stored {
+				return fmt.Errorf("the record of node %s has changed", removed.Node)
+			}
+			return nil
+		})
+		slog.Warn("a removed node is running, so its removal is revoked", "removed_node", removed.Node, "error", err)
+	}
+	if err != nil {
+		m.storeRecord(removed) // The node's next probe repeats the attempt.
 	}
 }
 

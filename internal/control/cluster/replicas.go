@@ -53,7 +53,7 @@ func (m *Membership) describeCandidate(node string) candidate {
 
 // rankCandidates returns ring successors, best first. Equal candidates stay in ring order.
 func (m *Membership) rankCandidates() (candidates []candidate) {
-	others := m.getRing()[1:]
+	others := m.getActiveRing()[1:]
 	for _, node := range others[:min(len(others), maxCandidateCount)] {
 		candidates = append(candidates, m.describeCandidate(node))
 	}
@@ -71,7 +71,7 @@ func (m *Membership) rankCandidates() (candidates []candidate) {
 // ListReplicaCandidates returns ring successors without blocking. Nodes in distinct
 // failure domains come first, and within a rank those that hold few replica copies.
 func (m *Membership) ListReplicaCandidates(ctx context.Context) (nodes []string) {
-	if len(m.getRing()) < minFleetSize && m.refreshing.CompareAndSwap(false, true) {
+	if len(m.getActiveRing()) < minFleetSize && m.refreshing.CompareAndSwap(false, true) {
 		go m.discoverNodes(ctx)
 	}
 	for _, current := range m.rankCandidates() {

@@ -122,16 +122,17 @@ func (d *database) openPages(ctx context.Context) error {
 	if !d.isClosedButUsable() {
 		return nil
 	}
-	local := d.executor.local
+	local, failures := d.executor.local, &d.executor.host.fileFailures
 	role := localcopy.Role{
 		OpenReader: d.openReader, OnDamage: d.handleDamage, OnBackupDamage: d.reportBackupDamage,
 		ListPeers: d.executor.hydration.listPeers,
-		IsDamaged: d.executor.getState().Copy == lifecycle.CopyDamaged,
+		IsDamaged: d.executor.getState().Copy == lifecycle.CopyDamaged || failures.needsRebuild(d.executor.id),
 	}
 	if tenantBackup := d.getBackup(); tenantBackup != nil {
 		role.Manifest = tenantBackup.Manifest()
 	}
 	pages, err := local.Open(ctx, local.getLog().Head(), role)
+	failures.recordAttempt(d.executor.id, err)
 	if tenantBackup := d.getBackup(); tenantBackup != nil && failure.IsDamage(err) {
 		tenantBackup.ReportRebuildFailure()
 	} else if tenantBackup != nil && err == nil {

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ const (
 	handoffTimeout     = 2 * resumeTimeout
 	evacuationInterval = time.Second
 	maxReportedPaths   = 10
+	// maxMoveTargets is the number of nodes that a drain tries for one tenant.
+	maxMoveTargets = 3
 )
 
 // Drain stops placement on this node until it restarts, and moves all its tenants to other nodes.
@@ -145,11 +148,26 @@ func (d *drain) moveTenant(ctx context.Context, tenant *Tenant) error {
 	if standby := tenant.getBackup().Manifest().Standby; standby != "" && tenant.Move(ctx, standby) == nil {
 		return nil
 	}
-	target, err := d.host.Membership.PlaceTenant(ctx)
-	if err != nil {
-		return err
+	var failedNodes []string
+	var moveErr error
+	for range maxMoveTargets {
+		target, err := d.host.Membership.PlaceTenant(ctx, failedNodes...)
+		if err != nil {
+			return cmp.Or(moveErr, err)
+		}
+		if moveErr = tenant.Move(ctx, target.Node); !mayDependOnTarget(moveErr) || ctx.Err() != nil || !d.host.IsStoreHealthy() {
+			break
+		}
+		failedNodes = append(failedNodes, target.Node)
 	}
-	return tenant.Move(ctx, target.Node)
+	return moveErr
+}
+
+// mayDependOnTarget reports whether a move that ended with err may succeed to another node.
+func mayDependOnTarget(err error) bool {
+	_, isRefusal := errors.AsType[refusalError](err)
+	code := failure.CodeOf(err)
+	return err != nil && !isRefusal && !failure.IsDamage(err) && code != failure.NotOwner && code != failure.OutcomeUnknown
 }
 
 // listRemainingTenants returns the tenants that the drain waits for, or an error if waiting cannot help.

@@ -42,6 +42,7 @@ type host struct {
 	restoreBudget *restore.Budget
 	pastPoints    *pastsql.Pool
 	hydrations    *hydrationQueue
+	fileFailures  fileFailures
 	// historyLimits maps a resource.Owner to its *historyLimits.
 	historyLimits sync.Map
 	// recoveries bounds the databases that open in the background, and readBacks the verifications before evictions.

@@ -201,6 +201,7 @@ func (r *reconciliation) commitClaim(ctx context.Context, hasDatabase bool) (lif
 func (r *reconciliation) loadTenant(ctx context.Context) (lifecycle.Event, error) {
 	task := &load{executor: r.executor, current: r.current, mayBeUndeleted: r.claim != nil && r.claim.wasDetached}
 	result, err := task.loadTenant(ctx)
+	r.executor.host.fileFailures.recordAttempt(r.executor.id, err)
 	if err != nil {
 		return classifyError(err)
 	}

@@ -30,6 +30,8 @@ type followRequest struct {
 type followResponse struct {
 	// IsAtHead is false while the standby is hydrating.
 	IsAtHead bool
+	// AbsentCount is the number of pages that it has yet to hydrate. Earlier releases omit it.
+	AbsentCount int
 }
 
 // followTenant is the first step of a move that may never come. Without another, the files stay for standbyPeriod,
@@ -44,6 +46,11 @@ func (m *Manager) followTenant(ctx context.Context, request followRequest) (resp
 			lifecycle.CopyDatabase: reportOutcome(func(ctx context.Context) (err error) {
 				if err = standby.checkMayFollow(request.SizeBytes); err == nil {
 					response.IsAtHead, err = standby.advanceStandby(ctx, request)
+				}
+				if err == nil && !response.IsAtHead {
+					if pages, openErr := standby.local.OpenStandby(); openErr == nil {
+						response.AbsentCount = pages.GetHydration().AbsentCount
+					}
 				}
 				return err
 			}),

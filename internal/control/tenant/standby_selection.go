@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,8 @@ const (
 	standbyRetention = 10 * time.Minute
 	// standbyFailureTimeout is how long a standby may fail before it is replaced. A restart takes less.
 	standbyFailureTimeout = 2 * time.Minute
+	// standbyStallTimeout is how long a standby may hydrate no page. It may wait for other tenants' hydrations.
+	standbyStallTimeout = 30 * time.Minute
 	// A busy tenant below busySizeFactor times sparse_threshold_bytes is hydrated as quickly as a standby catches up.
 	busySizeFactor = 64
 	// maxStandbyCandidates bounds the search for a node in another failure domain.
@@ -64,6 +67,9 @@ type standbyLink struct {
 	reached chain.Position
 	// respondedAt is the time of that response, and selectedAt that of the last search for a node.
 	respondedAt, selectedAt time.Time
+	// absentCount is the number of pages that the standby has lacked since progressedAt.
+	absentCount  int
+	progressedAt time.Time
 	// failedNodes are skipped until no other node remains.
 	failedNodes []string
 }
@@ -139,7 +145,14 @@ func (l *standbyLink) advanceStandby(ctx context.Context, node string, sizeBytes
 	if l.reached = (chain.Position{}); err == nil && response.IsAtHead {
 		l.reached = head
 	}
+	if err == nil && (isNew || response.AbsentCount == 0 || response.AbsentCount != l.absentCount) || !l.tenant.host.IsStoreHealthy() {
+		l.absentCount, l.progressedAt = response.AbsentCount, time.Now()
+	}
 	switch {
+	case err == nil && time.Since(l.progressedAt) > standbyStallTimeout:
+		l.failedNodes = append(l.failedNodes, node)
+		stalled := fmt.Errorf("node %s has hydrated no page for %s", node, standbyStallTimeout)
+		return errors.Join(stalled, l.recordStandby(ctx, ""))
 	case err == nil:
 		l.respondedAt, l.failedNodes = time.Now(), nil
 		return l.recordStandby(ctx, node)

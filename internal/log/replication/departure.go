@@ -37,6 +37,20 @@ func (s *Service) LeaveMemberSets(ctx context.Context) {
 	group.Wait()
 }
 
+// SealUnreleasedLogs follows LeaveMemberSets. It seals each log that still lists this node, if isStuck
+// reports that its owner cannot change that. The owner's tenants then fail over.
+func (s *Service) SealUnreleasedLogs(ctx context.Context, isStuck func(ctx context.Context, owner string) bool) {
+	for _, r := range s.listReplicas() {
+		if s.isReleasedFrom(ctx, r.log) || !isStuck(ctx, r.log.Stream.Node) {
+			continue
+		}
+		slog.Warn("fencing an owner that cannot replace a drained log replica", "log", r.log)
+		if _, err := s.recoverEpoch(ctx, r.log, false); err != nil {
+			slog.Warn("recovery of that owner's log failed", "log", r.log, "error", err)
+		}
+	}
+}
+
 // isReleasedFrom is false for a member of a silent owner's log, until the copy's watcher has had it sealed.
 func (s *Service) isReleasedFrom(ctx context.Context, log protocol.LogID) bool {
 	s.mutex.Lock()

@@ -136,6 +136,15 @@ func (l *Leader) Done() <-chan struct{} { return l.ctx.Done() }
 // Err returns nil until Done is closed, then ErrFenced, ErrClosed or the disk error.
 func (l *Leader) Err() error { return context.Cause(l.ctx) }
 
+// Stop ends the heartbeats and fails the waiting commits with cause. Unlike Close it does not wait for the disk.
+func (l *Leader) Stop(cause error) { l.stopWithError(cause) }
+
+// GetSyncProgress returns the end of the frames that are fsynced on the owner, and whether others wait for that.
+func (l *Leader) GetSyncProgress() (syncedOffset uint64, isPending bool) {
+	syncedOffset = l.CopyOffsets()[l.log.Stream.Node]
+	return syncedOffset, l.Err() == nil && l.file.End() > syncedOffset
+}
+
 // Close stops the leader and closes File, which remains readable. It does not seal the epoch.
 func (l *Leader) Close() error {
 	l.stopWithError(ErrClosed)

@@ -118,8 +118,11 @@ func (s *Service) answerAsOwner(request protocol.Message, reply sendFunc) {
 			slog.Warn("loading the node's own log failed", "log", request.Log, "error", err)
 			return
 		}
-		loaded.fenced = previous != nil && previous.fenced
-		s.ownCopies[request.Log] = loaded
+		// A recovery starts another round for each new incarnation, so a copy that stays unreadable keeps its own.
+		if previous == nil || !previous.isUnreadable || !loaded.isUnreadable {
+			loaded.fenced = previous != nil && previous.fenced
+			s.ownCopies[request.Log] = loaded
+		}
 	}
 	own := s.ownCopies[request.Log]
 	own.fenced = own.fenced || request.Kind == protocol.KindFence

@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/timeslice"
+	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/server/auth"
 	"bilberry.dev/bilberry/internal/server/hrana"
 )
@@ -50,6 +51,8 @@ type call struct {
 	hasReachedSQLServer bool
 	// isBodyConsumed is set once reading an import has begun, after which it cannot go to another node.
 	isBodyConsumed atomic.Bool
+	// mayTryOtherNode, if set, reports whether a refusal by the node at an address is no answer to the client yet.
+	mayTryOtherNode func(peer.Address) bool
 	// isUploadInterrupted fails the reads of the body.
 	isUploadInterrupted atomic.Bool
 	reservations        []reservation

@@ -28,7 +28,10 @@ func (h *Handler) serveCreate(c *call) error {
 	if c.fromPeer {
 		return h.createLocally(c)
 	}
-	return h.runOnPlacedNode(c.getContext(), false, func(target peer.Address) (err error) {
+	c.mayTryOtherNode = func(target peer.Address) bool {
+		return !c.isBodyConsumed.Load() && h.options.Membership.HasOwnFault(c.getContext(), target.Node)
+	}
+	return h.runOnPlacedNode(c.getContext(), !c.isImport(), func(target peer.Address) (err error) {
 		if target.Node == h.options.Config.NodeID {
 			err = h.createLocally(c)
 		} else {
@@ -43,22 +46,25 @@ func (h *Handler) serveCreate(c *call) error {
 
 // runOnPlacedNode calls create with the node that should own a new tenant. A node may stop or begin
 // to drain after it was chosen, so another is tried for as long as the error proves that nothing happened.
-// Placement does not know the tenant's size, so a call that isRepeatable also goes on after a lack of space.
+// Placement does not know the tenant's size, so a call that isRepeatable also goes on after a lack of space,
+// and after a refusal by a node that turns out to have a fault.
 func (h *Handler) runOnPlacedNode(ctx context.Context, isRepeatable bool, create func(peer.Address) error) error {
 	var excluded []string
-	var spaceErr error
+	var refusal error
 	for {
 		target, err := h.backend.PlaceTenant(ctx, excluded)
 		if err != nil {
-			return cmp.Or(spaceErr, err)
+			return cmp.Or(refusal, err)
 		}
-		if err = create(target); isRepeatable && failure.CodeOf(err) == failure.BacklogFull {
-			spaceErr = err
+		err = create(target)
+		if code := failure.CodeOf(err); isRepeatable && (code == failure.BacklogFull ||
+			code == failure.Unavailable && !isMisrouted(err) && h.options.Membership.HasOwnFault(ctx, target.Node)) {
+			refusal = err
 		} else if !isMisrouted(err) {
 			return err
 		}
 		if excluded = append(excluded, target.Node); len(excluded) == maxPlacementCount {
-			return cmp.Or[error](spaceErr, failure.Errorf(failure.Unavailable,
+			return cmp.Or[error](refusal, failure.Errorf(failure.Unavailable,
 				"nodes %q refused the tenant; the request had no effect: %s", excluded, err.Error()))
 		}
 	}

@@ -63,6 +63,9 @@ func (h *Handler) forwardCall(c *call, target peer.Address) error {
 		_, _ = io.Copy(io.Discard, response.Body) // Lets the transport reuse the connection.
 		return failure.Errorf(failure.NotOwner, "node %s is not the owner", target.Node)
 	}
+	if response.StatusCode == http.StatusServiceUnavailable && c.mayTryOtherNode != nil && c.mayTryOtherNode(target) {
+		return failure.Errorf(failure.NotOwner, "node %s has a fault", target.Node)
+	}
 	if err := c.relayResponse(response); err != nil {
 		return delivery.NewLostResponseError(request, err)
 	}

@@ -182,6 +182,7 @@ func (b backend) Drain(ctx context.Context) (adminapi.DrainResult, error) {
 	movedCount, err := manager.Drain(ctx)
 	if err == nil {
 		b.replication.LeaveMemberSets(ctx)
+		b.replication.SealUnreleasedLogs(ctx, b.isAloneWithoutStore)
 		err = b.replication.CheckDiskIsRedundant(ctx, b.mayReplaceReplica)
 	}
 	return adminapi.DrainResult{Node: b.config.NodeID, MovedCount: movedCount}, err

@@ -18,3 +18,10 @@ func (b backend) mayReplaceReplica(ctx context.Context, owner string) (bool, err
 	}
 	return false, err
 }
+
+// isAloneWithoutStore reports whether owner lacks the store, which it needs to change its log replicas,
+// while this node and two others have it: those can be the owner and the replica of its tenants.
+func (b backend) isAloneWithoutStore(ctx context.Context, owner string) bool {
+	status, err := b.membership.Probe(ctx, owner, 0)
+	return err == nil && status.LacksStore && b.store.IsHealthy() && b.membership.CanServeWithout(ctx, owner, 3)
+}

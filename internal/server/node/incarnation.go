@@ -46,6 +46,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.faults.starts.recordStart()
 	id, index := writer.ID(), writer.Index()
 	if err := n.recordStreamCreation(ctx, id); err != nil {
 		return nil, err
@@ -55,6 +56,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.faults.leader.Store(leader)
 	log, err := nodelog.Open(n.files, n.replication.OwnLogDirectory(id, writer.Epoch()), leader, index.ClosedTime, n.clock.Now)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the node log: %w", err), leader.Close())
@@ -83,6 +85,11 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 		current.stop()
 		return nil, err
 	}
+	current.services.Go(func() {
+		if contextutil.Sleep(current.lifetime, stableDuration) {
+			n.faults.starts.reset()
+		}
+	})
 	// The delay lets this node first reclaim the tenants whose files it still has.
 	time.AfterFunc(n.failover.GetRestartTimeout(), func() {
 		n.failover.AdoptStreams(ctx, chain.StreamID{Node: id.Node, Number: id.Number - 1})
@@ -101,7 +108,7 @@ func (n *node) newTenantOptions(current *incarnation) tenant.Options {
 		BlockCache:         n.blockCache,
 		Packs:              n.packs,
 		IsStoreHealthy:     n.store.IsHealthy,
-		MeasureSyncLatency: n.measureSyncLatency,
+		MeasureSyncLatency: n.faults.probe.getLatency,
 		Membership:         n.membership,
 		Router:             n.router,
 		Leader:             current.leader,
@@ -166,6 +173,7 @@ func (i *incarnation) stop() {
 // shutDown publishes the tail of the log and seals it, so that the store alone holds every commit.
 func (n *node) shutDown(ctx context.Context, current *incarnation) error {
 	current.stop()
+	n.faults.starts.reset()
 	ctx, cancel := progress.WithStallTimeout(ctx, sealTimeout)
 	defer cancel()
 	n.timeRecorder.FlushRanges(ctx)

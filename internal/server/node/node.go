@@ -70,6 +70,7 @@ type node struct {
 	packs        *packcache.Cache
 	blockedLogs  *blockedLogs
 	storeCheck   storeCheck
+	faults       faultMonitor
 
 	current atomic.Pointer[incarnation]
 	// startupProblem is why there is no current incarnation.
@@ -109,6 +110,9 @@ func Run(ctx context.Context, settings config.Config, version string, environmen
 			n.failover.WatchSuccessors(lifetime)
 		}
 	})
+	monitoring, stopMonitoring := context.WithCancel(ctx)
+	defer stopMonitoring()
+	services.Go(func() { n.monitorFaults(monitoring) })
 	slog.Info("node is starting", "version", version, "settings", settings)
 	return n.serve(ctx, listener)
 }
@@ -145,6 +149,7 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	}
 	n.scheduler = timeslice.NewScheduler(int(n.resources.Machine.CPUs), n.resources.CPU)
 	n.startupProblem.Store(new("the node is starting"))
+	n.faults.starts.load(n.files, settings.DataDir)
 	storeOptions := settings.GetStoreOptions()
 	storeOptions.Transport, storeOptions.OnServerTime = environment.StoreTransport, n.clock.ObserveStore
 	if n.store, err = objectstore.Open(lifetime, settings.StoreURL, storeOptions); err != nil {

@@ -101,7 +101,10 @@ func (n *node) openNextEpoch(ctx context.Context) (*stream.Writer, error) {
 			}
 		case err != nil:
 		case index.State == pack.StateSealed:
-			return n.openEpoch(ctx, id, index.Epoch+1)
+			var isReleased bool
+			if isReleased, err = n.releaseTenants(ctx, id, &index); !isReleased {
+				return n.openEpoch(ctx, id, index.Epoch+1)
+			}
 		case index.State == pack.StateAbandoned:
 			_, err = n.membership.Register(ctx, func(record *cluster.Record) { record.StreamNumber = id.Number + 1 })
 		default:
@@ -137,6 +140,9 @@ func (n *node) checkStreamIsUnused(ctx context.Context, id chain.StreamID) error
 }
 
 func (n *node) openEpoch(ctx context.Context, id chain.StreamID, epoch uint64) (*stream.Writer, error) {
+	if err := n.checkMayOpenEpoch(ctx); err != nil {
+		return nil, err
+	}
 	n.startupProblem.Store(new(fmt.Sprintf(
 		"the node waits for the store, and for another node to hold a log replica (log_replicas is %d; a single node needs 0)", n.config.LogReplicas)))
 	replicas, err := n.replication.ChooseReplicas(ctx, id, epoch)

@@ -49,6 +49,7 @@ func (b backend) Health(ctx context.Context) adminapi.Health {
 	if nodes := b.membership.GetReachability().OtherStoreNodes; len(nodes) > 0 {
 		health.Problems = append(health.Problems, fmt.Sprintf("the processes at the addresses of nodes %q use another store", nodes))
 	}
+	health.Problems = append(health.Problems, b.listFaultProblems()...)
 	if count := b.countQuarantinedCopies(); count > 0 {
 		health.Problems = append(health.Problems,
 			fmt.Sprintf("%d copies in quarantine/, retired/ or salvaged/ of data_dir hold commits that no backup has", count))
@@ -77,6 +78,9 @@ func (b backend) Health(ctx context.Context) adminapi.Health {
 
 // countQuarantinedCopies counts the logs and database files that wait for an operator.
 func (n *node) countQuarantinedCopies() int {
+	if n.faults.getReport().diskErr != nil {
+		return 0 // The listings may hang.
+	}
 	logs, err := n.replication.ListQuarantinedLogs()
 	if err != nil {
 		slog.Warn("listing the quarantined log copies failed", "error", err)
@@ -122,10 +126,12 @@ func describeNode(record cluster.Record) adminapi.Node {
 
 func (n *node) getProbeStatus() cluster.Status {
 	status := cluster.Status{CopyCount: n.replication.Stats().CopyCount, Time: n.machineClock.Now()}
+	status.LacksStore, status.Suspect = !n.store.IsHealthy(), n.faults.getReport().isSuspect
 	if current := n.current.Load(); current != nil {
 		stats := current.tenants.Stats()
 		status.Ready, status.Full, status.Load = true, stats.Full, stats.Load
 		status.Replicas, status.Usage = current.leader.Stats().Replicas, current.tenants.GetUsage()
 	}
+	status.Failed = !status.Ready && n.faults.hasFailed()
 	return status
 }

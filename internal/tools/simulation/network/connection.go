@@ -21,7 +21,9 @@ type connection struct {
 	endpoint *Endpoint
 	peer     *connection
 	// link is the direction in which this end receives.
-	link         Link
+	link Link
+	// dialLink leads from the host that has dialed to the one that has accepted.
+	dialLink     Link
 	changed      *sync.Cond
 	incoming     []packet
 	readDeadline time.Time
@@ -55,7 +57,10 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	}
 }
 
-func (c *connection) isBlocked() bool { return c.endpoint.network.blockCounts[c.link] > 0 }
+func (c *connection) isBlocked() bool {
+	network := c.endpoint.network
+	return network.blockCounts[c.link]+network.dialBlockCounts[c.dialLink] > 0
+}
 
 func (c *connection) consumePacket(buffer []byte) (int, error) {
 	first := &c.incoming[0]

@@ -23,34 +23,48 @@ type Link struct{ From, To string }
 
 // Network connects hosts. One mutex guards all of its endpoints and connections.
 type Network struct {
-	mutex       sync.Mutex
-	random      *rand.Rand
-	blockCounts map[Link]int
-	listeners   map[string]*listener
-	connections map[*connection]struct{}
+	mutex                        sync.Mutex
+	random                       *rand.Rand
+	blockCounts, dialBlockCounts map[Link]int
+	listeners                    map[string]*listener
+	connections                  map[*connection]struct{}
 }
 
 // New returns a Network whose latencies depend on seed.
 func New(seed uint64) *Network {
 	return &Network{
-		random:      rand.New(rand.NewPCG(seed, 0)),
-		blockCounts: map[Link]int{},
-		listeners:   map[string]*listener{},
-		connections: map[*connection]struct{}{},
+		random:          rand.New(rand.NewPCG(seed, 0)),
+		blockCounts:     map[Link]int{},
+		dialBlockCounts: map[Link]int{},
+		listeners:       map[string]*listener{},
+		connections:     map[*connection]struct{}{},
 	}
 }
 
 // Block delays all data on links until unblock is called, as TCP's retransmissions do in a partition.
 func (n *Network) Block(links ...Link) (unblock func()) {
-	n.addBlockCount(links, 1)
-	return sync.OnceFunc(func() { n.addBlockCount(links, -1) })
+	return n.blockLinks(n.blockCounts, links)
 }
 
-func (n *Network) addBlockCount(links []Link, delta int) {
+// BlockInbound is Block for the connections that dialers make to host, as an inbound firewall rule is.
+func (n *Network) BlockInbound(host string, dialers ...string) (unblock func()) {
+	var links []Link
+	for _, dialer := range dialers {
+		links = append(links, Link{dialer, host})
+	}
+	return n.blockLinks(n.dialBlockCounts, links)
+}
+
+func (n *Network) blockLinks(counts map[Link]int, links []Link) (unblock func()) {
+	n.addBlockCount(counts, links, 1)
+	return sync.OnceFunc(func() { n.addBlockCount(counts, links, -1) })
+}
+
+func (n *Network) addBlockCount(counts map[Link]int, links []Link, delta int) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, link := range links {
-		n.blockCounts[link] += delta
+		counts[link] += delta
 	}
 	for c := range n.connections {
 		c.changed.Broadcast()
@@ -139,13 +153,14 @@ func (e *Endpoint) tryConnect(host string) (net.Conn, error) {
 	switch {
 	case e.isClosed:
 		return nil, newError("dial", syscall.ENETDOWN)
-	case n.blockCounts[Link{e.host, host}]+n.blockCounts[Link{host, e.host}] > 0:
+	case n.blockCounts[Link{e.host, host}]+n.blockCounts[Link{host, e.host}]+n.dialBlockCounts[Link{e.host, host}] > 0:
 		return nil, nil
 	case l == nil:
 		return nil, newError("dial", syscall.ECONNREFUSED)
 	}
 	local, remote := e.newConnection(host), l.endpoint.newConnection(e.host)
 	local.peer, remote.peer = remote, local
+	local.dialLink, remote.dialLink = remote.link, remote.link
 	l.backlog = append(l.backlog, remote)
 	l.changed.Broadcast()
 	return local, nil

@@ -1,0 +1,203 @@
+package node
+
+// A node that answers but cannot serve loses its tenants within a bounded time. It finds such a fault itself, since
+// to its peers it looks like a busy node. It then stops its leader, and abandons its stream or has its replicas do so.
+// It does that only while other nodes can take over: they cannot in a store outage, or if they have the same fault.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/replication"
+)
+
+const (
+	faultCheckInterval = time.Second
+	// A disk that completes no fsync gets no new tenants after suspectStallChecks, and has failed after failedStallChecks.
+	// Checks are counted instead of time, so that a paused or starved process accumulates no stall.
+	suspectStallChecks = 3
+	failedStallChecks  = 20
+	// reachabilityCheckInterval separates the two checks that must both find the node unreachable.
+	reachabilityCheckInterval = 5 * time.Second
+	// minReleaseInterval limits the streams that a lasting fault uses up if a tenant keeps returning to this node.
+	minReleaseInterval = 5 * time.Minute
+)
+
+var errUnreachable = errors.New("the other nodes cannot connect to this node's advertise_url")
+
+// faultMonitor holds what a node knows of the faults of its own machine.
+type faultMonitor struct {
+	probe syncProbe
+	// leader is that of the latest epoch, also while its incarnation starts or stops.
+	leader        atomic.Pointer[replication.Leader]
+	report        atomic.Pointer[faultReport]
+	isUnreachable atomic.Bool
+	// releaseCause is set from the stop of a leader for a fault until the next epoch.
+	releaseCause atomic.Pointer[error]
+	starts       unstableStarts
+}
+
+// faultReport is the result of one check.
+type faultReport struct {
+	// diskErr lasts until the disk works again. Any other fault, epochErr, may end with the epoch.
+	diskErr, epochErr error
+	isSuspect         bool
+}
+
+func (r faultReport) getError() error { return cmp.Or(r.diskErr, r.epochErr) }
+
+func (m *faultMonitor) getReport() faultReport {
+	if report := m.report.Load(); report != nil {
+		return *report
+	}
+	return faultReport{}
+}
+
+// hasFailed reports whether the node, which is not serving, is not about to either.
+func (m *faultMonitor) hasFailed() bool {
+	return m.releaseCause.Load() != nil || m.getReport().diskErr != nil
+}
+
+// stallCounter counts the consecutive checks that found the same work unfinished.
+type stallCounter[Work comparable] struct {
+	work       Work
+	checkCount int
+}
+
+func (c *stallCounter[Work]) recordCheck(work Work, isPending bool) int {
+	if c.checkCount++; !isPending || work != c.work {
+		c.work, c.checkCount = work, 0
+	}
+	return c.checkCount
+}
+
+// monitorFaults runs until ctx ends, which a stop does before it closes the listener.
+func (n *node) monitorFaults(ctx context.Context) {
+	if n.storeGate.waitUntilOpen(ctx) != nil {
+		return
+	}
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { n.faults.probe.runProbes(ctx, n.files, n.config.DataDir) })
+	workers.Go(func() { n.checkReachability(ctx) })
+	var stalls diskStalls
+	var releasedAt time.Time
+	for contextutil.Sleep(ctx, faultCheckInterval) {
+		leader := n.faults.leader.Load()
+		report := n.checkFaults(leader, &stalls)
+		n.faults.report.Store(&report)
+		isDue := report.diskErr != nil || report.epochErr != nil && time.Since(releasedAt) > minReleaseInterval
+		if isDue && leader != nil && leader.Err() == nil && n.canFailOver(ctx) {
+			cause := report.getError()
+			n.faults.releaseCause.Store(&cause)
+			leader.Stop(cause)
+			releasedAt = time.Now()
+		}
+	}
+}
+
+// diskStalls follows the fsyncs of the log and of the probe.
+type diskStalls struct {
+	log   stallCounter[syncProgress]
+	probe stallCounter[syncProgress]
+}
+
+type syncProgress struct {
+	leader         *replication.Leader
+	syncedOffset   uint64
+	probeStartTime time.Time
+}
+
+func (n *node) checkFaults(leader *replication.Leader, stalls *diskStalls) (report faultReport) {
+	progress, isPending := syncProgress{leader: leader}, false
+	if leader != nil {
+		progress.syncedOffset, isPending = leader.GetSyncProgress()
+	}
+	logStall, probe := stalls.log.recordCheck(progress, isPending), n.faults.probe.getState()
+	// While the log advances, the disk is only slow.
+	progress.probeStartTime = probe.startTime
+	probeStall := stalls.probe.recordCheck(progress, !probe.startTime.IsZero())
+	maxStall := max(failedStallChecks, int(2*n.failover.GetRestartTimeout()/faultCheckInterval))
+	switch {
+	case probe.errorCount >= maxSyncProbeErrors:
+		report.diskErr = fmt.Errorf("the disk of data_dir has failed: %w", probe.err)
+	case probeStall >= maxStall:
+		report.diskErr = fmt.Errorf("the disk of data_dir has completed no fsync for %d s", maxStall)
+	case logStall >= maxStall:
+		report.epochErr = fmt.Errorf("the node log has not been written for %d s, because its disk hangs or is full", maxStall)
+	}
+	isUnreachable := n.faults.isUnreachable.Load()
+	if current := n.current.Load(); current != nil && report.epochErr == nil {
+		if report.epochErr = current.tenants.FindFileFault(); isUnreachable && current.tenants.Stats().TenantCount > 0 {
+			report.epochErr = errUnreachable
+		}
+	}
+	report.isSuspect = report.getError() != nil || isUnreachable || probe.errorCount > 0 ||
+		max(logStall, probeStall) >= suspectStallChecks
+	return report
+}
+
+// checkReachability covers a node whose heartbeats arrive, because it dials those connections itself.
+func (n *node) checkReachability(ctx context.Context) {
+	// A ring predecessor sends a probe in each restart timeout.
+	minSilence := max(n.failover.GetRestartTimeout()*3/2, reachabilityCheckInterval)
+	for wasUnreachable := false; contextutil.Sleep(ctx, reachabilityCheckInterval); {
+		isUnreachable := n.membership.IsUnreachable(ctx, minSilence)
+		n.faults.isUnreachable.Store(isUnreachable && wasUnreachable)
+		wasUnreachable = isUnreachable
+	}
+}
+
+// canFailOver reports whether another node could serve this node's tenants, with a third as its log replica.
+func (n *node) canFailOver(ctx context.Context) bool {
+	return n.store.IsHealthy() && n.membership.CanServeWithout(ctx, n.config.NodeID, 1+min(1, n.config.LogReplicas))
+}
+
+// releaseTenants abandons the sealed stream id if a fault keeps this node from serving its tenants.
+func (n *node) releaseTenants(ctx context.Context, id chain.StreamID, index *pack.Index) (isReleased bool, err error) {
+	cause := cmp.Or(n.faults.getReport().diskErr, n.faults.starts.check())
+	if stopCause := n.faults.releaseCause.Load(); stopCause != nil {
+		cause = *stopCause
+	}
+	hasTenants := false
+	for _, entry := range index.Tenants {
+		hasTenants = hasTenants || entry.Attached
+	}
+	if cause == nil || !hasTenants || !n.canFailOver(ctx) {
+		return false, nil
+	}
+	slog.Warn("the node gives its tenants to other nodes", "stream", id, "epoch", index.Epoch, "cause", cause)
+	n.faults.starts.reset()
+	return true, n.failover.ReleaseStream(ctx, id, index.Epoch)
+}
+
+// checkMayOpenEpoch keeps a node with a failed disk from taking part while the others can do without it.
+func (n *node) checkMayOpenEpoch(ctx context.Context) error {
+	n.faults.releaseCause.Store(nil)
+	if err := n.faults.getReport().diskErr; err != nil && n.canFailOver(ctx) {
+		return err
+	}
+	return nil
+}
+
+// listFaultProblems returns the lines of /healthz about the node's machine.
+func (n *node) listFaultProblems() (problems []string) {
+	report := n.faults.getReport()
+	err := report.getError()
+	if err == nil && n.faults.isUnreachable.Load() {
+		err = errUnreachable
+	}
+	if err != nil {
+		problems = append(problems, err.Error())
+	}
+	return problems
+}
