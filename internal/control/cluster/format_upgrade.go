@@ -2,7 +2,9 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,11 +14,14 @@ import (
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/formatgate"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 const formatCheckInterval = 2 * time.Second
 
-// formatSupport is what a node's record says about one format. A higher value decides for the cluster.
+// formatSupport is what is known of a node and one format. A higher value decides for the cluster.
 type formatSupport int
 
 const (
@@ -26,17 +31,6 @@ const (
 	// formatInUse: the node has found that every node reads the format, and may have written it.
 	formatInUse
 )
-
-func classifyFormatSupport(record Record, format int, isRunning bool) formatSupport {
-	switch {
-	case record.Version >= format:
-		return formatInUse
-	case record.MaxFormat >= format, (record.Draining || record.Removed) && !isRunning:
-		return formatReadable
-	default:
-		return formatUnreadable
-	}
-}
 
 // FormatUpgrade opens the format gate of its Membership for each format once every node reads it.
 type FormatUpgrade struct {
@@ -144,11 +138,37 @@ func (u *FormatUpgrade) readFormatSupport(ctx context.Context, node string, form
 	case err != nil && !failure.IsDamage(err):
 		return formatUnreadable, err
 	}
-	// A node that was rolled back keeps the stored max_format, so the running process has the last word.
-	if status, err := u.Membership.Probe(ctx, node, time.Second); err == nil {
-		return classifyFormatSupport(status.Record, format, true), nil
+	status, probeErr := u.Membership.Probe(ctx, node, time.Second)
+	switch {
+	case max(stored.Version, status.Record.Version) >= format:
+		return formatInUse, nil
+	case probeErr == nil && status.Record.MaxFormat >= format:
+		return formatReadable, nil
+	case probeErr == nil:
+		return formatUnreadable, nil
 	}
-	return classifyFormatSupport(stored, format, false), nil
+	// The stored max_format says nothing about the next process: the node may be down for a rollback,
+	// and the release that it was rolled back to may have kept that field.
+	if hasLeft, err := u.hasLeftCluster(ctx, stored); !hasLeft {
+		return formatUnreadable, err
+	}
+	return formatReadable, nil
+}
+
+// hasLeftCluster reports whether the unreachable node of record is removed, or is drained and stopped.
+func (u *FormatUpgrade) hasLeftCluster(ctx context.Context, record Record) (bool, error) {
+	if record.Removed || !record.Draining {
+		return record.Removed, nil
+	}
+	index, err := stream.ReadIndex(ctx, u.Membership.store, record.Stream())
+	switch {
+	case errors.Is(err, objectstore.ErrNotFound):
+		return true, nil
+	case err != nil:
+		return false, err
+	}
+	hasTenant := slices.ContainsFunc(slices.Collect(maps.Values(index.Tenants)), func(tenant pack.Tenant) bool { return tenant.Attached })
+	return index.State == pack.StateAbandoned || index.State == pack.StateSealed && !hasTenant, nil
 }
 
 // checkFormat refuses a node of an earlier release that starts after the gate has opened, so that it

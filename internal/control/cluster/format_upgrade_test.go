@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/formatgate"
+	"bilberry.dev/bilberry/internal/log/stream"
 )
 
 func registerMaxFormat(t *testing.T, membership *Membership, format int) {
@@ -53,6 +54,36 @@ func TestRolledBackNodeKeepsTheFormatGateClosed(t *testing.T) {
 		rolledBack := fleet.addNode(t, "")
 		rolledBack.updateMember(rolledBack.nodeID, func(self *member) { self.record.MaxFormat = 0 })
 		require.Equal(t, rolledBack.nodeID, checkUpgrade(t, fleet.addNode(t, "")).GetAwaitedNode(formatgate.LayerFormat))
+	})
+}
+
+func TestStoppedNodeKeepsTheFormatGateClosedWhateverItsRecordStates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := newMemoryFleet()
+		stopped, upgraded := fleet.addNode(t, ""), fleet.addNode(t, "")
+		fleet.isPoweredOff.Store(true)
+		time.Sleep(time.Minute)
+		upgrade := checkUpgrade(t, upgraded)
+		require.False(t, upgraded.FormatGate.IsOpen())
+		require.Equal(t, stopped.nodeID, upgrade.GetAwaitedNode(formatgate.SafeguardFormat))
+
+		require.NoError(t, upgraded.RemoveNode(t.Context(), stopped.nodeID))
+		require.NoError(t, upgrade.Check(t.Context()))
+		require.True(t, upgraded.FormatGate.Allows(formatgate.SafeguardFormat))
+	})
+}
+
+func TestDrainingNodeThatMissesAProbeKeepsTheFormatGateClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := newMemoryFleet()
+		draining, err := fleet.addNode(t, "").Register(t.Context(), func(record *Record) { record.MaxFormat, record.Draining = 0, true })
+		require.NoError(t, err)
+		_, err = stream.OpenEpoch(t.Context(), fleet.store, draining.Stream(), 1, nil)
+		require.NoError(t, err)
+		upgraded := fleet.addNode(t, "")
+		fleet.isPoweredOff.Store(true)
+		time.Sleep(time.Minute)
+		require.Equal(t, draining.Node, checkUpgrade(t, upgraded).GetAwaitedNode(formatgate.LayerFormat))
 	})
 }
 

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -114,7 +115,7 @@ func (r *Router) waitForOwner(ctx context.Context, name string) (Location, error
 		if err == nil {
 			r.cache.Add(name, location)
 		}
-		if code := failure.CodeOf(err); code != failure.Unavailable && code != failure.Internal {
+		if !isInconclusive(err) {
 			return location, err
 		}
 		if !contextutil.Sleep(ctx, routeRetryInterval) {
@@ -163,15 +164,20 @@ func (r *Router) pollNode(ctx context.Context, node string, startTime time.Time)
 	return r.membership.getMember(node)
 }
 
-// findOwner reads the owner from the store. If the store is slow it asks the
-// other nodes too, so that requests are served during a store outage.
+// findOwner reads the owner from the store. If that read is slow or fails it asks the
+// other nodes too, so that requests are served during a store outage of any kind.
 func (r *Router) findOwner(ctx context.Context, name string) (Location, error) {
-	storeCtx, cancel := context.WithCancel(ctx)
+	lookupCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan Location, 1)
-	timer := time.AfterFunc(refreshTimeout, func() { r.askNodes(storeCtx, name, answers, cancel) })
-	current, err := catalog.ReadManifestByName(storeCtx, r.membership.store, name)
+	askNodes := sync.OnceFunc(func() { r.askNodes(lookupCtx, name, answers, cancel) })
+	timer := time.AfterFunc(refreshTimeout, askNodes)
+	current, err := catalog.ReadManifestByName(lookupCtx, r.membership.store, name)
 	timer.Stop()
+	if isInconclusive(err) {
+		defer time.AfterFunc(watchProbeTimeout, cancel).Stop() // A silent node must not prevent the next read.
+		askNodes()
+	}
 	switch {
 	case len(answers) > 0:
 		return <-answers, nil
@@ -179,6 +185,12 @@ func (r *Router) findOwner(ctx context.Context, name string) (Location, error) {
 		return Location{}, err
 	}
 	return r.waitUntilServed(ctx, current.Tenant, current.Owner.Stream)
+}
+
+// isInconclusive reports whether err says nothing about the tenant, unlike an absent name or a damaged manifest.
+func isInconclusive(err error) bool {
+	code := failure.CodeOf(err)
+	return code == failure.Unavailable || code == failure.Internal
 }
 
 func (r *Router) askNodes(ctx context.Context, name string, answers chan<- Location, onAnswer func()) {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -72,6 +73,20 @@ func TestWaitingLookupFollowsAChangeOfOwner(t *testing.T) {
 		location, err := NewRouter(fleet.addNode(t, ""), 10*time.Second).Locate(t.Context(), "orders", false)
 		require.NoError(t, err)
 		assert.Equal(t, claimer.nodeID, location.Node)
+	})
+}
+
+func TestLookupAsksTheOtherNodesIfTheStoreRefusesItsRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := newMemoryFleet()
+		owner := fleet.addNode(t, "")
+		id := createTenant(t, fleet, "orders", owner.Self().Stream()).Manifest.Tenant
+		LocateMethod.Handle(fleet.servers[owner.nodeID], func(context.Context, string) (chain.TenantID, error) { return id, nil })
+		router := NewRouter(fleet.addNode(t, ""), 10*time.Second)
+		fleet.store.SetHook(func(context.Context, memstore.Request, func() error) error { return errors.New("403 AccessDenied") })
+		location, err := router.Locate(t.Context(), "orders", false)
+		require.NoError(t, err)
+		assert.Equal(t, Location{id, owner.Self().Address}, location)
 	})
 }
 
