@@ -21,6 +21,9 @@ const silenceTimeout = 2 * time.Second
 // ErrRetired reports that a request reached no handler, and that the Client takes no more.
 var ErrRetired = errors.New("the multiplexed connection is retired")
 
+// ErrRefused is the ErrRetired of a request that a stopping server has refused.
+var ErrRefused = fmt.Errorf("%w: the server is stopping", ErrRetired)
+
 // Client sends requests over one connection. It is safe for concurrent use.
 type Client struct {
 	connection framedConn
@@ -158,7 +161,7 @@ func (b *responseBody) receiveFrame() error {
 		case frameEnd:
 			b.hasEnded = true
 		case frameRefusal:
-			return ErrRetired
+			return ErrRefused
 		default:
 			return fmt.Errorf("the connection was closed or the response was aborted: %w", io.ErrUnexpectedEOF)
 		}

@@ -54,6 +54,10 @@ func (m *multiplexer) sendRequest(request *http.Request) (*http.Response, error)
 	if !errors.Is(err, httpmux.ErrRetired) {
 		return response, err
 	}
+	if errors.Is(err, httpmux.ErrRefused) {
+		// The node is about to close its idle connections, and a request on one of them would have an unknown outcome.
+		(&http.Client{Transport: transport}).CloseIdleConnections()
+	}
 	m.replaceConnection(connection, nil)
 	request = request.Clone(request.Context())
 	if request.Body, err = request.GetBody(); err != nil {

@@ -70,7 +70,11 @@ func (h *Handler) servePositions(c *call) error {
 }
 
 func (h *Handler) serveDrain(c *call) error {
-	return h.routeToNode(c, c.request.PathValue("node"), func() error {
+	node := c.request.PathValue("node")
+	if node != h.options.Config.NodeID {
+		h.options.Membership.RefreshNode(c.getContext(), node)
+	}
+	return h.routeToNode(c, node, func() error {
 		return h.runOperation(c, func(ctx context.Context) (result any, err error) {
 			err = h.auditLog.runAudited(c, nil, func() (err error) {
 				result, err = h.backend.Drain(ctx)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"net/http/pprof"
 	"path/filepath"
@@ -68,6 +69,7 @@ type Handler struct {
 	auditLog       auditLog
 	pastAuditTimes *pastAuditTimes
 	routeTimeout   time.Duration
+	running        runningCalls
 	// hijacked holds the WebSockets and multiplexed requests, for which http.Server.Shutdown does not wait.
 	hijacked *task.Group
 	// lifetime ends when the Handler is closed.
@@ -90,6 +92,7 @@ func NewHandler(options Options) *Handler {
 		tokenChecks:    newTokenChecks(),
 		pastAuditTimes: newPastAuditTimes(),
 		routeTimeout:   defaultRouteTimeout,
+		running:        newRunningCalls(),
 	}
 	h.sqlServer = hrana.NewServer(hrana.Options{
 		NodeID: settings.NodeID, RedeemAtIssuer: h.redeemBatonAtIssuer, Memory: options.Resources.Memory,
@@ -119,14 +122,7 @@ func (h *Handler) HandlePeers(server *peer.Server) {
 }
 
 // Shutdown is http.Server.Shutdown for the WebSockets and the multiplexed requests.
-func (h *Handler) Shutdown(ctx context.Context) {
-	ctx, finish := context.WithCancel(ctx)
-	go func() {
-		defer finish()
-		h.hijacked.Close()
-	}()
-	<-ctx.Done()
-}
+func (h *Handler) Shutdown(ctx context.Context) { closeGroup(ctx, h.hijacked, math.MaxInt64) }
 
 // Close closes the open SQL streams, cancels the running operations and waits for them.
 func (h *Handler) Close() {
@@ -210,6 +206,7 @@ func (h *Handler) serveCall(c *call) error {
 		return err
 	}
 	defer releaseConnection()
+	defer h.running.addCall(c)()
 	defer c.releaseReservations()
 	if err := h.limits.admitCall(c); err != nil {
 		return err

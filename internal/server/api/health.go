@@ -18,6 +18,9 @@ func (h *Handler) getHealth(c *call) healthResponse {
 	if len(health.WaitingTenants) > 0 && (h.authenticateCall(c) != nil || !c.identity.Admin) {
 		health.WaitingTenants = nil
 	}
+	if h.running.isStopping() {
+		health.Ready, health.Problems = false, append(health.Problems, "the node is stopping")
+	}
 	switch {
 	case !health.Ready:
 		return healthResponse{"not_ready", health}
