@@ -55,7 +55,7 @@ func (t *Tenant) ProveRestorable(ctx context.Context, position chain.Position) e
 		}
 		bypassed, err := release.ProvePosition(ctx, reader, position, options)
 		if len(bypassed) > 0 {
-			t.ReportRestoreDamage()
+			t.ReportRestoreDamage(nil, bypassed...)
 		}
 		return err
 	})

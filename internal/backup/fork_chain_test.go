@@ -236,7 +236,7 @@ func TestDamageThatAForkReportsIsFoundAmongTheHeldObjectsOfATombstone(t *testing
 		n.advanceClockUntil(func() bool { return root.tenant.Manifest().IsExpired() })
 		n.deleteSnapshot(root.tenant.Manifest().Held[0])
 
-		root.tenant.ReportRestoreDamage()
+		root.tenant.ReportRestoreDamage(nil)
 		advanceClock(time.Second)
 		require.NotZero(t, root.notificationCount.Load())
 	})

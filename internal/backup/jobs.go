@@ -36,6 +36,8 @@ const (
 	jobNotifyForks
 	jobAudit
 	jobAuditAfterLoss
+	jobConfirmDamage
+	jobReportDamage
 	jobSample
 	jobScrub
 )
@@ -70,6 +72,7 @@ type workers struct {
 	pinMonitor  *pins.Monitor
 	repairer    *repair.Repairer
 	reporter    *repair.Reporter
+	tracker     *repair.Tracker
 	verifier    *repair.Verifier
 }
 
@@ -124,12 +127,17 @@ func (t *Tenant) connectRepairWorkers() {
 	t.pinMonitor.Repair, t.pinMonitor.RequestScrub = t.repairHeldObjects, t.requestHeldScrub
 	t.releaser.FillSkippedRanges = t.repairer.FillSkippedRanges
 	t.reporter = &repair.Reporter{Committer: committer, Position: t.position}
+	t.tracker = &repair.Tracker{
+		Repairer: t.repairer, Forwarder: &repair.Forwarder{Repairer: t.repairer, Sender: t.source},
+		WakePlanner: func() { t.planner.Wake(0) },
+	}
+	t.snapshotter.ReportAncestorDamage = t.tracker.ReportAncestorDamage
 	t.verifier = &repair.Verifier{
 		Tenant: tenant, Committer: committer, Schedule: &t.service.schedule,
 		Healer:   &repair.RecordHealer{Tenant: tenant, Committer: committer, Names: t.source, Index: t.service.options.Stream},
 		Scrubber: scrubber, Repairer: t.repairer, Reporter: t.reporter, Lifetime: t.tasks.Context(),
 		VerifyLocal: t.source.VerifyLocal, AdvanceIdleHorizon: t.expirer.AdvanceIdleHorizon, RequestScrub: t.RequestVerification,
-		CompactAncestors: t.source.CompactAncestors,
+		CompactAncestors: t.source.CompactAncestors, Tracker: t.tracker,
 	}
 }
 
@@ -156,6 +164,8 @@ func (w *workers) defineJobs() []scheduler.Job {
 		jobNotifyForks:     define("notify forks", metadata, nil, w.pinMonitor.FindNotificationTime, w.pinMonitor.NotifyForks),
 		jobAudit:           define("audit objects", metadata, nil, w.verifier.FindAuditTime, w.verifier.RunAudit),
 		jobAuditAfterLoss:  define("audit after loss", metadata, nil, w.verifier.FindLossAuditTime, w.verifier.RunLossAudit),
+		jobConfirmDamage:   define("confirm damage", metadata, nil, w.tracker.FindConfirmationTime, w.tracker.ConfirmReports),
+		jobReportDamage:    define("report damage", metadata, nil, w.tracker.Forwarder.FindReportTime, w.tracker.Forwarder.SendReports),
 		jobSample:          define("verify restores", database, locks.verification, w.verifier.FindSampleTime, w.verifier.RunSamples),
 		jobScrub:           define("scrub objects", database, locks.verification, w.verifier.FindScrubTime, w.verifier.RunScrub),
 	}

@@ -35,6 +35,7 @@ type Source interface {
 	generation.Database
 	release.Log
 	repair.NameChecker
+	repair.ReportSender
 	pins.ForkNotifier
 	pins.SourceNotifier
 	// CompactAncestors has the tenants whose objects a fork reads call CompactTail. It ignores their failures.

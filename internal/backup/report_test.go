@@ -23,7 +23,7 @@ func TestVerifyReportsDamageThatAFailedRestoreHadRepaired(t *testing.T) {
 		n.writeSegments(d, 2, 2)
 		key, parentID := n.listKeys("/segments/")[0], d.tenant.Status().Generation
 		require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
-		d.tenant.ReportRestoreDamage()
+		d.tenant.ReportRestoreDamage(failure.NewMissing(key))
 		advanceClock(time.Minute)
 		repairID := d.tenant.Status().Generation
 		require.NotEqual(t, parentID, repairID)

@@ -38,9 +38,10 @@ func (s *Service) Adopt(current *catalog.Versioned, source Source) *Tenant {
 	t.connectStorageWorkers()
 	t.connectRepairWorkers()
 	t.planner = scheduler.NewPlanner(scheduler.PlannerOptions{
-		Jobs: t.defineJobs(), Pool: s.pool, Clock: s.options.Clock, Tasks: t.tasks,
+		DefineJobs: t.defineJobs, Pool: s.pool, Clock: s.options.Clock, Tasks: t.tasks,
 		GetManifest: t.committer.Manifest, IsAllowed: isJobAllowed, OnFailure: t.reportJobFailure,
 	})
+	t.tracker.Load(m)
 	s.addTenant(t)
 	manifestObserver{t}.OnManifest(m, m, commit.Loaded)
 	t.RetryRepair()
@@ -99,17 +100,30 @@ func (t *Tenant) RequestVerification() {
 	t.requestHeldScrub()
 }
 
-// ReportRestoreDamage states that a restore met damage. It requests a verification, whose findings the next Verify reports.
-func (t *Tenant) ReportRestoreDamage() {
+// ReportRestoreDamage states that a restore has failed with err, or has avoided the objects bypassed. That holds the
+// published position, and requests a verification, whose findings the next Verify reports. It does no I/O.
+func (t *Tenant) ReportRestoreDamage(err error, bypassed ...manifest.Damage) {
 	t.reporter.ExpectDamage()
+	t.tracker.Report(err, bypassed...)
 	t.RequestVerification()
+}
+
+// HandleDamageReport is ReportRestoreDamage for the keys that another tenant has met. It returns once a crash cannot lose them.
+func (t *Tenant) HandleDamageReport(ctx context.Context, keys []string) error {
+	for _, key := range keys {
+		t.ReportRestoreDamage(failure.NewMissing(key))
+	}
+	if m := t.Manifest(); !isJobAllowed(jobConfirmDamage, m) {
+		return nil
+	}
+	return t.runExplicit(ctx, nil, t.tracker.ConfirmReports)
 }
 
 // ReportRebuildFailure states that damage kept the local database from being restored. Every request to such a
 // tenant fails in this way, so it starts a verification only until one has recorded that no repair is possible.
-func (t *Tenant) ReportRebuildFailure() {
+func (t *Tenant) ReportRebuildFailure(err error, bypassed ...manifest.Damage) {
 	if t.Manifest().Protection() != manifest.Unrepairable {
-		t.ReportRestoreDamage()
+		t.ReportRestoreDamage(err, bypassed...)
 	}
 }
 
@@ -134,6 +148,7 @@ func (t *Tenant) confirmDamage(ctx context.Context, err error) error {
 		return err
 	}
 	defer t.RequestVerification()
+	defer t.tracker.Report(err)
 	return cmp.Or(t.committer.ConfirmOwnership(ctx), err)
 }
 

@@ -39,13 +39,13 @@ func TestLossIsListedAfterARestartThatFollowsACancelledSnapshot(t *testing.T) {
 		d.viewErr, n.keepsHook = failure.NewCorrupt(key, chain.ErrMalformed), true
 		n.failRequests(objectstore.MethodGet, "/segments/") // The scrub takes longer than the cancellation.
 		n.failOver()
-		d.tenant.ReportRebuildFailure()
+		d.tenant.ReportRebuildFailure(nil)
 		advanceClock(time.Minute)
 		require.Equal(t, manifest.Unrepairable, d.tenant.Manifest().Protection())
 
 		n.keepsHook = false
 		n.restartProcess()
-		d.tenant.ReportRebuildFailure()
+		d.tenant.ReportRebuildFailure(nil)
 		advanceClock(time.Minute)
 		require.Empty(t, d.tenant.Status().Restorable)
 	})
@@ -58,7 +58,7 @@ func TestDormantTenantIsRepairedWhenARestartReturnsItsFiles(t *testing.T) {
 		key := n.listKeys("/snapshots/")[0]
 		require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
 		d.viewErr = failure.NewMissing(key)
-		d.tenant.ReportRebuildFailure()
+		d.tenant.ReportRebuildFailure(nil)
 		advanceClock(time.Minute)
 		require.Equal(t, manifest.Unrepairable, d.tenant.Manifest().Protection())
 

@@ -92,7 +92,7 @@ func TestLiveTenantWithoutLocalFilesListsItsLossAndIsRepairedIfTheyReturn(t *tes
 			require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
 			d.eraseLocalState()
 			d.viewErr = failure.NewMissing(key)
-			d.tenant.ReportRebuildFailure()
+			d.tenant.ReportRebuildFailure(nil)
 			advanceClock(time.Minute)
 			status, stats := d.tenant.Status(), n.service.Stats()
 			require.False(t, status.Protected)

@@ -8,6 +8,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/blockcache"
 )
 
@@ -17,7 +18,7 @@ func (f *fixture) requireExactPages(name string, states ...exportedState) {
 	ctx, store := f.t.Context(), f.openStore()
 	reader, err := restore.Open(ctx, store, f.waitForStatus(name).ID)
 	require.NoError(f.t, err)
-	options := restore.PageOptions{Cache: blockcache.New(256 << 20), OnDamage: func() { f.t.Error("a read met damage") }}
+	options := restore.PageOptions{Cache: blockcache.New(256 << 20), OnDamage: func(error, ...manifest.Damage) { f.t.Error("a read met damage") }}
 	for _, state := range states {
 		position, err := reader.Resolve(ctx, chain.AtTxid(state.Txid))
 		require.NoError(f.t, err)

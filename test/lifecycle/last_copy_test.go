@@ -31,6 +31,7 @@ func (f *fixture) hideDamagedPack() {
 	key := f.listKeys(manifest.KindPack)[2]
 	f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
 	require.Zero(f.t, f.readManifest().Compacted.Txid)
+	f.refuseUploads(key) // A replica would rewrite the pack after a seal.
 	f.damageObjects(emulator.DamageDelete, key)
 	require.Error(f.t, f.checkEveryTxid())
 }

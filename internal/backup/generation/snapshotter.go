@@ -59,6 +59,8 @@ type Snapshotter struct {
 	// CountFailures returns the number of consecutive failures of the job CompleteNextSnapshot.
 	CountFailures       func() int
 	RequestVerification func()
+	// ReportAncestorDamage passes on the damage that keeps a fork from copying its base.
+	ReportAncestorDamage func(key string)
 
 	mutex sync.Mutex
 	// failedIDs lists the generations whose commit has failed, but may still take effect.
@@ -208,6 +210,7 @@ func (s *Snapshotter) CompleteSnapshot(ctx context.Context, generationID string)
 			return err
 		}
 		damage := failure.From(err)
+		s.ReportAncestorDamage(damage.Key)
 		marks = append(marks, manifest.Damage{
 			Key: damage.Key, Code: damage.Code, Kind: manifest.KindSnapshot, Generation: generationID,
 		})

@@ -1,6 +1,7 @@
 package published
 
 import (
+	"slices"
 	"sync"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -23,11 +24,17 @@ type positionState struct {
 	isFrozen bool
 	// suspect lists what the discovered damage may have made unrestorable, until its extent is recorded.
 	suspect []manifest.LostRange
+	// hasPendingDamage stops the position from a report of damage to the end of its verification.
+	hasPendingDamage bool
+	// affected is suspect for that damage.
+	affected []manifest.LostRange
 	// suspensionCount counts the calls of Suspend, and resumedCount those that a later check has answered.
 	suspensionCount, resumedCount uint64
 }
 
 func (s positionState) isSuspended() bool { return s.suspensionCount > s.resumedCount }
+
+func (s positionState) isStopped() bool { return s.isFrozen || s.hasPendingDamage || s.isSuspended() }
 
 // Get returns the published txid and the latest restorable time.
 func (p *Position) Get() (chain.Txid, chain.Time) {
@@ -50,6 +57,21 @@ func (p *Position) Unfreeze() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.state.isFrozen, p.state.suspect = false, nil
+}
+
+// SetPendingDamage stops the position while isPending is set. affected is left out of the restorable ranges meanwhile.
+func (p *Position) SetPendingDamage(isPending bool, affected []manifest.LostRange) {
+	p.advance()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.state.hasPendingDamage, p.state.affected = isPending, slices.Clone(affected)
+}
+
+// ResumeHold stops the position where the pending damage of an earlier owner or process has stopped it.
+func (p *Position) ResumeHold(txid chain.Txid, time chain.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.state.txid, p.state.time, p.state.hasPendingDamage = max(p.state.txid, txid), max(p.state.time, time), true
 }
 
 // Suspend stops the position, and withholds every confirmation of it, because any object may have been lost.
@@ -83,7 +105,7 @@ func (p *Position) advance() (positionState, *manifest.Manifest) {
 	state, m := &p.state, p.Chain.Committer.Manifest()
 	if m.Hold != nil {
 		state.txid, state.time = max(state.txid, m.Hold.Txid), max(state.time, m.Hold.Time)
-	} else if !state.isFrozen && !state.isSuspended() {
+	} else if !state.isStopped() {
 		state.txid, state.time = max(state.txid, head.Position.Txid), max(state.time, head.ClosedTime)
 	}
 	return *state, m

@@ -31,7 +31,7 @@ func (p *Position) Status() Status {
 	_, isLost := m.FindLostRange(state.txid)
 	status := Status{
 		BackupTxid: state.txid, BackupTime: state.time, VerifiedAt: m.Verification.VerifiedAt,
-		Protected:  m.Protection() == manifest.Protected && !state.isFrozen && !state.isSuspended() && !isLost,
+		Protected:  m.Protection() == manifest.Protected && !state.isStopped() && !isLost,
 		Restorable: listRestorable(m, state), Lost: listLost(m, state, p.Chain.FindHead(m)),
 	}
 	for _, generation := range m.Generations {
@@ -53,11 +53,18 @@ func (p *Position) IsRestorable(txid chain.Txid) (bool, error) {
 		return false, lost.Err()
 	}
 	ranges := listRestorable(m, state)
-	return m.IsExpired() || (len(ranges) > 0 && ranges[len(ranges)-1].ToTxid == state.txid), nil
+	return m.IsExpired() || (!state.hasPendingDamage && len(ranges) > 0 && ranges[len(ranges)-1].ToTxid == state.txid), nil
+}
+
+// ListRecordedRanges is Status.Restorable with the points that unrecorded damage may affect. A verification restores those.
+func (p *Position) ListRecordedRanges() []chain.Range {
+	state, m := p.advance()
+	state.suspect, state.affected = nil, nil
+	return listRestorable(m, state)
 }
 
 func listRestorable(m *manifest.Manifest, state positionState) []chain.Range {
-	excluded := slices.Concat(m.Lost, state.suspect)
+	excluded := slices.Concat(m.Lost, state.suspect, state.affected)
 	if _, isListed := m.FindLostRange(state.txid); m.Protection() == manifest.Unrepairable && !isListed {
 		// The latest point failed to restore, and no verification has located the damage yet.
 		base := m.Generations[m.FindLatestSnapshotIndex()].Base

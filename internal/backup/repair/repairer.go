@@ -39,11 +39,16 @@ type Repairer struct {
 	FormatGate      *formatgate.Gate
 }
 
-// freezePosition stops the position, and withdraws the points that found may affect until their repair is recorded.
-func (r *Repairer) freezePosition(ctx context.Context, found scrub.Result) error {
-	r.Position.Freeze(nil)
+// findAffectedRanges returns the points that found may make unrestorable, and those that are already lost.
+func (r *Repairer) findAffectedRanges(ctx context.Context, found scrub.Result) ([]manifest.LostRange, error) {
 	m := r.Committer.Manifest().Clone()
 	var marks []manifest.Damage
+	for _, key := range found.ListKeys() {
+		if isAncestorDamage(m, found, key) && m.DependsOnSource() {
+			marks = append(marks, manifest.Damage{Key: key, Kind: manifest.KindSnapshot, Generation: m.Generations[0].ID})
+			break
+		}
+	}
 	for _, object := range found.Objects {
 		mark := manifest.Damage{Key: object.Key, Kind: object.Kind, Generation: object.Generation}
 		switch {
@@ -63,8 +68,13 @@ func (r *Repairer) freezePosition(ctx context.Context, found scrub.Result) error
 		marks = append(marks, manifest.Damage{Range: chain.Range{FromTxid: txid, FromTime: m.OldestBase().Time}})
 	}
 	err := r.Chain.RecordDamage(ctx, m, marks)
-	r.Position.Freeze(m.Lost)
-	return err
+	return m.Lost, err
+}
+
+// isAncestorDamage reports whether the finding at key is an object that the fork m reads from another tenant.
+func isAncestorDamage(m *manifest.Manifest, found scrub.Result, key string) bool {
+	_, hasOwner := findObjectOwner(key)
+	return len(listOtherOwners(m, key)) > 0 && (hasOwner || !found.IsTailDamaged)
 }
 
 // repairChain replaces the objects that have another copy, marks the rest, and starts a generation from

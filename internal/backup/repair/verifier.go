@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +46,7 @@ type Verifier struct {
 	Scrubber  *scrub.Scrubber
 	Repairer  *Repairer
 	Reporter  *Reporter
+	Tracker   *Tracker
 	// Lifetime ends when the tenant leaves this node.
 	Lifetime context.Context
 	// VerifyLocal hashes the live database and rebuilds it if it is damaged.
@@ -56,6 +58,8 @@ type Verifier struct {
 	// CompactAncestors replaces the packs that a fork shares with segments from their owners' logs.
 	CompactAncestors func(context.Context)
 
+	// isChecking is set during checkData, whose own pending damage must not queue a second check.
+	isChecking atomic.Bool
 	// repairCount counts the repairs that have started.
 	repairCount atomic.Uint64
 	// auditedSuspensionCount counts the suspensions of the position that precede the last RunLossAudit.
@@ -85,7 +89,9 @@ func (v *Verifier) auditObjects(ctx context.Context) (hasDamage bool, err error)
 		return false, err
 	}
 	v.countDamage(healed)
-	if hasDamage, err = v.Scrubber.AuditObjects(ctx); hasDamage {
+	findings, err := v.Scrubber.AuditObjects(ctx)
+	if hasDamage = len(findings) > 0; hasDamage {
+		v.Tracker.reportFindings(findings)
 		v.RequestScrub()
 	}
 	return hasDamage, cmp.Or(err, v.reportRecordError(ctx, recordErr))
@@ -147,6 +153,7 @@ func (v *Verifier) FindSampleTime(m *manifest.Manifest, lastRun chain.Time) chai
 func (v *Verifier) RunSamples(ctx context.Context) error {
 	findings := verify.Findings{}
 	wrongTxids, err := v.Scrubber.RestoreSamplePoints(ctx, findings)
+	v.Tracker.reportFindings(findings)
 	// A published txid that the store does not show means that its pack is lost.
 	if len(findings) > 0 || failure.CodeOf(err) == failure.NotBackedUp {
 		_, err := v.CheckEveryObject(ctx, nil, wrongTxids...)
@@ -163,6 +170,9 @@ func (v *Verifier) RunSamples(ctx context.Context) error {
 
 // FindScrubTime is the due time of RunScrub.
 func (v *Verifier) FindScrubTime(m *manifest.Manifest, _ chain.Time) chain.Time {
+	if v.Tracker.needsVerification(m) && !v.isChecking.Load() {
+		return scheduler.Immediately
+	}
 	// A commit after an unrepairable tenant's frozen position shows that it has a database again.
 	if m.Protection() == manifest.Unrepairable && v.Repairer.Chain.FindHead(m).Position.Txid > m.Hold.Txid {
 		return scheduler.Immediately
@@ -192,6 +202,9 @@ func (v *Verifier) CheckEveryObject(
 // checkData is the part of CheckEveryObject that reads immutable objects. all holds the healed records, and
 // receives its findings.
 func (v *Verifier) checkData(ctx context.Context, all verify.Findings, scan *Scan, suspectTxids []chain.Txid) error {
+	v.isChecking.Store(true)
+	defer v.Tracker.WakePlanner()
+	defer v.isChecking.Store(false)
 	isExplicit, err := scheduler.IsExplicit(ctx), v.checkOwnership(ctx)
 	suspensionCount, isSuspended := v.Repairer.Position.GetSuspension()
 	if isExplicit {
@@ -206,12 +219,17 @@ func (v *Verifier) checkData(ctx context.Context, all verify.Findings, scan *Sca
 	if err != nil {
 		return err
 	}
+	pendingKeys := v.Tracker.listKeys()
+	if m := v.Committer.Manifest(); len(pendingKeys) > 0 && m.DependsOnSource() {
+		// A fork's own objects say nothing about those of its ancestors, so it restores its whole base.
+		suspectTxids = append(slices.Clone(suspectTxids), m.Generations[0].Base.Txid)
+	}
 	known, err := v.Repairer.reviewMarks(ctx)
 	if err != nil {
 		return err
 	}
 	found := scrub.Result{Findings: verify.Findings{}}
-	if len(all)+len(known)+len(suspectTxids) > 0 || isSuspended || !v.waitForCleanScan(ctx, scan) {
+	if len(all)+len(known)+len(suspectTxids)+len(pendingKeys) > 0 || isSuspended || !v.waitForCleanScan(ctx, scan) {
 		if found, err = v.Scrubber.FindDamage(ctx, known, suspectTxids); err != nil {
 			return err
 		}
@@ -227,6 +245,12 @@ func (v *Verifier) checkData(ctx context.Context, all verify.Findings, scan *Sca
 	v.countDamage(all)
 	err = v.concludeCheck(ctx, found, needsRepair)
 	maps.Copy(all, found.Findings)
+	if found.IsPartial {
+		pendingKeys = nil // They may be in the generations that were not read.
+	}
+	if err == nil {
+		err = v.Tracker.resolveKeys(ctx, append(pendingKeys, found.ListKeys()...))
+	}
 	if err != nil {
 		return err
 	}
@@ -275,13 +299,18 @@ func (v *Verifier) concludeCheck(ctx context.Context, found scrub.Result, needsR
 
 func (v *Verifier) runRepair(ctx context.Context, found scrub.Result) error {
 	v.repairCount.Add(1)
-	if err := v.Repairer.freezePosition(ctx, found); err != nil {
+	v.Repairer.Position.Freeze(nil)
+	affected, err := v.Repairer.findAffectedRanges(ctx, found)
+	if v.Repairer.Position.Freeze(affected); err != nil {
 		return err
 	}
 	if scheduler.IsExplicit(ctx) || v.Reporter.hasRestoreDamage.Load() {
 		if err := v.Reporter.recordUnreported(ctx, found.Findings); err != nil {
 			return err
 		}
+	}
+	if err := v.Tracker.recordFindings(ctx, found, affected); err != nil {
+		return err
 	}
 	v.CompactAncestors(ctx)
 	return v.Repairer.repairChain(ctx, found)

@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/task"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/blockcache"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -30,8 +31,11 @@ type PageOptions struct {
 	// Options configures such a restore. Its Throttle and RequirePins also apply to reads on demand.
 	Options
 	// OnDamage, if not nil, is called after a read has met a referenced object that is missing or corrupt.
-	OnDamage func()
+	OnDamage DamageHandler
 }
+
+// DamageHandler receives the error of a read, which may be nil, and the damaged objects that the read has avoided.
+type DamageHandler func(err error, bypassed ...manifest.Damage)
 
 // Pages reads one state of a tenant from the store on demand. Each page is exact, or the error names
 // the object at fault. It outlasts compaction, and is safe for concurrent use.
@@ -149,7 +153,8 @@ func (p *Pages) buildPages(ctx context.Context, interval pageInterval, buffer []
 // runWithPlan calls use with path, unless that is nil, and then with other plans for as long as it loses an object.
 // Damage is not remembered between calls, because it may concern only a few pages of the best plan.
 func (p *Pages) runWithPlan(ctx context.Context, path *pagePlan, use func(*pagePlan) error) error {
-	damage, hasBypassed := &damageSet{}, false
+	damage := &damageSet{}
+	var bypassed []manifest.Damage
 	err := p.reader.runWithReload(ctx, damage, func(current *view) error {
 		if previous := path; previous != nil {
 			path = nil
@@ -160,17 +165,17 @@ func (p *Pages) runWithPlan(ctx context.Context, path *pagePlan, use func(*pageP
 		if err == nil {
 			err = use(next)
 		}
-		if hasBypassed = len(pathPlanner.avoided) > 0; err == nil {
+		if bypassed = pathPlanner.avoided; err == nil {
 			p.path.Store(next)
 		}
 		return err
 	})
 	if failure.IsDamage(err) && !p.options.IgnoreRetention && p.reader.Manifest().IsBeforeHistory(p.position.Txid) {
 		// The point has expired since it was resolved.
-		err, hasBypassed = checkPoint(p.reader.Manifest(), chain.AtTxid(p.position.Txid), true), false
+		err, bypassed = checkPoint(p.reader.Manifest(), chain.AtTxid(p.position.Txid), true), nil
 	}
-	if p.options.OnDamage != nil && (hasBypassed || failure.IsDamage(err)) {
-		p.options.OnDamage()
+	if p.options.OnDamage != nil && (len(bypassed) > 0 || failure.IsDamage(err)) {
+		p.options.OnDamage(err, bypassed...)
 	}
 	if err == nil {
 		return nil

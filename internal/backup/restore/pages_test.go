@@ -162,7 +162,7 @@ func TestPagesOutliveTheCompactionOfTheirObjects(t *testing.T) {
 	for _, keepsHashes := range []bool{true, false} {
 		f, store, packKey := newLayeredFixture(t)
 		cache := blockcache.New(1 << 20)
-		pages := f.requirePages(65, PageOptions{Cache: cache, OnDamage: func() {
+		pages := f.requirePages(65, PageOptions{Cache: cache, OnDamage: func(error, ...manifest.Damage) {
 			t.Error("compaction is reported as damage")
 		}})
 		generation := f.manifest.CurrentGeneration()
@@ -193,7 +193,7 @@ func TestDamageFailsOnlyItsPagesAndNamesItsObject(t *testing.T) {
 			intact, err := store.Get(t.Context(), object.Key)
 			require.NoError(t, errors.Join(err, store.Damage(object.Key, action)))
 			var isReported atomic.Bool
-			pages, err := f.openPages(70, PageOptions{OnDamage: func() { isReported.Store(true) }})
+			pages, err := f.openPages(70, PageOptions{OnDamage: func(error, ...manifest.Damage) { isReported.Store(true) }})
 			errs := []error{err}
 			if err == nil {
 				errs = f.readEveryPage(pages, 1)
@@ -217,7 +217,7 @@ func TestPagesTakeTheParentGenerationAroundADamagedSnapshot(t *testing.T) {
 	f.startGeneration(60)
 	require.NoError(t, store.Damage(f.addSnapshot().ChunkList.Key, memstore.DamageFlip))
 	var reportCount atomic.Int64
-	options := PageOptions{OnDamage: func() { reportCount.Add(1) }}
+	options := PageOptions{OnDamage: func(error, ...manifest.Damage) { reportCount.Add(1) }}
 	require.Empty(t, f.readEveryPage(f.requirePages(70, options), 1))
 
 	f.startGeneration(60)
@@ -359,7 +359,7 @@ func TestReadaheadFollowsScatteredChildrenButNotRandomReads(t *testing.T) {
 func TestPointThatExpiresDuringAPageReadIsNotReportedAsDamage(t *testing.T) {
 	f, store, _ := newLayeredFixture(t)
 	cache := blockcache.New(1 << 20)
-	pages := f.requirePages(65, PageOptions{Cache: cache, OnDamage: func() { t.Error("expiry is reported as damage") }})
+	pages := f.requirePages(65, PageOptions{Cache: cache, OnDamage: func(error, ...manifest.Damage) { t.Error("expiry is reported as damage") }})
 	for _, ref := range f.manifest.CurrentGeneration().Segments {
 		require.NoError(t, store.Delete(t.Context(), ref.Objects[0].Key))
 	}

@@ -34,7 +34,7 @@ func (r *Reader) restoreUnlinked(ctx context.Context, at chain.Position, options
 		return current.producePages(ctx, restored.writePages)
 	})
 	if options.OnDamage != nil && (failure.IsDamage(err) || len(result.Damaged) > 0) {
-		options.OnDamage()
+		options.OnDamage(err, result.Damaged...)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
-	"unique"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
@@ -20,13 +19,13 @@ const (
 	maxRetryDelay     = 2 * minRetryDelay << maxRetryDoublings
 )
 
-// Kind is the index of a Job in PlannerOptions.Jobs.
+// Kind is the index of a Job in the result of PlannerOptions.DefineJobs.
 type Kind int
 
 // Job defines one kind of background work. A tenant runs at most one job of a kind at a time.
 type Job struct {
-	// label is shared by all tenants, most of which are idle.
-	label unique.Handle[jobLabel]
+	name string
+	cost Cost
 	// Lock is held during Run.
 	Lock Lock
 	// FindDueTime does no I/O. lastRun is the start of the last successful run, or the time of NewPlanner.
@@ -34,23 +33,19 @@ type Job struct {
 	Run         func(context.Context) error
 }
 
-type jobLabel struct {
-	name string
-	cost Cost
-}
-
 // NewJob returns the Job with these fields.
 func NewJob(
 	name string, cost Cost, lock Lock, findDueTime func(*manifest.Manifest, chain.Time) chain.Time, run func(context.Context) error,
 ) Job {
-	return Job{label: unique.Make(jobLabel{name, cost}), Lock: lock, FindDueTime: findDueTime, Run: run}
+	return Job{name: name, cost: cost, Lock: lock, FindDueTime: findDueTime, Run: run}
 }
 
 // PlannerOptions configures a Planner.
 type PlannerOptions struct {
-	Jobs  []Job
-	Pool  *Pool
-	Clock clock.Clock
+	// DefineJobs always returns the same jobs. The Planner does not keep them, because most tenants are idle.
+	DefineJobs func() []Job
+	Pool       *Pool
+	Clock      clock.Clock
 	// Tasks admits every run. Its end stops the Planner.
 	Tasks       *task.Group
 	GetManifest func() *manifest.Manifest
@@ -84,7 +79,7 @@ type jobState struct {
 
 // NewPlanner returns a Planner that runs nothing before its first Wake.
 func NewPlanner(options PlannerOptions) *Planner {
-	planner := &Planner{options: options, states: make([]jobState, len(options.Jobs))}
+	planner := &Planner{options: options, states: make([]jobState, len(options.DefineJobs()))}
 	now := options.Clock.Now()
 	for kind := range planner.states {
 		planner.states[kind].lastRun = now
@@ -118,8 +113,11 @@ func (p *Planner) CountFailures(kind Kind) int { return int(p.getState(kind).fai
 
 // Preempt cancels the running jobs that use lock. They are retried later.
 func (p *Planner) Preempt(lock Lock) {
-	for kind, job := range p.options.Jobs {
-		if cancel := p.getState(Kind(kind)).cancel; cancel != nil && lock != nil && job.Lock == lock {
+	if lock == nil {
+		return
+	}
+	for kind, job := range p.options.DefineJobs() {
+		if cancel := p.getState(Kind(kind)).cancel; cancel != nil && job.Lock == lock {
 			cancel()
 		}
 	}
@@ -156,14 +154,15 @@ func (p *Planner) submitDueJobs() {
 	}
 	now, nextDueTime := p.options.Clock.Now(), Never
 	p.limitRecordedTimes()
-	for kind := range Kind(len(p.options.Jobs)) {
+	for index, job := range p.options.DefineJobs() {
+		kind := Kind(index)
 		if p.getState(kind).isActive {
 			continue
 		}
-		if dueTime := p.findDueTime(kind); dueTime > now {
+		if dueTime := p.findDueTime(kind, job); dueTime > now {
 			nextDueTime = min(nextDueTime, dueTime)
 		} else {
-			p.submitJob(kind)
+			p.submitJob(kind, job)
 		}
 	}
 	if nextDueTime != Never {
@@ -185,7 +184,7 @@ func (p *Planner) limitRecordedTimes() {
 	}
 }
 
-func (p *Planner) findDueTime(kind Kind) chain.Time {
+func (p *Planner) findDueTime(kind Kind, job Job) chain.Time {
 	state, m := p.getState(kind), p.options.GetManifest()
 	switch {
 	case !p.options.IsAllowed(kind, m):
@@ -193,27 +192,27 @@ func (p *Planner) findDueTime(kind Kind) chain.Time {
 	case state.isRequested:
 		return state.retryAt
 	}
-	return max(state.retryAt, p.options.Jobs[kind].FindDueTime(m, state.lastRun))
+	return max(state.retryAt, job.FindDueTime(m, state.lastRun))
 }
 
-func (p *Planner) submitJob(kind Kind) {
+func (p *Planner) submitJob(kind Kind, job Job) {
 	wasActive := false
 	p.updateState(kind, func(state *jobState) { wasActive, state.isActive = state.isActive, true })
 	if wasActive {
 		return
 	}
 	m := p.options.GetManifest()
-	p.options.Pool.selectQueue(&p.options.Jobs[kind], int64(m.Compacted.PageCount)*int64(m.PageSize)).Submit(func() {
+	p.options.Pool.selectQueue(&job, int64(m.Compacted.PageCount)*int64(m.PageSize)).Submit(func() {
 		// An explicit request may have done the work while the job was queued.
-		if p.findDueTime(kind) <= p.options.Clock.Now() {
-			p.runJob(kind)
+		if p.findDueTime(kind, job) <= p.options.Clock.Now() {
+			p.runJob(kind, job)
 		}
 		p.updateState(kind, func(state *jobState) { state.isActive = false })
 		p.Wake(0)
 	})
 }
 
-func (p *Planner) runJob(kind Kind) {
+func (p *Planner) runJob(kind Kind, job Job) {
 	ctx, cancel := context.WithCancel(p.options.Tasks.Context())
 	defer cancel()
 	_, end, ok := p.options.Tasks.Begin(ctx)
@@ -221,7 +220,7 @@ func (p *Planner) runJob(kind Kind) {
 		return
 	}
 	defer end()
-	job, startedAt, wasRequested := p.options.Jobs[kind], p.options.Clock.Now(), false
+	startedAt, wasRequested := p.options.Clock.Now(), false
 	p.updateState(kind, func(state *jobState) {
 		wasRequested, state.isRequested, state.cancel = state.isRequested, false, cancel
 	})
@@ -239,6 +238,6 @@ func (p *Planner) runJob(kind Kind) {
 		state.failureCount++
 	})
 	if err != nil && ctx.Err() == nil {
-		p.options.OnFailure(ctx, job.label.Value().name, err)
+		p.options.OnFailure(ctx, job.name, err)
 	}
 }

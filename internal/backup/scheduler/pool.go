@@ -64,13 +64,12 @@ func (p *Pool) CountWaitingJobs() (waitingCount int) {
 }
 
 func (p *Pool) selectQueue(job *Job, databaseBytes int64) *Queue {
-	label := job.label.Value()
-	key := queueKey{jobName: label.name, isLarge: label.cost == CostDatabase && databaseBytes >= largeDatabaseBytes}
+	key := queueKey{jobName: job.name, isLarge: job.cost == CostDatabase && databaseBytes >= largeDatabaseBytes}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.queues[key] == nil {
 		concurrency := p.dataConcurrency
-		if label.cost == CostMetadata {
+		if job.cost == CostMetadata {
 			concurrency = metadataConcurrency
 		} else if key.isLarge {
 			concurrency = minDataConcurrency

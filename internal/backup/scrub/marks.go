@@ -121,8 +121,8 @@ func (s *Scrubber) reviewSegment(ctx context.Context, m *manifest.Manifest, ref 
 	return nil
 }
 
-// AuditObjects reports whether a referenced object is missing or has the wrong size, beyond what its mark says.
-func (s *Scrubber) AuditObjects(ctx context.Context) (hasDamage bool, err error) {
+// AuditObjects returns the referenced objects that are missing or have the wrong size, beyond what their marks say.
+func (s *Scrubber) AuditObjects(ctx context.Context) (verify.Findings, error) {
 	m, store, findings := s.Committer.Manifest(), s.Tenant.DataStore, verify.Findings{}
 	// Restorable points may need the intact part of a corrupt segment.
 	isPartlyIntact := func(key string) bool {
@@ -137,9 +137,9 @@ func (s *Scrubber) AuditObjects(ctx context.Context) (hasDamage bool, err error)
 			}
 		}
 	}
-	err = findings.AuditObjects(ctx, store, m.Tenant, objects)
-	for key, damage := range findings {
-		hasDamage = hasDamage || damage.Code == failure.ObjectMissing || !isPartlyIntact(key)
-	}
-	return hasDamage, err
+	err := findings.AuditObjects(ctx, store, m.Tenant, objects)
+	maps.DeleteFunc(findings, func(key string, damage *failure.Error) bool {
+		return damage.Code != failure.ObjectMissing && isPartlyIntact(key)
+	})
+	return findings, err
 }

@@ -20,7 +20,7 @@ import (
 func (s *Scrubber) RestoreSamplePoints(
 	ctx context.Context, findings verify.Findings, moreTxids ...chain.Txid,
 ) (wrongTxids []chain.Txid, err error) {
-	ranges := s.Position.Status().Restorable
+	ranges := s.Position.ListRecordedRanges()
 	options, err := s.Tenant.BuildRestoreOptions(ctx)
 	if err != nil || len(ranges) == 0 {
 		return nil, err
@@ -42,7 +42,7 @@ func (s *Scrubber) RestoreSamplePoints(
 	var mutex sync.Mutex
 	for _, txid := range slices.Compact(txids) {
 		checks = append(checks, func(ctx context.Context, findings verify.Findings) error {
-			result, err := verifySample(ctx, reader, txid, options)
+			result, err := verifySample(ctx, reader, txid, options, slices.Contains(moreTxids, txid))
 			if errors.Is(err, restore.ErrChecksumMismatch) {
 				mutex.Lock()
 				defer mutex.Unlock()

@@ -18,13 +18,13 @@ const (
 )
 
 // verifySample restores txid from the store alone. In the background, a shared fork reads
-// only pages that it has changed: its source verifies the others once for all its forks.
+// only pages that it has changed, unless isSuspect is set: its source verifies the others once for all its forks.
 func verifySample(
-	ctx context.Context, reader *restore.Reader, txid chain.Txid, options restore.Options,
+	ctx context.Context, reader *restore.Reader, txid chain.Txid, options restore.Options, isSuspect bool,
 ) (restore.Result, error) {
 	// Only a repair makes a point outlast an ancestor that nothing pins. A fork without its name may still await its pin.
 	options.RequirePins = reader.Manifest().PendingName == nil
-	if reader.Manifest().IsShared() && !scheduler.IsExplicit(ctx) {
+	if reader.Manifest().IsShared() && !isSuspect && !scheduler.IsExplicit(ctx) {
 		if err := readChangedPages(ctx, reader, txid, options.RequirePins); !errors.Is(err, restore.ErrNeedsFullRestore) {
 			return restore.Result{}, err
 		}

@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
@@ -184,9 +185,9 @@ func (c *Copy) openLatestReader(ctx context.Context, txid chain.Txid) (*restore.
 	return reader.SelectHistoryOf(txid), nil
 }
 
-func (c *Copy) reportBackupDamage() {
+func (c *Copy) reportBackupDamage(err error, bypassed ...manifest.Damage) {
 	if role := c.files.role.Load(); role != nil && role.OnBackupDamage != nil {
-		role.OnBackupDamage()
+		role.OnBackupDamage(err, bypassed...)
 	}
 }
 

@@ -141,6 +141,7 @@ func (c *Copy) installReplacement(ctx context.Context, head chain.Position, role
 	} else if substituteErr != nil {
 		return substituteErr
 	}
+	c.reportBackupDamage(err)
 	return source.Close()
 }
 

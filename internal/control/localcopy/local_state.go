@@ -54,7 +54,7 @@ func (c *Copy) findSubstitute(
 	}
 	if err == nil {
 		slog.Warn("a damaged backup's pages are read from another copy", "tenant_id", c.id)
-		c.reportBackupDamage()
+		c.reportBackupDamage(nil)
 	}
 	return source, err
 }

@@ -40,7 +40,7 @@ type Role struct {
 	// OnDamage, if not nil, is called in a new goroutine when the page store that Open returned must be rebuilt.
 	OnDamage func(*pagestore.Store, error)
 	// OnBackupDamage, if not nil, is called after the read of an absent page has met a damaged object.
-	OnBackupDamage func()
+	OnBackupDamage restore.DamageHandler
 	// ListPeers, if not nil, returns the other nodes that may have the pages of a damaged backup.
 	ListPeers func() []string
 }

@@ -17,6 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/control/localcopy"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
@@ -134,7 +135,7 @@ func (d *database) openPages(ctx context.Context) error {
 	pages, err := local.Open(ctx, local.getLog().Head(), role)
 	failures.recordAttempt(d.executor.id, err)
 	if tenantBackup := d.getBackup(); tenantBackup != nil && failure.IsDamage(err) {
-		tenantBackup.ReportRebuildFailure()
+		tenantBackup.ReportRebuildFailure(err)
 	} else if tenantBackup != nil && err == nil {
 		tenantBackup.RetryRepair()
 	}
@@ -164,9 +165,9 @@ func (d *database) openReader(ctx context.Context, txid chain.Txid) (*restore.Re
 	return restore.Open(ctx, shared.Store, id)
 }
 
-func (d *database) reportBackupDamage() {
+func (d *database) reportBackupDamage(err error, bypassed ...manifest.Damage) {
 	if tenantBackup := d.getBackup(); tenantBackup != nil {
-		tenantBackup.ReportRebuildFailure()
+		tenantBackup.ReportRebuildFailure(err, bypassed...)
 	}
 }
 

@@ -64,8 +64,7 @@ func (m *Manager) Fork(ctx context.Context, request ForkRequest) (*Tenant, chain
 	task.creation = creation{name: request.Name, install: task.installBase, pin: task.pinBase}
 	fork, err := task.creation.createTenant(ctx, shared)
 	if failure.IsDamage(err) {
-		// If this call fails, the scheduled audit still finds the damage.
-		_, _ = callOwner(ctx, shared, request.Source, reportDamageMethod, request.Source.ID)
+		reportSourceDamage(ctx, shared, request.Source.ID, err)
 	}
 	return fork, point.Position, err
 }

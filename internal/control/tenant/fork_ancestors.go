@@ -20,12 +20,6 @@ const (
 	ancestorCallConcurrency = 16
 )
 
-// reportBaseDamage has the owner of the damaged objects verify and repair its backup.
-func (t *Tenant) reportBaseDamage(ctx context.Context) {
-	t.getBackup().ReportRebuildFailure()
-	t.callAncestors(ctx, reportDamageMethod)
-}
-
 // CompactAncestors implements backup.Source. Without it a fork's repair would list
 // points as lost that an ancestor's log still has, and release its pin.
 func (s source) CompactAncestors(ctx context.Context) { s.callAncestors(ctx, compactTailMethod) }

@@ -136,14 +136,6 @@ func classifyPin(err error, forkName string) (lifecycle.Event, error) {
 	}
 }
 
-func (m *Manager) reportDamage(ctx context.Context, id chain.TenantID) (struct{}, error) {
-	tenant, err := m.Load(ctx, id)
-	if err == nil {
-		tenant.getBackup().ReportRestoreDamage()
-	}
-	return struct{}{}, err
-}
-
 // NotifyForkOfDamage implements pins.ForkNotifier. A fork may have expired, and still hold objects for its own forks.
 func (s source) NotifyForkOfDamage(ctx context.Context, fork chain.TenantID) error {
 	current, err := catalog.ReadManifest(ctx, s.host.Store, fork)

@@ -54,7 +54,7 @@ func (t *Tenant) moveAndHold(ctx context.Context, node string, holdTime time.Dur
 		lifecycle.Reattach:      reportOutcome(task.reattach),
 	})
 	if failure.IsDamage(err) {
-		t.getBackup().ReportRestoreDamage()
+		t.getBackup().ReportRestoreDamage(err)
 	} else if err == nil {
 		// The move is committed. If this call fails, the first request opens the tenant.
 		_, _ = cluster.Call(ctx, t.host.Membership, node, openMethod, t.id)

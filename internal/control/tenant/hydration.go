@@ -98,7 +98,7 @@ func (h *hydration) runAttempt(ctx context.Context) (isStillNeeded bool) {
 	}
 	if tenant := h.executor.getTenant(); tenant != nil && tenant.getBackup() != nil {
 		if failure.IsDamage(err) && previousDamage == nil {
-			tenant.reportBaseDamage(ctx)
+			tenant.getBackup().ReportRebuildFailure(err)
 		} else if err == nil && (previousDamage != nil || tenant.getProtection() == lifecycle.Unrepairable) {
 			tenant.getBackup().RequestVerification() // The database can now repair its backup.
 		}

@@ -12,17 +12,18 @@ import (
 
 // The calls that a fork makes to its source's owner, a move to its target, and a former owner to the current one.
 const (
-	resolveMethod      peer.Method[resolveRequest, resolveResponse] = "resolve"
-	pinMethod          peer.Method[pinRequest, struct{}]            = "pin"
-	reportDamageMethod peer.Method[chain.TenantID, struct{}]        = "report-damage"
-	compactTailMethod  peer.Method[chain.TenantID, struct{}]        = "compact-tail"
-	checkPinsMethod    peer.Method[chain.TenantID, struct{}]        = "check-pins"
-	sourceDamageMethod peer.Method[chain.TenantID, struct{}]        = "source-damage"
-	tokensMethod       peer.Method[chain.TenantID, manifest.Tokens] = "tokens"
-	copyMethod         peer.Method[chain.TenantID, chain.StreamID]  = "copy"
-	prepareMethod      peer.Method[chain.TenantID, chain.StreamID]  = "prepare"
-	attachMethod       peer.Method[attachRequest, struct{}]         = "attach"
-	openMethod         peer.Method[chain.TenantID, struct{}]        = "open"
+	resolveMethod       peer.Method[resolveRequest, resolveResponse] = "resolve"
+	pinMethod           peer.Method[pinRequest, struct{}]            = "pin"
+	reportDamageMethod  peer.Method[chain.TenantID, struct{}]        = "report-damage"
+	reportObjectsMethod peer.Method[damageReport, struct{}]          = "report-damaged-objects"
+	compactTailMethod   peer.Method[chain.TenantID, struct{}]        = "compact-tail"
+	checkPinsMethod     peer.Method[chain.TenantID, struct{}]        = "check-pins"
+	sourceDamageMethod  peer.Method[chain.TenantID, struct{}]        = "source-damage"
+	tokensMethod        peer.Method[chain.TenantID, manifest.Tokens] = "tokens"
+	copyMethod          peer.Method[chain.TenantID, chain.StreamID]  = "copy"
+	prepareMethod       peer.Method[chain.TenantID, chain.StreamID]  = "prepare"
+	attachMethod        peer.Method[attachRequest, struct{}]         = "attach"
+	openMethod          peer.Method[chain.TenantID, struct{}]        = "open"
 	// offerMethod reports whether the tenant is moving to the caller.
 	offerMethod peer.Method[offerRequest, bool] = "offer"
 )
@@ -34,6 +35,7 @@ func HandlePeers(server *peer.Server, getManager func() (*Manager, error)) {
 	handleMethod(server, getManager, resolveMethod, (*Manager).resolveForFork)
 	handleMethod(server, getManager, pinMethod, (*Manager).pinForFork)
 	handleMethod(server, getManager, reportDamageMethod, (*Manager).reportDamage)
+	handleMethod(server, getManager, reportObjectsMethod, (*Manager).handleDamageReport)
 	handleMethod(server, getManager, compactTailMethod, (*Manager).compactTail)
 	handleMethod(server, getManager, checkPinsMethod, (*Manager).checkPins)
 	handleMethod(server, getManager, sourceDamageMethod, (*Manager).handleSourceDamage)

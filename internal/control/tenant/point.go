@@ -42,7 +42,7 @@ func (t *Tenant) resolvePoint(ctx context.Context, store objectstore.Store, poin
 	reader.AddPositions(t.log.ReadPositionsAround(point, published.Txid)...)
 	position, err := reader.Resolve(ctx, point)
 	if failure.IsDamage(err) {
-		t.getBackup().ReportRestoreDamage()
+		t.getBackup().ReportRestoreDamage(err)
 	}
 	return position, restore.BoundCandidates(err, t.log.DurableTxid())
 }
@@ -80,7 +80,7 @@ func isAtOrBefore(point chain.Point, txid chain.Txid, timestamp chain.Time) bool
 func (t *Tenant) restorePosition(ctx context.Context, position chain.Position, output *temporaryFile) error {
 	result, err := output.restorePosition(ctx, t.getBackup().NewReader(), position)
 	if failure.IsDamage(err) || len(result.Damaged) > 0 {
-		t.getBackup().ReportRestoreDamage()
+		t.getBackup().ReportRestoreDamage(err, result.Damaged...)
 	}
 	return markTransient(err)
 }

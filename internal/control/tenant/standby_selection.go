@@ -157,7 +157,7 @@ func (l *standbyLink) advanceStandby(ctx context.Context, node string, sizeBytes
 		l.respondedAt, l.failedNodes = time.Now(), nil
 		return l.recordStandby(ctx, node)
 	case failure.IsDamage(err):
-		l.tenant.getBackup().ReportRestoreDamage()
+		l.tenant.getBackup().ReportRestoreDamage(err)
 		return errors.Join(err, l.recordStandby(ctx, ""))
 	case isNew, failure.CodeOf(err) == failure.Conflict, time.Since(l.respondedAt) > standbyFailureTimeout:
 		l.failedNodes = append(l.failedNodes, node)

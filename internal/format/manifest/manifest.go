@@ -68,6 +68,8 @@ type Manifest struct {
 	SkippedData SkippedData `json:"remnants,omitzero"`
 	// Unreported lists damage that the next completed verify request must report.
 	Unreported []Finding `json:"unreported,omitempty"`
+	// PendingDamage, if not nil, makes a verification of every object due, and freezes the published position.
+	PendingDamage *PendingDamage `json:"pending_damage,omitempty"`
 	// Hold is the frozen published position. It is nil while the tenant is Protected.
 	Hold         *Hold        `json:"hold,omitempty"`
 	Garbage      []Garbage    `json:"garbage,omitempty"`

@@ -46,7 +46,12 @@ func (m *Manifest) RepairGeneration() *Generation {
 }
 
 // MarkProtected lets the published position advance again.
-func (m *Manifest) MarkProtected() { m.Hold = nil }
+func (m *Manifest) MarkProtected() {
+	if pending := m.PendingDamage; pending != nil && m.Hold != nil {
+		pending.Txid, pending.Time = max(pending.Txid, m.Hold.Txid), max(pending.Time, m.Hold.Time)
+	}
+	m.Hold = nil
+}
 
 // MarkRepairing freezes the published position at txid and time until generationID has its snapshot.
 // Call it before m.Lost includes the damage that starts the repair.

@@ -1,0 +1,84 @@
+package tenant
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+)
+
+// This file has both sides of the call that tells a tenant of damage that another has met.
+
+type damageReport struct {
+	Tenant chain.TenantID
+	Keys   []string
+}
+
+// SendDamageReport implements repair.ReportSender.
+func (s source) SendDamageReport(ctx context.Context, tenant chain.TenantID, keys []string) error {
+	return sendDamageReport(ctx, s.host, damageReport{tenant, keys})
+}
+
+func sendDamageReport(ctx context.Context, shared *host, report damageReport) error {
+	ctx, cancel := context.WithTimeout(ctx, ancestorCallTimeout)
+	defer cancel()
+	current, err := catalog.ReadManifest(ctx, shared.Store, report.Tenant)
+	if err != nil || (current.Manifest.IsExpired() && len(current.Manifest.Pins) == 0) {
+		return err
+	}
+	node := current.Manifest.Owner.Stream.Node
+	if shared.Membership.FormatGate.Allows(formatgate.SafeguardFormat) {
+		_, err = cluster.Call(ctx, shared.Membership, node, reportObjectsMethod, report)
+	} else {
+		_, err = cluster.Call(ctx, shared.Membership, node, reportDamageMethod, report.Tenant)
+	}
+	return err
+}
+
+// reportSourceDamage is a restore.DamageHandler for a fork or reset that reads the backup of the tenant source.
+func reportSourceDamage(ctx context.Context, shared *host, source chain.TenantID, err error, bypassed ...manifest.Damage) {
+	report := damageReport{Tenant: source}
+	if failure.IsDamage(err) {
+		report.Keys = append(report.Keys, failure.From(err).Key)
+	}
+	for _, damage := range bypassed {
+		report.Keys = append(report.Keys, damage.Key)
+	}
+	if err := sendDamageReport(context.WithoutCancel(ctx), shared, report); err != nil {
+		slog.Warn("damage is not reported to its tenant, and is left to its verification", "tenant_id", source, "error", err)
+	}
+}
+
+// newSourceDamageHandler returns a handler that passes its first call to reportSourceDamage, in the background.
+func newSourceDamageHandler(shared *host, source chain.TenantID) restore.DamageHandler {
+	var once sync.Once
+	return func(err error, bypassed ...manifest.Damage) {
+		once.Do(func() {
+			shared.tasks.Go(func(ctx context.Context) { reportSourceDamage(ctx, shared, source, err, bypassed...) })
+		})
+	}
+}
+
+func (m *Manager) handleDamageReport(ctx context.Context, report damageReport) (struct{}, error) {
+	tenant, err := m.Load(ctx, report.Tenant)
+	if err == nil {
+		err = tenant.getBackup().HandleDamageReport(ctx, report.Keys)
+	}
+	return struct{}{}, err
+}
+
+// reportDamage serves the nodes that cannot name the damaged objects.
+func (m *Manager) reportDamage(ctx context.Context, id chain.TenantID) (struct{}, error) {
+	tenant, err := m.Load(ctx, id)
+	if err == nil {
+		tenant.getBackup().ReportRestoreDamage(nil)
+	}
+	return struct{}{}, err
+}
