@@ -98,6 +98,7 @@ func TestDamagedMergeInputCommitsNoOutput(t *testing.T) {
 	runNode(t, Options{}, func(t *testing.T, n *node) {
 		d := n.createDatabase()
 		n.writeSegments(d, 3, 2)
+		n.deleteCompactedPacks()
 		keys := n.listKeys("/segments/")
 		require.NoError(t, n.store.Damage(keys[1], memstore.DamageTruncate))
 		require.Equal(t, failure.ObjectCorrupt, failure.CodeOf(d.tenant.Compact(n.ctx)))

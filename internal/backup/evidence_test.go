@@ -178,6 +178,7 @@ func TestFormerOwnersLogReplacesAMarkedSegment(t *testing.T) {
 		n.commitTransactions(d, 4)
 		formerLog := d.copyLog()
 		advanceClock(7 * time.Minute)
+		n.deleteCompactedPacks()
 		require.NoError(t, n.store.Damage(n.listKeys("/segments/")[0], memstore.DamageDelete))
 		advanceClock(3 * time.Hour)
 		require.NotEmpty(t, d.tenant.Status().Lost)

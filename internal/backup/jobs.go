@@ -123,13 +123,14 @@ func (t *Tenant) connectRepairWorkers() {
 		Tenant: tenant, Committer: committer, Chain: t.chain, Position: t.position,
 		Compactor: t.compactor, Snapshotter: t.snapshotter, Scrubber: scrubber, RewriteLock: t.locks.rewrite,
 		PreemptRewrites: func() { t.planner.Preempt(t.locks.rewrite) }, FormatGate: t.service.options.FormatGate,
+		GCGrace: t.service.options.GCGrace,
 	}
 	t.pinMonitor.Repair, t.pinMonitor.RequestScrub = t.repairHeldObjects, t.requestHeldScrub
 	t.releaser.FillSkippedRanges = t.repairer.FillSkippedRanges
 	t.reporter = &repair.Reporter{Committer: committer, Position: t.position}
 	t.tracker = &repair.Tracker{
 		Repairer: t.repairer, Forwarder: &repair.Forwarder{Repairer: t.repairer, Sender: t.source},
-		WakePlanner: func() { t.planner.Wake(0) },
+		HoldPacks: t.service.options.Stream.HoldPacks, WakePlanner: func() { t.planner.Wake(0) },
 	}
 	t.snapshotter.ReportAncestorDamage = t.tracker.ReportAncestorDamage
 	t.verifier = &repair.Verifier{

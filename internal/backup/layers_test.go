@@ -92,6 +92,7 @@ func TestDamageToAnyBlockOfALayerLosesOnlyTheTxidsThatReadIt(t *testing.T) {
 			d, opened := n.writeLayerOfSmallBlocks()
 			blockCount = len(opened.Index.Blocks) + len(opened.Index.Table)
 			key, offset := opened.LocateBlock(blockIndex)
+			n.deleteCompactedPacks()
 			n.flipByte(key, offset+50)
 			report, err := d.tenant.Verify(n.ctx)
 			require.NoError(t, err)
@@ -113,6 +114,7 @@ func TestLossOfAnyObjectOfALayerIsListed(t *testing.T) {
 			runNode(t, withoutVerification, func(t *testing.T, n *node) {
 				d, opened := n.writeLayerOfSmallBlocks()
 				objectCount = len(opened.Ref.Objects)
+				n.deleteCompactedPacks()
 				n.damageKeys([]string{opened.Ref.Objects[objectIndex].Key}, damage)
 				report, err := d.tenant.Verify(n.ctx)
 				require.NoError(t, err)
@@ -184,6 +186,7 @@ func TestParityOfAMergedLayerRecoversTwoAdjacentBlocks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runNode(t, withoutVerification, func(t *testing.T, n *node) {
 				d, opened := n.writeLayerWithParity()
+				n.deleteCompactedPacks()
 				for _, blockIndex := range scenario.blockIndexes {
 					key, offset := opened.LocateBlock(len(opened.Index.Blocks) + blockIndex)
 					n.flipByte(key, offset+block.Overhead)

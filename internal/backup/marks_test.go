@@ -161,6 +161,7 @@ func TestUnrepairableTenantVouchesForNoLostPoint(t *testing.T) {
 	runNode(t, Options{}, func(t *testing.T, n *node) {
 		d := n.createDatabase()
 		n.writeSegments(d, 1, 2)
+		n.deleteCompactedPacks()
 		key := n.listKeys("/segments/")[0]
 		require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
 		d.viewErr = failure.NewMissing(key)

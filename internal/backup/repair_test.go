@@ -97,6 +97,7 @@ func TestVerifyReportsDamageAndReturnsAfterTheNewSnapshot(t *testing.T) {
 		runNode(t, Options{}, func(t *testing.T, n *node) {
 			d := n.createDatabase()
 			n.writeSegments(d, 3, 2)
+			n.deleteCompactedPacks()
 			key, parentID := n.listKeys(substring)[0], d.tenant.Status().Generation
 			require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
 
@@ -162,6 +163,7 @@ func TestDamageToOneSectionLosesOnlyWhatTheOtherCannotSupply(t *testing.T) {
 			n.commitTransactions(d, 2000)
 			ref := n.compactWithMergedSection(d, d)
 			n.writeSegments(d, 1, 3)
+			n.deleteCompactedPacks()
 			object, err := n.store.Get(n.ctx, ref.Objects[0].Key)
 			require.NoError(t, err)
 			object.Data[map[string]int64{"history": ref.History.Size / 2, "merged": ref.StoredBytes() - ref.Merged.Size/2}[section]] ^= 1

@@ -52,6 +52,7 @@ func (s *Service) Adopt(current *catalog.Versioned, source Source) *Tenant {
 func (t *Tenant) Close() {
 	t.tasks.Close()
 	t.planner.StopTimer()
+	t.tracker.Close()
 	t.service.removeTenant(t)
 }
 

@@ -18,6 +18,7 @@ func TestDeletedTenantWithoutLocalFilesRecordsItsLoss(t *testing.T) {
 	runNode(t, Options{}, func(t *testing.T, n *node) {
 		d := n.createDatabase()
 		n.writeSegments(d, 2, 2)
+		n.deleteCompactedPacks()
 		key := n.listKeys("/segments/")[1]
 		require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
 		d.viewErr = failure.Errorf(failure.Unavailable, "open the database: %w", failure.NewMissing(key))
@@ -84,6 +85,7 @@ func TestLiveTenantWithoutLocalFilesListsItsLossAndIsRepairedIfTheyReturn(t *tes
 		runNode(t, Options{}, func(t *testing.T, n *node) {
 			d := n.createDatabase()
 			n.writeSegments(d, 1, 2)
+			n.deleteCompactedPacks()
 			n.commitTransactions(d, 2)
 			key := n.listKeys(substring)[0]
 			if substring == "/packs/" {

@@ -13,7 +13,7 @@ This file also explains the fix of e404, e408 and e413.
 Costs:
 
 - `sync` waits, and the tenant is unprotected, from the report on. Before, that began when the scrub had read the latest chain.
-- A repair takes two more manifest writes.
+- A repair takes up to three more manifest writes.
 - A shared fork that meets an ancestor's damage reads its whole base once, and stops sharing if that fails.
 - `pending_damage` and the peer call with keys need format 3. Until then the hold is in memory only, and an ancestor is only asked for a scrub.
 - A crash between the failed read and the manifest write, which is a few store requests later, still forgets the report.

@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -18,8 +19,12 @@ func (f *fixture) createRepairWithoutSource(damageFiles func()) {
 	f.damageOnlySnapshot()
 	f.refuseUploads("/snapshots/")
 	waitForVerify := startCall(func() (adminapi.VerifyResult, error) { return f.admin.VerifyTenant(f.ctx, name) })
-	time.Sleep(time.Second)
-	require.Equal(f.t, manifest.Repairing, f.readManifest().Protection())
+	f.waitUntil(func() error {
+		if protection := f.readManifest().Protection(); protection != manifest.Repairing {
+			return fmt.Errorf("the tenant is %s, expected %s", protection, manifest.Repairing)
+		}
+		return nil
+	})
 	bringBack := f.takeDown(f.owner)
 	require.Error(f.t, waitForVerify())
 	f.refuseUploads()

@@ -18,6 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
@@ -57,9 +58,24 @@ func (f *fixture) createUnrecoverablePoint() {
 	f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
 	time.Sleep(5 * time.Second) // The successor's log is released.
 	f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix(f.id.KeyPrefix()+"segments/")...)
+	f.deleteCompactedPacks()
 	require.NoError(f.t, f.owner.Disk.FlipByte(f.listDatabaseFiles(f.owner, "tenants")[0], 2*4096-1))
 	f.hasDamagedPage = true
 	bringBack()
+}
+
+// deleteCompactedPacks deletes the packs with compacted transactions of the tenant, as their collection does after gc_grace.
+func (f *fixture) deleteCompactedPacks() {
+	store, compactedTxid := f.CloneStore(), f.readManifest().Compacted.Txid
+	for _, key := range f.listKeysWithPrefix("streams/") {
+		object, err := store.Get(f.ctx, key)
+		require.NoError(f.t, err)
+		if directory, _ := pack.Decode(object.Data); directory != nil && slices.ContainsFunc(directory.Events, func(event pack.Event) bool {
+			return event.Tenant == f.id && event.Kind == pack.EventPiece && event.Head.Txid <= compactedTxid
+		}) && directory.SealedIndex == nil {
+			f.damageObjects(emulator.DamageDelete, key)
+		}
+	}
 }
 
 // requireRecoveredTxids waits until txids, which only the files of f.owner had, restore, and those files are collected.

@@ -4,6 +4,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"bilberry.dev/bilberry/internal/backup/commit"
 	"bilberry.dev/bilberry/internal/backup/compaction"
@@ -37,6 +38,7 @@ type Repairer struct {
 	// PreemptRewrites cancels the background job that holds RewriteLock, since a merge of layers takes up to a minute.
 	PreemptRewrites func()
 	FormatGate      *formatgate.Gate
+	GCGrace         time.Duration
 }
 
 // findAffectedRanges returns the points that found may make unrestorable, and those that are already lost.

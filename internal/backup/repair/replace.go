@@ -76,7 +76,7 @@ func (r *Repairer) commitEdit(
 }
 
 // rewriteSegment takes each transaction from the log, from the intact blocks and the parity of ref, or from
-// a segment that ref has replaced and that is not deleted yet. It returns no segment if one is in none.
+// a segment or pack that ref has replaced and that is not deleted yet. It returns no segment if one is in none.
 func (r *Repairer) rewriteSegment(
 	ctx context.Context, ref segment.Ref, measureExtent func() (verify.Extent, error),
 ) ([]segment.Ref, error) {
@@ -102,10 +102,14 @@ func (r *Repairer) rewriteSegment(
 			return []segment.Ref{recovered}, err
 		}
 	}
-	if lostTxid := extent.Range.FromTxid; !extent.IsZero() && !r.hasOtherCopy(lostTxid, replaced) {
-		return nil, nil
+	sources := r.listSegmentSources(ctx, replaced)
+	if !extent.IsZero() {
+		packSources, err := r.listPackSources(ctx, ref)
+		if sources = append(sources, packSources...); err != nil || !r.hasOtherCopy(extent.Range.FromTxid, sources) {
+			return nil, err
+		}
 	}
-	sources := r.listSegmentSources(ctx, append([]segment.Ref{ref}, replaced...))
+	sources = append(r.listSegmentSources(ctx, []segment.Ref{ref}), sources...)
 	records, through, err := r.joinRuns(sources, ref.FirstTxid-1, ref.Last.Txid)
 	if err != nil || through < ref.Last.Txid {
 		return nil, err
@@ -113,9 +117,9 @@ func (r *Repairer) rewriteSegment(
 	return r.Compactor.WriteRecords(ctx, ref.Level, records, through)
 }
 
-func (r *Repairer) hasOtherCopy(txid chain.Txid, replaced []segment.Ref) bool {
-	return compaction.HoldsTxid(r.Compactor.Log, txid) || slices.ContainsFunc(replaced, func(other segment.Ref) bool {
-		return other.FirstTxid <= txid && txid <= other.Last.Txid
+func (r *Repairer) hasOtherCopy(txid chain.Txid, sources []recordSource) bool {
+	return compaction.HoldsTxid(r.Compactor.Log, txid) || slices.ContainsFunc(sources, func(source recordSource) bool {
+		return source.firstTxid <= txid && txid <= source.lastTxid
 	})
 }
 

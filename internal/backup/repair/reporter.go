@@ -81,16 +81,20 @@ func (r *Reporter) recordUnreported(ctx context.Context, findings verify.Finding
 		return nil
 	}
 	return r.Committer.Update(ctx, func(m *manifest.Manifest) error {
-		for _, key := range slices.Sorted(maps.Keys(findings)) {
-			isRecorded := slices.ContainsFunc(m.Unreported, func(finding manifest.Finding) bool { return finding.Key == key })
-			if !isRecorded && len(m.Unreported) < maxUnreportedCount {
-				m.Unreported = append(m.Unreported, manifest.Finding{
-					Key: key, Code: findings[key].Code, Message: findings[key].Message,
-				})
-			}
-		}
+		addUnreported(m, findings)
 		return nil
 	})
+}
+
+func addUnreported(m *manifest.Manifest, findings verify.Findings) {
+	for _, key := range slices.Sorted(maps.Keys(findings)) {
+		isRecorded := slices.ContainsFunc(m.Unreported, func(finding manifest.Finding) bool { return finding.Key == key })
+		if !isRecorded && len(m.Unreported) < maxUnreportedCount {
+			m.Unreported = append(m.Unreported, manifest.Finding{
+				Key: key, Code: findings[key].Code, Message: findings[key].Message,
+			})
+		}
+	}
 }
 
 // CompleteReport returns findings and the manifest's unreported ones, which it removes.

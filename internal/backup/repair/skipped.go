@@ -102,15 +102,7 @@ func (r *Repairer) listSkippedPieceSources(ctx context.Context, m *manifest.Mani
 		if err != nil && !failure.IsDamage(err) {
 			return nil, err
 		}
-		for _, tail := range tails {
-			uncompacted := &manifest.Manifest{
-				Tenant: m.Tenant, Name: m.Name, Owner: manifest.Ownership{Stream: owner.Stream, Epoch: tail.OwnershipEpoch},
-			}
-			read := func(after, through chain.Txid) chain.Records {
-				return restore.NewReader(r.Tenant.DataStore, uncompacted, &tail).ReadRecords(ctx, after, through)
-			}
-			sources = append(sources, recordSource{firstTxid: tail.Pieces[0].FirstTxid, lastTxid: tail.Head.Txid, read: read})
-		}
+		sources = append(sources, r.listTailSources(ctx, owner.Stream, tails)...)
 	}
 	return sources, nil
 }

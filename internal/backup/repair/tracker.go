@@ -30,6 +30,8 @@ type Tracker struct {
 	Repairer *Repairer
 	// Forwarder passes the damage on to the other tenants that read the same objects.
 	Forwarder *Forwarder
+	// HoldPacks keeps the compacted packs, from which the repair may have to rewrite a segment.
+	HoldPacks func(tenant chain.TenantID, isHeld bool)
 	// WakePlanner has the due times evaluated again.
 	WakePlanner func()
 
@@ -42,6 +44,7 @@ type Tracker struct {
 	// confirmed has the keys that await a verification, and affected the transactions that may need them.
 	confirmed []string
 	affected  []manifest.LostRange
+	isClosed  bool
 }
 
 // Load resumes the pending damage of m. It precedes every use of the position.
@@ -108,8 +111,13 @@ func (t *Tracker) update(change func()) {
 	if change(); len(t.confirmed) == 0 {
 		t.affected = nil
 	}
-	t.Repairer.Position.SetPendingDamage(len(t.reported)+len(t.confirmed) > 0, t.affected)
+	isPending := len(t.reported)+len(t.confirmed) > 0
+	t.Repairer.Position.SetPendingDamage(isPending, t.affected)
+	t.HoldPacks(t.Repairer.Tenant.ID, isPending && !t.isClosed)
 }
+
+// Close ends the hold of the packs, once the tenant has left the node.
+func (t *Tracker) Close() { t.update(func() { t.isClosed = true }) }
 
 // FindConfirmationTime is the due time of ConfirmReports.
 func (t *Tracker) FindConfirmationTime(*manifest.Manifest, chain.Time) chain.Time {
@@ -150,7 +158,9 @@ func (t *Tracker) ConfirmReports(ctx context.Context) error {
 		if err != nil && !failure.IsDamage(err) {
 			return err
 		}
-		if err := t.storeConfirmed(ctx, found.ListKeys(), affected); err != nil {
+		t.addConfirmed(found.ListKeys(), affected)
+		t.WakePlanner()
+		if err := t.writeManifest(ctx, nil, nil); err != nil {
 			return err
 		}
 	}
@@ -161,7 +171,10 @@ func (t *Tracker) ConfirmReports(ctx context.Context) error {
 }
 
 // recordFindings stores what a verification has found, so that a crash before its repair does not forget it.
-func (t *Tracker) recordFindings(ctx context.Context, found scrub.Result, affected []manifest.LostRange) error {
+// The same write keeps unreported for the next report.
+func (t *Tracker) recordFindings(
+	ctx context.Context, found scrub.Result, affected []manifest.LostRange, unreported verify.Findings,
+) error {
 	if len(found.Findings) == 0 {
 		return nil
 	}
@@ -174,14 +187,9 @@ func (t *Tracker) recordFindings(ctx context.Context, found scrub.Result, affect
 		return ctx.Err()
 	}
 	defer t.writeMutex.Unlock()
-	return t.storeConfirmed(ctx, found.ListKeys(), affected)
-}
-
-// storeConfirmed requires writeMutex.
-func (t *Tracker) storeConfirmed(ctx context.Context, keys []string, affected []manifest.LostRange) error {
-	defer t.WakePlanner()
-	t.addConfirmed(keys, affected)
-	return t.writeManifest(ctx, nil)
+	t.addConfirmed(found.ListKeys(), affected)
+	t.WakePlanner()
+	return t.writeManifest(ctx, nil, unreported)
 }
 
 func (t *Tracker) addConfirmed(keys []string, affected []manifest.LostRange) {
@@ -200,8 +208,8 @@ func (t *Tracker) addConfirmed(keys []string, affected []manifest.LostRange) {
 	})
 }
 
-// writeManifest stores the confirmed keys except resolvedKeys. It requires writeMutex.
-func (t *Tracker) writeManifest(ctx context.Context, resolvedKeys []string) error {
+// writeManifest stores the confirmed keys except resolvedKeys, and adds unreported. It requires writeMutex.
+func (t *Tracker) writeManifest(ctx context.Context, resolvedKeys []string, unreported verify.Findings) error {
 	pending := &manifest.PendingDamage{}
 	pending.Txid, pending.Time = t.Repairer.Position.Get()
 	t.mutex.Lock()
@@ -213,6 +221,7 @@ func (t *Tracker) writeManifest(ctx context.Context, resolvedKeys []string) erro
 	return t.Repairer.Committer.Update(ctx, func(m *manifest.Manifest) error {
 		if !m.IsExpired() {
 			m.PendingDamage = pending
+			addUnreported(m, unreported)
 		}
 		return nil
 	})
@@ -239,7 +248,7 @@ func (t *Tracker) resolveKeys(ctx context.Context, keys []string) error {
 	}
 	defer t.writeMutex.Unlock()
 	if t.needsVerification(t.Repairer.Committer.Manifest()) {
-		if err := t.writeManifest(ctx, keys); err != nil {
+		if err := t.writeManifest(ctx, keys, nil); err != nil {
 			return err
 		}
 	}

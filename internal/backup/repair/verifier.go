@@ -304,12 +304,11 @@ func (v *Verifier) runRepair(ctx context.Context, found scrub.Result) error {
 	if v.Repairer.Position.Freeze(affected); err != nil {
 		return err
 	}
+	var unreported verify.Findings
 	if scheduler.IsExplicit(ctx) || v.Reporter.hasRestoreDamage.Load() {
-		if err := v.Reporter.recordUnreported(ctx, found.Findings); err != nil {
-			return err
-		}
+		unreported = found.Findings
 	}
-	if err := v.Tracker.recordFindings(ctx, found, affected); err != nil {
+	if err := v.Tracker.recordFindings(ctx, found, affected, unreported); err != nil {
 		return err
 	}
 	v.CompactAncestors(ctx)

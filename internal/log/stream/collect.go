@@ -93,7 +93,7 @@ func (c *collector) removeDetachedTenants(ctx context.Context) error {
 func (c *collector) deleteReleasedPacks(ctx context.Context) error {
 	w, index := c.writer, c.writer.Index()
 	expired := index.FindReleased(c.clock.Now().Add(-c.grace))
-	if len(expired) == 0 {
+	if len(expired) == 0 || w.hasPackHolder() {
 		return nil
 	}
 	if err := w.collectRuns(ctx, expired, &index); err != nil {

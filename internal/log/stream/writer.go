@@ -21,6 +21,9 @@ const maxExpectedPackLatency = 5 * time.Second
 // concurrent use. Methods that take a context make progress only during Run,
 // and return ErrStopped, wrapping the error of Run, afterwards.
 type Writer struct {
+	// packHolders has a chain.TenantID key for each hold of HoldPacks.
+	packHolders sync.Map
+
 	storage
 	epoch uint64
 
