@@ -1,0 +1,11 @@
+# j18. Some loads slow a tenant's neighbours (open)
+
+**Found by.** The overload scenarios.
+
+**Symptom.** Seven [scenarios](../overload-scenarios.md) miss their limits for a quiet tenant's latency or lag. No neighbour gets an error in them.
+
+**Cause.** There are several. One is that SQLite cannot be suspended inside an instruction, and only each tenant's long statements are bounded, not their sum on a node.
+
+**Fix.** Not attempted. Aborting the excess statements would refuse work that is now only slow, and the other scenarios need changes to scheduling.
+
+**Test.** `TestLongInstructionsOfManyTenantsUseNoMoreThanTheCores` is expected to fail. It shows that one cause without timing; `make test-overload` measures all.
