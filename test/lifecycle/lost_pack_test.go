@@ -2,6 +2,7 @@ package lifecycle_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -108,5 +109,28 @@ func TestAcceptLossNamesTheTxidBeforeALostPack(t *testing.T) {
 		result, err := f.admin.AcceptLoss(f.ctx, f.owner.ID, adminapi.AcceptLossRequest{DryRun: true})
 		require.NoError(f.t, err)
 		require.Equal(f.t, adminapi.List[adminapi.TenantAtRisk]{{Name: name, ID: f.id, BackupTxid: 2}}, result.Tenants)
+	})
+}
+
+func TestDrainRefusesASealedReplicaThatHasALostPack(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		keys := f.listKeys(manifest.KindPack)
+		time.Sleep(30 * time.Second) // The stream index covers the packs.
+		f.refuseUploads(append(keys, "/segments/", "/snapshots/")...)
+		f.takeDown(f.owner)
+		successor := f.waitForFailover(f.owner)
+		time.Sleep(time.Minute)
+		f.damageObjects(emulator.DamageDelete, keys...)
+		copyPath := "replicas/" + f.owner.ID
+		index := slices.IndexFunc(f.Machines, func(machine *cluster.Machine) bool {
+			return machine != successor && len(machine.ListFiles(copyPath)) > 0
+		})
+		f.requireDrainConflict(f.Machines[index], copyPath)
+
+		f.refuseUploads()
+		f.requireSuccess(f.admin.DrainNode(f.ctx, f.Machines[index].ID))
+		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name)) // It ends a range that compaction has skipped meanwhile.
+		f.waitUntilNothingIsLost()
 	})
 }

@@ -33,6 +33,9 @@ func (s *Service) CheckDiskIsRedundant(ctx context.Context, mustRelease func(ctx
 		if err := r.waitUntilPublished(ctx); err != nil {
 			return err
 		}
+		if err := r.checkPieces(ctx); err != nil {
+			return r.newConflict(err)
+		}
 	}
 	paths, err := s.ListQuarantinedLogs()
 	if err != nil || len(paths) == 0 {

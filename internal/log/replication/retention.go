@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"time"
@@ -77,6 +78,19 @@ func (r *replica) guardPieces(ctx context.Context) {
 	}
 }
 
+// checkPieces returns nil once the store has each uncompacted piece that the copy, if it is sealed, could supply.
+func (r *replica) checkPieces(ctx context.Context) error {
+	s := r.service
+	if s.options.CompactedTxid == nil || !r.isCompared.Load() {
+		return nil
+	}
+	index, err := stream.ReadIndex(ctx, s.options.Store, r.log.Stream)
+	if err != nil {
+		return err
+	}
+	return r.repairPieces(ctx, stream.ListUncompactedPieces(ctx, &index, r.log.Epoch, s.options.CompactedTxid))
+}
+
 func (r *replica) repairPieces(ctx context.Context, pieces []stream.TenantPiece) error {
 	entries := func(func(nodelog.Entry, error) bool) {}
 	if file := r.sealedFile; file != nil {
@@ -95,9 +109,7 @@ func (s *Service) repairPiecesBeforeLoss(ctx context.Context, log protocol.LogID
 	for _, source := range copies {
 		if len(pieces) > 0 && source.Start < source.End {
 			read := newTailReader(s, log).bindCopies(ctx, []protocol.CopyReport{source})
-			if err = stream.RepairPieces(ctx, s.options.Store, log.Stream, pieces, read(source.Start, source.End)); err == nil {
-				return
-			}
+			err = errors.Join(err, stream.RepairPieces(ctx, s.options.Store, log.Stream, pieces, read(source.Start, source.End)))
 		}
 	}
 	if err != nil {

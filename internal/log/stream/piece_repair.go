@@ -50,6 +50,7 @@ func ListUncompactedPieces(
 // RepairPieces reads the packs of pieces, and writes each damaged piece again from entries, which are those of
 // its epoch's log. The piece gets its former byte range, so no index changes. A pack that has lost its
 // directory does not get one: nothing reads it below the mark, and above a rolled-back mark it still counts as lost.
+// After nil, the store has every one of pieces that entries reproduces.
 func RepairPieces(ctx context.Context, store objectstore.Store, id chain.StreamID, pieces []TenantPiece, entries nodelog.Entries) error {
 	objects := storage{store, id}
 	damaged, err := objects.findDamagedPieces(ctx, pieces)
@@ -58,7 +59,11 @@ func RepairPieces(ctx context.Context, store objectstore.Store, id chain.StreamI
 	}
 	encoded := encodePieces(damaged, entries)
 	for slotID, repaired := range groupByPack(damaged) {
-		err = errors.Join(err, objects.rewritePieces(ctx, slotID, repaired, encoded))
+		putErr := objects.rewritePieces(ctx, slotID, repaired, encoded)
+		if errors.Is(putErr, objectstore.ErrPreconditionFailed) {
+			putErr = objects.rewritePieces(ctx, slotID, repaired, encoded) // The other replica has written the pack.
+		}
+		err = errors.Join(err, putErr)
 	}
 	return err
 }
@@ -151,7 +156,7 @@ func encodePieces(pieces []TenantPiece, entries nodelog.Entries) map[TenantPiece
 }
 
 // rewritePieces puts the bytes in encoded of pieces into the object in slotID, and keeps its other bytes.
-func (s storage) rewritePieces(ctx context.Context, slotID pack.ID, pieces []TenantPiece, encoded map[TenantPiece][]byte) (err error) {
+func (s storage) rewritePieces(ctx context.Context, slotID pack.ID, pieces []TenantPiece, encoded map[TenantPiece][]byte) error {
 	key := slotID.Key(s.id)
 	content, object, readErr := s.readSlot(ctx, slotID)
 	if readErr != nil || content.damage == nil || content.isUnreadable {
@@ -166,7 +171,8 @@ func (s storage) rewritePieces(ctx context.Context, slotID pack.ID, pieces []Ten
 			continue // The other replica was first.
 		}
 		if int64(len(encoded[piece])) != piece.Length {
-			err = fmt.Errorf("the log does not reproduce txids %d to %d of tenant %s: %w", piece.FirstTxid, piece.LastTxid, piece.Tenant, content.damage)
+			slog.Warn("a log copy does not reproduce a damaged piece",
+				"tenant_id", piece.Tenant, "first_txid", piece.FirstTxid, "last_txid", piece.LastTxid, "error", content.damage)
 			continue
 		}
 		data = append(data, make([]byte, max(0, piece.Offset+piece.Length-int64(len(data))))...)
@@ -174,12 +180,12 @@ func (s storage) rewritePieces(ctx context.Context, slotID pack.ID, pieces []Ten
 		repairedCount++
 	}
 	if repairedCount == 0 {
-		return err
+		return nil
 	}
 	options := objectstore.PutOptions{IfAbsent: failure.CodeOf(content.damage) == failure.ObjectMissing, IfMatch: object.ETag}
-	if _, putErr := s.store.Put(ctx, key, data, options); putErr != nil {
-		return errors.Join(err, putErr)
+	if _, err := s.store.Put(ctx, key, data, options); err != nil {
+		return fmt.Errorf("write the pieces of %s again: %w", key, err)
 	}
 	slog.Error("pieces of a damaged pack are written again from a log replica", "piece_count", repairedCount, "error", content.damage)
-	return err
+	return nil
 }
