@@ -27,13 +27,14 @@ func (f *fixture) damageOnlySnapshot() {
 }
 
 // hideDamagedPack deletes a pack behind a newer snapshot, so that a restore of the latest point does not notice.
-func (f *fixture) hideDamagedPack() {
-	key := f.listKeys(manifest.KindPack)[2]
+func (f *fixture) hideDamagedPack() (key string) {
+	key = f.listKeys(manifest.KindPack)[2]
 	f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
 	require.Zero(f.t, f.readManifest().Compacted.Txid)
-	f.refuseUploads(key) // A replica would rewrite the pack after a seal.
+	f.refuseUploads(key) // The log replicas would write the pack again.
 	f.damageObjects(emulator.DamageDelete, key)
 	require.Error(f.t, f.checkEveryTxid())
+	return key
 }
 
 func (f *fixture) waitUntilNothingIsLost() {

@@ -164,18 +164,18 @@ func TestReplayThatNoSnapshotCanReplaceRetiresTheStateBeforeAnInPlaceRestore(t *
 func TestReturningOwnerFillsASkippedRangeBeforeItReleasesItsLog(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(5)
-		f.hideDamagedPack()
+		key := f.hideDamagedPack()
 		bringBack := f.takeDown(f.owner)
 		f.useOtherNode(f.owner, f.waitForFailover(f.owner))
 		f.waitForStatus()
 		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
 		f.waitUntilLossIsListed()
 		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
-		f.refuseUploads("/segments/") // The offer of the log fails.
+		f.refuseUploads(key, "/segments/") // The offer of the log fails.
 		bringBack()
 		f.moveTenant(f.owner)
 		time.Sleep(10 * time.Second)
-		f.refuseUploads()
+		f.refuseUploads(key)
 		f.waitUntilNothingIsLost()
 	})
 }
