@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func TestListedLossStaysListedUntilTheRepairHasItsSnapshot(t *testing.T) {
@@ -87,5 +89,28 @@ func TestRepairedForkListsNoPointThroughItsDamagedSource(t *testing.T) {
 		require.True(t, status.Protected)
 		require.Len(t, status.Restorable, 1)
 		n.requireExactRange(fork, status.Restorable[0].FromTxid, 4)
+	})
+}
+
+func TestLostOmitsTheTxidsBetweenTwoDamagedBlocksOfALayer(t *testing.T) {
+	runNode(t, withoutVerification, func(t *testing.T, n *node) {
+		d, opened := n.writeLayerOfSmallBlocks()
+		n.deleteCompactedPacks()
+		for _, tableIndex := range []int{0, len(opened.Index.Table) - 1} {
+			key, offset := opened.LocateBlock(len(opened.Index.Blocks) + tableIndex)
+			n.flipByte(key, offset+50)
+		}
+		report, err := d.tenant.Verify(n.ctx)
+		require.NoError(t, err)
+		require.NotEmpty(t, report.Lost)
+		var violation error
+		for _, lost := range report.Lost {
+			for txid := lost.FromTxid; txid <= lost.ToTxid; txid++ {
+				if _, err := n.restorePoint(d, chain.AtTxid(txid)); err == nil {
+					violation = fmt.Errorf("txid %d is listed as lost, but restores", txid)
+				}
+			}
+		}
+		knownbug.ExpectFailure(t, "j6", "is listed as lost, but restores", violation)
 	})
 }

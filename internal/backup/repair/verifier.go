@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 const (
@@ -28,6 +30,7 @@ const (
 	auditSpacingFactor = 5
 	// minAuditsPerSample bounds that spacing.
 	minAuditsPerSample = 4
+	storeProbeTimeout  = 3 * time.Second
 )
 
 // Schedule holds the periods of the three kinds of verification.
@@ -193,10 +196,26 @@ func (v *Verifier) CheckEveryObject(
 ) (verify.Findings, error) {
 	all := verify.Findings{}
 	recordErr := scrub.RunChecks(ctx, all, v.Healer.healManifest, v.Healer.healName, v.Healer.healIndex)
+	if scheduler.IsExplicit(ctx) && len(all) == 0 && failure.CodeOf(recordErr) == failure.Unavailable {
+		// In an outage each further step would wait for its own timeout.
+		if err := v.probeStore(ctx); err != nil {
+			return nil, recordErr
+		}
+	}
 	if err := v.checkData(ctx, all, scan, suspectTxids); err != nil {
 		return nil, err
 	}
 	return all, v.reportRecordError(ctx, recordErr)
+}
+
+// probeStore fails unless the store answers promptly for a key that does not exist.
+func (v *Verifier) probeStore(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, storeProbeTimeout)
+	defer cancel()
+	if _, err := v.Tenant.Store.Get(ctx, v.Tenant.ID.KeyPrefix()+"probe"); !errors.Is(err, objectstore.ErrNotFound) {
+		return err
+	}
+	return nil
 }
 
 // checkData is the part of CheckEveryObject that reads immutable objects. all holds the healed records, and

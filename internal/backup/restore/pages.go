@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,11 +83,14 @@ func (r *Reader) OpenPages(ctx context.Context, at chain.Position, options PageO
 // PlanPages is OpenPages without MayRestoreFully, and reads only metadata. The caller can overlap LoadIndexes
 // with its own work.
 func (r *Reader) PlanPages(ctx context.Context, at chain.Position, options PageOptions) (*Pages, error) {
-	damage := &damageSet{}
+	damage, initial := &damageSet{}, r.view.Load()
 	err := r.runWithReload(ctx, damage, func(current *view) error {
 		_, err := (&planner{damage: damage, requiresPins: options.RequirePins}).planPages(ctx, current, at.Txid, options)
 		return err
 	})
+	if failure.IsDamage(err) {
+		err = cmp.Or(initial.checkNewForkBase(ctx, at.Txid), err)
+	}
 	if err != nil {
 		return nil, r.describeError(fmt.Sprint("read the pages of txid ", at.Txid), err)
 	}

@@ -370,6 +370,23 @@ func TestPointThatExpiresDuringAPageReadIsNotReportedAsDamage(t *testing.T) {
 	require.Equal(t, failure.PointExpired, failure.CodeOf(err), err)
 }
 
+func TestBaseOfANewForkThatExpiresBeforeItsPinIsNotReportedAsDamage(t *testing.T) {
+	f, store, _ := newLayeredFixture(t)
+	head, fork := f.manifest.Compacted, chain.NewTenantID()
+	first := manifest.Generation{ID: "(new)", Parent: new(f.manifest.NewParent(f.manifest.CurrentGeneration().ID, head)), Base: head}
+	f.manifest.DeletedAt, f.manifest.ExpiredAt, f.manifest.Generations = 1, 2, nil
+	planBase := func() error {
+		f.saveManifest()
+		options := PageOptions{Cache: blockcache.New(1 << 20), Options: Options{IgnoreRetention: true}}
+		_, err := NewReader(store, f.manifest, nil).NewForkReader(fork, "fork", first).PlanPages(t.Context(), head, options)
+		return err
+	}
+	require.Equal(t, failure.PointExpired, failure.CodeOf(planBase()))
+
+	f.manifest.Pins = []manifest.Pin{{Fork: fork, Txid: head.Txid, IsShared: true}}
+	require.Equal(t, failure.ObjectMissing, failure.CodeOf(planBase()), "a pinned txid must remain")
+}
+
 func TestPagesOfAnExpiredTenantAreNotReportedAsDamage(t *testing.T) {
 	f, store, _ := newLayeredFixture(t)
 	head := f.manifest.Compacted

@@ -24,6 +24,18 @@ func (r *Reader) NewForkReader(fork chain.TenantID, name string, first manifest.
 	return reader
 }
 
+// checkNewForkBase returns failure.PointExpired if v is that of NewForkReader, and txid has expired before its pin.
+func (v *view) checkNewForkBase(ctx context.Context, txid chain.Txid) error {
+	if v.source == nil {
+		return nil
+	}
+	source, err := catalog.ReadManifest(ctx, v.store, v.source.manifest.Tenant)
+	if err != nil || source.Manifest.HasPin(v.manifest.Tenant, txid) {
+		return nil
+	}
+	return checkPoint(source.Manifest, chain.AtTxid(txid), true)
+}
+
 // manifestReads holds the running and finished reads of one plan. Each function waits for its result.
 type manifestReads map[chain.TenantID]func() (*catalog.Versioned, error)
 

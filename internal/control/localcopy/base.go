@@ -90,7 +90,7 @@ func (b *base) PageSize() int { return b.pages.PageSize() }
 
 func (b *base) ReadPages(ctx context.Context, firstPage uint32, buffer []byte) error {
 	// A read of a damaged backup tries every path before it fails, so a substitute goes first.
-	if b.substitute.Load() != nil && b.readSubstitute(ctx, firstPage, buffer) == nil {
+	if b.substitute.Load() != nil && b.readSubstitute(ctx, firstPage, buffer, new(bool)) == nil {
 		return nil
 	}
 	err := b.readBackup(ctx, firstPage, buffer)
@@ -102,10 +102,19 @@ func (b *base) ReadPages(ctx context.Context, firstPage uint32, buffer []byte) e
 		return err
 	}
 	b.substitute.CompareAndSwap(nil, newLazySource())
-	if b.readSubstitute(ctx, firstPage, buffer) != nil {
+	hasCandidate := false
+	if b.readSubstitute(ctx, firstPage, buffer, &hasCandidate) == nil {
+		return nil
+	}
+	// Sparse copies may have the pages between them, although none has them all.
+	halfCount := len(buffer) / b.PageSize() / 2
+	if !hasCandidate || halfCount == 0 || ctx.Err() != nil {
 		return cmp.Or(ctx.Err(), err)
 	}
-	return nil
+	if err := b.ReadPages(ctx, firstPage, buffer[:halfCount*b.PageSize()]); err != nil {
+		return err
+	}
+	return b.ReadPages(ctx, firstPage+uint32(halfCount), buffer[halfCount*b.PageSize():])
 }
 
 func (b *base) readBackup(ctx context.Context, firstPage uint32, buffer []byte) error {
@@ -127,14 +136,17 @@ func (b *base) readBackup(ctx context.Context, firstPage uint32, buffer []byte) 
 	return source.ReadPages(ctx, firstPage, buffer)
 }
 
-func (b *base) readSubstitute(ctx context.Context, firstPage uint32, buffer []byte) error {
+// readSubstitute sets hasCandidate if it has asked a copy that was reachable.
+func (b *base) readSubstitute(ctx context.Context, firstPage uint32, buffer []byte, hasCandidate *bool) error {
 	substitute := b.substitute.Load()
 	if substitute == nil {
 		return errNoLocalState
 	}
 	source, err := substitute.obtainSource(ctx, func() (pageSource, error) {
 		return b.copy.findSubstitute(ctx, b.position, func(source pageSource) error {
-			return source.ReadPages(ctx, firstPage, buffer)
+			err := source.ReadPages(ctx, firstPage, buffer)
+			*hasCandidate = *hasCandidate || failure.CodeOf(err) != failure.Unavailable
+			return err
 		})
 	})
 	if err == nil {
