@@ -8,4 +8,4 @@
 
 **Fix.** The node loads the log again if its directory is gone; see [n101](n101-starting-process-seals-with-an-empty-copy.md). No cost. The seed's schedule has shifted, so it no longer shows the fault either way.
 
-**Test.** The simulation's rule `local_damage`; there is no directed test.
+**Test.** `TestOwnLogThatWasReclaimedAfterAQueryIsEmptyAndNotDamaged`.
