@@ -114,3 +114,19 @@ func TestDrainOfTheLogReplicaOfAFaultyNodeSucceeds(t *testing.T) {
 		require.NotContains(f.t, f.countByOwner(), index.Replicas[0])
 	})
 }
+
+func TestStandbyWhoseHydrationStallsIsReplaced(t *testing.T) {
+	runWithStandby(t, func(f *fixture, first *cluster.Machine, _ string) {
+		f.admin = f.connect(f.owner)
+		f.refuseDownloads(secondChunk)
+		f.takeDown(first)
+		stalled := f.waitForStandby(first)
+		rule := emulator.Rule{Fault: emulator.FaultUnavailable, Method: "GET", KeyContains: secondChunk, Client: stalled.ID}
+		require.NoError(f.t, f.Store.SetFaults(1, rule))
+		time.Sleep(8 * time.Minute)
+		require.Equal(f.t, stalled.ID, f.readManifest().Standby)
+		time.Sleep(2 * time.Minute)
+		f.waitForStandby(stalled)
+		f.endStoreFaults()
+	})
+}

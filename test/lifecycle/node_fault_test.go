@@ -169,7 +169,7 @@ func TestNodeThatRestartsOnAFullDiskLosesItsTenants(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
 		f.interceptFiles(f.owner, func(call memfs.Call) error {
-			if call.Operation == memfs.Allocate || call.Operation == memfs.Write {
+			if strings.Contains(call.Path, "/log/") && call.Operation == memfs.Allocate {
 				return syscall.ENOSPC
 			}
 			return nil

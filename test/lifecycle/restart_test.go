@@ -54,7 +54,14 @@ func (f *fixture) restartCluster(whileStopped func()) {
 func TestNodeThatNeverServesAfterAClusterRestartLosesItsTenants(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
+		// No replica keeps a copy of the owner's log, whose seal would start a failover of its own.
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		time.Sleep(time.Minute)
+		release := f.owner.KeepDown()
+		require.True(f.t, f.owner.Stop(time.Minute))
+		time.Sleep(3 * time.Second)
 		f.restartCluster(func() {
+			release()
 			require.NoError(f.t, f.Store.SetFaults(1, emulator.Rule{Fault: emulator.FaultUnavailable, Method: "PUT", Client: f.owner.ID}))
 		})
 		f.requireFailoverWithin(time.Minute, 3)

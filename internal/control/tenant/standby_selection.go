@@ -29,7 +29,7 @@ const (
 	// standbyFailureTimeout is how long a standby may fail before it is replaced. A restart takes less.
 	standbyFailureTimeout = 2 * time.Minute
 	// standbyStallTimeout is how long a standby may hydrate no page. It may wait for other tenants' hydrations.
-	standbyStallTimeout = 30 * time.Minute
+	standbyStallTimeout = 10 * time.Minute
 	// A busy tenant below busySizeFactor times sparse_threshold_bytes is hydrated as quickly as a standby catches up.
 	busySizeFactor = 64
 	// maxStandbyCandidates bounds the search for a node in another failure domain.
