@@ -6,9 +6,11 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/log/logfile"
 )
 
@@ -34,11 +36,12 @@ type fileFailure struct {
 	err                 error
 }
 
-// isFileError reports whether err comes from the local file system, and not from a shortage in the process.
+// isFileError reports whether err comes from the local file system, and not from a limit of the process or the backup.
 func isFileError(err error) bool {
 	_, isPathError := errors.AsType[*fs.PathError](err)
 	_, isLinkError := errors.AsType[*os.LinkError](err)
-	return (isPathError || isLinkError) && !logfile.IsResourceShortage(err)
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	return (isPathError || isLinkError) && isSystemError && !logfile.IsResourceShortage(err) && !failure.IsDamage(err)
 }
 
 // recordAttempt takes the result of loading the tenant id, or of opening its database.
