@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"bilberry.dev/bilberry/internal/server/client"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/sqlscript"
 )
 
@@ -24,6 +25,16 @@ var (
 var errEntryCancelled = errors.New("cancelled; an open transaction is abandoned, and a commit may have completed")
 
 var errPromptInterrupted = errors.New("interrupted by a signal")
+
+// promptState is the transaction in which the user expects the next entry to run.
+type promptState uint8
+
+const (
+	stateAutocommit promptState = iota
+	stateInTransaction
+	// stateUnstarted follows a failed entry that would have left a transaction open, but did not.
+	stateUnstarted
+)
 
 // runPrompt runs each complete entry until the input ends.
 func runPrompt(command *cobra.Command, stream *client.Stream, tenant string) error {
@@ -40,7 +51,7 @@ func runPrompt(command *cobra.Command, stream *client.Stream, tenant string) err
 	signal.Ignore(os.Interrupt)
 	signal.Notify(make(chan os.Signal, 1), os.Interrupt)
 	command.PrintErrln(promptHelp)
-	for inTransaction := false; command.Context().Err() == nil; {
+	for state := stateAutocommit; command.Context().Err() == nil; {
 		script, err := readEntry(command.Context(), editor, tenant+"> ")
 		switch {
 		case errors.Is(err, readline.ErrInterrupt):
@@ -51,7 +62,7 @@ func runPrompt(command *cobra.Command, stream *client.Stream, tenant string) err
 			return err
 		}
 		ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt)
-		if inTransaction = runEntry(ctx, command, stream, script, inTransaction); ctx.Err() != nil {
+		if state = runEntry(ctx, command, stream, script, state); ctx.Err() != nil {
 			err = editor.discardInput()
 		}
 		if stop(); err != nil {
@@ -63,36 +74,86 @@ func runPrompt(command *cobra.Command, stream *client.Stream, tenant string) err
 
 // runEntry keeps a stream that failed inside a transaction until the user enters
 // ROLLBACK, so that the rest of that transaction cannot run in autocommit mode.
-func runEntry(
-	ctx context.Context, command *cobra.Command, stream *client.Stream, script string, wasInTransaction bool,
-) (inTransaction bool) {
+func runEntry(ctx context.Context, command *cobra.Command, stream *client.Stream, script string, state promptState) promptState {
+	dotCommand := dotCommandPattern.FindStringSubmatch(script)
+	if state == stateUnstarted && dotCommand == nil && !startsWithBegin(script) {
+		return skipEntry(ctx, command, stream, script)
+	}
+	wasInTransaction := state == stateInTransaction
 	wasRolledBack := wasInTransaction && !stream.InTransaction()
 	var err error
-	if match := dotCommandPattern.FindStringSubmatch(script); match != nil {
-		err = runDotCommand(ctx, command, stream, match[1], match[2])
+	if dotCommand != nil {
+		err = runDotCommand(ctx, command, stream, dotCommand[1], dotCommand[2])
 	} else {
 		err = runScript(ctx, command, stream, script)
 	}
 	if err != nil && ctx.Err() != nil {
 		err = errEntryCancelled
 	}
+	isUnstarted := !stream.InTransaction() &&
+		(dotCommand != nil && state == stateUnstarted || err != nil && leavesTransactionOpen(script, false))
 	switch {
+	case err == nil && isUnstarted:
+		return stateUnstarted
+	case err == nil && (stream.InTransaction() || wasRolledBack):
+		return stateInTransaction
 	case err == nil:
-		return stream.InTransaction() || wasRolledBack
-	case !wasInTransaction && !stream.InTransaction():
+		return stateAutocommit
+	case isUnstarted || !wasInTransaction && !stream.InTransaction():
 		command.PrintErrln("Error:", err)
 		if stream.IsLost() {
 			replaceConnection(command, stream)
 		}
-		return false
+		if !isUnstarted {
+			return stateAutocommit
+		}
+		command.PrintErrln(unstartedHelp)
+		return stateUnstarted
 	case rollbackPattern.MatchString(script):
 		command.PrintErrln("The transaction has ended.")
 		replaceConnection(command, stream)
-		return false
+		return stateAutocommit
 	default:
 		command.PrintErrf("Error: %v\nEnter ROLLBACK; by itself to leave the transaction.\n", err)
-		return true
+		return stateInTransaction
 	}
+}
+
+const unstartedHelp = "Enter ROLLBACK; to leave the failed transaction, or BEGIN; to start another."
+
+// skipEntry refuses script in stateUnstarted, because it may be the rest of a pasted transaction.
+func skipEntry(ctx context.Context, command *cobra.Command, stream *client.Stream, script string) promptState {
+	if leavesTransactionOpen(script, true) {
+		command.PrintErrf("Error: the entry was not run, because its transaction has failed.\n%s\n", unstartedHelp)
+		return stateUnstarted
+	}
+	if !rollbackPattern.MatchString(script) {
+		command.PrintErrln("Error: the entry was not run, because its transaction has failed.")
+	}
+	command.PrintErrln("The transaction has ended.")
+	// After a rollback by error, the node refuses writes until this statement, which then has no transaction and fails.
+	if _, _ = stream.ExecuteBatch(ctx, []client.Statement{{SQL: "ROLLBACK"}}); stream.IsLost() {
+		replaceConnection(command, stream)
+	}
+	return stateAutocommit
+}
+
+func startsWithBegin(script string) bool {
+	return engine.ClassifyStatement(script) == engine.EffectBegin
+}
+
+// leavesTransactionOpen judges by the text of script. Any RELEASE may be that of an inner savepoint.
+func leavesTransactionOpen(script string, isOpen bool) bool {
+	for scanner := newScriptScanner(script); scanner.Scan(); {
+		switch engine.ClassifyStatement(scanner.Statement().Text) {
+		case engine.EffectBegin, engine.EffectSavepoint:
+			isOpen = true
+		case engine.EffectCommit, engine.EffectRollback:
+			isOpen = false
+		default:
+		}
+	}
+	return isOpen
 }
 
 func replaceConnection(command *cobra.Command, stream *client.Stream) {

@@ -105,3 +105,22 @@ func TestPromptKeepsItsConnectionBetweenEntries(t *testing.T) {
 	assert.Contains(t, p.enterLine("DELETE FROM orders;"), "temporary tables are gone")
 	assert.Contains(t, p.enterLine(selectOrders+";"), "tea")
 }
+
+func TestPromptRunsNothingOfATransactionThatDidNotBegin(t *testing.T) {
+	s, _ := startShop(t)
+	p := s.startPrompt("shop")
+	p.readUntil("shop> ")
+	for _, lines := range [][]string{
+		{"BEGIN IMMEDIATELY;", "DELETE FROM orders;", ".tables", "DELETE FROM orders;", "ROLLBACK;"},
+		{"SELECT absent; SAVEPOINT first;", "DELETE FROM orders; COMMIT;"},
+		{"BEGIN;", "COMMIT; BEGIN IMMEDIATELY;", "DELETE FROM orders;", "COMMIT;"},
+		{"BEGIN; INSERT OR ROLLBACK INTO orders(rowid) VALUES (1);", "DELETE FROM orders;", "ROLLBACK;"},
+		{"BEGIN IMMEDIATELY;", "BEGIN;", "DELETE FROM orders;", "ROLLBACK;"},
+	} {
+		for _, line := range lines {
+			p.enterLine(line)
+		}
+		require.Contains(t, s.run("sql", "shop", selectOrders), "tea", lines)
+		require.Contains(t, p.enterLine("UPDATE orders SET item = item;"), "1 row changed", lines)
+	}
+}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
@@ -30,7 +31,7 @@ func (c *call) answerRefusedEnd(err error) (isAnswered bool) {
 	if c.endpoint.sqlFormat == nil || c.writer.statusCode != 0 || code != failure.RateLimited && !isUndelivered {
 		return false
 	}
-	return c.readSmallBody() && hrana.WriteRefusedEnd(&c.writer, c.body, *c.endpoint.sqlFormat, err)
+	return c.readSmallBody() && hrana.WriteRefusedEnd(&c.writer, bytes.NewReader(c.body), *c.endpoint.sqlFormat, err)
 }
 
 // serveSQL builds the Target of every SQL transport.

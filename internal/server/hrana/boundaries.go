@@ -16,23 +16,27 @@ const (
 	boundaryBegin
 	// boundarySavepoint begins a transaction unless one is open.
 	boundarySavepoint
-	// boundaryRelease may end a transaction: RELEASE, ROLLBACK TO, a conditional COMMIT, or a message whose text is unknown.
+	// boundaryRelease may end a transaction: RELEASE, ROLLBACK TO, a conditional end, or a message whose text is unknown.
 	boundaryRelease
 	boundaryCommit
 	boundaryRollback
+	// boundaryUnknown stands for a refused body over HTTP whose effect on the transaction the refusing node cannot tell.
+	boundaryUnknown
 )
 
 func (b boundary) isEnd() bool { return b == boundaryCommit || b == boundaryRollback }
 
 // mayEnd reports whether the sender of the statement expects an open transaction, and may consider it ended afterwards.
-func (b boundary) mayEnd() bool { return b.isEnd() || b == boundaryRelease }
+func (b boundary) mayEnd() bool { return b.isEnd() || b == boundaryRelease || b == boundaryUnknown }
 
 // boundaries summarizes the statements of a request.
 type boundaries struct {
 	// first and last skip the statements with boundaryNone.
 	first, last boundary
 	// onlyRollsBack is set if there is a statement, and each is a ROLLBACK.
-	onlyRollsBack  bool
+	onlyRollsBack bool
+	// hasUnknownText is set if a statement refers to stored SQL that was not available.
+	hasUnknownText bool
 	statementCount int
 }
 
@@ -47,7 +51,30 @@ func (b *boundaries) addBoundary(added boundary) {
 	}
 }
 
-func classifyBoundary(sql string, isConditional bool) boundary {
+// addSteps adds the steps of a batch. classify returns the boundary of a statement without its condition.
+func (b *boundaries) addSteps(steps []batchStep, classify func(sqlReference) boundary) {
+	// The elements before and after those of steps are boundaryNone.
+	plain := make([]boundary, len(steps)+2)
+	for index := range steps {
+		plain[index+1] = classify(steps[index].statement.sql)
+	}
+	for index := range steps {
+		switch previous, current, next := plain[index], plain[index+1], plain[index+2]; {
+		case steps[index].condition == nil || !current.isEnd():
+			b.addBoundary(current)
+		// Drivers follow a COMMIT with a ROLLBACK for its failure, and one of the two ends the transaction.
+		case current == boundaryCommit && next == boundaryRollback, current == boundaryRollback && previous == boundaryCommit:
+			b.addBoundary(boundaryCommit)
+		// This condition depends on no statement that would have continued the transaction.
+		case current == boundaryRollback && (index == 0 || b.onlyRollsBack):
+			b.addBoundary(boundaryRollback)
+		default:
+			b.addBoundary(boundaryRelease)
+		}
+	}
+}
+
+func classifyBoundary(sql string) boundary {
 	switch effect := engine.ClassifyStatement(sql); {
 	case effect == engine.EffectBegin:
 		return boundaryBegin
@@ -59,37 +86,46 @@ func classifyBoundary(sql string, isConditional bool) boundary {
 		return boundaryRelease
 	case effect == engine.EffectRollback:
 		return boundaryRollback
-	case isConditional:
-		return boundaryRelease
 	}
 	return boundaryCommit
 }
 
 // findBoundaries reads the whole SQL text of b, so only a stream that has met a failure calls it.
-// A text that an earlier body has stored counts as no boundary, since only the owner knows it.
 func (b *requestBody) findBoundaries() (found boundaries) {
-	addStatement := func(sql sqlReference, isConditional bool) {
-		if !sql.hasText && b.message != nil {
-			found.addBoundary(boundaryRelease)
-		} else {
-			found.addBoundary(classifyBoundary(sql.text, isConditional))
+	storedByBody := map[int32]string{}
+	resolveText := func(sql sqlReference) (text string, isKnown bool) {
+		if sql.hasText {
+			return sql.text, true
 		}
+		if text, isKnown = storedByBody[sql.id]; !isKnown {
+			text, isKnown = b.storedSQL[sql.id]
+		}
+		return text, isKnown
 	}
-	requests := b.requests
-	if len(requests) == 0 {
-		requests = []streamRequest{{steps: b.steps}}
+	classify := func(sql sqlReference) boundary {
+		text, isKnown := resolveText(sql)
+		if found.hasUnknownText = found.hasUnknownText || !isKnown; !isKnown && b.message != nil {
+			return boundaryRelease
+		}
+		return classifyBoundary(text)
 	}
-	for _, request := range requests {
-		switch sql := request.statement.sql; {
-		case request.kind == "sequence" && sql.hasText:
-			for scanner := sqlscript.NewScanner(strings.NewReader(sql.text), len(sql.text)+1); scanner.Scan(); {
-				found.addBoundary(classifyBoundary(scanner.Statement().Text, false))
+	found.addSteps(b.steps, classify)
+	for _, request := range b.requests {
+		switch sql := request.statement.sql; request.kind {
+		case "store_sql":
+			storedByBody[sql.id] = sql.text
+		case "execute":
+			found.addBoundary(classify(sql))
+		case "sequence":
+			text, isKnown := resolveText(sql)
+			if !isKnown {
+				found.addBoundary(classify(sql))
 			}
-		case request.kind == "sequence" || request.kind == "execute":
-			addStatement(sql, false)
-		}
-		for _, step := range request.steps {
-			addStatement(step.statement.sql, step.condition != nil)
+			for scanner := sqlscript.NewScanner(strings.NewReader(text), len(text)+1); scanner.Scan(); {
+				found.addBoundary(classifyBoundary(scanner.Statement().Text))
+			}
+		default:
+			found.addSteps(request.steps, classify)
 		}
 	}
 	return found

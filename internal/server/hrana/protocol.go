@@ -30,6 +30,8 @@ type requestBody struct {
 	refusedEnd refusedEnd
 	requests   []streamRequest
 	steps      []batchStep
+	// storedSQL is that of the body's stream over HTTP, once the owner has found it.
+	storedSQL map[int32]string
 	// resultCount is the number of requests and steps.
 	resultCount int
 	// message is set if the body stands for a WebSocket message, which is never delivered twice.

@@ -1,15 +1,13 @@
 package hrana
 
 import (
+	"bytes"
 	"context"
-	"net/http"
-	"slices"
+	"fmt"
 	"strconv"
 	"strings"
 
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/resource"
-	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
@@ -25,15 +23,28 @@ var (
 )
 
 // refusedEnd is the boundary of a failed request that may have been meant to end the open transaction, or boundaryNone.
-type refusedEnd struct{ refused boundary }
+type refusedEnd struct {
+	refused boundary
+	// digest identifies the body for boundaryUnknown.
+	digest uint64
+}
 
 func (r refusedEnd) isPending() bool { return r.refused != boundaryNone }
 
 // recordFailure follows a failed request whose last boundary is last. A refused ROLLBACK is never overridden.
 func (r *refusedEnd) recordFailure(last boundary) {
 	if last.mayEnd() && (!r.isPending() || last.isEnd() && r.refused != boundaryRollback) {
-		r.refused = last
+		*r = refusedEnd{refused: last}
 	}
+}
+
+// isRepeatedBy reports whether the body data is the one that was refused with boundaryUnknown.
+func (r refusedEnd) isRepeatedBy(data []byte, format Format) bool {
+	if r.refused != boundaryUnknown {
+		return false
+	}
+	scanned, isValid := scanEnvelope(bytes.NewReader(data), format)
+	return isValid && scanned.digest == r.digest
 }
 
 // checkNextRequest returns whether the transaction must be rolled back before next, and the refusal of next, if any.
@@ -45,7 +56,7 @@ func (r refusedEnd) checkNextRequest(next boundaries) (mustRollBack bool, refusa
 		return false, nil
 	case next.first == boundaryBegin:
 		return true, nil
-	case r.refused == boundaryRelease:
+	case r.refused == boundaryRelease || r.refused == boundaryUnknown:
 		return false, errFollowsRefusedRelease
 	case r.refused == boundaryCommit || next.first.mayEnd():
 		return true, errFollowsRefusedEnd // The client may mean to continue the transaction.
@@ -58,16 +69,22 @@ func (r refusedEnd) markBaton(baton string) string {
 	if !r.isPending() {
 		return baton
 	}
-	return baton + "." + strconv.Itoa(int(r.refused))
+	return fmt.Sprintf("%s.%d.%x", baton, r.refused, r.digest)
 }
 
 // cutRefusedEnd reverses markBaton.
 func cutRefusedEnd(marked string) (string, refusedEnd) {
 	baton, mark, _ := strings.Cut(marked, ".")
-	if number, err := strconv.ParseUint(mark, 10, 8); err == nil && boundary(number).mayEnd() && baton != "" {
-		return baton, refusedEnd{boundary(number)}
+	boundaryText, digestText, isMarked := strings.Cut(mark, ".")
+	if !isMarked || baton == "" {
+		return marked, refusedEnd{}
 	}
-	return marked, refusedEnd{}
+	number, numberError := strconv.ParseUint(boundaryText, 10, 8)
+	digest, digestError := strconv.ParseUint(digestText, 16, 64)
+	if numberError != nil || digestError != nil || !boundary(number).mayEnd() {
+		return marked, refusedEnd{}
+	}
+	return baton, refusedEnd{refused: boundary(number), digest: digest}
 }
 
 // resolveRefusedEnd precedes a body over HTTP. It returns the error with which the body's statements fail, or nil.
@@ -96,34 +113,4 @@ func (b *requestBody) findRefusedEnd(hasFailed bool) refusedEnd {
 		return next
 	}
 	return refusedEnd{}
-}
-
-// WriteRefusedEnd answers the body data, which failed as a whole with refusal, if it would have ended an open
-// transaction and kept its stream. Only a response with results can give the client a marked baton.
-func WriteRefusedEnd(writer http.ResponseWriter, data []byte, format Format, refusal error) (isWritten bool) {
-	body, err := decodeBody(data, format, new(resource.Allowance), new(timeslice.Task))
-	body.baton, body.refusedEnd = cutRefusedEnd(body.baton)
-	kind, _ := inspectBaton(body.baton)
-	isClosing := slices.ContainsFunc(body.requests, func(request streamRequest) bool { return request.kind == "close" })
-	if err != nil || kind != streamInTransaction || isClosing {
-		return false
-	}
-	marked := body.findRefusedEnd(true)
-	if marked == body.refusedEnd {
-		return false
-	}
-	output := newEncoder(0, format.IsCursor, nil, 0)
-	defer output.release()
-	wire := output.selectEncoding(format.Encoding)
-	if format.IsCursor {
-		output.tail = append(output.tail, wire.encodeStepError(0, refusal)...)
-	} else {
-		wire.beginPipeline()
-	}
-	for range body.requests {
-		wire.writeFailure(refusal)
-	}
-	wire.writeBaton(marked.markBaton(body.baton))
-	writeResponse(writer, http.StatusOK, format.Encoding, &output.responseBuffer)
-	return true
 }

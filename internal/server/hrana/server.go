@@ -84,7 +84,9 @@ func (s *Server) ServeBody(ctx context.Context, writer http.ResponseWriter, data
 	if err != nil {
 		return err
 	}
-	body.baton, body.refusedEnd = cutRefusedEnd(body.baton)
+	if body.baton, body.refusedEnd = cutRefusedEnd(body.baton); body.refusedEnd.isRepeatedBy(data, format) {
+		body.refusedEnd = refusedEnd{}
+	}
 	return s.serveDecoded(ctx, writer, &body, format, target)
 }
 
@@ -104,6 +106,7 @@ func (s *Server) serveDecoded(
 	if err != nil {
 		return err
 	}
+	body.storedSQL = current.storedSQL
 	rejection = cmp.Or(rejection, current.resolveRefusedEnd(ctx, body))
 	if target.AdmitToSession != nil {
 		rejection = cmp.Or(rejection, target.AdmitToSession())

@@ -32,9 +32,10 @@ type socketTransaction struct {
 	minPongCount, minTransactionPongCount uint64
 }
 
+// isInTransaction includes a lost transaction, from which the stream recovers once its client has ended it.
 func (t *socketTransaction) isInTransaction() bool {
 	kind, _ := inspectBaton(t.baton)
-	return kind == streamInTransaction
+	return kind == streamInTransaction || kind == streamFailed && t.fallbackBaton != nil
 }
 
 // recordResponse follows each message that the owner has run.

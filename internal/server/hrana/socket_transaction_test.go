@@ -205,3 +205,45 @@ func TestPortableStreamSurvivesAChangeOfTheAccessLevel(t *testing.T) {
 	require.Contains(t, s.runRequest("PRAGMA recursive_triggers", ""), `"value":"1"`)
 	s.requireValues("later")
 }
+
+// buildGuardedBatch returns the batch with which the Go driver runs a script: a ROLLBACK follows a failure.
+func buildGuardedBatch(first, second string) string {
+	return fmt.Sprintf(`{"type":"batch","batch":{"steps":[{"stmt":{"sql":%q}},{"condition":{"type":"ok","step":0},"stmt":{"sql":%q}},`+
+		`{"condition":{"type":"not","cond":{"type":"ok","step":1}},"stmt":{"sql":"ROLLBACK"}}]}}`, first, second)
+}
+
+func TestRefusedConditionalRollbackLetsNoWriteCommitAlone(t *testing.T) {
+	s, batch := openTransaction(t, "BEGIN"), buildGuardedBatch("SELECT 1", buildInsert("batch"))
+	s.refuseRequest(batch)
+	s.runRequest(buildInsert("ambiguous"), codeUnavailable)
+	s.runRequest(batch, "")
+	s.requireValues("")
+	s.runRequest("COMMIT", "")
+	s.requireValues("open,batch")
+}
+
+func TestRefusedCommitWithAConditionalRollbackCountsAsACommit(t *testing.T) {
+	s, batch := openTransaction(t, "BEGIN"), buildGuardedBatch(buildInsert("batch"), "COMMIT")
+	s.refuseRequest(batch)
+	s.runRequest(batch, "")
+	s.requireValues("open,batch")
+
+	s = openTransaction(t, "BEGIN")
+	s.refuseRequest(batch)
+	s.runRequest(buildInsert("ambiguous"), codeStreamExpired)
+	s.runRequest(buildInsert("later"), "")
+	s.requireValues("later")
+}
+
+func TestStreamRecoversAfterARefusedRollbackOfATransactionThatItReportedLost(t *testing.T) {
+	s := openTransaction(t, "BEGIN")
+	s.server.batons.mutex.Lock()
+	for _, suspended := range s.server.batons.streams {
+		suspended.session.Close()
+	}
+	s.server.batons.mutex.Unlock()
+	s.runRequest(buildInsert("rest"), codeUnavailable)
+	s.refuseRequest("ROLLBACK")
+	s.runRequest(buildInsert("later"), "")
+	s.requireValues("later")
+}

@@ -1,0 +1,170 @@
+package hrana
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// maxEnvelopeTextBytes exceeds the length of a field's name, and of a marked baton of an open transaction.
+const maxEnvelopeTextBytes = 128
+
+// envelope is what scanEnvelope learns of a body over HTTP.
+type envelope struct {
+	baton string
+	// requestCount is that of a pipeline.
+	requestCount int
+	// digest covers the body without its baton, so a repetition has the same.
+	digest uint64
+}
+
+type envelopeScanner struct {
+	envelope
+	reader *bufio.Reader
+	hashed *bufio.Writer
+}
+
+// scanEnvelope reads a body of any size in constant memory, without validating its statements.
+// It fails as soon as it finds that the body does not continue an open transaction.
+func scanEnvelope(reader io.Reader, format Format) (_ envelope, isValid bool) {
+	hasher := xxh3.New()
+	s := envelopeScanner{reader: bufio.NewReader(reader), hashed: bufio.NewWriterSize(hasher, 512)}
+	if format.Encoding == Protobuf {
+		isValid = s.scanProtobuf()
+	} else {
+		isValid = s.scanJSON()
+	}
+	_ = s.hashed.Flush() // A hasher accepts every write, so no write to s.hashed fails.
+	s.digest = hasher.Sum64()
+	return s.envelope, isValid && s.isInTransaction()
+}
+
+func (s *envelopeScanner) isInTransaction() bool {
+	baton, _ := cutRefusedEnd(s.baton)
+	kind, _ := inspectBaton(baton)
+	return kind == streamInTransaction
+}
+
+func (s *envelopeScanner) scanProtobuf() (isValid bool) {
+	for {
+		tag, err := binary.ReadUvarint(s.reader)
+		if err != nil {
+			return errors.Is(err, io.EOF)
+		}
+		number, wireType := protowire.DecodeTag(tag)
+		var integer, length uint64
+		switch wireType {
+		case protowire.BytesType:
+			length, err = binary.ReadUvarint(s.reader)
+		case protowire.VarintType:
+			integer, err = binary.ReadUvarint(s.reader)
+		case protowire.Fixed32Type:
+			length = 4
+		case protowire.Fixed64Type:
+			length = 8
+		default:
+			return false
+		}
+		if err != nil || int64(length) < 0 {
+			return false
+		}
+		if number == 1 {
+			text, err := s.reader.Peek(int(min(length, maxEnvelopeTextBytes)))
+			if s.baton = string(text); err != nil || length > maxEnvelopeTextBytes || !s.isInTransaction() {
+				return false
+			}
+			_, _ = s.reader.Discard(len(text)) // The text is buffered.
+			continue
+		}
+		if number == 2 {
+			s.requestCount++
+		}
+		_, _ = s.hashed.Write(binary.AppendUvarint(binary.AppendUvarint(s.hashed.AvailableBuffer(), tag), integer+length))
+		if _, err := io.CopyN(s.hashed, s.reader, int64(length)); err != nil {
+			return false
+		}
+	}
+}
+
+func (s *envelopeScanner) scanJSON() (isValid bool) {
+	// name is that of the current field of the outermost object, and expectsName is set between its fields.
+	name, expectsName := "", false
+	for depth := 0; ; {
+		character, err := s.reader.ReadByte()
+		if err != nil {
+			return depth == 0 && errors.Is(err, io.EOF)
+		}
+		_ = s.hashed.WriteByte(character)
+		isBaton := depth == 1 && !expectsName && name == "baton"
+		switch character {
+		case '{', '[':
+			if depth++; depth == 3 && name == "requests" {
+				s.requestCount++
+			}
+			expectsName = depth == 1
+		case '}', ']':
+			depth--
+		case ',':
+			expectsName = depth == 1
+		case 'n':
+			if isBaton {
+				return false // The baton is null.
+			}
+		case '"':
+			switch {
+			case isBaton:
+				if s.baton, isValid = s.readJSONString(io.Discard); isValid {
+					isValid = s.isInTransaction()
+				}
+			case expectsName:
+				name, isValid = s.readJSONString(s.hashed)
+			default:
+				isValid = s.copyJSONString(s.hashed, nil)
+			}
+			if expectsName = false; !isValid {
+				return false
+			}
+		}
+	}
+}
+
+// readJSONString is copyJSONString that returns the start of the text, with its escapes.
+func (s *envelopeScanner) readJSONString(destination io.Writer) (text string, isValid bool) {
+	var start []byte
+	isValid = s.copyJSONString(destination, &start)
+	return string(start), isValid
+}
+
+// copyJSONString follows the opening quote of a string. Unless start is nil, it gets up to maxEnvelopeTextBytes of the text.
+func (s *envelopeScanner) copyJSONString(destination io.Writer, start *[]byte) (isValid bool) {
+	for backslashCount := 0; ; {
+		piece, err := s.reader.ReadSlice('"')
+		_, _ = destination.Write(piece)
+		if err == nil {
+			piece = piece[:len(piece)-1]
+		} else if !errors.Is(err, bufio.ErrBufferFull) {
+			return false
+		}
+		if start != nil {
+			*start = append(*start, piece[:min(len(piece), maxEnvelopeTextBytes-len(*start))]...)
+		}
+		index := len(piece)
+		for index > 0 && piece[index-1] == '\\' {
+			index--
+		}
+		if index > 0 {
+			backslashCount = 0
+		}
+		if backslashCount += len(piece) - index; err != nil {
+			continue
+		}
+		if backslashCount%2 == 0 {
+			return true
+		}
+		backslashCount = 0
+	}
+}
