@@ -141,35 +141,6 @@ func (h *Handler) bufferSQLBody(c *call) error {
 	return reader.err
 }
 
-// readSmallBody reports whether c.body is whole and has at most smallBodyBytes, after reading the rest of such a body.
-func (c *call) readSmallBody() bool {
-	if !c.hasWholeBody && c.request.ContentLength <= smallBodyBytes && c.request.Header.Get("Expect") == "" {
-		rest, err := io.ReadAll(&bodyReader{call: c, limit: smallBodyBytes, byteCount: int64(len(c.body))})
-		c.body, c.hasWholeBody = append(c.body, rest...), err == nil
-	}
-	return c.hasWholeBody && len(c.body) <= smallBodyBytes
-}
-
-// discardRefusedBody reads the rest of a SQL request that was refused with err. Closing the connection
-// with unread data would reset it, and the client could not tell that the request had no effect.
-func (h *Handler) discardRefusedBody(c *call, err error) {
-	if c.endpoint.body != hranaBody || c.hasWholeBody || failure.CodeOf(err) != failure.RateLimited {
-		return
-	}
-	if c.body = nil; c.request.Header.Get("Expect") != "" {
-		return // The client may be waiting for permission to send the body.
-	}
-	reader := &bodyReader{call: c, limit: h.options.Config.MaxRequestBytes}
-	for reader.err == nil {
-		if _, err := io.CopyN(io.Discard, reader, bodyPieceBytes); err == nil {
-			c.decoding.Start(c.getContext(), h.limits.getCPUShare(c.getScope()))
-			c.decoding.MarkLong()
-			c.decoding.Poll() // Each piece waits for its tenant's turn.
-			c.decoding.Finish()
-		}
-	}
-}
-
 // readLargeBody reads the rest of the body. Touching new memory costs more than
 // reading the socket, so each piece is received first and then copied in a CPU slot.
 func (c *call) readLargeBody(reader *bodyReader, maxCapacity int) error {
@@ -181,6 +152,7 @@ func (c *call) readLargeBody(reader *bodyReader, maxCapacity int) error {
 		byteCount, _ := io.ReadFull(reader, piece[:min(len(piece), maxCapacity-len(c.body))]) // reader keeps its error.
 		c.decoding.Poll()
 		if err := c.growBody(byteCount, maxCapacity); err != nil {
+			c.refusedPiece = piece[:byteCount]
 			return err
 		}
 		c.body = append(c.body, piece[:byteCount]...)

@@ -45,6 +45,8 @@ type call struct {
 	isUpgraded bool
 	// body is the whole request body, except for an import, which streams.
 	body []byte
+	// refusedPiece is what was read after body, if the memory for it was refused.
+	refusedPiece []byte
 	// hasWholeBody is set once the body of a SQL request has been read.
 	hasWholeBody bool
 	// hasReachedSQLServer is set once the body has been passed to this node's hrana.Server.

@@ -160,8 +160,7 @@ func (h *Handler) registerEndpoint(route endpoint) {
 	h.mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
 		startTime := time.Now()
 		c := newCall(writer, request, &route)
-		if err := h.serveCall(c); err != nil && !c.answerRefusedEnd(err) {
-			h.discardRefusedBody(c, err)
+		if err := h.serveCall(c); err != nil && !h.answerRefusedBody(c, err) {
 			h.writeError(c, c.hideUnknownName(err))
 		}
 		h.observeCall(c, startTime)

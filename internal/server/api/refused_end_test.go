@@ -3,14 +3,19 @@ package api
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
+
+const pipelineFormat = `{"baton":%q,"requests":[{"type":"execute","stmt":{"sql":%q}},{"type":"get_autocommit"}]}`
 
 // testStream keeps its baton after an HTTP error, as the Rust driver does.
 type testStream struct {
@@ -18,16 +23,21 @@ type testStream struct {
 	entry    *fakeNode
 	isCursor bool
 	baton    string
+	headers  []string
 }
 
 // executeSQL returns the error code of sql.
 func (s *testStream) executeSQL(sql string) failure.Code {
-	target, format := "POST /db/shop/v3/pipeline", `{"baton":%q,"requests":[{"type":"execute","stmt":{"sql":%q}},{"type":"get_autocommit"}]}`
+	target, format := "POST /db/shop/v3/pipeline", pipelineFormat
 	if s.isCursor {
 		target, format = "POST /db/shop/v3/cursor", `{"baton":%q,"batch":{"steps":[{"stmt":{"sql":%q}}]}}`
 	}
-	response, body := s.entry.sendRequest(adminToken, target, fmt.Sprintf(format, s.baton, sql))
-	if response.StatusCode != http.StatusOK {
+	response, body := s.entry.sendRequest(adminToken, target, fmt.Sprintf(format, s.baton, sql), s.headers...)
+	return s.readResponse(response.StatusCode, body)
+}
+
+func (s *testStream) readResponse(statusCode int, body string) failure.Code {
+	if statusCode != http.StatusOK {
 		var refusal struct{ Code failure.Code }
 		require.NoError(s.t, json.Unmarshal([]byte(body), &refusal))
 		return refusal.Code
@@ -88,5 +98,92 @@ func TestWritesOverHTTPNeverJoinATransactionWhoseEndWasRefused(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, testCase.expectedValues, result.Rows[0][0], testCase)
 		}
+	}
+}
+
+// openTestTransaction returns a stream that has inserted "open" in a transaction.
+func openTestTransaction(t *testing.T, settings ...string) (*fakeNode, *testStream) {
+	node := startCluster(t, 1, append(settings, "transaction_timeout=1h")...).nodes[0]
+	node.createTenant("shop")
+	stream := &testStream{t: t, entry: node}
+	for _, sql := range []string{"CREATE TABLE t (x)", "BEGIN", "INSERT INTO t VALUES ('open')"} {
+		require.Empty(t, stream.executeSQL(sql))
+		node.handler.limits.sqlRequests.waitUntilUsed(t, 0)
+	}
+	return node, stream
+}
+
+// refuseSQL sends sql while the tenant has no request slot. Its node needs max_tenant_requests=1.
+func (s *testStream) refuseSQL(sql string) {
+	requests := s.entry.handler.limits.sqlRequests
+	slot, err := requests.reserve(scope{name: "shop"}, 1)
+	require.NoError(s.t, err)
+	require.Equal(s.t, failure.RateLimited, s.executeSQL(sql))
+	slot.release()
+}
+
+// callbackReader calls a function instead of providing data.
+type callbackReader func()
+
+func (r callbackReader) Read([]byte) (int, error) {
+	r()
+	return 0, io.EOF
+}
+
+func TestWritesDoNotJoinATransactionWhoseLargeEndWasRefused(t *testing.T) {
+	commit := "COMMIT -- " + strings.Repeat("x", 8<<20)
+	for name, refuse := range map[string]func(*fakeNode, *testStream){
+		"before the upload": func(_ *fakeNode, stream *testStream) { stream.refuseSQL(commit) },
+		"during the upload": func(node *fakeNode, stream *testStream) {
+			occupied := node.handler.limits.resources.Memory.NewReservation(scope{name: "shop"}.getOwner())
+			defer occupied.Release()
+			body := fmt.Sprintf(pipelineFormat, stream.baton, commit)
+			request := httptest.NewRequest(http.MethodPost, "/db/shop/v3/pipeline", io.MultiReader(
+				strings.NewReader(body[:1<<20]), callbackReader(func() { occupied.ForceResize(1 << 40) }), strings.NewReader(body[1<<20:])))
+			request.Header.Set("Authorization", "Bearer "+adminToken)
+			recorder := httptest.NewRecorder()
+			node.handler.ServeHTTP(recorder, request)
+			require.Equal(t, failure.RateLimited, stream.readResponse(recorder.Code, recorder.Body.String()))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node, stream := openTestTransaction(t, "max_tenant_requests=1")
+			refuse(node, stream)
+			for _, step := range []struct {
+				sql          string
+				expectedCode failure.Code
+			}{{"INSERT INTO t VALUES ('ambiguous')", failure.Unavailable}, {commit, ""}} {
+				node.handler.limits.sqlRequests.waitUntilUsed(t, 0)
+				require.Equal(t, step.expectedCode, stream.executeSQL(step.sql))
+			}
+			node.handler.limits.sqlRequests.waitUntilUsed(t, 0)
+			result, err := node.admin.ExecuteSQL(t.Context(), "shop", "SELECT group_concat(x) FROM t")
+			require.NoError(t, err)
+			require.Equal(t, "open", result.Rows[0][0])
+		})
+	}
+}
+
+func TestWriteSurvivesARollbackThatWasRefusedUnread(t *testing.T) {
+	for name, refuse := range map[string]func(*testStream){
+		"100 Continue": func(stream *testStream) {
+			stream.headers = []string{"Expect: 100-continue"}
+			stream.refuseSQL("ROLLBACK")
+		},
+		"too large": func(stream *testStream) {
+			require.Equal(t, failure.TooLarge, stream.executeSQL("ROLLBACK -- "+strings.Repeat("x", 8<<10)))
+		},
+	} {
+		node, stream := openTestTransaction(t, "max_tenant_requests=1", "max_request_bytes=4096")
+		refuse(stream)
+		node.handler.limits.sqlRequests.waitUntilUsed(t, 0)
+		code := stream.executeSQL("INSERT INTO t VALUES ('later')")
+		node.handler.limits.sqlRequests.waitUntilUsed(t, 0)
+		result, err := node.admin.ExecuteSQL(t.Context(), "shop", "SELECT group_concat(x) FROM t")
+		require.NoError(t, err)
+		if code == "" && result.Rows[0][0] != "later" {
+			err = fmt.Errorf("%s: the acknowledged write is not committed", name)
+		}
+		knownbug.ExpectFailure(t, "n206", "the acknowledged write is not committed", err)
 	}
 }

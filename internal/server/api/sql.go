@@ -1,11 +1,9 @@
 package api
 
 import (
-	"bytes"
 	"context"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
-	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/server/hrana"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
@@ -22,16 +20,6 @@ func (h *Handler) newSQLEndpoint(path, name string, format hrana.Format) endpoin
 		pattern: "POST /db/{name}/" + path, name: name, access: adminapi.AccessReadOnly, body: hranaBody,
 		sqlFormat: &format, serve: h.routeToOwner(serve),
 	}
-}
-
-// answerRefusedEnd passes a SQL request whose baton may have stayed valid despite err to hrana.WriteRefusedEnd.
-func (c *call) answerRefusedEnd(err error) (isAnswered bool) {
-	code := failure.CodeOf(err)
-	isUndelivered := !c.hasReachedSQLServer && (code == failure.Unavailable || code == failure.OutcomeUnknown)
-	if c.endpoint.sqlFormat == nil || c.writer.statusCode != 0 || code != failure.RateLimited && !isUndelivered {
-		return false
-	}
-	return c.readSmallBody() && hrana.WriteRefusedEnd(&c.writer, bytes.NewReader(c.body), *c.endpoint.sqlFormat, err)
 }
 
 // serveSQL builds the Target of every SQL transport.
