@@ -37,22 +37,13 @@ type Failover struct {
 	FailoverTimeout time.Duration
 	GCGrace         time.Duration
 
-	adopted sync.Map // chain.StreamID to struct{}
-	count   atomic.Uint64
-	// damaged has a chain.TenantID key for each tenant whose claim met damage and has not succeeded since.
-	damaged sync.Map
+	adopted   sync.Map // chain.StreamID to struct{}
+	count     atomic.Uint64
+	ownerless ownerlessTenants
 }
 
 // Count returns the number of streams that this node has abandoned.
 func (f *Failover) Count() uint64 { return f.count.Load() }
-
-// CountDamagedTenants returns the number of tenants of adopted streams that have no owner because their backup is damaged.
-func (f *Failover) CountDamagedTenants() (count int) {
-	for range f.damaged.Range {
-		count++
-	}
-	return count
-}
 
 // AdoptStreams starts to reassign the tenants and collect the packs of the
 // abandoned stream last and of its node's earlier streams.
@@ -92,9 +83,9 @@ func (f *Failover) reassignTenants(ctx context.Context, id chain.StreamID) error
 		group.Go(func() error {
 			err := f.Membership.reassignTenant(ctx, ClaimRequest{Tenant: tenant, Stream: id})
 			if failure.IsDamage(err) || errors.Is(err, objectstore.ErrNotFound) {
-				f.damaged.Store(tenant, struct{}{})
+				f.ownerless.addTenant(ctx, f.Membership.store, tenant, id)
 			} else if err == nil {
-				f.damaged.Delete(tenant)
+				f.ownerless.removeTenant(tenant, id)
 			}
 			return err
 		})

@@ -49,6 +49,11 @@ func (m *Membership) checkUnreachable(ctx context.Context, record Record) error 
 			"node %s answers at %s; only an unreachable node can be removed, so drain and stop it first",
 			record.Node, record.URL)
 	}
+	if !errors.Is(err, peer.ErrOtherStore) && m.client.IsAnsweredAt(ctx, record.Address) {
+		return failure.Errorf(failure.Conflict,
+			"node %s answers at %s, although its probe fails; only an unreachable node can be removed, so stop it first: %s",
+			record.Node, record.URL, err.Error())
+	}
 	return ctx.Err()
 }
 

@@ -1,0 +1,41 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+)
+
+// absenceStatusCodes are the replies of another node, and of a proxy that cannot reach the node.
+var absenceStatusCodes = []int{
+	http.StatusMisdirectedRequest, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout,
+}
+
+// IsAnsweredAt reports whether a process that may be the node of address answers there,
+// even if only to refuse this node's secret or to fail the TLS handshake.
+func (c *Client) IsAnsweredAt(ctx context.Context, address Address) bool {
+	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
+	defer cancel()
+	request, err := handshakeMethod.encodeRequest(ctx, c, address, handshakeRequest{Locations: c.location.getHistory()})
+	if err != nil {
+		return false // The address has no valid URL.
+	}
+	request.Header["Idempotency-Key"] = nil // The transport then retries on a closed pooled connection.
+	response, err := c.options.Transport.RoundTrip(request)
+	if err != nil {
+		return isTLSFailure(err)
+	}
+	defer response.Body.Close()
+	return !slices.Contains(absenceStatusCodes, response.StatusCode)
+}
+
+func isTLSFailure(err error) bool {
+	// The tls package has no exported type for an alert that it receives.
+	if operation, ok := errors.AsType[*net.OpError](err); ok && operation.Op == "remote error" {
+		return true
+	}
+	return errors.As(err, new(*tls.CertificateVerificationError)) || errors.As(err, new(tls.RecordHeaderError))
+}
