@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -210,4 +212,35 @@ func TestFullNodeIsDrainedAlthoughItsProofCannotSpill(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (f *fixture) sumReservedDiskBytes() (total float64) {
+	pattern := regexp.MustCompile(`(?m)^bilberry_resource_reserved\{resource="disk"\} (.+)$`)
+	for _, machine := range f.Machines {
+		text, err := f.ReadMetrics(machine)
+		require.NoError(f.t, err)
+		amount, err := strconv.ParseFloat(pattern.FindStringSubmatch(text)[1], 64)
+		require.NoError(f.t, err)
+		total += amount
+	}
+	return total
+}
+
+func TestForkCountsInItsShareThroughoutItsHydration(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		const sizeBytes = 40e6
+		f.createTenant(0)
+		f.commit("INSERT INTO items VALUES (zeroblob(40e6))")
+		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		time.Sleep(10 * time.Minute) // The source's log is released.
+		sourceBytes := f.sumReservedDiskBytes()
+		f.requireSuccess(f.admin.ForkTenant(f.ctx, name, "fork", chain.Point{}))
+		for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+			require.Greater(f.t, f.sumReservedDiskBytes()-sourceBytes, sizeBytes*0.95)
+		}
+		status, err := f.admin.GetStatus(f.ctx, "fork")
+		require.NoError(f.t, err)
+		require.True(f.t, status.Hydrated)
+	})
 }

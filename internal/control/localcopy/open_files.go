@@ -151,16 +151,17 @@ func (c *Copy) closeFilesLocked() {
 }
 
 // Hydrate fetches the absent pages of pages, which is this copy's page store. It hashes them within acquireCPU.
+// Their reservation ends as they arrive, so onGrowth must account for the file.
 func (c *Copy) Hydrate(
-	ctx context.Context, pages *pagestore.Store, acquireCPU func(context.Context) (release func(), err error),
+	ctx context.Context, pages *pagestore.Store, acquireCPU func(context.Context) (release func(), err error), onGrowth func(),
 ) error {
 	space := c.options.DiskSpace.NewReservation(c.ReadShare())
 	space.ForceResize(c.MeasureAbsentPages())
 	c.files.absentSpace.Swap(space).Release()
-	err := pages.Hydrate(ctx, func(ctx context.Context, byteCount int) (func(), error) {
+	err := pages.HydrateWithProgress(ctx, func(ctx context.Context, byteCount int) (func(), error) {
 		defer space.Shrink(int64(byteCount)) // The page store reserves what it writes.
 		return acquireCPU(ctx)
-	})
+	}, onGrowth)
 	if err == nil || errors.Is(err, pagestore.ErrClosed) || errors.Is(err, context.Canceled) {
 		space.Release()
 	} else if errors.Is(err, pagestore.ErrDamaged) && c.getOpenPages() == pages {

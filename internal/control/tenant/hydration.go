@@ -124,7 +124,12 @@ func (h *hydration) hydratePages(ctx context.Context) error {
 		}
 		return cpuShare.AcquireSlot(ctx)
 	}
-	hydrate := func(pages *pagestore.Store) error { return local.Hydrate(ctx, pages, acquireCPU) }
+	recordSpace := func() {
+		if tenant != nil && tenant.getBackup() != nil {
+			shared.storedSpace.recordTenant(tenant)
+		}
+	}
+	hydrate := func(pages *pagestore.Store) error { return local.Hydrate(ctx, pages, acquireCPU, recordSpace) }
 	if tenant != nil {
 		return tenant.database.withPages(ctx, hydrate)
 	}

@@ -22,6 +22,11 @@ const (
 // Hydrate fetches every absent page, checks the whole database checksum and makes the file durable. It delays neither
 // readers nor the writer. After an error or a restart, another call continues with the pages that are still absent.
 func (s *Store) Hydrate(ctx context.Context, throttle parallel.Throttle) error {
+	return s.HydrateWithProgress(ctx, throttle, func() {})
+}
+
+// HydrateWithProgress is Hydrate, and calls onGrowth whenever MeasureFileSize has grown.
+func (s *Store) HydrateWithProgress(ctx context.Context, throttle parallel.Throttle, onGrowth func()) error {
 	if s.isReadOnly() {
 		return errReadOnly
 	}
@@ -45,6 +50,7 @@ func (s *Store) Hydrate(ctx context.Context, throttle parallel.Throttle) error {
 			if err != nil {
 				return err
 			}
+			defer onGrowth()
 			return s.keepIfSpace(*pages, resource.High)
 		})
 	})

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -127,6 +128,17 @@ func (c *Cluster) FindMachine(id string) *Machine {
 // NewClient returns a client of the node on machine.
 func (c *Cluster) NewClient(machine *Machine, token string) *client.Client {
 	return client.New(machine.getURL(), token, client.Options{Transport: c.clientTransport})
+}
+
+// ReadMetrics returns the metrics of the node on machine as text.
+func (c *Cluster) ReadMetrics(machine *Machine) (string, error) {
+	response, err := (&http.Client{Transport: c.clientTransport}).Get(machine.getURL() + "/metrics")
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	return string(text), err
 }
 
 // ReplaceObject sets the content of the object at key, a key of CloneStore, as a fault of the store would.
