@@ -2,7 +2,8 @@ package lifecycle
 
 // A manifest write can take effect after its sender has restarted. So a write that decides who
 // serves a tenant (a handoff, deletion or undeletion) is sent only while the tenant is Detached.
-// If its outcome is unknown, the tenant is unloaded, and the next Load fences the write.
+// If it is refused, the tenant is reattached. If its outcome is unknown,
+// the tenant is unloaded, and the next Load fences the write.
 
 func (t *transition) startOwnerTask(event Event) {
 	switch {
@@ -58,7 +59,7 @@ func (t *transition) continueChange(event Event) {
 		t.await(LeaveStream)
 	case t.Awaited == Unload:
 		t.finishTask()
-	case t.Awaited == Detach && event.Kind != Succeeded:
+	case t.Awaited == Detach && event.Kind != Succeeded, t.Awaited == MarkDeleted && t.Task == Deletion && event.Kind == Refused:
 		t.failAndReattach()
 	case event.Kind != Succeeded:
 		t.failAndUnload()
@@ -134,7 +135,7 @@ func (t *transition) continueMove(event Event) {
 		t.failTask()
 	case t.Awaited == AttachTarget && event.Kind == Succeeded:
 		t.await(CommitHandoff)
-	case t.Awaited == AttachTarget:
+	case t.Awaited == AttachTarget, event.Kind == Refused:
 		t.failAndReattach()
 	case event.Kind == Succeeded:
 		t.unload(Foreign)

@@ -116,7 +116,9 @@ func (o *observer) observeResult(event Event) {
 		facts.isNamePending = facts.isNamePending && event.Kind == Refused
 		o.isDeleted = o.isDeleted && !succeeded
 	case MarkDeleted:
-		o.isDeleted, o.holdsName = true, false
+		if event.Kind != Refused {
+			o.isDeleted, o.holdsName = true, false
+		}
 	case Detach:
 		o.isDetached = succeeded
 	case Unload:

@@ -20,9 +20,11 @@ func (t *Tenant) Delete(ctx context.Context) error {
 	defer t.startNameMarkerUpdate()
 	defer t.host.tasks.Go(t.shareBaseIfDeleted)
 	return t.runTask(ctx, lifecycle.DeleteRequested, handlers{
-		lifecycle.Detach:      reportOutcome(detached.detach),
-		lifecycle.MarkDeleted: reportOutcome(naming{executor: t.executor}.markDeleted),
-		lifecycle.Reattach:    reportOutcome(detached.reattach),
+		lifecycle.Detach: reportOutcome(detached.detach),
+		lifecycle.MarkDeleted: func(context.Context) (lifecycle.Event, error) {
+			return (&detachedChange{tenant: t, change: t.setDeletedAt}).commit()
+		},
+		lifecycle.Reattach: reportOutcome(detached.reattach),
 	})
 }
 

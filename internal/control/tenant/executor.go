@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
@@ -40,6 +41,8 @@ type executor struct {
 	id        chain.TenantID
 	local     *localCopy
 	hydration hydration
+	// arrival is nil unless a handoff to this node is attached and not loaded yet.
+	arrival atomic.Pointer[arrival]
 
 	mutex sync.Mutex
 	state lifecycle.State
@@ -196,6 +199,7 @@ func (e *executor) performAction(ctx context.Context, action lifecycle.Action, a
 	var err error
 	switch tenant := e.getTenant(); action.Kind {
 	case lifecycle.LeaveStream:
+		e.arrival.Store(nil)
 		err = e.local.leaveStream(ctx)
 	case lifecycle.RetireCopy:
 		err = e.local.Retire(ctx)

@@ -50,14 +50,13 @@ func (t *Tenant) moveAndHold(ctx context.Context, node string, holdTime time.Dur
 		lifecycle.CopyToTarget:  task.copyToTarget,
 		lifecycle.Detach:        reportOutcome(task.detach),
 		lifecycle.AttachTarget:  reportOutcome(task.attachTarget),
-		lifecycle.CommitHandoff: reportOutcome(task.commitHandoff),
+		lifecycle.CommitHandoff: task.commitHandoff,
 		lifecycle.Reattach:      reportOutcome(task.reattach),
 	})
 	if failure.IsDamage(err) {
 		t.getBackup().ReportRestoreDamage(err)
 	} else if err == nil {
-		// The move is committed. If this call fails, the first request opens the tenant.
-		_, _ = cluster.Call(ctx, t.host.Membership, node, openMethod, t.id)
+		task.openTarget(context.WithoutCancel(ctx))
 	}
 	return err
 }
@@ -69,6 +68,8 @@ type handoff struct {
 	holdTime time.Duration
 	// owner is the ownership that the handoff commits.
 	owner manifest.Ownership
+	// holdsName is the state of the tenant when that commit begins.
+	holdsName bool
 }
 
 func (h *handoff) verifyBackup(ctx context.Context) (lifecycle.Event, error) {
@@ -150,14 +151,16 @@ func (h *handoff) attachTarget(ctx context.Context) error {
 	return err
 }
 
-func (h *handoff) commitHandoff(context.Context) error {
-	err := h.tenant.commitChange(func(next *manifest.Manifest) error {
+func (h *handoff) commitHandoff(context.Context) (lifecycle.Event, error) {
+	h.holdsName = h.tenant.executor.getState().HoldsName()
+	change := &detachedChange{tenant: h.tenant, delegate: h.delegateHandoff, change: func(next *manifest.Manifest) error {
 		setOwner(next, h.owner)
 		next.PlacedUntil = h.tenant.host.computePlacedUntil(h.holdTime)
 		return nil
-	})
+	}}
+	result, err := change.commit()
 	if h.tenant.getBackup().Manifest().Owner == h.owner {
-		return nil // An attempt without a response took effect.
+		return classifyError(nil) // An attempt without a response took effect.
 	}
-	return markPartialEffect(err)
+	return result, err
 }

@@ -112,8 +112,11 @@ func (h *host) newDrainingError(code failure.Code) error {
 }
 
 // retryUntilDefinite repeats attempt until its outcome is known or the incarnation ends.
-func (h *host) retryUntilDefinite(attempt func(context.Context) error) (err error) {
-	ctx := h.tasks.Context()
+func (h *host) retryUntilDefinite(attempt func(context.Context) error) error {
+	return retryUntilDefinite(h.tasks.Context(), attempt)
+}
+
+func retryUntilDefinite(ctx context.Context, attempt func(context.Context) error) (err error) {
 	// Retry's own error is the cause of ctx, which would hide that the last attempt may take effect.
 	_, _ = backoff.Retry(ctx, func() (struct{}, error) {
 		if err = markOutcomeUnknown(attempt(ctx)); failure.CodeOf(err) != failure.OutcomeUnknown {

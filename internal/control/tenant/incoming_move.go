@@ -64,7 +64,12 @@ func runIncomingMove(
 		return target.runTask(ctx, lifecycle.Event{Kind: request}, nil, handlers{
 			lifecycle.CopyDatabase: task.copyDatabase,
 			lifecycle.JoinStream: reportOutcome(func(ctx context.Context) error {
-				return target.local.getLog().Attach(ctx, owner.Epoch, owner.Start, owner.ClosedTime)
+				target.arrival.Store(nil)
+				err := target.local.getLog().Attach(ctx, owner.Epoch, owner.Start, owner.ClosedTime)
+				if err == nil {
+					target.arrival.Store(&arrival{owner: *owner})
+				}
+				return err
 			}),
 		})
 	})

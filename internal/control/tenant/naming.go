@@ -131,17 +131,19 @@ func (t *Tenant) repairListings(ctx context.Context) {
 	}
 }
 
-// markDeleted deletes the tenant. After an undeletion that did not finish, it restores the earlier time of deletion.
 func (n naming) markDeleted(context.Context) error {
 	tenant := n.executor.getTenant()
-	return markPartialEffect(tenant.commitChange(func(next *manifest.Manifest) error {
-		if next.PendingName != nil {
-			next.DeletedAt, next.PendingName = next.PendingName.DeletedAt, nil
-		}
-		// A clock that has stepped back would make the tenant expire early.
-		next.DeletedAt = cmp.Or(next.DeletedAt, tenant.host.Log.GetTime())
-		return nil
-	}))
+	return markPartialEffect(tenant.commitChange(tenant.setDeletedAt))
+}
+
+// setDeletedAt deletes the tenant. After an undeletion that did not finish, it restores the earlier time of deletion.
+func (t *Tenant) setDeletedAt(next *manifest.Manifest) error {
+	if next.PendingName != nil {
+		next.DeletedAt, next.PendingName = next.PendingName.DeletedAt, nil
+	}
+	// A clock that has stepped back would make the tenant expire early.
+	next.DeletedAt = cmp.Or(next.DeletedAt, t.host.Log.GetTime())
+	return nil
 }
 
 // checkName repairs the binding of tenant unless bound, the tenant that an audit found in it, is the expected one.

@@ -97,7 +97,7 @@ func (r *reconciliation) inspectTenant(ctx context.Context) (lifecycle.Event, er
 
 func (r *reconciliation) inspectManifest(ctx context.Context) (lifecycle.Event, error) {
 	shared, id := r.executor.host, r.executor.id
-	current, err := catalog.HealManifestForSwap(ctx, shared.Store, id)
+	current, err := r.executor.healManifest(ctx)
 	if err == nil && current.Manifest.IsFence() {
 		err = failure.Errorf(failure.ObjectMissing, "the manifest of tenant %s was missing and has been fenced: %w",
 			id, objectstore.ErrNotFound).WithKey(register.CopyKeys(catalog.ManifestKey(id))[0])
@@ -199,6 +199,7 @@ func (r *reconciliation) commitClaim(ctx context.Context, hasDatabase bool) (lif
 }
 
 func (r *reconciliation) loadTenant(ctx context.Context) (lifecycle.Event, error) {
+	handoff := r.executor.arrival.Swap(nil).getCommitted()
 	task := &load{executor: r.executor, current: r.current, mayBeUndeleted: r.claim != nil && r.claim.wasDetached}
 	result, err := task.loadTenant(ctx)
 	r.executor.host.fileFailures.recordAttempt(r.executor.id, err)
@@ -207,6 +208,8 @@ func (r *reconciliation) loadTenant(ctx context.Context) (lifecycle.Event, error
 	}
 	if r.bind = (naming{executor: r.executor}).bindLoadedTenant; task.mayBeUndeleted {
 		r.bind = catalog.RebindName
+	} else if handoff != nil && handoff.holdsName && handoff.manifest.Manifest.Owner == r.current.Manifest.Owner {
+		r.bind = keepNameIfStoreFails(r.bind)
 	}
 	if tenant := r.executor.getTenant(); result.Name != lifecycle.NamePending && task.current.Manifest.DependsOnSource() {
 		tenant.host.tasks.Go(func(ctx context.Context) { renewPin(ctx, tenant) })

@@ -3,6 +3,7 @@ package tenant
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -50,6 +51,25 @@ type requestGate struct {
 	// resumed is not nil while requests are paused, and is closed to resume them.
 	resumed   chan struct{}
 	closedErr error
+	// confirmRead is set by allowReads, for the rest of the tenant's time on this node.
+	confirmRead atomic.Pointer[func(context.Context) error]
+}
+
+// allowReads admits SQL sessions although requests are paused. They cannot write, and confirm precedes each response.
+func (g *requestGate) allowReads(confirm func(context.Context) error) {
+	g.confirmRead.Store(&confirm)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.resumed != nil {
+		close(g.resumed) // The waiters check again.
+		g.resumed = make(chan struct{})
+	}
+}
+
+func (g *requestGate) isReadOnly() bool { return g.confirmRead.Load() != nil }
+
+func (g *requestGate) newPausedError() error {
+	return failure.Errorf(failure.Unavailable, "tenant %q is being moved or deleted", g.name)
 }
 
 func (g *requestGate) pause() {
@@ -87,24 +107,31 @@ func (g *requestGate) getClosedError() error {
 	return err
 }
 
-func (g *requestGate) isOpen() bool {
+func (g *requestGate) admitsSessions() bool {
 	resumed, err := g.getState()
-	return resumed == nil && err == nil
+	return (resumed == nil || g.isReadOnly()) && err == nil
 }
 
 // waitUntilOpen returns nil at a moment when no handoff of the tenant has started.
-func (g *requestGate) waitUntilOpen(ctx context.Context) error {
+func (g *requestGate) waitUntilOpen(ctx context.Context) error { return g.waitForAdmission(ctx, false) }
+
+// waitForAdmission is waitUntilOpen. For a session it also returns nil once reads are allowed.
+func (g *requestGate) waitForAdmission(ctx context.Context, isSession bool) error {
+	var timeout <-chan time.Time
 	for {
 		resumed, err := g.getState()
-		if resumed == nil || err != nil {
+		if resumed == nil || err != nil || isSession && g.isReadOnly() {
 			return err
+		}
+		if timeout == nil {
+			timeout = time.After(resumeTimeout)
 		}
 		select {
 		case <-resumed:
 			continue
-		case <-time.After(resumeTimeout):
+		case <-timeout:
 		case <-ctx.Done():
 		}
-		return failure.Errorf(failure.Unavailable, "tenant %q is being moved or deleted", g.name)
+		return g.newPausedError()
 	}
 }

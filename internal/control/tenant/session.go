@@ -20,7 +20,7 @@ const confirmTimeout = 15 * time.Second
 // OpenSession starts a SQL session on the live database.
 func (t *Tenant) OpenSession(ctx context.Context, readOnly bool) (session *engine.Session, err error) {
 	for session == nil && err == nil {
-		if err := t.requests.waitUntilOpen(ctx); err != nil {
+		if err := t.requests.waitForAdmission(ctx, true); err != nil {
 			return nil, err
 		}
 		if t.Deleted() {
@@ -34,7 +34,7 @@ func (t *Tenant) OpenSession(ctx context.Context, readOnly bool) (session *engin
 	return session, err
 }
 
-func (t *Tenant) admitsSessions() bool { return t.requests.isOpen() && !t.Deleted() }
+func (t *Tenant) admitsSessions() bool { return t.requests.admitsSessions() && !t.Deleted() }
 
 func (t *Tenant) newEngineOptions() engine.Options {
 	settings := t.host.Config
@@ -76,6 +76,9 @@ func (t *Tenant) Export(ctx context.Context) (View, error) {
 type commitGate struct{ *Tenant }
 
 func (g commitGate) AdmitWrite(ctx context.Context, isDeletion bool) error {
+	if g.requests.isReadOnly() {
+		return g.requests.newPausedError()
+	}
 	if err := g.executor.hydration.getDamage(); err != nil {
 		return err // No restore could give back a commit on such files.
 	}
@@ -101,6 +104,11 @@ func (g commitGate) Confirm(ctx context.Context, txid chain.Txid, committed bool
 	err := g.log.WaitDurable(replicaCtx, txid)
 	if err == nil && !committed {
 		err = g.host.Leader.ConfirmOwnership(replicaCtx)
+	}
+	if confirmRead := g.requests.confirmRead.Load(); err == nil && !committed && confirmRead != nil {
+		if err := (*confirmRead)(replicaCtx); err != nil {
+			return failure.Errorf(failure.Unavailable, "tenant %q is being moved, and may have another owner: %v", g.name, err)
+		}
 	}
 	if err == nil && committed && g.host.Config.Acknowledge == config.AcknowledgeStore {
 		err = g.host.Stream.Flush(ctx, g.id)

@@ -48,11 +48,8 @@ type witnessState struct {
 
 func readWitness(ctx context.Context, store objectstore.Store, id chain.TenantID) (witness, error) {
 	var content *Versioned
-	object, err := objectstore.GetValidated(ctx, store, WitnessKey(id), func(data []byte) error {
-		value, err := register.DecodeCopy(data)
-		if err == nil {
-			content, err = decodeManifest(id, value, nil)
-		}
+	object, err := objectstore.GetValidated(ctx, store, WitnessKey(id), func(data []byte) (err error) {
+		content, err = DecodeManifestCopy(id, data)
 		return err
 	})
 	switch {

@@ -173,6 +173,9 @@ func observeSettledCopies(ctx context.Context, store objectstore.Store, key stri
 
 // writeChange writes next to both copies. The confirmation of the first write is the proof for the second.
 func writeChange(ctx context.Context, store objectstore.Store, key string, copies observation, next record) (Value, error) {
+	if err := beginSending(ctx); err != nil {
+		return Value{}, err
+	}
 	order := [copyCount]int{0, 1}
 	if copies[0].condition == copyUnreadable && copies[1].condition != copyUnreadable {
 		order = [copyCount]int{1, 0} // In a recreation, the copy that may be intact goes last.
