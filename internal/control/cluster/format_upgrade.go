@@ -47,12 +47,15 @@ func (u *FormatUpgrade) GetAwaitedNode(format int) string {
 	return ""
 }
 
-// Run repeats Check until the gate allows the current format or ctx ends.
+// Run repeats Check until the gate allows the current format, and then registers the node's alias. It ends with ctx.
 func (u *FormatUpgrade) Run(ctx context.Context) {
 	for !u.Membership.FormatGate.Allows(formatgate.CurrentFormat) && contextutil.Sleep(ctx, formatCheckInterval) {
 		if err := u.Check(ctx); err != nil {
 			slog.Debug("checking the formats of the other nodes failed", "error", err)
 		}
+	}
+	for ctx.Err() == nil && u.Membership.registerAlias(ctx) != nil {
+		contextutil.Sleep(ctx, recordLifetime)
 	}
 }
 

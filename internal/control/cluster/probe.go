@@ -135,6 +135,7 @@ func (m *Membership) sendProbe(ctx context.Context, node string, timeout time.Du
 	if err != nil && ctx.Err() != nil {
 		return status, err
 	}
+	hasAnswered := err == nil // An outdated node gets no tenant and no log, but the requests for those that it has.
 	if err == nil && node != m.nodeID {
 		if m.storeRecord(status.Record); record.Removed {
 			go m.revokeRemoval(record)
@@ -143,7 +144,7 @@ func (m *Membership) sendProbe(ctx context.Context, node string, timeout time.Du
 	}
 	m.updateMember(node, func(known *member) {
 		known.status, known.probeErr, known.probedAt = status, err, receivedAt
-		if err == nil {
+		if hasAnswered {
 			known.answeredAt, known.unansweredSince = receivedAt, time.Time{}
 		}
 		if err == nil && status.Ready {

@@ -35,7 +35,7 @@ const (
 	streamLookahead = 3
 )
 
-// Record is a node's registration. Only that node changes it, except for Removed.
+// Record is a node's registration. Only that node changes it, except for Removed and the Version of an outdated node.
 type Record struct {
 	Version int `json:"version"`
 	peer.Address
@@ -191,7 +191,7 @@ func listNodeIDs(ctx context.Context, store objectstore.Store) (nodes []string, 
 			return nil, fmt.Errorf("list nodes: %w", err)
 		}
 		node, _, _ := strings.Cut(strings.TrimPrefix(object.Key, recordPrefix), "/")
-		if slices.Contains(register.CopyKeys(getRecordKey(node)), object.Key) {
+		if slices.Contains(register.CopyKeys(getRecordKey(node)), object.Key) && !strings.HasPrefix(node, aliasPrefix) {
 			nodes = append(nodes, node)
 		}
 	}

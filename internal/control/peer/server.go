@@ -18,6 +18,7 @@ type Server struct {
 	location      *Location
 	mux           http.ServeMux
 	public        http.Handler
+	alias         *Server
 }
 
 // NewServer returns a Server that accepts the callers at location who present secret and address node.
@@ -28,6 +29,12 @@ func NewServer(node, secret string, location *Location, public http.Handler) *Se
 	return server
 }
 
+// AddAlias returns a Server for the requests that address this node as alias. It must precede the first request.
+func (s *Server) AddAlias(alias string) *Server {
+	s.alias = NewServer(alias, strings.TrimPrefix(string(s.authorization), "Bearer "), s.location, http.NotFoundHandler())
+	return s.alias
+}
+
 func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	target, location := request.Header.Get(nodeHeader), LocationID(request.Header.Get(locationHeader))
 	isPeerCall := strings.HasPrefix(request.URL.Path, PathPrefix)
@@ -35,6 +42,8 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	isFromNode := isPeerCall || s.isSecret("Bearer "+request.Header.Get(SecretHeader))
 	needsLocation := isFromNode && request.URL.Path != PathPrefix+string(handshakeMethod)
 	switch {
+	case s.alias != nil && target == s.alias.node:
+		s.alias.ServeHTTP(writer, request)
 	case isPeerCall && !s.isSecret(request.Header.Get("Authorization")):
 		writeJSON(writer, http.StatusUnauthorized,
 			failure.Errorf(failure.Unauthorized, "the request does not carry this node's cluster_secret"))

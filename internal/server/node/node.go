@@ -41,8 +41,6 @@ const (
 	maxHeaderBytes    = 32 << 10
 	readHeaderTimeout = 10 * time.Second
 	idleTimeout       = 5 * time.Minute
-	// requestDrainTimeout is how long running requests may continue after a shutdown signal.
-	requestDrainTimeout = 3 * time.Second
 )
 
 // node holds what outlives an incarnation.
@@ -75,6 +73,8 @@ type node struct {
 	current atomic.Pointer[incarnation]
 	// startupProblem is why there is no current incarnation.
 	startupProblem atomic.Pointer[string]
+	// hasClosedListener keeps a probe on an open connection from contradicting a refused one.
+	hasClosedListener atomic.Bool
 }
 
 // Run serves until ctx ends, then publishes the log's tail and seals it.
@@ -253,8 +253,9 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 		Console:     console.NewHandler(console.Options{API: serveAPI, AdminToken: n.config.AdminToken, ClusterSecret: n.config.ClusterSecret}),
 	})
 	defer publicHandler.Close()
+	closer := &connectionCloser{Handler: n.addPeerRoutes(publicHandler)}
 	server := &http.Server{
-		Handler: n.addPeerRoutes(publicHandler), MaxHeaderBytes: maxHeaderBytes,
+		Handler: closer, MaxHeaderBytes: maxHeaderBytes,
 		ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
 	}
 	defer server.Close()
@@ -264,21 +265,13 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	serving, stopServing := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stopServing(nil)
 	go func() {
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(listener); !n.hasClosedListener.Load() && !errors.Is(err, http.ErrServerClosed) {
 			stopServing(err)
 		}
 	}()
 	defer context.AfterFunc(ctx, func() {
 		slog.Info("node is stopping")
-		if n.storeGate.isOpen() {
-			n.replication.LeaveMemberSets(serving)
-		}
-		drainCtx, cancel := context.WithTimeout(serving, requestDrainTimeout)
-		defer cancel()
-		var drains sync.WaitGroup
-		drains.Go(func() { publicHandler.Shutdown(drainCtx) })
-		_ = server.Shutdown(drainCtx) // Stopping the incarnation interrupts the remaining requests.
-		drains.Wait()
+		n.stopRequests(serving, server, listener, closer, publicHandler)
 		stopServing(nil)
 	})()
 	switch err := n.runIncarnations(serving); {
@@ -298,6 +291,7 @@ func (n *node) addPeerRoutes(publicHandler *api.Handler) http.Handler {
 	peers := peer.NewServer(n.config.NodeID, n.config.ClusterSecret, n.location, publicHandler)
 	peers.HandleConnections(n.serveReplication)
 	n.membership.HandleProbes(peers, n.getProbeStatus)
+	n.membership.HandleAliasProbes(peers)
 	advanceMarkMethod.Handle(peers, n.advanceMark)
 	n.packs.HandlePeers(peers)
 	tenant.HandlePeers(peers, n.getManager)

@@ -50,6 +50,9 @@ func (b backend) Health(ctx context.Context) adminapi.Health {
 		health.Problems = append(health.Problems, fmt.Sprintf("the processes at the addresses of nodes %q use another store", nodes))
 	}
 	health.Problems = append(health.Problems, b.listFaultProblems()...)
+	if nodes := b.membership.ListOutdatedNodes(); len(nodes) > 0 {
+		health.Problems = append(health.Problems, fmt.Sprintf("nodes %q run a release that cannot read this cluster's format; upgrade them", nodes))
+	}
 	if count := b.countQuarantinedCopies(); count > 0 {
 		health.Problems = append(health.Problems,
 			fmt.Sprintf("%d copies in quarantine/, retired/ or salvaged/ of data_dir hold commits that no backup has", count))
@@ -129,7 +132,7 @@ func (n *node) getProbeStatus() cluster.Status {
 	status.LacksStore, status.Suspect = !n.store.IsHealthy(), n.faults.getReport().isSuspect
 	if current := n.current.Load(); current != nil {
 		stats := current.tenants.Stats()
-		status.Ready, status.Full, status.Load = true, stats.Full, stats.Load
+		status.Ready, status.Full, status.Load = !n.hasClosedListener.Load(), stats.Full, stats.Load
 		status.Replicas, status.Usage = current.leader.Stats().Replicas, current.tenants.GetUsage()
 	}
 	status.Failed = !status.Ready && n.faults.hasFailed()

@@ -19,7 +19,7 @@ const (
 	probeTimeout     = 5 * time.Second
 	minProbeInterval = 10 * time.Millisecond
 	maxProbeInterval = 500 * time.Millisecond
-	stopTimeout      = 20 * time.Second
+	stopTimeout      = 52 * time.Second // A running statement may take 32 s of it.
 	errorLogTailSize = 2 << 10
 )
 

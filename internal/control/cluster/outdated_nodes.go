@@ -1,0 +1,69 @@
+package cluster
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
+	"bilberry.dev/bilberry/internal/control/peer"
+)
+
+// An earlier release that starts under a new id cannot read the raised records, so it would contact no upgraded node,
+// and form a cluster with others like it. Each node therefore registers an alias in a record of version 1. The starting
+// node probes that alias, which raises the caller's record. It then cannot record its stream, and never serves.
+
+// aliasPrefix precedes a node's id in its alias. No node id starts with it.
+const aliasPrefix = "_"
+
+// outdatedNodeLifetime is how long after its last answer an outdated node counts as running.
+const outdatedNodeLifetime = time.Minute
+
+// registerAlias requires that the gate allows the current format.
+func (m *Membership) registerAlias(ctx context.Context) error {
+	alias := Record{Address: peer.Address{Node: aliasPrefix + m.nodeID, URL: m.Self().URL}, Draining: true, Removed: true}
+	_, err := writeRecord(ctx, m.store, alias, func(Record) error { return nil })
+	return err
+}
+
+// HandleAliasProbes makes server answer the probes of this node's alias.
+func (m *Membership) HandleAliasProbes(server *peer.Server) {
+	probeMethod.Handle(server.AddAlias(aliasPrefix+m.nodeID), func(ctx context.Context, caller Record) (Status, error) {
+		if m.FormatGate.Allows(formatgate.CurrentFormat) && caller.MaxFormat < formatgate.CurrentFormat {
+			// The caller may give up on its probe, and then still waits for a log replica.
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recordLifetime)
+			defer cancel()
+			err := m.raiseRecord(ctx, caller.Address)
+			slog.Error("a node of an earlier release has started, and is refused until it is upgraded", "outdated_node", caller.Node, "error", err)
+		}
+		return Status{}, failure.Errorf(failure.Unavailable, "the cluster writes format %d; upgrade node %s", formatgate.CurrentFormat, caller.Node)
+	})
+}
+
+// raiseRecord keeps every earlier release from writing the record of the node at address again.
+func (m *Membership) raiseRecord(ctx context.Context, address peer.Address) error {
+	record, err := readRecord(ctx, m.store, address.Node)
+	if err != nil || record.Address != address {
+		return err
+	}
+	raised := record
+	raised.Version = upgradedRecordVersion
+	_, err = writeRecord(ctx, m.store, raised, func(stored Record) error {
+		if stored != record && stored != raised {
+			return failure.Errorf(failure.Conflict, "node %s has just changed its record", address.Node)
+		}
+		return nil
+	})
+	return err
+}
+
+// ListOutdatedNodes returns the running nodes that cannot read a format that this node writes, without I/O.
+func (m *Membership) ListOutdatedNodes() (nodes []string) {
+	for _, node := range m.getRing()[1:] {
+		if known := m.getMember(node); time.Since(known.answeredAt) < outdatedNodeLifetime && m.checkFormat(known.record) != nil {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}

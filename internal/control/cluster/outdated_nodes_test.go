@@ -1,0 +1,46 @@
+package cluster
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/formatgate"
+)
+
+func TestProbeOfAnAliasRaisesTheRecordOfAnOutdatedNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := newMemoryFleet()
+		upgraded := fleet.addNode(t, "")
+		upgraded.HandleAliasProbes(fleet.servers[upgraded.nodeID])
+		(&FormatUpgrade{Membership: upgraded}).Run(t.Context())
+		alias, err := readRecord(t.Context(), fleet.store, aliasPrefix+upgraded.nodeID)
+		require.NoError(t, err)
+		require.Equal(t, recordVersion, alias.Version, "every release reads it")
+
+		outdated := fleet.addNode(t, "")
+		require.Equal(t, []string{outdated.nodeID, upgraded.nodeID}, outdated.getRing(), "this release lists no alias")
+		registerMaxFormat(t, outdated, formatgate.LayerFormat)
+		_, err = outdated.Probe(t.Context(), alias.Node, 0)
+		require.ErrorContains(t, err, "upgrade node "+outdated.nodeID)
+		stored, err := outdated.ReadOwnRecord(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, formatgate.CurrentFormat, stored.Version)
+	})
+}
+
+func TestRequestsAreForwardedToARunningOutdatedNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := newMemoryFleet()
+		upgraded := fleet.addNode(t, "")
+		checkUpgrade(t, upgraded)
+		outdated := fleet.addNode(t, "")
+		registerMaxFormat(t, outdated, 0)
+		time.Sleep(time.Hour)
+		forwarder := Forwarder{Membership: upgraded, SuspectTimeout: 2 * time.Second}
+		require.NoError(t, forwarder.confirmAlive(t.Context(), outdated.nodeID))
+		require.Equal(t, []string{outdated.nodeID}, upgraded.ListOutdatedNodes())
+	})
+}

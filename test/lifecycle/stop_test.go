@@ -1,0 +1,56 @@
+package lifecycle_test
+
+import (
+	"bytes"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/control/config"
+)
+
+func TestStoppingNodeFinishesARunningStatementAndServesMeanwhile(t *testing.T) {
+	settings := config.Default()
+	settings.Acknowledge = config.AcknowledgeStore
+	runWithSettings(t, settings, func(f *fixture) {
+		f.createTenant(1)
+		f.refuseUploads("/packs/") // The commit waits for its pack.
+		waitForInsert := startCall(func() (any, error) { return f.admin.ExecuteSQL(f.ctx, name, "INSERT INTO items VALUES (1)") })
+		time.Sleep(time.Second)
+		waitForStop := startCall(func() (bool, error) { return f.owner.Stop(time.Minute), nil })
+		time.Sleep(8 * time.Second)
+		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, "SELECT 1 FROM items"))
+		health, err := f.connect(f.owner).GetHealth(f.ctx)
+		require.NoError(f.t, err)
+		require.False(f.t, health.Ready)
+		f.refuseUploads()
+		require.NoError(f.t, waitForInsert())
+		require.NoError(f.t, waitForStop())
+		f.requireRowCount(f.admin, 2)
+	})
+}
+
+// slowReader returns 100 bytes a second.
+type slowReader struct{ io.Reader }
+
+func (r slowReader) Read(buffer []byte) (int, error) {
+	time.Sleep(time.Second)
+	return r.Reader.Read(buffer[:min(len(buffer), 100)])
+}
+
+func TestStoppingNodeFinishesATransferThatOutlastsTheQueryTimeout(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(1)
+		var database bytes.Buffer
+		f.requireSuccess(f.admin.ExportTenant(f.ctx, name, &database))
+		size := int64(database.Len())
+		wait := startCall(func() (any, error) {
+			return f.connect(f.owner).ImportTenant(f.ctx, "copy", slowReader{&database}, size)
+		})
+		time.Sleep(5 * time.Second)
+		require.True(f.t, f.owner.Stop(5*time.Minute))
+		require.NoError(f.t, wait())
+	})
+}
