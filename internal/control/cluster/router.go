@@ -29,7 +29,7 @@ const (
 	routeTimeout       = 5 * time.Second
 	routeRetryInterval = 250 * time.Millisecond
 	ownerPollInterval  = 50 * time.Millisecond
-	// routeHoldTime is how long after its owner was last ready a route is not read again. It covers a restart.
+	// routeHoldTime is how long after its owner was last ready a route is not read again. It covers the start of a process.
 	routeHoldTime = 4 * time.Second
 	// Every node may wait for the tenants of one failed node, so these bound what a waiting node
 	// sends, per second and in a burst. See journal/fleet.md.
@@ -51,6 +51,8 @@ type Router struct {
 	cache      *expirable.LRU[string, Location]
 	lookups    singleflight.Group
 	closed     chan struct{}
+	// storeLossAt is the time of the last ReportStoreLoss, or nil.
+	storeLossAt atomic.Pointer[time.Time]
 
 	manifestRereads, locateCalls *rate.Limiter
 	indexReadInterval            time.Duration
@@ -127,7 +129,8 @@ func (r *Router) waitForOwner(ctx context.Context, name string) (Location, error
 // followOwner waits, without the store, until an owner that has just gone down is back or is replaced.
 // It gives up if the owner is ready at once, since the tenant must then have left it.
 func (r *Router) followOwner(ctx context.Context, previous Location) (_ Location, found bool) {
-	deadline := r.membership.getMember(previous.Node).lastReady.time.Add(routeHoldTime)
+	lastReady := r.membership.getMember(previous.Node).lastReady.time
+	deadline := lastReady.Add(routeHoldTime)
 	for startTime, wasDown := time.Now(), false; time.Now().Before(deadline) && ctx.Err() == nil; {
 		known := r.pollNode(ctx, previous.Node, startTime)
 		isCurrent := !known.probedAt.Before(startTime)
@@ -141,6 +144,9 @@ func (r *Router) followOwner(ctx context.Context, previous Location) (_ Location
 			return Location{previous.Tenant, claimer}, true
 		}
 		wasDown = wasDown || isCurrent
+		if isCurrent && known.probeErr == nil && !known.status.Failed {
+			deadline = lastReady.Add(2 * routeHoldTime) // The owner is back, and a slow store only delays its recovery.
+		}
 	}
 	return Location{}, false
 }
@@ -181,7 +187,12 @@ func (r *Router) findOwner(ctx context.Context, name string) (Location, error) {
 	switch {
 	case len(answers) > 0:
 		return <-answers, nil
+	case isInconclusive(err):
+		return Location{}, err
 	case err != nil:
+		if location, found := r.FindOwnerDuringRebuild(ctx, name); found {
+			return location, nil
+		}
 		return Location{}, err
 	}
 	return r.waitUntilServed(ctx, current.Tenant, current.Owner.Stream)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
@@ -87,6 +89,32 @@ func TestLookupAsksTheOtherNodesIfTheStoreRefusesItsRead(t *testing.T) {
 		location, err := router.Locate(t.Context(), "orders", false)
 		require.NoError(t, err)
 		assert.Equal(t, Location{id, owner.Self().Address}, location)
+	})
+}
+
+func TestRouteIsHeldWhileItsRestartedOwnerRecovers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := newMemoryFleet()
+		owner := fleet.addNode(t, "")
+		var isRecovering atomic.Bool
+		location := peer.NewLocation(fleet.store)
+		fleet.servers[owner.nodeID] = peer.NewServer(owner.nodeID, "secret", location, http.NotFoundHandler())
+		owner.HandleProbes(fleet.servers[owner.nodeID], func() Status { return Status{Ready: !isRecovering.Load()} })
+		createTenant(t, fleet, "orders", owner.Self().Stream())
+		router := NewRouter(fleet.addNode(t, ""), 10*time.Second)
+		expected, err := router.Locate(t.Context(), "orders", false)
+		require.NoError(t, err)
+
+		time.Sleep(ownerPollInterval)
+		isRecovering.Store(true)
+		time.AfterFunc(routeHoldTime+time.Second/2, func() { isRecovering.Store(false) })
+		fleet.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
+			assert.NotContains(t, request.Key, "orders")
+			return apply()
+		})
+		actual, err := router.Locate(t.Context(), "orders", true)
+		require.NoError(t, err)
+		assert.Equal(t, expected, actual)
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -60,15 +61,20 @@ func createFromFile(ctx context.Context, file *temporaryFile, name, reason strin
 }
 
 // checkNameIsFree refuses a name early. Binding the name decides.
-func checkNameIsFree(ctx context.Context, store objectstore.Store, request NameRequest) error {
+func checkNameIsFree(ctx context.Context, shared *host, request NameRequest) error {
 	if err := catalog.ValidateNewName(request.Name); err != nil {
 		return err
 	}
-	current, err := catalog.ReadManifestOfNewName(ctx, store, request.Name)
+	waitForNodes := parallel.Start(func() (isServed bool, _ error) {
+		_, isServed = shared.Router.FindOwnerDuringRebuild(ctx, request.Name)
+		return isServed, nil
+	})
+	current, err := catalog.ReadManifestOfNewName(ctx, shared.Store, request.Name)
+	isTaken := err == nil && !request.mayReplace(current)
 	if failure.CodeOf(err) == failure.TenantNotFound {
-		return nil
+		isTaken, err = waitForNodes()
 	}
-	if err == nil && !request.mayReplace(current) {
+	if isTaken {
 		return failure.Errorf(failure.TenantExists, "tenant %q already exists", request.Name)
 	}
 	return err
@@ -132,7 +138,7 @@ func (c *creation) installFiles(ctx context.Context) error {
 	isPinning := false
 	preparation, preparationCtx := errgroup.WithContext(ctx)
 	preparation.Go(func() error {
-		err := checkNameIsFree(preparationCtx, shared.Store, c.name)
+		err := checkNameIsFree(preparationCtx, shared, c.name)
 		if isPinning = err == nil && c.pin != nil; isPinning {
 			c.pinning.Go(func() error { return c.pin(ctx, local.id) })
 		}

@@ -68,6 +68,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	streamOptions := n.newStreamOptions(current.backups, indexLost)
 	current.services.Go(func() { current.cancel(writer.Run(current.lifetime, log, streamOptions)) })
 	current.services.Go(func() { n.registerAfterIndexLoss(current.lifetime, indexLost) })
+	current.services.Go(func() { n.auditOwnRecord(current.lifetime) })
 	current.services.Go(func() { current.cancel(current.backups.Run(current.lifetime)) })
 	current.services.Go(func() {
 		for contextutil.Sleep(current.lifetime, bindingSaveInterval) {
@@ -152,6 +153,7 @@ func (n *node) newStreamOptions(backups *backup.Service, indexLost contextutil.S
 		OnPublished:  backups.NotifyPublished,
 		OnIndexLost: func() {
 			backups.NotifyIndexLost()
+			n.router.ReportStoreLoss()
 			indexLost.Notify()
 		},
 		CompactedTxid: func(ctx context.Context, id chain.TenantID) (chain.Txid, error) {
