@@ -117,13 +117,18 @@ func (c *collection) checkOwner(ctx context.Context) error {
 	if len(c.directories) == 0 || !c.options.FormatGate.IsOpen() || current.IsExpired() || current.IsShared() {
 		return nil
 	}
+	err := c.options.CheckOwnerIsHydrated(ctx, current)
+	if failure.CodeOf(err) == failure.NotBackedUp || failure.IsDamage(err) {
+		return err
+	}
+	// Without the owner's answer, the manifest tells whether it may have started sparse.
 	// What counts is the start of the ownership, when any fork may have been shared, and the tenant larger.
 	_, isFork := current.FindOrigin()
 	restoreBytes := max(estimateRestoreBytes(current, c.head), estimateRestoreBytes(current, current.Owner.Start))
 	if !isFork && restoreBytes < c.options.Config.SparseThresholdBytes {
 		return nil
 	}
-	return c.options.CheckOwnerIsHydrated(ctx, current)
+	return err
 }
 
 func (c *collection) deleteDirectories(ctx context.Context) (err error) {

@@ -50,6 +50,8 @@ func TestRetiredFilesOfASmallTenantWaitForAnOwnerThatMayHaveStartedSparse(t *tes
 	require.ErrorIs(t, checkOwner(manifest.Generation{Parent: parent}), notHydrated)
 	require.ErrorIs(t, checkOwner(manifest.Generation{Parent: parent, Snapshot: &manifest.Snapshot{}}), notHydrated)
 	require.NoError(t, checkOwner(manifest.Generation{Parent: parent, IsShared: true}))
+	require.ErrorIs(t, checkOwner(manifest.Generation{}), notHydrated, "a snapshot may have replaced a large history")
+	notHydrated = failure.Errorf(failure.Unavailable, "the owner does not answer")
 	require.NoError(t, checkOwner(manifest.Generation{}))
 	owner.Start.PageCount = 1 << 20
 	require.ErrorIs(t, checkOwner(manifest.Generation{}), notHydrated, "the tenant has shrunk")
