@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
+	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -215,16 +216,16 @@ func TestNodeThatFailsAfterOpeningEachEpochLosesItsTenants(t *testing.T) {
 func TestNodeThatCrashesAfterEachStartLosesItsTenants(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
-		for range 4 {
+		for range 5 {
 			f.owner.Kill()
-			time.Sleep(2 * time.Second)
+			f.waitUntilReady(f.owner)
 		}
 		f.requireUnchangedOwner()
-		for range 4 {
-			f.owner.Kill()
-			time.Sleep(2 * time.Second)
-		}
-		f.requireFailoverWithin(0, 3)
+		// The next process crashes too, before any other node has claimed the tenant.
+		hasCrashed := f.runAfterPut(pack.AbandonmentKey(f.readManifest().Owner.Stream), (*cluster.Machine).Kill)
+		f.owner.Kill()
+		f.requireFailoverWithin(10*time.Second, 3)
+		require.True(f.t, hasCrashed.Load())
 	})
 }
 

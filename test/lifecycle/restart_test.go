@@ -85,8 +85,8 @@ func TestNodeThatRestartsWithoutTheStoreDoesNotDelayTheFailover(t *testing.T) {
 		f.createTenant(3)
 		require.NoError(f.t, f.Store.SetFaults(1, emulator.Rule{Fault: emulator.FaultUnavailable, Client: f.owner.ID}))
 		f.owner.Kill()
-		time.AfterFunc(15*time.Second, f.endStoreFaults)
-		f.requireFailoverWithin(15*time.Second, 3)
+		f.requireFailoverWithin(15*time.Second, 3) // The cached route of f.admin leads to the node that has not joined.
+		f.endStoreFaults()
 	})
 }
 

@@ -58,6 +58,18 @@ func (m *Membership) findHealthyNodes(ctx context.Context, excluded string, coun
 	return healthy
 }
 
+// IsStuckStarting reports whether another node answers, but has not served for longer than a restart takes.
+// It sends a probe only if the last one found that too.
+func (m *Membership) IsStuckStarting(ctx context.Context, node string) bool {
+	known := m.getMember(node)
+	wasStarting := !known.probedAt.IsZero() && known.probeErr == nil && !known.status.Ready
+	if node == m.nodeID || !wasStarting || time.Since(known.lastReady.time) < routeHoldTime {
+		return false
+	}
+	status, err := m.Probe(ctx, node, ownerPollInterval)
+	return err == nil && !status.Ready
+}
+
 // IsUnreachable reports whether no node has probed this one for minSilence, and
 // several nodes that it can call state that they cannot call it.
 func (m *Membership) IsUnreachable(ctx context.Context, minSilence time.Duration) bool {

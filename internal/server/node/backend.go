@@ -55,6 +55,10 @@ func (b backend) Route(ctx context.Context, name string, refresh bool) (api.Rout
 		return api.Route{}, err
 	}
 	location, err := b.router.Locate(ctx, name, refresh)
+	if err == nil && !refresh && b.membership.IsStuckStarting(ctx, location.Node) {
+		// A node that has not joined cannot tell its caller that the tenant has failed over.
+		location, err = b.router.Locate(ctx, name, true)
+	}
 	if err != nil || location.Node != b.config.NodeID {
 		return api.Route{Owner: location.Address}, err
 	}

@@ -162,7 +162,7 @@ func (n *node) canFailOver(ctx context.Context) bool {
 	return n.store.IsHealthy() && n.membership.CanServeWithout(ctx, n.config.NodeID, 1+min(1, n.config.LogReplicas))
 }
 
-// releaseTenants abandons the sealed stream id if a fault keeps this node from serving its tenants.
+// releaseTenants gives other nodes the tenants of the sealed or abandoned stream id, if a fault keeps this node from serving them.
 func (n *node) releaseTenants(ctx context.Context, id chain.StreamID, index *pack.Index) (isReleased bool, err error) {
 	cause := cmp.Or(n.faults.getReport().diskErr, n.faults.starts.check())
 	if stopCause := n.faults.releaseCause.Load(); stopCause != nil {
@@ -176,8 +176,10 @@ func (n *node) releaseTenants(ctx context.Context, id chain.StreamID, index *pac
 		return false, nil
 	}
 	slog.Warn("the node gives its tenants to other nodes", "stream", id, "epoch", index.Epoch, "cause", cause)
-	n.faults.starts.reset()
-	return true, n.failover.ReleaseStream(ctx, id, index.Epoch)
+	if err = n.failover.ReleaseStream(ctx, id, index.Epoch); err == nil {
+		n.faults.starts.reset() // After a crash before this, the next process must not claim the tenants back.
+	}
+	return true, err
 }
 
 // checkMayOpenEpoch keeps a node with a failed disk from taking part while the others can do without it.

@@ -104,9 +104,13 @@ func (n *node) openNextEpoch(ctx context.Context) (*stream.Writer, error) {
 			var isReleased bool
 			if isReleased, err = n.releaseTenants(ctx, id, &index); !isReleased {
 				return n.openEpoch(ctx, id, index.Epoch+1)
+			} else if err == nil {
+				err = n.registerNextStream(ctx, id)
 			}
 		case index.State == pack.StateAbandoned:
-			_, err = n.membership.Register(ctx, func(record *cluster.Record) { record.StreamNumber = id.Number + 1 })
+			if _, err = n.releaseTenants(ctx, id, &index); err == nil {
+				err = n.registerNextStream(ctx, id)
+			}
 		default:
 			var report replication.Report
 			if report, err = n.replication.Recover(ctx, id, false); errors.Is(err, replication.ErrNoQuorum) {
@@ -120,6 +124,11 @@ func (n *node) openNextEpoch(ctx context.Context) (*stream.Writer, error) {
 			return nil, fmt.Errorf("recover stream %s: %w", id, err)
 		}
 	}
+}
+
+func (n *node) registerNextStream(ctx context.Context, abandoned chain.StreamID) error {
+	_, err := n.membership.Register(ctx, func(record *cluster.Record) { record.StreamNumber = abandoned.Number + 1 })
+	return err
 }
 
 // checkStreamIsUnused keeps a stream whose index was destroyed from starting again without its history.
