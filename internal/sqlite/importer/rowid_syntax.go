@@ -97,3 +97,12 @@ func (l tokenList) findRowIDSource(index int, triggerTable string) string {
 		return qualifier
 	}
 }
+
+// onlyLooksUpRow reports whether the name at index ends "FROM table WHERE rowid = new.rowid", or the same with old,
+// and the statement has no other of names, which are those of the table's rowid.
+func (l tokenList) onlyLooksUpRow(index int, table string, names []string) bool {
+	isRowID := func(token sqlscript.Token) bool { return slices.Contains(names, token.Name()) }
+	isLookup := l.get(index-7).Is("from") && l.get(index-6).Name() == table && l.get(index-5).Is("where") &&
+		isRowID(l.get(index-4)) && l.get(index-3).Is("=") && l.get(index-1).Is(".")
+	return isLookup && !slices.ContainsFunc(l[:index-4], isRowID) && !slices.ContainsFunc(l[index+1:], isRowID)
+}

@@ -113,7 +113,7 @@ func (r renumberedTables) findStoredRowIDs(trigger schemaObject, externalIndexes
 		}
 		for index, token := range statement {
 			source := statement.findRowIDSource(index, trigger.table)
-			if source != target && slices.Contains(r[source], token.Name()) {
+			if source != target && slices.Contains(r[source], token.Name()) && !statement.onlyLooksUpRow(index, source, r[source]) {
 				return source
 			}
 		}
