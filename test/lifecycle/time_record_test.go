@@ -34,6 +34,12 @@ func TestDestroyedTimeRecordStillRefusesItsTimestamps(t *testing.T) {
 					l.damageObjects(actions[index], key)
 				}
 				require.Equal(l.t, inexactCount, l.countInexactSamples())
+
+				report, err := l.admin.VerifyTenant(l.ctx, name)
+				require.NoError(l.t, err)
+				require.Contains(l.t, fmt.Sprint(report.Damaged), timerecord.GetKey(l.id))
+				l.damageObjects(emulator.DamageDelete, timerecord.GetWitnessKey(l.id))
+				require.Equal(l.t, inexactCount, l.countInexactSamples(), "the register is rewritten")
 			})
 		})
 	}

@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
+	"bilberry.dev/bilberry/internal/store/timerecord"
 )
 
 // NameChecker decides whether a tenant's name must be bound to it again.
@@ -113,6 +114,11 @@ func (h *RecordHealer) healIndex(ctx context.Context, healed verify.Findings) er
 		return err
 	}
 	return h.Index.HealIndex(ctx)
+}
+
+func (h *RecordHealer) healTimeRecord(ctx context.Context, healed verify.Findings) error {
+	damage, err := timerecord.HealRecord(ctx, h.Tenant.Store, h.Tenant.ID)
+	return errors.Join(healed.AddDamage(damage), err)
 }
 
 func (h *RecordHealer) addDegradedCopies(ctx context.Context, value register.Value, findings verify.Findings) error {

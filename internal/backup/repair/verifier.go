@@ -87,7 +87,7 @@ func (v *Verifier) RunAudit(ctx context.Context) error {
 // auditObjects requests a scrub if it finds damage.
 func (v *Verifier) auditObjects(ctx context.Context) (hasDamage bool, err error) {
 	healed := verify.Findings{}
-	recordErr := scrub.RunChecks(ctx, healed, v.Healer.healManifest, v.Healer.healName)
+	recordErr := scrub.RunChecks(ctx, healed, v.Healer.healManifest, v.Healer.healName, v.Healer.healTimeRecord)
 	if err := v.checkOwnership(ctx); err != nil {
 		return false, err
 	}
@@ -195,7 +195,7 @@ func (v *Verifier) CheckEveryObject(
 	ctx context.Context, scan *Scan, suspectTxids ...chain.Txid,
 ) (verify.Findings, error) {
 	all := verify.Findings{}
-	recordErr := scrub.RunChecks(ctx, all, v.Healer.healManifest, v.Healer.healName, v.Healer.healIndex)
+	recordErr := scrub.RunChecks(ctx, all, v.Healer.healManifest, v.Healer.healName, v.Healer.healIndex, v.Healer.healTimeRecord)
 	if scheduler.IsExplicit(ctx) && len(all) == 0 && failure.CodeOf(recordErr) == failure.Unavailable {
 		// In an outage each further step would wait for its own timeout.
 		if err := v.probeStore(ctx); err != nil {
