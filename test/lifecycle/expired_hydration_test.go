@@ -48,17 +48,29 @@ func TestExpiryOfASparseTenantEndsItsHydrationWithoutADamageReport(t *testing.T)
 	runScenario(t, func(f *fixture) { require.Zero(f.t, f.expireSparseTenant("its backup expired at")) })
 }
 
+// delayTombstoneCommit lets readers see the tombstone for two minutes before its write ends.
+func (f *fixture) delayTombstoneCommit() {
+	delayOnce := sync.OnceFunc(func() {
+		f.refuseUploads("/manifest.1")
+		time.AfterFunc(2*time.Minute, f.endStoreFaults)
+	})
+	f.hook.Store(new(storeHook(func(_ *cluster.Machine, method, key string) {
+		if method == "PUT" && strings.HasSuffix(key, "/manifest.0") && f.id != (chain.TenantID{}) && f.readManifest().IsExpired() {
+			delayOnce()
+		}
+	})))
+}
+
 func TestHydrationThatReadsATombstoneBeforeItsCommitReportsNoDamage(t *testing.T) {
 	runScenario(t, func(f *fixture) {
-		delayOnce := sync.OnceFunc(func() {
-			f.refuseUploads("/manifest.1")
-			time.AfterFunc(2*time.Minute, f.endStoreFaults)
-		})
-		f.hook.Store(new(storeHook(func(_ *cluster.Machine, method, key string) {
-			if method == "PUT" && strings.HasSuffix(key, "/manifest.0") && f.id != (chain.TenantID{}) && f.readManifest().IsExpired() {
-				delayOnce()
-			}
-		})))
+		f.delayTombstoneCommit()
 		require.Zero(f.t, f.expireSparseTenant("the local database is damaged"))
+	})
+}
+
+func TestHydrationThatReadsATombstoneBeforeItsCommitLogsNoFailure(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.delayTombstoneCommit()
+		require.Zero(f.t, f.expireSparseTenant("its backup expired at"))
 	})
 }

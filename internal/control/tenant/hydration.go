@@ -3,6 +3,7 @@ package tenant
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
+	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
@@ -109,7 +111,10 @@ func (h *hydration) runAttempt(ctx context.Context) (isStillNeeded bool) {
 		h.wakeup, h.peers = nil, nil
 		return false
 	}
-	slog.Warn("hydration failed and is retried", "tenant_id", h.executor.id, "error", err)
+	// An attempt can read the tombstone before its write has ended. The attempt after that write is the last.
+	if !errors.Is(err, restore.ErrTenantExpired) {
+		slog.Warn("hydration failed and is retried", "tenant_id", h.executor.id, "error", err)
+	}
 	return true
 }
 
