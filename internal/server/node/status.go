@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
@@ -26,24 +27,36 @@ type storeCheck struct {
 	mutex     contextutil.Mutex
 	checkedAt time.Time
 	reachable bool
+	hasIndex  bool
 }
 
-func (c *storeCheck) isReachable(ctx context.Context, store objectstore.Store, nodeID string) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if time.Since(c.checkedAt) > storeCheckInterval {
+// checkStore reports whether the store answers, and whether it has the stream index of the current incarnation, if any.
+func (n *node) checkStore(ctx context.Context) (isReachable, hasIndex bool) {
+	check := &n.storeCheck
+	check.mutex.Lock()
+	defer check.mutex.Unlock()
+	if time.Since(check.checkedAt) > storeCheckInterval {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), storeCheckTimeout)
 		defer cancel()
-		_, err := store.Get(ctx, storeCheckPrefix+nodeID) // Head needs two requests for an absent key.
-		c.checkedAt, c.reachable = time.Now(), err == nil || errors.Is(err, objectstore.ErrNotFound)
+		var reading sync.WaitGroup
+		reading.Go(func() {
+			current := n.current.Load()
+			check.hasIndex = current == nil || current.checkIndexExists(ctx, n.store)
+		})
+		_, err := n.store.Get(ctx, storeCheckPrefix+n.config.NodeID) // Head needs two requests for an absent key.
+		reading.Wait()
+		check.checkedAt, check.reachable = time.Now(), err == nil || errors.Is(err, objectstore.ErrNotFound)
 	}
-	return c.reachable
+	return check.reachable, check.hasIndex
 }
 
 func (b backend) Health(ctx context.Context) adminapi.Health {
-	health := adminapi.Health{StoreAvailable: b.storeCheck.isReachable(ctx, b.store, b.config.NodeID) && b.store.IsHealthy()}
+	isReachable, hasIndex := b.checkStore(ctx)
+	health := adminapi.Health{StoreAvailable: isReachable && b.store.IsHealthy()}
 	if !health.StoreAvailable {
 		health.Problems = append(health.Problems, "the object store is unavailable")
+	} else if !hasIndex {
+		health.Problems = append(health.Problems, "the object store does not return this node's stream index; do not restart the node")
 	}
 	health.Problems = append(health.Problems, b.listClockProblems()...)
 	if nodes := b.membership.GetReachability().OtherStoreNodes; len(nodes) > 0 {
@@ -58,6 +71,7 @@ func (b backend) Health(ctx context.Context) adminapi.Health {
 			fmt.Sprintf("%d copies in quarantine/, retired/ or salvaged/ of data_dir hold commits that no backup has", count))
 	}
 	b.blockedLogs.addProblems(&health)
+	b.addOwnerlessProblems(&health)
 	current := b.current.Load()
 	if current == nil {
 		health.Problems = append(health.Problems, *b.startupProblem.Load())
