@@ -65,6 +65,15 @@ func (f *fixture) requireRowsSurvive(expected int) {
 	f.requireRowCount(f.admin, expected+1)
 }
 
+func (f *fixture) startChange(change string) (wait func() error) {
+	return startCall(func() (any, error) {
+		if change == "deletion" {
+			return f.admin.DeleteTenant(f.ctx, name)
+		}
+		return f.admin.MoveTenant(f.ctx, name, f.Machines[1].ID)
+	})
+}
+
 func TestChangeThatAnOutageStopsBeforeItsWriteIsRefused(t *testing.T) {
 	for _, change := range []string{"move", "deletion"} {
 		t.Run(change, func(t *testing.T) {
@@ -80,12 +89,7 @@ func TestChangeThatAnOutageStopsBeforeItsWriteIsRefused(t *testing.T) {
 						f.startOutage()
 					}
 				})))
-				wait := startCall(func() (any, error) {
-					if change == "deletion" {
-						return f.admin.DeleteTenant(f.ctx, name)
-					}
-					return f.admin.MoveTenant(f.ctx, name, f.Machines[1].ID)
-				})
+				wait := f.startChange(change)
 				time.Sleep(outageDuration)
 				require.True(f.t, hasStarted.Load())
 				require.NoError(f.t, f.executeThroughEveryNode("INSERT INTO items VALUES (1)"))
@@ -97,6 +101,25 @@ func TestChangeThatAnOutageStopsBeforeItsWriteIsRefused(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOwnerRecreatesALostManifestAfterAWithdrawnHandoff(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createCompactedTenant()
+		require.NoError(f.t, f.Store.SetFaults(1, emulator.Rule{
+			Fault: emulator.FaultUnavailable, Client: f.owner.ID, KeyContains: catalog.ManifestKey(f.id),
+		}))
+		_, err := f.admin.MoveTenant(f.ctx, name, f.Machines[1].ID)
+		require.ErrorContains(f.t, err, "withdrawn")
+		f.deleteRegister(catalog.ManifestKey(f.id))
+		f.endOutage()
+		f.waitUntil(func() error {
+			_, err := catalog.ReadManifest(f.ctx, f.CloneStore(), f.id)
+			return err
+		})
+		require.Equal(f.t, f.owner.ID, f.readManifest().Owner.Stream.Node)
+		f.requireRowsSurvive(1)
+	})
 }
 
 func TestTargetServesACommittedMoveWithoutTheStore(t *testing.T) {
@@ -157,6 +180,37 @@ func TestOutageDuringTheWriteOfAHandoff(t *testing.T) {
 		require.Equal(f.t, f.Machines[1].ID, f.waitForStatus().Owner)
 		f.requireRowsSurvive(1)
 	})
+}
+
+func TestChangeWhoseWriteArrivesLateIsNotWithdrawn(t *testing.T) {
+	for _, change := range []string{"move", "deletion"} {
+		t.Run(change, func(t *testing.T) {
+			runScenario(t, func(f *fixture) {
+				f.createCompactedTenant()
+				// Every write of the manifest fails, but those of the source take effect later.
+				key := catalog.ManifestKey(f.id)
+				require.NoError(f.t, f.Store.SetFaults(1, emulator.Rule{
+					Fault: emulator.FaultDelayedApply, Method: "PUT", Client: f.owner.ID, KeyContains: key,
+					DelayMilliseconds: float64(2 * outageDuration.Milliseconds()),
+				}, emulator.Rule{Fault: emulator.FaultUnavailable, Method: "PUT", KeyContains: key}))
+				wait := f.startChange(change)
+				time.Sleep(outageDuration)
+				for _, machine := range f.Machines {
+					_, err := f.connect(machine).ExecuteSQL(f.ctx, name, "INSERT INTO items VALUES (1)")
+					f.requireCode(failure.Unavailable, err)
+				}
+				isApplied := func() bool { return f.readManifest().IsDeleted() || f.readManifest().Owner.Stream.Node != f.owner.ID }
+				require.False(f.t, isApplied())
+				time.Sleep(outageDuration + 5*time.Second)
+				require.True(f.t, isApplied())
+				f.endOutage()
+				require.NoError(f.t, wait())
+				if change == "move" {
+					f.requireRowsSurvive(1)
+				}
+			})
+		})
+	}
 }
 
 func TestSourceOfAnUnresolvedHandoffServesNoStaleRead(t *testing.T) {

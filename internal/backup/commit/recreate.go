@@ -43,6 +43,14 @@ func (c *Committer) isMemoryCurrent(ctx context.Context) (bool, error) {
 	return isOpen && (unresolved == nil || c.IsOwnerOf(unresolved)), err
 }
 
+// ForgetUnsentHandoff states that no write of the last change of the owner has been sent, or ever will be.
+// The swap stays unresolved, since an earlier change may have been sent.
+func (c *Committer) ForgetUnsentHandoff() {
+	if unresolved := c.unresolved.Load(); unresolved != nil && !c.IsOwnerOf(unresolved) {
+		c.unresolved.CompareAndSwap(unresolved, c.Manifest())
+	}
+}
+
 func (c *Committer) isEpochOpen(ctx context.Context) (bool, error) {
 	index, err := stream.ReadIndex(ctx, c.tenant.Store, c.stream)
 	return err == nil && index.State == pack.StateOpen && index.Epoch == c.incarnation.StreamEpoch, err

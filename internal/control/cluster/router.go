@@ -20,7 +20,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
-// LocateMethod asks a node for the id of the live tenant that it serves under a name.
+// LocateMethod asks a node for the id of the live tenant that it serves under a name, or of any tenant as id:ID.
 const LocateMethod peer.Method[string, chain.TenantID] = "locate"
 
 const (

@@ -48,6 +48,7 @@ func (c *detachedChange) commit() (lifecycle.Event, error) {
 	watching.Wait()
 	if isDecided && (decision == nil || failure.CodeOf(err) == failure.OutcomeUnknown) {
 		if errors.Is(decision, register.ErrWithdrawn) {
+			c.tenant.getBackup().ForgetUnsentHandoff()
 			return lifecycle.Event{Kind: lifecycle.Refused}, failure.Errorf(failure.Unavailable,
 				"the store does not answer for the manifest of tenant %q: %w", c.tenant.name, decision)
 		}

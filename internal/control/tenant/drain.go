@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -60,6 +61,8 @@ type drain struct {
 	movedCount atomic.Int64
 	// cleanupTimes has the time at which the drain last started a tenant's cleanup ahead of its timer.
 	cleanupTimes map[chain.TenantID]time.Time
+	// refusalTimes maps a *Tenant to the time.Time at which it first refused to move.
+	refusalTimes sync.Map
 }
 
 // emptyNode also covers the tenants of abandoned streams, which are not in the registry if the node has no files of them.
@@ -86,9 +89,7 @@ func (d *drain) loadUninspectedTenants(ctx context.Context) error {
 		if _, isIndexed := indexed[current.id]; !isIndexed || state != (lifecycle.State{}) {
 			continue
 		}
-		err := d.host.withExecutor(current.id, func(acquired *executor) error {
-			return acquired.reconcile(ctx, cluster.ClaimRequest{})
-		})
+		err := d.reconcileTenant(ctx, current.id)
 		if err != nil && !failure.IsDamage(err) && !errors.Is(err, objectstore.ErrNotFound) {
 			return failure.Errorf(failure.Unavailable, "node %s may own tenant %s, which it cannot load: %w",
 				d.host.Config.NodeID, current.id, err)
@@ -103,7 +104,7 @@ func (d *drain) waitUntilEmpty(ctx context.Context) error {
 		if err := d.moveTenants(ctx); err != nil {
 			return err
 		}
-		remaining, err := d.listRemainingTenants()
+		remaining, err := d.listRemainingTenants(ctx)
 		if err != nil || len(remaining) == 0 {
 			return err
 		}
@@ -130,9 +131,12 @@ func (d *drain) moveTenants(ctx context.Context) error {
 	for _, tenant := range d.host.registry.listTenants() {
 		group.Go(func() error {
 			err := d.moveTenant(ctx, tenant)
-			if _, isRefusal := errors.AsType[refusalError](err); isRefusal && time.Since(d.startTime) < handoffTimeout {
-				return nil // A short repair or another move may end, and the next round finds the tenant again.
+			if _, isRefusal := errors.AsType[refusalError](err); isRefusal {
+				if since, _ := d.refusalTimes.LoadOrStore(tenant, time.Now()); time.Since(since.(time.Time)) < handoffTimeout {
+					return nil // A deletion, a short repair or another move may end, and the next round finds the tenant again.
+				}
 			}
+			d.refusalTimes.Delete(tenant)
 			if err != nil && failure.CodeOf(err) != failure.NotOwner {
 				return fmt.Errorf("tenant %q stays on node %s: %w", tenant.name, d.host.Config.NodeID, err)
 			}
@@ -171,7 +175,7 @@ func mayDependOnTarget(err error) bool {
 }
 
 // listRemainingTenants returns the tenants that the drain waits for, or an error if waiting cannot help.
-func (d *drain) listRemainingTenants() (remaining []chain.TenantID, err error) {
+func (d *drain) listRemainingTenants(ctx context.Context) (remaining []chain.TenantID, err error) {
 	// A collection may bring a tenant back, and a cleanup may start a collection, so the collector is asked twice.
 	if remaining, err = d.host.copies.Collector.ExpediteCollection(d.startTime); err != nil {
 		return nil, err
@@ -186,6 +190,10 @@ func (d *drain) listRemainingTenants() (remaining []chain.TenantID, err error) {
 			return nil, failure.Errorf(failure.Conflict,
 				"node %s may have the only copy of tenant %s, whose manifest cannot be read",
 				d.host.Config.NodeID, current.id)
+		case isIdle && state.Ownership == lifecycle.Abandoned && state.Copy != lifecycle.CopyAbsent:
+			if err := d.retryClaim(ctx, current.id); err != nil {
+				return nil, err
+			}
 		case isIdle && !state.IsServed() &&
 			(state.Ownership != lifecycle.Incoming || time.Since(d.startTime) > handoffTimeout):
 			d.expediteCleanup(current.id)
@@ -197,6 +205,23 @@ func (d *drain) listRemainingTenants() (remaining []chain.TenantID, err error) {
 		remaining = uncollected
 	}
 	return remaining, err
+}
+
+// retryClaim fails the drain with the claim's error, since a claim from a damaged backup may never succeed.
+func (d *drain) retryClaim(ctx context.Context, id chain.TenantID) error {
+	err := d.reconcileTenant(ctx, id)
+	if err == nil {
+		return nil
+	}
+	code := failure.Unavailable
+	if failure.IsDamage(err) {
+		code = failure.Conflict
+	}
+	return failure.Errorf(code, "node %s keeps tenants/%s in its data_dir, because that tenant has no owner: %v", d.host.Config.NodeID, id, err)
+}
+
+func (d *drain) reconcileTenant(ctx context.Context, id chain.TenantID) error {
+	return d.host.withExecutor(id, func(acquired *executor) error { return acquired.reconcile(ctx, cluster.ClaimRequest{}) })
 }
 
 func (d *drain) expediteCleanup(id chain.TenantID) {

@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"strings"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -69,6 +70,10 @@ func handleMethod[Request, Response any](
 func (m *Manager) locateTenant(_ context.Context, name string) (chain.TenantID, error) {
 	if tenant := m.FindByName(name); tenant != nil {
 		return tenant.id, nil
+	}
+	var id chain.TenantID
+	if text, isID := strings.CutPrefix(name, "id:"); isID && id.UnmarshalText([]byte(text)) == nil && m.host.registry.findByID(id) != nil {
+		return id, nil
 	}
 	return chain.TenantID{}, failure.Errorf(failure.NotOwner, "node %s does not serve tenant %q", m.host.Config.NodeID, name)
 }

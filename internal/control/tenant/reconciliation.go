@@ -144,8 +144,9 @@ func (r *reconciliation) mayClaim() bool {
 	}
 	state := r.executor.getState()
 	state.Task, state.Awaited = lifecycle.NoTask, ""
+	hasFailedClaim := state.Ownership == lifecycle.Abandoned && state.Copy == lifecycle.CopyAbsent
 	isAttached := shared.Stream.Index().Tenants[r.executor.id].Attached
-	return isAttached || state != (lifecycle.State{}) || r.executor.local.HasData()
+	return isAttached || state != (lifecycle.State{}) && !hasFailedClaim || r.executor.local.HasData()
 }
 
 func convertExistence(current *manifest.Manifest) lifecycle.Existence {

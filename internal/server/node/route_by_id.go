@@ -19,6 +19,9 @@ func (b backend) RouteByID(ctx context.Context, id chain.TenantID) (api.Route, e
 	current, err := catalog.ReadManifest(ctx, b.store, id)
 	switch {
 	case errors.Is(err, objectstore.ErrNotFound):
+		if location, found := b.router.FindOwnerDuringRebuild(ctx, "id:"+id.String()); found {
+			return b.routeToOwner(ctx, id, location.Node)
+		}
 		return api.Route{}, failure.Errorf(failure.TenantNotFound, "no tenant has the id %s", id)
 	case failure.CodeOf(err) == failure.Internal:
 		return api.Route{}, failure.Errorf(failure.Unavailable, "locate tenant %s: %w", id, err)
@@ -28,7 +31,11 @@ func (b backend) RouteByID(ctx context.Context, id chain.TenantID) (api.Route, e
 	if err := commit.CheckNotExpired(current.Manifest); err != nil {
 		return api.Route{}, err
 	}
-	if owner := current.Manifest.Owner.Stream.Node; owner != b.config.NodeID {
+	return b.routeToOwner(ctx, id, current.Manifest.Owner.Stream.Node)
+}
+
+func (b backend) routeToOwner(ctx context.Context, id chain.TenantID, owner string) (api.Route, error) {
+	if owner != b.config.NodeID {
 		record, err := b.membership.GetRecord(ctx, owner)
 		return api.Route{Owner: record.Address}, err
 	}
