@@ -8,4 +8,6 @@
 
 **Fix:** A draining node gives up a failed claim that has left nothing on its disk. If it has files of the tenant, which may hold what the backup lacks, the drain repeats the claim once. It then fails with `conflict`, the directory and the remedy, or with `unavailable` if the cause is not damage.
 
-**Test:** `TestFailedClaimOfADamagedTenantBlocksNoDrain` and `TestDrainRefusesTheFilesOfATenantThatCannotBeClaimed` in `test/lifecycle`.
+A drain also waited silently with a retired copy whose owner was down and could not fail over. It now reads the manifests of the remaining tenants every 30 s, and fails with `unavailable` once such an owner has been silent for 2 minutes beyond `failover_timeout`. The copy stays.
+
+**Test:** `TestDrainNamesTheSilentOwnerThatItsCopyWaitsFor`, `TestFailedClaimOfADamagedTenantBlocksNoDrain` and `TestDrainRefusesTheFilesOfATenantThatCannotBeClaimed` in `test/lifecycle`.

@@ -66,6 +66,22 @@ func TestDrainRefusesTheFilesOfATenantThatCannotBeClaimed(t *testing.T) {
 	})
 }
 
+func TestDrainNamesTheSilentOwnerThatItsCopyWaitsFor(t *testing.T) {
+	runWithStandby(t, func(f *fixture, standby *cluster.Machine, _ string) {
+		f.refuseUploads("streams/" + f.owner.ID + "/") // No failover can end.
+		bringBack := f.takeDown(f.owner)
+		err := f.drainWithTimeout(standby)
+		f.requireCode(failure.Unavailable, err)
+		require.ErrorContains(f.t, err, "its owner, node "+f.owner.ID)
+		require.NotEmpty(f.t, standby.ListFiles("retired/"))
+		f.refuseUploads()
+		bringBack()
+		f.waitForStatus()
+		require.NoError(f.t, f.drainWithTimeout(standby))
+		f.requireEmptyNode(standby)
+	})
+}
+
 func TestLongDrainWaitsForTheDeletionsThatItMeets(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		names := f.createTenants(20, f.owner) // More than the drain moves at once.

@@ -100,12 +100,16 @@ func (d *drain) loadUninspectedTenants(ctx context.Context) error {
 
 // waitUntilEmpty moves tenants repeatedly, because creations, claims and moves that began earlier may still finish.
 func (d *drain) waitUntilEmpty(ctx context.Context) error {
+	owners := ownerCheck{host: d.host, checkedAt: time.Now()}
 	for {
 		if err := d.moveTenants(ctx); err != nil {
 			return err
 		}
 		remaining, err := d.listRemainingTenants(ctx)
 		if err != nil || len(remaining) == 0 {
+			return err
+		}
+		if err := owners.checkOwners(ctx, remaining); err != nil {
 			return err
 		}
 		if !contextutil.Sleep(ctx, drainPollInterval) {
