@@ -8,6 +8,6 @@
 
 **Fix.** The collector restores the first pinned txid that the files lead to. On damage it offers them, and the owner, also of a tombstone, uploads a snapshot into the manifest's new list `recovered`. That list also takes a checkpoint within a damaged segment or a skipped range. A generation among the held ones would not do, since a layer cannot be applied from its middle. Until format 3 is allowed, the files only stay.
 
-A retired log likewise stays while it has a pinned txid whose held segment is damaged. Nothing repairs a held segment from it, so it blocks a drain until the pin is released. The proof of a log also no longer takes its records for consecutive.
+A retired log likewise stays while it has a pinned txid whose held segment is damaged. It is offered too: its node replays it onto an earlier held state from the store, and the owner uploads the pinned txid. If that state is lost as well, the log blocks a drain until the pin is released. The proof of a log also no longer takes its records for consecutive.
 
-**Test.** `TestExpiredFilesRepairThePointsThatForksPin`, `TestExpiredLogStaysWhileItIsTheLastCopyOfAPinnedTxid` and `TestLostPointWithinADamagedSegmentIsRecoveredAndExpires` in `test/lifecycle`; `TestLogWithHolesNeedsTheSegmentsAroundItsRecords` in `internal/backup`.
+**Test.** `TestExpiredFilesRepairThePointsThatForksPin`, `TestExpiredLogRepairsThePointsThatForksPin`, `TestExpiredLogStaysWhileItIsTheLastCopyOfAPinnedTxid` and `TestLostPointWithinADamagedSegmentIsRecoveredAndExpires` in `test/lifecycle`; `TestLogWithHolesNeedsTheSegmentsAroundItsRecords` in `internal/backup`.

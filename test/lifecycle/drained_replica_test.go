@@ -104,3 +104,11 @@ func TestDrainRefusesAQuarantinedLog(t *testing.T) {
 		f.requireDrainConflict(gone, "quarantine/")
 	})
 }
+
+func TestDrainRefusesTheOnlyNodeThatCanBeAReplica(t *testing.T) {
+	runWithNodes(t, 2, func(f *fixture) {
+		f.createTenant(3)
+		f.requireDrainConflict(f.Machines[1], "replicas/"+f.owner.ID)
+		f.insertRows(1)
+	})
+}

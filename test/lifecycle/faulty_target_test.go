@@ -9,6 +9,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
@@ -83,7 +84,11 @@ func TestDrainAvoidsATargetThatHasJustBegunToDrain(t *testing.T) {
 			}))
 		}
 		for _, waitForDrain := range drainWaits {
-			require.NoError(f.t, waitForDrain())
+			// The last node's log needs a drained node as its replica. That is checked after every tenant has moved.
+			if err := waitForDrain(); err != nil {
+				f.requireCode(failure.Conflict, err)
+				require.Regexp(f.t, "replicas/"+f.Machines[3].ID+".* no other node has replaced it", err.Error())
+			}
 		}
 		require.Equal(f.t, f.Machines[3].ID, f.waitForStatus().Owner)
 	})

@@ -171,6 +171,7 @@ func TestExpiredLogStaysWhileItIsTheLastCopyOfAPinnedTxid(t *testing.T) {
 	runWithSettings(t, settings, func(f *fixture) {
 		forks, bringBack := f.expireWithForks(true, 2) // The files are past that txid.
 		f.damageObjects(emulator.DamageDelete, f.getHeldKey(manifest.KindSegment))
+		f.damageObjects(emulator.DamageDelete, f.getHeldKey(manifest.KindSnapshot)) // Otherwise the log repairs the txid.
 		bringBack()
 		_, err := f.admin.DrainNode(f.ctx, f.owner.ID)
 		f.requireCode(failure.Conflict, err)
@@ -180,4 +181,23 @@ func TestExpiredLogStaysWhileItIsTheLastCopyOfAPinnedTxid(t *testing.T) {
 		f.waitUntilUnpinned()
 		f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))
 	})
+}
+
+func TestExpiredLogRepairsThePointsThatForksPin(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		t.Run(fmt.Sprint("deleted=", isDeleted), func(t *testing.T) {
+			settings := newSettingsWithoutVerification()
+			settings.GCGrace = 5 * time.Second
+			runWithSettings(t, settings, func(f *fixture) {
+				forks, bringBack := f.expireWithForks(isDeleted, 2, 3) // The files are past those txids.
+				f.damageObjects(emulator.DamageDelete, f.getHeldKey(manifest.KindSegment))
+				require.Error(f.t, f.checkForkBases(forks[0]))
+				bringBack()
+				f.requireSuccess(f.admin.DrainNode(f.ctx, f.owner.ID))
+				for _, fork := range forks {
+					require.NoError(f.t, f.checkForkBases(fork))
+				}
+			})
+		})
+	}
 }

@@ -94,11 +94,15 @@ func (f *fixture) requireRecoveredTxids(txids ...chain.Txid) {
 func (f *fixture) drainOtherNodes(excluded ...*cluster.Machine) {
 	for _, machine := range f.Machines {
 		if !slices.Contains(excluded, machine) {
-			// While a node is down, another log may need this one as its replica. It accepts no tenant all the same.
-			if _, err := f.admin.DrainNode(f.ctx, machine.ID); err != nil {
-				require.ErrorContains(f.t, err, "no other node has replaced it")
-			}
+			f.drainTenants(machine)
 		}
+	}
+}
+
+// drainTenants allows another log to need machine as its replica. It has no tenant and accepts none all the same.
+func (f *fixture) drainTenants(machine *cluster.Machine) {
+	if _, err := f.admin.DrainNode(f.ctx, machine.ID); err != nil {
+		require.ErrorContains(f.t, err, "no other node has replaced it")
 	}
 }
 
@@ -158,7 +162,7 @@ func TestUndeletionAfterAMoveDoesNotOverwriteTheOnlyCopyOfALostPoint(t *testing.
 		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 		bringBack()
 		f.drainOtherNodes(f.owner, successor)
-		f.requireSuccess(f.admin.DrainNode(f.ctx, successor.ID))
+		f.drainTenants(successor)
 		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(5)))
 		f.requireRowCount(f.admin, 4)
 		f.requireRecoveredTxids(4)

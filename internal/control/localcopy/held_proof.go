@@ -42,10 +42,7 @@ func (c *Copy) provePinnedTxid(ctx context.Context, expired state) error {
 // provePinnedRecords reads the held segments of the expired txids that the log has and a fork pins.
 func (c *collection) provePinnedRecords(ctx context.Context) error {
 	current := c.reader.Manifest()
-	txids := slices.DeleteFunc(current.ListHeldTxids(0), func(txid chain.Txid) bool {
-		_, isRecovered := current.FindRecovered(txid)
-		return isRecovered || c.getLog().FindLastTxid(txid) != txid
-	})
+	txids := c.listLoggedHeldTxids(current)
 	if len(txids) == 0 {
 		return nil
 	}

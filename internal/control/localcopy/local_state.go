@@ -81,6 +81,7 @@ func (c *Copy) findLocalState(
 			}
 		}
 	}
+	openers = append(openers, func() (localState, error) { return c.openHeldState(ctx, position.Txid) })
 	for _, open := range openers {
 		found, err := open()
 		if err == nil {
@@ -138,7 +139,7 @@ func (c *Copy) advanceState(
 	return localState{}, errors.Join(err, start.Close())
 }
 
-func (c *Copy) openOverlay(directory string, start *pagestore.View) (*pagestore.Store, error) {
+func (c *Copy) openOverlay(directory string, start chain.PageSource) (*pagestore.Store, error) {
 	if err := pagestore.InstallSparse(c.options.FS, directory, start.PageSize(), start.Position()); err != nil {
 		return nil, err
 	}

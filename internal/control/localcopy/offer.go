@@ -19,11 +19,14 @@ type Offer struct {
 	Database *chain.Position
 	// Checkpoints are the states in the files.
 	Checkpoints []chain.Position
+	// HeldTxids are the expired txids in the log that forks pin.
+	HeldTxids []chain.Txid
 }
 
 // buildOffer hashes the files that it offers, and writes nothing.
 func (c *collection) buildOffer(ctx context.Context) (Offer, error) {
 	offer, last := Offer{Manifest: c.reader.Manifest()}, c.records.last
+	offer.HeldTxids = c.listLoggedHeldTxids(offer.Manifest)
 	if last != nil {
 		if after := c.records.findStart(); after < last.Txid {
 			offer.Records, _ = c.records.ReadRecords(after, last.Txid)

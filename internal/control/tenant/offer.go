@@ -21,7 +21,7 @@ type offerRequest struct {
 	History *segment.Ref
 	// Database, if not nil, is the position of the node's files, which it has just hashed.
 	Database *chain.Position
-	// Txids are those of the states in the node's retired files.
+	// Txids are those of the states in the node's retired files, and the pinned ones in its retired log.
 	Txids []chain.Txid
 	// Checkpoints are the positions of Txids. A release before format 3 neither sends nor reads them.
 	Checkpoints []chain.Position
@@ -32,6 +32,7 @@ func (h *host) sendOffer(ctx context.Context, offer localcopy.Offer) error {
 	current := offer.Manifest
 	request := offerRequest{
 		Tenant: current.Tenant, Node: h.Config.NodeID, Database: offer.Database, Checkpoints: offer.Checkpoints,
+		Txids: offer.HeldTxids,
 	}
 	for _, checkpoint := range offer.Checkpoints {
 		request.Txids = append(request.Txids, checkpoint.Txid)

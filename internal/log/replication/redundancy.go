@@ -78,7 +78,8 @@ func (r *replica) checkIsReleased(ctx context.Context) error {
 	case state == protocol.EpochUnknown:
 		return r.newConflict(errors.New("the index of that stream cannot be read"))
 	case slices.Contains(members, r.service.options.NodeID):
-		return r.newConflict(errors.New("no other node has replaced it; start or remove the nodes that are down"))
+		return r.newConflict(errors.New("no other node has replaced it, so that log's commits need it; " +
+			"start or add a node and drain again, or erase the disk only after a stop with exit code 0"))
 	}
 	return nil
 }

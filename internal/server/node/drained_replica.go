@@ -2,21 +2,10 @@ package node
 
 import "context"
 
-// mayReplaceReplica reports whether owner and some third node are not drained. Otherwise the log of owner
-// has no commits, or only a drained node can be its replica.
+// mayReplaceReplica reports whether the log of owner may get further commits, for which it needs another replica.
 func (b backend) mayReplaceReplica(ctx context.Context, owner string) (bool, error) {
-	if record, err := b.membership.FindNode(ctx, owner); err != nil || record.Draining {
-		return false, err
-	}
-	cached, err := b.membership.ListRecords(ctx)
-	for _, record := range cached {
-		if err == nil && record.Node != owner && record.Node != b.config.NodeID {
-			if record, err = b.membership.FindNode(ctx, record.Node); err == nil && !record.Draining && !record.Removed {
-				return true, nil
-			}
-		}
-	}
-	return false, err
+	record, err := b.membership.FindNode(ctx, owner)
+	return !record.Draining, err
 }
 
 // isAloneWithoutStore reports whether owner lacks the store, which it needs to change its log replicas,

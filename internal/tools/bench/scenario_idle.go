@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/tools/bench/service"
 	"bilberry.dev/bilberry/internal/tools/workload"
 )
@@ -16,8 +17,8 @@ const idleTenantBytes = 2e6
 func (t *trial) runIdle(ctx context.Context) error {
 	owner := t.service.Nodes[0]
 	for _, replica := range t.service.Nodes[1:] {
-		// A drained node receives no tenant and remains a log replica.
-		if _, err := replica.DrainNode(ctx, replica.ID); err != nil {
+		// A drained node receives no tenant and remains a log replica, which its drain reports as a conflict.
+		if _, err := replica.DrainNode(ctx, replica.ID); err != nil && failure.CodeOf(err) != failure.Conflict {
 			return err
 		}
 	}
