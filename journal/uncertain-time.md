@@ -56,4 +56,3 @@ Expiry has its own time, which makes up a jump at a tenth of the elapsed time. I
 - Errors under the 1 s resolution of `Date` are not seen, nor is an error that every clock has from the start.
 - A pause is revealed by the answer to a pack's upload, so that pack precedes its range by one pack interval. A recovery [restores the range](bugs/e605-pause-and-crash-mislabel-a-commit.md) if any clock still shows the pause.
 - A pause of every node at once, with a store elsewhere, cannot be told from a forward step of the store, so [both are uncertain](bugs/e606-pause-of-all-nodes.md).
-- A node with an empty data directory has no saved expiry time.

@@ -6,10 +6,12 @@
 
 **Cause:** The new process did not know that the clocks had agreed before, so its commits could move back by the whole offset.
 
-**Fix:** The data directory keeps the last time on which the clocks agreed. When the store steps back to the node's time, the range gets that time as `since`, and affects no earlier timestamp.
+**Fix:** The data directory keeps the last time on which the clocks agreed. Every range of later commits gets that time as `since`, and affects no earlier timestamp. That holds whether the store's clock or the nodes' are wrong, in either direction. The time is dropped if the machine and the store are both earlier, or two peers against the machine.
+
+The first fix applied `since` only once the store had stepped back, because the same readings result if all clocks were ahead and only the store's has been corrected. But in that run the timestamps before `since` have been answered already, and no range covers the commits that falsify them ([j9](j9-silent-clock-errors.md)). A running node also takes such a step of the store to be wrong. The cost: in that run, those answers are withdrawn only once the machine's clock is corrected too.
 
 `TestBackupTimeResolvesAfterAnOwnerWhoseClockWasAhead` had been changed to accept an answer that later became a refusal. Its first form required the answer to stay, but the next commit really precedes that future time, so the answer would be wrong. The time is now refused from the start, and the test requires that no answer changes.
 
-**Still open:** While the clocks disagree the timestamp is refused, and it stays so if the nodes' clocks are the ones that step. Applying `since` at once is unsound. The same readings result if all clocks were ahead and only the store's has been corrected. The later commits then really precede the timestamp, so its first answer was premature, and no rule keeps it both true and permanent.
+**What no fix can cover:** a time after the node's last confirmation, such as one in its downtime. A downtime of 60 s with the store 60 s behind equals no downtime with the nodes 60 s ahead, and the right answers differ. Such a time is ambiguous, and C16 requires its refusal.
 
-**Test:** `TestResolvedTimestampIsExactOnceTheStoreClockIsCorrected`. `TestResolvedTimestampIsExactWhileTheStoreClockIsWrong` is expected to fail.
+**Test:** `TestResolvedTimestampStaysExactAcrossARestartWithAWrongClock`, `TestResolvedTimestampIsExactWhileTheStoreClockIsWrong`, `TestConfirmationEndsOnceTheMachineAndTheStoreAreEarlier`.

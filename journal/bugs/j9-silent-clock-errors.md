@@ -11,10 +11,18 @@
 | After a jump back, commits keep the last closed time, and were recorded only as possibly late | They get a range and a logged bound for the time since the jump | More refusals in that period |
 | A single node that started with the store behind took the store's time as certain | Its own clock stays plausible until a third decides | A single node whose clock is ahead at its start has uncertain times, as with one that is behind |
 | A restart during a deletion or move lowered the tenant's closed time | The new ownership takes the stream's closed time | None |
+| The owner's machine is paused with its clocks, commits, and crashes before the store answers | Each answer of a log replica carries its time. If that is ahead, the owner logs the bound before it acknowledges the commit, and asks the store before the next pack | 9 bytes in each answer, and a second group commit after a pause. It needs format 3 |
 
-**Still open:** In two cases no remaining clock or object differs from a run without a fault, so only a refusal of correct timestamps could cover them.
+A replica cannot make that comparison itself: to it, a late time in a message equals a delayed message, so it would refuse timestamps after faults of the network alone.
 
-- A pause stops the owner's wall clock. It commits, and crashes before the store answers. The node that seals the log has a correct clock. That equals a commit, a crash and a downtime. A fix needs a store round trip inside every commit, or a refusal of the downtime after every crash.
-- Every clock, including the store's, is behind by the same amount: after a step while the node was down, or after a step back whose correction no running node sees. That equals correct clocks.
+**Still open:** In two cases no remaining clock or object differs from a run without a clock fault. P3 requires an answer in that run, and P6 requires commits without the store, so no fix exists.
 
-**Test:** `test/lifecycle/{suspension,uncertain_time,closed_time}_test.go`, `log/nodelog/commit_time_test.go`. `TestClockErrorThatNoRemainingClockShowsSelectsNoOtherCommit` is expected to fail.
+- The owner and the replica that confirms the commit are both paused with their clocks, or there is no replica. The owner crashes before it has stored the range, and the node that seals the log has a correct clock. That equals a commit, a slow upload, a crash and a downtime.
+- Every clock, including the store's, is wrong by the same amount: after a step while the node was down, or after a step back whose correction no running node sees. That equals correct clocks.
+
+Two short windows after a pause could be closed, at a cost in every healthy run. Neither was built or measured.
+
+- The owner crashes between the commit and its acknowledgement, and the recovery keeps the commit. This needs a round trip to a replica before every write.
+- A reader of the store, without a node, asks for a time less than a second after the recorded time of the first commit, between the upload of its pack and that of its [range](n653-packs-precede-their-range.md). This needs a round trip to the store before every pack.
+
+**Test:** `test/lifecycle/{pause,suspension,uncertain_time,closed_time}_test.go`, `log/nodelog/commit_time_test.go`. `TestClockErrorThatNoRemainingClockShowsSelectsNoOtherCommit` is expected to fail.

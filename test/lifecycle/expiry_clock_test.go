@@ -53,6 +53,33 @@ func TestRestartDuringASharedStepExpiresNothingEarly(t *testing.T) {
 	})
 }
 
+func TestClusterOnEmptyDisksExpiresNothingEarlyDuringASharedStep(t *testing.T) {
+	runWithRetention(t, 10*time.Minute, func(l *timeline) {
+		replaced := l.replaceHead()
+		l.restartCluster(func() {
+			for _, machine := range l.Machines {
+				machine.Disk.Erase()
+			}
+			l.setClockErrors(time.Hour, time.Hour)
+		})
+		l.requireRetainedFor(replaced, 8*time.Minute, 4*time.Minute)
+	})
+}
+
+func TestNodeWithANewDiskExpiresNothingEarlyDuringASharedStep(t *testing.T) {
+	runWithRetention(t, 10*time.Minute, func(l *timeline) {
+		replaced, erased := l.replaceHead(), l.owner
+		l.stepEveryClock(time.Hour)
+		bringBack := l.takeDown(erased)
+		l.waitForFailover(erased)
+		time.Sleep(10 * time.Second) // The new owner's index closes the stepped time.
+		erased.Disk.Erase()
+		bringBack()
+		l.moveTenant(erased)
+		l.requireRetainedFor(replaced, 8*time.Minute, 4*time.Minute)
+	})
+}
+
 func TestCorrectedClockJustifiesNoLaterStepForward(t *testing.T) {
 	runWithRetention(t, 10*time.Minute, func(l *timeline) {
 		l.restartAllNodes(func() { l.setClockErrors(12*time.Minute, 12*time.Minute) })

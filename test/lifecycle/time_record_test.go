@@ -87,8 +87,7 @@ func TestResolvedTimestampIsExactOnceTheStoreClockIsCorrected(t *testing.T) {
 func TestResolvedTimestampIsExactWhileTheStoreClockIsWrong(t *testing.T) {
 	runTimeline(t, 3, func(l *timeline) {
 		resolved := l.resolveBeforeARestartWithAWrongStoreClock()
-		_, err := l.restorePoint(chain.AtTime(resolved.trueTime))
-		knownbug.ExpectFailure(l.t, "e608", "clocks disagreed or jumped", err)
+		require.True(l.t, l.checkSample(resolved))
 	})
 }
 

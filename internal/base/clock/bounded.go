@@ -103,14 +103,15 @@ func (b *Bounded) ListUncertainRanges() []UncertainRange {
 func (b *Bounded) GetConfirmedTime() chain.Time {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.uncertainty.confirmedAt
+	return b.uncertainty.confirmation.time
 }
 
 // ContinueConfirmedTime takes a result of GetConfirmedTime in the node's previous process.
+// It precedes the first answer of the store.
 func (b *Bounded) ContinueConfirmedTime(saved chain.Time) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.uncertainty.confirmedAt = cmp.Or(b.uncertainty.confirmedAt, saved)
+	b.uncertainty.confirmation = cmp.Or(b.uncertainty.confirmation, confirmation{saved, offset(saved)})
 }
 
 // CheckUndisputed returns an error while the machine's and the store's clocks differ by
@@ -151,9 +152,15 @@ func (b *Bounded) ObserveStore(sent, received, storeTime time.Time) {
 		}
 	}
 	b.runElection()
-	if elected := b.current.Load().offset; !next.contradicts(elected) && b.errorBound == (interval{}) {
-		b.uncertainty.agreedAt = chain.Time(sent.Sub(b.origin) + elected)
-		b.uncertainty.confirmedAt = b.uncertainty.agreedAt
+	elected := b.current.Load().offset
+	b.readings.recordAnswer(next, elected)
+	if next.contradicts(elected) || b.errorBound != (interval{}) {
+		return
+	}
+	sentTime := chain.Time(sent.Sub(b.origin) + elected)
+	b.uncertainty.confirmation = confirmation{min(sentTime, chain.TimeOf(storeTime).Add(Resolution)), elected}
+	if next.rulesOutPause(elected) {
+		b.uncertainty.agreedAt = sentTime
 	}
 }
 
@@ -192,7 +199,13 @@ func (b *Bounded) readWall() {
 func (b *Bounded) runElection() {
 	previous := *b.current.Load()
 	votes := b.readings.newElection(previous)
+	if !b.uncertainty.confirmation.isRefutedBy(votes) {
+		votes.confirmation = b.uncertainty.confirmation
+	}
 	next := votes.decide()
+	if b.uncertainty.confirmation = votes.confirmation; votes.confirmation.excludes(interval{next.offset, next.offset}) {
+		b.uncertainty.confirmation = confirmation{}
+	}
 	size := next.offset - previous.offset
 	isJump := previous.confidence == confirmed && size.Abs() > Resolution
 	if isJump && len(votes.peers) == 0 && b.delayJump(size) {

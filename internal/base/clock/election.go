@@ -30,6 +30,11 @@ func (i interval) getDistance(candidate offset) time.Duration {
 
 func (i interval) contradicts(candidate offset) bool { return i.getDistance(candidate) > Resolution }
 
+// rulesOutPause reports whether the clock is at most Resolution ahead of candidate. The wide interval of a slow answer does not.
+func (i interval) rulesOutPause(candidate offset) bool {
+	return i.high-candidate <= Resolution+tolerance
+}
+
 func (i interval) extendTo(other interval) interval {
 	return interval{min(i.low, other.low), max(i.high, other.high)}
 }
@@ -41,6 +46,7 @@ const (
 	// unchecked is the machine's clock, before any answer of the store.
 	unchecked confidence = iota
 	// unconfirmed is the earlier of the machine's and the store's clocks, which differ with no third to decide.
+	// It is not before the last confirmation.
 	unconfirmed
 	// confirmed is or was the time of two machines. From then on the monotonic clock continues it.
 	confirmed
@@ -54,9 +60,10 @@ type decision struct {
 
 // election holds one vote for each machine: this one, the store and every recently heard peer.
 type election struct {
-	previous decision
-	wall     offset
-	store    interval
+	previous     decision
+	confirmation confirmation
+	wall         offset
+	store        interval
 	// hasStoreStepped is set if the store's clock left the node's time in one step, and not by drifting.
 	hasStoreStepped bool
 	// peers is in order of arrival. The first outdatedCount precede the last step of wall or store.
@@ -79,7 +86,7 @@ func (e election) decide() decision {
 		return decision{e.wall, confirmed}
 	}
 	// Commit times can follow a correction forwards, but not backwards.
-	return decision{min(e.wall, e.store.getMidpoint()), unconfirmed}
+	return decision{max(min(e.wall, e.store.getMidpoint()), e.confirmation.offset), unconfirmed}
 }
 
 // isUnprovedJump reports whether candidate is far ahead on what may be the vote of one other machine.
@@ -102,7 +109,7 @@ func (e election) listCandidates() []offset {
 	}
 	others = slices.DeleteFunc(others, func(candidate offset) bool { return e.store.getDistance(candidate) > maxDistance })
 	if e.previous.confidence != confirmed {
-		return others
+		return slices.DeleteFunc(others, func(candidate offset) bool { return e.confirmation.excludes(interval{candidate, candidate}) })
 	}
 	if (e.wall - e.previous.offset).Abs() <= tolerance {
 		return append([]offset{e.wall}, others...)

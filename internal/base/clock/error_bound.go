@@ -3,13 +3,15 @@ package clock
 import (
 	"slices"
 	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
 )
 
 // ErrorBound states that the true time may be up to Ahead before a reading of the clock, or up to Behind after it.
 type ErrorBound struct{ Ahead, Behind time.Duration }
 
 // BoundError returns the possible error of Now. Unlike the uncertain ranges, it includes a suspension
-// that only the machine's clock has shown so far.
+// that only the machine's clock or a log replica has shown so far.
 func (b *Bounded) BoundError() ErrorBound {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -41,22 +43,60 @@ func (b *Bounded) measureSetback() time.Duration {
 	return 0
 }
 
-// HasUncheckedStep reports whether only an answer of the store can tell a suspension from a wrong machine clock.
+// ObserveReplica records that the time of a log replica has reached replicaTime. Every commit
+// waits for a replica, so that shows a pause of this machine's clocks before a commit is acknowledged.
+func (b *Bounded) ObserveReplica(replicaTime chain.Time) {
+	if replicaTime <= b.Now().Add(Resolution) {
+		return
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	replica, readings := offset(replicaTime)-time.Since(b.origin), &b.readings
+	// A delayed message shows too little of a step, so it replaces only one that the store has checked.
+	change := replica - readings.replica
+	if change > tolerance || change < -Resolution && readings.replicaSteppedAt.Before(readings.checkedAt) {
+		readings.replica, readings.replicaSteppedAt = replica, time.Now()
+	}
+}
+
+// GetAnswerTime returns when the last request that the store has answered was sent.
+func (b *Bounded) GetAnswerTime() time.Time {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.readings.answeredAt
+}
+
+// HasUncheckedStep reports whether only an answer of the store can tell a suspension from a wrong clock.
 func (b *Bounded) HasUncheckedStep() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.measureUncheckedStep() != 0
 }
 
-// measureUncheckedStep returns how far the machine's clock has stepped ahead, or zero once
-// the store has answered or a peer has refuted the step. It is called with the mutex held.
+// measureUncheckedStep is called with the mutex held.
 func (b *Bounded) measureUncheckedStep() time.Duration {
+	return max(b.measureWallStep(), b.measureReplicaStep())
+}
+
+// measureReplicaStep returns how far a replica is ahead, or zero once the store has checked that or the error bound covers it.
+func (b *Bounded) measureReplicaStep() time.Duration {
+	step := b.readings.replica - b.current.Load().offset
+	if step <= max(Resolution, b.errorBound.high) || b.readings.store == nil || b.readings.replicaSteppedAt.Before(b.readings.checkedAt) {
+		return 0
+	}
+	return step
+}
+
+// measureWallStep returns how far the machine's clock has stepped ahead, or zero once
+// the store has checked or a peer has refuted the step.
+func (b *Bounded) measureWallStep() time.Duration {
 	b.readWall()
 	readings, elected := &b.readings, b.current.Load().offset
-	followsStep := func(remote reading) bool { return !remote.sentAt.Before(readings.wallSteppedAt) }
-	refutesStep := func(peer reading) bool { return followsStep(peer) && !peer.contradicts(elected) }
+	refutesStep := func(peer reading) bool {
+		return !peer.sentAt.Before(readings.wallSteppedAt) && !peer.contradicts(elected)
+	}
 	step := readings.wall - elected
-	if step <= Resolution || readings.store == nil || followsStep(*readings.store) ||
+	if step <= Resolution || readings.store == nil || !readings.checkedAt.Before(readings.wallSteppedAt) ||
 		slices.ContainsFunc(readings.peers, refutesStep) {
 		return 0
 	}

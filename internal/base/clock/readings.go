@@ -41,6 +41,12 @@ type readings struct {
 	wall offset
 	// wallSteppedAt is when the last step of wall was noticed.
 	wallSteppedAt time.Time
+	// replica is the time of a log replica that was ahead of this node's, since replicaSteppedAt.
+	replica          offset
+	replicaSteppedAt time.Time
+	// answeredAt is when the last request that the store answered was sent.
+	// checkedAt is the same for an answer that showed a pause, or ruled one out.
+	answeredAt, checkedAt time.Time
 	// store is nil until the store has answered.
 	store           *reading
 	hasStoreStepped bool
@@ -80,6 +86,16 @@ func (r *readings) setStore(next reading, current *decision) (hasStepped bool) {
 	}
 	r.store = &next
 	return hasStepped
+}
+
+// recordAnswer follows setStore and the election.
+func (r *readings) recordAnswer(answer reading, elected offset) {
+	if answer.sentAt.After(r.answeredAt) {
+		r.answeredAt = answer.sentAt
+	}
+	if answer.sentAt.After(r.checkedAt) && (answer.rulesOutPause(elected) || r.store.contradicts(elected)) {
+		r.checkedAt = answer.sentAt
+	}
 }
 
 func (r *readings) addPeer(next reading) {

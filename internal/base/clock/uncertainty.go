@@ -50,10 +50,9 @@ func (r UncertainRange) Covers(other UncertainRange) bool {
 
 // uncertainty turns a node's disputes and jumps into ranges of its commit times.
 type uncertainty struct {
-	// agreedAt is the node's time at the last reading of the store that agreed with it.
-	agreedAt chain.Time
-	// confirmedAt is agreedAt, except that only such a reading sets it, in this process or in an earlier one.
-	confirmedAt chain.Time
+	// agreedAt is the node's time at the last reading of the store that ruled out a pause.
+	agreedAt     chain.Time
+	confirmation confirmation
 	// dispute is nil while no plausible clock contradicts the node's time.
 	dispute  *dispute
 	lastJump jump
@@ -79,7 +78,7 @@ type jump struct {
 func (u *uncertainty) recordError(before, now chain.Time, errorBound interval) {
 	if errorBound == (interval{}) {
 		if end := max(before, now); u.dispute != nil {
-			u.addEnded(u.dispute.listRanges(end, end)...)
+			u.addEnded(u.listDisputeRanges(end, end)...)
 		}
 		u.dispute = nil
 		return
@@ -103,16 +102,12 @@ func (u *uncertainty) recordSupport(now chain.Time, isSupported bool) {
 }
 
 // recordStoreReturn follows a step of the store back to the node's time, now. It replaces the provisional ranges
-// by ones that affect neither the timestamps at which only a pause was suspected, nor those before the dispute.
+// by ones that do not affect the timestamps at which only a pause was suspected.
 func (u *uncertainty) recordStoreReturn(now chain.Time) {
 	if u.dispute == nil {
 		return
 	}
-	ranges := u.dispute.listRanges(now, cmp.Or(u.dispute.supportedSince, now))
-	for index := range ranges {
-		ranges[index].Since = u.confirmedAt
-	}
-	u.addEnded(ranges...)
+	u.addEnded(u.listDisputeRanges(now, cmp.Or(u.dispute.supportedSince, now))...)
 	u.dispute = nil
 }
 
@@ -120,8 +115,7 @@ func (u *uncertainty) recordStoreReturn(now chain.Time) {
 // No clock tells whether it was wrong before or after.
 func (u *uncertainty) recordJump(from, to chain.Time, size time.Duration) {
 	previous := u.lastJump
-	u.confirmedAt = 0
-	before := UncertainRange{First: min(u.agreedAt, to), Last: from, Offset: size, Until: max(from, to)}
+	before := u.newRange(min(u.agreedAt, to), from, size, max(from, to))
 	u.lastJump, u.agreedAt = jump{first: before.First, from: from, size: size}, to
 	switch {
 	case (previous.size + size).Abs() <= Resolution:
@@ -149,14 +143,23 @@ func (u *uncertainty) listRanges(now chain.Time) []UncertainRange {
 	if now > current.leaseEnd {
 		current.leaseEnd = now.Add(min(max(time.Duration(now-current.first), Resolution), maxLease))
 	}
-	return slices.Concat(u.ended, current.listRanges(current.leaseEnd, 0))
+	return slices.Concat(u.ended, u.listDisputeRanges(current.leaseEnd, 0))
 }
 
-func (d *dispute) listRanges(last, until chain.Time) (ranges []UncertainRange) {
-	for _, bound := range []time.Duration{d.errorBound.low, d.errorBound.high} {
+func (u *uncertainty) listDisputeRanges(last, until chain.Time) (ranges []UncertainRange) {
+	for _, bound := range []time.Duration{u.dispute.errorBound.low, u.dispute.errorBound.high} {
 		if bound != 0 {
-			ranges = append(ranges, UncertainRange{First: d.first, Last: last, Offset: bound, Until: until})
+			ranges = append(ranges, u.newRange(u.dispute.first, last, bound, until))
 		}
 	}
 	return ranges
+}
+
+// newRange returns a range of commits that followed the last confirmation.
+func (u *uncertainty) newRange(first, last chain.Time, bound time.Duration, until chain.Time) UncertainRange {
+	uncertain := UncertainRange{First: first, Last: last, Offset: bound, Until: until}
+	if bound < 0 {
+		uncertain.Since = u.confirmation.time
+	}
+	return uncertain
 }

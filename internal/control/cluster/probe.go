@@ -46,6 +46,8 @@ type Status struct {
 	Usage *rebalance.Usage `json:"usage,omitempty"`
 	// Time is the node's uncorrected wall clock.
 	Time chain.Time `json:"time,omitempty"`
+	// ExpiryTime is the node's time less its jumps and downtime. It is zero until the node has joined.
+	ExpiryTime chain.Time `json:"expiry_time,omitempty"`
 }
 
 // AcceptsTenants reports whether the node may be given another tenant.

@@ -27,12 +27,15 @@ const (
 	// KindDetach states that the tenant's transactions in this stream end at
 	// Head, and that its closed time stays at ClosedTime.
 	KindDetach
+	// KindTimeError states a TimeError that became known at Record.Time, after
+	// the commits that it concerns. It has no tenant. Formats before 3 lack it.
+	KindTimeError
 )
 
 // hashesFlag is added to the stored KindRecord if the record's hashes follow it. Format 1 lacks it.
 const hashesFlag = 0x40
 
-// timeErrorFlag is added to the stored KindRecord if the entry ends with its TimeError. Format 1 lacks it.
+// timeErrorFlag is added to the stored kind if the entry ends with its TimeError. Format 1 lacks it.
 const timeErrorFlag = 0x20
 
 // Entry is the payload of one log frame.
@@ -61,6 +64,10 @@ type Entries = iter.Seq2[Entry, error]
 // AppendEntry appends the encoding of entry, without Offset and End, to buffer.
 func AppendEntry(buffer []byte, entry *Entry) []byte {
 	kind := entry.Kind
+	if kind == KindTimeError {
+		buffer = append(append(buffer, byte(kind|timeErrorFlag)), entry.Tenant[:]...)
+		return chain.AppendUvarints(buffer, uint64(entry.Record.Time), uint64(entry.TimeError.Ahead), uint64(entry.TimeError.Behind))
+	}
 	if entry.Record.HasHashes {
 		kind |= hashesFlag
 	}
@@ -121,6 +128,8 @@ func DecodeEntry(payload []byte, entry *Entry) error {
 		} else {
 			entry.ClosedTime = decoder.ReadTime()
 		}
+	case uint64(KindTimeError | timeErrorFlag):
+		entry.Record.Time = decoder.ReadTime()
 	default:
 		decoder.Fail()
 	}

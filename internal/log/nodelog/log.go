@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
@@ -62,6 +63,9 @@ type Log struct {
 	closedTime chain.Time
 	tenants    map[chain.TenantID]*TenantLog
 	buffer     []byte
+	// loggedLag is the TimeError.Behind of the last entry that states one, and loggedLagEnd the end of that entry.
+	loggedLag    time.Duration
+	loggedLagEnd uint64
 }
 
 // earlierLog is a log that is no longer appended to.
@@ -149,7 +153,10 @@ func (l *Log) ReleaseReplicas(offset uint64) {
 func (l *Log) appendLocked(entry *Entry) (offset, end uint64, err error) {
 	entry.Record.HasHashes = entry.Record.HasHashes && l.FormatGate.IsOpen()
 	l.buffer = AppendEntry(l.buffer[:0], entry)
-	return l.Append(l.buffer)
+	if offset, end, err = l.Append(l.buffer); err == nil && (entry.Record.Final || entry.Kind == KindTimeError) {
+		l.loggedLag, l.loggedLagEnd = entry.TimeError.Behind, end
+	}
+	return offset, end, err
 }
 
 // Usage describes the records that the log must still retain.

@@ -81,6 +81,10 @@ func (s scanner) scanEntries(directory string, file *logfile.Log, offset uint64)
 		if err != nil {
 			return offset, err
 		}
+		if entry.Kind == KindTimeError {
+			offset = entry.End
+			continue
+		}
 		state := s.states[entry.Tenant]
 		if state == nil {
 			state = &scanState{log: s.log.OpenTenant(entry.Tenant)}

@@ -226,10 +226,15 @@ func (t *TenantLog) WaitDurable(ctx context.Context, txid chain.Txid) error {
 		end = t.extents[index-1].end()
 	}
 	t.log.mutex.Unlock()
-	if end <= t.log.DurableOffset() {
+	if end == 0 {
 		return nil
 	}
-	return t.log.WaitDurable(ctx, end)
+	if end > t.log.DurableOffset() {
+		if err := t.log.WaitDurable(ctx, end); err != nil {
+			return err
+		}
+	}
+	return t.log.waitForTimeError(ctx)
 }
 
 // DurableTxid returns the tenant's last durable transaction.

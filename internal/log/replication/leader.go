@@ -67,6 +67,9 @@ func newLeader(s *Service, log protocol.LogID, file *logfile.Log) *Leader {
 	}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	s.replyHandlers.Store(request, func(status protocol.Message) {
+		if recorder := s.options.TimeRecorder; recorder != nil {
+			recorder.ObserveReplica(status.Time) // It precedes the acknowledgement of the commits that status makes durable.
+		}
 		l.updateMachine(func() { l.machine.ReceiveStatus(status) })
 	})
 	context.AfterFunc(l.ctx, func() { s.replyHandlers.Delete(request) })

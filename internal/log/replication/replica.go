@@ -154,6 +154,9 @@ func (r *replica) sendReplies(replies []protocol.Message) {
 	for _, reply := range replies {
 		reply.Flags |= protocol.FlagLeaving.When(r.service.isLeaving.Load()) |
 			protocol.FlagFull.When(r.service.isCopyFull(r.copy.GetRetainedBytes()))
+		if reply.Kind == protocol.KindStatus {
+			reply.Time = r.service.options.Clock.Now()
+		}
 		r.replyRoutes[reply.To](reply)
 	}
 }

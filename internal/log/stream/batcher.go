@@ -65,6 +65,9 @@ func endsOpenTransaction(entry *nodelog.Entry) bool {
 
 // addEntry queues the next log entry, or returns ErrInvalidLog.
 func (b *batcher) addEntry(entry *nodelog.Entry) error {
+	if entry.Kind == nodelog.KindTimeError {
+		return nil
+	}
 	queue := b.activateQueue(entry.Tenant)
 	if err := queue.checkEntry(entry); err != nil {
 		return newEntryError(entry, err)

@@ -41,7 +41,6 @@ func (n *node) retryStartupStep(ctx context.Context, step func(context.Context) 
 
 // joinCluster waits for the store and registers the node. It changes nothing in the data directory.
 func (n *node) joinCluster(ctx context.Context) error {
-	n.clock.ContinueConfirmedTime(n.binding.saved.ConfirmedTime)
 	n.timeRecorder.Node, n.timeRecorder.FormatGate = n.config.NodeID, n.membership.FormatGate
 	return n.retryStartupStep(ctx, func(ctx context.Context) error {
 		err := n.registerNode(ctx)
@@ -55,9 +54,13 @@ func (n *node) joinCluster(ctx context.Context) error {
 		if err == nil {
 			err = n.upgrade.Check(ctx)
 		}
+		expiryTime := n.binding.saved.ExpiryTime
+		if err == nil && expiryTime == 0 {
+			expiryTime, err = n.membership.FindExpiryTime(ctx)
+		}
 		if err == nil {
 			n.location.MarkJoined()
-			n.clock.ContinueExpiry(n.binding.saved.ExpiryTime)
+			n.clock.ContinueExpiry(expiryTime)
 			n.storeGate.open()
 		}
 		return err

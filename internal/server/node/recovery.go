@@ -26,6 +26,7 @@ const startupRetryInterval = 250 * time.Millisecond
 // runIncarnations is joinAndServe, once the store has passed its test. The tenants of a restarting
 // node are waiting, so with a store that has passed before, only their requests wait for the test.
 func (n *node) runIncarnations(ctx context.Context) error {
+	n.clock.ContinueConfirmedTime(n.binding.saved.ConfirmedTime)
 	group, ctx := errgroup.WithContext(ctx)
 	storePassed := make(chan struct{})
 	group.Go(func() error {

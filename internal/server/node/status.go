@@ -149,6 +149,9 @@ func (n *node) getProbeStatus() cluster.Status {
 		status.Ready, status.Full, status.Load = !n.hasClosedListener.Load(), stats.Full, stats.Load
 		status.Replicas, status.Usage = current.leader.Stats().Replicas, current.tenants.GetUsage()
 	}
+	if n.storeGate.isOpen() {
+		status.ExpiryTime = n.clock.GetExpiryTime()
+	}
 	status.Failed = !status.Ready && n.faults.hasFailed()
 	return status
 }

@@ -35,6 +35,8 @@ type Clock interface {
 	Now() chain.Time
 	BoundError() clock.ErrorBound
 	HasUncheckedStep() bool
+	ObserveReplica(replicaTime chain.Time)
+	GetAnswerTime() time.Time
 	MeasureSetback() time.Duration
 	ListUncertainRanges() []clock.UncertainRange
 }
@@ -48,10 +50,12 @@ type Recorder struct {
 	FormatGate *formatgate.Gate
 	store      objectstore.Store
 
-	// flushMutex guards the fields of the last full scan.
+	// flushMutex guards the next four fields.
 	flushMutex    contextutil.Mutex
 	scannedRanges []clock.UncertainRange
 	scannedAt     time.Time
+	// unansweredSince and unansweredUntil bound when the last commits were made that no answer of the store had followed.
+	unansweredSince, unansweredUntil time.Time
 
 	mutex   sync.Mutex
 	tenants map[chain.TenantID]*tenantTimes
@@ -169,7 +173,7 @@ func (r *Recorder) NeedsFlush(tenant chain.TenantID) bool {
 
 func (t *tenantTimes) hasFailedRecently() bool { return time.Since(t.failedAt) < failureRetryDelay }
 
-// FlushRanges stores the ranges of every commit so far. It sends no request while the clocks agree.
+// FlushRanges stores the ranges of every commit so far. It sends no request while the clocks agree and the store is prompt.
 // It waits out a store outage, but not a record that cannot be written, so that one tenant stops no other.
 func (r *Recorder) FlushRanges(ctx context.Context) {
 	if !r.flushMutex.LockUnlessCancelled(ctx) {
@@ -190,11 +194,27 @@ func (r *Recorder) FlushRanges(ctx context.Context) {
 
 // checkClockStep gets any answer from the store, whose Date header tells the clock whether the machine was suspended.
 func (r *Recorder) checkClockStep(ctx context.Context) {
-	for r.HasUncheckedStep() {
+	for r.hasUnansweredCommit() || r.HasUncheckedStep() {
 		if _, err := ReadRanges(ctx, r.store, chain.TenantID{}); !isOutage(err) || !contextutil.Sleep(ctx, outageRetryDelay) {
 			return
 		}
 	}
+}
+
+// hasUnansweredCommit reports whether no answer of the store has followed a commit for over clock.Resolution.
+// A pause may have preceded it, and a pack that waits out an outage would close the times in that pause before their range.
+func (r *Recorder) hasUnansweredCommit() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	answeredAt := r.GetAnswerTime()
+	if len(r.changed) > 0 {
+		if !r.unansweredUntil.After(answeredAt) {
+			r.unansweredSince = r.changed[0].changedAt
+		}
+		r.unansweredUntil = time.Now()
+	}
+	return !answeredAt.IsZero() && r.unansweredUntil.After(answeredAt) &&
+		min(time.Since(r.unansweredSince), time.Since(answeredAt)) > clock.Resolution
 }
 
 func (r *Recorder) takeUnstored() map[*tenantTimes][]clock.UncertainRange {

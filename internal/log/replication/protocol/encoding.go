@@ -28,10 +28,14 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 // AppendMessage appends the encoding of message to buffer.
 func AppendMessage(buffer []byte, message Message) []byte {
 	return appendEnvelope(buffer, messageMagic, func(body []byte) []byte {
-		body = chain.AppendUvarints(body, uint64(message.Kind), uint64(message.Flags), message.Request, message.Round,
+		flags := message.Flags | flagTime.When(message.Time != 0)
+		body = chain.AppendUvarints(body, uint64(message.Kind), uint64(flags), message.Request, message.Round,
 			message.Incarnation, message.Start, message.Offset, message.Synced)
 		body = chain.AppendString(chain.AppendString(body, message.From), message.To)
 		body = appendProofs(appendLogID(body, message.Log), message.Proofs)
+		if message.Time != 0 {
+			body = chain.AppendUvarints(body, uint64(message.Time))
+		}
 		return append(body, message.Frames...)
 	})
 }
@@ -50,8 +54,11 @@ func ReadMessage(reader io.Reader) (Message, error) {
 		Kind: Kind(kind), Flags: Flags(decoder.ReadUvarint32()), Request: decoder.ReadUvarint(), Round: decoder.ReadUvarint(),
 		Incarnation: decoder.ReadUvarint(), Start: decoder.ReadUvarint(), Offset: decoder.ReadUvarint(), Synced: decoder.ReadUvarint(),
 		From: decoder.ReadString(), To: decoder.ReadString(), Log: readLogID(decoder), Proofs: readProofs(decoder),
-		Frames: decoder.ReadBytes(decoder.Len()),
 	}
+	if message.Has(flagTime) {
+		message.Flags, message.Time = message.Flags&^flagTime, decoder.ReadTime()
+	}
+	message.Frames = decoder.ReadBytes(decoder.Len())
 	return message, decoder.Err()
 }
 

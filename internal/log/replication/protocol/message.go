@@ -51,6 +51,7 @@ const (
 	FlagLeaving                    // The sender of a KindStatus asks not to be a member.
 	FlagReleased                   // The leader states in a KindState that its receiver may stop.
 	FlagFull                       // The sender of a KindStatus asks for no more frames.
+	flagTime                       // The encoding has Time before Frames.
 )
 
 // When returns f if condition is true, and no flags otherwise.
@@ -79,6 +80,8 @@ type Message struct {
 	// of bytes below Start that the copy should keep, since their pieces are not compacted.
 	Synced uint64
 	Proofs Proofs
+	// Time, in KindStatus, is the time of the sender, or zero. Earlier releases read it as Frames, and ignore those.
+	Time   chain.Time
 	Frames []byte
 }
 

@@ -1,0 +1,86 @@
+package lifecycle_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
+)
+
+// pauseOwner stops the clocks of the owner alone. It returns once every other node has the true time.
+func (l *timeline) pauseOwner(duration time.Duration) {
+	l.pauseMachines(duration)
+	others := slices.DeleteFunc(slices.Clone(l.Machines), func(machine *cluster.Machine) bool { return machine == l.owner })
+	for _, machine := range others {
+		machine.SetClockOffset(l.skipped)
+	}
+	for _, machine := range slices.Concat(others, others) {
+		_, err := l.connect(machine).ResolvePoint(l.ctx, "absent", chain.Point{}) // The lookup reads the store's clock.
+		l.requireCode(failure.TenantNotFound, err)
+	}
+}
+
+func TestCommitOfAPausedOwnerStaysUncertainAfterACrashBeforeTheStoreAnswers(t *testing.T) {
+	for label, idleDuration := range map[string]time.Duration{"before a heartbeat": 0, "after a heartbeat": time.Second} {
+		t.Run(label, func(t *testing.T) {
+			runTimeline(t, 3, func(l *timeline) {
+				l.commitRows(2)
+				unblock := l.owner.BlockStore()
+				l.pauseOwner(20 * time.Second)
+				time.Sleep(idleDuration)
+				l.requireSuccess(l.connect(l.owner).ExecuteSQL(l.ctx, name, "DELETE FROM items"))
+				l.restartAllNodes(func() {
+					unblock()
+					l.setClockErrors(0, 0)
+				})
+				l.commitRows(2)
+				require.False(l.t, l.checkSample(l.samples[2]), "a timestamp in the pause")
+				require.Equal(l.t, 1, l.countInexactSamples())
+			})
+		})
+	}
+}
+
+func TestPauseDuringAnOutageIsUncertainAsSoonAsItsCommitsArePublished(t *testing.T) {
+	for label, delay := range map[string]time.Duration{"same pack": 500 * time.Millisecond, "later pack": 4 * time.Second} {
+		t.Run(label, func(t *testing.T) {
+			runTimeline(t, 3, func(l *timeline) {
+				l.commitRows(1)
+				l.delayStoreResponses(20 * time.Millisecond)
+				unblock := l.owner.BlockStore()
+				l.pauseMachines(20 * time.Second)
+				l.commitWithoutSync()
+				point := chain.AtTime(chain.Now().Add(delay / 2))
+				time.Sleep(delay)
+				l.commitWithoutSync()
+				time.AfterFunc(time.Second, unblock)
+				_, err := l.admin.ResolvePoint(l.ctx, name, point)
+				l.requireCode(failure.TimestampUncertain, err)
+			})
+		})
+	}
+}
+
+func TestPacksOfAnOutageCloseNoTimeOfAPauseBeforeItsRange(t *testing.T) {
+	runTimeline(t, 3, func(l *timeline) {
+		l.commitRows(1)
+		l.refuseUploads("time-records/")
+		unblock := l.owner.BlockStore()
+		l.pauseMachines(20 * time.Second)
+		l.commitWithoutSync()
+		point := chain.AtTime(chain.Now().Add(sampleDistance))
+		time.Sleep(2 * sampleDistance)
+		l.commitWithoutSync()
+		time.Sleep(time.Second)
+		unblock()
+		time.Sleep(10 * time.Second)
+		_, err := l.restorePoint(point)
+		l.requireCode(failure.NotBackedUp, err)
+		l.refuseUploads()
+	})
+}
