@@ -2,6 +2,7 @@ package lifecycle_test
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"sync"
 	"syscall"
@@ -251,17 +252,34 @@ func TestOwnerThatAcceptsNoConnectionsLosesItsTenants(t *testing.T) {
 func TestDatabaseWithAFileThatCannotBeOpenedIsRebuilt(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
-		time.Sleep(2 * time.Minute) // The database closes.
-		directory := "/tenants/" + f.id.String()
-		f.interceptFiles(f.owner, func(call memfs.Call) error {
-			if call.Operation == memfs.Rename && strings.Contains(call.NewPath, "/retired/") {
-				f.fileHook.Store(nil)
-			} else if strings.Contains(call.Path, directory) && strings.HasSuffix(call.Path, ".hashes") && call.Operation != memfs.Stat {
-				return syscall.EACCES
-			}
-			return nil
-		})
+		f.failHashFileOpens()
 		f.requireRowCount(f.admin, 3)
 		f.requireUnchangedOwner()
+	})
+}
+
+func TestSecondFaultOfANodeMovesItsTenantsAgain(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		for range 2 {
+			unblock := f.Network.BlockInbound(f.owner.ID, f.Machines[1].ID, f.Machines[2].ID, f.Machines[3].ID)
+			time.AfterFunc(time.Minute, unblock)
+			f.requireFailoverWithin(50*time.Second, 3)
+			time.Sleep(20 * time.Second)
+			f.moveTenant(f.owner)
+		}
+	})
+}
+
+func TestStoppingNodeWhoseDiskHangsLosesItsTenants(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		defer f.hangSyncs(f.owner, "")()
+		calls.Go(func() { _, _ = f.connect(f.owner).ExportTenant(f.ctx, name, io.Discard) }) // The stop waits for it.
+		time.Sleep(time.Second)
+		calls.Go(func() { f.owner.Stop(10 * time.Minute) })
+		f.requireFailoverWithin(35*time.Second, 3)
 	})
 }

@@ -44,7 +44,7 @@ func (m *Manager) Create(ctx context.Context, name string, pageSize, autoVacuum 
 	file := m.host.newTemporaryFile(creationShare, resource.Elevated)
 	defer file.remove()
 	if err := engine.CreateFile(file.files, file.path, pageSize, autoVacuum); err != nil {
-		return nil, err
+		return nil, m.host.markNewFileError(err)
 	}
 	return createFromFile(ctx, file, name, manifest.ReasonCreate, pageSize)
 }
@@ -157,7 +157,7 @@ func (c *creation) installFiles(ctx context.Context) error {
 			_, _ = catalog.FenceManifest(ctx, shared.Store, local.id, shared.Clock.Now())
 		})
 	}
-	return err
+	return shared.markNewFileError(err)
 }
 
 func (c *creation) commitCreation(ctx context.Context) error {

@@ -39,6 +39,7 @@ type database struct {
 	getBackup func() *backup.Tenant
 
 	openGroup  singleflight.Group
+	retry      openRetry
 	filesMutex contextutil.Mutex // held while the page store opens or closes; taken before mutex
 
 	mutex       sync.Mutex
@@ -123,17 +124,15 @@ func (d *database) openPages(ctx context.Context) error {
 	if !d.isClosedButUsable() {
 		return nil
 	}
-	local, failures := d.executor.local, &d.executor.host.fileFailures
 	role := localcopy.Role{
 		OpenReader: d.openReader, OnDamage: d.handleDamage, OnBackupDamage: d.reportBackupDamage,
 		ListPeers: d.executor.hydration.listPeers,
-		IsDamaged: d.executor.getState().Copy == lifecycle.CopyDamaged || failures.needsRebuild(d.executor.id),
+		IsDamaged: d.executor.getState().Copy == lifecycle.CopyDamaged,
 	}
 	if tenantBackup := d.getBackup(); tenantBackup != nil {
 		role.Manifest = tenantBackup.Manifest()
 	}
-	pages, err := local.Open(ctx, local.getLog().Head(), role)
-	failures.recordAttempt(d.executor.id, err)
+	pages, err := d.openFiles(ctx, role)
 	if tenantBackup := d.getBackup(); tenantBackup != nil && failure.IsDamage(err) {
 		tenantBackup.ReportRebuildFailure(err)
 	} else if tenantBackup != nil && err == nil {

@@ -134,7 +134,7 @@ func (d *drain) moveTenants(ctx context.Context) error {
 	group.SetLimit(drainConcurrency)
 	for _, tenant := range d.host.registry.listTenants() {
 		group.Go(func() error {
-			err := d.moveTenant(ctx, tenant)
+			err := d.host.moveToOtherNode(ctx, tenant)
 			if _, isRefusal := errors.AsType[refusalError](err); isRefusal {
 				if since, _ := d.refusalTimes.LoadOrStore(tenant, time.Now()); time.Since(since.(time.Time)) < handoffTimeout {
 					return nil // A deletion, a short repair or another move may end, and the next round finds the tenant again.
@@ -151,19 +151,19 @@ func (d *drain) moveTenants(ctx context.Context) error {
 	return group.Wait()
 }
 
-// moveTenant prefers the tenant's standby, which has nothing to download.
-func (d *drain) moveTenant(ctx context.Context, tenant *Tenant) error {
+// moveToOtherNode prefers the tenant's standby, which has nothing to download.
+func (h *host) moveToOtherNode(ctx context.Context, tenant *Tenant) error {
 	if standby := tenant.getBackup().Manifest().Standby; standby != "" && tenant.Move(ctx, standby) == nil {
 		return nil
 	}
 	var failedNodes []string
 	var moveErr error
 	for range maxMoveTargets {
-		target, err := d.host.Membership.PlaceTenant(ctx, failedNodes...)
+		target, err := h.Membership.PlaceTenant(ctx, failedNodes...)
 		if err != nil {
 			return cmp.Or(moveErr, err)
 		}
-		if moveErr = tenant.Move(ctx, target.Node); !mayDependOnTarget(moveErr) || ctx.Err() != nil || !d.host.IsStoreHealthy() {
+		if moveErr = tenant.Move(ctx, target.Node); !mayDependOnTarget(moveErr) || ctx.Err() != nil || !h.IsStoreHealthy() {
 			break
 		}
 		failedNodes = append(failedNodes, target.Node)

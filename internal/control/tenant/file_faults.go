@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// A tenant's files count as damaged once they have failed to open rebuildFailureCount times, and for rebuildAfter.
+	// A tenant's files count as damaged once they have failed to open rebuildFailureCount times, over rebuildAfter.
 	rebuildFailureCount = 2
 	rebuildAfter        = 2 * time.Second
 	// The node cannot serve a tenant whose files have failed for faultAfter, and in an attempt to rebuild them.
@@ -44,6 +44,16 @@ func isFileError(err error) bool {
 	return (isPathError || isLinkError) && isSystemError && !logfile.IsResourceShortage(err) && !failure.IsDamage(err)
 }
 
+// markNewFileError takes the result of preparing a new tenant's files, which has had no effect on the store.
+// After a file error, placement avoids this node and the entry node tries another.
+func (h *host) markNewFileError(err error) error {
+	if !isFileError(err) || failure.CodeOf(err) != failure.Internal {
+		return err
+	}
+	h.OnNewFileError()
+	return failure.Errorf(failure.Unavailable, "node %s cannot create the tenant's files: %w", h.Config.NodeID, err)
+}
+
 // recordAttempt takes the result of loading the tenant id, or of opening its database.
 func (f *fileFailures) recordAttempt(id chain.TenantID, err error) {
 	f.mutex.Lock()
@@ -68,8 +78,7 @@ func (f *fileFailures) needsRebuild(id chain.TenantID) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	failed := f.byTenant[id]
-	return failed.count >= rebuildFailureCount && time.Since(failed.firstTime) >= rebuildAfter &&
-		time.Since(failed.lastTime) <= fileFailureLifetime && !logfile.IsNoSpace(failed.err)
+	return failed.count >= rebuildFailureCount && failed.lastTime.Sub(failed.firstTime) >= rebuildAfter && !logfile.IsNoSpace(failed.err)
 }
 
 // FindFileFault returns an error if the local file system has kept a tenant of this node from serving for faultAfter.

@@ -73,7 +73,7 @@ func computeImportReservation(format adminapi.ImportFormat, uploadBytes, heapByt
 func receiveFile(upload *temporaryFile, content io.Reader) error {
 	file, err := upload.files.OpenFile(upload.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
 	if err != nil {
-		return err
+		return upload.host.markNewFileError(err)
 	}
 	_, err = io.Copy(file, content)
 	return errors.Join(err, file.Close())

@@ -60,6 +60,8 @@ type Options struct {
 	IsStoreHealthy func() bool
 	// MeasureSyncLatency times an fsync in data_dir.
 	MeasureSyncLatency func() time.Duration
+	// OnNewFileError is called when the local file system fails the creation of a tenant.
+	OnNewFileError func()
 }
 
 // Manager holds the tenants of one stream epoch.

@@ -98,6 +98,9 @@ func (l *Log) Size() int64 {
 	return int64(l.endLocked() - l.start)
 }
 
+// GetAllocationError returns the ErrAllocation with which Append would fail now, or nil.
+func (l *Log) GetAllocationError() error { return l.allocator.checkSpace() }
+
 // Append adds a frame in memory. While the next file cannot be allocated it
 // returns ErrAllocation, which leaves the log usable.
 func (l *Log) Append(payload []byte) (offset, end uint64, err error) {

@@ -17,6 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/logfile"
 	"bilberry.dev/bilberry/internal/log/replication"
 )
 
@@ -28,8 +29,11 @@ const (
 	failedStallChecks  = 20
 	// reachabilityCheckInterval separates the two checks that must both find the node unreachable.
 	reachabilityCheckInterval = 5 * time.Second
-	// minReleaseInterval limits the streams that a lasting fault uses up if a tenant keeps returning to this node.
-	minReleaseInterval = 5 * time.Minute
+	// The time between two releases doubles from minReleaseInterval to maxReleaseInterval.
+	minReleaseInterval = 30 * time.Second
+	maxReleaseInterval = 5 * time.Minute
+	// newFileErrorLifetime is how long the node is suspect after it has failed to create a tenant's files.
+	newFileErrorLifetime = time.Minute
 )
 
 var errUnreachable = errors.New("the other nodes cannot connect to this node's advertise_url")
@@ -44,6 +48,8 @@ type faultMonitor struct {
 	// releaseCause is set from the stop of a leader for a fault until the next epoch.
 	releaseCause atomic.Pointer[error]
 	starts       unstableStarts
+	// newFileErrorTime is nil before the first recordNewFileError.
+	newFileErrorTime atomic.Pointer[time.Time]
 }
 
 // faultReport is the result of one check.
@@ -55,11 +61,20 @@ type faultReport struct {
 
 func (r faultReport) getError() error { return cmp.Or(r.diskErr, r.epochErr) }
 
-func (m *faultMonitor) getReport() faultReport {
-	if report := m.report.Load(); report != nil {
-		return *report
+func (m *faultMonitor) getReport() (report faultReport) {
+	if latest := m.report.Load(); latest != nil {
+		report = *latest
 	}
-	return faultReport{}
+	// The entry node of a refused creation asks before the next check.
+	report.isSuspect = report.isSuspect || m.hasNewFileError()
+	return report
+}
+
+func (m *faultMonitor) recordNewFileError() { m.newFileErrorTime.Store(new(time.Now())) }
+
+func (m *faultMonitor) hasNewFileError() bool {
+	errorTime := m.newFileErrorTime.Load()
+	return errorTime != nil && time.Since(*errorTime) < newFileErrorLifetime
 }
 
 // hasFailed reports whether the node, which is not serving, is not about to either.
@@ -80,7 +95,22 @@ func (c *stallCounter[Work]) recordCheck(work Work, isPending bool) int {
 	return c.checkCount
 }
 
-// monitorFaults runs until ctx ends, which a stop does before it closes the listener.
+// releaseBackoff limits the streams that a lasting fault uses up if a tenant keeps returning to this node.
+type releaseBackoff struct {
+	releaseTime time.Time
+	interval    time.Duration
+}
+
+func (b *releaseBackoff) isDue() bool { return time.Since(b.releaseTime) > b.interval }
+
+func (b *releaseBackoff) recordRelease() {
+	if time.Since(b.releaseTime) > 2*maxReleaseInterval {
+		b.interval = 0
+	}
+	b.releaseTime, b.interval = time.Now(), min(max(2*b.interval, minReleaseInterval), maxReleaseInterval)
+}
+
+// monitorFaults runs until ctx ends.
 func (n *node) monitorFaults(ctx context.Context) {
 	if n.storeGate.waitUntilOpen(ctx) != nil {
 		return
@@ -90,25 +120,26 @@ func (n *node) monitorFaults(ctx context.Context) {
 	workers.Go(func() { n.faults.probe.runProbes(ctx, n.files, n.config.DataDir) })
 	workers.Go(func() { n.checkReachability(ctx) })
 	var stalls diskStalls
-	var releasedAt time.Time
+	var releases releaseBackoff
 	for contextutil.Sleep(ctx, faultCheckInterval) {
 		leader := n.faults.leader.Load()
 		report := n.checkFaults(leader, &stalls)
 		n.faults.report.Store(&report)
-		isDue := report.diskErr != nil || report.epochErr != nil && time.Since(releasedAt) > minReleaseInterval
+		isDue := report.diskErr != nil || report.epochErr != nil && releases.isDue()
 		if isDue && leader != nil && leader.Err() == nil && n.canFailOver(ctx) {
 			cause := report.getError()
 			n.faults.releaseCause.Store(&cause)
 			leader.Stop(cause)
-			releasedAt = time.Now()
+			releases.recordRelease()
 		}
 	}
 }
 
-// diskStalls follows the fsyncs of the log and of the probe.
+// diskStalls follows the fsyncs of the log and of the probe, and the allocation of the log's next file.
 type diskStalls struct {
-	log   stallCounter[syncProgress]
-	probe stallCounter[syncProgress]
+	allocation stallCounter[*replication.Leader]
+	log        stallCounter[syncProgress]
+	probe      stallCounter[syncProgress]
 }
 
 type syncProgress struct {
@@ -126,6 +157,7 @@ func (n *node) checkFaults(leader *replication.Leader, stalls *diskStalls) (repo
 	// While the log advances, the disk is only slow.
 	progress.probeStartTime = probe.startTime
 	probeStall := stalls.probe.recordCheck(progress, !probe.startTime.IsZero())
+	allocationStall := stalls.allocation.recordCheck(leader, n.hasAllocationFault(leader))
 	maxStall := max(failedStallChecks, int(2*n.failover.GetRestartTimeout()/faultCheckInterval))
 	switch {
 	case probe.errorCount >= maxSyncProbeErrors:
@@ -134,6 +166,8 @@ func (n *node) checkFaults(leader *replication.Leader, stalls *diskStalls) (repo
 		report.diskErr = fmt.Errorf("the disk of data_dir has completed no fsync for %d s", maxStall)
 	case logStall >= maxStall:
 		report.epochErr = fmt.Errorf("the node log has not been written for %d s, because its disk hangs or is full", maxStall)
+	case allocationStall >= maxStall:
+		report.epochErr = fmt.Errorf("the node log has got no new file for %d s; check the inodes, quota and permissions of data_dir", maxStall)
 	}
 	isUnreachable := n.faults.isUnreachable.Load()
 	if current := n.current.Load(); current != nil && report.epochErr == nil {
@@ -142,8 +176,21 @@ func (n *node) checkFaults(leader *replication.Leader, stalls *diskStalls) (repo
 		}
 	}
 	report.isSuspect = report.getError() != nil || isUnreachable || probe.errorCount > 0 ||
-		max(logStall, probeStall) >= suspectStallChecks
+		max(logStall, probeStall, allocationStall) >= suspectStallChecks
 	return report
+}
+
+// hasAllocationFault reports whether the log of leader refuses appends for a cause that no tenant's load explains.
+// Backpressure and rebalancing deal with a disk that reports its lack of space.
+func (n *node) hasAllocationFault(leader *replication.Leader) bool {
+	if leader == nil || leader.Err() != nil {
+		return false
+	}
+	err := leader.File().GetAllocationError()
+	if current := n.current.Load(); current != nil && logfile.IsNoSpace(err) {
+		return current.tenants.Stats().DiskFreeBytes > logfile.MaxFileSize
+	}
+	return err != nil && !logfile.IsResourceShortage(err)
 }
 
 // checkReachability covers a node whose heartbeats arrive, because it dials those connections itself.
@@ -200,6 +247,9 @@ func (n *node) listFaultProblems() (problems []string) {
 	}
 	if err != nil {
 		problems = append(problems, err.Error())
+	}
+	if n.faults.hasNewFileError() {
+		problems = append(problems, "the files of a new tenant could not be created in data_dir")
 	}
 	return problems
 }

@@ -110,6 +110,7 @@ func (n *node) newTenantOptions(current *incarnation) tenant.Options {
 		Packs:              n.packs,
 		IsStoreHealthy:     n.store.IsHealthy,
 		MeasureSyncLatency: n.faults.probe.getLatency,
+		OnNewFileError:     n.faults.recordNewFileError,
 		Membership:         n.membership,
 		Router:             n.router,
 		Leader:             current.leader,

@@ -110,9 +110,7 @@ func Run(ctx context.Context, settings config.Config, version string, environmen
 			n.failover.WatchSuccessors(lifetime)
 		}
 	})
-	monitoring, stopMonitoring := context.WithCancel(ctx)
-	defer stopMonitoring()
-	services.Go(func() { n.monitorFaults(monitoring) })
+	services.Go(func() { n.monitorFaults(lifetime) }) // A stop may wait minutes for requests that a hung disk blocks.
 	slog.Info("node is starting", "version", version, "settings", settings)
 	return n.serve(ctx, listener)
 }

@@ -9,6 +9,9 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
+// hedgeDelay is short because the tenants of a restarting node wait for Write.
+const hedgeDelay = 150 * time.Millisecond
+
 // Marker is the epoch that a node sealed at its last clean stop.
 type Marker struct {
 	Number uint64 `json:"number"`
@@ -24,7 +27,7 @@ func GetKey(node string) string { return "writer-stops/" + node }
 func Write(ctx context.Context, store objectstore.Store, node string, marker Marker) error {
 	data, err := json.Marshal(marker)
 	if err == nil {
-		_, err = store.Put(ctx, GetKey(node), data, objectstore.PutOptions{})
+		_, err = store.Put(ctx, GetKey(node), data, objectstore.PutOptions{HedgeAfter: hedgeDelay})
 	}
 	return err
 }
