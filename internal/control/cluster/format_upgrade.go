@@ -166,12 +166,14 @@ func (u *FormatUpgrade) hasLeftCluster(ctx context.Context, record Record) (bool
 	index, err := stream.ReadIndex(ctx, u.Membership.store, record.Stream())
 	switch {
 	case errors.Is(err, objectstore.ErrNotFound):
-		return true, nil
+		return record.CreatedStreamNumber < record.StreamNumber, nil // Otherwise the index is lost.
 	case err != nil:
 		return false, err
 	}
+	// Draining is set when a drain begins. An abandoned index keeps the tenants that were attached when its node stopped.
 	hasTenant := slices.ContainsFunc(slices.Collect(maps.Values(index.Tenants)), func(tenant pack.Tenant) bool { return tenant.Attached })
-	return index.State == pack.StateAbandoned || index.State == pack.StateSealed && !hasTenant, nil
+	isStopped := index.State == pack.StateAbandoned || index.State == pack.StateSealed
+	return isStopped && !hasTenant && !u.Membership.MayOwnTenants(ctx, record.Node), nil
 }
 
 // checkFormat refuses a node of an earlier release that starts after the gate has opened, so that it

@@ -7,8 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/formatgate"
+	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/register"
 )
 
 func registerMaxFormat(t *testing.T, membership *Membership, format int) {
@@ -85,6 +88,36 @@ func TestDrainingNodeThatMissesAProbeKeepsTheFormatGateClosed(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Equal(t, draining.Node, checkUpgrade(t, upgraded).GetAwaitedNode(formatgate.LayerFormat))
 	})
+}
+
+func TestNodeThatDiedBeforeItsDrainEndedKeepsTheFormatGateClosed(t *testing.T) {
+	for _, state := range []string{"claimed by another node", "detached without a handoff", "index lost", "drained"} {
+		t.Run(state, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				fleet := newMemoryFleet()
+				draining, err := fleet.addNode(t, "").Register(t.Context(), func(record *Record) {
+					record.MaxFormat, record.Draining, record.CreatedStreamNumber = 0, true, 1
+				})
+				require.NoError(t, err)
+				upgraded := fleet.addNode(t, "")
+				owner := upgraded.Self().Stream()
+				if state == "detached without a handoff" {
+					owner = draining.Stream()
+				}
+				index := pack.Index{State: pack.StateAbandoned, Epoch: 1, Tenants: map[chain.TenantID]pack.Tenant{
+					createTenant(t, fleet, "orders", owner).Manifest.Tenant: {Attachment: pack.Attachment{Attached: state == "claimed by another node"}},
+				}}
+				if state != "index lost" {
+					_, err = register.Swap(t.Context(), fleet.store, pack.IndexKey(draining.Stream()), register.Value{}, index.Encode())
+					require.NoError(t, err)
+				}
+				fleet.isPoweredOff.Store(true)
+				time.Sleep(time.Minute)
+				checkUpgrade(t, upgraded)
+				require.Equal(t, state == "drained", upgraded.FormatGate.IsOpen())
+			})
+		})
+	}
 }
 
 func TestDrainedAndStoppedNodeDoesNotKeepTheFormatGateClosed(t *testing.T) {
