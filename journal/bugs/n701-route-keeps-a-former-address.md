@@ -6,4 +6,6 @@
 
 **Cause.** A route holds a node's id and URL. `Forwarder` checked by id that the node answers probes, which the new process did, and sent the request to the old URL. Only a request that was provably not sent refreshes a route.
 
-**Fix.** Open.
+**Fix.** `Forwarder` sends nothing to a URL that differs from the node's record, so the route is refreshed. It costs one route lookup per tenant after a node changes its address.
+
+**Test.** `TestForwarderSendsNothingToTheAddressOfAReplacedProcess`.

@@ -74,6 +74,11 @@ func (f Forwarder) beginRequest(ctx context.Context, address peer.Address) (cont
 	if err := f.confirmAlive(ctx, address.Node); err != nil {
 		return nil, nil, failure.Errorf(failure.Unavailable, "%w: %w", delivery.ErrNotSent, err)
 	}
+	// Probes follow the node's record, so their answers say nothing about a former address in a cached route.
+	if url := f.Membership.getMember(address.Node).record.URL; url != address.URL {
+		return nil, nil, failure.Errorf(failure.Unavailable, "%w: node %s is at %s, expected %s",
+			delivery.ErrNotSent, address.Node, url, address.URL)
+	}
 	ctx, stopWatching := f.Membership.watchNode(ctx, address, f.AbandonTimeout)
 	return ctx, stopWatching, nil
 }

@@ -42,3 +42,31 @@ func TestForwarderSendsNothingToANodeThatWasPoweredOffUnnoticed(t *testing.T) {
 		require.EqualValues(t, 2, count)
 	})
 }
+
+func TestForwarderSendsNothingToTheAddressOfAReplacedProcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := newMemoryFleet()
+		owner := fleet.addNode(t, "")
+		formerAddress := owner.Self().Address
+		var requestCount atomic.Int64
+		countMethod.Handle(fleet.servers[owner.nodeID], func(context.Context, string) (int64, error) {
+			return requestCount.Add(1), nil
+		})
+		forwarder := Forwarder{Membership: fleet.addNode(t, ""), SuspectTimeout: 2 * time.Second, AbandonTimeout: 12 * time.Second}
+		_, err := CallOnce(t.Context(), forwarder, formerAddress, countMethod, "")
+		require.NoError(t, err)
+
+		fleet.servers["replacement"] = fleet.servers[owner.nodeID]
+		replacement := NewMembership(fleet.store, owner.client, Record{Address: peer.Address{Node: owner.nodeID, URL: "http://replacement"}})
+		_, err = replacement.Register(t.Context(), func(*Record) {})
+		require.NoError(t, err)
+		_, err = replacement.Probe(t.Context(), forwarder.Membership.nodeID, 0)
+		require.NoError(t, err)
+
+		_, err = CallOnce(t.Context(), forwarder, formerAddress, countMethod, "")
+		require.ErrorIs(t, err, delivery.ErrNotSent)
+		count, err := CallOnce(t.Context(), forwarder, replacement.Self().Address, countMethod, "")
+		require.NoError(t, err)
+		require.EqualValues(t, 2, count)
+	})
+}
