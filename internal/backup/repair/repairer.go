@@ -195,6 +195,9 @@ func (r *Repairer) reviewMarks(ctx context.Context) (verify.Findings, error) {
 
 // recoverLostRanges rewrites what has a copy outside the chain: skipped transactions, and the oldest snapshot.
 func (r *Repairer) recoverLostRanges(ctx context.Context) error {
+	if err := r.recoverGaps(ctx); err != nil {
+		return err
+	}
 	// A mark stays until it expires, and must not make each verification wait for the merges that hold RewriteLock.
 	m := r.Committer.Manifest()
 	if len(m.ListSkippedRanges())+len(m.SkippedData.Owners) == 0 && !r.Snapshotter.MayRebuildOldestSnapshot(ctx) {

@@ -40,12 +40,12 @@ func (v *view) describePendingLoss(loaded *tail) error {
 // resolveAtGap decides the points in a gap, and the times between its parent and its start.
 func resolveAtGap(m *manifest.Manifest, point chain.Point) (position chain.Position, isDecided bool, err error) {
 	for _, gap := range m.Gaps {
-		switch {
-		case point.Txid != nil && gap.ContainsTxid(*point.Txid),
+		switch last := gap.GetLastRestorable(); {
+		case point.Txid != nil && gap.ContainsTxid(*point.Txid) && *point.Txid > last.Txid,
 			point.Time != nil && gap.FromTime <= *point.Time && *point.Time < gap.Base.Time:
 			return chain.Position{}, true, gap.Err()
-		case point.Time != nil && gap.Parent.Time <= *point.Time && *point.Time < gap.FromTime:
-			return gap.Parent, true, nil
+		case point.Time != nil && last.Time <= *point.Time && *point.Time < gap.FromTime:
+			return last, true, nil
 		}
 	}
 	return chain.Position{}, false, nil
@@ -58,12 +58,12 @@ func (v *view) findUncertaintyInGap(ctx context.Context, limit chain.Time) error
 		if limit < gap.FromTime || limit >= gap.Base.Time {
 			continue
 		}
-		err := v.checkCertain(ctx, limit, gap.Parent)
+		err := v.checkCertain(ctx, limit, gap.GetLastRestorable())
 		if failure.CodeOf(err) != failure.TimestampUncertain {
 			continue
 		}
 		if toTxid := failure.From(err).ToTxid; toTxid == nil || *toTxid >= gap.Base.Txid {
-			return fmt.Errorf("%w; txids %d to %d are lost", err, gap.Parent.Txid+1, gap.Base.Txid-1)
+			return fmt.Errorf("%w; txids %d to %d are lost", err, gap.GetLastRestorable().Txid+1, gap.Base.Txid-1)
 		}
 	}
 	return nil
@@ -74,7 +74,7 @@ func (r *Reader) ReadSurvivingRecords(ctx context.Context, after, through chain.
 	return func(yield func(chain.Record, error) bool) {
 		for from := after; from < through; {
 			to, next := through, through
-			if gap, ok := r.Manifest().FindGap(from, through); ok {
+			if gap, ok := r.Manifest().FindCrossedGap(from, through); ok {
 				to, next = gap.Parent.Txid, gap.Base.Txid
 			}
 			for record, err := range r.ReadRecords(ctx, from, to) {

@@ -126,7 +126,7 @@ func (v *view) listSteps(ctx context.Context, after, through chain.Txid) ([]step
 	if after >= through {
 		return nil, nil
 	}
-	if gap, ok := v.manifest.FindGap(after, through); ok {
+	if gap, ok := v.manifest.FindCrossedGap(after, through); ok {
 		return nil, gap.Err()
 	}
 	candidates, err := v.listSegmentSteps(ctx, after, through)

@@ -14,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/log/logfile"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -178,6 +179,9 @@ func (c *collection) getRecords() compaction.Log {
 func (c *collection) proveLog(ctx context.Context) (err error) {
 	if !c.reader.Manifest().IsExpired() {
 		if c.records, err = c.confirmRecords(ctx, c.reader, c.head); err != nil {
+			if logfile.IsMediaError(err) && c.isEveryLoggedTxidStored(ctx) {
+				c.getLog().KeepUnreadable(false) // The next attempt skips the unreadable records.
+			}
 			return err
 		}
 		if err := cmp.Or(c.retireRecordsInGap(ctx, c.reader.Manifest(), c.head), c.records.damage); err != nil {
@@ -193,6 +197,14 @@ func (c *collection) proveLog(ctx context.Context) (err error) {
 		return err
 	}
 	return c.options.Backups.ProveLogRedundant(ctx, c.id, c.records, last)
+}
+
+// isEveryLoggedTxidStored is proveLog without a read of the log, so it takes every record to be on the chain.
+func (c *collection) isEveryLoggedTxidStored(ctx context.Context) bool {
+	current, last := c.reader.Manifest(), c.getLog().FindLastTxid(c.head.Txid)
+	_, isInGap := current.FindGap(last-1, last)
+	return !isInGap && last <= current.FindReleasableTxid() && c.provePinnedRecords(ctx) == nil &&
+		c.options.Backups.ProveLogRedundant(ctx, c.id, c.getLog(), last) == nil
 }
 
 // FindLastTxid is nodelog.TenantLog.FindLastTxid without the records after last.

@@ -117,14 +117,16 @@ func (c *Collector) adoptLog(id chain.TenantID) {
 	} else if c.getLogTokenLocked(id) == 0 {
 		c.lastToken++
 		c.scheduleLocked(id).logToken = c.lastToken
+		log.OpenTenant(id).KeepUnreadable(true)
 	}
 }
 
 func (c *Collector) releaseLog(id chain.TenantID) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if job := c.jobs[id]; job != nil {
+	if job := c.jobs[id]; job != nil && job.logToken != 0 {
 		job.logToken = 0
+		c.disk.options.Log.OpenTenant(id).KeepUnreadable(false)
 	}
 }
 

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -17,7 +18,7 @@ const ReasonAcceptedLoss = "accepted_loss"
 // 2^53, which JSON numbers represent exactly, for 9,000 losses.
 const GapTxidCount chain.Txid = 1e12
 
-// Gap is the txids and times that an accepted loss retires. They never identify a state again.
+// Gap is the txids and times that an accepted loss retires. They never identify another state.
 type Gap struct {
 	// Parent is the last surviving state. Base is the same database under the first txid and time after the gap.
 	Parent chain.Position `json:"parent"`
@@ -28,6 +29,9 @@ type Gap struct {
 	Generation string `json:"generation"`
 	// Key is the first pack that the lost log lacks.
 	Key string `json:"key"`
+	// Recovered, if set, is the last of the published transactions after Parent that segments hold again.
+	// They restore, but Base does not follow from them.
+	Recovered chain.Position `json:"recovered,omitzero"`
 }
 
 // NewGap returns the gap after lastIntact, in a chain that ends at head and of whose lost commits none is after endTime.
@@ -44,10 +48,29 @@ func NewGap(lastIntact chain.Position, head Head, endTime chain.Time, key string
 // ContainsTxid reports whether txid is retired.
 func (g Gap) ContainsTxid(txid chain.Txid) bool { return g.Parent.Txid < txid && txid < g.Base.Txid }
 
+// GetLastRestorable returns the last position before the gap's lost txids.
+func (g Gap) GetLastRestorable() chain.Position { return cmp.Or(g.Recovered, g.Parent) }
+
+// FindUnrecoveredRange returns the lost txids that a stream had published, and bounds of their times.
+func (g Gap) FindUnrecoveredRange() (unrecovered chain.Range, exists bool) {
+	unrecovered = g.ToLostRange().Range
+	unrecovered.ToTxid = g.Base.Txid - GapTxidCount
+	return unrecovered, unrecovered.FromTxid <= unrecovered.ToTxid
+}
+
+// RecoverGap records that segments hold the transactions of a gap through last.
+func (m *Manifest) RecoverGap(last chain.Position) {
+	for index := range m.Gaps {
+		if gap := &m.Gaps[index]; gap.ContainsTxid(last.Txid) {
+			gap.Recovered, gap.FromTime = last, last.Time+1
+		}
+	}
+}
+
 // ToLostRange returns the gap as Manifest.Lost lists it.
 func (g Gap) ToLostRange() LostRange {
 	return LostRange{
-		Range:      chain.Range{FromTxid: g.Parent.Txid + 1, ToTxid: g.Base.Txid - 1, FromTime: g.FromTime, ToTime: g.Base.Time - 1},
+		Range:      chain.Range{FromTxid: g.GetLastRestorable().Txid + 1, ToTxid: g.Base.Txid - 1, FromTime: g.FromTime, ToTime: g.Base.Time - 1},
 		Generation: g.Generation, Key: g.Key, Code: failure.ObjectMissing,
 	}
 }
@@ -68,6 +91,12 @@ func (m *Manifest) FindGap(after, through chain.Txid) (Gap, bool) {
 		}
 	}
 	return Gap{}, false
+}
+
+// FindCrossedGap is FindGap, except for a gap in which through has been recovered.
+func (m *Manifest) FindCrossedGap(after, through chain.Txid) (Gap, bool) {
+	gap, ok := m.FindGap(after, through)
+	return gap, ok && through > gap.Recovered.Txid
 }
 
 // SkipGaps returns position, or the base after the gaps that directly follow or contain it.

@@ -50,8 +50,8 @@ func (m *Manifest) ListRangesKeptInPacks() (ranges []chain.Range) {
 		ranges = append(ranges, mark.Range)
 	}
 	for _, gap := range m.Gaps {
-		if formerHead := gap.Base.Txid - GapTxidCount; formerHead > gap.Parent.Txid {
-			ranges = append(ranges, chain.Range{FromTxid: gap.Parent.Txid + 1, ToTxid: formerHead})
+		if unrecovered, exists := gap.FindUnrecoveredRange(); exists {
+			ranges = append(ranges, unrecovered)
 		}
 	}
 	return ranges

@@ -37,7 +37,7 @@ type endRecord struct {
 // readEndRecord returns 0 if the record is absent or invalid.
 func readEndRecord(disk vfs.FS, directory string) (uint64, error) {
 	content, err := vfs.ReadFile(disk, filepath.Join(directory, endRecordName))
-	if errors.Is(err, fs.ErrNotExist) || isMediaError(err) {
+	if errors.Is(err, fs.ErrNotExist) || IsMediaError(err) {
 		return 0, nil
 	}
 	if err != nil {

@@ -24,7 +24,8 @@ const (
 	fileHeaderSize = 24
 	fileNameFormat = "%012d.log"
 
-	zeroFillStep = 512 << 10
+	zeroFillStep    = 512 << 10
+	maxReadAttempts = 3
 )
 
 var zeroBlock [zeroFillStep]byte
@@ -66,7 +67,7 @@ func readFileHeader(disk vfs.FS, path string) (result file, isValid bool, err er
 		return file{}, false, err
 	}
 	header := make([]byte, fileHeaderSize)
-	if _, err := handle.ReadAt(header, 0); err != nil && !errors.Is(err, io.EOF) {
+	if err := readWithRetries(handle, header, 0); err != nil && !errors.Is(err, io.EOF) {
 		return file{}, false, classifyReadError(err)
 	}
 	if _, isValid, err = decodeHeader(header, fileMagic); err != nil {
@@ -128,7 +129,7 @@ func (f file) readAt(from uint64, size int) ([]byte, error) {
 	}
 	defer handle.Close()
 	data := make([]byte, size)
-	if _, err := handle.ReadAt(data, f.getFileOffset(from)); err != nil {
+	if err := readWithRetries(handle, data, f.getFileOffset(from)); err != nil {
 		return nil, fmt.Errorf("read %d bytes at log offset %d from %s: %w", size, from, f.path, classifyReadError(err))
 	}
 	return data, nil
@@ -147,13 +148,24 @@ func (f file) readFrom(from uint64) ([]byte, error) {
 
 // classifyReadError wraps ErrCorruptFrame around err if it shows that stored bytes are gone.
 func classifyReadError(err error) error {
-	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || isMediaError(err) {
+	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || IsMediaError(err) {
 		return fmt.Errorf("%w: %w", ErrCorruptFrame, err)
 	}
 	return err
 }
 
-func isMediaError(err error) bool {
+// readWithRetries repeats a read after a media error, since its caller takes that for damage.
+func readWithRetries(handle vfs.File, buffer []byte, offset int64) (err error) {
+	for range maxReadAttempts {
+		if _, err = handle.ReadAt(buffer, offset); !IsMediaError(err) {
+			break
+		}
+	}
+	return err
+}
+
+// IsMediaError reports whether the disk or its file system has failed to supply stored bytes.
+func IsMediaError(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.EUCLEAN)
 }
 

@@ -3,11 +3,9 @@ package nodelog
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"sort"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/log/logfile"
 )
 
 // ErrTemporary marks a read error after which the log still has the records.
@@ -30,18 +28,10 @@ func (t *TenantLog) ReadLastPosition(maxTxid chain.Txid) (position chain.Positio
 		cursor := recordCursor{tenant: t, txid: last.txid, through: last.txid, part: last.part}
 		if err = cursor.readNext(); err == nil {
 			return cursor.entry.Record.Position, cursor.entry.Record.Final, nil
-		} else if logfile.IsTemporary(err) {
-			return chain.Position{}, false, t.describeReadError(last.txid, err)
+		} else if err = t.handleReadError(last.txid, err); errors.Is(err, ErrTemporary) {
+			return chain.Position{}, false, err
 		}
-		t.dropUnreadable(last.txid, err)
 	}
-}
-
-func (t *TenantLog) describeReadError(txid chain.Txid, err error) error {
-	if logfile.IsTemporary(err) {
-		err = fmt.Errorf("%w: %w", ErrTemporary, err)
-	}
-	return fmt.Errorf("read txid %d of tenant %s from the local log: %w", txid, t.id, err)
 }
 
 // LocateTransaction returns the directory of the log that holds txid, and the offset after its last record.

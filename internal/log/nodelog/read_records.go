@@ -48,8 +48,7 @@ func (t *TenantLog) readEntries(after, through chain.Txid) Entries {
 		cursor := recordCursor{tenant: t, txid: after + 1, through: through}
 		for cursor.txid <= through {
 			if err := cursor.readNext(); err != nil {
-				t.dropUnreadable(cursor.txid, err)
-				yield(Entry{}, t.describeReadError(cursor.txid, err))
+				yield(Entry{}, t.handleReadError(cursor.txid, err))
 				return
 			}
 			if !yield(cursor.entry, nil) {

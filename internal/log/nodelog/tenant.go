@@ -46,6 +46,8 @@ type TenantLog struct {
 	attachCount    int
 	// minTime is exceeded by the next commit time.
 	minTime chain.Time
+	// mediaErrors is nil unless KeepUnreadable is set.
+	mediaErrors *mediaErrorPeriod
 }
 
 // Size returns the number of bytes that the tenant's retained records occupy.
@@ -264,16 +266,6 @@ func (t *TenantLog) truncateLocked(firstTxid chain.Txid) {
 		return
 	}
 	t.removeExtentsLocked(t.searchLocked(firstTxid, 0), len(t.extents))
-}
-
-// dropUnreadable forgets the records of txid, unless the read error err is temporary.
-func (t *TenantLog) dropUnreadable(txid chain.Txid, err error) {
-	if logfile.IsTemporary(err) {
-		return
-	}
-	t.log.mutex.Lock()
-	defer t.log.mutex.Unlock()
-	t.removeExtentsLocked(t.searchLocked(txid, 0), t.searchLocked(txid+1, 0))
 }
 
 func (t *TenantLog) removeExtentsLocked(startIndex, endIndex int) {

@@ -66,15 +66,22 @@ func findNextStream(ctx context.Context, store objectstore.Store, startAfter str
 		if err != nil {
 			return chain.StreamID{}, false, err
 		}
-		if parts := strings.Split(object.Key, "/"); len(parts) > 3 {
-			number, err := strconv.ParseUint(parts[2], 10, 64)
-			id := chain.StreamID{Node: parts[1], Number: number}
-			if err == nil && strings.HasPrefix(object.Key, id.KeyPrefix()) && id.KeyPrefix()+"~" > startAfter {
-				return id, true, nil
-			}
+		if id, ok := ParseStreamOfKey(object.Key); ok && id.KeyPrefix()+"~" > startAfter {
+			return id, true, nil
 		}
 	}
 	return chain.StreamID{}, false, nil
+}
+
+// ParseStreamOfKey returns the stream to which the object at key belongs.
+func ParseStreamOfKey(key string) (_ chain.StreamID, ok bool) {
+	parts := strings.Split(key, "/")
+	if len(parts) <= 3 {
+		return chain.StreamID{}, false
+	}
+	number, err := strconv.ParseUint(parts[2], 10, 64)
+	id := chain.StreamID{Node: parts[1], Number: number}
+	return id, err == nil && strings.HasPrefix(key, id.KeyPrefix())
 }
 
 // ReadCompactedTails returns each run of the tenant's pieces that overlap needed, in the packs that are not deleted yet.

@@ -226,11 +226,7 @@ func (n *node) readCompactedTxid(ctx context.Context, id chain.TenantID) (chain.
 	case current.Manifest.IsExpired():
 		return math.MaxUint64, nil
 	}
-	txid := current.Manifest.Compacted.Txid
-	for _, mark := range current.Manifest.ListSkippedRanges() {
-		txid = min(txid, mark.Range.FromTxid-1) // No segment holds a skipped range, so a replica may have its last copy.
-	}
-	return txid, nil
+	return current.Manifest.FindFormerStreamReleaseTxid(), nil
 }
 
 // serve answers requests and runs incarnations until ctx ends or either fails permanently.
