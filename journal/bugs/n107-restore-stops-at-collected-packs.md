@@ -6,6 +6,6 @@
 
 **Cause.** A reader took a long run of absent slots for the end of the stream.
 
-**Fix.** It lists the packs if the one at the index's mark is absent, and fails with the first missing pack. See [e624](e624-index-rolled-back-past-collected-packs.md).
+**Fix.** It lists the packs if [some above the mark may be collected](n604-restore-stops-after-a-kept-pack.md), and fails with the first missing pack. See [e624](e624-index-rolled-back-past-collected-packs.md).
 
 **Test.** `TestReaderOfARolledBackIndexDoesNotStopAtCollectedPacks` in `internal/log/stream`.

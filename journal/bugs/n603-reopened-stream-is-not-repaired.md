@@ -6,4 +6,6 @@
 
 **Cause.** After one check, a sealed copy read its packs again only if the stream was abandoned. It assumed that an owner that reopens its stream has the databases.
 
-**Fix.** Open.
+**Fix.** A sealed copy checks its pieces after each fence of a later epoch, and otherwise every three minutes. It also stays for the pieces that the owner's compaction has skipped. Cost: usually one more read of the uncompacted packs after a restart.
+
+**Test.** `TestReplicasReplaceAPackOfAnEarlierEpochOfAReopenedStream` in `test/lifecycle`.

@@ -6,4 +6,6 @@
 
 **Cause.** The fix of [n107](n107-restore-stops-at-collected-packs.md) listed the packs only if the one at the mark was absent. Packs are not collected in order: that one had a neighbour's uncompacted commit.
 
-**Fix.** Open.
+**Fix.** Before a collector deletes packs that follow a kept one, it stores its index's mark in the stream's `collected` object, which earlier releases ignore. A reader also lists if that mark exceeds its index's. Listing on every read was tried first, but a restore is meant to need only GETs. Cost: one more concurrent GET for each read of an open stream, and up to one PUT for each collection pass.
+
+**Test.** `TestReaderOfARolledBackIndexDoesNotStopAfterAnUncollectedPack` in `internal/log/stream`.

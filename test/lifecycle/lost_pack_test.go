@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/inspect"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
@@ -37,6 +38,9 @@ func TestReplicasReplaceAPackThatIsLostWithItsOwnersDisk(t *testing.T) {
 					}
 					f.requireRowCount(f.admin, 3)
 					f.waitUntilNothingIsLost()
+					if action != emulator.DamageFlip { // A flipped byte may be in the directory, which no piece needs.
+						f.requireSuccess(inspect.DescribeObject(f.ctx, f.CloneStore(), keys[1]))
+					}
 
 					time.Sleep(2 * config.Default().CompactionInterval)
 					for _, machine := range f.Machines {

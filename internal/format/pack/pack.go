@@ -40,6 +40,9 @@ func IndexKey(stream chain.StreamID) string { return stream.KeyPrefix() + "index
 // AbandonmentKey returns the key of the object that records an abandonment outside the index.
 func AbandonmentKey(stream chain.StreamID) string { return stream.KeyPrefix() + "abandoned" }
 
+// CollectionKey returns the key of the object that records a collection of packs out of their order.
+func CollectionKey(stream chain.StreamID) string { return stream.KeyPrefix() + "collected" }
+
 // ParseKey is the inverse of ID.Key.
 func ParseKey(stream chain.StreamID, key string) (id ID, ok bool) {
 	_, err := fmt.Sscanf(strings.TrimPrefix(key, KeyPrefix(stream)), "%d-%d", &id.Epoch, &id.Sequence)

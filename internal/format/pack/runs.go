@@ -94,13 +94,3 @@ func (x *Index) IsVoid(id ID) bool {
 		return run.Epoch == id.Epoch && run.First <= id.Sequence && id.Sequence <= run.Last
 	})
 }
-
-// HasTailIn reports whether a piece of a tenant's latest attachment refers to a pack of epoch.
-func (x *Index) HasTailIn(epoch uint64) bool {
-	for _, tenant := range x.Tenants {
-		if slices.ContainsFunc(tenant.Pieces, func(piece Piece) bool { return piece.Pack.Epoch == epoch }) {
-			return true
-		}
-	}
-	return false
-}

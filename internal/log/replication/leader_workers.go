@@ -92,7 +92,7 @@ func (l *Leader) sendNextAppend(ctx context.Context, node string) {
 	if !due {
 		return
 	}
-	message.Synced = message.Start - min(message.Start, l.retainedOffset.Load())
+	message.Synced = l.countRetainedBytes(message.Start)
 	var err error
 	if withFrames {
 		message.Frames, err = l.file.ReadFrames(message.Offset, int(min(end-message.Offset, batchBytes)))

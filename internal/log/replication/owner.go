@@ -130,7 +130,11 @@ func (s *Service) answerAsOwner(request protocol.Message, reply sendFunc) {
 	case request.Kind == protocol.KindRead:
 		reply(answerRead(request, own.file)...)
 	case own.leader != nil:
-		own.leader.updateMachine(func() { reply(own.leader.machine.ReceiveStateRequest(request)) })
+		own.leader.updateMachine(func() {
+			state := own.leader.machine.ReceiveStateRequest(request)
+			state.Offset = own.leader.countRetainedBytes(state.Start)
+			reply(state)
+		})
 	case request.Kind == protocol.KindFence:
 		reply(own.stored.ReceiveFence(request)...)
 	default:

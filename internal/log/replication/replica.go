@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
-	"bilberry.dev/bilberry/internal/log/logfile"
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
 	"bilberry.dev/bilberry/internal/log/stream"
 )
@@ -32,8 +31,6 @@ type replica struct {
 	// isCompared is set once the epoch is sealed, and any commits beyond the seal are in the quarantine.
 	isCompared atomic.Bool
 	isSpaceLow atomic.Bool
-	// sealedFile, if not nil, is the closed log of a sealed epoch.
-	sealedFile *logfile.Log
 
 	mutex   sync.Mutex // Held during disk I/O only while the copy is loaded.
 	copy    *protocol.Copy
@@ -74,8 +71,7 @@ func (r *replica) runUntilCancelled(ctx context.Context) {
 	watching.Go(func() { r.watchOwner(ctx) })
 	r.writeQueuedWork(ctx)
 	watching.Wait()
-	r.sealedFile = r.storage.file.Load()
-	r.storage.closeFile()
+	r.storage.retainFile()
 	if !errors.Is(context.Cause(ctx), errSealed) {
 		return
 	}
@@ -123,7 +119,7 @@ func (r *replica) removeCopy(ctx context.Context) error {
 
 func (r *replica) answerRequest(request protocol.Message, reply sendFunc) {
 	if request.Kind == protocol.KindRead {
-		reply(answerRead(request, r.storage.file.Load())...)
+		reply(answerRead(request, r.storage.findFile(request.Offset))...)
 		return
 	}
 	r.mutex.Lock()
@@ -166,7 +162,7 @@ func (r *replica) receiveState(state protocol.Message) {
 	defer r.mutex.Unlock()
 	if released := r.watcher.ReceiveState(state); released > 0 {
 		r.copy.Release(released)
-		r.stopRetaining()
+		r.retainedOffset = released - min(released, state.Offset)
 	}
 	r.workReady.Notify()
 }

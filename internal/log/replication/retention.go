@@ -1,25 +1,37 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
-	"math"
+	"slices"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/logfile"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
 	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // The protocol releases the frames that the stream index covers. A replica keeps them on disk until their pieces
 // are compacted, so that the loss of a pack and of the owner's disk together loses nothing.
 
+// openStreamCheckInterval separates the checks of a sealed epoch's pieces while a later epoch stays open.
+const openStreamCheckInterval = 3 * time.Minute
+
 // RetainReplicas asks the replicas to keep the released frames from offset on, whose pieces are not compacted.
 func (l *Leader) RetainReplicas(offset uint64) { l.retainedOffset.Store(offset) }
+
+// countRetainedBytes returns how many bytes below the offset released the replicas should keep.
+func (l *Leader) countRetainedBytes(released uint64) uint64 {
+	return released - min(released, l.retainedOffset.Load())
+}
 
 // findTrimOffset returns the offset below which the copy needs no file. It requires r.mutex.
 func (r *replica) findTrimOffset() uint64 {
@@ -29,9 +41,6 @@ func (r *replica) findTrimOffset() uint64 {
 	}
 	return max(min(released, r.retainedOffset), released-min(released, uint64(r.service.options.MaxRetainedBytes)))
 }
-
-// stopRetaining follows the removal of this node from the log's members. It requires r.mutex.
-func (r *replica) stopRetaining() { r.retainedOffset = math.MaxUint64 }
 
 // isSpaceLow reports whether released frames must make way for the node's own tenants.
 func (s *Service) isSpaceLow() bool {
@@ -43,73 +52,161 @@ func (s *Service) isSpaceLow() bool {
 	return usage.Capacity-usage.Reserved < logfile.MaxFileSize+2*s.options.DiskReserveBytes
 }
 
-// guardPieces keeps the copy of a sealed epoch until the pieces of that epoch are compacted, and repairs their packs.
+// guardPieces keeps the copy of a sealed epoch until the pieces of that epoch are compacted, and repairs their objects.
 func (r *replica) guardPieces(ctx context.Context) {
 	s := r.service
 	if s.options.CompactedTxid == nil {
 		return
 	}
-	isChecked := false
-	for delay := time.Duration(0); contextutil.Sleep(ctx, delay); delay = min(max(2*delay, 2*s.options.SuspectTimeout), maxRemovalDelay) {
+	var guard pieceGuard
+	r.workReady.Reset()
+	for delay := time.Duration(0); ctx.Err() == nil; delay = r.waitForNextCheck(ctx, delay) {
 		index, err := stream.ReadIndex(ctx, s.options.Store, r.log.Stream)
-		switch {
-		case err != nil:
+		if err != nil {
 			continue
-		case delay == 0 && index.HasTailIn(r.log.Epoch) && !s.isSpaceLow():
+		}
+		switch pieces := guard.listPieces(&index, r.log.Epoch); {
+		case len(pieces) == 0:
+			return
+		case delay == 0 && !s.isSpaceLow():
 			continue // The claims need the store first, and most of their tenants are compacted at once.
-		case isChecked && index.State != pack.StateAbandoned:
-			// An owner that has reopened its stream has the databases, and drops the pieces that it compacts.
-			if !index.HasTailIn(r.log.Epoch) {
-				return
+		case guard.isCheckDue(&index):
+			if index.State != pack.StateOpen { // A writer drops the compacted pieces itself.
+				pieces = stream.DropCompactedPieces(ctx, pieces, s.options.CompactedTxid)
 			}
-		default:
-			pieces := stream.ListUncompactedPieces(ctx, &index, r.log.Epoch, s.options.CompactedTxid)
 			if len(pieces) == 0 {
 				return
 			}
-			if err = r.repairPieces(ctx, pieces); err != nil && ctx.Err() == nil {
-				slog.Warn("checking the packs of a sealed log failed", "log", r.log, "error", err)
+			if err := r.repairPieces(ctx, pieces); err != nil {
+				if ctx.Err() == nil {
+					slog.Warn("checking the packs of a sealed log failed", "log", r.log, "error", err)
+				}
+				continue
 			}
-			isChecked = err == nil
+			guard.checkedEpoch, guard.checkTime = index.Epoch, time.Now()
 		}
-		if isChecked && s.isSpaceLow() {
+		if s.isSpaceLow() {
 			return
 		}
 	}
 }
 
-// checkPieces returns nil once the store has each uncompacted piece that the copy, if it is sealed, could supply.
+// waitForNextCheck doubles previousDelay. The fence of a later epoch restarts that, since the owner may have lost its disk.
+func (r *replica) waitForNextCheck(ctx context.Context, previousDelay time.Duration) (delay time.Duration) {
+	minDelay := 2 * r.service.options.SuspectTimeout
+	delay = min(max(2*previousDelay, minDelay), maxRemovalDelay)
+	select {
+	case <-r.workReady:
+		contextutil.Sleep(ctx, minDelay)
+		return minDelay
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
+	return delay
+}
+
+// pieceGuard is the state of guardPieces.
+type pieceGuard struct {
+	// lastCommitTime excludes the pieces that later epochs add. It is zero before the first listing.
+	lastCommitTime chain.Time
+	// checkedEpoch is that of the index at the last successful check.
+	checkedEpoch uint64
+	checkTime    time.Time
+}
+
+func (g *pieceGuard) listPieces(index *pack.Index, epoch uint64) []stream.TenantPiece {
+	pieces := stream.ListPieces(index, epoch)
+	if g.lastCommitTime == 0 {
+		for _, piece := range pieces {
+			g.lastCommitTime = max(g.lastCommitTime, piece.LastTime)
+		}
+	}
+	return slices.DeleteFunc(pieces, func(piece stream.TenantPiece) bool { return piece.LastTime > g.lastCommitTime })
+}
+
+// isCheckDue limits the reads while one process has the stream open, since that usually has the log too.
+func (g *pieceGuard) isCheckDue(index *pack.Index) bool {
+	return index.State != pack.StateOpen || index.Epoch != g.checkedEpoch || time.Since(g.checkTime) >= openStreamCheckInterval
+}
+
+// listUncompactedPieces returns the pieces that a copy of log may have to supply.
+func (s *Service) listUncompactedPieces(ctx context.Context, log protocol.LogID) ([]stream.TenantPiece, error) {
+	if s.options.CompactedTxid == nil {
+		return nil, nil
+	}
+	index, err := stream.ReadIndex(ctx, s.options.Store, log.Stream)
+	return stream.DropCompactedPieces(ctx, stream.ListPieces(&index, log.Epoch), s.options.CompactedTxid), err
+}
+
+// checkPieces returns nil once the store has each uncompacted piece that the copy could supply.
+// A working owner repairs the pieces of its open epoch itself.
 func (r *replica) checkPieces(ctx context.Context) error {
-	s := r.service
-	if s.options.CompactedTxid == nil || !r.isCompared.Load() {
+	if !r.isCompared.Load() && r.service.queryOwner(ctx, r.log).Has(protocol.FlagAlive) {
 		return nil
 	}
-	index, err := stream.ReadIndex(ctx, s.options.Store, r.log.Stream)
-	if err != nil {
+	pieces, err := r.service.listUncompactedPieces(ctx, r.log)
+	if errors.Is(err, objectstore.ErrNotFound) && !r.isCompared.Load() {
+		return nil // The owner has never opened its stream.
+	} else if err != nil {
 		return err
 	}
-	return r.repairPieces(ctx, stream.ListUncompactedPieces(ctx, &index, r.log.Epoch, s.options.CompactedTxid))
+	return r.repairPieces(ctx, pieces)
 }
 
 func (r *replica) repairPieces(ctx context.Context, pieces []stream.TenantPiece) error {
-	entries := func(func(nodelog.Entry, error) bool) {}
-	if file := r.sealedFile; file != nil {
-		entries = nodelog.ReadEntries(file.ReadFrames, file.Start(), file.End())
-	}
+	entries := readHeldEntries(func(offset uint64) (protocol.Message, error) {
+		replies := answerRead(protocol.Message{Log: r.log, Offset: offset}, r.storage.findFile(offset))
+		if len(replies) == 0 {
+			return protocol.Message{}, fmt.Errorf("the copy of %s is temporarily unreadable at offset %d", r.log, offset)
+		}
+		return replies[0], nil
+	})
 	return stream.RepairPieces(ctx, r.service.options.Store, r.log.Stream, pieces, entries)
+}
+
+// readHeldEntries yields the entries of a copy across its gaps, up to the first damaged frame. read returns its KindFrames.
+func readHeldEntries(read func(offset uint64) (protocol.Message, error)) nodelog.Entries {
+	return func(yield func(nodelog.Entry, error) bool) {
+		for offset := uint64(0); ; {
+			reply, err := read(offset)
+			if err != nil {
+				yield(nodelog.Entry{}, err)
+				return
+			}
+			end := offset + uint64(logfile.MeasureValidFrames(reply.Frames, offset))
+			for entry, err := range nodelog.ReadEntries(func(uint64, int) ([]byte, error) { return reply.Frames, nil }, offset, end) {
+				if !yield(entry, err) || err != nil {
+					return
+				}
+			}
+			if end = max(end, reply.Start); end == offset {
+				return
+			}
+			offset = end
+		}
+	}
+}
+
+// readRemoteEntries is readHeldEntries for the copy of source.
+func (s *Service) readRemoteEntries(ctx context.Context, log protocol.LogID, source protocol.CopyReport) nodelog.Entries {
+	return readHeldEntries(func(offset uint64) (protocol.Message, error) {
+		reply, replied := s.requestFrames(ctx, source.Node, log, offset)
+		if !replied {
+			return reply, fmt.Errorf("node %s did not answer a read of %s at offset %d", source.Node, log, offset)
+		}
+		if len(reply.Frames) == 0 {
+			reply.Start = cmp.Or(reply.Start, source.Start) // An earlier release states no next offset.
+		}
+		return reply, nil
+	})
 }
 
 // repairPiecesBeforeLoss uses the remaining copies first, because each tenant continues before its first lost piece.
 func (s *Service) repairPiecesBeforeLoss(ctx context.Context, log protocol.LogID, copies []protocol.CopyReport) {
-	if s.options.CompactedTxid == nil {
-		return
-	}
-	index, err := stream.ReadIndex(ctx, s.options.Store, log.Stream)
-	pieces := stream.ListUncompactedPieces(ctx, &index, log.Epoch, s.options.CompactedTxid)
+	pieces, err := s.listUncompactedPieces(ctx, log)
 	for _, source := range copies {
-		if len(pieces) > 0 && source.Start < source.End {
-			read := newTailReader(s, log).bindCopies(ctx, []protocol.CopyReport{source})
-			err = errors.Join(err, stream.RepairPieces(ctx, s.options.Store, log.Stream, pieces, read(source.Start, source.End)))
+		if len(pieces) > 0 && source.End > 0 {
+			err = errors.Join(err, stream.RepairPieces(ctx, s.options.Store, log.Stream, pieces, s.readRemoteEntries(ctx, log, source)))
 		}
 	}
 	if err != nil {

@@ -186,6 +186,9 @@ func (s *Service) answerRequest(request protocol.Message, reply sendFunc) {
 	if r == nil && createsCopy && !sealed && s.ctx.Err() == nil {
 		r, err = s.openReplica(request.Log)
 	}
+	if request.Kind == protocol.KindFence {
+		s.notifyEarlierCopies(request.Log)
+	}
 	s.mutex.Unlock()
 	switch {
 	case err != nil:
@@ -200,6 +203,15 @@ func (s *Service) answerRequest(request protocol.Message, reply sendFunc) {
 		reply(answerRead(request, nil)...)
 	default:
 		reply(request.NewReply(protocol.KindState, protocol.FlagFenced.When(sealed)))
+	}
+}
+
+// notifyEarlierCopies makes the copies of the epochs before log check their pieces. It requires s.mutex.
+func (s *Service) notifyEarlierCopies(log protocol.LogID) {
+	for id, r := range s.replicas {
+		if id.Stream == log.Stream && id.Epoch < log.Epoch {
+			r.workReady.Notify()
+		}
 	}
 }
 

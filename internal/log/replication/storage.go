@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync/atomic"
 
@@ -38,6 +39,8 @@ type copyStorage struct {
 	disk      vfs.FS
 	directory string
 	file      atomic.Pointer[logfile.Log]
+	// retained has the closed logs that precede file, in order. They count for no quorum, and only repair packs.
+	retained atomic.Pointer[[]*logfile.Log]
 }
 
 // readMetadata returns fs.ErrNotExist if there is no copy. Frames outlive a damaged or missing metadata
@@ -70,6 +73,9 @@ func (c *copyStorage) loadCopy(log protocol.LogID) (*protocol.Copy, error) {
 			err = c.disk.Sync(c.directory) // A killed process may not have fsynced its rename.
 		}
 		if err == nil {
+			err = c.loadRetainedFiles(metadata.Base)
+		}
+		if err == nil {
 			err = c.openFile(metadata.Base)
 		}
 		return err
@@ -87,8 +93,56 @@ func (c *copyStorage) loadCopy(log protocol.LogID) (*protocol.Copy, error) {
 	return protocol.LoadCopy(metadata, file.Start(), file.End(), generateNonce()), nil
 }
 
+func (c *copyStorage) getLogDirectory(base uint64) string {
+	return filepath.Join(c.directory, fmt.Sprintf("%020d", base))
+}
+
+// loadRetainedFiles opens the logs that precede the one at base. The next reset removes a damaged one.
+func (c *copyStorage) loadRetainedFiles(base uint64) error {
+	names, err := listSubdirectories(c.disk, c.directory)
+	var files []*logfile.Log
+	for _, name := range names {
+		if start, parseErr := strconv.ParseUint(name, 10, 64); parseErr == nil && start < base {
+			if file, openErr := logfile.Open(c.disk, c.getLogDirectory(start), start); openErr == nil {
+				_ = file.Close() // Nothing was appended.
+				files = append(files, file)
+			} else if logfile.IsResourceShortage(openErr) {
+				return openErr
+			}
+		}
+	}
+	c.retained.Store(&files)
+	return err
+}
+
+func (c *copyStorage) listRetainedFiles() []*logfile.Log {
+	if files := c.retained.Load(); files != nil {
+		return slices.Clip(*files)
+	}
+	return nil
+}
+
+// retainFile closes the current log, which stays readable.
+func (c *copyStorage) retainFile() {
+	if file := c.file.Load(); file != nil {
+		c.retained.Store(new(append(c.listRetainedFiles(), file)))
+	}
+	c.closeFile()
+}
+
+// findFile returns the first log that ends above offset, or else the current one, which may be nil.
+func (c *copyStorage) findFile(offset uint64) *logfile.Log {
+	current := c.file.Load() // retainFile may move it meanwhile.
+	for _, file := range c.listRetainedFiles() {
+		if offset < file.End() {
+			return file
+		}
+	}
+	return current
+}
+
 func (c *copyStorage) openFile(base uint64) error {
-	file, err := logfile.Open(c.disk, filepath.Join(c.directory, fmt.Sprintf("%020d", base)), base)
+	file, err := logfile.Open(c.disk, c.getLogDirectory(base), base)
 	c.file.Store(file)
 	return err
 }
@@ -100,6 +154,15 @@ func (c *copyStorage) closeFile() {
 }
 
 func (c *copyStorage) trimFile(offset uint64) error {
+	for files := c.listRetainedFiles(); len(files) > 0; files = files[1:] {
+		if offset < files[0].End() {
+			return files[0].TrimBefore(offset)
+		}
+		c.retained.Store(new(files[1:]))
+		if err := files[0].RemoveFiles(); err != nil {
+			return err
+		}
+	}
 	if file := c.file.Load(); file != nil {
 		return file.TrimBefore(offset)
 	}
@@ -116,7 +179,7 @@ func (c *copyStorage) performWork(work protocol.DiskWork) error {
 		}
 	}
 	if work.Reset {
-		if err := c.resetFile(work.Metadata.Base); err != nil {
+		if err := c.resetFile(work.Metadata.Base, work.TrimBefore); err != nil {
 			return err
 		}
 	}
@@ -140,12 +203,18 @@ func (c *copyStorage) writeMetadata(metadata protocol.Metadata) error {
 	})
 }
 
-func (c *copyStorage) resetFile(base uint64) error {
-	c.closeFile()
+// resetFile starts a log at base, above the end of the current one. It keeps the frames from trimOffset on.
+func (c *copyStorage) resetFile(base, trimOffset uint64) error {
+	c.retainFile()
+	if err := c.trimFile(trimOffset); err != nil {
+		return err
+	}
 	entries, err := c.disk.ReadDir(c.directory)
 	for _, entry := range entries {
-		if entry.Name() != metadataFileName {
-			err = errors.Join(err, c.disk.RemoveAll(filepath.Join(c.directory, entry.Name())))
+		path := filepath.Join(c.directory, entry.Name())
+		isRetained := slices.ContainsFunc(c.listRetainedFiles(), func(file *logfile.Log) bool { return file.Directory() == path })
+		if entry.Name() != metadataFileName && !isRetained {
+			err = errors.Join(err, c.disk.RemoveAll(path))
 		}
 	}
 	if err != nil {
@@ -158,7 +227,9 @@ func (c *copyStorage) resetFile(base uint64) error {
 // without frames states that the copy is damaged, so a temporary failure has none.
 func answerRead(request protocol.Message, file *logfile.Log) []protocol.Message {
 	reply := request.NewReply(protocol.KindFrames, 0)
-	if file != nil {
+	if file != nil && request.Offset < file.Start() {
+		reply.Start = file.Start()
+	} else if file != nil {
 		var err error
 		if reply.Frames, err = file.ReadFrames(request.Offset, batchBytes); err != nil {
 			slog.Warn("reading a log copy for recovery failed", "log", request.Log, "error", err)

@@ -193,6 +193,9 @@ func CollectAbandoned(
 
 // collectRuns deletes the packs of runs and empties the seals among them.
 func (s storage) collectRuns(ctx context.Context, runs []pack.Run, index *pack.Index) error {
+	if err := s.recordUnorderedCollection(ctx, runs, index); err != nil {
+		return err
+	}
 	var ids []pack.ID
 	for _, run := range runs {
 		for sequence := run.First; sequence <= run.Last; sequence++ {

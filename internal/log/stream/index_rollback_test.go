@@ -215,3 +215,18 @@ func TestReaderOfARolledBackIndexDoesNotStopAtCollectedPacks(t *testing.T) {
 		require.ErrorContains(f, f.readTail(tenant).Damage, "/packs/")
 	})
 }
+
+func TestReaderOfARolledBackIndexDoesNotStopAfterAnUncollectedPack(t *testing.T) {
+	runWithWriter(t, func(f *fixture) {
+		tenant, uncompacted := f.attachTenant(), f.attachTenant()
+		f.commitPacks(uncompacted, 50)
+		rollBack := f.saveIndex()
+		f.commitPacks(tenant, 60)
+		f.writer.SetCompacted(tenant.id, tenant.head.Txid)
+		advanceTime(3 * gcGrace)
+		f.commitPacks(tenant, 2)
+		f.writer.stop()
+		rollBack()
+		require.ErrorContains(f, f.readTail(tenant).Damage, "/packs/")
+	})
+}

@@ -28,17 +28,14 @@ type TenantPiece struct {
 	pack.Piece
 }
 
-// ListUncompactedPieces returns the pieces of index that lie in packs of epoch, and end above their tenant's compacted txid.
-func ListUncompactedPieces(
-	ctx context.Context, index *pack.Index, epoch uint64, getCompactedTxid CompactedTxidFunc,
-) (pieces []TenantPiece) {
+// ListPieces returns the pieces of index that the log of epoch may hold: those in its
+// packs, and those with objects of their own, whose epoch the index does not record.
+func ListPieces(index *pack.Index, epoch uint64) (pieces []TenantPiece) {
 	for _, id := range pack.SortTenants(index.Tenants) {
 		tenant := index.Tenants[id]
-		// After an error the txid is 0, so the pieces count as uncompacted.
-		getTxid := sync.OnceValue(func() chain.Txid { txid, _ := getCompactedTxid(ctx, id); return txid })
 		for _, attachment := range append(slices.Clip(tenant.Former), tenant.Attachment) {
 			for _, piece := range attachment.Pieces {
-				if piece.Pack.Epoch == epoch && piece.LastTxid > getTxid() {
+				if piece.Pack.Epoch == epoch || piece.Segment != nil {
 					pieces = append(pieces, TenantPiece{id, piece})
 				}
 			}
@@ -47,25 +44,52 @@ func ListUncompactedPieces(
 	return pieces
 }
 
-// RepairPieces reads the packs of pieces, and writes each damaged piece again from entries, which are those of
-// its epoch's log. The piece gets its former byte range, so no index changes. A pack that has lost its
-// directory does not get one: nothing reads it below the mark, and above a rolled-back mark it still counts as lost.
+// DropCompactedPieces removes from pieces those that end at or below their tenant's compacted txid.
+func DropCompactedPieces(ctx context.Context, pieces []TenantPiece, getCompactedTxid CompactedTxidFunc) []TenantPiece {
+	txids := map[chain.TenantID]chain.Txid{}
+	return slices.DeleteFunc(pieces, func(piece TenantPiece) bool {
+		if _, isKnown := txids[piece.Tenant]; !isKnown {
+			// After an error the txid is 0, so the pieces count as uncompacted.
+			txids[piece.Tenant], _ = getCompactedTxid(ctx, piece.Tenant)
+		}
+		return piece.LastTxid <= txids[piece.Tenant]
+	})
+}
+
+// RepairPieces reads the objects of pieces, and writes each damaged piece again from entries, which are those of
+// its epoch's log and may have gaps. The piece gets its former byte range, so no index changes. A pack that has lost
+// its directory does not get one: nothing reads it below the mark, and above a rolled-back mark it still counts as lost.
 // After nil, the store has every one of pieces that entries reproduces.
 func RepairPieces(ctx context.Context, store objectstore.Store, id chain.StreamID, pieces []TenantPiece, entries nodelog.Entries) error {
 	objects := storage{store, id}
-	damaged, err := objects.findDamagedPieces(ctx, pieces)
+	hasSegment := func(piece TenantPiece) bool { return piece.Segment != nil }
+	err := objects.repairPacks(ctx, slices.DeleteFunc(slices.Clone(pieces), hasSegment), entries)
+	for _, piece := range pieces {
+		if hasSegment(piece) {
+			err = errors.Join(err, objects.repairSegment(ctx, piece, entries))
+		}
+	}
+	return err
+}
+
+func (s storage) repairPacks(ctx context.Context, pieces []TenantPiece, entries nodelog.Entries) error {
+	damaged, err := s.findDamagedPieces(ctx, pieces)
 	if err != nil || len(damaged) == 0 {
 		return err
 	}
-	encoded := encodePieces(damaged, entries)
+	encoded, err := encodePieces(damaged, entries)
 	for slotID, repaired := range groupByPack(damaged) {
-		putErr := objects.rewritePieces(ctx, slotID, repaired, encoded)
+		putErr := s.rewritePieces(ctx, slotID, repaired, encoded)
 		if errors.Is(putErr, objectstore.ErrPreconditionFailed) {
-			putErr = objects.rewritePieces(ctx, slotID, repaired, encoded) // The other replica has written the pack.
+			putErr = s.rewritePieces(ctx, slotID, repaired, encoded) // The other replica has written the pack.
 		}
 		err = errors.Join(err, putErr)
 	}
 	return err
+}
+
+func (p TenantPiece) logFailedRepair(key string) {
+	slog.Warn("a log copy does not reproduce a damaged piece", "tenant_id", p.Tenant, "first_txid", p.FirstTxid, "last_txid", p.LastTxid, "key", key)
 }
 
 func groupByPack(pieces []TenantPiece) map[pack.ID][]TenantPiece {
@@ -114,7 +138,7 @@ type pieceEncoder struct {
 }
 
 // encodePieces returns the bytes of those of pieces whose transactions entries has, up to its first error.
-func encodePieces(pieces []TenantPiece, entries nodelog.Entries) map[TenantPiece][]byte {
+func encodePieces(pieces []TenantPiece, entries nodelog.Entries) (map[TenantPiece][]byte, error) {
 	// pending has each tenant's unfinished encoders in txid order, and openParts the parts of its current transaction.
 	pending, openParts := map[chain.TenantID][]*pieceEncoder{}, map[chain.TenantID][]chain.Record{}
 	for _, piece := range slices.SortedFunc(slices.Values(pieces), func(a, b TenantPiece) int { return cmp.Compare(a.FirstTxid, b.FirstTxid) }) {
@@ -123,11 +147,15 @@ func encodePieces(pieces []TenantPiece, entries nodelog.Entries) map[TenantPiece
 		pending[piece.Tenant] = append(pending[piece.Tenant], encoder)
 	}
 	encoded := map[TenantPiece][]byte{}
+	var previousEnd uint64
 	for entry, err := range entries {
 		if err != nil {
-			slog.Warn("a log copy cannot supply every damaged piece", "error", err)
-			break
+			return encoded, err
 		}
+		if entry.Offset != previousEnd {
+			clear(openParts) // The parts after a gap may be those of another transaction with the same txid.
+		}
+		previousEnd = entry.End
 		id, record := entry.Tenant, entry.Record
 		for len(pending[id]) > 0 && pending[id][0].nextTxid < record.Txid {
 			pending[id] = pending[id][1:] // The log starts too late for this piece.
@@ -152,7 +180,7 @@ func encodePieces(pieces []TenantPiece, entries nodelog.Entries) map[TenantPiece
 			}
 		}
 	}
-	return encoded
+	return encoded, nil
 }
 
 // rewritePieces puts the bytes in encoded of pieces into the object in slotID, and keeps its other bytes.
@@ -162,7 +190,8 @@ func (s storage) rewritePieces(ctx context.Context, slotID pack.ID, pieces []Ten
 	if readErr != nil || content.damage == nil || content.isUnreadable {
 		return readErr
 	}
-	data, repairedCount := slices.Clone(object.Data), 0
+	data, _ := pack.CutRepairTrailer(slices.Clone(object.Data))
+	repairedCount := 0
 	if len(data) < chain.FormatHeaderSize {
 		data = pack.NewBody()
 	}
@@ -171,8 +200,7 @@ func (s storage) rewritePieces(ctx context.Context, slotID pack.ID, pieces []Ten
 			continue // The other replica was first.
 		}
 		if int64(len(encoded[piece])) != piece.Length {
-			slog.Warn("a log copy does not reproduce a damaged piece",
-				"tenant_id", piece.Tenant, "first_txid", piece.FirstTxid, "last_txid", piece.LastTxid, "error", content.damage)
+			piece.logFailedRepair(key)
 			continue
 		}
 		data = append(data, make([]byte, max(0, piece.Offset+piece.Length-int64(len(data))))...)
@@ -181,6 +209,9 @@ func (s storage) rewritePieces(ctx context.Context, slotID pack.ID, pieces []Ten
 	}
 	if repairedCount == 0 {
 		return nil
+	}
+	if content.directory == nil {
+		data = pack.AppendRepairTrailer(data)
 	}
 	options := objectstore.PutOptions{IfAbsent: failure.CodeOf(content.damage) == failure.ObjectMissing, IfMatch: object.ETag}
 	if _, err := s.store.Put(ctx, key, data, options); err != nil {

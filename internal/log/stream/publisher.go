@@ -86,7 +86,7 @@ func (w *Writer) publishPack(confirmed *pendingPack) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if len(confirmed.directory.Events) > 0 {
-		w.packStarts = append(w.packStarts, packStart{confirmed.directory.Sequence, w.index.ShippedOffset})
+		w.packStarts = append(w.packStarts, newPackStart(confirmed.directory, w.index.ShippedOffset))
 	}
 	w.index.Apply(confirmed.directory)
 	w.confirmedSequence = confirmed.directory.ConfirmedSequence

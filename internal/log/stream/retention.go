@@ -12,20 +12,38 @@ import (
 // packStart is the log offset below which the pack at sequence has no entry.
 type packStart struct {
 	sequence, offset uint64
+	// segmentKeys has the first key of each of the pack's pieces with objects of their own, which do not name their pack.
+	segmentKeys []string
+}
+
+func newPackStart(directory *pack.Pack, offset uint64) packStart {
+	start := packStart{sequence: directory.Sequence, offset: offset}
+	for _, event := range directory.Events {
+		if event.Segment != nil {
+			start.segmentKeys = append(start.segmentKeys, event.Segment.Objects[0].Key)
+		}
+	}
+	return start
 }
 
 // findRetainedOffset returns the log offset below which no uncompacted piece of stored has an entry.
 func (w *Writer) findRetainedOffset(stored *pack.Index) uint64 {
-	firstSequence := stored.Mark + 1
+	firstSequence, segmentKeys := stored.Mark+1, map[string]bool{}
 	for _, tenant := range stored.Tenants {
 		// A tenant's commits in a former attachment were compacted before it left.
-		if index := slices.IndexFunc(tenant.Pieces, func(piece pack.Piece) bool { return piece.Pack.Epoch == w.epoch }); index >= 0 {
-			firstSequence = min(firstSequence, tenant.Pieces[index].Pack.Sequence)
+		for _, piece := range tenant.Pieces {
+			if piece.Segment != nil {
+				segmentKeys[piece.Segment.Objects[0].Key] = true
+			} else if piece.Pack.Epoch == w.epoch {
+				firstSequence = min(firstSequence, piece.Pack.Sequence)
+			}
 		}
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.packStarts = slices.DeleteFunc(w.packStarts, func(start packStart) bool { return start.sequence < firstSequence })
+	w.packStarts = slices.DeleteFunc(w.packStarts, func(start packStart) bool {
+		return start.sequence < firstSequence && !slices.ContainsFunc(start.segmentKeys, func(key string) bool { return segmentKeys[key] })
+	})
 	if len(w.packStarts) == 0 {
 		return stored.ShippedOffset
 	}

@@ -87,17 +87,13 @@ func (s storage) readThroughListedPacks(ctx context.Context, index *pack.Index) 
 	return s.readUnindexedSlots(ctx, index, lastSequence)
 }
 
-// readCurrentSlots is readThroughListedPacks for a reader. It lists only if the pack at the mark of index is
-// absent. That pack is kept until a later index is stored, so index may then have been rolled back.
+// readCurrentSlots is readThroughListedPacks for a reader. It lists only if index may have been rolled back.
 func (s storage) readCurrentSlots(ctx context.Context, index *pack.Index) (unindexedSlots, error) {
-	var markErr error
-	var markRead sync.WaitGroup
-	if index.Mark > 0 {
-		key := pack.ID{Epoch: index.Epoch, Sequence: index.Mark}.Key(s.id)
-		markRead.Go(func() { markErr = s.store.ReadRange(ctx, key, 0, make([]byte, 1)) })
-	}
+	var mayLackPacks bool
+	var check sync.WaitGroup
+	check.Go(func() { mayLackPacks = s.mayLackPacksAbove(ctx, index) })
 	found, err := s.readUnindexedSlots(ctx, index, 0)
-	if markRead.Wait(); err != nil || markErr == nil && (index.Mark > 0 || found.all[0].exists()) {
+	if check.Wait(); err != nil || !mayLackPacks && (index.Mark > 0 || found.all[0].exists()) {
 		return found, err
 	}
 	return s.readThroughListedPacks(ctx, index)

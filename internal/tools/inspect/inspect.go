@@ -65,11 +65,12 @@ var formats = []format{
 	{"tenants/*/segments/*", "segment", false, decodeBlocks},
 	{"tenants/*/snapshots/*/*", "snapshot", false, decodeBlocks},
 	{"tenants/*/manifest-archives/*", "archive", false, decodeWith(manifest.DecodeArchive)},
-	{"streams/*/*/packs/*", "pack", false, decodeWith(pack.Decode)},
+	{"streams/*/*/packs/*", "pack", false, decodePack},
 	{"tenants/*/manifest.[01]", "manifest", true, decodeWith(manifest.Decode)},
 	{"change-witnesses/*", "manifest_witness", false, decodeWitness},
 	{"streams/*/*/index.[01]", "stream_index", true, decodeWith(pack.DecodeIndex)},
 	{"streams/*/*/abandoned", "stream_marker", false, decodeWith(pack.DecodeIndex)},
+	{"streams/*/*/collected", "stream_marker", false, decodeWith(pack.DecodeIndex)},
 	{"names/*/index.[01]", "name_index", true, decodeWith(manifest.DecodeBinding)},
 	{"names/*/deleted-*", "name_marker", false, decodeWith(manifest.DecodeBinding)},
 	{"names/*/former-*", "name_marker", false, decodeWith(manifest.DecodeBinding)},
@@ -163,6 +164,14 @@ func decodeWith[T any](decode func([]byte) (T, error)) func(*Report, []byte) err
 		report.Content, err = decode(data)
 		return err
 	}
+}
+
+func decodePack(report *Report, data []byte) error {
+	if _, isRepaired := pack.CutRepairTrailer(data); isRepaired {
+		report.Kind = "repaired_pack"
+		return nil
+	}
+	return decodeWith(pack.Decode)(report, data)
 }
 
 func decodeWitness(report *Report, data []byte) error {

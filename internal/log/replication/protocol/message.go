@@ -73,8 +73,10 @@ type Message struct {
 	// Incarnation is a nonzero random number that changes whenever the copy is loaded from disk.
 	Incarnation uint64
 	// Start is the lowest offset that a copy needs (KindAppend) or holds (KindState).
+	// In a KindFrames without frames, it is the next offset that the copy holds, or zero.
 	Start uint64
 	// Offset is the position of Frames, or the end of the received frames (KindStatus).
+	// In the leader's KindState it has the meaning of Synced in KindAppend.
 	Offset uint64
 	// Synced is the end of the copy's fsynced frames. In KindAppend it is the number
 	// of bytes below Start that the copy should keep, since their pieces are not compacted.

@@ -1,0 +1,172 @@
+package lifecycle_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
+)
+
+// fillLogFiles makes the tenant "neighbor" fill the log files that hold the earlier commits, until the stream index covers them.
+func (f *fixture) fillLogFiles() {
+	for range 20 {
+		require.NoError(f.t, f.insertBytes("neighbor", 800_000))
+		time.Sleep(time.Second)
+	}
+	time.Sleep(10 * time.Second)
+	require.Zero(f.t, f.readManifest().Compacted.Txid)
+}
+
+func (f *fixture) requireFirstEpochIsDiscarded() {
+	time.Sleep(3 * config.Default().CompactionInterval)
+	for _, machine := range f.Machines {
+		require.Empty(f.t, machine.ListFiles("replicas/"+f.owner.ID+"-0000000001-0000000001"))
+	}
+}
+
+func TestReplicasReplaceALargeTransactionThatIsLostWithItsOwnersDisk(t *testing.T) {
+	for _, action := range []string{emulator.DamageDelete, emulator.DamageFlip} {
+		for _, isAlone := range []bool{true, false} {
+			t.Run(fmt.Sprint(action, "-alone-", isAlone), func(t *testing.T) {
+				runScenario(t, func(f *fixture) {
+					f.createTenant(3)
+					f.createNeighbor("neighbor", f.owner)
+					const insertion = "INSERT INTO items VALUES (printf('%.*c', 4500000, 'x'))"
+					rowCount, unblock := 4, func() {}
+					if !isAlone {
+						unblock = f.owner.BlockStore() // The commits that wait for an upload share the next one.
+					}
+					f.requireSuccess(f.connect(f.owner).ExecuteSQL(f.ctx, name, insertion))
+					for ; !isAlone && rowCount < 8; rowCount++ {
+						f.requireSuccess(f.connect(f.owner).ExecuteSQL(f.ctx, name, "INSERT INTO items VALUES (printf('%.*c', 1500000, 'y'))"))
+					}
+					unblock()
+					f.fillLogFiles()
+					keys := f.listKeys(manifest.KindSegment)
+					require.NotEmpty(f.t, keys)
+					f.takeDown(f.owner)
+					f.owner.Disk.Erase()
+					f.damageObjects(action, keys...)
+					f.requireRowCount(f.admin, rowCount)
+					f.requireRepairOfEveryPoint()
+					f.requireFirstEpochIsDiscarded()
+				})
+			})
+		}
+	}
+}
+
+// requireRepairOfEveryPoint verifies the tenant once the replicas have had time for their repair.
+func (f *fixture) requireRepairOfEveryPoint() {
+	time.Sleep(time.Minute)
+	f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
+	f.waitUntilNothingIsLost()
+}
+
+func TestRestartedReplicasKeepTheirUncompactedFrames(t *testing.T) {
+	for _, nodeCount := range []int{3, 5} { // With spare nodes, the restarted ones are no longer members.
+		t.Run(fmt.Sprint(nodeCount, "-nodes"), func(t *testing.T) {
+			runWithNodes(t, nodeCount, func(f *fixture) {
+				f.createTenant(3)
+				keys := f.listKeys(manifest.KindPack)
+				f.createNeighbor("neighbor", f.owner)
+				f.fillLogFiles()
+				for _, machine := range f.listReplicaHolders() {
+					release := machine.KeepDown()
+					require.True(f.t, machine.Stop(time.Minute))
+					f.useOtherNode(machine)
+					f.fillLogFiles()
+					release()
+					time.Sleep(10 * time.Second)
+					f.restartCleanly(machine, time.Second) // It loads what it has kept.
+					time.Sleep(10 * time.Second)
+				}
+				f.takeDown(f.owner)
+				f.owner.Disk.Erase()
+				f.damageObjects(emulator.DamageDelete, keys[1:]...)
+				f.requireRowCount(f.admin, 3)
+				f.requireRepairOfEveryPoint()
+				f.requireFirstEpochIsDiscarded()
+			})
+		})
+	}
+}
+
+func (f *fixture) listReplicaHolders() []*cluster.Machine {
+	return slices.DeleteFunc(slices.Clone(f.Machines), func(machine *cluster.Machine) bool {
+		return len(machine.ListFiles("replicas/"+f.owner.ID)) == 0
+	})
+}
+
+func TestRestartedReplicaDiscardsItsEarlierFramesAfterCompaction(t *testing.T) {
+	runWithNodes(t, 3, func(f *fixture) {
+		f.createTenant(3)
+		bringBack := f.takeDown(f.Machines[1])
+		f.insertRows(1)
+		time.Sleep(20 * time.Second)
+		bringBack()
+		time.Sleep(20 * time.Second)
+		firstLog := fmt.Sprintf("replicas/%s-0000000001-0000000001/%020d", f.owner.ID, 0)
+		require.NotEmpty(f.t, f.Machines[1].ListFiles(firstLog))
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		time.Sleep(2 * time.Minute)
+		require.Empty(f.t, f.Machines[1].ListFiles(firstLog))
+	})
+}
+
+func TestReplicasReplaceAPackOfAnEarlierEpochOfAReopenedStream(t *testing.T) {
+	runWithNodes(t, 3, func(f *fixture) {
+		f.createTenant(3)
+		keys := f.listKeys(manifest.KindPack)
+		f.restartCleanly(f.owner, time.Second)
+		time.Sleep(70 * time.Second) // The replicas have checked the packs, and wait for their longest delay.
+		f.damageObjects(emulator.DamageDelete, keys[1:]...)
+		bringBack := f.takeDown(f.owner)
+		f.owner.Disk.Erase()
+		bringBack()
+		time.Sleep(15 * time.Second)
+		f.requireSuccess(f.restorePoint(chain.AtTxid(4)))
+		f.requireRowCount(f.admin, 3)
+		f.requireRepairOfEveryPoint()
+		f.requireFirstEpochIsDiscarded()
+	})
+}
+
+// loseTwoMachinesAndAPack leaves the third machine running, with the only copy of txid 3.
+func (f *fixture) loseTwoMachinesAndAPack() (key string) {
+	f.createTenant(3)
+	key = f.listKeys(manifest.KindPack)[2]
+	time.Sleep(30 * time.Second) // The stream index covers the packs.
+	for _, machine := range f.Machines[:2] {
+		defer machine.CutPower(1)()
+		machine.Disk.Erase()
+	}
+	f.damageObjects(emulator.DamageDelete, key)
+	return key
+}
+
+func TestAcceptedLossFirstRepairsAPackFromAReplicaThatKeptRunning(t *testing.T) {
+	runWithNodes(t, 3, func(f *fixture) {
+		f.loseTwoMachinesAndAPack()
+		for _, machine := range f.Machines[:2] {
+			f.acceptLoss(machine)
+		}
+		f.requireGaps(3, 1)
+	})
+}
+
+func TestDrainRefusesAnUnsealedReplicaThatHasALostPack(t *testing.T) {
+	runWithNodes(t, 3, func(f *fixture) {
+		f.refuseUploads(f.loseTwoMachinesAndAPack())
+		time.Sleep(10 * time.Second)
+		f.requireDrainConflict(f.Machines[2], "replicas/"+f.owner.ID)
+	})
+}
