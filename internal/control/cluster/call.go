@@ -45,7 +45,10 @@ func (m *Membership) Dial(ctx context.Context, node string) (net.Conn, error) {
 		}
 		known.probeErr = err
 	})
-	return connection, err
+	if err != nil {
+		return nil, err
+	}
+	return memberConnection{Conn: connection, membership: m, address: record.Address}, nil
 }
 
 // Forwarder sends the requests of clients to other nodes. Such a request must not be repeated, and its
@@ -75,9 +78,8 @@ func (f Forwarder) beginRequest(ctx context.Context, address peer.Address) (cont
 		return nil, nil, failure.Errorf(failure.Unavailable, "%w: %w", delivery.ErrNotSent, err)
 	}
 	// Probes follow the node's record, so their answers say nothing about a former address in a cached route.
-	if url := f.Membership.getMember(address.Node).record.URL; url != address.URL {
-		return nil, nil, failure.Errorf(failure.Unavailable, "%w: node %s is at %s, expected %s",
-			delivery.ErrNotSent, address.Node, url, address.URL)
+	if current := f.Membership.getMember(address.Node).record.Address; current.URL != address.URL {
+		return nil, nil, fmt.Errorf("%w: %w", delivery.ErrNotSent, newAddressError(current, address.URL))
 	}
 	ctx, stopWatching := f.Membership.watchNode(ctx, address, f.AbandonTimeout)
 	return ctx, stopWatching, nil

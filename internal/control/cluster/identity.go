@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -38,6 +39,48 @@ func (m *Membership) CheckNodeIDIsFree(ctx context.Context, stored Record) error
 	default:
 		return fmt.Errorf("find out whether the node %q at %s uses this store: %w", m.nodeID, stored.URL, err)
 	}
+}
+
+// WatchAddresses returns a function that fails unless every message that node has sent since this call, over
+// a connection of Dial or within this process, came from the address in its stored record.
+func (m *Membership) WatchAddresses(ctx context.Context, nodes []string) (checkAddress func(node string) error) {
+	urls := map[string]string{}
+	for _, node := range nodes {
+		record, _ := m.GetRecord(ctx, node) // checkAddress fails if it reads a record that this call could not.
+		urls[node] = record.URL
+	}
+	return func(node string) error {
+		stored, err := readRecord(ctx, m.store, node)
+		if failure.IsDamage(err) || failure.CodeOf(err) == failure.NotFound {
+			return nil
+		}
+		if err != nil || stored.URL == "" || stored.URL == urls[node] {
+			return err
+		}
+		if node != m.nodeID {
+			m.storeRecord(stored)
+		}
+		return newAddressError(stored.Address, urls[node])
+	}
+}
+
+func newAddressError(current peer.Address, formerURL string) error {
+	return failure.Errorf(failure.Unavailable, "node %s is at %s, expected %s", current.Node, current.URL, formerURL)
+}
+
+// memberConnection delivers no more bytes once its node is known to have another address.
+type memberConnection struct {
+	net.Conn
+	membership *Membership
+	address    peer.Address
+}
+
+func (c memberConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if current := c.membership.getMember(c.address.Node).record.Address; current.URL != c.address.URL {
+		return 0, newAddressError(current, c.address.URL)
+	}
+	return count, err
 }
 
 // Reachability is what the latest probes of the other nodes have found.

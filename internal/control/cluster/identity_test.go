@@ -1,12 +1,14 @@
 package cluster
 
 import (
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/control/peer"
 )
@@ -28,4 +30,27 @@ func TestCallerThatHasNotProvedItsStoreIsRefused(t *testing.T) {
 	for _, path := range []string{"/db/shop/v2/pipeline", peer.PathPrefix + "connection", peer.PathPrefix + "probe"} {
 		assert.Equal(t, http.StatusMisdirectedRequest, fleet.sendWithoutLocation("node-0", path, "{}"), path)
 	}
+}
+
+func TestMessagesOfAReplacedProcessAreRejected(t *testing.T) {
+	fleet := newMemoryFleet()
+	replaced, other := fleet.addNode(t, ""), fleet.addNode(t, "")
+	nodes := []string{replaced.nodeID}
+	checkOwnAddress, checkPeerAddress := replaced.WatchAddresses(t.Context(), nodes), other.WatchAddresses(t.Context(), nodes)
+	require.NoError(t, checkOwnAddress(replaced.nodeID))
+	require.NoError(t, checkPeerAddress(replaced.nodeID))
+
+	address := peer.Address{Node: replaced.nodeID, URL: "http://replacement"}
+	_, err := NewMembership(fleet.store, replaced.client, Record{Address: address}).Register(t.Context(), func(*Record) {})
+	require.NoError(t, err)
+	require.ErrorContains(t, checkOwnAddress(replaced.nodeID), address.URL)
+	require.ErrorContains(t, checkPeerAddress(replaced.nodeID), address.URL)
+	require.Error(t, replaced.WatchAddresses(t.Context(), nodes)(replaced.nodeID))
+	require.NoError(t, other.WatchAddresses(t.Context(), nodes)(replaced.nodeID))
+
+	local, remote := net.Pipe()
+	go func() { _, _ = remote.Write([]byte{1}) }()
+	count, err := memberConnection{Conn: local, membership: other, address: replaced.Self().Address}.Read(make([]byte, 1))
+	require.ErrorContains(t, err, address.URL)
+	require.Zero(t, count)
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 
+	"golang.org/x/sync/errgroup"
+
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
@@ -118,9 +120,13 @@ func (s *Service) attemptRecovery(ctx context.Context, reader *tailReader, accep
 		Log: log, Members: recovery.Replicas,
 		ResumeOffset: recovery.ResumeOffset, Proofs: convertToProofs(recovery.ProvenOffsets),
 	}
+	checkAddresses := s.watchAddresses(ctx, record)
 	assessment, err := s.fenceCopies(ctx, record, reader.damage)
 	if record.RemovedNodes = s.findRemovedNodes(ctx, assessment); len(record.RemovedNodes) > 0 {
 		assessment, err = s.fenceCopies(ctx, record, reader.damage)
+	}
+	if err == nil {
+		err = checkAddresses(assessment)
 	}
 	if err != nil {
 		return Report{}, err
@@ -153,6 +159,27 @@ func (s *Service) attemptRecovery(ctx context.Context, reader *tailReader, accep
 	report.Sealed = true
 	slog.Info("log sealed", "report", report.String())
 	return report, nil
+}
+
+// watchAddresses returns a function that fails if a replaced process may have answered a fence sent after this call.
+// Its copy lacks what the replacement has acknowledged. A replacement that registers after the fences is never validated.
+func (s *Service) watchAddresses(ctx context.Context, record protocol.LogRecord) func(protocol.Assessment) error {
+	if s.options.WatchAddresses == nil {
+		return func(protocol.Assessment) error { return nil }
+	}
+	checkAddress := s.options.WatchAddresses(ctx, record.ListNodes())
+	return func(assessment protocol.Assessment) error {
+		if owner := assessment.Copies[0]; owner.Condition == protocol.ConditionIntact && owner.Verified {
+			return nil
+		}
+		var group errgroup.Group
+		for _, report := range assessment.Copies {
+			if report.Condition == protocol.ConditionIntact {
+				group.Go(func() error { return checkAddress(report.Node) })
+			}
+		}
+		return group.Wait()
+	}
 }
 
 // findRemovedNodes returns the removed nodes among those whose silence keeps assessment from a quorum.

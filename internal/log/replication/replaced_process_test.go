@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,6 +24,30 @@ func TestProcessThatHasNotOpenedAnEpochDoesNotSealItWithItsEmptyCopy(t *testing.
 	_, err = replaced.service.Recover(t.Context(), c.id, false)
 	require.ErrorIs(t, err, ErrNoQuorum)
 	c.setPartition("n0", false)
+	c.setStoreBlocked(false)
+	c.requireSealWithoutLoss()
+}
+
+func TestReplacedMemberDoesNotSealWithItsOutdatedCopy(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 2)
+	member := c.nodes[2]
+	member.stopService()
+	member.options.WatchAddresses = func(context.Context, []string) func(string) error {
+		return func(node string) error { return map[string]error{"n2": errInjected}[node] }
+	}
+	member.startService()
+	c.openEpoch()
+	c.commitEntries(1)
+	c.waitForCopies("n1", "n2")
+
+	c.setStoreBlocked(true)
+	c.nodes[0].stopService()
+	c.nodes[2].storeBlocked.Store(false)
+	_, err := member.service.recoverEpoch(t.Context(), c.leader.log, false)
+	require.ErrorIs(t, err, errInjected)
+	index := c.readIndex()
+	require.False(t, index.IsSealed(1))
 	c.setStoreBlocked(false)
 	c.requireSealWithoutLoss()
 }

@@ -208,6 +208,7 @@ func (n *node) newReplication(lifetime context.Context) (*replication.Service, e
 		Candidates:           func() []string { return n.membership.ListReplicaCandidates(lifetime) },
 		FindMisplacedReplica: n.membership.FindMisplacedReplica,
 		IsRemoved:            n.isRemoved,
+		WatchAddresses:       n.membership.WatchAddresses,
 		OnNoQuorum:           n.blockedLogs.addReport,
 		OnSealed: func(id chain.StreamID, epoch uint64, silentSince time.Time) {
 			if n.storeGate.waitUntilOpen(lifetime) == nil {
