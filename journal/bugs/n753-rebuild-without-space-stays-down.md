@@ -6,6 +6,6 @@
 
 **Cause:** A rebuild keeps the old files until it has their replacement. Its refused reservation is no file error, so nothing followed from it.
 
-**Fix:** After such a refusal the owner moves that one tenant, with the targets that a drain would try. Giving up the whole stream was rejected: a move that finds no node with space changes nothing, whereas a failover would leave the tenant without an owner. The cost: the move ignores `rebalance: false` and an operator's placement.
+**Fix:** After such a refusal the owner moves that one tenant, with the targets that a drain would try. Giving up the whole stream was rejected: a move that finds no node with space changes nothing, whereas a failover would leave the tenant without an owner. A first version let placement choose the owner itself, which still accepted small tenants, and also moved deleted tenants. The cost: the move ignores `rebalance: false` and an operator's placement.
 
 **Test:** `TestDatabaseWhoseRebuildLacksSpaceMovesToAnotherNode` in `test/lifecycle`.

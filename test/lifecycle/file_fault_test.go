@@ -12,7 +12,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
-	"bilberry.dev/bilberry/internal/control/config"
 )
 
 // failLogAllocation makes the creation of f.owner's next log file return cause, and writes until a commit is refused.
@@ -111,10 +110,16 @@ func TestCreationsAvoidANodeThatCannotCreateFiles(t *testing.T) {
 }
 
 func TestDatabaseWhoseRebuildLacksSpaceMovesToAnotherNode(t *testing.T) {
-	runWithSettings(t, newSettingsWithoutVerification(), func(f *fixture) {
+	settings := newSettingsWithoutVerification()
+	settings.MinFreeDiskBytes = 8 << 20
+	runWithSettings(t, settings, func(f *fixture) {
 		f.createLargeTenant()
+		// The owner has the least load, and still accepts small tenants.
+		for index, tenant := range f.createTenants(12, nil) {
+			f.requireSuccess(f.admin.MoveTenant(f.ctx, tenant, f.Machines[1+index%3].ID))
+		}
 		time.Sleep(10 * time.Minute) // The database closes, and the log is reclaimed.
-		f.owner.Disk.SetCapacity(f.owner.Disk.UsedBytes() + config.Default().MinFreeDiskBytes/2)
+		f.owner.Disk.SetCapacity(f.owner.Disk.UsedBytes() + 4*settings.MinFreeDiskBytes)
 		require.NoError(f.t, f.owner.Disk.FlipByte(f.listDatabaseFiles(f.owner, "tenants")[0], 8_900_000))
 		_, err := f.admin.ExecuteSQL(f.ctx, name, bulkQuery)
 		require.Error(f.t, err)

@@ -67,6 +67,9 @@ func (d *database) openOrMove(ctx context.Context) (needsRetry bool) {
 	if tenant == nil || !shared.IsStoreHealthy() {
 		return true
 	}
+	if tenant.Deleted() {
+		return false // It serves no request.
+	}
 	logger := slog.With("tenant", d.name, "cause", err)
 	if err = shared.moveToOtherNode(ctx, tenant); err == nil {
 		logger.Warn("moved a tenant whose database does not fit this node")

@@ -156,17 +156,17 @@ func (h *host) moveToOtherNode(ctx context.Context, tenant *Tenant) error {
 	if standby := tenant.getBackup().Manifest().Standby; standby != "" && tenant.Move(ctx, standby) == nil {
 		return nil
 	}
-	var failedNodes []string
+	excluded := []string{h.Config.NodeID}
 	var moveErr error
 	for range maxMoveTargets {
-		target, err := h.Membership.PlaceTenant(ctx, failedNodes...)
+		target, err := h.Membership.PlaceTenant(ctx, excluded...)
 		if err != nil {
 			return cmp.Or(moveErr, err)
 		}
 		if moveErr = tenant.Move(ctx, target.Node); !mayDependOnTarget(moveErr) || ctx.Err() != nil || !h.IsStoreHealthy() {
 			break
 		}
-		failedNodes = append(failedNodes, target.Node)
+		excluded = append(excluded, target.Node)
 	}
 	return moveErr
 }
