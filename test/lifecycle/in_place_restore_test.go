@@ -173,3 +173,25 @@ func TestInPlaceRestoreIsAcknowledgedOnlyAfterTheFsyncOfAReplica(t *testing.T) {
 		require.GreaterOrEqual(f.t, time.Now(), *releaseTime.Load())
 	})
 }
+
+func TestInPlaceRestoreSucceedsIfACommitPrecedesItsRepair(t *testing.T) {
+	settings := newSettingsWithoutVerification()
+	settings.GCGrace = time.Second
+	runWithSettings(t, settings, func(f *fixture) {
+		f.createTenant(1)
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		f.commit("INSERT INTO items VALUES (randomblob(100000))")
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		time.Sleep(3 * time.Minute) // The log is released, and its packs are collected.
+		f.damageObjects(emulator.DamageDelete, f.listKeys(manifest.KindSegment)...)
+		f.insertRows(1)
+		// The proof covers the log with a segment after it has chosen its position.
+		hasCommitted := f.runAfterPut(register.CopyKeys(catalog.ManifestKey(f.id))[0], func(*cluster.Machine) { f.insertRows(1) })
+
+		restored, err := f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(0))
+		require.NoError(f.t, err)
+		require.NotEmpty(f.t, restored.Lost)
+		require.True(f.t, hasCommitted.Load())
+		require.NoError(f.t, f.checkTxids(restored.UndoTxid))
+	})
+}

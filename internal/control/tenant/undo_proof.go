@@ -29,7 +29,15 @@ func (r *restoration) proveRecentState(ctx context.Context, pages *pagestore.Sto
 			return err
 		}
 	}
-	position := pages.Position()
+	err := r.provePosition(ctx, pages.Position())
+	if latest := pages.Position(); failure.IsDamage(err) && latest.Txid > r.provedTxid {
+		// A repair starts at the latest commit, so it leaves an earlier position lost.
+		return r.provePosition(ctx, latest)
+	}
+	return err
+}
+
+func (r *restoration) provePosition(ctx context.Context, position chain.Position) error {
 	r.provedTxid = position.Txid
 	if err := r.publishThrough(ctx, position.Txid); err != nil {
 		return err
