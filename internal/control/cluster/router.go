@@ -129,11 +129,16 @@ func (r *Router) waitForOwner(ctx context.Context, name string) (Location, error
 // followOwner waits, without the store, until an owner that has just gone down is back or is replaced.
 // It gives up if the owner is ready at once, since the tenant must then have left it.
 func (r *Router) followOwner(ctx context.Context, previous Location) (_ Location, found bool) {
-	lastReady := r.membership.getMember(previous.Node).lastReady.time
+	initial := r.membership.getMember(previous.Node)
+	lastReady, hasEarlierProbe := initial.lastReady.time, !initial.unansweredSince.IsZero()
 	deadline := lastReady.Add(routeHoldTime)
 	for startTime, wasDown := time.Now(), false; time.Now().Before(deadline) && ctx.Err() == nil; {
 		known := r.pollNode(ctx, previous.Node, startTime)
 		isCurrent := !known.probedAt.Before(startTime)
+		if isCurrent && known.status.Ready && !wasDown && hasEarlierProbe {
+			// The owner may have given that answer before it stopped.
+			known = r.pollNode(ctx, previous.Node, known.probedAt.Add(time.Nanosecond))
+		}
 		if known.record.Draining {
 			break
 		}

@@ -129,3 +129,33 @@ func TestCloseEndsAWaitingLookup(t *testing.T) {
 		time.Sleep(routeTimeout) // The shared lookup ends by its timeout.
 	})
 }
+
+func TestRouteIsHeldDespiteAReadyAnswerThatPrecedesTheStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fleet := newMemoryFleet()
+		owner, entry := fleet.addNode(t, ""), fleet.addNode(t, "")
+		var isStopped atomic.Bool
+		fleet.servers[owner.nodeID] = peer.NewServer(owner.nodeID, "secret", peer.NewLocation(fleet.store), http.NotFoundHandler())
+		owner.HandleProbes(fleet.servers[owner.nodeID], func() Status {
+			defer time.Sleep(10 * time.Millisecond)
+			return Status{Ready: !isStopped.Load()}
+		})
+		createTenant(t, fleet, "orders", owner.Self().Stream())
+		router := NewRouter(entry, 10*time.Second)
+		expected, err := router.Locate(t.Context(), "orders", false)
+		require.NoError(t, err)
+
+		time.Sleep(ownerPollInterval)
+		entry.startSharedProbe(owner.nodeID)
+		time.Sleep(5 * time.Millisecond)
+		isStopped.Store(true)
+		time.AfterFunc(time.Second, func() { isStopped.Store(false) })
+		fleet.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
+			assert.NotContains(t, request.Key, "orders")
+			return apply()
+		})
+		actual, err := router.Locate(t.Context(), "orders", true)
+		require.NoError(t, err)
+		assert.Equal(t, expected, actual)
+	})
+}
