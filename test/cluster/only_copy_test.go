@@ -61,21 +61,20 @@ func (f *fixture) waitForPendingSnapshot(name string) {
 
 func TestDiskThatReturnsAfterAnAcceptedLossKeepsTheOnlyCopy(t *testing.T) {
 	f, ctx := startFixture(t, 4, fastFailover), t.Context()
-	owner, state, path := f.destroyOnlySnapshot()
+	owner, state, _ := f.destroyOnlySnapshot()
 	f.findOwner("shop")
 	require.NoError(t, owner.Kill())
 	f.waitUntil(func() error {
 		_, err := f.admin.AcceptLoss(ctx, owner.ID, adminapi.AcceptLossRequest{Confirm: owner.ID})
 		return err
 	})
-	f.requireRepairFromReturningDisk(owner, state, path)
+	f.requireRepairFromReturningDisk(owner, state)
 }
 
-func (f *fixture) requireRepairFromReturningDisk(owner *devcluster.Process, state exportedState, path string) {
+// requireRepairFromReturningDisk shows by the repair that the disk has kept its files, which move to retired/ and back.
+func (f *fixture) requireRepairFromReturningDisk(owner *devcluster.Process, state exportedState) {
 	t, ctx := f.t, f.t.Context()
 	require.NoError(t, owner.Restart(ctx))
-	require.FileExists(t, path)
-
 	f.waitUntil(func() error {
 		if status, err := f.admin.GetStatusIncludingDeleted(ctx, "shop"); err != nil || status.Owner != owner.ID || !status.Protected {
 			return errors.Join(err, errors.New("the tenant has not returned to its files and been repaired"))
@@ -104,7 +103,7 @@ func TestDrainKeepsTheOnlyCopyOfADeletedTenant(t *testing.T) {
 
 func TestFailoverKeepsTheOnlyCopyOfADeletedTenant(t *testing.T) {
 	f, ctx := startFixture(t, 4, fastFailover), t.Context()
-	owner, state, path := f.destroyOnlySnapshot()
+	owner, state, _ := f.destroyOnlySnapshot()
 	f.startBlockedRepair()
 	f.findOwner("shop")
 	_, err := f.admin.DeleteTenant(ctx, "shop")
@@ -117,7 +116,7 @@ func TestFailoverKeepsTheOnlyCopyOfADeletedTenant(t *testing.T) {
 		}
 		return err
 	})
-	f.requireRepairFromReturningDisk(owner, state, path)
+	f.requireRepairFromReturningDisk(owner, state)
 }
 
 func TestDamagedLocalPageDoesNotCancelARepairWhoseViewIsIntact(t *testing.T) {

@@ -233,6 +233,14 @@ func TestLostRangeIsShownAndRefused(t *testing.T) {
 	f.writeSegment(60)
 	status, err := f.admin.SnapshotTenant(t.Context(), "shop")
 	require.NoError(t, err)
+	store := clustertest.OpenStore(t, f.Info.Store)
+	// A repair would write the segment again from its packs.
+	var destroyedKeys []string
+	for object, err := range store.List(t.Context(), "streams/"+status.Owner+"/1/packs/", "") {
+		require.NoError(t, err)
+		destroyedKeys = append(destroyedKeys, object.Key)
+	}
+	require.NotEmpty(t, destroyedKeys)
 	f.writeSegment(80)
 	// A new owner has no local log from which it could upload the segment again.
 	for _, node := range f.Nodes {
@@ -248,12 +256,14 @@ func TestLostRangeIsShownAndRefused(t *testing.T) {
 	b.typeText("#point", "txid 100")
 	b.waitForText(".preview dd", "100")
 
-	store := clustertest.OpenStore(t, f.Info.Store)
 	for object, err := range store.List(t.Context(), status.ID.KeyPrefix(), "") {
 		require.NoError(t, err)
 		if firstTxid, _ := segment.ParseKey(object.Key); firstTxid == intact.Txid+1 {
-			require.NoError(t, f.Emulator.Damage(t.Context(), emulator.Damage{Key: store.BucketKey(object.Key), Action: emulator.DamageDelete}))
+			destroyedKeys = append(destroyedKeys, object.Key)
 		}
+	}
+	for _, key := range destroyedKeys {
+		require.NoError(t, f.Emulator.Damage(t.Context(), emulator.Damage{Key: store.BucketKey(key), Action: emulator.DamageDelete}))
 	}
 	b.clickElement("#download")
 	b.waitForText("#outcome", "is missing")

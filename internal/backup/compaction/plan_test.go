@@ -83,6 +83,13 @@ func TestChangesWithOutdatedInputsAreRefused(t *testing.T) {
 	require.ErrorIs(t, ReplaceSegments(m, merge, output, 1), ErrStale)
 }
 
+func TestSegmentThatPassesTheBaseOfALaterGenerationIsStale(t *testing.T) {
+	m := buildManifest(t, 1)
+	m.Generations = append(m.Generations, manifest.Generation{ID: "later", Base: chain.Position{Txid: 5}})
+	require.ErrorIs(t, AppendSegment(m, segment.Ref{FirstTxid: 2, Last: chain.Position{Txid: 6}}), ErrStale)
+	require.NoError(t, AppendSegment(m, segment.Ref{FirstTxid: 2, Last: chain.Position{Txid: 5}}))
+}
+
 func TestMergedSectionsPostponeTheNextGeneration(t *testing.T) {
 	m := buildManifest(t, 500, 500, 500, 500, 500, 500)
 	require.True(t, ExceedsReplayBudget(m))

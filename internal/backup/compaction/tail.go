@@ -91,6 +91,9 @@ func AppendSegment(m *manifest.Manifest, ref segment.Ref) error {
 	if index < 0 || ref.FirstTxid != m.Compacted.Txid+1 {
 		return fmt.Errorf("%w: segment starts at txid %d, compacted txid is %d", ErrStale, ref.FirstTxid, m.Compacted.Txid)
 	}
+	if later := m.Generations[index+1:]; len(later) > 0 && ref.Last.Txid > later[0].Base.Txid {
+		return fmt.Errorf("%w: segment ends at txid %d, the next generation starts at txid %d", ErrStale, ref.Last.Txid, later[0].Base.Txid)
+	}
 	if ref.StoredBytes() >= largeSegmentBytes {
 		ref.Level = TopLevel // PlanMerge would need another manifest change for this.
 	}
