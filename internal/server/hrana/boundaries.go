@@ -33,6 +33,8 @@ func (b boundary) mayEnd() bool { return b.isEnd() || b == boundaryRelease || b 
 type boundaries struct {
 	// first and last skip the statements with boundaryNone.
 	first, last boundary
+	// described is the last boundary that may end a transaction among the texts that are only described.
+	described boundary
 	// onlyRollsBack is set if there is a statement, and each is a ROLLBACK.
 	onlyRollsBack bool
 	// hasUnknownText is set if a statement refers to stored SQL that was not available.
@@ -49,6 +51,19 @@ func (b *boundaries) addBoundary(added boundary) {
 	if added != boundaryNone {
 		b.last = added
 	}
+}
+
+// getRefusedBoundary returns the boundary to record if the request fails. A driver describes a prepared statement
+// before it runs it, and reports that failure as the statement's. Another client only prepares the statement
+// and continues its transaction, so a described ROLLBACK counts as a COMMIT, after which no other statement runs.
+func (b *boundaries) getRefusedBoundary() boundary {
+	switch {
+	case b.last.mayEnd() || b.described == boundaryNone:
+		return b.last
+	case b.described.isEnd():
+		return boundaryCommit
+	}
+	return b.described
 }
 
 // addSteps adds the steps of a batch. classify returns the boundary of a statement without its condition.
@@ -116,6 +131,10 @@ func (b *requestBody) findBoundaries() (found boundaries) {
 			storedByBody[sql.id] = sql.text
 		case "execute":
 			found.addBoundary(classify(sql))
+		case "describe":
+			if described := classify(sql); described.mayEnd() {
+				found.described = described
+			}
 		case "sequence":
 			text, isKnown := resolveText(sql)
 			if !isKnown {

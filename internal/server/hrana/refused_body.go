@@ -67,5 +67,5 @@ func classifyRefusedBody(prefix []byte, format Format) boundary {
 	if !found.last.isEnd() && (found.hasUnknownText || isClosing) {
 		return boundaryUnknown
 	}
-	return found.last
+	return found.getRefusedBoundary()
 }

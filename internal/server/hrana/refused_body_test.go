@@ -137,3 +137,38 @@ func TestEnvelopeHasTheBatonAndADigestOfTheRest(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteDoesNotJoinATransactionWhoseEndCouldNotBePrepared(t *testing.T) {
+	buildDescribe := func(sql string) string { return fmt.Sprintf(`{"type":"describe","sql":%q}`, sql) }
+	for end, repeatedValues := range map[string]string{"ROLLBACK": "later", "COMMIT": "open,later"} {
+		t.Run(end, func(t *testing.T) {
+			s := openHTTPTransaction(t)
+			s.refusePipeline(buildDescribe(end))
+			s.runPipeline("", buildDescribe(buildInsert("ambiguous")))
+			s.runPipeline(codeStreamExpired, buildExecute(buildInsert("ambiguous")))
+			s.runPipeline("", buildExecute(buildInsert("later")))
+			s.requireValues("later")
+
+			s = openHTTPTransaction(t)
+			s.refusePipeline(buildDescribe(end))
+			s.runPipeline("", buildDescribe(end))
+			s.runPipeline("", buildExecute(end))
+			s.runPipeline("", buildExecute(buildInsert("later")))
+			s.requireValues(repeatedValues)
+
+			socket := openTransaction(t, "BEGIN")
+			socket.refuseRequest(buildDescribe(end))
+			socket.runRequest(buildInsert("ambiguous"), codeStreamExpired)
+			socket.runRequest(buildInsert("later"), "")
+			socket.requireValues("later")
+		})
+	}
+
+	s := openHTTPTransaction(t)
+	s.refusePipeline(buildDescribe("SELECT 1"))
+	s.runPipeline("", buildExecute("SAVEPOINT nested"))
+	s.refusePipeline(buildDescribe("RELEASE nested"))
+	s.runPipeline(codeUnavailable, buildExecute(buildInsert("ambiguous")))
+	s.runPipeline("", buildExecute("COMMIT"))
+	s.requireValues("open")
+}

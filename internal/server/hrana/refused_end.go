@@ -107,7 +107,8 @@ func (s *stream) resolveRefusedEnd(ctx context.Context, body *requestBody) error
 func (b *requestBody) findRefusedEnd(hasFailed bool) refusedEnd {
 	switch next := b.refusedEnd; {
 	case hasFailed:
-		next.recordFailure(b.findBoundaries().last)
+		found := b.findBoundaries()
+		next.recordFailure(found.getRefusedBoundary())
 		return next
 	case next.isPending() && b.findBoundaries().statementCount == 0:
 		return next

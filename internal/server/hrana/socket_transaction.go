@@ -69,7 +69,7 @@ func (s *socketStream) runSQL(message *Message) ([]byte, error) {
 	if hasFailed {
 		// The ping precedes the error, because some clients read only while they wait for a response.
 		s.minPongCount = s.socket.connection.sendPing()
-		s.recordRefusal(message.findBoundaries().last)
+		s.recordRefusal(message.findBoundaries())
 	}
 	return body, err
 }
@@ -83,15 +83,15 @@ func (s *socketStream) skipMessage(found boundaries) bool {
 		s.minTransactionPongCount = s.socket.connection.sendPing()
 	}
 	if !found.onlyRollsBack {
-		s.recordRefusal(found.last)
+		s.recordRefusal(found)
 	}
 	return !found.onlyRollsBack
 }
 
-// recordRefusal follows a failed message whose last boundary is last.
-func (t *socketTransaction) recordRefusal(last boundary) {
+// recordRefusal follows a failed message with the boundaries found.
+func (t *socketTransaction) recordRefusal(found boundaries) {
 	if t.isInTransaction() {
-		t.refusedEnd.recordFailure(last)
+		t.refusedEnd.recordFailure(found.getRefusedBoundary())
 	}
 }
 
