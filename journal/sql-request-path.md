@@ -14,8 +14,8 @@ connection. A deferred `BEGIN` is postponed until the next statement for the sam
 | Lock, then connection (chosen) | 12.3, 10.6, 12.6 | 1 |
 
 The cost: a session changes connection between statements, so `last_insert_rowid()`, `changes()` and `total_changes()`
-are kept per session. One case is inexact: `changes()` in a trigger's first step can give 0 instead of the previous
-statement's count. A connection with pragmas or temporary objects is closed with its session, not reset.
+are kept per session. `changes()` in a trigger was inexact until [n804](bugs/n804-changes-of-another-stream.md).
+A connection with pragmas or temporary objects is closed with its session, not reset.
 
 ## A timeout that SQLite cannot ignore
 

@@ -6,4 +6,6 @@
 
 **Cause:** SQLite takes no lock for such a pragma if the cached schema gives it nothing to list, so the transaction had no snapshot yet.
 
-**Fix:** open.
+**Fix:** These pragmas, `auto_vacuum` and `encoding` start the snapshot. Cost: a write that follows one in a deferred transaction can get `SQLITE_BUSY_SNAPSHOT`, as after any read.
+
+**Test:** `TestSchemaPragmaStartsTheTransactionSnapshot` in `internal/sqlite/engine`.

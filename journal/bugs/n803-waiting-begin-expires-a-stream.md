@@ -6,4 +6,6 @@
 
 **Cause:** A failed `BEGIN` refuses writes for the rest of its request. If the database closed the session in that time, it counted as state that was lost.
 
-**Fix:** open.
+**Fix:** Only state that outlasts the request counts as lost. No cost.
+
+**Test:** `TestSessionStaysPortableIfItsDatabaseClosesAfterAFailedBegin` in `internal/sqlite/engine`.

@@ -36,6 +36,10 @@ var pragmaPolicies = indexPragmas(map[pragmaPolicy]string{
 	pragmaQueryOnly: `hard_heap_limit journal_mode locking_mode page_size schema_version soft_heap_limit writable_schema`,
 })
 
+// cachedSchemaPragmas can answer from the connection's cached schema, for which SQLite takes no lock.
+var cachedSchemaPragmas = strings.Fields(`auto_vacuum encoding foreign_key_check foreign_key_list
+	index_info index_list index_xinfo table_info table_list table_xinfo`)
+
 func indexPragmas(namesByPolicy map[pragmaPolicy]string) map[string]pragmaPolicy {
 	policies := map[string]pragmaPolicy{}
 	for policy, names := range namesByPolicy {
@@ -48,7 +52,7 @@ func indexPragmas(namesByPolicy map[pragmaPolicy]string) map[string]pragmaPolicy
 
 // authorize is SQLite's authorizer. It refuses what would defeat capture or a
 // limit, and records the properties of the statement being compiled.
-func (c *connection) authorize(action sqlite3.AuthorizerActionCode, first, second, schema, trigger string) sqlite3.AuthorizerReturnCode {
+func (c *connection) authorize(action sqlite3.AuthorizerActionCode, first, second, schema, _ string) sqlite3.AuthorizerReturnCode {
 	statement := c.current
 	if statement == nil {
 		return sqlite3.AUTH_OK
@@ -67,10 +71,6 @@ func (c *connection) authorize(action sqlite3.AuthorizerActionCode, first, secon
 		c.hasSessionState = c.hasSessionState || isWord(first, "pragma_data_version") // as PRAGMA data_version
 		statement.checksIntegrity = statement.checksIntegrity || isWord(first, "pragma_integrity_check") || isWord(first, "pragma_quick_check")
 		statement.readsMain = statement.readsMain || schema == "main"
-	case sqlite3.AUTH_FUNCTION:
-		if trigger != "" && second == "changes" {
-			statement.hasNestedChangesCall = true
-		}
 	case sqlite3.AUTH_INSERT, sqlite3.AUTH_UPDATE, sqlite3.AUTH_DELETE:
 		// A running statement compiles this write when it sets an option of an FTS5 table.
 		if strings.HasSuffix(first, "_config") && statement.sqlite != nil && statement.sqlite.Busy() {
@@ -90,6 +90,7 @@ func (c *connection) authorize(action sqlite3.AuthorizerActionCode, first, secon
 
 func (c *connection) authorizePragma(schema, name, value string) sqlite3.AuthorizerReturnCode {
 	policy := pragmaPolicies[name]
+	c.current.readsMain = c.current.readsMain || schema != "temp" && slices.Contains(cachedSchemaPragmas, name)
 	switch {
 	case policy == pragmaRefused:
 		return c.deny("PRAGMA %s is not supported", name)

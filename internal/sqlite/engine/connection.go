@@ -34,6 +34,8 @@ type connection struct {
 	header     cachedHeader       // at schemaTxid
 	idleBytes  int64              // the connection's memory when it was last pooled
 
+	counterOffset int // of changes() and total_changes() in the heap
+
 	hasSessionState   bool // a pragma ties the connection to its session
 	hasTemporaryState bool // so does the content of the temporary database
 	isRetired         bool // it differs from a new connection, and is closed once its session releases it
@@ -108,6 +110,7 @@ func (c *connection) configure() error {
 	return errors.Join(
 		configureDialect(c.sqlite),
 		c.sqlite.Exec("PRAGMA synchronous=OFF"),
+		c.locateCounters(),
 		c.registerFunctions(),
 		c.sqlite.SetAuthorizer(c.authorize),
 	)

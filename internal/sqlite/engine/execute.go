@@ -252,7 +252,7 @@ func (e *execution) run() error {
 	}
 	s.database.statementCount.Add(1)
 	previousTotalChanges := s.counters.totalChanges
-	s.counters.beginStatement(c.sqlite)
+	s.counters.beginStatement(c)
 	err := c.run(e.output)
 	hasNewRowID := s.counters.endStatement(c.sqlite, c.current.changesRows)
 	if c.current.changesRows {

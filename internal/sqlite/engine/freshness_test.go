@@ -190,3 +190,18 @@ func TestSessionWithStateEndsWhenItsEncodingIsReplaced(t *testing.T) {
 	requireErrorCode(t, session, "SELECT hex('a')", "SQLITE_ERROR")
 	require.Error(t, session.Err())
 }
+
+func TestSchemaPragmaStartsTheTransactionSnapshot(t *testing.T) {
+	for _, pragma := range []string{
+		"foreign_key_check", "foreign_key_list(child)", "index_list(child)", "index_info(by_item)", "index_xinfo(by_item)", "auto_vacuum",
+	} {
+		t.Run(pragma, func(t *testing.T) {
+			fixture, session := openWithTable(t, engine.Limits{})
+			expected := executeAll(t, session, "BEGIN", "PRAGMA "+pragma).Values
+			executeAll(t, fixture.OpenSession(t), "PRAGMA foreign_keys=OFF", "CREATE TABLE child(item REFERENCES items)",
+				"CREATE INDEX by_item ON child(item)", "INSERT INTO child VALUES (1)", "PRAGMA auto_vacuum=FULL", "VACUUM")
+			require.Equal(t, expected, executeAll(t, session, "PRAGMA "+pragma).Values)
+			require.NotEqual(t, expected, executeAll(t, session, "COMMIT", "PRAGMA "+pragma).Values)
+		})
+	}
+}

@@ -147,3 +147,16 @@ func TestErrorInAStoredDefinitionKeepsItsMessageAndTransaction(t *testing.T) {
 		executeAll(t, session, "ROLLBACK")
 	}
 }
+
+func TestChangesInsideTriggerStartsWithTheCountOfItsOwnSession(t *testing.T) {
+	for _, otherSQL := range []string{"DELETE FROM audit", "INSERT INTO items(value) VALUES (1)"} {
+		fixture, session := openWithTable(t, engine.Limits{})
+		executeAll(t, session, "CREATE TABLE jobs(name)", "CREATE TABLE audit(change_count)",
+			"CREATE TRIGGER record AFTER INSERT ON jobs BEGIN INSERT INTO audit VALUES (changes()); END",
+			"INSERT INTO items(value) VALUES (1), (2), (3)")
+		executeAll(t, fixture.OpenSession(t), otherSQL)
+		executeAll(t, session, "INSERT INTO jobs VALUES ('a'), ('b')")
+		requireValue(t, session, "SELECT group_concat(change_count) FROM audit", "3,3")
+		requireValue(t, session, "SELECT changes() || ',' || total_changes()", "2,7")
+	}
+}

@@ -11,8 +11,11 @@ import (
 // A session is portable while its only state is its counters and its settings. That state is small and
 // gives no access that SQL does not, so a client may keep it, and continue on a new session of any node.
 
-func (s *Session) isPortable() bool {
-	return !s.transaction.isOpen && s.connection == nil && s.failure.kind == failureNone
+func (s *Session) isPortable() bool { return !s.holdsState() && s.failure.kind == failureNone }
+
+// holdsState reports whether the session has state that is not portable and outlasts its next Confirm.
+func (s *Session) holdsState() bool {
+	return s.transaction.isOpen || s.connection != nil || s.failure.kind == failureRolledBack
 }
 
 // AppendState appends the state of the session to buffer, if the session is portable.

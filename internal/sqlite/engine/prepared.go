@@ -26,10 +26,10 @@ type preparedStatement struct {
 	isValidated    bool // its text and arguments have been checked, so a pragma may take effect
 
 	// Recorded by the authorizer.
-	writesMain, writesTemp, hasNestedChangesCall bool
-	readsMain, checksIntegrity                   bool
-	assignment                                   pragmaAssignment
-	writtenTables                                map[string]struct{} // of the main database, by triggers too
+	writesMain, writesTemp     bool
+	readsMain, checksIntegrity bool
+	assignment                 pragmaAssignment
+	writtenTables              map[string]struct{} // of the main database, by triggers too
 
 	returnedRowCount int64 // of the latest run
 	// hasUndefinedEffect means that the latest run failed, and that SQLite has not undone exactly that run.

@@ -137,7 +137,7 @@ func (s *Session) closeLocked(reason error) {
 	if s.closedError != nil {
 		return
 	}
-	s.closedError, s.hasLostState = reason, !s.isPortable()
+	s.closedError, s.hasLostState = reason, s.holdsState()
 	s.endTransaction()
 	s.releaseConnection()
 	if parked := s.takeParked(); parked != nil {

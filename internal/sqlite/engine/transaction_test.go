@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -208,4 +209,19 @@ func TestConfirmCoversEverythingSeen(t *testing.T) {
 		require.Equal(t, step.expected, failure.CodeOf(err), step.sql)
 	}
 	require.Equal(t, []string{"2 true", "2 false", "2 false", "3 true"}, calls)
+}
+
+func TestSessionStaysPortableIfItsDatabaseClosesAfterAFailedBegin(t *testing.T) {
+	fixture, holder := openWithTable(t, engine.Limits{TransactionTimeout: time.Hour})
+	waiter := fixture.OpenSession(t)
+	executeAll(t, holder, "BEGIN IMMEDIATE")
+	_, err := waiter.Execute(engine.WithQueryTimeout(t.Context(), time.Millisecond), &engine.Statement{SQL: "BEGIN IMMEDIATE"}, nil)
+	require.Error(t, err)
+	fixture.Database.Close()
+	require.True(t, waiter.HasUnstartedTransaction())
+	require.NoError(t, waiter.Confirm(t.Context()))
+	_, isPortable := waiter.AppendState(nil)
+	require.True(t, isPortable)
+	_, isPortable = holder.AppendState(nil)
+	require.False(t, isPortable)
 }
