@@ -6,4 +6,6 @@
 
 **Cause:** A status call lies between the confirmation and the request. Leaving the page aborted it, before the attempt was recorded.
 
-**Fix:** open.
+**Fix:** The attempt is recorded first, and the status call continues on another page of the console. If it finds that a second confirmation is needed, the record says that the action was not started. A reload within that round trip still ends the script; the page then reports an unknown outcome.
+
+**Test:** `TestConfirmedActionStartsAfterThePageIsLeft` in `test/console`.

@@ -115,3 +115,33 @@ func TestUndeletionIsConfirmedAndReported(t *testing.T) {
 	b.waitForText("#outcome", expected.Checksum.String())
 	require.Equal(t, expected.content, f.exportTenant("shop").content)
 }
+
+// delayRequestsScript makes the page's requests wait until window.resumeRequests is called.
+const delayRequestsScript = `(() => {
+	const originalFetch = fetch, resumed = new Promise((resolve) => (window.resumeRequests = resolve));
+	window.fetch = (...parameters) => resumed.then(() => originalFetch(...parameters));
+})()`
+
+func TestConfirmedActionStartsAfterThePageIsLeft(t *testing.T) {
+	for kind, answer := range map[string]string{"restore": "shop", "fork": "copy"} {
+		t.Run(kind, func(t *testing.T) {
+			var requestCount atomic.Int32
+			api := http.NewServeMux()
+			api.Handle("/v1/tenants/copy", newStubResponse(failure.Errorf(failure.TenantNotFound, "no such tenant")))
+			api.HandleFunc("/v1/tenants/shop/"+kind, func(writer http.ResponseWriter, request *http.Request) {
+				requestCount.Add(1)
+				newStubResponse(adminapi.Operation{ID: "1", Kind: kind, State: adminapi.OperationRunning}).ServeHTTP(writer, request)
+			})
+			b := openStubTenant(t, api)
+			b.clickElement("#" + kind)
+			b.waitForText("dialog", "shop")
+			b.evaluateScript(delayRequestsScript)
+			b.typeText("#answer", answer+kb.Enter)
+			b.waitForText("body:not(:has(dialog)) h1", "shop")
+			b.clickElement("nav a")
+			b.waitForText("h1", "Fleet")
+			b.evaluateScript("resumeRequests()")
+			require.Eventually(t, func() bool { return requestCount.Load() == 1 }, waitTimeout, 20*time.Millisecond)
+		})
+	}
+}

@@ -1,5 +1,6 @@
 // The actions on a tenant. Each sends the previewed txid, never the typed time.
 /** @import { Operation, Receipt, TenantStatus } from "./types.js" */
+/** @import { OperationOptions } from "./operation.js" */
 /** @import { ActionKind } from "./outcome.js" */
 import { countCommitsBetween } from "./activity.js";
 import { hasErrorCode, loadStatus, reloadStatus, resolvePoint } from "./api.js";
@@ -94,20 +95,26 @@ export function createActions(tenant, signal, onFinished) {
       patchChildren(outcome, createProgress(operation.kind, operation.completed_bytes, operation.total_bytes)));
   }
 
-  /** @type {(kind: Operation["kind"], body?: object, isUndeletion?: boolean) => Promise<void>} */
-  function runOperation(kind, body, isUndeletion) {
-    return showOutcome(kind, async () => followOperation(await startOperation(tenant, kind, body, isUndeletion)));
+  /** @type {(kind: Operation["kind"], options?: OperationOptions) => Promise<void>} */
+  function runOperation(kind, options = {}) {
+    return showOutcome(kind, async () => followOperation(await startOperation(tenant, kind, options)));
   }
 
   /** @param {Receipt} commit */
   async function forkCommit(commit) {
-    const forkName = await promptForForkName(tenant.name, commit);
-    if (!forkName) return;
-    const holder = await loadStatus(forkName, signal).catch((error) => {
-      if (!hasErrorCode(error, "tenant_not_found")) throw error;
+    const body = { name: await promptForForkName(tenant.name, commit), txid: commit.txid };
+    if (!body.name) return;
+    let holder = /** @type {TenantStatus | void} */ (undefined);
+    await runOperation("fork", {
+      body,
+      async checkPrecondition() {
+        holder = await loadStatus(body.name).catch((error) => {
+          if (!hasErrorCode(error, "tenant_not_found")) throw error;
+        });
+        if (holder?.deleted_at) throw new Error(`“${body.name}” is the name of a deleted tenant, which needs a second confirmation`);
+      },
     });
-    if (holder?.deleted_at && !(await confirmNameReuse(holder))) return;
-    await runOperation("fork", { name: forkName, txid: commit.txid });
+    if (holder?.deleted_at && !signal.aborted && (await confirmNameReuse(holder))) await runOperation("fork", { body });
   }
 
   /**
@@ -115,13 +122,19 @@ export function createActions(tenant, signal, onFinished) {
    * @type {(commit: Receipt, warning?: string) => Promise<void>}
    */
   async function restoreCommit(commit, warning) {
-    let confirmed, current = await reloadStatus(tenant, signal);
+    let current = await reloadStatus(tenant, signal), confirmed = current;
     do {
       confirmed = current;
       if (!(await confirmRestore(confirmed, commit, countCommitsBetween(confirmed, commit.txid, confirmed.commit_txid), warning))) return;
-      current = await reloadStatus(tenant, signal);
-    } while (current.deleted_at !== confirmed.deleted_at);
-    await runOperation("restore", { txid: commit.txid }, Boolean(confirmed.deleted_at));
+      await runOperation("restore", {
+        body: { txid: commit.txid },
+        isUndeletion: Boolean(confirmed.deleted_at),
+        async checkPrecondition() {
+          current = await reloadStatus(tenant);
+          if (current.deleted_at !== confirmed.deleted_at) throw new Error("the tenant was deleted or undeleted while the dialog was open");
+        },
+      });
+    } while (current.deleted_at !== confirmed.deleted_at && !signal.aborted);
   }
 
   /** @param {Receipt} commit */

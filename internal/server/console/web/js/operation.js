@@ -11,6 +11,13 @@ import { sleep } from "./tasks.js";
  * @property {Operation} [previousRestore] the result of findLastRestore when the attempt began
  */
 
+/**
+ * @typedef {object} OperationOptions
+ * @property {object} [body]
+ * @property {boolean} [isUndeletion]
+ * @property {() => Promise<void>} [checkPrecondition] prevents the request by throwing; it must not abort when the page is left
+ */
+
 const maxFailedPollCount = 30;
 const keyPrefix = "operations:";
 const missingReply = { state: "failed", error: { code: "outcome_unknown", message: "the page was left before the node replied" } };
@@ -54,13 +61,17 @@ export function findLastRestore(tenant) {
 
 /**
  * Records the attempt before it sends the request, because the page may be reloaded before the reply.
- * @type {(tenant: TenantReference, kind: Operation["kind"], body?: object, isUndeletion?: boolean) => Promise<Operation>}
+ * @type {(tenant: TenantReference, kind: Operation["kind"], options: OperationOptions) => Promise<Operation>}
  */
-export async function startOperation(tenant, kind, body, isUndeletion) {
+export async function startOperation(tenant, kind, { body, isUndeletion, checkPrecondition }) {
   const attemptId = Math.random();
   const record = { attemptId, operation: { ...missingReply, kind, isUndeletion }, previousRestore: findLastRestore(tenant) };
   sessionStorage.setItem(keyPrefix + tenant.id, JSON.stringify(record));
   try {
+    await checkPrecondition?.().catch((error) => {
+      throw new ApiError({ code: "conflict", message: `it was not started: ${error.message}` });
+    });
+    if (loadRecord(tenant)?.attemptId !== attemptId) throw new Error("it was not started: a sign-out or a later action has replaced it");
     const started = await sendWithPreconditions(tenant,
       (query) => callApi(`${getTenantPath(tenant.address)}/${kind}`, { method: "POST", query, body }),
       { expected_id: tenant.id, ...(kind === "restore" && !isUndeletion && { keep_deleted: "true" }) });
