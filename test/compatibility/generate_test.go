@@ -30,7 +30,7 @@ var generatedName = flag.String("generate", "", "name of the directory in testda
 var requiredFeatures = []string{
 	"segment", "snapshot", "archive", "pack", "manifest", "stream_index", "name_index", "node_index",
 	"seal with a tail", "bulk segment", "level 1", "level 2", "level 3", "layer", "fork", "restore", "deleted tenant",
-	"revoked token", "shared fork", "pin",
+	"revoked token", "shared fork", "pin", "manifest_witness",
 }
 
 type generator struct {
