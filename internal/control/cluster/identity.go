@@ -54,14 +54,26 @@ func (m *Membership) WatchAddresses(ctx context.Context, nodes []string) (checkA
 		if failure.IsDamage(err) || failure.CodeOf(err) == failure.NotFound {
 			return nil
 		}
-		if err != nil || stored.URL == "" || stored.URL == urls[node] {
+		if err != nil || stored.URL == "" {
 			return err
 		}
-		if node != m.nodeID {
-			m.storeRecord(stored)
+		if node == m.nodeID {
+			return m.checkOwnRecord(stored)
 		}
+		if stored.URL == urls[node] {
+			return nil
+		}
+		m.storeRecord(stored)
 		return newAddressError(stored.Address, urls[node])
 	}
+}
+
+// checkOwnRecord returns ErrNodeIDInUse if stored is the record of another process.
+func (m *Membership) checkOwnRecord(stored Record) error {
+	if stored.URL != m.Self().URL || stored.ProcessID != "" && stored.ProcessID != m.processID {
+		return fmt.Errorf("%w: node %q has been started again at %s", ErrNodeIDInUse, m.nodeID, stored.URL)
+	}
+	return nil
 }
 
 func newAddressError(current peer.Address, formerURL string) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/control/peer"
 )
 
@@ -53,4 +54,20 @@ func TestMessagesOfAReplacedProcessAreRejected(t *testing.T) {
 	count, err := memberConnection{Conn: local, membership: other, address: replaced.Self().Address}.Read(make([]byte, 1))
 	require.ErrorContains(t, err, address.URL)
 	require.Zero(t, count)
+}
+
+func TestProcessDetectsItsReplacementAtTheSameAddress(t *testing.T) {
+	fleet := newMemoryFleet()
+	replaced := fleet.addNode(t, "")
+	_, err := replaced.Register(t.Context(), func(record *Record) { record.Version = formatgate.SafeguardFormat })
+	require.NoError(t, err)
+	checkAddress := replaced.WatchAddresses(t.Context(), []string{replaced.nodeID})
+	require.NoError(t, checkAddress(replaced.nodeID))
+
+	replacement := NewMembership(fleet.store, replaced.client, Record{Address: replaced.Self().Address})
+	_, err = replacement.Register(t.Context(), func(*Record) {})
+	require.NoError(t, err)
+	require.ErrorIs(t, checkAddress(replaced.nodeID), ErrNodeIDInUse)
+	_, err = replaced.Register(t.Context(), func(*Record) {})
+	require.ErrorIs(t, err, ErrNodeIDInUse)
 }

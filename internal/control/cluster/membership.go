@@ -3,7 +3,7 @@ package cluster
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"crypto/rand"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,9 +38,10 @@ type Membership struct {
 	// FormatGate is opened by a FormatUpgrade.
 	FormatGate *formatgate.Gate
 
-	store  objectstore.Store
-	client *peer.Client
-	nodeID string
+	store     objectstore.Store
+	client    *peer.Client
+	nodeID    string
+	processID string
 
 	placementCursor, targetCursor atomic.Uint64
 	refreshing                    atomic.Bool
@@ -83,6 +84,7 @@ type readyState struct {
 func NewMembership(store objectstore.Store, client *peer.Client, self Record) *Membership {
 	membership := &Membership{
 		FormatGate: new(formatgate.Gate), store: store, client: client, nodeID: self.Node, members: map[string]*member{},
+		processID: rand.Text(),
 	}
 	self.MaxFormat = formatgate.CurrentFormat
 	membership.claimers.byNode = map[string]*failedNode{}
@@ -100,10 +102,11 @@ func (m *Membership) Register(ctx context.Context, change func(*Record)) (Record
 	m.registerMutex.Lock()
 	defer m.registerMutex.Unlock()
 	record := m.Self()
+	record.ProcessID = m.processID
 	change(&record)
 	record, err := writeRecord(ctx, m.store, record, func(stored Record) error {
-		if m.isRegistered && stored.URL != record.URL {
-			return fmt.Errorf("%w: node %q has been started again at %s", ErrNodeIDInUse, m.nodeID, stored.URL)
+		if m.isRegistered {
+			return m.checkOwnRecord(stored)
 		}
 		return nil
 	})
