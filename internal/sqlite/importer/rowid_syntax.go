@@ -81,21 +81,73 @@ func (l tokenList) findWrittenTable() string {
 	return l.get(index).Name()
 }
 
-// findRowIDSource returns the table that qualifies or selects the name at index, or "".
-func (l tokenList) findRowIDSource(index int, triggerTable string) string {
-	switch qualifier := l.get(index - 2).Name(); {
-	case l.get(index - 1).Is("select"):
-		if offset := slices.IndexFunc(l[index:], func(token sqlscript.Token) bool { return token.Is("from") }); offset >= 0 {
-			return l.get(index + offset + 1).Name()
+// findClause returns the index of the keyword that starts the innermost clause around index, or -1.
+func (l tokenList) findClause(index int) int {
+	for depth := 0; index >= 0; index-- {
+		switch token := l[index]; {
+		case token.Is(")"):
+			depth++
+		case token.Is("("):
+			depth = max(depth-1, 0)
+		case depth == 0 && token.Is("select", "from", "where", "on", "by", "having", "limit", "set", "values", "into"):
+			return index
 		}
-		return ""
-	case !l.get(index - 1).Is("."):
-		return ""
-	case qualifier == "new" || qualifier == "old":
-		return strings.ToLower(triggerTable)
-	default:
-		return qualifier
 	}
+	return -1
+}
+
+// findSelectedTable returns the first table of the query whose SELECT is at index, or "".
+func (l tokenList) findSelectedTable(index int) string {
+	for depth := 0; index < len(l) && depth >= 0; index++ {
+		switch token := l[index]; {
+		case token.Is("("):
+			depth++
+		case token.Is(")"):
+			depth--
+		case depth == 0 && token.Is("from"):
+			return l.get(index + 1).Name()
+		}
+	}
+	return ""
+}
+
+// resolveAlias returns the table that name stands for, or name if it is no alias.
+func (l tokenList) resolveAlias(name string) string {
+	for index, token := range l {
+		alias := l.get(index + 2)
+		if alias.Is("as") {
+			alias = l.get(index + 3)
+		}
+		if token.Is("from", "join", ",") && alias.Name() == name && l.get(l.findClause(index)).Is("from", "on") {
+			return l.get(index + 1).Name()
+		}
+	}
+	return name
+}
+
+// findRowIDSource returns the table that qualifies, selects or is updated with the name at index, or "".
+func (l tokenList) findRowIDSource(index int, triggerTable string) string {
+	clauseIndex, qualifier := l.findClause(index), l.get(index-2).Name()
+	switch clause, isQualified := l.get(clauseIndex), l.get(index-1).Is("."); {
+	case isQualified && (qualifier == "new" || qualifier == "old"):
+		return triggerTable
+	case isQualified && clause.Is("by"):
+		return "" // New rowids keep the order of the rows.
+	case isQualified:
+		return l.resolveAlias(qualifier)
+	case l.get(index - 1).Is("as"), l.get(index - 2).Is("count"):
+		return ""
+	case clause.Is("select"):
+		return l.findSelectedTable(clauseIndex)
+	case clause.Is("set"):
+		return l.findWrittenTable()
+	}
+	return ""
+}
+
+// isUsedAsData is false if the rowid of table at index only selects the rows of that table which the statement writes.
+func (l tokenList) isUsedAsData(index int, table string) bool {
+	return table != l.findWrittenTable() || l.get(l.findClause(index)).Is("set", "values")
 }
 
 // onlyLooksUpRow reports whether the name at index ends "FROM table WHERE rowid = new.rowid", or the same with old,

@@ -101,21 +101,40 @@ func (r renumberedTables) isRowIDReadByScan(c *connection, virtualTable string) 
 	return isRead, c.SetAuthorizer(nil)
 }
 
-// findStoredRowIDs returns a table whose new rowids a trigger uses to write another table, apart from externalIndexes.
+// findStoredRowIDs returns a table whose new rowids a trigger stores, or uses to write another table than externalIndexes.
 func (r renumberedTables) findStoredRowIDs(trigger schemaObject, externalIndexes []string) string {
 	if trigger.kind != "trigger" {
 		return ""
 	}
+	triggerTable := strings.ToLower(trigger.table)
+	lastInserted := triggerTable
 	for _, statement := range splitTriggerBody(trigger.sql) {
 		target := statement.findWrittenTable()
-		if target == "" || slices.Contains(externalIndexes, target) {
-			continue
-		}
-		for index, token := range statement {
-			source := statement.findRowIDSource(index, trigger.table)
-			if source != target && slices.Contains(r[source], token.Name()) && !statement.onlyLooksUpRow(index, source, r[source]) {
+		if target != "" && !slices.Contains(externalIndexes, target) {
+			if source := r.findUsedRowIDs(statement, triggerTable, lastInserted); source != "" {
 				return source
 			}
+		}
+		if statement.get(0).Is("insert", "replace") {
+			lastInserted = target
+		}
+	}
+	return ""
+}
+
+// findUsedRowIDs is findStoredRowIDs for one write, in which last_insert_rowid() gives a rowid of lastInserted.
+func (r renumberedTables) findUsedRowIDs(statement tokenList, triggerTable, lastInserted string) string {
+	for index, token := range statement {
+		if _, isRenumbered := r[lastInserted]; isRenumbered && token.Is("last_insert_rowid") && statement.isUsedAsData(index, lastInserted) {
+			return lastInserted
+		}
+		if !slices.Contains(rowIDNames, token.Name()) {
+			continue
+		}
+		source := statement.findRowIDSource(index, triggerTable)
+		if slices.Contains(r[source], token.Name()) && statement.isUsedAsData(index, source) &&
+			!statement.onlyLooksUpRow(index, source, r[source]) {
+			return source
 		}
 	}
 	return ""
