@@ -66,7 +66,12 @@ func (t *Tenant) Export(ctx context.Context) (View, error) {
 	if err != nil {
 		return View{}, err
 	}
-	if err := (commitGate{t}).Confirm(ctx, view.Position().Txid, false); err != nil {
+	err = commitGate{t}.Confirm(ctx, view.Position().Txid, false)
+	if err == nil && !t.executor.local.IsHydrated() {
+		// Once a response has begun, it cannot name a damaged object.
+		err = view.fetchAbsentPages(ctx)
+	}
+	if err != nil {
 		return View{}, errors.Join(err, view.Close())
 	}
 	return view, nil

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -18,6 +19,21 @@ type View struct {
 func (v View) Close() error {
 	defer v.release()
 	return v.View.Close()
+}
+
+// fetchAbsentPages reads every page, which makes the files keep those that they lacked.
+func (v View) fetchAbsentPages(ctx context.Context) error {
+	const bufferBytes = 8 << 20
+	pageSize, pageCount := uint32(v.PageSize()), v.Position().PageCount
+	buffer := make([]byte, min(pageCount, bufferBytes/pageSize)*pageSize)
+	for readCount := uint32(0); readCount < pageCount; {
+		count := min(pageCount-readCount, bufferBytes/pageSize)
+		if err := cmp.Or(ctx.Err(), v.ReadPages(ctx, readCount+1, buffer[:count*pageSize])); err != nil {
+			return err
+		}
+		readCount += count
+	}
+	return nil
 }
 
 func (d *database) openView(ctx context.Context, open func(*pagestore.Store) (*pagestore.View, error)) (View, error) {
