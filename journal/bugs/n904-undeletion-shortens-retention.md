@@ -6,4 +6,6 @@
 
 **Cause.** The fix of [e402](e402-undeleted-fork-lost-its-retention.md) applied the period that the fork had inherited, also if its own was longer.
 
-**Fix.** Open.
+**Fix.** An undeletion keeps the longer period.
+
+**Test.** `TestMakePermanentKeepsARetentionThatASettingHasLengthened`.

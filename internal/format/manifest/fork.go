@@ -117,6 +117,8 @@ func (m *Manifest) GetPermanentRetention() Retention {
 // sourcePeriod, the retention of its source, stands in for a PermanentRetention that is not recorded.
 func (m *Manifest) MakePermanent(sourcePeriod time.Duration) {
 	if m.StopSharing(); m.ExpiresAt != 0 {
-		m.ExpiresAt, m.Retention = 0, cmp.Or(m.GetPermanentRetention(), Retention{Period: max(m.Retention.Period, sourcePeriod)})
+		permanent := cmp.Or(m.GetPermanentRetention(), Retention{Period: sourcePeriod})
+		permanent.Period = max(permanent.Period, m.Retention.Period) // A node's setting may have lengthened it.
+		m.ExpiresAt, m.Retention = 0, permanent
 	}
 }
