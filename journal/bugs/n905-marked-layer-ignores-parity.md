@@ -6,4 +6,6 @@
 
 **Cause.** A scrub repaired a marked segment only if its damage had grown or had left no txid unreadable.
 
-**Fix.** Open.
+**Fix.** Each scrub first tries the parity of every marked layer, and replaces the layer without a new generation. Making it a finding was rejected: a rewrite that fails would start one repair after another. Cost: a scrub reads each marked layer once more.
+
+**Test.** `TestMarkedLayerIsRebuiltFromItsParity` in `internal/backup`.

@@ -181,6 +181,9 @@ func (r *Repairer) recordLoss(ctx context.Context, marks []manifest.Damage) erro
 
 // reviewMarks commits the present state of the marked objects, and returns those that need a repair.
 func (r *Repairer) reviewMarks(ctx context.Context) (verify.Findings, error) {
+	if err := r.recoverMarkedLayers(ctx); err != nil {
+		return nil, err
+	}
 	review, err := r.Scrubber.ReviewMarks(ctx)
 	if err != nil || len(r.Committer.Manifest().Damaged) == 0 {
 		return nil, err
