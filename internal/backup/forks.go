@@ -34,14 +34,17 @@ func (t *Tenant) FindParent(ctx context.Context, position chain.Position) (manif
 	})
 }
 
-// HandleSourceDamage ends the sharing of a fork's base. The snapshot that follows copies the base if it
-// still has a path. Otherwise the fork is repaired from its live database, and lists what is lost.
+// HandleSourceDamage holds a fork's position, and ends the sharing of its base. The snapshot that follows copies
+// the base if it still has a path. Otherwise the fork is repaired from its live database, and lists what is lost.
 func (t *Tenant) HandleSourceDamage(ctx context.Context) error {
 	if t.Manifest().HoldsForkBase() {
 		if err := t.pinMonitor.MarkHeldPathDamaged(ctx); err != nil {
 			return err
 		}
 		t.planner.Wake(0)
+	}
+	if err := t.tracker.RecordSourceDamage(ctx); err != nil {
+		return err
 	}
 	return t.Update(ctx, func(m *manifest.Manifest) error {
 		m.StopSharing()
@@ -59,7 +62,14 @@ func (t *Tenant) repairHeldObjects(ctx context.Context, findings verify.Findings
 	if err := t.repairer.ReplaceHeldSegments(ctx, findings); err != nil {
 		return err
 	}
-	return t.collector.BypassDamagedHeldSnapshots(ctx)
+	if err := t.collector.BypassDamagedHeldSnapshots(ctx); err != nil {
+		return err
+	}
+	if held := t.Manifest().Held; len(held) == 0 || held[0].Reason != manifest.ReasonCreate {
+		return nil
+	}
+	t.planner.Preempt(t.locks.rewrite)
+	return t.locks.rewrite.Run(ctx, func() error { return t.snapshotter.RegenerateHeldSnapshot(ctx) })
 }
 
 // RequestPinCheck states that a fork may no longer need its pin.

@@ -6,4 +6,6 @@
 
 **Cause.** Only the oldest retained snapshot was regenerated from its checksum.
 
-**Fix.** Open.
+**Fix.** The repair of held objects regenerates it too, also for a tombstone.
+
+**Test.** `TestHeldEmptySnapshotIsRegenerated` in `test/lifecycle`.

@@ -6,4 +6,6 @@
 
 **Cause.** It read the source's objects only through the latest txid and a random one, which no longer needed that chunk.
 
-**Fix.** Open.
+**Fix.** The `verify` of a fork that reads its source also restores its oldest restorable txid. The check after a report of damage uses the horizon if the base has expired; it then had no whole restore at all. Cost: a third restore in such a `verify`.
+
+**Test.** `TestVerifyOfAShrunkenForkReadsItsOldestPoint` in `test/lifecycle`.

@@ -42,6 +42,33 @@ func (s *Snapshotter) RebuildOldestSnapshot(ctx context.Context) error {
 	return s.replaceSnapshot(ctx, *oldest, uploaded)
 }
 
+// RegenerateHeldSnapshot replaces a damaged empty snapshot that has expired and that forks still read.
+// The caller excludes the orphan sweep.
+func (s *Snapshotter) RegenerateHeldSnapshot(ctx context.Context) error {
+	m := s.Committer.Manifest()
+	if len(m.Held) == 0 {
+		return nil
+	}
+	first := m.Held[0]
+	empty := regenerateEmptyBase(first, m.PageSize)
+	if empty == nil {
+		return nil
+	}
+	if err := verify.CheckSnapshot(ctx, s.Tenant.DataStore, first); !failure.IsDamage(err) {
+		return err
+	}
+	uploaded, err := Upload(ctx, s.Tenant, first.ID+"-"+newRandomSuffix(), first.Base, empty, "")
+	if err != nil {
+		return err
+	}
+	return s.Committer.Update(ctx, func(m *manifest.Manifest) error {
+		if len(m.Held) > 0 && m.Held[0].ID == first.ID {
+			m.Held[0].Snapshot, m.Held[0].Superseded = &uploaded, false
+		}
+		return nil
+	})
+}
+
 // AddSnapshot gives a generation without a usable snapshot that of source, which is at its base.
 // The caller excludes the same jobs as for RebuildOldestSnapshot.
 func (s *Snapshotter) AddSnapshot(ctx context.Context, generation manifest.Generation, source chain.PageSource) error {

@@ -164,7 +164,8 @@ func (m *Monitor) needsNotification(current *manifest.Manifest, pin manifest.Pin
 	if current.IsBeforeHistory(pin.Txid) {
 		isDamaged = pin.IsPathDamaged || m.isHeldPathDamaged.Load()
 	}
-	if !pin.IsShared || !isDamaged {
+	// A permanent fork reads the same objects until it has its snapshot. A release before format 2 lacks the call.
+	if canNotify := pin.IsShared || pin.IsForkCreated && m.FormatGate.IsOpen(); !canNotify || !isDamaged {
 		return false
 	}
 	_, isNotified := m.notified.Load(pin.Fork)
@@ -177,7 +178,7 @@ func (m *Monitor) FindNotificationTime(current *manifest.Manifest, _ chain.Time)
 	return scheduler.ScheduleIf(isDue, scheduler.Immediately)
 }
 
-// NotifyForks notifies the shared forks whose base is damaged.
+// NotifyForks notifies the forks whose base is damaged.
 func (m *Monitor) NotifyForks(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(checkConcurrency)

@@ -116,7 +116,8 @@ func (f *Forwarder) listUninformedForks(m *manifest.Manifest) (forks []chain.Ten
 	}
 	for _, pin := range m.Pins {
 		containsPin := func(lost manifest.LostRange) bool { return lost.FromTxid <= pin.Txid && pin.Txid <= lost.ToTxid }
-		if pin.IsShared && !f.forkDamage.informed[pin.Fork] && slices.ContainsFunc(f.forkDamage.affected, containsPin) {
+		if (pin.IsShared || pin.IsForkCreated) && !f.forkDamage.informed[pin.Fork] &&
+			slices.ContainsFunc(f.forkDamage.affected, containsPin) {
 			forks = append(forks, pin.Fork)
 		}
 	}

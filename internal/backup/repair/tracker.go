@@ -17,6 +17,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/register"
 )
 
 // maxPendingKeyCount bounds manifest.PendingDamage.Keys. One key already holds the position.
@@ -153,14 +155,7 @@ func (t *Tracker) ConfirmReports(ctx context.Context) error {
 		}
 	}
 	if len(found.Findings) > 0 && !m.IsExpired() {
-		// A damaged archive leaves the extent unknown, until the verification marks it.
-		affected, err := t.Repairer.findAffectedRanges(ctx, found)
-		if err != nil && !failure.IsDamage(err) {
-			return err
-		}
-		t.addConfirmed(found.ListKeys(), affected)
-		t.WakePlanner()
-		if err := t.writeManifest(ctx, nil, nil); err != nil {
+		if err := t.storeConfirmed(ctx, found); err != nil {
 			return err
 		}
 	}
@@ -168,6 +163,33 @@ func (t *Tracker) ConfirmReports(ctx context.Context) error {
 		maps.DeleteFunc(t.reported, func(key string, _ bool) bool { return slices.Contains(keys, key) })
 	})
 	return nil
+}
+
+// RecordSourceDamage holds the position of a fork whose source has recorded damage on the path to its base,
+// until a verification has restored that base. The key of the source's manifest stands for the damaged objects.
+func (t *Tracker) RecordSourceDamage(ctx context.Context) error {
+	if !t.writeMutex.LockUnlessCancelled(ctx) {
+		return ctx.Err()
+	}
+	defer t.writeMutex.Unlock()
+	m := t.Repairer.Committer.Manifest()
+	if !isProtectedByAncestors(m) {
+		return nil
+	}
+	key := register.CopyKeys(catalog.ManifestKey(m.Generations[0].Parent.Tenant))[0]
+	return t.storeConfirmed(ctx, scrub.Result{Findings: verify.Findings{key: nil}})
+}
+
+// storeConfirmed makes a verification of found due, also for a later owner. It requires writeMutex.
+func (t *Tracker) storeConfirmed(ctx context.Context, found scrub.Result) error {
+	// A damaged archive leaves the extent unknown, until the verification marks it.
+	affected, err := t.Repairer.findAffectedRanges(ctx, found)
+	if err != nil && !failure.IsDamage(err) {
+		return err
+	}
+	t.addConfirmed(found.ListKeys(), affected)
+	t.WakePlanner()
+	return t.writeManifest(ctx, nil, nil)
 }
 
 // recordFindings stores what a verification has found, so that a crash before its repair does not forget it.

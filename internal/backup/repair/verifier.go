@@ -241,7 +241,7 @@ func (v *Verifier) checkData(ctx context.Context, all verify.Findings, scan *Sca
 	pendingKeys := v.Tracker.listKeys()
 	if m := v.Committer.Manifest(); len(pendingKeys) > 0 && m.DependsOnSource() {
 		// A fork's own objects say nothing about those of its ancestors, so it restores its whole base.
-		suspectTxids = append(slices.Clone(suspectTxids), m.Generations[0].Base.Txid)
+		suspectTxids = append(slices.Clone(suspectTxids), max(m.Generations[0].Base.Txid, m.Horizon.Txid))
 	}
 	known, err := v.Repairer.reviewMarks(ctx)
 	if err != nil {

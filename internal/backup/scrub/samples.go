@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -31,6 +32,10 @@ func (s *Scrubber) RestoreSamplePoints(
 	}
 	sampled := ranges[rand.N(len(ranges))]
 	txids := []chain.Txid{ranges[len(ranges)-1].ToTxid, sampled.FromTxid + rand.N(sampled.ToTxid-sampled.FromTxid+1)}
+	if scheduler.IsExplicit(ctx) && reader.Manifest().DependsOnSource() {
+		// A fork's later txids may no longer need every object of its source.
+		txids = append(txids, ranges[0].FromTxid)
+	}
 	for _, txid := range moreTxids {
 		containsTxid := func(listed chain.Range) bool { return listed.FromTxid <= txid && txid <= listed.ToTxid }
 		if slices.ContainsFunc(ranges, containsTxid) {

@@ -1,0 +1,130 @@
+package lifecycle_test
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+)
+
+// createSourceOfSeveralChunks returns the key of an inner chunk, which a fork does not read until a statement needs it.
+func (f *fixture) createSourceOfSeveralChunks() (chunkKey string) {
+	f.createTenant(1)
+	f.commit(`CREATE TABLE padding AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 4500)
+		SELECT randomblob(400) || zeroblob(3500) AS data FROM n`)
+	f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+	f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+	f.expireHistory(name)
+	chunks := f.readManifest().Generations[0].Snapshot.Chunks
+	require.Greater(f.t, len(chunks), 2)
+	return chunks[len(chunks)/2].Key
+}
+
+// expireHistory returns once the closed generations of tenantName are held or deleted.
+func (f *fixture) expireHistory(tenantName string) {
+	f.requireSuccess(f.admin.UpdateSettings(f.ctx, tenantName, adminapi.TenantSettings{Retention: "10s"}))
+	time.Sleep(time.Minute)
+	f.requireSuccess(f.admin.UpdateSettings(f.ctx, tenantName, adminapi.TenantSettings{Retention: "24h"}))
+}
+
+func runWithUndetectedDamage(t *testing.T, test func(*fixture)) {
+	settings := newSettingsWithoutVerification()
+	settings.GCGrace = 5 * time.Second
+	runWithSettings(t, settings, test)
+}
+
+func TestExportOfASparseForkNamesTheDamagedObject(t *testing.T) {
+	runWithUndetectedDamage(t, func(f *fixture) {
+		key := f.createSourceOfSeveralChunks()
+		fork := f.createFork(name, "copy", "24h")
+		f.insertRows(1)
+		// The restart empties the block caches.
+		(&timeline{fixture: f}).restartAllNodes(func() { f.damageObjects(emulator.DamageFlip, key) })
+		_, err := f.admin.ExportTenant(f.ctx, fork.Name, io.Discard)
+		f.requireCode(failure.ObjectCorrupt, err)
+		require.ErrorContains(f.t, err, key)
+	})
+}
+
+func TestHeldEmptySnapshotIsRegenerated(t *testing.T) {
+	runWithUndetectedDamage(t, func(f *fixture) {
+		status, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+		require.NoError(f.t, err)
+		f.fillTenant(status, 3)
+		fork := f.createFork(name, "copy", "24h")
+		f.insertRows(1)
+		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		f.expireHistory(name)
+		f.damageObjects(emulator.DamageDelete, f.getHeldKey(manifest.KindSnapshot))
+		require.Error(f.t, f.checkForkBases(fork))
+
+		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
+		time.Sleep(time.Minute)
+		require.NoError(f.t, f.checkForkBases(fork))
+	})
+}
+
+func TestVerifyOfAShrunkenForkReadsItsOldestPoint(t *testing.T) {
+	runWithUndetectedDamage(t, func(f *fixture) {
+		key := f.createSourceOfSeveralChunks()
+		fork := f.createFork(name, "copy", "24h")
+		f.insertRows(1)
+		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, fork.Name, "DROP TABLE padding"))
+		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, fork.Name, "VACUUM"))
+		for range 100 {
+			f.requireSuccess(f.admin.ExecuteSQL(f.ctx, fork.Name, "INSERT INTO items VALUES (1)"))
+		}
+		f.requireSuccess(f.admin.SyncTenant(f.ctx, fork.Name))
+		f.damageObjects(emulator.DamageDelete, key)
+
+		result, err := f.admin.VerifyTenant(f.ctx, fork.Name)
+		require.NoError(f.t, err)
+		require.False(f.t, result.OK)
+		require.Equal(f.t, fork.Receipt.Txid, result.Lost[0].FromTxid)
+	})
+}
+
+func TestForkIsUnprotectedOnceItsSourceHasRecordedTheLossOfItsBase(t *testing.T) {
+	for label, test := range map[string]struct {
+		expiresIn string
+		isHeld    bool
+	}{"held": {"24h", true}, "retained": {"24h", false}, "permanent": {"", false}} {
+		t.Run(label, func(t *testing.T) {
+			runWithUndetectedDamage(t, func(f *fixture) {
+				key := f.createSourceOfSeveralChunks()
+				f.insertRows(1)
+				baseTxid := f.waitForStatus().CommitTxid
+				f.insertRows(1)
+				f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+				f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+				f.refuseUploads("/snapshots/")
+				fork, err := f.admin.ForkTenantWithExpiry(f.ctx, name, "copy", chain.AtTxid(baseTxid), test.expiresIn)
+				require.NoError(f.t, err)
+				f.requireSuccess(f.admin.MoveTenant(f.ctx, fork.Name, f.Machines[1].ID))
+				// The fork can neither upload its snapshot nor meet the damage itself.
+				require.NoError(f.t, f.Store.SetFaults(1,
+					emulator.Rule{Fault: emulator.FaultUnavailable, Method: "PUT", KeyContains: fork.ID.KeyPrefix() + "snapshots/"},
+					emulator.Rule{Fault: emulator.FaultTimeout, Client: f.Machines[1].ID, KeyContains: key}))
+				if test.isHeld {
+					f.expireHistory(name)
+				}
+				f.damageObjects(emulator.DamageDelete, key)
+
+				f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
+				time.Sleep(3 * time.Second)
+				status, err := f.admin.GetStatus(f.ctx, fork.Name)
+				require.NoError(f.t, err)
+				require.False(f.t, status.Protected)
+				require.Empty(f.t, status.Restorable)
+			})
+		})
+	}
+}
