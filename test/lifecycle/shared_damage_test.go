@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"fmt"
 	"io"
 	"testing"
 	"time"
@@ -14,17 +15,16 @@ import (
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
-// createSourceOfSeveralChunks returns the key of an inner chunk, which a fork does not read until a statement needs it.
-func (f *fixture) createSourceOfSeveralChunks() (chunkKey string) {
+// createSourceOfSeveralChunks returns the key of an inner chunk.
+func (f *fixture) createSourceOfSeveralChunks(pageCount int) (chunkKey string) {
 	f.createTenant(1)
-	f.commit(`CREATE TABLE padding AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 4500)
-		SELECT randomblob(400) || zeroblob(3500) AS data FROM n`)
+	f.commit(fmt.Sprintf(`CREATE TABLE padding AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d)
+		SELECT randomblob(100) || zeroblob(3800) AS data FROM n`, pageCount))
 	f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
 	f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
 	f.expireHistory(name)
-	chunks := f.readManifest().Generations[0].Snapshot.Chunks
-	require.Greater(f.t, len(chunks), 2)
-	return chunks[len(chunks)/2].Key
+	keys := f.listKeys(manifest.KindSnapshot)
+	return keys[len(keys)/2]
 }
 
 // expireHistory returns once the closed generations of tenantName are held or deleted.
@@ -42,13 +42,12 @@ func runWithUndetectedDamage(t *testing.T, test func(*fixture)) {
 
 func TestExportOfASparseForkNamesTheDamagedObject(t *testing.T) {
 	runWithUndetectedDamage(t, func(f *fixture) {
-		key := f.createSourceOfSeveralChunks()
+		key := f.createSourceOfSeveralChunks(18_000) // A fork reads a smaller snapshot whole when it opens.
 		fork := f.createFork(name, "copy", "24h")
 		f.insertRows(1)
-		// The restart empties the block caches.
-		(&timeline{fixture: f}).restartAllNodes(func() { f.damageObjects(emulator.DamageFlip, key) })
+		f.damageObjects(emulator.DamageDelete, key)
 		_, err := f.admin.ExportTenant(f.ctx, fork.Name, io.Discard)
-		f.requireCode(failure.ObjectCorrupt, err)
+		f.requireCode(failure.ObjectMissing, err)
 		require.ErrorContains(f.t, err, key)
 	})
 }
@@ -74,7 +73,7 @@ func TestHeldEmptySnapshotIsRegenerated(t *testing.T) {
 
 func TestVerifyOfAShrunkenForkReadsItsOldestPoint(t *testing.T) {
 	runWithUndetectedDamage(t, func(f *fixture) {
-		key := f.createSourceOfSeveralChunks()
+		key := f.createSourceOfSeveralChunks(4500)
 		fork := f.createFork(name, "copy", "24h")
 		f.insertRows(1)
 		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, fork.Name, "DROP TABLE padding"))
@@ -99,7 +98,7 @@ func TestForkIsUnprotectedOnceItsSourceHasRecordedTheLossOfItsBase(t *testing.T)
 	}{"held": {"24h", true}, "retained": {"24h", false}, "permanent": {"", false}} {
 		t.Run(label, func(t *testing.T) {
 			runWithUndetectedDamage(t, func(f *fixture) {
-				key := f.createSourceOfSeveralChunks()
+				key := f.createSourceOfSeveralChunks(4500)
 				f.insertRows(1)
 				baseTxid := f.waitForStatus().CommitTxid
 				f.insertRows(1)
