@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
@@ -103,6 +104,37 @@ func TestDrainRefusesAQuarantinedLog(t *testing.T) {
 		time.Sleep(time.Minute)
 		f.requireDrainConflict(gone, "quarantine/")
 	})
+}
+
+func TestDrainOfAReplicaWithALostIndexWaitsOnlyForCompaction(t *testing.T) {
+	for subtest, isRestarted := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(subtest, func(t *testing.T) {
+			runWithNodes(t, 3, func(f *fixture) {
+				f.createTenant(3)
+				former, drained := f.readManifest().Owner.Stream, f.Machines[1]
+				f.refuseUploads("/segments/")
+				bringBack := f.takeDown(f.owner)
+				if f.waitForFailover(f.owner) == drained {
+					drained = f.Machines[2]
+				}
+				bringBack()
+				time.Sleep(time.Minute)
+				f.deleteRegister(pack.IndexKey(former))
+				if isRestarted {
+					f.takeDown(drained)()
+				}
+				f.requireDrainConflict(drained, "replicas/"+f.owner.ID)
+
+				f.refuseUploads()
+				f.waitUntil(func() error {
+					_, err := f.admin.CompactTenant(f.ctx, name)
+					return err
+				})
+				f.waitUntil(f.checkEveryTxid)
+				f.requireSuccess(f.connect(drained).DrainNode(f.ctx, drained.ID))
+			})
+		})
+	}
 }
 
 func TestDrainRefusesTheOnlyNodeThatCanBeAReplica(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -160,6 +161,16 @@ func TestAcceptedLossFirstRepairsAPackFromAReplicaThatKeptRunning(t *testing.T) 
 			f.acceptLoss(machine)
 		}
 		f.requireGaps(3, 1)
+	})
+}
+
+func TestAcceptLossNamesTheTxidAfterARepairedPack(t *testing.T) {
+	runWithNodes(t, 3, func(f *fixture) {
+		f.loseTwoMachinesAndAPack()
+		time.Sleep(10 * time.Second)
+		result, err := f.admin.AcceptLoss(f.ctx, f.owner.ID, adminapi.AcceptLossRequest{Confirm: f.owner.ID})
+		require.NoError(f.t, err)
+		require.Equal(f.t, adminapi.List[adminapi.TenantAtRisk]{{Name: name, ID: f.id, BackupTxid: 4}}, result.Tenants)
 	})
 }
 

@@ -56,6 +56,45 @@ func TestPackThatReturnsAfterAnAcceptedLossRestoresItsTxids(t *testing.T) {
 	}
 }
 
+// returnPackAfterLoss loses every disk and the pack of txid 3, accepts that loss, and puts the pack back.
+func (f *fixture) returnPackAfterLoss(key string) {
+	putBack := f.saveObjects(key)
+	f.damageObjects(emulator.DamageDelete, key)
+	f.loseDisks(f.Machines)
+	f.refuseUploads()
+	f.requireRowCount(f.admin, 1)
+	time.Sleep(time.Minute)
+	putBack()
+}
+
+func TestRecoveredGapRestoresTheClosedTimesAfterItsLastCommit(t *testing.T) {
+	runWithNodes(t, 3, func(f *fixture) {
+		f.createTenant(3)
+		time.Sleep(30 * time.Second)
+		closedTime := chain.TimeOf(f.waitForStatus().BackupTime)
+		f.returnPackAfterLoss(f.listKeys(manifest.KindPack)[2])
+		f.requireRecoveredGap()
+		restored, err := f.restorePoint(chain.AtTime(closedTime))
+		require.NoError(f.t, err)
+		require.Equal(f.t, chain.Txid(4), restored.Position.Txid)
+		_, err = f.restorePoint(chain.AtTime(closedTime + 1))
+		f.requireCode(failure.ObjectMissing, err)
+	})
+}
+
+func TestPackOfAFormerOwnerThatReturnsAfterAnAcceptedLossRestoresItsTxids(t *testing.T) {
+	runWithNodes(t, 3, func(f *fixture) {
+		f.createTenant(2)
+		key := f.listKeys(manifest.KindPack)[2]
+		f.refuseUploads("/segments/")
+		f.requireSuccess(f.admin.MoveTenant(f.ctx, name, f.Machines[1].ID))
+		f.insertRows(1)
+		time.Sleep(30 * time.Second)
+		f.returnPackAfterLoss(key)
+		f.requireRecoveredGap()
+	})
+}
+
 // requireRecoveredGap checks that the txids through 4 restore after a verification, also without their packs.
 func (f *fixture) requireRecoveredGap() {
 	for range 2 {

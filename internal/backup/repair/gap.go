@@ -22,12 +22,16 @@ func (r *Repairer) recoverGaps(ctx context.Context) error {
 		if !isMissing || m.Compacted.Txid < gap.Base.Txid || !r.FormatGate.Allows(formatgate.SafeguardFormat) {
 			continue
 		}
-		id, _ := stream.ParseStreamOfKey(gap.Key)
-		tails, err := stream.ReadRetiredTails(ctx, r.Tenant.DataStore, id, m.Tenant, missing)
-		if err == nil {
-			err = r.recoverGap(ctx, missing, r.listTailSources(ctx, id, tails))
+		var sources []recordSource
+		lostStream, _ := stream.ParseStreamOfKey(gap.Key)
+		for _, id := range append([]chain.StreamID{lostStream}, gap.FormerStreams...) {
+			tails, err := stream.ReadRetiredTails(ctx, r.Tenant.DataStore, id, m.Tenant, missing)
+			if err != nil && !failure.IsDamage(err) {
+				return err
+			}
+			sources = append(sources, r.listTailSources(ctx, id, tails)...)
 		}
-		if err != nil && !failure.IsDamage(err) {
+		if err := r.recoverGap(ctx, missing, sources); err != nil && !failure.IsDamage(err) {
 			return err
 		}
 	}

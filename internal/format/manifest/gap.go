@@ -32,6 +32,10 @@ type Gap struct {
 	// Recovered, if set, is the last of the published transactions after Parent that segments hold again.
 	// They restore, but Base does not follow from them.
 	Recovered chain.Position `json:"recovered,omitzero"`
+	// FormerStreams, besides the stream of Key, have packs with the published transactions after Parent.
+	FormerStreams []chain.StreamID `json:"former_streams,omitempty"`
+	// ClosedTime is that of the last of those transactions.
+	ClosedTime chain.Time `json:"closed_time,omitzero"`
 }
 
 // NewGap returns the gap after lastIntact, in a chain that ends at head and of whose lost commits none is after endTime.
@@ -43,6 +47,19 @@ func NewGap(lastIntact chain.Position, head Head, endTime chain.Time, key string
 	gap.Base.Txid = head.Position.Txid + GapTxidCount
 	gap.Base.Time = max(endTime, gap.FromTime, head.ClosedTime, head.Position.Time) + 1
 	return gap
+}
+
+// RecordPublication stores what the recovery of the gap's published txids needs from m, whose chain ends at head.
+func (g *Gap) RecordPublication(m *Manifest, head Head) {
+	if g.Parent.Txid == head.Position.Txid {
+		return
+	}
+	g.ClosedTime = head.ClosedTime
+	for _, owner := range m.FormerOwners {
+		if owner.Stream != m.Owner.Stream && !slices.Contains(g.FormerStreams, owner.Stream) {
+			g.FormerStreams = append(g.FormerStreams, owner.Stream)
+		}
+	}
 }
 
 // ContainsTxid reports whether txid is retired.
@@ -63,6 +80,9 @@ func (m *Manifest) RecoverGap(last chain.Position) {
 	for index := range m.Gaps {
 		if gap := &m.Gaps[index]; gap.ContainsTxid(last.Txid) {
 			gap.Recovered, gap.FromTime = last, last.Time+1
+			if _, isIncomplete := gap.FindUnrecoveredRange(); !isIncomplete {
+				gap.FromTime = max(gap.FromTime, min(gap.ClosedTime+1, gap.Base.Time-1))
+			}
 		}
 	}
 }

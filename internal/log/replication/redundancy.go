@@ -9,8 +9,11 @@ import (
 	"slices"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
 	"bilberry.dev/bilberry/internal/log/stream"
 )
@@ -112,6 +115,8 @@ func (r *replica) checkIsPublished(ctx context.Context, end uint64) error {
 	s := r.service
 	index, err := stream.ReadPublishedIndex(ctx, s.options.Store, r.log.Stream)
 	switch {
+	case stream.IsIndexLost(err) && !s.queryOwner(ctx, r.log).Has(protocol.FlagAlive): // A working owner rewrites it.
+		return r.checkCommitsAreCompacted(ctx, err)
 	case err != nil:
 		return err
 	case classifyEpoch(index, r.log.Epoch) == protocol.EpochSealed:
@@ -121,6 +126,31 @@ func (r *replica) checkIsPublished(ctx context.Context, end uint64) error {
 		return errors.New("the copy has not been compared with the seal")
 	case index.Epoch != r.log.Epoch || index.ShippedOffset < end:
 		return fmt.Errorf("the store lacks frames below offset %d; start the nodes that are down", end)
+	}
+	return nil
+}
+
+// checkCommitsAreCompacted compares the copy with its tenants' backups, because indexErr reports a lost stream index.
+// Nothing rebuilds that of a stream without tenants.
+func (r *replica) checkCommitsAreCompacted(ctx context.Context, indexErr error) error {
+	lastCommits := map[chain.TenantID]chain.Position{}
+	for entry, err := range r.readEntries() {
+		if err != nil {
+			return err
+		}
+		if entry.Kind == nodelog.KindRecord && entry.Record.Final {
+			lastCommits[entry.Tenant] = entry.Record.Position
+		}
+	}
+	for _, tenant := range pack.SortTenants(lastCommits) {
+		checkIsCompacted := r.service.options.CheckIsCompacted
+		if checkIsCompacted == nil {
+			return indexErr
+		}
+		if err := checkIsCompacted(ctx, tenant, lastCommits[tenant]); err != nil {
+			return fmt.Errorf("%w, and %w; if that lasts and `bilberry node accept-loss %s --dry-run` finds no loss, "+
+				"stop this node and move the directory off its disk", indexErr, err, r.log.Stream.Node)
+		}
 	}
 	return nil
 }

@@ -16,7 +16,6 @@ import (
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/log/replication/protocol"
 	"bilberry.dev/bilberry/internal/log/stream"
-	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // The protocol releases the frames that the stream index covers. A replica keeps them on disk until their pieces
@@ -145,8 +144,8 @@ func (r *replica) checkPieces(ctx context.Context) error {
 		return nil
 	}
 	pieces, err := r.service.listUncompactedPieces(ctx, r.log)
-	if errors.Is(err, objectstore.ErrNotFound) && !r.isCompared.Load() {
-		return nil // The owner has never opened its stream.
+	if stream.IsIndexLost(err) {
+		return r.checkCommitsAreCompacted(ctx, err)
 	} else if err != nil {
 		return err
 	}
@@ -154,14 +153,17 @@ func (r *replica) checkPieces(ctx context.Context) error {
 }
 
 func (r *replica) repairPieces(ctx context.Context, pieces []stream.TenantPiece) error {
-	entries := readHeldEntries(func(offset uint64) (protocol.Message, error) {
+	return stream.RepairPieces(ctx, r.service.options.Store, r.log.Stream, pieces, r.readEntries())
+}
+
+func (r *replica) readEntries() nodelog.Entries {
+	return readHeldEntries(func(offset uint64) (protocol.Message, error) {
 		replies := answerRead(protocol.Message{Log: r.log, Offset: offset}, r.storage.findFile(offset))
 		if len(replies) == 0 {
 			return protocol.Message{}, fmt.Errorf("the copy of %s is temporarily unreadable at offset %d", r.log, offset)
 		}
 		return replies[0], nil
 	})
-	return stream.RepairPieces(ctx, r.service.options.Store, r.log.Stream, pieces, entries)
 }
 
 // readHeldEntries yields the entries of a copy across its gaps, up to the first damaged frame. read returns its KindFrames.

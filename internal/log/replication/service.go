@@ -48,6 +48,8 @@ type Options struct {
 	MaxRetainedBytes int64
 	// CompactedTxid, if set, makes a sealed copy stay until the pieces of its epoch end at or below that txid.
 	CompactedTxid stream.CompactedTxidFunc
+	// CheckIsCompacted, if set, fails unless the tenant's backup has position and needs no pack up to it.
+	CheckIsCompacted func(ctx context.Context, tenant chain.TenantID, position chain.Position) error
 	// Clock gives the time that a seal closes.
 	Clock clock.Clock
 	// TimeRecorder is that of stream.SealOptions.

@@ -44,6 +44,9 @@ func (b backend) AcceptLoss(ctx context.Context, nodeID string, dryRun bool) (ad
 	if errors.Is(err, errLogIsSafe) && hasOtherLoss || stream.IsIndexLost(err) && hasLostIndex && dryRun {
 		err = nil
 	}
+	if err == nil && !dryRun {
+		b.updateSurvivingTxids(ctx, result.Tenants)
+	}
 	slices.SortFunc(result.Tenants, func(a, b adminapi.TenantAtRisk) int { return cmp.Compare(a.Name, b.Name) })
 	return result, cmp.Or(err, claimErr)
 }
@@ -62,6 +65,46 @@ func (b backend) acceptLogLoss(ctx context.Context, record cluster.Record, resul
 	}
 	_, err = b.replication.Recover(ctx, record.Stream(), true)
 	return err
+}
+
+// updateSurvivingTxids follows a seal, which may have repaired packs and published commits from the remaining copies.
+func (b backend) updateSurvivingTxids(ctx context.Context, tenants []adminapi.TenantAtRisk) {
+	var group errgroup.Group
+	group.SetLimit(readConcurrency)
+	for index, tenant := range tenants {
+		group.Go(func() error {
+			txid, err := b.readSurvivingTxid(ctx, tenant)
+			if err == nil {
+				tenants[index].BackupTxid = txid
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		slog.Warn("a tenant may continue from a later txid than the accepted loss reports", "error", err)
+	}
+}
+
+func (b backend) readSurvivingTxid(ctx context.Context, tenant adminapi.TenantAtRisk) (chain.Txid, error) {
+	reader, err := restore.Open(ctx, b.store, tenant.ID)
+	if err != nil {
+		return 0, err
+	}
+	txid, err := findLastReadableTxid(ctx, reader)
+	// An owner may have added the gap already, and committed after it.
+	if gaps := reader.Manifest().Gaps; len(gaps) > 0 && gaps[len(gaps)-1].Base.Txid > tenant.BackupTxid {
+		return gaps[len(gaps)-1].Parent.Txid, nil
+	}
+	return txid, err
+}
+
+// findLastReadableTxid returns the txid from which the tenant continues, which precedes the head if a pack is lost too.
+func findLastReadableTxid(ctx context.Context, reader *restore.Reader) (chain.Txid, error) {
+	head, _, err := reader.Head(ctx)
+	if err == nil {
+		head, err = reader.FindLastReadable(ctx, head)
+	}
+	return head.Txid, err
 }
 
 // acceptDamagedTenants adds the tenants that wait for the files on the node of record
@@ -145,9 +188,6 @@ func (b backend) assessTenant(ctx context.Context, id chain.StreamID, tenantID c
 	if err != nil {
 		return adminapi.TenantAtRisk{ID: tenantID}, true, err
 	}
-	head, _, err := reader.Head(ctx)
-	if err == nil {
-		head, err = reader.FindLastReadable(ctx, head) // The tenant continues from there if a pack is lost too.
-	}
-	return adminapi.TenantAtRisk{Name: reader.Manifest().Name, ID: tenantID, BackupTxid: head.Txid}, true, err
+	txid, err := findLastReadableTxid(ctx, reader)
+	return adminapi.TenantAtRisk{Name: reader.Manifest().Name, ID: tenantID, BackupTxid: txid}, true, err
 }

@@ -1,6 +1,30 @@
 package node
 
-import "context"
+import (
+	"context"
+	"fmt"
+
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+)
+
+// checkIsCompacted implements replication.Options.CheckIsCompacted.
+func (n *node) checkIsCompacted(ctx context.Context, id chain.TenantID, position chain.Position) error {
+	reader, err := restore.Open(ctx, n.storeGate, id)
+	if err != nil || reader.Manifest().IsExpired() {
+		return err
+	}
+	if position.Txid <= reader.Manifest().FindFormerStreamReleaseTxid() {
+		stored, err := reader.Resolve(ctx, chain.AtTxid(position.Txid))
+		if failure.CodeOf(err) == failure.PointExpired {
+			return nil
+		} else if err != nil || stored == position {
+			return err
+		}
+	}
+	return fmt.Errorf("no segment of tenant %q has its txid %d", reader.Manifest().Name, position.Txid)
+}
 
 // mayReplaceReplica reports whether the log of owner may get further commits, for which it needs another replica.
 func (b backend) mayReplaceReplica(ctx context.Context, owner string) (bool, error) {

@@ -196,6 +196,7 @@ func (n *node) newReplication(lifetime context.Context) (*replication.Service, e
 		DiskReserveBytes:     settings.MinFreeDiskBytes,
 		MaxRetainedBytes:     settings.MaxLogBytes,
 		CompactedTxid:        n.readCompactedTxid,
+		CheckIsCompacted:     n.checkIsCompacted,
 		Clock:                n.clock.Now,
 		TimeRecorder:         n.timeRecorder,
 		NodeID:               settings.NodeID,
