@@ -3,18 +3,20 @@ package backup
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
+	"bilberry.dev/bilberry/internal/store/segmentstore"
 )
 
 func TestListedLossStaysListedUntilTheRepairHasItsSnapshot(t *testing.T) {
@@ -103,14 +105,80 @@ func TestLostOmitsTheTxidsBetweenTwoDamagedBlocksOfALayer(t *testing.T) {
 		report, err := d.tenant.Verify(n.ctx)
 		require.NoError(t, err)
 		require.NotEmpty(t, report.Lost)
-		var violation error
-		for _, lost := range report.Lost {
-			for txid := lost.FromTxid; txid <= lost.ToTxid; txid++ {
-				if _, err := n.restorePoint(d, chain.AtTxid(txid)); err == nil {
-					violation = fmt.Errorf("txid %d is listed as lost, but restores", txid)
-				}
-			}
-		}
-		knownbug.ExpectFailure(t, "j6", "is listed as lost, but restores", violation)
+		n.requireAccurateStatus(d)
+		n.requireAccurateTimes(d)
 	})
+}
+
+func TestLostOmitsTheTxidsAtWhichADamagedPageIsTruncatedOrReplaced(t *testing.T) {
+	runNode(t, withoutVerification, func(t *testing.T, n *node) {
+		d, opened := n.writeLayerOfSmallBlocks()
+		for _, pageCount := range []int{2, 2, 4, 4} {
+			n.commitResize(d, pageCount)
+			advanceClock(time.Second)
+		}
+		n.writeSegments(d, 2, 2)
+		n.deleteCompactedPacks()
+		key, offset := opened.LocateBlock(len(opened.Index.Blocks) - 1) // It holds page 3, which txid 60 adds.
+		n.flipByte(key, offset+50)
+		report, err := d.tenant.Verify(n.ctx)
+		require.NoError(t, err)
+		n.requireAccurateStatus(d)
+		n.requireAccurateTimes(d)
+		require.Len(t, report.Lost, 1)
+		require.Equal(t, [2]chain.Txid{60, 62}, [2]chain.Txid{report.Lost[0].FromTxid, report.Lost[0].ToTxid})
+		n.requirePageReads(d, 66)
+	})
+}
+
+// writeLayersOfVaryingSize returns a tenant that shrinks and grows at random, and its first layer, which its log lacks.
+func (n *node) writeLayersOfVaryingSize() (*database, *segmentstore.Layer) {
+	const transactionCount = 12
+	d := n.createDatabase()
+	commitLayer := func() {
+		for range transactionCount {
+			n.writesImages = n.random.IntN(6) == 0
+			n.commitResize(d, 2+n.random.IntN(4))
+			advanceClock(time.Millisecond)
+		}
+	}
+	commitLayer()
+	records, _ := d.ReadRecords(0, transactionCount)
+	options := segmentstore.UploadOptions{Level: compaction.TopLevel, BlockSize: 1000}
+	refs, err := segmentstore.UploadLayers(n.ctx, n.store, d.id, records, options)
+	require.NoError(n.t, err)
+	advanceClock(7 * time.Minute)
+	n.replaceFirstSegment(d, refs[0])
+	for range 2 {
+		commitLayer()
+		advanceClock(7 * time.Minute)
+	}
+	opened, err := segmentstore.OpenLayer(n.ctx, n.store, refs[0])
+	require.NoError(n.t, err)
+	return d, opened
+}
+
+func TestLostIsExactAfterDamageToTwoBlocksOfAShrinkingDatabase(t *testing.T) {
+	for _, seed := range []uint64{0, 1, 25, 26} { // The last two have a block whose last page is replaced within its layer.
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { checkLossOfEachBlock(t, seed) })
+	}
+}
+
+func checkLossOfEachBlock(t *testing.T, seed uint64) {
+	for blockIndex, blockCount := 0, 1; blockIndex < blockCount; blockIndex++ {
+		runNode(t, withoutVerification, func(t *testing.T, n *node) {
+			n.random = rand.New(rand.NewPCG(seed, 0))
+			d, opened := n.writeLayersOfVaryingSize()
+			blockCount = len(opened.Index.Blocks) + len(opened.Index.Table)
+			n.deleteCompactedPacks()
+			for _, damagedIndex := range []int{blockIndex, (blockIndex + blockCount/2) % blockCount} {
+				key, offset := opened.LocateBlock(damagedIndex)
+				n.flipByte(key, offset+50)
+				_, err := d.tenant.Verify(n.ctx)
+				require.NoError(t, err)
+				n.requireAccurateStatus(d)
+				n.requireAccurateTimes(d)
+			}
+		})
+	}
 }

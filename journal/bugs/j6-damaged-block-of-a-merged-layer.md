@@ -14,6 +14,12 @@
 
 Two sparse copies that each lacked a part of one range were not combined, because a read asked each for the whole range. A read that no copy can serve is now halved, down to one page. If a page is in no copy, a range of 2,048 pages costs up to 12 attempts instead of one. `TestSparseCopiesProvideARangeBetweenThem` shows it.
 
-## Open
+## `lost` listed txids that restore
 
-`lost` still lists points that restore. A damage mark has one range, so it spans everything between two damaged blocks of a layer. It also ignores truncations, and images in later layers. Such a point restores by its txid, but `restorable` omits it. A fix needs several ranges in a mark, which is a format change, and a comparison of the page indexes of later layers. It was not attempted. `TestLostOmitsTheTxidsBetweenTwoDamagedBlocksOfALayer` is expected to fail.
+A mark had one range, so it spanned everything between two damaged blocks. It also ignored truncations, and images in later layers.
+
+An object now has one mark for each run of lost txids, which needs no new field. `verify.ListLosses` follows the damaged pages through the table and the later layers of the generation. It runs after the repair has started its generation, and in each later verification. Bisecting with test restores was rejected: a truncation makes the lost txids non-contiguous, so it would list points that fail. So did a first model that treated each page alone: a restore skips a block of several pages only if later layers replace them all. Random histories showed that, and 120 of them now agree with the restores.
+
+The cost: each verification of such a tenant reads those tables, until every damaged page is replaced. `lost` stays an upper bound beyond 16 runs for one object, past the end of the generation, and for damage to other objects than a layer's blocks. That breaks no promise: P8 requires that every lost point is listed, and C12 that the loss ends at the next snapshot.
+
+`TestLostIsExactAfterDamageToTwoBlocksOfAShrinkingDatabase` and the two tests `TestLostOmitsTheTxids...` restore every txid and compare.

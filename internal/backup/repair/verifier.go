@@ -331,7 +331,13 @@ func (v *Verifier) runRepair(ctx context.Context, found scrub.Result) error {
 		return err
 	}
 	v.CompactAncestors(ctx)
-	return v.Repairer.repairChain(ctx, found)
+	isSegment := func(object verify.Object) bool { return object.Kind == manifest.KindSegment }
+	if err := v.Repairer.repairChain(ctx, found); err != nil || !slices.ContainsFunc(found.Objects, isSegment) {
+		return err
+	}
+	// The layers up to the new generation may replace the pages of a damaged block.
+	_, err = v.Repairer.reviewMarks(ctx)
+	return err
 }
 
 func (v *Verifier) verifyLiveDatabase(ctx context.Context) error {

@@ -19,18 +19,19 @@ import (
 type MarkReview struct {
 	// Findings are the objects that have lost more than their marks say, or that can now be rewritten.
 	Findings verify.Findings
-	// revised maps the key of a mark to its new value, or to nil if the object is intact again.
-	revised map[string]*manifest.Damage
+	// revised maps the key of a mark to the marks that replace it, or to nil if the object is intact again.
+	revised map[string][]manifest.Damage
 }
 
 // ApplyTo revises the marks of m.
 func (r MarkReview) ApplyTo(m *manifest.Manifest) {
 	var marks []manifest.Damage
+	isReplaced := map[string]bool{}
 	for _, mark := range m.Damaged {
 		if revised, ok := r.revised[mark.Key]; !ok {
 			marks = append(marks, mark)
-		} else if revised != nil {
-			marks = append(marks, *revised)
+		} else if !isReplaced[mark.Key] {
+			marks, isReplaced[mark.Key] = append(marks, revised...), true
 		}
 	}
 	m.Damaged = marks
@@ -39,7 +40,7 @@ func (r MarkReview) ApplyTo(m *manifest.Manifest) {
 // ReviewMarks reads every marked object that the manifest references.
 func (s *Scrubber) ReviewMarks(ctx context.Context) (MarkReview, error) {
 	m, store := s.Committer.Manifest(), s.Tenant.DataStore
-	review := MarkReview{Findings: verify.Findings{}, revised: map[string]*manifest.Damage{}}
+	review := MarkReview{Findings: verify.Findings{}, revised: map[string][]manifest.Damage{}}
 	if len(m.Damaged) == 0 {
 		return review, nil
 	}
@@ -104,7 +105,11 @@ func (s *Scrubber) reviewSegment(ctx context.Context, m *manifest.Manifest, ref 
 		// The objects are as they were written, and do not decode.
 		damaged[marks[0].Key] = failure.NewCorrupt(marks[0].Key, chain.ErrMalformed)
 	}
-	hasGrown := !slices.ContainsFunc(marks, extent.IsWithin)
+	losses, err := s.listLosses(ctx, m, ref, extent)
+	if err != nil {
+		return err
+	}
+	hasGrown := slices.ContainsFunc(losses, func(loss verify.Extent) bool { return !isListed(loss, marks, ref) })
 	canBeRewritten := len(damaged) > 0 && extent.IsZero() && marks[0].Range != (chain.Range{})
 	if hasGrown || canBeRewritten {
 		maps.Copy(review.Findings, damaged)
@@ -112,13 +117,40 @@ func (s *Scrubber) reviewSegment(ctx context.Context, m *manifest.Manifest, ref 
 	}
 	for _, mark := range marks {
 		if damage := damaged[mark.Key]; damage != nil {
-			mark.Code, mark.Range, mark.Skippable = damage.Code, extent.Range, extent.IsSkippable
-			review.revised[mark.Key] = &mark
+			review.revised[mark.Key] = nil
+			for _, loss := range losses {
+				mark.Code, mark.Range, mark.Skippable = damage.Code, loss.Range, loss.IsSkippable
+				review.revised[mark.Key] = append(review.revised[mark.Key], mark)
+			}
 		} else if len(damaged) == 0 {
 			review.revised[mark.Key] = nil
 		}
 	}
 	return nil
+}
+
+// listLosses is verify.ListLosses with the segments that follow ref. Those of a lost archive are left out.
+func (s *Scrubber) listLosses(ctx context.Context, m *manifest.Manifest, ref segment.Ref, extent verify.Extent) ([]verify.Extent, error) {
+	generations, err := catalog.ReadGenerations(ctx, s.Tenant.DataStore, m)
+	if err != nil && !failure.IsDamage(err) {
+		return nil, err
+	}
+	segments := []segment.Ref{ref}
+	for _, generation := range generations {
+		index := slices.IndexFunc(generation.Segments, func(other segment.Ref) bool { return other.Objects[0].Key == ref.Objects[0].Key })
+		if index >= 0 {
+			segments = generation.Segments[index:]
+		}
+	}
+	return verify.ListLosses(ctx, s.Tenant.DataStore, extent, segments)
+}
+
+// isListed reports whether marks exclude the txids of ref that are in loss. Later txids also depend on other segments.
+func isListed(loss verify.Extent, marks []manifest.Damage, ref segment.Ref) bool {
+	return loss.Range.FromTxid > ref.Last.Txid || slices.ContainsFunc(marks, func(mark manifest.Damage) bool {
+		mark.Skippable = mark.Skippable && mark.Range.ToTxid <= ref.Last.Txid
+		return loss.IsWithin(mark)
+	})
 }
 
 // AuditObjects returns the referenced objects that are missing or have the wrong size, beyond what their marks say.

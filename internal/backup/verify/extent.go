@@ -19,6 +19,8 @@ type Extent struct {
 	Range chain.Range
 	// IsSkippable is set if Range.ToTxid and later txids restore without what is damaged.
 	IsSkippable bool
+	// damage is set for a layer whose index is intact.
+	damage *layerDamage
 }
 
 // IsZero reports whether every transaction can be read.

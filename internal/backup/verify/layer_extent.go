@@ -16,6 +16,12 @@ import (
 // noEnd is the end of a loss that only a later snapshot ends.
 const noEnd = chain.Txid(math.MaxUint64)
 
+// layerDamage lists the damaged blocks of a layer in ascending order.
+type layerDamage struct {
+	opened       *segmentstore.Layer
+	blockIndexes []int
+}
+
 // measureLayer is MeasureSegment for a layer. The extent spans the losses of all its damaged blocks.
 func measureLayer(ctx context.Context, store objectstore.Store, ref segment.Ref) (Extent, error) {
 	extent := newWholeExtent(ref)
@@ -24,6 +30,7 @@ func measureLayer(ctx context.Context, store objectstore.Store, ref segment.Ref)
 		return extent, Findings{}.AddDamage(err)
 	}
 	start, end := noEnd, chain.Txid(0)
+	extent.damage = &layerDamage{opened: opened}
 	for _, object := range ref.Objects {
 		stored, err := objectstore.GetValidated(ctx, store, object.Key, object.CheckContent)
 		if err != nil && !failure.IsDamage(objectstore.ClassifyReadError(object.Key, err)) {
@@ -31,6 +38,7 @@ func measureLayer(ctx context.Context, store objectstore.Store, ref segment.Ref)
 		}
 		for blockIndex := range opened.FindDamagedBlocks(object, stored.Data) {
 			blockStart, blockEnd := findDependentTxids(opened.Index, blockIndex)
+			extent.damage.blockIndexes = append(extent.damage.blockIndexes, blockIndex)
 			start, end = min(start, blockStart), max(end, blockEnd)
 		}
 	}

@@ -78,7 +78,7 @@ func computeLostRanges(m *manifest.Manifest, generations []manifest.Generation, 
 			continue
 		}
 		next := findNextSnapshotBase(m, generations, lost.FromTxid, head)
-		if damage.Skippable {
+		if damage.Skippable && damage.Range.ToTxid < next.Txid {
 			next = chain.Position{Txid: damage.Range.ToTxid, Time: damage.Range.ToTime}
 		}
 		if next.Txid > lost.FromTxid {

@@ -140,8 +140,13 @@ func (x *Index) selectBlocks(
 
 // FindReplacementTxid returns the txid from which SelectBlocks no longer selects the block at index, or 0.
 func (x *Index) FindReplacementTxid(index int) chain.Txid {
+	return x.FindPageReplacementTxid(index, x.Blocks[index].FirstPage)
+}
+
+// FindPageReplacementTxid is FindReplacementTxid for one page of the block.
+func (x *Index) FindPageReplacementTxid(index int, page uint32) chain.Txid {
 	for _, later := range x.Blocks[index+1:] {
-		if later.FirstPage != x.Blocks[index].FirstPage {
+		if later.FirstPage != page {
 			break
 		}
 		if later.ImageTxid != 0 {
