@@ -44,6 +44,9 @@ func (s *Service) Adopt(current *catalog.Versioned, source Source) *Tenant {
 	t.tracker.Load(m)
 	s.addTenant(t)
 	manifestObserver{t}.OnManifest(m, m, commit.Loaded)
+	if s.options.FollowsStoreLoss {
+		t.withdrawProtection()
+	}
 	t.RetryRepair()
 	return t
 }

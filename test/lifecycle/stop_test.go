@@ -32,6 +32,21 @@ func TestStoppingNodeFinishesARunningStatementAndServesMeanwhile(t *testing.T) {
 	})
 }
 
+func TestStoppingNodeFinishesAnOperationAndReportsItsResult(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(1)
+		f.refuseUploads("/packs/", "/segments/")
+		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, "INSERT INTO items VALUES (1)"))
+		waitForSync := startCall(func() (any, error) { return f.NewPollingClient(f.Machines[1]).SyncTenant(f.ctx, name) })
+		time.Sleep(time.Second)
+		waitForStop := startCall(func() (bool, error) { return f.owner.Stop(time.Minute), nil })
+		time.Sleep(12 * time.Second)
+		f.refuseUploads()
+		require.NoError(f.t, waitForSync())
+		require.NoError(f.t, waitForStop())
+	})
+}
+
 // slowReader returns 100 bytes a second.
 type slowReader struct{ io.Reader }
 

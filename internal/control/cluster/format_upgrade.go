@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -54,7 +53,7 @@ func (u *FormatUpgrade) Run(ctx context.Context) {
 			slog.Debug("checking the formats of the other nodes failed", "error", err)
 		}
 	}
-	for ctx.Err() == nil && u.Membership.registerAlias(ctx) != nil {
+	for ctx.Err() == nil && u.Membership.RegisterAlias(ctx) != nil {
 		contextutil.Sleep(ctx, recordLifetime)
 	}
 }
@@ -171,9 +170,8 @@ func (u *FormatUpgrade) hasLeftCluster(ctx context.Context, record Record) (bool
 		return false, err
 	}
 	// Draining is set when a drain begins. An abandoned index keeps the tenants that were attached when its node stopped.
-	hasTenant := slices.ContainsFunc(slices.Collect(maps.Values(index.Tenants)), func(tenant pack.Tenant) bool { return tenant.Attached })
 	isStopped := index.State == pack.StateAbandoned || index.State == pack.StateSealed
-	return isStopped && !hasTenant && !u.Membership.MayOwnTenants(ctx, record.Node), nil
+	return isStopped && !hasAttachedTenant(index) && !u.Membership.MayOwnTenants(ctx, record.Node), nil
 }
 
 // checkFormat refuses a node of an earlier release that starts after the gate has opened, so that it

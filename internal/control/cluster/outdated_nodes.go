@@ -20,8 +20,11 @@ const aliasPrefix = "_"
 // outdatedNodeLifetime is how long after its last answer an outdated node counts as running.
 const outdatedNodeLifetime = time.Minute
 
-// registerAlias requires that the gate allows the current format.
-func (m *Membership) registerAlias(ctx context.Context) error {
+// RegisterAlias writes this node's alias if the store lacks it. It does nothing until the gate allows the current format.
+func (m *Membership) RegisterAlias(ctx context.Context) error {
+	if !m.FormatGate.Allows(formatgate.CurrentFormat) {
+		return nil
+	}
 	alias := Record{Address: peer.Address{Node: aliasPrefix + m.nodeID, URL: m.Self().URL}, Draining: true, Removed: true}
 	_, err := writeRecord(ctx, m.store, alias, func(Record) error { return nil })
 	return err

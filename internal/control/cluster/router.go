@@ -195,10 +195,14 @@ func (r *Router) findOwner(ctx context.Context, name string) (Location, error) {
 	case isInconclusive(err):
 		return Location{}, err
 	case err != nil:
-		if location, found := r.FindOwnerDuringRebuild(ctx, name); found {
-			return location, nil
+		if location, found, err := r.FindOwnerDuringRebuild(ctx, name); found || err != nil {
+			return location, err
 		}
 		return Location{}, err
+	case current.IsDeleted():
+		if location, found := r.findLiveSuccessor(ctx, name); found {
+			return location, nil
+		}
 	}
 	return r.waitUntilServed(ctx, current.Tenant, current.Owner.Stream)
 }
@@ -209,7 +213,9 @@ func isInconclusive(err error) bool {
 	return code == failure.Unavailable || code == failure.Internal
 }
 
-func (r *Router) askNodes(ctx context.Context, name string, answers chan<- Location, onAnswer func()) {
+// askNodes sends the location of name to answers. It returns the set of the nodes that have denied serving it.
+func (r *Router) askNodes(ctx context.Context, name string, answers chan<- Location, onAnswer func()) (denials *sync.Map) {
+	denials = new(sync.Map)
 	var group errgroup.Group
 	group.SetLimit(readConcurrency)
 	for _, node := range r.membership.getRing() {
@@ -222,6 +228,9 @@ func (r *Router) askNodes(ctx context.Context, name string, answers chan<- Locat
 		}
 		group.Go(func() error {
 			tenant, err := LocateMethod.Call(ctx, r.membership.client, address, name)
+			if failure.CodeOf(err) == failure.NotOwner {
+				denials.Store(node, struct{}{})
+			}
 			if err != nil {
 				return err
 			}
@@ -234,6 +243,7 @@ func (r *Router) askNodes(ctx context.Context, name string, answers chan<- Locat
 		})
 	}
 	_ = group.Wait() // Every node but the owner answers with an error.
+	return denials
 }
 
 // waitUntilServed probes the node of the stream id until it serves that stream,

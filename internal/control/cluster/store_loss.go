@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
 )
@@ -17,6 +21,12 @@ const rebuildDuration = 10 * time.Minute
 
 // ReportStoreLoss records that the store has lost an object of this node, and so perhaps any other.
 func (r *Router) ReportStoreLoss() { r.storeLossAt.Store(new(time.Now())) }
+
+// HasRecentStoreLoss reports whether ReportStoreLoss was called within rebuildDuration.
+func (r *Router) HasRecentStoreLoss() bool {
+	lossAt := r.storeLossAt.Load()
+	return lossAt != nil && time.Since(*lossAt) < rebuildDuration
+}
 
 // RepairOwnRecord rewrites the copies of this node's record that the store has lost. The node must be registered.
 func (m *Membership) RepairOwnRecord(ctx context.Context) (wasLost bool, err error) {
@@ -31,7 +41,7 @@ func (m *Membership) RepairOwnRecord(ctx context.Context) (wasLost bool, err err
 
 // mayHaveLostNames reports whether the store lacks this node's record now, or has recently lost an object of this node.
 func (r *Router) mayHaveLostNames(ctx context.Context) bool {
-	if lossAt := r.storeLossAt.Load(); lossAt != nil && time.Since(*lossAt) < rebuildDuration {
+	if r.HasRecentStoreLoss() {
 		return true
 	}
 	_, err := register.Read(ctx, r.membership.store, getRecordKey(r.membership.nodeID))
@@ -42,15 +52,50 @@ func isLost(err error) bool { return errors.Is(err, objectstore.ErrNotFound) || 
 
 // FindOwnerDuringRebuild returns the node that serves a live tenant of name, if the store may have lost that name.
 // Otherwise the store alone decides whether a name is in use, and it asks no node.
-func (r *Router) FindOwnerDuringRebuild(ctx context.Context, name string) (_ Location, found bool) {
+// It returns failure.Unavailable if a node that may serve the tenant gives no answer.
+func (r *Router) FindOwnerDuringRebuild(ctx context.Context, name string) (_ Location, found bool, _ error) {
 	if !r.mayHaveLostNames(ctx) {
-		return Location{}, false
+		return Location{}, false, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, watchProbeTimeout)
+	askCtx, cancel := context.WithTimeout(ctx, watchProbeTimeout)
 	defer cancel()
 	answers := make(chan Location, 1)
-	if r.askNodes(ctx, name, answers, cancel); len(answers) == 0 {
-		return Location{}, false
+	denials := r.askNodes(askCtx, name, answers, cancel)
+	if len(answers) > 0 {
+		return <-answers, true, nil
 	}
-	return <-answers, true
+	for _, node := range r.membership.getActiveRing() {
+		if _, hasDenied := denials.Load(node); !hasDenied && r.mayServeTenants(ctx, node) {
+			return Location{}, false, failure.Errorf(failure.Unavailable,
+				"the store has lost objects, and node %s, which may have a tenant %q, does not answer", node, name)
+		}
+	}
+	return Location{}, false, nil
+}
+
+// findLiveSuccessor is FindOwnerDuringRebuild for a name that a deleted tenant may have rewritten first.
+// That tenant's owner repeats the check, so on a slow store this one gives up after half of the time that ctx has left.
+func (r *Router) findLiveSuccessor(ctx context.Context, name string) (location Location, found bool) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	location, found, _ = r.FindOwnerDuringRebuild(ctx, name)
+	return location, found
+}
+
+// mayServeTenants is false if the store shows that the stream of node has failed over or has ended empty.
+// It reads no manifest, since those may be lost.
+func (r *Router) mayServeTenants(ctx context.Context, node string) bool {
+	record := r.membership.getMember(node).record
+	if record.URL == "" {
+		return false // This node has never read its record.
+	}
+	index, err := stream.ReadIndex(ctx, r.membership.store, record.Stream())
+	return err != nil || index.State != pack.StateAbandoned && (index.State != pack.StateSealed || hasAttachedTenant(index))
+}
+
+func hasAttachedTenant(index pack.Index) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(index.Tenants)), func(tenant pack.Tenant) bool { return tenant.Attached })
 }

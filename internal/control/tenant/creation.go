@@ -65,13 +65,13 @@ func checkNameIsFree(ctx context.Context, shared *host, request NameRequest) err
 	if err := catalog.ValidateNewName(request.Name); err != nil {
 		return err
 	}
-	waitForNodes := parallel.Start(func() (isServed bool, _ error) {
-		_, isServed = shared.Router.FindOwnerDuringRebuild(ctx, request.Name)
-		return isServed, nil
+	waitForNodes := parallel.Start(func() (isServed bool, err error) {
+		_, isServed, err = shared.Router.FindOwnerDuringRebuild(ctx, request.Name)
+		return isServed, err
 	})
 	current, err := catalog.ReadManifestOfNewName(ctx, shared.Store, request.Name)
 	isTaken := err == nil && !request.mayReplace(current)
-	if failure.CodeOf(err) == failure.TenantNotFound {
+	if failure.CodeOf(err) == failure.TenantNotFound || err == nil && !isTaken {
 		isTaken, err = waitForNodes()
 	}
 	if isTaken {

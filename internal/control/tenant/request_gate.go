@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -23,6 +24,23 @@ func (t *Tenant) AdmitRequest(ctx context.Context) error {
 	if err := t.requests.waitUntilOpen(ctx); err != nil || !t.Deleted() {
 		return err
 	}
+	if err := t.checkDeletedName(ctx); err != nil {
+		return err
+	}
+	// This tenant may have rewritten a lost name before its live successor.
+	live, found, err := t.host.Router.FindOwnerDuringRebuild(ctx, t.name)
+	if found && live.Tenant != t.id {
+		return t.newReusedNameError(live.Tenant)
+	}
+	return err
+}
+
+func (t *Tenant) newReusedNameError(successor chain.TenantID) error {
+	return failure.Errorf(failure.NotOwner, "the name %q now refers to tenant %s, expected %s", t.name, successor, t.id)
+}
+
+// checkDeletedName returns nil if the store binds the name of this deleted tenant to it.
+func (t *Tenant) checkDeletedName(ctx context.Context) error {
 	ctx, cancel := progress.WithStallTimeout(ctx, bindingTimeout)
 	defer cancel()
 	switch bound, err := catalog.ResolveName(ctx, t.host.Store, t.name); {
@@ -32,7 +50,7 @@ func (t *Tenant) AdmitRequest(ctx context.Context) error {
 	case err == nil && bound != t.id:
 		// A route that was read from a rolled-back binding leads here again. After an error, so does the next request.
 		_ = catalog.UndoNameRollback(ctx, t.host.Store, t.name)
-		return failure.Errorf(failure.NotOwner, "the name %q now refers to tenant %s, expected %s", t.name, bound, t.id)
+		return t.newReusedNameError(bound)
 	default:
 		return err
 	}

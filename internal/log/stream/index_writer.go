@@ -96,13 +96,32 @@ func (w *Writer) SetReplicas(ctx context.Context, replicas []string) error {
 		return err
 	}
 	w.mutex.Lock()
-	if w.isRecreated {
-		w.index.State = pack.StateRecovering
-	} else {
+	if !w.isRecreated {
 		w.index.Replicas = slices.Clone(replicas)
+		w.recordChange(true)
+		w.replicasVersion = w.version
 	}
+	w.mutex.Unlock()
+	if err := w.FlushIndex(ctx); err != nil {
+		return err
+	}
+	return w.fenceIfRecreated(ctx)
+}
+
+// fenceIfRecreated ends the epoch, and returns ErrFenced, if the writer has recreated a lost index.
+func (w *Writer) fenceIfRecreated(ctx context.Context) error {
+	w.mutex.Lock()
+	isRecreated, beforeFence := w.isRecreated, w.beforeFence
+	w.mutex.Unlock()
+	if !isRecreated {
+		return nil
+	}
+	if beforeFence != nil {
+		beforeFence(ctx)
+	}
+	w.mutex.Lock()
+	w.index.State = pack.StateRecovering
 	w.recordChange(true)
-	w.replicasVersion = w.version
 	w.mutex.Unlock()
 	return w.FlushIndex(ctx)
 }
@@ -150,6 +169,9 @@ func (w *Writer) getStoredIndex() storedIndex {
 
 // maintainIndex is the only goroutine that changes the stored index during Run.
 func (w *Writer) maintainIndex(ctx context.Context, log Log, options Options) error {
+	w.mutex.Lock()
+	w.beforeFence = options.BeforeFence
+	w.mutex.Unlock()
 	getDeadline := func() time.Time {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
@@ -256,7 +278,7 @@ func (w *Writer) prepareRecreation(ctx context.Context) error {
 	w.mutex.Lock()
 	w.isRecreated = true
 	if w.replicasVersion > w.storedVersion {
-		w.index.State, w.index.Replicas = pack.StateRecovering, w.stored.Replicas
+		w.index.Replicas = w.stored.Replicas
 	}
 	w.mutex.Unlock()
 	return nil

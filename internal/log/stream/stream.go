@@ -81,6 +81,8 @@ type Options struct {
 	OnPublished func(chain.TenantID)
 	// OnIndexLost, if set, is called before the writer replaces a lost or rolled-back index. It must not block.
 	OnIndexLost func()
+	// BeforeFence, if set, is called before SetReplicas ends an epoch whose index was lost. The stored index is open meanwhile.
+	BeforeFence func(context.Context)
 	// CompactedTxid is polled for detached tenants. If nil, only SetCompacted releases their pieces.
 	CompactedTxid CompactedTxidFunc
 }

@@ -50,6 +50,8 @@ type Writer struct {
 	packRequestCount, servedPackRequestCount uint64
 	// isRecreated is set once the writer has begun to replace a lost index.
 	isRecreated bool
+	// beforeFence is Options.BeforeFence of Run.
+	beforeFence func(context.Context)
 	stats       Stats
 	// segmentStepCount counts the steps of segment uploads.
 	segmentStepCount uint64

@@ -41,8 +41,9 @@ func (h *Handler) startOperation(c *call, work operationFunc) (*operation, error
 	if err != nil {
 		return nil, err
 	}
-	started := h.operations.addOperation(c)
+	started, end := h.operations.addOperation(c), h.running.addOperation(c)
 	go func() {
+		defer end()
 		result, publicError := h.encodeOutcome(work(progress.WithFunc(h.lifetime, started.setProgress)))
 		reserved.release()
 		h.operations.finishOperation(started, result, publicError)

@@ -13,6 +13,8 @@ const (
 	stopGracePeriod = 2 * time.Second
 	// transferStopTimeout bounds how long a slow client can delay a stop. A stalled transfer ends after transferTimeout.
 	transferStopTimeout = 5 * time.Minute
+	// resultPollDuration is the time that a client has to poll an operation that finished during a stop.
+	resultPollDuration = time.Second
 )
 
 // runningCalls holds the calls that began before the node was told to stop.
@@ -32,6 +34,18 @@ func (r runningCalls) addCall(c *call) (end func()) {
 		return end
 	}
 	return func() {}
+}
+
+// addOperation is addCall for the operation that continues c after its response.
+func (r runningCalls) addOperation(c *call) (end func()) {
+	endCall := r.addCall(c)
+	return func() {
+		if r.isStopping() {
+			time.AfterFunc(resultPollDuration, endCall)
+		} else {
+			endCall()
+		}
+	}
 }
 
 func (r runningCalls) isStopping() bool { return r.others.Context().Err() != nil }

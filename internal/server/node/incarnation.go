@@ -137,6 +137,7 @@ func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
 		GCGrace:            max(n.config.GCGrace, time.Nanosecond),
 		VerifyInterval:     n.config.VerifyInterval,
 		IndexAuditInterval: indexAuditInterval,
+		FollowsStoreLoss:   n.router.HasRecentStoreLoss(),
 		CompactionInterval: n.config.CompactionInterval,
 		Workers:            n.config.BackgroundWorkers,
 		BytesPerSecond:     n.config.BackgroundBandwidth,
@@ -151,6 +152,7 @@ func (n *node) newStreamOptions(backups *backup.Service, indexLost contextutil.S
 		HedgeAfter:   cmp.Or(n.config.HedgeAfter, time.Hour), // Zero turns hedging off.
 		GCGrace:      max(n.config.GCGrace, time.Nanosecond),
 		BeforePack:   n.timeRecorder.FlushRanges,
+		BeforeFence:  backups.RewriteLostManifests,
 		OnPublished:  backups.NotifyPublished,
 		OnIndexLost: func() {
 			backups.NotifyIndexLost()

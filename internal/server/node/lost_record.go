@@ -36,7 +36,7 @@ func (c *incarnation) checkIndexExists(ctx context.Context, store objectstore.St
 	return store.ReadRange(ctx, keys[1], 0, make([]byte, 1)) == nil
 }
 
-// registerAfterIndexLoss writes the node's record, which may be lost too, after each indexLost until ctx ends.
+// registerAfterIndexLoss writes the node's record and alias, which may be lost too, after each indexLost until ctx ends.
 func (n *node) registerAfterIndexLoss(ctx context.Context, indexLost contextutil.Signal) {
 	for {
 		select {
@@ -44,7 +44,11 @@ func (n *node) registerAfterIndexLoss(ctx context.Context, indexLost contextutil
 			return
 		case <-indexLost:
 		}
-		if _, err := n.membership.Register(ctx, func(*cluster.Record) {}); err != nil && ctx.Err() == nil {
+		_, err := n.membership.Register(ctx, func(*cluster.Record) {})
+		if err == nil {
+			err = n.membership.RegisterAlias(ctx)
+		}
+		if err != nil && ctx.Err() == nil {
 			slog.Warn("writing the node's record failed and will be retried", "error", err)
 			contextutil.Sleep(ctx, registrationRetryDelay)
 			indexLost.Notify()

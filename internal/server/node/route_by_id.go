@@ -19,7 +19,9 @@ func (b backend) RouteByID(ctx context.Context, id chain.TenantID) (api.Route, e
 	current, err := catalog.ReadManifest(ctx, b.store, id)
 	switch {
 	case errors.Is(err, objectstore.ErrNotFound):
-		if location, found := b.router.FindOwnerDuringRebuild(ctx, "id:"+id.String()); found {
+		if location, found, err := b.router.FindOwnerDuringRebuild(ctx, "id:"+id.String()); err != nil {
+			return api.Route{}, err
+		} else if found {
 			return b.routeToOwner(ctx, id, location.Node)
 		}
 		return api.Route{}, failure.Errorf(failure.TenantNotFound, "no tenant has the id %s", id)

@@ -130,6 +130,11 @@ func (c *Cluster) NewClient(machine *Machine, token string) *client.Client {
 	return client.New(machine.getURL(), token, client.Options{Transport: c.clientTransport})
 }
 
+// NewPollingClient is NewClient for the admin token, with asynchronous calls as in the CLI.
+func (c *Cluster) NewPollingClient(machine *Machine) *client.Client {
+	return client.New(machine.getURL(), AdminToken, client.Options{Transport: c.clientTransport, PollOperations: true})
+}
+
 // ReadMetrics returns the metrics of the node on machine as text.
 func (c *Cluster) ReadMetrics(machine *Machine) (string, error) {
 	response, err := (&http.Client{Transport: c.clientTransport}).Get(machine.getURL() + "/metrics")

@@ -1,0 +1,106 @@
+package lifecycle_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/register"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+)
+
+func TestOwnerRebuildsAnEmptiedBucketThatItNoticesInAChangeOfReplicas(t *testing.T) {
+	runWithNodes(t, 4, func(f *fixture) {
+		f.createCompactedTenant()
+		index, err := stream.ReadIndex(f.ctx, f.CloneStore(), f.readManifest().Owner.Stream)
+		require.NoError(f.t, err)
+		f.damageObjects(emulator.DamageDelete, f.CloneStore().Keys()...)
+		resume := f.FindMachine(index.Replicas[0]).Pause()
+		time.Sleep(4 * time.Second)
+		resume()
+
+		f.requireRowCount(f.admin, 1)
+		f.requireSuccess(f.admin.SyncTenant(f.ctx, name))
+		require.NoError(f.t, f.checkTxids(2))
+		f.insertRows(1)
+		require.NoError(f.t, f.checkTxids(3))
+	})
+}
+
+func TestDeletedTenantDoesNotHideALiveOneWhileAnEmptiedBucketIsRebuilt(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createCompactedTenant() // Every node has a route to this tenant.
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		liveOwner := f.Machines[1]
+		admin := f.connect(liveOwner)
+		f.requireSuccess(admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
+		f.requireSuccess(admin.MoveTenant(f.ctx, name, liveOwner.ID))
+		f.requireSuccess(admin.ExecuteSQL(f.ctx, name, "CREATE TABLE live(value)"))
+		require.NoError(f.t, f.Store.SetFaults(1, emulator.Rule{
+			Fault: emulator.FaultUnavailable, Method: "PUT", Client: liveOwner.ID, KeyContains: "name",
+		}))
+		f.damageObjects(emulator.DamageDelete, f.CloneStore().Keys()...)
+		time.Sleep(2 * time.Minute)
+		bound, err := catalog.ResolveName(f.ctx, f.CloneStore(), name)
+		require.NoError(f.t, err)
+		require.Equal(f.t, f.id, bound)
+
+		require.NoError(f.t, f.executeThroughEveryNode("SELECT 1 FROM live"))
+		for _, machine := range f.Machines {
+			_, err := f.connect(machine).CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+			f.requireCode(failure.TenantExists, err)
+		}
+	})
+}
+
+func TestSilentOwnerKeepsItsNamesWhileAnEmptiedBucketIsRebuilt(t *testing.T) {
+	runWithNodes(t, 4, func(f *fixture) {
+		f.createCompactedTenant()
+		resume := f.owner.Pause()
+		f.damageObjects(emulator.DamageDelete, f.CloneStore().Keys()...)
+		time.Sleep(20 * time.Second)
+		entry := f.connect(f.Machines[1])
+		_, err := entry.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+		f.requireCode(failure.Unavailable, err)
+		_, err = entry.GetStatusIncludingDeleted(f.ctx, "id:"+f.id.String())
+		f.requireCode(failure.Unavailable, err)
+
+		resume()
+		time.Sleep(2 * time.Minute)
+		f.requireRowCount(entry, 1)
+		f.requireSuccess(entry.CreateTenant(f.ctx, "unused", adminapi.CreateRequest{}))
+	})
+}
+
+func TestNodeThatHasFailedOverBlocksNoNameAfterALossInTheStore(t *testing.T) {
+	runWithNodes(t, 4, func(f *fixture) {
+		f.createTenant(1)
+		f.useOtherNode(f.owner)
+		defer f.takeDown(f.owner)()
+		f.waitForFailover(f.owner)
+		for _, machine := range f.Machines[1:] {
+			f.deleteRegister(getRecordKey(machine))
+		}
+		_, err := f.admin.ExecuteSQL(f.ctx, "unused", "SELECT 1")
+		f.requireCode(failure.TenantNotFound, err)
+		f.requireSuccess(f.admin.CreateTenant(f.ctx, "unused", adminapi.CreateRequest{}))
+	})
+}
+
+func TestNodeRewritesItsAliasInAnEmptiedBucket(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		readAlias := func() error {
+			_, err := register.Read(f.ctx, f.CloneStore(), "nodes/_"+f.owner.ID+"/index")
+			return err
+		}
+		time.Sleep(time.Minute)
+		require.NoError(f.t, readAlias())
+		f.damageObjects(emulator.DamageDelete, f.CloneStore().Keys()...)
+		f.waitUntil(readAlias)
+	})
+}
