@@ -27,6 +27,10 @@ var ErrOtherStore = errors.New("it uses another store than this node, such as th
 // ErrOtherStoreInUse is ErrOtherStore for a node that has passed its own checks, and so writes to that store.
 var ErrOtherStoreInUse = fmt.Errorf("%w, and has joined the cluster there", ErrOtherStore)
 
+// ErrUnrelatedStore is ErrOtherStore for a node that began on an empty disk, as in a rehearsal, or whose
+// store_url has changed while this node's has not. Such a node says nothing about this node's store.
+var ErrUnrelatedStore = fmt.Errorf("%w, and has not worked with this node at its store_url", ErrOtherStore)
+
 const handshakeMethod Method[handshakeRequest, handshakeResponse] = "handshake"
 
 type handshakeRequest struct {
@@ -34,6 +38,8 @@ type handshakeRequest struct {
 	Locations []LocationID `json:"locations"`
 	// Challenge, if set, completes the key of an object that the caller has just written.
 	Challenge string `json:"challenge,omitempty"`
+	// FormerLocations is the argument of the caller's SetFormerIDs.
+	FormerLocations []LocationID `json:"former_locations,omitempty"`
 }
 
 type handshakeResponse struct {
@@ -43,6 +49,8 @@ type handshakeResponse struct {
 	Process  LocationID `json:"process"`
 	// HasJoined is set for a caller that is not proved, once the receiver has accepted its own store.
 	HasJoined bool `json:"joined,omitempty"`
+	// IsUnrelated is set for a caller that is not proved, if the receiver knows none of its FormerLocations.
+	IsUnrelated bool `json:"unrelated,omitempty"`
 }
 
 // handshakeResult is the last conclusive handshake with an address.
@@ -65,6 +73,7 @@ func (l *Location) answerHandshake(ctx context.Context, request handshakeRequest
 	if !isProved {
 		return handshakeResponse{
 			IsAdmitted: l.admitsCaller(request.Locations[0]), Process: l.processID, HasJoined: l.hasJoined.Load(),
+			IsUnrelated: l.isUnrelatedTo(request.FormerLocations),
 		}, nil
 	}
 	l.addProvedID(request.Locations[0])
@@ -110,7 +119,7 @@ func (c *Client) sendGreeting(ctx context.Context, address Address) (handshakeRe
 }
 
 func (c *Client) sendHandshake(ctx context.Context, address Address, challenge string) (handshakeResponse, error) {
-	request := handshakeRequest{Locations: c.location.getHistory(), Challenge: challenge}
+	request := handshakeRequest{Locations: c.location.getHistory(), Challenge: challenge, FormerLocations: c.location.getFormerIDs()}
 	return handshakeMethod.callRepeatable(ctx, c, address, request, c.options.Transport.RoundTrip)
 }
 
@@ -126,6 +135,8 @@ func (c *Client) performHandshake(ctx context.Context, address Address) error {
 	switch {
 	case err != nil:
 		return err
+	case !response.IsAdmitted && response.IsUnrelated:
+		return ErrUnrelatedStore
 	case !response.IsAdmitted && response.HasJoined:
 		return ErrOtherStoreInUse
 	case !response.IsAdmitted:

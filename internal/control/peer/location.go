@@ -3,6 +3,7 @@ package peer
 import (
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,7 @@ type Location struct {
 	history   []LocationID
 	proved    map[LocationID]struct{}
 	inherited LocationID
+	formerIDs []LocationID
 }
 
 // NewLocation returns the Location of a process that has met no other.
@@ -49,7 +51,7 @@ func (l *Location) getHistory() []LocationID {
 }
 
 // SetInheritedID admits the callers that present id, which was current when the data directory was last
-// used, or with "" ends that. A node that restarts during a store outage can prove nothing, but the log
+// used, until MarkJoined. A node that restarts during a store outage can prove nothing, but the log
 // copies on its disk belong to those callers.
 func (l *Location) SetInheritedID(id LocationID) {
 	l.mutex.Lock()
@@ -58,9 +60,35 @@ func (l *Location) SetInheritedID(id LocationID) {
 }
 
 // MarkJoined states that this process has accepted its store. It ends the inherited id.
-func (l *Location) MarkJoined() {
-	l.SetInheritedID("")
-	l.hasJoined.Store(true)
+func (l *Location) MarkJoined() { l.hasJoined.Store(true) }
+
+// HasProvedInheritedID reports whether a running node has shown that the store is the one that the data directory last used.
+func (l *Location) HasProvedInheritedID() bool {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	_, isProved := l.proved[l.inherited]
+	return isProved
+}
+
+// SetFormerIDs sets the ids under which the data directory has worked at its present store_url. They prove no
+// store and admit nobody. They tell a former peer from a process that only has its node id and address.
+func (l *Location) SetFormerIDs(ids []LocationID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.formerIDs = ids
+}
+
+func (l *Location) getFormerIDs() []LocationID {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.formerIDs
+}
+
+// isUnrelatedTo reports whether a caller has formerIDs, and this process and its data directory know none of them.
+func (l *Location) isUnrelatedTo(formerIDs []LocationID) bool {
+	return len(formerIDs) > 0 && !slices.ContainsFunc(formerIDs, func(id LocationID) bool {
+		return l.isProved(id) || slices.Contains(l.getFormerIDs(), id)
+	})
 }
 
 func (l *Location) isProved(id LocationID) bool {
@@ -74,7 +102,7 @@ func (l *Location) admitsCaller(id LocationID) bool {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	_, isProved := l.proved[id]
-	return isProved || id != "" && id == l.inherited
+	return isProved || id != "" && id == l.inherited && !l.hasJoined.Load()
 }
 
 func (l *Location) addProvedID(id LocationID) {

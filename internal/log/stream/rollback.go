@@ -59,6 +59,12 @@ func (s storage) hasLaterEpoch(ctx context.Context, epoch uint64) (bool, error) 
 	return err == nil && (isFirstStored || isAnyListed), err
 }
 
+// UnknownWriterID is the writer id of an epoch whose opening a rollback has removed from the index.
+const UnknownWriterID = 1
+
+// GetWriterID returns the random id with which w opened its epoch.
+func (w *Writer) GetWriterID() uint64 { return w.getStoredIndex().WriterID }
+
 // advanceToLastEpoch changes index to the start of the stream's last epoch, in the recovering state,
 // unless it already is in that epoch. The slots above its mark then supply the rest.
 func (s storage) advanceToLastEpoch(ctx context.Context, index *pack.Index) (isAdvanced bool, err error) {
@@ -81,7 +87,7 @@ func (s storage) advanceToLastEpoch(ctx context.Context, index *pack.Index) (isA
 				return false, err
 			}
 		}
-		index.OpenEpoch(index.WriterID, nil)
+		index.OpenEpoch(UnknownWriterID, nil)
 		index.State = pack.StateRecovering
 	}
 	if !isAdvanced {

@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -39,8 +40,9 @@ func (n *node) retryStartupStep(ctx context.Context, step func(context.Context) 
 	}
 }
 
-// joinCluster waits for the store and registers the node. It changes nothing in the data directory.
+// joinCluster waits for the store and registers the node. It changes nothing in the data directory before it succeeds.
 func (n *node) joinCluster(ctx context.Context) error {
+	n.location.SetFormerIDs(n.binding.getState().listLocationIDs(n.config.StoreURL))
 	n.timeRecorder.Node, n.timeRecorder.FormatGate = n.config.NodeID, n.membership.FormatGate
 	return n.retryStartupStep(ctx, func(ctx context.Context) error {
 		err := n.registerNode(ctx)
@@ -48,8 +50,11 @@ func (n *node) joinCluster(ctx context.Context) error {
 			err = n.membership.Join(ctx)
 		}
 		if err == nil {
-			peers := n.membership.GetReachability()
+			peers := n.membership.GetPeerReachability()
 			err = cmp.Or(n.binding.checkPeers(peers), n.binding.checkNoPeerWorksElsewhere(peers), n.clock.CheckUndisputed())
+		}
+		if err == nil {
+			err = n.checkClusterHasMoved(ctx)
 		}
 		if err == nil {
 			err = n.upgrade.Check(ctx)
@@ -59,6 +64,7 @@ func (n *node) joinCluster(ctx context.Context) error {
 			expiryTime, err = n.membership.FindExpiryTime(ctx)
 		}
 		if err == nil {
+			n.binding.acceptStore(n.location.GetID())
 			n.location.MarkJoined()
 			n.clock.ContinueExpiry(expiryTime)
 			n.storeGate.open()
@@ -115,7 +121,7 @@ func (n *node) recordStreamCreation(ctx context.Context, id chain.StreamID) erro
 // saveStoreBinding records in the data directory how far the store has received the stream of writer.
 func (n *node) saveStoreBinding(writer *stream.Writer) {
 	stored, published := writer.GetMarks()
-	n.saveStreamPosition(streamPosition{
+	n.saveStreamPosition(writer, streamPosition{
 		Number: writer.ID().Number, Epoch: writer.Epoch(), StoredMark: stored, PublishedMark: published, IsOpen: true,
 	})
 }
@@ -126,14 +132,18 @@ func (n *node) saveSealedBinding(ctx context.Context, writer *stream.Writer) {
 	index, err := stream.ReadIndex(ctx, n.store, id)
 	if mark, found := findMark(index, epoch); err == nil && found {
 		marker := stopmarker.Marker{Number: id.Number, Epoch: epoch, StoreLead: n.clock.MeasureStoreError()}
-		n.saveStreamPosition(streamPosition{
+		n.saveStreamPosition(writer, streamPosition{
 			Number: id.Number, Epoch: epoch, StoredMark: mark, PublishedMark: mark,
 			HasStopMarker: stopmarker.Write(ctx, n.store, id.Node, marker) == nil,
 		})
 	}
 }
 
-func (n *node) saveStreamPosition(position streamPosition) {
+func (n *node) saveStreamPosition(writer *stream.Writer, position streamPosition) {
+	// An earlier release that advances a rolled-back index keeps the writer id of an earlier epoch.
+	if n.membership.FormatGate.Allows(formatgate.SafeguardFormat) {
+		position.WriterID = writer.GetWriterID()
+	}
 	err := n.binding.save(bindingState{
 		NodeID:         n.config.NodeID,
 		StoreURL:       n.config.StoreURL,

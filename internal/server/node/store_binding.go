@@ -33,6 +33,8 @@ const (
 	bindingSaveInterval = time.Second
 	// maxPeerNodeCount exceeds the number of neighbors that a starting node probes.
 	maxPeerNodeCount = 32
+	// maxLocationIDCount bounds bindingState.EarlierLocationIDs, which gains an id when every node has restarted at once.
+	maxLocationIDCount = 32
 )
 
 // bindingState is what a data directory remembers of its store. Any older state is valid too, only less strict.
@@ -42,6 +44,8 @@ type bindingState struct {
 	RegistrationID string          `json:"registration_id"`
 	LocationID     peer.LocationID `json:"location_id"`
 	Stream         streamPosition  `json:"stream"`
+	// EarlierLocationIDs preceded LocationID at StoreURL, the latest first.
+	EarlierLocationIDs []peer.LocationID `json:"earlier_location_ids,omitempty"`
 	// PeerNodes lists, in id order, some of the nodes that have proved to use the same store.
 	PeerNodes []string `json:"peer_nodes,omitempty"`
 	// ExpiryTime is a time that expiry has reached, so that a restart does not complete a jump of the clock.
@@ -52,10 +56,20 @@ type bindingState struct {
 	Manifests tenant.ManifestVersions `json:"manifests,omitempty"`
 }
 
+// listLocationIDs returns the ids under which the data directory has worked at storeURL, the latest first.
+func (s bindingState) listLocationIDs(storeURL string) []peer.LocationID {
+	if s.StoreURL != storeURL || s.LocationID == "" {
+		return nil
+	}
+	return append([]peer.LocationID{s.LocationID}, s.EarlierLocationIDs...)
+}
+
 // streamPosition is a state of the node's own stream that the store has confirmed. A mark is a pack's sequence.
 type streamPosition struct {
 	Number uint64 `json:"number"`
 	Epoch  uint64 `json:"epoch"`
+	// WriterID tells Epoch from one with the same number that another process has opened on a copy. It may be zero.
+	WriterID uint64 `json:"writer_id,omitempty"`
 	// StoredMark is covered by the index, which survives the loss of one object. The pack at PublishedMark does not.
 	StoredMark    uint64 `json:"stored_mark"`
 	PublishedMark uint64 `json:"published_mark"`
@@ -69,6 +83,10 @@ type streamPosition struct {
 type storeBinding struct {
 	files    vfs.FS
 	settings config.Config
+	// isDerived is set if the process found no valid binding.
+	isDerived bool
+	// isMatched is set once the store has passed checkStore, and isAccepted once the node has joined.
+	isMatched, isAccepted atomic.Bool
 
 	mutex contextutil.Mutex
 	saved bindingState
@@ -90,6 +108,7 @@ func loadStoreBinding(files vfs.FS, settings config.Config) (*storeBinding, erro
 		}
 		slog.Warn("the store binding is damaged and is derived again", "path", binding.getPath(), "error", err)
 	}
+	binding.isDerived = true
 	binding.saved.Stream, err = binding.derivePosition()
 	return binding, err
 }
@@ -167,6 +186,8 @@ func (b *storeBinding) save(state bindingState) error {
 		next.StoredMark = max(next.StoredMark, saved.StoredMark)
 	}
 	state.Manifests = b.listManifestVersions(b.saved)
+	earlierIDs := slices.DeleteFunc(b.saved.listLocationIDs(state.StoreURL), func(id peer.LocationID) bool { return id == state.LocationID })
+	state.EarlierLocationIDs = append([]peer.LocationID(nil), earlierIDs[:min(len(earlierIDs), maxLocationIDCount)]...)
 	for _, node := range b.saved.PeerNodes {
 		if !slices.Contains(state.PeerNodes, node) {
 			state.PeerNodes = append(state.PeerNodes, node)

@@ -115,7 +115,19 @@ func (b *storeBinding) checkStream(ctx context.Context, store objectstore.Store,
 		return b.newWrongStoreError("epoch %d of stream %s ends at pack %d, expected at least %d, so the store is an outdated copy",
 			position.Epoch, id, mark, expectedMark)
 	}
+	if hasOtherWriter(index, position) {
+		return b.newRehearsalError(fmt.Sprintf("epoch %d of stream %s", position.Epoch, id))
+	}
 	return nil
+}
+
+// hasOtherWriter reports whether the epoch of position is, in index, not the one that this data directory wrote.
+func hasOtherWriter(index pack.Index, position streamPosition) bool {
+	if index.Epoch == position.Epoch {
+		return position.WriterID != 0 && index.WriterID != position.WriterID && index.WriterID != stream.UnknownWriterID
+	}
+	mark, found := findMark(index, position.Epoch)
+	return found && position.HasStopMarker && mark != position.StoredMark
 }
 
 // findMark returns the sequence of the last pack of epoch that index covers.

@@ -3,8 +3,12 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"path"
 	"slices"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,14 +17,17 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/store/stopmarker"
 )
 
 // A copy of the bucket may have a node's whole stream and still be incomplete. At a new store_url, an owner therefore
-// checks its tenants. The other nodes must refuse the copy too, or they would write to it and fail those tenants over.
-// So each clean stop leaves a marker that sorts after all data, which an interrupted copy in key order lacks.
+// checks its tenants, and every node that nobody else has continued its stream there.
+// Each clean stop leaves a marker that sorts after all data, which an interrupted copy in key order lacks.
 
 const copyCheckConcurrency = 8
 
@@ -40,10 +47,77 @@ func (b *storeBinding) checkCopy(ctx context.Context, store objectstore.Store, s
 	if state.Stream.HasStopMarker {
 		check(func() error { return checkStopMarker(ctx, store, b.settings.NodeID, state.Stream) })
 	}
+	if b.hasNewURL() {
+		check(func() error { return b.checkStreamCopy(ctx, store, state.Stream) })
+	}
 	for id, version := range state.Manifests {
 		check(func() error { return checkTenantCopy(ctx, store, id, version) })
 	}
 	return group.Wait()
+}
+
+// checkStreamCopy returns errWrongStore if the node's stream continues after position, and damage if it lacks a pack.
+func (b *storeBinding) checkStreamCopy(ctx context.Context, store objectstore.Store, position streamPosition) error {
+	id := chain.StreamID{Node: b.settings.NodeID, Number: position.Number}
+	index, err := stream.ReadIndex(ctx, store, id)
+	switch {
+	case errors.Is(err, objectstore.ErrNotFound):
+		return failure.NewMissing(register.CopyKeys(pack.IndexKey(id))[0])
+	case err != nil:
+		return err
+	case index.Epoch > position.Epoch:
+		return b.newRehearsalError(fmt.Sprintf("epoch %d of stream %s", index.Epoch, id))
+	}
+	// The packs of an abandoned stream are collected by other nodes.
+	if err := b.checkNoLaterPack(ctx, store, id, position.Epoch); err != nil || index.State == pack.StateAbandoned {
+		return err
+	}
+	return checkPacksExist(ctx, store, id, index)
+}
+
+// checkNoLaterPack finds what a repeated copy leaves of a rehearsal if it overwrites objects, but deletes none.
+func (b *storeBinding) checkNoLaterPack(ctx context.Context, store objectstore.Store, id chain.StreamID, epoch uint64) error {
+	prefix := path.Dir(path.Clean(id.KeyPrefix())) + "/"
+	for object, err := range store.List(ctx, prefix, "") {
+		if err != nil {
+			return err
+		}
+		name, _, _ := strings.Cut(strings.TrimPrefix(object.Key, prefix), "/")
+		number, _ := strconv.ParseUint(name, 10, 64) // ParseKey rejects a key without a number.
+		slot, isPack := pack.ParseKey(chain.StreamID{Node: id.Node, Number: number}, object.Key)
+		if isPack && slices.Compare([]uint64{number, slot.Epoch}, []uint64{id.Number, epoch}) > 0 {
+			return b.newRehearsalError("pack " + object.Key)
+		}
+	}
+	return nil
+}
+
+// checkPacksExist returns damage if store lacks a pack with uncompacted transactions of an attached tenant.
+func checkPacksExist(ctx context.Context, store objectstore.Store, id chain.StreamID, index pack.Index) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(copyCheckConcurrency)
+	isChecked := map[pack.ID]bool{{}: true} // A piece without a pack is in a segment.
+	for _, tenant := range index.Tenants {
+		for _, piece := range tenant.Pieces {
+			if !tenant.Attached || isChecked[piece.Pack] {
+				continue
+			}
+			isChecked[piece.Pack] = true
+			group.Go(func() error {
+				_, err := store.Head(ctx, piece.Pack.Key(id))
+				if errors.Is(err, objectstore.ErrNotFound) {
+					return failure.NewMissing(piece.Pack.Key(id))
+				}
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}
+
+func (b *storeBinding) newRehearsalError(description string) error {
+	return b.newWrongStoreError("%s was written from another data_dir, so the store is a copy on which "+
+		"another cluster has run, as in a rehearsal", description)
 }
 
 func checkStopMarker(ctx context.Context, store objectstore.Store, node string, expected streamPosition) error {
@@ -69,6 +143,13 @@ func checkTenantCopy(ctx context.Context, store objectstore.Store, id chain.Tena
 		return err
 	}
 	m, findings := current.Manifest, verify.Findings{}
+	if !m.IsDeleted() && m.PendingName == nil {
+		if _, err := register.Read(ctx, store, catalog.NameKey(m.Name)); errors.Is(err, objectstore.ErrNotFound) {
+			return failure.NewMissing(register.CopyKeys(catalog.NameKey(m.Name))[0])
+		} else if err != nil {
+			return err
+		}
+	}
 	unmarked := func(yield func(verify.Object, error) bool) {
 		for object, err := range verify.ListObjects(ctx, store, m) {
 			if (err != nil || !verify.IsMarked(m, object)) && !yield(object, err) {

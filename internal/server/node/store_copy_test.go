@@ -86,8 +86,11 @@ func TestOwnerRefusesACopyThatLacksAnyPartOfItsTenant(t *testing.T) {
 	lacksSegments := omitObjects(emptyCopy, "/segments/")
 	node.requireRefusal(lacksSegments, "/segments/")
 
-	// The owner binds a missing name again.
 	node.store = omitObjects(emptyCopy, "names/", "name-holders/")
+	node.requireRefusal(node.store, "names/shop/")
+
+	// On its own store, the owner binds a missing name again.
+	node.setEndpoint("store")
 	startNodes(node)
 	node.requireRowCount(2)
 }

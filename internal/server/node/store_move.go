@@ -1,0 +1,57 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/peer"
+)
+
+// Each node can judge only its own part of a copy of the bucket. If some worked on a copy that another refuses, they
+// would take over its tenants, and repeating the copy would overwrite their commits. So a cluster moves only as a whole.
+
+// checkClusterHasMoved follows checkStore. At a new store_url it returns an error until the other nodes agree.
+func (n *node) checkClusterHasMoved(ctx context.Context) error {
+	state := n.binding.getState()
+	n.binding.isMatched.Store(true)
+	// A node that has kept running shows that only the name of the store has changed.
+	if !n.binding.hasNewURL() || n.location.HasProvedInheritedID() {
+		return nil
+	}
+	if err := n.membership.CheckStoreIsAgreed(ctx, state.PeerNodes); err != nil {
+		return fmt.Errorf("store_url has changed, and %w. Start every node, with an empty data_dir if its disk is gone. "+
+			"If one refuses the store, or a rehearsal has run on it, stop them all and repeat the copy", err)
+	}
+	return nil
+}
+
+// hasNewURL reports whether the data directory last worked at another store_url.
+func (b *storeBinding) hasNewURL() bool {
+	url := b.getState().StoreURL
+	return url != "" && url != b.settings.StoreURL && !b.isAccepted.Load()
+}
+
+// acceptStore precedes the node's first epoch at a new store_url, which after a crash would look like that of a rehearsal.
+func (b *storeBinding) acceptStore(locationID peer.LocationID) {
+	if state := b.getState(); b.hasNewURL() {
+		state.StoreURL, state.LocationID = b.settings.StoreURL, locationID
+		if err := b.save(state); err != nil {
+			slog.Warn("saving the new store_url in the store binding failed", "error", err)
+		}
+	}
+	b.isAccepted.Store(true)
+}
+
+func (b *storeBinding) getStoreCheck() cluster.StoreCheck {
+	switch {
+	case !b.isMatched.Load():
+		return cluster.StorePending
+	case b.isDerived:
+		return cluster.StoreAssumed
+	case b.isAccepted.Load():
+		return cluster.StoreConfirmed
+	}
+	return cluster.StoreMatched
+}

@@ -1,0 +1,133 @@
+package node
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func stopNodes(nodes ...*testNode) {
+	for _, node := range nodes {
+		node.cancel()
+	}
+	for _, node := range nodes {
+		require.NoError(node.network.t, node.waitForExit())
+	}
+}
+
+func setStore(store testStore, endpoint string, nodes ...*testNode) {
+	for _, node := range nodes {
+		node.store = store
+		node.setEndpoint(endpoint)
+	}
+}
+
+func (n *testNetwork) copyStoreWithout(store testStore, keyPart string) testStore {
+	return n.mergeStores(n.newStore(), store, func(key string) bool { return strings.Contains(key, keyPart) })
+}
+
+func (n *testNode) waitForStartupProblem(expected string) {
+	n.network.waitUntil(func() error {
+		if health, err := n.getHealth(); health.Ready || !strings.Contains(fmt.Sprint(health.Problems), expected) {
+			return fmt.Errorf("the problems are %q, with error %w, expected %q", health.Problems, err, expected)
+		}
+		return nil
+	})
+}
+
+func TestNoNodeWorksOnACopyThatAnotherRefuses(t *testing.T) {
+	network := newTestNetwork(t)
+	store := network.newStore()
+	nodes := network.newCluster("host", store)
+	startNodes(nodes...)
+	nodes[0].createShop()
+	nodes[0].changeShopManifest()
+	stopNodes(nodes...)
+	setStore(network.copyStoreWithout(store, "/segments/"), "copy", nodes...)
+	nodes[1].start()
+	nodes[2].start()
+	nodes[0].requireRefusal(nodes[0].store, "incomplete copy")
+	for _, node := range nodes[1:] {
+		node.waitForStartupProblem(`nodes ["node-0"] have not accepted this store`)
+	}
+	stopNodes(nodes[1:]...)
+
+	setStore(network.copyStore(store), "copy", nodes...)
+	nodes[2].settings.DataDir = t.TempDir() // A lost disk does not block the move.
+	startNodes(nodes...)
+	nodes[1].requireRowCount(2)
+}
+
+func TestOwnerRefusesACopyThatLacksAnUncompactedPack(t *testing.T) {
+	network := newTestNetwork(t)
+	node := network.newNode("node", "host", network.newStore(), 0)
+	startNodes(node)
+	node.createShop()
+	node.stop()
+	node.setEndpoint("copy")
+	node.requireRefusal(network.copyStoreWithout(node.store, "/packs/"), "/packs/")
+}
+
+func TestDataDirectoryRefusesACopyOnWhichARehearsalHasRun(t *testing.T) {
+	network := newTestNetwork(t)
+	node := network.newNode("node", "host", network.newStore(), 0)
+	startNodes(node)
+	node.createShop()
+	node.stop()
+	rehearsal := network.newNode("node", "rehearsal", network.copyStore(node.store), 0)
+	startNodes(rehearsal)
+	rehearsal.requireRowCount(1)
+
+	node.setEndpoint("copy")
+	node.requireRefusal(rehearsal.store, "as in a rehearsal")
+	overwritten := network.mergeStores(rehearsal.store, node.store, func(string) bool { return false })
+	node.requireRefusal(overwritten, "/packs/")
+
+	// Both stores get an epoch 2, the copy's being longer, and the copy then replaces the original at its URL.
+	node.setEndpoint("store")
+	startNodes(node)
+	node.insertRow()
+	node.stop()
+	original, err := node.readIndex(1)
+	require.NoError(t, err)
+	for range original.Mark {
+		rehearsal.insertRow()
+	}
+	rehearsal.stop()
+	node.requireRefusal(rehearsal.store, "as in a rehearsal")
+	startNodes(rehearsal)
+	rehearsal.stop()
+	node.requireRefusal(rehearsal.store, "as in a rehearsal")
+	startNodes(node)
+	node.requireRowCount(2)
+}
+
+func TestRehearsalAtTheAddressOfAPeerDoesNotBlockARestart(t *testing.T) {
+	network := newTestNetwork(t)
+	store := network.newStore()
+	node, other := network.newNode("node-0", "host-0", store, 0), network.newNode("node-1", "host-1", store, 0)
+	startNodes(other)
+	startNodes(node)
+	node.createShop()
+	stopNodes(node, other)
+	startNodes(network.newNode("node-1", "host-1", network.copyStore(store), 0))
+	startNodes(node)
+	node.requireRowCount(1)
+}
+
+func TestNodeWithAWrongStoreURLDoesNotBlockTheOthers(t *testing.T) {
+	network := newTestNetwork(t)
+	store := network.newStore()
+	nodes := network.newCluster("host", store)
+	startNodes(nodes...)
+	nodes[0].createShop()
+	stopNodes(nodes...)
+	setStore(network.copyStore(store), "copy", nodes[2])
+	nodes[2].start()
+	nodes[2].waitForStartupProblem("have not accepted this store")
+	startNodes(nodes[:2]...)
+	nodes[1].requireRowCount(1)
+	require.ErrorIs(t, nodes[2].waitForExit(), errWrongStore)
+}
