@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 // createForkWithoutOrigin returns a permanent fork whose manifest is as before format 2, and its origin.
@@ -54,5 +56,22 @@ func TestForkOfFormat1KeepsItsOriginAfterItsFirstGenerationExpires(t *testing.T)
 		require.NoError(t, fork.tenant.Snapshot(n.ctx))
 		n.advanceClockUntil(func() bool { return !fork.tenant.Manifest().Generations[0].IsForkBase(fork.id) })
 		require.Equal(t, &origin, fork.tenant.Manifest().Origin)
+	})
+}
+
+func TestForkKeepsItsOriginIfItsFirstGenerationExpiresBeforeTheUpgrade(t *testing.T) {
+	gate := new(formatgate.Gate)
+	runNode(t, Options{Retention: time.Minute, FormatGate: gate}, func(t *testing.T, n *node) {
+		fork, _ := n.createForkWithoutOrigin()
+		n.commitTransactions(fork, 1)
+		require.NoError(t, fork.tenant.Snapshot(n.ctx))
+		n.advanceClockUntil(func() bool { return !fork.tenant.Manifest().Generations[0].IsForkBase(fork.id) })
+		gate.Open()
+		advanceClock(time.Minute)
+		var violation error
+		if _, isFork := fork.tenant.Manifest().FindOrigin(); !isFork {
+			violation = errors.New("the fork has no origin")
+		}
+		knownbug.ExpectFailure(t, "e401", "has no origin", violation)
 	})
 }

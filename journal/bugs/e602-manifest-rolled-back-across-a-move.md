@@ -8,7 +8,7 @@
 
 **Fix:** Each change is also written to a **witness**, a third copy outside the tenant's prefix, before anyone acts on it (`store/catalog/witness.go`). Every read takes the later of the two, and every heal rewrites the copies from a later witness. So no operator is needed, and restores, forks and routes are covered like loads and claims. Manifests are ordered by ownership epoch, the writer's stream epoch and revision.
 
-The data directory also records the version of each owned manifest. If the witness is rolled back too, that owner stops the tenant and keeps its files.
+The data directory also records the version of each owned manifest. If the witness is rolled back too, that owner stops the tenant and keeps its files. A former owner does the same for up to 256 tenants that it has moved away, which costs two fsyncs after each move's pause.
 
 | Option | Judgement |
 |-|-|
@@ -21,6 +21,6 @@ The key sorts before `tenants/`. A later one would, in a copy of a live bucket, 
 
 The cost, counted and not timed: a third serial PUT in each manifest change, so also in a move's pause, a claim and a fork; a third parallel GET in each read; and one more object for each tenant, which stays like its tombstone. The field `witnessed` is set only in format 3, and keeps an earlier release, which may restart revisions, from writing.
 
-What remains: a rollback before format 3, or of the witness too, goes unnoticed if the last owner is down and another node takes the tenant. No object or reachable disk shows the later state then. A manifest that has lost both copies still stops its tenant, because such a loss rarely comes alone; the operator can copy the witness into place.
+What remains: a rollback before format 3, or of the witness too, goes unnoticed if the last owner is down and a node that has not recorded a later version takes the tenant, as after a failover. At most the last owner's stream shows the later state then, and nothing names that stream: each claim would have to read every node's index and newest packs, which was not built. Once the old packs are collected, the claim fails instead. This stays a known issue. A manifest that has lost both copies still stops its tenant, because such a loss rarely comes alone; the operator can copy the witness into place.
 
-**Test:** `test/lifecycle/manifest_rollback_test.go`.
+**Test:** `test/lifecycle/manifest_rollback_test.go`, and `unwitnessed_rollback_test.go` with the expected failure.

@@ -10,6 +10,6 @@
 
 The commits of the last second are in the logs, and recovery publishes them to the copy. What no log holds is a change of the manifest. Revocations, deletions and settings already saved the binding before their reply. Now a creation, an undeletion and a new owner save the [manifest's version](e201-interrupted-bucket-copy.md) too, before the tenant serves. That costs two fsyncs each.
 
-At an unchanged URL the documented margin of about 12 s stays: a copy that lacks a move from that period is refused only for the tenant, and only by its new owner.
+At an unchanged URL the documented margin of about 12 s stays: it is the limit of O13. On real processes, no node started on a copy that lacked a move of 13 s earlier. With a more recent move, the former owner served its old state, so it now [records the move](e602-manifest-rolled-back-across-a-move.md) too, and stops that tenant.
 
 **Test:** `TestMajorityWaitsWhileAFormerPeerRunsOnTheOriginal` in `internal/server/node`, and `TestNewOwnerRecordsTheManifestVersionBeforeItServes` in `test/lifecycle`.

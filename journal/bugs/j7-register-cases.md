@@ -8,6 +8,8 @@
 
 **Fix:** A truncated copy whose header shows a revision after the first is damage. A first revision, or fewer than 16 bytes, is byte for byte what a torn creation leaves, so the register cannot decide. Its users do: a name has its holder, a manifest its stream entry and objects, and a stream its node's record.
 
+That breaks no promise: both copies are faulty, for which the limit of C7 is that the tenant stops with its files kept. On real processes, copy 1 was deleted and copy 0 cut to 10 bytes while all nodes were down. For a name or a node record, every row was served. For a manifest or a stream index, the tenant stopped. A second creation of the name was refused in all four cases.
+
 The placeholder replaces a copy for which the store returns no ETag, so no condition can stop a late one, and a late deletion would be no better. It is never a valid record. It therefore counts as one damaged copy, which loses nothing and is healed.
 
 **Test:** `internal/store/register/truncation_test.go`.

@@ -56,7 +56,9 @@ func (t *Tenant) moveAndHold(ctx context.Context, node string, holdTime time.Dur
 	if failure.IsDamage(err) {
 		t.getBackup().ReportRestoreDamage(err)
 	} else if err == nil {
+		t.host.recordHandoff(t.id, task.owner.Epoch)
 		task.openTarget(context.WithoutCancel(ctx))
+		t.host.SaveVersions()
 	}
 	return err
 }

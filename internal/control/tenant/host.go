@@ -43,6 +43,7 @@ type host struct {
 	pastPoints    *pastsql.Pool
 	hydrations    *hydrationQueue
 	fileFailures  fileFailures
+	handoffs      handoffVersions
 	// historyLimits maps a resource.Owner to its *historyLimits.
 	historyLimits sync.Map
 	// recoveries bounds the databases that open in the background, and readBacks the verifications before evictions.

@@ -1,17 +1,59 @@
 package tenant
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"sync"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
-// ManifestVersions has, for each tenant that a node owns, a version that its manifest has reached.
+// ManifestVersions has, for each tenant that a node owns or has moved away, a version that its manifest has reached.
 // The data directory keeps it, and so shows a rollback of both a manifest and its witness.
 type ManifestVersions map[chain.TenantID]manifest.Version
+
+// maxHandoffCount bounds the versions of tenants that have moved away, which are part of each write of the store binding.
+const maxHandoffCount = 256
+
+// handoffVersions holds the ownership epochs that this incarnation's moves have committed.
+type handoffVersions struct {
+	mutex    sync.Mutex
+	versions ManifestVersions
+}
+
+// IsHandoffVersion reports whether version is that of a tenant that has moved away. It has only an ownership epoch.
+func IsHandoffVersion(version manifest.Version) bool { return version.Revision == 0 }
+
+// recordHandoff keeps this node from serving the tenant id again from a manifest that precedes ownershipEpoch.
+func (h *host) recordHandoff(id chain.TenantID, ownershipEpoch uint64) {
+	h.handoffs.mutex.Lock()
+	defer h.handoffs.mutex.Unlock()
+	next := ManifestVersions{id: {Incarnation: manifest.Incarnation{OwnershipEpoch: ownershipEpoch}}}
+	for earlierID, version := range h.listHandoffsLocked() {
+		if earlierID != id && len(next) < maxHandoffCount {
+			next[earlierID] = version
+		}
+	}
+	h.handoffs.versions = next
+}
+
+// listHandoffs returns the versions of the tenants that have moved away. The result is not modified.
+func (h *host) listHandoffs() ManifestVersions {
+	h.handoffs.mutex.Lock()
+	defer h.handoffs.mutex.Unlock()
+	return h.listHandoffsLocked()
+}
+
+func (h *host) listHandoffsLocked() ManifestVersions {
+	if h.handoffs.versions == nil {
+		h.handoffs.versions = maps.Clone(h.KnownVersions)
+		maps.DeleteFunc(h.handoffs.versions, func(_ chain.TenantID, version manifest.Version) bool { return !IsHandoffVersion(version) })
+	}
+	return h.handoffs.versions
+}
 
 // ListManifestVersions returns the Options.KnownVersions of the next Manager. It also works after Close.
 func (m *Manager) ListManifestVersions() ManifestVersions {
@@ -19,10 +61,13 @@ func (m *Manager) ListManifestVersions() ManifestVersions {
 	if !m.loaded.Load() {
 		maps.Copy(versions, known)
 	}
+	maps.Copy(versions, m.host.listHandoffs())
 	for _, executor := range m.host.registry.listExecutors() {
+		version := known[executor.id]
 		if tenant := executor.getTenant(); tenant != nil && tenant.getBackup() != nil {
-			versions[executor.id] = tenant.getBackup().GetManifestVersion()
-		} else if version, isKnown := known[executor.id]; isKnown {
+			version = tenant.getBackup().GetManifestVersion()
+		}
+		if version.Compare(versions[executor.id]) > 0 {
 			versions[executor.id] = version
 		}
 	}
@@ -31,7 +76,8 @@ func (m *Manager) ListManifestVersions() ManifestVersions {
 
 // checkKnownVersion returns damage if this node has seen a later manifest than current.
 func (h *host) checkKnownVersion(current *catalog.Versioned) error {
-	if err := current.CheckNotBefore(h.KnownVersions[current.Manifest.Tenant]); err != nil {
+	id := current.Manifest.Tenant
+	if err := cmp.Or(current.CheckNotBefore(h.KnownVersions[id]), current.CheckNotBefore(h.listHandoffs()[id])); err != nil {
 		return fmt.Errorf("%w; put the newest version of both copies back, or accept this one: "+
 			"stop node %s, remove the file store-binding from its data_dir, and start it", err, h.Config.NodeID)
 	}

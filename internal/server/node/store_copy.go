@@ -16,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/tenant"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
@@ -51,7 +52,9 @@ func (b *storeBinding) checkCopy(ctx context.Context, store objectstore.Store, s
 		check(func() error { return b.checkStreamCopy(ctx, store, state.Stream) })
 	}
 	for id, version := range state.Manifests {
-		check(func() error { return checkTenantCopy(ctx, store, id, version) })
+		if !tenant.IsHandoffVersion(version) { // The new owner checks the others.
+			check(func() error { return checkTenantCopy(ctx, store, id, version) })
+		}
 	}
 	return group.Wait()
 }
@@ -97,9 +100,9 @@ func checkPacksExist(ctx context.Context, store objectstore.Store, id chain.Stre
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(copyCheckConcurrency)
 	isChecked := map[pack.ID]bool{{}: true} // A piece without a pack is in a segment.
-	for _, tenant := range index.Tenants {
-		for _, piece := range tenant.Pieces {
-			if !tenant.Attached || isChecked[piece.Pack] {
+	for _, attachment := range index.Tenants {
+		for _, piece := range attachment.Pieces {
+			if !attachment.Attached || isChecked[piece.Pack] {
 				continue
 			}
 			isChecked[piece.Pack] = true
