@@ -269,6 +269,8 @@ func (s *Snapshotter) supersedeGeneration(
 	reason := manifest.ReasonSnapshot
 	if len(marks) > 0 || s.Committer.Manifest().Protection() != manifest.Protected {
 		reason = manifest.ReasonRepair
+		resume := s.Position.Pause() // The position must not pass the hold while that is being committed.
+		defer resume()
 	}
 	return s.CommitGeneration(ctx, reason, func(m *manifest.Manifest) error {
 		if !m.IsSnapshotPending(generationID) {

@@ -30,11 +30,15 @@ type positionState struct {
 	affected []manifest.LostRange
 	// suspensionCount counts the calls of Suspend, and resumedCount those that a later check has answered.
 	suspensionCount, resumedCount uint64
+	// pauseCount counts the calls of Pause that have not ended.
+	pauseCount int
 }
 
 func (s positionState) isSuspended() bool { return s.suspensionCount > s.resumedCount }
 
-func (s positionState) isStopped() bool { return s.isFrozen || s.hasPendingDamage || s.isSuspended() }
+func (s positionState) isStopped() bool {
+	return s.isFrozen || s.hasPendingDamage || s.isSuspended() || s.pauseCount > 0
+}
 
 // Get returns the published txid and the latest restorable time.
 func (p *Position) Get() (chain.Txid, chain.Time) {
@@ -57,6 +61,19 @@ func (p *Position) Unfreeze() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.state.isFrozen, p.state.suspect = false, nil
+}
+
+// Pause stops the position until resume is called. Unlike Freeze, it needs no verification to end.
+func (p *Position) Pause() (resume func()) {
+	p.advance()
+	p.addPauses(1)
+	return func() { p.addPauses(-1) }
+}
+
+func (p *Position) addPauses(count int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.state.pauseCount += count
 }
 
 // SetPendingDamage stops the position while isPending is set. affected is left out of the restorable ranges meanwhile.
