@@ -30,7 +30,9 @@ type requestHandler struct {
 	hasRolledBackAtLimit bool
 	// hasSkippedFinish is set if rejection prevented a statement that ends a transaction.
 	hasSkippedFinish bool
-	// hasUnstartedTransaction is set if the body had a refusal, or ended with a failed BEGIN or a busy write lock.
+	// hasUndescribedFinish is set if the description of such a statement met a temporary error, such as its timeout.
+	hasUndescribedFinish bool
+	// hasUnstartedTransaction is set if the body had that error or a refusal, or ended with a failed BEGIN or a busy write lock.
 	hasUnstartedTransaction bool
 }
 
@@ -42,7 +44,7 @@ func (h *requestHandler) runBody(ctx context.Context, body *requestBody) error {
 		h.stream.session.Close()
 	}
 	// A refusal can precede the session, which then does not know that it was a BEGIN that failed.
-	h.hasUnstartedTransaction = h.refusal != nil || h.stream.session.HasUnstartedTransaction()
+	h.hasUnstartedTransaction = h.refusal != nil || h.hasUndescribedFinish || h.stream.session.HasUnstartedTransaction()
 	// A refused request without any effect fails as a whole, so that it can be
 	// repeated. Its results are discarded, which leaves nothing to confirm.
 	if h.refusal != nil && body.baton == "" && !h.stream.session.HasCommitted() {
@@ -151,6 +153,9 @@ func (h *requestHandler) runDescribe(ctx context.Context, reference sqlReference
 		return err
 	}
 	description, err := h.stream.session.Describe(ctx, sql)
+	if err != nil && engine.IsRetryable(err) && engine.ClassifyStatement(sql).IsFinish() {
+		h.hasUndescribedFinish = true
+	}
 	h.output.columnsError = nil
 	h.wire.writeDescription(description)
 	return cmp.Or(err, h.output.columnsError)

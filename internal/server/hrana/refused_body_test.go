@@ -1,6 +1,7 @@
 package hrana
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http/httptest"
@@ -13,6 +14,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
@@ -171,4 +174,36 @@ func TestWriteDoesNotJoinATransactionWhoseEndCouldNotBePrepared(t *testing.T) {
 	s.runPipeline(codeUnavailable, buildExecute(buildInsert("ambiguous")))
 	s.runPipeline("", buildExecute("COMMIT"))
 	s.requireValues("open")
+}
+
+// interruptDescription sends a description of sql whose timeout has passed.
+func (s *httpStream) interruptDescription(sql string) {
+	s.t.Helper()
+	ctx, cancel := context.WithTimeout(s.t.Context(), 0)
+	defer cancel()
+	recorder, target := httptest.NewRecorder(), s.target
+	target.Memory, target.Decoding = new(resource.Allowance), new(timeslice.Task)
+	body := fmt.Appendf(nil, `{"baton":%q,"requests":[{"type":"describe","sql":%q}]}`, s.baton, sql)
+	require.NoError(s.t, s.server.ServeBody(ctx, recorder, body, Format{}, target))
+	var response pipelineResponse
+	require.NoError(s.t, json.Unmarshal(recorder.Body.Bytes(), &response))
+	response.requireCodes(s.t, engine.CodeInterrupt)
+	s.baton = response.Baton
+}
+
+func TestWriteDoesNotJoinATransactionWhoseEndTimedOutInItsDescription(t *testing.T) {
+	for _, end := range []string{"ROLLBACK", "COMMIT"} {
+		s := &httpStream{testServer: startServer(t, Options{}, engine.Limits{TransactionTimeout: time.Hour})}
+		s.runPipeline("", buildExecute("BEGIN"))
+		s.interruptDescription(end)
+		s.runPipeline(codeStreamExpired, buildExecute(buildInsert("ambiguous")))
+		s.runPipeline("", buildExecute(buildInsert("later")))
+		s.requireValues("later")
+
+		s.runPipeline("", buildExecute("BEGIN"))
+		s.interruptDescription("SELECT 1")
+		s.runPipeline("", buildExecute(buildInsert("continued")))
+		s.runPipeline("", buildExecute("COMMIT"))
+		s.requireValues("later,continued")
+	}
 }
