@@ -47,6 +47,10 @@ func TestInvalidRequestsNameTheCauseAndHaveNoEffect(t *testing.T) {
 		{restore, `[1]`, "expected an object"},
 		{restore + "?txid=1", "", `unknown query parameter "txid"; this call accepts expected_id`},
 		{"GET /v1/tenants/shop/export?txid=1", "", `unknown query parameter "txid"`},
+		{"POST /db/shop/v2/pipeline?txid=1", selectPipeline, "/db/NAME@POINT/"},
+		{"POST /db/shop/v3/cursor?secure=true&Timestamp=2026-03-01T14:03:07Z", `{"batch":{"steps":[]}}`, `"Timestamp"`},
+		{"POST /db/shop/v3/pipeline?expected_id=1", selectPipeline, `"expected_id"`},
+		{"GET /db/shop/?txid=1", "", "/db/NAME@POINT/"},
 		{"GET /v1/tenants/shop/download", `{"txid": 1}`, `unknown field "txid"`},
 		{"GET /v1/tenants/shop/point?txid=", "", "non-negative integer"},
 		{"GET /v1/tenants/shop/point?txid=1&txid=2", "", "2 times"},
@@ -186,4 +190,11 @@ func TestAuditLogRecordsEachChangeWithoutSecrets(t *testing.T) {
 	for _, secret := range []string{adminToken, clusterSecret, token.Token, fork.Token} {
 		assert.NotContains(t, string(content), secret)
 	}
+}
+
+func TestSQLRouteIgnoresTheQueryParametersOfDrivers(t *testing.T) {
+	cluster := startCluster(t, 2)
+	cluster.nodes[1].createTenant("shop")
+	response, body := cluster.nodes[0].sendRequest(adminToken, "POST /db/shop/v3/pipeline?secure=true&authToken=a%", selectPipeline)
+	require.Equal(t, http.StatusOK, response.StatusCode, body)
 }

@@ -20,8 +20,11 @@ const (
 
 // parseQuery refuses unknown parameters, because a mistyped point would select the latest state.
 func (c *call) parseQuery() (err error) {
-	if c.request.URL.RawQuery == "" || c.endpoint.body == hranaBody {
+	if c.request.URL.RawQuery == "" {
 		return nil
+	}
+	if c.endpoint.body == hranaBody {
+		return c.checkSQLQuery()
 	}
 	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
 		return failure.Errorf(failure.InvalidRequest, "the query string is invalid: %w", err)
@@ -33,6 +36,17 @@ func (c *call) parseQuery() (err error) {
 		}
 		if len(values) > 1 {
 			return failure.Errorf(failure.InvalidRequest, "query parameter %s is given %d times", name, len(values))
+		}
+	}
+	return nil
+}
+
+// checkSQLQuery refuses the parameters that select a state on other routes. Drivers may pass on others from their URL.
+func (c *call) checkSQLQuery() error {
+	for name := range c.request.URL.Query() {
+		if slices.Contains([]string{"txid", "timestamp", "expected_id"}, strings.ToLower(name)) {
+			return failure.Errorf(failure.InvalidRequest,
+				"query parameter %q does not apply to SQL; to read a past point, use the path /db/NAME@POINT/", name)
 		}
 	}
 	return nil

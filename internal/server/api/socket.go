@@ -23,6 +23,9 @@ func (h *Handler) newMessageEndpoint() endpoint {
 
 // serveSocket keeps a WebSocket on this node, wherever its tenant is. Each of its messages becomes a call.
 func (h *Handler) serveSocket(c *call) error {
+	if err := c.checkSQLQuery(); err != nil {
+		return err
+	}
 	end, ok := h.hijacked.Admit()
 	if !ok {
 		return failure.Errorf(failure.Unavailable, "node %s is stopping", h.options.Config.NodeID)
