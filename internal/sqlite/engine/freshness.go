@@ -144,7 +144,9 @@ func (c *connection) inspectTemporaryDatabase(mayHaveDroppedObjects bool) {
 }
 
 // holdsState reports whether the session would lose more than a transaction with the connection.
-func (c *connection) holdsState() bool { return c.hasSessionState || c.hasTemporaryState }
+func (c *connection) holdsState() bool {
+	return c.hasSessionState || c.hasTemporaryState || c.mayDeferForeignKeys
+}
 
 // isReleasable reports whether the session can continue on another connection.
 func (c *connection) isReleasable() bool {

@@ -148,6 +148,23 @@ func TestOnlyContentOfTheTemporaryDatabaseIsState(t *testing.T) {
 	}
 }
 
+func TestDeferredForeignKeysAreStateOnlyWhileOn(t *testing.T) {
+	const pragma = "PRAGMA defer_foreign_keys=ON;"
+	for script, isPortable := range map[string]bool{
+		"BEGIN;" + pragma + "INSERT INTO items VALUES (1, 1); COMMIT": true,
+		"BEGIN;" + pragma + "ROLLBACK":                                true,
+		pragma + "PRAGMA defer_foreign_keys=OFF":                      true,
+		pragma:                                                        false,
+		"BEGIN;" + pragma + "CREATE TEMP TABLE t(v); COMMIT":          false,
+		"BEGIN;" + pragma + "PRAGMA max_page_count=99; COMMIT":        false,
+	} {
+		_, session := openWithTable(t, engine.Limits{})
+		require.NoError(t, session.ExecuteScript(t.Context(), script), script)
+		_, actual := session.AppendState(nil)
+		require.Equal(t, isPortable, actual, script)
+	}
+}
+
 func TestStatementDoesNotStayDeferredAfterItsTransaction(t *testing.T) {
 	const insert = "INSERT INTO child VALUES (7)"
 	for _, script := range [][]string{

@@ -24,9 +24,12 @@ func (s *Session) applyAssignment(sql string) error {
 	if _, err := c.prepare(sql, keyword, true); err != nil {
 		return err
 	}
-	if pragmaPolicies[assignment.name] == pragmaSetting && len(assignment.value) <= maxSettingBytes && assignment.schema != "temp" {
+	switch {
+	case pragmaPolicies[assignment.name] == pragmaSetting && len(assignment.value) <= maxSettingBytes && assignment.schema != "temp":
 		s.recordSetting(assignment.name, assignment.value)
-	} else {
+	case assignment.name == deferForeignKeysPragmaName:
+		c.isRetired = true // mayDeferForeignKeys keeps the connection until SQLite has turned the pragma off.
+	default:
 		c.hasSessionState = true
 	}
 	s.applyForeignKeyPragma(assignment)
