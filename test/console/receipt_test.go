@@ -145,3 +145,19 @@ func TestConfirmedActionStartsAfterThePageIsLeft(t *testing.T) {
 		})
 	}
 }
+
+func TestInternalErrorOfARestoreHasAnUnknownOutcome(t *testing.T) {
+	response := newStubResponse(parameters{
+		"kind": "restore", "state": "succeeded", "tenant": "shop", "finished_at": time.Now(),
+		"result": adminapi.RestoreResult{UndoTxid: 9},
+	})
+	api := http.NewServeMux()
+	api.Handle("/v1/tenants/shop/restore", response)
+	b := openStubTenant(t, api)
+	b.confirmRestore("#restore")
+	b.waitForText("#outcome", "restore txid 9")
+	response.setBody(failure.Errorf(failure.Internal, "input/output error"))
+	b.confirmRestore("#restore")
+	b.waitForText("#outcome", "Restore may or may not have completed")
+	b.requireElementCount("#undo", 0)
+}

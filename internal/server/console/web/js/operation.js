@@ -56,7 +56,7 @@ export function findLastRestore(tenant) {
   if (record?.operation.kind !== "restore") return record?.previousRestore;
   const { state, error } = record.operation;
   if (state === "succeeded") return record.operation;
-  return error && error.code !== "outcome_unknown" ? record.previousRestore : undefined;
+  return error && !["outcome_unknown", "internal"].includes(error.code) ? record.previousRestore : undefined;
 }
 
 /**

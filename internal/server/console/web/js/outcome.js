@@ -25,7 +25,8 @@ export function createProgress(kind, completedBytes = 0, totalBytes = 0) {
 
 /** @type {(kind: ActionKind, error: unknown) => HTMLElement} */
 export function createFailure(kind, error) {
-  if (!hasErrorCode(error, "outcome_unknown")) return createErrorNotice(`${actionLabels[kind]} failed`, error);
+  const isUnknown = hasErrorCode(error, "outcome_unknown") || (hasErrorCode(error, "internal") && ["fork", "restore"].includes(kind));
+  if (!isUnknown) return createErrorNotice(`${actionLabels[kind]} failed`, error);
   return createNotice("warning", `${actionLabels[kind]} may or may not have completed`, formatError(error),
     "Before you repeat it, check the generations below or search for the fork.");
 }
