@@ -39,8 +39,9 @@ func TestUndoDoesNotRevertALaterTenantOfTheSameName(t *testing.T) {
 	require.Equal(t, expected, f.exportTenant("shop"))
 	status, err := f.admin.GetStatusIncludingDeleted(t.Context(), "shop")
 	require.NoError(t, err)
-	for range 2 {
-		b.waitForText("main", status.ID.String())
+	// Before the page has noticed the replacement, the timeline's error may name the new id.
+	for _, selector := range []string{"#replaced", "main"} {
+		b.waitForText(selector, status.ID.String())
 		b.requireElementCount("#undo", 0)
 		b.runActions(chromedp.Reload())
 	}

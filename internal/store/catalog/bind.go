@@ -102,7 +102,7 @@ func (b binder) tryBindName(ctx context.Context) error {
 	findNewest := startNewestLookup(ctx, b.store, b.name)
 	previous, err := register.Heal(ctx, b.store, NameKey(b.name))
 	if errors.Is(err, objectstore.ErrNotFound) || failure.IsDamage(err) {
-		return b.createBinding(ctx)
+		return b.createBinding(ctx, failure.IsDamage(err))
 	}
 	if err != nil {
 		return err
@@ -165,7 +165,7 @@ func MayReuseName(creator manifest.Creator, deleted *manifest.Manifest) bool {
 }
 
 // createBinding binds a name that has no valid copy, unless its holder shows that it is in use.
-func (b binder) createBinding(ctx context.Context) error {
+func (b binder) createBinding(ctx context.Context, isDamaged bool) error {
 	holder, isLive, err := findLiveHolder(ctx, b.store, b.name)
 	if errors.Is(err, objectstore.ErrUnreadable) {
 		// The last record of the binding is the manifest, which only a finished binding leaves without PendingName.
@@ -178,6 +178,9 @@ func (b binder) createBinding(ctx context.Context) error {
 	}
 	if isLive && holder != b.id {
 		return b.newExistsError()
+	}
+	if !isDamaged && holder == (chain.TenantID{}) {
+		return b.swapBinding(ctx, register.Value{}) // Only a torn first revision reads as a free name.
 	}
 	_, err = register.Recreate(ctx, b.store, NameKey(b.name), register.Value{}, b.encodeBinding())
 	return err
