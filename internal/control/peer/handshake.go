@@ -27,8 +27,8 @@ var ErrOtherStore = errors.New("it uses another store than this node, such as th
 // ErrOtherStoreInUse is ErrOtherStore for a node that has passed its own checks, and so writes to that store.
 var ErrOtherStoreInUse = fmt.Errorf("%w, and has joined the cluster there", ErrOtherStore)
 
-// ErrUnrelatedStore is ErrOtherStore for a node that began on an empty disk, as in a rehearsal, or whose
-// store_url has changed while this node's has not. Such a node says nothing about this node's store.
+// ErrUnrelatedStore is ErrOtherStore for a node that began on an empty disk, as in a rehearsal, or that
+// has not joined at its changed store_url. Such a node says nothing about this node's store.
 var ErrUnrelatedStore = fmt.Errorf("%w, and has not worked with this node at its store_url", ErrOtherStore)
 
 const handshakeMethod Method[handshakeRequest, handshakeResponse] = "handshake"

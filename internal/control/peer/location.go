@@ -70,7 +70,7 @@ func (l *Location) HasProvedInheritedID() bool {
 	return isProved
 }
 
-// SetFormerIDs sets the ids under which the data directory has worked at its present store_url. They prove no
+// SetFormerIDs sets the ids under which the data directory has worked, once it has accepted its store_url. They prove no
 // store and admit nobody. They tell a former peer from a process that only has its node id and address.
 func (l *Location) SetFormerIDs(ids []LocationID) {
 	l.mutex.Lock()

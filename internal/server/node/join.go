@@ -42,7 +42,8 @@ func (n *node) retryStartupStep(ctx context.Context, step func(context.Context) 
 
 // joinCluster waits for the store and registers the node. It changes nothing in the data directory before it succeeds.
 func (n *node) joinCluster(ctx context.Context) error {
-	n.location.SetFormerIDs(n.binding.getState().listLocationIDs(n.config.StoreURL))
+	setFormerIDs := func() { n.location.SetFormerIDs(n.binding.getState().listLocationIDs(n.config.StoreURL)) }
+	setFormerIDs()
 	n.timeRecorder.Node, n.timeRecorder.FormatGate = n.config.NodeID, n.membership.FormatGate
 	return n.retryStartupStep(ctx, func(ctx context.Context) error {
 		err := n.registerNode(ctx)
@@ -65,6 +66,7 @@ func (n *node) joinCluster(ctx context.Context) error {
 		}
 		if err == nil {
 			n.binding.acceptStore(n.location.GetID())
+			setFormerIDs()
 			n.location.MarkJoined()
 			n.clock.ContinueExpiry(expiryTime)
 			n.storeGate.open()

@@ -44,7 +44,7 @@ type bindingState struct {
 	RegistrationID string          `json:"registration_id"`
 	LocationID     peer.LocationID `json:"location_id"`
 	Stream         streamPosition  `json:"stream"`
-	// EarlierLocationIDs preceded LocationID at StoreURL, the latest first.
+	// EarlierLocationIDs preceded LocationID, the latest first. Those of a former StoreURL identify a node that missed the move.
 	EarlierLocationIDs []peer.LocationID `json:"earlier_location_ids,omitempty"`
 	// PeerNodes lists, in id order, some of the nodes that have proved to use the same store.
 	PeerNodes []string `json:"peer_nodes,omitempty"`
@@ -56,7 +56,7 @@ type bindingState struct {
 	Manifests tenant.ManifestVersions `json:"manifests,omitempty"`
 }
 
-// listLocationIDs returns the ids under which the data directory has worked at storeURL, the latest first.
+// listLocationIDs returns the ids under which the data directory has worked, the latest first, or nil if it has not accepted storeURL.
 func (s bindingState) listLocationIDs(storeURL string) []peer.LocationID {
 	if s.StoreURL != storeURL || s.LocationID == "" {
 		return nil
@@ -186,7 +186,7 @@ func (b *storeBinding) save(state bindingState) error {
 		next.StoredMark = max(next.StoredMark, saved.StoredMark)
 	}
 	state.Manifests = b.listManifestVersions(b.saved)
-	earlierIDs := slices.DeleteFunc(b.saved.listLocationIDs(state.StoreURL), func(id peer.LocationID) bool { return id == state.LocationID })
+	earlierIDs := slices.DeleteFunc(b.saved.listLocationIDs(b.saved.StoreURL), func(id peer.LocationID) bool { return id == state.LocationID })
 	state.EarlierLocationIDs = append([]peer.LocationID(nil), earlierIDs[:min(len(earlierIDs), maxLocationIDCount)]...)
 	for _, node := range b.saved.PeerNodes {
 		if !slices.Contains(state.PeerNodes, node) {
