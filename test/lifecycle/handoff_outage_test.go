@@ -182,6 +182,25 @@ func TestOutageDuringTheWriteOfAHandoff(t *testing.T) {
 	})
 }
 
+func TestOutageDuringTheWriteOfADeletion(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createCompactedTenant()
+		hasRun := f.runAfterPut(catalog.ManifestKey(f.id)+".0", func(*cluster.Machine) { f.startOutage() })
+		f.startChange("deletion")
+		time.Sleep(outageDuration)
+		require.True(f.t, hasRun.Load())
+		for _, sql := range []string{"SELECT * FROM items", "INSERT INTO items VALUES (1)"} {
+			_, err := f.admin.ExecuteSQL(f.ctx, name, sql)
+			f.requireCode(failure.Unavailable, err)
+			knownbug.ExpectFailure(f.t, "e104", "is being moved or deleted", err)
+		}
+		f.endOutage()
+		time.Sleep(time.Minute)
+		require.True(f.t, f.readManifest().IsDeleted())
+		require.NoError(f.t, f.checkEveryTxid())
+	})
+}
+
 func TestChangeWhoseWriteArrivesLateIsNotWithdrawn(t *testing.T) {
 	for _, change := range []string{"move", "deletion"} {
 		t.Run(change, func(t *testing.T) {

@@ -1,7 +1,6 @@
 package lifecycle_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -19,12 +18,8 @@ func (f *fixture) createRepairWithoutSource(damageFiles func()) {
 	f.damageOnlySnapshot()
 	f.refuseUploads("/snapshots/")
 	waitForVerify := startCall(func() (adminapi.VerifyResult, error) { return f.admin.VerifyTenant(f.ctx, name) })
-	f.waitUntil(func() error {
-		if protection := f.readManifest().Protection(); protection != manifest.Repairing {
-			return fmt.Errorf("the tenant is %s, expected %s", protection, manifest.Repairing)
-		}
-		return nil
-	})
+	time.Sleep(2 * time.Second) // The scrub, and the manifest writes of the pending damage and of the repair.
+	require.Equal(f.t, manifest.Repairing, f.readManifest().Protection())
 	bringBack := f.takeDown(f.owner)
 	require.Error(f.t, waitForVerify())
 	f.refuseUploads()

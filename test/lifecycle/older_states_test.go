@@ -61,7 +61,11 @@ func TestReplacementRetiresAViewThatTheBackupLacks(t *testing.T) {
 		f.insertRows(1)
 		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
 		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
-		f.drainOtherNodes(f.owner, successor)
+		for _, machine := range f.Machines {
+			if machine != f.owner && machine != successor {
+				f.drainTenants(machine) // While f.owner is down, the log of successor needs one of them.
+			}
+		}
 		f.takeDown(successor)
 		f.damageObjects(emulator.DamageDelete, segmentKeys...)
 		time.Sleep(2 * config.Default().FailoverTimeout)

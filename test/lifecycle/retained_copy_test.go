@@ -94,7 +94,7 @@ func (f *fixture) requireRecoveredTxids(txids ...chain.Txid) {
 func (f *fixture) drainOtherNodes(excluded ...*cluster.Machine) {
 	for _, machine := range f.Machines {
 		if !slices.Contains(excluded, machine) {
-			f.drainTenants(machine)
+			f.requireSuccess(f.admin.DrainNode(f.ctx, machine.ID))
 		}
 	}
 }

@@ -47,6 +47,23 @@ func TestStoppingNodeFinishesAnOperationAndReportsItsResult(t *testing.T) {
 	})
 }
 
+func TestNodeWithoutRunningRequestsStopsWithin20Seconds(t *testing.T) {
+	for label, injectFault := range map[string]func(*fixture){
+		"no fault":        func(*fixture) {},
+		"store partition": func(f *fixture) { f.owner.BlockStore() },
+		"peer partition":  func(f *fixture) { f.Network.Block(f.ListLinks(f.owner)...) },
+	} {
+		t.Run(label, func(t *testing.T) {
+			runScenario(t, func(f *fixture) {
+				f.createTenant(1)
+				f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, "INSERT INTO items VALUES (1)"))
+				injectFault(f)
+				require.True(f.t, f.owner.Stop(20*time.Second))
+			})
+		})
+	}
+}
+
 // slowReader returns 100 bytes a second.
 type slowReader struct{ io.Reader }
 

@@ -97,6 +97,9 @@ func (l *timeline) checkSample(sample timeSample) (isExact bool) {
 		}
 		l.requireCode(failure.TimestampUncertain, err)
 		refusal, _ := errors.AsType[*failure.Error](err)
+		if refusal.ToTxid == nil {
+			require.ErrorContains(l.t, err, "or a later one that is not backed up yet")
+		}
 		require.True(l.t, *refusal.FromTxid <= sample.txid && (refusal.ToTxid == nil || sample.txid <= *refusal.ToTxid),
 			"expected txid %d: %v", sample.txid, err)
 	}
