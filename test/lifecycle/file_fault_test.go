@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 )
@@ -125,6 +126,21 @@ func TestDatabaseWhoseRebuildLacksSpaceMovesToAnotherNode(t *testing.T) {
 		require.Error(f.t, err)
 		f.requireFailoverWithin(time.Minute, 3)
 		f.requireWholeDatabase(3)
+	})
+}
+
+func TestPendingUndoSnapshotDoesNotBlockTheMoveOfADatabaseThatLacksSpace(t *testing.T) {
+	settings := newSettingsWithoutVerification()
+	settings.MinFreeDiskBytes = 8 << 20
+	runWithSettings(t, settings, func(f *fixture) {
+		f.createLargeTenant()
+		time.Sleep(10 * time.Minute) // The database closes, and the log is reclaimed.
+		f.owner.Disk.SetCapacity(f.owner.Disk.UsedBytes() + 4*settings.MinFreeDiskBytes)
+		require.NoError(f.t, f.owner.Disk.FlipByte(f.listDatabaseFiles(f.owner, "tenants")[0], 8_900_000))
+		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.Point{}))
+		f.requireFailoverWithin(time.Minute, 3)
+		f.requireWholeDatabase(3)
+		require.Nil(f.t, f.readManifest().FindPendingUndoPoint())
 	})
 }
 

@@ -23,6 +23,10 @@ type openRetry struct {
 	lacksSpace atomic.Bool
 }
 
+func isDiskRefusal(err error) bool {
+	return errors.Is(err, resource.ErrExhausted) && failure.CodeOf(err) == resource.Disk.Code
+}
+
 // openFiles opens the local files, and replaces them if they keep failing. The caller holds filesMutex.
 func (d *database) openFiles(ctx context.Context, role localcopy.Role) (*pagestore.Store, error) {
 	shared, local := d.executor.host, d.executor.local
@@ -32,7 +36,7 @@ func (d *database) openFiles(ctx context.Context, role localcopy.Role) (*pagesto
 		role.IsDamaged = true
 		return d.openFiles(ctx, role)
 	}
-	lacksSpace := errors.Is(err, resource.ErrExhausted) && failure.CodeOf(err) == resource.Disk.Code
+	lacksSpace := isDiskRefusal(err)
 	if lacksSpace {
 		d.retry.lacksSpace.Store(true)
 	}

@@ -86,6 +86,9 @@ func (h *handoff) copyToTarget(ctx context.Context) (lifecycle.Event, error) {
 	err, isCovered := tenant.publishTail(ctx), true
 	if err == nil {
 		err = tenant.getBackup().CompleteUndoSnapshots(ctx)
+		if isDiskRefusal(err) && !tenant.database.isOpen() {
+			err = nil // No view can be opened here. The files are retired, as after a failover.
+		}
 	}
 	previousDuration := time.Duration(math.MaxInt64)
 	for round := 0; err == nil && round < maxCatchUpRounds; round++ {
