@@ -14,8 +14,6 @@ import (
 
 var keyPattern = regexp.MustCompile(`\b(tenants|streams|names|nodes)/[\w/-]+`)
 
-var indexKeyPattern = regexp.MustCompile(`^streams/.*/index\b`)
-
 func isAnyDamage(damage history.Damage) bool { return damage.Kind != history.OneRecordCopy }
 
 func isDataDamage(damage history.Damage) bool {
@@ -54,19 +52,7 @@ func (j *Judge) namesDamagedObject(call *history.Call) bool {
 	if call.Kind.IsSQL() {
 		keys = keyPattern.FindAllString(call.Err.Message, -1)
 	}
-	return slices.ContainsFunc(keys, func(key string) bool {
-		// If a manifest lacks a compaction, the stream's index no longer has the txids that the manifest leaves to it.
-		return j.isDamaged(key, call.End) || indexKeyPattern.MatchString(key) && j.readsRolledBackManifest(call)
-	})
-}
-
-// readsRolledBackManifest reports whether a fault has rolled back the manifest of the tenant of call, or an ancestor's.
-func (j *Judge) readsRolledBackManifest(call *history.Call) bool {
-	tenants := append(j.listPossibleAncestors(j.tenants[call.Tenant]), call.Tenant)
-	return j.countDamages(call.End, func(damage history.Damage) bool {
-		// After both copies are destroyed, a delayed upload may bring an earlier version back too.
-		return damage.Kind == history.BothRecordCopies && strings.HasPrefix(damage.Key, "tenants/") && mayBelongTo(damage, tenants...)
-	}) > 0
+	return slices.ContainsFunc(keys, func(key string) bool { return j.isDamaged(key, call.End) })
 }
 
 // mayLackRecord reports whether both copies of some record were destroyed during call.

@@ -40,12 +40,10 @@ func TestTimeAfterALaterWriteIsNotExcusedByALostBackupTxid(t *testing.T) {
 	}
 }
 
-func TestOnlyTheRollbackOfATenantsOwnManifestLetsItsErrorNameAnIntactIndex(t *testing.T) {
-	for rolledBackID, isExcused := range map[chain.TenantID]bool{firstID: true, secondID: false} {
-		b := newBuilder()
-		b.addDamage(rolledBackID.KeyPrefix()+"manifest.0", history.BothRecordCopies)
-		b.Damages[0].IsRollback = true
-		b.addFailedTxid(failure.ObjectMissing, "streams/node-1/1/index.0", nil, nil)
-		assert.Equal(t, isExcused, len(New(b.History).FindViolations()) == 0, "%s", rolledBackID)
-	}
+func TestRollbackOfAManifestDoesNotExcuseAnErrorThatNamesAnIntactIndex(t *testing.T) {
+	b := newBuilder()
+	b.addDamage(firstID.KeyPrefix()+"manifest.0", history.BothRecordCopies)
+	b.Damages[0].IsRollback = true
+	b.addFailedTxid(failure.ObjectMissing, "streams/node-1/1/index.0", nil, nil)
+	assert.NotEmpty(t, New(b.History).FindViolations())
 }
