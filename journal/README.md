@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem, the options with their measurements, and what failed. Entries describe the code of their time; the [manual](../README.md#documentation) describes the present. Reviews and run reports follow the decisions that they changed.
 
-[`bugs/`](bugs) has one file for each bug found in or after the third release, named by its id: finder, symptom, cause, fix, cost and test.
+[`bugs/`](bugs) has one file for each bug found in or after the third release, named by its id: finder, symptom, cause, fix, cost and test. [Some leads](untried-leads.md) are not reproduced yet.
 
 ## Commits and pages
 

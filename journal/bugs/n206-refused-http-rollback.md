@@ -12,6 +12,6 @@ A refused request has no memory allowance, so a body above 64 KiB is only scanne
 
 Cost: these refusals are no longer status 429 or 503. After a refusal of unknown effect, a transaction cannot go on with another statement. A refused body is scanned until its baton shows that no transaction is open. An owner of an earlier release answers a marked baton with `STREAM_EXPIRED`.
 
-**Still open:** A baton cannot be marked unless a node reads it. That leaves a request that reaches no node, has an invalid token, exceeds `max_request_bytes`, or is refused while it waits for `100 Continue`. Asking for the last kind's body would make a node receive what it has refused, and `test/cluster/fork_share_test.go` requires the early refusal. A write is lost only if the client keeps the baton and sends no `ROLLBACK`.
+**Still open:** A baton cannot be marked unless a node reads it. That leaves a request that reaches no node, has an invalid token, exceeds `max_request_bytes`, or is refused while it waits for `100 Continue`. Asking for the last kind's body would make a node receive what it has refused, and `test/cluster/fork_share_test.go` requires the early refusal. A write is lost only if the client keeps the baton and sends no `ROLLBACK`. An ordinary restart of the entry node is enough: such a client lost 4 of about 17,400 transactions under kills and restarts, three of them provably in this way. Not tried: the owner could end a transaction whose next request comes through a later process of the same entry node. That would not cover a client behind a balancer.
 
 **Test:** `TestWritesOverHTTPNeverJoinATransactionWhoseEndWasRefused` and `TestWritesDoNotJoinATransactionWhoseLargeEndWasRefused` in `internal/server/api`, and `refused_body_test.go` in `internal/server/hrana`. `TestWriteSurvivesARollbackThatWasRefusedUnread` is expected to fail.
