@@ -135,7 +135,7 @@ func (l tokenList) findRowIDSource(index int, triggerTable string) string {
 		return "" // New rowids keep the order of the rows.
 	case isQualified:
 		return l.resolveAlias(qualifier)
-	case l.get(index - 1).Is("as"), l.get(index - 2).Is("count"):
+	case l.get(index - 1).Is("as"), l.get(index-2).Is("count") && l.get(index-1).Is("("):
 		return ""
 	case clause.Is("select"):
 		return l.findSelectedTable(clauseIndex)
@@ -148,6 +148,19 @@ func (l tokenList) findRowIDSource(index int, triggerTable string) string {
 // isUsedAsData is false if the rowid of table at index only selects the rows of that table which the statement writes.
 func (l tokenList) isUsedAsData(index int, table string) bool {
 	return table != l.findWrittenTable() || l.get(l.findClause(index)).Is("set", "values")
+}
+
+// findComparisonEnd returns the index of the last token of "rowid = new.rowid" if that starts at index, or -1.
+// It also accepts old and the other comparison operators. names are those of the table's rowid.
+func (l tokenList) findComparisonEnd(index int, names []string) int {
+	next := index + 1
+	for l.get(next).Is("=", "!", "<", ">") {
+		next++
+	}
+	if next > index+1 && l.get(next).Is("new", "old") && l.get(next+1).Is(".") && slices.Contains(names, l.get(next+2).Name()) {
+		return next + 2
+	}
+	return -1
 }
 
 // onlyLooksUpRow reports whether the name at index ends "FROM table WHERE rowid = new.rowid", or the same with old,

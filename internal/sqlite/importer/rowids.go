@@ -124,16 +124,22 @@ func (r renumberedTables) findStoredRowIDs(trigger schemaObject, externalIndexes
 
 // findUsedRowIDs is findStoredRowIDs for one write, in which last_insert_rowid() gives a rowid of lastInserted.
 func (r renumberedTables) findUsedRowIDs(statement tokenList, triggerTable, lastInserted string) string {
+	comparisonEnd := -1
 	for index, token := range statement {
 		if _, isRenumbered := r[lastInserted]; isRenumbered && token.Is("last_insert_rowid") && statement.isUsedAsData(index, lastInserted) {
 			return lastInserted
 		}
-		if !slices.Contains(rowIDNames, token.Name()) {
+		if index <= comparisonEnd || !slices.Contains(rowIDNames, token.Name()) {
 			continue
 		}
 		source := statement.findRowIDSource(index, triggerTable)
-		if slices.Contains(r[source], token.Name()) && statement.isUsedAsData(index, source) &&
-			!statement.onlyLooksUpRow(index, source, r[source]) {
+		if !slices.Contains(r[source], token.Name()) {
+			continue
+		}
+		if source == triggerTable && source == statement.findWrittenTable() {
+			comparisonEnd = statement.findComparisonEnd(index, r[source]) // New rowids give it the same result.
+		}
+		if index > comparisonEnd && statement.isUsedAsData(index, source) && !statement.onlyLooksUpRow(index, source, r[source]) {
 			return source
 		}
 	}
