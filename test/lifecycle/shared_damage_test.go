@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"testing"
@@ -126,4 +127,27 @@ func TestForkIsUnprotectedOnceItsSourceHasRecordedTheLossOfItsBase(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestForkOfAForkIsUnprotectedWhileThatIsRepaired(t *testing.T) {
+	runWithUndetectedDamage(t, func(f *fixture) {
+		key := f.createSourceOfSeveralChunks(18_000)
+		child := f.createFork(name, "child", "24h")
+		grandchild := f.createFork(child.Name, "grandchild", "24h")
+		for _, fork := range []adminapi.ForkResult{child, grandchild} {
+			f.requireSuccess(f.admin.ExportTenant(f.ctx, fork.Name, io.Discard)) // Its files then have every page.
+			f.requireSuccess(f.admin.SyncTenant(f.ctx, fork.Name))
+		}
+		f.refuseUploads("/snapshots/")
+		f.damageObjects(emulator.DamageDelete, key)
+
+		ctx, cancel := context.WithTimeout(f.ctx, 10*time.Second)
+		defer cancel()
+		_, err := f.admin.VerifyTenant(ctx, child.Name)
+		require.Error(f.t, err, "the verification waits for the snapshot of its repair")
+		status, err := f.admin.GetStatus(f.ctx, grandchild.Name)
+		require.NoError(f.t, err)
+		require.False(f.t, status.Protected)
+		require.Empty(f.t, status.Restorable)
+	})
 }

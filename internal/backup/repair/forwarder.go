@@ -39,7 +39,7 @@ type Forwarder struct {
 	mutex sync.Mutex
 	// ancestorKeys maps each key to the time of its delivery, which is zero until then.
 	ancestorKeys map[string]time.Time
-	// forkDamage is nil unless the Tracker has confirmed keys.
+	// forkDamage is nil unless the Tracker has confirmed keys, or their repair has left the forks without a path.
 	forkDamage *forkDamage
 }
 
@@ -48,6 +48,13 @@ type forkDamage struct {
 	affected []manifest.LostRange
 	dueTime  chain.Time
 	informed map[chain.TenantID]bool
+	// isVerified is set once a verification has resolved keys.
+	isVerified bool
+}
+
+// isAncestorRepairPending reports whether d has an object of an ancestor on which the repaired fork m still depends.
+func (d *forkDamage) isAncestorRepairPending(m *manifest.Manifest) bool {
+	return m.IsBaseUnderRepair() && slices.ContainsFunc(d.keys, func(key string) bool { return len(listOtherOwners(m, key)) > 0 })
 }
 
 // findObjectOwner returns the tenant under whose prefix key is.
@@ -89,10 +96,15 @@ func (f *Forwarder) setForkDamage(keys []string, affected []manifest.LostRange) 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if len(keys) == 0 {
-		f.forkDamage = nil
+		// A repair marks no object of an ancestor, so no lost range notifies the forks before its snapshots are done.
+		if f.forkDamage != nil && f.forkDamage.isAncestorRepairPending(f.Repairer.Committer.Manifest()) {
+			f.forkDamage.isVerified = true
+		} else {
+			f.forkDamage = nil
+		}
 		return
 	}
-	if f.forkDamage == nil {
+	if f.forkDamage == nil || f.forkDamage.isVerified {
 		f.forkDamage = &forkDamage{dueTime: f.Repairer.Tenant.Clock.Now().Add(forkReportDelay), informed: map[chain.TenantID]bool{}}
 	}
 	f.forkDamage.keys, f.forkDamage.affected = slices.Clone(keys), slices.Clone(affected)
@@ -111,7 +123,7 @@ func (f *Forwarder) listUnsentKeys() (keys []string) {
 
 // listUninformedForks requires mutex.
 func (f *Forwarder) listUninformedForks(m *manifest.Manifest) (forks []chain.TenantID) {
-	if f.forkDamage == nil {
+	if f.forkDamage == nil || f.forkDamage.isVerified && !f.forkDamage.isAncestorRepairPending(m) {
 		return nil
 	}
 	for _, pin := range m.Pins {
