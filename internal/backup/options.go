@@ -83,8 +83,8 @@ type Options struct {
 	VerifyInterval time.Duration
 	// IndexAuditInterval makes the stream index be checked more often than a tenant's objects.
 	IndexAuditInterval time.Duration
-	// FollowsStoreLoss makes each adopted tenant unprotected until it is audited, since the last epoch may have ended first.
-	FollowsStoreLoss bool
+	// NeedsLossAudit, if set, selects the adopted tenants that are unprotected until they are audited.
+	NeedsLossAudit func(chain.TenantID) bool
 	// CompactionInterval is the mean age at which a tail is compacted. The default is 5 min.
 	CompactionInterval time.Duration
 	// CompactionBytes is the size at which a tail is compacted. The default is 16 MiB.

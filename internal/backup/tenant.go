@@ -44,7 +44,7 @@ func (s *Service) Adopt(current *catalog.Versioned, source Source) *Tenant {
 	t.tracker.Load(m)
 	s.addTenant(t)
 	manifestObserver{t}.OnManifest(m, m, commit.Loaded)
-	if s.options.FollowsStoreLoss {
+	if s.options.NeedsLossAudit != nil && s.options.NeedsLossAudit(m.Tenant) {
 		t.withdrawProtection()
 	}
 	t.RetryRepair()

@@ -14,15 +14,19 @@ import (
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
+func (f *fixture) emptyBucketAndPauseReplica() {
+	index, err := stream.ReadIndex(f.ctx, f.CloneStore(), f.readManifest().Owner.Stream)
+	require.NoError(f.t, err)
+	f.damageObjects(emulator.DamageDelete, f.CloneStore().Keys()...)
+	resume := f.FindMachine(index.Replicas[0]).Pause()
+	time.Sleep(4 * time.Second)
+	resume()
+}
+
 func TestOwnerRebuildsAnEmptiedBucketThatItNoticesInAChangeOfReplicas(t *testing.T) {
 	runWithNodes(t, 4, func(f *fixture) {
 		f.createCompactedTenant()
-		index, err := stream.ReadIndex(f.ctx, f.CloneStore(), f.readManifest().Owner.Stream)
-		require.NoError(f.t, err)
-		f.damageObjects(emulator.DamageDelete, f.CloneStore().Keys()...)
-		resume := f.FindMachine(index.Replicas[0]).Pause()
-		time.Sleep(4 * time.Second)
-		resume()
+		f.emptyBucketAndPauseReplica()
 
 		f.requireRowCount(f.admin, 1)
 		f.requireSuccess(f.admin.SyncTenant(f.ctx, name))
@@ -102,5 +106,22 @@ func TestNodeRewritesItsAliasInAnEmptiedBucket(t *testing.T) {
 		require.NoError(f.t, readAlias())
 		f.damageObjects(emulator.DamageDelete, f.CloneStore().Keys()...)
 		f.waitUntil(readAlias)
+	})
+}
+
+func TestTenantThatArrivesAfterARebuildNeedsNoAudit(t *testing.T) {
+	runWithNodes(t, 4, func(f *fixture) {
+		f.createCompactedTenant()
+		owner := f.readManifest().Owner.Stream
+		f.emptyBucketAndPauseReplica()
+		time.Sleep(12 * time.Minute)
+
+		f.requireSuccess(f.admin.CreateTenant(f.ctx, "later", adminapi.CreateRequest{}))
+		for _, machine := range f.Machines {
+			f.requireSuccess(f.admin.MoveTenant(f.ctx, "later", machine.ID))
+			status, err := f.admin.MoveTenant(f.ctx, "later", owner.Node)
+			require.NoError(f.t, err)
+			require.True(f.t, status.Protected)
+		}
 	})
 }

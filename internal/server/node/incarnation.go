@@ -137,11 +137,24 @@ func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
 		GCGrace:            max(n.config.GCGrace, time.Nanosecond),
 		VerifyInterval:     n.config.VerifyInterval,
 		IndexAuditInterval: indexAuditInterval,
-		FollowsStoreLoss:   n.router.HasRecentStoreLoss(),
+		NeedsLossAudit:     n.newLossAuditFilter(writer),
 		CompactionInterval: n.config.CompactionInterval,
 		Workers:            n.config.BackgroundWorkers,
 		BytesPerSecond:     n.config.BackgroundBandwidth,
 		CPUShare:           n.scheduler.NewGroup(),
+	}
+}
+
+// newLossAuditFilter returns nil unless the epoch of writer follows a loss in the store. The last epoch may have
+// ended before it had audited its tenants, so those need an audit however late they are loaded.
+func (n *node) newLossAuditFilter(writer *stream.Writer) func(chain.TenantID) bool {
+	if !n.router.HasRecentStoreLoss() {
+		return nil
+	}
+	inherited := writer.Index().Tenants
+	return func(id chain.TenantID) bool {
+		_, isInherited := inherited[id]
+		return isInherited || n.router.HasRecentStoreLoss()
 	}
 }
 
