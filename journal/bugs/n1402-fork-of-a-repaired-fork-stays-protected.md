@@ -6,6 +6,6 @@
 
 **Cause.** Reports to forks wait for 2 s, and were dropped if the verification ended first, since a lost range then notifies them. A repair marks no object of an ancestor, so there was no such range.
 
-**Fix.** The report of an ancestor's object is kept for as long as the fork's base is under repair. Cost: each informed fork restores its base once. The report is in memory after the verification, so a crash or move before its delivery still delays it until the copy of the base meets the damage.
+**Fix.** The report of an ancestor's object is kept for as long as the fork's base is under repair, and a later owner or process repeats it. Cost: each informed fork restores its base once, and again after each restart or move during that repair, whatever damage caused it.
 
 **Test.** `TestForkOfAForkIsUnprotectedWhileThatIsRepaired` in `test/lifecycle`.

@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
@@ -130,6 +131,11 @@ func TestForkIsUnprotectedOnceItsSourceHasRecordedTheLossOfItsBase(t *testing.T)
 }
 
 func TestForkOfAForkIsUnprotectedWhileThatIsRepaired(t *testing.T) {
+	t.Run("running", func(t *testing.T) { testForkOfRepairedFork(t, false) })
+	t.Run("restarted", func(t *testing.T) { testForkOfRepairedFork(t, true) })
+}
+
+func testForkOfRepairedFork(t *testing.T, isRestarted bool) {
 	runWithUndetectedDamage(t, func(f *fixture) {
 		key := f.createSourceOfSeveralChunks(18_000)
 		child := f.createFork(name, "child", "24h")
@@ -141,10 +147,20 @@ func TestForkOfAForkIsUnprotectedWhileThatIsRepaired(t *testing.T) {
 		f.refuseUploads("/snapshots/")
 		f.damageObjects(emulator.DamageDelete, key)
 
-		ctx, cancel := context.WithTimeout(f.ctx, 10*time.Second)
+		childStatus, err := f.admin.GetStatus(f.ctx, child.Name)
+		require.NoError(f.t, err)
+		ctx, cancel := context.WithCancel(f.ctx)
 		defer cancel()
-		_, err := f.admin.VerifyTenant(ctx, child.Name)
-		require.Error(f.t, err, "the verification waits for the snapshot of its repair")
+		go func() { _, _ = f.admin.VerifyTenant(ctx, child.Name) }() // It waits for the snapshot of its repair.
+		require.Eventually(f.t, func() bool {
+			current, err := catalog.ReadManifest(f.ctx, f.CloneStore(), child.ID)
+			return err == nil && current.Manifest.IsBaseUnderRepair() && current.Manifest.PendingDamage == nil
+		}, time.Minute, 100*time.Millisecond)
+		if owner := f.FindMachine(childStatus.Owner); isRestarted {
+			owner.Kill()
+			f.waitUntilReady(owner)
+		}
+		time.Sleep(10 * time.Second)
 		status, err := f.admin.GetStatus(f.ctx, grandchild.Name)
 		require.NoError(f.t, err)
 		require.False(f.t, status.Protected)

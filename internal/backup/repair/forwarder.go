@@ -110,6 +110,23 @@ func (f *Forwarder) setForkDamage(keys []string, affected []manifest.LostRange) 
 	f.forkDamage.keys, f.forkDamage.affected = slices.Clone(keys), slices.Clone(affected)
 }
 
+// resumeForkReports repeats the reports that an earlier owner or process may not have delivered during the repair of m.
+func (f *Forwarder) resumeForkReports(m *manifest.Manifest) {
+	if !m.IsBaseUnderRepair() {
+		return
+	}
+	var affected []manifest.LostRange
+	for _, pin := range m.Pins {
+		if len(m.ListAncestors(pin.Txid)) > 0 {
+			affected = append(affected, manifest.LostRange{Range: chain.Range{FromTxid: pin.Txid, ToTxid: pin.Txid}})
+		}
+	}
+	if len(affected) > 0 {
+		f.setForkDamage([]string{getSourceManifestKey(m)}, affected)
+		f.setForkDamage(nil, nil) // The verification has already ended.
+	}
+}
+
 // listUnsentKeys requires mutex.
 func (f *Forwarder) listUnsentKeys() (keys []string) {
 	for key, sentAt := range f.ancestorKeys {

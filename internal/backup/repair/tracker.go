@@ -51,6 +51,7 @@ type Tracker struct {
 
 // Load resumes the pending damage of m. It precedes every use of the position.
 func (t *Tracker) Load(m *manifest.Manifest) {
+	t.Forwarder.resumeForkReports(m)
 	if pending := m.PendingDamage; pending != nil {
 		t.Repairer.Position.ResumeHold(pending.Txid, pending.Time)
 		t.addConfirmed(pending.Keys, pending.Affected)
@@ -176,8 +177,11 @@ func (t *Tracker) RecordSourceDamage(ctx context.Context) error {
 	if !isProtectedByAncestors(m) {
 		return nil
 	}
-	key := register.CopyKeys(catalog.ManifestKey(m.Generations[0].Parent.Tenant))[0]
-	return t.storeConfirmed(ctx, scrub.Result{Findings: verify.Findings{key: nil}})
+	return t.storeConfirmed(ctx, scrub.Result{Findings: verify.Findings{getSourceManifestKey(m): nil}})
+}
+
+func getSourceManifestKey(fork *manifest.Manifest) string {
+	return register.CopyKeys(catalog.ManifestKey(fork.Generations[0].Parent.Tenant))[0]
 }
 
 // storeConfirmed makes a verification of found due, also for a later owner. It requires writeMutex.
