@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +18,9 @@ const (
 	resultPollDuration = time.Second
 )
 
+// transferEndpoints may read a whole database, so query_timeout does not bound them.
+var transferEndpoints = []string{"export", "download", "fork", "restore", "reset"}
+
 // runningCalls holds the calls that began before the node was told to stop.
 type runningCalls struct{ transfers, others *task.Group }
 
@@ -27,7 +31,7 @@ func newRunningCalls() runningCalls {
 // addCall returns the function to call when c has ended.
 func (r runningCalls) addCall(c *call) (end func()) {
 	group := r.others
-	if c.endpoint.name == "export" || c.endpoint.name == "download" || c.isImport() {
+	if slices.Contains(transferEndpoints, c.endpoint.name) || c.isImport() {
 		group = r.transfers
 	}
 	if end, ok := group.Admit(); ok {

@@ -52,3 +52,15 @@ func listDifferences(c *connection, objects []schemaObject) ([]adminapi.ImportNo
 	}
 	return notes, nil
 }
+
+// reportStoredColumns notes each table with STORED generated columns, whose values a dump omits.
+func reportStoredColumns(c *connection, report *adminapi.ImportReport) error {
+	tables, err := c.queryColumn(`SELECT name FROM pragma_table_list t WHERE schema = 'main'
+		AND CASE type WHEN 'table' THEN EXISTS (SELECT 1 FROM pragma_table_xinfo(t.name) WHERE hidden = 3) END ORDER BY name`)
+	for _, table := range tables {
+		report.Differences = append(report.Differences, newNote("stored_columns_recomputed",
+			"a dump omits the STORED generated columns of table %q, so they are computed again, "+
+				"and functions such as round() may give other values; to keep the values, import the file itself", table))
+	}
+	return err
+}

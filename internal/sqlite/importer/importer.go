@@ -57,6 +57,9 @@ func PrepareDatabase(
 			if err := checkContent(c, &report); err != nil || format != adminapi.FormatDump {
 				return err
 			}
+			if err := reportStoredColumns(c, &report); err != nil {
+				return err
+			}
 			return checkNewRowIDs(c, numberedTables, options, &report)
 		})
 		if err == nil {
