@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -12,6 +13,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 // sendWithoutLocation sends a request without a location id to node, and returns the status of the response.
@@ -70,4 +72,20 @@ func TestProcessDetectsItsReplacementAtTheSameAddress(t *testing.T) {
 	require.ErrorIs(t, checkAddress(replaced.nodeID), ErrNodeIDInUse)
 	_, err = replaced.Register(t.Context(), func(*Record) {})
 	require.ErrorIs(t, err, ErrNodeIDInUse)
+}
+
+func TestPeerRejectsMessagesOfAProcessThatIsReplacedAtTheSameAddress(t *testing.T) {
+	fleet := newMemoryFleet()
+	replaced, other := fleet.addNode(t, ""), fleet.addNode(t, "")
+	_, err := replaced.Register(t.Context(), func(record *Record) { record.Version = formatgate.SafeguardFormat })
+	require.NoError(t, err)
+	checkAddress := other.WatchAddresses(t.Context(), []string{replaced.nodeID})
+
+	_, err = NewMembership(fleet.store, replaced.client, Record{Address: replaced.Self().Address}).Register(t.Context(), func(*Record) {})
+	require.NoError(t, err)
+	var violation error
+	if checkAddress(replaced.nodeID) == nil {
+		violation = errors.New("a recovery may count the copy of the replaced process")
+	}
+	knownbug.ExpectFailure(t, "n1504", "may count the copy", violation)
 }
