@@ -10,4 +10,4 @@
 
 The cost: one more parallel GET for each timestamp, three GETs for each audit, and one PUT for each change of a record. The loss of all three objects between two audits is not noticed.
 
-**Test:** `TestDestroyedTimeRecordStillRefusesItsTimestamps`.
+**Test:** `TestDestroyedTimeRecordStillRefusesItsTimestamps`. `TestLossOfATimeRecordAndItsWitnessSelectsNoOtherCommit` is expected to fail.

@@ -45,6 +45,20 @@ func TestDestroyedTimeRecordStillRefusesItsTimestamps(t *testing.T) {
 	}
 }
 
+func TestLossOfATimeRecordAndItsWitnessSelectsNoOtherCommit(t *testing.T) {
+	runTimeline(t, 1, func(l *timeline) {
+		l.commitRows(1)
+		l.pauseMachines(20 * time.Second)
+		l.commitRows(1)
+		l.setClockErrors(0, 0)
+		time.Sleep(time.Minute)
+		require.NoError(l.t, l.findWrongAnswer(l.samples[1]))
+		keys := register.CopyKeys(timerecord.GetKey(l.id))
+		l.damageObjects(emulator.DamageDelete, keys[0], keys[1], timerecord.GetWitnessKey(l.id))
+		knownbug.ExpectFailure(l.t, "e609", `selects txid \d+, expected`, l.findWrongAnswer(l.samples[1]))
+	})
+}
+
 func TestUnpublishedCommitIsACandidateWhileTheClocksAreAhead(t *testing.T) {
 	for label, idleDuration := range map[string]time.Duration{"busy tenant": 0, "idle tenant": 5 * time.Minute} {
 		t.Run(label, func(t *testing.T) {
