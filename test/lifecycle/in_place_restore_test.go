@@ -195,3 +195,17 @@ func TestInPlaceRestoreSucceedsIfACommitPrecedesItsRepair(t *testing.T) {
 		require.NoError(f.t, f.checkTxids(restored.UndoTxid))
 	})
 }
+
+func TestInPlaceRestoreOfAPublishedPointIsUnavailableWhileItsUndoPointIsUnpublished(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(3)
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		time.Sleep(5 * time.Second) // The log is released.
+		f.refuseUploads("/packs/")
+		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, "INSERT INTO items VALUES (1)"))
+		_, err := f.admin.RestoreTenant(f.ctx, name, chain.AtTxid(2))
+		f.requireCode(failure.Unavailable, err)
+		f.refuseUploads()
+		f.requireRowCount(f.admin, 4)
+	})
+}

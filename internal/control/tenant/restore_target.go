@@ -136,7 +136,10 @@ func (t *Tenant) listChangedPages(ctx context.Context, after, through chain.Txid
 			return pages, nil
 		}
 	}
-	if err := t.waitUntilPublished(ctx, chain.AtTxid(through)); err != nil {
+	if err := t.waitUntilPublished(ctx, chain.AtTxid(through)); failure.CodeOf(err) == failure.NotBackedUp {
+		// That code would refer to the requested point, which is published.
+		return nil, failure.Errorf(failure.Unavailable, "the state to replace is not published yet: %v", err)
+	} else if err != nil {
 		return nil, err
 	}
 	return t.getBackup().NewReader().ListChangedPages(ctx, after, through)
