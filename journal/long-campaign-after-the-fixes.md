@@ -1,10 +1,11 @@
 # The long campaign after the fixes
 
-`make check-long` has not passed since the [fixes](bugs), and has not run on an idle machine. No judged history had a lost write or wrong content.
+`make check-long` has not passed since the [fixes](bugs), and no run of it was completed. No judged history had a lost write or wrong content.
 
 | Run | Result |
 |-|-|
 | `b3912ba`, eight clusters at a time beside other work, at a load above 250; interrupted | All seven judged clusters timed out in `verify` and missed their coverage. One showed [s11](bugs/s11-published-point-called-not-backed-up.md). |
+| `6c2304e`, eight clusters on an idle machine; interrupted after 10 minutes | Two were judged. They missed only their coverage, with 31 and 59 of 77 faults. |
 | `59e7aa3`, three clusters with the same flags, beside the next row's | All failed: one by s11, one with 76 of 77 faults, and one by the slow `verify` below. |
 | `ad6a748`, three clusters | Two passed. One reported the same damage again after `verify`. |
 
