@@ -1,0 +1,9 @@
+# n1653. BEGIN READONLY could not be prepared
+
+**Found by:** an independent tester.
+
+**Symptom:** With the Rust driver, a prepared `BEGIN READONLY` failed with a syntax error, although it runs if it is not described first (K2).
+
+**Cause:** The engine parses that statement itself when it runs, but passed its description to SQLite.
+
+**Fix:** Open.
