@@ -2,6 +2,7 @@ package lifecycle_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/store/timerecord"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
@@ -82,5 +84,27 @@ func TestPacksOfAnOutageCloseNoTimeOfAPauseBeforeItsRange(t *testing.T) {
 		_, err := l.restorePoint(point)
 		l.requireCode(failure.NotBackedUp, err)
 		l.refuseUploads()
+	})
+}
+
+func TestFirstPackAfterAPauseFollowsItsRange(t *testing.T) {
+	runTimeline(t, 3, func(l *timeline) {
+		l.commitRows(1)
+		rangeCounts := make(chan int, 1)
+		l.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
+			if machine != l.owner || method != "PUT" || !strings.Contains(key, "/packs/") || len(rangeCounts) > 0 {
+				return
+			}
+			if stored, err := l.restorePoint(chain.Point{}); err == nil && stored.Position.Txid > l.samples[0].txid {
+				ranges, _ := timerecord.ReadRanges(l.ctx, l.CloneStore(), l.id)
+				rangeCounts <- len(ranges)
+			}
+		})))
+		l.pauseMachines(20 * time.Second)
+		l.commitWithoutSync()
+		time.Sleep(10 * time.Second)
+		l.hook.Store(nil)
+		require.Len(l.t, rangeCounts, 1, "the commit is published")
+		require.NotZero(l.t, <-rangeCounts, "the record when the store first had the commit")
 	})
 }

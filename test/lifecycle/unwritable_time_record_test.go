@@ -1,34 +1,73 @@
 package lifecycle_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/timerecord"
 	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
+// commitWithUnwritableKeys commits after a pause, while every PUT of keys fails.
+func (l *timeline) commitWithUnwritableKeys(keys ...string) {
+	l.createNeighbor(neighbor, l.owner)
+	l.commitRows(1)
+	l.refuseUploads(keys...)
+	l.pauseMachines(20 * time.Second)
+	l.commitWithoutSync()
+	time.Sleep(5 * time.Second)
+}
+
+func (l *timeline) requireNeighborBackup() {
+	l.t.Helper()
+	l.requireSuccess(l.admin.ExecuteSQL(l.ctx, neighbor, "INSERT INTO items VALUES (1)"))
+	time.Sleep(2 * time.Minute)
+	status, err := l.admin.GetStatusIncludingDeleted(l.ctx, neighbor)
+	require.NoError(l.t, err)
+	require.Equal(l.t, status.CommitTxid, status.BackupTxid)
+	l.requireSuccess(l.admin.ResolvePoint(l.ctx, neighbor, chain.AtTime(chain.Now().Add(-time.Minute))))
+}
+
 func TestUnwritableTimeRecordStopsNoOtherBackup(t *testing.T) {
 	runTimeline(t, 1, func(l *timeline) {
-		l.createNeighbor("neighbor", l.owner)
-		l.commitRows(1)
-		l.refuseUploads(timerecord.GetKey(l.id))
-		l.pauseMachines(20 * time.Second)
-		l.commitWithoutSync()
-		time.Sleep(5 * time.Second)
-		l.requireSuccess(l.admin.ExecuteSQL(l.ctx, "neighbor", "CREATE TABLE later(value)"))
-		time.Sleep(2 * time.Minute)
-		status, err := l.admin.GetStatusIncludingDeleted(l.ctx, "neighbor")
-		require.NoError(l.t, err)
-		var violation error
-		if status.BackupTxid < status.CommitTxid {
-			violation = fmt.Errorf("backup_txid is %d, expected %d", status.BackupTxid, status.CommitTxid)
-		}
-		knownbug.ExpectFailure(l.t, "n1508", "backup_txid is", violation)
+		l.commitWithUnwritableKeys(timerecord.GetKey(l.id), timerecord.GetWitnessKey(l.id))
+		l.requireNeighborBackup()
+		_, err := l.restorePoint(chain.AtTime(l.samples[1].trueTime))
+		l.requireCode(failure.NotBackedUp, err)
+
 		l.refuseUploads()
-		l.requireSuccess(l.admin.SyncTenant(l.ctx, "neighbor"))
+		l.requireSuccess(l.admin.SyncTenant(l.ctx, name))
+		_, err = l.restorePoint(chain.AtTime(l.samples[1].trueTime))
+		l.requireCode(failure.TimestampUncertain, err)
+		require.Equal(l.t, 1, l.countInexactSamples())
+	})
+}
+
+func TestUnwritableTimeRegisterStopsNoRecovery(t *testing.T) {
+	runTimeline(t, 1, func(l *timeline) {
+		l.commitWithUnwritableKeys(timerecord.GetKey(l.id))
+		inPause := chain.AtTime(chain.Now())
+		l.restartAllNodes(func() {})
+		l.requireNeighborBackup()
+		_, err := l.restorePoint(inPause)
+		l.requireCode(failure.TimestampUncertain, err)
+		l.refuseUploads()
+	})
+}
+
+func TestUnwritableTimeRegisterAndWitnessStopNoRecovery(t *testing.T) {
+	runTimeline(t, 1, func(l *timeline) {
+		l.commitWithUnwritableKeys(timerecord.GetKey(l.id), timerecord.GetWitnessKey(l.id))
+		l.owner.Kill()
+		time.Sleep(2 * time.Minute)
+		_, err := l.admin.ExecuteSQL(l.ctx, neighbor, "SELECT 1")
+		knownbug.ExpectFailure(l.t, "n1508", "the node is starting|recovering", err)
+		l.refuseUploads()
+		l.waitUntilReady(l.owner)
+		l.requireNeighborBackup()
 	})
 }

@@ -34,6 +34,7 @@ type Bounded struct {
 
 	mutex    sync.Mutex
 	readings readings
+	answered contextutil.Broadcast
 	// jumpProposedAt is zero unless the last election proposed a jump that has to wait.
 	jumpProposedAt time.Time
 	errorBound     interval
@@ -154,6 +155,7 @@ func (b *Bounded) ObserveStore(sent, received, storeTime time.Time) {
 	b.runElection()
 	elected := b.current.Load().offset
 	b.readings.recordAnswer(next, elected)
+	b.answered.NotifyAll()
 	if next.contradicts(elected) || b.errorBound != (interval{}) {
 		return
 	}

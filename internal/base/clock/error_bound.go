@@ -59,11 +59,11 @@ func (b *Bounded) ObserveReplica(replicaTime chain.Time) {
 	}
 }
 
-// GetAnswerTime returns when the last request that the store has answered was sent.
-func (b *Bounded) GetAnswerTime() time.Time {
+// WatchAnswers returns when the last request that the store has answered was sent, and a channel that the next answer closes.
+func (b *Bounded) WatchAnswers() (answeredAt time.Time, nextAnswer <-chan struct{}) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.readings.answeredAt
+	return b.readings.answeredAt, b.answered.GetChannel()
 }
 
 // HasUncheckedStep reports whether only an answer of the store can tell a suspension from a wrong clock.

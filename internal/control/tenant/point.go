@@ -60,7 +60,7 @@ func (t *Tenant) waitForUncertainRanges(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, publicationTimeout)
 	defer cancel()
-	if observer.FlushRanges(ctx); ctx.Err() != nil {
+	if observer.FlushRanges(ctx, t.id); ctx.Err() != nil {
 		return failure.Errorf(failure.NotBackedUp, "the uncertain commit times of tenant %q are not recorded: %w", t.name, ctx.Err())
 	}
 	return nil

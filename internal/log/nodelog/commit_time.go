@@ -70,7 +70,7 @@ func (t *TenantLog) appendAfterFlush(entry *Entry) (end uint64, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), rangeFlushTimeout)
 	defer cancel()
 	for err = errUnrecordedTime; errors.Is(err, errUnrecordedTime) && ctx.Err() == nil; {
-		t.log.TimeObserver.FlushRanges(ctx)
+		t.log.TimeObserver.FlushRanges(ctx, t.id)
 		end, err = t.appendEntry(entry)
 	}
 	return end, err

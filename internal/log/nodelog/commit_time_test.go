@@ -20,7 +20,7 @@ import (
 // unreachableRecorder is a Recorder whose store does not answer.
 type unreachableRecorder struct{ *timerecord.Recorder }
 
-func (unreachableRecorder) FlushRanges(ctx context.Context) { <-ctx.Done() }
+func (unreachableRecorder) FlushRanges(ctx context.Context, _ ...chain.TenantID) { <-ctx.Done() }
 
 func TestUncertainCommitInFormat1FollowsItsStoredRange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -35,7 +35,7 @@ type TimeObserver interface {
 	ObserveAttach(tenant chain.TenantID, headTime, now chain.Time)
 	BoundError() clock.ErrorBound
 	NeedsFlush(tenant chain.TenantID) bool
-	FlushRanges(ctx context.Context)
+	FlushRanges(ctx context.Context, tenants ...chain.TenantID)
 }
 
 // Log is the current epoch's log together with what earlier epochs retained.

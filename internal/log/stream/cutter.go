@@ -22,6 +22,8 @@ const (
 	maxFlushesPerInterval = 4
 	// durabilityTimeout bounds a pack's wait for the fsync that lets it close time.
 	durabilityTimeout = 25 * time.Millisecond
+	// clockKeyName is an absent object of each stream. The answer to its HEAD request has the store's time.
+	clockKeyName = "clock"
 )
 
 // packKind is the reason for which a pack was cut.
@@ -68,6 +70,10 @@ type cutter struct {
 	needsClosingPack bool
 	// packRequestCount is the number of calls of PublishPack that preceded the last cut.
 	packRequestCount uint64
+	// checkedOffset is the end of the entries that a reading of the store's clock has followed.
+	checkedOffset uint64
+	// submittedClosedTime is the closed time of the last pack.
+	submittedClosedTime chain.Time
 }
 
 func (c *cutter) run(ctx context.Context) error {
@@ -136,6 +142,9 @@ func (c *cutter) cutPack(ctx context.Context) error {
 	if err := c.scanLog(); err != nil {
 		return err
 	}
+	if err := c.recordUncertainTimes(ctx); err != nil {
+		return err
+	}
 	directory := &pack.Pack{Progress: pack.Progress{ClosedTime: c.closure.closedTime, ScannedOffset: c.scannedOffset.Load()}}
 	body := c.batcher.fillPack(directory)
 	c.bulk.startUploads(ctx, c.batcher.active)
@@ -158,12 +167,24 @@ func (c *cutter) cutPack(ctx context.Context) error {
 	return nil
 }
 
-func (c *cutter) submitPack(ctx context.Context, kind packKind, directory *pack.Pack, body []byte) {
-	if prepare := c.publisher.options.BeforePack; prepare != nil {
-		prepare(ctx)
+// recordUncertainTimes stores the ranges of the scanned entries, and holds the tenants for which that takes too long.
+// Only the store's clock shows that every node was paused before a commit, so a reading of it comes first.
+func (c *cutter) recordUncertainTimes(ctx context.Context) error {
+	recorder := c.publisher.options.TimeRecorder
+	if recorder == nil {
+		return nil
 	}
+	if c.scannedOffset.Load() > c.checkedOffset {
+		c.checkedOffset = c.log.End()
+		recorder.ReadStoreClock(ctx, c.writer.id.KeyPrefix()+clockKeyName)
+	}
+	c.batcher.holdTenants(recorder.PreparePublication(ctx), c.submittedClosedTime)
+	return ctx.Err()
+}
+
+func (c *cutter) submitPack(ctx context.Context, kind packKind, directory *pack.Pack, body []byte) {
 	c.sequence++
-	c.lastPackTime = time.Now()
+	c.lastPackTime, c.submittedClosedTime = time.Now(), directory.ClosedTime
 	directory.Stream, directory.ID = c.writer.id, pack.ID{Epoch: c.writer.epoch, Sequence: c.sequence}
 	directory.ConfirmedSequence, directory.CopyOffsets = c.writer.getCutterInput().mark, c.writer.selectPackOffsets(c.log.CopyOffsets())
 	c.publisher.submitPack(ctx, &pendingPack{

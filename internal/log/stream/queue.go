@@ -149,6 +149,20 @@ func (q *tenantQueue) getLag() (lag pack.Lag, ok bool) {
 	return pack.Lag{}, false
 }
 
+// getHeldLag returns the exception for a tenant whose closed time must not exceed closedTime.
+func (q *tenantQueue) getHeldLag(scannedOffset uint64, closedTime chain.Time) pack.Lag {
+	held := pack.Lag{Offset: scannedOffset, ClosedTime: closedTime}
+	if lag, ok := q.getLag(); ok {
+		held.Offset = lag.Offset
+	}
+	for _, unshipped := range q.items {
+		if unshipped.event.Kind == pack.EventPiece {
+			held.ClosedTime = min(held.ClosedTime, unshipped.firstTime-1)
+		}
+	}
+	return held
+}
+
 // estimateSize returns the approximate uncompressed size of record in bytes.
 func estimateSize(record *chain.Record) int {
 	const recordOverhead, patchOverhead = 32, 4

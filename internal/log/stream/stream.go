@@ -56,6 +56,12 @@ type Log interface {
 	RetainReplicas(offset uint64)
 }
 
+// TimeRecorder is what a Writer needs of a timerecord.Recorder.
+type TimeRecorder interface {
+	ReadStoreClock(ctx context.Context, key string)
+	PreparePublication(ctx context.Context) (unrecordedTenants []chain.TenantID)
+}
+
 // CompactedTxidFunc returns the txid through which the tenant's stored manifest
 // needs no pack, or the largest txid if the tenant has expired.
 type CompactedTxidFunc = func(context.Context, chain.TenantID) (chain.Txid, error)
@@ -74,9 +80,8 @@ type Options struct {
 	IndexInterval time.Duration
 	// GCGrace is how long a pack outlives its last reference. The default is 1 h.
 	GCGrace time.Duration
-	// BeforePack, if set, is called before each pack is uploaded, to store what its readers must find first,
-	// and again before an index covers the pack, to store what the upload has revealed.
-	BeforePack func(context.Context)
+	// TimeRecorder, if set, stores the uncertain commit times of a pack before its upload.
+	TimeRecorder TimeRecorder
 	// OnPublished, if set, is called after a tenant's entries are published. It must not block.
 	OnPublished func(chain.TenantID)
 	// OnIndexLost, if set, is called before the writer replaces a lost or rolled-back index. It must not block.

@@ -81,7 +81,7 @@ func (w *Writer) Run(ctx context.Context, log Log, options Options) error {
 		writer: w, log: log, interval: options.PackInterval, heartbeatInterval: options.HeartbeatInterval, publisher: packPublisher,
 		batcher: newBatcher(&index), bulk: newBulkUploader(w.store, log, group, w.cutterSignal, w.recordSegmentStep),
 		scanFinished: contextutil.NewSignal(), closure: timeClosure{closedTime: index.ClosedTime},
-		lastCutTime: time.Now().Add(-options.PackInterval), lastPackTime: time.Now(),
+		lastCutTime: time.Now().Add(-options.PackInterval), lastPackTime: time.Now(), submittedClosedTime: index.ClosedTime,
 	}
 	packCollector := &collector{writer: w, clock: options.Clock, grace: max(options.GCGrace, minGrace), getCompactedTxid: options.CompactedTxid}
 	group.Go(func() error { return packCutter.run(ctx) })

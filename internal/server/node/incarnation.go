@@ -164,7 +164,7 @@ func (n *node) newStreamOptions(backups *backup.Service, indexLost contextutil.S
 		PackInterval: n.config.PackInterval,
 		HedgeAfter:   cmp.Or(n.config.HedgeAfter, time.Hour), // Zero turns hedging off.
 		GCGrace:      max(n.config.GCGrace, time.Nanosecond),
-		BeforePack:   n.timeRecorder.FlushRanges,
+		TimeRecorder: n.timeRecorder,
 		BeforeFence:  backups.RewriteLostManifests,
 		OnPublished:  backups.NotifyPublished,
 		OnIndexLost: func() {

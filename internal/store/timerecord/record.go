@@ -26,6 +26,8 @@ const maxRangeCount = 1024
 
 var recordFormat = chain.Format{Name: "time record", Magic: "BBTR", Version: 1}
 
+var errWitnessOutdated = errors.New("the register of the time record is written, but its witness is not")
+
 // GetKey returns the key of the register of tenant. It is outside the tenant's
 // prefix, where an owner deletes what the manifest does not reference.
 func GetKey(tenant chain.TenantID) string { return "time-records/" + tenant.String() }
@@ -99,11 +101,7 @@ func writeRecord(ctx context.Context, store objectstore.Store, tenant chain.Tena
 		return err
 	}
 	ranges := mergeRanges(stored.listRanges(), added)
-	body, err := json.Marshal(ranges)
-	if err != nil {
-		return err
-	}
-	data, write := chain.AppendChecksum(append(recordFormat.EncodeHeader(), body...)), register.Swap
+	data, write := encodeRanges(ranges), register.Swap
 	if stored.valueErr != nil && !errors.Is(stored.valueErr, objectstore.ErrNotFound) {
 		write = register.Recreate
 	}
@@ -113,7 +111,10 @@ func writeRecord(ctx context.Context, store objectstore.Store, tenant chain.Tena
 	if err != nil || slices.Equal(ranges, stored.witness.ranges) {
 		return err
 	}
-	return stored.witness.replace(ctx, store, tenant, data)
+	if err := stored.witness.replace(ctx, store, tenant, data); err != nil {
+		return fmt.Errorf("%w: %w", errWitnessOutdated, err)
+	}
+	return nil
 }
 
 // HealRecord rewrites the damaged or outdated copies of the record of tenant, if it has one. It returns the damage
@@ -131,6 +132,11 @@ func HealRecord(ctx context.Context, store objectstore.Store, tenant chain.Tenan
 		}
 	}
 	return healed, AddRanges(ctx, store, tenant, nil)
+}
+
+func encodeRanges(ranges []clock.UncertainRange) []byte {
+	body, _ := json.Marshal(ranges) // Every field is an integer.
+	return chain.AppendChecksum(append(recordFormat.EncodeHeader(), body...))
 }
 
 func decodeRecord(tenant chain.TenantID, data []byte) ([]clock.UncertainRange, error) {
@@ -191,4 +197,8 @@ func mergeOldest(ranges []clock.UncertainRange) []clock.UncertainRange {
 
 func isCovered(ranges []clock.UncertainRange, candidate clock.UncertainRange) bool {
 	return slices.ContainsFunc(ranges, func(other clock.UncertainRange) bool { return other.Covers(candidate) })
+}
+
+func areCovered(ranges, candidates []clock.UncertainRange) bool {
+	return !slices.ContainsFunc(candidates, func(candidate clock.UncertainRange) bool { return !isCovered(ranges, candidate) })
 }

@@ -1,27 +1,24 @@
 package timerecord
 
 import (
-	"context"
-	"errors"
-	"log/slog"
 	"math/bits"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
-	"bilberry.dev/bilberry/internal/base/contextutil"
-	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 const (
 	writeConcurrency = 64
-	// outageRetryDelay applies while the store is unavailable, and failureRetryDelay after any other error.
+	// writeGracePeriod is for how long other tenants wait for the write of a record.
+	writeGracePeriod = 500 * time.Millisecond
+	// failureRetryDelay applies to a record that cannot be read, and outageRetryDelay after any other error.
 	outageRetryDelay  = 250 * time.Millisecond
 	failureRetryDelay = time.Minute
 	// tenantLifetime is for how long after its last commit a tenant is remembered, in case a jump is reverted.
@@ -36,7 +33,7 @@ type Clock interface {
 	BoundError() clock.ErrorBound
 	HasUncheckedStep() bool
 	ObserveReplica(replicaTime chain.Time)
-	GetAnswerTime() time.Time
+	WatchAnswers() (answeredAt time.Time, nextAnswer <-chan struct{})
 	MeasureSetback() time.Duration
 	ListUncertainRanges() []clock.UncertainRange
 }
@@ -50,17 +47,16 @@ type Recorder struct {
 	FormatGate *formatgate.Gate
 	store      objectstore.Store
 
-	// flushMutex guards the next four fields.
-	flushMutex    contextutil.Mutex
-	scannedRanges []clock.UncertainRange
-	scannedAt     time.Time
-	// unansweredSince and unansweredUntil bound when the last commits were made that no answer of the store had followed.
-	unansweredSince, unansweredUntil time.Time
+	writeLimit *semaphore.Weighted
 
 	mutex   sync.Mutex
 	tenants map[chain.TenantID]*tenantTimes
 	// changed lists the tenants whose isChanged is set.
 	changed []*tenantTimes
+	// scanCount counts the calls of startWrites. The last that examined every tenant saw scannedRanges at scannedAt.
+	scanCount     uint64
+	scannedRanges []clock.UncertainRange
+	scannedAt     time.Time
 }
 
 // tenantTimes is what the node's clock has to do with one tenant.
@@ -73,12 +69,23 @@ type tenantTimes struct {
 	stored    []clock.UncertainRange
 	isChanged bool
 	changedAt time.Time
-	failedAt  time.Time
+	// storedScanCount is the Recorder's scanCount through which readers find every range.
+	storedScanCount uint64
+	// unstoredSince is zero while the record has every range.
+	unstoredSince time.Time
+	// writeDone is closed at the end of the write in progress, and is nil without one.
+	writeDone chan struct{}
+	// unreadableAt is when a write last found that every reader of the record fails.
+	unreadableAt time.Time
+	// witnessed has the ranges that only the witness holds.
+	witnessed []clock.UncertainRange
 }
 
 // NewRecorder returns a Recorder of the ranges of nodeClock.
 func NewRecorder(store objectstore.Store, nodeClock Clock) *Recorder {
-	return &Recorder{store: store, Clock: nodeClock, tenants: map[chain.TenantID]*tenantTimes{}}
+	return &Recorder{
+		store: store, Clock: nodeClock, writeLimit: semaphore.NewWeighted(writeConcurrency), tenants: map[chain.TenantID]*tenantTimes{},
+	}
 }
 
 // ListUncertainRanges returns the ranges of the Clock, without the fields that a node of the cluster would refuse.
@@ -162,109 +169,13 @@ func (t *tenantTimes) listUnstored(nodeRanges []clock.UncertainRange) []clock.Un
 }
 
 // NeedsFlush reports whether the stored ranges may not cover the commits of tenant so far.
-// Like FlushRanges, it passes over a record that cannot be written.
+// Like FlushRanges, it passes over a record that no reader can use.
 func (r *Recorder) NeedsFlush(tenant chain.TenantID) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	times := r.tenants[tenant]
-	return times != nil && !times.hasFailedRecently() &&
+	return times != nil && !times.isUnreadable() &&
 		(r.HasUncheckedStep() || len(times.listUnstored(r.ListUncertainRanges())) > 0)
 }
 
-func (t *tenantTimes) hasFailedRecently() bool { return time.Since(t.failedAt) < failureRetryDelay }
-
-// FlushRanges stores the ranges of every commit so far. It sends no request while the clocks agree and the store is prompt.
-// It waits out a store outage, but not a record that cannot be written, so that one tenant stops no other.
-func (r *Recorder) FlushRanges(ctx context.Context) {
-	if !r.flushMutex.LockUnlessCancelled(ctx) {
-		return
-	}
-	defer r.flushMutex.Unlock()
-	r.checkClockStep(ctx)
-	var group errgroup.Group
-	group.SetLimit(writeConcurrency)
-	for times, ranges := range r.takeUnstored() {
-		group.Go(func() error {
-			r.storeRanges(ctx, times, ranges)
-			return nil
-		})
-	}
-	_ = group.Wait()
-}
-
-// checkClockStep gets any answer from the store, whose Date header tells the clock whether the machine was suspended.
-func (r *Recorder) checkClockStep(ctx context.Context) {
-	for r.hasUnansweredCommit() || r.HasUncheckedStep() {
-		if _, err := ReadRanges(ctx, r.store, chain.TenantID{}); !isOutage(err) || !contextutil.Sleep(ctx, outageRetryDelay) {
-			return
-		}
-	}
-}
-
-// hasUnansweredCommit reports whether no answer of the store has followed a commit for over clock.Resolution.
-// A pause may have preceded it, and a pack that waits out an outage would close the times in that pause before their range.
-func (r *Recorder) hasUnansweredCommit() bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	answeredAt := r.GetAnswerTime()
-	if len(r.changed) > 0 {
-		if !r.unansweredUntil.After(answeredAt) {
-			r.unansweredSince = r.changed[0].changedAt
-		}
-		r.unansweredUntil = time.Now()
-	}
-	return !answeredAt.IsZero() && r.unansweredUntil.After(answeredAt) &&
-		min(time.Since(r.unansweredSince), time.Since(answeredAt)) > clock.Resolution
-}
-
-func (r *Recorder) takeUnstored() map[*tenantTimes][]clock.UncertainRange {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	nodeRanges := r.ListUncertainRanges()
-	if r.Node != "" && len(nodeRanges) > 0 {
-		r.markChanged(GetNodeRecordID(r.Node), r.Now()).first = 0
-	}
-	candidates := r.changed
-	r.changed = nil
-	if !slices.Equal(nodeRanges, r.scannedRanges) || time.Since(r.scannedAt) > fullScanInterval {
-		r.scannedRanges, r.scannedAt, candidates = nodeRanges, time.Now(), nil
-		for id, times := range r.tenants {
-			if candidates = append(candidates, times); time.Since(times.changedAt) > tenantLifetime {
-				delete(r.tenants, id)
-			}
-		}
-	}
-	unstored := map[*tenantTimes][]clock.UncertainRange{}
-	for _, times := range candidates {
-		times.isChanged = false
-		if ranges := times.listUnstored(nodeRanges); times.hasFailedRecently() {
-			r.markChanged(times.id, times.last)
-		} else if len(ranges) > 0 {
-			unstored[times] = ranges
-		}
-	}
-	return unstored
-}
-
-func (r *Recorder) storeRanges(ctx context.Context, times *tenantTimes, ranges []clock.UncertainRange) {
-	err := AddRanges(ctx, r.store, times.id, ranges)
-	for isOutage(err) && contextutil.Sleep(ctx, outageRetryDelay) {
-		err = AddRanges(ctx, r.store, times.id, ranges)
-	}
-	if err != nil && ctx.Err() == nil {
-		slog.Error("recording uncertain commit times failed", "tenant_id", times.id.String(), "error", err)
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if err == nil {
-		times.stored = mergeRanges(times.stored, ranges)
-		return
-	}
-	if r.markChanged(times.id, times.last); ctx.Err() == nil {
-		times.failedAt = time.Now()
-	}
-}
-
-func isOutage(err error) bool {
-	return failure.CodeOf(err) == failure.Unavailable && !errors.Is(err, objectstore.ErrUnreadable)
-}
+func (t *tenantTimes) isUnreadable() bool { return time.Since(t.unreadableAt) < failureRetryDelay }

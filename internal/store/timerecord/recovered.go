@@ -3,6 +3,7 @@ package timerecord
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -65,5 +66,5 @@ func (r *Recorder) StoreRecovered(ctx context.Context, recovered RecoveredCommit
 		}
 	}
 	r.mutex.Unlock()
-	r.FlushRanges(ctx)
+	r.FlushRanges(ctx, append(slices.Collect(maps.Keys(recovered.spans)), GetNodeRecordID(r.Node))...)
 }
