@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"net/url"
 	"os"
 	"strings"
 
@@ -35,27 +34,26 @@ func InspectFile(path string) (*history.File, []history.LedgerRow) {
 	sum := sha256.Sum256(content)
 	file := &history.File{ByteHash: hex.EncodeToString(sum[:hashSize])}
 	var ledger []history.LedgerRow
-	if file.ContentHash, ledger, err = readContent(path); err != nil {
+	err = visitFile(path, func(connection *sqlite3.Conn) (err error) {
+		file.ContentHash, ledger, err = readContent(connection)
+		return err
+	})
+	if err != nil {
 		file.Problem = err.Error()
 	}
 	return file, ledger
 }
 
-func readContent(path string) (contentHash string, ledger []history.LedgerRow, err error) {
-	uri := url.URL{Scheme: "file", Path: path, RawQuery: "immutable=1"}
-	connection, err := sqlite3.OpenFlags(uri.String(), sqlite3.OPEN_READONLY|sqlite3.OPEN_URI)
-	if err != nil {
-		return "", nil, err
-	}
-	defer connection.Close()
+func readContent(connection *sqlite3.Conn) (contentHash string, ledger []history.LedgerRow, err error) {
 	var verdict string
-	if err := visitRows(connection, "PRAGMA integrity_check(1)", func(row *sqlite3.Stmt) { verdict = row.ColumnText(0) }); err != nil {
+	const integrityQuery = "PRAGMA " + fileSchema + ".integrity_check(1)"
+	if err := visitRows(connection, integrityQuery, func(row *sqlite3.Stmt) { verdict = row.ColumnText(0) }); err != nil {
 		return "", nil, err
 	}
 	if verdict != "ok" {
 		return "", nil, fmt.Errorf("integrity_check: %s", verdict)
 	}
-	contentHash, tableCount, err := hashContent(connection)
+	contentHash, tableCount, err := hashContent(connection, fileSchema)
 	if err != nil || tableCount == 0 {
 		return contentHash, nil, err
 	}
@@ -65,15 +63,17 @@ func readContent(path string) (contentHash string, ledger []history.LedgerRow, e
 	return contentHash, ledger, err
 }
 
-func hashContent(connection *sqlite3.Conn) (contentHash string, tableCount int, err error) {
+// hashContent hashes the database named schema. The result does not depend on that name.
+func hashContent(connection *sqlite3.Conn, schema string) (contentHash string, tableCount int, err error) {
+	qualifyTable := func(query string) string { return strings.Replace(query, " FROM ", " FROM "+schema+".", 1) }
 	queries := []string{"SELECT type, name, sql FROM sqlite_schema ORDER BY name"}
-	err = visitRows(connection, "SELECT name FROM sqlite_schema WHERE type = 'table' ORDER BY name", func(row *sqlite3.Stmt) {
+	err = visitRows(connection, qualifyTable("SELECT name FROM sqlite_schema WHERE type = 'table' ORDER BY name"), func(row *sqlite3.Stmt) {
 		queries = append(queries, "SELECT * FROM "+sqlite3.QuoteIdentifier(row.ColumnText(0))+" ORDER BY rowid")
 	})
 	hash := sha256.New()
 	for _, query := range queries {
 		fmt.Fprintln(hash, query)
-		err = errors.Join(err, visitRows(connection, query, func(row *sqlite3.Stmt) {
+		err = errors.Join(err, visitRows(connection, qualifyTable(query), func(row *sqlite3.Stmt) {
 			for column := range row.ColumnCount() {
 				columnType := row.ColumnType(column)
 				text := row.ColumnRawText(column)

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/ncruces/go-sqlite3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -46,4 +47,46 @@ func TestInspectFileAgreesWithReplayAndRejectsDamage(t *testing.T) {
 	truncated, _ := InspectFile(path)
 	assert.NotEmpty(t, truncated.Problem)
 	assert.NotEqual(t, file.ByteHash, truncated.ByteHash)
+}
+
+func TestVisitFileReusesItsConnections(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file.db")
+	require.NoError(t, CreateFile(path, 512, 1))
+	connections, expectedCount := map[*sqlite3.Conn]bool{}, max(1, len(idleConnections))
+	for range expectedCount + 10 {
+		require.NoError(t, visitFile(path, func(connection *sqlite3.Conn) error {
+			connections[connection] = true
+			return nil
+		}))
+	}
+	assert.Len(t, connections, expectedCount)
+}
+
+func TestInspectFileKeepsNothingOfAnEarlierFile(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file.db")
+	for operationID := range int64(6) {
+		var root State
+		expected := addWrites(&root, 0, operationID)
+		require.NoError(t, Replay(&root))
+		require.NoError(t, CreateFile(path, 512<<(operationID/2), operationID))
+		file, ledger := InspectFile(path)
+		assert.Empty(t, file.Problem)
+		assert.Equal(t, expected.ContentHash, file.ContentHash)
+		assert.Equal(t, expected.GetLedger(), ledger)
+
+		if operationID%2 == 1 {
+			const freelistCountOffset = 39
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			content[freelistCountOffset]++
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+			file, _ = InspectFile(path)
+			assert.Contains(t, file.Problem, "integrity_check")
+		}
+
+		require.NoError(t, os.Truncate(path, 0))
+		file, ledger = InspectFile(path)
+		assert.Empty(t, file.Problem)
+		assert.Empty(t, ledger)
+	}
 }

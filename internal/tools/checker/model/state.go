@@ -49,7 +49,7 @@ func Replay(root *State) error {
 
 func replaySubtree(connection *sqlite3.Conn, state *State) (err error) {
 	if state.IsHashRequired {
-		if state.ContentHash, _, err = hashContent(connection); err != nil {
+		if state.ContentHash, _, err = hashContent(connection, "main"); err != nil {
 			return err
 		}
 	}
