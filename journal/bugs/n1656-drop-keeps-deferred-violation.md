@@ -1,0 +1,9 @@
+# n1656. A dropped table with a temporary trigger kept its deferred violations
+
+**Found by:** an independent tester.
+
+**Symptom:** After a deferred violation and the drop of its table, `COMMIT` failed if that table had a temporary trigger. SQLite commits (K3).
+
+**Cause:** The fix of [e622](e622-drop-kept-deferred-violations.md) took every drop that writes the temporary database for that of a parent.
+
+**Fix:** Open.

@@ -1,0 +1,9 @@
+# n1660. Damage that an open past point met was not reported after two moves
+
+**Found by:** an independent tester.
+
+**Symptom:** A past point stayed open while its tenant moved away and back. A query then failed with `object_missing`, but the tenant stayed `protected` and was not repaired (C11).
+
+**Cause:** The open point kept the callbacks of the tenant as it was loaded before the moves.
+
+**Fix:** Open.
