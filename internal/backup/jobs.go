@@ -26,6 +26,7 @@ const (
 	jobSnapshot
 	jobArchive
 	jobRecordRetention
+	jobCopyTimeRecord
 	jobExpireHistory
 	jobExpireTenant
 	jobCollectGarbage
@@ -135,7 +136,9 @@ func (t *Tenant) connectRepairWorkers() {
 	t.snapshotter.ReportAncestorDamage = t.tracker.ReportAncestorDamage
 	t.verifier = &repair.Verifier{
 		Tenant: tenant, Committer: committer, Schedule: &t.service.schedule,
-		Healer:   &repair.RecordHealer{Tenant: tenant, Committer: committer, Names: t.source, Index: t.service.options.Stream},
+		Healer: &repair.RecordHealer{
+			Tenant: tenant, Committer: committer, Names: t.source, Index: t.service.options.Stream, FormatGate: t.service.options.FormatGate,
+		},
 		Scrubber: scrubber, Repairer: t.repairer, Reporter: t.reporter, Lifetime: t.tasks.Context(),
 		VerifyLocal: t.source.VerifyLocal, AdvanceIdleHorizon: t.expirer.AdvanceIdleHorizon, RequestScrub: t.RequestVerification,
 		CompactAncestors: t.source.CompactAncestors, Tracker: t.tracker,
@@ -155,6 +158,7 @@ func (w *workers) defineJobs() []scheduler.Job {
 		jobSnapshot:        define("upload snapshot", database, locks.snapshot, w.snapshotter.FindSnapshotTime, w.snapshotter.CompleteNextSnapshot),
 		jobArchive:         define("archive generations", metadata, locks.rewrite, w.expirer.FindArchiveTime, w.expirer.ArchiveGenerations),
 		jobRecordRetention: define("record retention", metadata, nil, w.expirer.FindRecordTime, w.expirer.RecordRetention),
+		jobCopyTimeRecord:  define("copy time record", metadata, nil, w.verifier.Healer.FindCopyTime, w.verifier.Healer.CopyTimeRecord),
 		jobExpireHistory:   define("expire history", database, nil, w.expirer.FindHistoryExpiryTime, w.expirer.ExpireHistory),
 		jobExpireTenant:    define("expire tenant", database, nil, w.expirer.FindTenantExpiryTime, w.expirer.ExpireTenant),
 		jobCollectGarbage:  define("collect garbage", database, nil, w.collector.FindCollectionTime, w.collector.CollectGarbage),

@@ -90,6 +90,16 @@ func (s *Service) Run(ctx context.Context) error {
 	return nil
 }
 
+// NotifyTimeRecordStored is the time recorder's OnStored callback. It does not block.
+func (s *Service) NotifyTimeRecordStored(id chain.TenantID) {
+	s.mutex.Lock()
+	tenant := s.tenants[id]
+	s.mutex.Unlock()
+	if tenant != nil {
+		tenant.planner.Request(jobCopyTimeRecord)
+	}
+}
+
 // NotifyPublished is the stream writer's OnPublished callback. It does not block.
 func (s *Service) NotifyPublished(id chain.TenantID) {
 	s.mutex.Lock()

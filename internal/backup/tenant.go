@@ -48,6 +48,7 @@ func (s *Service) Adopt(current *catalog.Versioned, source Source) *Tenant {
 		t.withdrawProtection()
 	}
 	t.RetryRepair()
+	t.planner.Request(jobCopyTimeRecord) // A recovery or a former owner may have added ranges.
 	return t
 }
 

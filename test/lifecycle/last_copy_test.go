@@ -220,10 +220,16 @@ func (f *fixture) takeDownWithVoidRecord() (bringBack func()) {
 	links := slices.DeleteFunc(f.ListLinks(f.owner), func(link network.Link) bool {
 		return link.From == "client" || link.To == "client"
 	})
-	unblock, unblockStore := f.Network.Block(links...), f.owner.BlockStore()
+	// A write starts only after a replica has answered, so the partition begins while it waits for the write lock.
+	lockHolder := f.connect(f.owner).OpenStream(name)
+	f.requireSuccess(lockHolder.ExecuteBatch(f.ctx, []client.Statement{{SQL: "BEGIN IMMEDIATE"}}))
 	wait := startCall(func() (client.Result, error) {
 		return f.connect(f.owner).ExecuteSQL(f.ctx, name, "DELETE FROM items")
 	})
+	time.Sleep(time.Second)
+	unblock, unblockStore := f.Network.Block(links...), f.owner.BlockStore()
+	waitForClose := startCall(func() (struct{}, error) { return struct{}{}, lockHolder.Close(f.ctx) })
+	defer func() { _ = waitForClose() }() // The owner may be down before it answers.
 	time.Sleep(time.Second)
 	bringBack = f.takeDown(f.owner)
 	f.Network.ResetConnections(f.owner.ID)

@@ -3,6 +3,7 @@ package lifecycle_test
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,8 +11,11 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/store/timerecord"
+	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
+	"bilberry.dev/bilberry/internal/tools/simulation/network"
 )
 
 // pauseOwner stops the clocks of the owner alone. It returns once every other node has the true time.
@@ -107,4 +111,62 @@ func TestFirstPackAfterAPauseFollowsItsRange(t *testing.T) {
 		require.Len(l.t, rangeCounts, 1, "the commit is published")
 		require.NotZero(l.t, <-rangeCounts, "the record when the store first had the commit")
 	})
+}
+
+func TestUnacknowledgedCommitOfAPausedOwnerPrecedesNoEarlierTimestamp(t *testing.T) {
+	for lastSQL, earlier := range map[string][]client.Statement{
+		"DELETE FROM items": {{SQL: "SELECT 1"}},
+		"COMMIT":            {{SQL: "BEGIN"}, {SQL: "DELETE FROM items"}},
+	} {
+		t.Run(lastSQL, func(t *testing.T) {
+			runTimeline(t, 3, func(l *timeline) {
+				l.commitRows(2)
+				stream := l.connect(l.owner).OpenStream(name)
+				l.requireSuccess(stream.ExecuteBatch(l.ctx, earlier))
+				links := slices.DeleteFunc(l.ListLinks(l.owner), func(link network.Link) bool { return link.From == "client" || link.To == "client" })
+				l.pauseMachines(20 * time.Second)
+				unblockStore, unblockPeers := l.owner.BlockStore(), l.Network.Block(links...)
+				wait := startCall(func() ([]client.Result, error) { return stream.ExecuteBatch(l.ctx, []client.Statement{{SQL: lastSQL}}) })
+				time.Sleep(500 * time.Millisecond)
+				l.restartAllNodes(func() {
+					unblockStore()
+					unblockPeers()
+					l.setClockErrors(0, 0)
+				})
+				require.Error(l.t, wait(), "the commit is not acknowledged")
+				l.commitRows(2)
+				require.NoError(l.t, l.findWrongAnswer(l.samples[2]))
+			})
+		})
+	}
+}
+
+func TestReadingOfTheStoreClockKeepsTheLagUnderTwoSeconds(t *testing.T) {
+	for label, injectFault := range map[string]func(*timeline){
+		"slow store": func(l *timeline) { l.delayStoreResponses(200 * time.Millisecond) },
+		"refused reading": func(l *timeline) {
+			require.NoError(l.t, l.Store.SetFaults(1, emulator.Rule{Fault: emulator.FaultUnavailable, KeyContains: "/clock"}))
+		},
+		"every other reading hangs": func(l *timeline) {
+			var readingCount atomic.Int64
+			l.hook.Store(new(storeHook(func(_ *cluster.Machine, _, key string) {
+				if strings.HasSuffix(key, "/clock") && readingCount.Add(1)%2 == 1 {
+					time.Sleep(10 * time.Second)
+				}
+			})))
+		},
+	} {
+		t.Run(label, func(t *testing.T) {
+			runTimeline(t, 3, func(l *timeline) {
+				injectFault(l)
+				for range 10 {
+					l.commitWithoutSync()
+					time.Sleep(2 * time.Second) // simulated time
+					status := l.waitForStatus()
+					require.Equal(l.t, status.CommitTxid, status.BackupTxid)
+					time.Sleep(10 * time.Second)
+				}
+			})
+		})
+	}
 }

@@ -45,17 +45,58 @@ func TestDestroyedTimeRecordStillRefusesItsTimestamps(t *testing.T) {
 	}
 }
 
+func (l *timeline) deleteTimeRecord() {
+	keys := register.CopyKeys(timerecord.GetKey(l.id))
+	l.damageObjects(emulator.DamageDelete, keys[0], keys[1], timerecord.GetWitnessKey(l.id))
+}
+
 func TestLossOfATimeRecordAndItsWitnessSelectsNoOtherCommit(t *testing.T) {
+	for label, commitAfterPause := range map[string]func(*timeline){
+		"written by the owner": func(l *timeline) {
+			l.commitRows(3)
+			l.pauseMachines(20 * time.Second)
+			l.commitRows(1)
+		},
+		"written by a recovery": func(l *timeline) {
+			l.commitRows(3)
+			unblock := l.owner.BlockStore()
+			l.suspendMachines(20 * time.Second)
+			l.commitWithoutSync()
+			l.restartAllNodes(unblock)
+		},
+	} {
+		t.Run(label, func(t *testing.T) {
+			runTimeline(t, 1, func(l *timeline) {
+				commitAfterPause(l)
+				l.setClockErrors(0, 0)
+				time.Sleep(time.Minute)
+				inexactCount := l.countInexactSamples()
+				l.deleteTimeRecord()
+				require.False(l.t, l.checkSample(l.samples[3]), "a timestamp in the pause")
+				require.Equal(l.t, inexactCount, l.countInexactSamples())
+
+				report, err := l.admin.VerifyTenant(l.ctx, name)
+				require.NoError(l.t, err)
+				require.Contains(l.t, fmt.Sprint(report.Damaged), timerecord.GetKey(l.id))
+				ranges, err := timerecord.ReadRanges(l.ctx, l.CloneStore(), l.id)
+				require.NoError(l.t, err)
+				require.NotEmpty(l.t, ranges, "the record is rewritten")
+			})
+		})
+	}
+}
+
+func TestLossOfATimeRecordBeforeItsCopyInTheManifestSelectsNoOtherCommit(t *testing.T) {
 	runTimeline(t, 1, func(l *timeline) {
 		l.commitRows(1)
+		l.refuseUploads("manifest")
 		l.pauseMachines(20 * time.Second)
-		l.commitRows(1)
-		l.setClockErrors(0, 0)
+		l.commitWithoutSync()
 		time.Sleep(time.Minute)
 		require.NoError(l.t, l.findWrongAnswer(l.samples[1]))
-		keys := register.CopyKeys(timerecord.GetKey(l.id))
-		l.damageObjects(emulator.DamageDelete, keys[0], keys[1], timerecord.GetWitnessKey(l.id))
+		l.deleteTimeRecord()
 		knownbug.ExpectFailure(l.t, "e609", `selects txid \d+, expected`, l.findWrongAnswer(l.samples[1]))
+		l.refuseUploads()
 	})
 }
 

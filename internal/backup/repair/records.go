@@ -9,13 +9,13 @@ import (
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
-	"bilberry.dev/bilberry/internal/store/timerecord"
 )
 
 // NameChecker decides whether a tenant's name must be bound to it again.
@@ -33,10 +33,11 @@ type IndexWriter interface {
 // RecordHealer rewrites the damaged copies of the mutable records that a tenant
 // depends on. Each of its methods adds the copies that it rewrites to healed.
 type RecordHealer struct {
-	Tenant    *resources.Tenant
-	Committer *commit.Committer
-	Names     NameChecker
-	Index     IndexWriter
+	Tenant     *resources.Tenant
+	Committer  *commit.Committer
+	Names      NameChecker
+	Index      IndexWriter
+	FormatGate *formatgate.Gate
 }
 
 func (h *RecordHealer) healManifest(ctx context.Context, healed verify.Findings) error {
@@ -114,11 +115,6 @@ func (h *RecordHealer) healIndex(ctx context.Context, healed verify.Findings) er
 		return err
 	}
 	return h.Index.HealIndex(ctx)
-}
-
-func (h *RecordHealer) healTimeRecord(ctx context.Context, healed verify.Findings) error {
-	damage, err := timerecord.HealRecord(ctx, h.Tenant.Store, h.Tenant.ID)
-	return errors.Join(healed.AddDamage(damage), err)
 }
 
 func (h *RecordHealer) addDegradedCopies(ctx context.Context, value register.Value, findings verify.Findings) error {

@@ -63,7 +63,11 @@ func (v *view) refineExpiry(ctx context.Context, point chain.Point, err error) e
 // readRanges returns the uncertain ranges that affect limit. A range is stored before the pack that
 // closes its times, so the record is read after the stream.
 func (v *view) readRanges(ctx context.Context, record chain.TenantID, limit chain.Time) ([]clock.UncertainRange, error) {
-	ranges, err := timerecord.ReadRanges(ctx, v.store, record)
+	var copied []clock.UncertainRange
+	if record == v.manifest.Tenant {
+		copied = v.manifest.UncertainTimes
+	}
+	ranges, err := timerecord.ReadRanges(ctx, v.store, record, copied...)
 	if err != nil {
 		return nil, fmt.Errorf("read the uncertain commit times: %w", err)
 	}

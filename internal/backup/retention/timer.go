@@ -9,6 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/timerecord"
 )
 
@@ -45,7 +46,8 @@ func (t *Timer) MeasureRemainder(findCutoff clock.CutoffFinder, recordedTime cha
 
 // ConfirmElapsed reports whether period has certainly passed since the event that has recordedTime.
 func (t *Timer) ConfirmElapsed(
-	ctx context.Context, tenant *resources.Tenant, findCutoff clock.CutoffFinder, recordedTime chain.Time, period time.Duration,
+	ctx context.Context, tenant *resources.Tenant, m *manifest.Manifest,
+	findCutoff clock.CutoffFinder, recordedTime chain.Time, period time.Duration,
 ) (bool, error) {
 	event := t.observeEvent(recordedTime)
 	if time.Since(event.observedAt) >= period {
@@ -53,7 +55,7 @@ func (t *Timer) ConfirmElapsed(
 	}
 	// A jump after the read has no range in its result.
 	cutoff := findCutoff(period)
-	ranges, err := timerecord.ReadRanges(ctx, tenant.Store, tenant.ID)
+	ranges, err := timerecord.ReadRanges(ctx, tenant.Store, tenant.ID, m.UncertainTimes...)
 	switch {
 	case failure.IsDamage(err):
 		event.latestTime = recordedTime.Add(period) // As for history, a damaged record doubles the period.

@@ -9,8 +9,10 @@ const (
 	LayerFormat = 2
 	// SafeguardFormat adds the fields and objects that detect outdated records and protect last copies.
 	SafeguardFormat = 3
+	// TimeCopyFormat adds the manifest's copy of the time record.
+	TimeCopyFormat = 4
 	// CurrentFormat is the highest format that this release reads and writes.
-	CurrentFormat = SafeguardFormat
+	CurrentFormat = TimeCopyFormat
 )
 
 // Gate starts closed, and opens for ever higher formats. It is safe for concurrent use.

@@ -167,9 +167,16 @@ func TestFormatGateOpensForTheHighestFormatThatEveryNodeReads(t *testing.T) {
 		require.NoError(t, err)
 
 		registerMaxFormat(t, outdated, formatgate.SafeguardFormat)
-		upgrade.Run(t.Context())
+		upgrade.waitForFormat(t.Context(), formatgate.SafeguardFormat)
 		require.True(t, upgraded.FormatGate.Allows(formatgate.SafeguardFormat))
+		require.False(t, upgraded.FormatGate.Allows(formatgate.TimeCopyFormat))
 		require.Equal(t, formatgate.SafeguardFormat, upgraded.Self().Version)
+
+		registerMaxFormat(t, outdated, formatgate.TimeCopyFormat)
+		upgrade.Run(t.Context())
+		require.True(t, upgraded.FormatGate.Allows(formatgate.TimeCopyFormat))
+		require.Equal(t, formatgate.TimeCopyFormat, upgraded.Self().WrittenFormat)
+		require.Equal(t, formatgate.SafeguardFormat, upgraded.Self().Version, "a node of format 3 still reads the record")
 
 		late := fleet.addNode(t, "")
 		registerMaxFormat(t, late, formatgate.LayerFormat)

@@ -20,9 +20,9 @@ const aliasPrefix = "_"
 // outdatedNodeLifetime is how long after its last answer an outdated node counts as running.
 const outdatedNodeLifetime = time.Minute
 
-// RegisterAlias writes this node's alias if the store lacks it. It does nothing until the gate allows the current format.
+// RegisterAlias writes this node's alias if the store lacks it. It does nothing until the gate allows format 3.
 func (m *Membership) RegisterAlias(ctx context.Context) error {
-	if !m.FormatGate.Allows(formatgate.CurrentFormat) {
+	if !m.FormatGate.Allows(formatgate.SafeguardFormat) {
 		return nil
 	}
 	alias := Record{Address: peer.Address{Node: aliasPrefix + m.nodeID, URL: m.Self().URL}, Draining: true, Removed: true}
@@ -33,14 +33,14 @@ func (m *Membership) RegisterAlias(ctx context.Context) error {
 // HandleAliasProbes makes server answer the probes of this node's alias.
 func (m *Membership) HandleAliasProbes(server *peer.Server) {
 	probeMethod.Handle(server.AddAlias(aliasPrefix+m.nodeID), func(ctx context.Context, caller Record) (Status, error) {
-		if m.FormatGate.Allows(formatgate.CurrentFormat) && caller.MaxFormat < formatgate.CurrentFormat {
+		if m.FormatGate.Allows(formatgate.SafeguardFormat) && caller.MaxFormat < formatgate.SafeguardFormat {
 			// The caller may give up on its probe, and then still waits for a log replica.
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recordLifetime)
 			defer cancel()
 			err := m.raiseRecord(ctx, caller.Address)
 			slog.Error("a node of an earlier release has started, and is refused until it is upgraded", "outdated_node", caller.Node, "error", err)
 		}
-		return Status{}, failure.Errorf(failure.Unavailable, "the cluster writes format %d; upgrade node %s", formatgate.CurrentFormat, caller.Node)
+		return Status{}, failure.Errorf(failure.Unavailable, "the cluster writes format %d; upgrade node %s", formatgate.SafeguardFormat, caller.Node)
 	})
 }
 

@@ -27,7 +27,7 @@ func TestProbeOfAnAliasRaisesTheRecordOfAnOutdatedNode(t *testing.T) {
 		require.ErrorContains(t, err, "upgrade node "+outdated.nodeID)
 		stored, err := outdated.ReadOwnRecord(t.Context())
 		require.NoError(t, err)
-		require.Equal(t, formatgate.CurrentFormat, stored.Version)
+		require.Equal(t, formatgate.SafeguardFormat, stored.Version)
 	})
 }
 

@@ -53,7 +53,7 @@ func TestRewrittenRecordKeepsUnknownFields(t *testing.T) {
 	value, err := register.Read(t.Context(), store, key)
 	require.NoError(t, err)
 	require.Equal(t,
-		`{"later":{"a":[18446744073709551615]},"max_format":3,"node":"n1","registration_id":"r","stream_number":4,"url":"http://new","version":1}`,
+		`{"later":{"a":[18446744073709551615]},"max_format":4,"node":"n1","registration_id":"r","stream_number":4,"url":"http://new","version":1}`,
 		string(value.Data))
 }
 

@@ -40,6 +40,7 @@ func (t *Tenant) newEngineOptions() engine.Options {
 	settings := t.host.Config
 	return engine.Options{
 		Gate:          commitGate{t},
+		CheckClock:    t.readReplicaClock,
 		FS:            t.host.FS,
 		Disk:          t.host.Resources.Disk,
 		Descriptors:   t.host.Resources.Descriptors,
@@ -124,6 +125,21 @@ func (g commitGate) Confirm(ctx context.Context, txid chain.Txid, committed bool
 	case committed:
 		return failure.Errorf(failure.OutcomeUnknown, "txid %d of tenant %q may or may not be durable: %w", txid, g.name, err)
 	}
+	return g.newUnconfirmedError(err)
+}
+
+// readReplicaClock waits for an answer of a replica, which shows a pause of this machine's clocks. A recovery
+// may keep a commit that no replica has confirmed, so the commit's own log entry must have the error bound.
+func (t *Tenant) readReplicaClock(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	if err := t.host.Leader.ConfirmOwnership(ctx); err != nil {
+		return t.newUnconfirmedError(err)
+	}
+	return nil
+}
+
+func (t *Tenant) newUnconfirmedError(cause error) error {
 	return failure.Errorf(failure.Unavailable, "no log replica confirmed that node %s owns tenant %q: %w",
-		g.host.Config.NodeID, g.name, err)
+		t.host.Config.NodeID, t.name, cause)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/format/segment"
 )
 
@@ -58,6 +59,8 @@ type Manifest struct {
 	Retention Retention `json:"retention,omitzero"`
 	// Horizon is the oldest retained point. Earlier times and txids have expired.
 	Horizon Horizon `json:"horizon,omitzero"`
+	// UncertainTimes is a copy of the time record, whose loss would otherwise read as a tenant without a clock fault.
+	UncertainTimes []clock.UncertainRange `json:"uncertain_times,omitempty"`
 	// Damaged lists the referenced objects that repair could not replace.
 	Damaged []Damage `json:"damaged,omitempty"`
 	// Gaps, ascending, lists what accepted losses have retired.

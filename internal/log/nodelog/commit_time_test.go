@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 	"bilberry.dev/bilberry/internal/store/timerecord"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 // unreachableRecorder is a Recorder whose store does not answer.
@@ -53,5 +54,19 @@ func TestUncertainCommitInFormat1FollowsItsStoredRange(t *testing.T) {
 		log.TimeObserver = unreachableRecorder{recorder}
 		log.FormatGate.Open()
 		tenant.commit(t, 1, 10)
+	})
+}
+
+func TestUncertainCommitInFormat1NeedsNoStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodeClock, log := clock.NewBounded(nil), openEpoch(t, t.TempDir(), 1)
+		log.TimeObserver, log.FormatGate = unreachableRecorder{timerecord.NewRecorder(memstore.New(), nodeClock)}, new(formatgate.Gate)
+		tenant := newTenantModel(t, log)
+		nodeClock.ObserveStore(time.Now(), time.Now(), time.Now())
+		nodeClock.ObserveStore(time.Now(), time.Now(), time.Now().Add(time.Minute))
+		record := buildRecord(1, 0, 10)
+		record.Final = true
+		_, err := tenant.log.Append(record)
+		knownbug.ExpectFailure(t, "s70", "the commit time is uncertain", err)
 	})
 }

@@ -64,6 +64,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	log.TimeObserver, log.FormatGate = n.timeRecorder, n.membership.FormatGate
 	current := &incarnation{writer: writer, leader: leader, log: log, backups: backup.NewService(n.newBackupOptions(writer))}
 	current.lifetime, current.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
+	n.timeRecorder.OnStored.Store(new(current.backups.NotifyTimeRecordStored))
 	indexLost := contextutil.NewSignal()
 	streamOptions := n.newStreamOptions(current.backups, indexLost)
 	current.services.Go(func() { current.cancel(writer.Run(current.lifetime, log, streamOptions)) })

@@ -71,8 +71,10 @@ func (l Limits) applyDefaults() Limits {
 
 // Options configures a Database.
 type Options struct {
-	Gate   Gate
-	Limits Limits
+	Gate Gate
+	// CheckClock, if not nil, is called between the start of a request and its first commit. An error refuses the statement.
+	CheckClock func(context.Context) error
+	Limits     Limits
 	// Disk, if not nil, provides the space of temporary files, in the share of Owner.
 	Disk  *resource.Pool
 	Owner resource.Owner

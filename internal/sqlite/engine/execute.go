@@ -84,6 +84,9 @@ func (e *execution) execute(ctx context.Context) error {
 	if (mode == beginDeferred || mode == beginReadOnly) && !s.transaction.isOpen {
 		return e.deferBegin(mode)
 	}
+	if err := s.checkClock(ctx, e.effect, mode); err != nil {
+		return err
+	}
 	s.neededAdmission = classifyWrite(e.statement.SQL, keyword)
 	// An evident writer queues without a connection, then takes the previous writer's.
 	if s.connection == nil && (keyword == keywordChange || mode == beginWrite) {

@@ -53,7 +53,8 @@ type transactionState struct {
 	deadline     time.Time
 	idleDeadline time.Time
 	tableChanges tableChanges
-	// hasRefusedWrite is set if the gate refused a statement after it had admitted deletions, which must not commit alone.
+	// hasRefusedWrite is set if the gate refused a statement after it had admitted deletions, which must not commit
+	// alone, or if Options.CheckClock refused the commit.
 	hasRefusedWrite bool
 }
 
@@ -62,6 +63,7 @@ type observations struct {
 	hasRead       bool
 	highestTxid   chain.Txid
 	committedTxid chain.Txid // 0 if none: no commit has txid 0
+	clockCheck    clockCheck
 }
 
 func (o *observations) addTxid(txid chain.Txid) {

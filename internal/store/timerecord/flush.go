@@ -17,6 +17,9 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
+// probeDelays are the start times of the requests of one ReadStoreClock. The later ones replace an unanswered request.
+var probeDelays = []time.Duration{0, 300 * time.Millisecond, 900 * time.Millisecond}
+
 // unstoredRecord is a record that lacked ranges in the call of startWrites that scanCount numbers.
 type unstoredRecord struct {
 	times     *tenantTimes
@@ -30,19 +33,21 @@ type unstoredRecord struct {
 // ReadStoreClock waits until the store has answered a request that was sent after the call, or ctx ends.
 // The answer's Date header tells the Clock whether the machine was paused. key need not exist.
 func (r *Recorder) ReadStoreClock(ctx context.Context, key string) {
-	startTime, probed := time.Now(), make(chan struct{})
+	startTime, probed := time.Now(), contextutil.NewSignal()
 	waiting, stopWaiting := context.WithCancel(ctx)
 	defer stopWaiting()
-	go func() {
-		defer close(probed)
-		for {
-			// Another answer may end the wait first. Cancelling the request then would close its connection.
-			if _, err := r.store.Head(ctx, key); !isOutage(err) || !contextutil.Sleep(waiting, outageRetryDelay) {
-				return
+	for _, delay := range probeDelays {
+		go func() {
+			defer probed.Notify()
+			for ; contextutil.Sleep(waiting, delay); delay = outageRetryDelay {
+				// Another answer may end the wait first. Cancelling the request then would close its connection.
+				if _, err := r.store.Head(ctx, key); !isOutage(err) {
+					return
+				}
 			}
-		}
-	}()
-	for answeredAt, nextAnswer := r.WatchAnswers(); !answeredAt.After(startTime); answeredAt, nextAnswer = r.WatchAnswers() {
+		}()
+	}
+	for answeredAt, nextAnswer := r.WatchAnswers(); answeredAt.Before(startTime); answeredAt, nextAnswer = r.WatchAnswers() {
 		select {
 		case <-nextAnswer:
 		case <-probed:
@@ -106,7 +111,7 @@ func (r *Recorder) omitStored(records []unstoredRecord) []unstoredRecord {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return slices.DeleteFunc(records, func(record unstoredRecord) bool {
-		return record.times.storedScanCount >= record.scanCount || areCovered(record.times.witnessed, record.ranges)
+		return record.times.storedScanCount >= record.scanCount || AreCovered(record.times.witnessed, record.ranges)
 	})
 }
 
@@ -190,6 +195,9 @@ func (r *Recorder) runWrite(ctx context.Context, record unstoredRecord) {
 	}
 	for err != nil && !failsEveryReader(err) && contextutil.Sleep(ctx, outageRetryDelay) {
 		err = r.attemptWrite(ctx, record)
+	}
+	if notify := r.OnStored.Load(); err == nil && notify != nil {
+		(*notify)(times.id)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -73,16 +73,19 @@ func readRecord(
 
 // listRanges includes those of the witness, which a register that was rolled back lacks.
 func (s storedRecord) listRanges() []clock.UncertainRange {
-	return mergeRanges(slices.Clone(s.witness.ranges), s.valueRanges)
+	return MergeCopies(s.witness.ranges, s.valueRanges)
 }
 
-// ReadRanges returns the uncertain ranges of tenant, in ascending order of First.
-func ReadRanges(ctx context.Context, store objectstore.Store, tenant chain.TenantID) ([]clock.UncertainRange, error) {
+// ReadRanges returns the uncertain ranges of tenant, in ascending order of First. They include
+// copied, the ranges in a manifest that was read earlier, in case the store has lost the record.
+func ReadRanges(
+	ctx context.Context, store objectstore.Store, tenant chain.TenantID, copied ...clock.UncertainRange,
+) ([]clock.UncertainRange, error) {
 	stored, err := readRecord(ctx, store, tenant, register.Read)
 	if err != nil {
 		return nil, err
 	}
-	return stored.listRanges(), nil
+	return MergeCopies(copied, stored.listRanges()), nil
 }
 
 // AddRanges adds ranges to the record of tenant. Any node may call it, also one that no longer owns the tenant.
@@ -119,11 +122,15 @@ func writeRecord(ctx context.Context, store objectstore.Store, tenant chain.Tena
 
 // HealRecord rewrites the damaged or outdated copies of the record of tenant, if it has one. It returns the damage
 // of a register without a valid copy, and an error if the witness cannot replace that. A write in progress
-// looks like the damage of a single copy, so that is not returned.
-func HealRecord(ctx context.Context, store objectstore.Store, tenant chain.TenantID) (healed, err error) {
+// looks like the damage of a single copy, so that is not returned. copied and ranges are as for ReadRanges.
+func HealRecord(
+	ctx context.Context, store objectstore.Store, tenant chain.TenantID, copied ...clock.UncertainRange,
+) (ranges []clock.UncertainRange, healed, err error) {
 	stored, err := readRecord(ctx, store, tenant, register.Read)
-	if err != nil || len(stored.value.Degraded) == 0 && slices.Equal(stored.valueRanges, stored.witness.ranges) {
-		return nil, err
+	ranges = MergeCopies(copied, stored.listRanges())
+	isIntact := len(stored.value.Degraded) == 0 && slices.Equal(stored.valueRanges, stored.witness.ranges)
+	if err != nil || isIntact && AreCovered(stored.valueRanges, ranges) {
+		return ranges, nil, err
 	}
 	if healed = stored.valueErr; errors.Is(healed, objectstore.ErrNotFound) {
 		// The register is written first, but its read may have preceded both writes.
@@ -131,7 +138,9 @@ func HealRecord(ctx context.Context, store objectstore.Store, tenant chain.Tenan
 			healed = failure.NewMissing(register.CopyKeys(GetKey(tenant))[1])
 		}
 	}
-	return healed, AddRanges(ctx, store, tenant, nil)
+	storedRanges := stored.listRanges()
+	lost := slices.DeleteFunc(slices.Clone(ranges), func(uncertain clock.UncertainRange) bool { return isCovered(storedRanges, uncertain) })
+	return ranges, healed, AddRanges(ctx, store, tenant, lost)
 }
 
 func encodeRanges(ranges []clock.UncertainRange) []byte {
@@ -159,6 +168,11 @@ func DecodeRanges(data []byte) (ranges []clock.UncertainRange, _ error) {
 		return nil, fmt.Errorf("%s is intact but does not parse: %w: %w", recordFormat.Name, err, chain.ErrUnsupportedVersion)
 	}
 	return ranges, nil
+}
+
+// MergeCopies returns the ranges of an earlier and a later copy of one record. It modifies neither.
+func MergeCopies(earlier, later []clock.UncertainRange) []clock.UncertainRange {
+	return mergeRanges(slices.Clone(earlier), later)
 }
 
 // mergeRanges adds added to stored, in place of their provisional versions.
@@ -199,6 +213,7 @@ func isCovered(ranges []clock.UncertainRange, candidate clock.UncertainRange) bo
 	return slices.ContainsFunc(ranges, func(other clock.UncertainRange) bool { return other.Covers(candidate) })
 }
 
-func areCovered(ranges, candidates []clock.UncertainRange) bool {
+// AreCovered reports whether candidates add nothing to ranges.
+func AreCovered(ranges, candidates []clock.UncertainRange) bool {
 	return !slices.ContainsFunc(candidates, func(candidate clock.UncertainRange) bool { return !isCovered(ranges, candidate) })
 }

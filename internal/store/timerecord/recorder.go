@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -45,8 +46,10 @@ type Recorder struct {
 	// Node, if set, gets a record of its own, and FormatGate is that of its cluster. Both are set before the first use.
 	Node       string
 	FormatGate *formatgate.Gate
-	store      objectstore.Store
+	// OnStored, if set, is called after each write of a record. It must not block.
+	OnStored atomic.Pointer[func(chain.TenantID)]
 
+	store      objectstore.Store
 	writeLimit *semaphore.Weighted
 
 	mutex   sync.Mutex
