@@ -6,8 +6,14 @@
 
 **Cause:** That state is also an interrupted creation of a register, and most tenants have no record.
 
-**Fix:** A third copy under another prefix, the witness, is written after the register. A reader takes the ranges of both, which also undoes a rollback. Audits and `verify` rewrite a damaged record, and give the records of earlier releases their witness. A note in the manifest was not used, because a former owner or a sealer cannot write one.
+**Fix:** A third copy under another prefix, the witness, is written after the register. A reader takes the ranges of both, which also undoes a rollback. Audits and `verify` rewrite a damaged record, and give the records of earlier releases their witness.
 
-The cost: one more parallel GET for each timestamp, three GETs for each audit, and one PUT for each change of a record. The loss of all three objects between two audits is not noticed.
+The loss of all three objects still read as absent. The owner now copies the ranges into the manifest, whose loss is never silent: after each of its writes, at each load, and in each audit. Readers and expiry merge them. An audit or `verify` names the lost key and rewrites the record. A flag would not do: the next writer of a range would create a new record and hide the loss.
 
-**Test:** `TestDestroyedTimeRecordStillRefusesItsTimestamps`. `TestLossOfATimeRecordAndItsWitnessSelectsNoOtherCommit` is expected to fail.
+A node of format 3 refuses to rewrite a manifest with an unknown field, so the copy needs format 4. That leaves the version of node records at 3. Such a node ignores aliases, so with unreadable records it could form a cluster of its own.
+
+The cost: one more parallel GET for each timestamp, three GETs for each audit and each load of a tenant, and one PUT and one manifest write for each change of a record.
+
+**Still open:** The loss of all three objects before the copy. A sealer or a former owner cannot write the manifest, so this design cannot close it. A record for every tenant from its creation could, and was not built: its loss would permanently refuse every timestamp of a tenant that never had a clock fault.
+
+**Test:** `TestDestroyedTimeRecordStillRefusesItsTimestamps`, `TestLossOfATimeRecordAndItsWitnessSelectsNoOtherCommit`. `TestLossOfATimeRecordBeforeItsCopyInTheManifestSelectsNoOtherCommit` is expected to fail.

@@ -12,17 +12,16 @@
 | A single node that started with the store behind took the store's time as certain | Its own clock stays plausible until a third decides | A single node whose clock is ahead at its start has uncertain times, as with one that is behind |
 | A restart during a deletion or move lowered the tenant's closed time | The new ownership takes the stream's closed time | None |
 | The owner's machine is paused with its clocks, commits, and crashes before the store answers | Each answer of a log replica carries its time. If that is ahead, the owner logs the bound before it acknowledges the commit, and asks the store before the next pack | 9 bytes in each answer, and a second group commit after a pause. It needs format 3 |
+| The paused owner crashes before the acknowledgement, and the recovery keeps the commit | A request waits for a replica's answer before it takes the write lock or runs `COMMIT`, so the commit's own log entry has the bound | A round trip without fsync in each such request; an interactive `COMMIT` holds the write lock during it. An owner without replicas refuses a write with `unavailable`, instead of logging it and giving `outcome_unknown` |
+| A reader of the store asks between the upload of the first pack after a pause and that of its [range](n653-packs-precede-their-range.md) | An answer of the store follows the entries of each pack before its upload. Further requests start after 0.3 s and 0.9 s, and any status counts | A HEAD and its round trip for each pack with new entries. A backlog needs one in all |
 
-A replica cannot make that comparison itself: to it, a late time in a message equals a delayed message, so it would refuse timestamps after faults of the network alone.
+A replica cannot make that comparison itself: to it, a late time in a message equals a delayed message, so it would refuse timestamps after faults of the network alone. The same rules out a bound from the replica's receipt time, and a frame that only the owner's disk holds has none. A closed time that trails the last answer would need no HEAD, but readers of every release take every time before a published commit as closed.
 
 **Still open:** In two cases no remaining clock or object differs from a run without a clock fault. P3 requires an answer in that run, and P6 requires commits without the store, so no fix exists.
 
 - The owner and the replica that confirms the commit are both paused with their clocks, or there is no replica. The owner crashes before it has stored the range, and the node that seals the log has a correct clock. That equals a commit, a slow upload, a crash and a downtime.
 - Every clock, including the store's, is wrong by the same amount: after a step while the node was down, or after a step back whose correction no running node sees. That equals correct clocks.
 
-Two short windows after a pause could be closed, at a cost in every healthy run. Neither was built or measured.
+An answer shows only a pause that is longer than its own delay. [A later answer](n652-slow-answer-hides-a-pause.md) gives a shorter one its range.
 
-- The owner crashes between the commit and its acknowledgement, and the recovery keeps the commit. This needs a round trip to a replica before every write.
-- A reader of the store, without a node, asks for a time less than a second after the recorded time of the first commit, between the upload of its pack and that of its [range](n653-packs-precede-their-range.md). This needs a round trip to the store before every pack.
-
-**Test:** `test/lifecycle/{pause,suspension,uncertain_time,closed_time}_test.go`, `log/nodelog/commit_time_test.go`. `TestClockErrorThatNoRemainingClockShowsSelectsNoOtherCommit` is expected to fail.
+**Test:** `test/lifecycle/{pause,suspension,uncertain_time,closed_time}_test.go`, `log/nodelog/commit_time_test.go`. `TestReadingOfTheStoreClockKeepsTheLagUnderTwoSeconds` covers a store with 200 ms of latency, and a refused or hung HEAD. `TestClockErrorThatNoRemainingClockShowsSelectsNoOtherCommit` is expected to fail.

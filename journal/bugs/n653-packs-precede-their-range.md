@@ -8,6 +8,6 @@
 
 **Fix:** The owner stores a tenant's pending ranges before it resolves a timestamp. For readers of the store, no pack is cut once a commit has gone a second without an answer: a read of the store's clock comes first.
 
-The cost: three GETs and their round trip before the first pack after an outage, and before each pack while the store takes over a second to answer. Doing so before every pack would close the rest, which is in [j9](j9-silent-clock-errors.md).
+The cost was three GETs before the first pack after an outage. [j9](j9-silent-clock-errors.md) has since replaced them by one HEAD before every pack.
 
 **Test:** `TestPauseDuringAnOutageIsUncertainAsSoonAsItsCommitsArePublished`, `TestPacksOfAnOutageCloseNoTimeOfAPauseBeforeItsRange`.
