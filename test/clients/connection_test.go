@@ -20,7 +20,12 @@ const beyondStreamTimeout = 32 * time.Second
 
 // startKnex returns a function that runs a statement on one Knex connection, and returns its rows as JSON.
 func startKnex(t *testing.T, target endpoint) (runSQL func(string) string) {
-	command := newScriptCommand(t, target, "knex_connection.js")
+	return startConnection(t, target, "knex_connection.js")
+}
+
+// startConnection starts a script that answers each statement on its standard input with one line.
+func startConnection(t *testing.T, target endpoint, fileName string) (runSQL func(string) string) {
+	command := newScriptCommand(t, target, fileName)
 	command.Stderr = os.Stderr
 	input, err := command.StdinPipe()
 	require.NoError(t, err)

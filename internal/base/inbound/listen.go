@@ -1,8 +1,10 @@
 package inbound
 
 import (
+	"bytes"
 	"context"
 	"net"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -22,5 +24,33 @@ func Listen(ctx context.Context, network, address string) (net.Listener, error) 
 	}}
 	// Go listens with Multipath TCP by default, and such a socket does not apply the option to a TCP client.
 	config.SetMultipathTCP(false)
-	return config.Listen(ctx, network, address)
+	listener, err := config.Listen(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return observedListener{listener}, nil
+}
+
+type observedListener struct{ net.Listener }
+
+func (l observedListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if socket, isTCP := connection.(*net.TCPConn); isTCP {
+		return &observedConnection{TCPConn: socket}, nil
+	}
+	return connection, err
+}
+
+// observedConnection shows an incomplete header, which http.Server does not report.
+type observedConnection struct {
+	*net.TCPConn
+	hasInput atomic.Bool
+}
+
+func (c *observedConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.TCPConn.Read(buffer)
+	if len(bytes.TrimLeft(buffer[:byteCount], "\r\n")) > 0 { // An empty line may follow a body.
+		c.hasInput.Store(true)
+	}
+	return byteCount, err
 }

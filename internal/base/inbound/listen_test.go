@@ -12,7 +12,7 @@ func TestListenerDoesNotUseMultipathTCP(t *testing.T) {
 	listener, err := Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	socket, err := listener.(*net.TCPListener).File()
+	socket, err := listener.(observedListener).Listener.(*net.TCPListener).File()
 	require.NoError(t, err)
 	defer socket.Close()
 	protocol, err := unix.GetsockoptInt(int(socket.Fd()), unix.SOL_SOCKET, unix.SO_PROTOCOL)

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/resource"
@@ -38,6 +39,7 @@ type table struct {
 
 	mutex       sync.Mutex
 	connections map[net.Conn]*entry
+	lastID      uint64
 	// evictable holds the unprotected entries by the owner of their last request, oldest first.
 	evictable map[resource.Owner]*list.List
 }
@@ -53,12 +55,15 @@ type entry struct {
 	isRemoved          bool
 	isKept, isHijacked bool // see KeepAfterHijack
 	isUnused           bool // no request has begun
+	id                 uint64
+	onInterruption     func(id uint64) // see WatchConnection
+	hasReachedHandler  atomic.Bool     // since the connection was last idle
 }
 
 type entryKey struct{}
 
 // Attach limits the connections of server to the capacity of pool, and closes the unused ones
-// when server shuts down, because Shutdown would wait for them. It sets ConnContext and ConnState.
+// when server shuts down, because Shutdown would wait for them. It sets ConnContext and ConnState, and wraps Handler.
 func Attach(server *http.Server, pool *resource.Pool) {
 	capacity := pool.GetUsage().Capacity
 	pool.NewReservation(resource.Node).ForceResize(capacity / reserveDivisor)
@@ -67,6 +72,13 @@ func Attach(server *http.Server, pool *resource.Pool) {
 		connections: map[net.Conn]*entry{}, evictable: map[resource.Owner]*list.List{},
 	}
 	server.ConnContext, server.ConnState = t.addConnection, t.observeState
+	handler := server.Handler
+	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if e, found := request.Context().Value(entryKey{}).(*entry); found {
+			e.hasReachedHandler.Store(true)
+		}
+		handler.ServeHTTP(writer, request)
+	})
 	server.RegisterOnShutdown(t.closeUnused)
 }
 
@@ -89,6 +101,33 @@ func Protect(ctx context.Context, owner resource.Owner) (release func(), err err
 		e.table.updateEntry(e, owner, -1)
 		reservation.Release()
 	}, nil
+}
+
+// WatchConnection returns the id of the connection of the request with ctx, or 0 for a server without Attach. onInterruption,
+// which must not block, is called if the connection ends in a way that can hide a later request from the handler.
+func WatchConnection(ctx context.Context, onInterruption func(id uint64)) uint64 {
+	e, found := ctx.Value(entryKey{}).(*entry)
+	if !found {
+		return 0
+	}
+	e.table.mutex.Lock()
+	defer e.table.mutex.Unlock()
+	e.onInterruption = onInterruption
+	return e.id
+}
+
+// takeUnhandledInput reports whether a request has begun since the last call, without reaching the handler.
+// It is false with TLS, whose closing alert is input too.
+func (e *entry) takeUnhandledInput() bool {
+	observed, isObserved := e.connection.(*observedConnection)
+	hasReachedHandler := e.hasReachedHandler.Swap(false)
+	return isObserved && observed.hasInput.Swap(false) && !hasReachedHandler
+}
+
+func (e *entry) reportInterruptionLocked() {
+	if e.onInterruption != nil {
+		e.onInterruption(e.id)
+	}
 }
 
 // KeepAfterHijack keeps counting the connection of the request with ctx, and evicting it if necessary, until remove is called.
@@ -128,7 +167,8 @@ func ShouldClose(ctx context.Context) bool {
 func (t *table) addConnection(ctx context.Context, connection net.Conn) context.Context {
 	added := &entry{table: t, connection: connection, owner: anonymous, isUnused: true}
 	t.mutex.Lock()
-	t.connections[connection] = added
+	t.lastID++
+	t.connections[connection], added.id = added, t.lastID
 	t.linkLocked(added)
 	t.mutex.Unlock()
 	for !t.tryMakeRoom() {
@@ -147,6 +187,7 @@ func (t *table) tryMakeRoom() bool {
 	evicted := t.selectEvictedLocked()
 	isOld := time.Since(evicted.linkTime) >= minEvictionAge
 	if isOld {
+		evicted.reportInterruptionLocked()
 		t.removeLocked(evicted)
 	}
 	t.mutex.Unlock()
@@ -172,7 +213,7 @@ func (t *table) selectEvictedLocked() *entry {
 }
 
 func (t *table) observeState(connection net.Conn, state http.ConnState) {
-	if state == http.StateNew || state == http.StateIdle {
+	if state == http.StateNew {
 		return
 	}
 	t.mutex.Lock()
@@ -183,7 +224,12 @@ func (t *table) observeState(connection net.Conn, state http.ConnState) {
 		e.isHijacked = true
 	case state == http.StateActive:
 		e.isUnused = false
+	case state == http.StateIdle:
+		e.takeUnhandledInput()
 	default: // It is closed, or hijacked by an authenticated peer.
+		if e.takeUnhandledInput() {
+			e.reportInterruptionLocked()
+		}
 		t.removeLocked(e)
 	}
 }

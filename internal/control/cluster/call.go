@@ -24,9 +24,16 @@ func Call[Request, Response any](
 	if err != nil {
 		return response, err
 	}
-	ctx, stopWatching := membership.watchNode(ctx, record.Address, callAbandonTimeout)
+	return CallAddress(ctx, membership, record.Address, method, request)
+}
+
+// CallAddress is Call for a known address, so it needs no record from the store.
+func CallAddress[Request, Response any](
+	ctx context.Context, membership *Membership, address peer.Address, method peer.Method[Request, Response], request Request,
+) (Response, error) {
+	ctx, stopWatching := membership.watchNode(ctx, address, callAbandonTimeout)
 	defer stopWatching()
-	return method.Call(ctx, membership.client, record.Address, request)
+	return method.Call(ctx, membership.client, address, request)
 }
 
 // Dial opens a replication connection to node.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
@@ -31,6 +32,8 @@ type bodyReader struct {
 	limit     int64
 	byteCount int64
 	err       error
+	// deadline, if not zero, replaces the timeout on each read.
+	deadline time.Time
 	// ended, if not nil, is closed at that first error.
 	ended chan struct{}
 }
@@ -48,7 +51,7 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 		r.call.isBodyConsumed.Store(true)
 	}
 	controller := http.NewResponseController(r.call.writer.ResponseWriter)
-	_ = controller.SetReadDeadline(time.Now().Add(transferTimeout)) // Fails only without a connection.
+	_ = controller.SetReadDeadline(cmp.Or(r.deadline, time.Now().Add(transferTimeout))) // Fails only without a connection.
 	if r.call.isUploadInterrupted.Load() {
 		r.call.interruptUpload() // The new deadline has replaced that of the interruption.
 	}
@@ -138,6 +141,7 @@ func (h *Handler) bufferSQLBody(c *call) error {
 	if c.hasWholeBody = errors.Is(reader.err, io.EOF); c.hasWholeBody {
 		return nil
 	}
+	c.hasBodyFailed = true
 	return reader.err
 }
 

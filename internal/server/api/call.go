@@ -49,6 +49,8 @@ type call struct {
 	refusedPiece []byte
 	// hasWholeBody is set once the body of a SQL request has been read.
 	hasWholeBody bool
+	// hasBodyFailed is set if that body was truncated or too large. Another read could report a regular end.
+	hasBodyFailed bool
 	// hasReachedSQLServer is set once the body has been passed to this node's hrana.Server.
 	hasReachedSQLServer bool
 	// isBodyConsumed is set once reading an import has begun, after which it cannot go to another node.

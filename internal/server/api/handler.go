@@ -66,6 +66,7 @@ type Handler struct {
 	sequential     *sequentialClients
 	operations     *operationTable
 	tokenChecks    *tokenChecks
+	failureReports *rateTable[scope]
 	auditLog       auditLog
 	pastAuditTimes *pastAuditTimes
 	routeTimeout   time.Duration
@@ -90,13 +91,14 @@ func NewHandler(options Options) *Handler {
 		operations:     newOperationTable(settings.NodeID),
 		auditLog:       auditLog{files: vfs.OrOS(options.FS), path: filepath.Join(settings.DataDir, "audit.log"), node: settings.NodeID},
 		tokenChecks:    newTokenChecks(),
+		failureReports: newRateTable[scope](failureReportRate, failureReportRate),
 		pastAuditTimes: newPastAuditTimes(),
 		routeTimeout:   defaultRouteTimeout,
 		running:        newRunningCalls(),
 	}
 	h.sqlServer = hrana.NewServer(hrana.Options{
 		NodeID: settings.NodeID, RedeemAtIssuer: h.redeemBatonAtIssuer, Memory: options.Resources.Memory,
-		UnusedBatons: takeUnusedBatons(vfs.OrOS(options.FS), settings.DataDir),
+		UnusedBatons: takeUnusedBatons(vfs.OrOS(options.FS), settings.DataDir), QueryEntryNode: h.queryEntryNode,
 	})
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.hijacked = task.NewGroup(h.lifetime)
@@ -118,6 +120,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (h *Handler) HandlePeers(server *peer.Server) {
 	forkMethod.Handle(server, h.forkForPeer)
 	redeemBatonMethod.Handle(server, h.redeemBatonForPeer)
+	h.handleFailureCalls(server)
 	server.HandleMultiplexed(h.lifetime, h.hijacked.Admit)
 }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -88,6 +89,10 @@ func (h *Handler) newForwardedRequest(c *call, nodeURL string) (*http.Request, e
 	}
 	if c.isSequential {
 		request.Header.Set(sequentialHeader, "true")
+	}
+	if c.endpoint.sqlFormat != nil {
+		encoded, _ := json.Marshal(h.beginDelivery(c)) // It has only strings and integers.
+		request.Header.Set(deliveryHeader, string(encoded))
 	}
 	if c.isImport() {
 		request.Body = io.NopCloser(&bodyReader{call: c, limit: h.options.Config.MaxImportBytes})

@@ -4,37 +4,66 @@ import (
 	"bytes"
 	"io"
 	"net/http"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/server/hrana"
 )
 
-// answerRefusedBody follows a call that failed with err. If that is a SQL request whose baton
-// may have stayed valid, it reads the rest of the body, and hrana.WriteRefusedEnd may answer it.
+// Any client can cause a refusal that is not temporary, so these bound the search for its baton.
+const (
+	maxInspectedBodyBytes = 16 << 10
+	bodyInspectionTimeout = time.Second
+)
+
+// answerRefusedBody follows a call that failed with err. If that is a SQL request whose baton may have stayed valid,
+// it logs the failure. After a temporary refusal it reads the rest of the body, and may answer with a marked baton.
 func (h *Handler) answerRefusedBody(c *call, err error) (isAnswered bool) {
 	code := failure.CodeOf(err)
-	isUndelivered := !c.hasReachedSQLServer && (code == failure.Unavailable || code == failure.OutcomeUnknown)
-	if c.endpoint.body != hranaBody || c.writer.statusCode != 0 || code != failure.RateLimited && !isUndelivered {
+	if c.endpoint.body != hranaBody || code == failure.NotOwner {
 		return false
 	}
-	if !c.hasWholeBody && len(c.body) == 0 && c.request.Header.Get("Expect") != "" {
-		return false // The client may be waiting for permission to send the body.
-	}
-	var rest io.Reader = http.NoBody
-	if !c.hasWholeBody {
-		source := &bodyReader{call: c, limit: h.options.Config.MaxRequestBytes, byteCount: int64(len(c.body) + len(c.refusedPiece))}
-		rest = &pacedReader{source: source, share: h.limits.getCPUShare(c.getScope())}
-	}
+	isUndelivered := !c.hasReachedSQLServer && (code == failure.Unavailable || code == failure.OutcomeUnknown)
+	isTemporary := c.writer.statusCode == 0 && (code == failure.RateLimited || isUndelivered)
+	rest := h.openRemainingBody(c, isTemporary)
 	// The call has released the memory of the buffered parts, so they are read without waiting, and dropped.
 	whole := io.MultiReader(bytes.NewReader(c.body), bytes.NewReader(c.refusedPiece), rest)
 	c.body, c.refusedPiece = nil, nil
-	if c.endpoint.sqlFormat != nil && hrana.WriteRefusedEnd(&c.writer, whole, *c.endpoint.sqlFormat, err) {
-		return true
+	if c.endpoint.sqlFormat != nil {
+		body := hrana.ReadFailedBody(whole, *c.endpoint.sqlFormat)
+		failed := body.GetFailure(h.beginDelivery(c))
+		// A peer has the whole body, and logs the failure itself if it could not send the baton.
+		mayHaveEnded := failed != hrana.Failure{} && (!c.fromPeer || failed.Key.Baton != 0)
+		if mayHaveEnded {
+			h.sqlServer.Failures.Record(failed)
+		}
+		isAnswered = isTemporary && c.getContext().Err() == nil && body.WriteRefusedEnd(&c.writer, err)
+		if mayHaveEnded && !isAnswered && !c.fromPeer && !c.hasReachedSQLServer {
+			h.reportFailure(c, failed, err)
+		}
 	}
-	// Closing the connection with unread data would reset it, and the client could not tell that the request had no effect.
-	_, _ = io.Copy(io.Discard, rest) // The refusal is the answer, whatever else is wrong with the body.
-	return false
+	if isTemporary && !isAnswered {
+		// Closing the connection with unread data would reset it, and the client could not tell that the request had no effect.
+		_, _ = io.Copy(io.Discard, rest) // The refusal is the answer, whatever else is wrong with the body.
+	}
+	return isAnswered
+}
+
+// openRemainingBody returns the part of the body that c has not read.
+func (h *Handler) openRemainingBody(c *call, isTemporary bool) io.Reader {
+	// The client may be waiting for permission to send the body.
+	isWithheld := len(c.body) == 0 && c.request.Header.Get("Expect") != ""
+	switch {
+	case c.hasWholeBody:
+		return http.NoBody
+	case c.hasBodyFailed || isWithheld:
+		return &bodyReader{err: io.ErrUnexpectedEOF}
+	case !isTemporary:
+		return &bodyReader{call: c, limit: maxInspectedBodyBytes, deadline: time.Now().Add(bodyInspectionTimeout)}
+	}
+	source := &bodyReader{call: c, limit: h.options.Config.MaxRequestBytes, byteCount: int64(len(c.body) + len(c.refusedPiece))}
+	return &pacedReader{source: source, share: h.limits.getCPUShare(c.getScope())}
 }
 
 // pacedReader waits for its tenant's turn after each piece of a refused body.

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 const pipelineFormat = `{"baton":%q,"requests":[{"type":"execute","stmt":{"sql":%q}},{"type":"get_autocommit"}]}`
@@ -161,29 +160,5 @@ func TestWritesDoNotJoinATransactionWhoseLargeEndWasRefused(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, "open", result.Rows[0][0])
 		})
-	}
-}
-
-func TestWriteSurvivesARollbackThatWasRefusedUnread(t *testing.T) {
-	for name, refuse := range map[string]func(*testStream){
-		"100 Continue": func(stream *testStream) {
-			stream.headers = []string{"Expect: 100-continue"}
-			stream.refuseSQL("ROLLBACK")
-		},
-		"too large": func(stream *testStream) {
-			require.Equal(t, failure.TooLarge, stream.executeSQL("ROLLBACK -- "+strings.Repeat("x", 8<<10)))
-		},
-	} {
-		node, stream := openTestTransaction(t, "max_tenant_requests=1", "max_request_bytes=4096")
-		refuse(stream)
-		node.handler.limits.sqlRequests.waitUntilUsed(t, 0)
-		code := stream.executeSQL("INSERT INTO t VALUES ('later')")
-		node.handler.limits.sqlRequests.waitUntilUsed(t, 0)
-		result, err := node.admin.ExecuteSQL(t.Context(), "shop", "SELECT group_concat(x) FROM t")
-		require.NoError(t, err)
-		if code == "" && result.Rows[0][0] != "later" {
-			err = fmt.Errorf("%s: the acknowledged write is not committed", name)
-		}
-		knownbug.ExpectFailure(t, "n206", "the acknowledged write is not committed", err)
 	}
 }

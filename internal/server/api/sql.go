@@ -12,7 +12,7 @@ import (
 func (h *Handler) newSQLEndpoint(path, name string, format hrana.Format) endpoint {
 	serve := func(c *call, tenant Tenant) error {
 		return h.serveSQL(c, tenant, func(ctx context.Context, target hrana.Target) error {
-			c.hasReachedSQLServer = true
+			c.hasReachedSQLServer, target.Delivery = true, h.beginDelivery(c)
 			return h.sqlServer.ServeBody(ctx, &c.writer, c.body, format, target)
 		})
 	}

@@ -16,6 +16,8 @@ const maxEnvelopeTextBytes = 128
 // envelope is what scanEnvelope learns of a body over HTTP.
 type envelope struct {
 	baton string
+	// hasBaton is set once the whole baton, or its null, has been read. hasStatements is set once they have begun.
+	hasBaton, hasStatements bool
 	// requestCount is that of a pipeline.
 	requestCount int
 	// digest covers the body without its baton, so a repetition has the same.
@@ -43,8 +45,8 @@ func scanEnvelope(reader io.Reader, format Format) (_ envelope, isValid bool) {
 	return s.envelope, isValid && s.isInTransaction()
 }
 
-func (s *envelopeScanner) isInTransaction() bool {
-	baton, _ := cutRefusedEnd(s.baton)
+func (e envelope) isInTransaction() bool {
+	baton, _ := cutRefusedEnd(e.baton)
 	kind, _ := inspectBaton(baton)
 	return kind == streamInTransaction
 }
@@ -74,13 +76,14 @@ func (s *envelopeScanner) scanProtobuf() (isValid bool) {
 		}
 		if number == 1 {
 			text, err := s.reader.Peek(int(min(length, maxEnvelopeTextBytes)))
-			if s.baton = string(text); err != nil || length > maxEnvelopeTextBytes || !s.isInTransaction() {
+			if s.baton, s.hasBaton = string(text), err == nil; err != nil || length > maxEnvelopeTextBytes || !s.isInTransaction() {
 				return false
 			}
 			_, _ = s.reader.Discard(len(text)) // The text is buffered.
 			continue
 		}
 		if number == 2 {
+			s.hasStatements = true
 			s.requestCount++
 		}
 		_, _ = s.hashed.Write(binary.AppendUvarint(binary.AppendUvarint(s.hashed.AvailableBuffer(), tag), integer+length))
@@ -105,21 +108,21 @@ func (s *envelopeScanner) scanJSON() (isValid bool) {
 			if depth++; depth == 3 && name == "requests" {
 				s.requestCount++
 			}
-			expectsName = depth == 1
+			expectsName, s.hasStatements = depth == 1, s.hasStatements || depth > 1
 		case '}', ']':
 			depth--
 		case ',':
 			expectsName = depth == 1
 		case 'n':
 			if isBaton {
+				s.hasBaton = true
 				return false // The baton is null.
 			}
 		case '"':
 			switch {
 			case isBaton:
-				if s.baton, isValid = s.readJSONString(io.Discard); isValid {
-					isValid = s.isInTransaction()
-				}
+				s.baton, s.hasBaton = s.readJSONString(io.Discard)
+				isValid = s.hasBaton && s.isInTransaction()
 			case expectsName:
 				name, isValid = s.readJSONString(s.hashed)
 			default:

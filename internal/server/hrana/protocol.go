@@ -25,6 +25,8 @@ type Format struct {
 // requestBody is the body of a pipeline request (requests) or a cursor request (steps).
 // Its strings share memory with the HTTP body.
 type requestBody struct {
+	// data is the encoding of a body over HTTP.
+	data  []byte
 	baton string
 	// refusedEnd is the mark of a baton over HTTP.
 	refusedEnd refusedEnd

@@ -2,9 +2,13 @@ package hrana
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/timeslice"
@@ -17,24 +21,67 @@ const (
 	maxRefusedResultCount = 4096
 )
 
-// WriteRefusedEnd answers the body in reader, which failed as a whole with refusal, if it may have ended an open
-// transaction. Only a response with results can give the client a marked baton. It reads no more than it needs.
-func WriteRefusedEnd(writer http.ResponseWriter, reader io.Reader, format Format, refusal error) (isWritten bool) {
-	prefix, err := io.ReadAll(io.LimitReader(reader, maxDecodedRefusalBytes+1))
-	if err != nil {
-		return false
+// endKeywords matches each JSON body that can contain the end of a transaction, whether or not it can be decoded.
+var endKeywords = regexp.MustCompile(`(?i)commit|rollback|release|end\b|sql_id`)
+
+// FailedBody is what a node has learned of a body over HTTP that failed as a whole.
+type FailedBody struct {
+	envelope
+	format Format
+	// isWhole is set if the body was read to its end, and isScanned if it is also well-formed and continues a transaction.
+	isWhole, isScanned bool
+	end                refusedEnd
+}
+
+// endDetector records whether its source has ended without an error.
+type endDetector struct {
+	source   io.Reader
+	hasEnded bool
+}
+
+func (d *endDetector) Read(buffer []byte) (int, error) {
+	byteCount, err := d.source.Read(buffer)
+	d.hasEnded = errors.Is(err, io.EOF)
+	return byteCount, err
+}
+
+// ReadFailedBody reads no more than it needs. If the body is incomplete, reader must keep returning an error other than io.EOF.
+func ReadFailedBody(reader io.Reader, format Format) FailedBody {
+	source, body := &endDetector{source: reader}, FailedBody{format: format}
+	prefix, _ := io.ReadAll(io.LimitReader(source, maxDecodedRefusalBytes+1)) // The scan meets the error again.
+	body.envelope, body.isScanned = scanEnvelope(io.MultiReader(bytes.NewReader(prefix), source), format)
+	if body.isWhole = source.hasEnded; body.isScanned {
+		body.end.recordFailure(classifyRefusedBody(prefix, format))
 	}
-	scanned, isValid := scanEnvelope(io.MultiReader(bytes.NewReader(prefix), reader), format)
-	if !isValid {
-		return false
+	if body.end.refused == boundaryUnknown {
+		body.end.digest = body.digest
 	}
-	baton, previous := cutRefusedEnd(scanned.baton)
-	marked := previous
-	if marked.recordFailure(classifyRefusedBody(prefix, format)); marked == previous {
-		return false
+	return body
+}
+
+// GetFailure returns the entry for the FailureLog, or the zero Failure if b cannot have ended a transaction.
+func (b FailedBody) GetFailure(delivery Delivery) Failure {
+	baton, _ := cutRefusedEnd(b.baton)
+	switch key := (FailureKey{Baton: xxh3.HashString(baton)}); {
+	case b.isScanned:
+		return b.end.toFailure(key)
+	case b.hasBaton && b.isInTransaction():
+		return NewUnreadFailure(key)
+	case b.hasBaton || b.isWhole:
+		return Failure{}
+	case b.hasStatements: // Drivers send the baton first, and some omit it for a new stream.
+		return NewUnreadFailure(FailureKey{Connection: delivery.Connection, Client: delivery.Client})
 	}
-	if marked.refused == boundaryUnknown {
-		marked.digest = scanned.digest
+	return NewUnreadFailure(FailureKey{Client: delivery.Client})
+}
+
+// WriteRefusedEnd answers b, which failed with refusal, if it may have ended an open transaction.
+// Only a response with results can give the client a marked baton.
+func (b FailedBody) WriteRefusedEnd(writer http.ResponseWriter, refusal error) (isWritten bool) {
+	baton, previous := cutRefusedEnd(b.baton)
+	marked, format := previous.merge(b.end), b.format
+	if marked == previous {
+		return false
 	}
 	output := newEncoder(0, format.IsCursor, nil, 0)
 	defer output.release()
@@ -43,7 +90,7 @@ func WriteRefusedEnd(writer http.ResponseWriter, reader io.Reader, format Format
 		output.tail = append(output.tail, wire.encodeStepError(0, refusal)...)
 	} else {
 		wire.beginPipeline()
-		for range min(scanned.requestCount, maxRefusedResultCount) {
+		for range min(b.requestCount, maxRefusedResultCount) {
 			wire.writeFailure(refusal)
 		}
 	}
@@ -58,8 +105,10 @@ func classifyRefusedBody(prefix []byte, format Format) boundary {
 		return boundaryUnknown
 	}
 	body, err := decodeBody(prefix, format, new(resource.Allowance), new(timeslice.Task))
-	if err != nil {
+	if err != nil && format.Encoding == JSON && !endKeywords.Match(prefix) {
 		return boundaryNone
+	} else if err != nil {
+		return unreadEnd.refused
 	}
 	// The Rust driver sends a close with its COMMIT or ROLLBACK, and keeps its baton if that request is refused.
 	isClosing := slices.ContainsFunc(body.requests, func(request streamRequest) bool { return request.kind == "close" })

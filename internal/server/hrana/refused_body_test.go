@@ -43,7 +43,7 @@ func (s *httpStream) runPipeline(expectedCode string, requests ...string) {
 func (s *httpStream) refusePipeline(requests ...string) {
 	s.t.Helper()
 	recorder, body := httptest.NewRecorder(), fmt.Sprintf(`{"baton":%q,"requests":[%s]}`, s.baton, strings.Join(requests, ","))
-	if !WriteRefusedEnd(recorder, strings.NewReader(body), Format{}, failure.Errorf(failure.RateLimited, "refused")) {
+	if !ReadFailedBody(strings.NewReader(body), Format{}).WriteRefusedEnd(recorder, failure.Errorf(failure.RateLimited, "refused")) {
 		return
 	}
 	var response pipelineResponse
@@ -129,7 +129,7 @@ func TestEnvelopeHasTheBatonAndADigestOfTheRest(t *testing.T) {
 			first, isValid := scan(encode(plain, text))
 			require.True(t, isValid)
 			repeated, _ := scan(encode(marked, text))
-			require.Equal(t, envelope{baton: marked, requestCount: 2, digest: first.digest}, repeated)
+			require.Equal(t, envelope{baton: marked, hasBaton: true, hasStatements: true, requestCount: 2, digest: first.digest}, repeated)
 			require.NotContains(t, digests, first.digest)
 			digests[first.digest] = true
 		}

@@ -17,7 +17,8 @@ import (
 
 var (
 	errFollowsRefusedRelease = failure.Errorf(failure.Unavailable,
-		"the request was not run, because an earlier one that could have ended the transaction was refused; repeat that or send ROLLBACK")
+		"the request was not run, because an earlier one that could have ended the transaction was refused or may have been lost; "+
+			"repeat that or send ROLLBACK")
 	errFollowsRefusedEnd = newProtocolError(codeStreamExpired,
 		"the request was not run, and the transaction whose end had been refused was rolled back; the stream is now in autocommit mode")
 )
@@ -36,6 +37,15 @@ func (r *refusedEnd) recordFailure(last boundary) {
 	if last.mayEnd() && (!r.isPending() || last.isEnd() && r.refused != boundaryRollback) {
 		*r = refusedEnd{refused: last}
 	}
+}
+
+// merge returns r after the further failure later.
+func (r refusedEnd) merge(later refusedEnd) refusedEnd {
+	merged := r
+	if merged.recordFailure(later.refused); merged != r {
+		return later
+	}
+	return r
 }
 
 // isRepeatedBy reports whether the body data is the one that was refused with boundaryUnknown.

@@ -25,6 +25,8 @@ type Options struct {
 	// NodeID names this node in its batons. RedeemAtIssuer, if not nil, calls RedeemBaton on another node.
 	NodeID         string
 	RedeemAtIssuer func(ctx context.Context, issuer string, id BatonID) BatonStatus
+	// QueryEntryNode calls FailureLog.AnswerQuery on another node. It is required if a Target has that node's Delivery.
+	QueryEntryNode func(ctx context.Context, query FailureQuery) (Failure, error)
 	// UnusedBatons is the result of Close in the node's previous process. No other Server may get it.
 	UnusedBatons UnusedBatons
 	// StreamTimeout is how long a stream keeps its session without a request. Default 30 s.
@@ -51,6 +53,8 @@ type Target struct {
 	OpenSession func(ctx context.Context) (*engine.Session, error)
 	// AdmitToSession, if not nil, may refuse a request once it has a session, new or resumed.
 	AdmitToSession func() error
+	// Delivery is that of a request over HTTP.
+	Delivery Delivery
 }
 
 // Stats holds a Server's gauges.
@@ -61,8 +65,10 @@ type Stats struct {
 
 // Server serves the streams of all tenants of a node. It is safe for concurrent use.
 type Server struct {
-	options Options
-	batons  *batonTable
+	// Failures must get every request over HTTP that fails as a whole on this node.
+	Failures *FailureLog
+	options  Options
+	batons   *batonTable
 }
 
 // NewServer returns a Server.
@@ -70,7 +76,7 @@ func NewServer(options Options) *Server {
 	options.MaxResponseBytes = cmp.Or(options.MaxResponseBytes, 32<<20)
 	batons := newBatonTable(cmp.Or(options.StreamTimeout, 30*time.Second), options.UnusedBatons)
 	options.UnusedBatons = nil
-	return &Server{options: options, batons: batons}
+	return &Server{Failures: newFailureLog(), options: options, batons: batons}
 }
 
 // ServeBody serves a pipeline or a cursor over HTTP.
@@ -84,9 +90,8 @@ func (s *Server) ServeBody(ctx context.Context, writer http.ResponseWriter, data
 	if err != nil {
 		return err
 	}
-	if body.baton, body.refusedEnd = cutRefusedEnd(body.baton); body.refusedEnd.isRepeatedBy(data, format) {
-		body.refusedEnd = refusedEnd{}
-	}
+	body.baton, body.refusedEnd = cutRefusedEnd(body.baton)
+	body.data = data
 	return s.serveDecoded(ctx, writer, &body, format, target)
 }
 
@@ -107,6 +112,9 @@ func (s *Server) serveDecoded(
 		return err
 	}
 	body.storedSQL = current.storedSQL
+	if body.message == nil {
+		s.applyFailures(ctx, current, body, format, target.Delivery)
+	}
 	rejection = cmp.Or(rejection, current.resolveRefusedEnd(ctx, body))
 	if target.AdmitToSession != nil {
 		rejection = cmp.Or(rejection, target.AdmitToSession())

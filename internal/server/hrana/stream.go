@@ -25,6 +25,8 @@ type stream struct {
 	isClosed  bool
 	memory    *resource.Reservation // nil until the stream outlives a request
 	expiry    *time.Timer           // runs while the stream waits for its next request
+	// entryDelivery is that of the last request. ownerDelivery has its position in the FailureLog of this node.
+	entryDelivery, ownerDelivery Delivery
 }
 
 // streamScope is the database and the access with which a stream was opened.

@@ -52,6 +52,7 @@ func (n *node) stopRequests(ctx context.Context, server *http.Server, listener n
 	if n.storeGate.isOpen() {
 		n.replication.LeaveMemberSets(ctx)
 	}
+	public.PrepareListenerClose()
 	n.hasClosedListener.Store(true)
 	_ = listener.Close() // Clients now connect to other nodes.
 	ctx, cancel := context.WithTimeout(ctx, requestDrainTimeout)

@@ -1,0 +1,97 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/inbound"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/server/hrana"
+	"bilberry.dev/bilberry/internal/store/catalog"
+)
+
+// This file connects the hrana.FailureLog of a node to its requests, its connections and the other nodes.
+
+const (
+	// deliveryHeader has the hrana.Delivery of a forwarded request, as JSON. An earlier release ignores it.
+	deliveryHeader = "Bilberry-Delivery"
+
+	queryFailuresMethod peer.Method[hrana.FailureQuery, hrana.Failure] = "query-failures"
+	reportFailureMethod peer.Method[hrana.Failure, struct{}]           = "report-failure"
+	failureCallTimeout                                                 = 3 * time.Second
+	// refusedTokenDelay replaces the wait for a report, whose duration would tell whether a tenant exists.
+	refusedTokenDelay = 250 * time.Millisecond
+	// failureReportRate is per second and scope. All refused tokens share one scope.
+	failureReportRate = 50
+)
+
+// PrepareListenerClose must precede the closing of the listener of h.
+func (h *Handler) PrepareListenerClose() { h.sqlServer.Failures.Close() }
+
+// beginDelivery returns the Delivery of a SQL request over HTTP.
+func (h *Handler) beginDelivery(c *call) (delivery hrana.Delivery) {
+	if c.fromPeer {
+		_ = json.Unmarshal([]byte(c.request.Header.Get(deliveryHeader)), &delivery) // An earlier release sends none.
+		return delivery
+	}
+	connection := inbound.WatchConnection(c.getContext(), h.recordInterruption)
+	delivery = h.sqlServer.Failures.BeginDelivery(connection, xxh3.HashStringSeed(c.token, xxh3.HashString(c.tenantName)))
+	delivery.Node, delivery.URL = h.options.Config.NodeID, h.options.Membership.Self().URL
+	return delivery
+}
+
+func (h *Handler) recordInterruption(connection uint64) {
+	h.sqlServer.Failures.Record(hrana.NewUnreadFailure(hrana.FailureKey{Connection: connection}))
+}
+
+func (h *Handler) queryEntryNode(ctx context.Context, query hrana.FailureQuery) (hrana.Failure, error) {
+	ctx, cancel := context.WithTimeout(ctx, failureCallTimeout)
+	defer cancel()
+	address := peer.Address{Node: query.Delivery.Node, URL: query.Delivery.URL}
+	return cluster.CallAddress(ctx, h.options.Membership, address, queryFailuresMethod, query)
+}
+
+func (h *Handler) handleFailureCalls(server *peer.Server) {
+	queryFailuresMethod.Handle(server, func(_ context.Context, query hrana.FailureQuery) (hrana.Failure, error) {
+		return h.sqlServer.Failures.AnswerQuery(query), nil
+	})
+	reportFailureMethod.Handle(server, func(_ context.Context, failed hrana.Failure) (struct{}, error) {
+		h.sqlServer.Failures.Record(failed)
+		return struct{}{}, nil
+	})
+}
+
+// reportFailure copies failed to the log of the owner, which asks only the node that delivered the baton.
+// It precedes the refusal of c, and so the client's next request.
+func (h *Handler) reportFailure(c *call, failed hrana.Failure, refusal error) {
+	name, sender := c.tenantName, c.getScope()
+	if isTokenRefusal(refusal) {
+		sender = scope{name: "/refused"}
+	}
+	if failed.Key.Connection != 0 || catalog.ValidateName(name) != nil || !h.failureReports.allowRequest(sender) {
+		return
+	}
+	sendReport := func() {
+		ctx, cancel := context.WithTimeout(h.lifetime, failureCallTimeout)
+		defer cancel()
+		// A cached route may name a former owner. If the lookup or the call fails, no other node can be told.
+		var reported peer.Address
+		for _, refresh := range []bool{false, true} {
+			if route, err := h.backend.Route(ctx, name, refresh); err == nil && route.Local == nil && route.Owner != reported {
+				reported = route.Owner
+				_, _ = cluster.CallAddress(ctx, h.options.Membership, route.Owner, reportFailureMethod, failed)
+			}
+		}
+	}
+	if !isTokenRefusal(refusal) {
+		sendReport()
+		return
+	}
+	go sendReport()
+	contextutil.Sleep(c.getContext(), refusedTokenDelay)
+}
