@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -57,8 +58,12 @@ func checkNewRowIDs(c *connection, numbered map[rowIDColumn]bool, options Option
 			return err
 		}
 	}
+	views, err := renumbered.listRowIDViews(c, objects)
+	if err != nil {
+		return err
+	}
 	for _, object := range objects {
-		if table := renumbered.findStoredRowIDs(object, externalIndexes); table != "" {
+		if table := renumbered.findStoredRowIDs(object, views, externalIndexes); table != "" {
 			return options.refuseUnlessAllowed(adminapi.AllowNewRowIDs,
 				"%s stores the rowids of table %q, but the dump gives its rows new ones; %s", object, table, rowIDRemedy)
 		}
@@ -88,21 +93,31 @@ func listRenumberedTables(c *connection, numbered map[rowIDColumn]bool) (renumbe
 }
 
 // isRowIDReadByScan asks SQLite whether a virtual table takes its rows from the new rowids, directly or through views.
-func (r renumberedTables) isRowIDReadByScan(c *connection, virtualTable string) (isRead bool, err error) {
+func (r renumberedTables) isRowIDReadByScan(c *connection, virtualTable string) (bool, error) {
+	table, err := r.findReadRowIDs(c, func() {
+		// A scan that fails after it has read a rowid fails again in rebuildIfStale.
+		_ = c.executeStatement("SELECT * FROM main." + sqlite3.QuoteIdentifier(virtualTable) + " LIMIT 1")
+	})
+	return table != "", err
+}
+
+// findReadRowIDs returns a table whose new rowids are read by a statement that c compiles during compile, or "".
+func (r renumberedTables) findReadRowIDs(c *connection, compile func()) (found string, err error) {
 	err = c.SetAuthorizer(func(action sqlite3.AuthorizerActionCode, table, column, _, _ string) sqlite3.AuthorizerReturnCode {
-		isRead = isRead || action == sqlite3.AUTH_READ && column == "ROWID" && len(r[strings.ToLower(table)]) > 0
+		if table = strings.ToLower(table); action == sqlite3.AUTH_READ && column == "ROWID" && len(r[table]) > 0 {
+			found = table
+		}
 		return sqlite3.AUTH_OK
 	})
 	if err != nil {
-		return false, err
+		return "", err
 	}
-	// A scan that fails after it has read a rowid fails again in rebuildIfStale.
-	_ = c.executeStatement("SELECT * FROM main." + sqlite3.QuoteIdentifier(virtualTable) + " LIMIT 1")
-	return isRead, c.SetAuthorizer(nil)
+	compile()
+	return found, c.SetAuthorizer(nil)
 }
 
 // findStoredRowIDs returns a table whose new rowids a trigger stores, or uses to write another table than externalIndexes.
-func (r renumberedTables) findStoredRowIDs(trigger schemaObject, externalIndexes []string) string {
+func (r renumberedTables) findStoredRowIDs(trigger schemaObject, views rowIDViews, externalIndexes []string) string {
 	if trigger.kind != "trigger" {
 		return ""
 	}
@@ -111,7 +126,8 @@ func (r renumberedTables) findStoredRowIDs(trigger schemaObject, externalIndexes
 	for _, statement := range splitTriggerBody(trigger.sql) {
 		target := statement.findWrittenTable()
 		if target != "" && !slices.Contains(externalIndexes, target) {
-			if source := r.findUsedRowIDs(statement, triggerTable, lastInserted); source != "" {
+			source := cmp.Or(r.findUsedRowIDs(statement, triggerTable, lastInserted), views.findUsedRowIDs(statement, triggerTable))
+			if source != "" {
 				return source
 			}
 		}
