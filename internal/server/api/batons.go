@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/formatgate"
@@ -21,11 +23,14 @@ import (
 
 const (
 	redeemBatonMethod  peer.Method[hrana.BatonID, hrana.BatonStatus] = "redeem-baton"
+	queryPeriodMethod  peer.Method[hrana.PeriodQuery, bool]          = "query-period"
 	redeemBatonTimeout                                               = 2 * time.Second
 	// unusedBatonsFileName holds concatenated ids. They are random, so damage only makes some unknown.
 	unusedBatonsFileName = "unused-batons"
 	// batonSeparator has the length of an id. It follows the batons with hrana.BatonUnusedLatest, and precedes the others.
 	batonSeparator = "end of the latest batons"
+	// periodSeparator precedes hrana.SavedPeriods. An earlier release takes those for batons, which no client has.
+	periodSeparator = "end of the unused batons"
 )
 
 func (h *Handler) redeemBatonAtIssuer(ctx context.Context, issuer string, id hrana.BatonID) hrana.BatonStatus {
@@ -50,6 +55,32 @@ func (h *Handler) redeemBatonForPeer(_ context.Context, id hrana.BatonID) (hrana
 	return status, nil
 }
 
+// queryFormerOwners asks every other node, because no record names the owner of an earlier txid.
+func (h *Handler) queryFormerOwners(ctx context.Context, query hrana.PeriodQuery) bool {
+	ctx, cancel := context.WithTimeout(ctx, redeemBatonTimeout)
+	defer cancel()
+	nodes, _ := h.backend.ListNodes(ctx) // A node that is not listed gives no proof.
+	var calls sync.WaitGroup
+	var isProven atomic.Bool
+	for _, node := range nodes {
+		if node.ID == h.options.Config.NodeID {
+			continue
+		}
+		calls.Go(func() {
+			if answer, err := cluster.CallAddress(ctx, h.options.Membership, getAddress(node), queryPeriodMethod, query); err == nil && answer {
+				isProven.Store(true)
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	return isProven.Load()
+}
+
+func (h *Handler) answerPeriodQuery(_ context.Context, query hrana.PeriodQuery) (bool, error) {
+	return h.sqlServer.AnswerPeriodQuery(query), nil
+}
+
 // takeUnusedBatons returns the saved batons once their file is durably removed, so that no later process gets them too.
 func takeUnusedBatons(files vfs.FS, dataDirectory string) hrana.UnusedBatons {
 	path := filepath.Join(dataDirectory, unusedBatonsFileName)
@@ -65,6 +96,8 @@ func takeUnusedBatons(files vfs.FS, dataDirectory string) hrana.UnusedBatons {
 	for id := range slices.Chunk(content, len(hrana.BatonID{})) {
 		if string(id) == batonSeparator {
 			status = hrana.BatonUnused
+		} else if string(id) == periodSeparator {
+			status = hrana.SavedPeriods
 		} else if len(id) == len(hrana.BatonID{}) {
 			unused[status] = append(unused[status], hrana.BatonID(id))
 		}
@@ -77,8 +110,10 @@ func saveUnusedBatons(files vfs.FS, dataDirectory string, unused hrana.UnusedBat
 		return
 	}
 	var content []byte
-	separator := []hrana.BatonID{hrana.BatonID([]byte(batonSeparator))}
-	for _, id := range slices.Concat(unused[hrana.BatonUnusedLatest], separator, unused[hrana.BatonUnused]) {
+	for _, id := range slices.Concat(
+		unused[hrana.BatonUnusedLatest], []hrana.BatonID{hrana.BatonID([]byte(batonSeparator))},
+		unused[hrana.BatonUnused], []hrana.BatonID{hrana.BatonID([]byte(periodSeparator))}, unused[hrana.SavedPeriods],
+	) {
 		content = append(content, id[:]...)
 	}
 	if err := vfs.WriteFile(files, filepath.Join(dataDirectory, unusedBatonsFileName), content); err != nil {

@@ -98,7 +98,8 @@ func NewHandler(options Options) *Handler {
 	}
 	h.sqlServer = hrana.NewServer(hrana.Options{
 		NodeID: settings.NodeID, RedeemAtIssuer: h.redeemBatonAtIssuer, Memory: options.Resources.Memory,
-		UnusedBatons: takeUnusedBatons(vfs.OrOS(options.FS), settings.DataDir), QueryEntryNode: h.queryEntryNode,
+		UnusedBatons:   takeUnusedBatons(vfs.OrOS(options.FS), settings.DataDir),
+		QueryEntryNode: h.queryEntryNode, QueryFormerOwners: h.queryFormerOwners,
 	})
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.hijacked = task.NewGroup(h.lifetime)
@@ -120,6 +121,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (h *Handler) HandlePeers(server *peer.Server) {
 	forkMethod.Handle(server, h.forkForPeer)
 	redeemBatonMethod.Handle(server, h.redeemBatonForPeer)
+	queryPeriodMethod.Handle(server, h.answerPeriodQuery)
 	h.handleFailureCalls(server)
 	server.HandleMultiplexed(h.lifetime, h.hijacked.Admit)
 }

@@ -3,6 +3,9 @@ package hrana
 import (
 	"context"
 	"fmt"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
 // RedeemBaton returns the status of a baton that this node issued, and makes it used.
@@ -84,7 +87,7 @@ func (s *Server) openStream(ctx context.Context, body *requestBody, target Targe
 		s.batons.redeemID(presented.id)
 		return resumed, nil, nil
 	}
-	switch s.redeemForWrite(ctx, presented, resumed.getOrigin(), isDatabaseUnchanged) {
+	switch s.redeemForWrite(ctx, presented, target.Tenant, resumed.getOrigin(), isDatabaseUnchanged) {
 	case BatonUnused:
 		return resumed, nil, nil
 	case BatonUsed:
@@ -98,7 +101,9 @@ func (s *Server) openStream(ctx context.Context, body *requestBody, target Targe
 
 // redeemForWrite returns BatonUnused only with proof that no other request with presented has committed, or will.
 // resumed has the current ownership and the baton's txid.
-func (s *Server) redeemForWrite(ctx context.Context, presented baton, resumed batonOrigin, isDatabaseUnchanged bool) BatonStatus {
+func (s *Server) redeemForWrite(
+	ctx context.Context, presented baton, tenant chain.TenantID, resumed batonOrigin, isDatabaseUnchanged bool,
+) BatonStatus {
 	status := s.batons.redeemIDDuring(presented.id, resumed.ownership)
 	if status == BatonUnknown && s.batons.isIssuer(presented.id) {
 		return status
@@ -111,16 +116,15 @@ func (s *Server) redeemForWrite(ctx context.Context, presented baton, resumed ba
 			status = s.options.RedeemAtIssuer(ctx, presented.issuer, presented.id)
 		}
 	}
-	switch ownership := resumed.ownership; {
+	switch {
 	case status == BatonUsed || status == BatonUnused:
 		return status
 	case isDatabaseUnchanged:
 		if status != BatonUnusedLatest {
-			ownership.HasUnverifiedResumption.Store(true)
+			resumed.ownership.RecordUnverifiedResumption(engine.ResumptionID(digestIDs(presented.id)))
 		}
 		return BatonUnused
-	// Only the owner that committed the txid after the baton's can have accepted it without its issuer.
-	case status == BatonUnusedLatest && ownership.GetStartTxid() == resumed.txid && !ownership.HasUnverifiedResumption.Load():
+	case status == BatonUnusedLatest && s.isUnusedByNextOwner(ctx, presented.id, tenant, resumed):
 		return BatonUnused
 	}
 	return BatonUnknown

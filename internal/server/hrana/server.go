@@ -25,6 +25,8 @@ type Options struct {
 	// NodeID names this node in its batons. RedeemAtIssuer, if not nil, calls RedeemBaton on another node.
 	NodeID         string
 	RedeemAtIssuer func(ctx context.Context, issuer string, id BatonID) BatonStatus
+	// QueryFormerOwners, if not nil, reports whether AnswerPeriodQuery is true on any other node.
+	QueryFormerOwners func(ctx context.Context, query PeriodQuery) bool
 	// QueryEntryNode calls FailureLog.AnswerQuery on another node. It is required if a Target has that node's Delivery.
 	QueryEntryNode func(ctx context.Context, query FailureQuery) (Failure, error)
 	// UnusedBatons is the result of Close in the node's previous process. No other Server may get it.
@@ -69,14 +71,16 @@ type Server struct {
 	Failures *FailureLog
 	options  Options
 	batons   *batonTable
+	periods  *periodTable
 }
 
 // NewServer returns a Server.
 func NewServer(options Options) *Server {
 	options.MaxResponseBytes = cmp.Or(options.MaxResponseBytes, 32<<20)
 	batons := newBatonTable(cmp.Or(options.StreamTimeout, 30*time.Second), options.UnusedBatons)
+	periods := loadPeriods(options.UnusedBatons[SavedPeriods])
 	options.UnusedBatons = nil
-	return &Server{Failures: newFailureLog(), options: options, batons: batons}
+	return &Server{Failures: newFailureLog(), options: options, batons: batons, periods: periods}
 }
 
 // ServeBody serves a pipeline or a cursor over HTTP.
@@ -99,7 +103,14 @@ func (s *Server) ServeBody(ctx context.Context, writer http.ResponseWriter, data
 func (s *Server) Stats() Stats { return Stats{IdleStreams: s.batons.countStreams()} }
 
 // Close closes the idle streams, and each other stream when its request ends. It returns the unused batons.
-func (s *Server) Close() UnusedBatons { return s.batons.close() }
+func (s *Server) Close() UnusedBatons {
+	unused := s.batons.close()
+	if saved := savePeriods(s.periods); len(saved) > 0 {
+		unused[SavedPeriods] = saved
+	}
+	s.periods.Purge()
+	return unused
+}
 
 func (s *Server) serveDecoded(
 	ctx context.Context, writer http.ResponseWriter, body *requestBody, format Format, target Target,
@@ -130,7 +141,7 @@ func (s *Server) serveDecoded(
 		current.close()
 		return err
 	}
-	current.ownership.RecordConfirmed(current.session)
+	s.recordConfirmed(current)
 	// A stream whose session has failed keeps a baton too. Given none,
 	// @libsql/client would continue its transaction on a new stream.
 	var next string

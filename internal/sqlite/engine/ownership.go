@@ -13,8 +13,30 @@ type Ownership struct {
 	startOnce     sync.Once
 	startTxid     chain.Txid
 	confirmedTxid atomic.Uint64
-	// HasUnverifiedResumption is set once a session has resumed for a write without the consent of its former node.
-	HasUnverifiedResumption atomic.Bool
+
+	mutex                 sync.Mutex
+	unverifiedResumptions []ResumptionID
+}
+
+// ResumptionID identifies the saved state from which a session has resumed.
+type ResumptionID [24]byte
+
+const maxUnverifiedResumptions = 128
+
+// RecordUnverifiedResumption states that a session has resumed for a write without the consent of its former node.
+func (o *Ownership) RecordUnverifiedResumption(id ResumptionID) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if len(o.unverifiedResumptions) < maxUnverifiedResumptions {
+		o.unverifiedResumptions = append(o.unverifiedResumptions, id)
+	}
+}
+
+// ListUnverifiedResumptions returns a slice that the caller must not change.
+func (o *Ownership) ListUnverifiedResumptions() (ids []ResumptionID, isComplete bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.unverifiedResumptions, len(o.unverifiedResumptions) < maxUnverifiedResumptions
 }
 
 // GetStartTxid returns the last txid before the period's first session.
@@ -28,12 +50,15 @@ func (o *Ownership) RecordOpen(session *Session) {
 	o.startOnce.Do(func() { o.startTxid = session.database.store.Position().Txid })
 }
 
-// RecordConfirmed follows a successful Confirm of session.
-func (o *Ownership) RecordConfirmed(session *Session) {
-	txid := uint64(session.GetConfirmedTxid())
+// RecordConfirmed follows a successful Confirm of session. It returns true once, for the first txid after GetStartTxid.
+func (o *Ownership) RecordConfirmed(session *Session) (isFirstCommit bool) {
+	txid, startTxid := uint64(session.GetConfirmedTxid()), uint64(o.startTxid)
 	for previous := o.confirmedTxid.Load(); previous < txid; previous = o.confirmedTxid.Load() {
-		o.confirmedTxid.CompareAndSwap(previous, txid)
+		if o.confirmedTxid.CompareAndSwap(previous, txid) {
+			return previous <= startTxid && startTxid < txid
+		}
 	}
+	return false
 }
 
 // GetConfirmedTxid returns the highest txid that the session has reported to its client.
