@@ -23,6 +23,8 @@ type Backend interface {
 	Route(ctx context.Context, name string, refresh bool) (Route, error)
 	// RouteByID locates the tenant id, even if a later tenant has its name. It reads the store.
 	RouteByID(ctx context.Context, id chain.TenantID) (Route, error)
+	// ReadManifest reads the manifest of the tenant id from the store.
+	ReadManifest(ctx context.Context, id chain.TenantID) (*manifest.Manifest, error)
 	// PlaceTenant returns the node that should own a new tenant, which is none of the excluded node ids.
 	PlaceTenant(ctx context.Context, excluded []string) (peer.Address, error)
 	// IsDraining reports whether this node refuses new tenants. Create, Import and Fork then fail

@@ -94,11 +94,12 @@ func takeUnusedBatons(files vfs.FS, dataDirectory string) hrana.UnusedBatons {
 	}
 	unused, status := hrana.UnusedBatons{}, hrana.BatonUnusedLatest
 	for id := range slices.Chunk(content, len(hrana.BatonID{})) {
-		if string(id) == batonSeparator {
+		switch {
+		case string(id) == batonSeparator:
 			status = hrana.BatonUnused
-		} else if string(id) == periodSeparator {
+		case string(id) == periodSeparator:
 			status = hrana.SavedPeriods
-		} else if len(id) == len(hrana.BatonID{}) {
+		case len(id) == len(hrana.BatonID{}):
 			unused[status] = append(unused[status], hrana.BatonID(id))
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
 	"bilberry.dev/bilberry/internal/sqlite/importer"
 )
@@ -37,6 +38,20 @@ func (n *fakeNode) Route(_ context.Context, name string, refresh bool) (Route, e
 // RouteByID finds nothing. test/lifecycle covers it on whole nodes.
 func (n *fakeNode) RouteByID(_ context.Context, id chain.TenantID) (Route, error) {
 	return Route{}, failure.Errorf(failure.TenantNotFound, "no tenant has the id %s", id)
+}
+
+func (n *fakeNode) ReadManifest(_ context.Context, id chain.TenantID) (*manifest.Manifest, error) {
+	defer n.cluster.lock()()
+	for _, tenant := range n.cluster.tenants {
+		if tenant.id == id && !n.cluster.isStoreDown.Load() {
+			stored := &manifest.Manifest{Tenant: id, Tokens: tenant.tokens}
+			if deletedAt := tenant.deletedAt.Load(); deletedAt != nil {
+				stored.DeletedAt = chain.TimeOf(*deletedAt)
+			}
+			return stored, nil
+		}
+	}
+	return nil, failure.Errorf(failure.Unavailable, "the manifest of tenant %s is unreadable", id)
 }
 
 // PlaceTenant selects the last node that is not excluded. It does not know which nodes are down or draining.

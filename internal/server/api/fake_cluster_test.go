@@ -38,6 +38,8 @@ type fakeCluster struct {
 	tenants  map[string]*fakeTenant
 	job      func(context.Context) error
 	jobCount atomic.Int64
+	// isStoreDown fails ReadManifest.
+	isStoreDown atomic.Bool
 }
 
 type interceptor func(writer http.ResponseWriter, request *http.Request, next http.Handler)

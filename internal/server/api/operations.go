@@ -9,6 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/server/auth"
 )
 
 const (
@@ -117,12 +118,31 @@ func (h *Handler) authorizePoll(c *call, state adminapi.Operation) error {
 		ctx, cancel = context.WithTimeout(ctx, briefCheckTimeout)
 		defer cancel()
 	}
-	switch err := h.authorizeAtOwner(ctx, c.credentials, c.identity.TenantName); {
+	err := h.authorizeAtOwner(ctx, c.credentials, c.identity.TenantName)
+	if err != nil && !isRunning && !isTokenRefusal(err) && failure.CodeOf(err) != failure.RateLimited {
+		err = h.authorizeFromStore(ctx, c.identity)
+	}
+	switch {
 	case err == nil || isTokenRefusal(err):
 		return err
 	case isRunning:
 		return nil
 	default:
-		return failure.Errorf(failure.Unavailable, "the owner of tenant %q has not confirmed the token: %s", c.identity.TenantName, err.Error())
+		return failure.Errorf(failure.Unavailable,
+			"neither the owner of tenant %q nor the store has confirmed the token: %s", c.identity.TenantName, err.Error())
 	}
+}
+
+// authorizeFromStore replaces an unreachable owner. A revocation or deletion is in the manifest before it is acknowledged.
+func (h *Handler) authorizeFromStore(ctx context.Context, identity auth.Identity) error {
+	ctx, cancel := context.WithTimeout(ctx, h.routeTimeout)
+	defer cancel()
+	stored, err := h.backend.ReadManifest(ctx, identity.Tenant)
+	if err != nil {
+		return err
+	}
+	if stored.DeletedAt != 0 {
+		return newDeletedError(identity.TenantName)
+	}
+	return identity.CheckTenant(stored.Tenant, stored.Tokens)
 }

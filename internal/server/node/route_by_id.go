@@ -7,6 +7,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/commit"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/server/api"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -34,6 +35,17 @@ func (b backend) RouteByID(ctx context.Context, id chain.TenantID) (api.Route, e
 		return api.Route{}, err
 	}
 	return b.routeToOwner(ctx, id, current.Manifest.Owner.Stream.Node)
+}
+
+func (b backend) ReadManifest(ctx context.Context, id chain.TenantID) (*manifest.Manifest, error) {
+	if err := b.waitUntilJoined(ctx); err != nil {
+		return nil, err
+	}
+	current, err := catalog.ReadManifest(ctx, b.store, id)
+	if err != nil {
+		return nil, err
+	}
+	return current.Manifest, commit.CheckNotExpired(current.Manifest)
 }
 
 func (b backend) routeToOwner(ctx context.Context, id chain.TenantID, owner string) (api.Route, error) {
