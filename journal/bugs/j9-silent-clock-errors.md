@@ -15,6 +15,8 @@
 | The paused owner crashes before the acknowledgement, and the recovery keeps the commit | A request waits for a replica's answer before it takes the write lock or runs `COMMIT`, so the commit's own log entry has the bound | A round trip without fsync in each such request; an interactive `COMMIT` holds the write lock during it. An owner without replicas refuses a write with `unavailable`, instead of logging it and giving `outcome_unknown` |
 | A reader of the store asks between the upload of the first pack after a pause and that of its [range](n653-packs-precede-their-range.md) | An answer of the store follows the entries of each pack before its upload. Further requests start after 0.3 s and 0.9 s, and any status counts | A HEAD and its round trip for each pack with new entries. A backlog needs one in all |
 
+The last two fixes were measured together, with one client and the emulator's S3 latency, in three alternating runs on an overloaded machine. The median lag of a single commit rose from 73–91 ms to 117–136 ms. The median write took 1.8–2.4 ms before and 2.0–2.1 ms after, so its round trip was below the noise. Throughput was not measured.
+
 A replica cannot make that comparison itself: to it, a late time in a message equals a delayed message, so it would refuse timestamps after faults of the network alone. The same rules out a bound from the replica's receipt time, and a frame that only the owner's disk holds has none. A closed time that trails the last answer would need no HEAD, but readers of every release take every time before a published commit as closed.
 
 **Still open:** In two cases no remaining clock or object differs from a run without a clock fault. P3 requires an answer in that run, and P6 requires commits without the store, so no fix exists.
