@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"strings"
 
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -91,6 +92,7 @@ func (e *execution) execute(ctx context.Context) error {
 	// An evident writer queues without a connection, then takes the previous writer's.
 	if s.connection == nil && (keyword == keywordChange || mode == beginWrite) {
 		if err := s.acquireWriterSlot(ctx); err != nil {
+			s.recordLockError(err, keyword == keywordChange)
 			return err
 		}
 	}
@@ -238,9 +240,17 @@ func (e *execution) lockIfWrite(ctx context.Context) error {
 		return s.checkWritable()
 	}
 	if err := s.lockForWrite(ctx); err != nil {
+		s.recordLockError(err, s.connection.current.changesRows)
 		return err
 	}
 	return e.pinSnapshot()
+}
+
+// recordLockError resets changes() as SQLite does, in which a statement has started when it finds the database busy.
+func (s *Session) recordLockError(err error, changesRows bool) {
+	if statementError, ok := errors.AsType[*Error](err); ok && changesRows && IsRefusal(statementError) {
+		s.counters.changes = 0
+	}
 }
 
 func (e *execution) run() error {
