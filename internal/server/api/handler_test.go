@@ -48,6 +48,8 @@ func TestInvalidRequestsNameTheCauseAndHaveNoEffect(t *testing.T) {
 		{restore + "?txid=1", "", `unknown query parameter "txid"; this call accepts expected_id`},
 		{"GET /v1/tenants/shop/export?txid=1", "", `unknown query parameter "txid"`},
 		{"POST /db/shop/v2/pipeline?txid=1", selectPipeline, "/db/NAME@POINT/"},
+		{"POST /db/shop/v2/pipeline?txdi=1", selectPipeline, "/db/NAME@POINT/"},
+		{"POST /db/shop/v2/pipeline?at=2026-01-01T00:00:00Z", selectPipeline, "/db/NAME@POINT/"},
 		{"POST /db/shop/v3/cursor?secure=true&Timestamp=2026-03-01T14:03:07Z", `{"batch":{"steps":[]}}`, `"Timestamp"`},
 		{"POST /db/shop/v3/pipeline?expected_id=1", selectPipeline, `"expected_id"`},
 		{"GET /db/shop/?txid=1", "", "/db/NAME@POINT/"},
@@ -195,6 +197,6 @@ func TestAuditLogRecordsEachChangeWithoutSecrets(t *testing.T) {
 func TestSQLRouteIgnoresTheQueryParametersOfDrivers(t *testing.T) {
 	cluster := startCluster(t, 2)
 	cluster.nodes[1].createTenant("shop")
-	response, body := cluster.nodes[0].sendRequest(adminToken, "POST /db/shop/v3/pipeline?secure=true&authToken=a%", selectPipeline)
+	response, body := cluster.nodes[0].sendRequest(adminToken, "POST /db/shop/v3/pipeline?secure=true&tls=0&timeout=30&mode=rw&authToken=a%", selectPipeline)
 	require.Equal(t, http.StatusOK, response.StatusCode, body)
 }

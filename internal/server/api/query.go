@@ -41,10 +41,18 @@ func (c *call) parseQuery() (err error) {
 	return nil
 }
 
-// checkSQLQuery refuses the parameters that select a state on other routes. Drivers may pass on others from their URL.
+// driverOptions are the options in a driver's URL whose value can start with a digit.
+var driverOptions = []string{
+	"authtoken", "auth_token", "jwt", "tls", "secure", "timeout", "uri", "check_same_thread", "detect_types", "cached_statements",
+}
+
+// checkSQLQuery refuses the parameters that select a state on other routes, and any
+// whose value may be a txid or a time. Drivers may pass on others from their URL.
 func (c *call) checkSQLQuery() error {
-	for name := range c.request.URL.Query() {
-		if slices.Contains([]string{"txid", "timestamp", "expected_id"}, strings.ToLower(name)) {
+	startsWithDigit := func(value string) bool { return value != "" && value[0] >= '0' && value[0] <= '9' }
+	for name, values := range c.request.URL.Query() {
+		mayBePoint := slices.ContainsFunc(values, startsWithDigit) && !slices.Contains(driverOptions, strings.ToLower(name))
+		if mayBePoint || slices.Contains([]string{"txid", "timestamp", "expected_id"}, strings.ToLower(name)) {
 			return failure.Errorf(failure.InvalidRequest,
 				"query parameter %q does not apply to SQL; to read a past point, use the path /db/NAME@POINT/", name)
 		}
