@@ -21,30 +21,14 @@ func (h *Handler) serveTenantList(c *call) error {
 		return err
 	}
 	cursor, prefix := c.query.Get("cursor"), c.query.Get("prefix")
-	if prefix != "" {
-		if catalog.ValidateName(prefix) != nil { // Every prefix of a name is a valid name.
-			return c.writeJSON(http.StatusOK, adminapi.TenantList{})
-		}
-		cursor = advanceCursor(cursor, prefix)
+	if prefix != "" && catalog.ValidateName(prefix) != nil { // Every prefix of a name is a valid name.
+		return c.writeJSON(http.StatusOK, adminapi.TenantList{})
 	}
-	tenants, next, err := h.backend.ListTenants(c.getContext(), cursor, limit, includeDeleted)
-	if !strings.HasPrefix(next, prefix) {
-		next = ""
-	}
-	tenants = slices.DeleteFunc(tenants, func(tenant adminapi.TenantEntry) bool {
-		return !strings.HasPrefix(tenant.Name, prefix) || (tenant.DeletedAt != nil && !includeDeleted)
-	})
+	tenants, next, err := tenantLister(func(after string) ([]adminapi.TenantEntry, string, error) {
+		return h.backend.ListTenants(c.getContext(), after, limit, includeDeleted)
+	}).listWithPrefix(cursor, prefix)
+	tenants = slices.DeleteFunc(tenants, func(tenant adminapi.TenantEntry) bool { return tenant.DeletedAt != nil && !includeDeleted })
 	return c.writeResult(adminapi.TenantList{Tenants: tenants, NextCursor: next}, err)
-}
-
-// advanceCursor moves cursor past every name that is listed before the names with prefix.
-func advanceCursor(cursor, prefix string) string {
-	if cursor+"/" > prefix {
-		return cursor
-	}
-	preceding := []byte(prefix + "~") // "~" follows every character of a name.
-	preceding[len(prefix)-1]--
-	return string(preceding)
 }
 
 func (h *Handler) serveNodeList(c *call) error {
