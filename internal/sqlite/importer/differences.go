@@ -50,13 +50,29 @@ func listDifferences(c *connection, objects []schemaObject) ([]adminapi.ImportNo
 					"they are kept, but no more can be added", object.name, row[0], row[1]))
 		}
 	}
-	return notes, nil
+	tables, err := listTablesWithColumnKind(c, virtualColumnKind)
+	for _, table := range tables {
+		notes = append(notes, newNote("virtual_columns_recomputed",
+			"the VIRTUAL generated columns of table %q are computed by this SQLite, "+
+				"in which round() or the conversion of a real number to text may give other values", table))
+	}
+	return notes, err
+}
+
+// The values of "hidden" in PRAGMA table_xinfo for generated columns.
+const (
+	virtualColumnKind = "2"
+	storedColumnKind  = "3"
+)
+
+func listTablesWithColumnKind(c *connection, kind string) ([]string, error) {
+	return c.queryColumn(`SELECT name FROM pragma_table_list t WHERE schema = 'main'
+		AND CASE type WHEN 'table' THEN EXISTS (SELECT 1 FROM pragma_table_xinfo(t.name) WHERE hidden = ` + kind + `) END ORDER BY name`)
 }
 
 // reportStoredColumns notes each table with STORED generated columns, whose values a dump omits.
 func reportStoredColumns(c *connection, report *adminapi.ImportReport) error {
-	tables, err := c.queryColumn(`SELECT name FROM pragma_table_list t WHERE schema = 'main'
-		AND CASE type WHEN 'table' THEN EXISTS (SELECT 1 FROM pragma_table_xinfo(t.name) WHERE hidden = 3) END ORDER BY name`)
+	tables, err := listTablesWithColumnKind(c, storedColumnKind)
 	for _, table := range tables {
 		report.Differences = append(report.Differences, newNote("stored_columns_recomputed",
 			"a dump omits the STORED generated columns of table %q, so they are computed again, "+

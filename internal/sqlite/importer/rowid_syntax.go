@@ -50,10 +50,24 @@ func isContentless(definition string) bool {
 	return false
 }
 
+// scanTrigger omits the tokens that would be taken for a table or a clause: "main." and the FROM of IS DISTINCT FROM.
+func scanTrigger(definition string) (kept tokenList) {
+	tokens := tokenList(slices.Collect(sqlscript.ScanTokens(definition)))
+	for index := 0; index < len(tokens); index++ {
+		switch token := tokens[index]; {
+		case token.Name() == "main" && tokens.get(index+1).Is(".") && !slices.Contains(rowIDNames, tokens.get(index+2).Name()):
+			index++
+		case !token.Is("from") || !tokens.get(index-1).Is("distinct"):
+			kept = append(kept, token)
+		}
+	}
+	return kept
+}
+
 // splitTriggerBody returns the statements between BEGIN and END. It does not ask SQLite,
 // which cannot compile any trigger of a table while one of them calls an application's function.
 func splitTriggerBody(definition string) (statements []tokenList) {
-	tokens := tokenList(slices.Collect(sqlscript.ScanTokens(definition)))
+	tokens := scanTrigger(definition)
 	start := -1
 	for index, token := range tokens {
 		switch {
@@ -147,7 +161,32 @@ func (l tokenList) findRowIDSource(index int, triggerTable string) string {
 
 // isUsedAsData is false if the rowid of table at index only selects the rows of that table which the statement writes.
 func (l tokenList) isUsedAsData(index int, table string) bool {
-	return table != l.findWrittenTable() || l.get(l.findClause(index)).Is("set", "values")
+	return table != l.findWrittenTable() || l.get(l.findClause(index)).Is("set", "values") || l.isInWrittenResult(index)
+}
+
+// isInWrittenResult reports whether index is in a result column of a query that provides values, and not a condition.
+func (l tokenList) isInWrittenResult(index int) bool {
+	for index >= 0 {
+		if index = l.findClause(index); !l.get(index).Is("select", "from", "set", "values") {
+			return false
+		}
+		index = l.findOpeningParenthesis(index)
+	}
+	return true
+}
+
+// findOpeningParenthesis returns the index of the innermost parenthesis that is open at index, or -1.
+func (l tokenList) findOpeningParenthesis(index int) int {
+	for depth := 0; index >= 0; index-- {
+		if l[index].Is(")") {
+			depth++
+		} else if l[index].Is("(") {
+			if depth--; depth < 0 {
+				break
+			}
+		}
+	}
+	return index
 }
 
 // findComparisonEnd returns the index of the last token of "rowid = new.rowid" if that starts at index, or -1.

@@ -160,7 +160,8 @@ func probeObject(c *connection, object schemaObject, scope probeScope) []error {
 			assignments = append(assignments, name+"="+name)
 		}
 		if hidden == "1" && column[1] == "rank" { // FTS5 loads its tokenizer and rank function for a search.
-			errs = append(errs, c.executeStatement("SELECT 1 FROM "+table+"('importprobe') ORDER BY rank LIMIT 1"))
+			// A longer term is a phrase of trigrams, which needs detail=full.
+			errs = append(errs, c.executeStatement("SELECT 1 FROM "+table+"('zqx') ORDER BY rank LIMIT 1"))
 		}
 	}
 	values := "DEFAULT VALUES"

@@ -1,0 +1,33 @@
+package importer_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+)
+
+func TestDumpIsRefusedIfATriggerStoresNewRowIDsFromAQuery(t *testing.T) {
+	for body, isRefused := range map[string]bool{
+		"UPDATE items SET previous = (SELECT max(rowid) FROM items WHERE rowid < new.rowid)":       true,
+		"UPDATE items SET previous = (SELECT max(id) FROM (SELECT rowid AS id FROM items))":        true,
+		"INSERT INTO items SELECT 'child', new.rowid WHERE new.previous IS NULL":                   true,
+		"INSERT INTO history SELECT 1, rowid FROM main.items":                                      true,
+		"INSERT INTO history SELECT 1, i.rowid FROM main.items i":                                  true,
+		"INSERT INTO history SELECT name IS DISTINCT FROM 1, rowid FROM items":                     true,
+		"DELETE FROM items WHERE rowid IN (SELECT rowid FROM items UNION SELECT rowid FROM items)": false,
+		"DELETE FROM items WHERE rowid < (SELECT max(id) FROM (SELECT rowid AS id FROM items))":    false,
+		"INSERT INTO items SELECT name, 0 FROM items WHERE rowid = new.rowid":                      false,
+		"UPDATE items SET previous = (SELECT count(*) FROM items WHERE rowid < new.rowid)":         false,
+		"INSERT INTO history SELECT 1, name FROM main.items WHERE rowid = new.rowid":               false,
+	} {
+		_, _, err := prepareInput(t, adminapi.FormatDump, []byte(`CREATE TABLE items (name, previous); CREATE TABLE history (kind, item);
+			INSERT INTO items VALUES ('first', NULL); CREATE TRIGGER link AFTER INSERT ON items BEGIN `+body+`; END;`))
+		if isRefused {
+			assert.ErrorContains(t, err, "--allow new_rowids", body)
+		} else {
+			assert.NoError(t, err, body)
+		}
+	}
+}
