@@ -3,7 +3,9 @@ package tenant
 import (
 	"context"
 	"errors"
+	"syscall"
 
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 )
 
@@ -48,7 +50,7 @@ func (e eviction) isBackupComplete() bool {
 
 // areFilesUnused reports whether no log record, repair or snapshot depends on the files.
 func (e eviction) areFilesUnused() bool {
-	return e.tenant.log.Size() == 0 && e.isBackupComplete() && e.tenant.database.isClosedButUsable()
+	return e.tenant.retention.isWholeLogCovered() && e.isBackupComplete() && e.tenant.database.isClosedButUsable()
 }
 
 // endUse compacts the log and closes the database without waiting for their intervals. Maintenance releases the log.
@@ -57,10 +59,16 @@ func (e eviction) endUse(ctx context.Context) error {
 	if head := tenant.log.Head().Txid; tenant.getBackup().Manifest().Compacted.Txid < head {
 		return tenant.getBackup().CoverLog(ctx, head)
 	}
-	if tenant.log.Size() > 0 {
+	if !tenant.retention.isWholeLogCovered() {
 		return nil
 	}
-	return tenant.retention.closeIdleDatabase(ctx, 0)
+	err := tenant.retention.closeIdleDatabase(ctx, 0)
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, resource.ErrExhausted) {
+		// Only the eviction may free the space for a checkpoint. Until the files are retired, the log keeps what they lack.
+		tenant.database.closeIf(func() bool { return tenant.database.isIdleLocked(0) })
+		return nil
+	}
+	return err
 }
 
 func (e eviction) evictIfDue(ctx context.Context) error {
@@ -88,5 +96,10 @@ func (e eviction) retireFiles(context.Context) error {
 		return errors.New("the files were opened during the verification of the backup")
 	}
 	local := e.tenant.executor.local
-	return errors.Join(local.RetireFiles(), local.CreateDirectory())
+	err := local.RetireFiles()
+	if err == nil {
+		// The release of the log must not rebuild the database for a checkpoint.
+		e.tenant.retention.checkpointedTxid.Store(uint64(e.tenant.log.Head().Txid))
+	}
+	return errors.Join(err, local.CreateDirectory())
 }

@@ -20,12 +20,16 @@ type logRetention struct {
 	// coveredTxid is the last txid that verified segments and their snapshots
 	// cover, and releasedTxid the last one that the log was told to discard.
 	coveredTxid, releasedTxid atomic.Uint64
-	// checkpointedTxid is at most the txid that the closed database file holds.
+	// checkpointedTxid is at most the txid that the closed database file holds, if there is one.
 	checkpointedTxid atomic.Uint64
 }
 
 func (r *logRetention) hasCoveredRecords() bool {
 	return r.coveredTxid.Load() > r.releasedTxid.Load() && r.log.Size() > 0
+}
+
+func (r *logRetention) isWholeLogCovered() bool {
+	return r.log.Size() == 0 || chain.Txid(r.coveredTxid.Load()) >= r.log.Head().Txid && !r.log.HasUnfinishedParts()
 }
 
 // releaseCoveredRecords calls getProtection after the checkpoint, since a repair that began meanwhile may need the records.
