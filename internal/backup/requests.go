@@ -18,10 +18,6 @@ import (
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
-// scanDelay is how long a request waits for an earlier check before its own reads start.
-// Requests that arrive within it share those reads.
-const scanDelay = 500 * time.Millisecond
-
 // runExplicit runs a client's request on the caller's goroutine, outside the
 // queues. It cancels the background jobs that use lock; they are retried later.
 func (t *Tenant) runExplicit(ctx context.Context, lock scheduler.Lock, work func(context.Context) error) error {
@@ -123,7 +119,7 @@ func (t *Tenant) Verify(ctx context.Context) (Report, error) {
 func (t *Tenant) checkAndRepair(ctx context.Context, suspectTxids ...chain.Txid) (findings verify.Findings, err error) {
 	earlierCount := t.reporter.CountStartedChecks()
 	// Without a scan, a check of more than half a client's timeout could make each retry time out in the queue.
-	scanTimer := time.AfterFunc(scanDelay, func() {
+	scanTimer := time.AfterFunc(repair.ScanDelay, func() {
 		_ = t.runExplicit(context.WithoutCancel(ctx), nil, func(ctx context.Context) error {
 			t.verifier.RunScan(ctx, earlierCount)
 			return nil

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 )
 
@@ -103,4 +105,46 @@ func TestVerifyOfATenantWithALostRangeDoesNotWaitForMerges(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, report.Lost, repeated.Lost)
 	})
+}
+
+func TestVerifyReadsObjectsOnceWhileItWaitsForTheManifest(t *testing.T) {
+	for _, isDamaged := range []bool{false, true} {
+		runNode(t, withoutVerification, func(t *testing.T, n *node) {
+			d := n.createArchivedDatabase()
+			n.deleteCompactedPacks()
+			require.NoError(t, n.store.Delete(n.ctx, n.listKeys("/segments/00000000000000000010")...))
+			_, err := d.tenant.Verify(n.ctx)
+			require.NoError(t, err)
+			advanceClock(time.Hour)
+			key := d.tenant.Manifest().Archives[0].Copies[1].Key // Only a scrub reads it.
+			if isDamaged {
+				require.NoError(t, n.store.Damage(key, memstore.DamageDelete))
+			}
+			var readCount atomic.Int64
+			swapRelease := make(chan struct{})
+			n.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {
+				if request.Key == key && request.Method == objectstore.MethodGet {
+					readCount.Add(1)
+				} else if request.Method == objectstore.MethodPut && request.Key == catalog.WitnessKey(d.id) {
+					<-swapRelease
+				}
+				return apply()
+			})
+			var calls sync.WaitGroup
+			calls.Go(func() { assert.NoError(t, d.tenant.SetRetention(n.ctx, 1000*time.Hour)) })
+			advanceClock(time.Second)
+			calls.Go(func() {
+				report, err := d.tenant.Verify(n.ctx)
+				assert.NoError(t, err)
+				assert.Equal(t, !isDamaged, report.OK)
+				assert.NotEmpty(t, report.Lost)
+			})
+			advanceClock(10 * time.Second)
+			earlyReadCount := readCount.Load()
+			close(swapRelease)
+			calls.Wait()
+			require.Positive(t, earlyReadCount)
+			require.Equal(t, earlyReadCount, readCount.Load())
+		})
+	}
 }

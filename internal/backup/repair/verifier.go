@@ -194,6 +194,10 @@ func (v *Verifier) RunScrub(ctx context.Context) error {
 func (v *Verifier) CheckEveryObject(
 	ctx context.Context, scan *Scan, suspectTxids ...chain.Txid,
 ) (verify.Findings, error) {
+	if scheduler.IsExplicit(ctx) && !v.isScanCurrent(scan) && len(suspectTxids)+len(v.Tracker.listKeys()) == 0 {
+		scan = v.scheduleScan(ctx)
+		defer scan.cancelIfScheduled()
+	}
 	all := verify.Findings{}
 	recordErr := scrub.RunChecks(ctx, all, v.Healer.healManifest, v.Healer.healName, v.Healer.healIndex, v.Healer.healTimeRecord)
 	if scheduler.IsExplicit(ctx) && len(all) == 0 && failure.CodeOf(recordErr) == failure.Unavailable {
@@ -247,8 +251,12 @@ func (v *Verifier) checkData(ctx context.Context, all verify.Findings, scan *Sca
 	if err != nil {
 		return err
 	}
-	found := scrub.Result{Findings: verify.Findings{}}
-	if len(all)+len(known)+len(suspectTxids)+len(pendingKeys) > 0 || isSuspended || !v.waitForCleanScan(ctx, scan) {
+	found, isScanned := scrub.Result{}, false
+	if len(all)+len(known)+len(suspectTxids)+len(pendingKeys) == 0 && !isSuspended {
+		found, isScanned = v.waitForScan(ctx, scan)
+	}
+	if !isScanned {
+		scan.cancelIfScheduled()
 		if found, err = v.Scrubber.FindDamage(ctx, known, suspectTxids); err != nil {
 			return err
 		}
