@@ -43,6 +43,8 @@ type Monitor struct {
 
 	// isHeldPathDamaged stands for manifest.Pin.IsPathDamaged until FormatGate allows that field.
 	isHeldPathDamaged atomic.Bool
+	// hasScrubbed is set once ScrubHeldObjects has succeeded.
+	hasScrubbed atomic.Bool
 	// notified has a chain.TenantID key for each fork that has been notified since the last audit.
 	notified sync.Map
 }
@@ -70,14 +72,27 @@ func (m *Monitor) AuditHeldObjects(ctx context.Context) error {
 	return err
 }
 
-// FindScrubTime is the due time of ScrubHeldObjects.
+// FindScrubTime is the due time of ScrubHeldObjects. Before its first run, lastRun is only the time of the start.
 func (m *Monitor) FindScrubTime(current *manifest.Manifest, lastRun chain.Time) chain.Time {
+	if !m.hasScrubbed.Load() {
+		lastRun = min(lastRun, max(current.Verification.HeldScrubbedAt, current.CreatedAt))
+	}
 	return scheduler.ScheduleIf(len(current.Held) > 0, scheduler.FindNextRun(current.Tenant, m.ScrubPeriod, lastRun))
 }
 
 // ScrubHeldObjects is CheckHeldObjects as a job.
 func (m *Monitor) ScrubHeldObjects(ctx context.Context) error {
+	startedAt := m.Tenant.Clock.Now()
 	_, err := m.CheckHeldObjects(ctx)
+	if err == nil && m.FormatGate.Allows(formatgate.TimeCopyFormat) {
+		err = m.Committer.Update(ctx, func(current *manifest.Manifest) error {
+			current.Verification.HeldScrubbedAt = startedAt
+			return nil
+		})
+	}
+	if err == nil {
+		m.hasScrubbed.Store(true)
+	}
 	return err
 }
 

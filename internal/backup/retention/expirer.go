@@ -241,7 +241,7 @@ func (e *Expirer) mayExpireTenant(m *manifest.Manifest) bool {
 	// A tombstone holds only snapshots and segments, and only for shared forks.
 	isPinned := slices.ContainsFunc(m.Pins, func(pin manifest.Pin) bool {
 		return !pin.IsShared || pin.Txid > m.Compacted.Txid
-	})
+	}) || slices.ContainsFunc(m.Archives, func(archive manifest.Archive) bool { return isLostAndPinned(m, archive) })
 	// The snapshot of a repair may be the only path to a pinned txid.
 	awaitsRepair := len(m.Pins) > 0 && m.Protection() == manifest.Repairing
 	return m.DeletedAt != 0 && !isPinned && !awaitsRepair && !m.IsExpired() && e.GetPeriod(m) > 0

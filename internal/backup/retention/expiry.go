@@ -57,6 +57,15 @@ func canBeOldest(m *manifest.Manifest, generation manifest.Generation, cutoff ch
 		!slices.ContainsFunc(m.Pins, func(pin manifest.Pin) bool { return !pin.IsShared && pin.Txid < generation.Base.Txid })
 }
 
+// isLostAndPinned reports whether a fork would regain its base if the lost archive returned. Nothing else
+// lists the objects to hold for that fork, so the expiry of archive would leave them to the orphan sweep.
+func isLostAndPinned(m *manifest.Manifest, archive manifest.Archive) bool {
+	return m.IsKeyDamaged(archive.Copies[0].Key) && slices.ContainsFunc(m.Pins, func(pin manifest.Pin) bool {
+		lost, isLost := m.FindLostRange(pin.Txid)
+		return isLost && archive.Base.Txid <= pin.Txid && lost.FromTxid <= archive.Last.Txid
+	})
+}
+
 // PlanExpiry returns the removal of the generations that no point after cutoff needs, or nil.
 func PlanExpiry(ctx context.Context, store objectstore.Store, m *manifest.Manifest, cutoff chain.Time) (*Expiry, error) {
 	var expiry *Expiry
@@ -68,7 +77,7 @@ func PlanExpiry(ctx context.Context, store objectstore.Store, m *manifest.Manife
 			if generations, err = catalog.ReadUnlessLost(ctx, store, m, m.Archives[listIndex]); err != nil {
 				return nil, err
 			}
-			if manifest.CheckUnderstood(generations) != nil {
+			if manifest.CheckUnderstood(generations) != nil || isLostAndPinned(m, m.Archives[listIndex]) {
 				// Only what precedes the archive may expire.
 				break
 			}

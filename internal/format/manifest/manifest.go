@@ -115,6 +115,8 @@ type Verification struct {
 	VerifiedAt chain.Time `json:"verified_at,omitempty"`
 	// ScrubbedAt is the last time at which every retained object was read.
 	ScrubbedAt chain.Time `json:"scrubbed_at,omitempty"`
+	// HeldScrubbedAt is the start of the last completed scrub of Manifest.Held. It needs format 4.
+	HeldScrubbedAt chain.Time `json:"held_scrubbed_at,omitempty"`
 }
 
 // Ownership names the stream that receives a tenant's transactions after Start.
