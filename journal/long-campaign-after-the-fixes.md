@@ -11,4 +11,19 @@
 
 In the last two runs the median `verify` took 1.9 s and 1.8 s, a fork 2.5 s and 1.2 s, and an in-place restore 2.1 s and 1.2 s.
 
-**Undiagnosed.** A busy tenant had lost a segment. For a minute every `verify` of it exceeded the client's 15 s, also after its repair, while moves and compactions of it were requested and timed out too. Other tenants' took 1 to 7 s. The short campaign failed in the same way once, at a load of 150. The search of packs ([n104](bugs/n104-packs-deleted-after-their-segment-is-lost.md)) and the repeated review of damage marks are new work on that path; neither has been profiled.
+## Why it failed
+
+In the failed runs, every `verify` of a busy tenant exceeded the client's 15 s for a minute, or the schedule fell behind. These runs had the campaign's flags, beside other work on 32 cores:
+
+| Build | Seeds | Load | Result |
+|-|-|-|-|
+| `ad6a748` | 3, 4 | 50 to 100 | Passed, in 187 and 241 s |
+| `e2624c4`, at the same time | 3, 4 | 50 to 100 | Passed, in 190 and 256 s |
+| `e2624c4` on 16 of the cores | 1 to 4 | 90 to 150 | Each cluster got about 3 cores. All missed their coverage, and two timed out in `verify`. |
+| With s20; interrupted | 1 to 4 | 75 to 180 | The two judged clusters failed `liveness` and `coverage`. |
+| With s21; interrupted | 1, 2 | 150 to 550 | The judged cluster failed both. |
+| With both | 1, 2 | 50 to 65 | Passed, in 198 and 229 s. The median `verify` took 0.3 s. |
+
+- **The checker queued on one mutex** with eight clusters in one process: [s20](bugs/s20-checker-queues-on-one-mutex.md). `ad6a748` passed 15 of 16 clusters with one 8-core machine for each. The default concurrency gives a cluster 4 cores, while the [manual](../docs/testing.md#checker) asks for 8.
+- **The first suspects were wrong.** Goroutine dumps of the third run, every 3 s, held 1,169 running `verify` calls. About 2 were in the search of packs ([n104](bugs/n104-packs-deleted-after-their-segment-is-lost.md)), and 6 in the review of marks. Tenants without damage timed out too.
+- **`verify` waited for a starved store.** Of those calls, 427 were in the search for damage, 326 committed their result, 208 checked records, and 147 waited for an earlier check. Format 3 has made that sequence longer, and [s21](bugs/s21-verify-waits-for-the-manifest-before-it-reads.md) overlaps two of its parts. Its gain was not measured by itself.
