@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,15 +31,13 @@ const (
 )
 
 // CheckStoreIsAgreed returns nil once this node, whose data directory matches a store at a new URL, may work there:
-// another node has confirmed the store, or every node that may own tenants has accepted it. formerPeers adds to the
-// listed nodes, since an incomplete copy may lack their records.
-func (m *Membership) CheckStoreIsAgreed(ctx context.Context, formerPeers []string) error {
+// another node of its cluster has confirmed the store, or every node that may own tenants has accepted it. formerPeers adds
+// to the listed nodes, since an incomplete copy may lack their records. formerIDs are the directory's location ids.
+func (m *Membership) CheckStoreIsAgreed(ctx context.Context, formerPeers []string, formerIDs []peer.LocationID) error {
 	nodes := slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.getActiveRing(), formerPeers))))
-	confirmsStore := func(node string) bool {
-		status := m.getMember(node).status
-		return status.StoreCheck == StoreConfirmed || status.StoreCheck == "" && status.Ready
-	}
-	if slices.ContainsFunc(nodes, confirmsStore) {
+	if slices.ContainsFunc(nodes, func(node string) bool {
+		return m.classifyStatus(ctx, m.getMember(node).status, formerIDs) == StoreConfirmed
+	}) {
 		return nil
 	}
 	var mutex sync.Mutex
@@ -47,7 +46,7 @@ func (m *Membership) CheckStoreIsAgreed(ctx context.Context, formerPeers []strin
 	group.SetLimit(readConcurrency)
 	for _, node := range nodes {
 		group.Go(func() error {
-			if check := m.probeStoreCheck(ctx, node); m.mayOwnTenants(ctx, node) {
+			if check := m.probeStoreCheck(ctx, node, formerIDs); check == StoreConfirmed || m.mayOwnTenants(ctx, node) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				nodesByCheck[check] = append(nodesByCheck[check], node)
@@ -56,34 +55,80 @@ func (m *Membership) CheckStoreIsAgreed(ctx context.Context, formerPeers []strin
 		})
 	}
 	_ = group.Wait()
+	foreignOwners := slices.DeleteFunc(slices.Sorted(slices.Values(nodesByCheck[StoreAssumed])), func(node string) bool {
+		return slices.Contains(formerPeers, node) || m.getMember(node).status.Load == 0
+	})
 	switch pendingNodes := slices.Sorted(slices.Values(nodesByCheck[StorePending])); {
-	case slices.ContainsFunc(nodes, confirmsStore):
+	case len(nodesByCheck[StoreConfirmed]) > 0:
 	case len(pendingNodes) > 0:
 		return fmt.Errorf("nodes %q have not accepted this store", pendingNodes)
 	case len(nodesByCheck[StoreMatched]) == 0:
 		return errors.New("every tenant of this store has failed over to nodes that began on empty disks, as in a rehearsal")
+	case len(foreignOwners) > 0:
+		return fmt.Errorf("nodes %q, which this node does not know, began on empty disks and own tenants, as in a rehearsal", foreignOwners)
 	}
 	return nil
 }
 
-func (m *Membership) probeStoreCheck(ctx context.Context, node string) StoreCheck {
+func (m *Membership) probeStoreCheck(ctx context.Context, node string, formerIDs []peer.LocationID) StoreCheck {
 	if node == m.nodeID {
 		return StoreMatched
 	}
-	if status, err := m.Probe(ctx, node, probeTimeout); err == nil && status.StoreCheck != "" {
-		return status.StoreCheck
+	status, err := m.Probe(ctx, node, probeTimeout)
+	if err != nil {
+		return StorePending
 	}
-	return StorePending
+	return m.classifyStatus(ctx, status, formerIDs)
 }
 
-// mayOwnTenants is true unless the store shows that node is removed, or that its newest stream is abandoned.
+// classifyStatus returns what status means to a data directory with formerIDs. A node that began on a copy with
+// an empty disk confirms that copy after a restart, but knows none of formerIDs.
+func (m *Membership) classifyStatus(ctx context.Context, status Status, formerIDs []peer.LocationID) StoreCheck {
+	if status.StoreCheck == "" && status.Ready {
+		return StoreConfirmed
+	}
+	if status.StoreCheck != StoreConfirmed {
+		return cmp.Or(status.StoreCheck, StorePending)
+	}
+	switch isUnrelated, err := m.client.IsUnrelatedTo(ctx, status.Record.Address, formerIDs); {
+	case err != nil:
+		return StorePending
+	case isUnrelated:
+		return StoreAssumed
+	}
+	return StoreConfirmed
+}
+
+// mayOwnTenants is isRequiredForMove, and true after an error.
 func (m *Membership) mayOwnTenants(ctx context.Context, node string) bool {
 	record, err := m.GetRecord(ctx, node)
-	if err != nil || record.Removed {
-		return err != nil
+	if err != nil {
+		return true
+	}
+	isRequired, err := m.isRequiredForMove(ctx, record)
+	return isRequired || err != nil
+}
+
+// isRequiredForMove is true unless the node of record is removed, or the store shows that its newest stream is abandoned.
+func (m *Membership) isRequiredForMove(ctx context.Context, record Record) (bool, error) {
+	if record.Removed {
+		return false, nil
 	}
 	index, err := stream.ReadIndex(ctx, m.store, record.Stream())
-	return err != nil || index.State != pack.StateAbandoned
+	if stream.IsIndexLost(err) {
+		return true, nil
+	}
+	return err == nil && index.State != pack.StateAbandoned, err
+}
+
+// ListProvedPeers returns, in ring order, the nodes that have answered or sent a probe, and so have used this node's store.
+func (m *Membership) ListProvedPeers() (nodes []string) {
+	for _, node := range m.getRing()[1:] {
+		if known := m.getMember(node); !known.answeredAt.IsZero() && known.probeErr == nil {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 // GetPeerReachability is GetReachability without the nodes whose answer was peer.ErrUnrelatedStore.

@@ -102,6 +102,9 @@ func (n *node) registerNode(ctx context.Context) error {
 		err = n.membership.CheckNodeIDIsFree(ctx, stored)
 	}
 	if err == nil {
+		err = n.checkNoMoveWasMissed(ctx, stored)
+	}
+	if err == nil {
 		_, err = n.membership.Register(ctx, n.binding.restoreRecord)
 	}
 	return err
@@ -154,7 +157,7 @@ func (n *node) saveStreamPosition(writer *stream.Writer, position streamPosition
 		Stream:         position,
 		ConfirmedTime:  n.clock.GetConfirmedTime(),
 		ExpiryTime:     n.clock.GetExpiryTime(),
-		PeerNodes:      n.membership.GetReachability().AnsweredNodes,
+		PeerNodes:      n.membership.ListProvedPeers(),
 	})
 	if err != nil {
 		// An older state still holds. A node with a full disk must go on serving reads.

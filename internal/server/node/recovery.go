@@ -110,6 +110,9 @@ func (n *node) openNextEpoch(ctx context.Context) (*stream.Writer, error) {
 			}
 		case index.State == pack.StateAbandoned:
 			if _, err = n.releaseTenants(ctx, id, &index); err == nil {
+				err = n.checkNoMoveWasMissed(ctx, n.membership.Self())
+			}
+			if err == nil {
 				err = n.registerNextStream(ctx, id)
 			}
 		default:

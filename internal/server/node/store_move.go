@@ -20,11 +20,19 @@ func (n *node) checkClusterHasMoved(ctx context.Context) error {
 	if !n.binding.hasNewURL() || n.location.HasProvedInheritedID() {
 		return nil
 	}
-	if err := n.membership.CheckStoreIsAgreed(ctx, state.PeerNodes); err != nil {
+	if err := n.membership.CheckStoreIsAgreed(ctx, state.PeerNodes, state.listLocationIDs(state.StoreURL)); err != nil {
 		return fmt.Errorf("store_url has changed, and %w. Start every node, with an empty data_dir if its disk is gone. "+
 			"If one refuses the store, or a rehearsal has run on it, stop them all and repeat the copy", err)
 	}
 	return nil
+}
+
+// checkNoMoveWasMissed returns an error while the cluster may have left the store at which the data directory last worked.
+func (n *node) checkNoMoveWasMissed(ctx context.Context, stored cluster.Record) error {
+	if n.binding.getState().StoreURL != n.config.StoreURL {
+		return nil
+	}
+	return n.membership.CheckNoMoveWasMissed(ctx, stored)
 }
 
 // hasNewURL reports whether the data directory last worked at another store_url.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -130,4 +131,45 @@ func TestNodeWithAWrongStoreURLDoesNotBlockTheOthers(t *testing.T) {
 	startNodes(nodes[:2]...)
 	nodes[1].requireRowCount(1)
 	require.ErrorIs(t, nodes[2].waitForExit(), errWrongStore)
+}
+
+func TestNodeDoesNotJoinARestartedRehearsalUnderOtherNodeIDs(t *testing.T) {
+	t.Parallel()
+	for _, failedOverCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(failedOverCount, " of 2 nodes failed over"), func(t *testing.T) {
+			nodes, _ := stopClusterInTwoSteps(t, 2, 0, 0, nil)
+			network := nodes[0].network
+			setStore(network.copyStore(nodes[0].store), "copy", nodes...)
+			for _, node := range nodes[:failedOverCount] {
+				node.abandonStream()
+			}
+			rehearsal := network.newNode("rehearsal", "rehearsal", nodes[0].store, 0)
+			rehearsal.settings.FailoverTimeout = time.Second
+			startNodes(rehearsal)
+			rehearsal.requireRowCount(1)
+			rehearsal.insertRow()
+			rehearsal.stop()
+			startNodes(rehearsal)
+			rehearsal.requireRowCount(2)
+
+			for _, node := range nodes {
+				node.start()
+			}
+			for _, node := range nodes {
+				node.waitForStartupProblem("as in a rehearsal")
+			}
+		})
+	}
+}
+
+func TestNodeRecordsAPeerThatItHasNotProbed(t *testing.T) {
+	network := newTestNetwork(t)
+	store := network.newStore()
+	first, second := network.newNode("node-0", "host-0", store, 0), network.newNode("node-1", "host-1", store, 0)
+	startNodes(first)
+	startNodes(second)
+	first.stop()
+	first.store = network.copyStore(store)
+	first.start()
+	first.waitForStartupProblem("different stores")
 }
