@@ -21,6 +21,10 @@ func HolderKey(name string) string { return "name-holders/" + name }
 
 // RecordHolder makes id the holder of name. The caller has just seen name bound to id.
 func RecordHolder(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
+	return errors.Join(writeHolder(ctx, store, name, id), recordReservedName(ctx, store, name, id))
+}
+
+func writeHolder(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
 	holder, etag, err := readHolder(ctx, store, name)
 	if errors.Is(err, objectstore.ErrUnreadable) {
 		// The binding that the caller has seen supersedes whatever the object holds.

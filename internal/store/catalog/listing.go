@@ -44,7 +44,7 @@ func ListTenants(
 ) (tenants []ListedTenant, next string, err error) {
 	var candidates []listedName
 	scannedCount, tenantCount, lastName := 0, 0, ""
-	for listed, err := range scanNames(ctx, store, namePrefix, after) {
+	for listed, err := range scanAllNames(ctx, store, after) {
 		if err != nil {
 			return nil, "", err
 		}
@@ -126,7 +126,7 @@ func (p *pageReader) readTenants(ctx context.Context, listed listedName) (tenant
 // ListNames returns up to limit names that follow after in key order, those of
 // deleted tenants included. It is a listing, so it may omit recent names.
 func ListNames(ctx context.Context, store objectstore.Store, after string, limit int) (names []string, _ error) {
-	for listed, err := range scanNames(ctx, store, namePrefix, after) {
+	for listed, err := range scanAllNames(ctx, store, after) {
 		if err != nil {
 			return nil, err
 		}
@@ -160,6 +160,9 @@ func scanNames(ctx context.Context, store objectstore.Store, prefix, after strin
 			name, _, isDirectory := strings.Cut(strings.TrimPrefix(object.Key, namePrefix), "/")
 			if !isDirectory || name == after || ValidateName(name) != nil {
 				continue // Another program wrote the key.
+			}
+			if !strings.HasPrefix(object.Key, prefix) {
+				continue // SeaweedFS lists the siblings of a directory that it hides.
 			}
 			if name != current.name {
 				if current.name != "" && !yield(current, nil) {
