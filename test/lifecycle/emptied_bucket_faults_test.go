@@ -50,9 +50,13 @@ func TestDeletedTenantDoesNotHideALiveOneWhileAnEmptiedBucketIsRebuilt(t *testin
 		}))
 		f.damageObjects(emulator.DamageDelete, f.CloneStore().Keys()...)
 		time.Sleep(2 * time.Minute)
-		bound, err := catalog.ResolveName(f.ctx, f.CloneStore(), name)
+		_, err := catalog.ResolveName(f.ctx, f.CloneStore(), name)
+		f.requireCode(failure.TenantNotFound, err) // A command with --store must not find the deleted tenant.
+		require.NoError(f.t, f.executeThroughEveryNode("SELECT 1 FROM live"))
+		// An earlier release binds the name of a deleted tenant without asking the other nodes.
+		store, err := f.OpenStore(f.ctx)
 		require.NoError(f.t, err)
-		require.Equal(f.t, f.id, bound)
+		require.NoError(f.t, catalog.BindName(f.ctx, store, name, f.id))
 
 		require.NoError(f.t, f.executeThroughEveryNode("SELECT 1 FROM live"))
 		for _, machine := range f.Machines {

@@ -2,6 +2,7 @@ package lifecycle_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,34 +10,181 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
+func (f *fixture) emptyBucket() { f.damageObjects(emulator.DamageDelete, f.CloneStore().Keys()...) }
+
+func (f *fixture) requireRebuiltTenant() {
+	f.requireRowCount(f.admin, 2)
+	f.waitUntilReady(f.owner)
+	f.waitUntil(func() error { return f.checkTxids(3) })
+	f.insertRows(1)
+	require.NoError(f.t, f.checkTxids(3, 4))
+	for _, machine := range f.Machines {
+		if health, err := f.connect(machine).GetHealth(f.ctx); err == nil && health.Ready {
+			f.requireRowCount(f.connect(machine), 3)
+		}
+	}
+}
+
 func TestOwnerRebuildsAnEmptiedBucketAfterItsOwnPause(t *testing.T) {
-	runScenario(t, func(f *fixture) {
+	t.Parallel()
+	for step, emptyBucket := range map[string]func(*fixture){
+		"fenced": func(f *fixture) {
+			time.Sleep(2500 * time.Millisecond)
+			f.emptyBucket()
+		},
+		"sealed": func(f *fixture) {
+			id := f.readManifest().Owner.Stream
+			f.waitUntil(func() error {
+				index, err := stream.ReadIndex(f.ctx, f.CloneStore(), id)
+				if err == nil && !index.IsSealed(index.Epoch) {
+					return fmt.Errorf("the stream is %s, expected a seal", index.State)
+				}
+				return err
+			})
+			time.Sleep(200 * time.Millisecond) // The copies hear of the seal.
+			f.emptyBucket()
+		},
+		"abandoned": func(f *fixture) {
+			f.refuseUploads("manifest")
+			time.Sleep(6 * time.Second)
+			f.emptyBucket()
+			f.refuseUploads()
+		},
+		"claimed": func(f *fixture) {
+			f.waitForFailover(f.owner)
+			f.emptyBucket()
+		},
+		"claimed_without_pages": func(f *fixture) {
+			hasRun := f.runAfterPut("manifest.1", func(*cluster.Machine) { f.emptyBucket() })
+			time.Sleep(6 * time.Second)
+			require.True(f.t, hasRun.Load())
+		},
+	} {
+		t.Run(step, func(t *testing.T) {
+			runScenario(t, func(f *fixture) {
+				f.createCompactedTenant()
+				f.insertRows(1)
+				resume := f.owner.Pause()
+				emptyBucket(f)
+				time.Sleep(2 * time.Second)
+				resume()
+				time.Sleep(2 * time.Minute)
+				f.requireRebuiltTenant()
+			})
+		})
+	}
+}
+
+func TestPausedOwnerLeavesATakenTenantToItsSilentSuccessorInAnEmptiedBucket(t *testing.T) {
+	runWithNodes(t, 5, func(f *fixture) {
 		f.createCompactedTenant()
+		resumeOwner := f.owner.Pause()
+		successor := f.waitForFailover(f.owner)
+		f.useOtherNode(f.owner, successor)
+		f.requireRowCount(f.admin, 1)
+		f.insertRows(1)
+		time.Sleep(2 * time.Minute) // No node has the abandoned index in its cache any more.
+		resumeSuccessor := successor.Pause()
+		f.emptyBucket()
+		resumeOwner()
+		time.Sleep(time.Minute)
+		_, err := f.connect(f.owner).ExecuteSQL(f.ctx, name, "SELECT 1 FROM items")
+		f.requireCode(failure.Unavailable, err)
+		resumeSuccessor()
+		f.requireRebuiltTenant()
+	})
+}
+
+func TestRemovalOfALostNodeUnblocksAnEmptiedBucket(t *testing.T) {
+	runWithNodes(t, 5, func(f *fixture) {
+		f.createCompactedTenant()
+		f.insertRows(1)
+		lost := f.Machines[1]
+		lost.KeepDown()
+		lost.Kill()
+		time.Sleep(time.Minute)
 		resume := f.owner.Pause()
 		time.Sleep(2500 * time.Millisecond)
-		f.damageObjects(emulator.DamageDelete, f.CloneStore().Keys()...)
-		time.Sleep(2 * time.Second)
+		f.emptyBucket()
 		resume()
-		time.Sleep(2 * time.Minute)
-		require.True(f.t, f.hasDatabaseFile(f.owner))
-		knownbug.ExpectFailure(f.t, "n1505", "manifest.0 is missing", f.checkTxids(2))
+		_, err := f.admin.RemoveNode(f.ctx, f.Machines[2].ID)
+		f.requireCode(failure.Conflict, err)
+		_, err = f.admin.CreateTenant(f.ctx, "unused", adminapi.CreateRequest{})
+		f.requireCode(failure.Unavailable, err)
+
+		f.requireSuccess(f.admin.RemoveNode(f.ctx, lost.ID))
+		f.requireRebuiltTenant()
+		f.requireSuccess(f.admin.CreateTenant(f.ctx, "unused", adminapi.CreateRequest{}))
 	})
 }
 
 func TestLiveTenantKeepsItsNameIfOnlyNamesAreDeleted(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createCompactedTenant()
+		f.requireSuccess(f.admin.CreateTenant(f.ctx, "unrouted", adminapi.CreateRequest{}))
 		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix("name")...)
+		for _, machine := range f.Machines {
+			_, err := f.connect(machine).CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+			f.requireCode(failure.TenantExists, err)
+			f.requireSuccess(f.connect(machine).ExecuteSQL(f.ctx, "unrouted", "SELECT 1"))
+		}
+		require.NoError(f.t, f.checkEveryTxid())
+	})
+}
+
+func TestTenantOfASilentOwnerKeepsItsNameIfOnlyNamesAreDeleted(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createCompactedTenant()
+		require.NoError(f.t, f.executeThroughEveryNode("SELECT 1"))
+		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix("name")...)
+		defer f.owner.Pause()()
+		_, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+		f.requireCode(failure.TenantExists, err)
+		f.requireSuccess(f.admin.CreateTenant(f.ctx, "unused", adminapi.CreateRequest{}))
+	})
+}
+
+func TestUnroutedTenantOfASilentOwnerKeepsItsNameIfOnlyNamesAreDeleted(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		owner := f.connect(f.owner)
+		f.requireSuccess(owner.CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
+		f.requireSuccess(owner.MoveTenant(f.ctx, name, f.owner.ID))
+		time.Sleep(time.Second)
+		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix("name")...)
+		defer f.takeDown(f.owner)()
 		_, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
 		var violation error
-		if failure.CodeOf(err) != failure.TenantExists {
-			violation = fmt.Errorf("the creation gave %q, expected tenant_exists", fmt.Sprint(err))
+		if code := failure.CodeOf(err); code != failure.TenantExists && code != failure.Unavailable {
+			violation = fmt.Errorf("the creation gave %q, expected a refusal", fmt.Sprint(err))
 		}
 		knownbug.ExpectFailure(f.t, "n1506", `gave "<nil>"`, violation)
-		require.NoError(f.t, f.checkEveryTxid())
+	})
+}
+
+func TestNodeThatLoadsItsTenantsDoesNotDenyTheirLostNames(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createCompactedTenant()
+		released := make(chan struct{})
+		f.hook.Store(new(storeHook(func(machine *cluster.Machine, _, key string) {
+			if machine == f.owner && strings.HasPrefix(key, f.id.KeyPrefix()) {
+				<-released
+			}
+		})))
+		release := f.owner.KeepDown()
+		f.owner.Kill()
+		release()
+		time.Sleep(10 * time.Second)
+		require.Equal(f.t, f.owner.ID, f.readManifest().Owner.Stream.Node)
+		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix("n")...)
+		_, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+		close(released)
+		f.requireCode(failure.Unavailable, err)
+		f.requireRowCount(f.admin, 1)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,7 +19,7 @@ const reloadRecordMethod peer.Method[string, Record] = "reload_record"
 // RemoveNode records that the machine of node is gone for good. The node's next registration
 // or probe ends that.
 func (m *Membership) RemoveNode(ctx context.Context, node string) error {
-	record, err := m.FindNode(ctx, node)
+	record, err := m.findRecordToRemove(ctx, node)
 	if err != nil {
 		return err
 	}
@@ -40,6 +41,18 @@ func (m *Membership) RemoveNode(ctx context.Context, node string) error {
 	slog.Warn("an operator has declared a node gone", "removed_node", node)
 	m.announceRecordChange(ctx, node)
 	return nil
+}
+
+// findRecordToRemove is FindNode, but uses what this node remembers if the store has lost the record.
+func (m *Membership) findRecordToRemove(ctx context.Context, node string) (Record, error) {
+	record, err := m.FindNode(ctx, node)
+	isLost := err == nil && record.URL == "" || failure.CodeOf(err) == failure.NotFound
+	if !isLost || !slices.Contains(m.getRing(), node) {
+		return record, err
+	}
+	known := m.getMember(node).record
+	known.Node = node
+	return known, nil
 }
 
 func (m *Membership) checkUnreachable(ctx context.Context, record Record) error {

@@ -55,6 +55,7 @@ type Router struct {
 	storeLossAt atomic.Pointer[time.Time]
 
 	manifestRereads, locateCalls *rate.Limiter
+	unknownNameCalls             *rate.Limiter
 	indexReadInterval            time.Duration
 	unservedStreams              *expirable.LRU[chain.StreamID, *unservedStream]
 }
@@ -73,6 +74,7 @@ func NewRouter(membership *Membership, failoverTimeout time.Duration) *Router {
 		cache:             expirable.NewLRU[string, Location](routeCacheSize, nil, 0),
 		manifestRereads:   rate.NewLimiter(maxManifestRereadRate, maxManifestRereadRate),
 		locateCalls:       rate.NewLimiter(maxLocateCallRate, maxLocateCallRate),
+		unknownNameCalls:  rate.NewLimiter(maxUnknownNameCallRate, maxUnknownNameCallRate),
 		indexReadInterval: 2 * failoverTimeout,
 		unservedStreams:   expirable.NewLRU[chain.StreamID, *unservedStream](unservedStreamCapacity, nil, 0),
 	}
@@ -195,7 +197,11 @@ func (r *Router) findOwner(ctx context.Context, name string) (Location, error) {
 	case isInconclusive(err):
 		return Location{}, err
 	case err != nil:
-		if location, found, err := r.FindOwnerDuringRebuild(ctx, name); found || err != nil {
+		findOwner := r.FindOwnerDuringRebuild
+		if failure.CodeOf(err) == failure.TenantNotFound {
+			findOwner = r.findUnknownName
+		}
+		if location, found, err := findOwner(ctx, name); found || err != nil {
 			return location, err
 		}
 		return Location{}, err

@@ -57,6 +57,7 @@ func (r *Router) FindOwnerDuringRebuild(ctx context.Context, name string) (_ Loc
 	if !r.mayHaveLostNames(ctx) {
 		return Location{}, false, nil
 	}
+	r.membership.loadRecords(ctx, r.membership.getActiveRing())
 	askCtx, cancel := context.WithTimeout(ctx, watchProbeTimeout)
 	defer cancel()
 	answers := make(chan Location, 1)
@@ -88,9 +89,12 @@ func (r *Router) findLiveSuccessor(ctx context.Context, name string) (location L
 // mayServeTenants is false if the store shows that the stream of node has failed over or has ended empty.
 // It reads no manifest, since those may be lost.
 func (r *Router) mayServeTenants(ctx context.Context, node string) bool {
-	record := r.membership.getMember(node).record
-	if record.URL == "" {
-		return false // This node has never read its record.
+	record, err := r.membership.reloadRecord(ctx, node)
+	if err != nil {
+		record = r.membership.getMember(node).record
+	}
+	if record.Removed || record.Node == "" {
+		return !record.Removed
 	}
 	index, err := stream.ReadIndex(ctx, r.membership.store, record.Stream())
 	return err != nil || index.State != pack.StateAbandoned && (index.State != pack.StateSealed || hasAttachedTenant(index))

@@ -66,7 +66,7 @@ func checkNameIsFree(ctx context.Context, shared *host, request NameRequest) err
 		return err
 	}
 	waitForNodes := parallel.Start(func() (isServed bool, err error) {
-		_, isServed, err = shared.Router.FindOwnerDuringRebuild(ctx, request.Name)
+		_, isServed, err = shared.Router.FindLiveTenant(ctx, request.Name)
 		return isServed, err
 	})
 	current, err := catalog.ReadManifestOfNewName(ctx, shared.Store, request.Name)

@@ -2,10 +2,8 @@ package tenant
 
 import (
 	"context"
-	"strings"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -65,15 +63,4 @@ func handleMethod[Request, Response any](
 		}
 		return handler(manager, ctx, request)
 	})
-}
-
-func (m *Manager) locateTenant(_ context.Context, name string) (chain.TenantID, error) {
-	if tenant := m.FindByName(name); tenant != nil {
-		return tenant.id, nil
-	}
-	var id chain.TenantID
-	if text, isID := strings.CutPrefix(name, "id:"); isID && id.UnmarshalText([]byte(text)) == nil && m.host.registry.findByID(id) != nil {
-		return id, nil
-	}
-	return chain.TenantID{}, failure.Errorf(failure.NotOwner, "node %s does not serve tenant %q", m.host.Config.NodeID, name)
 }

@@ -119,7 +119,11 @@ func (t *Tenant) repairListings(ctx context.Context) {
 	var err error
 	if current.IsDeleted() {
 		var hasHeldName bool
-		if hasHeldName, err = catalog.RepairDeletedName(ctx, t.host.Store, current, t.hasHeldName.Load()); hasHeldName {
+		hasHeldName, err = catalog.RepairDeletedName(ctx, t.host.Store, current, t.hasHeldName.Load(), func() (bool, error) {
+			live, found, err := t.host.Router.FindLiveTenant(ctx, t.name)
+			return found && live.Tenant != t.id, err
+		})
+		if hasHeldName {
 			t.hasHeldName.Store(true)
 		}
 	}

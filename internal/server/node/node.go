@@ -289,6 +289,7 @@ func (n *node) addPeerRoutes(publicHandler *api.Handler) http.Handler {
 	n.membership.HandleProbes(peers, n.getProbeStatus)
 	n.membership.HandleAliasProbes(peers)
 	advanceMarkMethod.Handle(peers, n.advanceMark)
+	epochOutcomeMethod.Handle(peers, n.reportEpochOutcome)
 	n.packs.HandlePeers(peers)
 	tenant.HandlePeers(peers, n.getManager)
 	publicHandler.HandlePeers(peers)

@@ -75,6 +75,9 @@ func (n *node) joinAndServe(ctx context.Context, storePassed <-chan struct{}) er
 			n.current.Store(nil)
 			current.stop()
 			delay = -startupRetryInterval
+			if err := n.retryStartupStep(ctx, func(ctx context.Context) error { return n.recreateLostEpoch(ctx, current) }); err != nil {
+				return err
+			}
 			if err := n.waitUntilStoreMatches(ctx); err != nil {
 				return err
 			}

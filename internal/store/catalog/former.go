@@ -33,10 +33,17 @@ func recordFormerTenant(ctx context.Context, store objectstore.Store, name strin
 // RepairDeletedName writes the binding or the former tenant's record through which a name finds deleted, if that is
 // lost or an earlier release wrote none. A refused creation gets neither. So the call needs evidence that deleted has
 // held its name: isKnownHolder, or what the store still shows. It reports whether it had such evidence.
+// hasLiveSuccessor reports whether a node serves another tenant under the name, whose binding may be lost too.
 func RepairDeletedName(
 	ctx context.Context, store objectstore.Store, deleted *manifest.Manifest, isKnownHolder bool,
-) (hasHeldName bool, _ error) {
+	hasLiveSuccessor func() (bool, error),
+) (hasHeldName bool, err error) {
 	name, id := deleted.Name, deleted.Tenant
+	defer func() {
+		if hasHeldName {
+			err = cmp.Or(err, recordReservedName(ctx, store, name, id))
+		}
+	}()
 	if isFormer, err := isFormerTenant(ctx, store, name, id); err != nil || isFormer {
 		return isKnownHolder || isFormer, err
 	}
@@ -49,7 +56,11 @@ func RepairDeletedName(
 			return false, err
 		}
 	}
-	if err = BindNameIfNewest(ctx, store, name, id); failure.CodeOf(err) == failure.TenantExists {
+	isReplaced, err := hasLiveSuccessor()
+	if err == nil && !isReplaced {
+		err = BindNameIfNewest(ctx, store, name, id)
+	}
+	if isReplaced || failure.CodeOf(err) == failure.TenantExists {
 		err = recordFormerTenant(ctx, store, name, id)
 	}
 	return true, err

@@ -1,0 +1,28 @@
+package stream
+
+import (
+	"context"
+	"errors"
+
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+// RecreateEndedIndex replaces a lost index after Run has returned, and leaves the epoch recovering. The caller
+// has established that no later epoch exists. isAbandoned states that the lost index recorded an abandonment.
+func (w *Writer) RecreateEndedIndex(ctx context.Context, isAbandoned bool) error {
+	stored, index := w.getStoredIndex(), w.Index()
+	index.State, index.Replicas = pack.StateRecovering, stored.Replicas
+	if isAbandoned {
+		marker := pack.Index{State: pack.StateAbandoned, Epoch: index.Epoch}
+		if _, err := w.store.Put(ctx, pack.AbandonmentKey(w.id), marker.Encode(), objectstore.PutOptions{}); err != nil {
+			return err
+		}
+	}
+	_, err := register.Recreate(ctx, w.store, pack.IndexKey(w.id), stored.value, index.Encode())
+	if errors.Is(err, register.ErrConflict) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,130 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/control/tenant"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+// An owner that is fenced while its bucket is emptied has its index and manifests only in memory, and the
+// store no longer shows what followed the fence. The other nodes do, so it asks them before it writes anything.
+
+const (
+	epochOutcomeMethod peer.Method[epochOutcomeRequest, epochOutcome] = "epoch-outcome"
+
+	manifestRecreationConcurrency = 32
+)
+
+type epochOutcomeRequest struct {
+	Stream  chain.StreamID
+	Epoch   uint64
+	Tenants tenant.ManifestVersions
+}
+
+// epochOutcome is what one node knows of the time after an epoch of another.
+type epochOutcome struct {
+	// IsContinued is set if this node's store has the index, or another process has begun a later epoch.
+	IsContinued bool
+	// IsAbandoned is set while this node may claim tenants from a cached index.
+	IsAbandoned bool
+	// TakenTenants have had a later owner.
+	TakenTenants []chain.TenantID
+}
+
+func (n *node) reportEpochOutcome(ctx context.Context, request epochOutcomeRequest) (outcome epochOutcome, _ error) {
+	if _, err := stream.ReadIndex(ctx, n.store, request.Stream); !stream.IsIndexLost(err) {
+		return epochOutcome{IsContinued: true}, err
+	}
+	outcome.IsContinued = n.replication.KnowsLaterEpoch(request.Stream, request.Epoch)
+	// These checks have the order of the steps of a claim, so none passes unseen.
+	cached, _ := n.packs.ReadAbandonedIndex(ctx, request.Stream)
+	outcome.IsAbandoned = cached != nil
+	if manager := n.binding.tenants.Load(); manager != nil && manager.IsAcquiringAny(request.Tenants) {
+		return outcome, failure.Errorf(failure.Unavailable, "node %s may be claiming a tenant of stream %s", n.config.NodeID, request.Stream)
+	}
+	for id, version := range n.binding.listManifestVersions(n.binding.getState()) {
+		if last, isListed := request.Tenants[id]; isListed && version.OwnershipEpoch > last.OwnershipEpoch {
+			outcome.TakenTenants = append(outcome.TakenTenants, id)
+		}
+	}
+	return outcome, nil
+}
+
+// recreateLostEpoch writes the records of the stopped incarnation ended again, if the store has lost its index.
+func (n *node) recreateLostEpoch(ctx context.Context, ended *incarnation) error {
+	request := epochOutcomeRequest{Stream: ended.writer.ID(), Epoch: ended.writer.Epoch(), Tenants: tenant.ManifestVersions{}}
+	if _, err := stream.ReadIndex(ctx, n.store, request.Stream); !stream.IsIndexLost(err) {
+		return err
+	}
+	manifests := slices.DeleteFunc(ended.tenants.ListLastManifests(), func(last *catalog.Versioned) bool {
+		return last.Manifest.Owner.Stream != request.Stream
+	})
+	for _, last := range manifests {
+		request.Tenants[last.Manifest.Tenant] = last.GetVersion()
+	}
+	stored, err := n.membership.ReadOwnRecord(ctx)
+	if err != nil || stored.RegistrationID != "" && stored.RegistrationID != n.membership.Self().RegistrationID {
+		return err // checkStore refuses the store of another cluster.
+	}
+	outcomes, err := cluster.CallPossibleOwners(ctx, n.router, epochOutcomeMethod, request)
+	if err != nil {
+		return fmt.Errorf("the store has lost stream %s, and only the other nodes know whether they have taken its tenants. "+
+			"Do not restart this node; if another is gone for good, run `bilberry node remove` for it: %w", request.Stream, err)
+	}
+	isAbandoned := false
+	for _, outcome := range outcomes {
+		if outcome.IsContinued {
+			return nil
+		}
+		isAbandoned = isAbandoned || outcome.IsAbandoned || len(outcome.TakenTenants) > 0
+		manifests = slices.DeleteFunc(manifests, func(last *catalog.Versioned) bool {
+			return slices.Contains(outcome.TakenTenants, last.Manifest.Tenant)
+		})
+	}
+	slog.Error("the store has lost an ended epoch, which is rewritten from memory", "stream", request.Stream, "abandoned", isAbandoned)
+	n.router.ReportStoreLoss()
+	if _, err := n.membership.Register(ctx, func(*cluster.Record) {}); err != nil {
+		return err
+	}
+	if err := errors.Join(n.membership.RegisterAlias(ctx), n.recreateManifests(ctx, manifests)); err != nil {
+		return err
+	}
+	return n.retryStartupStep(ctx, func(ctx context.Context) error { return n.sealLostEpoch(ctx, ended, isAbandoned) })
+}
+
+// sealLostEpoch ends the epoch at its last durable frame. A lost seal covered that, and a successor may have reused later txids.
+func (n *node) sealLostEpoch(ctx context.Context, ended *incarnation, isAbandoned bool) error {
+	id, epoch := ended.writer.ID(), ended.writer.Epoch()
+	n.replication.WithholdOwnLog(id, epoch)
+	if err := ended.writer.RecreateEndedIndex(ctx, isAbandoned); err != nil {
+		return err
+	}
+	return n.replication.SealFromOwnLog(ctx, id, epoch, max(ended.leader.DurableOffset(), ended.writer.GetScannedOffset()))
+}
+
+func (n *node) recreateManifests(ctx context.Context, manifests []*catalog.Versioned) error {
+	var group errgroup.Group
+	group.SetLimit(manifestRecreationConcurrency)
+	for _, last := range manifests {
+		group.Go(func() error {
+			if _, err := catalog.RecreateManifest(ctx, n.store, last, last.Manifest); !errors.Is(err, register.ErrConflict) {
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
