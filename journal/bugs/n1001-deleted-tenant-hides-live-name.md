@@ -6,6 +6,6 @@
 
 **Cause:** The deleted tenant rewrote the name first, and the nodes were asked only about an absent name.
 
-**Fix:** Routes, creations and the admission to a deleted tenant also ask them if the name refers to a deleted tenant. Each of these costs two more GETs for such a name. A first version exceeded the route's 5 s on a slow store, so the route's check gets half of the remaining time, and the admission decides. Commands with `--store` ask no node, and see the deleted tenant until the live one's owner has rebuilt.
+**Fix:** Routes, creations and the admission to a deleted tenant also ask them if the name refers to a deleted tenant. Each of these costs two more GETs for such a name. A first version exceeded the route's 5 s on a slow store, so the route's check gets half of the remaining time, and the admission decides. For commands with `--store`, see [s62](s62-deleted-tenant-rewrites-a-live-name.md).
 
 **Test:** `TestDeletedTenantDoesNotHideALiveOneWhileAnEmptiedBucketIsRebuilt` in `test/lifecycle`.

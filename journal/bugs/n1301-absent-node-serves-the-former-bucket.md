@@ -6,6 +6,10 @@
 
 **Cause:** Since the fix of [n502](n502-copy-blocks-restart.md), a starting node ignored every peer whose `store_url` had changed, even one that had completed the move. One run of `ad6a748` failed too, perhaps because the node had recorded no peers yet.
 
-**Fix:** A data directory keeps its location ids across a move, and presents them once it has joined at the new URL. The returning node then waits, as for any former peer on another store. No cost. Still open: if it starts while the whole cluster is down, nothing stops it, and it then blocks the others until it is stopped.
+**Fix:** A data directory keeps its location ids across a move, and presents them once it has joined at the new URL. The returning node then waits, as for any former peer on another store.
 
-**Test:** `TestNodeThatMissedAMoveWaitsAtTheFormerStoreURL` in `internal/server/node`. `TestNodeThatMissedAMoveWaitsWhileTheMovedClusterIsDown` is expected to fail.
+While the moved cluster is down, the former bucket is the only evidence. A move needs the consent of every node that is neither removed nor failed over. So a node that is one of the two waits, before it registers or begins a stream, until a node that is neither answers on its store (`control/cluster/missed_move.go`). An answer from any recorded peer would not do, since two absent nodes answer each other. The cost: one more index read at each start and fence, and such a node waits if it starts before all the others. It does not wait for a single silent node, which may be a lost machine.
+
+Two cases stay open: only one of the former nodes has moved, or an empty disk gave the consent under the absent node's id. That node's disk, the former bucket and the network are then exactly as after a stop in which the silent machines were lost or not started yet, and it must serve. A marker in the former bucket would tell them apart, but a rehearsal on cloned disks would write it too, and so stop the original (O13).
+
+**Test:** `missed_move_test.go` in `internal/server/node`. `TestNodeWaitsAfterAMoveThatLeftNoEvidence` is expected to fail.

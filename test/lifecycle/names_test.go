@@ -198,10 +198,15 @@ func TestNameThatLostBothCopiesSurvivesTheFailoverOfItsTenant(t *testing.T) {
 func TestTenantWhoseNameWasTakenIsNeitherServedNorDeleted(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(3)
+		for _, machine := range f.Machines[1:] {
+			f.takeDown(machine)() // A cached route would keep the name taken, and so would an answer of the owner.
+		}
+		time.Sleep(10 * time.Second)
+		bringBack := f.takeDown(f.owner)
 		f.deleteRegister(catalog.NameKey(name))
 		f.damageObjects(emulator.DamageDelete, catalog.HolderKey(name))
 		f.requireSuccess(f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
-		f.takeDown(f.owner)()
+		bringBack()
 		time.Sleep(5 * time.Second)
 
 		require.NotEqual(f.t, f.id, f.requireOneTenant())

@@ -145,10 +145,19 @@ func TestFailedOverNodesStartAfterTheLossOfTheLastNode(t *testing.T) {
 	startNodes(absent...)
 }
 
-// To the absent node, this is the same as TestFailedOverNodesStartAfterTheLossOfTheLastNode.
-func TestNodeThatMissedTheMoveOfASingleNodeWaits(t *testing.T) {
-	moved, absent := stopClusterInTwoSteps(t, 1, 1, 0, failNodeOver)
-	moveStoppedCluster(moved)
-	absent[0].start()
-	knownbug.ExpectFailure(t, "n1301", "serves the former bucket", absent[0].checkWaitsForCluster())
+// To the absent node, each case is the same as the loss of the other machine.
+func TestNodeWaitsAfterAMoveThatLeftNoEvidence(t *testing.T) {
+	t.Parallel()
+	t.Run("one node has moved", func(t *testing.T) {
+		moved, absent := stopClusterInTwoSteps(t, 1, 1, 0, failNodeOver)
+		moveStoppedCluster(moved)
+		absent[0].start()
+		knownbug.ExpectFailure(t, "n1301", "serves the former bucket", absent[0].checkWaitsForCluster())
+	})
+	t.Run("an empty disk has agreed", func(t *testing.T) {
+		moved, absent := moveBucketWithoutNode(t)
+		moved.stop()
+		absent.start()
+		knownbug.ExpectFailure(t, "n1301", "serves the former bucket", absent.checkWaitsForCluster())
+	})
 }
