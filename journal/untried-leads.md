@@ -8,9 +8,7 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | SQL | A misspelled query parameter of a SQL route is ignored. An open past point reports damage to the former tenant object after a move away and back. |
 | Failover | `CanServeWithout` tests the store only with a read, so a drain might fence an owner as a write-only outage begins. An owner that cannot connect outward may take 34 s to fail over. Above 13 nodes, a node that registers again may stay removed for those that are not its neighbours. |
 | Accepted loss | A gap from before format 3 lacks the fields of n1102 and n1104. A returning disk retires a gap's records even after their recovery, which may block a drain. With two erased disks and damaged packs, published txids were retired once, probably by n605. |
-| Emptied bucket | `--store` commands see a deleted predecessor until the live owner has rebuilt its name. A node that is still loading its tenants may deny their names. |
-| Emptied bucket | Name lookups share 200 calls a second, so on 400 nodes healthy ones may count as silent. |
-| Bucket copies | A running rehearsal under other node ids that has restarted may let the original nodes join its copy. A young cluster may not have recorded all its peers. |
+| Emptied bucket | Name lookups share 200 calls a second, so on 400 nodes healthy ones may count as silent. By the code, that gives `unavailable` and no wrong answer. |
 | Held objects | The time of their last scrub resets at each start, so one that is due during downtime may wait another week (C10). A fork's `lost` once stayed stale after its source's object or archive had returned; two attempts to reproduce that failed. |
 | Upgrade | One mixed cluster ended `degraded`, with a retired log that a truncated segment kept. |
 
