@@ -9,7 +9,6 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Failover | `CanServeWithout` tests the store only with a read, so a drain might fence an owner as a write-only outage begins. An owner that cannot connect outward may take 34 s to fail over. Above 13 nodes, a node that registers again may stay removed for those that are not its neighbours. |
 | Accepted loss | A gap from before format 3 lacks the fields of n1102 and n1104. A returning disk retires a gap's records even after their recovery, which may block a drain. With two erased disks and damaged packs, published txids were retired once, probably by n605. |
 | Emptied bucket | Name lookups share 200 calls a second, so on 400 nodes healthy ones may count as silent. By the code, that gives `unavailable` and no wrong answer. |
-| Held objects | The time of their last scrub resets at each start, so one that is due during downtime may wait another week (C10). A fork's `lost` once stayed stale after its source's object or archive had returned; two attempts to reproduce that failed. |
 | Upgrade | One mixed cluster ended `degraded`, with a retired log that a truncated segment kept. |
 
 No tester ran clock steps on real processes, SeaweedFS under load, or a rotation of secrets or certificates.
