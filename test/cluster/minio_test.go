@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -55,6 +56,11 @@ func startMinIOInRegion(t *testing.T, region string, environment ...string) minI
 	require.EventuallyWithT(t, func(collect *assert.CollectT) {
 		_, err := store.Put(t.Context(), "ready", nil, objectstore.PutOptions{})
 		assert.NoError(collect, err)
+		// MinIO accepts every region until it has loaded its settings.
+		response, err := http.Head("http://" + address + "/bucket")
+		require.NoError(collect, err)
+		assert.NoError(collect, response.Body.Close())
+		assert.Equal(collect, region, response.Header.Get("X-Amz-Bucket-Region"))
 	}, waitTimeout, 100*time.Millisecond)
 	return server
 }

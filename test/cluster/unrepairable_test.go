@@ -26,11 +26,12 @@ func (f *fixture) destroyLatestPoint() (owner *devcluster.Process, intact export
 	latest := f.insertRow("shop", 100)
 	f.syncTenant("shop")
 	owner, _ = f.findOwner("shop")
+	f.refuseUploads("streams/" + owner.ID + "/") // No failover can seal the stream before the damage.
 	require.NoError(f.t, errors.Join(owner.Kill(), owner.EraseDisk()))
 	objects := f.requireExactRestore("shop", latest).Objects
 	key = objects[len(objects)-1].Key
-	f.refuseUploads(key) // The log replicas would write the pack again.
 	require.NoError(f.t, f.Emulator.Damage(f.t.Context(), emulator.Damage{Key: key, Action: emulator.DamageDelete}))
+	f.refuseUploads(key) // The log replicas would write the pack again.
 	return owner, intact, key
 }
 

@@ -242,7 +242,35 @@ func checkCancelledContext(t *testing.T, store objectstore.Store) {
 	assert.ErrorIs(t, err, context.Canceled)
 }
 
+// keyTrackingStore records whether the last call for each key was a successful deletion.
+type keyTrackingStore struct {
+	objectstore.Store
+	isDeleted sync.Map
+}
+
+func (s *keyTrackingStore) Put(ctx context.Context, key string, data []byte, options objectstore.PutOptions) (string, error) {
+	defer s.isDeleted.Store(key, false)
+	return s.Store.Put(ctx, key, data, options)
+}
+
+func (s *keyTrackingStore) Delete(ctx context.Context, keys ...string) error {
+	err := s.Store.Delete(ctx, keys...)
+	for _, key := range keys {
+		s.isDeleted.Store(key, err == nil)
+	}
+	return err
+}
+
 func checkStartUpCheck(t *testing.T, store objectstore.Store) {
-	require.NoError(t, objectstore.CheckRequirements(t.Context(), store))
-	assert.Empty(t, listKeys(t, store, "", ""))
+	tracked, keyCount := &keyTrackingStore{Store: store}, 0
+	require.NoError(t, objectstore.CheckRequirements(t.Context(), tracked))
+	for key, isDeleted := range tracked.isDeleted.Range {
+		assert.Equal(t, true, isDeleted, "%s was not deleted", key)
+		keyCount++
+	}
+	assert.Positive(t, keyCount)
+	// An attempt of a PUT that the client has replaced can take effect after the deletion.
+	if client, isClient := store.(*objectstore.Client); !isClient || client.Stats().Hedges+client.Stats().Retries == 0 {
+		assert.Empty(t, listKeys(t, store, "", ""))
+	}
 }
