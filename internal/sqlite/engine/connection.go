@@ -70,11 +70,14 @@ func (s *Session) openConnection(allowance resource.Allowance) (opened *connecti
 		return nil, err
 	}
 	c.schemaTxid = c.files.main.pinView()
-	heapLimit := sqlite3.WithMaxMemory(context.Background(), database.options.Limits.MemoryBytes)
+	heapLimit := sqlite3.WithMaxMemory(context.Background(), min(database.options.Limits.MemoryBytes+stackAllocationBytes, maxMemoryBytes))
 	if c.sqlite, err = sqlite3.OpenContext(heapLimit, "file:"+mainFileName+"?vfs="+c.files.name); err != nil {
 		return nil, c.translateError(err)
 	}
 	c.files.watchdog.attachHeap(c.sqlite)
+	if err := c.files.watchdog.enlargeStack(c.sqlite); err != nil {
+		return nil, err
+	}
 	s.watchConnection(c)
 	if err = c.configure(); err == nil {
 		c.header, err = c.readHeader()

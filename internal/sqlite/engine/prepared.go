@@ -220,6 +220,7 @@ func (c *connection) finishStatement(hasKeptChanges bool) {
 		finalizeStatement(statement.sqlite)
 	}
 	c.sqlite.SetInterrupt(context.Background())
+	c.files.watchdog.recordStackUse()
 	c.isolateState(hasKeptChanges)
 	c.current, c.files.cause, c.commitError = nil, nil, nil
 	c.files.main.hasFailedRead = false

@@ -15,6 +15,9 @@ func RunStandalone(ctx context.Context, sqlite *sqlite3.Conn, action func() erro
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	var w watchdog
 	w.attachHeap(sqlite)
+	if err := w.enlargeStack(sqlite); err != nil {
+		return err
+	}
 	defer w.restoreHeap()
 	running, finish := context.WithCancel(context.WithoutCancel(ctx))
 	defer finish()

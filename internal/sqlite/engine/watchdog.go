@@ -31,6 +31,7 @@ type watchdog struct {
 	abortCause error             // not nil once the heap is revoked
 
 	meter     heapMeter
+	stack     sqliteStack
 	yields    yieldMeter
 	isWaiting bool // for a core, a page or the write lock
 }
