@@ -99,10 +99,14 @@ func (s *Session) recordDrop(table string) error {
 		return err
 	case len(children) > 0:
 		s.transaction.tableChanges.add(table, tableDropped)
-	case !c.current.writesTemp: // A temporary table may have unlisted children.
+	case c.current.writesTemp:
+		children, err = c.queryInternal(`SELECT 1 FROM temp.sqlite_schema t, pragma_foreign_key_list(t.name, 'temp') k
+			WHERE t.type = 'table' AND k."table" = ` + name + ` COLLATE NOCASE LIMIT 1`)
+	}
+	if err == nil && len(children) == 0 {
 		c.resumeForeignKeys() // Only an enforced drop clears the table's own deferred violations.
 	}
-	return nil
+	return err
 }
 
 // checkRebuild precedes the commit of a transaction. SQLite only counts deferred violations, and after

@@ -208,6 +208,10 @@ func (c *connection) run(output RowWriter) error {
 	// A RELEASE whose commit fails discards the changes, but SQLite leaves the transaction open.
 	statement.hasUndefinedEffect = c.isAborting || wasWriting && c.files.main.transaction == nil
 	c.isAborting = false
+	if statement.keyword == keywordSchema && c.files.main.transaction != nil && c.files.cause == nil && !c.sqlite.GetAutocommit() {
+		// SQLite keeps the changed schema in memory if it undoes only the statement.
+		_ = c.refreshSchema() // a failure discards the connection
+	}
 	return err
 }
 
