@@ -46,6 +46,9 @@ func (s *Session) Describe(ctx context.Context, sql string) (description Descrip
 	if err := checkText(sql); err != nil {
 		return description, err
 	}
+	if _, mode := parsePrefix(sql); mode == beginReadOnly {
+		sql = "BEGIN" + skipDeferredBegin(sql) // SQLite lacks READONLY.
+	}
 	call := execution{session: s, statement: &Statement{SQL: sql}}
 	err = s.runGuarded(ctx, EffectRead, func(ctx context.Context) error {
 		description, err = call.describe(ctx)
