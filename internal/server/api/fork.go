@@ -104,7 +104,7 @@ func (h *Handler) serveFork(c *call, source Tenant) error {
 	if request.Lifetime != 0 {
 		body.ExpiresIn = request.Lifetime.String() // The client's text has no bound on its length.
 	}
-	return h.runOperation(c, func(ctx context.Context) (any, error) {
+	return h.runOperationOnce(c, func(ctx context.Context) (any, error) {
 		var result adminapi.ForkResult
 		details := auditDetails{"request": body}
 		err := h.auditLog.runAudited(c, details, func() (err error) {

@@ -59,7 +59,8 @@ func (o *operation) isVisibleTo(identity auth.Identity) bool {
 
 // operationTable holds the running operations of a node and the most recently finished ones.
 type operationTable struct {
-	node string
+	node     string
+	attempts *attemptTable
 
 	mutex      sync.Mutex
 	operations map[string]*operation
@@ -69,7 +70,7 @@ type operationTable struct {
 }
 
 func newOperationTable(node string) *operationTable {
-	return &operationTable{node: node, operations: map[string]*operation{}, finishedCounts: map[scope]int{}}
+	return &operationTable{node: node, attempts: newAttemptTable(), operations: map[string]*operation{}, finishedCounts: map[scope]int{}}
 }
 
 // getOperationNode returns the id of the node that runs an operation, which is part of the operation's id.

@@ -88,7 +88,7 @@ func (h *Handler) serveReplacement(
 	if err != nil {
 		return err
 	}
-	return h.runOperation(c, func(ctx context.Context) (any, error) {
+	return h.runOperationOnce(c, func(ctx context.Context) (any, error) {
 		var result adminapi.RestoreResult
 		details := auditDetails{"request": body}
 		err := h.auditLog.runAudited(c, details, func() error {

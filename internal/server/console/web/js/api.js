@@ -30,11 +30,13 @@ export function hasErrorCode(error, ...codes) {
  */
 export async function callApi(path, { method, query, body, signal } = {}) {
   let response, result;
+  // The browser may send a POST twice. The id lets the node recognize that.
+  const attemptId = crypto.getRandomValues(new Uint32Array(4)).join("-");
   try {
     response = await fetch(`api/${path}${query ? `?${new URLSearchParams(query)}` : ""}`, {
       method,
       body: JSON.stringify(body),
-      headers: method === "POST" ? { "Content-Type": "application/json", Prefer: "respond-async" } : {},
+      headers: method === "POST" ? { "Content-Type": "application/json", Prefer: `respond-async, attempt=${attemptId}` } : {},
       signal: AbortSignal.any([AbortSignal.timeout(requestTimeout), ...(signal ? [signal] : [])]),
     });
     result = await response.json();
@@ -46,6 +48,9 @@ export async function callApi(path, { method, query, body, signal } = {}) {
   signal?.throwIfAborted();
   clockOffset = Date.parse(response.headers.get("Date") ?? "") - Date.now() || 0;
   if (response.status === 401) dispatchEvent(new Event("sessionend"));
+  if (!response.ok && typeof result?.code !== "string") {
+    throw new ApiError({ code: "outcome_unknown", message: `the response, with HTTP status ${response.status}, is not from a node` });
+  }
   if (!response.ok) throw new ApiError(result);
   return result;
 }
