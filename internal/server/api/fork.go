@@ -148,6 +148,11 @@ func (h *Handler) forkLocally(ctx context.Context, request ForkRequest) (adminap
 }
 
 func (h *Handler) forkForPeer(ctx context.Context, request ForkRequest) (adminapi.ForkResult, error) {
+	end, ok := h.running.transfers.Admit()
+	if !ok {
+		return adminapi.ForkResult{}, failure.Errorf(failure.NotOwner, "node %s is stopping", h.options.Config.NodeID)
+	}
+	defer end()
 	caller := scope{name: request.SourceName}
 	if share := request.Creator.Share; share.Name != "" {
 		caller = scope{name: share.Name, tenant: share.Tenant, isToken: true}

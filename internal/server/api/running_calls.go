@@ -19,7 +19,7 @@ const (
 )
 
 // transferEndpoints may read a whole database, so query_timeout does not bound them.
-var transferEndpoints = []string{"export", "download", "fork", "restore", "reset"}
+var transferEndpoints = []string{"export", "download", "fork", "restore", "reset", "verify", "snapshot", "compact", "move"}
 
 // runningCalls holds the calls that began before the node was told to stop.
 type runningCalls struct{ transfers, others *task.Group }
@@ -31,7 +31,8 @@ func newRunningCalls() runningCalls {
 // addCall returns the function to call when c has ended.
 func (r runningCalls) addCall(c *call) (end func()) {
 	group := r.others
-	if slices.Contains(transferEndpoints, c.endpoint.name) || c.isImport() {
+	// query_timeout bounds each statement of a SQL request, but not their number.
+	if slices.Contains(transferEndpoints, c.endpoint.name) || c.isImport() || c.endpoint.body == hranaBody {
 		group = r.transfers
 	}
 	if end, ok := group.Admit(); ok {
