@@ -49,9 +49,11 @@ var driverOptions = []string{
 // checkSQLQuery refuses the parameters that select a state on other routes, and any
 // whose value may be a txid or a time. Drivers may pass on others from their URL.
 func (c *call) checkSQLQuery() error {
-	startsWithDigit := func(value string) bool { return value != "" && value[0] >= '0' && value[0] <= '9' }
-	for name, values := range c.request.URL.Query() {
-		mayBePoint := slices.ContainsFunc(values, startsWithDigit) && !slices.Contains(driverOptions, strings.ToLower(name))
+	// url.ParseQuery would drop a pair whose value is malformed.
+	for pair := range strings.SplitSeq(strings.ReplaceAll(c.request.URL.RawQuery, ";", "&"), "&") {
+		name, value, _ := strings.Cut(pair, "=")
+		name, _ = url.QueryUnescape(name) // A malformed name is judged by its value.
+		mayBePoint := value != "" && value[0] >= '0' && value[0] <= '9' && !slices.Contains(driverOptions, strings.ToLower(name))
 		if mayBePoint || slices.Contains([]string{"txid", "timestamp", "expected_id"}, strings.ToLower(name)) {
 			return failure.Errorf(failure.InvalidRequest,
 				"query parameter %q does not apply to SQL; to read a past point, use the path /db/NAME@POINT/", name)

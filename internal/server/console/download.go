@@ -2,6 +2,7 @@ package console
 
 import (
 	"net/http"
+	"net/url"
 	"strconv"
 )
 
@@ -13,10 +14,11 @@ const downloadCookieSeconds = 3600
 func signalDownloadStatus(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		request = request.Clone(request.Context())
-		query := request.URL.Query()
+		query, err := url.ParseQuery(request.URL.RawQuery)
 		cookieName := "bilberry_download_" + query.Get("request_id")
-		query.Del("request_id")
-		request.URL.RawQuery = query.Encode()
+		if query.Del("request_id"); err == nil { // Otherwise query may lack the point, and the API refuses the original.
+			request.URL.RawQuery = query.Encode()
+		}
 		// The page reads an error response from its frame.
 		writer.Header().Set("Content-Security-Policy", sharedPolicy+"frame-ancestors 'self'")
 		next.ServeHTTP(&statusCookieWriter{ResponseWriter: writer, cookieName: cookieName}, request)

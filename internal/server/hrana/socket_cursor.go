@@ -46,7 +46,7 @@ func (c *socketCursor) hasEntries() bool {
 
 // explainFetchError keeps a driver, which reports err as that of the whole batch, from repeating the batch's writes.
 func (c *socketCursor) explainFetchError(err error) error {
-	if code := failure.CodeOf(err); !c.mayHaveCommitted || code == failure.Unauthorized || code == failure.Forbidden {
+	if !c.mayHaveCommitted {
 		return err
 	}
 	return failure.Errorf(failure.OutcomeUnknown, "the batch has run, but its results are not available: %s", err.Error())
