@@ -24,7 +24,7 @@ func (t *Tenant) OpenPastSession(ctx context.Context, point chain.Point) (*engin
 			return nil, markTransient(err)
 		}
 	}
-	key := pastsql.Key{Owner: t.share, Tenant: t.id, Point: point.String()}
+	key := pastsql.Key{Owner: t.share, Tenant: t.id, Point: point.String(), Opener: t.getBackup()}
 	return t.host.pastPoints.OpenSession(ctx, key, func(ctx context.Context) (*pastsql.Database, error) {
 		return t.openPastDatabase(ctx, point)
 	})

@@ -29,6 +29,8 @@ type Key struct {
 	Owner  resource.Owner
 	Tenant chain.TenantID
 	Point  string
+	// Opener is a pointer to the object that the Database calls back. A tenant that is loaded again has another.
+	Opener any
 }
 
 // OpenFunc opens the Database of a Key. It may outlast the request that needed it.
