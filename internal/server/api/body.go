@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/server/hrana"
 )
 
 const (
@@ -116,6 +117,9 @@ func (h *Handler) readBody(c *call) (err error) {
 
 func (h *Handler) bufferSQLBody(c *call) error {
 	limit, length := h.options.Config.MaxRequestBytes, c.request.ContentLength
+	if c.fromPeer && c.endpoint.sqlFormat == nil {
+		limit += hrana.MaxForwardingBytes
+	}
 	if length > limit {
 		return newTooLargeError(limit)
 	}

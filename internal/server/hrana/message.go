@@ -62,6 +62,9 @@ func (m *Message) resolveStoredSQL(stored map[int32]string) {
 	}
 }
 
+// MaxForwardingBytes bounds what Encode adds to a message: stored SQL, its ids and a baton.
+const MaxForwardingBytes = maxStoredSQLBytes + 64<<10
+
 // Encode returns the body for ServeForwardedMessage on another node.
 func (m *Message) Encode() []byte {
 	body := append(make([]byte, 0, len(m.data)+256), byte(m.encoding))
