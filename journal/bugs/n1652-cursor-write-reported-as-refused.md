@@ -6,4 +6,6 @@
 
 **Cause:** The fix of [e504](e504-cursor-outlives-token.md) exempted a refused token from `outcome_unknown`.
 
-**Fix:** Open.
+**Fix:** Every failed fetch of a batch with a write gives `outcome_unknown`. Cost: the refusal of the token shows only in the message.
+
+**Test:** `TestRefusedFetchOfACommittedCursorHasAnUnknownOutcome` in `internal/server/api`.

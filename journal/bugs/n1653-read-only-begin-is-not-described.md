@@ -6,4 +6,6 @@
 
 **Cause:** The engine parses that statement itself when it runs, but passed its description to SQLite.
 
-**Fix:** Open.
+**Fix:** It is described as a plain `BEGIN`. No cost.
+
+**Test:** `TestReadOnlyBeginIsDescribed` in `internal/sqlite/engine`.

@@ -6,4 +6,6 @@
 
 **Cause:** The fix of [n1509](n1509-stop-interrupts-a-long-restore.md) listed five routes. Every other request still got the time of one statement.
 
-**Fix:** Open.
+**Fix:** SQL requests and those four calls get the 5 minutes of a transfer. Cost: a long script, a statement with a longer timeout, or a call that waits for the store can delay a stop that long.
+
+**Test:** `TestStopWaitsForCallsThatTheQueryTimeoutDoesNotBound` in `internal/server/api`.

@@ -6,4 +6,6 @@
 
 **Cause:** Only public calls counted as running. That node gets the fork as a call between nodes.
 
-**Fix:** Open.
+**Fix:** A placed fork counts as a transfer. A stopping node refuses new ones, and the caller tries another node. Cost: such a fork can delay a stop by 5 minutes.
+
+**Test:** `TestStoppingNodeFinishesAPlacedForkAndRefusesTheNext` in `internal/server/api`.

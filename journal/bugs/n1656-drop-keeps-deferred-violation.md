@@ -6,4 +6,6 @@
 
 **Cause:** The fix of [e622](e622-drop-kept-deferred-violations.md) took every drop that writes the temporary database for that of a parent.
 
-**Fix:** Open.
+**Fix:** Such a drop suspends foreign keys only if a temporary table refers to its name. Cost: one query of the temporary schema.
+
+**Test:** `TestDropThatWritesTheTemporaryDatabaseClearsDeferredViolations` in `internal/sqlite/engine`.

@@ -6,4 +6,6 @@
 
 **Cause:** The owner applied the limit to the forwarded form, which also has the baton and the stored SQL.
 
-**Fix:** Open.
+**Fix:** The limit of a forwarded message includes the most that forwarding adds. No cost.
+
+**Test:** `TestMessageWithinTheLimitRunsThroughEveryNode` in `internal/server/api`.

@@ -6,4 +6,8 @@
 
 **Cause:** Chromium repeats a POST by itself if a reused connection closes without a reply. The page also took any JSON error for that of a node.
 
-**Fix:** Open.
+**Fix:** The console sends a random `attempt` in its `Prefer` header. The owner answers a repetition of a fork, restore or reset with the operation that it has started. An error without a code has an unknown outcome. Cost: a table of 4,096 attempts on each node.
+
+**Still open:** The table is in memory, so a repetition runs again if the owner also restarts or changes between the two requests. Covering that needs the attempt in the manifest, which was not tried.
+
+**Test:** `TestRepeatedAttemptStartsOneOperation` in `internal/server/api`; `TestRestoreHasAnAttemptIDAndAnUnknownOutcomeAfterAGatewayError` in `test/console`. `TestRepeatedAttemptStartsOneOperationAcrossOwners` is expected to fail.

@@ -6,4 +6,6 @@
 
 **Cause:** SQLite keeps the changed schema in memory when it undoes only a statement, and the connection returned to the pool.
 
-**Fix:** Open.
+**Fix:** After a schema statement has failed inside a write transaction, the engine makes SQLite validate its schema. No cost.
+
+**Test:** `TestFailedAlterTableLeavesNoColumnInThePooledConnection` in `internal/sqlite/engine`.
