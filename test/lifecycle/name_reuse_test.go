@@ -1,8 +1,10 @@
 package lifecycle_test
 
 import (
+	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -91,5 +93,40 @@ func TestTenantWhoseNameWasReusedIsListedAndNamedInErrors(t *testing.T) {
 		f.takeDown(f.owner)()
 		time.Sleep(5 * time.Second)
 		requireBothListed()
+	})
+}
+
+func TestRefusedCreationIsNotListedAfterItsNameIsReused(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		var loser *cluster.Machine
+		var blockedKey atomic.Pointer[string]
+		blocked, released := make(chan struct{}), make(chan struct{})
+		f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
+			if method != http.MethodPut || !strings.HasSuffix(key, "/manifest.0") {
+				return
+			}
+			if blockedKey.CompareAndSwap(nil, &key) {
+				loser = machine
+				close(blocked)
+			}
+			if *blockedKey.Load() == key {
+				<-released
+			}
+		})))
+		create := func() (any, error) { return f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}) }
+		waitForLoser := startCall(create)
+		<-blocked
+		f.requireSuccess(create())
+		close(released)
+		f.requireCode(failure.TenantExists, waitForLoser())
+		time.Sleep(2 * time.Second)
+
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		f.requireSuccess(create())
+		f.takeDown(loser)()
+		time.Sleep(10 * time.Second)
+		tenants, err := f.admin.ListTenants(f.ctx, true)
+		require.NoError(f.t, err)
+		require.Len(f.t, tenants, 2)
 	})
 }

@@ -20,10 +20,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
-const (
-	firstOwnershipEpoch      = 1
-	refusedCreationRetention = time.Minute
-)
+const firstOwnershipEpoch = 1
 
 // NameRequest is the name of a new tenant.
 type NameRequest struct {
@@ -202,7 +199,7 @@ func (c *creation) markDeleted(context.Context) error {
 	return markPartialEffect(c.tenant.commitChange(func(next *manifest.Manifest) error {
 		next.DeletedAt, next.PendingName = cmp.Or(next.DeletedAt, c.executor.host.Clock.Now()), nil
 		if !next.IsExpired() {
-			next.Retention = manifest.Retention{Period: min(next.Retention.Period, refusedCreationRetention), IsExplicit: true}
+			next.Retention = manifest.Retention{Period: min(next.Retention.Period, catalog.RefusedCreationRetention), IsExplicit: true}
 		}
 		return nil
 	}))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,7 +19,11 @@ import (
 // A former tenant of a name is a deleted one whose name has been reused. Only its id finds its backup, so an
 // object beside the binding records that id until the backup expires.
 
-const maxExplainedTenantCount = 3
+const (
+	maxExplainedTenantCount = 3
+	// RefusedCreationRetention bounds the explicit retention of a tenant whose creation was refused.
+	RefusedCreationRetention = time.Minute
+)
 
 func formatFormerPrefix(name string) string { return namePrefix + name + "/former-" }
 
@@ -76,6 +81,10 @@ func showsEarlierHolder(
 	}
 	if resolveErr != nil {
 		return false, resolveErr
+	}
+	// Times cannot exclude a refused creation: the name may have been reused since, and two clocks may differ.
+	if deleted.Retention.IsExplicit && deleted.Retention.Period <= RefusedCreationRetention {
+		return false, nil
 	}
 	// The winner of a race for the name was created before the loser was deleted.
 	successor, err := ReadManifest(ctx, store, bound)
