@@ -8,4 +8,4 @@
 
 **Fix.** It draws no such inference for a tenant with the retention of a refused creation, which is explicit and at most a minute. That needs no new field. The cost: a tenant with such a retention by choice stays unlisted for that minute, if its record is lost and its owner has restarted.
 
-**Test.** `TestRefusedCreationIsNotListedAfterItsNameIsReused`.
+**Test.** `TestRefusedCreationIsNotListedAfterItsNameIsReused`. With only this change, the seed has the same trace up to the faulty write, and passes.
