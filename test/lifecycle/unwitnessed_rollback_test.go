@@ -1,15 +1,14 @@
 package lifecycle_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/register"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func (f *fixture) saveManifestAndWitness() (putBack func()) {
@@ -46,24 +45,77 @@ func TestFormerOwnerStopsATenantWhoseManifestAndWitnessPrecedeItsMove(t *testing
 }
 
 func TestRollbackOfManifestAndWitnessAcrossAFailoverServesNoOldState(t *testing.T) {
+	for remedy, isPutBack := range map[string]bool{"put back": true, "marker copied": false} {
+		t.Run(remedy, func(t *testing.T) {
+			runWithNodes(t, 5, func(f *fixture) {
+				f.createTenant(2)
+				rollBack := f.saveManifestAndWitness()
+				f.takeDown(f.owner)
+				f.waitForFailover(f.owner)
+				f.waitForStatus()
+				f.insertRows(2)
+				f.requireSuccess(f.admin.SyncTenant(f.ctx, name))
+				ownership := f.readManifest().Owner
+				successor := f.FindMachine(ownership.Stream.Node)
+				f.useOtherNode(f.owner, successor)
+				f.takeDown(successor)
+				putBack := f.saveManifest()
+				rollBack()
+				f.requireRollbackIsReported()
+				f.requireSuccess(f.restorePoint(chain.AtTxid(0)))
+
+				if isPutBack {
+					putBack()
+				} else {
+					marker, err := f.CloneStore().Get(f.ctx, catalog.GetOwnershipMarkerKey(f.id, ownership.Epoch))
+					require.NoError(f.t, err)
+					for _, key := range register.CopyKeys(catalog.ManifestKey(f.id)) {
+						require.NoError(f.t, f.ReplaceObject(key, marker.Data))
+					}
+				}
+				f.requireRowCount(f.admin, 4)
+				require.NoError(f.t, f.checkEveryTxid())
+			})
+		})
+	}
+}
+
+func TestFormerOwnerWithoutARecordOfItsMoveServesNoOldState(t *testing.T) {
 	runWithNodes(t, 5, func(f *fixture) {
 		f.createTenant(2)
-		rollBack := f.saveManifestAndWitness()
-		f.takeDown(f.owner)
-		f.waitForFailover(f.owner)
-		f.waitForStatus()
-		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, "CREATE TABLE later(value)"))
-		f.requireSuccess(f.admin.SyncTenant(f.ctx, name))
-		successor := f.FindMachine(f.readManifest().Owner.Stream.Node)
-		f.useOtherNode(f.owner, successor)
-		f.takeDown(successor)
-		rollBack()
-		time.Sleep(time.Minute)
-		var violation error
-		result, err := f.admin.ExecuteSQL(f.ctx, name, "SELECT 1 FROM sqlite_schema WHERE name = 'later'")
-		if err == nil && len(result.Rows) == 0 {
-			violation = fmt.Errorf("the tenant lacks a commit that %s acknowledged", successor.ID)
+		formerOwner, rollBack := f.owner, f.saveManifestAndWitness()
+		f.moveTenant(f.Machines[1])
+		f.insertRows(2)
+		time.Sleep(10 * time.Second)
+		f.useOtherNode(formerOwner, f.Machines[1])
+		restart := f.takeDown(formerOwner)
+		for _, path := range formerOwner.ListFiles("store-binding") {
+			require.NoError(f.t, formerOwner.Disk.FlipByte(path, 0)) // A damaged file counts as absent.
 		}
-		knownbug.ExpectFailure(f.t, "e602", "lacks a commit", violation)
+		restart()
+		time.Sleep(10 * time.Second)
+		f.takeDown(f.Machines[1])
+		putBack := f.saveManifest()
+		rollBack()
+		f.requireRollbackIsReported()
+
+		putBack()
+		f.requireRowCount(f.admin, 4)
 	})
+}
+
+// requireRollbackIsReported checks that neither SQL nor a restore gives the state before the undone change of owner.
+func (f *fixture) requireRollbackIsReported() {
+	const cause = "the store has rolled it back"
+	time.Sleep(time.Minute)
+	f.waitUntil(func() error {
+		_, err := f.admin.ExecuteSQL(f.ctx, name, "SELECT 1")
+		require.Error(f.t, err)
+		if strings.Contains(err.Error(), cause) {
+			return nil
+		}
+		return err // A cached route still leads to the last owner.
+	})
+	_, err := f.restorePoint(chain.Point{})
+	require.ErrorContains(f.t, err, cause)
 }

@@ -14,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/store/segmentstore"
 )
@@ -72,6 +73,13 @@ func (v *view) readTail(ctx context.Context) (*tail, error) {
 			return nil, err
 		} else if v.ownerTail == nil && v.source == nil {
 			manifestErr = err // An owner's manifest is the latest one, and a new fork's is not stored yet.
+		}
+	}
+	if mayHaveSuccessor := !streamTail.Attached || streamTail.Seal != nil; mayHaveSuccessor && v.ownerTail == nil && v.source == nil {
+		if err := catalog.CheckOwnershipNotRolledBack(ctx, v.store, m); failure.IsDamage(err) {
+			manifestErr, streamTail.Seal = err, nil // The seal closes no time of the successor.
+		} else if err != nil {
+			return nil, err
 		}
 	}
 

@@ -108,6 +108,9 @@ func (r *reconciliation) inspectManifest(ctx context.Context) (lifecycle.Event, 
 	if err == nil {
 		err = shared.checkKnownVersion(current)
 	}
+	if err == nil && !r.isAttached(current.Manifest.Owner) {
+		err = catalog.CheckOwnershipNotRolledBack(ctx, shared.Store, current.Manifest)
+	}
 	if err == nil && current.Manifest.Owner.Stream == shared.Stream.ID() {
 		current, err = r.executor.local.applyOwnLoss(ctx, current)
 	}
@@ -133,6 +136,14 @@ func (r *reconciliation) inspectManifest(ctx context.Context) (lifecycle.Event, 
 		result.Ownership = lifecycle.Abandoned
 	}
 	return result, nil
+}
+
+// isAttached reports whether the tenant is in this node's stream as owner, which shows that no ownership has followed.
+func (r *reconciliation) isAttached(owner manifest.Ownership) bool {
+	writer := r.executor.host.Stream
+	tail := writer.Tail(r.executor.id)
+	isPublished := tail.Attached && tail.OwnershipEpoch == owner.Epoch
+	return owner.Stream == writer.ID() && (isPublished || r.executor.local.getLog().IsAttached(owner.Epoch))
 }
 
 // mayClaim is false if this node is draining and holds nothing of the tenant. It runs inside the task, so a drain

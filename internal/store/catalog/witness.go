@@ -41,6 +41,8 @@ type witness struct {
 // witnessState relates a witness to the manifest that it was read or written with.
 type witnessState struct {
 	etag string
+	// ownershipEpoch is one that the witness has reached, so its marker has been stored.
+	ownershipEpoch uint64
 	// later is the witness if that supersedes the manifest, and isCurrent is set if it equals the manifest.
 	later     *Versioned
 	isCurrent bool
@@ -72,7 +74,7 @@ func (w witness) compareWith(current *Versioned) witnessState {
 	case w.content.Supersedes(current):
 		state.later = w.content
 	default:
-		state.isCurrent = !current.Supersedes(w.content)
+		state.isCurrent, state.ownershipEpoch = !current.Supersedes(w.content), w.content.Manifest.Owner.Epoch
 	}
 	return state
 }
@@ -167,7 +169,8 @@ func undoRollback(ctx context.Context, store objectstore.Store, stored *Versione
 func witnessChange(
 	ctx context.Context, store objectstore.Store, previous *Versioned, next *manifest.Manifest, value register.Value,
 ) (*Versioned, error) {
-	return storeWitness(ctx, store, &Versioned{Manifest: next, Value: value, witness: witnessState{etag: previous.witness.etag}})
+	state := witnessState{etag: previous.witness.etag, ownershipEpoch: previous.witness.ownershipEpoch}
+	return storeWitness(ctx, store, &Versioned{Manifest: next, Value: value, witness: state})
 }
 
 // storeWitness returns committed, whose witness field it updates, once the witness has it.
@@ -183,11 +186,14 @@ func storeWitness(ctx context.Context, store objectstore.Store, committed *Versi
 		if !committed.LacksWitness() {
 			return committed, nil
 		}
+		if err := storeOwnershipMarker(ctx, store, committed); err != nil {
+			return nil, err
+		}
 		// The condition keeps a delayed request from replacing a later witness.
 		options := objectstore.PutOptions{IfAbsent: known.etag == "", IfMatch: known.etag, HedgeAfter: witnessHedgeDelay}
 		etag, err := store.Put(ctx, WitnessKey(id), committed.EncodeCopy(), options)
 		if err == nil {
-			committed.witness = witnessState{etag: etag, isCurrent: true}
+			committed.witness = witnessState{etag: etag, ownershipEpoch: committed.Manifest.Owner.Epoch, isCurrent: true}
 			return committed, nil
 		}
 		if !errors.Is(err, objectstore.ErrPreconditionFailed) && !errors.Is(err, objectstore.ErrUnreadable) {

@@ -68,6 +68,7 @@ var formats = []format{
 	{"streams/*/*/packs/*", "pack", false, decodePack},
 	{"tenants/*/manifest.[01]", "manifest", true, decodeWith(manifest.Decode)},
 	{"change-witnesses/*", "manifest_witness", false, decodeWitness},
+	{"ownerships/*/*", "ownership_marker", false, decodeWitness},
 	{"streams/*/*/index.[01]", "stream_index", true, decodeWith(pack.DecodeIndex)},
 	{"streams/*/*/abandoned", "stream_marker", false, decodeWith(pack.DecodeIndex)},
 	{"streams/*/*/collected", "stream_marker", false, decodeWith(pack.DecodeIndex)},
