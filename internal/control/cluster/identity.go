@@ -42,12 +42,12 @@ func (m *Membership) CheckNodeIDIsFree(ctx context.Context, stored Record) error
 }
 
 // WatchAddresses returns a function that fails unless every message that node has sent since this call, over
-// a connection of Dial or within this process, came from the address in its stored record.
+// a connection of Dial or within this process, came from the address and the process in its stored record.
 func (m *Membership) WatchAddresses(ctx context.Context, nodes []string) (checkAddress func(node string) error) {
-	urls := map[string]string{}
+	urls, listConnections := map[string]string{}, map[string]func() []net.Conn{}
 	for _, node := range nodes {
 		record, _ := m.GetRecord(ctx, node) // checkAddress fails if it reads a record that this call could not.
-		urls[node] = record.URL
+		urls[node], listConnections[node] = record.URL, m.watchConnections(node)
 	}
 	return func(node string) error {
 		stored, err := readRecord(ctx, m.store, node)
@@ -60,11 +60,17 @@ func (m *Membership) WatchAddresses(ctx context.Context, nodes []string) (checkA
 		if node == m.nodeID {
 			return m.checkOwnRecord(stored)
 		}
-		if stored.URL == urls[node] {
-			return nil
+		if stored.URL != urls[node] {
+			m.storeRecord(stored)
+			return newAddressError(stored.Address, urls[node])
 		}
-		m.storeRecord(stored)
-		return newAddressError(stored.Address, urls[node])
+		for _, connection := range listConnections[node]() {
+			if err := checkProcess(stored, peer.GetLineage(connection)); err != nil {
+				_ = connection.Close() // The next attempt dials the URL again. The connection may be closed already.
+				return err
+			}
+		}
+		return nil
 	}
 }
 
@@ -78,21 +84,6 @@ func (m *Membership) checkOwnRecord(stored Record) error {
 
 func newAddressError(current peer.Address, formerURL string) error {
 	return failure.Errorf(failure.Unavailable, "node %s is at %s, expected %s", current.Node, current.URL, formerURL)
-}
-
-// memberConnection delivers no more bytes once its node is known to have another address.
-type memberConnection struct {
-	net.Conn
-	membership *Membership
-	address    peer.Address
-}
-
-func (c memberConnection) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
-	if current := c.membership.getMember(c.address.Node).record.Address; current.URL != c.address.URL {
-		return 0, newAddressError(current, c.address.URL)
-	}
-	return count, err
 }
 
 // Reachability is what the latest probes of the other nodes have found.

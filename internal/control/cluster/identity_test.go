@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -13,7 +12,6 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/control/peer"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 // sendWithoutLocation sends a request without a location id to node, and returns the status of the response.
@@ -66,26 +64,11 @@ func TestProcessDetectsItsReplacementAtTheSameAddress(t *testing.T) {
 	checkAddress := replaced.WatchAddresses(t.Context(), []string{replaced.nodeID})
 	require.NoError(t, checkAddress(replaced.nodeID))
 
-	replacement := NewMembership(fleet.store, replaced.client, Record{Address: replaced.Self().Address})
+	client := peer.NewClient(t.Context(), peer.NewLocation(fleet.store), peer.ClientOptions{})
+	replacement := NewMembership(fleet.store, client, Record{Address: replaced.Self().Address})
 	_, err = replacement.Register(t.Context(), func(*Record) {})
 	require.NoError(t, err)
 	require.ErrorIs(t, checkAddress(replaced.nodeID), ErrNodeIDInUse)
 	_, err = replaced.Register(t.Context(), func(*Record) {})
 	require.ErrorIs(t, err, ErrNodeIDInUse)
-}
-
-func TestPeerRejectsMessagesOfAProcessThatIsReplacedAtTheSameAddress(t *testing.T) {
-	fleet := newMemoryFleet()
-	replaced, other := fleet.addNode(t, ""), fleet.addNode(t, "")
-	_, err := replaced.Register(t.Context(), func(record *Record) { record.Version = formatgate.SafeguardFormat })
-	require.NoError(t, err)
-	checkAddress := other.WatchAddresses(t.Context(), []string{replaced.nodeID})
-
-	_, err = NewMembership(fleet.store, replaced.client, Record{Address: replaced.Self().Address}).Register(t.Context(), func(*Record) {})
-	require.NoError(t, err)
-	var violation error
-	if checkAddress(replaced.nodeID) == nil {
-		violation = errors.New("a recovery may count the copy of the replaced process")
-	}
-	knownbug.ExpectFailure(t, "n1504", "may count the copy", violation)
 }

@@ -72,6 +72,9 @@ type member struct {
 	// unansweredSince is the start of the first probe after the node's last answer, or zero.
 	unansweredSince time.Time
 	lastReady       readyState
+	// dialedLineage is that of the last replication connection to the node.
+	dialedLineage peer.Lineage
+	lastReads     *readRun
 }
 
 // readyState is what the last probe that found a node ready has shown. It outlasts the node's process.
@@ -85,6 +88,9 @@ func NewMembership(store objectstore.Store, client *peer.Client, self Record) *M
 	membership := &Membership{
 		FormatGate: new(formatgate.Gate), store: store, client: client, nodeID: self.Node, members: map[string]*member{},
 		processID: rand.Text(),
+	}
+	if client != nil {
+		membership.processID = client.GetProcessID()
 	}
 	self.MaxFormat = formatgate.CurrentFormat
 	membership.claimers.byNode = map[string]*failedNode{}
@@ -145,7 +151,7 @@ func (m *Membership) updateMember(node string, update func(*member)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.members[node] == nil {
-		m.members[node] = new(member)
+		m.members[node] = &member{lastReads: new(readRun)}
 		origin := xxh3.HashString(m.nodeID)
 		index, _ := slices.BinarySearchFunc(m.ring, node, func(a, b string) int {
 			return cmp.Compare(xxh3.HashString(a)-origin, xxh3.HashString(b)-origin)

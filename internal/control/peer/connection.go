@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 
 	"bilberry.dev/bilberry/internal/base/failure"
 )
@@ -36,7 +37,7 @@ func (c *Client) dialProtocol(ctx context.Context, address Address, path, protoc
 	response, err := c.sendAdmitted(request, address, c.sendUpgrade)
 	if err == nil {
 		if body, ok := response.Body.(connectionBody); ok && response.StatusCode == http.StatusSwitchingProtocols {
-			return body.connection, nil
+			return &dialedConnection{Conn: body.connection, lineage: strings.Fields(response.Header.Get(lineageHeader))}, nil
 		}
 		err = errors.Join(decodeError(response, address), response.Body.Close())
 	}
@@ -108,7 +109,8 @@ func (s *Server) handleProtocol(path, protocol string, handler func(net.Conn)) {
 			return
 		}
 		// After a failed write, the handler's first read fails too.
-		_, _ = io.WriteString(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n")
+		_, _ = fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n",
+			protocol, lineageHeader, strings.Join(s.location.getLineage(), " "))
 		handler(connection)
 	})
 }

@@ -32,6 +32,8 @@ type Location struct {
 	proved    map[LocationID]struct{}
 	inherited LocationID
 	formerIDs []LocationID
+	// predecessor is the Lineage of the last process that the data directory has recorded.
+	predecessor Lineage
 }
 
 // NewLocation returns the Location of a process that has met no other.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -169,12 +170,18 @@ func (s *Service) watchAddresses(ctx context.Context, record protocol.LogRecord)
 	}
 	checkAddress := s.options.WatchAddresses(ctx, record.ListNodes())
 	return func(assessment protocol.Assessment) error {
-		if owner := assessment.Copies[0]; owner.Condition == protocol.ConditionIntact && owner.Verified {
+		isUnverified := func(report protocol.CopyReport) bool {
+			return report.Condition != protocol.ConditionIntact || !report.Verified
+		}
+		if !isUnverified(assessment.Copies[0]) {
 			return nil
 		}
+		// A quorum with an unverified member also relies on the replies that show an empty or short copy.
+		needsEveryReply := assessment.HasQuorum && slices.ContainsFunc(assessment.Copies[1:], isUnverified)
 		var group errgroup.Group
 		for _, report := range assessment.Copies {
-			if report.Condition == protocol.ConditionIntact {
+			hasReplied := report.Condition != protocol.ConditionUnreachable && report.Condition != protocol.ConditionRemoved
+			if report.Condition == protocol.ConditionIntact || needsEveryReply && hasReplied {
 				group.Go(func() error { return checkAddress(report.Node) })
 			}
 		}

@@ -46,6 +46,8 @@ type bindingState struct {
 	Stream         streamPosition  `json:"stream"`
 	// EarlierLocationIDs preceded LocationID, the latest first. Those of a former StoreURL identify a node that missed the move.
 	EarlierLocationIDs []peer.LocationID `json:"earlier_location_ids,omitempty"`
+	// Lineage is that of the process that has saved the state.
+	Lineage peer.Lineage `json:"process_ids,omitempty"`
 	// PeerNodes lists, in id order, some of the nodes that have proved to use the same store.
 	PeerNodes []string `json:"peer_nodes,omitempty"`
 	// ExpiryTime is a time that expiry has reached, so that a restart does not complete a jump of the clock.
@@ -83,6 +85,7 @@ type streamPosition struct {
 type storeBinding struct {
 	files    vfs.FS
 	settings config.Config
+	lineage  peer.Lineage
 	// isDerived is set if the process found no valid binding.
 	isDerived bool
 	// isMatched is set once the store has passed checkStore, and isAccepted once the node has joined.
@@ -111,6 +114,12 @@ func loadStoreBinding(files vfs.FS, settings config.Config) (*storeBinding, erro
 	binding.isDerived = true
 	binding.saved.Stream, err = binding.derivePosition()
 	return binding, err
+}
+
+// initializeLocation tells location what the data directory knows of its last process. It precedes every save.
+func (b *storeBinding) initializeLocation(location *peer.Location) {
+	location.SetInheritedID(b.saved.LocationID)
+	b.lineage = location.SetPredecessor(b.saved.Lineage)
 }
 
 func (b *storeBinding) getPath() string { return filepath.Join(b.settings.DataDir, bindingFileName) }
@@ -185,6 +194,7 @@ func (b *storeBinding) save(state bindingState) error {
 	if next, saved := &state.Stream, b.saved.Stream; next.Number == saved.Number && next.Epoch == saved.Epoch {
 		next.StoredMark = max(next.StoredMark, saved.StoredMark)
 	}
+	state.Lineage = b.lineage
 	state.Manifests = b.listManifestVersions(b.saved)
 	earlierIDs := slices.DeleteFunc(b.saved.listLocationIDs(b.saved.StoreURL), func(id peer.LocationID) bool { return id == state.LocationID })
 	state.EarlierLocationIDs = append([]peer.LocationID(nil), earlierIDs[:min(len(earlierIDs), maxLocationIDCount)]...)
