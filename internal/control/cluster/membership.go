@@ -49,6 +49,8 @@ type Membership struct {
 	isRegistered                  bool // guarded by registerMutex
 	watchProbes                   singleflight.Group
 	claimers                      claimerTable
+	// hasEndedRemoval is set from a registration that replaces a removed record until the next Join.
+	hasEndedRemoval atomic.Bool
 	// statusFunc is the argument of HandleProbes.
 	statusFunc atomic.Pointer[func() Status]
 	// lastProbedAt is when another node last probed this one.
@@ -111,6 +113,9 @@ func (m *Membership) Register(ctx context.Context, change func(*Record)) (Record
 	record.ProcessID = m.processID
 	change(&record)
 	record, err := writeRecord(ctx, m.store, record, func(stored Record) error {
+		if stored.Removed {
+			m.hasEndedRemoval.Store(true)
+		}
 		if m.isRegistered {
 			return m.checkOwnRecord(stored)
 		}

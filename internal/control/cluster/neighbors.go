@@ -26,6 +26,10 @@ func (m *Membership) Join(ctx context.Context) error {
 	if err := m.refreshRing(ctx, 0); err != nil {
 		return err
 	}
+	if m.hasEndedRemoval.Swap(false) {
+		// Every node has heard of the removal, and only the neighbors are probed below.
+		go m.announceRecordChange(ctx, m.nodeID)
+	}
 	others := m.getActiveRing()[1:]
 	// Another node takes the position of one that turns out to be removed.
 	for previousCount := -1; len(others) != previousCount && ctx.Err() == nil; {
