@@ -148,7 +148,24 @@ func (c *Copy) retireRecordsInGap(ctx context.Context, current *manifest.Manifes
 	if err != nil || !hasRecords || !isInGap {
 		return err
 	}
+	if last.Txid <= gap.Recovered.Txid {
+		if err := c.proveRecovered(ctx, current, last); !isMissingFromStore(err) && failure.CodeOf(err) != failure.PointExpired {
+			return err
+		}
+	}
 	return c.retireRecords(ctx, gap.Parent.Txid, last)
+}
+
+// proveRecovered returns nil if intact segments of current hold the local records through last.
+func (c *Copy) proveRecovered(ctx context.Context, current *manifest.Manifest, last chain.Position) error {
+	stored, err := restore.NewReader(c.options.Store, current, nil).Resolve(ctx, chain.AtTxid(last.Txid))
+	if err != nil {
+		return err
+	}
+	if stored != last {
+		return failure.Errorf(failure.Conflict, "txid %d of tenant %q differs between the store and the log", last.Txid, current.Name)
+	}
+	return c.options.Backups.ProveLogRedundant(ctx, c.id, c.getLog(), last.Txid)
 }
 
 // retireRecords copies the records above after to a directory that is named after last, unless that exists.
