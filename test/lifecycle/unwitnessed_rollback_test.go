@@ -1,14 +1,18 @@
 package lifecycle_test
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/register"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func (f *fixture) saveManifestAndWitness() (putBack func()) {
@@ -118,4 +122,20 @@ func (f *fixture) requireRollbackIsReported() {
 	})
 	_, err := f.restorePoint(chain.Point{})
 	require.ErrorContains(f.t, err, cause)
+}
+
+func TestRollbackOfManifestAndWitnessWithinAnOwnershipUndoesNoRevocation(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(2)
+		rollBack := f.saveManifestAndWitness()
+		f.requireSuccess(f.admin.RevokeTokens(f.ctx, name, adminapi.RevokeRequest{All: true}))
+		f.takeDown(f.owner)
+		rollBack()
+		time.Sleep(time.Minute)
+		var violation error
+		if _, err := f.admin.ExecuteSQL(f.ctx, name, "SELECT 1"); err == nil && f.readManifest().Tokens.Epoch == 0 {
+			violation = errors.New("the tenant is served without its revocation")
+		}
+		knownbug.ExpectFailure(f.t, "s50", "without its revocation", violation)
+	})
 }

@@ -160,6 +160,7 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 		return nil, err
 	}
 	n.location.SetInheritedID(n.binding.saved.LocationID)
+	n.binding.continueLineage(n.location)
 	n.membership = cluster.NewMembership(n.store, peer.NewClient(lifetime, n.location, peer.ClientOptions{
 		Transport: client.NewTransportWithDialer(peerTLS, environment.Dial),
 		DialTCP:   environment.Dial,

@@ -116,9 +116,10 @@ func loadStoreBinding(files vfs.FS, settings config.Config) (*storeBinding, erro
 	return binding, err
 }
 
-// initializeLocation tells location what the data directory knows of its last process. It precedes every save.
-func (b *storeBinding) initializeLocation(location *peer.Location) {
-	location.SetInheritedID(b.saved.LocationID)
+// continueLineage makes the process of location the successor of the last one that the data directory has recorded.
+func (b *storeBinding) continueLineage(location *peer.Location) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	b.lineage = location.SetPredecessor(b.saved.Lineage)
 }
 
