@@ -74,9 +74,7 @@ type member struct {
 	// unansweredSince is the start of the first probe after the node's last answer, or zero.
 	unansweredSince time.Time
 	lastReady       readyState
-	// dialedLineage is that of the last replication connection to the node.
-	dialedLineage peer.Lineage
-	lastReads     *readRun
+	lastReads       *readRun
 }
 
 // readyState is what the last probe that found a node ready has shown. It outlasts the node's process.
