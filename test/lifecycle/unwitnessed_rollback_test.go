@@ -49,39 +49,27 @@ func TestFormerOwnerStopsATenantWhoseManifestAndWitnessPrecedeItsMove(t *testing
 }
 
 func TestRollbackOfManifestAndWitnessAcrossAFailoverServesNoOldState(t *testing.T) {
-	for remedy, isPutBack := range map[string]bool{"put back": true, "marker copied": false} {
-		t.Run(remedy, func(t *testing.T) {
-			runWithNodes(t, 5, func(f *fixture) {
-				f.createTenant(2)
-				rollBack := f.saveManifestAndWitness()
-				f.takeDown(f.owner)
-				f.waitForFailover(f.owner)
-				f.waitForStatus()
-				f.insertRows(2)
-				f.requireSuccess(f.admin.SyncTenant(f.ctx, name))
-				ownership := f.readManifest().Owner
-				successor := f.FindMachine(ownership.Stream.Node)
-				f.useOtherNode(f.owner, successor)
-				f.takeDown(successor)
-				putBack := f.saveManifest()
-				rollBack()
-				f.requireRollbackIsReported()
-				f.requireSuccess(f.restorePoint(chain.AtTxid(0)))
+	runWithNodes(t, 5, func(f *fixture) {
+		f.createTenant(2)
+		rollBack := f.saveManifestAndWitness()
+		f.takeDown(f.owner)
+		f.waitForFailover(f.owner)
+		f.waitForStatus()
+		f.insertRows(2)
+		f.requireSuccess(f.admin.SyncTenant(f.ctx, name))
+		ownership := f.readManifest().Owner
+		successor := f.FindMachine(ownership.Stream.Node)
+		f.useOtherNode(f.owner, successor)
+		f.takeDown(successor)
+		putBack := f.saveManifest()
+		rollBack()
+		f.requireRollbackIsReported()
+		f.requireSuccess(f.restorePoint(chain.AtTxid(0)))
 
-				if isPutBack {
-					putBack()
-				} else {
-					marker, err := f.CloneStore().Get(f.ctx, catalog.GetOwnershipMarkerKey(f.id, ownership.Epoch))
-					require.NoError(f.t, err)
-					for _, key := range register.CopyKeys(catalog.ManifestKey(f.id)) {
-						require.NoError(f.t, f.ReplaceObject(key, marker.Data))
-					}
-				}
-				f.requireRowCount(f.admin, 4)
-				require.NoError(f.t, f.checkEveryTxid())
-			})
-		})
-	}
+		putBack()
+		f.requireRowCount(f.admin, 4)
+		require.NoError(f.t, f.checkEveryTxid())
+	})
 }
 
 func TestFormerOwnerWithoutARecordOfItsMoveServesNoOldState(t *testing.T) {

@@ -50,6 +50,5 @@ func CheckOwnershipNotRolledBack(ctx context.Context, store objectstore.Store, c
 		return err
 	}
 	return failure.NewCorrupt(register.CopyKeys(ManifestKey(id))[0], fmt.Errorf(
-		"the store has rolled it back to %s, although %s exists; put the newest version of both copies back, "+
-			"or if that is gone, copy the last object of that directory to both", stored.GetVersion(), key))
+		"the store has rolled it back to %s, although %s exists; put the newest version of both copies back", stored.GetVersion(), key))
 }
