@@ -21,6 +21,8 @@ The key sorts before `tenants/`. A later one would, in a copy of a live bucket, 
 
 The cost, counted and not timed: a third serial PUT in each manifest change, so also in a move's pause, a claim and a fork; a third parallel GET in each read; and one more object for each tenant, which stays like its tombstone. The field `witnessed` is set only in format 3, and keeps an earlier release, which may restart revisions, from writing.
 
-What remains: a rollback before format 3, or of the witness too, goes unnoticed if the last owner is down and a node that has not recorded a later version takes the tenant, as after a failover. At most the last owner's stream shows the later state then, and nothing names that stream: each claim would have to read every node's index and newest packs, which was not built. Once the old packs are collected, the claim fails instead. This stays a known issue. A manifest that has lost both copies still stops its tenant, because such a loss rarely comes alone; the operator can copy the witness into place.
+A rollback of the witness too went unnoticed while the last owner was down. So each ownership epoch also gets a create-only **marker**, written before the witness (`store/catalog/ownership.go`). It has no earlier version to return to. A node that is not attached to the tenant, and a restore whose stream is sealed or detached, look for the marker of the next epoch, and report damage if it exists. Reading every node's stream at each claim was rejected unbuilt, since it grows with the fleet; so was asking peers, which may be silent. Copying the marker into place was tried as a remedy, and fails once its packs are compacted. The cost: one serial PUT in each change of owner, one serial HEAD in such a claim or restore, and one object for each change of owner, which is never deleted.
 
-**Test:** `test/lifecycle/manifest_rollback_test.go`, and `unwitnessed_rollback_test.go` with the expected failure.
+[s50](s50-rollback-within-an-ownership.md) remains. A manifest that has lost both copies still stops its tenant, because such a loss rarely comes alone; the operator can copy the witness into place.
+
+**Test:** `test/lifecycle/manifest_rollback_test.go`, and `unwitnessed_rollback_test.go`.
