@@ -71,3 +71,34 @@ func TestUnwritableTimeRegisterAndWitnessStopNoRecovery(t *testing.T) {
 		l.requireNeighborBackup()
 	})
 }
+
+func TestTornUploadsDuringAClockFaultFailNoLaterTimestamp(t *testing.T) {
+	runTimeline(t, 1, func(l *timeline) {
+		l.commitRows(1)
+		require.NoError(l.t, l.Store.SetFaults(1,
+			emulator.Rule{Fault: emulator.FaultUnavailable, Method: "PUT", KeyContains: "time-records/"},
+			emulator.Rule{Fault: emulator.FaultPartial, KeyContains: "time-witnesses/"}))
+		l.pauseMachines(20 * time.Second)
+		l.commitWithoutSync()
+		time.Sleep(5 * time.Second)
+		l.restartAllNodes(func() { l.refuseUploads() })
+		l.setClockErrors(0, 0)
+		time.Sleep(5 * time.Minute)
+		l.requireSuccess(l.restorePoint(chain.AtTime(chain.Now().Add(-time.Minute))))
+	})
+}
+
+func TestRecoveryStoresTheRangesOfATenantThatPacksOmitted(t *testing.T) {
+	runTimeline(t, 1, func(l *timeline) {
+		l.commitWithUnwritableKeys(timerecord.GetKey(l.id))
+		inPause := chain.AtTime(chain.Now())
+		l.restartAllNodes(func() {
+			l.refuseUploads()
+			l.setClockErrors(0, 0) // Only the record of the node still shows the pause.
+		})
+		l.requireNeighborBackup()
+		l.commitRows(1)
+		_, err := l.restorePoint(inPause)
+		l.requireCode(failure.TimestampUncertain, err)
+	})
+}

@@ -231,7 +231,7 @@ func (s sealer) applyLogTail(
 		completeOffset = min(completeOffset, offset)
 	}
 	body = tail.fillPack(seal)
-	if err := s.storeUncertainTimes(ctx, recovered, found, seal); err != nil {
+	if err := s.storeUncertainTimes(ctx, recovered, found, seal, len(index.Lagging) > 0); err != nil {
 		return nil, 0, err
 	}
 	// What still lags after the scan is transactions without a final part, which are void. The exceptions

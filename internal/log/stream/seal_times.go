@@ -12,10 +12,15 @@ import (
 // storeUncertainTimes stores the uncertain ranges of the commits in found and seal. The answer to a pack's upload
 // may be the first evidence of a pause, so only the stored index proves that the ranges of a commit are stored.
 func (s sealer) storeUncertainTimes(
-	ctx context.Context, recovered timerecord.RecoveredCommits, found unindexedSlots, seal *pack.Pack,
+	ctx context.Context, recovered timerecord.RecoveredCommits, found unindexedSlots, seal *pack.Pack, hasLaggingTenants bool,
 ) error {
 	if s.TimeRecorder == nil {
 		return nil
+	}
+	if hasLaggingTenants {
+		if err := s.TimeRecorder.ReadWriterRanges(ctx, &recovered, s.id.Node); err != nil {
+			return err
+		}
 	}
 	attachTimes := map[chain.TenantID]chain.Time{}
 	for _, current := range append(slices.Clip(found.all), slot{directory: seal}) {

@@ -67,12 +67,18 @@ func (r *Recorder) checkClockStep(ctx context.Context) {
 // after writeGracePeriod. Their commits and closed times must not be published. Their writes continue until ctx ends.
 func (r *Recorder) PreparePublication(ctx context.Context) (unrecordedTenants []chain.TenantID) {
 	r.checkClockStep(ctx)
+	var awaitedRecords []chain.TenantID
 	for _, record := range r.waitForWrites(ctx, r.startWrites(ctx)) {
-		if id := record.times.id; id == GetNodeRecordID(r.Node) {
-			r.FlushRanges(ctx, id) // It concerns the closed time of every tenant.
+		// The node's record concerns the closed time of every tenant. A recovery also takes
+		// the ranges of unrecordedTenants from it, which one of an earlier release does not do.
+		if id := record.times.id; id == GetNodeRecordID(r.Node) || !r.FormatGate.Allows(formatgate.TimeCopyFormat) {
+			awaitedRecords = append(awaitedRecords, id)
 		} else {
 			unrecordedTenants = append(unrecordedTenants, id)
 		}
+	}
+	if len(awaitedRecords) > 0 {
+		r.FlushRanges(ctx, awaitedRecords...)
 	}
 	return unrecordedTenants
 }
@@ -89,7 +95,7 @@ func (r *Recorder) FlushRanges(ctx context.Context, tenants ...chain.TenantID) {
 		return len(tenants) > 0 && !isSelected[record.times.id]
 	})
 	for {
-		records = r.storeInWitnesses(ctx, r.waitForWrites(ctx, records))
+		records = r.storeInFallbacks(ctx, r.waitForWrites(ctx, records))
 		if len(records) == 0 || !contextutil.Sleep(ctx, outageRetryDelay) {
 			return
 		}
@@ -111,25 +117,25 @@ func (r *Recorder) omitStored(records []unstoredRecord) []unstoredRecord {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return slices.DeleteFunc(records, func(record unstoredRecord) bool {
-		return record.times.storedScanCount >= record.scanCount || AreCovered(record.times.witnessed, record.ranges)
+		return record.times.storedScanCount >= record.scanCount || AreCovered(record.times.inFallback, record.ranges)
 	})
 }
 
-// storeInWitnesses bypasses registers that cannot be written, and returns those of records that still lack ranges.
-func (r *Recorder) storeInWitnesses(ctx context.Context, records []unstoredRecord) []unstoredRecord {
-	if !r.FormatGate.Allows(formatgate.SafeguardFormat) {
-		return records // An earlier release reads no witness.
+// storeInFallbacks bypasses registers that cannot be written, and returns those of records that still lack ranges.
+func (r *Recorder) storeInFallbacks(ctx context.Context, records []unstoredRecord) []unstoredRecord {
+	if !r.FormatGate.Allows(formatgate.TimeCopyFormat) {
+		return records // An earlier release reads no fallback.
 	}
 	var group errgroup.Group
 	group.SetLimit(writeConcurrency)
 	for _, record := range records {
 		group.Go(func() error {
-			if err := addToWitness(ctx, r.store, record.times.id, record.ranges); err != nil {
+			if err := addToFallback(ctx, r.store, record.times.id, record.ranges); err != nil {
 				return err
 			}
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
-			record.times.witnessed = mergeRanges(record.times.witnessed, record.ranges)
+			record.times.inFallback = mergeRanges(record.times.inFallback, record.ranges)
 			return nil
 		})
 	}

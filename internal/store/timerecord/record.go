@@ -40,40 +40,51 @@ func GetNodeRecordID(node string) (id chain.TenantID) {
 	return id
 }
 
-// storedRecord is the register and the witness of one record.
+// registerReader is register.Read or register.Heal.
+type registerReader func(context.Context, objectstore.Store, string) (register.Value, error)
+
+// storedRecord is the register, the witness and the fallback of one record.
 type storedRecord struct {
 	value register.Value
 	// valueErr is objectstore.ErrNotFound or the damage of a register that has no valid copy.
-	valueErr    error
-	valueRanges []clock.UncertainRange
-	witness     witness
+	valueErr       error
+	valueRanges    []clock.UncertainRange
+	witness        witness
+	fallbackRanges []clock.UncertainRange
 }
 
 // readRecord returns damage only if neither the register nor the witness has the ranges.
 func readRecord(
-	ctx context.Context, store objectstore.Store, tenant chain.TenantID,
-	readRegister func(context.Context, objectstore.Store, string) (register.Value, error),
+	ctx context.Context, store objectstore.Store, tenant chain.TenantID, readRegister registerReader,
 ) (stored storedRecord, err error) {
-	var witnessRead sync.WaitGroup
-	witnessRead.Go(func() { stored.witness, err = readWitness(ctx, store, tenant) })
+	var reads sync.WaitGroup
+	var fallbackErr error
+	reads.Go(func() { stored.witness, err = readWitness(ctx, store, tenant) })
+	// Heal would fail while the fallback alone cannot be written.
+	reads.Go(func() { _, stored.fallbackRanges, fallbackErr = readFallback(ctx, store, tenant, register.Read) })
 	stored.value, stored.valueErr = readRegister(ctx, store, GetKey(tenant))
-	witnessRead.Wait()
+	reads.Wait()
+	if stored.witness.damage != nil && errors.Is(stored.valueErr, objectstore.ErrNotFound) {
+		// That read may have preceded the creation of the register, which precedes a torn upload of the witness.
+		stored.value, stored.valueErr = readRegister(ctx, store, GetKey(tenant))
+	}
 	isAbsent := errors.Is(stored.valueErr, objectstore.ErrNotFound)
 	switch {
 	case err != nil:
 	case stored.valueErr == nil:
-		stored.valueRanges, err = decodeRecord(tenant, stored.value.Data)
+		stored.valueRanges, err = decodeRecord(GetKey(tenant), stored.value.Data)
 	case isAbsent:
 		err = stored.witness.damage
 	case !failure.IsDamage(stored.valueErr) || stored.witness.ranges == nil:
 		err = stored.valueErr
 	}
-	return stored, err
+	return stored, cmp.Or(err, fallbackErr)
 }
 
-// listRanges includes those of the witness, which a register that was rolled back lacks.
-func (s storedRecord) listRanges() []clock.UncertainRange {
-	return MergeCopies(s.witness.ranges, s.valueRanges)
+// listRanges includes added, and the ranges of the witness, which a register that was rolled back lacks.
+// The fallback is merged last, so that a range that both it and added have still replaces its provisional version.
+func (s storedRecord) listRanges(added ...clock.UncertainRange) []clock.UncertainRange {
+	return MergeCopies(s.fallbackRanges, mergeRanges(MergeCopies(s.witness.ranges, s.valueRanges), added))
 }
 
 // ReadRanges returns the uncertain ranges of tenant, in ascending order of First. They include
@@ -103,7 +114,7 @@ func writeRecord(ctx context.Context, store objectstore.Store, tenant chain.Tena
 	if err != nil {
 		return err
 	}
-	ranges := mergeRanges(stored.listRanges(), added)
+	ranges := stored.listRanges(added...)
 	data, write := encodeRanges(ranges), register.Swap
 	if stored.valueErr != nil && !errors.Is(stored.valueErr, objectstore.ErrNotFound) {
 		write = register.Recreate
@@ -132,7 +143,11 @@ func HealRecord(
 	if err != nil || isIntact && AreCovered(stored.valueRanges, ranges) {
 		return ranges, nil, err
 	}
-	if healed = stored.valueErr; errors.Is(healed, objectstore.ErrNotFound) {
+	switch healed = stored.valueErr; {
+	case !errors.Is(healed, objectstore.ErrNotFound):
+	case stored.witness.ranges == nil && AreCovered(stored.fallbackRanges, ranges):
+		healed = nil // Only the fallback was written.
+	default:
 		// The register is written first, but its read may have preceded both writes.
 		if _, healed = register.Read(ctx, store, GetKey(tenant)); errors.Is(healed, objectstore.ErrNotFound) {
 			healed = failure.NewMissing(register.CopyKeys(GetKey(tenant))[1])
@@ -148,10 +163,10 @@ func encodeRanges(ranges []clock.UncertainRange) []byte {
 	return chain.AppendChecksum(append(recordFormat.EncodeHeader(), body...))
 }
 
-func decodeRecord(tenant chain.TenantID, data []byte) ([]clock.UncertainRange, error) {
+func decodeRecord(key string, data []byte) ([]clock.UncertainRange, error) {
 	ranges, err := DecodeRanges(data)
 	if err != nil {
-		return nil, failure.NewCorrupt(register.CopyKeys(GetKey(tenant))[0], err)
+		return nil, failure.NewCorrupt(register.CopyKeys(key)[0], err)
 	}
 	return ranges, nil
 }

@@ -80,8 +80,8 @@ type tenantTimes struct {
 	writeDone chan struct{}
 	// unreadableAt is when a write last found that every reader of the record fails.
 	unreadableAt time.Time
-	// witnessed has the ranges that only the witness holds.
-	witnessed []clock.UncertainRange
+	// inFallback has the ranges that were written to the fallback.
+	inFallback []clock.UncertainRange
 }
 
 // NewRecorder returns a Recorder of the ranges of nodeClock.
@@ -163,7 +163,7 @@ func (t *tenantTimes) addHeld(first, last chain.Time, offset time.Duration) {
 // listUnstored returns the ranges that contain a commit of the tenant which its record does not cover.
 func (t *tenantTimes) listUnstored(nodeRanges []clock.UncertainRange) []clock.UncertainRange {
 	return slices.DeleteFunc(slices.Concat(nodeRanges, t.held), func(uncertain clock.UncertainRange) bool {
-		if uncertain.Last < t.first || uncertain.First > t.last {
+		if (timeSpan{t.first, t.last}).excludesRange(uncertain) {
 			return true
 		}
 		uncertain.Last = min(uncertain.Last, t.last)

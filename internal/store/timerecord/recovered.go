@@ -18,9 +18,15 @@ type RecoveredCommits struct {
 	bound clock.ErrorBound
 	// firstBehindTime is the first commit time whose bound had a Behind, or zero.
 	firstBehindTime chain.Time
+	// writerRanges are those in the record of the writer's node.
+	writerRanges []clock.UncertainRange
 }
 
 type timeSpan struct{ first, last chain.Time }
+
+func (s timeSpan) excludesRange(uncertain clock.UncertainRange) bool {
+	return uncertain.Last < s.first || uncertain.First > s.last
+}
 
 // AddCommits adds the commits of tenant with times from first through last. Calls are in the order of the log.
 func (c *RecoveredCommits) AddCommits(tenant chain.TenantID, first, last chain.Time) {
@@ -47,12 +53,21 @@ func (c *RecoveredCommits) boundLag(now chain.Time, nodeRanges []clock.Uncertain
 	return min(c.bound.Behind, max(0, time.Duration(now-c.firstBehindTime)+clock.Resolution))
 }
 
+// ReadWriterRanges adds the ranges of node, the writer of the log, to recovered. If its packs omitted a tenant,
+// they may have shipped every log entry with an error bound, but only after the node's record had the ranges.
+func (r *Recorder) ReadWriterRanges(ctx context.Context, recovered *RecoveredCommits, node string) (err error) {
+	if recovered.writerRanges, err = ReadRanges(ctx, r.store, GetNodeRecordID(node)); failsEveryReader(err) {
+		return nil // No audit repairs that record, so the recovery would never end.
+	}
+	return err
+}
+
 // StoreRecovered is FlushRanges that also stores the ranges of recovered. It sends no request while the clocks agree.
 func (r *Recorder) StoreRecovered(ctx context.Context, recovered RecoveredCommits) {
 	nodeRanges := r.ListUncertainRanges()
 	// A pause that stopped the writer's wall clock may have stopped this node's too.
 	lag := max(recovered.boundLag(r.Now(), nodeRanges), r.BoundError().Behind)
-	if len(recovered.spans) == 0 || lag == 0 && recovered.bound.Ahead == 0 && len(nodeRanges) == 0 {
+	if len(recovered.spans) == 0 || lag == 0 && recovered.bound.Ahead == 0 && len(nodeRanges)+len(recovered.writerRanges) == 0 {
 		return
 	}
 	r.mutex.Lock()
@@ -64,6 +79,7 @@ func (r *Recorder) StoreRecovered(ctx context.Context, recovered RecoveredCommit
 				times.addHeld(span.first, span.last, offset)
 			}
 		}
+		times.held = mergeRanges(times.held, slices.DeleteFunc(slices.Clone(recovered.writerRanges), span.excludesRange))
 	}
 	r.mutex.Unlock()
 	r.FlushRanges(ctx, append(slices.Collect(maps.Keys(recovered.spans)), GetNodeRecordID(r.Node))...)

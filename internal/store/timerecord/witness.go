@@ -49,12 +49,3 @@ func (w witness) replace(ctx context.Context, store objectstore.Store, tenant ch
 	_, err := store.Put(ctx, GetWitnessKey(tenant), data, objectstore.PutOptions{IfAbsent: w.etag == "", IfMatch: w.etag})
 	return err
 }
-
-// addToWitness adds ranges to the witness of tenant alone. Readers merge them, and an audit copies them to the register.
-func addToWitness(ctx context.Context, store objectstore.Store, tenant chain.TenantID, ranges []clock.UncertainRange) error {
-	stored, err := readWitness(ctx, store, tenant)
-	if err := errors.Join(err, stored.damage); err != nil {
-		return err
-	}
-	return stored.replace(ctx, store, tenant, encodeRanges(mergeRanges(stored.ranges, ranges)))
-}
