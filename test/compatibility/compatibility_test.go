@@ -16,6 +16,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
@@ -126,8 +127,20 @@ func TestStoredBackupRestoresEveryPublishedState(t *testing.T) {
 		}
 		for name, expected := range fixture.tenants {
 			requireExactRestores(t, store, name, expected.States, expected.PublishedTxid)
+			if expected.UncertainTime != 0 {
+				requireUncertainTime(t, store, name, expected.UncertainTime)
+			}
 		}
 	})
+}
+
+func requireUncertainTime(t *testing.T, store objectstore.Store, name string, timestamp chain.Time) {
+	id, err := catalog.ResolveName(t.Context(), store, name)
+	require.NoError(t, err)
+	reader, err := restore.Open(t.Context(), store, id)
+	require.NoError(t, err)
+	_, err = reader.Resolve(t.Context(), chain.AtTime(timestamp))
+	require.Equal(t, failure.TimestampUncertain, failure.CodeOf(err), "%s: %v", name, err)
 }
 
 func TestKilledClusterRecoversFromItsDataDirectories(t *testing.T) {

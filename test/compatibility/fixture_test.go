@@ -33,6 +33,8 @@ type expectedTenant struct {
 	// PublishedTxid is the last txid in the store. Later ones are only in the nodes' logs.
 	PublishedTxid chain.Txid      `json:"published_txid"`
 	States        []expectedState `json:"states"`
+	// UncertainTime, if set, is a timestamp for which a time record has two candidates.
+	UncertainTime chain.Time `json:"uncertain_time,omitempty"`
 }
 
 // expectedState describes an export of the live database, which no backup format has touched.

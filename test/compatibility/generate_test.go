@@ -3,6 +3,7 @@ package compatibility_test
 import (
 	"archive/zip"
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -17,8 +18,11 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/timerecord"
 	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/inspect"
@@ -30,7 +34,7 @@ var generatedName = flag.String("generate", "", "name of the directory in testda
 var requiredFeatures = []string{
 	"segment", "snapshot", "archive", "pack", "manifest", "stream_index", "name_index", "node_index",
 	"seal with a tail", "bulk segment", "level 1", "level 2", "level 3", "layer", "fork", "restore", "deleted tenant",
-	"revoked token", "shared fork", "pin", "manifest_witness",
+	"revoked token", "shared fork", "pin", "manifest_witness", "time_record", "time_witness", "time_fallback", "uncertain times",
 }
 
 type generator struct {
@@ -50,6 +54,7 @@ func TestGenerateFixture(t *testing.T) {
 	// The restart puts the unshipped log in seals. Later commits stay in packs.
 	g.testCluster = startCluster(t, g.Directory, "24h")
 	g.writeUncompactedHistory()
+	g.writeTimeRecords()
 	g.killWithUnshippedLog()
 	g.saveFixture(filepath.Join("testdata", *generatedName))
 }
@@ -139,6 +144,30 @@ func (g *generator) writeUncompactedHistory() {
 	g.tenants["deleted"].Deleted = true
 }
 
+// writeTimeRecords gives one tenant a record and its copy in the manifest, and another only a fallback.
+func (g *generator) writeTimeRecords() {
+	g.recordUncertainCommit("levels")
+	g.requireSuccess(g.admin.VerifyTenant(g.t.Context(), "levels"))
+	refusal := emulator.Rule{Fault: emulator.FaultUnavailable, Method: "PUT", KeyContains: "time-records/"}
+	require.NoError(g.t, g.Emulator.SetFaults(g.t.Context(), 1, refusal))
+	g.recordUncertainCommit("archived")
+}
+
+// recordUncertainCommit acts as a recovery which finds that the time of the last commit may be 1 ns ahead.
+func (g *generator) recordUncertainCommit(name string) {
+	ctx, cancel := context.WithCancel(g.t.Context())
+	defer cancel()
+	store := clustertest.OpenStore(g.t, g.Info.Store)
+	id, err := catalog.ResolveName(ctx, store, name)
+	require.NoError(g.t, err)
+	commitTime := chain.TimeOf(g.tenants[name].getLastState().Timestamp)
+	var recovered timerecord.RecoveredCommits
+	recovered.AddCommits(id, commitTime, commitTime)
+	recovered.AddErrorBound(commitTime, clock.ErrorBound{Ahead: time.Nanosecond})
+	timerecord.NewRecorder(store, clock.NewBounded(nil)).StoreRecovered(ctx, recovered)
+	g.tenants[name].UncertainTime = commitTime - 1
+}
+
 func (g *generator) killWithUnshippedLog() {
 	var liveNames []string
 	for name, tenant := range g.tenants {
@@ -172,6 +201,7 @@ func listFeatures(report inspect.Report) []string {
 		addIf(content.IsDeleted(), "deleted tenant")
 		addIf(content.IsShared(), "shared fork")
 		addIf(len(content.Pins) > 0, "pin")
+		addIf(len(content.UncertainTimes) > 0, "uncertain times")
 		addIf(len(content.Tokens.Revoked) > 0, "revoked token")
 		for _, generation := range content.Generations {
 			features = append(features, generation.Reason)

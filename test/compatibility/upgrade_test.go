@@ -84,7 +84,7 @@ func countNodesWithOpenGate(cluster testCluster) (count int) {
 	for _, node := range cluster.Nodes {
 		record, err := register.Read(cluster.t.Context(), store, "nodes/"+node.ID+"/index")
 		require.NoError(cluster.t, err)
-		count += strings.Count(string(record.Data), fmt.Sprintf(`"written_format":%d`, formatgate.CurrentFormat))
+		count += strings.Count(string(record.Data), fmt.Sprintf(`"version":%d`, formatgate.CurrentFormat))
 	}
 	return count
 }

@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/timerecord"
 	"bilberry.dev/bilberry/internal/testsupport/knownbug"
+	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
 // commitWithUnwritableKeys commits after a pause, while every PUT of keys fails.

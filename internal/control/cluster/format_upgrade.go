@@ -46,27 +46,22 @@ func (u *FormatUpgrade) GetAwaitedNode(format int) string {
 	return ""
 }
 
-// Run repeats Check until the gate allows the current format, and registers the node's alias. It ends with ctx.
+// Run repeats Check until the gate allows the current format, and then registers the node's alias. It ends with ctx.
 func (u *FormatUpgrade) Run(ctx context.Context) {
-	u.waitForFormat(ctx, upgradedRecordVersion)
-	for ctx.Err() == nil && u.Membership.RegisterAlias(ctx) != nil {
-		contextutil.Sleep(ctx, recordLifetime)
-	}
-	u.waitForFormat(ctx, formatgate.CurrentFormat)
-}
-
-func (u *FormatUpgrade) waitForFormat(ctx context.Context, format int) {
-	for !u.Membership.FormatGate.Allows(format) && contextutil.Sleep(ctx, formatCheckInterval) {
+	for !u.Membership.FormatGate.Allows(formatgate.CurrentFormat) && contextutil.Sleep(ctx, formatCheckInterval) {
 		if err := u.Check(ctx); err != nil {
 			slog.Debug("checking the formats of the other nodes failed", "error", err)
 		}
+	}
+	for ctx.Err() == nil && u.Membership.RegisterAlias(ctx) != nil {
+		contextutil.Sleep(ctx, recordLifetime)
 	}
 }
 
 // Check opens the gate for the highest format that the other nodes allow. This node must be registered.
 func (u *FormatUpgrade) Check(ctx context.Context) error {
 	gate := u.Membership.FormatGate
-	gate.OpenFor(min(u.Membership.Self().getWrittenFormat(), formatgate.CurrentFormat))
+	gate.OpenFor(u.Membership.Self().Version)
 	for format := formatgate.CurrentFormat; format >= formatgate.LayerFormat && !gate.Allows(format); format-- {
 		if err := u.checkUpgradeTo(ctx, format); err != nil {
 			return err
@@ -86,7 +81,7 @@ func (u *FormatUpgrade) checkUpgradeTo(ctx context.Context, format int) error {
 		}
 		return nil
 	}
-	if _, err := u.Membership.Register(ctx, func(record *Record) { record.setWrittenFormat(format) }); err != nil {
+	if _, err := u.Membership.Register(ctx, func(record *Record) { record.Version = format }); err != nil {
 		return err
 	}
 	u.Membership.FormatGate.OpenFor(format)
@@ -114,7 +109,7 @@ func (u *FormatUpgrade) FindOutdatedNodeExcept(ctx context.Context, excluded str
 }
 
 func (u *FormatUpgrade) findOutdatedNodeAmong(ctx context.Context, format int, nodes []string) (string, error) {
-	isUpgraded := func(node string) bool { return u.Membership.getMember(node).record.getWrittenFormat() >= format }
+	isUpgraded := func(node string) bool { return u.Membership.getMember(node).record.Version >= format }
 	if slices.ContainsFunc(u.Membership.getRing(), isUpgraded) {
 		return "", nil
 	}
@@ -147,7 +142,7 @@ func (u *FormatUpgrade) readFormatSupport(ctx context.Context, node string, form
 	}
 	status, probeErr := u.Membership.Probe(ctx, node, time.Second)
 	switch {
-	case max(stored.getWrittenFormat(), status.Record.getWrittenFormat()) >= format:
+	case max(stored.Version, status.Record.Version) >= format:
 		return formatInUse, nil
 	case probeErr == nil && status.Record.MaxFormat >= format:
 		return formatReadable, nil

@@ -167,7 +167,8 @@ func TestFormatGateOpensForTheHighestFormatThatEveryNodeReads(t *testing.T) {
 		require.NoError(t, err)
 
 		registerMaxFormat(t, outdated, formatgate.SafeguardFormat)
-		upgrade.waitForFormat(t.Context(), formatgate.SafeguardFormat)
+		time.Sleep(formatCheckInterval)
+		require.NoError(t, upgrade.Check(t.Context()))
 		require.True(t, upgraded.FormatGate.Allows(formatgate.SafeguardFormat))
 		require.False(t, upgraded.FormatGate.Allows(formatgate.TimeCopyFormat))
 		require.Equal(t, formatgate.SafeguardFormat, upgraded.Self().Version)
@@ -175,8 +176,7 @@ func TestFormatGateOpensForTheHighestFormatThatEveryNodeReads(t *testing.T) {
 		registerMaxFormat(t, outdated, formatgate.TimeCopyFormat)
 		upgrade.Run(t.Context())
 		require.True(t, upgraded.FormatGate.Allows(formatgate.TimeCopyFormat))
-		require.Equal(t, formatgate.TimeCopyFormat, upgraded.Self().WrittenFormat)
-		require.Equal(t, formatgate.SafeguardFormat, upgraded.Self().Version, "a node of format 3 still reads the record")
+		require.Equal(t, formatgate.TimeCopyFormat, upgraded.Self().Version, "a release of format 3 cannot start under this id")
 
 		late := fleet.addNode(t, "")
 		registerMaxFormat(t, late, formatgate.LayerFormat)

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"log/slog"
+	"strings"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -14,15 +15,24 @@ import (
 // and form a cluster with others like it. Each node therefore registers an alias in a record of version 1. The starting
 // node probes that alias, which raises the caller's record. It then cannot record its stream, and never serves.
 
-// aliasPrefix precedes a node's id in its alias. No node id starts with it.
-const aliasPrefix = "_"
+const (
+	// aliasPrefix precedes a node's id in its alias. No node id starts with it. A release lists
+	// no alias whose prefix it knows, so each format needs a new one.
+	aliasPrefix = "-"
+	// format3AliasPrefix is that of the aliases which an upgraded cluster retains.
+	format3AliasPrefix = "_"
+)
+
+func isAlias(node string) bool {
+	return strings.HasPrefix(node, aliasPrefix) || strings.HasPrefix(node, format3AliasPrefix)
+}
 
 // outdatedNodeLifetime is how long after its last answer an outdated node counts as running.
 const outdatedNodeLifetime = time.Minute
 
-// RegisterAlias writes this node's alias if the store lacks it. It does nothing until the gate allows format 3.
+// RegisterAlias writes this node's alias if the store lacks it. It does nothing until the gate allows the current format.
 func (m *Membership) RegisterAlias(ctx context.Context) error {
-	if !m.FormatGate.Allows(formatgate.SafeguardFormat) {
+	if !m.FormatGate.Allows(formatgate.CurrentFormat) {
 		return nil
 	}
 	alias := Record{Address: peer.Address{Node: aliasPrefix + m.nodeID, URL: m.Self().URL}, Draining: true, Removed: true}
@@ -33,14 +43,14 @@ func (m *Membership) RegisterAlias(ctx context.Context) error {
 // HandleAliasProbes makes server answer the probes of this node's alias.
 func (m *Membership) HandleAliasProbes(server *peer.Server) {
 	probeMethod.Handle(server.AddAlias(aliasPrefix+m.nodeID), func(ctx context.Context, caller Record) (Status, error) {
-		if m.FormatGate.Allows(formatgate.SafeguardFormat) && caller.MaxFormat < formatgate.SafeguardFormat {
+		if m.FormatGate.Allows(formatgate.CurrentFormat) && caller.MaxFormat < formatgate.CurrentFormat {
 			// The caller may give up on its probe, and then still waits for a log replica.
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recordLifetime)
 			defer cancel()
 			err := m.raiseRecord(ctx, caller.Address)
 			slog.Error("a node of an earlier release has started, and is refused until it is upgraded", "outdated_node", caller.Node, "error", err)
 		}
-		return Status{}, failure.Errorf(failure.Unavailable, "the cluster writes format %d; upgrade node %s", formatgate.SafeguardFormat, caller.Node)
+		return Status{}, failure.Errorf(failure.Unavailable, "the cluster writes format %d; upgrade node %s", formatgate.CurrentFormat, caller.Node)
 	})
 }
 

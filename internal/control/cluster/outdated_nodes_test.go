@@ -19,15 +19,20 @@ func TestProbeOfAnAliasRaisesTheRecordOfAnOutdatedNode(t *testing.T) {
 		alias, err := readRecord(t.Context(), fleet.store, aliasPrefix+upgraded.nodeID)
 		require.NoError(t, err)
 		require.Equal(t, recordVersion, alias.Version, "every release reads it")
+		require.NotRegexp(t, "^_", alias.Node, "a release of format 3 lists it")
+		retained := alias
+		retained.Node = "_" + upgraded.nodeID
+		_, err = writeRecord(t.Context(), fleet.store, retained, nil)
+		require.NoError(t, err)
 
 		outdated := fleet.addNode(t, "")
 		require.Equal(t, []string{outdated.nodeID, upgraded.nodeID}, outdated.getRing(), "this release lists no alias")
-		registerMaxFormat(t, outdated, formatgate.LayerFormat)
+		registerMaxFormat(t, outdated, formatgate.SafeguardFormat)
 		_, err = outdated.Probe(t.Context(), alias.Node, 0)
 		require.ErrorContains(t, err, "upgrade node "+outdated.nodeID)
 		stored, err := outdated.ReadOwnRecord(t.Context())
 		require.NoError(t, err)
-		require.Equal(t, formatgate.SafeguardFormat, stored.Version)
+		require.Equal(t, formatgate.CurrentFormat, stored.Version)
 	})
 }
 

@@ -30,8 +30,7 @@ const (
 	recordVersion = 1
 	// A version above recordVersion is the highest format that the node may have written. An earlier release
 	// cannot rewrite such a record, so it never starts on data that it cannot read.
-	// A later format needs no higher version, because a release of this one reads its data.
-	upgradedRecordVersion = formatgate.SafeguardFormat
+	upgradedRecordVersion = formatgate.CurrentFormat
 	// streamLookahead is the number of consecutive absent indexes that ends the search for a node's streams.
 	streamLookahead = 3
 )
@@ -54,22 +53,12 @@ type Record struct {
 	ProcessID string `json:"process_id,omitempty"`
 	// MaxFormat is the highest format that the node reads. Releases that read only format 1 omit it.
 	MaxFormat int `json:"max_format,omitempty"`
-	// WrittenFormat is the highest format that the node may have written, if that exceeds Version.
-	WrittenFormat int `json:"written_format,omitempty"`
 	// Removed is set from an operator's declaration that the machine is gone until the node registers again.
 	Removed bool `json:"removed,omitempty"`
 }
 
 // Stream returns the node's newest stream.
 func (r Record) Stream() chain.StreamID { return chain.StreamID{Node: r.Node, Number: r.StreamNumber} }
-
-func (r Record) getWrittenFormat() int { return max(r.Version, r.WrittenFormat) }
-
-func (r *Record) setWrittenFormat(format int) {
-	if r.Version = min(format, upgradedRecordVersion); format > r.Version {
-		r.WrittenFormat = format
-	}
-}
 
 func getRecordKey(node string) string { return recordPrefix + node + "/index" }
 
@@ -122,7 +111,6 @@ func writeRecord(ctx context.Context, store objectstore.Store, record Record, ch
 		return Record{}, err
 	}
 	record.Version = max(record.Version, stored.Version, recordVersion)
-	record.WrittenFormat = max(record.WrittenFormat, stored.WrittenFormat)
 	if record.Version < formatgate.SafeguardFormat {
 		record.ProcessID = ""
 	}
@@ -208,7 +196,7 @@ func listNodeIDs(ctx context.Context, store objectstore.Store) (nodes []string, 
 			return nil, fmt.Errorf("list nodes: %w", err)
 		}
 		node, _, _ := strings.Cut(strings.TrimPrefix(object.Key, recordPrefix), "/")
-		if slices.Contains(register.CopyKeys(getRecordKey(node)), object.Key) && !strings.HasPrefix(node, aliasPrefix) {
+		if slices.Contains(register.CopyKeys(getRecordKey(node)), object.Key) && !isAlias(node) {
 			nodes = append(nodes, node)
 		}
 	}

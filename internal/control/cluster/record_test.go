@@ -32,7 +32,7 @@ func FuzzDecodeRecord(f *testing.F) {
 
 func TestRecordOfANewerVersionIsNotOverwritten(t *testing.T) {
 	store, key := memstore.New(), getRecordKey("n1")
-	created, err := register.Swap(t.Context(), store, key, register.Value{}, []byte(`{"version":4,"node":"n1"}`))
+	created, err := register.Swap(t.Context(), store, key, register.Value{}, []byte(`{"version":5,"node":"n1"}`))
 	require.NoError(t, err)
 
 	_, err = writeRecord(t.Context(), store, Record{Address: peer.Address{Node: "n1"}}, func(Record) error { return nil })
