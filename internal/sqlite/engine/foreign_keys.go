@@ -16,6 +16,9 @@ import (
 //   - DROP TABLE runs no foreign-key action.
 //   - A transaction that drops and recreates a parent table cannot commit new orphans.
 //   - PRAGMA foreign_keys also works inside a transaction.
+//
+// Internal queries qualify a pragma function with "builtin", a schema that cannot exist.
+// Otherwise SQLite would prefer a tenant's table or view of the same name.
 
 const (
 	foreignKeysPragmaName      = "foreign_keys"
@@ -91,7 +94,7 @@ func (s *Session) applyForeignKeyRules(sql string, effect Effect) error {
 // recordDrop precedes the drop of table while foreign keys are suspended.
 func (s *Session) recordDrop(table string) error {
 	c, name := s.connection, sqlite3.Quote(table)
-	children, err := c.queryInternal(`SELECT 1 FROM main.sqlite_schema t, pragma_foreign_key_list(t.name, 'main') k
+	children, err := c.queryInternal(`SELECT 1 FROM main.sqlite_schema t, builtin.pragma_foreign_key_list(t.name, 'main') k
 		WHERE t.type = 'table' AND k."table" = ` + name + ` COLLATE NOCASE
 		AND EXISTS (SELECT 1 FROM main.sqlite_schema WHERE type = 'table' AND name = ` + name + ` COLLATE NOCASE) LIMIT 1`)
 	switch {
@@ -100,7 +103,7 @@ func (s *Session) recordDrop(table string) error {
 	case len(children) > 0:
 		s.transaction.tableChanges.add(table, tableDropped)
 	case c.current.writesTemp:
-		children, err = c.queryInternal(`SELECT 1 FROM temp.sqlite_schema t, pragma_foreign_key_list(t.name, 'temp') k
+		children, err = c.queryInternal(`SELECT 1 FROM temp.sqlite_schema t, builtin.pragma_foreign_key_list(t.name, 'temp') k
 			WHERE t.type = 'table' AND k."table" = ` + name + ` COLLATE NOCASE LIMIT 1`)
 	}
 	if err == nil && len(children) == 0 {
@@ -126,12 +129,12 @@ func (c *connection) clearDeferredViolations() error {
 	if violationCount, _, err := c.sqlite.Status(sqlite3.DBSTATUS_DEFERRED_FKS, false); err != nil || violationCount == 0 {
 		return err
 	}
-	rows, err := c.queryInternal(`SELECT defer_foreign_keys FROM pragma_defer_foreign_keys
-		WHERE NOT EXISTS (SELECT 1 FROM temp.sqlite_schema t, pragma_foreign_key_list(t.name, 'temp'))`)
+	rows, err := c.queryInternal(`SELECT defer_foreign_keys FROM builtin.pragma_defer_foreign_keys
+		WHERE NOT EXISTS (SELECT 1 FROM temp.sqlite_schema t, builtin.pragma_foreign_key_list(t.name, 'temp'))`)
 	if err != nil || len(rows) == 0 {
 		return err
 	}
-	return c.executeInternal("PRAGMA defer_foreign_keys=OFF; PRAGMA defer_foreign_keys=" + rows[0][0])
+	return c.executeInternal("PRAGMA defer_foreign_keys=OFF; PRAGMA defer_foreign_keys=" + sqlite3.Quote(rows[0][0]))
 }
 
 // tableChange is a set of what a transaction has done to the tables that have had one name.

@@ -33,9 +33,10 @@ type foreignKey struct {
 
 func listForeignKeys(source rowSource) (keys []*foreignKey, err error) {
 	const sql = `SELECT t.name, k."table", CAST(k.seq AS TEXT), k."from", CASE WHEN p.name NOTNULL THEN coalesce(
-			(SELECT name FROM pragma_table_xinfo(p.name, 'main') WHERE name = k."to" COLLATE NOCASE OR k."to" ISNULL AND pk = k.seq + 1), '')
+			(SELECT name FROM builtin.pragma_table_xinfo(p.name, 'main')
+				WHERE name = k."to" COLLATE NOCASE OR k."to" ISNULL AND pk = k.seq + 1), '')
 			ELSE '' END, CAST(p.name NOTNULL AS TEXT), CAST(instr(lower(t.sql), 'deferred') > 0 AS TEXT)
-		FROM main.sqlite_schema t CROSS JOIN pragma_foreign_key_list(t.name, 'main') k
+		FROM main.sqlite_schema t CROSS JOIN builtin.pragma_foreign_key_list(t.name, 'main') k
 		LEFT JOIN main.sqlite_schema p ON p.type = 'table' AND p.name = k."table" COLLATE NOCASE
 		WHERE t.type = 'table' ORDER BY t.name, k.id, k.seq`
 	err = source(sql, func(row []string) error {

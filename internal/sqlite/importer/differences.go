@@ -40,7 +40,7 @@ func listDifferences(c *connection, objects []schemaObject) ([]adminapi.ImportNo
 			continue
 		}
 		violations, err := c.queryRows(
-			"SELECT parent, count(*) FROM pragma_foreign_key_check(" + sqlite3.Quote(object.name) + ") GROUP BY 1")
+			"SELECT parent, count(*) FROM builtin.pragma_foreign_key_check(" + sqlite3.Quote(object.name) + ") GROUP BY 1")
 		if err != nil && !errors.Is(err, sqlite3.ERROR) { // checkFeatures reports a foreign key that has no parent key.
 			return nil, newDamageError(err)
 		}
@@ -66,8 +66,9 @@ const (
 )
 
 func listTablesWithColumnKind(c *connection, kind string) ([]string, error) {
-	return c.queryColumn(`SELECT name FROM pragma_table_list t WHERE schema = 'main'
-		AND CASE type WHEN 'table' THEN EXISTS (SELECT 1 FROM pragma_table_xinfo(t.name) WHERE hidden = ` + kind + `) END ORDER BY name`)
+	return c.queryColumn(`SELECT name FROM builtin.pragma_table_list t WHERE schema = 'main'
+		AND CASE type WHEN 'table' THEN EXISTS (
+			SELECT 1 FROM builtin.pragma_table_xinfo(t.name) WHERE hidden = ` + kind + `) END ORDER BY name`)
 }
 
 // reportStoredColumns notes each table with STORED generated columns, whose values a dump omits.

@@ -54,8 +54,11 @@ func PrepareDatabase(
 			return err
 		}
 		err := withConnection(ctx, file, options, func(c *connection) error {
-			if err := checkContent(c, &report); err != nil || format != adminapi.FormatDump {
+			if err := checkContent(c, &report); err != nil {
 				return err
+			}
+			if format != adminapi.FormatDump {
+				return reportColumnDefaults(c, &report)
 			}
 			if err := reportStoredColumns(c, &report); err != nil {
 				return err
@@ -92,7 +95,7 @@ func checkContent(c *connection, report *adminapi.ImportReport) error {
 }
 
 func countContent(c *connection, report *adminapi.ImportReport) error {
-	tables, err := c.queryRows(`SELECT name, type FROM pragma_table_list
+	tables, err := c.queryRows(`SELECT name, type FROM builtin.pragma_table_list
 		WHERE schema = 'main' AND type IN ('table', 'virtual') AND name NOT GLOB 'sqlite_*'`)
 	if err != nil {
 		return newDamageError(err)

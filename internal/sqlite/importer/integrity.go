@@ -26,9 +26,9 @@ var (
 // computedIndexesQuery lists the indexes whose content depends on how a library evaluates an expression:
 // the partial ones, and those on an expression or a virtual generated column.
 const computedIndexesQuery = `
-	SELECT DISTINCT i.name FROM sqlite_schema t, pragma_index_list(t.name) i, pragma_index_xinfo(i.name) k
+	SELECT DISTINCT i.name FROM sqlite_schema t, builtin.pragma_index_list(t.name) i, builtin.pragma_index_xinfo(i.name) k
 	WHERE t.type = 'table' AND t.rootpage > 0 AND (i.partial OR k.cid = -2 OR
-		k.cid IN (SELECT cid FROM pragma_table_xinfo(t.name) WHERE hidden = 2))`
+		k.cid IN (SELECT cid FROM builtin.pragma_table_xinfo(t.name) WHERE hidden = 2))`
 
 // checkIntegrity requires intact b-trees, and indexes that agree with their tables. It rebuilds
 // computed indexes if any disagrees. A plain index that disagrees is damage, which may be in the table.

@@ -21,6 +21,17 @@ func TestDumpIsRefusedIfATriggerStoresNewRowIDsFromAQuery(t *testing.T) {
 		"INSERT INTO items SELECT name, 0 FROM items WHERE rowid = new.rowid":                      false,
 		"UPDATE items SET previous = (SELECT count(*) FROM items WHERE rowid < new.rowid)":         false,
 		"INSERT INTO history SELECT 1, name FROM main.items WHERE rowid = new.rowid":               false,
+
+		"UPDATE items SET previous = id FROM history JOIN history h ON 1 JOIN (SELECT max(rowid) AS id FROM items)": true,
+		"UPDATE items SET previous = id FROM history JOIN history h ON 1, (SELECT max(rowid) AS id FROM items)":     true,
+		"INSERT INTO items (previous) WITH ids AS (SELECT rowid AS id FROM items) SELECT id FROM ids":               true,
+		"INSERT INTO history SELECT 1, rowid FROM (items)":                                                          true,
+		"INSERT INTO history SELECT 1, i.rowid FROM (items) i":                                                      true,
+		"INSERT INTO history SELECT 1, i.rowid FROM (items i JOIN history)":                                         true,
+		"INSERT INTO history SELECT 1, id FROM (SELECT items.rowid AS id FROM items)":                               true,
+		"UPDATE items SET previous = 1 FROM history JOIN history h ON h.item IN (SELECT rowid FROM items)":          false,
+		"UPDATE items SET previous = (SELECT count(items.rowid) FROM items)":                                        false,
+		"UPDATE items SET previous = EXISTS (SELECT rowid FROM items WHERE name = new.name)":                        false,
 	} {
 		_, _, err := prepareInput(t, adminapi.FormatDump, []byte(`CREATE TABLE items (name, previous); CREATE TABLE history (kind, item);
 			INSERT INTO items VALUES ('first', NULL); CREATE TRIGGER link AFTER INSERT ON items BEGIN `+body+`; END;`))

@@ -119,21 +119,30 @@ func (l tokenList) findSelectedTable(index int) string {
 		case token.Is(")"):
 			depth--
 		case depth == 0 && token.Is("from"):
-			return l.get(index + 1).Name()
+			return l.get(l.skipTokens(index+1, "(")).Name()
 		}
 	}
 	return ""
 }
 
+// skipTokens returns the first index from start whose token is none of words.
+func (l tokenList) skipTokens(start int, words ...string) int {
+	for l.get(start).Is(words...) {
+		start++
+	}
+	return start
+}
+
 // resolveAlias returns the table that name stands for, or name if it is no alias.
 func (l tokenList) resolveAlias(name string) string {
 	for index, token := range l {
-		alias := l.get(index + 2)
-		if alias.Is("as") {
-			alias = l.get(index + 3)
+		if !token.Is("from", "join", ",") {
+			continue
 		}
-		if token.Is("from", "join", ",") && alias.Name() == name && l.get(l.findClause(index)).Is("from", "on") {
-			return l.get(index + 1).Name()
+		tableIndex := l.skipTokens(index+1, "(")
+		table, alias := l.get(tableIndex), l.get(l.skipTokens(tableIndex+1, ")", "as"))
+		if alias.Name() == name && !table.Is("select") && l.get(l.findClause(index)).Is("from", "on") {
+			return table.Name()
 		}
 	}
 	return name
@@ -143,6 +152,8 @@ func (l tokenList) resolveAlias(name string) string {
 func (l tokenList) findRowIDSource(index int, triggerTable string) string {
 	clauseIndex, qualifier := l.findClause(index), l.get(index-2).Name()
 	switch clause, isQualified := l.get(clauseIndex), l.get(index-1).Is("."); {
+	case isQualified && l.get(index-4).Is("count") && l.get(index-3).Is("(") && l.get(index+1).Is(")"):
+		return ""
 	case isQualified && (qualifier == "new" || qualifier == "old"):
 		return triggerTable
 	case isQualified && clause.Is("by"):
@@ -167,7 +178,12 @@ func (l tokenList) isUsedAsData(index int, table string) bool {
 // isInWrittenResult reports whether index is in a result column of a query that provides values, and not a condition.
 func (l tokenList) isInWrittenResult(index int) bool {
 	for index >= 0 {
-		if index = l.findClause(index); !l.get(index).Is("select", "from", "set", "values") {
+		startsTable := l.get(index).Is("(") && l.get(index-1).Is("join", ",", "as", "materialized")
+		isExistenceTest := l.get(index - 1).Is("exists")
+		index = l.findClause(index)
+		// A joined query may follow an ON clause, and the common table of an INSERT follows INTO.
+		providesValues := l.get(index).Is("select", "from", "set", "values") || startsTable && l.get(index).Is("on", "into")
+		if isExistenceTest || !providesValues {
 			return false
 		}
 		index = l.findOpeningParenthesis(index)

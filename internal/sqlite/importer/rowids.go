@@ -16,9 +16,9 @@ const (
 	rowIDRemedy = `import the file itself, or the output of ".dump --preserve-rowids"`
 	// implicitRowIDTablesQuery lists the tables that have a rowid, but no INTEGER PRIMARY KEY that stores it in a dump.
 	implicitRowIDTablesQuery = `
-		SELECT name FROM pragma_table_list t WHERE schema = 'main' AND type = 'table' AND NOT wr
-		AND name NOT GLOB 'sqlite_*' AND (NOT EXISTS (SELECT 1 FROM pragma_table_info(t.name) WHERE pk)
-			OR EXISTS (SELECT 1 FROM pragma_index_list(t.name) WHERE origin = 'pk'))`
+		SELECT name FROM builtin.pragma_table_list t WHERE schema = 'main' AND type = 'table' AND NOT wr
+		AND name NOT GLOB 'sqlite_*' AND (NOT EXISTS (SELECT 1 FROM builtin.pragma_table_info(t.name) WHERE pk)
+			OR EXISTS (SELECT 1 FROM builtin.pragma_index_list(t.name) WHERE origin = 'pk'))`
 )
 
 // rowIDColumn is one of rowIDNames in a table. Both are in lower case.
@@ -79,7 +79,7 @@ func listRenumberedTables(c *connection, numbered map[rowIDColumn]bool) (renumbe
 	renumbered := renumberedTables{}
 	for _, table := range tables {
 		rows, rowsError := c.queryColumn("SELECT 1 FROM main." + sqlite3.QuoteIdentifier(table) + " LIMIT 1")
-		columns, columnsError := c.queryColumn("SELECT lower(name) FROM pragma_table_xinfo(" + sqlite3.Quote(table) + ")")
+		columns, columnsError := c.queryColumn("SELECT lower(name) FROM builtin.pragma_table_xinfo(" + sqlite3.Quote(table) + ")")
 		if err := errors.Join(rowsError, columnsError); err != nil {
 			return nil, err
 		}
