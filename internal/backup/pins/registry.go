@@ -17,10 +17,12 @@ import (
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
-// SourceNotifier reaches the owner of a fork's source.
+// SourceNotifier reaches the owner of a tenant's source, or of its fork.
 type SourceNotifier interface {
 	// RequestPinCheck has the owner of source call Registry.RequestCheck. It ignores a failure.
 	RequestPinCheck(ctx context.Context, source chain.TenantID)
+	// SendDamageReport tells the owner of fork that the objects at keys are damaged.
+	SendDamageReport(ctx context.Context, fork chain.TenantID, keys []string) error
 }
 
 // Registry adds and releases the pins of one source tenant.

@@ -134,6 +134,9 @@ func (r *Registry) readForkStates(ctx context.Context, pins []manifest.Pin) map[
 	outcomes := parallel.Map(ctx, parallel.FromSlice(pins), parallel.Window[manifest.Pin]{Capacity: checkConcurrency},
 		func(ctx context.Context, pin manifest.Pin) (outcome, error) {
 			state, err := r.readForkState(ctx, pin, proofs)
+			if state == forkDependent && failure.IsDamage(err) {
+				err = errors.Join(err, r.Notifier.SendDamageReport(ctx, pin.Fork, []string{failure.From(err).Key}))
+			}
 			if err != nil && ctx.Err() == nil {
 				r.Tenant.NewLogger().Warn("the fork of a pin could not be read", "fork", pin.Fork, "error", err)
 			}

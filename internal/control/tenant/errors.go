@@ -3,11 +3,13 @@ package tenant
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"syscall"
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/log/replication"
 	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
 var errStopped = failure.Errorf(failure.Unavailable, "the node is stopping or recovering its log")
@@ -30,13 +32,16 @@ func markPartialEffect(err error) error {
 }
 
 // markTransient gives a code to an uncoded error of repeatable work that a full
-// disk or the end of the incarnation interrupted.
+// disk, a damaged local file or the end of the incarnation interrupted.
 func markTransient(err error) error {
 	switch {
 	case failure.CodeOf(err) != failure.Internal:
 		return err
 	case errors.Is(err, syscall.ENOSPC):
 		return failure.Errorf(failure.BacklogFull, "the node's disk is full: %w", err)
+	case errors.Is(err, pagestore.ErrDamaged):
+		slog.Warn("a request met damaged local files", "error", err) // Its paths are not for clients.
+		return failure.Errorf(failure.Unavailable, "the node's files of the database are damaged; repeat the request after their rebuild")
 	case errors.Is(err, context.Canceled), errors.Is(err, stream.ErrFenced), errors.Is(err, stream.ErrStopped),
 		errors.Is(err, replication.ErrClosed):
 		return failure.Errorf(failure.Unavailable, "the work was interrupted: %w", err)

@@ -136,7 +136,11 @@ func (f *forking) installBase(ctx context.Context, local *localCopy, request *ba
 	}
 	file := f.host.newTemporaryFile(share, resource.Normal)
 	defer file.remove()
-	if _, err := file.restorePosition(ctx, reader, position); err != nil {
+	result, err := file.restorePosition(ctx, reader, position)
+	if len(result.Damaged) > 0 {
+		newSourceDamageHandler(f.host, f.request.Source.ID)(nil, result.Damaged...)
+	}
+	if err != nil {
 		return err
 	}
 	return local.InstallPosition(ctx, file.path, position)

@@ -57,15 +57,15 @@ func (t *Tenant) newEngineOptions() engine.Options {
 }
 
 // Export returns the live database at its latest commit, once that is durable.
-func (t *Tenant) Export(ctx context.Context) (View, error) {
+func (t *Tenant) Export(ctx context.Context) (ExportView, error) {
 	if err := t.waitUntilResumed(ctx); err != nil {
-		return View{}, err
+		return ExportView{}, err
 	}
 	view, err := t.database.openView(ctx, func(pages *pagestore.Store) (*pagestore.View, error) {
 		return pages.BeginRead(), nil
 	})
 	if err != nil {
-		return View{}, err
+		return ExportView{}, err
 	}
 	err = commitGate{t}.Confirm(ctx, view.Position().Txid, false)
 	if err == nil && !t.executor.local.IsHydrated() {
@@ -73,9 +73,9 @@ func (t *Tenant) Export(ctx context.Context) (View, error) {
 		err = view.fetchAbsentPages(ctx)
 	}
 	if err != nil {
-		return View{}, errors.Join(err, view.Close())
+		return ExportView{}, errors.Join(markTransient(err), view.Close())
 	}
-	return view, nil
+	return ExportView{view}, nil
 }
 
 // commitGate implements engine.Gate.

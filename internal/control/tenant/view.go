@@ -21,6 +21,14 @@ func (v View) Close() error {
 	return v.View.Close()
 }
 
+// ExportView is a View whose errors reach a client.
+type ExportView struct{ View }
+
+// ReadPages implements chain.PageSource.
+func (v ExportView) ReadPages(ctx context.Context, firstPage uint32, buffer []byte) error {
+	return markTransient(v.View.ReadPages(ctx, firstPage, buffer))
+}
+
 // fetchAbsentPages reads every page, which makes the files keep those that they lacked.
 func (v View) fetchAbsentPages(ctx context.Context) error {
 	const bufferBytes = 8 << 20

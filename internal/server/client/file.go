@@ -52,7 +52,7 @@ func (c *Client) sendUpload(ctx context.Context, path string, upload Upload, res
 		query.Set("allow", upload.Allow)
 		request.URL.RawQuery = query.Encode()
 	}
-	body := &uploadBody{content: io.TeeReader(upload.Content, &progressWriter{ctx: ctx, phase: "upload", totalBytes: upload.Size})}
+	body := &errorRecordingReader{content: io.TeeReader(upload.Content, &progressWriter{ctx: ctx, phase: "upload", totalBytes: upload.Size})}
 	request.Body, request.ContentLength, request.GetBody = io.NopCloser(body), upload.Size, nil
 	request.Header.Set("Content-Type", adminapi.SQLiteMediaType)
 	if upload.Format == adminapi.FormatDump {
@@ -67,13 +67,13 @@ func (c *Client) sendUpload(ctx context.Context, path string, upload Upload, res
 	return err
 }
 
-// uploadBody keeps the error of its content, which the transport reports as a lost connection.
-type uploadBody struct {
+// errorRecordingReader keeps the error of its content, which a copy does not tell from an error of its destination.
+type errorRecordingReader struct {
 	content   io.Reader
 	readError atomic.Pointer[error]
 }
 
-func (b *uploadBody) Read(buffer []byte) (int, error) {
+func (b *errorRecordingReader) Read(buffer []byte) (int, error) {
 	count, err := b.content.Read(buffer)
 	if err != nil && !errors.Is(err, io.EOF) {
 		b.readError.Store(&err)
@@ -102,7 +102,8 @@ func (c *Client) downloadFile(ctx context.Context, path string, output io.Writer
 	}
 	defer func() { _ = response.Body.Close() }()
 	reporter := &progressWriter{ctx: ctx, phase: "download", totalBytes: response.ContentLength}
-	if _, err := io.Copy(io.MultiWriter(output, reporter), response.Body); errors.Is(err, io.ErrUnexpectedEOF) {
+	body := &errorRecordingReader{content: response.Body}
+	if _, err := io.Copy(io.MultiWriter(output, reporter), body); body.readError.Load() != nil {
 		return adminapi.Receipt{}, delivery.NewLostResponseError(request, err)
 	} else if err != nil {
 		return adminapi.Receipt{}, fmt.Errorf("download the database: %w", err)
