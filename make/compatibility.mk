@@ -1,7 +1,7 @@
 .PHONY: compatibility-fixture
 
 compatibility-fixture: ## Record the current formats in test/compatibility/testdata/FIXTURE; never replace a released one
-	$(if $(FIXTURE),,$(error FIXTURE is required, for example FIXTURE=v4))
+	$(if $(FIXTURE),,$(error FIXTURE is required, for example FIXTURE=v5))
 	$(GO) test -count=1 ./test/compatibility -run TestGenerateFixture -generate "$(FIXTURE)"
 	$(GO) test -count=1 ./test/compatibility
 

@@ -10,7 +10,7 @@
 
 The loss of all three objects still read as absent. The owner now copies the ranges into the manifest, whose loss is never silent: after each of its writes, at each load, and in each audit. Readers and expiry merge them. An audit or `verify` names the lost key and rewrites the record. A flag would not do: the next writer of a range would create a new record and hide the loss.
 
-A node of format 3 refuses to rewrite a manifest with an unknown field, so the copy needs format 4. That leaves the version of node records at 3. Such a node ignores aliases, so with unreadable records it could form a cluster of its own.
+A node of format 3 refuses to rewrite a manifest with an unknown field, so the copy needs format 4. Such a node [cannot start](n1752-format-3-node-serves-format-4.md) afterwards.
 
 The cost: one more parallel GET for each timestamp, three GETs for each audit and each load of a tenant, and one PUT and one manifest write for each change of a record.
 

@@ -6,12 +6,12 @@
 
 **Cause.** `FlushRanges` preceded each pack, and took that answer for an outage. After any other error, such as a 403, it published the commits without their range.
 
-**Fix.** Records are written in the background. Packs wait 0.5 s for one, and then omit its tenant, whose closed time stands, so [n653](n653-packs-precede-their-range.md) does not return. That uses the exceptions that bulk transactions have, and no new format. Only a record that also fails every reader is passed over. A timestamp, and a commit in format 1, wait for their own tenant's record alone.
+**Fix.** Records are written in the background. Packs wait 0.5 s for one, and then omit its tenant, whose closed time stands, so [n653](n653-packs-precede-their-range.md) does not return. That uses the exceptions that bulk transactions have, and [needs format 4](n1753-seal-lacks-an-omitted-tenants-range.md). Only a record that also fails every reader is passed over. A timestamp, and a commit in format 1, wait for their own tenant's record alone.
 
-A seal cannot omit a tenant, and a node's own record concerns all. For those the witness alone suffices, because readers merge it.
+A seal cannot omit a tenant, and a node's own record concerns all. Those use a [fallback register](n1751-torn-witness-fails-timestamps.md), which readers merge.
 
 The cost: the other tenants' lag grows by 0.5 s once, and the replicas keep the log from the omitted commit on. A 403 now holds the tenant's backup, as a 503 does.
 
-**Still open.** A seal waits while both the register and the witness are unwritable. Without the range it would let a timestamp select a wrong commit. A seal that carries ranges would need a new stream format, and was not built.
+**Still open.** A seal waits while both the register and the fallback are unwritable. Without the range it would let a timestamp select a wrong commit. A seal that carries ranges would need a new stream format, and was not built.
 
 **Test.** `TestUnwritableTimeRecordStopsNoOtherBackup`, `TestUnwritableTimeRegisterStopsNoRecovery`. `TestUnwritableTimeRegisterAndWitnessStopNoRecovery` is expected to fail.

@@ -80,6 +80,7 @@ var formats = []format{
 	{"names/*/expired-*", "name_marker", false, decodeWith(manifest.DecodeBinding)},
 	{"name-holders/*", "name_holder", false, decodeWith(manifest.DecodeBinding)},
 	{"time-records/*.[01]", "time_record", true, decodeWith(timerecord.DecodeRanges)},
+	{"time-witnesses/*.[01]", "time_fallback", true, decodeWith(timerecord.DecodeRanges)},
 	{"time-witnesses/*", "time_witness", false, decodeWith(timerecord.DecodeRanges)},
 	{"nodes/*/index.[01]", "node_index", true, decodeWith(decodeJSON)},
 	{"writer-stops/*", "stop_marker", false, decodeWith(decodeJSON)},
