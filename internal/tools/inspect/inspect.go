@@ -79,6 +79,7 @@ var formats = []format{
 	{"forks/*/*/*/*", "fork_entry", false, decodeWith(manifest.DecodeBinding)},
 	{"names/*/expired-*", "name_marker", false, decodeWith(manifest.DecodeBinding)},
 	{"name-holders/*", "name_holder", false, decodeWith(manifest.DecodeBinding)},
+	{"reserved-names/*", "reserved_name", false, decodeWith(manifest.DecodeBinding)},
 	{"time-records/*.[01]", "time_record", true, decodeWith(timerecord.DecodeRanges)},
 	{"time-witnesses/*.[01]", "time_fallback", true, decodeWith(timerecord.DecodeRanges)},
 	{"time-witnesses/*", "time_witness", false, decodeWith(timerecord.DecodeRanges)},
