@@ -6,6 +6,6 @@
 
 **Cause.** Expiry could not list the archive's generations, so it held nothing for the pin. It dropped the archive and left the intact snapshots and segments without a reference.
 
-**Fix.** A lost archive does not expire while a pin is in its lost range, and neither do later generations or the deleted tenant. The horizon still advances. The cost is their storage, until the archive returns or the fork's base expires.
+**Fix.** A lost archive does not expire while a pin is in its lost range, and neither do later generations or the deleted tenant. The horizon still advances. The cost is their storage, until the archive returns or the fork's base expires. [n1831](n1831-lost-pack-expires-under-a-fork.md) extends this to packs.
 
 **Test.** `TestForkEndsItsLossOnceTheObjectsOfItsSourceReturn`.

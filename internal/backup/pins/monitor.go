@@ -145,7 +145,7 @@ func (m *Monitor) omitKnownDamage(findings verify.Findings) verify.Findings {
 	return unknown
 }
 
-// listHeldObjects omits the snapshots whose damage was known, and so reported to the forks, before they were held.
+// listHeldObjects omits the snapshots whose damage was known before they were held. See needsNotification.
 func (m *Monitor) listHeldObjects(ctx context.Context) iter.Seq2[verify.Object, error] {
 	current := m.Committer.Manifest()
 	held := slices.Clone(current.Held)
@@ -177,7 +177,7 @@ func (m *Monitor) MarkHeldPathDamaged(ctx context.Context) error {
 func (m *Monitor) needsNotification(current *manifest.Manifest, pin manifest.Pin) bool {
 	_, isDamaged := current.FindLostRange(pin.Txid)
 	if current.IsBeforeHistory(pin.Txid) {
-		isDamaged = pin.IsPathDamaged || m.isHeldPathDamaged.Load()
+		isDamaged = pin.IsPathDamaged || m.isHeldPathDamaged.Load() || !current.HasHeldPath(pin.Txid)
 	}
 	// A permanent fork reads the same objects until it has its snapshot. A release before format 2 lacks the call.
 	if canNotify := pin.IsShared || pin.IsForkCreated && m.FormatGate.IsOpen(); !canNotify || !isDamaged {

@@ -146,9 +146,11 @@ func (e *Expirer) attemptHistoryExpiry(ctx context.Context) error {
 			return nil
 		}
 		e.keepOrigin(m)
+		marks := slices.Clone(m.Damaged)
 		if err := expiry.ApplyTo(m, cutoff, e.Tenant.Clock.Now()); err != nil {
 			return err
 		}
+		e.keepHeldDamage(m, marks)
 		if len(listUncheckedObjects(m.Held, checked)) > 0 {
 			return ErrStale
 		}
@@ -175,6 +177,13 @@ func (e *Expirer) attemptHistoryExpiry(ctx context.Context) error {
 		}
 		return e.Committer.Update(ctx, applyExpiry)
 	})
+}
+
+// keepHeldDamage records which of marks belong to held segments, so that their damage is not reported as new.
+func (e *Expirer) keepHeldDamage(m *manifest.Manifest, marks []manifest.Damage) {
+	if e.FormatGate.Allows(formatgate.SafeguardFormat) {
+		m.AddDamagedHeldKeys(marks)
+	}
 }
 
 // markExpired sets m.ExpiredAt, and holds what the pins of m need.
@@ -240,8 +249,8 @@ func (e *Expirer) FindTenantExpiryTime(m *manifest.Manifest, _ chain.Time) chain
 func (e *Expirer) mayExpireTenant(m *manifest.Manifest) bool {
 	// A tombstone holds only snapshots and segments, and only for shared forks.
 	isPinned := slices.ContainsFunc(m.Pins, func(pin manifest.Pin) bool {
-		return !pin.IsShared || pin.Txid > m.Compacted.Txid
-	}) || slices.ContainsFunc(m.Archives, func(archive manifest.Archive) bool { return isLostAndPinned(m, archive) })
+		return delaysExpiry(m, pin) || pin.Txid > m.Compacted.Txid
+	})
 	// The snapshot of a repair may be the only path to a pinned txid.
 	awaitsRepair := len(m.Pins) > 0 && m.Protection() == manifest.Repairing
 	return m.DeletedAt != 0 && !isPinned && !awaitsRepair && !m.IsExpired() && e.GetPeriod(m) > 0
@@ -273,6 +282,7 @@ func (e *Expirer) ExpireTenant(ctx context.Context) error {
 			return ErrStale
 		}
 		e.keepOrigin(m)
+		e.keepHeldDamage(m, m.Damaged)
 		m.AddGarbage(manifest.Garbage{Generations: m.Generations, Archives: m.Archives}, now)
 		*m = manifest.Manifest{
 			Tenant: m.Tenant, Name: m.Name, PageSize: m.PageSize, CreatedAt: m.CreatedAt, DeletedAt: m.DeletedAt, ExpiredAt: now,

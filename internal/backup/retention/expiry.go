@@ -51,19 +51,22 @@ type Expiry struct {
 	removedCount int
 }
 
-// canBeOldest reports whether no point after cutoff and no unshared pin needs anything before generation.
+// canBeOldest reports whether nothing before generation is needed by a point after cutoff, or by a pin that delays expiry.
 func canBeOldest(m *manifest.Manifest, generation manifest.Generation, cutoff chain.Time) bool {
 	return max(generation.Base.Time, generation.CreatedAt) < cutoff && generation.Base.Txid <= m.Compacted.Txid &&
-		!slices.ContainsFunc(m.Pins, func(pin manifest.Pin) bool { return !pin.IsShared && pin.Txid < generation.Base.Txid })
+		!slices.ContainsFunc(m.Pins, func(pin manifest.Pin) bool { return pin.Txid < generation.Base.Txid && delaysExpiry(m, pin) })
 }
 
-// isLostAndPinned reports whether a fork would regain its base if the lost archive returned. Nothing else
-// lists the objects to hold for that fork, so the expiry of archive would leave them to the orphan sweep.
-func isLostAndPinned(m *manifest.Manifest, archive manifest.Archive) bool {
-	return m.IsKeyDamaged(archive.Copies[0].Key) && slices.ContainsFunc(m.Pins, func(pin manifest.Pin) bool {
-		lost, isLost := m.FindLostRange(pin.Txid)
-		return isLost && archive.Base.Txid <= pin.Txid && lost.FromTxid <= archive.Last.Txid
-	})
+// delaysExpiry reports whether pin needs more than Manifest.Held, which lists only snapshots and segments that
+// the expiry can name. A lost txid may also return through a lost archive, or through packs that no segment replaces.
+func delaysExpiry(m *manifest.Manifest, pin manifest.Pin) bool {
+	if _, isLost := m.FindLostRange(pin.Txid); !pin.IsShared || !isLost {
+		return !pin.IsShared
+	}
+	return slices.ContainsFunc(m.ListRangesKeptInPacks(), func(kept chain.Range) bool { return kept.FromTxid <= pin.Txid }) ||
+		slices.ContainsFunc(m.Archives, func(archive manifest.Archive) bool {
+			return archive.Base.Txid <= pin.Txid && m.IsKeyDamaged(archive.Copies[0].Key)
+		})
 }
 
 // PlanExpiry returns the removal of the generations that no point after cutoff needs, or nil.
@@ -77,7 +80,7 @@ func PlanExpiry(ctx context.Context, store objectstore.Store, m *manifest.Manife
 			if generations, err = catalog.ReadUnlessLost(ctx, store, m, m.Archives[listIndex]); err != nil {
 				return nil, err
 			}
-			if manifest.CheckUnderstood(generations) != nil || isLostAndPinned(m, m.Archives[listIndex]) {
+			if manifest.CheckUnderstood(generations) != nil {
 				// Only what precedes the archive may expire.
 				break
 			}

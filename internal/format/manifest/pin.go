@@ -99,6 +99,41 @@ func (m *Manifest) IsHeldSegmentDamaged(ref segment.Ref) bool {
 	return slices.ContainsFunc(ref.Objects, func(object chain.ObjectRef) bool { return slices.Contains(m.DamagedHeldKeys, object.Key) })
 }
 
+// AddDamagedHeldKeys adds to DamagedHeldKeys the keys of marks that belong to a segment of Held.
+func (m *Manifest) AddDamagedHeldKeys(marks []Damage) {
+	keys := slices.Clone(m.DamagedHeldKeys)
+	for _, ref := range m.ListHeldSegments(func(_, _ chain.Txid) bool { return true }) {
+		for _, object := range ref.Objects {
+			if slices.ContainsFunc(marks, func(mark Damage) bool { return mark.Key == object.Key }) {
+				keys = append(keys, object.Key)
+			}
+		}
+	}
+	slices.Sort(keys)
+	m.DamagedHeldKeys = slices.Compact(keys)
+}
+
+// HasHeldPath reports whether m lists a path without known damage to txid, which is pinned and before its history.
+func (m *Manifest) HasHeldPath(txid chain.Txid) bool {
+	if _, isRecovered := m.FindRecovered(txid); isRecovered {
+		return true
+	}
+	through := txid
+	isNeededAndDamaged := func(ref segment.Ref) bool { return ref.FirstTxid <= through && m.IsHeldSegmentDamaged(ref) }
+	for _, generation := range slices.Backward(m.Held) {
+		switch {
+		case generation.Base.Txid > through:
+			continue
+		case generation.End().Txid < through || slices.ContainsFunc(generation.Segments, isNeededAndDamaged):
+			return false
+		case m.HasUsableSnapshot(generation), generation.IsForkBase(m.Tenant) && !generation.Superseded:
+			return true
+		}
+		through = generation.GetPrecedingTxid()
+	}
+	return false
+}
+
 // EndsAtBaseOf reports whether the segments of the last of generations lead to the base of next.
 func EndsAtBaseOf(generations []Generation, next Generation) bool {
 	return len(generations) > 0 && generations[len(generations)-1].End().Txid >= next.GetPrecedingTxid()

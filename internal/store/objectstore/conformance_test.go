@@ -269,8 +269,11 @@ func checkStartUpCheck(t *testing.T, store objectstore.Store) {
 		keyCount++
 	}
 	assert.Positive(t, keyCount)
-	// An attempt of a PUT that the client has replaced can take effect after the deletion.
-	if client, isClient := store.(*objectstore.Client); !isClient || client.Stats().Hedges+client.Stats().Retries == 0 {
-		assert.Empty(t, listKeys(t, store, "", ""))
+	// Each attempt of a PUT that the client has replaced can take effect after the deletion.
+	var repeatCount int
+	if client, isClient := store.(*objectstore.Client); isClient {
+		repeatCount = int(client.Stats().Hedges + client.Stats().Retries)
 	}
+	remaining := listKeys(t, store, "", "")
+	assert.LessOrEqual(t, len(remaining), repeatCount, "remaining keys: %v", remaining)
 }
