@@ -154,6 +154,10 @@ func (f *Failover) ReleaseStream(ctx context.Context, id chain.StreamID, epoch u
 func (f *Failover) abandonStream(ctx context.Context, id chain.StreamID, epoch uint64) error {
 	attemptCtx, cancel := progress.WithStallTimeout(ctx, abandonTimeout)
 	defer cancel()
+	// The stream may be the only sign that the cluster has moved to another store while this node was paused or cut off.
+	if err := f.Membership.CheckNoMoveWasMissed(attemptCtx, f.Membership.Self()); err != nil {
+		return err
+	}
 	switch err := stream.Abandon(attemptCtx, f.Membership.store, id, epoch); {
 	case errors.Is(err, stream.ErrReopened):
 		return nil

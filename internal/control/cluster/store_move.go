@@ -56,7 +56,7 @@ func (m *Membership) CheckStoreIsAgreed(ctx context.Context, formerPeers []strin
 	}
 	_ = group.Wait()
 	foreignOwners := slices.DeleteFunc(slices.Sorted(slices.Values(nodesByCheck[StoreAssumed])), func(node string) bool {
-		return slices.Contains(formerPeers, node) || m.getMember(node).status.Load == 0
+		return slices.Contains(formerPeers, node) || !m.mayHaveTakenTenant(ctx, m.getMember(node).status)
 	})
 	switch pendingNodes := slices.Sorted(slices.Values(nodesByCheck[StorePending])); {
 	case len(nodesByCheck[StoreConfirmed]) > 0:
@@ -65,9 +65,23 @@ func (m *Membership) CheckStoreIsAgreed(ctx context.Context, formerPeers []strin
 	case len(nodesByCheck[StoreMatched]) == 0:
 		return errors.New("every tenant of this store has failed over to nodes that began on empty disks, as in a rehearsal")
 	case len(foreignOwners) > 0:
-		return fmt.Errorf("nodes %q, which this node does not know, began on empty disks and own tenants, as in a rehearsal", foreignOwners)
+		return fmt.Errorf("nodes %q, which this node does not know, began on empty disks and have taken over tenants, as in a rehearsal", foreignOwners)
 	}
 	return nil
+}
+
+// mayHaveTakenTenant is false if the node of status has no tenants but those that it has created.
+func (m *Membership) mayHaveTakenTenant(ctx context.Context, status Status) bool {
+	if status.Load == 0 {
+		return false
+	}
+	index, err := stream.ReadPublishedIndex(ctx, m.store, status.Record.Stream())
+	for _, tenant := range index.Tenants {
+		if tenant.OwnershipEpoch > 1 {
+			return true
+		}
+	}
+	return err != nil
 }
 
 func (m *Membership) probeStoreCheck(ctx context.Context, node string, formerIDs []peer.LocationID) StoreCheck {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
 )
 
 func stopNodes(nodes ...*testNode) {
@@ -172,4 +174,16 @@ func TestNodeRecordsAPeerThatItHasNotProbed(t *testing.T) {
 	first.store = network.copyStore(store)
 	first.start()
 	first.waitForStartupProblem("different stores")
+}
+
+func TestNodeThatIsAddedDuringAMoveDoesNotBlockIt(t *testing.T) {
+	nodes, _ := stopClusterInTwoSteps(t, 2, 0, 0, nil)
+	network := nodes[0].network
+	added := network.newNode("added", "added", nodes[0].store, 0)
+	setStore(network.copyStore(nodes[0].store), "copy", nodes[0], nodes[1], added)
+	startNodes(added)
+	_, err := added.admin.CreateTenant(t.Context(), "new", adminapi.CreateRequest{})
+	require.NoError(t, err)
+	startNodes(nodes...)
+	added.requireRowCount(1)
 }

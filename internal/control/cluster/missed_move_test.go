@@ -1,0 +1,43 @@
+package cluster
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/log/nodelog"
+	"bilberry.dev/bilberry/internal/log/stream"
+)
+
+// addSealedNodes returns three nodes whose first epochs are sealed. The stream of absent is also abandoned.
+func (f *memoryFleet) addSealedNodes(t *testing.T) (others []*Membership, absent *Membership) {
+	for range 3 {
+		node := f.addNode(t, "")
+		id := node.Self().Stream()
+		_, err := stream.OpenEpoch(t.Context(), f.store, id, 1, nil)
+		require.NoError(t, err)
+		_, err = stream.BeginRecovery(t.Context(), f.store, id, 1)
+		require.NoError(t, err)
+		readEntries := func(_, _ uint64) nodelog.Entries { return nodelog.ReadEntries(nil, 0, 0) }
+		require.NoError(t, stream.Seal(t.Context(), f.store, id, 1, 0, readEntries, stream.SealOptions{}))
+		others = append(others, node)
+	}
+	require.NoError(t, stream.Abandon(t.Context(), f.store, others[2].Self().Stream(), 1))
+	return others[:2], others[2]
+}
+
+func TestNodeThatMayHaveMissedAMoveAbandonsNoStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		fleet := newMemoryFleet()
+		moved, absent := fleet.addSealedNodes(t)
+		fleet.isPoweredOff.Store(true)
+		failover := &Failover{Membership: absent, SuspectTimeout: 2 * time.Second, FailoverTimeout: 3 * time.Second}
+		failover.HandleSeal(ctx, moved[0].Self().Stream(), 1, time.Now())
+		require.Zero(t, failover.Count())
+	})
+}
