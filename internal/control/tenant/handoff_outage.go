@@ -144,7 +144,7 @@ func (e *executor) healManifest(ctx context.Context) (*catalog.Versioned, error)
 		readCtx, cancel = context.WithTimeout(ctx, arrivalReadTimeout)
 		defer cancel()
 	}
-	current, err := catalog.HealManifestForSwap(readCtx, e.host.Store, e.id)
+	current, err := e.host.healOrRecreateManifest(readCtx, e.id)
 	if handoff := e.arrival.Load().getCommitted(); handoff != nil && isStoreFailure(err) && ctx.Err() == nil {
 		return handoff.manifest, nil
 	}

@@ -44,6 +44,7 @@ type host struct {
 	hydrations    *hydrationQueue
 	fileFailures  fileFailures
 	handoffs      handoffVersions
+	inherited     inheritedManifests
 	// historyLimits maps a resource.Owner to its *historyLimits.
 	historyLimits sync.Map
 	// recoveries bounds the databases that open in the background, and readBacks the verifications before evictions.

@@ -5,12 +5,10 @@ import (
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
-// ListLastManifests returns the manifest that each loaded tenant last read or wrote. It also works after Close.
+// ListLastManifests returns the manifest that each loaded or inherited tenant last read or wrote. It also works after Close.
 func (m *Manager) ListLastManifests() (manifests []*catalog.Versioned) {
-	for _, executor := range m.host.registry.listExecutors() {
-		if tenant := executor.getTenant(); tenant != nil && tenant.getBackup() != nil {
-			manifests = append(manifests, tenant.getBackup().GetStoredManifest())
-		}
+	for _, entry := range collectManifests(m) {
+		manifests = append(manifests, entry.last)
 	}
 	return manifests
 }

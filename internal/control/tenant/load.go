@@ -59,6 +59,9 @@ func (l *load) loadTenant(ctx context.Context) (lifecycle.Event, error) {
 	tenant.database.filesMutex.Lock()
 	tenant.backup.Store(shared.Backups.Adopt(l.current, source{tenant}))
 	tenant.database.filesMutex.Unlock()
+	if shared.inherited.removeEntry(current.Tenant).hasHeldName {
+		tenant.hasHeldName.Store(true)
+	}
 	if shared.KnownVersions[current.Tenant].OwnershipEpoch != current.Owner.Epoch {
 		shared.SaveVersions() // A copy of the store that still names the former owner would reuse the next txids.
 	}

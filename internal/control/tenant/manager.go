@@ -28,6 +28,7 @@ import (
 	"bilberry.dev/bilberry/internal/log/replication"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/blockcache"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -56,6 +57,8 @@ type Options struct {
 	KnownVersions ManifestVersions
 	// SaveVersions records Manager.ListManifestVersions in the data directory now, unless its disk fails.
 	SaveVersions func()
+	// RecreateManifest replaces a lost manifest with last, a version of an earlier epoch, unless there may have been a later owner.
+	RecreateManifest func(ctx context.Context, last *catalog.Versioned) error
 	// IsStoreHealthy reports whether recent requests to Store have succeeded.
 	IsStoreHealthy func() bool
 	// MeasureSyncLatency times an fsync in data_dir.
@@ -73,9 +76,10 @@ type Manager struct {
 	evacuation sync.Once
 }
 
-// Start returns a Manager that loads the stream's tenants in the background.
-func Start(ctx context.Context, options Options) *Manager {
+// Start returns a Manager that loads the stream's tenants in the background. previous is the closed Manager of the last epoch, or nil.
+func Start(ctx context.Context, options Options, previous *Manager) *Manager {
 	shared := newHost(ctx, options)
+	shared.inherited.entries = collectManifests(previous)
 	manager := &Manager{host: shared, rebalancer: &rebalancer{host: shared}}
 	shared.admission.measureSpace()
 	shared.tasks.Go(manager.loadAll)

@@ -18,8 +18,11 @@ func (s *Service) KnowsLaterEpoch(id chain.StreamID, epoch uint64) bool {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for log := range s.replicas {
-		if isLater(log.Stream, log.Epoch) {
+	for log, r := range s.replicas {
+		// An owner creates the copies of its next epoch before it opens that.
+		file := r.storage.file.Load()
+		isOnlyPrepared := log == protocol.LogID{Stream: id, Epoch: epoch + 1} && file != nil && file.End() == 0
+		if isLater(log.Stream, log.Epoch) && !isOnlyPrepared {
 			return true
 		}
 	}

@@ -36,6 +36,8 @@ type incarnation struct {
 	log     *nodelog.Log
 	backups *backup.Service
 	tenants *tenant.Manager
+	// recreatedManifests holds the id of each tenant whose manifest was rewritten before its load.
+	recreatedManifests sync.Map
 }
 
 func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
@@ -62,7 +64,11 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 		return nil, errors.Join(fmt.Errorf("open the node log: %w", err), leader.Close())
 	}
 	log.TimeObserver, log.FormatGate = n.timeRecorder, n.membership.FormatGate
-	current := &incarnation{writer: writer, leader: leader, log: log, backups: backup.NewService(n.newBackupOptions(writer))}
+	current := &incarnation{writer: writer, leader: leader, log: log}
+	current.backups = backup.NewService(n.newBackupOptions(current))
+	if n.router.HasRecentStoreLoss() {
+		current.backups.NotifyIndexLost() // A deletion may reach the tenants after their first audit.
+	}
 	current.lifetime, current.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
 	n.timeRecorder.OnStored.Store(new(current.backups.NotifyTimeRecordStored))
 	indexLost := contextutil.NewSignal()
@@ -80,7 +86,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 		<-leader.Done()
 		current.cancel(leader.Err())
 	})
-	current.tenants = tenant.Start(current.lifetime, n.newTenantOptions(current))
+	current.tenants = tenant.Start(current.lifetime, n.newTenantOptions(current), n.binding.tenants.Load())
 	n.binding.tenants.Store(current.tenants)
 	// Only a pack shows that this epoch exists if the index is rolled back, so one precedes the first request.
 	if err := writer.PublishPack(ctx); err != nil && ctx.Err() == nil {
@@ -120,10 +126,13 @@ func (n *node) newTenantOptions(current *incarnation) tenant.Options {
 		Backups:            current.backups,
 		KnownVersions:      n.binding.listManifestVersions(n.binding.getState()),
 		SaveVersions:       func() { n.saveStoreBinding(current.writer) },
+		RecreateManifest: func(ctx context.Context, last *catalog.Versioned) error {
+			return n.recreateInheritedManifest(ctx, current, last)
+		},
 	}
 }
 
-func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
+func (n *node) newBackupOptions(current *incarnation) backup.Options {
 	return backup.Options{
 		PieceStore:         n.packs,
 		FS:                 tenant.NewScratchFS(n.files, n.resources.Disk),
@@ -131,14 +140,14 @@ func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
 		FindCutoff:         n.clock.FindCutoff,
 		FindLifetimeCutoff: n.clock.FindLifetimeCutoff,
 		Store:              n.store,
-		Stream:             writer,
+		Stream:             current.writer,
 		FormatGate:         n.membership.FormatGate,
 		TempDirectory:      filepath.Join(n.config.DataDir, localcopy.TemporaryDirectory),
 		Retention:          n.config.Retention,
 		GCGrace:            max(n.config.GCGrace, time.Nanosecond),
 		VerifyInterval:     n.config.VerifyInterval,
 		IndexAuditInterval: indexAuditInterval,
-		NeedsLossAudit:     n.newLossAuditFilter(writer),
+		NeedsLossAudit:     n.newLossAuditFilter(current),
 		CompactionInterval: n.config.CompactionInterval,
 		Workers:            n.config.BackgroundWorkers,
 		BytesPerSecond:     n.config.BackgroundBandwidth,
@@ -146,16 +155,14 @@ func (n *node) newBackupOptions(writer *stream.Writer) backup.Options {
 	}
 }
 
-// newLossAuditFilter returns nil unless the epoch of writer follows a loss in the store. The last epoch may have
-// ended before it had audited its tenants, so those need an audit however late they are loaded.
-func (n *node) newLossAuditFilter(writer *stream.Writer) func(chain.TenantID) bool {
-	if !n.router.HasRecentStoreLoss() {
-		return nil
-	}
-	inherited := writer.Index().Tenants
+// newLossAuditFilter selects the tenants with a recreated manifest, and more if the epoch of current follows a loss in the
+// store. The last epoch may have ended before it had audited its tenants, so those need an audit however late they are loaded.
+func (n *node) newLossAuditFilter(current *incarnation) func(chain.TenantID) bool {
+	followsLoss, inherited := n.router.HasRecentStoreLoss(), current.writer.Index().Tenants
 	return func(id chain.TenantID) bool {
+		_, isRecreated := current.recreatedManifests.LoadAndDelete(id)
 		_, isInherited := inherited[id]
-		return isInherited || n.router.HasRecentStoreLoss()
+		return isRecreated || followsLoss && (isInherited || n.router.HasRecentStoreLoss())
 	}
 }
 

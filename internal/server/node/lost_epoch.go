@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/control/tenant"
@@ -32,6 +31,8 @@ type epochOutcomeRequest struct {
 	Stream  chain.StreamID
 	Epoch   uint64
 	Tenants tenant.ManifestVersions
+	// IgnoresIndex asks for TakenTenants even if the store has the index.
+	IgnoresIndex bool
 }
 
 // epochOutcome is what one node knows of the time after an epoch of another.
@@ -44,7 +45,11 @@ type epochOutcome struct {
 	TakenTenants []chain.TenantID
 }
 
-func (n *node) reportEpochOutcome(ctx context.Context, request epochOutcomeRequest) (outcome epochOutcome, _ error) {
+func (n *node) reportEpochOutcome(ctx context.Context, request epochOutcomeRequest) (outcome epochOutcome, err error) {
+	if request.IgnoresIndex {
+		outcome.TakenTenants, err = n.listTakenTenants(request.Tenants)
+		return outcome, err
+	}
 	if _, err := stream.ReadIndex(ctx, n.store, request.Stream); !stream.IsIndexLost(err) {
 		return epochOutcome{IsContinued: true}, err
 	}
@@ -52,15 +57,26 @@ func (n *node) reportEpochOutcome(ctx context.Context, request epochOutcomeReque
 	// These checks have the order of the steps of a claim, so none passes unseen.
 	cached, _ := n.packs.ReadAbandonedIndex(ctx, request.Stream)
 	outcome.IsAbandoned = cached != nil
-	if manager := n.binding.tenants.Load(); manager != nil && manager.IsAcquiringAny(request.Tenants) {
-		return outcome, failure.Errorf(failure.Unavailable, "node %s may be claiming a tenant of stream %s", n.config.NodeID, request.Stream)
-	}
-	for id, version := range n.binding.listManifestVersions(n.binding.getState()) {
-		if last, isListed := request.Tenants[id]; isListed && version.OwnershipEpoch > last.OwnershipEpoch {
-			outcome.TakenTenants = append(outcome.TakenTenants, id)
+	outcome.TakenTenants, err = n.listTakenTenants(request.Tenants)
+	return outcome, err
+}
+
+// registerAfterEpoch is registerNode once the incarnation ended has stopped.
+func (n *node) registerAfterEpoch(ctx context.Context, ended *incarnation) (err error) {
+	for range 2 { // The bucket may be emptied between the two steps.
+		if err = n.recreateLostEpoch(ctx, ended); err == nil {
+			err = n.registerNode(ctx)
+		}
+		if !errors.Is(err, errWrongStore) {
+			break
 		}
 	}
-	return outcome, nil
+	return err
+}
+
+// isLastEpoch is false if ended is nil, or this process has begun a later stream or epoch.
+func (n *node) isLastEpoch(ended *incarnation) bool {
+	return ended != nil && n.membership.Self().Stream() == ended.writer.ID() && n.binding.getState().Stream.Epoch == ended.writer.Epoch()
 }
 
 // recreateLostEpoch writes the records of the stopped incarnation ended again, if the store has lost its index.

@@ -48,11 +48,15 @@ func (n *node) joinAndServe(ctx context.Context, storePassed <-chan struct{}) er
 	if err := n.joinCluster(ctx); err != nil {
 		return err
 	}
+	var last *incarnation
 	for delay := time.Duration(0); contextutil.Sleep(ctx, delay); delay = min(delay+startupRetryInterval, time.Second) {
 		current, err := n.startIncarnation(ctx)
 		if errors.Is(err, stream.ErrNotSealed) {
 			// Another process with this node's id has opened the epoch, and a recovery would fence it.
 			err = cmp.Or(n.waitUntilStoreMatches(ctx), err)
+		}
+		if failure.IsDamage(err) && n.isLastEpoch(last) {
+			err = errors.Join(err, n.recreateLostEpoch(ctx, last))
 		}
 		if isMisconfigured(err) {
 			return err
@@ -61,6 +65,7 @@ func (n *node) joinAndServe(ctx context.Context, storePassed <-chan struct{}) er
 			n.reportStartupProblem(err)
 			continue
 		}
+		last = current
 		if contextutil.WaitForEvent(ctx, storePassed) {
 			slog.Info("node is serving",
 				"stream", current.writer.ID(), "epoch", current.writer.Epoch(), "replicas", current.leader.Stats().Replicas)
@@ -75,10 +80,7 @@ func (n *node) joinAndServe(ctx context.Context, storePassed <-chan struct{}) er
 			n.current.Store(nil)
 			current.stop()
 			delay = -startupRetryInterval
-			if err := n.retryStartupStep(ctx, func(ctx context.Context) error { return n.recreateLostEpoch(ctx, current) }); err != nil {
-				return err
-			}
-			if err := n.waitUntilStoreMatches(ctx); err != nil {
+			if err := n.retryStartupStep(ctx, func(ctx context.Context) error { return n.registerAfterEpoch(ctx, current) }); err != nil {
 				return err
 			}
 		}

@@ -1,0 +1,72 @@
+package tenant
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/store/catalog"
+)
+
+// inheritedManifests keeps the manifests of the process's earlier epochs until their tenants are loaded
+// again or have another owner, because the store may lose them in between.
+type inheritedManifests struct {
+	mutex   sync.Mutex
+	entries map[chain.TenantID]inheritedManifest
+}
+
+type inheritedManifest struct {
+	last        *catalog.Versioned
+	hasHeldName bool
+}
+
+// collectManifests returns the entries for the successor of previous, which is closed or nil.
+func collectManifests(previous *Manager) map[chain.TenantID]inheritedManifest {
+	entries := map[chain.TenantID]inheritedManifest{}
+	if previous == nil {
+		return entries
+	}
+	previous.host.inherited.mutex.Lock()
+	maps.Copy(entries, previous.host.inherited.entries)
+	previous.host.inherited.mutex.Unlock()
+	for _, executor := range previous.host.registry.listExecutors() {
+		if tenant := executor.getTenant(); tenant != nil && tenant.getBackup() != nil {
+			entries[tenant.id] = inheritedManifest{tenant.getBackup().GetStoredManifest(), tenant.hasHeldName.Load()}
+		}
+	}
+	return entries
+}
+
+func (i *inheritedManifests) findManifest(id chain.TenantID) *catalog.Versioned {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.entries[id].last
+}
+
+// removeEntry returns the entry of id, or the zero value.
+func (i *inheritedManifests) removeEntry(id chain.TenantID) inheritedManifest {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	entry := i.entries[id]
+	delete(i.entries, id)
+	return entry
+}
+
+// healOrRecreateManifest is catalog.HealManifestForSwap, but replaces a lost manifest with the inherited one.
+func (h *host) healOrRecreateManifest(ctx context.Context, id chain.TenantID) (*catalog.Versioned, error) {
+	current, err := catalog.HealManifestForSwap(ctx, h.Store, id)
+	switch last := h.inherited.findManifest(id); {
+	case last == nil:
+	case err == nil && current.Manifest.Owner.Stream.Node != h.Config.NodeID:
+		h.inherited.removeEntry(id)
+	case failure.IsDamage(err) && h.checkKnownVersion(last) == nil:
+		if recreationErr := h.RecreateManifest(ctx, last); recreationErr != nil {
+			return nil, fmt.Errorf("%w; it is not rewritten from memory: %s", err, recreationErr.Error())
+		}
+		return catalog.HealManifestForSwap(ctx, h.Store, id)
+	}
+	return current, err
+}
