@@ -64,6 +64,8 @@ type Planner struct {
 	timer  *time.Timer
 	// timerDeadline is zero while the timer is not armed.
 	timerDeadline time.Time
+	// cancels has the running jobs. It is nil if there is none, to keep an idle tenant small.
+	cancels map[Kind]context.CancelFunc
 }
 
 type jobState struct {
@@ -73,8 +75,6 @@ type jobState struct {
 	failureCount int32
 	lastRun      chain.Time
 	retryAt      chain.Time
-	// cancel is set while the job runs.
-	cancel context.CancelFunc
 }
 
 // NewPlanner returns a Planner that runs nothing before its first Wake.
@@ -117,10 +117,16 @@ func (p *Planner) Preempt(lock Lock) {
 		return
 	}
 	for kind, job := range p.options.DefineJobs() {
-		if cancel := p.getState(Kind(kind)).cancel; cancel != nil && job.Lock == lock {
+		if cancel := p.getCancel(Kind(kind)); cancel != nil && job.Lock == lock {
 			cancel()
 		}
 	}
+}
+
+func (p *Planner) getCancel(kind Kind) context.CancelFunc {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.cancels[kind]
 }
 
 // StopTimer releases the timer, once PlannerOptions.Tasks has ended.
@@ -222,13 +228,19 @@ func (p *Planner) runJob(kind Kind, job Job) {
 	defer end()
 	startedAt, wasRequested := p.options.Clock.Now(), false
 	p.updateState(kind, func(state *jobState) {
-		wasRequested, state.isRequested, state.cancel = state.isRequested, false, cancel
+		if p.cancels == nil {
+			p.cancels = map[Kind]context.CancelFunc{}
+		}
+		wasRequested, state.isRequested, p.cancels[kind] = state.isRequested, false, cancel
 	})
 
 	err := job.Lock.Run(ctx, func() error { return job.Run(ctx) })
 
 	p.updateState(kind, func(state *jobState) {
-		if state.cancel = nil; err == nil {
+		if delete(p.cancels, kind); len(p.cancels) == 0 {
+			p.cancels = nil
+		}
+		if err == nil {
 			state.lastRun, state.failureCount, state.retryAt = startedAt, 0, 0
 			return
 		}
