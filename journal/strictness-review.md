@@ -15,16 +15,23 @@ A second reader, a model that wrote none of the fixes, read each change from `ad
 | Standby tests run without scheduled verification | Right: the hourly audit met a count of requests in 1 of 60 runs | Kept |
 | Tests of a lost segment or pack also delete its packs or refuse its upload; undo tests damage after the restore | Right: the old fault is now repaired | Kept |
 | The test of dial pacing, a check of a database's path, two of `pending_name`, and the ban on reads by an in-place restore are gone; a future `backup_time` is refused | Right: each follows a fix, and has a replacement | Kept |
-| The documents add limits: a stop waits for `query_timeout` or 5 minutes; an uncertain commit waits up to 5 s before format 2; a token's poll needs the owner; several changes of owner can give `outcome_unknown` | Narrower than the earlier wording; each is the cost or the bound of a fix | Kept |
+| The documents add limits to a stop, an uncertain commit, a token's poll and an idle stream | Narrower than the earlier wording; each is the cost or the bound of a fix | The bound of a stop is kept. The others are [s70](bugs/s70-uncertain-commit-needs-the-store-in-format-1.md), [s42](bugs/s42-poll-needed-the-owner.md) and [s40](bugs/s40-idle-stream-after-several-owners.md). |
 | The 14 known contradictions between documents | 13 were gone | The glossary still said that a shared fork takes no snapshot. Corrected. |
 
-Each of the seven expected failures shows the effect in its README entry, with these gaps:
+Of the expected failures that existed then, these show only part of their README entry:
 
 | Entry | Not shown |
 |-|-|
-| e104 | A deletion; `TestOutageDuringTheWriteOfADeletion` now shows it |
-| e602 | The reuse of txids, and the case before format 3 |
-| j9 | A paused replica, an unacknowledged commit, and `--store` without a crash |
+| j9 | A replica that was paused too, or runs an earlier release |
 | j18 | The delay itself. The test shows one cause, and `make test-overload` measures it. |
-| n206 | An invalid token, and a request that reaches no node |
-| n301 | MinIO's suffix. The store is a fake of SeaweedFS. |
+| n206 | A delayed request, and a balancer |
+
+## Later changes
+
+Another second reader read these.
+
+| Change | Verdict | Result |
+|-|-|-|
+| [s20](bugs/s20-checker-queues-on-one-mutex.md): the checker reuses its SQLite connections | As strict. `DETACH` drops a file's pages and schema, the main database stays empty, and any error closes the connection. | Kept. The former and the new code inspected 30,000 intact, altered and truncated files in turn, at one path. They agreed on each hash and ledger, and rejected the same 9,593. |
+| [s12](bugs/s12-three-tests-raced-their-setup.md): after any repeated request, the start-up check could leave all its objects | Weakened beyond the race: one late attempt brings back one key | It may leave one key for each repeated request |
+| s12: the store refuses a seal until a pack is deleted, and a test waits for MinIO's region | Right: each orders the setup, and changes no assertion | Kept |
