@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"strconv"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -39,14 +40,30 @@ func (h *Handler) beginDelivery(c *call) (delivery hrana.Delivery) {
 		_ = json.Unmarshal([]byte(c.request.Header.Get(deliveryHeader)), &delivery) // An earlier release sends none.
 		return delivery
 	}
-	connection := inbound.WatchConnection(c.getContext(), h.recordInterruption)
+	sender := h.digestSender(c)
+	connection := inbound.WatchConnection(c.getContext(), func(id uint64) { h.recordInterruption(id, sender) })
 	delivery = h.sqlServer.Failures.BeginDelivery(connection, xxh3.HashStringSeed(c.token, xxh3.HashString(c.tenantName)))
-	delivery.Node, delivery.URL = h.options.Config.NodeID, h.options.Membership.Self().URL
+	delivery.Node, delivery.URL, delivery.Sender = h.options.Config.NodeID, h.options.Membership.Self().URL, sender
 	return delivery
 }
 
-func (h *Handler) recordInterruption(connection uint64) {
-	h.sqlServer.Failures.Record(hrana.NewUnreadFailure(hrana.FailureKey{Connection: connection}))
+// digestSender returns the hrana.Delivery.Sender of c. An expired token keeps its sender.
+func (h *Handler) digestSender(c *call) uint64 {
+	identity := c.identity
+	if !identity.Admin && identity.TokenID == "" {
+		var err error
+		if identity, err = h.authenticator.ParseToken(c.token); err != nil {
+			return 0
+		}
+	}
+	sender := selectScope(identity, c.tenantName)
+	return xxh3.HashStringSeed(strconv.FormatBool(sender.isReadOnly), xxh3.HashString(sender.name))
+}
+
+func (h *Handler) recordInterruption(connection, sender uint64) {
+	failed := hrana.NewUnreadFailure(hrana.FailureKey{Connection: connection})
+	failed.Sender = sender
+	h.sqlServer.Failures.Record(failed)
 }
 
 func (h *Handler) queryEntryNode(ctx context.Context, query hrana.FailureQuery) (hrana.Failure, error) {

@@ -32,10 +32,12 @@ func (h *Handler) answerRefusedBody(c *call, err error) (isAnswered bool) {
 	c.body, c.refusedPiece = nil, nil
 	if c.endpoint.sqlFormat != nil {
 		body := hrana.ReadFailedBody(whole, *c.endpoint.sqlFormat)
-		failed := body.GetFailure(h.beginDelivery(c))
+		delivery := h.beginDelivery(c)
+		failed := body.GetFailure(delivery)
 		// A peer has the whole body, and logs the failure itself if it could not send the baton.
 		mayHaveEnded := failed != hrana.Failure{} && (!c.fromPeer || failed.Key.Baton != 0)
 		if mayHaveEnded {
+			failed.Sender = delivery.Sender
 			h.sqlServer.Failures.Record(failed)
 		}
 		isAnswered = isTemporary && c.getContext().Err() == nil && body.WriteRefusedEnd(&c.writer, err)

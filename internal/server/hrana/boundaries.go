@@ -22,17 +22,23 @@ const (
 	boundaryRollback
 	// boundaryUnknown stands for a refused body over HTTP whose effect on the transaction the refusing node cannot tell.
 	boundaryUnknown
+	// boundaryUnread stands for a request over HTTP whose statements no node has seen, and that may never have been sent.
+	boundaryUnread
 )
 
 func (b boundary) isEnd() bool { return b == boundaryCommit || b == boundaryRollback }
 
 // mayEnd reports whether the sender of the statement expects an open transaction, and may consider it ended afterwards.
-func (b boundary) mayEnd() bool { return b.isEnd() || b == boundaryRelease || b == boundaryUnknown }
+func (b boundary) mayEnd() bool {
+	return b.isEnd() || b == boundaryRelease || b == boundaryUnknown || b == boundaryUnread
+}
 
 // boundaries summarizes the statements of a request.
 type boundaries struct {
 	// first and last skip the statements with boundaryNone.
 	first, last boundary
+	// isFirstConditionalRollback is set if first stands for a conditional ROLLBACK, which the Go driver appends to every script.
+	isFirstConditionalRollback bool
 	// described is the last boundary that may end a transaction among the texts that are only described.
 	described boundary
 	// onlyRollsBack is set if there is a statement, and each is a ROLLBACK.
@@ -84,6 +90,9 @@ func (b *boundaries) addSteps(steps []batchStep, classify func(sqlReference) bou
 		case current == boundaryRollback && (index == 0 || b.onlyRollsBack):
 			b.addBoundary(boundaryRollback)
 		default:
+			if b.first == boundaryNone {
+				b.isFirstConditionalRollback = current == boundaryRollback
+			}
 			b.addBoundary(boundaryRelease)
 		}
 	}

@@ -1,6 +1,7 @@
 package hrana
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -16,8 +17,8 @@ import (
 
 const maxLoggedFailures = 1 << 15
 
-// unreadEnd stands for a request whose statements no node has seen. Only an end or a BEGIN may follow it.
-var unreadEnd = refusedEnd{refused: boundaryRelease}
+// unreadEnd stands for a request whose statements no node has seen. Only an end may follow it.
+var unreadEnd = refusedEnd{refused: boundaryUnread}
 
 // Delivery describes where a request over HTTP entered the cluster, and so where its response leaves.
 // It is zero if an earlier release has forwarded the request.
@@ -27,6 +28,8 @@ type Delivery struct {
 	Process, Position uint64
 	// Connection is unique within Process. Client is a digest of the database's name and the token.
 	Connection, Client uint64
+	// Sender is a digest of the tenant and access level of the token, or 0 if that has no valid signature.
+	Sender uint64
 }
 
 // FailureKey selects the streams to which a failed request may belong. A zero field matches every stream.
@@ -41,6 +44,8 @@ type Failure struct {
 	Key      FailureKey
 	Boundary boundary
 	Digest   uint64
+	// Sender is that of the request's Delivery.
+	Sender uint64
 }
 
 // NewUnreadFailure returns the Failure of a request whose statements are unknown.
@@ -63,6 +68,7 @@ type FailureQuery struct {
 
 type loggedFailure struct {
 	position uint64
+	sender   uint64
 	end      refusedEnd
 }
 
@@ -74,14 +80,16 @@ type FailureLog struct {
 
 	mutex    sync.Mutex
 	failures *simplelru.LRU[FailureKey, loggedFailure]
-	// evictedPosition is that of the latest failure that the log no longer holds.
-	evictedPosition uint64
+	// evictedPositions has the latest failure that the log no longer holds, by sender, so that none can stop another's transactions.
+	evictedPositions map[uint64]uint64
 }
 
 func newFailureLog() *FailureLog {
-	l := &FailureLog{process: rand.Uint64() | 1}
+	l := &FailureLog{process: rand.Uint64() | 1, evictedPositions: map[uint64]uint64{}}
 	// It fails only for a size below 1.
-	l.failures, _ = simplelru.NewLRU(maxLoggedFailures, func(_ FailureKey, evicted loggedFailure) { l.evictedPosition = evicted.position })
+	l.failures, _ = simplelru.NewLRU(maxLoggedFailures, func(_ FailureKey, evicted loggedFailure) {
+		l.evictedPositions[evicted.sender] = evicted.position
+	})
 	return l
 }
 
@@ -90,7 +98,9 @@ func (l *FailureLog) Record(failed Failure) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	logged, _ := l.failures.Peek(failed.Key)
-	l.failures.Add(failed.Key, loggedFailure{position: l.position.Add(1), end: logged.end.merge(failed.getRefusedEnd())})
+	l.failures.Add(failed.Key, loggedFailure{
+		position: l.position.Add(1), sender: cmp.Or(logged.sender, failed.Sender), end: logged.end.merge(failed.getRefusedEnd()),
+	})
 }
 
 // Close must precede the closing of the node's listener, after which any request can fail unseen.
@@ -127,7 +137,7 @@ func (l *FailureLog) findFailures(query FailureQuery) (found refusedEnd) {
 			found = found.merge(logged.end)
 		}
 	}
-	if l.evictedPosition > delivery.Position {
+	if l.evictedPositions[delivery.Sender] > delivery.Position {
 		return found.merge(unreadEnd)
 	}
 	return found
@@ -135,13 +145,12 @@ func (l *FailureLog) findFailures(query FailureQuery) (found refusedEnd) {
 
 // applyFailures sets body.refusedEnd before body runs on current, and records delivery for the next request.
 func (s *Server) applyFailures(ctx context.Context, current *stream, body *requestBody, format Format, delivery Delivery) {
-	if !body.refusedEnd.isPending() {
-		body.refusedEnd = s.findFailedEnd(ctx, current, body.baton, delivery)
-	}
+	body.refusedEnd = body.refusedEnd.merge(s.findFailedEnd(ctx, current, body.baton, delivery))
 	if body.refusedEnd.isRepeatedBy(body.data, format) {
 		body.refusedEnd = refusedEnd{}
 	}
 	current.entryDelivery, current.ownerDelivery = delivery, s.Failures.BeginDelivery(0, delivery.Client)
+	current.ownerDelivery.Sender = delivery.Sender
 }
 
 // findFailedEnd returns the mark that baton lacks. baton has resumed the stream, in a request with the Delivery next.

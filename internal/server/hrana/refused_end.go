@@ -34,7 +34,7 @@ func (r refusedEnd) isPending() bool { return r.refused != boundaryNone }
 
 // recordFailure follows a failed request whose last boundary is last. A refused ROLLBACK is never overridden.
 func (r *refusedEnd) recordFailure(last boundary) {
-	if last.mayEnd() && (!r.isPending() || last.isEnd() && r.refused != boundaryRollback) {
+	if last.mayEnd() && (!r.isPending() || last.isEnd() && r.refused != boundaryRollback || last == boundaryUnread && !r.refused.isEnd()) {
 		*r = refusedEnd{refused: last}
 	}
 }
@@ -64,6 +64,10 @@ func (r refusedEnd) checkNextRequest(next boundaries) (mustRollBack bool, refusa
 		return false, nil
 	case r.refused == boundaryCommit && next.first == boundaryCommit, r.refused == boundaryRelease && next.first.mayEnd():
 		return false, nil
+	case r.refused == boundaryUnread && next.first.mayEnd() && !next.isFirstConditionalRollback:
+		return false, nil
+	case r.refused == boundaryUnread:
+		return false, errFollowsRefusedRelease // The client may have seen no error, and expect a BEGIN to fail.
 	case next.first == boundaryBegin:
 		return true, nil
 	case r.refused == boundaryRelease || r.refused == boundaryUnknown:
