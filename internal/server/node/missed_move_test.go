@@ -3,6 +3,8 @@ package node
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -160,4 +162,32 @@ func TestNodeWaitsAfterAMoveThatLeftNoEvidence(t *testing.T) {
 		absent.start()
 		knownbug.ExpectFailure(t, "n1301", "serves the former bucket", absent.checkWaitsForCluster())
 	})
+}
+
+func TestNodeJoinsAfterAMoveOfAnEarlierRelease(t *testing.T) {
+	moved, absent := stopClusterInTwoSteps(t, 2, 1, 0, failNodeOver)
+	moveStoppedCluster(moved)
+	for _, node := range moved {
+		path := filepath.Join(node.settings.DataDir, bindingFileName)
+		state, err := decodeBindingState(node.readDisk()[path])
+		require.NoError(t, err)
+		state.EarlierLocationIDs = nil // A release before format 3 keeps none.
+		content, err := encodeBindingState(state)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+	startNodes(moved...)
+	setStore(moved[0].store, "copy", absent...)
+	absent[0].start()
+	var violation error
+	absent[0].network.waitUntil(func() error {
+		health, err := absent[0].getHealth()
+		if problems := fmt.Sprint(health.Problems); strings.Contains(problems, "as in a rehearsal") {
+			violation = errors.New(problems)
+		} else if !health.Ready {
+			return errors.Join(err, errors.New("the node has neither started nor refused its store"))
+		}
+		return nil
+	})
+	knownbug.ExpectFailure(t, "n1817", "start with an empty one", violation)
 }
