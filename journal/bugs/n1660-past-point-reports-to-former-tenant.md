@@ -6,6 +6,6 @@
 
 **Cause:** The open point kept the callbacks of the tenant as it was loaded before the moves.
 
-**Fix:** An open point is keyed by the loaded tenant too, so it is opened again. Cost: the earlier one stays open for up to a minute after its last stream. A stream that kept its session throughout both moves still uses the earlier one.
+**Fix:** An open point is keyed by the loaded tenant too, so it is opened again. Cost: the earlier one stays open for up to a minute after its last stream. [n1852](n1852-running-read-reports-to-former-owner.md) covers a request that is running during a move.
 
 **Test:** `TestPastPointIsOpenedAgainAndReportsDamageAfterTwoMoves` in `test/lifecycle`. Without the fix it fails because the earlier point answers.

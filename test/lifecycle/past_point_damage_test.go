@@ -1,6 +1,10 @@
 package lifecycle_test
 
 import (
+	"io"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -9,6 +13,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
 func TestPastPointIsOpenedAgainAndReportsDamageAfterTwoMoves(t *testing.T) {
@@ -34,4 +40,42 @@ func TestPastPointIsOpenedAgainAndReportsDamageAfterTwoMoves(t *testing.T) {
 		require.NoError(f.t, err)
 		require.NotEmpty(f.t, status.Lost)
 	})
+}
+
+func TestDamageThatADownloadMeetsDuringAMoveReachesTheNewOwner(t *testing.T) {
+	for heldRead, readNumber := range map[string]int64{"download": 1, "confirmation": 2} {
+		t.Run(heldRead, func(t *testing.T) {
+			runWithSettings(t, config.Default(), func(f *fixture) {
+				f.createCompactedTenant()
+				f.moveDuringFailedRead(f.listKeys(manifest.KindSnapshot)[0], readNumber)
+				_, err := f.connect(f.owner).DownloadPoint(f.ctx, name, chain.Point{}, io.Discard)
+				f.requireCode(failure.ObjectMissing, err)
+				time.Sleep(5 * time.Second) // A scheduled verification would find the damage later.
+				require.Equal(f.t, manifest.ReasonRepair, f.readManifest().CurrentGeneration().Reason)
+				require.Equal(f.t, f.Machines[1].ID, f.waitForStatus().Owner)
+			})
+		})
+	}
+}
+
+// moveDuringFailedRead deletes lostKey, and moves the tenant before the owner's read of it with
+// readNumber returns. The object exists during the move, which must not find the damage itself.
+func (f *fixture) moveDuringFailedRead(lostKey string, readNumber int64) {
+	restoreObject, readCount := f.saveObjects(lostKey), new(atomic.Int64)
+	f.damageObjects("delete", lostKey)
+	deleteAgain := sync.OnceFunc(func() { f.damageObjects("delete", lostKey) })
+	f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
+		switch {
+		case machine != f.owner:
+		case method == "PUT" && strings.HasPrefix(key, f.id.KeyPrefix()) && f.readManifest().Owner.Stream.Node != machine.ID:
+			deleteAgain()
+		case method == "GET" && key == lostKey:
+			if number := readCount.Add(1); number == readNumber {
+				restoreObject()
+				f.moveTenant(f.Machines[1])
+			} else if number > readNumber {
+				time.Sleep(2 * waitTimeout) // Neither a hedge nor the former owner's proof of the backup returns.
+			}
+		}
+	})))
 }

@@ -66,6 +66,27 @@ func newSourceDamageHandler(shared *host, source chain.TenantID) restore.DamageH
 	}
 }
 
+// reportReadDamage is a restore.DamageHandler for a read of t's own backup. Such a read can outlast a move,
+// and so can the confirmation of its report. The report then goes to the current owner.
+func (t *Tenant) reportReadDamage(err error, bypassed ...manifest.Damage) {
+	forwardIfClosed := func(ctx context.Context) bool {
+		isClosed := t.requests.getClosedError() != nil
+		if isClosed && ctx.Err() == nil {
+			reportSourceDamage(ctx, t.host, t.id, err, bypassed...)
+		}
+		return isClosed
+	}
+	if forwardIfClosed(t.host.tasks.Context()) {
+		return
+	}
+	t.getBackup().ReportRestoreDamage(err, bypassed...)
+	t.host.tasks.Go(func(ctx context.Context) {
+		if t.getBackup().HandleDamageReport(ctx, nil) != nil && t.requests.waitUntilOpen(ctx) != nil {
+			forwardIfClosed(ctx)
+		}
+	})
+}
+
 func (m *Manager) handleDamageReport(ctx context.Context, report damageReport) (struct{}, error) {
 	tenant, err := m.Load(ctx, report.Tenant)
 	if err == nil {

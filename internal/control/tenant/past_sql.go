@@ -37,7 +37,7 @@ func (t *Tenant) openPastDatabase(ctx context.Context, point chain.Point) (*past
 	cpuShare := shared.Scheduler.OpenGroup(t.share)
 	context.AfterFunc(ctx, cpuShare.Close)
 	options := restore.PageOptions{
-		Cache: shared.BlockCache, MayRestoreFully: true, OnDamage: t.getBackup().ReportRestoreDamage,
+		Cache: shared.BlockCache, MayRestoreFully: true, OnDamage: t.reportReadDamage,
 		Options: restore.Options{
 			FS:            resource.ScratchFS{FS: shared.FS, Pool: shared.Resources.Disk, Owner: t.share},
 			TempDirectory: filepath.Join(shared.Config.DataDir, localcopy.TemporaryDirectory),

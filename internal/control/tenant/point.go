@@ -47,7 +47,7 @@ func (t *Tenant) resolvePoint(ctx context.Context, store objectstore.Store, poin
 	reader.AddPositions(t.log.ReadPositionsAround(point, published.Txid)...)
 	position, err := reader.Resolve(ctx, point)
 	if failure.IsDamage(err) {
-		t.getBackup().ReportRestoreDamage(err)
+		t.reportReadDamage(err)
 	}
 	return position, restore.BoundCandidates(err, t.log.DurableTxid())
 }
@@ -99,7 +99,7 @@ func isAtOrBefore(point chain.Point, txid chain.Txid, timestamp chain.Time) bool
 func (t *Tenant) restorePosition(ctx context.Context, position chain.Position, output *temporaryFile) error {
 	result, err := output.restorePosition(ctx, t.getBackup().NewReader(), position)
 	if failure.IsDamage(err) || len(result.Damaged) > 0 {
-		t.getBackup().ReportRestoreDamage(err, result.Damaged...)
+		t.reportReadDamage(err, result.Damaged...)
 	}
 	return markTransient(err)
 }
