@@ -133,10 +133,11 @@ func (c *connection) executeInternal(sql string) error {
 }
 
 // visitRows passes each row of the engine's own sql to visit as text, without authorization.
-func (c *connection) visitRows(sql string, visit func(row []string) error) error {
+func (c *connection) visitRows(sql string, visit func(row []string) error) (err error) {
 	current := c.current
 	c.current = nil
 	defer func() { c.current = current }()
+	defer RecoverCompileError(c.sqlite, sql, &err)
 	statement, _, err := c.sqlite.Prepare(sql)
 	if err != nil {
 		return err

@@ -79,7 +79,8 @@ func (c *connection) prepare(sql string, keyword keyword, isValidated bool) (tai
 // compile compiles the first statement of sql. The binding copies all the text
 // that it is given, which would make a long script quadratic, so compile gives
 // it a prefix first. A statement that ends before the prefix does is complete.
-func (c *connection) compile(sql string) (*sqlite3.Stmt, string, error) {
+func (c *connection) compile(sql string) (_ *sqlite3.Stmt, _ string, err error) {
+	defer RecoverCompileError(c.sqlite, sql, &err)
 	for length := maxCachedSQLBytes; length < len(sql) && c.current.keyword == keywordChange; length *= 16 {
 		statement, tail, err := c.sqlite.Prepare(sql[:length])
 		if err == nil && tail != "" {

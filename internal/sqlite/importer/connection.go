@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"strings"
 	"sync/atomic"
 
@@ -20,7 +19,6 @@ const (
 	databaseName = "database"
 	// memoryBytesPerCacheByte leaves room for the sorter, which takes as much as the page cache.
 	memoryBytesPerCacheByte = 4
-	errorPaddingBytes       = 1 << 20
 )
 
 var fileSystemCount atomic.Uint64
@@ -94,7 +92,7 @@ func (c *connection) queryColumn(sql string) ([]string, error) {
 
 // compileStatement also compiles the triggers, constraints and indexes that sql involves. It runs nothing.
 func (c *connection) compileStatement(sql string) (err error) {
-	defer c.recoverCompileError(sql, &err)
+	defer engine.RecoverCompileError(c.Conn, sql, &err)
 	statement, _, err := c.Prepare(sql)
 	if err != nil {
 		return err
@@ -103,25 +101,8 @@ func (c *connection) compileStatement(sql string) (err error) {
 }
 
 func (c *connection) executeStatement(sql string) (err error) {
-	defer c.recoverCompileError(sql, &err)
+	defer engine.RecoverCompileError(c.Conn, sql, &err)
 	return c.Exec(sql)
-}
-
-// recoverCompileError is deferred. For an error in a stored definition SQLite reports an offset into
-// that definition, and the binding panics if sql is shorter. Compiling a padded copy gives the error.
-func (c *connection) recoverCompileError(sql string, err *error) {
-	recovered := recover()
-	if recovered == nil {
-		return
-	}
-	if cause, ok := recovered.(runtime.Error); ok && strings.Contains(cause.Error(), "slice bounds") {
-		var statement *sqlite3.Stmt
-		if statement, _, *err = c.Prepare(sql + strings.Repeat(" ", errorPaddingBytes)); *err != nil {
-			return
-		}
-		_ = statement.Close()
-	}
-	panic(recovered)
 }
 
 // setRestricted switches the two options that a tenant has and stock SQLite lacks.
