@@ -248,7 +248,7 @@ func (h *Handler) authenticateCall(c *call) (err error) {
 
 func (h *Handler) serveUnknownRoute(c *call) error {
 	var allowed []string
-	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodDelete} {
+	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodPost, http.MethodPatch, http.MethodDelete} {
 		if _, pattern := h.mux.Handler(&http.Request{Method: method, URL: c.request.URL}); pattern != "/" {
 			allowed = append(allowed, method)
 		}

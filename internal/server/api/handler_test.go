@@ -65,11 +65,12 @@ func TestInvalidRequestsNameTheCauseAndHaveNoEffect(t *testing.T) {
 		{tokens, `{"access": "admin"}`, "expected read_only"},
 		{tokens, `{"access": "owner", "expires_in": "30d"}`, "720h"},
 		{tokens, `{"access": "owner", "expires_at": "2001-01-01T00:00:00Z"}`, "in the past"},
+		{tokens, `{"access": "owner", "expires_at": "9999-12-31T23:59:59-08:00"}`, "after the year 9999"},
 		{tokens + "/revoke", `{}`, "exactly one"},
 		{tokens + "/revoke", `{"id": "x"}`, "not a token id"},
 		{"POST /v1/nodes/node-1/accept-loss", "", `"confirm": "node-1"`},
 		{"GET /v1/tenants?limit=0", "", "from 1 to 1000"},
-		{"POST /v1/tenants/shop", "", "expected GET or PUT or DELETE"},
+		{"POST /v1/tenants/shop", "", "expected GET or PUT or PATCH or DELETE"},
 	} {
 		_, body := cluster.nodes[0].sendRequest(adminToken, test.target, test.body)
 		var decoded failure.Error

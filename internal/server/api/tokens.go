@@ -46,6 +46,8 @@ func getExpiry(request adminapi.TokenRequest, now time.Time) (*time.Time, error)
 		return nil, failure.Errorf(failure.InvalidRequest, "expires_at and expires_in are mutually exclusive")
 	case request.ExpiresAt != nil && !request.ExpiresAt.After(now):
 		return nil, failure.Errorf(failure.InvalidRequest, "expires_at is %s, which is in the past", request.ExpiresAt.Format(time.RFC3339))
+	case request.ExpiresAt != nil && request.ExpiresAt.UTC().Year() > 9999:
+		return nil, failure.Errorf(failure.InvalidRequest, "expires_at is %s, which is after the year 9999 in UTC", request.ExpiresAt.Format(time.RFC3339))
 	case request.ExpiresIn == "":
 		return request.ExpiresAt, nil
 	}
