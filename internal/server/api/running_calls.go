@@ -35,6 +35,13 @@ func (r runningCalls) addCall(c *call) (end func()) {
 	if slices.Contains(transferEndpoints, c.endpoint.name) || c.isImport() || c.endpoint.body == hranaBody {
 		group = r.transfers
 	}
+	return addToGroup(group)
+}
+
+// addMessage is addCall for a WebSocket message, which may wait on its stream before it becomes a call.
+func (r runningCalls) addMessage() (end func()) { return addToGroup(r.transfers) }
+
+func addToGroup(group *task.Group) (end func()) {
 	if end, ok := group.Admit(); ok {
 		return end
 	}

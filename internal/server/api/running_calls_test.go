@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -50,4 +51,23 @@ func TestStoppingNodeFinishesAPlacedForkAndRefusesTheNext(t *testing.T) {
 	require.NoError(t, <-forkErrors)
 	require.True(t, wasAwaited)
 	requireCode(t, failure.NotOwner, getError(h.forkForPeer(t.Context(), ForkRequest{Name: "second"})))
+}
+
+func TestStopWaitsForTheQueuedMessagesOfASocket(t *testing.T) {
+	node := startCluster(t, 1).nodes[0]
+	fixture := node.createTenant("shop").fixture
+	writer := fixture.OpenSession(t)
+	require.NoError(t, writer.ExecuteScript(t.Context(), "CREATE TABLE queued(value); BEGIN IMMEDIATE"))
+	socket, initialTxid := node.dialSocket(t, "shop"), fixture.Store.Position().Txid
+	require.Empty(t, socket.sendHello(adminToken))
+	require.Empty(t, socket.sendRequest(`"type":"open_stream","stream_id":0`))
+	for range 10 {
+		require.NoError(t, socket.WriteMessage(websocket.TextMessage, []byte(`{"type":"request","request":{"type":"execute",`+
+			`"stmt":{"sql":"INSERT INTO queued SELECT count(*) FROM generate_series(1, 100000)"}}}`)))
+	}
+	// The inserts wait for the write lock, and this reply shows that the node has read them.
+	require.Empty(t, socket.sendRequest(`"type":"open_stream","stream_id":1`))
+	context.AfterFunc(node.handler.running.transfers.Context(), writer.Close)
+	node.handler.WaitForRunningCalls(t.Context())
+	require.Equal(t, initialTxid+10, fixture.Store.Position().Txid)
 }

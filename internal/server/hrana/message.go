@@ -43,6 +43,8 @@ type Message struct {
 	// pongCount is that of the socket when the message arrived.
 	pongCount   uint64
 	arrivalTime time.Time
+	// end, if not nil, is the result of SocketOptions.BeginMessage.
+	end func()
 }
 
 // resolveStoredSQL replaces the ids that stored has by their texts.

@@ -37,6 +37,8 @@ type SocketOptions struct {
 	StallTimeout time.Duration
 	// When Stopping ends, the socket answers the messages that it has read, and closes.
 	Stopping context.Context
+	// BeginMessage, if not nil, is called when a message is queued on its stream, and end when it is answered.
+	BeginMessage func() (end func())
 }
 
 // SocketCaller is the sender of a hello, and of the messages that follow it.

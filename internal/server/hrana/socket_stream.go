@@ -36,6 +36,9 @@ type socketStream struct {
 }
 
 func (s *socketStream) enqueueMessage(message *Message) {
+	if s.socket.BeginMessage != nil {
+		message.end = s.socket.BeginMessage()
+	}
 	s.socket.unanswered <- struct{}{}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -76,6 +79,9 @@ func (s *socketStream) runQueue() {
 		}
 		message.memory.Release()
 		<-s.socket.unanswered
+		if message.end != nil {
+			message.end()
+		}
 	}
 }
 
