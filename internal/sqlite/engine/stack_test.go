@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/sqlite/engine"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func TestStatementsAtTheDepthLimitsOfSQLiteRun(t *testing.T) {
@@ -30,4 +31,10 @@ func TestDeepStackIsChargedOnceItIsUsed(t *testing.T) {
 	previousBytes := engine.GetMappedHeapBytes()
 	executeAll(t, session, "SELECT value"+strings.Repeat(" + value", 989)+" FROM items")
 	require.GreaterOrEqual(t, engine.GetMappedHeapBytes()-previousBytes, int64(512<<10))
+}
+
+func TestInsertThatMixesConstantRowsAndSubqueriesRuns(t *testing.T) {
+	_, session := openWithTable(t, engine.Limits{})
+	_, err := session.Query(t.Context(), "INSERT INTO items(value) VALUES (0)"+strings.Repeat(",(1),(2),(3),((SELECT 4))", 1250))
+	knownbug.ExpectFailure(t, "n1854", "nested too deeply", err)
 }
