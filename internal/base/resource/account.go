@@ -2,7 +2,11 @@
 // Work reserves an amount from a Pool before it uses the resource, and is refused if its owner's share is exhausted.
 package resource
 
-import "bilberry.dev/bilberry/internal/base/failure"
+import (
+	"cmp"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+)
 
 // Account has one Pool for each resource of a node. The zero Account limits nothing.
 type Account struct {
@@ -10,6 +14,9 @@ type Account struct {
 	Machine Capacities
 
 	CPU, Memory, Connections, Descriptors *Pool
+	// Mappings is for the SQLite connections in use, and IdleMappings for the others. The Go runtime has the rest.
+	Mappings     *Pool
+	IdleMappings int64
 	// Disk is nil until the node sets it to a metered pool of its data directory.
 	Disk *Pool
 }
@@ -24,19 +31,22 @@ const (
 // NewAccount returns the account of a node that runs on machine.
 func NewAccount(machine Capacities) Account {
 	connectionCount := min(machine.Descriptors/connectionDivisor, machine.MemoryBytes/connectionMemoryBytes)
+	mappingEighth := cmp.Or(machine.Mappings, fallbackMappings) / 8
 	return Account{
-		Machine:     machine,
-		CPU:         NewPool(CPU, machine.CPUs),
-		Memory:      NewPool(Memory, machine.PlanMemory().RequestBytes),
-		Connections: NewPool(Connections, connectionCount),
-		Descriptors: NewPool(Descriptors, machine.Descriptors-connectionCount),
+		Machine:      machine,
+		CPU:          NewPool(CPU, machine.CPUs),
+		Memory:       NewPool(Memory, machine.PlanMemory().RequestBytes),
+		Connections:  NewPool(Connections, connectionCount),
+		Descriptors:  NewPool(Descriptors, machine.Descriptors-connectionCount),
+		Mappings:     NewPool(Mappings, 5*mappingEighth),
+		IdleMappings: 2 * mappingEighth,
 	}
 }
 
 // ListUsage returns the state of every pool.
 func (a Account) ListUsage() []Usage {
 	var usages []Usage
-	for _, pool := range []*Pool{a.CPU, a.Memory, a.Connections, a.Descriptors, a.Disk} {
+	for _, pool := range []*Pool{a.CPU, a.Memory, a.Connections, a.Descriptors, a.Mappings, a.Disk} {
 		if pool != nil {
 			usages = append(usages, pool.GetUsage())
 		}
@@ -63,5 +73,6 @@ var (
 	Memory      = Kind{Name: "memory", Unit: "bytes", Code: failure.RateLimited, ShareRatio: 1}
 	Connections = Kind{Name: "connections", Unit: "connections", Code: failure.RateLimited, ShareRatio: 1}
 	Descriptors = Kind{Name: "descriptors", Unit: "descriptors", Code: failure.RateLimited, ShareRatio: 1}
+	Mappings    = Kind{Name: "mappings", Unit: "memory mappings", Code: failure.RateLimited, ShareRatio: 1}
 	Disk        = Kind{Name: "disk", Unit: "bytes", Code: failure.BacklogFull, ShareRatio: 15, IsLasting: true}
 )

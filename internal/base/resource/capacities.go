@@ -1,9 +1,12 @@
 package resource
 
 import (
+	"io/fs"
 	"math"
 	"os"
 	"runtime"
+	"strconv"
+	"strings"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sys/unix"
@@ -13,11 +16,14 @@ import (
 const (
 	fallbackMemoryBytes = 4 << 30
 	fallbackDescriptors = 1024
+	fallbackMappings    = 65530
 )
 
 // Capacities is what a process may use of its machine.
 type Capacities struct {
 	CPUs, MemoryBytes, Descriptors int64
+	// Mappings is vm.max_map_count.
+	Mappings int64
 	// WastedLogBytes is the size of released log from which retained records are relocated.
 	// It stays zero unless a test sets it; the limits of the log and the disk then decide.
 	WastedLogBytes int64
@@ -37,6 +43,9 @@ func (c Capacities) ApplyDefaults() Capacities {
 	if c.Descriptors == 0 {
 		c.Descriptors = readDescriptorLimit()
 	}
+	if c.Mappings == 0 {
+		c.Mappings = readMappingLimit(os.DirFS("/"))
+	}
 	return c
 }
 
@@ -52,6 +61,15 @@ func findLowestLimit(providers ...memlimit.Provider) int64 {
 		return fallbackMemoryBytes
 	}
 	return int64(lowest)
+}
+
+func readMappingLimit(root fs.FS) int64 {
+	text, _ := fs.ReadFile(root, "proc/sys/vm/max_map_count") // An unreadable file fails to parse.
+	limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
+	if err != nil {
+		return fallbackMappings
+	}
+	return limit
 }
 
 func readDescriptorLimit() int64 {

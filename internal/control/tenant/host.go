@@ -60,7 +60,7 @@ func newHost(ctx context.Context, options Options) *host {
 		pageBudget:    pagestore.NewBudget(memory.DirtyPageBytes),
 		admission:     admission{files: options.FS, disk: options.Resources.Disk, config: options.Config, log: options.Log},
 		storedSpace:   newStoredSpace(options.Resources.Disk),
-		heapBudget:    engine.NewHeapBudget(options.Resources.Memory, memory.IdleHeapBytes),
+		heapBudget:    engine.NewHeapBudget(options.Resources.Memory, memory.IdleHeapBytes).LimitMappings(options.Resources.Mappings, options.Resources.IdleMappings),
 		restoreBudget: restore.NewBudget(memory.RestoreBytes),
 		hydrations:    newHydrationQueue(memory.RestoreBytes),
 		recoveries:    semaphore.NewWeighted(recoveryConcurrency),

@@ -30,6 +30,9 @@ type HeapBudget struct {
 	idleBytes    atomic.Int64
 	monitor      monitor
 
+	mappings      *resource.Pool
+	minIdleCharge int64
+
 	mutex sync.Mutex // acquired before pool.mutex
 	pools map[*pool]struct{}
 }

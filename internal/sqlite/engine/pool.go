@@ -75,9 +75,14 @@ func (s *Session) releasePermit() {
 	}
 }
 
-// obtainConnection takes the session's parked connection, or an idle or new one, and reserves its memory for owner.
+// obtainConnection takes the session's parked connection, or an idle or new one, and reserves its resources for owner.
 func (s *Session) obtainConnection(owner resource.Owner) error {
 	d := s.database
+	mappings, err := d.pool.budget.mappings.Reserve(owner, connectionMappings)
+	if err != nil {
+		return err
+	}
+	defer func() { mappings.Release() }()
 	allowance := d.pool.budget.memory.NewAllowance(owner, bulkHeapBytes)
 	if err := allowance.Resize(initialHeapBytes + connectionOverheadBytes); err != nil {
 		return err
@@ -97,13 +102,13 @@ func (s *Session) obtainConnection(owner resource.Owner) error {
 		if !d.store.IsHydrated() {
 			s.releaseCPU() // Opening reads the schema.
 		}
-		var err error
 		if c, err = s.openConnection(allowance); err != nil {
 			return err
 		}
 	}
 	c.files.owner = owner
 	s.connection, c.session, c.lacksSettings = c, s, c != parked
+	s.mappings, mappings = mappings, nil
 	return nil
 }
 
@@ -140,7 +145,7 @@ func (p *pool) takeIdle(forWriter bool) (idle *connection) {
 	defer p.mutex.Unlock()
 	defer func() {
 		if idle != nil {
-			p.budget.idleBytes.Add(-idle.idleBytes)
+			p.budget.idleBytes.Add(-p.budget.getIdleCharge(idle))
 		}
 	}()
 	if len(p.readers) == 0 || forWriter && p.writer != nil {
@@ -160,7 +165,7 @@ func (p *pool) putIdle(c *connection, fromWriter bool) bool {
 	if !isFirstWriter && len(p.readers) >= maxIdleReaders {
 		return false
 	}
-	p.budget.idleBytes.Add(c.idleBytes)
+	p.budget.idleBytes.Add(p.budget.getIdleCharge(c))
 	if fromWriter {
 		c, p.writer = p.writer, c
 	}

@@ -8,6 +8,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/resource"
 )
 
 // transactionLifetimeFactor times Limits.QueryTimeout bounds an active
@@ -23,8 +24,9 @@ type Session struct {
 	statement  atomic.Pointer[statementContext] // nil between statements
 
 	mutex           contextutil.Mutex
-	closedError     error       // why the session is closed, or nil
-	connection      *connection // nil between statements, unless the session has state in it
+	closedError     error                 // why the session is closed, or nil
+	connection      *connection           // nil between statements, unless the session has state in it
+	mappings        *resource.Reservation // of connection
 	holdsWriterSlot bool
 	isInBatch       bool // see ContinueBatch
 	holdsPermit     bool
@@ -161,6 +163,7 @@ func (s *Session) releaseConnection() {
 		return
 	}
 	s.connection, c.session = nil, nil
+	defer s.mappings.Release()
 	switch {
 	case len(s.settings) == 0:
 		s.database.releaseConnection(c, s.holdsWriterSlot)

@@ -66,7 +66,7 @@ func (p *pool) parkConnection(session *Session, c *connection) {
 		c.close()
 		return
 	}
-	for p.budget.idleBytes.Load()+c.idleBytes > p.budget.maxIdleBytes {
+	for p.budget.idleBytes.Load()+p.budget.getIdleCharge(c) > p.budget.maxIdleBytes {
 		other := p.takeAnyParked()
 		if other == nil {
 			break
@@ -78,7 +78,7 @@ func (p *pool) parkConnection(session *Session, c *connection) {
 		p.parked = map[*Session]*connection{}
 	}
 	p.parked[session] = c
-	p.budget.idleBytes.Add(c.idleBytes)
+	p.budget.idleBytes.Add(p.budget.getIdleCharge(c))
 	p.mutex.Unlock()
 	p.budget.evictIdle()
 }
@@ -107,7 +107,7 @@ func (p *pool) takeParkedLocked(session *Session) *connection {
 	c := p.parked[session]
 	if c != nil {
 		delete(p.parked, session)
-		p.budget.idleBytes.Add(-c.idleBytes)
+		p.budget.idleBytes.Add(-p.budget.getIdleCharge(c))
 	}
 	return c
 }

@@ -55,6 +55,7 @@ func (m *Machine) startProcess(ctx context.Context, number int, settings config.
 		FS:             files,
 	}
 	environment.Capacities.WastedLogBytes = options.MaxWastedLogBytes
+	environment.Capacities.Mappings = 1 << 16
 	m.cluster.goroutines.Go(func() {
 		defer p.kill()
 		trace.RunAs(running, source, func(ctx context.Context) {
