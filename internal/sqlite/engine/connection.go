@@ -70,7 +70,7 @@ func (s *Session) openConnection(allowance resource.Allowance) (opened *connecti
 		return nil, err
 	}
 	c.schemaTxid = c.files.main.pinView()
-	heapLimit := sqlite3.WithMaxMemory(context.Background(), min(database.options.Limits.MemoryBytes+stackAllocationBytes, maxMemoryBytes))
+	heapLimit := sqlite3.WithMaxMemory(context.Background(), ComputeHeapLimit(database.options.Limits.MemoryBytes))
 	if c.sqlite, err = sqlite3.OpenContext(heapLimit, "file:"+mainFileName+"?vfs="+c.files.name); err != nil {
 		return nil, c.translateError(err)
 	}

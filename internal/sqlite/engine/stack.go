@@ -22,6 +22,11 @@ const (
 	shallowStackBytes = 64 << 10
 )
 
+// ComputeHeapLimit returns the size of a heap that has memoryBytes besides the stack.
+func ComputeHeapLimit(memoryBytes int64) int64 {
+	return min(memoryBytes+stackAllocationBytes, maxMemoryBytes)
+}
+
 var untouchedProbe [1024]byte
 
 // sqliteStack tracks whether a connection has made the deep part of its stack resident.

@@ -46,7 +46,7 @@ func withConnection(ctx context.Context, file vfs.File, options Options, use fun
 			err = files.cause
 		}
 	}()
-	sqlite, err := sqlite3.OpenContext(sqlite3.WithMaxMemory(ctx, options.MemoryBytes), "file:"+databaseName+"?vfs="+name)
+	sqlite, err := sqlite3.OpenContext(sqlite3.WithMaxMemory(ctx, engine.ComputeHeapLimit(options.MemoryBytes)), "file:"+databaseName+"?vfs="+name)
 	if err != nil {
 		return newDamageError(err)
 	}
