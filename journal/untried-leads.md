@@ -4,7 +4,6 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 
 | Area | Lead |
 |-|-|
-| SQL | A compile error inside a stored `CHECK`, such as a hex literal that is too big, gives `SQLITE_INTERNAL` and ends the transaction; the importer already handles that panic of the binding. |
 | Failover | An owner that cannot connect outward may take 34 s to fail over. |
 | Accepted loss | A gap from before format 3 lacks the fields of n1102 and n1104. With two erased disks and damaged packs, published txids were retired once, probably by n605. |
 | Emptied bucket | Name lookups share 200 calls a second, so on 400 nodes healthy ones may count as silent. By the code, that gives `unavailable` and no wrong answer. |
