@@ -11,6 +11,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/store/timerecord"
 	"bilberry.dev/bilberry/internal/tools/emulator"
@@ -139,6 +140,20 @@ func TestUnacknowledgedCommitOfAPausedOwnerPrecedesNoEarlierTimestamp(t *testing
 			})
 		})
 	}
+}
+
+func TestQueryTimeoutExcludesTheReadingOfAReplicaClock(t *testing.T) {
+	settings := config.Default()
+	settings.QueryTimeout = time.Second
+	runWithOptions(t, cluster.Options{Settings: settings, NodeCount: 3}, func(f *fixture) {
+		f.createTenant(1)
+		stream := f.connect(f.owner).OpenStream(name)
+		links := slices.DeleteFunc(f.ListLinks(f.owner), func(link network.Link) bool { return link.From == "client" || link.To == "client" })
+		for _, statements := range [][]client.Statement{{{SQL: "BEGIN"}, {SQL: "DELETE FROM items"}}, {{SQL: "COMMIT"}}} {
+			time.AfterFunc(1500*time.Millisecond, f.Network.Block(links...))
+			f.requireSuccess(stream.ExecuteBatch(f.ctx, statements))
+		}
+	})
 }
 
 func TestReadingOfTheStoreClockKeepsTheLagUnderTwoSeconds(t *testing.T) {

@@ -7,8 +7,9 @@ import (
 	"bilberry.dev/bilberry/internal/base/contextutil"
 )
 
-// auditOwnRecord repairs the node's record every indexAuditInterval until ctx ends.
+// auditOwnRecord repairs the node's record and its time record every indexAuditInterval until ctx ends.
 func (n *node) auditOwnRecord(ctx context.Context) {
+	mayHaveTimeRecord := true
 	for contextutil.Sleep(ctx, indexAuditInterval) {
 		wasLost, err := n.membership.RepairOwnRecord(ctx)
 		if wasLost {
@@ -17,5 +18,19 @@ func (n *node) auditOwnRecord(ctx context.Context) {
 		if err != nil {
 			slog.Debug("the audit of the node's record failed", "error", err)
 		}
+		if mayHaveTimeRecord || len(n.timeRecorder.ListUncertainRanges()) > 0 {
+			mayHaveTimeRecord = n.auditTimeRecord(ctx)
+		}
 	}
+}
+
+// auditTimeRecord returns false if the node's time record is known to have no ranges.
+func (n *node) auditTimeRecord(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, indexAuditInterval)
+	defer cancel()
+	hasRanges, err := n.timeRecorder.HealNodeRecord(ctx)
+	if err != nil {
+		slog.Debug("the audit of the node's time record failed", "error", err)
+	}
+	return hasRanges || err != nil
 }

@@ -15,6 +15,7 @@ type clockCheck struct {
 }
 
 // checkClock calls Options.CheckClock before a statement that may take the write lock, or commit under it.
+// The query timeout excludes that call, which must have a timeout of its own.
 func (s *Session) checkClock(ctx context.Context, effect Effect, mode beginMode) error {
 	mayLeadToCommit := effect == EffectWrite || mode == beginWrite
 	if s.holdsWriterSlot {
@@ -26,7 +27,9 @@ func (s *Session) checkClock(ctx context.Context, effect Effect, mode beginMode)
 	check := &s.unconfirmed.clockCheck
 	if check.endedAt.IsZero() || check.err != nil && time.Since(check.endedAt) > clockErrorLifetime {
 		s.releaseCPU()
+		resumeTimeout := s.statement.Load().suspendTimeout()
 		check.err = s.database.options.CheckClock(ctx)
+		resumeTimeout()
 		check.endedAt = time.Now()
 	}
 	if check.err != nil && s.holdsWriterSlot {

@@ -68,6 +68,20 @@ func (c *statementContext) removeDeadline() {
 	c.deadline = time.Time{}
 }
 
+// suspendTimeout removes the deadline. resume restores it, postponed by the time in between.
+func (c *statementContext) suspendTimeout() (resume func()) {
+	deadline, hasDeadline := c.Deadline()
+	remaining := time.Until(deadline)
+	c.removeDeadline()
+	return func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if hasDeadline {
+			c.deadline = time.Now().Add(remaining)
+		}
+	}
+}
+
 // checkLimits ends the context if that is due, and passes a sample to the statement's watchdog.
 func (c *statementContext) checkLimits(now time.Time) {
 	if deadline, ok := c.Deadline(); ok && !now.Before(deadline) {

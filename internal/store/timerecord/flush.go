@@ -228,12 +228,16 @@ func (r *Recorder) attemptWrite(ctx context.Context, record unstoredRecord) erro
 	if errors.Is(err, errWitnessOutdated) {
 		return nil // Readers find the ranges in the register, and an audit rewrites the witness.
 	}
+	if errors.Is(err, objectstore.ErrUnreadable) && r.FormatGate.Allows(formatgate.TimeCopyFormat) {
+		return addToFallback(ctx, r.store, record.times.id, record.ranges)
+	}
 	return err
 }
 
-// failsEveryReader reports whether err also refuses every timestamp of the tenant, so that no range is needed.
+// failsEveryReader reports whether err also refuses every timestamp of the tenant permanently, so that
+// no range is needed. An unreadable object may become readable at any time.
 func failsEveryReader(err error) bool {
-	return failure.IsDamage(err) || errors.Is(err, objectstore.ErrUnreadable) || errors.Is(err, chain.ErrUnsupportedVersion)
+	return failure.IsDamage(err) && !errors.Is(err, objectstore.ErrUnreadable) || errors.Is(err, chain.ErrUnsupportedVersion)
 }
 
 func isOutage(err error) bool {

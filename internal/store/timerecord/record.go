@@ -51,6 +51,8 @@ type storedRecord struct {
 	valueRanges    []clock.UncertainRange
 	witness        witness
 	fallbackRanges []clock.UncertainRange
+	// fallbackErr fails a reader, but not a writer: the register must have every range once the fallback is readable.
+	fallbackErr error
 }
 
 // readRecord returns damage only if neither the register nor the witness has the ranges.
@@ -58,10 +60,9 @@ func readRecord(
 	ctx context.Context, store objectstore.Store, tenant chain.TenantID, readRegister registerReader,
 ) (stored storedRecord, err error) {
 	var reads sync.WaitGroup
-	var fallbackErr error
 	reads.Go(func() { stored.witness, err = readWitness(ctx, store, tenant) })
 	// Heal would fail while the fallback alone cannot be written.
-	reads.Go(func() { _, stored.fallbackRanges, fallbackErr = readFallback(ctx, store, tenant, register.Read) })
+	reads.Go(func() { _, stored.fallbackRanges, stored.fallbackErr = readFallback(ctx, store, tenant, register.Read) })
 	stored.value, stored.valueErr = readRegister(ctx, store, GetKey(tenant))
 	reads.Wait()
 	if stored.witness.damage != nil && errors.Is(stored.valueErr, objectstore.ErrNotFound) {
@@ -78,7 +79,7 @@ func readRecord(
 	case !failure.IsDamage(stored.valueErr) || stored.witness.ranges == nil:
 		err = stored.valueErr
 	}
-	return stored, cmp.Or(err, fallbackErr)
+	return stored, err
 }
 
 // listRanges includes added, and the ranges of the witness, which a register that was rolled back lacks.
@@ -93,7 +94,7 @@ func ReadRanges(
 	ctx context.Context, store objectstore.Store, tenant chain.TenantID, copied ...clock.UncertainRange,
 ) ([]clock.UncertainRange, error) {
 	stored, err := readRecord(ctx, store, tenant, register.Read)
-	if err != nil {
+	if err = cmp.Or(err, stored.fallbackErr); err != nil {
 		return nil, err
 	}
 	return MergeCopies(copied, stored.listRanges()), nil
@@ -140,7 +141,7 @@ func HealRecord(
 	stored, err := readRecord(ctx, store, tenant, register.Read)
 	ranges = MergeCopies(copied, stored.listRanges())
 	isIntact := len(stored.value.Degraded) == 0 && slices.Equal(stored.valueRanges, stored.witness.ranges)
-	if err != nil || isIntact && AreCovered(stored.valueRanges, ranges) {
+	if err = cmp.Or(err, stored.fallbackErr); err != nil || isIntact && AreCovered(stored.valueRanges, ranges) {
 		return ranges, nil, err
 	}
 	switch healed = stored.valueErr; {

@@ -3,12 +3,15 @@ package timerecord
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // RecoveredCommits holds the last commits of a log, whose writer may have stopped before it stored their ranges.
@@ -57,7 +60,10 @@ func (c *RecoveredCommits) boundLag(now chain.Time, nodeRanges []clock.Uncertain
 // they may have shipped every log entry with an error bound, but only after the node's record had the ranges.
 func (r *Recorder) ReadWriterRanges(ctx context.Context, recovered *RecoveredCommits, node string) (err error) {
 	if recovered.writerRanges, err = ReadRanges(ctx, r.store, GetNodeRecordID(node)); failsEveryReader(err) {
-		return nil // No audit repairs that record, so the recovery would never end.
+		return nil // Only the writer's process could repair that record, so the recovery would never end.
+	}
+	if errors.Is(err, objectstore.ErrUnreadable) {
+		return failure.Errorf(failure.Unavailable, "read the time record of node %s: %s", node, err.Error())
 	}
 	return err
 }
