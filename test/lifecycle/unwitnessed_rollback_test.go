@@ -57,6 +57,7 @@ func TestRollbackOfManifestAndWitnessAcrossAFailoverServesNoOldState(t *testing.
 		f.waitForStatus()
 		f.insertRows(2)
 		f.requireSuccess(f.admin.SyncTenant(f.ctx, name))
+		time.Sleep(30 * time.Second) // A node that still sweeps the failed stream would undo a partial rollback.
 		ownership := f.readManifest().Owner
 		successor := f.FindMachine(ownership.Stream.Node)
 		f.useOtherNode(f.owner, successor)

@@ -51,6 +51,9 @@ var driverOptions = []string{
 func (c *call) checkSQLQuery() error {
 	// url.ParseQuery would drop a pair whose value is malformed.
 	for pair := range strings.SplitSeq(strings.ReplaceAll(c.request.URL.RawQuery, ";", "&"), "&") {
+		if decoded, err := url.QueryUnescape(pair); err == nil {
+			pair = decoded
+		}
 		name, value, _ := strings.Cut(pair, "=")
 		name, _ = url.QueryUnescape(name) // A malformed name is judged by its value.
 		mayBePoint := value != "" && value[0] >= '0' && value[0] <= '9' && !slices.Contains(driverOptions, strings.ToLower(name))
