@@ -53,7 +53,7 @@ func (b *storeBinding) checkCopy(ctx context.Context, store objectstore.Store, s
 	}
 	for id, version := range state.Manifests {
 		if !tenant.IsHandoffVersion(version) { // The new owner checks the others.
-			check(func() error { return checkTenantCopy(ctx, store, id, version) })
+			check(func() error { return b.checkTenantCopy(ctx, store, id, version) })
 		}
 	}
 	return group.Wait()
@@ -137,7 +137,8 @@ func checkStopMarker(ctx context.Context, store objectstore.Store, node string, 
 }
 
 // checkTenantCopy returns damage unless store has the manifest of id at known or later, and the objects that it references.
-func checkTenantCopy(ctx context.Context, store objectstore.Store, id chain.TenantID, known manifest.Version) error {
+// It returns errWrongStore for the marker of a later ownership, which would block the tenant's next claim.
+func (b *storeBinding) checkTenantCopy(ctx context.Context, store objectstore.Store, id chain.TenantID, known manifest.Version) error {
 	current, err := catalog.ReadManifest(ctx, store, id)
 	if err != nil {
 		return err
@@ -146,6 +147,11 @@ func checkTenantCopy(ctx context.Context, store objectstore.Store, id chain.Tena
 		return err
 	}
 	m, findings := current.Manifest, verify.Findings{}
+	if err := catalog.CheckOwnershipNotRolledBack(ctx, store, m); failure.IsDamage(err) {
+		return b.newRehearsalError("marker " + catalog.GetOwnershipMarkerKey(id, m.Owner.Epoch+1))
+	} else if err != nil {
+		return err
+	}
 	if !m.IsDeleted() && m.PendingName == nil {
 		if _, err := register.Read(ctx, store, catalog.NameKey(m.Name)); errors.Is(err, objectstore.ErrNotFound) {
 			return failure.NewMissing(register.CopyKeys(catalog.NameKey(m.Name))[0])

@@ -107,6 +107,28 @@ func TestDataDirectoryRefusesACopyOnWhichARehearsalHasRun(t *testing.T) {
 	node.requireRowCount(2)
 }
 
+func TestOwnerRefusesACopyThatKeepsAnOwnershipMarkerOfARehearsal(t *testing.T) {
+	network := newTestNetwork(t)
+	node := network.newNode("node", "host", network.newStore(), 0)
+	startNodes(node)
+	node.createShop()
+	node.stop()
+	rehearsal := network.newNode("node", "rehearsal", network.copyStore(node.store), 0)
+	startNodes(rehearsal)
+	startNodes(network.newNode("target", "target", rehearsal.store, 0))
+	network.waitUntil(func() error {
+		_, err := rehearsal.admin.MoveTenant(t.Context(), "shop", "target")
+		return err
+	})
+
+	node.setEndpoint("copy")
+	withMarker := network.mergeStores(node.store, rehearsal.store, func(key string) bool { return !strings.HasPrefix(key, "ownerships/") })
+	node.requireRefusal(withMarker, "ownerships/")
+	setStore(network.copyStore(node.store), "copy", node)
+	startNodes(node)
+	node.requireRowCount(1)
+}
+
 func TestRehearsalAtTheAddressOfAPeerDoesNotBlockARestart(t *testing.T) {
 	network := newTestNetwork(t)
 	store := network.newStore()
