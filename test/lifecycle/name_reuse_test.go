@@ -130,3 +130,39 @@ func TestRefusedCreationIsNotListedAfterItsNameIsReused(t *testing.T) {
 		require.Len(f.t, tenants, 2)
 	})
 }
+
+func TestInterruptedCreationIsNotListedAfterItsNameIsReused(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		blocked, released := make(chan *cluster.Machine), make(chan struct{})
+		var blockedKey atomic.Pointer[string]
+		f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
+			if method == http.MethodPut && strings.HasSuffix(key, "/manifest.1") && blockedKey.CompareAndSwap(nil, &key) {
+				blocked <- machine
+			}
+			if first := blockedKey.Load(); first != nil && *first == key {
+				<-released
+			}
+		})))
+		create := func() (any, error) { return f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}) }
+		waitForLoser := startCall(create)
+		loser := <-blocked
+		f.requireSuccess(create())
+		unblockStore := loser.BlockStore()
+		close(released)
+		restart := f.takeDown(loser)
+		unblockStore()
+		require.Error(f.t, waitForLoser())
+		restart()
+		time.Sleep(10 * time.Second)
+
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		f.requireSuccess(create())
+		for _, machine := range f.Machines {
+			f.takeDown(machine)()
+			time.Sleep(10 * time.Second)
+		}
+		tenants, err := f.admin.ListTenants(f.ctx, true)
+		require.NoError(f.t, err)
+		require.Len(f.t, tenants, 2)
+	})
+}

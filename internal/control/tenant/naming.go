@@ -11,6 +11,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -70,6 +71,7 @@ func clearPendingName(ctx context.Context, tenant *Tenant, pending manifest.Pend
 			return nil
 		}
 		if next.PendingName = nil; pending.DeletedAt != 0 {
+			next.IsCreationAborted = false
 			next.MakePermanent(sourcePeriod) // The lifetime of an undeleted fork may have ended.
 		}
 		return nil
@@ -137,7 +139,14 @@ func (t *Tenant) repairListings(ctx context.Context) {
 
 func (n naming) markDeleted(context.Context) error {
 	tenant := n.executor.getTenant()
-	return markPartialEffect(tenant.commitChange(tenant.setDeletedAt))
+	return markPartialEffect(tenant.commitChange(func(next *manifest.Manifest) error {
+		// The retention stays, unlike that of a refused creation, because this one may have been acknowledged.
+		isCreation := next.PendingName != nil && next.PendingName.DeletedAt == 0
+		if isCreation && tenant.host.Membership.FormatGate.Allows(formatgate.TimeCopyFormat) {
+			next.IsCreationAborted = true
+		}
+		return tenant.setDeletedAt(next)
+	}))
 }
 
 // setDeletedAt deletes the tenant. After an undeletion that did not finish, it restores the earlier time of deletion.

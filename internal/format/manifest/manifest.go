@@ -21,6 +21,8 @@ type Manifest struct {
 	ExpiredAt chain.Time `json:"expired_at,omitempty"`
 	// PendingName is set from a creation or undeletion until its name is bound.
 	PendingName *PendingName `json:"pending_name,omitempty"`
+	// IsCreationAborted is set if the recovery of the tenant's creation has deleted it. An undeletion clears it.
+	IsCreationAborted bool `json:"creation_aborted,omitempty"`
 	// ExpiresAt, if not zero, is when the owner deletes the tenant.
 	ExpiresAt chain.Time `json:"expires_at,omitempty"`
 	// Origin outlasts the first generation of a fork. Use FindOrigin.

@@ -82,8 +82,8 @@ func showsEarlierHolder(
 	if resolveErr != nil {
 		return false, resolveErr
 	}
-	// Times cannot exclude a refused creation: the name may have been reused since, and two clocks may differ.
-	if deleted.Retention.IsExplicit && deleted.Retention.Period <= RefusedCreationRetention {
+	// Times cannot exclude a refused or aborted creation: the name may have been reused since, and two clocks may differ.
+	if deleted.IsCreationAborted || deleted.Retention.IsExplicit && deleted.Retention.Period <= RefusedCreationRetention {
 		return false, nil
 	}
 	// The winner of a race for the name was created before the loser was deleted.
