@@ -43,11 +43,14 @@ func (b *storeBinding) hasNewURL() bool {
 }
 
 // acceptStore precedes the node's first epoch at a new store_url, which after a crash would look like that of a rehearsal.
+// It also saves the lineage: if this registered process ends before its first epoch, peers must still accept its successor.
 func (b *storeBinding) acceptStore(locationID peer.LocationID) {
-	if state := b.getState(); b.hasNewURL() {
-		state.StoreURL, state.LocationID = b.settings.StoreURL, locationID
+	if state := b.getState(); state.StoreURL != "" {
+		if b.hasNewURL() {
+			state.StoreURL, state.LocationID = b.settings.StoreURL, locationID
+		}
 		if err := b.save(state); err != nil {
-			slog.Warn("saving the new store_url in the store binding failed", "error", err)
+			slog.Warn("saving store_url and the process id in the store binding failed", "error", err)
 		}
 	}
 	b.isAccepted.Store(true)

@@ -1,0 +1,11 @@
+# n1873. A restarted node is taken for a replaced one
+
+**Found by.** An independent tester.
+
+**Symptom.** Two nodes crashed. One started, waited for the other, and restarted without access to the store. The other could then not recover its log, although every copy answered (O7). Before the fix of [n1504](n1504-peer-replaced-at-the-same-url.md), it could.
+
+**Cause.** A process saved its id only with its first epoch. The waiting one had registered, so its successor's lineage lacked the registered id.
+
+**Fix.** A process saves its id as soon as it has accepted the store. Cost: two fsyncs at each start. It cannot do so before it registers, because a node that refuses its store must leave `data_dir` unchanged. After a crash between the two, or on a full disk, the successor's copies count once it has registered.
+
+**Test.** `TestRegisteredProcessIsInTheLineageBeforeItServes`.
