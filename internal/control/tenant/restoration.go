@@ -205,12 +205,17 @@ func (r *restoration) preserveState(ctx context.Context) (err error) {
 
 func (r *restoration) overwriteDatabase(ctx context.Context) (lifecycle.Event, error) {
 	defer r.close()
+	ownership := r.tenant.GetOwnership()
+	ownership.RecordStart(r.undoTxid)
 	switch after, err := r.replacement.Commit(ctx); {
 	case errors.Is(err, pagestore.ErrClosed):
 		return classifyError(markOutcomeUnknown(err))
 	case err != nil:
 		return lifecycle.Event{Kind: lifecycle.Refused}, err
 	default:
-		return classifyError(commitGate{r.tenant}.Confirm(ctx, after.Txid, true))
+		if err = (commitGate{r.tenant}).Confirm(ctx, after.Txid, true); err == nil {
+			ownership.RecordConfirmedTxid(after.Txid)
+		}
+		return classifyError(err)
 	}
 }

@@ -27,7 +27,7 @@ const (
 	failureCallTimeout                                                 = 3 * time.Second
 	// refusedTokenDelay replaces the wait for a report, whose duration would tell whether a tenant exists.
 	refusedTokenDelay = 250 * time.Millisecond
-	// failureReportRate is per second and scope. All refused tokens share one scope.
+	// failureReportRate is per second and hrana.Delivery.Sender, and separately for its refused tokens.
 	failureReportRate = 50
 )
 
@@ -86,9 +86,11 @@ func (h *Handler) handleFailureCalls(server *peer.Server) {
 // reportFailure copies failed to the log of the owner, which asks only the node that delivered the baton.
 // It precedes the refusal of c, and so the client's next request.
 func (h *Handler) reportFailure(c *call, failed hrana.Failure, refusal error) {
-	name, sender := c.tenantName, c.getScope()
+	name, sender := c.tenantName, scope{name: strconv.FormatUint(failed.Sender, 16)}
 	if isTokenRefusal(refusal) {
-		sender = scope{name: "/refused"}
+		sender.name += "/refused"
+	} else if failed.Sender == 0 {
+		sender = c.getScope() // The refusal preceded the check of what may be the admin token.
 	}
 	if failed.Key.Connection != 0 || catalog.ValidateName(name) != nil || !h.failureReports.allowRequest(sender) {
 		return

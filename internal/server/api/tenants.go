@@ -93,6 +93,7 @@ func (h *Handler) serveReplacement(
 		details := auditDetails{"request": body}
 		err := h.auditLog.runAudited(c, details, func() error {
 			position, undoTxid, err := replace(ctx, point)
+			h.sqlServer.RecordPeriod(tenant.ID(), tenant.GetOwnership())
 			if err == nil {
 				result.Receipt, result.UndoTxid = adminapi.NewReceipt(position), undoTxid
 				details["receipt"], details["undo_txid"] = result.Receipt, undoTxid

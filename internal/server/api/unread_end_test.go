@@ -1,13 +1,16 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -70,4 +73,72 @@ func TestOverflowOfTheFailureLogStopsOnlyTheTransactionsOfItsSender(t *testing.T
 	stream.entry = nodes[0]
 	overflowLog("invalid")
 	require.Equal(t, failure.Unavailable, stream.executeSQL(laterInsert), "after the eviction of the stream's own failure")
+}
+
+// executeScript sends statements as the Go driver does, and returns the response.
+func (s *testStream) executeScript(statements ...string) string {
+	var steps, condition string
+	for index, sql := range statements {
+		steps += fmt.Sprintf(`{"stmt":{"sql":%q},"condition":%s},`, sql, cmp.Or(condition, "null"))
+		condition = fmt.Sprintf(`{"type":"ok","step":%d}`, index)
+	}
+	response, content := s.entry.sendRequest(adminToken, "POST /db/shop/v2/pipeline", fmt.Sprintf(
+		`{"baton":%q,"requests":[{"type":"batch","batch":{"steps":[%s{"stmt":{"sql":"ROLLBACK"},"condition":{"type":"not","cond":%s}}]}}]}`,
+		s.baton, steps, condition))
+	if response.StatusCode == http.StatusOK {
+		require.NoError(s.t, json.Unmarshal([]byte(content), &struct{ Baton *string }{&s.baton}))
+	}
+	return content
+}
+
+func TestScriptRunsAfterARefusedScriptOnlyIfThatHadNoOtherEnd(t *testing.T) {
+	for _, testCase := range []struct {
+		refused, next []string
+		isNextRefused bool
+	}{
+		{[]string{"RELEASE s"}, []string{laterInsert}, true},
+		{[]string{laterInsert, "ROLLBACK"}, []string{laterInsert}, true},
+		{[]string{"COMMIT", laterInsert}, []string{laterInsert}, true},
+		{[]string{laterInsert}, []string{laterInsert}, false},
+		{[]string{"COMMIT", laterInsert}, []string{"COMMIT", laterInsert}, false},
+	} {
+		node, stream := openTestTransaction(t, "max_tenant_requests=1")
+		requests := node.handler.limits.sqlRequests
+		requests.waitUntilUsed(t, 0)
+		slot, err := requests.reserve(scope{name: "shop"}, 1)
+		require.NoError(t, err)
+		require.Contains(t, stream.executeScript(testCase.refused...), failure.RateLimited)
+		slot.release()
+		if content := stream.executeScript(testCase.next...); testCase.isNextRefused {
+			require.Contains(t, content, "could have ended the transaction", testCase)
+		} else {
+			require.NotContains(t, content, `"code"`, testCase)
+		}
+	}
+}
+
+func TestMarkedBatonDoesNotHideAnotherRefusedEnd(t *testing.T) {
+	padding := " -- " + strings.Repeat("x", 70<<10)
+	for _, end := range []string{"RELEASE s", "ROLLBACK" + padding} {
+		node, stream := openTestTransaction(t, "max_tenant_requests=1")
+		for _, sql := range []string{laterInsert + padding, end} {
+			node.handler.limits.sqlRequests.waitUntilUsed(t, 0)
+			stream.refuseSQL(sql)
+		}
+		require.Equal(t, failure.Unavailable, stream.executeSQL(laterInsert+padding))
+	}
+}
+
+func TestRequestsWithoutAValidTokenDoNotSuppressTheReportOfAnotherSender(t *testing.T) {
+	const target = "POST /db/shop/v3/pipeline"
+	nodes, stream := openSpreadTransaction(t)
+	nodes[0].createTenant("other")
+	nodes[2].handler.failureReports = newRateTable[scope](0, 1)
+	nodes[2].sendRequest("invalid", target, fmt.Sprintf(pipelineFormat, stream.baton+"AAAA", "COMMIT"))
+	refusedToken := nodes[0].createToken("other", adminapi.AccessReadWrite).Token
+	nodes[2].sendRequest(refusedToken, target, fmt.Sprintf(pipelineFormat, stream.baton, "ROLLBACK"))
+	require.Eventually(t, func() bool { return nodes[0].handler.sqlServer.Failures.BeginDelivery(0, 0).Position == 2 },
+		10*time.Second, time.Millisecond, "the owner has not received both reports")
+	require.Empty(t, stream.executeSQL(laterInsert))
+	require.Equal(t, "later", nodes[0].readCommittedValues())
 }

@@ -39,6 +39,8 @@ type boundaries struct {
 	first, last boundary
 	// isFirstConditionalRollback is set if first stands for a conditional ROLLBACK, which the Go driver appends to every script.
 	isFirstConditionalRollback bool
+	// endCount counts the statements that may end a transaction, and scriptRollbackCount the conditional ROLLBACKs that end a batch.
+	endCount, scriptRollbackCount int
 	// described is the last boundary that may end a transaction among the texts that are only described.
 	described boundary
 	// onlyRollsBack is set if there is a statement, and each is a ROLLBACK.
@@ -57,19 +59,24 @@ func (b *boundaries) addBoundary(added boundary) {
 	if added != boundaryNone {
 		b.last = added
 	}
+	if added.mayEnd() {
+		b.endCount++
+	}
 }
 
-// getRefusedBoundary returns the boundary to record if the request fails. A driver describes a prepared statement
+// getRefusedEnd returns the state to record if the request fails. A driver describes a prepared statement
 // before it runs it, and reports that failure as the statement's. Another client only prepares the statement
 // and continues its transaction, so a described ROLLBACK counts as a COMMIT, after which no other statement runs.
-func (b *boundaries) getRefusedBoundary() boundary {
+func (b *boundaries) getRefusedEnd() refusedEnd {
 	switch {
-	case b.last.mayEnd() || b.described == boundaryNone:
-		return b.last
+	case b.last.mayEnd() && b.endCount == b.scriptRollbackCount:
+		return refusedScript
+	case b.last.mayEnd():
+		return refusedEnd{refused: b.last}
 	case b.described.isEnd():
-		return boundaryCommit
+		return refusedEnd{refused: boundaryCommit}
 	}
-	return b.described
+	return refusedEnd{refused: b.described}
 }
 
 // addSteps adds the steps of a batch. classify returns the boundary of a statement without its condition.
@@ -92,6 +99,9 @@ func (b *boundaries) addSteps(steps []batchStep, classify func(sqlReference) bou
 		default:
 			if b.first == boundaryNone {
 				b.isFirstConditionalRollback = current == boundaryRollback
+			}
+			if current == boundaryRollback && index == len(steps)-1 {
+				b.scriptRollbackCount++
 			}
 			b.addBoundary(boundaryRelease)
 		}

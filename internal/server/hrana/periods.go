@@ -92,7 +92,15 @@ func (s *Server) AnswerPeriodQuery(query PeriodQuery) bool {
 // recordConfirmed follows a successful Confirm of the session of current.
 func (s *Server) recordConfirmed(current *stream) {
 	if isFirstCommit := current.ownership.RecordConfirmed(current.session); isFirstCommit {
-		s.periods.Add(digestPeriod(current.scope.tenant, current.ownership.GetStartTxid()), current.ownership)
+		s.RecordPeriod(current.scope.tenant, current.ownership)
+	}
+}
+
+// RecordPeriod remembers ownership if it has committed. It must follow a commit without a stream, such as a restore.
+func (s *Server) RecordPeriod(tenant chain.TenantID, ownership *engine.Ownership) {
+	// A confirmed txid proves that the start txid is set.
+	if confirmed := ownership.GetConfirmedTxid(); confirmed != 0 && confirmed > ownership.GetStartTxid() {
+		s.periods.Add(digestPeriod(tenant, ownership.GetStartTxid()), ownership)
 	}
 }
 

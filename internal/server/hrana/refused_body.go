@@ -51,7 +51,7 @@ func ReadFailedBody(reader io.Reader, format Format) FailedBody {
 	prefix, _ := io.ReadAll(io.LimitReader(source, maxDecodedRefusalBytes+1)) // The scan meets the error again.
 	body.envelope, body.isScanned = scanEnvelope(io.MultiReader(bytes.NewReader(prefix), source), format)
 	if body.isWhole = source.hasEnded; body.isScanned {
-		body.end.recordFailure(classifyRefusedBody(prefix, format))
+		body.end = classifyRefusedBody(prefix, format)
 	}
 	if body.end.refused == boundaryUnknown {
 		body.end.digest = body.digest
@@ -99,22 +99,22 @@ func (b FailedBody) WriteRefusedEnd(writer http.ResponseWriter, refusal error) (
 	return true
 }
 
-// classifyRefusedBody returns the last boundary of the body that starts with prefix.
-func classifyRefusedBody(prefix []byte, format Format) boundary {
+// classifyRefusedBody returns the state after the refusal of the body that starts with prefix.
+func classifyRefusedBody(prefix []byte, format Format) refusedEnd {
 	if len(prefix) > maxDecodedRefusalBytes {
-		return boundaryUnknown
+		return refusedEnd{refused: boundaryUnknown}
 	}
 	body, err := decodeBody(prefix, format, new(resource.Allowance), new(timeslice.Task))
 	if err != nil && format.Encoding == JSON && !endKeywords.Match(prefix) {
-		return boundaryNone
+		return refusedEnd{}
 	} else if err != nil {
-		return unreadEnd.refused
+		return unreadEnd
 	}
 	// The Rust driver sends a close with its COMMIT or ROLLBACK, and keeps its baton if that request is refused.
 	isClosing := slices.ContainsFunc(body.requests, func(request streamRequest) bool { return request.kind == "close" })
 	found := body.findBoundaries()
 	if !found.last.isEnd() && (found.hasUnknownText || isClosing) {
-		return boundaryUnknown
+		return refusedEnd{refused: boundaryUnknown}
 	}
-	return found.getRefusedBoundary()
+	return found.getRefusedEnd()
 }

@@ -26,26 +26,29 @@ var (
 // refusedEnd is the boundary of a failed request that may have been meant to end the open transaction, or boundaryNone.
 type refusedEnd struct {
 	refused boundary
-	// digest identifies the body for boundaryUnknown.
+	// digest identifies the body for boundaryUnknown, and distinguishes refusedScript.
 	digest uint64
 }
 
 func (r refusedEnd) isPending() bool { return r.refused != boundaryNone }
 
-// recordFailure follows a failed request whose last boundary is last. A refused ROLLBACK is never overridden.
-func (r *refusedEnd) recordFailure(last boundary) {
-	if last.mayEnd() && (!r.isPending() || last.isEnd() && r.refused != boundaryRollback || last == boundaryUnread && !r.refused.isEnd()) {
-		*r = refusedEnd{refused: last}
-	}
-}
+// refusedScript stands for a request whose only possible end is a conditional ROLLBACK as the last step of a batch.
+// An earlier release ignores the digest.
+var refusedScript = refusedEnd{refused: boundaryRelease, digest: 1}
 
-// merge returns r after the further failure later.
+// merge returns r after the further failure later. A refused ROLLBACK is never overridden.
 func (r refusedEnd) merge(later refusedEnd) refusedEnd {
-	merged := r
-	if merged.recordFailure(later.refused); merged != r {
+	switch {
+	case !later.refused.mayEnd() || later == r || r.refused == boundaryRollback:
+		return r
+	case !r.isPending() || later.refused.isEnd():
+		return later
+	case r.refused == boundaryCommit || r.refused == boundaryUnread:
+		return r
+	case later.refused == boundaryUnread:
 		return later
 	}
-	return r
+	return refusedEnd{refused: boundaryRelease} // Either request may have been the end, so repeating one proves nothing.
 }
 
 // isRepeatedBy reports whether the body data is the one that was refused with boundaryUnknown.
@@ -62,9 +65,9 @@ func (r refusedEnd) checkNextRequest(next boundaries) (mustRollBack bool, refusa
 	switch {
 	case !r.isPending() || next.statementCount == 0 || next.onlyRollsBack:
 		return false, nil
-	case r.refused == boundaryCommit && next.first == boundaryCommit, r.refused == boundaryRelease && next.first.mayEnd():
+	case r.refused == boundaryCommit && next.first == boundaryCommit, r == refusedScript && next.first.mayEnd():
 		return false, nil
-	case r.refused == boundaryUnread && next.first.mayEnd() && !next.isFirstConditionalRollback:
+	case (r.refused == boundaryRelease || r.refused == boundaryUnread) && next.first.mayEnd() && !next.isFirstConditionalRollback:
 		return false, nil
 	case r.refused == boundaryUnread:
 		return false, errFollowsRefusedRelease // The client may have seen no error, and expect a BEGIN to fail.
@@ -122,8 +125,7 @@ func (b *requestBody) findRefusedEnd(hasFailed bool) refusedEnd {
 	switch next := b.refusedEnd; {
 	case hasFailed:
 		found := b.findBoundaries()
-		next.recordFailure(found.getRefusedBoundary())
-		return next
+		return next.merge(found.getRefusedEnd())
 	case next.isPending() && b.findBoundaries().statementCount == 0:
 		return next
 	}

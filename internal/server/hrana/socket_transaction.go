@@ -91,7 +91,7 @@ func (s *socketStream) skipMessage(found boundaries) bool {
 // recordRefusal follows a failed message with the boundaries found.
 func (t *socketTransaction) recordRefusal(found boundaries) {
 	if t.isInTransaction() {
-		t.refusedEnd.recordFailure(found.getRefusedBoundary())
+		t.refusedEnd = t.refusedEnd.merge(found.getRefusedEnd())
 	}
 }
 

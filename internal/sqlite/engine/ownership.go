@@ -39,10 +39,10 @@ func (o *Ownership) ListUnverifiedResumptions() (ids []ResumptionID, isComplete 
 	return o.unverifiedResumptions, len(o.unverifiedResumptions) < maxUnverifiedResumptions
 }
 
-// GetStartTxid returns the last txid before the period's first session.
+// GetStartTxid returns the last txid before the period's first session or restore.
 func (o *Ownership) GetStartTxid() chain.Txid { return o.startTxid }
 
-// GetConfirmedTxid returns the highest durable txid that a session of the period has seen.
+// GetConfirmedTxid returns the highest durable txid that a session or restore of the period has seen.
 func (o *Ownership) GetConfirmedTxid() chain.Txid { return chain.Txid(o.confirmedTxid.Load()) }
 
 // RecordOpen must precede the first statement of each session of the period.
@@ -52,7 +52,17 @@ func (o *Ownership) RecordOpen(session *Session) {
 
 // RecordConfirmed follows a successful Confirm of session. It returns true once, for the first txid after GetStartTxid.
 func (o *Ownership) RecordConfirmed(session *Session) (isFirstCommit bool) {
-	txid, startTxid := uint64(session.GetConfirmedTxid()), uint64(o.startTxid)
+	return o.RecordConfirmedTxid(session.GetConfirmedTxid())
+}
+
+// RecordStart is RecordOpen for a commit without a session, such as a restore, that will follow lastTxid.
+func (o *Ownership) RecordStart(lastTxid chain.Txid) {
+	o.startOnce.Do(func() { o.startTxid = lastTxid })
+}
+
+// RecordConfirmedTxid is RecordConfirmed for a commit without a session.
+func (o *Ownership) RecordConfirmedTxid(confirmed chain.Txid) (isFirstCommit bool) {
+	txid, startTxid := uint64(confirmed), uint64(o.startTxid)
 	for previous := o.confirmedTxid.Load(); previous < txid; previous = o.confirmedTxid.Load() {
 		if o.confirmedTxid.CompareAndSwap(previous, txid) {
 			return previous <= startTxid && startTxid < txid
