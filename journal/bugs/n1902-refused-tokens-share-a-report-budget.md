@@ -1,0 +1,11 @@
+# n1902. Requests without a token hid another tenant's failed ROLLBACK
+
+**Found by:** an independent tester.
+
+**Symptom:** A node received many requests without a token, and a `ROLLBACK` whose token had expired. The stream's next insert, sent to the owner with a new token, was acknowledged and never committed (P6, K19).
+
+**Cause:** All refused tokens shared a budget of 50 failure reports a second, so the owner did not learn of the `ROLLBACK`.
+
+**Fix:** A token with a valid signature uses a budget of its tenant and access level. Cost: a node can send more reports. Beyond that budget, [n206](n206-refused-http-rollback.md) still applies.
+
+**Test:** `TestRequestsWithoutAValidTokenDoNotSuppressTheReportOfAnotherSender` in `internal/server/api`.
