@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -111,6 +112,11 @@ func (h *Handler) reportFailure(c *call, failed hrana.Failure, refusal error) {
 		sendReport()
 		return
 	}
-	go sendReport()
+	var report sync.WaitGroup
+	report.Go(sendReport)
 	contextutil.Sleep(c.getContext(), refusedTokenDelay)
+	// A token that was issued for name already shows that the tenant has existed.
+	if identity, err := h.authenticator.ParseToken(c.token); err == nil && identity.TenantName == name {
+		report.Wait()
+	}
 }

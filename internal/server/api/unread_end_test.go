@@ -142,3 +142,27 @@ func TestRequestsWithoutAValidTokenDoNotSuppressTheReportOfAnotherSender(t *test
 	require.Empty(t, stream.executeSQL(laterInsert))
 	require.Equal(t, "later", nodes[0].readCommittedValues())
 }
+
+// slowRouteBackend answers a cached lookup after refusedTokenDelay has passed.
+type slowRouteBackend struct{ Backend }
+
+func (b slowRouteBackend) Route(ctx context.Context, name string, refresh bool) (Route, error) {
+	if !refresh {
+		time.Sleep(2 * refusedTokenDelay)
+	}
+	return b.Backend.Route(ctx, name, refresh)
+}
+
+func TestRefusalOfAnExpiredTokenFollowsItsSlowReport(t *testing.T) {
+	nodes, stream := openSpreadTransaction(t)
+	refusing := nodes[2].handler
+	identity, err := refusing.authenticator.ParseToken(nodes[0].createToken("shop", adminapi.AccessReadWrite).Token)
+	require.NoError(t, err)
+	identity.ExpiresAt = new(time.Now().Add(-time.Hour))
+	expired, err := refusing.authenticator.IssueToken(identity.Grant)
+	require.NoError(t, err)
+	refusing.backend = slowRouteBackend{refusing.backend}
+	nodes[2].requirePipelineStatus(http.StatusUnauthorized, expired.Token, fmt.Sprintf(pipelineFormat, stream.baton, "ROLLBACK"))
+	require.Empty(t, stream.executeSQL(laterInsert))
+	require.Equal(t, "later", nodes[0].readCommittedValues())
+}
