@@ -55,9 +55,10 @@ func (l *historyLimits) selectRestoreSlots(sizeBytes int64) *semaphore.Weighted 
 func limitReadRate(store objectstore.Store, bytesPerSecond int) objectstore.Store {
 	limiter := rate.NewLimiter(rate.Limit(bytesPerSecond), bytesPerSecond)
 	return objectstore.LimitTransfers(store, func(ctx context.Context, byteCount int) error {
-		waitContext, cancel := context.WithTimeout(ctx, maxReadDelay)
+		// WaitN fails immediately if the wait would pass its deadline. With that of ctx, it would hide a query timeout.
+		waitContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), maxReadDelay)
 		defer cancel()
-		// WaitN fails immediately if the wait would pass the deadline.
+		defer context.AfterFunc(ctx, cancel)()
 		if limiter.WaitN(waitContext, min(max(byteCount, minReadChargeBytes), bytesPerSecond)) == nil {
 			return nil
 		}

@@ -1,6 +1,7 @@
 package tenant
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -42,5 +43,20 @@ func TestReadsBeyondTheRateAreDelayedAndThenRefused(t *testing.T) {
 		require.InDelta(t, readsPerSecond*(1+maxReadDelay.Seconds()), successCount.Load(), 1)
 		require.NoError(t, readByte())
 		require.Equal(t, maxReadDelay+time.Second/readsPerSecond, time.Since(startTime), "a refusal has no cost")
+	})
+}
+
+func TestDelayedReadEndsWithTheDeadlineOfItsCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := memstore.New()
+		_, err := store.Put(t.Context(), "key", []byte{1}, objectstore.PutOptions{})
+		require.NoError(t, err)
+		limited := limitReadRate(store, minReadChargeBytes)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
+		defer cancel()
+		for _, expected := range []error{nil, context.DeadlineExceeded} {
+			err := objectstore.ReadRangeVerified(ctx, limited, "key", 0, make([]byte, 1), func([]byte) error { return nil })
+			require.ErrorIs(t, err, expected)
+		}
 	})
 }
