@@ -1,7 +1,9 @@
 package lifecycle_test
 
 import (
+	"fmt"
 	"net/http"
+	"path"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -131,38 +134,70 @@ func TestRefusedCreationIsNotListedAfterItsNameIsReused(t *testing.T) {
 	})
 }
 
+// interruptCreation crashes a node between a creation's manifest and its name, which a second creation takes. It sets f.id to the first.
+func (f *fixture) interruptCreation() {
+	blocked, released := make(chan *cluster.Machine), make(chan struct{})
+	var blockedKey atomic.Pointer[string]
+	f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
+		if method == http.MethodPut && strings.HasSuffix(key, "/manifest.1") && blockedKey.CompareAndSwap(nil, &key) {
+			blocked <- machine
+		}
+		if first := blockedKey.Load(); first != nil && *first == key {
+			<-released
+		}
+	})))
+	create := func() (any, error) { return f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}) }
+	waitForLoser := startCall(create)
+	loser := <-blocked
+	f.requireSuccess(create())
+	unblockStore := loser.BlockStore()
+	close(released)
+	restart := f.takeDown(loser)
+	unblockStore()
+	require.Error(f.t, waitForLoser())
+	restart()
+	time.Sleep(10 * time.Second)
+	require.NoError(f.t, f.id.UnmarshalText([]byte(path.Base(path.Dir(*blockedKey.Load())))))
+}
+
+func (f *fixture) countTenantsAfterNameReuse() int {
+	f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+	f.requireSuccess(f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
+	for _, machine := range f.Machines {
+		f.takeDown(machine)()
+		time.Sleep(10 * time.Second)
+	}
+	tenants, err := f.admin.ListTenants(f.ctx, true)
+	require.NoError(f.t, err)
+	return len(tenants)
+}
+
 func TestInterruptedCreationIsNotListedAfterItsNameIsReused(t *testing.T) {
 	runScenario(t, func(f *fixture) {
-		blocked, released := make(chan *cluster.Machine), make(chan struct{})
-		var blockedKey atomic.Pointer[string]
-		f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
-			if method == http.MethodPut && strings.HasSuffix(key, "/manifest.1") && blockedKey.CompareAndSwap(nil, &key) {
-				blocked <- machine
-			}
-			if first := blockedKey.Load(); first != nil && *first == key {
-				<-released
-			}
-		})))
-		create := func() (any, error) { return f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}) }
-		waitForLoser := startCall(create)
-		loser := <-blocked
-		f.requireSuccess(create())
-		unblockStore := loser.BlockStore()
-		close(released)
-		restart := f.takeDown(loser)
-		unblockStore()
-		require.Error(f.t, waitForLoser())
+		f.interruptCreation()
+		require.Equal(f.t, 2, f.countTenantsAfterNameReuse())
+	})
+}
+
+func TestInterruptedCreationOfFormat3IsNotListedAfterItsNameIsReused(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.interruptCreation()
+		restart := f.takeDown(f.FindMachine(f.readManifest().Owner.Stream.Node))
+		store, err := f.OpenStore(f.ctx)
+		require.NoError(f.t, err)
+		current, err := catalog.HealManifest(f.ctx, store, f.id)
+		require.NoError(f.t, err)
+		require.True(f.t, current.Manifest.IsCreationAborted)
+		next := current.Manifest.Clone()
+		next.IsCreationAborted = false // Format 3 lacks the field.
+		f.requireSuccess(catalog.SwapManifest(f.ctx, store, current, next))
 		restart()
 		time.Sleep(10 * time.Second)
 
-		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
-		f.requireSuccess(create())
-		for _, machine := range f.Machines {
-			f.takeDown(machine)()
-			time.Sleep(10 * time.Second)
+		var violation error
+		if count := f.countTenantsAfterNameReuse(); count != 2 {
+			violation = fmt.Errorf("the listing has %d tenants, expected 2", count)
 		}
-		tenants, err := f.admin.ListTenants(f.ctx, true)
-		require.NoError(f.t, err)
-		require.Len(f.t, tenants, 2)
+		knownbug.ExpectFailure(f.t, "n1871", "the listing has 3 tenants", violation)
 	})
 }

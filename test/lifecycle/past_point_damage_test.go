@@ -2,6 +2,7 @@ package lifecycle_test
 
 import (
 	"io"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,7 +15,9 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
+	"bilberry.dev/bilberry/internal/tools/simulation/network"
 )
 
 func TestPastPointIsOpenedAgainAndReportsDamageAfterTwoMoves(t *testing.T) {
@@ -78,4 +81,31 @@ func (f *fixture) moveDuringFailedRead(lostKey string, readNumber int64) {
 			}
 		}
 	})))
+}
+
+func TestDamageThatADownloadMeetsDuringAMoveReachesANewOwnerThatWasUnreachable(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createCompactedTenant()
+		lostKey := f.listKeys(manifest.KindSnapshot)[0]
+		f.moveDuringFailedRead(lostKey, 1)
+		moveAtRead := *f.hook.Load()
+		blockReport := sync.OnceValue(func() (unblock func()) {
+			return f.Network.Block(network.Link{From: f.owner.ID, To: f.Machines[1].ID})
+		})
+		f.hook.Store(new(storeHook(func(machine *cluster.Machine, method, key string) {
+			moveAtRead(machine, method, key)
+			if machine == f.owner && method == "GET" && key == lostKey {
+				blockReport()
+			}
+		})))
+		_, err := f.connect(f.owner).DownloadPoint(f.ctx, name, chain.Point{}, io.Discard)
+		f.requireCode(failure.ObjectMissing, err)
+		f.Network.ResetConnections(f.owner.ID)
+		blockReport()()
+		time.Sleep(5 * time.Second)
+
+		f.insertRows(1)
+		_, err = f.restorePoint(chain.Point{})
+		knownbug.ExpectFailure(f.t, "n1852", regexp.QuoteMeta(lostKey), err)
+	})
 }

@@ -2,6 +2,7 @@ package lifecycle_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -57,7 +58,9 @@ func TestRollbackOfManifestAndWitnessAcrossAFailoverServesNoOldState(t *testing.
 		f.waitForStatus()
 		f.insertRows(2)
 		f.requireSuccess(f.admin.SyncTenant(f.ctx, name))
+		markerKeys := f.listOwnershipMarkers()
 		time.Sleep(30 * time.Second) // A node that still sweeps the failed stream would undo a partial rollback.
+		require.ElementsMatch(f.t, markerKeys, f.listOwnershipMarkers(), "a marker was written after the acknowledged commits")
 		ownership := f.readManifest().Owner
 		successor := f.FindMachine(ownership.Stream.Node)
 		f.useOtherNode(f.owner, successor)
@@ -127,4 +130,10 @@ func TestRollbackOfManifestAndWitnessWithinAnOwnershipUndoesNoRevocation(t *test
 		}
 		knownbug.ExpectFailure(f.t, "s50", "without its revocation", violation)
 	})
+}
+
+func (f *fixture) listOwnershipMarkers() []string {
+	keys := slices.DeleteFunc(f.CloneStore().Keys(), func(key string) bool { return !strings.HasPrefix(key, "ownerships/") })
+	require.NotEmpty(f.t, keys)
+	return keys
 }

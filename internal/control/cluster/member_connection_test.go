@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 const replicaID = "replica"
@@ -133,4 +135,38 @@ func TestPeerOfAReleaseWithoutALineageIsAccepted(t *testing.T) {
 	go func() { _, _ = io.Copy(remote, remote) }()
 	address := peer.Address{Node: replicaID, URL: a.url}
 	require.NoError(t, a.checkReplies(memberConnection{Conn: local, membership: a.caller, address: address}))
+}
+
+func TestPeerRejectsAReplyThatPrecedesTheReplacementOfItsProcess(t *testing.T) {
+	a := newSharedAddress(t)
+	replaced, connection := a.startProcess(nil, true), a.dialReplica()
+	checkAddress := a.caller.WatchAddresses(t.Context(), []string{replicaID})
+	require.NoError(t, exchangeByte(connection))
+	a.startProcess(nil, true)
+	require.ErrorContains(t, checkAddress(replicaID), "process "+replaced.lineage[0]+" answers")
+}
+
+func TestPeerRejectsAReplacedProcessOfAReleaseWithoutALineage(t *testing.T) {
+	a := newSharedAddress(t)
+	a.startProcess(nil, true)
+	local, remote := net.Pipe()
+	t.Cleanup(func() { _ = local.Close() })
+	go func() { _, _ = io.Copy(remote, remote) }()
+	outdated := memberConnection{Conn: local, membership: a.caller, address: peer.Address{Node: replicaID, URL: a.url}}
+	require.NoError(t, a.checkReplies(outdated))
+
+	a.startProcess(nil, true)
+	var violation error
+	if a.checkReplies(outdated) == nil {
+		violation = errors.New("a recovery may count the copy of the replaced process")
+	}
+	knownbug.ExpectFailure(t, "n1504", "may count the copy", violation)
+}
+
+func TestPeerAcceptsTheSuccessorOfARegisteredProcessThatSavedNoLineage(t *testing.T) {
+	a := newSharedAddress(t)
+	saved := a.startProcess(nil, true).lineage
+	a.startProcess(saved, true)
+	a.startProcess(saved, false)
+	knownbug.ExpectFailure(t, "n1873", "stop the one that was replaced", a.checkReplies(a.dialReplica()))
 }

@@ -11,6 +11,11 @@ import (
 )
 
 func TestProbeOfAnAliasRaisesTheRecordOfAnOutdatedNode(t *testing.T) {
+	checkAliasProbe(t, formatgate.LayerFormat)
+	checkAliasProbe(t, formatgate.SafeguardFormat)
+}
+
+func checkAliasProbe(t *testing.T, maxFormat int) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet := newMemoryFleet()
 		upgraded := fleet.addNode(t, "")
@@ -27,7 +32,7 @@ func TestProbeOfAnAliasRaisesTheRecordOfAnOutdatedNode(t *testing.T) {
 
 		outdated := fleet.addNode(t, "")
 		require.Equal(t, []string{outdated.nodeID, upgraded.nodeID}, outdated.getRing(), "this release lists no alias")
-		registerMaxFormat(t, outdated, formatgate.SafeguardFormat)
+		registerMaxFormat(t, outdated, maxFormat)
 		_, err = outdated.Probe(t.Context(), alias.Node, 0)
 		require.ErrorContains(t, err, "upgrade node "+outdated.nodeID)
 		stored, err := outdated.ReadOwnRecord(t.Context())

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func TestStopWaitsForCallsThatTheQueryTimeoutDoesNotBound(t *testing.T) {
@@ -70,4 +72,19 @@ func TestStopWaitsForTheQueuedMessagesOfASocket(t *testing.T) {
 	context.AfterFunc(node.handler.running.transfers.Context(), writer.Close)
 	node.handler.WaitForRunningCalls(t.Context())
 	require.Equal(t, initialTxid+10, fixture.Store.Position().Txid)
+}
+
+func TestStopWaitsForAnExportOfSixMinutes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &Handler{running: newRunningCalls()}
+		end := h.running.addCall(newCall(nil, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), &endpoint{name: "export"}))
+		startTime, timer := time.Now(), time.AfterFunc(6*time.Minute, end)
+		h.WaitForRunningCalls(t.Context())
+		var violation error
+		if timer.Stop() {
+			end()
+			violation = fmt.Errorf("the stop interrupts the export after %s", time.Since(startTime))
+		}
+		knownbug.ExpectFailure(t, "n1654", "interrupts the export after 5m0s", violation)
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -16,6 +17,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func TestScriptWithAConditionalRollbackDoesNotJoinAnAbandonedTransaction(t *testing.T) {
@@ -51,27 +53,56 @@ func TestMarkedBatonDoesNotHideAFailedRollback(t *testing.T) {
 	}
 }
 
+func (n *fakeNode) overflowFailureLog(token string) {
+	ctx, cancel := context.WithCancel(n.cluster.t.Context())
+	cancel() // The refusal of a token then skips its delay.
+	for index := range 33000 {
+		baton := base64.RawURLEncoding.EncodeToString(fmt.Appendf(nil, "\x80%16d%16d", len(token), index))
+		body := strings.NewReader(fmt.Sprintf(pipelineFormat, baton, "COMMIT"))
+		request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/db/shop/v3/pipeline?txid=1", body)
+		request.Header.Set("Authorization", "Bearer "+token)
+		n.handler.ServeHTTP(httptest.NewRecorder(), request)
+	}
+}
+
+func TestWriteSurvivesARollbackWithAnInvalidTokenDuringAnOverflow(t *testing.T) {
+	node := startCluster(t, 1, "transaction_timeout=1h").nodes[0]
+	node.createTenant("shop")
+	stream, startTime := &testStream{t: t, entry: node}, time.Now()
+	for _, sql := range []string{"CREATE TABLE t (x)", "BEGIN", "INSERT INTO t VALUES ('open')"} {
+		require.Empty(t, stream.executeSQL(sql))
+	}
+	failuresAfterTheBaton["invalid token"](node, fmt.Sprintf(pipelineFormat, stream.baton, "ROLLBACK"))
+	require.Eventually(t, func() bool { return node.handler.sqlServer.Failures.BeginDelivery(0, 0).Position > 0 }, time.Minute, time.Millisecond)
+	node.overflowFailureLog("invalid")
+	code := stream.executeSQL(laterInsert)
+	if code == "STREAM_EXPIRED" && time.Since(startTime) > 30*time.Second {
+		t.Skip("the overflow took longer than the stream timeout")
+	}
+	var violation error
+	if code == "" && node.readCommittedValues() != "later" {
+		violation = errors.New("the acknowledged write is not committed")
+	}
+	knownbug.ExpectFailure(t, "n206", "the acknowledged write is not committed", violation)
+}
+
+func TestWriteSurvivesARollbackThatIsSlightlyTooLarge(t *testing.T) {
+	nodes, stream := openSpreadTransaction(t)
+	require.Equal(t, failure.TooLarge, stream.executeSQL("ROLLBACK -- "+strings.Repeat("x", 8<<10)))
+	require.Empty(t, stream.executeSQL(laterInsert))
+	require.Equal(t, "later", nodes[0].readCommittedValues())
+}
+
 func TestOverflowOfTheFailureLogStopsOnlyTheTransactionsOfItsSender(t *testing.T) {
 	nodes, stream := openSpreadTransaction(t)
 	nodes[0].createTenant("other")
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel() // The refusal of a token then skips its delay.
-	overflowLog := func(token string) {
-		for index := range 33000 {
-			baton := base64.RawURLEncoding.EncodeToString(fmt.Appendf(nil, "\x80%16d%16d", len(token), index))
-			body := strings.NewReader(fmt.Sprintf(pipelineFormat, baton, "COMMIT"))
-			request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/db/shop/v3/pipeline?txid=1", body)
-			request.Header.Set("Authorization", "Bearer "+token)
-			stream.entry.handler.ServeHTTP(httptest.NewRecorder(), request)
-		}
-	}
 	for _, token := range []string{"invalid", nodes[0].createToken("other", adminapi.AccessOwner).Token} {
-		overflowLog(token)
+		stream.entry.overflowFailureLog(token)
 		require.Empty(t, stream.executeSQL(laterInsert))
 	}
 	failuresAfterTheBaton["truncated"](nodes[0], fmt.Sprintf(pipelineFormat, stream.baton, "ROLLBACK"))
 	stream.entry = nodes[0]
-	overflowLog("invalid")
+	stream.entry.overflowFailureLog("invalid")
 	require.Equal(t, failure.Unavailable, stream.executeSQL(laterInsert), "after the eviction of the stream's own failure")
 }
 

@@ -179,9 +179,13 @@ func TestNodeJoinsAfterAMoveOfAnEarlierRelease(t *testing.T) {
 	startNodes(moved...)
 	setStore(moved[0].store, "copy", absent...)
 	absent[0].start()
-	var violation error
-	absent[0].network.waitUntil(func() error {
-		health, err := absent[0].getHealth()
+	knownbug.ExpectFailure(t, "n1817", "start with an empty one", absent[0].checkSuspectsNoRehearsal())
+}
+
+// checkSuspectsNoRehearsal returns the problems of the started node if they name a rehearsal, and nil once it is ready.
+func (n *testNode) checkSuspectsNoRehearsal() (violation error) {
+	n.network.waitUntil(func() error {
+		health, err := n.getHealth()
 		if problems := fmt.Sprint(health.Problems); strings.Contains(problems, "as in a rehearsal") {
 			violation = errors.New(problems)
 		} else if !health.Ready {
@@ -189,5 +193,5 @@ func TestNodeJoinsAfterAMoveOfAnEarlierRelease(t *testing.T) {
 		}
 		return nil
 	})
-	knownbug.ExpectFailure(t, "n1817", "start with an empty one", violation)
+	return violation
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func stopNodes(nodes ...*testNode) {
@@ -208,4 +209,27 @@ func TestNodeThatIsAddedDuringAMoveDoesNotBlockIt(t *testing.T) {
 	require.NoError(t, err)
 	startNodes(nodes...)
 	added.requireRowCount(1)
+}
+
+func TestTenantMoveBetweenTwoAddedNodesDoesNotBlockABucketMove(t *testing.T) {
+	nodes, _ := stopClusterInTwoSteps(t, 2, 0, 0, nil)
+	network := nodes[0].network
+	first, second := network.newNode("first", "first", nodes[0].store, 0), network.newNode("second", "second", nodes[0].store, 0)
+	setStore(network.copyStore(nodes[0].store), "copy", nodes[0], nodes[1], first, second)
+	startNodes(first)
+	_, err := first.admin.CreateTenant(t.Context(), "new", adminapi.CreateRequest{})
+	require.NoError(t, err)
+	startNodes(second)
+	network.waitUntil(func() error {
+		_, err := first.admin.MoveTenant(t.Context(), "new", "second")
+		return err
+	})
+	_, err = second.admin.ExecuteSQL(t.Context(), "new", "CREATE TABLE items(value)")
+	require.NoError(t, err)
+	_, err = second.admin.SyncTenant(t.Context(), "new")
+	require.NoError(t, err)
+	for _, node := range nodes {
+		node.start()
+	}
+	knownbug.ExpectFailure(t, "n1813", "have taken over tenants", nodes[0].checkSuspectsNoRehearsal())
 }

@@ -1,11 +1,13 @@
 package engine_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/sqlite/engine"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func TestCompileErrorInAStoredDefinitionKeepsTheTransaction(t *testing.T) {
@@ -16,4 +18,16 @@ func TestCompileErrorInAStoredDefinitionKeepsTheTransaction(t *testing.T) {
 	require.ErrorContains(t, err, "hex literal too big")
 	executeAll(t, session, "COMMIT")
 	requireValue(t, session, "SELECT count(*) FROM items", 1)
+}
+
+func TestCompileErrorAfterOneMebibyteOfADefinitionKeepsTheTransaction(t *testing.T) {
+	_, session := openWithTable(t, engine.Limits{})
+	executeAll(t, session, "CREATE TABLE checked(a,"+strings.Repeat(" ", 2<<20)+"b CHECK (b < 0x10000000000000000))",
+		"BEGIN", "INSERT INTO items(value) VALUES (1)")
+	_, err := session.Query(t.Context(), "INSERT INTO checked VALUES (1, 2)")
+	require.Error(t, err)
+	if strings.Contains(err.Error(), "hex literal too big") {
+		_, err = session.Query(t.Context(), "COMMIT")
+	}
+	knownbug.ExpectFailure(t, "n1856", "out of range", err)
 }
