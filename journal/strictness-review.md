@@ -35,3 +35,16 @@ Another second reader read these.
 | [s20](bugs/s20-checker-queues-on-one-mutex.md): the checker reuses its SQLite connections | As strict. `DETACH` drops a file's pages and schema, the main database stays empty, and any error closes the connection. | Kept. The former and the new code inspected 30,000 intact, altered and truncated files in turn, at one path. They agreed on each hash and ledger, and rejected the same 9,593. |
 | [s12](bugs/s12-three-tests-raced-their-setup.md): after any repeated request, the start-up check could leave all its objects | Weakened beyond the race: one late attempt brings back one key | It may leave one key for each repeated request |
 | s12: the store refuses a seal until a pack is deleted, and a test waits for MinIO's region | Right: each orders the setup, and changes no assertion | Kept |
+
+A third reader read every removed or altered line since `09f2b09`.
+
+| Change | Verdict | Result |
+|-|-|-|
+| [s14](bugs/s14-rollback-test-raced-a-repair.md): the rollback follows the failover by 30 s | Weakened: a marker that is written late would pass | The markers must exist before the wait |
+| `member_connection_test.go` replaces the expected failure of n1504 | Stricter, but no case replaced the process during the watch, as the old test did | That case is back, and an earlier release has an expected failure |
+| The test of an unread `ROLLBACK` (n206) asserts its result, with a body of 128 KiB | Stricter, but the body of 8 KiB was dropped | It is back |
+| The probe of an alias comes from a node of format 3, not 2 | Weakened for format 2 | It runs for both |
+| Two tests of names need more faults to reach their state, and a failover cannot seal before a pack is deleted | Right: each follows a fix or orders the setup | Kept |
+| The simulation no longer excuses an error that names an intact index; n301 and e602 are asserted | Stricter | Kept |
+
+The expected failures of n1504 and n1873 show the check of a reply, not a whole recovery. That of n206 has no node of an earlier release.

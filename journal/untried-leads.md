@@ -12,5 +12,15 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Disk space | After a deletion on a full disk, the freed space was briefly taken again, below `min_free_disk_bytes`. It was free 8 s later in the run that waited. The restore that proves the files redundant may be the cause. |
 | Clocks | After a pause of the machine, a timestamp shortly before a creation or fork may select the initial state instead of `point_expired`. |
 | Upgrade | One mixed cluster ended `degraded`, with a retired log that a truncated segment kept. |
+| Emptied bucket | A fenced node may exit if a deletion has removed its record and manifests, but not its stream index. |
+| Emptied bucket | Two refusals in `server/node/lost_manifest.go` have no test. |
+| Bucket move | A paused node that was removed, but has not failed over, may go on serving the former bucket. |
+| Bucket move | A node that has long been dead, and was never removed, counts as one of the two silent nodes of n1301. |
+| Bucket move | A node with an empty disk does not look for a rehearsal's ownership marker (n1872). That matters only if the copy was repeated without deletions. |
+| Forks | The mark for valid objects that restore another database may expire before a fork is notified (n1833). |
+| Maintenance | The hourly audit and the orphan sweep skip a run that is due while the node is down. |
+| Stops | Nobody has sent SIGTERM to the target of a move. |
+| SQL | Nobody has dropped a temporary table that has the name of a parent table in `main`. |
+| Import | The check of rowids in triggers reads tokens, and may miss other forms of query (n1798). |
 
 No tester ran clock steps on real processes. SeaweedFS under load and rotations of secrets and certificates were run, without a find.

@@ -8,4 +8,4 @@
 
 **Fix:** SQL requests and those four calls get the 5 minutes of a transfer. Cost: a long script, a statement with a longer timeout, or a call that waits for the store can delay a stop that long.
 
-**Test:** `TestStopWaitsForCallsThatTheQueryTimeoutDoesNotBound` in `internal/server/api`.
+**Test:** `TestStopWaitsForCallsThatTheQueryTimeoutDoesNotBound` in `internal/server/api`. `TestStopWaitsForAnExportOfSixMinutes` shows the case that is still open.

@@ -8,4 +8,4 @@
 
 **Fix:** Only a tenant that has had an earlier owner counts. A tenant that moves between two added nodes still does, so add nodes after the move. The cost is one index read for each such node.
 
-**Test:** `TestNodeThatIsAddedDuringAMoveDoesNotBlockIt` in `internal/server/node`.
+**Test:** `TestNodeThatIsAddedDuringAMoveDoesNotBlockIt` in `internal/server/node`. `TestTenantMoveBetweenTwoAddedNodesDoesNotBlockABucketMove` shows the case that is still open.

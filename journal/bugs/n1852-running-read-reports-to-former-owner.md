@@ -8,4 +8,4 @@
 
 **Fix:** In both cases the report is sent to the current owner. Cost: the failing read waits for that call. If the owner does not answer, the node logs a warning, and the damage is left to the next audit or read.
 
-**Test:** `TestDamageThatADownloadMeetsDuringAMoveReachesTheNewOwner` in `test/lifecycle`.
+**Test:** `TestDamageThatADownloadMeetsDuringAMoveReachesTheNewOwner` in `test/lifecycle`. `TestDamageThatADownloadMeetsDuringAMoveReachesANewOwnerThatWasUnreachable` shows the case that is still open.

@@ -8,4 +8,4 @@
 
 **Fix:** The engine shares the importer's handling, which compiles a padded copy to get the error. Cost: 1 MiB of heap for such a statement. An error more than 1 MiB into a definition still fails as before.
 
-**Test:** `TestCompileErrorInAStoredDefinitionKeepsTheTransaction` in `internal/sqlite/engine`.
+**Test:** `TestCompileErrorInAStoredDefinitionKeepsTheTransaction` in `internal/sqlite/engine`. `TestCompileErrorAfterOneMebibyteOfADefinitionKeepsTheTransaction` shows the case that is still open.

@@ -8,4 +8,4 @@
 
 **Fix.** That recovery sets `creation_aborted` in the manifest, and no inference from times applies to such a tenant. Shortening its retention was rejected, since a fork with a pending name may have been acknowledged. The field needs format 4, so a creation that was aborted before then can still be listed.
 
-**Test.** `TestInterruptedCreationIsNotListedAfterItsNameIsReused`.
+**Test.** `TestInterruptedCreationIsNotListedAfterItsNameIsReused`. `TestInterruptedCreationOfFormat3IsNotListedAfterItsNameIsReused` shows the case that is still open.

@@ -8,4 +8,4 @@
 
 **Fix.** A process saves its id as soon as it has accepted the store. Cost: two fsyncs at each start. It cannot do so before it registers, because a node that refuses its store must leave `data_dir` unchanged. After a crash between the two, or on a full disk, the successor's copies count once it has registered.
 
-**Test.** `TestRegisteredProcessIsInTheLineageBeforeItServes`.
+**Test.** `TestRegisteredProcessIsInTheLineageBeforeItServes`. `TestPeerAcceptsTheSuccessorOfARegisteredProcessThatSavedNoLineage` shows the case that is still open.

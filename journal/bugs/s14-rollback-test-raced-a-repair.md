@@ -6,4 +6,4 @@
 
 **Cause.** By its trace, a node read the witness before the test had rolled that back too, a second after the failover, and rewrote the manifest from it.
 
-**Fix.** The test waits until the failover's reads have ended. Its assertions are unchanged.
+**Fix.** The test waits until the failover's reads have ended. It also requires that the ownership markers preceded that wait.
