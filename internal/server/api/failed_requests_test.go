@@ -15,6 +15,8 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
+	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
 	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
@@ -23,7 +25,8 @@ const laterInsert = "INSERT INTO t VALUES ('later')"
 // openSpreadTransaction returns a stream that has inserted "open" in a transaction. Node 0 owns it, and node 1 has delivered its baton.
 func openSpreadTransaction(t *testing.T) ([]*fakeNode, *testStream) {
 	nodes := startCluster(t, 3, "transaction_timeout=1h", "max_request_bytes=4096", "max_tenant_requests=8").nodes
-	nodes[0].createTenant("shop")
+	// A fake tenant does not take its limits from the settings.
+	require.NoError(t, getError(nodes[0].addTenant("shop", enginetest.Options{Limits: engine.Limits{TransactionTimeout: time.Hour}})))
 	stream := &testStream{t: t}
 	for index, sql := range []string{"CREATE TABLE t (x)", "BEGIN", "INSERT INTO t VALUES ('open')"} {
 		stream.entry = nodes[(index+2)%3]

@@ -17,6 +17,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/server/hrana"
 	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
@@ -66,21 +67,15 @@ func (n *fakeNode) overflowFailureLog(token string) {
 }
 
 func TestWriteSurvivesARollbackWithAnInvalidTokenDuringAnOverflow(t *testing.T) {
-	node := startCluster(t, 1, "transaction_timeout=1h").nodes[0]
-	node.createTenant("shop")
-	stream, startTime := &testStream{t: t, entry: node}, time.Now()
-	for _, sql := range []string{"CREATE TABLE t (x)", "BEGIN", "INSERT INTO t VALUES ('open')"} {
-		require.Empty(t, stream.executeSQL(sql))
-	}
-	failuresAfterTheBaton["invalid token"](node, fmt.Sprintf(pipelineFormat, stream.baton, "ROLLBACK"))
-	require.Eventually(t, func() bool { return node.handler.sqlServer.Failures.BeginDelivery(0, 0).Position > 0 }, time.Minute, time.Millisecond)
-	node.overflowFailureLog("invalid")
-	code := stream.executeSQL(laterInsert)
-	if code == "STREAM_EXPIRED" && time.Since(startTime) > 30*time.Second {
-		t.Skip("the overflow took longer than the stream timeout")
+	nodes, stream := openSpreadTransaction(t)
+	failures := nodes[0].handler.sqlServer.Failures
+	failuresAfterTheBaton["invalid token"](nodes[0], fmt.Sprintf(pipelineFormat, stream.baton, "ROLLBACK"))
+	require.Eventually(t, func() bool { return failures.BeginDelivery(0, 0).Position > 0 }, time.Minute, time.Millisecond)
+	for index := range uint64(32768) {
+		failures.Record(hrana.NewUnreadFailure(hrana.FailureKey{Baton: index + 1}))
 	}
 	var violation error
-	if code == "" && node.readCommittedValues() != "later" {
+	if stream.executeSQL(laterInsert) == "" && nodes[0].readCommittedValues() != "later" {
 		violation = errors.New("the acknowledged write is not committed")
 	}
 	knownbug.ExpectFailure(t, "n206", "the acknowledged write is not committed", violation)
