@@ -6,6 +6,6 @@
 
 **Cause:** The fix of [n1660](n1660-past-point-reports-to-former-tenant.md) covered only later requests. A running script, download or resolution of a point reported to the closed tenant. A report that was still unconfirmed at the move was dropped too.
 
-**Fix:** In both cases the report is sent to the current owner. Cost: the failing read waits for that call. If the owner does not answer, the node logs a warning, and the damage is left to the next audit or read.
+**Fix:** In both cases the report is sent to the current owner. Cost: the failing read waits for that call. The first version sent it once, and a second reader showed the same symptom with an unreachable owner. The node now repeats it until its own epoch ends. After that, the damage is left to the next check or read, like any that no node has met.
 
-**Test:** `TestDamageThatADownloadMeetsDuringAMoveReachesTheNewOwner` in `test/lifecycle`. `TestDamageThatADownloadMeetsDuringAMoveReachesANewOwnerThatWasUnreachable` shows the case that is still open.
+**Test:** `TestDamageThatADownloadMeetsDuringAMoveReachesTheNewOwner` and `TestDamageThatADownloadMeetsDuringAMoveReachesANewOwnerThatWasUnreachable` in `test/lifecycle`.

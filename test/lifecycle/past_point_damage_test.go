@@ -2,7 +2,6 @@ package lifecycle_test
 
 import (
 	"io"
-	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,7 +14,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/format/manifest"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 	"bilberry.dev/bilberry/internal/tools/simulation/network"
 )
@@ -106,6 +104,6 @@ func TestDamageThatADownloadMeetsDuringAMoveReachesANewOwnerThatWasUnreachable(t
 
 		f.insertRows(1)
 		_, err = f.restorePoint(chain.Point{})
-		knownbug.ExpectFailure(f.t, "n1852", regexp.QuoteMeta(lostKey), err)
+		require.NoError(f.t, err)
 	})
 }

@@ -211,9 +211,13 @@ func (f *Forwarder) SendReports(ctx context.Context) error {
 	return forkErr
 }
 
-// sendReport ignores the damage of the recipient's manifest, without which that has no owner.
+// MustRepeatReport classifies the result of a damage report. A recipient whose manifest is damaged has no owner.
+func MustRepeatReport(err error) bool {
+	return err != nil && !failure.IsDamage(err) && failure.CodeOf(err) != failure.TenantNotFound
+}
+
 func (f *Forwarder) sendReport(ctx context.Context, tenant chain.TenantID, keys []string) error {
-	if err := f.Sender.SendDamageReport(ctx, tenant, keys); !failure.IsDamage(err) && failure.CodeOf(err) != failure.TenantNotFound {
+	if err := f.Sender.SendDamageReport(ctx, tenant, keys); MustRepeatReport(err) {
 		return err
 	}
 	return nil

@@ -2,11 +2,15 @@ package tenant
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
+	"bilberry.dev/bilberry/internal/backup/repair"
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/control/cluster"
@@ -15,6 +19,8 @@ import (
 )
 
 // This file has both sides of the call that tells a tenant of damage that another has met.
+
+const maxReportRetryDelay = 15 * time.Second
 
 type damageReport struct {
 	Tenant chain.TenantID
@@ -51,8 +57,23 @@ func reportSourceDamage(ctx context.Context, shared *host, source chain.TenantID
 	for _, damage := range bypassed {
 		report.Keys = append(report.Keys, damage.Key)
 	}
-	if err := sendDamageReport(context.WithoutCancel(ctx), shared, report); err != nil {
-		slog.Warn("damage is not reported to its tenant, and is left to its verification", "tenant_id", source, "error", err)
+	if err := sendDamageReport(context.WithoutCancel(ctx), shared, report); repair.MustRepeatReport(err) {
+		slog.Warn("damage is not reported to its tenant yet", "tenant_id", source, "error", err)
+		shared.tasks.Go(func(ctx context.Context) { repeatDamageReport(ctx, shared, report) })
+	}
+}
+
+// repeatDamageReport sends report until its tenant has it or ctx ends, unless another call does so.
+func repeatDamageReport(ctx context.Context, shared *host, report damageReport) {
+	key := fmt.Sprint(report)
+	if _, isRepeated := shared.repeatedReports.LoadOrStore(key, nil); isRepeated {
+		return
+	}
+	defer shared.repeatedReports.Delete(key)
+	for delay := time.Second; contextutil.Sleep(ctx, delay); delay = min(2*delay, maxReportRetryDelay) {
+		if !repair.MustRepeatReport(sendDamageReport(ctx, shared, report)) {
+			return
+		}
 	}
 }
 

@@ -47,6 +47,8 @@ type host struct {
 	inherited     inheritedManifests
 	// historyLimits maps a resource.Owner to its *historyLimits.
 	historyLimits sync.Map
+	// repeatedReports has a key for each running call of repeatDamageReport.
+	repeatedReports sync.Map
 	// recoveries bounds the databases that open in the background, and readBacks the verifications before evictions.
 	recoveries, readBacks *semaphore.Weighted
 }
