@@ -1,6 +1,6 @@
 # The long campaign after the fixes
 
-`make check-long` has not passed since the [fixes](bugs), and no run of it was completed. No judged history had a lost write or wrong content.
+No run of all 32 clusters of `make check-long` was completed since the [fixes](bugs). Eight passed with 8 cores for each; with the default of 4 cores, it fails. No judged history had a lost write or wrong content.
 
 | Run | Result |
 |-|-|
@@ -28,3 +28,13 @@ In the failed runs, every `verify` of a busy tenant exceeded the client's 15 s f
 - **The checker queued on one mutex** with eight clusters in one process: [s20](bugs/s20-checker-queues-on-one-mutex.md). `ad6a748` passed 15 of 16 clusters with one 8-core machine for each. The default concurrency gives a cluster 4 cores, while the [manual](../docs/testing.md#checker) asks for 8.
 - **The first suspects were wrong.** Goroutine dumps of the third run, every 3 s, held 1,169 running `verify` calls. About 2 were in the search of packs ([n104](bugs/n104-packs-deleted-after-their-segment-is-lost.md)), and 6 in the review of marks. Tenants without damage timed out too.
 - **`verify` waited for a starved store.** Of those calls, 427 were in the search for damage, 326 committed their result, 208 checked records, and 147 waited for an earlier check. Format 3 has made that sequence longer, and [s21](bugs/s21-verify-waits-for-the-manifest-before-it-reads.md) overlaps two of its parts. Its gain was not measured by itself.
+
+## On an idle machine
+
+| Build | Clusters at a time | Result |
+|-|-|-|
+| `e51733a`; interrupted after 5 minutes | 8, at a load of 210 | All six judged clusters timed out in `verify` and missed their coverage, three of them within 215 s. |
+| `ad6a748` with s20; interrupted after 215 s | 8, at a load of 210 | None had ended. The six that logged their progress had 3 to 40 of 77 faults. |
+| `be53a1e`, seeds 1 to 8 | 4 | All passed, with 63,578 restores and 641 faults. |
+
+In the first 190 s of the first two runs, the median `verify` took 5.7 s in both, and 41 of 598 and 37 of 614 reached the client's timeout. So `verify` is as slow in both on a starved machine. One short run does not show whether a whole minute of timeouts has become more likely.

@@ -48,3 +48,5 @@ A third reader read every removed or altered line since `09f2b09`.
 | The simulation no longer excuses an error that names an intact index; n301 and e602 are asserted | Stricter | Kept |
 
 The expected failures of n1504 and n1873 show the check of a reply, not a whole recovery. That of n206 has no node of an earlier release.
+
+The scripts of e101, e107 and e108 often fail in their setup: their proxy polls about 660 blocked connections every 5 ms, and starves. They pass if it polls every 0.5 s. A second reader confirmed that, and saw the changed scripts fail on `ad6a748` in 12 of 13 runs.
