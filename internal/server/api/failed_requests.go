@@ -96,18 +96,7 @@ func (h *Handler) reportFailure(c *call, failed hrana.Failure, refusal error) {
 	if failed.Key.Connection != 0 || catalog.ValidateName(name) != nil || !h.failureReports.allowRequest(sender) {
 		return
 	}
-	sendReport := func() {
-		ctx, cancel := context.WithTimeout(h.lifetime, failureCallTimeout)
-		defer cancel()
-		// A cached route may name a former owner. If the lookup or the call fails, no other node can be told.
-		var reported peer.Address
-		for _, refresh := range []bool{false, true} {
-			if route, err := h.backend.Route(ctx, name, refresh); err == nil && route.Local == nil && route.Owner != reported {
-				reported = route.Owner
-				_, _ = cluster.CallAddress(ctx, h.options.Membership, route.Owner, reportFailureMethod, failed)
-			}
-		}
-	}
+	sendReport := func() { h.sendFailureReport(name, failed, true) }
 	if !isTokenRefusal(refusal) {
 		sendReport()
 		return
@@ -119,4 +108,30 @@ func (h *Handler) reportFailure(c *call, failed hrana.Failure, refusal error) {
 	if identity, err := h.authenticator.ParseToken(c.token); err == nil && identity.TenantName == name {
 		report.Wait()
 	}
+}
+
+// reportSignedFailure is reportFailure for a signed baton, which shows that the tenant has existed.
+// The rate limits only the refreshing of its route.
+func (h *Handler) reportSignedFailure(tenantName string, failed hrana.Failure) (isReported bool) {
+	return h.sendFailureReport(tenantName, failed, h.failureReports.allowRequest(scope{name: tenantName + "/signed"}))
+}
+
+// sendFailureReport returns whether the owner has received the report. A cached route may name a former owner.
+func (h *Handler) sendFailureReport(tenantName string, failed hrana.Failure, mayRefresh bool) (isReported bool) {
+	ctx, cancel := context.WithTimeout(h.lifetime, failureCallTimeout)
+	defer cancel()
+	var reportedOwner peer.Address
+	reportToOwner := func(refresh bool) bool {
+		route, err := h.backend.Route(ctx, tenantName, refresh)
+		if err == nil && route.Local == nil && route.Owner != reportedOwner {
+			if _, err = cluster.CallAddress(ctx, h.options.Membership, route.Owner, reportFailureMethod, failed); err == nil {
+				reportedOwner = route.Owner
+			}
+		}
+		return err == nil
+	}
+	if isReported = reportToOwner(false); mayRefresh {
+		return reportToOwner(true)
+	}
+	return isReported
 }

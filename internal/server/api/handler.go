@@ -99,7 +99,7 @@ func NewHandler(options Options) *Handler {
 	h.sqlServer = hrana.NewServer(hrana.Options{
 		NodeID: settings.NodeID, RedeemAtIssuer: h.redeemBatonAtIssuer, Memory: options.Resources.Memory,
 		UnusedBatons:   takeUnusedBatons(vfs.OrOS(options.FS), settings.DataDir),
-		QueryEntryNode: h.queryEntryNode, QueryFormerOwners: h.queryFormerOwners,
+		QueryEntryNode: h.queryEntryNode, QueryFormerOwners: h.queryFormerOwners, BatonKeys: settings.TokenKeys,
 	})
 	h.lifetime, h.endLifetime = context.WithCancel(context.Background())
 	h.hijacked = task.NewGroup(h.lifetime)

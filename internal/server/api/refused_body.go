@@ -19,6 +19,7 @@ const (
 
 // answerRefusedBody follows a call that failed with err. If that is a SQL request whose baton may have stayed valid,
 // it logs the failure. After a temporary refusal it reads the rest of the body, and may answer with a marked baton.
+// So it may after any refusal that it cannot report to the owner.
 func (h *Handler) answerRefusedBody(c *call, err error) (isAnswered bool) {
 	code := failure.CodeOf(err)
 	if c.endpoint.body != hranaBody || code == failure.NotOwner {
@@ -36,13 +37,21 @@ func (h *Handler) answerRefusedBody(c *call, err error) (isAnswered bool) {
 		failed := body.GetFailure(delivery)
 		// A peer has the whole body, and logs the failure itself if it could not send the baton.
 		mayHaveEnded := failed != hrana.Failure{} && (!c.fromPeer || failed.Key.Baton != 0)
+		sender, isSigned := h.sqlServer.VerifySender(body, c.tenantName)
+		if !isSigned {
+			sender = delivery.Sender
+		}
 		if mayHaveEnded {
-			failed.Sender = delivery.Sender
+			failed.Sender = sender
 			h.sqlServer.Failures.Record(failed)
 		}
 		isAnswered = isTemporary && c.getContext().Err() == nil && body.WriteRefusedEnd(&c.writer, err)
 		if mayHaveEnded && !isAnswered && !c.fromPeer && !c.hasReachedSQLServer {
-			h.reportFailure(c, failed, err)
+			if !isSigned {
+				h.reportFailure(c, failed, err)
+			} else if !h.reportSignedFailure(c.tenantName, failed) && c.writer.statusCode == 0 {
+				isAnswered = body.WriteRefusedEnd(&c.writer, c.hideUnknownName(err))
+			}
 		}
 	}
 	if isTemporary && !isAnswered {

@@ -40,6 +40,7 @@ func (h *Handler) serveSQL(c *call, tenant Tenant, serve func(context.Context, h
 		Decoding:    &c.decoding,
 		Owner:       c.getOwner(),
 		Tenant:      tenant.ID(),
+		TenantName:  c.tenantName,
 		Ownership:   tenant.GetOwnership(),
 		ReadOnly:    readOnly,
 		OpenSession: func(ctx context.Context) (*engine.Session, error) { return tenant.OpenSession(ctx, readOnly) },

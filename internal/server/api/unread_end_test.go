@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -18,7 +17,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/server/hrana"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func TestScriptWithAConditionalRollbackDoesNotJoinAnAbandonedTransaction(t *testing.T) {
@@ -67,18 +65,55 @@ func (n *fakeNode) overflowFailureLog(token string) {
 }
 
 func TestWriteSurvivesARollbackWithAnInvalidTokenDuringAnOverflow(t *testing.T) {
+	for nodeIndex := range 3 {
+		nodes, stream := openSpreadTransaction(t)
+		failures := nodes[0].handler.sqlServer.Failures
+		failuresAfterTheBaton["invalid token"](nodes[nodeIndex], fmt.Sprintf(pipelineFormat, stream.baton, "ROLLBACK"))
+		require.Eventually(t, func() bool { return failures.BeginDelivery(0, 0).Position > 0 }, time.Minute, time.Millisecond)
+		for _, node := range nodes {
+			for index := range uint64(32768) {
+				node.handler.sqlServer.Failures.Record(hrana.NewUnreadFailure(hrana.FailureKey{Baton: index + 1}))
+			}
+		}
+		require.Equal(t, failure.Unavailable, stream.executeSQL(laterInsert), "after a refusal by node %d", nodeIndex)
+		require.Empty(t, stream.executeSQL("ROLLBACK"))
+		require.Empty(t, stream.executeSQL(laterInsert))
+		require.Equal(t, "later", nodes[0].readCommittedValues())
+	}
+}
+
+func TestRefusedRollbackIsReportedBeyondTheRateOfReports(t *testing.T) {
+	for _, name := range []string{"invalid token", "too large", "truncated"} {
+		t.Run(name, func(t *testing.T) {
+			nodes, stream := openSpreadTransaction(t)
+			nodes[2].handler.failureReports = newRateTable[scope](0, 0)
+			failuresAfterTheBaton[name](nodes[2], fmt.Sprintf(pipelineFormat, stream.baton, "ROLLBACK"))
+			if code := stream.executeSQL(laterInsert); name == "invalid token" {
+				require.Empty(t, code)
+				require.Equal(t, "later", nodes[0].readCommittedValues())
+			} else {
+				require.Equal(t, failure.Unavailable, code)
+			}
+		})
+	}
+}
+
+// noRouteBackend is that of a node that finds no owner.
+type noRouteBackend struct{ Backend }
+
+func (noRouteBackend) Route(context.Context, string, bool) (Route, error) {
+	return Route{}, failure.Errorf(failure.Unavailable, "no route")
+}
+
+func TestRefusedTokenMarksASignedBatonIfTheOwnerIsUnreachable(t *testing.T) {
 	nodes, stream := openSpreadTransaction(t)
-	failures := nodes[0].handler.sqlServer.Failures
-	failuresAfterTheBaton["invalid token"](nodes[0], fmt.Sprintf(pipelineFormat, stream.baton, "ROLLBACK"))
-	require.Eventually(t, func() bool { return failures.BeginDelivery(0, 0).Position > 0 }, time.Minute, time.Millisecond)
-	for index := range uint64(32768) {
-		failures.Record(hrana.NewUnreadFailure(hrana.FailureKey{Baton: index + 1}))
-	}
-	var violation error
-	if stream.executeSQL(laterInsert) == "" && nodes[0].readCommittedValues() != "later" {
-		violation = errors.New("the acknowledged write is not committed")
-	}
-	knownbug.ExpectFailure(t, "n206", "the acknowledged write is not committed", violation)
+	nodes[2].handler.backend = noRouteBackend{nodes[2].handler.backend}
+	forgedBaton := stream.baton[:12] + strings.Repeat("A", 12) + stream.baton[24:]
+	nodes[2].requirePipelineStatus(http.StatusUnauthorized, "invalid", fmt.Sprintf(pipelineFormat, forgedBaton, "ROLLBACK"))
+	response, content := nodes[2].sendRequest("invalid", "POST /db/shop/v3/pipeline", fmt.Sprintf(pipelineFormat, stream.baton, "ROLLBACK"))
+	require.Equal(t, failure.Unauthorized, stream.readResponse(response.StatusCode, content))
+	require.Empty(t, stream.executeSQL(laterInsert))
+	require.Equal(t, "later", nodes[0].readCommittedValues())
 }
 
 func TestWriteSurvivesARollbackThatIsSlightlyTooLarge(t *testing.T) {

@@ -32,13 +32,15 @@ const (
 	streamInTransaction streamKind = 0x80
 )
 
-// baton continues a stream, once. It is not signed: id is secret, and the rest affects only the client's own stream.
+// baton continues a stream, once. Its id is secret, and its unsigned fields affect only the client's own stream.
 type baton struct {
 	kind streamKind
 	id   BatonID
 	// issuer is a node id, and state that of the session. Only streamPortable has them.
 	issuer string
 	state  []byte
+	// signedSender is a result of signSender. Only streamInTransaction over HTTP has it, and decodeBaton skips it.
+	signedSender []byte
 }
 
 func (b baton) encode(scope streamScope) string {
@@ -46,6 +48,7 @@ func (b baton) encode(scope streamScope) string {
 	if b.kind == streamPortable {
 		data = append(append(chain.AppendUvarints(data, uint64(len(b.issuer))), b.issuer...), b.state...)
 	}
+	data = append(data, b.signedSender...)
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(data, computeBatonChecksum(data, scope)))
 }
 

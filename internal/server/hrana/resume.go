@@ -36,6 +36,9 @@ func (s *Server) suspendStream(current *stream, body *requestBody, target Target
 		current.recordMemory(s.options.Memory, target.Owner)
 		next.id = s.batons.issueID(current.getOrigin(), current)
 	}
+	if next.kind == streamInTransaction && body.message == nil && len(s.options.BatonKeys) > 0 {
+		next.signedSender = signSender(s.options.BatonKeys[0], target.TenantName, next.id, target.Delivery.Sender)
+	}
 	return next
 }
 

@@ -29,6 +29,8 @@ type Options struct {
 	QueryFormerOwners func(ctx context.Context, query PeriodQuery) bool
 	// QueryEntryNode calls FailureLog.AnswerQuery on another node. It is required if a Target has that node's Delivery.
 	QueryEntryNode func(ctx context.Context, query FailureQuery) (Failure, error)
+	// BatonKeys verify the sender in a baton, and the first signs it.
+	BatonKeys []string
 	// UnusedBatons is the result of Close in the node's previous process. No other Server may get it.
 	UnusedBatons UnusedBatons
 	// StreamTimeout is how long a stream keeps its session without a request. Default 30 s.
@@ -55,8 +57,9 @@ type Target struct {
 	OpenSession func(ctx context.Context) (*engine.Session, error)
 	// AdmitToSession, if not nil, may refuse a request once it has a session, new or resumed.
 	AdmitToSession func() error
-	// Delivery is that of a request over HTTP.
-	Delivery Delivery
+	// Delivery and TenantName are those of a request over HTTP.
+	Delivery   Delivery
+	TenantName string
 }
 
 // Stats holds a Server's gauges.
