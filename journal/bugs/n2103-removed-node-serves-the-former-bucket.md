@@ -1,0 +1,9 @@
+# n2103. Removed nodes that resume after a bucket move take over the former bucket
+
+**Found by:** an independent tester, as a way around the fix of [n1811](n1811-paused-node-serves-the-former-bucket.md).
+
+**Symptom:** Two of four nodes were paused together and removed, and the others moved to a copy. Once resumed, the two took over the moved nodes' tenants, served old rows and acknowledged a write that the cluster never saw (O13, P6).
+
+**Cause:** The check for a missed move used the node's record in memory, which shows no removal. Each node also revoked the other's removal at its first probe.
+
+**Fix:** Open.
