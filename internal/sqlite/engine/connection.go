@@ -137,7 +137,7 @@ func (c *connection) visitRows(sql string, visit func(row []string) error) (err 
 	current := c.current
 	c.current = nil
 	defer func() { c.current = current }()
-	defer RecoverCompileError(c.sqlite, sql, &err)
+	defer RecoverCompileError(c.sqlite, &err)
 	statement, _, err := c.sqlite.Prepare(sql)
 	if err != nil {
 		return err

@@ -105,7 +105,9 @@ func (m *heapMeter) recordHeap(heapBytes int) int64 {
 // measureHeap reads a length that SQLite may be increasing. A stale value only delays the charge.
 //
 //go:norace
-func (w *watchdog) measureHeap() int { return len(*w.heap) - w.stack.unusedBytes }
+func (w *watchdog) measureHeap() int {
+	return len(*w.heap) - w.stack.allocatedBytes + w.stack.chargedBytes
+}
 
 func (w *watchdog) chargeHeapLocked() error {
 	return w.meter.allowance.Resize(w.meter.recordHeap(w.measureHeap()))

@@ -80,7 +80,7 @@ func (c *connection) prepare(sql string, keyword keyword, isValidated bool) (tai
 // that it is given, which would make a long script quadratic, so compile gives
 // it a prefix first. A statement that ends before the prefix does is complete.
 func (c *connection) compile(sql string) (_ *sqlite3.Stmt, _ string, err error) {
-	defer RecoverCompileError(c.sqlite, sql, &err)
+	defer RecoverCompileError(c.sqlite, &err)
 	for length := maxCachedSQLBytes; length < len(sql) && c.current.keyword == keywordChange; length *= 16 {
 		statement, tail, err := c.sqlite.Prepare(sql[:length])
 		if err == nil && tail != "" {

@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"fmt"
-	"reflect"
 
 	"github.com/ncruces/go-sqlite3"
 	"golang.org/x/sys/unix"
@@ -13,7 +12,9 @@ import (
 // terms and expression depth. It has no option for the size, so the engine moves the stack into the heap.
 
 const (
-	stackBytes = 512 << 10
+	stackBytes = 4 << 20
+	// stackChargeFactor adds the goroutine's stack, on which SQLite's calls keep their local variables.
+	stackChargeFactor = 4
 	// stackGuardBytes exceeds any stack frame, and is a multiple of the kernel's page size.
 	stackGuardBytes = 64 << 10
 	// stackAllocationBytes includes the padding that aligns the guard.
@@ -29,24 +30,22 @@ func ComputeHeapLimit(memoryBytes int64) int64 {
 
 var untouchedProbe [1024]byte
 
-// sqliteStack tracks whether a connection has made the deep part of its stack resident.
+// sqliteStack tracks how much of its stack a connection has made resident.
 type sqliteStack struct {
-	probe       []byte // lies just below the first shallowStackBytes
-	unusedBytes int    // are not charged
+	memory []byte
+	// chargedBytes replaces allocatedBytes in the charge for the heap.
+	allocatedBytes, chargedBytes int
 }
 
 // enlargeStack must follow attachHeap, outside any call of SQLite. An overflow
 // then faults in the guard, so each later call needs debug.SetPanicOnFault.
 func (w *watchdog) enlargeStack(sqlite *sqlite3.Conn) error {
-	fields := reflect.ValueOf(sqlite).Elem()
-	wrapper := fields.FieldByName("wrp")
-	module, ok := reflect.NewAt(wrapper.Type().Elem(), wrapper.UnsafePointer()).Interface().(interface {
-		X__stack_pointer() *int32
-		Xsqlite3_malloc(byteCount int32) int32
-	})
-	if !ok {
-		return fmt.Errorf("the SQLite binding's %s has no stack pointer or no allocator", wrapper.Type())
+	module, err := getModule(sqlite)
+	if err != nil {
+		return err
 	}
+	// Huge pages would make the unused stack resident. The call fails only on a kernel that has none.
+	_ = unix.Madvise(w.mapping, unix.MADV_NOHUGEPAGE)
 	offset := int(module.Xsqlite3_malloc(stackAllocationBytes))
 	if offset == 0 {
 		return newError(CodeNoMemory, "the memory limit leaves no space for a stack of %d bytes", stackBytes)
@@ -57,19 +56,28 @@ func (w *watchdog) enlargeStack(sqlite *sqlite3.Conn) error {
 	}
 	topOffset := guardOffset + stackGuardBytes + stackBytes
 	*module.X__stack_pointer() = int32(topOffset)
-	// The binding detects an abandoned call by a difference from this field.
-	*(*int32)(fields.FieldByName("stack").Addr().UnsafePointer()) = int32(topOffset)
-	probe := w.mapping[topOffset-shallowStackBytes-len(untouchedProbe):][:len(untouchedProbe)]
-	clear(probe)
-	w.stack = sqliteStack{probe: probe, unusedBytes: stackAllocationBytes}
+	*getStackTop(sqlite) = int32(topOffset)
+	w.stack = sqliteStack{memory: w.mapping[topOffset-stackBytes : topOffset], allocatedBytes: stackAllocationBytes}
 	return nil
 }
 
-// recordStackUse follows a statement. Once one has used more than shallowStackBytes, the whole stack is charged.
+// recordStackUse follows a statement.
 func (w *watchdog) recordStackUse() {
-	if !bytes.Equal(w.stack.probe, untouchedProbe[:]) {
+	if w.stack.hasReached(shallowStackBytes) {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		w.stack.unusedBytes = 0
+		w.stack.recordDepth()
+	}
+}
+
+// hasReached reports whether the stack has ever been deeper than depthBytes. SQLite may be writing to it.
+func (s *sqliteStack) hasReached(depthBytes int) bool {
+	return !bytes.HasSuffix(s.memory[:stackBytes-depthBytes], untouchedProbe[:])
+}
+
+// recordDepth charges the stack up to the power of two that follows its greatest depth. The heap must not be revoked.
+func (s *sqliteStack) recordDepth() {
+	for depthBytes := shallowStackBytes; depthBytes < len(s.memory) && s.hasReached(depthBytes); depthBytes *= 2 {
+		s.chargedBytes = max(s.chargedBytes, 2*depthBytes*stackChargeFactor)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/sqlite/engine"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func TestCompileErrorInAStoredDefinitionKeepsTheTransaction(t *testing.T) {
@@ -25,9 +24,7 @@ func TestCompileErrorAfterOneMebibyteOfADefinitionKeepsTheTransaction(t *testing
 	executeAll(t, session, "CREATE TABLE checked(a,"+strings.Repeat(" ", 2<<20)+"b CHECK (b < 0x10000000000000000))",
 		"BEGIN", "INSERT INTO items(value) VALUES (1)")
 	_, err := session.Query(t.Context(), "INSERT INTO checked VALUES (1, 2)")
-	require.Error(t, err)
-	if strings.Contains(err.Error(), "hex literal too big") {
-		_, err = session.Query(t.Context(), "COMMIT")
-	}
-	knownbug.ExpectFailure(t, "n1856", "out of range", err)
+	require.Equal(t, &engine.Error{Code: "SQLITE_ERROR", Message: "hex literal too big: 0x10000000000000000"}, err)
+	executeAll(t, session, "COMMIT")
+	requireValue(t, session, "SELECT count(*) FROM items", 1)
 }

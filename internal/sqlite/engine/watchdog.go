@@ -87,6 +87,7 @@ func (w *watchdog) sampleStatement(statement *statementContext, isOverdue bool) 
 
 // checkHeapLocked aborts the statement, and returns false, if the growth of its heap is refused.
 func (w *watchdog) checkHeapLocked() bool {
+	w.stack.recordDepth()
 	err := w.chargeHeapLocked()
 	if err != nil {
 		w.revokeHeapLocked(err)

@@ -92,7 +92,7 @@ func (c *connection) queryColumn(sql string) ([]string, error) {
 
 // compileStatement also compiles the triggers, constraints and indexes that sql involves. It runs nothing.
 func (c *connection) compileStatement(sql string) (err error) {
-	defer engine.RecoverCompileError(c.Conn, sql, &err)
+	defer engine.RecoverCompileError(c.Conn, &err)
 	statement, _, err := c.Prepare(sql)
 	if err != nil {
 		return err
@@ -101,7 +101,7 @@ func (c *connection) compileStatement(sql string) (err error) {
 }
 
 func (c *connection) executeStatement(sql string) (err error) {
-	defer engine.RecoverCompileError(c.Conn, sql, &err)
+	defer engine.RecoverCompileError(c.Conn, &err)
 	return c.Exec(sql)
 }
 
