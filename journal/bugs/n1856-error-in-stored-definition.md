@@ -6,6 +6,6 @@
 
 **Cause:** SQLite reports an offset into the definition, and the binding applies it to the statement, which is shorter. Only the importer handled that panic.
 
-**Fix:** The engine shares the importer's handling, which compiles a padded copy to get the error. Cost: 1 MiB of heap for such a statement. An error more than 1 MiB into a definition still fails as before.
+**Fix:** After that panic, the engine and the importer read the code and message from the connection. The first fix compiled a copy with 1 MiB of padding, and so failed for an error later in a definition. Cost: three more of the binding's internal functions are used.
 
-**Test:** `TestCompileErrorInAStoredDefinitionKeepsTheTransaction` in `internal/sqlite/engine`. `TestCompileErrorAfterOneMebibyteOfADefinitionKeepsTheTransaction` shows the case that is still open.
+**Test:** `TestCompileErrorInAStoredDefinitionKeepsTheTransaction` and `TestCompileErrorAfterOneMebibyteOfADefinitionKeepsTheTransaction` in `internal/sqlite/engine`.

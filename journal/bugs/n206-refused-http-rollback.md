@@ -21,12 +21,30 @@ Cost: these refusals are no longer status 429 or 503. After a refusal of unknown
 | Neither, as during `100 Continue` | Token |
 | Part of a header, or it evicted the connection | Connection |
 
-It copies the entries by baton or token to the owner, up to 50 a second for a tenant. The owner remembers which process and connection delivered each baton of a transaction, and consults both logs before the next request. A process that has ended, is closing its listener or is silent for 3 s counts as a failure. Batons are unchanged, and nodes of earlier releases ignore the new header, so the protection needs both nodes upgraded.
+It copies the entries by baton or token to the owner, up to 50 a second for a tenant. The owner remembers which process and connection delivered each baton of a transaction, and consults both logs before the next request. A process that has ended, is closing its listener or is silent for 3 s counts as a failure. Nodes of earlier releases ignore the new header, so the protection needs both nodes upgraded.
 
 Rejected: counting the reset of an idle connection. HAProxy 2.6 with `http-server-close` reset 10 of 10 healthy connections. Keying refused tokens by connection would let a stranger end transactions through a shared balancer.
 
 Cost: one call from the owner to the previous entry node, if a transaction changes its entry node or that node has logged a failure. Its latency was not measured. After such a failure, also one of another stream with the same key, a transaction can only end; that includes a statement above `max_request_bytes`. A refusal may wait 1 s for the start of its body and 3 s for its report, and that of a token 250 ms.
 
-**Still open:** A request of which the logs have no trace when the next one arrives. It was lost or delayed before a node handled it, or a balancer gave it to another node that was down or could not report it. The owner and the delivering node then see the same requests as in a healthy transaction. So do they if a token other than the stream's is refused before its baton. With TLS, part of a header is not told from the closing alert, and counts as lost.
+**Third fix, for failures that a node saw and then dropped:** A failure with an invalid token was logged under no sender, so 32,768 later ones evicted it without a trace. Reports beyond 50 a second were dropped, and so was one that did not reach the owner. Both bounds existed because a node could not tell a real baton from a forged one.
 
-**Test:** `failed_requests_test.go` and `refused_end_test.go` in `internal/server/api`, `refused_body_test.go` in `internal/server/hrana`, and `lost_end_test.go` in `test/clients`, with the Rust, Go and JavaScript drivers. `TestWriteSurvivesARollbackThatReachesNoNode` is expected to fail, and shows the healthy run with the same bytes.
+A transaction's baton now has its sender, signed with the token keys for its id and tenant (`hrana/baton_signature.go`). A failure with such a baton is logged under that sender, so its eviction stops that sender's transactions. It is always reported; the rate limits only the refreshing of the route. If the report fails and the body was read whole, the answer has a marked baton, whatever the refusal was.
+
+Rejected: a Bloom filter of evicted keys, whose false positives would let a stranger's requests stop any long transaction.
+
+Cost: an HMAC for each response inside a transaction, and 22 more characters in its baton, which earlier releases skip. The refusal of a token with such a baton may wait 3 s for its report, and has status 200 with `unauthorized` in each result if that fails.
+
+**No fix is possible for the rest.** A client sends `BEGIN`, `INSERT a`, and later `INSERT b`, the last with the baton B. In run 1 it sends nothing in between, and `ROLLBACK` afterwards: `INSERT b` must succeed (K2) and must not commit (K8). In run 2 it sends a `ROLLBACK` with B in between, gets an error, and keeps B: `INSERT b` must commit or fail (P6). No answer suits both, and in each case below the owner and the node that delivered B have received the same bytes in both runs.
+
+| In run 2, the `ROLLBACK` | Run 1 has instead | Asking more nodes |
+|-|-|-|
+| Is lost, or delayed until after `INSERT b` | Nothing | None has seen it |
+| Goes to a third node that is down | That node down | It cannot answer, and refusing would end every transaction while any node is down (O7) |
+| Goes to a third node that is cut off from the owner, and is truncated or too large | The same partition | As above. A client that has left gets no marked baton |
+| Is refused unread by a node of an earlier release | The same mixed cluster | That node keeps no record, and refusing would end transactions throughout an upgrade (V2) |
+| Has another token, and is refused before its baton arrives | A stranger's request with that token | Each has seen the same; refusing would let anyone end transactions (K19) |
+
+Two limits are a choice rather than a necessity. A third node's report of a request without a readable baton is still limited to 50 a second for each tenant, since a tenant's own token can cause any number. And a body above `max_request_bytes` is not read to its end for a marked baton.
+
+**Test:** `failed_requests_test.go`, `refused_end_test.go` and `unread_end_test.go` in `internal/server/api`, `refused_body_test.go` and `baton_signature_test.go` in `internal/server/hrana`, and `lost_end_test.go` in `test/clients`, with the Rust, Go and JavaScript drivers. `TestWriteSurvivesARollbackThatReachesNoNode` is expected to fail, and shows both runs.
