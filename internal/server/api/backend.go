@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
+	"bilberry.dev/bilberry/internal/store/attempt"
 )
 
 // Backend is the node behind the API. Object keys in results and errors are
@@ -25,6 +26,9 @@ type Backend interface {
 	RouteByID(ctx context.Context, id chain.TenantID) (Route, error)
 	// ReadManifest reads the manifest of the tenant id from the store.
 	ReadManifest(ctx context.Context, id chain.TenantID) (*manifest.Manifest, error)
+	// ClaimAttempt is attempt.ClaimOperation, and ReadAttempt is attempt.ReadOperation, on the node's store.
+	ClaimAttempt(ctx context.Context, digest attempt.Digest, proposed adminapi.Operation) (adminapi.Operation, error)
+	ReadAttempt(ctx context.Context, digest attempt.Digest) (adminapi.Operation, error)
 	// PlaceTenant returns the node that should own a new tenant, which is none of the excluded node ids.
 	PlaceTenant(ctx context.Context, excluded []string) (peer.Address, error)
 	// IsDraining reports whether this node refuses new tenants. Create, Import and Fork then fail

@@ -135,7 +135,7 @@ func (h *Handler) importTenant(c *call) error {
 	case <-input.ended:
 	case <-started.done:
 	}
-	return c.writeAccepted(started)
+	return c.writeAccepted(started.getState())
 }
 
 func (h *Handler) runImport(

@@ -38,7 +38,8 @@ type fakeCluster struct {
 	tenants  map[string]*fakeTenant
 	job      func(context.Context) error
 	jobCount atomic.Int64
-	// isStoreDown fails ReadManifest.
+	store    *memstore.Store
+	// isStoreDown fails ReadManifest and the calls for attempts.
 	isStoreDown atomic.Bool
 }
 
@@ -63,6 +64,7 @@ type fakeNode struct {
 func startCluster(t testing.TB, nodeCount int, overrides ...string) *fakeCluster {
 	fake := &fakeCluster{t: t, tenants: map[string]*fakeTenant{}, job: func(context.Context) error { return nil }}
 	store := memstore.New()
+	fake.store = store
 	for index := range nodeCount {
 		node := &fakeNode{cluster: fake, id: fmt.Sprint("node-", index), routes: map[string]peer.Address{}}
 		node.health = adminapi.Health{Ready: true, StoreAvailable: true}

@@ -27,7 +27,7 @@ func (h *Handler) runOperation(c *call, work operationFunc) error {
 		if err != nil {
 			return err
 		}
-		return c.writeAccepted(started)
+		return c.writeAccepted(started.getState())
 	}
 	reserved, err := h.limits.operations.reserve(c.getScope(), 1)
 	if err != nil {
@@ -65,8 +65,7 @@ func (h *Handler) encodeOutcome(result any, err error) (encoded json.RawMessage,
 	return nil, h.toPublicError(err)
 }
 
-func (c *call) writeAccepted(started *operation) error {
-	state := started.getState()
+func (c *call) writeAccepted(state adminapi.Operation) error {
 	c.writer.Header().Set("Location", operationsPath+state.ID)
 	c.writer.Header().Set("Preference-Applied", "respond-async")
 	return c.writeJSON(http.StatusAccepted, state)

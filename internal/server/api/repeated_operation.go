@@ -1,50 +1,128 @@
 package api
 
 import (
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/store/attempt"
 )
 
 // A browser sends a POST again by itself if a reused connection closes before the response. So the console adds
-// an attempt id to its Prefer header, which every release forwards, and the owner starts one operation for it.
+// an attempt id to its Prefer header, which every release forwards. An operation has no effect before the store
+// records it as the one of its attempt.
+
+const attemptRecordTimeout = 10 * time.Second
 
 var attemptPattern = regexp.MustCompile(`\battempt=[^\s,]+`)
 
-// attemptTable holds the operations of the latest calls that had an attempt id.
+// attemptTable holds the claims of this node's latest attempts, whose repetitions need no store.
 type attemptTable struct {
-	mutex      contextutil.Mutex
-	operations *simplelru.LRU[[sha256.Size]byte, *operation]
+	mutex  contextutil.Mutex
+	claims *simplelru.LRU[attempt.Digest, *attemptClaim]
+}
+
+// attemptClaim is the result of Backend.ClaimAttempt, once done is closed.
+type attemptClaim struct {
+	done      chan struct{}
+	operation adminapi.Operation
+	isWon     bool
+	err       error
 }
 
 func newAttemptTable() *attemptTable {
-	operations, _ := simplelru.NewLRU[[sha256.Size]byte, *operation](maxFinishedOperations, nil) // Fails only for a size below 1.
-	return &attemptTable{operations: operations}
+	claims, _ := simplelru.NewLRU[attempt.Digest, *attemptClaim](maxFinishedOperations, nil) // Fails only for a size below 1.
+	return &attemptTable{claims: claims}
+}
+
+func (c *call) findAttempt() (_ attempt.Digest, found bool) {
+	id := attemptPattern.FindString(strings.Join(c.request.Header.Values("Prefer"), ","))
+	text := fmt.Appendf(nil, "%q %q %q %q %q %q", id, c.identity.String(), c.endpoint.name, c.tenantName, c.query.Encode(), c.body)
+	return sha256.Sum256(text), id != "" && c.prefersAsync()
 }
 
 // runOperationOnce is runOperation, but answers the repetition of an attempt with the operation that it started.
-func (h *Handler) runOperationOnce(c *call, work operationFunc) (err error) {
-	attempt := attemptPattern.FindString(strings.Join(c.request.Header.Values("Prefer"), ","))
-	if attempt == "" || !c.prefersAsync() {
+func (h *Handler) runOperationOnce(c *call, work operationFunc) error {
+	digest, found := c.findAttempt()
+	if !found {
 		return h.runOperation(c, work)
 	}
-	key := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q", attempt, c.identity.String(), c.request.URL.RequestURI(), c.body))
 	attempts := h.operations.attempts
 	attempts.mutex.Lock()
-	started, isRepeated := attempts.operations.Get(key)
+	claim, isRepeated := attempts.claims.Get(digest)
 	if !isRepeated {
-		if started, err = h.startOperation(c, work); err == nil {
-			attempts.operations.Add(key, started)
-		}
+		claim = &attemptClaim{done: make(chan struct{})}
+		attempts.claims.Add(digest, claim)
 	}
 	attempts.mutex.Unlock()
+	if !isRepeated {
+		if claim.err = h.startAttempt(c, digest, claim, work); claim.err != nil {
+			attempts.mutex.Lock()
+			attempts.claims.Remove(digest)
+			attempts.mutex.Unlock()
+		}
+		close(claim.done)
+	}
+	if <-claim.done; claim.err != nil {
+		return claim.err
+	}
+	return c.writeAccepted(claim.operation)
+}
+
+// startAttempt starts the operation before it claims digest, because the record lets another node's client poll it.
+func (h *Handler) startAttempt(c *call, digest attempt.Digest, claim *attemptClaim, work operationFunc) error {
+	started, err := h.startOperation(c, func(ctx context.Context) (any, error) {
+		if <-claim.done; !claim.isWon {
+			return nil, cmp.Or[error](claim.err, failure.Errorf(failure.Conflict, "the attempt has operation %s", claim.operation.ID))
+		}
+		return work(ctx)
+	})
 	if err != nil {
 		return err
 	}
-	return c.writeAccepted(started)
+	ctx, cancel := context.WithTimeout(h.lifetime, attemptRecordTimeout)
+	defer cancel()
+	proposed := started.getState()
+	if claim.operation, err = h.backend.ClaimAttempt(ctx, digest, proposed); err != nil {
+		return newUnknownAttemptError(err)
+	}
+	claim.isWon = claim.operation.ID == proposed.ID
+	return nil
+}
+
+// resolveRefusedAttempt replaces an error of serve with the operation that an earlier request of the attempt has
+// started, since the console cannot tell which request was refused. A token's client repeats a call knowingly.
+func (h *Handler) resolveRefusedAttempt(serve func(*call) error) func(*call) error {
+	return func(c *call) error {
+		digest, found := c.findAttempt()
+		refusal := serve(c)
+		if refusal == nil || !found || !c.identity.Admin || c.writer.statusCode != 0 ||
+			isMisrouted(refusal) || failure.CodeOf(refusal) == failure.OutcomeUnknown {
+			return refusal
+		}
+		ctx, cancel := context.WithTimeout(c.getContext(), attemptRecordTimeout)
+		defer cancel()
+		switch operation, err := h.backend.ReadAttempt(ctx, digest); {
+		case err == nil:
+			return c.writeAccepted(operation)
+		case failure.CodeOf(err) == failure.ObjectMissing:
+			return refusal
+		default:
+			return newUnknownAttemptError(refusal)
+		}
+	}
+}
+
+func newUnknownAttemptError(cause error) error {
+	return failure.Errorf(failure.OutcomeUnknown,
+		"this request had no effect, but the store does not show whether an earlier one with its attempt id had: %s", cause.Error())
 }

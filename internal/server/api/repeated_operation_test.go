@@ -1,13 +1,15 @@
 package api
 
 import (
-	"fmt"
+	"context"
 	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/store/attempt"
 )
 
 func TestRepeatedAttemptStartsOneOperation(t *testing.T) {
@@ -39,9 +41,46 @@ func TestRepeatedAttemptStartsOneOperationAcrossOwners(t *testing.T) {
 		node.handler.operations.awaitOperations()
 		locations = append(locations, response.Header.Get("Location"))
 	}
-	var violation error
-	if locations[0] != locations[1] {
-		violation = fmt.Errorf("one attempt started two operations: %q", locations)
+	require.Equal(t, locations[0], locations[1], "one attempt started two operations")
+}
+
+func TestRefusedRepetitionOfAnAttemptReportsNoFailure(t *testing.T) {
+	fake := startCluster(t, 2)
+	tenant := fake.nodes[0].createTenant("shop")
+	sendAttempt := func(id string) (*http.Response, string) {
+		defer fake.nodes[0].handler.operations.awaitOperations()
+		return fake.nodes[1].sendRequest(adminToken,
+			"POST /v1/tenants/shop/restore?keep_deleted=true", `{"txid":1}`, "Prefer: respond-async, attempt="+id)
 	}
-	knownbug.ExpectFailure(t, "n1659", "one attempt started two operations", violation)
+	first, _ := sendAttempt("1")
+	tenant.replaceOwner(fake.nodes[1])
+	requireUnknownOutcomeInOutage := func() {
+		fake.isStoreDown.Store(true)
+		defer fake.isStoreDown.Store(false)
+		_, text := sendAttempt("1")
+		require.Contains(t, text, failure.OutcomeUnknown)
+	}
+	requireUnknownOutcomeInOutage()
+
+	require.NoError(t, getError(fake.nodes[1].admin.DeleteTenant(t.Context(), "shop")))
+	repeated, text := sendAttempt("1")
+	require.Equal(t, http.StatusAccepted, repeated.StatusCode, text)
+	require.Equal(t, first.Header.Get("Location"), repeated.Header.Get("Location"))
+	_, text = sendAttempt("2")
+	require.Contains(t, text, failure.TenantNotFound)
+	requireUnknownOutcomeInOutage()
+}
+
+func (n *fakeNode) ClaimAttempt(ctx context.Context, digest attempt.Digest, proposed adminapi.Operation) (adminapi.Operation, error) {
+	if n.cluster.isStoreDown.Load() {
+		return adminapi.Operation{}, failure.Errorf(failure.Unavailable, "the store is down")
+	}
+	return attempt.ClaimOperation(ctx, n.cluster.store, digest, proposed)
+}
+
+func (n *fakeNode) ReadAttempt(ctx context.Context, digest attempt.Digest) (adminapi.Operation, error) {
+	if n.cluster.isStoreDown.Load() {
+		return adminapi.Operation{}, failure.Errorf(failure.Unavailable, "the store is down")
+	}
+	return attempt.ReadOperation(ctx, n.cluster.store, digest)
 }

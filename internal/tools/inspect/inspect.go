@@ -18,6 +18,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/store/attempt"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -84,6 +85,7 @@ var formats = []format{
 	{"time-witnesses/*.[01]", "time_fallback", true, decodeWith(timerecord.DecodeRanges)},
 	{"time-witnesses/*", "time_witness", false, decodeWith(timerecord.DecodeRanges)},
 	{"nodes/*/index.[01]", "node_index", true, decodeWith(decodeJSON)},
+	{"attempts/*", "attempt_record", false, decodeWith(attempt.DecodeRecord)},
 	{"writer-stops/*", "stop_marker", false, decodeWith(decodeJSON)},
 }
 
