@@ -8,6 +8,8 @@
 
 **Fix:** The console sends a random `attempt` in its `Prefer` header. The owner answers a repetition of a fork, restore or reset with the operation that it has started. An error without a code has an unknown outcome. Cost: a table of 4,096 attempts on each node.
 
-**Still open:** The table is in memory, so a repetition runs again if the owner also restarts or changes between the two requests. Covering that needs the attempt in the manifest, which was not tried.
+That table is in memory, so a repetition still ran on a restarted or new owner. An operation now waits until a create-only object names it as the one of its attempt, and every later owner answers with that operation. If its node has restarted, the poll fails and the page states an unknown outcome. A node that refuses an administrator's attempt, as during a failover, reads the object first. A field in the manifest would have needed a new format.
 
-**Test:** `TestRepeatedAttemptStartsOneOperation` in `internal/server/api`; `TestRestoreHasAnAttemptIDAndAnUnknownOutcomeAfterAGatewayError` in `test/console`. `TestRepeatedAttemptStartsOneOperationAcrossOwners` is expected to fail.
+The cost: one serial PUT and one small permanent object for each such call. During a store outage it fails with `outcome_unknown`. An owner of an earlier release writes no object, and a refusal by the entry node's request limits reads none.
+
+**Test:** `internal/server/api/repeated_operation_test.go`; `TestRestoreHasAnAttemptIDAndAnUnknownOutcomeAfterAGatewayError` in `test/console`.
