@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -126,15 +125,26 @@ func TestPeerAcceptsARestartedProcessBeforeAndAfterItsRegistration(t *testing.T)
 	}
 }
 
-func TestPeerOfAReleaseWithoutALineageIsAccepted(t *testing.T) {
-	a := newSharedAddress(t)
-	a.startProcess(nil, true)
-	require.NoError(t, a.checkReplies(a.dialReplica()))
+// registerEarlierRelease stores record as a release without a lineage does, and returns a connection to its process.
+func (a *sharedAddress) registerEarlierRelease(record Record) net.Conn {
+	record.Address = peer.Address{Node: replicaID, URL: a.url}
+	_, err := writeRecord(a.t.Context(), a.store, record, func(Record) error { return nil })
+	require.NoError(a.t, err)
 	local, remote := net.Pipe()
-	t.Cleanup(func() { _ = local.Close() })
+	a.t.Cleanup(func() { _ = local.Close() })
 	go func() { _, _ = io.Copy(remote, remote) }()
-	address := peer.Address{Node: replicaID, URL: a.url}
-	require.NoError(t, a.checkReplies(memberConnection{Conn: local, membership: a.caller, address: address}))
+	return memberConnection{Conn: local, membership: a.caller, address: record.Address}
+}
+
+func TestPeerOfAReleaseWithoutALineageIsAccepted(t *testing.T) {
+	for _, record := range []Record{
+		{Version: 1, MaxFormat: formatgate.CurrentFormat, ProcessID: "kept by a downgrade"},
+		{Version: 2, MaxFormat: 2, ProcessID: "kept by a downgrade"},
+		{Version: 3, MaxFormat: 3, ProcessID: "registered"},
+	} {
+		a := newSharedAddress(t)
+		require.NoError(t, a.checkReplies(a.registerEarlierRelease(record)))
+	}
 }
 
 func TestPeerRejectsAReplyThatPrecedesTheReplacementOfItsProcess(t *testing.T) {
@@ -148,19 +158,20 @@ func TestPeerRejectsAReplyThatPrecedesTheReplacementOfItsProcess(t *testing.T) {
 
 func TestPeerRejectsAReplacedProcessOfAReleaseWithoutALineage(t *testing.T) {
 	a := newSharedAddress(t)
-	a.startProcess(nil, true)
-	local, remote := net.Pipe()
-	t.Cleanup(func() { _ = local.Close() })
-	go func() { _, _ = io.Copy(remote, remote) }()
-	outdated := memberConnection{Conn: local, membership: a.caller, address: peer.Address{Node: replicaID, URL: a.url}}
+	outdated := a.registerEarlierRelease(Record{Version: 2, MaxFormat: 2})
 	require.NoError(t, a.checkReplies(outdated))
-
 	a.startProcess(nil, true)
-	var violation error
-	if a.checkReplies(outdated) == nil {
-		violation = errors.New("a recovery may count the copy of the replaced process")
+	require.ErrorContains(t, a.checkReplies(outdated), "process of an earlier release answers")
+}
+
+func TestProcessDetectsItsReplacementBeforeFormat3(t *testing.T) {
+	store, self := memstore.New(), Record{Address: peer.Address{Node: replicaID, URL: "http://replica.test"}}
+	replaced := NewMembership(store, nil, self)
+	for _, process := range []*Membership{replaced, NewMembership(store, nil, self)} {
+		_, err := process.Register(t.Context(), func(*Record) {})
+		require.NoError(t, err)
 	}
-	knownbug.ExpectFailure(t, "n1504", "may count the copy", violation)
+	require.ErrorIs(t, replaced.WatchAddresses(t.Context(), []string{replicaID})(replicaID), ErrNodeIDInUse)
 }
 
 func TestPeerAcceptsTheSuccessorOfARegisteredProcessThatSavedNoLineage(t *testing.T) {

@@ -49,7 +49,7 @@ type Record struct {
 	// RegistrationID is chosen at random when the node first joins. It tells this cluster from
 	// another whose nodes have the same ids.
 	RegistrationID string `json:"registration_id,omitempty"`
-	// ProcessID tells the registered process from a replaced one with the same URL. It needs formatgate.SafeguardFormat.
+	// ProcessID tells the registered process from a replaced one with the same URL. Releases before format 3 ignore it.
 	ProcessID string `json:"process_id,omitempty"`
 	// MaxFormat is the highest format that the node reads. Releases that read only format 1 omit it.
 	MaxFormat int `json:"max_format,omitempty"`
@@ -111,9 +111,6 @@ func writeRecord(ctx context.Context, store objectstore.Store, record Record, ch
 		return Record{}, err
 	}
 	record.Version = max(record.Version, stored.Version, recordVersion)
-	if record.Version < formatgate.SafeguardFormat {
-		record.ProcessID = ""
-	}
 	record.StreamNumber = max(record.StreamNumber, stored.StreamNumber, 1)
 	record.CreatedStreamNumber = max(record.CreatedStreamNumber, stored.CreatedStreamNumber)
 	record.RegistrationID = cmp.Or(stored.RegistrationID, record.RegistrationID, rand.Text())

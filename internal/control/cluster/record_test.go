@@ -48,12 +48,13 @@ func TestRewrittenRecordKeepsUnknownFields(t *testing.T) {
 	_, err := register.Swap(t.Context(), store, key, register.Value{}, []byte(stored))
 	require.NoError(t, err)
 
-	_, err = NewMembership(store, nil, Record{Address: peer.Address{Node: "n1", URL: "http://new"}}).Register(t.Context(), func(*Record) {})
+	membership := NewMembership(store, nil, Record{Address: peer.Address{Node: "n1", URL: "http://new"}})
+	_, err = membership.Register(t.Context(), func(record *Record) { record.ProcessID = "p" })
 	require.NoError(t, err)
 	value, err := register.Read(t.Context(), store, key)
 	require.NoError(t, err)
 	require.Equal(t,
-		`{"later":{"a":[18446744073709551615]},"max_format":4,"node":"n1","registration_id":"r","stream_number":4,"url":"http://new","version":1}`,
+		`{"later":{"a":[18446744073709551615]},"max_format":4,"node":"n1","process_id":"p","registration_id":"r","stream_number":4,"url":"http://new","version":1}`,
 		string(value.Data))
 }
 

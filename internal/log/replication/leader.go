@@ -63,7 +63,10 @@ func newLeader(s *Service, log protocol.LogID, file *logfile.Log) *Leader {
 		service: s, log: log, file: file, closeFile: sync.OnceValue(file.Close), senders: map[string]sender{},
 		syncReady: contextutil.NewSignal(), syncUrgent: contextutil.NewSignal(),
 		durableOffset: newWatermark(), confirmedRound: newWatermark(),
-		machine: protocol.NewLeader(protocol.LeaderOptions{Log: log, Request: request, ReplicaCount: s.options.ReplicaCount, WindowBytes: windowBytes}),
+		machine: protocol.NewLeader(protocol.LeaderOptions{
+			Log: log, Request: request, ReplicaCount: s.options.ReplicaCount, WindowBytes: windowBytes,
+			AreProcessesChecked: s.options.AreProcessesChecked,
+		}),
 	}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	s.replyHandlers.Store(request, func(status protocol.Message) {

@@ -211,6 +211,7 @@ func (n *node) newReplication(lifetime context.Context) (*replication.Service, e
 		FindMisplacedReplica: n.membership.FindMisplacedReplica,
 		IsRemoved:            n.isRemoved,
 		WatchAddresses:       n.membership.WatchAddresses,
+		AreProcessesChecked:  n.membership.AreProcessesChecked,
 		OnNoQuorum:           n.blockedLogs.addReport,
 		OnSealed: func(id chain.StreamID, epoch uint64, silentSince time.Time) {
 			if n.storeGate.waitUntilOpen(lifetime) == nil {

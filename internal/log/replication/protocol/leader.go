@@ -13,6 +13,8 @@ type LeaderOptions struct {
 	ReplicaCount int
 	// WindowBytes bounds the bytes sent to a peer and not yet fsynced there.
 	WindowBytes uint64
+	// AreProcessesChecked reports whether every node's recovery rejects the copy of a replaced process. Nil means true.
+	AreProcessesChecked func() bool
 }
 
 // peer is the leader's view of a member, or of a learner that is backfilled to become one.
@@ -60,11 +62,13 @@ type Leader struct {
 	proposalRequest  storeRequest
 	indexRequest     storeRequest
 	misplacedMember  string
+	// hasUncheckedCopy is set for a node whose last incarnation held a copy while AreProcessesChecked was false.
+	hasUncheckedCopy map[string]bool
 }
 
 // NewLeader returns the leader of an empty log. It acknowledges nothing before Open.
 func NewLeader(options LeaderOptions) *Leader {
-	return &Leader{options: options, droppedAt: map[string]int{}}
+	return &Leader{options: options, droppedAt: map[string]int{}, hasUncheckedCopy: map[string]bool{}}
 }
 
 // Open records that the index holds the epoch with the given members.
@@ -170,6 +174,10 @@ func (l *Leader) ReceiveStatus(status Message) {
 		return
 	}
 	if status.Incarnation != p.incarnation {
+		if l.isUnsafeReplacement(status) {
+			l.Stop()
+			return
+		}
 		l.round++
 		*p = peer{
 			node: p.node, incarnation: status.Incarnation, firstRound: l.round, next: status.Offset,
@@ -185,6 +193,7 @@ func (l *Leader) ReceiveStatus(status Message) {
 	if status.Has(FlagPresent) {
 		p.recordSynced(status.Synced, l.end)
 	}
+	l.recordUncheckedCopy(p)
 	l.advance()
 }
 
