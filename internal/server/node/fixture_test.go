@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -83,6 +85,8 @@ type testNode struct {
 	store    testStore
 	admin    *client.Client
 	cancel   context.CancelFunc
+	// formerStore, if set, answers under every endpoint name but that of settings.
+	formerStore testStore
 	// ended is closed once Run has returned err.
 	ended chan struct{}
 	err   error
@@ -110,11 +114,27 @@ func (n *testNode) setEndpoint(name string) {
 	n.settings.StoreURL = emulator.FormatStoreURL(emulatortest.InProcessBucketAndPrefix, "http://"+name+".test")
 }
 
+// endpointRouter sends the requests for the endpoint of storeURL to current, and all others to former.
+type endpointRouter struct {
+	storeURL        string
+	current, former http.RoundTripper
+}
+
+func (r endpointRouter) RoundTrip(request *http.Request) (*http.Response, error) {
+	if strings.Contains(r.storeURL, request.URL.Host) {
+		return r.current.RoundTrip(request)
+	}
+	return r.former.RoundTrip(request)
+}
+
 func (n *testNode) start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	ended, settings := make(chan struct{}), n.settings
 	n.cancel, n.ended = cancel, ended
 	environment := Environment{Listen: n.network.listen, Dial: n.network.dial, StoreTransport: n.store.NewTransport("")}
+	if n.formerStore.client != nil {
+		environment.StoreTransport = endpointRouter{settings.StoreURL, environment.StoreTransport, n.formerStore.NewTransport("")}
+	}
 	go func() {
 		defer close(ended)
 		n.err = Run(ctx, settings, "test", environment)
@@ -205,6 +225,13 @@ func (n *testNode) requireRowCount(expected int) {
 		return err
 	})
 	require.Len(t, result.Rows, expected)
+}
+
+// cloneDisk returns a copy of the data directory of a stopped node.
+func (n *testNode) cloneDisk() string {
+	directory := n.network.t.TempDir()
+	require.NoError(n.network.t, os.CopyFS(directory, os.DirFS(n.settings.DataDir)))
+	return directory
 }
 
 // readDisk returns the content of each file in the data directory.

@@ -69,6 +69,8 @@ type node struct {
 	blockedLogs  *blockedLogs
 	storeCheck   storeCheck
 	faults       faultMonitor
+	// storeTransport is that of the Environment.
+	storeTransport http.RoundTripper
 
 	current atomic.Pointer[incarnation]
 	// startupProblem is why there is no current incarnation.
@@ -143,7 +145,7 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	n := &node{
 		config: settings, version: version, files: environment.FS, startedAt: time.Now(),
 		clock: clock.NewBounded(environment.Clock), machineClock: environment.Clock,
-		resources: newAccount(settings, environment),
+		resources: newAccount(settings, environment), storeTransport: environment.StoreTransport,
 	}
 	n.scheduler = timeslice.NewScheduler(int(n.resources.Machine.CPUs), n.resources.CPU)
 	n.startupProblem.Store(new("the node is starting"))

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 
+	"golang.org/x/sync/errgroup"
+
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/peer"
 )
@@ -30,10 +32,13 @@ func (n *node) checkClusterHasMoved(ctx context.Context) error {
 
 // checkNoMoveWasMissed returns an error while the cluster may have left the store at which the data directory last worked.
 func (n *node) checkNoMoveWasMissed(ctx context.Context, stored cluster.Record) error {
-	if n.binding.getState().StoreURL != n.config.StoreURL {
-		return nil
+	lastURL := n.binding.getState().StoreURL
+	var group errgroup.Group
+	group.Go(func() error { return n.membership.CheckMoveMarkers(ctx, lastURL != "") })
+	if lastURL == n.config.StoreURL {
+		group.Go(func() error { return n.membership.CheckNoMoveWasMissed(ctx, stored) })
 	}
-	return n.membership.CheckNoMoveWasMissed(ctx, stored)
+	return group.Wait()
 }
 
 // hasNewURL reports whether the data directory last worked at another store_url.

@@ -1,0 +1,108 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+// A node that begins to work on a copy of its bucket leaves a marker in the former one. A rehearsal on a cloned disk does
+// the same, so all markers end once one of their nodes starts on the former bucket. Only the key of a marker is read.
+
+const moveMarkerPrefix = "store-moves/"
+
+// MoveMarker states that a node has left the store after Epoch of its Stream.
+type MoveMarker struct {
+	Stream chain.StreamID `json:"stream"`
+	Epoch  uint64         `json:"epoch"`
+}
+
+func (m MoveMarker) getKey() string {
+	return fmt.Sprintf("%s%s/%d-%d", moveMarkerPrefix, m.Stream.Node, m.Stream.Number, m.Epoch)
+}
+
+func listMoveMarkers(ctx context.Context, store objectstore.Store) (markers []MoveMarker, _ error) {
+	for object, err := range store.List(ctx, moveMarkerPrefix, "") {
+		if err != nil {
+			return nil, fmt.Errorf("list the markers of a bucket move: %w", err)
+		}
+		node, position, _ := strings.Cut(strings.TrimPrefix(object.Key, moveMarkerPrefix), "/")
+		marker := MoveMarker{Stream: chain.StreamID{Node: node}}
+		if _, err := fmt.Sscanf(position, "%d-%d", &marker.Stream.Number, &marker.Epoch); err == nil && marker.getKey() == object.Key {
+			markers = append(markers, marker)
+		}
+	}
+	return markers, nil
+}
+
+// MarkFormerStore writes marker, of this registered node, to former if the node's stream ends there with that sealed epoch.
+// It writes nothing if former is another name of this node's store, is another cluster's, or has failed the node over.
+func (m *Membership) MarkFormerStore(ctx context.Context, former objectstore.Store, marker MoveMarker) error {
+	record, err := readRecord(ctx, former, m.nodeID)
+	if err != nil || record.ProcessID == m.processID || record.RegistrationID != m.Self().RegistrationID ||
+		record.Removed || record.Stream() != marker.Stream {
+		return err
+	}
+	index, err := stream.ReadIndex(ctx, former, marker.Stream)
+	if err != nil || index.Epoch != marker.Epoch || index.State != pack.StateSealed {
+		return err
+	}
+	data, err := json.Marshal(marker)
+	if err == nil {
+		_, err = former.Put(ctx, marker.getKey(), data, objectstore.PutOptions{IfAbsent: true})
+	}
+	if errors.Is(err, objectstore.ErrPreconditionFailed) {
+		return nil
+	}
+	return err
+}
+
+// CheckMoveMarkers returns an error if other nodes have left this store, and this node has not. It must precede
+// the registration. A node for which hasBinding is false cannot have missed a move, and puts the store to use again.
+func (m *Membership) CheckMoveMarkers(ctx context.Context, hasBinding bool) error {
+	markers, err := listMoveMarkers(ctx, m.store)
+	if err != nil || len(markers) == 0 {
+		return err
+	}
+	var nodes, keys []string
+	for _, marker := range markers {
+		nodes, keys = append(nodes, marker.Stream.Node), append(keys, marker.getKey())
+	}
+	isInUse := !hasBinding || slices.Contains(nodes, m.nodeID)
+	for index := 0; !isInUse && index < min(len(markers), neighborCount); index++ {
+		if isInUse, err = m.hasContinuedAfter(ctx, markers[index]); err != nil {
+			return err
+		}
+	}
+	if !isInUse {
+		return fmt.Errorf("the cluster may have moved to another store: nodes %q have left this one for a copy. Correct store_url. "+
+			"If the copy is not in use, start one of those nodes on this store, with an empty data_dir if its disk is gone", nodes)
+	}
+	if err := m.store.Delete(ctx, keys...); err != nil {
+		slog.Warn("deleting the markers of a bucket move failed", "error", err)
+	}
+	return nil
+}
+
+// hasContinuedAfter reports whether the node of marker has a later epoch or stream in this store.
+func (m *Membership) hasContinuedAfter(ctx context.Context, marker MoveMarker) (bool, error) {
+	record, err := readOrRebuildRecord(ctx, m.store, marker.Stream.Node)
+	var index pack.Index
+	if err == nil {
+		index, err = stream.ReadIndex(ctx, m.store, marker.Stream)
+	}
+	if isLost(err) || failure.CodeOf(err) == failure.NotFound {
+		err = nil
+	}
+	return record.StreamNumber > marker.Stream.Number || index.Epoch > marker.Epoch, err
+}

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (s testStore) listMoveMarkers(t *testing.T) (keys []string) {
+	for object, err := range s.client.List(t.Context(), "store-moves/", "") {
+		require.NoError(t, err)
+		keys = append(keys, object.Key)
+	}
+	return keys
+}
+
+// stopClusterForMove is stopClusterInTwoSteps, with nodes that keep their access to the store after a move.
+func stopClusterForMove(t *testing.T, lastCount, absentCount int) (last, absent []*testNode) {
+	last, absent = stopClusterInTwoSteps(t, lastCount, absentCount, 0, failNodeOver)
+	for _, node := range last {
+		node.formerStore = node.store
+	}
+	return last, absent
+}
+
+func TestFailedOverNodeWaitsAfterTheOnlyOtherNodeHasMoved(t *testing.T) {
+	moved, absent := stopClusterForMove(t, 1, 1)
+	moveStoppedCluster(moved)
+	absent[0].start()
+	require.NoError(t, absent[0].checkWaitsForCluster())
+	absent[0].stop()
+	setStore(moved[0].store, "copy", absent...)
+	startNodes(moved[0], absent[0])
+	absent[0].requireRowCount(2)
+}
+
+func TestNodesWaitAfterEmptyDisksHaveAgreedToAMove(t *testing.T) {
+	nodes, _ := stopClusterForMove(t, 3, 0)
+	network, store := nodes[0].network, nodes[0].store
+	moveStoppedCluster([]*testNode{nodes[0], network.newNode("node-1", "host-1", store, 0), network.newNode("node-2", "host-2", store, 0)})
+	for _, absent := range nodes[1:] {
+		absent.start()
+		require.NoError(t, absent.checkWaitsForCluster())
+	}
+}
+
+func TestOriginalStartsAfterARehearsalOnAClonedDisk(t *testing.T) {
+	last, absent := stopClusterForMove(t, 1, 1)
+	original, clone := last[0], *last[0]
+	clone.settings.DataDir = original.cloneDisk()
+	moveStoppedCluster([]*testNode{&clone})
+	require.Len(t, original.store.listMoveMarkers(t), 1)
+	startNodes(absent[0], original)
+	absent[0].requireRowCount(1)
+	require.Empty(t, original.store.listMoveMarkers(t))
+}
+
+func TestClonedDiskLeavesNoMarkerOnceItsOriginalHasRestarted(t *testing.T) {
+	last, _ := stopClusterForMove(t, 1, 0)
+	original, clone := last[0], *last[0]
+	clone.settings.DataDir = original.cloneDisk()
+	setStore(original.network.copyStore(original.store), "copy", &clone)
+	startNodes(original)
+	original.stop()
+	startNodes(&clone)
+	require.Empty(t, original.store.listMoveMarkers(t))
+}
+
+func TestNewEndpointNameLeavesNoMarker(t *testing.T) {
+	last, absent := stopClusterForMove(t, 1, 1)
+	last[0].setEndpoint("alias")
+	startNodes(last...)
+	require.Empty(t, last[0].store.listMoveMarkers(t))
+	startNodes(absent...)
+}
