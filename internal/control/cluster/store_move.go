@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
@@ -55,8 +56,8 @@ func (m *Membership) CheckStoreIsAgreed(ctx context.Context, formerPeers []strin
 		})
 	}
 	_ = group.Wait()
-	foreignOwners := slices.DeleteFunc(slices.Sorted(slices.Values(nodesByCheck[StoreAssumed])), func(node string) bool {
-		return slices.Contains(formerPeers, node) || !m.mayHaveTakenTenant(ctx, m.getMember(node).status)
+	addedNodes := slices.DeleteFunc(slices.Sorted(slices.Values(nodesByCheck[StoreAssumed])), func(node string) bool {
+		return slices.Contains(formerPeers, node)
 	})
 	switch pendingNodes := slices.Sorted(slices.Values(nodesByCheck[StorePending])); {
 	case len(nodesByCheck[StoreConfirmed]) > 0:
@@ -64,20 +65,42 @@ func (m *Membership) CheckStoreIsAgreed(ctx context.Context, formerPeers []strin
 		return fmt.Errorf("nodes %q have not accepted this store", pendingNodes)
 	case len(nodesByCheck[StoreMatched]) == 0:
 		return errors.New("every tenant of this store has failed over to nodes that began on empty disks, as in a rehearsal")
-	case len(foreignOwners) > 0:
-		return fmt.Errorf("nodes %q, which this node does not know, began on empty disks and have taken over tenants, as in a rehearsal", foreignOwners)
+	case m.mayHaveTakenTenant(ctx, addedNodes):
+		return fmt.Errorf("nodes %q, which this node does not know, began on empty disks and have taken over tenants, as in a rehearsal", addedNodes)
 	}
 	return nil
 }
 
-// mayHaveTakenTenant is false if the node of status has no tenants but those that it has created.
-func (m *Membership) mayHaveTakenTenant(ctx context.Context, status Status) bool {
-	if status.Load == 0 {
-		return false
+// mayHaveTakenTenant is false if addedNodes have no tenants but those that one of them has created.
+func (m *Membership) mayHaveTakenTenant(ctx context.Context, addedNodes []string) bool {
+	hasChangedOwner := map[chain.TenantID]bool{}
+	for _, node := range addedNodes {
+		status := m.getMember(node).status
+		if status.Load == 0 {
+			continue
+		}
+		index, err := stream.ReadPublishedIndex(ctx, m.store, status.Record.Stream())
+		if err != nil {
+			return true
+		}
+		for id, tenant := range index.Tenants {
+			if tenant.OwnershipEpoch > 1 {
+				hasChangedOwner[id] = true
+			}
+		}
 	}
-	index, err := stream.ReadPublishedIndex(ctx, m.store, status.Record.Stream())
-	for _, tenant := range index.Tenants {
-		if tenant.OwnershipEpoch > 1 {
+	return len(hasChangedOwner) > 0 && slices.ContainsFunc(m.getRing(), func(node string) bool {
+		return !slices.Contains(addedNodes, node) && m.mayHaveOwnedAny(ctx, node, hasChangedOwner)
+	})
+}
+
+// mayHaveOwnedAny is false if no stream of node lists one of tenants. An abandoned stream lists its tenants for ever.
+func (m *Membership) mayHaveOwnedAny(ctx context.Context, node string, tenants map[chain.TenantID]bool) bool {
+	record, err := readOrRebuildRecord(ctx, m.store, node)
+	for id := record.Stream(); err == nil && id.Number > 0; id.Number-- {
+		var listed []chain.TenantID
+		listed, err = ListStreamTenants(ctx, m.store, id)
+		if slices.ContainsFunc(listed, func(tenant chain.TenantID) bool { return tenants[tenant] }) {
 			return true
 		}
 	}

@@ -25,7 +25,8 @@ func (n *node) checkClusterHasMoved(ctx context.Context) error {
 	if err := n.membership.CheckStoreIsAgreed(ctx, state.PeerNodes, state.listLocationIDs(state.StoreURL)); err != nil {
 		return fmt.Errorf("store_url has changed, and %w. Start every node, with an empty data_dir if its disk is gone. "+
 			"If the cluster already serves there, keep this data_dir and start with an empty one. "+
-			"Otherwise, if one refuses the store, or a rehearsal has run on it, stop them all and repeat the copy", err)
+			"Otherwise, if one refuses the store, or a rehearsal has run on it, stop them all and repeat the copy. "+
+			"That deletes whatever nodes with empty disks have written to this store, so first export the tenants that you need from them", err)
 	}
 	return nil
 }

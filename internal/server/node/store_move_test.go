@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func stopNodes(nodes ...*testNode) {
@@ -231,5 +230,10 @@ func TestTenantMoveBetweenTwoAddedNodesDoesNotBlockABucketMove(t *testing.T) {
 	for _, node := range nodes {
 		node.start()
 	}
-	knownbug.ExpectFailure(t, "n1813", "have taken over tenants", nodes[0].checkSuspectsNoRehearsal())
+	for _, node := range nodes {
+		require.NoError(t, node.checkSuspectsNoRehearsal())
+	}
+	second.requireRowCount(1)
+	_, err = nodes[0].admin.ExecuteSQL(t.Context(), "new", "SELECT value FROM items")
+	require.NoError(t, err)
 }
