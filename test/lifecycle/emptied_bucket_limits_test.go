@@ -159,6 +159,24 @@ func TestUnroutedTenantOfASilentOwnerKeepsItsNameIfOnlyNamesAreDeleted(t *testin
 		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix("name")...)
 		defer f.takeDown(f.owner)()
 		_, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+		f.requireCode(failure.TenantExists, err)
+		f.requireSuccess(f.admin.CreateTenant(f.ctx, "unused", adminapi.CreateRequest{}))
+	})
+}
+
+func TestUnpublishedTenantOfASilentOwnerKeepsItsNameIfOnlyNamesAreDeleted(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		owner, created := f.connect(f.owner), adminapi.TenantStatus{}
+		f.refuseUploads("/packs/")
+		for index := 0; created.Owner != f.owner.ID; index++ {
+			var err error
+			created, err = owner.CreateTenant(f.ctx, fmt.Sprint(name, index), adminapi.CreateRequest{})
+			require.NoError(f.t, err)
+		}
+		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix("name")...)
+		defer f.takeDown(f.owner)()
+		f.refuseUploads()
+		_, err := f.admin.CreateTenant(f.ctx, created.Name, adminapi.CreateRequest{})
 		var violation error
 		if code := failure.CodeOf(err); code != failure.TenantExists && code != failure.Unavailable {
 			violation = fmt.Errorf("the creation gave %q, expected a refusal", fmt.Sprint(err))

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
@@ -15,20 +16,42 @@ import (
 // A node notices a loss in the store by its own objects. A deletion may remove every object of a name before those.
 
 const (
-	// nameCheckTimeout is the most that a silent node delays FindLiveTenant, unless a loss is known.
+	// nameCheckTimeout is how long FindLiveTenant waits for a silent node, unless a loss is known.
 	nameCheckTimeout = 250 * time.Millisecond
 	// maxUnknownNameCallRate bounds the calls, per second and in a burst, that requests for unknown names cause.
 	maxUnknownNameCallRate = 1000
 )
 
-// FindLiveTenant is FindOwnerDuringRebuild, for a name that is free in the store. If no loss is known,
-// it still asks the nodes that answer promptly, and consults the cached route.
+// nameAnswers is what the nodes have said about a name.
+type nameAnswers struct {
+	locations []Location
+	// silentNodes have neither named a tenant nor denied having one.
+	silentNodes []string
+}
+
+// FindLiveTenant is FindOwnerDuringRebuild, for a name that is free in the store. If no loss is known, it still asks
+// the nodes that answer promptly, consults the cached route, and reads the names of the other nodes' tenants.
 func (r *Router) FindLiveTenant(ctx context.Context, name string) (_ Location, found bool, _ error) {
-	waitForAnswers := parallel.Start(func() ([]Location, error) { return r.askResponsiveNodes(ctx, name), nil })
+	waitForAnswers := r.startNameCheck(ctx, name)
+	if location, found, err := r.findKnownTenant(ctx, name, waitForAnswers); found || err != nil {
+		return location, found, err
+	}
+	return r.findIndexedTenant(ctx, waitForAnswers().silentNodes, name)
+}
+
+func (r *Router) startNameCheck(ctx context.Context, name string) (waitForAnswers func() nameAnswers) {
+	wait := parallel.Start(func() (nameAnswers, error) { return r.askResponsiveNodes(ctx, name), nil })
+	return sync.OnceValue(func() nameAnswers {
+		answers, _ := wait()
+		return answers
+	})
+}
+
+func (r *Router) findKnownTenant(ctx context.Context, name string, waitForAnswers func() nameAnswers) (_ Location, found bool, _ error) {
 	if location, found, err := r.FindOwnerDuringRebuild(ctx, name); found || err != nil {
 		return location, found, err
 	}
-	answers, _ := waitForAnswers()
+	answers := waitForAnswers().locations
 	candidates := answers
 	if route, isCached := r.cache.Peek(name); isCached {
 		candidates = append(slices.Clip(answers), route)
@@ -45,16 +68,16 @@ func (r *Router) FindLiveTenant(ctx context.Context, name string) (_ Location, f
 	return Location{}, false, nil
 }
 
-// findUnknownName is FindLiveTenant, or FindOwnerDuringRebuild above maxUnknownNameCallRate.
+// findUnknownName is findKnownTenant, or FindOwnerDuringRebuild above maxUnknownNameCallRate.
 func (r *Router) findUnknownName(ctx context.Context, name string) (_ Location, found bool, _ error) {
 	if r.unknownNameCalls.AllowN(time.Now(), len(r.membership.getActiveRing())) {
-		return r.FindLiveTenant(ctx, name)
+		return r.findKnownTenant(ctx, name, r.startNameCheck(ctx, name))
 	}
 	return r.FindOwnerDuringRebuild(ctx, name)
 }
 
 // askResponsiveNodes returns the answers that arrive within nameCheckTimeout. It skips the nodes that are known to be silent.
-func (r *Router) askResponsiveNodes(ctx context.Context, name string) (locations []Location) {
+func (r *Router) askResponsiveNodes(ctx context.Context, name string) (answers nameAnswers) {
 	m := r.membership
 	go m.loadRing(ctx, listingLifetime)
 	ctx, cancel := context.WithTimeout(ctx, nameCheckTimeout)
@@ -64,23 +87,29 @@ func (r *Router) askResponsiveNodes(ctx context.Context, name string) (locations
 	group.SetLimit(readConcurrency)
 	for _, node := range m.getActiveRing() {
 		group.Go(func() error {
-			if record, err := m.GetRecord(ctx, node); err == nil && m.getUnansweredDuration(node) < watchProbeTimeout {
-				tenant, err := LocateMethod.Call(ctx, m.client, record.Address, name)
-				if err == nil {
-					mutex.Lock()
-					defer mutex.Unlock()
-					locations = append(locations, Location{tenant, record.Address})
-				}
-				if ctx.Err() == nil {
-					return nil
-				}
-			}
-			if time.Since(m.getMember(node).probedAt) > watchProbeTimeout {
-				m.startSharedProbe(node) // It tells the next call whether to ask the node, and where.
+			location, err := m.askResponsiveNode(ctx, node, name)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil {
+				answers.locations = append(answers.locations, location)
+			} else if failure.CodeOf(err) != failure.NotOwner {
+				answers.silentNodes = append(answers.silentNodes, node)
 			}
 			return nil
 		})
 	}
 	_ = group.Wait()
-	return locations
+	return answers
+}
+
+func (m *Membership) askResponsiveNode(ctx context.Context, node, name string) (Location, error) {
+	if record, err := m.GetRecord(ctx, node); err == nil && m.getUnansweredDuration(node) < watchProbeTimeout {
+		if tenant, err := LocateMethod.Call(ctx, m.client, record.Address, name); err == nil || ctx.Err() == nil {
+			return Location{tenant, record.Address}, err
+		}
+	}
+	if time.Since(m.getMember(node).probedAt) > watchProbeTimeout {
+		m.startSharedProbe(node) // It tells the next call whether to ask the node, and where.
+	}
+	return Location{}, failure.Errorf(failure.Unavailable, "node %s does not answer", node)
 }

@@ -58,6 +58,9 @@ type Router struct {
 	unknownNameCalls             *rate.Limiter
 	indexReadInterval            time.Duration
 	unservedStreams              *expirable.LRU[chain.StreamID, *unservedStream]
+	// The name of a tenant never changes, and an abandoned stream gains no tenant.
+	tenantNames      *expirable.LRU[chain.TenantID, string]
+	abandonedTenants *expirable.LRU[chain.StreamID, []chain.TenantID]
 }
 
 // unservedStream is a stream that a manifest names, but that its node did not serve when last probed.
@@ -77,6 +80,8 @@ func NewRouter(membership *Membership, failoverTimeout time.Duration) *Router {
 		unknownNameCalls:  rate.NewLimiter(maxUnknownNameCallRate, maxUnknownNameCallRate),
 		indexReadInterval: 2 * failoverTimeout,
 		unservedStreams:   expirable.NewLRU[chain.StreamID, *unservedStream](unservedStreamCapacity, nil, 0),
+		tenantNames:       expirable.NewLRU[chain.TenantID, string](routeCacheSize, nil, 0),
+		abandonedTenants:  expirable.NewLRU[chain.StreamID, []chain.TenantID](unservedStreamCapacity, nil, 0),
 	}
 }
 
