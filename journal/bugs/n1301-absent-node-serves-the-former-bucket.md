@@ -10,6 +10,8 @@
 
 While the moved cluster is down, the former bucket is the only evidence. A move needs the consent of every node that is neither removed nor failed over. So a node that is one of the two waits, before it registers or begins a stream, until a node that is neither answers on its store (`control/cluster/missed_move.go`). An answer from any recorded peer would not do, since two absent nodes answer each other. The cost: one more index read at each start and fence, and such a node waits if it starts before all the others. It does not wait for a single silent node, which may be a lost machine.
 
-Two cases stay open: only one of the former nodes has moved, or an empty disk gave the consent under the absent node's id. That node's disk, the former bucket and the network are then exactly as after a stop in which the silent machines were lost or not started yet, and it must serve. A marker in the former bucket would tell them apart, but a rehearsal on cloned disks would write it too, and so stop the original (O13).
+That left two cases: only one of the former nodes has moved, or an empty disk gave the consent under the absent node's id. So each node now writes a marker to the former bucket before it serves the copy, if its stream there still ends with its clean stop (`move_marker.go`). A node that finds markers, and none of its own, waits. A rehearsal on cloned disks of a stopped cluster writes them too, so the first marked node that starts on the original deletes them all. The cost: one listing at each start and fence, up to 3 s at the first start after a move, and after such a rehearsal the other original nodes wait for one of the cloned ones.
 
-**Test:** `missed_move_test.go` in `internal/server/node`. `TestNodeWaitsAfterAMoveThatLeftNoEvidence` is expected to fail.
+No fix exists if the moved nodes cannot write to the former bucket. The absent node's disk, that bucket and the network are then exactly as after a stop in which the other machine was lost, when it must serve without an operator (O7). Refusing such a move would rule out leaving a store that is gone or has other credentials (O14).
+
+**Test:** `missed_move_test.go` and `move_marker_test.go` in `internal/server/node`. `TestNodeWaitsAfterAMoveThatLeftNoEvidence`, whose nodes cannot reach the former bucket, is expected to fail.

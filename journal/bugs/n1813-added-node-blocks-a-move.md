@@ -6,6 +6,6 @@
 
 **Cause:** The fix of [s60](s60-restarted-rehearsal-confirms-its-copy.md) took every unknown node with a tenant for a rehearsal.
 
-**Fix:** Only a tenant that has had an earlier owner counts. A tenant that moves between two added nodes still does, so add nodes after the move. The cost is one index read for each such node.
+**Fix:** Only a tenant that has had an earlier owner counts, and only if a stream of a node that was not added lists it. An abandoned stream lists its tenants for ever. The cost is one index read for each added node, and one for each other stream if a tenant has changed its owner. The advice now says what a repeated copy deletes.
 
-**Test:** `TestNodeThatIsAddedDuringAMoveDoesNotBlockIt` in `internal/server/node`. `TestTenantMoveBetweenTwoAddedNodesDoesNotBlockABucketMove` shows the case that is still open.
+**Test:** `TestNodeThatIsAddedDuringAMoveDoesNotBlockIt` and `TestTenantMoveBetweenTwoAddedNodesDoesNotBlockABucketMove` in `internal/server/node`.

@@ -205,7 +205,11 @@ func TestTenantWhoseNameWasTakenIsNeitherServedNorDeleted(t *testing.T) {
 		bringBack := f.takeDown(f.owner)
 		f.deleteRegister(catalog.NameKey(name))
 		f.damageObjects(emulator.DamageDelete, catalog.HolderKey(name))
+		putBack := f.saveManifestAndWitness() // The manifest would keep the name taken too.
+		f.deleteRegister(catalog.ManifestKey(f.id))
+		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix("change-witnesses/")...)
 		f.requireSuccess(f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
+		putBack()
 		bringBack()
 		time.Sleep(5 * time.Second)
 

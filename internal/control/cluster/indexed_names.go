@@ -60,7 +60,7 @@ func ignoreLoss(err error) error {
 }
 
 func (r *Router) listIndexedTenants(ctx context.Context, node string) ([]chain.TenantID, error) {
-	record, err := readRecord(ctx, r.membership.store, node)
+	record, err := readOrRebuildRecord(ctx, r.membership.store, node)
 	if err != nil {
 		return nil, err
 	}

@@ -147,7 +147,7 @@ func TestFailedOverNodesStartAfterTheLossOfTheLastNode(t *testing.T) {
 	startNodes(absent...)
 }
 
-// To the absent node, each case is the same as the loss of the other machine.
+// The moved nodes cannot reach the former bucket. To the absent node, each case is the same as the loss of the other machine.
 func TestNodeWaitsAfterAMoveThatLeftNoEvidence(t *testing.T) {
 	t.Parallel()
 	t.Run("one node has moved", func(t *testing.T) {
