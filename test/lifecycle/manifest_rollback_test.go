@@ -224,6 +224,8 @@ func TestOwnerStopsATenantWhoseManifestAndWitnessAreBothRolledBack(t *testing.T)
 						require.NoError(f.t, f.owner.Disk.FlipByte(path, 0)) // A damaged file counts as absent.
 					}
 					bringBack()
+					f.requireTenantIsRefused()
+					f.deleteObjectsIn(catalog.GetBoundPrefix(f.id))
 				}
 				f.requireRowCount(f.admin, 2)
 			})

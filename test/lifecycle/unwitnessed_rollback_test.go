@@ -11,9 +11,11 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/testsupport/knownbug"
+	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
 func (f *fixture) saveManifestAndWitness() (putBack func()) {
@@ -102,26 +104,117 @@ func TestFormerOwnerWithoutARecordOfItsMoveServesNoOldState(t *testing.T) {
 
 // requireRollbackIsReported checks that neither SQL nor a restore gives the state before the undone change of owner.
 func (f *fixture) requireRollbackIsReported() {
-	const cause = "the store has rolled it back"
+	f.requireTenantIsRefused()
+	_, err := f.restorePoint(chain.Point{})
+	require.ErrorContains(f.t, err, rollbackCause)
+}
+
+const rollbackCause = "the store has rolled it back"
+
+func (f *fixture) requireTenantIsRefused() {
 	time.Sleep(time.Minute)
 	f.waitUntil(func() error {
 		_, err := f.admin.ExecuteSQL(f.ctx, name, "SELECT 1")
 		require.Error(f.t, err)
-		if strings.Contains(err.Error(), cause) {
+		if strings.Contains(err.Error(), rollbackCause) {
 			return nil
 		}
 		return err // A cached route still leads to the last owner.
 	})
-	_, err := f.restorePoint(chain.Point{})
-	require.ErrorContains(f.t, err, cause)
+}
+
+func (f *fixture) deleteObjectsIn(prefix string) {
+	for _, key := range f.CloneStore().Keys() {
+		if strings.HasPrefix(key, prefix) {
+			f.damageObjects(emulator.DamageDelete, key)
+		}
+	}
+}
+
+func (f *fixture) revokeAllTokens() {
+	f.requireSuccess(f.admin.RevokeTokens(f.ctx, name, adminapi.RevokeRequest{All: true}))
+}
+
+func (f *fixture) applyRetentions(periods ...string) {
+	for _, period := range periods {
+		f.requireSuccess(f.admin.UpdateSettings(f.ctx, name, adminapi.TenantSettings{Retention: period}))
+	}
 }
 
 func TestRollbackOfManifestAndWitnessWithinAnOwnershipUndoesNoRevocation(t *testing.T) {
+	for label, change := range map[string]func(*fixture){
+		"revocation":      (*fixture).revokeAllTokens,
+		"retention":       func(f *fixture) { f.applyRetentions("2000h") },
+		"several changes": func(f *fixture) { f.applyRetentions("2000h", "1000h"); f.revokeAllTokens() },
+		"deletion":        func(f *fixture) { f.requireSuccess(f.admin.DeleteTenant(f.ctx, name)) },
+		"repeated after a failed write of the bound": func(f *fixture) {
+			f.refuseUploads(catalog.GetBoundPrefix(f.id))
+			_, err := f.admin.UpdateSettings(f.ctx, name, adminapi.TenantSettings{Retention: "2000h"})
+			f.requireCode(failure.OutcomeUnknown, err)
+			f.refuseUploads()
+			f.applyRetentions("2000h")
+		},
+	} {
+		t.Run(label, func(t *testing.T) {
+			runScenario(t, func(f *fixture) {
+				f.createTenant(2)
+				f.applyRetentions("1000h")
+				rollBack := f.saveManifestAndWitness()
+				f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+				change(f)
+				f.takeDown(f.owner)
+				putBack, expected := f.saveManifest(), f.readManifest()
+				rollBack()
+				f.requireTenantIsRefused()
+
+				putBack()
+				f.waitForStatus()
+				actual := f.readManifest()
+				require.Equal(f.t, []any{expected.Tokens, expected.Retention, expected.DeletedAt},
+					[]any{actual.Tokens, actual.Retention, actual.DeletedAt})
+			})
+		})
+	}
+}
+
+func TestReturnToEarlierSettingsIsNoRollback(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(2)
+		f.applyRetentions("1000h", "2000h", "1000h")
+		f.takeDown(f.owner)
+		f.requireRowCount(f.admin, 2)
+	})
+}
+
+func TestRollbackAcrossAChangeOfOwnerWithoutAMarkerServesNoOldState(t *testing.T) {
+	runWithNodes(t, 5, func(f *fixture) {
+		f.createTenant(2)
+		rollBack := f.saveManifestAndWitness()
+		f.takeDown(f.owner)
+		f.waitForFailover(f.owner)
+		f.waitForStatus()
+		f.insertRows(2)
+		time.Sleep(30 * time.Second)
+		successor := f.FindMachine(f.readManifest().Owner.Stream.Node)
+		f.useOtherNode(f.owner, successor)
+		f.deleteObjectsIn("ownerships/") // An earlier release writes neither kind of object.
+		f.deleteObjectsIn(catalog.GetBoundPrefix(f.id))
+		f.takeDown(successor)() // The upgrade.
+		f.requireRowCount(f.admin, 4)
+		time.Sleep(10 * time.Second)
+		f.takeDown(successor)
+		rollBack()
+		f.requireRollbackIsReported()
+	})
+}
+
+func TestRollbackBeforeTheFirstLoadUndoesNoRevocationOfAnEarlierRelease(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(2)
 		rollBack := f.saveManifestAndWitness()
 		f.requireSuccess(f.admin.RevokeTokens(f.ctx, name, adminapi.RevokeRequest{All: true}))
 		f.takeDown(f.owner)
+		f.deleteObjectsIn(catalog.GetBoundPrefix(f.id)) // An earlier release writes none.
 		rollBack()
 		time.Sleep(time.Minute)
 		var violation error

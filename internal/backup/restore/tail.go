@@ -76,7 +76,7 @@ func (v *view) readTail(ctx context.Context) (*tail, error) {
 		}
 	}
 	if mayHaveSuccessor := !streamTail.Attached || streamTail.Seal != nil; mayHaveSuccessor && v.ownerTail == nil && v.source == nil {
-		if err := catalog.CheckOwnershipNotRolledBack(ctx, v.store, m); failure.IsDamage(err) {
+		if err := catalog.CheckOwnershipIsLatest(ctx, v.store, m); failure.IsDamage(err) {
 			manifestErr, streamTail.Seal = err, nil // The seal closes no time of the successor.
 		} else if err != nil {
 			return nil, err

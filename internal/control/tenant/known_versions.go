@@ -2,7 +2,9 @@ package tenant
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"log/slog"
 	"maps"
 	"sync"
 
@@ -79,7 +81,21 @@ func (h *host) checkKnownVersion(current *catalog.Versioned) error {
 	id := current.Manifest.Tenant
 	if err := cmp.Or(current.CheckNotBefore(h.KnownVersions[id]), current.CheckNotBefore(h.listHandoffs()[id])); err != nil {
 		return fmt.Errorf("%w; put the newest version of both copies back, or accept this one: "+
-			"stop node %s, remove the file store-binding from its data_dir, and start it", err, h.Config.NodeID)
+			"delete the objects in %s, stop node %s, remove the file store-binding from its data_dir, and start it",
+			err, catalog.GetBoundPrefix(id), h.Config.NodeID)
 	}
 	return nil
+}
+
+// storeLoadBound lets every node notice a rollback to before this load. Audits repeat it until it has succeeded.
+func (t *Tenant) storeLoadBound(ctx context.Context) {
+	current := t.getBackup().GetStoredManifest()
+	if t.hasLoadBound.Load() || !current.Manifest.IsWitnessed || current.Manifest.IsExpired() {
+		return
+	}
+	if err := catalog.StoreLoadBound(ctx, t.host.Store, current); err != nil {
+		slog.Debug("the version of a manifest is recorded at the next audit", "tenant", t.name, "error", err)
+		return
+	}
+	t.hasLoadBound.Store(true)
 }

@@ -66,6 +66,7 @@ func (l *load) loadTenant(ctx context.Context) (lifecycle.Event, error) {
 		shared.SaveVersions() // A copy of the store that still names the former owner would reuse the next txids.
 	}
 	shared.tasks.Go(tenant.repairListings)
+	shared.tasks.Go(tenant.storeLoadBound)
 	return result, nil
 }
 

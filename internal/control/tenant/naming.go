@@ -162,6 +162,7 @@ func (t *Tenant) setDeletedAt(next *manifest.Manifest) error {
 // checkName repairs the binding of tenant unless bound, the tenant that an audit found in it, is the expected one.
 func (n naming) checkName(ctx context.Context, tenant *Tenant, bound chain.TenantID) (isRepaired bool, err error) {
 	defer tenant.repairListings(ctx)
+	defer tenant.storeLoadBound(ctx)
 	if bound != tenant.id || !n.executor.getState().HoldsName() {
 		err = tenant.runTask(ctx, lifecycle.NameCheckRequested, handlers{
 			lifecycle.BindName: func(ctx context.Context) (lifecycle.Event, error) {

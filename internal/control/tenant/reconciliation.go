@@ -111,6 +111,10 @@ func (r *reconciliation) inspectManifest(ctx context.Context) (lifecycle.Event, 
 	if err == nil && !r.isAttached(current.Manifest.Owner) {
 		err = catalog.CheckOwnershipNotRolledBack(ctx, shared.Store, current.Manifest)
 	}
+	// A tenant in this epoch's log was checked before, or came from a running owner, perhaps during a store outage.
+	if err == nil && !r.executor.local.getLog().IsAttached(current.Manifest.Owner.Epoch) {
+		err = catalog.CheckVersionBounds(ctx, shared.Store, current)
+	}
 	if err == nil && current.Manifest.Owner.Stream == shared.Stream.ID() {
 		current, err = r.executor.local.applyOwnLoss(ctx, current)
 	}

@@ -38,6 +38,8 @@ type Tenant struct {
 
 	// hasHeldName is set once the name is known to have referred to the tenant, which that of a refused creation never did.
 	hasHeldName atomic.Bool
+	// hasLoadBound is set once storeLoadBound has succeeded.
+	hasLoadBound atomic.Bool
 	// previousDeletedAt is the chain.Time that the latest undeletion removed from the manifest.
 	previousDeletedAt atomic.Int64
 }

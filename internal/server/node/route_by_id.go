@@ -42,6 +42,9 @@ func (b backend) ReadManifest(ctx context.Context, id chain.TenantID) (*manifest
 		return nil, err
 	}
 	current, err := catalog.ReadManifest(ctx, b.store, id)
+	if err == nil {
+		err = catalog.CheckVersionBounds(ctx, b.store, current)
+	}
 	if err != nil {
 		return nil, err
 	}

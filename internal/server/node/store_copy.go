@@ -152,6 +152,11 @@ func (b *storeBinding) checkTenantCopy(ctx context.Context, store objectstore.St
 	} else if err != nil {
 		return err
 	}
+	if err := catalog.CheckVersionBounds(ctx, store, current); failure.IsDamage(err) {
+		return b.newRehearsalError("an object in " + catalog.GetBoundPrefix(id))
+	} else if err != nil {
+		return err
+	}
 	if !m.IsDeleted() && m.PendingName == nil {
 		if _, err := register.Read(ctx, store, catalog.NameKey(m.Name)); errors.Is(err, objectstore.ErrNotFound) {
 			return failure.NewMissing(register.CopyKeys(catalog.NameKey(m.Name))[0])

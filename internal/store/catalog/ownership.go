@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -51,4 +52,12 @@ func CheckOwnershipNotRolledBack(ctx context.Context, store objectstore.Store, c
 	}
 	return failure.NewCorrupt(register.CopyKeys(ManifestKey(id))[0], fmt.Errorf(
 		"the store has rolled it back to %s, although %s exists; put the newest version of both copies back", stored.GetVersion(), key))
+}
+
+// CheckOwnershipIsLatest is CheckOwnershipNotRolledBack, also for a change of owner that an earlier release has made.
+func CheckOwnershipIsLatest(ctx context.Context, store objectstore.Store, current *manifest.Manifest) error {
+	endOfOwnership := manifest.Version{Incarnation: manifest.Incarnation{OwnershipEpoch: current.Owner.Epoch, StreamEpoch: math.MaxUint64}}
+	return checkWithLoadBound(ctx, store, current.Tenant, endOfOwnership, func() error {
+		return CheckOwnershipNotRolledBack(ctx, store, current)
+	})
 }

@@ -43,6 +43,8 @@ type witnessState struct {
 	etag string
 	// ownershipEpoch is one that the witness has reached, so its marker has been stored.
 	ownershipEpoch uint64
+	// settingsBoundKey, if not empty, is that of settings that the witness has had. Earlier ones have their bounds.
+	settingsBoundKey string
 	// later is the witness if that supersedes the manifest, and isCurrent is set if it equals the manifest.
 	later     *Versioned
 	isCurrent bool
@@ -75,6 +77,9 @@ func (w witness) compareWith(current *Versioned) witnessState {
 		state.later = w.content
 	default:
 		state.isCurrent, state.ownershipEpoch = !current.Supersedes(w.content), w.content.Manifest.Owner.Epoch
+		if !state.isCurrent {
+			state.settingsBoundKey = getSettingsBoundKey(w.content.Manifest)
+		}
 	}
 	return state
 }
@@ -170,6 +175,9 @@ func witnessChange(
 	ctx context.Context, store objectstore.Store, previous *Versioned, next *manifest.Manifest, value register.Value,
 ) (*Versioned, error) {
 	state := witnessState{etag: previous.witness.etag, ownershipEpoch: previous.witness.ownershipEpoch}
+	if previous.Manifest != nil {
+		state.settingsBoundKey = getSettingsBoundKey(previous.Manifest)
+	}
 	return storeWitness(ctx, store, &Versioned{Manifest: next, Value: value, witness: state})
 }
 
@@ -187,6 +195,9 @@ func storeWitness(ctx context.Context, store objectstore.Store, committed *Versi
 			return committed, nil
 		}
 		if err := storeOwnershipMarker(ctx, store, committed); err != nil {
+			return nil, err
+		}
+		if err := storeSettingsBound(ctx, store, committed); err != nil {
 			return nil, err
 		}
 		// The condition keeps a delayed request from replacing a later witness.

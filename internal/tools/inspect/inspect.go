@@ -70,6 +70,7 @@ var formats = []format{
 	{"tenants/*/manifest.[01]", "manifest", true, decodeWith(manifest.Decode)},
 	{"change-witnesses/*", "manifest_witness", false, decodeWitness},
 	{"ownerships/*/*", "ownership_marker", false, decodeWitness},
+	{"manifest-bounds/*/*", "version_bound", false, decodeWith(catalog.DecodeVersionBound)},
 	{"streams/*/*/index.[01]", "stream_index", true, decodeWith(pack.DecodeIndex)},
 	{"streams/*/*/abandoned", "stream_marker", false, decodeWith(pack.DecodeIndex)},
 	{"streams/*/*/collected", "stream_marker", false, decodeWith(pack.DecodeIndex)},

@@ -1,0 +1,132 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+// A version bound is a version that a manifest has reached. The key of a settings bound derives from the
+// settings that a change has replaced, so every manifest before that change leads to it without a listing. An earlier
+// release writes none, so the load bound has the version at the last load. A missing or damaged bound proves nothing.
+
+var boundFormat = chain.Format{Name: "version bound", Magic: "BBVB", Version: 1}
+
+// GetBoundPrefix returns the prefix of the version bounds of id. It sorts before the
+// tenant's objects, so a copy of a live bucket in key order has no bound that is later than its manifest.
+func GetBoundPrefix(id chain.TenantID) string { return "manifest-bounds/" + id.String() + "/" }
+
+func getLoadBoundKey(id chain.TenantID) string { return GetBoundPrefix(id) + "loaded" }
+
+// getSettingsBoundKey returns the key of the version that has replaced the revocations, retention or deletion of m.
+func getSettingsBoundKey(m *manifest.Manifest) string {
+	var explicitRetention int64
+	if m.Retention.IsExplicit {
+		explicitRetention = int64(m.Retention.Period)
+	}
+	tokens, _ := json.Marshal(m.Tokens) // It has only integers and strings.
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d %d %d %s", m.DeletedAt, m.ExpiresAt, explicitRetention, tokens))
+	return fmt.Sprintf("%s%x", GetBoundPrefix(m.Tenant), digest[:16])
+}
+
+// DecodeVersionBound parses a stored version bound.
+func DecodeVersionBound(data []byte) (version manifest.Version, err error) {
+	body, err := boundFormat.DecodeEnvelope(data)
+	if err == nil {
+		err = json.Unmarshal(body, &version)
+	}
+	return version, err
+}
+
+// readBound returns the zero version for a missing, damaged or unreadable object.
+func readBound(ctx context.Context, store objectstore.Store, key string) (version manifest.Version, etag string, _ error) {
+	object, err := objectstore.GetValidated(ctx, store, key, func(data []byte) (err error) {
+		version, err = DecodeVersionBound(data)
+		return err
+	})
+	if errors.Is(err, objectstore.ErrUnreadable) {
+		object.ETag, err = objectstore.ReadETag(ctx, store, key)
+	}
+	if ignoreDamage(err) != nil {
+		return version, "", fmt.Errorf("read %s: %w", key, err)
+	}
+	return version, object.ETag, nil
+}
+
+// raiseBound returns once the bound at key is at least committed.
+func raiseBound(ctx context.Context, store objectstore.Store, key string, committed manifest.Version) error {
+	body, _ := json.Marshal(committed) // Every field is an integer.
+	data := chain.AppendChecksum(append(boundFormat.EncodeHeader(), body...))
+	for range maxWitnessAttempts {
+		stored, etag, err := readBound(ctx, store, key)
+		if err != nil || stored.Compare(committed) >= 0 {
+			return err
+		}
+		_, err = store.Put(ctx, key, data, objectstore.PutOptions{IfAbsent: etag == "", IfMatch: etag, HedgeAfter: witnessHedgeDelay})
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, objectstore.ErrPreconditionFailed) && !errors.Is(err, objectstore.ErrUnreadable) {
+			return fmt.Errorf("write %s: %w", key, err)
+		}
+	}
+	return failure.Errorf(failure.Unavailable, "%d writes of %s were torn or preempted", maxWitnessAttempts, key)
+}
+
+// storeSettingsBound precedes the write of the witness of committed.
+func storeSettingsBound(ctx context.Context, store objectstore.Store, committed *Versioned) error {
+	key := committed.witness.settingsBoundKey
+	if key == "" || committed.Manifest.IsExpired() || key == getSettingsBoundKey(committed.Manifest) {
+		return nil
+	}
+	return raiseBound(ctx, store, key, committed.GetVersion())
+}
+
+// StoreLoadBound records the version of committed, which must be witnessed: an earlier release may restart revisions.
+func StoreLoadBound(ctx context.Context, store objectstore.Store, committed *Versioned) error {
+	return raiseBound(ctx, store, getLoadBoundKey(committed.Manifest.Tenant), committed.GetVersion())
+}
+
+// CheckVersionBounds returns damage if a bound shows that the store has rolled current back together with its witness.
+func CheckVersionBounds(ctx context.Context, store objectstore.Store, current *Versioned) error {
+	id, version := current.Manifest.Tenant, current.GetVersion()
+	return checkWithLoadBound(ctx, store, id, version, func() error {
+		return checkBound(ctx, store, id, getSettingsBoundKey(current.Manifest), version)
+	})
+}
+
+// checkWithLoadBound runs check, and meanwhile compares version with the load bound of id.
+func checkWithLoadBound(ctx context.Context, store objectstore.Store, id chain.TenantID, version manifest.Version, check func() error) error {
+	waitForBound := parallel.Start(func() (struct{}, error) {
+		return struct{}{}, checkBound(ctx, store, id, getLoadBoundKey(id), version)
+	})
+	err := check()
+	_, boundErr := waitForBound()
+	return cmp.Or(err, boundErr)
+}
+
+// checkBound returns damage if the bound at key exceeds both version and that of the stored manifest of id.
+func checkBound(ctx context.Context, store objectstore.Store, id chain.TenantID, key string, version manifest.Version) error {
+	bound, _, err := readBound(ctx, store, key)
+	if err != nil || bound.Compare(version) <= 0 {
+		return err
+	}
+	stored, err := ReadManifest(ctx, store, id) // The change may have followed the read of version.
+	if err != nil {
+		return err
+	}
+	if err := stored.CheckNotBefore(bound); err != nil {
+		return fmt.Errorf("%w, as %s shows; put the newest version of both copies back, "+
+			"or accept this one: delete the objects in %s", err, key, GetBoundPrefix(id))
+	}
+	return nil
+}
