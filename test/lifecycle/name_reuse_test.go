@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -163,13 +164,17 @@ func (f *fixture) interruptCreation() {
 func (f *fixture) countTenantsAfterNameReuse() int {
 	f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
 	f.requireSuccess(f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
+	return len(f.listTenantsAfterRestarts())
+}
+
+func (f *fixture) listTenantsAfterRestarts() []adminapi.TenantEntry {
 	for _, machine := range f.Machines {
 		f.takeDown(machine)()
 		time.Sleep(10 * time.Second)
 	}
 	tenants, err := f.admin.ListTenants(f.ctx, true)
 	require.NoError(f.t, err)
-	return len(tenants)
+	return tenants
 }
 
 func TestInterruptedCreationIsNotListedAfterItsNameIsReused(t *testing.T) {
@@ -179,25 +184,55 @@ func TestInterruptedCreationIsNotListedAfterItsNameIsReused(t *testing.T) {
 	})
 }
 
+func (f *fixture) interruptCreationOfFormat3() {
+	f.interruptCreation()
+	restart := f.takeDown(f.FindMachine(f.readManifest().Owner.Stream.Node))
+	store, err := f.OpenStore(f.ctx)
+	require.NoError(f.t, err)
+	current, err := catalog.HealManifest(f.ctx, store, f.id)
+	require.NoError(f.t, err)
+	require.True(f.t, current.Manifest.IsCreationAborted)
+	next := current.Manifest.Clone()
+	next.IsCreationAborted = false // Format 3 lacks the field.
+	f.requireSuccess(catalog.SwapManifest(f.ctx, store, current, next))
+	restart()
+	time.Sleep(10 * time.Second)
+}
+
 func TestInterruptedCreationOfFormat3IsNotListedAfterItsNameIsReused(t *testing.T) {
 	runScenario(t, func(f *fixture) {
-		f.interruptCreation()
-		restart := f.takeDown(f.FindMachine(f.readManifest().Owner.Stream.Node))
-		store, err := f.OpenStore(f.ctx)
-		require.NoError(f.t, err)
-		current, err := catalog.HealManifest(f.ctx, store, f.id)
-		require.NoError(f.t, err)
-		require.True(f.t, current.Manifest.IsCreationAborted)
-		next := current.Manifest.Clone()
-		next.IsCreationAborted = false // Format 3 lacks the field.
-		f.requireSuccess(catalog.SwapManifest(f.ctx, store, current, next))
-		restart()
-		time.Sleep(10 * time.Second)
+		f.interruptCreationOfFormat3()
+		require.Equal(f.t, 2, f.countTenantsAfterNameReuse())
+	})
+}
 
+// listAfterLossOfFormerRecords reuses the name, and loses the record of its holder, as that holder's expiry does.
+func (f *fixture) listAfterLossOfFormerRecords() (ids []chain.TenantID) {
+	f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+	f.requireSuccess(f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
+	f.deleteObjectsIn("names/" + name + "/former-")
+	for _, tenant := range f.listTenantsAfterRestarts() {
+		ids = append(ids, tenant.ID)
+	}
+	return ids
+}
+
+func TestFormerHolderWithoutACommitIsListedAfterTheLossOfItsRecord(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		holder, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+		require.NoError(f.t, err)
+		require.Contains(f.t, f.listAfterLossOfFormerRecords(), holder.ID)
+	})
+}
+
+func TestInterruptedCreationOfFormat3IsNotListedWithoutARecordOfItsRival(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.interruptCreationOfFormat3()
+		f.applyRetentions("1min") // No owner rewrites the record of this rival.
 		var violation error
-		if count := f.countTenantsAfterNameReuse(); count != 2 {
-			violation = fmt.Errorf("the listing has %d tenants, expected 2", count)
+		if slices.Contains(f.listAfterLossOfFormerRecords(), f.id) {
+			violation = fmt.Errorf("the listing has the interrupted creation %s", f.id)
 		}
-		knownbug.ExpectFailure(f.t, "n1871", "the listing has 3 tenants", violation)
+		knownbug.ExpectFailure(f.t, "n1871", "the listing has the interrupted creation", violation)
 	})
 }

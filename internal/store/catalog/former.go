@@ -88,7 +88,30 @@ func showsEarlierHolder(
 	}
 	// The winner of a race for the name was created before the loser was deleted.
 	successor, err := ReadManifest(ctx, store, bound)
-	return err == nil && successor.Manifest.CreatedAt >= deleted.DeletedAt, err
+	if err != nil || successor.Manifest.CreatedAt < deleted.DeletedAt {
+		return false, err
+	}
+	if hasOwnCommit := deleted.Compacted.Time > deleted.CreatedAt; hasOwnCommit {
+		return true, nil
+	}
+	hasRival, err := hasConcurrentHolder(ctx, store, deleted)
+	return err == nil && !hasRival, err
+}
+
+// hasConcurrentHolder reports whether a former tenant of the name of deleted was live at the same time.
+// That shows a lost race for the name, which a manifest before format 4 does not record.
+func hasConcurrentHolder(ctx context.Context, store objectstore.Store, deleted *manifest.Manifest) (bool, error) {
+	var ids []chain.TenantID
+	for listed, err := range scanNames(ctx, store, formatFormerPrefix(deleted.Name), "") {
+		if err != nil {
+			return false, err
+		}
+		ids = append(ids, listed.listFormerIDs()...)
+	}
+	holders, err := readManifests(ctx, store, ids)
+	return slices.ContainsFunc(holders, func(holder *manifest.Manifest) bool {
+		return holder.Tenant != deleted.Tenant && holder.CreatedAt < deleted.DeletedAt && deleted.CreatedAt < holder.DeletedAt
+	}), err
 }
 
 // RemoveFormerTenant follows the expiry of the tenant id.
