@@ -59,9 +59,11 @@ type PlannerOptions struct {
 type Planner struct {
 	options PlannerOptions
 
-	mutex  sync.Mutex
-	states []jobState
-	timer  *time.Timer
+	mutex    sync.Mutex
+	lastRuns []chain.Time
+	// unsettled has the jobs that are active, requested or failing. It is nil if there is none, to keep an idle tenant small.
+	unsettled map[Kind]jobState
+	timer     *time.Timer
 	// timerDeadline is zero while the timer is not armed.
 	timerDeadline time.Time
 	// cancels has the running jobs. It is nil if there is none, to keep an idle tenant small.
@@ -79,10 +81,10 @@ type jobState struct {
 
 // NewPlanner returns a Planner that runs nothing before its first Wake.
 func NewPlanner(options PlannerOptions) *Planner {
-	planner := &Planner{options: options, states: make([]jobState, len(options.DefineJobs()))}
+	planner := &Planner{options: options, lastRuns: make([]chain.Time, len(options.DefineJobs()))}
 	now := options.Clock.Now()
-	for kind := range planner.states {
-		planner.states[kind].lastRun = now
+	for kind := range planner.lastRuns {
+		planner.lastRuns[kind] = now
 	}
 	return planner
 }
@@ -141,13 +143,30 @@ func (p *Planner) StopTimer() {
 func (p *Planner) updateState(kind Kind, update func(*jobState)) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	update(&p.states[kind])
+	state := p.getStateLocked(kind)
+	update(&state)
+	if p.lastRuns[kind], state.lastRun = state.lastRun, 0; state == (jobState{}) {
+		if delete(p.unsettled, kind); len(p.unsettled) == 0 {
+			p.unsettled = nil
+		}
+		return
+	}
+	if p.unsettled == nil {
+		p.unsettled = map[Kind]jobState{}
+	}
+	p.unsettled[kind] = state
 }
 
 func (p *Planner) getState(kind Kind) jobState {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.states[kind]
+	return p.getStateLocked(kind)
+}
+
+func (p *Planner) getStateLocked(kind Kind) jobState {
+	state := p.unsettled[kind]
+	state.lastRun = p.lastRuns[kind]
+	return state
 }
 
 // submitDueJobs also arms the timer for the next job.
@@ -181,12 +200,14 @@ func (p *Planner) limitRecordedTimes() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := p.options.Clock.Now()
-	for kind := range p.states {
-		state := &p.states[kind]
-		if state.lastRun > now.Add(clock.Resolution) {
-			state.lastRun = now
+	for kind, lastRun := range p.lastRuns {
+		if lastRun > now.Add(clock.Resolution) {
+			p.lastRuns[kind] = now
 		}
+	}
+	for kind, state := range p.unsettled {
 		state.retryAt = min(state.retryAt, now.Add(maxRetryDelay))
+		p.unsettled[kind] = state
 	}
 }
 
