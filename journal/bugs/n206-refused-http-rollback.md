@@ -29,7 +29,7 @@ Cost: one call from the owner to the previous entry node, if a transaction chang
 
 **Third fix, for failures that a node saw and then dropped:** A failure with an invalid token was logged under no sender, so 32,768 later ones evicted it without a trace. Reports beyond 50 a second were dropped, and so was one that did not reach the owner. Both bounds existed because a node could not tell a real baton from a forged one.
 
-A transaction's baton now has its sender, signed with the token keys for its id and tenant (`hrana/baton_signature.go`). A failure with such a baton is logged under that sender, so its eviction stops that sender's transactions. It is always reported; the rate limits only the refreshing of the route. If the report fails and the body was read whole, the answer has a marked baton, whatever the refusal was.
+A transaction's baton now has its sender, signed with the token keys for its id and tenant (`hrana/baton_signature.go`). A failure with such a baton is logged under that sender, so its eviction stops that sender's transactions. It is always reported, as is one without a baton whose token is the admin's or the tenant's; the rate limits only the refreshing of the route. If the report fails and the body was read whole, the answer has a marked baton, whatever the refusal was.
 
 Rejected: a Bloom filter of evicted keys, whose false positives would let a stranger's requests stop any long transaction.
 
@@ -45,6 +45,6 @@ Cost: an HMAC for each response inside a transaction, and 22 more characters in 
 | Is refused unread by a node of an earlier release | The same mixed cluster | That node keeps no record, and refusing would end transactions throughout an upgrade (V2) |
 | Has another token, and is refused before its baton arrives | A stranger's request with that token | Each has seen the same; refusing would let anyone end transactions (K19) |
 
-Two limits are a choice rather than a necessity. A third node's report of a request without a readable baton is still limited to 50 a second for each tenant, since a tenant's own token can cause any number. And a body above `max_request_bytes` is not read to its end for a marked baton.
+One part of the third row is a choice rather than a necessity: a body above `max_request_bytes` is not read to its end for a marked baton.
 
 **Test:** `failed_requests_test.go`, `refused_end_test.go` and `unread_end_test.go` in `internal/server/api`, `refused_body_test.go` and `baton_signature_test.go` in `internal/server/hrana`, and `lost_end_test.go` in `test/clients`, with the Rust, Go and JavaScript drivers. `TestWriteSurvivesARollbackThatReachesNoNode` is expected to fail, and shows both runs.

@@ -93,7 +93,14 @@ func (h *Handler) reportFailure(c *call, failed hrana.Failure, refusal error) {
 	} else if failed.Sender == 0 {
 		sender = c.getScope() // The refusal preceded the check of what may be the admin token.
 	}
-	if failed.Key.Connection != 0 || catalog.ValidateName(name) != nil || !h.failureReports.allowRequest(sender) {
+	if failed.Key.Connection != 0 || catalog.ValidateName(name) != nil {
+		return
+	}
+	if !h.failureReports.allowRequest(sender) {
+		// No signature shows whether a request without a baton belongs to a transaction.
+		if failed.Key.Baton == 0 && (c.identity.Admin || h.hasTokenForTenant(c)) {
+			h.sendFailureReport(name, failed, false)
+		}
 		return
 	}
 	sendReport := func() { h.sendFailureReport(name, failed, true) }
@@ -104,10 +111,15 @@ func (h *Handler) reportFailure(c *call, failed hrana.Failure, refusal error) {
 	var report sync.WaitGroup
 	report.Go(sendReport)
 	contextutil.Sleep(c.getContext(), refusedTokenDelay)
-	// A token that was issued for name already shows that the tenant has existed.
-	if identity, err := h.authenticator.ParseToken(c.token); err == nil && identity.TenantName == name {
+	if h.hasTokenForTenant(c) {
 		report.Wait()
 	}
+}
+
+// hasTokenForTenant reports whether the token of c was issued for its tenant's name, and so shows that the tenant has existed.
+func (h *Handler) hasTokenForTenant(c *call) bool {
+	identity, err := h.authenticator.ParseToken(c.token)
+	return err == nil && identity.TenantName == c.tenantName
 }
 
 // reportSignedFailure is reportFailure for a signed baton, which shows that the tenant has existed.

@@ -83,11 +83,15 @@ func TestWriteSurvivesARollbackWithAnInvalidTokenDuringAnOverflow(t *testing.T) 
 }
 
 func TestRefusedRollbackIsReportedBeyondTheRateOfReports(t *testing.T) {
-	for _, name := range []string{"invalid token", "too large", "truncated"} {
+	for _, name := range []string{"invalid token", "too large", "truncated", "truncated baton", "100 Continue"} {
 		t.Run(name, func(t *testing.T) {
 			nodes, stream := openSpreadTransaction(t)
 			nodes[2].handler.failureReports = newRateTable[scope](0, 0)
-			failuresAfterTheBaton[name](nodes[2], fmt.Sprintf(pipelineFormat, stream.baton, "ROLLBACK"))
+			failRequest, found := failuresAfterTheBaton[name]
+			if !found {
+				failRequest = failuresBeforeTheBaton[name]
+			}
+			failRequest(nodes[2], fmt.Sprintf(pipelineFormat, stream.baton, "ROLLBACK"))
 			if code := stream.executeSQL(laterInsert); name == "invalid token" {
 				require.Empty(t, code)
 				require.Equal(t, "later", nodes[0].readCommittedValues())
