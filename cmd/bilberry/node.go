@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -39,14 +40,28 @@ func newNodeCommand() *cobra.Command {
 			}
 			handler := slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: settings.LogLevel})
 			slog.SetDefault(slog.New(handler).With("node", settings.NodeID))
+			repeatedStop, stopWatching := watchRepeatedSignal(command.Context())
+			defer stopWatching()
 			machine := resource.Capacities{}.ApplyDefaults()
 			go resource.LimitRuntimeMemory(command.Context(), machine.MemoryBytes, engine.GetMappedHeapBytes)
 			go resource.AdjustProcessors(command.Context(), machine.CPUs, engine.CountUnyieldingStatements, runtime.GOMAXPROCS)
-			return node.Run(command.Context(), settings, getVersion(), node.Environment{Capacities: machine})
+			return node.Run(command.Context(), settings, getVersion(), node.Environment{Capacities: machine, RepeatedStop: repeatedStop})
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", "", "YAML `FILE` with the node's settings")
 	command.Flags().StringArrayVar(&overrides, "set", nil, "override one setting, as `KEY=VALUE`")
 	command.AddCommand(newNodeSubcommands()...)
 	return command
+}
+
+// watchRepeatedSignal returns a channel that the first SIGINT or SIGTERM after the end of ctx closes.
+func watchRepeatedSignal(ctx context.Context) (_ <-chan struct{}, stop func()) {
+	watching, stop := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() {
+		defer stop()
+		signaled, stopSignals := signal.NotifyContext(watching, os.Interrupt, syscall.SIGTERM)
+		defer stopSignals()
+		<-signaled.Done()
+	})
+	return watching.Done(), stop
 }

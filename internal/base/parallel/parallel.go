@@ -5,6 +5,8 @@ import (
 	"context"
 	"iter"
 	"sync"
+
+	"bilberry.dev/bilberry/internal/base/progress"
 )
 
 // Throttle admits one unit of background work on byteCount uncompressed bytes.
@@ -23,7 +25,11 @@ func RunThrottled(ctx context.Context, throttle Throttle, byteCount int, work fu
 		}
 		defer release()
 	}
-	return work()
+	if err := work(); err != nil {
+		return err
+	}
+	progress.RecordWork(ctx)
+	return nil
 }
 
 // Window bounds the inputs of Map that were started and not yet yielded.
@@ -81,7 +87,9 @@ func Map[In, Out any](ctx context.Context, inputs iter.Seq2[In, error], window W
 			queue, queueWeight = append(queue, next), queueWeight+next.weight
 			running.Go(func() {
 				defer close(next.done)
-				next.output, next.err = transform(ctx, input)
+				if next.output, next.err = transform(ctx, input); next.err == nil {
+					progress.RecordWork(ctx)
+				}
 			})
 		}
 		drainTo(0)

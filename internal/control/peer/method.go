@@ -34,7 +34,7 @@ func (m Method[Request, Response]) callRepeatable(
 	}
 	// This makes the transport retry when a pooled connection turns out to be closed.
 	httpRequest.Header["Idempotency-Key"] = nil
-	if progress.HasStallTimeout(ctx) {
+	if progress.IsSubscribed(ctx) {
 		httpRequest = subscribeToProgress(httpRequest)
 	}
 	response, err := send(httpRequest)

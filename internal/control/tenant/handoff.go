@@ -95,7 +95,7 @@ func (h *handoff) copyToTarget(ctx context.Context) (lifecycle.Event, error) {
 		isCovered = isCovered && h.coverLog(ctx, coverTimeout)
 		copied, _ := tenant.getBackup().StoredHead()
 		startTime := time.Now()
-		h.owner.Stream, err = cluster.Call(ctx, tenant.host.Membership, h.node, h.selectCopyMethod(ctx), tenant.id)
+		h.owner.Stream, err = cluster.Call(progress.WithSubscription(ctx), tenant.host.Membership, h.node, h.selectCopyMethod(ctx), tenant.id)
 		// On a slow store no round is short, so the rounds also end once another would not shorten the pause.
 		duration := time.Since(startTime)
 		hasConverged := duration.Seconds() > (1-minCatchUpGain)*previousDuration.Seconds()

@@ -59,6 +59,7 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.call.request.Body.Read(buffer)
 	_ = controller.SetReadDeadline(time.Time{})
 	r.byteCount += int64(byteCount)
+	r.call.recordTransfer(byteCount)
 	switch {
 	case r.byteCount > r.limit:
 		err = bodyError{newTooLargeError(r.limit)}

@@ -46,6 +46,8 @@ type Options struct {
 	Metrics Metrics
 	// Console, if not nil, serves /console/ and does its own authentication.
 	Console http.Handler
+	// Once RepeatedStop is closed, the progress of calls no longer extends WaitForRunningCalls.
+	RepeatedStop <-chan struct{}
 }
 
 // Metrics serves /metrics. A route is a name from a fixed set.
@@ -122,6 +124,7 @@ func (h *Handler) HandlePeers(server *peer.Server) {
 	forkMethod.Handle(server, h.forkForPeer)
 	redeemBatonMethod.Handle(server, h.redeemBatonForPeer)
 	queryPeriodMethod.Handle(server, h.answerPeriodQuery)
+	queryStallMethod.Handle(server, h.running.progress.answerStallQuery)
 	h.handleFailureCalls(server)
 	server.HandleMultiplexed(h.lifetime, h.hijacked.Admit)
 }

@@ -42,10 +42,11 @@ func (h *Handler) startOperation(c *call, work operationFunc) (*operation, error
 	if err != nil {
 		return nil, err
 	}
-	started, end := h.operations.addOperation(c), h.running.addOperation(c)
+	started := h.operations.addOperation(c)
+	ctx, end := h.running.addOperation(h.lifetime, c)
 	go func() {
 		defer end()
-		result, publicError := h.encodeOutcome(work(progress.WithFunc(h.lifetime, started.setProgress)))
+		result, publicError := h.encodeOutcome(work(progress.WithFunc(ctx, started.setProgress)))
 		reserved.release()
 		h.operations.finishOperation(started, result, publicError)
 	}()

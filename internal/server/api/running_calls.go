@@ -2,17 +2,19 @@ package api
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/task"
 )
 
 const (
 	// stopGracePeriod is added to query_timeout: a statement is ended forcibly 1 s after that, and its response follows.
 	stopGracePeriod = 2 * time.Second
-	// transferStopTimeout bounds how long a slow client can delay a stop. A stalled transfer ends after transferTimeout.
+	// transferStopTimeout is how long a stop waits while none of its calls makes progress.
 	transferStopTimeout = 5 * time.Minute
 	// resultPollDuration is the time that a client has to poll an operation that finished during a stop.
 	resultPollDuration = time.Second
@@ -22,36 +24,54 @@ const (
 var transferEndpoints = []string{"export", "download", "fork", "restore", "reset", "verify", "snapshot", "compact", "move"}
 
 // runningCalls holds the calls that began before the node was told to stop.
-type runningCalls struct{ transfers, others *task.Group }
+type runningCalls struct {
+	transfers, others *task.Group
+	progress          *callProgress
+}
 
 func newRunningCalls() runningCalls {
-	return runningCalls{task.NewGroup(context.Background()), task.NewGroup(context.Background())}
+	return runningCalls{task.NewGroup(context.Background()), task.NewGroup(context.Background()), new(callProgress)}
 }
 
 // addCall returns the function to call when c has ended.
 func (r runningCalls) addCall(c *call) (end func()) {
+	c.trackedContext, c.isAwaited, end = r.admitWork(c.getContext(), c)
+	return end
+}
+
+// admitWork adds work on behalf of c, which must run under the returned context.
+func (r runningCalls) admitWork(ctx context.Context, c *call) (_ context.Context, isAwaited bool, end func()) {
 	group := r.others
 	// query_timeout bounds each statement of a SQL request, but not their number.
 	if slices.Contains(transferEndpoints, c.endpoint.name) || c.isImport() || c.endpoint.body == hranaBody {
 		group = r.transfers
 	}
-	return addToGroup(group)
+	var entryNode string
+	if c.fromPeer {
+		entryNode = c.request.Header.Get(awaitedByHeader)
+	}
+	leaveGroup, isAdmitted := group.Admit()
+	isAwaited = isAdmitted || c.message != nil && c.message.IsAwaited()
+	ctx, endTracking := r.progress.trackWork(ctx, isAwaited, entryNode)
+	return ctx, isAwaited, func() {
+		if endTracking(); isAdmitted {
+			leaveGroup()
+		}
+	}
 }
 
-// addMessage is addCall for a WebSocket message, which may wait on its stream before it becomes a call.
-func (r runningCalls) addMessage() (end func()) { return addToGroup(r.transfers) }
-
-func addToGroup(group *task.Group) (end func()) {
-	if end, ok := group.Admit(); ok {
+// addMessage is addCall for a WebSocket message, which may wait on its stream before it becomes a call. It returns nil during a stop.
+func (r runningCalls) addMessage() (end func()) {
+	if end, ok := r.transfers.Admit(); ok {
 		return end
 	}
-	return func() {}
+	return nil
 }
 
-// addOperation is addCall for the operation that continues c after its response.
-func (r runningCalls) addOperation(c *call) (end func()) {
-	endCall := r.addCall(c)
-	return func() {
+// addOperation is addCall for the operation that continues c after its response, under the returned context.
+func (r runningCalls) addOperation(ctx context.Context, c *call) (_ context.Context, end func()) {
+	ctx, _, endCall := r.admitWork(ctx, c)
+	return ctx, func() {
 		if r.isStopping() {
 			time.AfterFunc(resultPollDuration, endCall)
 		} else {
@@ -68,8 +88,30 @@ func (h *Handler) WaitForRunningCalls(ctx context.Context) {
 	timeout := h.options.Config.QueryTimeout + stopGracePeriod
 	var waits sync.WaitGroup
 	waits.Go(func() { closeGroup(ctx, h.running.others, timeout) })
-	waits.Go(func() { closeGroup(ctx, h.running.transfers, max(timeout, transferStopTimeout)) })
+	waits.Go(func() { h.closeTransfers(ctx, max(timeout, transferStopTimeout)) })
 	waits.Wait()
+}
+
+// closeTransfers is closeGroup with a timeout that restarts whenever an awaited call makes progress.
+func (h *Handler) closeTransfers(ctx context.Context, stallTimeout time.Duration) {
+	ctx, finish := context.WithCancel(ctx)
+	go func() {
+		defer finish()
+		h.running.transfers.Close()
+	}()
+	for contextutil.Sleep(ctx, stallTimeout); ctx.Err() == nil; {
+		remaining := stallTimeout - h.measureStall(ctx)
+		if remaining <= 0 {
+			return
+		}
+		slog.Info("the stop waits for requests that make progress; a second signal interrupts them")
+		select {
+		case <-ctx.Done():
+		case <-time.After(remaining):
+		case <-h.options.RepeatedStop:
+			return
+		}
+	}
 }
 
 // closeGroup is group.Close, but returns after timeout or the end of ctx.

@@ -2,10 +2,10 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func TestStopWaitsForCallsThatTheQueryTimeoutDoesNotBound(t *testing.T) {
@@ -74,17 +73,48 @@ func TestStopWaitsForTheQueuedMessagesOfASocket(t *testing.T) {
 	require.Equal(t, initialTxid+10, fixture.Store.Position().Txid)
 }
 
-func TestStopWaitsForAnExportOfSixMinutes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		h := &Handler{running: newRunningCalls()}
-		end := h.running.addCall(newCall(nil, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), &endpoint{name: "export"}))
-		startTime, timer := time.Now(), time.AfterFunc(6*time.Minute, end)
-		h.WaitForRunningCalls(t.Context())
-		var violation error
-		if timer.Stop() {
-			end()
-			violation = fmt.Errorf("the stop interrupts the export after %s", time.Since(startTime))
-		}
-		knownbug.ExpectFailure(t, "n1654", "interrupts the export after 5m0s", violation)
-	})
+func TestStopWaitsForAnExportOnlyWhileItMakesProgress(t *testing.T) {
+	const writeInterval, writeCount = 30 * time.Second, 40
+	for name, testCase := range map[string]struct {
+		writeBytes                      int
+		stalls, isLater, isStopRepeated bool
+		expected                        time.Duration
+	}{
+		"finishing":       {writeBytes: progressUnitBytes / 2, expected: writeCount * writeInterval},
+		"stalling":        {writeBytes: progressUnitBytes, stalls: true, expected: writeCount*writeInterval + transferStopTimeout},
+		"single bytes":    {writeBytes: 1, expected: transferStopTimeout},
+		"of a later call": {writeBytes: progressUnitBytes, stalls: true, isLater: true, expected: transferStopTimeout},
+		"signal repeated": {writeBytes: progressUnitBytes, isStopRepeated: true, expected: 7 * time.Minute},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			repeatedStop := make(chan struct{})
+			h := &Handler{running: newRunningCalls(), options: Options{RepeatedStop: repeatedStop}}
+			beginExport := func() (*call, func()) {
+				c := newCall(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), &endpoint{name: "export"})
+				end := sync.OnceFunc(h.running.addCall(c))
+				t.Cleanup(end)
+				return c, end
+			}
+			if testCase.isStopRepeated {
+				time.AfterFunc(testCase.expected, func() { close(repeatedStop) })
+			}
+			export, end := beginExport()
+			stopDuration, startTime := make(chan time.Duration, 1), time.Now()
+			go func() {
+				h.WaitForRunningCalls(t.Context())
+				stopDuration <- time.Since(startTime)
+			}()
+			if synctest.Wait(); testCase.isLater {
+				export, _ = beginExport()
+			}
+			for range writeCount {
+				time.Sleep(writeInterval)
+				require.NoError(t, getError(export.writer.Write(make([]byte, testCase.writeBytes))))
+			}
+			if !testCase.stalls {
+				end()
+			}
+			require.Equal(t, testCase.expected, <-stopDuration, name)
+		})
+	}
 }

@@ -37,7 +37,7 @@ type SocketOptions struct {
 	StallTimeout time.Duration
 	// When Stopping ends, the socket answers the messages that it has read, and closes.
 	Stopping context.Context
-	// BeginMessage, if not nil, is called when a message is queued on its stream, and end when it is answered.
+	// BeginMessage, if not nil, is called when a message is queued on its stream, and end, unless nil, when it is answered.
 	BeginMessage func() (end func())
 }
 

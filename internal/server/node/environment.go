@@ -25,6 +25,8 @@ type Environment struct {
 	StoreTransport http.RoundTripper
 	// Capacities sizes the resource account. Disk space is measured through FS.
 	Capacities resource.Capacities
+	// RepeatedStop, if not nil, is closed when the node is told to stop a second time. See api.Options.
+	RepeatedStop <-chan struct{}
 }
 
 func (e Environment) applyDefaults() Environment {

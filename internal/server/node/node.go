@@ -69,6 +69,7 @@ type node struct {
 	blockedLogs  *blockedLogs
 	storeCheck   storeCheck
 	faults       faultMonitor
+	repeatedStop <-chan struct{}
 	// storeTransport is that of the Environment.
 	storeTransport http.RoundTripper
 
@@ -144,7 +145,7 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	}
 	n := &node{
 		config: settings, version: version, files: environment.FS, startedAt: time.Now(),
-		clock: clock.NewBounded(environment.Clock), machineClock: environment.Clock,
+		clock: clock.NewBounded(environment.Clock), machineClock: environment.Clock, repeatedStop: environment.RepeatedStop,
 		resources: newAccount(settings, environment), storeTransport: environment.StoreTransport,
 	}
 	n.scheduler = timeslice.NewScheduler(int(n.resources.Machine.CPUs), n.resources.CPU)
@@ -240,17 +241,18 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	var publicHandler *api.Handler
 	serveAPI := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { publicHandler.ServeHTTP(writer, request) })
 	publicHandler = api.NewHandler(api.Options{
-		FS:          n.files,
-		Backend:     backend{n},
-		Clock:       n.clock.Now,
-		ExpiryClock: n.clock.GetExpiryTime,
-		Config:      n.config,
-		Resources:   n.resources,
-		Scheduler:   n.scheduler,
-		Membership:  n.membership,
-		BucketKey:   n.store.BucketKey,
-		Metrics:     metrics.NewExporter(n.collectMetrics),
-		Console:     console.NewHandler(console.Options{API: serveAPI, AdminToken: n.config.AdminToken, ClusterSecret: n.config.ClusterSecret}),
+		FS:           n.files,
+		Backend:      backend{n},
+		Clock:        n.clock.Now,
+		ExpiryClock:  n.clock.GetExpiryTime,
+		Config:       n.config,
+		Resources:    n.resources,
+		Scheduler:    n.scheduler,
+		RepeatedStop: n.repeatedStop,
+		Membership:   n.membership,
+		BucketKey:    n.store.BucketKey,
+		Metrics:      metrics.NewExporter(n.collectMetrics),
+		Console:      console.NewHandler(console.Options{API: serveAPI, AdminToken: n.config.AdminToken, ClusterSecret: n.config.ClusterSecret}),
 	})
 	defer publicHandler.Close()
 	closer := &connectionCloser{Handler: n.addPeerRoutes(publicHandler)}

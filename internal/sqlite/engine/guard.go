@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/base/resource"
 )
 
@@ -42,6 +43,8 @@ func (s *Session) runGuarded(requestContext context.Context, effect Effect, acti
 		}
 		if s.updateState(err); err != nil {
 			s.failure.recordError(err, effect, wasOpen, s.transaction.isOpen)
+		} else {
+			progress.RecordWork(requestContext)
 		}
 	}()
 	return s.settleStatement(requestContext, effect, s.runWatched(ctx, action))
