@@ -23,7 +23,9 @@ import (
 	"bilberry.dev/bilberry/internal/backup/resources"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
 )
 
 // Service runs the backup jobs of one node incarnation.
@@ -90,14 +92,24 @@ func (s *Service) Run(ctx context.Context) error {
 	return nil
 }
 
-// NotifyTimeRecordStored is the time recorder's OnStored callback. It does not block.
-func (s *Service) NotifyTimeRecordStored(id chain.TenantID) {
+// NotifyTimeRecordStored is the time recorder's OnStored callback. It returns only an error that a repetition can end.
+func (s *Service) NotifyTimeRecordStored(ctx context.Context, id chain.TenantID, ranges []clock.UncertainRange) error {
 	s.mutex.Lock()
 	tenant := s.tenants[id]
 	s.mutex.Unlock()
-	if tenant != nil {
-		tenant.planner.Request(jobCopyTimeRecord)
+	if tenant == nil {
+		return nil
 	}
+	taskCtx, end, ok := tenant.tasks.Begin(ctx)
+	if !ok {
+		return nil
+	}
+	defer end()
+	if err := tenant.verifier.Healer.CopyRanges(taskCtx, ranges); failure.CodeOf(err) == failure.Unavailable {
+		return err
+	}
+	tenant.planner.Request(jobCopyTimeRecord)
+	return nil
 }
 
 // NotifyPublished is the stream writer's OnPublished callback. It does not block.

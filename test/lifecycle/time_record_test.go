@@ -2,6 +2,9 @@ package lifecycle_test
 
 import (
 	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -9,10 +12,12 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/store/timerecord"
 	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
 func TestDestroyedTimeRecordStillRefusesItsTimestamps(t *testing.T) {
@@ -93,9 +98,46 @@ func TestLossOfATimeRecordBeforeItsCopyInTheManifestSelectsNoOtherCommit(t *test
 		l.pauseMachines(20 * time.Second)
 		l.commitWithoutSync()
 		time.Sleep(time.Minute)
-		require.NoError(l.t, l.findWrongAnswer(l.samples[1]))
-		l.deleteTimeRecord()
-		knownbug.ExpectFailure(l.t, "e609", `selects txid \d+, expected`, l.findWrongAnswer(l.samples[1]))
+		l.deleteObjectsIn(timerecord.GetKey(l.id))
+		l.deleteObjectsIn(timerecord.GetWitnessKey(l.id))
+		inPause := chain.AtTime(l.samples[1].trueTime)
+		_, err := l.restorePoint(inPause)
+		l.requireCode(failure.NotBackedUp, err)
+
+		l.refuseUploads()
+		l.requireSuccess(l.admin.SyncTenant(l.ctx, name))
+		_, err = l.restorePoint(inPause)
+		l.requireCode(failure.TimestampUncertain, err)
+	})
+}
+
+func TestSealFollowsTheCopyOfItsRangesInTheManifest(t *testing.T) {
+	runTimeline(t, 1, func(l *timeline) {
+		l.commitWithUnwritableKeys(timerecord.GetKey(l.id))
+		var hasCopyAtSeal atomic.Bool
+		l.restartAllNodes(func() {
+			l.refuseUploads()
+			checkManifest := sync.OnceFunc(func() { hasCopyAtSeal.Store(len(l.readManifest().UncertainTimes) > 0) })
+			l.hook.Store(new(storeHook(func(_ *cluster.Machine, method, key string) {
+				if method == "PUT" && strings.Contains(key, "/packs/") {
+					checkManifest()
+				}
+			})))
+		})
+		require.True(l.t, hasCopyAtSeal.Load())
+	})
+}
+
+func TestLossOfATimeRecordThatASealerCouldNotCopySelectsNoOtherCommit(t *testing.T) {
+	runTimeline(t, 1, func(l *timeline) {
+		l.commitWithUnwritableKeys(catalog.ManifestKey(l.id))
+		inPause := timeSample{chain.Now(), l.samples[1].txid}
+		l.restartAllNodes(func() {})
+		time.Sleep(time.Minute)
+		require.NoError(l.t, l.findWrongAnswer(inPause))
+		l.deleteObjectsIn(timerecord.GetKey(l.id))
+		l.deleteObjectsIn(timerecord.GetWitnessKey(l.id))
+		knownbug.ExpectFailure(l.t, "e609", `selects txid \d+, expected`, l.findWrongAnswer(inPause))
 		l.refuseUploads()
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/timerecord"
 	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
@@ -63,6 +64,29 @@ func TestUnwritableTimeRegisterStopsNoRecovery(t *testing.T) {
 func TestUnwritableTimeRegisterAndWitnessStopNoRecovery(t *testing.T) {
 	runTimeline(t, 1, func(l *timeline) {
 		l.commitWithUnwritableKeys(timerecord.GetKey(l.id), timerecord.GetWitnessKey(l.id))
+		inPause := chain.AtTime(chain.Now())
+		l.owner.Kill()
+		time.Sleep(2 * time.Minute)
+		l.requireNeighborBackup()
+		_, err := l.restorePoint(inPause)
+		l.requireCode(failure.TimestampUncertain, err)
+		l.refuseUploads()
+	})
+}
+
+func TestUnwritableManifestDuringAClockFaultStopsNoOtherBackup(t *testing.T) {
+	runTimeline(t, 1, func(l *timeline) {
+		l.commitWithUnwritableKeys(catalog.ManifestKey(l.id))
+		l.requireNeighborBackup()
+		l.restartAllNodes(func() {})
+		l.requireNeighborBackup()
+		l.refuseUploads()
+	})
+}
+
+func TestUnwritableTimeRecordAndManifestStopNoRecovery(t *testing.T) {
+	runTimeline(t, 1, func(l *timeline) {
+		l.commitWithUnwritableKeys(timerecord.GetKey(l.id), timerecord.GetWitnessKey(l.id), catalog.ManifestKey(l.id))
 		l.owner.Kill()
 		time.Sleep(2 * time.Minute)
 		_, err := l.admin.ExecuteSQL(l.ctx, neighbor, "SELECT 1")

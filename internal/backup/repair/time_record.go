@@ -18,7 +18,7 @@ import (
 func (h *RecordHealer) healTimeRecord(ctx context.Context, healed verify.Findings) error {
 	ranges, damage, err := timerecord.HealRecord(ctx, h.Tenant.Store, h.Tenant.ID, h.Committer.Manifest().UncertainTimes...)
 	if err == nil {
-		err = h.copyRanges(ctx, ranges)
+		err = h.CopyRanges(ctx, ranges)
 	}
 	return errors.Join(healed.AddDamage(damage), err)
 }
@@ -36,10 +36,11 @@ func (h *RecordHealer) CopyTimeRecord(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	return h.copyRanges(ctx, ranges)
+	return h.CopyRanges(ctx, ranges)
 }
 
-func (h *RecordHealer) copyRanges(ctx context.Context, ranges []clock.UncertainRange) error {
+// CopyRanges adds the retained ones of ranges to the tenant's manifest.
+func (h *RecordHealer) CopyRanges(ctx context.Context, ranges []clock.UncertainRange) error {
 	current := h.Committer.Manifest()
 	if !h.FormatGate.Allows(formatgate.TimeCopyFormat) || timerecord.AreCovered(current.UncertainTimes, omitExpiredRanges(ranges, current)) {
 		return nil

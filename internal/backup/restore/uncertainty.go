@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,6 +9,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/timerecord"
 )
 
@@ -63,15 +66,31 @@ func (v *view) refineExpiry(ctx context.Context, point chain.Point, err error) e
 // readRanges returns the uncertain ranges that affect limit. A range is stored before the pack that
 // closes its times, so the record is read after the stream.
 func (v *view) readRanges(ctx context.Context, record chain.TenantID, limit chain.Time) ([]clock.UncertainRange, error) {
-	var copied []clock.UncertainRange
-	if record == v.manifest.Tenant {
-		copied = v.manifest.UncertainTimes
-	}
-	ranges, err := timerecord.ReadRanges(ctx, v.store, record, copied...)
-	if err != nil {
+	waitForCopy := parallel.Start(func() ([]clock.UncertainRange, error) { return v.readCopiedRanges(ctx, record) })
+	ranges, err := timerecord.ReadRanges(ctx, v.store, record)
+	copied, copyErr := waitForCopy()
+	if err = cmp.Or(err, copyErr); err != nil {
 		return nil, fmt.Errorf("read the uncertain commit times: %w", err)
 	}
-	return slices.DeleteFunc(ranges, func(r clock.UncertainRange) bool { return !r.Affects(limit) }), nil
+	return slices.DeleteFunc(timerecord.MergeCopies(copied, ranges), func(r clock.UncertainRange) bool { return !r.Affects(limit) }), nil
+}
+
+// readCopiedRanges returns the manifest's copy of record. A sealer may have added
+// ranges to that alone since v's manifest was read, but not since an owner has loaded it.
+func (v *view) readCopiedRanges(ctx context.Context, record chain.TenantID) ([]clock.UncertainRange, error) {
+	if record != v.manifest.Tenant {
+		return nil, nil
+	}
+	if v.ownerTail != nil {
+		return v.manifest.UncertainTimes, nil
+	}
+	stored, err := catalog.ReadManifest(ctx, v.store, record)
+	if failure.IsDamage(err) {
+		return v.manifest.UncertainTimes, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return timerecord.MergeCopies(v.manifest.UncertainTimes, stored.Manifest.UncertainTimes), nil
 }
 
 // findCandidates widens resolved, the answer by commit time, by every commit that ranges can move across limit.

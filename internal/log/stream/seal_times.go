@@ -37,6 +37,12 @@ func (s sealer) storeUncertainTimes(
 			}
 		}
 	}
+	recovered.Log = &timerecord.RecoveringLog{Stream: s.id, IsUnsealed: s.isUnsealed}
 	s.TimeRecorder.StoreRecovered(ctx, recovered)
 	return ctx.Err()
+}
+
+func (s sealer) isUnsealed(ctx context.Context) bool {
+	index, err := ReadIndex(ctx, s.store, s.id)
+	return err == nil && !index.IsSealed(s.epoch)
 }

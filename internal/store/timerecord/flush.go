@@ -202,8 +202,8 @@ func (r *Recorder) runWrite(ctx context.Context, record unstoredRecord) {
 	for err != nil && !failsEveryReader(err) && contextutil.Sleep(ctx, outageRetryDelay) {
 		err = r.attemptWrite(ctx, record)
 	}
-	if notify := r.OnStored.Load(); err == nil && notify != nil {
-		(*notify)(times.id)
+	if err == nil {
+		err = r.waitForOwnerCopy(ctx, record)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -217,6 +217,23 @@ func (r *Recorder) runWrite(ctx context.Context, record unstoredRecord) {
 	}
 	close(times.writeDone)
 	times.writeDone = nil
+}
+
+// waitForOwnerCopy repeats OnStored until it succeeds, because the loss of a record without that copy is silent.
+func (r *Recorder) waitForOwnerCopy(ctx context.Context, record unstoredRecord) error {
+	for r.OnStored.Load() != nil {
+		if err := r.copyLimit.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		err := (*r.OnStored.Load())(ctx, record.times.id, record.ranges)
+		if r.copyLimit.Release(1); err == nil {
+			break
+		}
+		if !contextutil.Sleep(ctx, outageRetryDelay) {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 func (r *Recorder) attemptWrite(ctx context.Context, record unstoredRecord) error {

@@ -46,11 +46,12 @@ type Recorder struct {
 	// Node, if set, gets a record of its own, and FormatGate is that of its cluster. Both are set before the first use.
 	Node       string
 	FormatGate *formatgate.Gate
-	// OnStored, if set, is called after each write of a record. It must not block.
-	OnStored atomic.Pointer[func(chain.TenantID)]
+	// OnStored, if set, is called after each write of a record. The ranges count as stored only once it has succeeded.
+	OnStored atomic.Pointer[CopyFunc]
 
 	store      objectstore.Store
 	writeLimit *semaphore.Weighted
+	copyLimit  *semaphore.Weighted
 
 	mutex   sync.Mutex
 	tenants map[chain.TenantID]*tenantTimes
@@ -80,7 +81,7 @@ type tenantTimes struct {
 	writeDone chan struct{}
 	// unreadableAt is when a write last found that every reader of the record fails.
 	unreadableAt time.Time
-	// inFallback has the ranges that were written to the fallback.
+	// inFallback has the ranges that were written to the fallback, or by a sealer to the manifest.
 	inFallback []clock.UncertainRange
 }
 
@@ -88,6 +89,7 @@ type tenantTimes struct {
 func NewRecorder(store objectstore.Store, nodeClock Clock) *Recorder {
 	return &Recorder{
 		store: store, Clock: nodeClock, writeLimit: semaphore.NewWeighted(writeConcurrency), tenants: map[chain.TenantID]*tenantTimes{},
+		copyLimit: semaphore.NewWeighted(writeConcurrency),
 	}
 }
 

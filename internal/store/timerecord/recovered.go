@@ -6,17 +6,22 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // RecoveredCommits holds the last commits of a log, whose writer may have stopped before it stored their ranges.
 // A writer learns of a pause only after its first commits, so the error bound of one commit applies to all.
 type RecoveredCommits struct {
+	// Log, if not nil, allows writes of the manifests that name its stream.
+	Log *RecoveringLog
+
 	spans map[chain.TenantID]timeSpan
 	bound clock.ErrorBound
 	// firstBehindTime is the first commit time whose bound had a Behind, or zero.
@@ -69,6 +74,7 @@ func (r *Recorder) ReadWriterRanges(ctx context.Context, recovered *RecoveredCom
 }
 
 // StoreRecovered is FlushRanges that also stores the ranges of recovered. It sends no request while the clocks agree.
+// It copies them to the manifests too, which also replaces a record that cannot be written.
 func (r *Recorder) StoreRecovered(ctx context.Context, recovered RecoveredCommits) {
 	nodeRanges := r.ListUncertainRanges()
 	// A pause that stopped the writer's wall clock may have stopped this node's too.
@@ -76,6 +82,7 @@ func (r *Recorder) StoreRecovered(ctx context.Context, recovered RecoveredCommit
 	if len(recovered.spans) == 0 || lag == 0 && recovered.bound.Ahead == 0 && len(nodeRanges)+len(recovered.writerRanges) == 0 {
 		return
 	}
+	var copies []*manifestCopy
 	r.mutex.Lock()
 	for tenant, span := range recovered.spans {
 		times := r.markChanged(tenant, span.last)
@@ -86,7 +93,18 @@ func (r *Recorder) StoreRecovered(ctx context.Context, recovered RecoveredCommit
 			}
 		}
 		times.held = mergeRanges(times.held, slices.DeleteFunc(slices.Clone(recovered.writerRanges), span.excludesRange))
+		// Ranges that this process has stored in the record may lack their copy too.
+		if ranges := slices.DeleteFunc(slices.Concat(nodeRanges, times.held), span.excludesRange); len(ranges) > 0 {
+			copies = append(copies, &manifestCopy{times: times, ranges: mergeRanges(ranges, times.listUnstored(nodeRanges))})
+		}
 	}
 	r.mutex.Unlock()
+	var copying sync.WaitGroup
+	defer copying.Wait()
+	flushCtx, endFlush := context.WithCancel(ctx)
+	defer endFlush()
+	if recovered.Log != nil && r.FormatGate.Allows(formatgate.TimeCopyFormat) {
+		copying.Go(func() { r.copyUntilFlushed(ctx, flushCtx, *recovered.Log, copies) })
+	}
 	r.FlushRanges(ctx, append(slices.Collect(maps.Keys(recovered.spans)), GetNodeRecordID(r.Node))...)
 }
