@@ -1,6 +1,8 @@
 package lifecycle_test
 
 import (
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/timerecord"
 	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
 
 // commitWithUnwritableKeys commits after a pause, while every PUT of keys fails.
@@ -125,5 +128,26 @@ func TestRecoveryStoresTheRangesOfATenantThatPacksOmitted(t *testing.T) {
 		l.commitRows(1)
 		_, err := l.restorePoint(inPause)
 		l.requireCode(failure.TimestampUncertain, err)
+	})
+}
+
+func TestOmittedCommitIsPublishedWithoutAHeartbeat(t *testing.T) {
+	runTimeline(t, 1, func(l *timeline) {
+		l.commitWithUnwritableKeys(timerecord.GetKey(l.id))
+		time.Sleep(time.Minute)
+		repaired := make(chan struct{})
+		repair := sync.OnceFunc(func() {
+			l.refuseUploads()
+			close(repaired)
+		})
+		l.hook.Store(new(storeHook(func(_ *cluster.Machine, method, key string) {
+			if method == "PUT" && strings.Contains(key, "/packs/") {
+				repair()
+			}
+		})))
+		<-repaired
+		time.Sleep(4 * time.Second) // The next heartbeat is due after 5 s of simulated time.
+		status := l.waitForStatus()
+		require.Equal(l.t, status.CommitTxid, status.BackupTxid)
 	})
 }

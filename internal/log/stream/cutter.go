@@ -74,6 +74,8 @@ type cutter struct {
 	checkedOffset uint64
 	// submittedClosedTime is the closed time of the last pack.
 	submittedClosedTime chain.Time
+	// lastHoldTime is when the batcher last learned which tenants packs omit.
+	lastHoldTime time.Time
 }
 
 func (c *cutter) run(ctx context.Context) error {
@@ -118,6 +120,8 @@ func (c *cutter) getDeadline() time.Time {
 		return c.lastCutTime.Add(c.interval / maxFlushesPerInterval)
 	case c.hasEntries():
 		return c.lastCutTime.Add(c.interval)
+	case len(c.batcher.heldTimes) > 0 && c.sequence == input.mark:
+		return c.lastHoldTime.Add(c.interval)
 	case c.needsClosingPack && c.sequence == input.mark:
 		return c.lastCutTime.Add(min(c.interval*closingIntervalCount, c.heartbeatInterval))
 	}
@@ -179,6 +183,7 @@ func (c *cutter) recordUncertainTimes(ctx context.Context) error {
 		recorder.ReadStoreClock(ctx, c.writer.id.KeyPrefix()+clockKeyName)
 	}
 	c.batcher.holdTenants(recorder.PreparePublication(ctx), c.submittedClosedTime)
+	c.lastHoldTime = time.Now()
 	return ctx.Err()
 }
 
