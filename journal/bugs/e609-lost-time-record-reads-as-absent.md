@@ -14,6 +14,10 @@ A node of format 3 refuses to rewrite a manifest with an unknown field, so the c
 
 The cost: one more parallel GET for each timestamp, three GETs for each audit and each load of a tenant, and one PUT and one manifest write for each change of a record.
 
-**Still open:** The loss of all three objects before the copy. A sealer or a former owner cannot write the manifest, so this design cannot close it. A record for every tenant from its creation could, and was not built: its loss would permanently refuse every timestamp of a tenant that never had a clock fault.
+That copy followed the publication of the commits, and a sealer made none. Packs now omit a tenant until its manifest has the ranges. A sealer swaps the manifests that it has read while the epoch was still unsealed, so a successor meets its delayed write like one of the fenced owner.
 
-**Test:** `TestDestroyedTimeRecordStillRefusesItsTimestamps`, `TestLossOfATimeRecordAndItsWitnessSelectsNoOtherCommit`. `TestLossOfATimeRecordBeforeItsCopyInTheManifestSelectsNoOtherCommit` is expected to fail.
+The cost: three more parallel GETs for a timestamp without the owner. During a clock fault, packs wait for a manifest write too, an unwritable manifest holds its tenant's backup, and a seal takes up to 4 s longer.
+
+**Still open:** The loss of every object of the record while the manifest has no copy. A seal, and an owner that must resolve a timestamp, go on without an unwritable manifest; a seal that waited would stop every tenant of the node for one key. A former owner cannot write the manifest, and an earlier release did not. For these two, the store then looks as it does without a clock fault. Ranges in the stream would close only the first two, need a new format, and were not built. Nor was a record for every tenant, whose loss would permanently refuse every timestamp of a tenant that never had a clock fault.
+
+**Test:** `TestDestroyedTimeRecordStillRefusesItsTimestamps`, `TestLossOfATimeRecordAndItsWitnessSelectsNoOtherCommit`, `TestLossOfATimeRecordBeforeItsCopyInTheManifestSelectsNoOtherCommit`, `TestSealFollowsTheCopyOfItsRangesInTheManifest`. `TestLossOfATimeRecordThatASealerCouldNotCopySelectsNoOtherCommit` is expected to fail.

@@ -12,6 +12,8 @@ A seal cannot omit a tenant, and a node's own record concerns all. Those use a [
 
 The cost: the other tenants' lag grows by 0.5 s once, and the replicas keep the log from the omitted commit on. A 403 now holds the tenant's backup, as a 503 does.
 
-**Still open.** A seal waits while both the register and the fallback are unwritable. Without the range it would let a timestamp select a wrong commit. A seal that carries ranges would need a new stream format, and was not built.
+If both are unwritable, the sealer's [copy in the manifest](e609-lost-time-record-reads-as-absent.md) is enough. A command of an earlier release misses it if it has read the manifest just before that seal.
 
-**Test.** `TestUnwritableTimeRecordStopsNoOtherBackup`, `TestUnwritableTimeRegisterStopsNoRecovery`. `TestUnwritableTimeRegisterAndWitnessStopNoRecovery` is expected to fail.
+**Still open.** A seal waits while the register, the fallback and the manifest are all unwritable. Without the range it would let a timestamp select a wrong commit. A seal that carries ranges would need a new stream format, and was not built.
+
+**Test.** `TestUnwritableTimeRecordStopsNoOtherBackup`, `TestUnwritableTimeRegisterStopsNoRecovery`, `TestUnwritableTimeRegisterAndWitnessStopNoRecovery`. `TestUnwritableTimeRecordAndManifestStopNoRecovery` is expected to fail.
