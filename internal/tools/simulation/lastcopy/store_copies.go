@@ -55,9 +55,13 @@ func findLatestManifest(objects bucket, registerKey string) *manifest.Manifest {
 func (k *knowledge) scanStore(objects bucket) graph {
 	for key, current := range objects {
 		if isPackKey(key) && current.getPack() != nil {
-			k.pieces[key] = slices.DeleteFunc(slices.Clone(current.getPack().Events), func(event pack.Event) bool {
+			pieces := slices.DeleteFunc(slices.Clone(current.getPack().Events), func(event pack.Event) bool {
 				return event.Kind != pack.EventPiece
 			})
+			if len(pieces) == 0 {
+				pieces = listIndexedSegmentPieces(objects, key, k.pieces[key])
+			}
+			k.pieces[key] = pieces
 		} else if registerKey := getRegisterKey(key); path.Base(registerKey) == "manifest" {
 			if latest := findLatestManifest(objects, registerKey); latest != nil {
 				k.manifests[registerKey] = latest
