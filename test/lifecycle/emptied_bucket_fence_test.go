@@ -13,7 +13,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/catalog"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -46,7 +45,38 @@ func TestDeletionReachesTheManifestOfAFailedOverOwnerBeforeItsIndex(t *testing.T
 	runScenario(t, func(f *fixture) {
 		f.deleteTenantsBeforeIndex(3 * fencingPause)
 		require.True(f.t, f.hasDatabaseFile(f.owner))
-		knownbug.ExpectFailure(f.t, "n1815", "manifest.0 is missing", f.checkTxids(3))
+		f.requireRebuiltTenant()
+	})
+}
+
+func TestFormerOwnerLeavesATenantToItsSuccessorWhenADeletionReachesItsAbandonedIndex(t *testing.T) {
+	runWithNodes(t, 5, func(f *fixture) {
+		f.createCompactedTenant()
+		resumeOwner := f.owner.Pause()
+		successor := f.waitForFailover(f.owner)
+		f.useOtherNode(f.owner, successor)
+		f.requireRowCount(f.admin, 1)
+		f.insertRows(1)
+		time.Sleep(10 * time.Second) // The successor hydrates its copy.
+		resumeSuccessor := successor.Pause()
+		for _, prefix := range []string{"change-witnesses/", "ownerships/", "tenants/"} {
+			f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix(prefix)...)
+		}
+		time.Sleep(3 * fencingPause)
+		resumeOwner()
+		time.Sleep(10 * time.Second)
+		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix("streams/"+f.owner.ID+"/")...)
+		requireNoManifest := func() {
+			time.Sleep(2 * time.Minute)
+			_, err := catalog.ReadManifest(f.ctx, f.CloneStore(), f.id)
+			f.requireCode(failure.ObjectMissing, err)
+		}
+		requireNoManifest()
+		resumeSuccessor()
+		requireNoManifest()
+		f.emptyBucket()
+		time.Sleep(3 * time.Minute)
+		f.requireRebuiltTenant()
 	})
 }
 

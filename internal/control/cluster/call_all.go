@@ -13,6 +13,20 @@ import (
 // CallPossibleOwners invokes method on every other node. It fails unless each one that may own tenants answers.
 func CallPossibleOwners[Request, Response any](
 	ctx context.Context, router *Router, method peer.Method[Request, Response], request Request,
+) ([]Response, error) {
+	return callNodes(ctx, router, method, request, router.mayServeTenants)
+}
+
+// CallOtherNodes is CallPossibleOwners, but fails unless every node that is not removed answers.
+func CallOtherNodes[Request, Response any](
+	ctx context.Context, router *Router, method peer.Method[Request, Response], request Request,
+) ([]Response, error) {
+	return callNodes(ctx, router, method, request, func(context.Context, string) bool { return true })
+}
+
+func callNodes[Request, Response any](
+	ctx context.Context, router *Router, method peer.Method[Request, Response], request Request,
+	mustAnswer func(ctx context.Context, node string) bool,
 ) (responses []Response, _ error) {
 	var mutex sync.Mutex
 	var group errgroup.Group
@@ -27,7 +41,7 @@ func CallPossibleOwners[Request, Response any](
 				mutex.Lock()
 				defer mutex.Unlock()
 				responses = append(responses, response)
-			} else if router.mayServeTenants(ctx, node) {
+			} else if mustAnswer(ctx, node) {
 				return fmt.Errorf("node %s gives no answer: %w", node, err)
 			}
 			return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -25,4 +26,12 @@ func (w *Writer) RecreateEndedIndex(ctx context.Context, isAbandoned bool) error
 		return nil
 	}
 	return err
+}
+
+// RecreateAbandonedIndex stores index, which was read after the abandonment of the stream id, unless the store has one.
+func RecreateAbandonedIndex(ctx context.Context, store objectstore.Store, id chain.StreamID, index *pack.Index) error {
+	if _, err := register.Recreate(ctx, store, pack.IndexKey(id), register.Value{}, index.Encode()); !errors.Is(err, register.ErrConflict) {
+		return err
+	}
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -15,6 +16,14 @@ import (
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
+
+// abandonedStream is a former stream of this node, as the store had it after the failover.
+type abandonedStream struct {
+	id    chain.StreamID
+	index pack.Index
+	// wasLost is set once the store has lacked the index.
+	wasLost atomic.Bool
+}
 
 // listTakenTenants returns those of tenants that this node knows to have had a later owner.
 func (n *node) listTakenTenants(tenants tenant.ManifestVersions) (taken []chain.TenantID, _ error) {
@@ -32,20 +41,18 @@ func (n *node) listTakenTenants(tenants tenant.ManifestVersions) (taken []chain.
 // recreateInheritedManifest implements tenant.Options.RecreateManifest for the incarnation current.
 func (n *node) recreateInheritedManifest(ctx context.Context, current *incarnation, last *catalog.Versioned) error {
 	id, owner := last.Manifest.Tenant, last.Manifest.Owner.Stream
-	// After a failover there may have been a successor that has failed over in turn, and so is not asked.
-	if owner != current.writer.ID() {
-		return fmt.Errorf("that version names stream %s, expected %s", owner, current.writer.ID())
-	}
-	// A handoff may have been committed as the last epoch ended.
 	request := epochOutcomeRequest{Stream: owner, Tenants: tenant.ManifestVersions{id: last.GetVersion()}, IgnoresIndex: true}
-	outcomes, err := cluster.CallPossibleOwners(ctx, n.router, epochOutcomeMethod, request)
+	var err error
+	if owner == current.writer.ID() {
+		// A handoff may have been committed as the last epoch ended.
+		err = checkNoTenantIsTaken(cluster.CallPossibleOwners(ctx, n.router, epochOutcomeMethod, request))
+	} else {
+		err = n.recreateAbandonedIndex(ctx, request, last)
+	}
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(outcomes, func(outcome epochOutcome) bool { return len(outcome.TakenTenants) > 0 }) {
-		return errors.New("the tenant has had a later owner")
-	}
-	if index, err := stream.ReadIndex(ctx, n.store, owner); err != nil {
+	if index, err := stream.ReadIndex(ctx, n.store, current.writer.ID()); err != nil {
 		return err
 	} else if index.State != pack.StateOpen || index.Epoch != current.writer.Epoch() {
 		return stream.ErrFenced
@@ -53,4 +60,35 @@ func (n *node) recreateInheritedManifest(ctx context.Context, current *incarnati
 	slog.Error("the store has lost a manifest between two epochs, which is rewritten from memory", "tenant", last.Manifest.Name, "tenant_id", id)
 	current.recreatedManifests.Store(id, struct{}{})
 	return n.recreateManifests(ctx, []*catalog.Versioned{last})
+}
+
+func checkNoTenantIsTaken(outcomes []epochOutcome, callErr error) error {
+	if slices.ContainsFunc(outcomes, func(outcome epochOutcome) bool { return len(outcome.TakenTenants) > 0 }) {
+		return errors.New("the tenant has had a later owner")
+	}
+	return callErr
+}
+
+// recreateAbandonedIndex lets this node claim the tenant of last from its own former stream, if a deletion of the
+// bucket has interrupted that stream's failover. It fails unless the store has lost more than the manifest.
+func (n *node) recreateAbandonedIndex(ctx context.Context, request epochOutcomeRequest, last *catalog.Versioned) error {
+	abandoned := n.binding.lastAbandoned.Load()
+	if abandoned == nil || abandoned.id != request.Stream {
+		return fmt.Errorf("that version names stream %s, whose last index this process does not have", request.Stream)
+	}
+	if _, err := stream.ReadIndex(ctx, n.store, abandoned.id); stream.IsIndexLost(err) {
+		abandoned.wasLost.Store(true)
+	}
+	if !abandoned.wasLost.Load() {
+		return fmt.Errorf("that version names stream %s, which has failed over", abandoned.id)
+	}
+	if err := catalog.CheckOwnershipNotRolledBack(ctx, n.store, last.Manifest); err != nil {
+		return err
+	}
+	// A successor may have failed over in turn, so even a node without tenants must answer.
+	if err := checkNoTenantIsTaken(cluster.CallOtherNodes(ctx, n.router, epochOutcomeMethod, request)); err != nil {
+		return err
+	}
+	n.router.ReportStoreLoss()
+	return stream.RecreateAbandonedIndex(ctx, n.store, abandoned.id, &abandoned.index)
 }

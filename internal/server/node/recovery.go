@@ -114,6 +114,7 @@ func (n *node) openNextEpoch(ctx context.Context) (*stream.Writer, error) {
 				err = n.registerNextStream(ctx, id)
 			}
 		case index.State == pack.StateAbandoned:
+			n.binding.lastAbandoned.Store(&abandonedStream{id: id, index: index})
 			if _, err = n.releaseTenants(ctx, id, &index); err == nil {
 				err = n.checkNoMoveWasMissed(ctx, n.membership.Self())
 			}

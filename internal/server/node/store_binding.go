@@ -95,6 +95,8 @@ type storeBinding struct {
 	saved bindingState
 	// tenants is the latest Manager, even if it is closed. It supplies bindingState.Manifests.
 	tenants atomic.Pointer[tenant.Manager]
+	// lastAbandoned is the latest own stream that this process has found abandoned, or nil.
+	lastAbandoned atomic.Pointer[abandonedStream]
 }
 
 // loadStoreBinding reads the binding of the data directory. If the file is damaged, or the directory
