@@ -6,6 +6,6 @@
 
 **Cause:** The index was intact when the owner resumed, so it began a new stream. A claim needs the manifest, and the index and packs of the abandoned one.
 
-**Fix:** Open. An attempt rewrote the [inherited manifest](n1812-deletion-between-two-epochs.md) of an abandoned stream too, once the node had noticed a loss. The claim then failed on the missing snapshot and index, so that was undone. A fix must also keep the abandoned index in memory and claim from local files alone.
+**Fix:** The process keeps its last abandoned index in memory. Once the store has lost that index too, it writes it and the [inherited manifest](n1812-deletion-between-two-epochs.md) again, and claims the tenant from its files. First every node that is not removed must deny having had the tenant, since a successor may have failed over in turn. So a silent node delays the rebuild until it answers or is removed. An earlier attempt rewrote only the manifest, and its claim failed.
 
-**Test:** `TestDeletionReachesTheManifestOfAFailedOverOwnerBeforeItsIndex` in `test/lifecycle` is expected to fail.
+**Test:** `TestDeletionReachesTheManifestOfAFailedOverOwnerBeforeItsIndex` and `TestFormerOwnerLeavesATenantToItsSuccessorWhenADeletionReachesItsAbandonedIndex` in `test/lifecycle`.
