@@ -81,6 +81,12 @@ func (r *Router) holdsName(ctx context.Context, id chain.TenantID, name string) 
 	if err != nil {
 		return false, err
 	}
-	r.tenantNames.Add(id, current.Manifest.Name)
-	return current.Manifest.Name == name && !current.Manifest.IsDeleted() && current.Manifest.PendingName == nil, nil
+	m := current.Manifest
+	r.tenantNames.Add(id, m.Name)
+	if m.Name != name || m.IsDeleted() {
+		return false, nil
+	}
+	// A release that records no retention records no pending name either.
+	mayBeUnfinished := m.PendingName != nil || m.Retention.Period == 0 && m.Compacted == m.OldestBase()
+	return !mayBeUnfinished, nil
 }
