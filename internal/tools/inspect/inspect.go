@@ -87,6 +87,7 @@ var formats = []format{
 	{"time-witnesses/*", "time_witness", false, decodeWith(timerecord.DecodeRanges)},
 	{"nodes/*/index.[01]", "node_index", true, decodeWith(decodeJSON)},
 	{"attempts/*", "attempt_record", false, decodeWith(attempt.DecodeRecord)},
+	{"store-moves/*/*", "move_marker", false, decodeWith(decodeJSON)},
 	{"writer-stops/*", "stop_marker", false, decodeWith(decodeJSON)},
 }
 
