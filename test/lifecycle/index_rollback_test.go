@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/register"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
@@ -120,6 +122,58 @@ func TestTenantIsClaimedAfterTheIndexOfItsAbandonedStreamIsRolledBack(t *testing
 				f.requireRowCount(f.admin, 2)
 				f.insertRows(1)
 				require.Empty(f.t, f.waitForStatus().Lost)
+			})
+		})
+	}
+}
+
+func TestFailedOverNodeStartsAfterARollbackOnlyIfItsLastEpochHadNoPack(t *testing.T) {
+	for _, hasPack := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasPack=", hasPack), func(t *testing.T) {
+			runScenario(t, func(f *fixture) {
+				f.createTenant(2)
+				id, release := f.readManifest().Owner.Stream, f.owner.KeepDown()
+				require.True(f.t, f.owner.Stop(time.Minute))
+				rollBack := f.saveOwnerIndex()
+				if !hasPack {
+					f.refuseUploads(pack.KeyPrefix(id))
+				}
+				release()
+				f.waitUntil(func() error {
+					index, err := stream.ReadIndex(f.ctx, f.CloneStore(), id)
+					if err == nil && index.Epoch != 2 {
+						return fmt.Errorf("the epoch is %d, expected 2", index.Epoch)
+					}
+					return err
+				})
+				if hasPack {
+					f.waitUntilReady(f.owner)
+				} else {
+					time.Sleep(2 * time.Second)
+				}
+				release = f.owner.KeepDown()
+				f.owner.Kill()
+				time.Sleep(time.Second) // Its last uploads end.
+				rollBack()
+				for _, key := range f.CloneStore().Keys() {
+					if slot, isPack := pack.ParseKey(id, key); isPack && slot.Epoch == 2 {
+						f.damageObjects(emulator.DamageDelete, key)
+					}
+				}
+				f.refuseUploads()
+				f.waitForFailover(f.owner)
+				release()
+				if hasPack {
+					time.Sleep(time.Minute)
+					health, _ := f.connect(f.owner).GetHealth(f.ctx)
+					require.False(f.t, health.Ready, "the node accepts a store that lacks an epoch in which it has served")
+					return
+				}
+				f.waitUntilReady(f.owner)
+				f.requireRowCount(f.admin, 2)
+				f.insertRows(1)
+				require.Empty(f.t, f.waitForStatus().Lost)
+				require.NoError(f.t, f.checkEveryTxid())
 			})
 		})
 	}

@@ -93,6 +93,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 		current.stop()
 		return nil, err
 	}
+	n.saveStoreBinding(writer)
 	current.services.Go(func() {
 		if contextutil.Sleep(current.lifetime, stableDuration) {
 			n.faults.starts.reset()

@@ -129,6 +129,7 @@ func (n *node) saveStoreBinding(writer *stream.Writer) {
 	stored, published := writer.GetMarks()
 	n.saveStreamPosition(writer, streamPosition{
 		Number: writer.ID().Number, Epoch: writer.Epoch(), StoredMark: stored, PublishedMark: published, IsOpen: true,
+		AwaitsFirstPack: published == 0,
 	})
 }
 

@@ -77,6 +77,8 @@ type streamPosition struct {
 	PublishedMark uint64 `json:"published_mark"`
 	// IsOpen is set if the pack at StoredMark is known not to be the epoch's seal.
 	IsOpen bool `json:"open,omitempty"`
+	// AwaitsFirstPack is set while Epoch has no pack, and so has served no request.
+	AwaitsFirstPack bool `json:"awaits_first_pack,omitempty"`
 	// HasStopMarker is set if the store has confirmed the stop marker of this epoch.
 	HasStopMarker bool `json:"stop_marker,omitempty"`
 }
@@ -196,6 +198,7 @@ func (b *storeBinding) save(state bindingState) error {
 	// Callers read their marks before they get the mutex.
 	if next, saved := &state.Stream, b.saved.Stream; next.Number == saved.Number && next.Epoch == saved.Epoch {
 		next.StoredMark = max(next.StoredMark, saved.StoredMark)
+		next.AwaitsFirstPack = next.AwaitsFirstPack && saved.AwaitsFirstPack
 	}
 	state.Lineage = b.lineage
 	state.Manifests = b.listManifestVersions(b.saved)

@@ -102,6 +102,9 @@ func (b *storeBinding) checkStream(ctx context.Context, store objectstore.Store,
 		if isStored, err := stream.HasSlotFrom(ctx, store, id, slot, position.IsOpen); isStored || err != nil {
 			return err
 		}
+		if position.AwaitsFirstPack && index.State == pack.StateAbandoned && index.Epoch+1 == position.Epoch {
+			return nil // The tenants have failed over from the last epoch in which they were served.
+		}
 	}
 	if index.Epoch < position.Epoch {
 		return b.newWrongStoreError("stream %s is in epoch %d, expected at least %d, so the store is an outdated copy",
