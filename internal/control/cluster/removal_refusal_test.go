@@ -30,6 +30,8 @@ func TestRemovalRefusesANodeThatAnswersWithAnError(t *testing.T) {
 		writer.WriteHeader(http.StatusBadGateway)
 	}))
 	defer gateway.Close()
+	unrouted := httptest.NewServer(http.NotFoundHandler())
+	defer unrouted.Close()
 
 	for name, example := range map[string]struct{ url, expectedRefusal string }{
 		"other secret":          {startServer("subject", "rotated", store).URL, "cluster_secret"},
@@ -38,6 +40,7 @@ func TestRemovalRefusesANodeThatAnswersWithAnError(t *testing.T) {
 		"TLS port":              {strings.Replace(untrusted.URL, "https:", "http:", 1), "400"},
 		"stopped":               {stopped.URL, ""},
 		"stopped behind proxy":  {gateway.URL, ""},
+		"proxy without a route": {unrouted.URL, ""},
 		"other node":            {startServer("other", "secret", store).URL, ""},
 		"other store":           {startServer("subject", "secret", memstore.New()).URL, ""},
 	} {

@@ -9,9 +9,11 @@ import (
 	"slices"
 )
 
-// absenceStatusCodes are the replies of another node, and of a proxy that cannot reach the node.
+// absenceStatusCodes are the replies of another node, of a proxy that cannot reach
+// the node, and of a server without the handshake route, which every node has.
 var absenceStatusCodes = []int{
 	http.StatusMisdirectedRequest, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout,
+	http.StatusNotFound, http.StatusMethodNotAllowed, http.StatusGone, http.StatusNotImplemented,
 }
 
 // IsAnsweredAt reports whether a process that may be the node of address answers there,
