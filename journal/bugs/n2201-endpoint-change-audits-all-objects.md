@@ -6,4 +6,6 @@
 
 **Cause:** The check of [e201](e201-interrupted-bucket-copy.md) reads every manifest and looks for every object of the node's tenants at any new `store_url`. It precedes the first contact with the other nodes, which would prove that the store is the same.
 
-**Fix:** open.
+**Fix:** At a new `store_url` the node first performs the handshake with its former peers. If one sees its challenge and has the location id of its data directory, the store is the same and the audit is skipped (`server/node/endpoint_name.go`). Cost: up to 3 s for each attempt to start if no peer proves that and one is silent. A single node, or a cluster that restarts as a whole, has no such proof and still audits.
+
+**Test:** `TestNewEndpointNameIsNotAuditedAsACopy` in `internal/server/node`.

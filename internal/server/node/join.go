@@ -97,6 +97,7 @@ func (n *node) waitUntilStoreMatches(ctx context.Context) error {
 func (n *node) registerNode(ctx context.Context) error {
 	stored, err := n.membership.ReadOwnRecord(ctx)
 	if err == nil {
+		n.detectRenamedStore(ctx, stored)
 		err = n.binding.checkStore(ctx, n.store, stored)
 	}
 	if err == nil {

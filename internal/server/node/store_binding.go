@@ -92,6 +92,8 @@ type storeBinding struct {
 	isDerived bool
 	// isMatched is set once the store has passed checkStore, and isAccepted once the node has joined.
 	isMatched, isAccepted atomic.Bool
+	// isRenamed is set once a running node has proved that a new store_url leads to the former store.
+	isRenamed atomic.Bool
 
 	mutex contextutil.Mutex
 	saved bindingState

@@ -43,7 +43,7 @@ func (b *storeBinding) checkStore(ctx context.Context, store objectstore.Store, 
 	if state.Stream.Number == 0 {
 		return nil
 	}
-	if err := b.checkStream(ctx, store, state, stored); err != nil || state.StoreURL == b.settings.StoreURL {
+	if err := b.checkStream(ctx, store, state, stored); err != nil || state.StoreURL == b.settings.StoreURL || b.isRenamed.Load() {
 		return err
 	}
 	return b.checkCopy(ctx, store, state)
