@@ -270,6 +270,7 @@ func (e *execution) run() error {
 	previousTotalChanges := s.counters.totalChanges
 	s.counters.beginStatement(c)
 	err := c.run(e.output)
+	s.recordWrittenTables()
 	hasNewRowID := s.counters.endStatement(c.sqlite, c.current.changesRows)
 	if c.current.changesRows {
 		e.result.AffectedRowCount = s.counters.changes

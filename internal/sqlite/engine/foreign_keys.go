@@ -70,10 +70,6 @@ func (s *Session) applyForeignKeyRules(sql string, effect Effect) error {
 	case c.hasSuspendedForeignKeys:
 		table, _ := parseDroppedTable(sql)
 		return s.recordDrop(table)
-	case c.current.changesRows:
-		for table := range c.current.writtenTables {
-			changes.add(table, tableWritten)
-		}
 	case c.current.keyword == keywordSchema:
 		if oldName, newName, isRename := parseRenamedTable(sql); isRename {
 			changes.add(newName, changes.get(oldName))
@@ -91,6 +87,15 @@ func (s *Session) applyForeignKeyRules(sql string, effect Effect) error {
 	return nil
 }
 
+// recordWrittenTables follows the run of the current statement, during which SQLite may have compiled it again.
+func (s *Session) recordWrittenTables() {
+	if statement := s.connection.current; s.transaction.isOpen && statement.changesRows {
+		for table := range statement.writtenTables {
+			s.transaction.tableChanges.add(table, tableWritten)
+		}
+	}
+}
+
 // recordDrop precedes the drop of table while foreign keys are suspended.
 func (s *Session) recordDrop(table string) error {
 	c, name := s.connection, sqlite3.Quote(table)
@@ -100,7 +105,7 @@ func (s *Session) recordDrop(table string) error {
 	switch {
 	case err != nil:
 		return err
-	case len(children) > 0:
+	case len(children) > 0 && (c.current.writesMain || !c.current.writesTemp):
 		s.transaction.tableChanges.add(table, tableDropped)
 	case c.current.writesTemp:
 		children, err = c.queryInternal(`SELECT 1 FROM temp.sqlite_schema t, builtin.pragma_foreign_key_list(t.name, 'temp') k
@@ -125,10 +130,8 @@ func (s *Session) checkRebuild() error {
 }
 
 // clearDeferredViolations resets SQLite's count, unless it may include a violation in the temporary database.
+// A negative count fails a commit too, and SQLITE_DBSTATUS_DEFERRED_FKS does not show it.
 func (c *connection) clearDeferredViolations() error {
-	if violationCount, _, err := c.sqlite.Status(sqlite3.DBSTATUS_DEFERRED_FKS, false); err != nil || violationCount == 0 {
-		return err
-	}
 	rows, err := c.queryInternal(`SELECT defer_foreign_keys FROM builtin.pragma_defer_foreign_keys
 		WHERE NOT EXISTS (SELECT 1 FROM temp.sqlite_schema t, builtin.pragma_foreign_key_list(t.name, 'temp'))`)
 	if err != nil || len(rows) == 0 {
