@@ -39,8 +39,10 @@ type boundaries struct {
 	first, last boundary
 	// isFirstConditionalRollback is set if first stands for a conditional ROLLBACK, which the Go driver appends to every script.
 	isFirstConditionalRollback bool
-	// endCount counts the statements that may end a transaction, and scriptRollbackCount the conditional ROLLBACKs that end a batch.
-	endCount, scriptRollbackCount int
+	// digest is the result of digestStatements.
+	digest uint64
+	// hasAutocommitQuery is set if there is a get_autocommit.
+	hasAutocommitQuery bool
 	// described is the last boundary that may end a transaction among the texts that are only described.
 	described boundary
 	// onlyRollsBack is set if there is a statement, and each is a ROLLBACK.
@@ -59,9 +61,6 @@ func (b *boundaries) addBoundary(added boundary) {
 	if added != boundaryNone {
 		b.last = added
 	}
-	if added.mayEnd() {
-		b.endCount++
-	}
 }
 
 // getRefusedEnd returns the state to record if the request fails. A driver describes a prepared statement
@@ -69,14 +68,21 @@ func (b *boundaries) addBoundary(added boundary) {
 // and continues its transaction, so a described ROLLBACK counts as a COMMIT, after which no other statement runs.
 func (b *boundaries) getRefusedEnd() refusedEnd {
 	switch {
-	case b.last.mayEnd() && b.endCount == b.scriptRollbackCount:
-		return refusedScript
 	case b.last.mayEnd():
 		return refusedEnd{refused: b.last}
 	case b.described.isEnd():
 		return refusedEnd{refused: boundaryCommit}
 	}
 	return refusedEnd{refused: b.described}
+}
+
+// getRepeatableEnd is getRefusedEnd for a request of which no statement has run, so that it cannot have begun the transaction.
+func (b *boundaries) getRepeatableEnd() refusedEnd {
+	end := b.getRefusedEnd()
+	if (b.last == boundaryRelease || b.last == boundaryCommit) && b.first != boundaryBegin {
+		end.digest = b.digest
+	}
+	return end
 }
 
 // addSteps adds the steps of a batch. classify returns the boundary of a statement without its condition.
@@ -100,9 +106,6 @@ func (b *boundaries) addSteps(steps []batchStep, classify func(sqlReference) bou
 			if b.first == boundaryNone {
 				b.isFirstConditionalRollback = current == boundaryRollback
 			}
-			if current == boundaryRollback && index == len(steps)-1 {
-				b.scriptRollbackCount++
-			}
 			b.addBoundary(boundaryRelease)
 		}
 	}
@@ -124,7 +127,7 @@ func classifyBoundary(sql string) boundary {
 	return boundaryCommit
 }
 
-// findBoundaries reads the whole SQL text of b, so only a stream that has met a failure calls it.
+// findBoundaries reads the whole SQL text of b, so most requests avoid it.
 func (b *requestBody) findBoundaries() (found boundaries) {
 	storedByBody := map[int32]string{}
 	resolveText := func(sql sqlReference) (text string, isKnown bool) {
@@ -143,11 +146,14 @@ func (b *requestBody) findBoundaries() (found boundaries) {
 		}
 		return classifyBoundary(text)
 	}
+	found.digest = b.digestStatements()
 	found.addSteps(b.steps, classify)
 	for _, request := range b.requests {
 		switch sql := request.statement.sql; request.kind {
 		case "store_sql":
 			storedByBody[sql.id] = sql.text
+		case "get_autocommit":
+			found.hasAutocommitQuery = true
 		case "execute":
 			found.addBoundary(classify(sql))
 		case "describe":

@@ -34,6 +34,8 @@ type requestHandler struct {
 	hasUndescribedFinish bool
 	// hasUnstartedTransaction is set if the body had that error or a refusal, or ended with a failed BEGIN or a busy write lock.
 	hasUnstartedTransaction bool
+	// hasInvalidStatement is set after SQLITE_ERROR, as for an unknown savepoint. Such a body does not settle a refusedEnd.
+	hasInvalidStatement bool
 }
 
 // runBody runs body, encodes its results and confirms them.
@@ -49,6 +51,9 @@ func (h *requestHandler) runBody(ctx context.Context, body *requestBody) error {
 	// repeated. Its results are discarded, which leaves nothing to confirm.
 	if h.refusal != nil && body.baton == "" && !h.stream.session.HasCommitted() {
 		return h.refusal
+	}
+	if ownership := h.stream.ownership; body.message == nil && !h.stream.isClosed && ownership.GetConfirmedTxid() < ownership.GetStartTxid() {
+		h.stream.session.RecordRead(ownership.GetStartTxid()) // Otherwise the baton could keep the txid of an earlier period.
 	}
 	return h.stream.session.Confirm(ctx)
 }
@@ -71,8 +76,9 @@ func (h *requestHandler) waitForCPU(ctx context.Context) {
 	}
 }
 
-// recordRefusal keeps err if it is the first refusal.
+// recordRefusal keeps err if it is the first refusal, and sets hasInvalidStatement.
 func (h *requestHandler) recordRefusal(err error) {
+	h.hasInvalidStatement = h.hasInvalidStatement || getErrorCode(err) == "SQLITE_ERROR"
 	if h.refusal == nil && failure.CodeOf(err) != failure.Internal {
 		h.refusal = err
 	}

@@ -16,6 +16,8 @@ const (
 	fallbackHeader = "Bilberry-Fallback-Baton"
 	// unstartedHeader reports requestHandler.hasUnstartedTransaction.
 	unstartedHeader = "Bilberry-Unstarted-Transaction"
+	// invalidStatementHeader reports requestHandler.hasInvalidStatement.
+	invalidStatementHeader = "Bilberry-Invalid-Statement"
 )
 
 // Message is one message of a WebSocket client. The node that has the socket keeps each stream's

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -15,7 +16,11 @@ import (
 // Only the owner that committed the txid after a baton's can have accepted that baton without its issuer.
 // So a node remembers each period of ownership in which it has committed, and answers for it to later owners.
 
-const maxPeriods = 1 << 14
+const (
+	maxPeriods = 1 << 14
+	// abandonedCommitTimeout bounds the confirmation of a commit whose client has disconnected.
+	abandonedCommitTimeout = 2 * time.Second
+)
 
 // SavedPeriods is the key of the periods in UnusedBatons. Each is its digest, its unverified resumptions and a checksum.
 const SavedPeriods BatonStatus = "periods"
@@ -93,6 +98,18 @@ func (s *Server) AnswerPeriodQuery(query PeriodQuery) bool {
 func (s *Server) recordConfirmed(current *stream) {
 	if isFirstCommit := current.ownership.RecordConfirmed(current.session); isFirstCommit {
 		s.RecordPeriod(current.scope.tenant, current.ownership)
+	}
+}
+
+// confirmAbandonedCommit follows a failed request. Its commit belongs to the period even if the end of ctx prevented its Confirm.
+func (s *Server) confirmAbandonedCommit(ctx context.Context, current *stream) {
+	if ctx.Err() == nil || !current.session.HasCommitted() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonedCommitTimeout)
+	defer cancel()
+	if current.session.RecordRead(current.session.GetConfirmedTxid()); current.session.Confirm(ctx) == nil {
+		s.recordConfirmed(current)
 	}
 }
 

@@ -1,12 +1,18 @@
 package hrana
 
 import (
+	"context"
 	"fmt"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/base/timeslice"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
+	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
 	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
@@ -45,4 +51,36 @@ func TestIdleStreamWritesWhileAFormerOwnerIsStopped(t *testing.T) {
 	}
 	require.EqualValues(t, 3, s.Store.Position().Txid)
 	knownbug.ExpectFailure(t, "s41", "fails with outcome_unknown", violation)
+}
+
+func TestIdleStreamWritesAfterAnAbandonedCommitAndAMove(t *testing.T) {
+	s := startServer(t, Options{}, engine.Limits{})
+	baton := s.postPipeline("", buildExecute("SELECT 1")).Baton
+	ctx, disconnect := context.WithCancel(t.Context())
+	defer disconnect()
+	s.SetHooks(enginetest.Hooks{Confirm: func(_ chain.Txid, committed bool) error {
+		if !committed {
+			return nil
+		}
+		disconnect()
+		return ctx.Err()
+	}})
+	body := []byte(`{"requests":[` + buildExecute(insertSQL) + `]}`)
+	target := s.target
+	target.Memory, target.Decoding = new(resource.Allowance), new(timeslice.Task)
+	require.ErrorContains(t, s.server.ServeBody(ctx, httptest.NewRecorder(), body, Format{}, target), "may or may not")
+	s.SetHooks(enginetest.Hooks{})
+	s.changeOwner(newSuccessor(s.server, new(true)))
+	s.postPipeline(baton, buildExecute(insertSQL)).requireCodes(t, "")
+}
+
+func TestIdleStreamWritesAfterARequestWithoutAStatementAndAMove(t *testing.T) {
+	s := startServer(t, Options{}, engine.Limits{})
+	baton := s.postPipeline("", buildExecute("SELECT 1")).Baton
+	s.postPipeline("", buildExecute(insertSQL)).requireCodes(t, "")
+	s.changeOwner(NewServer(Options{NodeID: "second"}))
+	baton = s.postPipeline(baton, `{"type":"get_autocommit"}`).Baton
+	s.changeOwner(newSuccessor(s.server, new(true)))
+	s.postPipeline(baton, buildExecute(insertSQL)).requireCodes(t, "")
+	require.Equal(t, codeOutcomeUnknown, s.postPipeline(baton, buildExecute(insertSQL)).getFirstCode())
 }

@@ -116,5 +116,5 @@ func classifyRefusedBody(prefix []byte, format Format) refusedEnd {
 	if !found.last.isEnd() && (found.hasUnknownText || isClosing) {
 		return refusedEnd{refused: boundaryUnknown}
 	}
-	return found.getRefusedEnd()
+	return found.getRepeatableEnd()
 }

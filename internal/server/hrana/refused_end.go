@@ -26,23 +26,21 @@ var (
 // refusedEnd is the boundary of a failed request that may have been meant to end the open transaction, or boundaryNone.
 type refusedEnd struct {
 	refused boundary
-	// digest identifies the body for boundaryUnknown, and distinguishes refusedScript.
+	// digest, unless zero, identifies the request that may be repeated: by its body for boundaryUnknown, else by its statements.
 	digest uint64
 }
 
 func (r refusedEnd) isPending() bool { return r.refused != boundaryNone }
-
-// refusedScript stands for a request whose only possible end is a conditional ROLLBACK as the last step of a batch.
-// An earlier release ignores the digest.
-var refusedScript = refusedEnd{refused: boundaryRelease, digest: 1}
 
 // merge returns r after the further failure later. A refused ROLLBACK is never overridden.
 func (r refusedEnd) merge(later refusedEnd) refusedEnd {
 	switch {
 	case !later.refused.mayEnd() || later == r || r.refused == boundaryRollback:
 		return r
-	case !r.isPending() || later.refused.isEnd():
+	case !r.isPending():
 		return later
+	case later.refused.isEnd():
+		return refusedEnd{refused: later.refused}
 	case r.refused == boundaryCommit || r.refused == boundaryUnread:
 		return r
 	case later.refused == boundaryUnread:
@@ -63,9 +61,11 @@ func (r refusedEnd) isRepeatedBy(data []byte, format Format) bool {
 // checkNextRequest returns whether the transaction must be rolled back before next, and the refusal of next, if any.
 func (r refusedEnd) checkNextRequest(next boundaries) (mustRollBack bool, refusal error) {
 	switch {
+	case r.refused == boundaryRollback && next.statementCount == 0 && next.hasAutocommitQuery && next.described != boundaryRollback:
+		return true, nil // The answer must hold for the next statement, which runs in autocommit mode.
 	case !r.isPending() || next.statementCount == 0 || next.onlyRollsBack:
 		return false, nil
-	case r.refused == boundaryCommit && next.first == boundaryCommit, r == refusedScript && next.first.mayEnd():
+	case r.refused == boundaryCommit && next.first == boundaryCommit, r.digest == next.digest:
 		return false, nil
 	case (r.refused == boundaryRelease || r.refused == boundaryUnread) && next.first.mayEnd() && !next.isFirstConditionalRollback:
 		return false, nil
@@ -121,12 +121,16 @@ func (s *stream) resolveRefusedEnd(ctx context.Context, body *requestBody) error
 }
 
 // findRefusedEnd returns the state of a stream over HTTP that still has a transaction after body.
-func (b *requestBody) findRefusedEnd(hasFailed bool) refusedEnd {
+func (b *requestBody) findRefusedEnd(hasFailed, hasInvalidStatement bool) refusedEnd {
 	switch next := b.refusedEnd; {
 	case hasFailed:
 		found := b.findBoundaries()
-		return next.merge(found.getRefusedEnd())
-	case next.isPending() && b.findBoundaries().statementCount == 0:
+		end := found.getRefusedEnd()
+		if end.refused == boundaryRollback && found.hasAutocommitQuery {
+			end.refused = boundaryCommit // The response reports an open transaction, so no write may commit alone.
+		}
+		return next.merge(end)
+	case next.isPending() && (hasInvalidStatement || b.findBoundaries().statementCount == 0):
 		return next
 	}
 	return refusedEnd{}

@@ -142,6 +142,7 @@ func (s *Server) serveDecoded(
 	handler := requestHandler{stream: current, output: output, wire: wire, rejection: rejection}
 	if err := handler.runBody(ctx, body); err != nil {
 		current.close()
+		s.confirmAbandonedCommit(ctx, current)
 		return err
 	}
 	s.recordConfirmed(current)
@@ -152,12 +153,15 @@ func (s *Server) serveDecoded(
 		suspended := s.suspendStream(current, body, target)
 		next = suspended.encode(current.scope)
 		if body.message == nil && suspended.kind == streamInTransaction {
-			next = body.findRefusedEnd(handler.hasUnstartedTransaction || rejection != nil).markBaton(next)
+			next = body.findRefusedEnd(handler.hasUnstartedTransaction || rejection != nil, handler.hasInvalidStatement).markBaton(next)
 		}
 		if body.message != nil && (suspended.kind == streamInTransaction || suspended.kind == streamFailed) {
 			fallback := baton{kind: streamPortable, issuer: s.options.NodeID, state: current.session.AppendStateAfterRollback(nil)}
 			writer.Header().Set(fallbackHeader, fallback.encode(current.scope))
 		}
+	}
+	if body.message != nil && handler.hasInvalidStatement {
+		writer.Header().Set(invalidStatementHeader, "true")
 	}
 	if body.message == nil {
 		wire.writeBaton(next)

@@ -13,8 +13,8 @@ const maxFetchBytes = 32 << 10
 
 // socketCursor holds the entries that have not been fetched, or why there are none. A nil one is closed.
 type socketCursor struct {
-	// mayHaveCommitted is set if the batch contains a write.
-	mayHaveCommitted bool
+	// hasEffect is set if the batch contains a write, or begins a transaction or savepoint.
+	hasEffect bool
 	// The owner has accepted authorizedCaller since authorizationTime, which covers the fetches that had arrived by then.
 	authorizedCaller  *SocketCaller
 	authorizationTime time.Time
@@ -46,7 +46,7 @@ func (c *socketCursor) hasEntries() bool {
 
 // explainFetchError keeps a driver, which reports err as that of the whole batch, from repeating the batch's writes.
 func (c *socketCursor) explainFetchError(err error) error {
-	if !c.mayHaveCommitted {
+	if !c.hasEffect {
 		return err
 	}
 	return failure.Errorf(failure.OutcomeUnknown, "the batch has run, but its results are not available: %s", err.Error())
@@ -64,7 +64,8 @@ func (s *socketStream) closeCursor() {
 func (s *socketStream) openCursor(message *Message) {
 	body := requestBody{steps: message.request.steps}
 	cursor := &socketCursor{
-		mayHaveCommitted: body.mayHaveCommitted(false), authorizedCaller: message.caller, authorizationTime: time.Now(),
+		hasEffect:        body.mayHaveCommitted(false) || body.findBoundaries().first != boundaryNone,
+		authorizedCaller: message.caller, authorizationTime: time.Now(),
 	}
 	if cursor.entries, cursor.err = s.runSQL(message); cursor.err != nil {
 		cursor.entries = nil

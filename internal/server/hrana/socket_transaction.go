@@ -69,7 +69,7 @@ func (s *socketStream) runSQL(message *Message) ([]byte, error) {
 	if hasFailed {
 		// The ping precedes the error, because some clients read only while they wait for a response.
 		s.minPongCount = s.socket.connection.sendPing()
-		s.recordRefusal(message.findBoundaries())
+		s.recordRefusal(message.findBoundaries(), err == nil)
 	}
 	return body, err
 }
@@ -83,15 +83,19 @@ func (s *socketStream) skipMessage(found boundaries) bool {
 		s.minTransactionPongCount = s.socket.connection.sendPing()
 	}
 	if !found.onlyRollsBack {
-		s.recordRefusal(found)
+		s.recordRefusal(found, false)
 	}
 	return !found.onlyRollsBack
 }
 
-// recordRefusal follows a failed message with the boundaries found.
-func (t *socketTransaction) recordRefusal(found boundaries) {
+// recordRefusal follows a failed message with the boundaries found. hasRun is set if the failure is among its results.
+func (t *socketTransaction) recordRefusal(found boundaries, hasRun bool) {
+	end := found.getRepeatableEnd()
+	if hasRun {
+		end = found.getRefusedEnd()
+	}
 	if t.isInTransaction() {
-		t.refusedEnd = t.refusedEnd.merge(found.getRefusedEnd())
+		t.refusedEnd = t.refusedEnd.merge(end)
 	}
 }
 
@@ -135,7 +139,8 @@ func (s *socketStream) sendToSession(message *Message) (body []byte, hasFailed b
 	if isLost && s.fallbackBaton != nil && message.findBoundaries().last.isEnd() {
 		s.baton = *s.fallbackBaton
 	}
-	if s.refusedEnd.isPending() && (!s.isInTransaction() || !hasFailed && message.findBoundaries().statementCount > 0) {
+	isAccepted := !hasFailed && response.header.Get(invalidStatementHeader) == ""
+	if s.refusedEnd.isPending() && (!s.isInTransaction() || isAccepted && message.findBoundaries().statementCount > 0) {
 		s.refusedEnd = refusedEnd{}
 	}
 	return response.body, hasFailed, err

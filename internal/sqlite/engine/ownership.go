@@ -77,3 +77,10 @@ func (s *Session) GetConfirmedTxid() chain.Txid {
 	defer s.mutex.Unlock()
 	return s.confirmedTxid
 }
+
+// RecordRead makes the next Confirm cover txid, as if the session had read that state.
+func (s *Session) RecordRead(txid chain.Txid) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unconfirmed.addTxid(txid)
+}
