@@ -6,4 +6,6 @@
 
 **Cause:** Any request with a possible end cleared the stream's record of the refusal, even if that end failed.
 
-**Fix:** open.
+**Fix:** A request that meets `SQLITE_ERROR` keeps the record. The owner tells a WebSocket's node in a header, which an earlier release neither sends nor reads, so a socket has the fix once both are upgraded. Cost: after such an error the client must still end the transaction or a savepoint.
+
+**Test:** `TestInvalidEndDoesNotClearARefusedRelease` in `internal/server/hrana`, and `TestFailedRollbackToOverHTTPDoesNotClearARefusedEnd` in `internal/server/api`.

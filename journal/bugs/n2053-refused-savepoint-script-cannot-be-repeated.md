@@ -6,4 +6,6 @@
 
 **Cause:** A refused request was recorded by its last boundary, but the next one was judged by its first.
 
-**Fix:** open.
+**Fix:** The record of a request that did not run has a digest of its statements and arguments, and the same request runs. A request that ran in part gets none, because its savepoint may have begun the transaction. Cost: one hash of each request after a refusal, and of a WebSocket cursor that only reads.
+
+**Test:** `TestRefusedScriptWithASavepointCanBeRepeated` in `internal/server/hrana`.

@@ -6,4 +6,6 @@
 
 **Cause:** Such a request reads nothing, so its baton kept a txid from the middle of an earlier owner's period, for which no owner answers.
 
-**Fix:** open.
+**Fix:** Until an owner has confirmed a txid, each request over HTTP confirms the first one of its period. Cost: one round trip to a replica for such a request.
+
+**Test:** `TestIdleStreamWritesAfterARequestWithoutAStatementAndAMove` in `internal/server/hrana`.

@@ -6,4 +6,6 @@
 
 **Cause:** `recordDrop` looked for children by the table's name alone, so the drop ran without enforcement and kept the violation.
 
-**Fix:** open.
+**Fix:** A drop that writes only the temporary database has no children in `main`. No cost.
+
+**Test:** `TestDroppedTemporaryTableIsNotTakenForAParentInMain` in `internal/sqlite/engine`.

@@ -6,4 +6,6 @@
 
 **Cause:** The tables that a statement writes were recorded before it ran. SQLite compiles an expired statement again only when it runs, so the tables of the cascade were not checked.
 
-**Fix:** open.
+**Fix:** They are recorded after the run. No cost.
+
+**Test:** `TestRebuildChecksTheTablesOfARecompiledStatement` in `internal/sqlite/engine`.

@@ -6,4 +6,6 @@
 
 **Cause:** The refill took SQLite's count of violations below zero. The fix of [e323](e323-rebuild-commits-orphans.md) cleared it only if `SQLITE_DBSTATUS_DEFERRED_FKS` was set, which needs a positive count.
 
-**Fix:** open.
+**Fix:** The count is cleared whatever that status is. Cost: each commit of a rebuild runs one query and two pragmas more. As before, the count stays while a temporary table has a foreign key.
+
+**Test:** `TestRebuildCommitsWithANegativeCountOfViolations` in `internal/sqlite/engine`.

@@ -6,4 +6,6 @@
 
 **Cause:** The fix of [n1652](n1652-cursor-write-reported-as-refused.md) covered only batches that may have committed, not those that begin a transaction.
 
-**Fix:** open.
+**Fix:** The failed fetch of a batch with `BEGIN` or `SAVEPOINT` gives `outcome_unknown`, so the client knows that a transaction may be open. Cost: such a fetch no longer has the code of its cause.
+
+**Test:** `TestRefusedFetchOfACursorThatBeganATransactionHasAnUnknownOutcome` in `internal/server/api`.

@@ -6,4 +6,6 @@
 
 **Cause:** The fix of [n1901](n1901-script-follows-a-refused-release.md) took any script for a repetition of the refused one.
 
-**Fix:** open.
+**Fix:** Only the same script with the same arguments runs, by the digest of [n2053](n2053-refused-savepoint-script-cannot-be-repeated.md). Cost: another script fails with `unavailable`, and its appended `ROLLBACK` ends the transaction. So may a repetition, if the refusing node and the owner run different releases.
+
+**Test:** `TestDifferentScriptDoesNotRunAfterARefusedOne` in `internal/server/api`.

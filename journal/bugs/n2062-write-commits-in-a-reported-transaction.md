@@ -6,4 +6,6 @@
 
 **Cause:** The transaction was rolled back only by the next statement, after the client had been told that it was open.
 
-**Fix:** open.
+**Fix:** After a refused `ROLLBACK`, `get_autocommit` rolls back first, unless its request describes another `ROLLBACK`. If one response has both the failure and that answer, the refusal counts as that of a `COMMIT`; this case has no test. Cost: a `ROLLBACK` that is repeated after the question finds no transaction.
+
+**Test:** `TestAutocommitIsReportedAfterARefusedRollback` in `internal/server/hrana`.
