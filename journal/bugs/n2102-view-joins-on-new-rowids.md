@@ -6,4 +6,6 @@
 
 **Cause.** A dump gives rows new rowids. Only triggers and FTS5 indexes counted as signs that something stores those.
 
-**Fix.** Open.
+**Fix.** The report has the difference `new_rowids` for each view that reads such rowids, with the remedy. A refusal was rejected, since many views only show or sort by a rowid. The dump does not hold the old rowids, so they cannot be kept.
+
+**Test.** `TestDumpReportsAViewThatReadsNewRowIDs`.

@@ -32,6 +32,13 @@ func TestDumpIsRefusedIfATriggerStoresNewRowIDsFromAQuery(t *testing.T) {
 		"UPDATE items SET previous = 1 FROM history JOIN history h ON h.item IN (SELECT rowid FROM items)":          false,
 		"UPDATE items SET previous = (SELECT count(items.rowid) FROM items)":                                        false,
 		"UPDATE items SET previous = EXISTS (SELECT rowid FROM items WHERE name = new.name)":                        false,
+
+		"INSERT INTO history SELECT 1, rowid FROM (SELECT 1), items":                               true,
+		"INSERT INTO history SELECT 1, i.item FROM history i UNION SELECT 1, i.rowid FROM items i": true,
+		"UPDATE history SET kind = (SELECT name FROM items WHERE rowid = history.item)":            true,
+		"UPDATE history SET item = rowid FROM items":                                               true,
+		"INSERT INTO history SELECT 1, json_object('oid', name) FROM items":                        false,
+		"INSERT INTO history SELECT 1, count(DISTINCT rowid) FROM items":                           false,
 	} {
 		_, _, err := prepareInput(t, adminapi.FormatDump, []byte(`CREATE TABLE items (name, previous); CREATE TABLE history (kind, item);
 			INSERT INTO items VALUES ('first', NULL); CREATE TRIGGER link AFTER INSERT ON items BEGIN `+body+`; END;`))
@@ -41,4 +48,11 @@ func TestDumpIsRefusedIfATriggerStoresNewRowIDsFromAQuery(t *testing.T) {
 			assert.NoError(t, err, body)
 		}
 	}
+}
+
+func TestDumpReportsAViewThatReadsNewRowIDs(t *testing.T) {
+	_, report, err := prepareInput(t, adminapi.FormatDump, []byte(`CREATE TABLE items (name); CREATE TABLE history (item);
+		INSERT INTO items VALUES ('first'); CREATE VIEW named AS SELECT name FROM history JOIN items ON items.rowid = item;`))
+	assert.NoError(t, err)
+	assert.Contains(t, listCodes(report.Differences), "new_rowids")
 }

@@ -110,19 +110,29 @@ func (l tokenList) findClause(index int) int {
 	return -1
 }
 
-// findSelectedTable returns the first table of the query whose SELECT is at index, or "".
-func (l tokenList) findSelectedTable(index int) string {
+// listJoinedTables returns the tables in the FROM clause of the query or UPDATE that starts at index.
+func (l tokenList) listJoinedTables(index int) (tables []string) {
 	for depth := 0; index < len(l) && depth >= 0; index++ {
 		switch token := l[index]; {
 		case token.Is("("):
 			depth++
 		case token.Is(")"):
 			depth--
-		case depth == 0 && token.Is("from"):
-			return l.get(l.skipTokens(index+1, "(")).Name()
+		case depth == 0 && token.Is("union", "intersect", "except"):
+			return tables
+		case depth == 0 && token.Is("from", "join", ",") && l.get(l.findClause(index)).Is("from", "on"):
+			tables = append(tables, l.get(l.skipTokens(index+1, "(")).Name())
 		}
 	}
-	return ""
+	return tables
+}
+
+// findQueryStart returns the index of the SELECT of the innermost query around index, or 0.
+func (l tokenList) findQueryStart(index int) int {
+	for index >= 0 && !l[index].Is("select") {
+		index = l.findClause(index - 1)
+	}
+	return max(index, 0)
 }
 
 // skipTokens returns the first index from start whose token is none of words.
@@ -133,10 +143,11 @@ func (l tokenList) skipTokens(start int, words ...string) int {
 	return start
 }
 
-// resolveAlias returns the table that name stands for, or name if it is no alias.
-func (l tokenList) resolveAlias(name string) string {
-	for index, token := range l {
-		if !token.Is("from", "join", ",") {
+// resolveAlias returns the table that name stands for, or name if it is no alias. The search begins at start.
+func (l tokenList) resolveAlias(name string, start int) string {
+	for offset := range l {
+		index := (start + offset) % len(l)
+		if !l[index].Is("from", "join", ",") {
 			continue
 		}
 		tableIndex := l.skipTokens(index+1, "(")
@@ -148,26 +159,40 @@ func (l tokenList) resolveAlias(name string) string {
 	return name
 }
 
-// findRowIDSource returns the table that qualifies, selects or is updated with the name at index, or "".
-func (l tokenList) findRowIDSource(index int, triggerTable string) string {
-	clauseIndex, qualifier := l.findClause(index), l.get(index-2).Name()
-	switch clause, isQualified := l.get(clauseIndex), l.get(index-1).Is("."); {
-	case isQualified && l.get(index-4).Is("count") && l.get(index-3).Is("(") && l.get(index+1).Is(")"):
-		return ""
+// listRowIDSources returns the tables to which the name at index may belong, unless its use does not depend on its value.
+func (l tokenList) listRowIDSources(index int, triggerTable string) []string {
+	qualifier, queryStart := l.get(index-2).Name(), l.findQueryStart(index)
+	switch clause, isQualified := l.get(l.findClause(index)), l.get(index-1).Is("."); {
+	case isQualified && l.isCounted(index-2) && l.get(index+1).Is(")"):
+		return nil
 	case isQualified && (qualifier == "new" || qualifier == "old"):
-		return triggerTable
+		return []string{triggerTable}
 	case isQualified && clause.Is("by"):
-		return "" // New rowids keep the order of the rows.
+		return nil // New rowids keep the order of the rows.
 	case isQualified:
-		return l.resolveAlias(qualifier)
-	case l.get(index - 1).Is("as"), l.get(index-2).Is("count") && l.get(index-1).Is("("):
-		return ""
-	case clause.Is("select"):
-		return l.findSelectedTable(clauseIndex)
+		return []string{l.resolveAlias(qualifier, queryStart)}
+	case l.get(index - 1).Is("as"), l.isCounted(index), strings.HasPrefix(string(l[index]), "'"):
+		return nil
+	case clause.Is("select"), clause.Is("where") && l[queryStart].Is("select") && l.isComparedWithColumn(index):
+		return l.listJoinedTables(queryStart)
 	case clause.Is("set"):
-		return l.findWrittenTable()
+		return append([]string{l.findWrittenTable()}, l.listJoinedTables(0)...)
 	}
-	return ""
+	return nil
+}
+
+// isCounted reports whether index starts the argument of count().
+func (l tokenList) isCounted(index int) bool {
+	if l.get(index - 1).Is("distinct") {
+		index--
+	}
+	return l.get(index-2).Is("count") && l.get(index-1).Is("(")
+}
+
+// isComparedWithColumn reports whether "= table.column" follows index, with a column that is no rowid.
+func (l tokenList) isComparedWithColumn(index int) bool {
+	next := l.skipTokens(index+1, "=")
+	return next > index+1 && l.get(next+1).Is(".") && !slices.Contains(rowIDNames, l.get(next+2).Name())
 }
 
 // isUsedAsData is false if the rowid of table at index only selects the rows of that table which the statement writes.

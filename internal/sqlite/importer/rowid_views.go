@@ -7,6 +7,7 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/sqlite/sqlscript"
 )
 
@@ -20,8 +21,8 @@ type rowIDView struct {
 // rowIDViews is keyed by the lower-case name of a view.
 type rowIDViews map[string]rowIDView
 
-// listRowIDViews asks SQLite which views read new rowids, through any number of other views.
-func (r renumberedTables) listRowIDViews(c *connection, objects []schemaObject) (rowIDViews, error) {
+// listRowIDViews asks SQLite which views read new rowids, through any number of other views, and notes those in report.
+func (r renumberedTables) listRowIDViews(c *connection, objects []schemaObject, report *adminapi.ImportReport) (rowIDViews, error) {
 	views, definitions := rowIDViews{}, map[string]tokenList{}
 	for _, object := range objects {
 		if object.kind == "view" {
@@ -49,6 +50,10 @@ func (r renumberedTables) listRowIDViews(c *connection, objects []schemaObject) 
 			} else if len(columns) > 0 {
 				views[name] = rowIDView{table: table, columns: columns}
 			}
+		}
+		if table != "" {
+			report.Differences = append(report.Differences, newNote("new_rowids",
+				"%s reads the rowids of table %q, but the dump gives its rows new ones; to keep them, %s", object, table, rowIDRemedy))
 		}
 	}
 	return views, nil

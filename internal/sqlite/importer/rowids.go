@@ -58,7 +58,7 @@ func checkNewRowIDs(c *connection, numbered map[rowIDColumn]bool, options Option
 			return err
 		}
 	}
-	views, err := renumbered.listRowIDViews(c, objects)
+	views, err := renumbered.listRowIDViews(c, objects, report)
 	if err != nil {
 		return err
 	}
@@ -148,10 +148,13 @@ func (r renumberedTables) findUsedRowIDs(statement tokenList, triggerTable, last
 		if index <= comparisonEnd || !slices.Contains(rowIDNames, token.Name()) {
 			continue
 		}
-		source := statement.findRowIDSource(index, triggerTable)
-		if !slices.Contains(r[source], token.Name()) {
+		sources := statement.listRowIDSources(index, triggerTable)
+		sourceIndex := slices.IndexFunc(sources, func(table string) bool { return slices.Contains(r[table], token.Name()) })
+		// In a join, oid is more likely an ordinary column of an earlier table.
+		if sourceIndex < 0 || sourceIndex > 0 && token.Name() == "oid" {
 			continue
 		}
+		source := sources[sourceIndex]
 		if source == triggerTable && source == statement.findWrittenTable() {
 			comparisonEnd = statement.findComparisonEnd(index, r[source]) // New rowids give it the same result.
 		}
