@@ -6,4 +6,6 @@
 
 **Cause:** Without its record, a node identifies the store by its tenants' objects. It rewrote those first only if the index was lost too.
 
-**Fix:** Open.
+**Fix:** If the index is still that of its ended epoch, the node rewrites its lost record first. The next epoch rewrites the manifests. The cost is one more read of the record after each fence.
+
+**Test:** `TestDeletionReachesTheStreamOfAFencedOwnerLast` in `test/lifecycle`.

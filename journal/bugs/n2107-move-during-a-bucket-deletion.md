@@ -6,4 +6,6 @@
 
 **Cause:** The source had unloaded the tenant. The target used the manifest that the source had sent only if the store failed, not if it lacked the object.
 
-**Fix:** Open.
+**Fix:** The target rewrites that manifest, with the checks of [n1812](n1812-deletion-between-two-epochs.md). If the loss interrupts the swap itself, the source writes the new manifest, provided that it is not fenced and the target has not loaded the tenant. Neither costs anything without a loss.
+
+**Test:** `TestBucketIsEmptiedDuringTheCommitOfAMove` in `test/lifecycle`.

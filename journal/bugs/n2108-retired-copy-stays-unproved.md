@@ -6,4 +6,6 @@
 
 **Cause:** The proof of that copy met the missing manifest, which counted as final. The next attempt was due after a quarter of `verify_interval`.
 
-**Fix:** Open.
+**Fix:** Such a proof is repeated after 1 s, and then at doubling intervals of up to 30 minutes. The cost is those reads of the manifest.
+
+**Test:** `TestRetiredCopyIsProvedSoonAfterItsManifestIsRebuilt` in `test/lifecycle`.

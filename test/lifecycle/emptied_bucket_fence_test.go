@@ -149,3 +149,19 @@ func TestFormerOwnerDoesNotRewriteTheLostManifestOfItsSuccessor(t *testing.T) {
 		f.requireCode(failure.ObjectMissing, err)
 	})
 }
+
+func TestDeletionReachesTheStreamOfAFencedOwnerLast(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createCompactedTenant()
+		f.insertRows(1)
+		resume := f.owner.Pause()
+		time.Sleep(fencingPause)
+		isStreamKey := func(key string) bool { return strings.HasPrefix(key, "streams/") }
+		f.damageObjects(emulator.DamageDelete, slices.DeleteFunc(f.CloneStore().Keys(), isStreamKey)...)
+		resume()
+		time.Sleep(5 * time.Second)
+		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix("streams/")...)
+		time.Sleep(3 * time.Minute)
+		f.requireRebuiltTenant()
+	})
+}

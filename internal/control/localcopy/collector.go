@@ -36,6 +36,8 @@ const (
 	outcomeOffered
 	// outcomeUnproved means that the store lacks a state that the owner could not repair.
 	outcomeUnproved
+	// outcomeNoManifest is outcomeUnproved for a tenant whose manifest is lost, which its owner may be about to rewrite.
+	outcomeNoManifest
 	outcomeCollected
 )
 
@@ -166,7 +168,7 @@ func (c *Collector) runJob(ctx context.Context, id chain.TenantID, job *collecti
 			return
 		case outcomePending:
 			delay = retryDelays.NextBackOff()
-		case outcomeOffered:
+		case outcomeOffered, outcomeNoManifest:
 			delay = offerDelays.NextBackOff()
 		case outcomeUnproved:
 		}
@@ -216,7 +218,9 @@ func (c *Collector) collectOrOffer(ctx context.Context, id chain.TenantID) (outc
 			return outcomeCollected, nil, nil
 		case !attempt.isFinalError(err):
 			return outcomePending, nil, err
-		case isOffered || attempt.reader == nil || attempt.reader.Manifest().IsFence():
+		case attempt.reader == nil:
+			return outcomeNoManifest, attempt.directories, err
+		case isOffered || attempt.reader.Manifest().IsFence():
 			return outcomeUnproved, attempt.directories, err
 		}
 		offer, err := attempt.buildOffer(ctx)
@@ -238,7 +242,7 @@ func (c *Collector) ExpediteCollection(startTime time.Time) (pending []chain.Ten
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for id, job := range c.jobs {
-		if job.outcome == outcomeUnproved && !job.startTime.Before(startTime) {
+		if (job.outcome == outcomeUnproved || job.outcome == outcomeNoManifest) && !job.startTime.Before(startTime) {
 			continue
 		}
 		if pending = append(pending, id); job.attemptTime.Before(startTime) || time.Since(job.attemptTime) > maxRetryDelay {

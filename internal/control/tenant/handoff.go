@@ -167,5 +167,8 @@ func (h *handoff) commitHandoff(context.Context) (lifecycle.Event, error) {
 	if h.tenant.getBackup().Manifest().Owner == h.owner {
 		return classifyError(nil) // An attempt without a response took effect.
 	}
+	if failure.IsDamage(err) && change.previous.Load() != nil && h.commitOverLostManifest(h.tenant.host.tasks.Context(), change) == nil {
+		return classifyError(nil)
+	}
 	return result, err
 }

@@ -53,6 +53,24 @@ func (h *handoff) delegateHandoff(ctx context.Context, previous *catalog.Version
 	return err
 }
 
+// commitOverLostManifest commits a handoff whose manifest the store has lost during the swap. Neither node would rewrite it
+// later. The manifest in memory is current while this node is not fenced and the target has not loaded the tenant.
+func (h *handoff) commitOverLostManifest(ctx context.Context, change *detachedChange) error {
+	shared, previous := h.tenant.host, h.tenant.getBackup().GetStoredManifest()
+	next := previous.Manifest.Clone()
+	err := change.change(next)
+	if err == nil {
+		err = shared.Leader.ConfirmOwnership(ctx)
+	}
+	if err == nil {
+		_, err = cluster.Call(ctx, shared.Membership, h.node, confirmUnloadedMethod, attachRequest{h.tenant.id, h.owner})
+	}
+	if err == nil {
+		_, err = catalog.RecreateManifest(ctx, shared.Store, previous, next)
+	}
+	return err
+}
+
 // openTarget follows the commit of the handoff. If it fails, the first request opens the tenant.
 func (h *handoff) openTarget(ctx context.Context) {
 	tenant := h.tenant
@@ -136,7 +154,7 @@ func (a *arrival) getCommitted() *committedHandoff {
 	return a.committed.Load()
 }
 
-// healManifest returns the stored manifest, or that of a committed handoff to this incarnation if the store fails.
+// healManifest returns the stored manifest, or that of a committed handoff to this incarnation if the store fails or has lost it.
 func (e *executor) healManifest(ctx context.Context) (*catalog.Versioned, error) {
 	readCtx := ctx
 	if e.arrival.Load().getCommitted() != nil {
@@ -147,6 +165,8 @@ func (e *executor) healManifest(ctx context.Context) (*catalog.Versioned, error)
 	current, err := e.host.healOrRecreateManifest(readCtx, e.id)
 	if handoff := e.arrival.Load().getCommitted(); handoff != nil && isStoreFailure(err) && ctx.Err() == nil {
 		return handoff.manifest, nil
+	} else if handoff != nil && failure.IsDamage(err) {
+		return e.host.replaceLostManifest(ctx, handoff.manifest, err)
 	}
 	return current, err
 }

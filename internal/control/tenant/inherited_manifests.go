@@ -62,11 +62,19 @@ func (h *host) healOrRecreateManifest(ctx context.Context, id chain.TenantID) (*
 	case last == nil:
 	case err == nil && current.Manifest.Owner.Stream.Node != h.Config.NodeID:
 		h.inherited.removeEntry(id)
-	case failure.IsDamage(err) && h.checkKnownVersion(last) == nil:
-		if recreationErr := h.RecreateManifest(ctx, last); recreationErr != nil {
-			return nil, fmt.Errorf("%w; it is not rewritten from memory: %s", err, recreationErr.Error())
-		}
-		return catalog.HealManifestForSwap(ctx, h.Store, id)
+	case failure.IsDamage(err):
+		return h.replaceLostManifest(ctx, last, err)
 	}
 	return current, err
+}
+
+// replaceLostManifest writes last again after a read has failed with damage, unless a later version is known.
+func (h *host) replaceLostManifest(ctx context.Context, last *catalog.Versioned, damage error) (*catalog.Versioned, error) {
+	if h.checkKnownVersion(last) != nil {
+		return nil, damage
+	}
+	if err := h.RecreateManifest(ctx, last); err != nil {
+		return nil, fmt.Errorf("%w; it is not rewritten from memory: %s", damage, err.Error())
+	}
+	return catalog.HealManifestForSwap(ctx, h.Store, last.Manifest.Tenant)
 }

@@ -82,7 +82,10 @@ func (n *node) isLastEpoch(ended *incarnation) bool {
 // recreateLostEpoch writes the records of the stopped incarnation ended again, if the store has lost its index.
 func (n *node) recreateLostEpoch(ctx context.Context, ended *incarnation) error {
 	request := epochOutcomeRequest{Stream: ended.writer.ID(), Epoch: ended.writer.Epoch(), Tenants: tenant.ManifestVersions{}}
-	if _, err := stream.ReadIndex(ctx, n.store, request.Stream); !stream.IsIndexLost(err) {
+	index, err := stream.ReadIndex(ctx, n.store, request.Stream)
+	if err == nil && index.Epoch == request.Epoch && index.WriterID == ended.writer.GetWriterID() {
+		return n.recreateLostRecord(ctx)
+	} else if !stream.IsIndexLost(err) {
 		return err
 	}
 	manifests := slices.DeleteFunc(ended.tenants.ListLastManifests(), func(last *catalog.Versioned) bool {
@@ -119,6 +122,18 @@ func (n *node) recreateLostEpoch(ctx context.Context, ended *incarnation) error 
 		return err
 	}
 	return n.retryStartupStep(ctx, func(ctx context.Context) error { return n.sealLostEpoch(ctx, ended, isAbandoned) })
+}
+
+// recreateLostRecord keeps checkStore from refusing a store that has this process's index, but neither its record nor its tenants.
+func (n *node) recreateLostRecord(ctx context.Context) error {
+	if stored, err := n.membership.ReadOwnRecord(ctx); err != nil || stored.Node != "" {
+		return err
+	}
+	n.router.ReportStoreLoss()
+	if _, err := n.membership.RepairOwnRecord(ctx); err != nil {
+		return err
+	}
+	return n.membership.RegisterAlias(ctx)
 }
 
 // sealLostEpoch ends the epoch at its last durable frame. A lost seal covered that, and a successor may have reused later txids.
