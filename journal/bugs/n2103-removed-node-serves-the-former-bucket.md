@@ -6,4 +6,6 @@
 
 **Cause:** The check for a missed move used the node's record in memory, which shows no removal. Each node also revoked the other's removal at its first probe.
 
-**Fix:** Open.
+**Fix:** Both steps check for a missed move with the stored removal. The cost is one read of the node's record in each failover and revocation. Two such nodes can still serve their own tenants that never failed over, which is why a machine that may return must not be removed.
+
+**Test:** `TestRemovedNodesThatMayHaveMissedAMoveStayRemovedAndAbandonNoStream` in `internal/control/cluster`.

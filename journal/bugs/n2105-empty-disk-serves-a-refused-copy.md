@@ -6,4 +6,8 @@
 
 **Cause:** Only a data directory with another `store_url` waited for the cluster, and it held log replicas meanwhile.
 
-**Fix:** Open.
+**Fix:** An empty disk opens no epoch while a neighbor has yet to accept the store, unless another has confirmed it or serves there. The cost is a round of probes at a first start, and a new cluster waits for a node that answers but cannot pass its checks.
+
+One case stays open: empty disks that need no other node as a replica, and start while no other answers. To them the copy looks exactly like a rebuild or a rehearsal, which must serve.
+
+**Test:** `empty_disk_move_test.go` in `internal/server/node`. `TestEmptyDiskThatStartsFirstDoesNotServeARefusedCopy` is expected to fail.

@@ -6,4 +6,6 @@
 
 **Cause:** Their streams had failed over, so no node that may own tenants had anything to compare.
 
-**Fix:** Open.
+**Fix:** They accept the copy if each such node is a former peer that does not serve yet. It [waits for them](n2105-empty-disk-serves-a-refused-copy.md), except in the open case of that bug. The cost: a rehearsal under the same ids that is restarted on empty disks looks the same.
+
+**Test:** `TestFailedOverNodesMoveWithoutTheDiskOfTheLastNode` in `internal/server/node`.

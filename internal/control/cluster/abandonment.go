@@ -155,7 +155,7 @@ func (f *Failover) abandonStream(ctx context.Context, id chain.StreamID, epoch u
 	attemptCtx, cancel := progress.WithStallTimeout(ctx, abandonTimeout)
 	defer cancel()
 	// The stream may be the only sign that the cluster has moved to another store while this node was paused or cut off.
-	if err := f.Membership.CheckNoMoveWasMissed(attemptCtx, f.Membership.Self()); err != nil {
+	if err := f.Membership.checkOwnStoreIsCurrent(attemptCtx); err != nil {
 		return err
 	}
 	switch err := stream.Abandon(attemptCtx, f.Membership.store, id, epoch); {

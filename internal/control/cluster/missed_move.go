@@ -53,6 +53,17 @@ func (m *Membership) CheckNoMoveWasMissed(ctx context.Context, stored Record) er
 		"Correct store_url, or start the node that stopped last, with an empty data_dir if its disk is gone", silentNodes)
 }
 
+// checkOwnStoreIsCurrent is CheckNoMoveWasMissed for a registered node, whose removal only the store shows.
+func (m *Membership) checkOwnStoreIsCurrent(ctx context.Context) error {
+	stored, err := m.ReadOwnRecord(ctx)
+	if err != nil {
+		return err
+	}
+	record := m.Self()
+	record.Removed = stored.Removed
+	return m.CheckNoMoveWasMissed(ctx, record)
+}
+
 type probeResult struct {
 	node   string
 	status Status

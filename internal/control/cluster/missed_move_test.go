@@ -41,3 +41,21 @@ func TestNodeThatMayHaveMissedAMoveAbandonsNoStream(t *testing.T) {
 		require.Zero(t, failover.Count())
 	})
 }
+
+func TestRemovedNodesThatMayHaveMissedAMoveStayRemovedAndAbandonNoStream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		fleet := newMemoryFleet()
+		moved, _ := fleet.addSealedNodes(t)
+		first, second := fleet.addNode(t, ""), fleet.addNode(t, "")
+		markRemoved(t, fleet, first)
+		markRemoved(t, fleet, second)
+		fleet.isPoweredOff.Store(true)
+		first.revokeRemoval(second.Self())
+		require.True(t, first.IsRemoved(ctx, second.nodeID))
+		failover := &Failover{Membership: first, SuspectTimeout: 2 * time.Second, FailoverTimeout: 3 * time.Second}
+		failover.HandleSeal(ctx, moved[0].Self().Stream(), 1, time.Now())
+		require.Zero(t, failover.Count())
+	})
+}

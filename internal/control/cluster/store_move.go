@@ -59,16 +59,45 @@ func (m *Membership) CheckStoreIsAgreed(ctx context.Context, formerPeers []strin
 	addedNodes := slices.DeleteFunc(slices.Sorted(slices.Values(nodesByCheck[StoreAssumed])), func(node string) bool {
 		return slices.Contains(formerPeers, node)
 	})
+	// A former peer that has not served since it began on an empty disk has taken no tenant.
+	mayHaveServed := func(node string) bool {
+		status := m.getMember(node).status
+		return status.Ready || status.StoreCheck != StoreAssumed
+	}
+	assumedNodes := nodesByCheck[StoreAssumed]
+	hasOnlyReplacedDisks := len(assumedNodes) > 0 && len(addedNodes) == 0 && !slices.ContainsFunc(assumedNodes, mayHaveServed)
 	switch pendingNodes := slices.Sorted(slices.Values(nodesByCheck[StorePending])); {
 	case len(nodesByCheck[StoreConfirmed]) > 0:
 	case len(pendingNodes) > 0:
 		return fmt.Errorf("nodes %q have not accepted this store", pendingNodes)
-	case len(nodesByCheck[StoreMatched]) == 0:
+	case len(nodesByCheck[StoreMatched]) == 0 && !hasOnlyReplacedDisks:
 		return errors.New("every tenant of this store has failed over to nodes that began on empty disks, as in a rehearsal")
 	case m.mayHaveTakenTenant(ctx, addedNodes):
 		return fmt.Errorf("nodes %q, which this node does not know, began on empty disks and have taken over tenants, as in a rehearsal", addedNodes)
 	}
 	return nil
+}
+
+// CheckNoMoveIsPending precedes the first epoch of an empty disk, which cannot check a copy of the bucket itself.
+// It returns an error while a neighbor has yet to accept the store, unless another has confirmed it or serves there.
+func (m *Membership) CheckNoMoveIsPending(ctx context.Context) (pendingErr error) {
+	neighbors := selectNeighbors(m.getActiveRing()[1:])
+	isJoined := func(node string) bool {
+		status := m.getMember(node).status
+		return status.Ready || status.StoreCheck == StoreConfirmed
+	}
+	if !slices.ContainsFunc(neighbors, isJoined) {
+		m.probeNodes(ctx, neighbors)
+	}
+	for _, node := range neighbors {
+		switch check := m.getMember(node).status.StoreCheck; {
+		case isJoined(node):
+			return nil
+		case check == StorePending || check == StoreMatched:
+			pendingErr = fmt.Errorf("data_dir is new, and node %q is still checking this store; see its /healthz", node)
+		}
+	}
+	return pendingErr
 }
 
 // mayHaveTakenTenant is false if addedNodes have no tenants but those that one of them has created.

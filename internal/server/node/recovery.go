@@ -168,5 +168,11 @@ func (n *node) openEpoch(ctx context.Context, id chain.StreamID, epoch uint64) (
 	if err != nil {
 		return nil, fmt.Errorf("choose the replicas of stream %s: %w", id, err)
 	}
+	// This follows the wait for a replica, which may be a node that waits at a new store_url.
+	if n.binding.isDerived && n.binding.getStreamNumber() == 0 {
+		if err := n.membership.CheckNoMoveIsPending(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return stream.OpenEpoch(ctx, n.store, id, epoch, replicas)
 }
