@@ -7,20 +7,19 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Streams | After a refused script of the Go driver, a different script runs in the open transaction, although the client may expect the first one's conditional `ROLLBACK` to have ended it. |
 | Streams | The refusal of a token that names another tenant, such as an expired owner token on a fork, waits 250 ms and not for its report, so a slower report may follow the next write (see n206). |
 | Failover | An owner that cannot connect outward may take 34 s to fail over. In two runs of n702's scenario, the tenant had no owner for 40 s. Three runs with a lighter proxy passed, so the proxy may be the cause. |
-| Accepted loss | A gap from before format 3 lacks the fields of n1102 and n1104. With two erased disks and damaged packs, published txids were retired once, probably by n605. |
+| Accepted loss | A gap from before format 3 lacks the field of n1104. In a run, one without that of n1102 kept the seconds after its last recovered commit listed as lost. With two erased disks and damaged packs, published txids were retired once, probably by n605. |
 | Emptied bucket | Name lookups share 200 calls a second, so on 400 nodes healthy ones may count as silent. By the code, that gives `unavailable` and no wrong answer. |
 | Disk space | After a deletion on a full disk, the freed space was briefly taken again, below `min_free_disk_bytes`. It was free 8 s later in the run that waited. The restore that proves the files redundant may be the cause. |
 | Clocks | After a pause of the machine, a timestamp shortly before a creation or fork may select the initial state instead of `point_expired`. |
-| Upgrade | One mixed cluster ended `degraded`, with a retired log that a truncated segment kept. |
-| Emptied bucket | A fenced node may exit if a deletion has removed its record and manifests, but not its stream index. |
+| Upgrade | One mixed cluster ended `degraded`, with a retired log that a truncated segment kept. Two runs that truncated a segment after a move ended healthy. |
 | Emptied bucket | Two refusals in `server/node/lost_manifest.go` have no test. |
-| Bucket move | A paused node that was removed, but has not failed over, may go on serving the former bucket. |
-| Bucket move | A node that has long been dead, and was never removed, counts as one of the two silent nodes of n1301. |
-| Bucket move | A node with an empty disk does not look for a rehearsal's ownership marker (n1872). That matters only if the copy was repeated without deletions. |
+| Emptied bucket | A move or in-place restore that meets the deletion can answer `internal`; in the runs, the tenant kept serving. A retired copy whose second proof meets the deletion may wait for hours (see n2108). |
+| Bucket move | Two paused nodes for which empty disks stood in may take over the former bucket when they resume (see n2103). In about 30 moves after two removals, a moved node once refused connections; its log was not kept. |
+| Bucket move | A node that has long been dead, and was never removed, counts as one of the two silent nodes of n1301. In a run, the others waited as documented, and the documented remedy worked. |
+| Bucket move | A node with an empty disk does not look for a rehearsal's ownership marker (n1872). In a run that omitted the required deletions of the last copy, that blocked a failover. |
 | Forks | The mark for valid objects that restore another database may expire before a fork is notified (n1833). |
 | Maintenance | The hourly audit and the orphan sweep skip a run that is due while the node is down. |
-| Stops | Nobody has sent SIGTERM to the target of a move. |
 | SQL | Nobody has dropped a temporary table that has the name of a parent table in `main`. |
-| Import | The check of rowids in triggers reads tokens, and may miss other forms of query (n1798). |
+| Import | The check of rowids in triggers reads tokens, and may miss other forms of query (n2101). |
 
 No tester ran clock steps on real processes. SeaweedFS under load and rotations of secrets and certificates were run, without a find.
