@@ -6,7 +6,7 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 |-|-|
 | Streams | After a refused script of the Go driver, a different script runs in the open transaction, although the client may expect the first one's conditional `ROLLBACK` to have ended it. |
 | Streams | The refusal of a token that names another tenant, such as an expired owner token on a fork, waits 250 ms and not for its report, so a slower report may follow the next write (see n206). |
-| Failover | An owner that cannot connect outward may take 34 s to fail over. In two runs of n702's scenario, the tenant had no owner for 40 s. Three runs with a lighter proxy passed, so the proxy may be the cause. |
+| Failover | In two runs of n702's scenario, the tenant had no owner for 40 s. Five later runs with the same proxy passed. A sixth timed out in its setup, after 30 s without two connected replicas, on an overloaded machine. |
 | Accepted loss | A gap from before format 3 lacks the field of n1104. In a run, one without that of n1102 kept the seconds after its last recovered commit listed as lost. With two erased disks and damaged packs, published txids were retired once, probably by n605. |
 | Emptied bucket | Name lookups share 200 calls a second, so on 400 nodes healthy ones may count as silent. By the code, that gives `unavailable` and no wrong answer. |
 | Disk space | After a deletion on a full disk, the freed space was briefly taken again, below `min_free_disk_bytes`. It was free 8 s later in the run that waited. The restore that proves the files redundant may be the cause. |
