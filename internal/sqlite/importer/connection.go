@@ -92,9 +92,14 @@ func (c *connection) queryColumn(sql string) ([]string, error) {
 	return values, err
 }
 
-// compileStatement also compiles the triggers, constraints and indexes that sql involves. It runs nothing.
-func (c *connection) compileStatement(sql string) (err error) {
+// Prepare overrides that of the binding, which can panic for an error in a stored definition.
+func (c *connection) Prepare(sql string) (_ *sqlite3.Stmt, tail string, err error) {
 	defer engine.RecoverCompileError(c.Conn, &err)
+	return c.Conn.Prepare(sql)
+}
+
+// compileStatement also compiles the triggers, constraints and indexes that sql involves. It runs nothing.
+func (c *connection) compileStatement(sql string) error {
 	statement, _, err := c.Prepare(sql)
 	if err != nil {
 		return err
