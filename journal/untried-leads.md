@@ -4,8 +4,7 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 
 | Area | Lead |
 |-|-|
-| Streams | After a refused script of the Go driver, a different script runs in the open transaction, although the client may expect the first one's conditional `ROLLBACK` to have ended it. |
-| Streams | The refusal of a token that names another tenant, such as an expired owner token on a fork, waits 250 ms and not for its report, so a slower report may follow the next write (see n206). |
+| Streams | After a refused end, a write in the same HTTP body as a `ROLLBACK TO` that fails may still join the transaction (n2051). |
 | Failover | In two runs of n702's scenario, the tenant had no owner for 40 s. Five later runs with the same proxy passed. A sixth timed out in its setup, after 30 s without two connected replicas, on an overloaded machine. |
 | Accepted loss | A gap from before format 3 lacks the field of n1104. In a run, one without that of n1102 kept the seconds after its last recovered commit listed as lost. With two erased disks and damaged packs, published txids were retired once, probably by n605. |
 | Emptied bucket | Name lookups share 200 calls a second, so on 400 nodes healthy ones may count as silent. By the code, that gives `unavailable` and no wrong answer. |
@@ -19,7 +18,6 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Bucket move | A node with an empty disk does not look for a rehearsal's ownership marker (n1872). In a run that omitted the required deletions of the last copy, that blocked a failover. |
 | Forks | The mark for valid objects that restore another database may expire before a fork is notified (n1833). |
 | Maintenance | The hourly audit and the orphan sweep skip a run that is due while the node is down. |
-| SQL | Nobody has dropped a temporary table that has the name of a parent table in `main`. |
 | Import | The check of rowids in triggers reads tokens, and may miss other forms of query (n2101). |
 
 No tester ran clock steps on real processes. SeaweedFS under load and rotations of secrets and certificates were run, without a find.
