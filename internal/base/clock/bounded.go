@@ -234,7 +234,7 @@ func (b *Bounded) runElection() {
 		b.uncertainty.agreedAt = firstNew
 	}
 	disputedBound := votes.boundError(next)
-	b.errorBound = disputedBound.extendTo(votes.boundPause(next.offset))
+	b.errorBound = b.uncertainty.debounceError(disputedBound.extendTo(votes.boundPause(next.offset)))
 	b.uncertainty.recordError(lastOld, firstNew, b.errorBound)
 	b.uncertainty.recordSupport(max(lastOld, firstNew), disputedBound == interval{} && !isJump)
 	if isJump {

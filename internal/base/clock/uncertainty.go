@@ -55,6 +55,7 @@ type uncertainty struct {
 	confirmation confirmation
 	// dispute is nil while no plausible clock contradicts the node's time.
 	dispute  *dispute
+	flapping flapping
 	lastJump jump
 	ended    []UncertainRange
 }
@@ -104,7 +105,7 @@ func (u *uncertainty) recordSupport(now chain.Time, isSupported bool) {
 // recordStoreReturn follows a step of the store back to the node's time, now. It replaces the provisional ranges
 // by ones that do not affect the timestamps at which only a pause was suspected.
 func (u *uncertainty) recordStoreReturn(now chain.Time) {
-	if u.dispute == nil {
+	if u.dispute == nil || u.flapping.isActive() {
 		return
 	}
 	u.addEnded(u.listDisputeRanges(now, cmp.Or(u.dispute.supportedSince, now))...)

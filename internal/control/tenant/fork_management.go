@@ -46,6 +46,11 @@ func (m *Manager) readTokens(ctx context.Context, id chain.TenantID) (manifest.T
 
 // ListForks returns a page of the tenant's live forks. If tokenID is not empty, it has only those that this token made.
 func (t *Tenant) ListForks(ctx context.Context, tokenID, cursor string, limit int) (adminapi.TenantList, error) {
+	listings := t.host.getHistoryLimits(t.share).forkListings
+	if err := listings.Acquire(ctx, 1); err != nil {
+		return adminapi.TenantList{}, err
+	}
+	defer listings.Release(1)
 	if err := t.confirmServing(ctx); err != nil {
 		return adminapi.TenantList{}, err
 	}

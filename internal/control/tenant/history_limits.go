@@ -29,6 +29,8 @@ const (
 type historyLimits struct {
 	pointStore, pastSQLStore objectstore.Store
 	largeRestores            *semaphore.Weighted
+	// forkListings admits one listing at a time, since each reads many manifests concurrently.
+	forkListings *semaphore.Weighted
 }
 
 func (h *host) getHistoryLimits(share resource.Owner) *historyLimits {
@@ -38,6 +40,7 @@ func (h *host) getHistoryLimits(share resource.Owner) *historyLimits {
 			pointStore:    limitReadRate(h.Store, pointBytesPerSecond),
 			pastSQLStore:  limitReadRate(h.Store, pastSQLBytesPerSecond),
 			largeRestores: semaphore.NewWeighted(1),
+			forkListings:  semaphore.NewWeighted(1),
 		})
 	}
 	return limits.(*historyLimits)

@@ -28,6 +28,11 @@ func (r *logRetention) hasCoveredRecords() bool {
 	return r.coveredTxid.Load() > r.releasedTxid.Load() && r.log.Size() > 0
 }
 
+// mayOpenDatabase reports whether releaseCoveredRecords may need a database that is closed.
+func (r *logRetention) mayOpenDatabase() bool {
+	return r.coveredTxid.Load() > r.checkpointedTxid.Load() && !r.database.isOpen()
+}
+
 func (r *logRetention) isWholeLogCovered() bool {
 	return r.log.Size() == 0 || chain.Txid(r.coveredTxid.Load()) >= r.log.Head().Txid && !r.log.HasUnfinishedParts()
 }

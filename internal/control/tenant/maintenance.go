@@ -24,12 +24,16 @@ const (
 type maintenance struct {
 	host        *host
 	checkpoints *semaphore.Weighted
+	// openings replaces checkpoints for a release that opens its database, and so may wait for the closing of another.
+	openings *semaphore.Weighted
 	// running has a *Tenant key while that tenant is maintained.
 	running sync.Map
 }
 
 func newMaintenance(shared *host) *maintenance {
-	return &maintenance{host: shared, checkpoints: semaphore.NewWeighted(checkpointConcurrency)}
+	return &maintenance{
+		host: shared, checkpoints: semaphore.NewWeighted(checkpointConcurrency), openings: semaphore.NewWeighted(checkpointConcurrency),
+	}
 }
 
 func (m *maintenance) maintainTenants(ctx context.Context) {
@@ -71,11 +75,16 @@ func hasReleasableLog(tenant *Tenant) bool {
 
 func (m *maintenance) maintainTenant(ctx context.Context, tenant *Tenant) {
 	defer m.running.Delete(tenant)
+	var err error
+	// A queued tenant could not close a database that a request has opened meanwhile, so it tries in the next round instead.
+	if hasReleasableLog(tenant) && tenant.retention.mayOpenDatabase() && m.openings.TryAcquire(1) {
+		err = tenant.retention.releaseCoveredRecords(ctx, tenant.getProtection)
+		m.openings.Release(1)
+	}
 	if m.checkpoints.Acquire(ctx, 1) != nil {
 		return
 	}
-	var err error
-	if hasReleasableLog(tenant) {
+	if err == nil && hasReleasableLog(tenant) && !tenant.retention.mayOpenDatabase() {
 		err = tenant.retention.releaseCoveredRecords(ctx, tenant.getProtection)
 	}
 	err = errors.Join(err, tenant.retention.closeIdleDatabase(ctx, m.host.selectIdleTimeout()))

@@ -180,6 +180,9 @@ func (r *restoration) preserveState(ctx context.Context) (err error) {
 		"tenant %q is unchanged, because its undo point was not recorded within %s", r.tenant.name, generationTimeout)
 	var undo chain.Position
 	stopWriters := sync.OnceValue(func() (err error) {
+		if err = r.acquireWriteLock(ctx); err != nil {
+			return err
+		}
 		if undo, err = r.replacement.Begin(ctx); err != nil {
 			return err
 		}
@@ -199,6 +202,18 @@ func (r *restoration) preserveState(ctx context.Context) (err error) {
 	}
 	if err != nil && errors.Is(context.Cause(ctx), errTimeout) {
 		return errTimeout
+	}
+	return err
+}
+
+// acquireWriteLock has a timeout, because the tenant refuses deletions and moves during the wait.
+func (r *restoration) acquireWriteLock(ctx context.Context) error {
+	timeout := max(r.tenant.host.Config.QueryTimeout, generationTimeout)
+	lockCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := r.replacement.AcquireWriteLock(lockCtx)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return failure.Errorf(failure.Unavailable, "tenant %q is unchanged, because its write lock was not free within %s", r.tenant.name, timeout)
 	}
 	return err
 }

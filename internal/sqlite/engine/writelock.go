@@ -65,6 +65,13 @@ func (s *Session) acquireWriterSlot(ctx context.Context) error {
 	}
 	if s.holdsWriterSlot = true; wasFree {
 		s.database.cpuShare.GatherLockWaiters()
+	} else {
+		// The earlier writers may have filled the log.
+		s.admitted = admittedNothing
+		if err := s.admitStatement(ctx); err != nil {
+			s.releaseWriterSlot()
+			return err
+		}
 	}
 	s.running.task.MarkLockHolder()
 	return nil

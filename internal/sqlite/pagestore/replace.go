@@ -145,11 +145,19 @@ func (r *Replacement) stagePage(page uint32, data []byte) error {
 	return nil
 }
 
-// Begin takes the write lock, which Commit or Close releases, and reserves the transaction's disk space.
+// AcquireWriteLock takes the write lock unless r holds it. Commit or Close releases it.
+func (r *Replacement) AcquireWriteLock(ctx context.Context) (err error) {
+	if r.transaction == nil {
+		r.transaction, err = r.state.store.BeginWrite(ctx)
+	}
+	return err
+}
+
+// Begin calls AcquireWriteLock, and reserves the transaction's disk space.
 // It returns the position that Commit replaces.
 func (r *Replacement) Begin(ctx context.Context) (before chain.Position, err error) {
 	s := r.state.store
-	if r.transaction, err = s.BeginWrite(ctx); err != nil {
+	if err = r.AcquireWriteLock(ctx); err != nil {
 		return before, err
 	}
 	t := r.transaction
