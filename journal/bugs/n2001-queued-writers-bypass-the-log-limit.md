@@ -6,4 +6,6 @@
 
 **Cause.** A statement passed backpressure before it waited for the write lock, so every queued writer was admitted on the size that the log had before the first of them.
 
-**Fix.** Open.
+**Fix.** A writer that had to wait passes backpressure again once it has the lock. Cost: above 75% utilization, a heavy tenant's queued writers are delayed one after another, by up to 100 ms each.
+
+**Test.** `TestQueuedWritersMeetTheLogLimit` in `test/lifecycle`.

@@ -6,4 +6,6 @@
 
 **Cause.** After a restart, the release of a tenant's log opens its database. It waited for descriptors while it held one of the eight checkpoint permits, and closing an idle database needed such a permit too.
 
-**Fix.** Open.
+**Fix.** A release that opens its database has permits of its own, and does not queue for one. Cost: after a restart, about 40 such releases start each second.
+
+**Test.** `TestDatabasesBeyondTheDescriptorLimitOpenAfterARestart` in `test/lifecycle`.

@@ -6,4 +6,6 @@
 
 **Cause.** A checkpoint creates an undo file, with two descriptors, for each txid that is being read. No share counted them.
 
-**Fix.** Open.
+**Fix.** An undo file takes its descriptors from the tenant's share. Cost: beyond that share the tenant's checkpoint fails until readers end, with the effect of n2005.
+
+**Test.** `TestUndoFilesStayWithinTheDescriptorShare` in `test/lifecycle`.

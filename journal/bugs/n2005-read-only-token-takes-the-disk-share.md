@@ -1,4 +1,4 @@
-# n2005. A read-only token took its tenant's disk share
+# n2005. A read-only token took its tenant's disk share (open)
 
 **Found by:** an independent tester
 
@@ -6,4 +6,6 @@
 
 **Cause.** Each txid that is being read gets its own copy of the pages that a checkpoint overwrites, from the tenant's disk share. If that is refused the checkpoint fails, and the writers are refused instead of the reader.
 
-**Fix.** Open.
+**Fix.** Open, and not attempted. Readers would have to share undo images, or the oldest would have to be ended.
+
+**Test.** `TestReadTransactionsLeaveDiskSpaceForWrites` in `test/lifecycle` is expected to fail.

@@ -1,4 +1,4 @@
-# n2006. Two tenants' stalled uploads stopped the others' backup jobs
+# n2006. Two tenants' stalled uploads stopped the others' backup jobs (open)
 
 **Found by:** an independent tester
 
@@ -6,4 +6,6 @@
 
 **Cause.** A node runs two to four jobs of a kind. An upload retries without limit, and keeps its slot meanwhile.
 
-**Fix.** Open.
+**Fix.** Open, and not attempted. A stalled upload would have to give up its slot, but any error of an upload now counts as the loss of its view.
+
+**Test.** `TestStalledSnapshotsLeaveASlotForOtherTenants` in `test/lifecycle` is expected to fail.

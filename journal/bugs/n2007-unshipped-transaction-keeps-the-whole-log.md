@@ -1,4 +1,4 @@
-# n2007. One tenant's unshipped transaction kept the log of all
+# n2007. One tenant's unshipped transaction kept the log of all (open)
 
 **Found by:** an independent tester
 
@@ -6,4 +6,6 @@
 
 **Cause.** The owner and its replicas trim the log only below the first unshipped entry of any tenant. Backpressure counts only the records that are not released, so it does not see the rest.
 
-**Fix.** Open.
+**Fix.** Open, and not attempted. Counting those bytes would refuse every tenant's writes sooner. A fix has to ship the transaction under another key, as for n2008.
+
+**Test.** `TestUnshippedTransactionDoesNotKeepTheLogOfOtherTenants` in `test/lifecycle` is expected to fail.

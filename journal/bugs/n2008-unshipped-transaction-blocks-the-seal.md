@@ -1,4 +1,4 @@
-# n2008. One tenant's unshipped transaction blocked the failover of all
+# n2008. One tenant's unshipped transaction blocked the failover of all (open)
 
 **Found by:** an independent tester
 
@@ -6,4 +6,6 @@
 
 **Cause.** A seal uploads the unshipped transactions of every tenant first, and no tenant is claimed before the seal.
 
-**Fix.** Open.
+**Fix.** Open, and not attempted. The seal would have to store the transaction outside the tenant's prefix, which changes the format.
+
+**Test.** `TestUnshippedTransactionDoesNotBlockTheFailoverOfOtherTenants` in `test/lifecycle` is expected to fail.

@@ -6,4 +6,6 @@
 
 **Cause.** Each change between the two clocks started or ended a dispute. Each dispute added a range, which had to be written to the time record and the manifest of every active tenant before its next pack.
 
-**Fix.** Open.
+**Fix.** After four disputes that each follow within 10 s, a dispute lasts until the clocks have agreed for 10 s. One run then gave 1.7 s for the lag and 28 ms for a commit. Cost: the timestamps of that whole period, and of those 10 s, stay uncertain.
+
+**Test.** `TestAlternatingStoreClocksMakeOneLastingDispute` in `internal/base/clock`.

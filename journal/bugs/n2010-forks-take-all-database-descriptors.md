@@ -1,4 +1,4 @@
-# n2010. An owner token's forks kept other tenants' databases from opening
+# n2010. An owner token's forks kept other tenants' databases from opening (open)
 
 **Found by:** an independent tester
 
@@ -6,4 +6,6 @@
 
 **Cause.** All open databases have one share of the descriptors, whoever owns them.
 
-**Fix.** Open.
+**Fix.** Open, and not attempted. Open databases need a share for each owner within their total, and the early closing of idle ones has to follow that share.
+
+**Test.** `TestForksOfAnOwnerTokenLeaveDescriptorsForOtherTenants` in `test/lifecycle` is expected to fail.

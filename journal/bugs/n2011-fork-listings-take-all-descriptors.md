@@ -6,4 +6,6 @@
 
 **Cause.** Each listing reads 64 manifests at once, on up to 128 connections to the store, and a tenant may run hundreds of listings.
 
-**Fix.** Open.
+**Fix.** A node runs one listing at a time for each share. Cost: a tenant's concurrent listings queue.
+
+**Test.** `TestForkListingsOfATenantShareTheirStoreConnections` in `test/lifecycle`.
