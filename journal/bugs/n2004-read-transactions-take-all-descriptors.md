@@ -1,4 +1,4 @@
-# n2004. One tenant's read transactions took all of a node's descriptors
+# n2004. One tenant's read transactions took all of a node's descriptors (open)
 
 **Found by:** an independent tester
 
@@ -6,6 +6,6 @@
 
 **Cause.** A checkpoint creates an undo file, with two descriptors, for each txid that is being read. No share counted them.
 
-**Fix.** An undo file takes its descriptors from the tenant's share. Cost: beyond that share the tenant's checkpoint fails until readers end, with the effect of n2005.
+**Fix.** Open. `writeUndoImages` could reserve the two descriptors from the tenant's share, whose checkpoint would then fail as in n2005. That change was not finished or tested.
 
-**Test.** `TestUndoFilesStayWithinTheDescriptorShare` in `test/lifecycle`.
+**Test.** `TestUndoFilesStayWithinTheDescriptorShare` in `test/lifecycle` is expected to fail.

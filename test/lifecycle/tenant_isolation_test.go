@@ -46,7 +46,11 @@ func TestUndoFilesStayWithinTheDescriptorShare(t *testing.T) {
 		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
 		time.Sleep(2 * time.Second)
 		require.Positive(f.t, openCount.Load())
-		require.Less(f.t, openCount.Load(), int64(descriptorLimit/2))
+		var violation error
+		if count := openCount.Load(); count >= descriptorLimit/2 {
+			violation = fmt.Errorf("the undo files take %d descriptors of %d", count, descriptorLimit)
+		}
+		knownbug.ExpectFailure(f.t, "n2004", "the undo files take", violation)
 		time.Sleep(time.Minute) // The transactions time out.
 		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
 	})

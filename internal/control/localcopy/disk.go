@@ -49,7 +49,6 @@ type Options struct {
 	Leader        *replication.Leader
 	Backups       *backup.Service
 	DiskSpace     *resource.Pool
-	Descriptors   *resource.Pool
 	PageBudget    *pagestore.Budget
 	RestoreBudget *restore.Budget
 	BlockCache    *blockcache.Cache

@@ -59,8 +59,6 @@ type Options struct {
 	// Disk, if not nil, provides the space of transactions, checkpoints and undo images, in the share of Owner.
 	Disk  *resource.Pool
 	Owner resource.Owner
-	// Descriptors, if not nil, provides those of readers' undo files, in the same share.
-	Descriptors *resource.Pool
 	// OnDamage, if not nil, is called in a new goroutine with the first
 	// ErrDamaged that the open Store detects.
 	OnDamage func(error)

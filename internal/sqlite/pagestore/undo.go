@@ -78,10 +78,13 @@ func (v *viewState) writeUndoImages(ctx context.Context, pages pageSet) error {
 		return err
 	}
 	if v.undoFile == nil {
-		if err := v.createUndoFile(); err != nil {
-			v.undoSpace.Release()
+		created, err := createTemporaryPageFile(v.store.directory)
+		if err != nil {
 			return err
 		}
+		v.mutex.Lock()
+		v.undoFile = created
+		v.mutex.Unlock()
 	}
 	err := v.undoFile.rewritePages(pages, new(writebackPacer), func(writeBlock func(block) error) error {
 		err := v.copyPages(ctx, pages, func(images block) error {
@@ -105,24 +108,6 @@ func (v *viewState) writeUndoImages(ctx context.Context, pages pageSet) error {
 	v.store.mutex.Lock()
 	defer v.store.mutex.Unlock()
 	v.store.counters.UndoPages += uint64(pageCount)
-	return nil
-}
-
-// createUndoFile may be refused, with the same effect as reserveUndoSpace.
-func (v *viewState) createUndoFile() error {
-	const pageFileDescriptors = 2 // pages and hashes
-	descriptors, err := v.store.options.Descriptors.Reserve(v.store.options.Owner, pageFileDescriptors)
-	if err != nil {
-		return err
-	}
-	created, err := createTemporaryPageFile(v.store.directory)
-	if err != nil {
-		descriptors.Release()
-		return err
-	}
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	v.undoFile, v.undoDescriptors = created, descriptors
 	return nil
 }
 

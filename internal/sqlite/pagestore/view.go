@@ -69,8 +69,6 @@ type viewState struct {
 	undoFile  *pageFile
 	undoPages pageSet
 	undoSpace *resource.Reservation
-	// undoDescriptors is nil unless undoFile is a temporary one.
-	undoDescriptors *resource.Reservation
 }
 
 // acquireState returns a reference to the state of the last committed transaction.
@@ -123,7 +121,6 @@ func (v *viewState) closeUndoFile() {
 	defer v.mutex.Unlock()
 	v.undoFile.closeFiles()
 	v.undoSpace.Release()
-	v.undoDescriptors.Release()
 }
 
 // readBlock fills the data and hashes of pages, which lie within the position.
