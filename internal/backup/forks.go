@@ -3,7 +3,12 @@ package backup
 import (
 	"context"
 	"maps"
+	"slices"
+	"strings"
 
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/backup/repair"
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -11,6 +16,8 @@ import (
 
 // longTailPieceCount is the number of pieces from which one segment upload is cheaper for forks than reading each.
 const longTailPieceCount = 128
+
+const forwardingConcurrency = 16
 
 // Pin keeps the txid of pin, which must be published, restorable for as long as its fork depends on it.
 func (t *Tenant) Pin(ctx context.Context, pin manifest.Pin) error {
@@ -50,6 +57,30 @@ func (t *Tenant) HandleSourceDamage(ctx context.Context) error {
 		m.StopSharing()
 		return nil
 	})
+}
+
+// forwardAncestorDamage sends the keys of other tenants to the forks that read those through an expired
+// fork base. No verification of this tenant covers that base, so only they can confirm the damage.
+func (t *Tenant) forwardAncestorDamage(ctx context.Context, keys []string) error {
+	m := t.Manifest()
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return strings.HasPrefix(key, m.Tenant.KeyPrefix()) })
+	if len(keys) == 0 || !m.HoldsForkBase() {
+		return nil
+	}
+	var group errgroup.Group
+	group.SetLimit(forwardingConcurrency)
+	for _, pin := range m.Pins {
+		if !m.IsBeforeHistory(pin.Txid) {
+			continue
+		}
+		group.Go(func() error {
+			if err := t.source.SendDamageReport(ctx, pin.Fork, keys); repair.MustRepeatReport(err) {
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 func (t *Tenant) requestHeldScrub() {

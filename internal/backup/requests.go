@@ -98,7 +98,7 @@ func (t *Tenant) Snapshot(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return t.snapshotter.CompleteSnapshot(ctx, generationID)
+		return t.snapshotter.RequireSnapshot(ctx, generationID)
 	})
 }
 

@@ -118,10 +118,12 @@ func (t *Tenant) HandleDamageReport(ctx context.Context, keys []string) error {
 	for _, key := range keys {
 		t.ReportRestoreDamage(failure.NewMissing(key))
 	}
-	if m := t.Manifest(); !isJobAllowed(jobConfirmDamage, m) {
-		return nil
+	if isJobAllowed(jobConfirmDamage, t.Manifest()) {
+		if err := t.runExplicit(ctx, nil, t.tracker.ConfirmReports); err != nil {
+			return err
+		}
 	}
-	return t.runExplicit(ctx, nil, t.tracker.ConfirmReports)
+	return t.forwardAncestorDamage(ctx, keys)
 }
 
 // ReportRebuildFailure states that damage kept the local database from being restored. Every request to such a

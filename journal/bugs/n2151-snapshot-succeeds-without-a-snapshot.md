@@ -6,4 +6,6 @@
 
 **Cause.** A pending snapshot without a source is cancelled. That ends the background job without an error, and the request took it for success.
 
-**Fix.** Open.
+**Fix.** The request fails with the damage that cancelled its snapshot. Jobs and `verify` are unchanged.
+
+**Test.** `TestForkWithALostBaseFailsItsSnapshotAndIsNotHydratedAfterAMove` in `test/lifecycle`.

@@ -6,4 +6,6 @@
 
 **Cause.** The resolution moved only commits by the recorded ranges. It never asked whether the creation itself may follow the timestamp.
 
-**Fix.** Open.
+**Fix.** A timestamp that may precede the creation gives `timestamp_uncertain`. The cost is that refusal for as long after a creation as the clocks differed.
+
+**Test.** `TestTimestampIsExactOrNamesEveryTxidThatTrueTimeAllows`, whose model now moves the creation too.

@@ -6,4 +6,6 @@
 
 **Cause.** The schedule takes a tenant's load for the last run of each job. No record has the time of the last audit.
 
-**Fix.** Open.
+**Fix.** Open, and not attempted. An audit at each load would add the requests of all tenants to every start and failover, and a stored time would cost each tenant a manifest write an hour. The end of the previous stream epoch could stand for the last run instead.
+
+**Test.** `TestAuditThatWasDueDuringDowntimeFollowsTheStart`, which is expected to fail.

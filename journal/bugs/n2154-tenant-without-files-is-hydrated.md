@@ -6,4 +6,6 @@
 
 **Cause.** The status asked only whether the files are sparse.
 
-**Fix.** Open.
+**Fix.** An unrepairable tenant is not `hydrated` until its owner has the latest state.
+
+**Test.** `TestForkWithALostBaseFailsItsSnapshotAndIsNotHydratedAfterAMove` in `test/lifecycle`.

@@ -6,4 +6,6 @@
 
 **Cause.** Hydration reserved the absent pages without a limit, because other sparse files are admitted with that space. A shared fork is not. The reservation outlasted each failed attempt.
 
-**Fix.** Open.
+**Fix.** Hydration grows its reservation only within the limit of a move, and otherwise retries. The fork's snapshot or repair then waits until the node has space or an operator moves the fork. Until then its log is kept, and its hydration meets no damage.
+
+**Test.** `TestHydrationThatExceedsTheDiskWaitsAndLeavesOtherTenantsWritable` in `test/lifecycle`.

@@ -24,7 +24,10 @@ import (
 // maxViewFailureCount is the number of failed snapshot jobs after which a view that does not open counts as lost.
 const maxViewFailureCount = 5
 
-var errViewLost = errors.New("the snapshot view is missing or damaged")
+var (
+	errViewLost  = errors.New("the snapshot view is missing or damaged")
+	errCancelled = errors.New("the snapshot is cancelled")
+)
 
 // View is an immutable state of the live database.
 type View interface {
@@ -190,9 +193,17 @@ func (s *Snapshotter) CompleteNextSnapshot(ctx context.Context) error {
 	return nil
 }
 
-// CompleteSnapshot returns once generationID, or the generation that supersedes
-// it, has a snapshot. The caller makes one call at a time.
+// CompleteSnapshot is RequireSnapshot, but also returns nil once it has cancelled the snapshot.
 func (s *Snapshotter) CompleteSnapshot(ctx context.Context, generationID string) error {
+	if err := s.RequireSnapshot(ctx, generationID); !errors.Is(err, errCancelled) {
+		return err
+	}
+	return nil
+}
+
+// RequireSnapshot returns nil once generationID, or the generation that supersedes it, has a snapshot. If the
+// database is lost, it cancels the snapshot and returns that damage. The caller makes one call at a time.
+func (s *Snapshotter) RequireSnapshot(ctx context.Context, generationID string) error {
 	generation := s.Committer.Manifest().FindGeneration(generationID)
 	err := s.uploadFromView(ctx, generation)
 	if !errors.Is(err, errViewLost) {
@@ -216,8 +227,11 @@ func (s *Snapshotter) CompleteSnapshot(ctx context.Context, generationID string)
 		})
 	}
 	successorID, err := s.supersedeGeneration(ctx, generationID, marks)
-	if FindRebuildDamage(err) != nil {
-		return s.cancelSnapshot(ctx, generationID, marks)
+	if damage := FindRebuildDamage(err); damage != nil {
+		if err := s.cancelSnapshot(ctx, generationID, marks); err != nil {
+			return err
+		}
+		return fmt.Errorf("%w: %w", errCancelled, damage)
 	}
 	if err != nil {
 		return err

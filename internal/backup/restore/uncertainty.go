@@ -21,6 +21,15 @@ type candidates struct {
 	hasExpired bool
 	// hasUnpublished is set if a txid after last, which is the stored head, may become a candidate.
 	hasUnpublished bool
+	// mayPrecedeCreation is set if the tenant may not have existed at the timestamp.
+	mayPrecedeCreation bool
+}
+
+// mayFollow reports whether ranges allow the event with recordedTime to have happened after limit.
+func mayFollow(recordedTime, limit chain.Time, ranges []clock.UncertainRange) bool {
+	return slices.ContainsFunc(ranges, func(early clock.UncertainRange) bool {
+		return early.First <= recordedTime && recordedTime <= early.Last && recordedTime.Add(early.Offset) > limit
+	})
 }
 
 // checkCertain returns failure.TimestampUncertain if a recorded clock fault allows another last commit
@@ -31,7 +40,8 @@ func (v *view) checkCertain(ctx context.Context, limit chain.Time, resolved chai
 		return err
 	}
 	found, err := v.findCandidates(ctx, limit, resolved, ranges)
-	if err != nil || found.first.Txid == found.last.Txid && !found.hasExpired && !found.hasUnpublished {
+	found.mayPrecedeCreation = found.first.Time <= v.manifest.CreatedAt && mayFollow(v.manifest.CreatedAt, limit, ranges)
+	if err != nil || found.first.Txid == found.last.Txid && !found.hasExpired && !found.hasUnpublished && !found.mayPrecedeCreation {
 		return err
 	}
 	return found.newError(limit)
@@ -115,9 +125,7 @@ func (v *view) findCandidates(
 	}
 	// Only a commit of the tenant itself follows its creation, so such a base had predecessors.
 	if base := v.manifest.OldestBase(); found.first.Txid == base.Txid && base.Time > v.manifest.CreatedAt {
-		found.hasExpired = slices.ContainsFunc(ranges, func(early clock.UncertainRange) bool {
-			return early.First <= base.Time && base.Time <= early.Last && base.Time.Add(early.Offset) > limit
-		})
+		found.hasExpired = mayFollow(base.Time, limit, ranges)
 	}
 	found.hasUnpublished, err = v.hasUnpublishedCandidate(ctx, limit, found.last, ranges)
 	return found, err
@@ -159,6 +167,9 @@ func (c candidates) newError(limit chain.Time) error {
 	}
 	if c.hasUnpublished {
 		toTxid, others = nil, others+", or a later one that is not backed up yet"
+	}
+	if c.mayPrecedeCreation {
+		others += ", or the tenant did not exist yet"
 	}
 	refusal := failure.Errorf(failure.TimestampUncertain,
 		"clocks disagreed or jumped, so the last commit at or before %s is one of txids %d to %d%s; select one by txid",

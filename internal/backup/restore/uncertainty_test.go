@@ -125,7 +125,9 @@ func (m *timeModel) mayGainCandidate(limit chain.Time) bool {
 func (m *timeModel) checkTimestamp(reader *Reader, limit chain.Time) (kind string) {
 	t, answers := m.t, m.listTrueAnswers(limit)
 	position, err := reader.Resolve(t.Context(), chain.AtTime(limit))
+	_, latestCreationTime := m.boundTrueTime(m.manifest.CreatedAt)
 	if err == nil {
+		require.False(t, position.Txid == m.firstTxid && limit < latestCreationTime, "the tenant may not have existed")
 		require.Equal(t, []chain.Txid{position.Txid}, answers, limit)
 		return "exact"
 	}
@@ -162,7 +164,7 @@ func (m *timeModel) checkTimestamp(reader *Reader, limit chain.Time) (kind strin
 		return "unpublished candidate"
 	}
 	require.Equal(t, lastAnswer, toTxid, err)
-	if limit < m.manifest.CreatedAt {
+	if limit < latestCreationTime {
 		return "before creation"
 	}
 	require.Greater(t, len(answers), 1, err)

@@ -155,9 +155,15 @@ func (c *Copy) closeFilesLocked() {
 func (c *Copy) Hydrate(
 	ctx context.Context, pages *pagestore.Store, acquireCPU func(context.Context) (release func(), err error), onGrowth func(),
 ) error {
-	space := c.options.DiskSpace.NewReservation(c.ReadShare())
-	space.ForceResize(c.MeasureAbsentPages())
-	c.files.absentSpace.Swap(space).Release()
+	space := c.files.absentSpace.Load()
+	if space == nil {
+		space = c.options.DiskSpace.NewReservation(c.ReadShare())
+		c.files.absentSpace.Swap(space).Release()
+	}
+	// A fork that was shared was admitted without this space. Beyond the limit, it would refuse every tenant's writes.
+	if err := space.ResizeWithPriority(resource.High, c.MeasureAbsentPages()); err != nil {
+		return err
+	}
 	err := pages.HydrateWithProgress(ctx, func(ctx context.Context, byteCount int) (func(), error) {
 		defer space.Shrink(int64(byteCount)) // The page store reserves what it writes.
 		return acquireCPU(ctx)

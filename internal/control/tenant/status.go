@@ -7,6 +7,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
 // confirmServing keeps a former owner from answering with an outdated position.
@@ -43,6 +44,7 @@ func (t *Tenant) LocalStatus() adminapi.TenantStatus {
 		// The manifest can show the last write of an undeletion long before its task ends and admits SQL.
 		deletedAt = chain.Time(t.previousDeletedAt.Load())
 	}
+	lacksFiles := current.Protection() == manifest.Unrepairable && t.executor.getState().Copy != lifecycle.CopyComplete
 	return adminapi.TenantStatus{
 		Name:                 t.name,
 		ID:                   t.id,
@@ -56,7 +58,7 @@ func (t *Tenant) LocalStatus() adminapi.TenantStatus {
 		Lost:                 adminapi.NewRanges(state.Lost),
 		VerifiedAt:           adminapi.NewOptionalTime(state.VerifiedAt),
 		Protected:            state.Protected && t.executor.getState().Name != lifecycle.NameDisplaced,
-		Hydrated:             t.executor.local.IsHydrated() && !current.IsShared(),
+		Hydrated:             t.executor.local.IsHydrated() && !current.IsShared() && !lacksFiles,
 		Standby:              current.Standby,
 		SnapshotPendingSince: adminapi.NewOptionalTime(state.SnapshotPendingSince),
 		PageSize:             current.PageSize,

@@ -1,0 +1,98 @@
+package lifecycle_test
+
+import (
+	"context"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+)
+
+func (f *fixture) readForkStatus(fork adminapi.ForkResult) adminapi.TenantStatus {
+	status, err := f.admin.GetStatus(f.ctx, fork.Name)
+	require.NoError(f.t, err)
+	return status
+}
+
+func TestHydrationThatExceedsTheDiskWaitsAndLeavesOtherTenantsWritable(t *testing.T) {
+	settings := config.Default()
+	settings.MinFreeDiskBytes = reserveBytes
+	runWithSettings(t, settings, func(f *fixture) {
+		f.createTenant(0)
+		for range 40 {
+			require.NoError(f.t, f.insertBytes(name, 5e6))
+		}
+		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
+		fork, machine := f.createFork(name, "copy", "24h"), f.Machines[1]
+		f.requireSuccess(f.admin.MoveTenant(f.ctx, fork.Name, machine.ID))
+		f.createNeighbor(neighbor, machine)
+		time.Sleep(time.Minute)
+		machine.Disk.SetCapacity(machine.Disk.UsedBytes() + reserveBytes + 40e6)
+
+		ctx, cancel := context.WithTimeout(f.ctx, 10*time.Second)
+		defer cancel()
+		_, err := f.admin.SnapshotTenant(ctx, fork.Name)
+		require.Error(f.t, err)
+		require.NoError(f.t, f.insertBytes(neighbor, 20_000))
+
+		machine.Disk.SetCapacity(machine.Disk.UsedBytes() + 2*usableBytes)
+		require.Eventually(f.t, func() bool { return f.readForkStatus(fork).Hydrated }, 5*time.Minute, time.Second)
+	})
+}
+
+func TestForkWithALostBaseFailsItsSnapshotAndIsNotHydratedAfterAMove(t *testing.T) {
+	runWithUndetectedDamage(t, func(f *fixture) {
+		key := f.createSourceOfSeveralChunks(18_000)
+		fork := f.createFork(name, "copy", "24h")
+		f.requireSuccess(f.admin.MoveTenant(f.ctx, fork.Name, f.Machines[1].ID))
+		f.insertRows(1)
+		f.damageObjects(emulator.DamageDelete, key)
+
+		_, snapshotErr := f.admin.SnapshotTenant(f.ctx, fork.Name)
+		time.Sleep(time.Minute)
+		f.requireSuccess(f.admin.MoveTenant(f.ctx, fork.Name, f.Machines[2].ID))
+		if f.readForkStatus(fork).Hydrated {
+			f.t.Error("Hydrated is true for a tenant without files, expected false")
+		}
+		f.requireCode(failure.ObjectMissing, snapshotErr)
+		require.ErrorContains(f.t, snapshotErr, key)
+	})
+}
+
+func TestExpiredForkForwardsTheDamageReportOfItsSource(t *testing.T) {
+	settings := newSettingsWithoutVerification()
+	settings.GCGrace, settings.BackgroundBandwidth = 5*time.Second, 50_000 // The source's scrub outlasts the assertions.
+	runWithSettings(t, settings, func(f *fixture) {
+		f.createTenant(1)
+		f.commit("CREATE TABLE large AS SELECT randomblob(3000) content FROM generate_series(1, 3000)")
+		f.requireSuccess(f.admin.SyncTenant(f.ctx, name))
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		f.insertRows(1)
+		f.requireSuccess(f.admin.SyncTenant(f.ctx, name))
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		child := f.createFork(name, "child", "24h")
+		grandchild := f.createFork(child.Name, "grandchild", "24h")
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, child.Name))
+		f.requireSuccess(f.admin.UpdateSettings(f.ctx, child.Name, adminapi.TenantSettings{Retention: "10s"}))
+		require.Eventually(f.t, func() bool {
+			current, err := catalog.ReadManifest(f.ctx, f.CloneStore(), child.ID)
+			return err == nil && current.Manifest.IsExpired()
+		}, 5*time.Minute, time.Second)
+
+		segments := f.readManifest().CurrentGeneration().Segments
+		f.damageObjects(emulator.DamageDelete, segments[len(segments)-1].Objects[0].Key)
+		_, err := f.admin.DownloadPoint(f.ctx, name, chain.Point{}, io.Discard)
+		f.requireCode(failure.ObjectMissing, err)
+		f.refuseUploads("/snapshots/", "/segments/")
+		time.Sleep(10 * time.Second)
+		require.False(f.t, f.readForkStatus(grandchild).Protected)
+	})
+}
