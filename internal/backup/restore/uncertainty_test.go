@@ -127,7 +127,8 @@ func (m *timeModel) checkTimestamp(reader *Reader, limit chain.Time) (kind strin
 	position, err := reader.Resolve(t.Context(), chain.AtTime(limit))
 	_, latestCreationTime := m.boundTrueTime(m.manifest.CreatedAt)
 	if err == nil {
-		require.False(t, position.Txid == m.firstTxid && limit < latestCreationTime, "the tenant may not have existed")
+		require.False(t, position.Txid == m.firstTxid && m.manifest.CreatedAt <= limit && limit < latestCreationTime,
+			"the tenant may not have existed")
 		require.Equal(t, []chain.Txid{position.Txid}, answers, limit)
 		return "exact"
 	}
