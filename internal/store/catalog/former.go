@@ -21,6 +21,8 @@ import (
 
 const (
 	maxExplainedTenantCount = 3
+	// inferenceSuffix marks the record of a tenant that may be an aborted creation, and so excludes no other holder.
+	inferenceSuffix = ".inferred"
 	// RefusedCreationRetention bounds the explicit retention of a tenant whose creation was refused.
 	RefusedCreationRetention = time.Minute
 )
@@ -28,8 +30,12 @@ const (
 func formatFormerPrefix(name string) string { return namePrefix + name + "/former-" }
 
 func recordFormerTenant(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
+	return putFormerObject(ctx, store, name, id, "")
+}
+
+func putFormerObject(ctx context.Context, store objectstore.Store, name string, id chain.TenantID, suffix string) error {
 	data := manifest.EncodeBinding(manifest.Binding{Name: name, Tenant: id})
-	if _, err := store.Put(ctx, formatFormerPrefix(name)+id.String(), data, objectstore.PutOptions{}); err != nil {
+	if _, err := store.Put(ctx, formatFormerPrefix(name)+id.String()+suffix, data, objectstore.PutOptions{}); err != nil {
 		return fmt.Errorf("record tenant %s as a former holder of the name %q: %w", id, name, err)
 	}
 	return nil
@@ -95,7 +101,11 @@ func showsEarlierHolder(
 		return true, nil
 	}
 	hasRival, err := hasConcurrentHolder(ctx, store, deleted)
-	return err == nil && !hasRival, err
+	if err != nil || hasRival {
+		return false, err
+	}
+	err = putFormerObject(ctx, store, deleted.Name, deleted.Tenant, inferenceSuffix)
+	return err == nil, err
 }
 
 // hasConcurrentHolder reports whether a former tenant of the name of deleted was live at the same time.
@@ -106,7 +116,7 @@ func hasConcurrentHolder(ctx context.Context, store objectstore.Store, deleted *
 		if err != nil {
 			return false, err
 		}
-		ids = append(ids, listed.listFormerIDs()...)
+		ids = append(ids, slices.DeleteFunc(listed.listFormerIDs(), listed.isInferred)...)
 	}
 	holders, err := readManifests(ctx, store, ids)
 	return slices.ContainsFunc(holders, func(holder *manifest.Manifest) bool {
@@ -116,7 +126,12 @@ func hasConcurrentHolder(ctx context.Context, store objectstore.Store, deleted *
 
 // RemoveFormerTenant follows the expiry of the tenant id.
 func RemoveFormerTenant(ctx context.Context, store objectstore.Store, name string, id chain.TenantID) error {
-	return store.Delete(ctx, formatFormerPrefix(name)+id.String())
+	return store.Delete(ctx, formatFormerPrefix(name)+id.String(), formatFormerPrefix(name)+id.String()+inferenceSuffix)
+}
+
+func (n listedName) isInferred(id chain.TenantID) bool {
+	key := formatFormerPrefix(n.name) + id.String() + inferenceSuffix
+	return slices.ContainsFunc(n.objects, func(object objectstore.ObjectInfo) bool { return object.Key == key })
 }
 
 func (n listedName) listFormerIDs() (ids []chain.TenantID) {

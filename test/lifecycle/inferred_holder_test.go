@@ -1,0 +1,34 @@
+package lifecycle_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/store/catalog"
+)
+
+func TestInferredRecordOfAnAbortedCreationHidesNoFormerHolder(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.interruptCreationOfFormat3()
+		holder, err := f.admin.DeleteTenant(f.ctx, name)
+		require.NoError(f.t, err)
+		f.requireSuccess(f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
+		prefix := "names/" + name + "/former-"
+		f.deleteObjectsIn(prefix) // The second release writes none.
+		store, err := f.OpenStore(f.ctx)
+		require.NoError(f.t, err)
+
+		for _, id := range []chain.TenantID{f.id, holder.ID} {
+			deleted, err := catalog.ReadManifest(f.ctx, store, id)
+			require.NoError(f.t, err)
+			f.requireSuccess(catalog.RepairDeletedName(f.ctx, store, deleted.Manifest, false, func() (bool, error) { return true, nil }))
+		}
+		require.Contains(f.t, f.listKeysWithPrefix(prefix), prefix+holder.ID.String())
+
+		require.NoError(f.t, catalog.RemoveFormerTenant(f.ctx, store, name, f.id))
+		require.Empty(f.t, f.listKeysWithPrefix(prefix+f.id.String()))
+	})
+}
