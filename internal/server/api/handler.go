@@ -210,13 +210,13 @@ func (h *Handler) serveCall(c *call) error {
 		c.writer.Header().Set("Connection", "close")
 	}
 	if err != nil {
-		return err
+		return c.convertAttemptRefusal(err)
 	}
 	defer releaseConnection()
 	defer h.running.addCall(c)()
 	defer c.releaseReservations()
 	if err := h.limits.admitCall(c); err != nil {
-		return err
+		return c.convertAttemptRefusal(err)
 	}
 	if err := h.bufferBody(c); err != nil {
 		return err

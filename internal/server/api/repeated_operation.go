@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -120,6 +121,17 @@ func (h *Handler) resolveRefusedAttempt(serve func(*call) error) func(*call) err
 			return newUnknownAttemptError(refusal)
 		}
 	}
+}
+
+// convertAttemptRefusal is resolveRefusedAttempt for a refusal before the body is read, without which no record is found.
+func (c *call) convertAttemptRefusal(refusal error) error {
+	if !c.identity.Admin || !slices.Contains([]string{"fork", "restore", "reset"}, c.endpoint.name) {
+		return refusal
+	}
+	if _, found := c.findAttempt(); found {
+		return newUnknownAttemptError(refusal)
+	}
+	return refusal
 }
 
 func newUnknownAttemptError(cause error) error {
