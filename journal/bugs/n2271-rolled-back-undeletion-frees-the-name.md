@@ -6,4 +6,6 @@
 
 **Cause.** Loads and claims read the [version bounds](s50-rollback-within-an-ownership.md). The reuse of a name and the list of tenants without an owner trusted `deleted_at`.
 
-**Fix.** Open.
+**Fix.** Both check the bounds of a deleted tenant. The creation fails with `the store has rolled it back`, and `/healthz` names the tenant. The cost, counted: two rounds of two GETs when a name is reused. The listing of tenants still shows that manifest as it is.
+
+**Test.** `TestRollbackOfAnUndeletionFreesNoName`.

@@ -10,6 +10,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -61,7 +62,8 @@ func (o *ownerlessTenants) pollManifests(ctx context.Context, store objectstore.
 	for ids := o.continuePolling(ctx); len(ids) > 0; ids = o.continuePolling(ctx) {
 		for _, id := range ids {
 			if current, err := catalog.ReadManifest(ctx, store, id); err == nil {
-				o.applyManifest(current.Manifest)
+				isRolledBack := failure.IsDamage(catalog.CheckDeletionIsLatest(ctx, store, current))
+				o.applyManifest(current.Manifest, current.Manifest.IsDeleted() && !isRolledBack)
 			}
 		}
 		contextutil.Sleep(ctx, ownerlessPollInterval)
@@ -78,11 +80,11 @@ func (o *ownerlessTenants) continuePolling(ctx context.Context) []chain.TenantID
 	return slices.SortedFunc(maps.Keys(o.byID), func(first, second chain.TenantID) int { return bytes.Compare(first[:], second[:]) })
 }
 
-func (o *ownerlessTenants) applyManifest(current *manifest.Manifest) {
+func (o *ownerlessTenants) applyManifest(current *manifest.Manifest, isDeleted bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if known := o.byID[current.Tenant]; known.stream == current.Owner.Stream && known.name != "" {
-		o.byID[current.Tenant] = ownerlessTenant{stream: known.stream, name: current.Name, isDeleted: current.IsDeleted()}
+		o.byID[current.Tenant] = ownerlessTenant{stream: known.stream, name: current.Name, isDeleted: isDeleted}
 	} else {
 		delete(o.byID, current.Tenant)
 	}

@@ -136,6 +136,9 @@ func (b binder) checkReplacement(ctx context.Context, bound chain.TenantID) erro
 		return reusedErr
 	}
 	other, err := HealManifest(ctx, b.store, bound)
+	if err == nil {
+		err = CheckDeletionIsLatest(ctx, b.store, other)
+	}
 	switch {
 	case err != nil:
 		return err

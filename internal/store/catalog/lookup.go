@@ -27,7 +27,14 @@ func ReadManifestByName(ctx context.Context, store objectstore.Store, name strin
 // ReadManifestOfNewName is ReadManifestByName for a valid name that is expected
 // to be unused. It reads the holder beside the binding, instead of after it.
 func ReadManifestOfNewName(ctx context.Context, store objectstore.Store, name string) (*manifest.Manifest, error) {
-	return readManifestByName(ctx, store, name, parallel.Start(newHolderLookup(ctx, store, name)), ReadManifest)
+	return readManifestByName(ctx, store, name, parallel.Start(newHolderLookup(ctx, store, name)),
+		func(ctx context.Context, store objectstore.Store, id chain.TenantID) (*Versioned, error) {
+			current, err := ReadManifest(ctx, store, id)
+			if err != nil {
+				return nil, err
+			}
+			return current, CheckDeletionIsLatest(ctx, store, current)
+		})
 }
 
 func readManifestByName(

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -17,7 +18,8 @@ import (
 
 // A version bound is a version that a manifest has reached. The key of a settings bound derives from the
 // settings that a change has replaced, so every manifest before that change leads to it without a listing. An earlier
-// release writes none, so the load bound has the version at the last load. A missing or damaged bound proves nothing.
+// release writes none, so the load bound has the version at the last load. A new pin raises that too.
+// A missing or damaged bound proves nothing.
 
 var boundFormat = chain.Format{Name: "version bound", Magic: "BBVB", Version: 1}
 
@@ -91,6 +93,26 @@ func storeSettingsBound(ctx context.Context, store objectstore.Store, committed 
 	return raiseBound(ctx, store, key, committed.GetVersion())
 }
 
+// hasNewPin reports whether next has a pin that previous lacks.
+func hasNewPin(previous, next *manifest.Manifest) bool {
+	txids := make(map[chain.TenantID]chain.Txid, len(previous.Pins))
+	for _, pin := range previous.Pins {
+		txids[pin.Fork] = pin.Txid
+	}
+	return slices.ContainsFunc(next.Pins, func(pin manifest.Pin) bool {
+		txid, found := txids[pin.Fork]
+		return !found || txid != pin.Txid
+	})
+}
+
+// storePinBound precedes the write of the witness of committed.
+func storePinBound(ctx context.Context, store objectstore.Store, committed *Versioned) error {
+	if !committed.witness.lacksPin {
+		return nil
+	}
+	return StoreLoadBound(ctx, store, committed)
+}
+
 // StoreLoadBound records the version of committed, which must be witnessed: an earlier release may restart revisions.
 func StoreLoadBound(ctx context.Context, store objectstore.Store, committed *Versioned) error {
 	return raiseBound(ctx, store, getLoadBoundKey(committed.Manifest.Tenant), committed.GetVersion())
@@ -102,6 +124,15 @@ func CheckVersionBounds(ctx context.Context, store objectstore.Store, current *V
 	return checkWithLoadBound(ctx, store, id, version, func() error {
 		return checkBound(ctx, store, id, getSettingsBoundKey(current.Manifest), version)
 	})
+}
+
+// CheckDeletionIsLatest is CheckVersionBounds for a deleted tenant, whose undeletion the store may have rolled back.
+// It sends no request for a live or expired one.
+func CheckDeletionIsLatest(ctx context.Context, store objectstore.Store, current *Versioned) error {
+	if !current.Manifest.IsDeleted() || current.Manifest.IsExpired() {
+		return nil
+	}
+	return CheckVersionBounds(ctx, store, current)
 }
 
 // checkWithLoadBound runs check, and meanwhile compares version with the load bound of id.

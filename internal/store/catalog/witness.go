@@ -45,6 +45,8 @@ type witnessState struct {
 	ownershipEpoch uint64
 	// settingsBoundKey, if not empty, is that of settings that the witness has had. Earlier ones have their bounds.
 	settingsBoundKey string
+	// lacksPin is set if the manifest has a pin that the witness lacks, and that no bound may cover yet.
+	lacksPin bool
 	// later is the witness if that supersedes the manifest, and isCurrent is set if it equals the manifest.
 	later     *Versioned
 	isCurrent bool
@@ -79,6 +81,7 @@ func (w witness) compareWith(current *Versioned) witnessState {
 		state.isCurrent, state.ownershipEpoch = !current.Supersedes(w.content), w.content.Manifest.Owner.Epoch
 		if !state.isCurrent {
 			state.settingsBoundKey = getSettingsBoundKey(w.content.Manifest)
+			state.lacksPin = hasNewPin(w.content.Manifest, current.Manifest)
 		}
 	}
 	return state
@@ -177,6 +180,7 @@ func witnessChange(
 	state := witnessState{etag: previous.witness.etag, ownershipEpoch: previous.witness.ownershipEpoch}
 	if previous.Manifest != nil {
 		state.settingsBoundKey = getSettingsBoundKey(previous.Manifest)
+		state.lacksPin = hasNewPin(previous.Manifest, next)
 	}
 	return storeWitness(ctx, store, &Versioned{Manifest: next, Value: value, witness: state})
 }
@@ -198,6 +202,9 @@ func storeWitness(ctx context.Context, store objectstore.Store, committed *Versi
 			return nil, err
 		}
 		if err := storeSettingsBound(ctx, store, committed); err != nil {
+			return nil, err
+		}
+		if err := storePinBound(ctx, store, committed); err != nil {
 			return nil, err
 		}
 		// The condition keeps a delayed request from replacing a later witness.

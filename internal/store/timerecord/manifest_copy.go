@@ -51,6 +51,9 @@ func (r *Recorder) copyUntilFlushed(ctx, flushCtx context.Context, log Recoverin
 func (r *Recorder) copyToManifests(ctx context.Context, log RecoveringLog, copies []*manifestCopy) {
 	runManifestStep(ctx, copies, func(ctx context.Context, pending *manifestCopy) {
 		stored, err := catalog.HealManifest(ctx, r.store, pending.times.id)
+		if err == nil {
+			err = catalog.CheckVersionBounds(ctx, r.store, stored) // A swap would raise the revision of a rolled-back manifest.
+		}
 		if pending.stored = nil; err == nil && stored.Manifest.Owner.Stream == log.Stream && !stored.Manifest.IsExpired() {
 			pending.stored = stored
 		}
