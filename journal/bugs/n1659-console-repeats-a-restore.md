@@ -10,6 +10,8 @@
 
 That table is in memory, so a repetition still ran on a restarted or new owner. An operation now waits until a create-only object names it as the one of its attempt, and every later owner answers with that operation. If its node has restarted, the poll fails and the page states an unknown outcome. A node that refuses an administrator's attempt, as during a failover, reads the object first. A field in the manifest would have needed a new format.
 
-The cost: one serial PUT and one small permanent object for each such call. During a store outage it fails with `outcome_unknown`. An owner of an earlier release writes no object, and a refusal by the entry node's request limits reads none.
+The cost: one serial PUT and one small permanent object for each such call. During a store outage it fails with `outcome_unknown`. So it does [at a request limit](n2274-request-limit-refuses-a-repeated-attempt.md).
+
+**Still open:** An owner of an earlier release neither writes nor reads the object, and this release cannot change that. `TestAttemptOnAnOwnerOfAnEarlierReleaseStartsOneOperation` is expected to fail.
 
 **Test:** `internal/server/api/repeated_operation_test.go`; `TestRestoreHasAnAttemptIDAndAnUnknownOutcomeAfterAGatewayError` in `test/console`.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/attempt"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func TestRepeatedAttemptStartsOneOperation(t *testing.T) {
@@ -69,6 +71,43 @@ func TestRefusedRepetitionOfAnAttemptReportsNoFailure(t *testing.T) {
 	_, text = sendAttempt("2")
 	require.Contains(t, text, failure.TenantNotFound)
 	requireUnknownOutcomeInOutage()
+}
+
+func (n *fakeNode) sendRestoreAttempt() (*http.Response, string) {
+	defer n.handler.operations.awaitOperations()
+	return n.sendRequest(adminToken, "POST /v1/tenants/shop/restore", `{"txid":1}`, "Prefer: respond-async, attempt=1")
+}
+
+func TestAttemptAtTheRequestLimitHasAnUnknownOutcome(t *testing.T) {
+	nodes := startCluster(t, 2).nodes
+	nodes[0].createTenant("shop")
+	nodes[0].handler.limits.adminRequests.waitUntilUsed(t, 0)
+	reserved, err := nodes[0].handler.limits.adminRequests.reserve(scope{}, maxAdminRequests)
+	require.NoError(t, err)
+	defer reserved.release()
+	for _, entry := range nodes {
+		_, text := entry.sendRestoreAttempt()
+		require.Contains(t, text, failure.OutcomeUnknown)
+		_, text = entry.sendRequest(adminToken, "POST /v1/tenants/shop/restore", `{"txid":1}`)
+		require.Contains(t, text, failure.RateLimited)
+	}
+}
+
+func TestAttemptOnAnOwnerOfAnEarlierReleaseStartsOneOperation(t *testing.T) {
+	fake := startCluster(t, 2)
+	tenant := fake.nodes[0].createTenant("shop")
+	first, text := fake.nodes[0].sendRestoreAttempt()
+	require.Equal(t, http.StatusAccepted, first.StatusCode, text)
+	for object, err := range fake.store.List(t.Context(), "attempts/", "") { // An earlier release writes none.
+		require.NoError(t, errors.Join(err, fake.store.Delete(t.Context(), object.Key)))
+	}
+	tenant.replaceOwner(fake.nodes[1])
+	var violation error
+	if second, _ := fake.nodes[1].sendRestoreAttempt(); second.StatusCode == http.StatusAccepted &&
+		second.Header.Get("Location") != first.Header.Get("Location") {
+		violation = errors.New("one attempt started two operations")
+	}
+	knownbug.ExpectFailure(t, "n1659", "one attempt started two operations", violation)
 }
 
 func (n *fakeNode) ClaimAttempt(ctx context.Context, digest attempt.Digest, proposed adminapi.Operation) (adminapi.Operation, error) {
