@@ -1,4 +1,4 @@
-# n2004. One tenant's read transactions took all of a node's descriptors (open)
+# n2004. One tenant's read transactions took all of a node's descriptors
 
 **Found by:** an independent tester
 
@@ -6,6 +6,6 @@
 
 **Cause.** A checkpoint creates an undo file, with two descriptors, for each txid that is being read. No share counted them.
 
-**Fix.** Open. `writeUndoImages` could reserve the two descriptors from the tenant's share, whose checkpoint would then fail as in n2005. That change was not finished or tested.
+**Fix.** Two txids of a database get an undo file of their own, and all others share one (see n2005). Readers thus hold at most five descriptors for each open database. Reserving the descriptors from the tenant's share was rejected: a refusal fails the checkpoint, so a read-only token could have stopped the tenant's writes (L3).
 
-**Test.** `TestUndoFilesStayWithinTheDescriptorShare` in `test/lifecycle` is expected to fail.
+**Test.** `TestUndoFilesStayWithinTheDescriptorShare` in `test/lifecycle`.

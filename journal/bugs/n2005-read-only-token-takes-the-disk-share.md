@@ -1,4 +1,4 @@
-# n2005. A read-only token took its tenant's disk share (open)
+# n2005. A read-only token took its tenant's disk share
 
 **Found by:** an independent tester
 
@@ -6,6 +6,8 @@
 
 **Cause.** Each txid that is being read gets its own copy of the pages that a checkpoint overwrites, from the tenant's disk share. If that is refused the checkpoint fails, and the writers are refused instead of the reader.
 
-**Fix.** Open, and not attempted. Readers would have to share undo images, or the oldest would have to be ended.
+**Fix.** Beyond two txids, readers keep their undo images in one shared temporary file. A checkpoint saves the newest state first, and an older state refers to each image that did not change between the two. An image is thus stored at most three times, however many readers there are. Ending the oldest reader was rejected, because that may be an export or a restore. Stored formats are unchanged.
 
-**Test.** `TestReadTransactionsLeaveDiskSpaceForWrites` in `test/lifecycle` is expected to fail.
+Cost: the shared file's index takes 32 bytes of memory for each image, outside the memory shares. That is why the first two txids keep their own files. Free slots are reused, but the file shrinks only when its last reader ends.
+
+**Test.** `TestReadTransactionsLeaveDiskSpaceForWrites` in `test/lifecycle`, and `shared_undo_test.go` in `internal/sqlite/pagestore`.

@@ -100,6 +100,8 @@ type Store struct {
 	database  *pageFile // nil in a read-only Store
 	space     diskSpace
 
+	sharedUndo sharedUndoFile
+
 	// base and keepLocks are nil unless the Store was sparse when it opened.
 	base      *remoteBase
 	keepLocks *[keepLockCount]contextutil.Mutex

@@ -9,6 +9,10 @@ import (
 	"bilberry.dev/bilberry/internal/base/resource"
 )
 
+// maxPrivateUndoFiles bounds the readers' states with an undo file of their own, which needs less memory for
+// each image than the sharedUndoFile of all others.
+const maxPrivateUndoFiles = 2
+
 // errStateUnused stops saving undo images for a state whose readers have finished.
 var errStateUnused = errors.New("view state has no reader")
 
@@ -18,12 +22,41 @@ func (s *Store) saveUndoImages(ctx context.Context, target chain.Position) error
 	s.mutex.RLock()
 	states := slices.Clone(s.states[:s.searchStatesLocked(target.Txid)])
 	s.mutex.RUnlock()
+	privateCount := 0
 	for _, state := range states {
+		if state.undoFile != nil && state.snapshotName == "" {
+			privateCount++
+		}
+	}
+	// newer is the last saved state that uses the shared file. A reference keeps its images.
+	var newer *viewState
+	replaceNewer := func(state *viewState) {
+		if newer != nil {
+			newer.releaseReference()
+		}
+		newer = state
+	}
+	defer replaceNewer(nil)
+	for _, state := range slices.Backward(states) {
 		if !state.tryAddReference() {
 			continue
 		}
-		err := state.saveUndoImages(ctx, target)
-		state.releaseReference()
+		hadFile := state.undoFile != nil
+		isShared := !hadFile && (privateCount >= maxPrivateUndoFiles || state.undoPages.countPages() > 0)
+		err := state.saveUndoImages(target, func(pages pageSet) error {
+			if isShared {
+				return state.writeSharedUndoImages(ctx, pages, newer)
+			}
+			return state.writeUndoImages(ctx, pages)
+		})
+		if !hadFile && state.undoFile != nil {
+			privateCount++
+		}
+		if isShared && err == nil {
+			replaceNewer(state)
+		} else {
+			state.releaseReference()
+		}
 		if err != nil && !errors.Is(err, errStateUnused) {
 			return err
 		}
@@ -46,7 +79,7 @@ func (v *viewState) hasOtherReference() bool {
 	return v.referenceCount > 1
 }
 
-func (v *viewState) saveUndoImages(ctx context.Context, target chain.Position) error {
+func (v *viewState) saveUndoImages(target chain.Position, writeImages func(pageSet) error) error {
 	pages := v.store.listChangedPages(v.position.Txid, target.Txid)
 	for page := v.position.PageCount; page > target.PageCount; page-- {
 		pages.addPage(page)
@@ -54,7 +87,7 @@ func (v *viewState) saveUndoImages(ctx context.Context, target chain.Position) e
 	pages.removeAbove(v.position.PageCount)
 	pages.removeSet(v.undoPages)
 	if pages.countPages() > 0 {
-		if err := v.writeUndoImages(ctx, pages); err != nil {
+		if err := writeImages(pages); err != nil {
 			return err
 		}
 	}
@@ -104,11 +137,48 @@ func (v *viewState) writeUndoImages(ctx context.Context, pages pageSet) error {
 		v.undoSpace.Record(storedBytes, storedBytes)
 		return err
 	}
-	pageCount := pages.countPages()
-	v.store.mutex.Lock()
-	defer v.store.mutex.Unlock()
-	v.store.counters.UndoPages += uint64(pageCount)
+	v.store.addUndoPageCount(pages.countPages())
 	return nil
+}
+
+// writeSharedUndoImages writes only those of pages that differ from the images of newer, which may be nil.
+func (v *viewState) writeSharedUndoImages(ctx context.Context, pages pageSet, newer *viewState) error {
+	s, txid := v.store, v.position.Txid
+	differentPages, equalPages := slices.Clone(pages), slices.Clone(pages)
+	if newer != nil {
+		reusablePages := slices.Clone(newer.undoPages)
+		reusablePages.removeSet(s.listChangedPages(txid, newer.position.Txid))
+		differentPages.removeSet(reusablePages)
+	}
+	equalPages.removeSet(differentPages)
+	defer s.sharedUndo.endWrite(s.pageSize)
+	if err := s.sharedUndo.beginWrite(s, differentPages.countPages()); err != nil {
+		return err
+	}
+	var addedPages pageSet
+	err := v.copyPages(ctx, differentPages, func(images block) (err error) {
+		if !v.hasOtherReference() {
+			return errStateUnused
+		}
+		for index := 0; index < images.count && err == nil; index++ {
+			addedPages.addPage(images.getNumber(index))
+			err = s.sharedUndo.writeImage(images.getNumber(index), txid, images.getPage(index), images.getHash(index))
+		}
+		return err
+	})
+	if err != nil {
+		s.sharedUndo.releaseReferences(addedPages, txid)
+		return err
+	}
+	s.sharedUndo.addReferences(equalPages, txid)
+	s.addUndoPageCount(addedPages.countPages())
+	return nil
+}
+
+func (s *Store) addUndoPageCount(pageCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.counters.UndoPages += uint64(pageCount)
 }
 
 // reserveUndoSpace reserves addedCount more undo images. A refusal fails the checkpoint, which is retried
@@ -122,10 +192,14 @@ func (v *viewState) reserveUndoSpace(addedCount int) error {
 	}
 	storedBytes, addedBytes := s.computeStoredSize(int64(v.undoPages.countPages())), s.computeStoredSize(int64(addedCount))
 	v.undoSpace.Record(storedBytes, storedBytes)
-	priority := resource.High
-	if storedBytes+addedBytes <= smallGrowthBytes {
+	return v.undoSpace.GrowWithPriority(selectUndoPriority(storedBytes+addedBytes), addedBytes)
+}
+
+// selectUndoPriority returns the priority with which an undo file grows to totalBytes.
+func selectUndoPriority(totalBytes int64) resource.Priority {
+	if totalBytes <= smallGrowthBytes {
 		// Overlapping short reads must not keep a checkpoint from freeing space.
-		priority = resource.Critical
+		return resource.Critical
 	}
-	return v.undoSpace.GrowWithPriority(priority, addedBytes)
+	return resource.High
 }

@@ -66,7 +66,7 @@ type viewState struct {
 	// file that began before undoPages grew overlaps the checkpoint's overwrite.
 	// Only the holder of checkpointLock assigns the fields.
 	mutex     sync.RWMutex
-	undoFile  *pageFile
+	undoFile  *pageFile // nil if the images of undoPages are in Store.sharedUndo
 	undoPages pageSet
 	undoSpace *resource.Reservation
 }
@@ -121,6 +121,10 @@ func (v *viewState) closeUndoFile() {
 	defer v.mutex.Unlock()
 	v.undoFile.closeFiles()
 	v.undoSpace.Release()
+	if v.undoFile == nil {
+		v.store.sharedUndo.releaseReferences(v.undoPages, v.position.Txid)
+		v.undoPages = nil // Store.Close and the last reader both call this.
+	}
 }
 
 // readBlock fills the data and hashes of pages, which lie within the position.
@@ -185,10 +189,16 @@ func (v *viewState) checkReadableLocked() error {
 	return v.store.fatalErr
 }
 
+// blockReader is a file that holds pages.
+type blockReader interface{ readBlock(pages block) error }
+
 // locatePageLocked returns either the version of page in memory, or the file
 // that holds it, with the spilled commit that owns the file, if any. All are nil for an absent page.
-func (v *viewState) locatePageLocked(page uint32) (*version, *spilledCommit, *pageFile) {
+func (v *viewState) locatePageLocked(page uint32) (*version, *spilledCommit, blockReader) {
 	if v.undoPages.hasPage(page) {
+		if v.undoFile == nil {
+			return nil, nil, sharedUndoReader{v}
+		}
 		return nil, nil, v.undoFile
 	}
 	switch visible, spilled := v.store.locatePageLocked(page, v.position.Txid); {
