@@ -1,4 +1,4 @@
-# n2010. An owner token's forks kept other tenants' databases from opening (open)
+# n2010. An owner token's forks kept other tenants' databases from opening
 
 **Found by:** an independent tester
 
@@ -6,6 +6,8 @@
 
 **Cause.** All open databases have one share of the descriptors, whoever owns them.
 
-**Fix.** Open, and not attempted. Open databases need a share for each owner within their total, and the early closing of idle ones has to follow that share.
+**Fix.** Open databases also count against a share of their owner: at most half of those that the other owners leave. While an opening waits for that share, idle databases close after 0.2 s.
 
-**Test.** `TestForksOfAnOwnerTokenLeaveDescriptorsForOtherTenants` in `test/lifecycle` is expected to fail.
+Cost: a tenant and its owner-token forks keep at most `RLIMIT_NOFILE` / 32 databases in use on a node, half as many as before. A fork beyond that gets `outcome_unknown`.
+
+**Test.** `TestForksOfAnOwnerTokenLeaveDescriptorsForOtherTenants` in `test/lifecycle`. It no longer requires that the forks get all of the node's databases.

@@ -35,6 +35,7 @@ type database struct {
 
 	executor *executor
 	name     string
+	share    resource.Owner
 	// getBackup returns nil until the tenant's backup has started.
 	getBackup func() *backup.Tenant
 
@@ -45,7 +46,7 @@ type database struct {
 	mutex       sync.Mutex
 	pages       *pagestore.Store
 	engine      *engine.Database
-	descriptors *resource.Reservation // of pages
+	descriptors databaseReservation // of pages
 	userCount   int
 	lastUsed    time.Time
 	closedErr   error
@@ -114,7 +115,7 @@ func (d *database) openInBackground(ctx context.Context) {
 }
 
 func (d *database) openPages(ctx context.Context) error {
-	descriptors, err := d.executor.host.reserveDescriptors(ctx)
+	descriptors, err := d.executor.host.reserveDescriptors(ctx, d.share)
 	if err != nil {
 		return err
 	}
@@ -146,7 +147,7 @@ func (d *database) openPages(ctx context.Context) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.pages, d.lastUsed = pages, time.Now()
-	d.descriptors, descriptors = descriptors, nil
+	d.descriptors, descriptors = descriptors, databaseReservation{}
 	return nil
 }
 

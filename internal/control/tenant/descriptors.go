@@ -2,6 +2,7 @@ package tenant
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
@@ -20,20 +21,59 @@ const (
 	reservationRetryPeriod = 20 * time.Millisecond
 )
 
-// reserveDescriptors waits for idle databases to close if the open ones have used their share.
-func (h *host) reserveDescriptors(ctx context.Context) (*resource.Reservation, error) {
+// openDatabases divides the databases that a node can keep open among their owners.
+type openDatabases struct {
+	pool *resource.Pool
+	// waitingCount is the number of openings that wait for their owner's share of pool.
+	waitingCount atomic.Int64
+}
+
+// newOpenDatabases returns the account of the databases that fit databaseOwner's half of descriptors.
+func newOpenDatabases(descriptors *resource.Pool) *openDatabases {
+	if descriptors == nil {
+		return &openDatabases{}
+	}
+	kind := resource.Kind{Name: "open databases", Unit: "databases", Code: failure.Unavailable, ShareRatio: 1}
+	return &openDatabases{pool: resource.NewPool(kind, max(1, descriptors.GetUsage().Capacity/2/databaseDescriptors))}
+}
+
+// reserveDatabase waits until owner may open one more database.
+func (o *openDatabases) reserveDatabase(ctx context.Context, owner resource.Owner) (*resource.Reservation, error) {
+	if reservation, err := o.pool.Reserve(owner, 1); err == nil {
+		return reservation, nil
+	}
+	o.waitingCount.Add(1)
+	defer o.waitingCount.Add(-1)
+	return waitForReservation(ctx, o.pool, owner, 1)
+}
+
+// databaseReservation is what one open database holds. The zero value holds nothing.
+type databaseReservation struct{ database, descriptors *resource.Reservation }
+
+// Release returns both reservations to their pools.
+func (r databaseReservation) Release() {
+	r.descriptors.Release()
+	r.database.Release()
+}
+
+// reserveDescriptors waits for idle databases to close if the open ones, or those of owner, have used their share.
+func (h *host) reserveDescriptors(ctx context.Context, owner resource.Owner) (reserved databaseReservation, err error) {
 	ctx, cancel := context.WithTimeout(ctx, descriptorWaitTimeout)
 	defer cancel()
-	reservation, err := waitForReservation(ctx, h.Resources.Descriptors, databaseOwner, databaseDescriptors)
-	if err != nil {
-		return nil, failure.Errorf(failure.Unavailable, "too many databases are in use for the node's RLIMIT_NOFILE: %s", err.Error())
+	if reserved.database, err = h.openDatabases.reserveDatabase(ctx, owner); err == nil {
+		reserved.descriptors, err = waitForReservation(ctx, h.Resources.Descriptors, databaseOwner, databaseDescriptors)
 	}
-	return reservation, nil
+	if err != nil {
+		reserved.Release()
+		err = failure.Errorf(failure.Unavailable, "too many databases are in use for the node's RLIMIT_NOFILE: %s", err.Error())
+	}
+	return reserved, err
 }
 
 // selectIdleTimeout returns how long an unused database stays open.
 func (h *host) selectIdleTimeout() time.Duration {
-	if usage := h.Resources.Descriptors.GetUsage(); usage.Reserved > usage.Capacity*3/8 {
+	// An owner's share grows with each database that closes, whoever owns it.
+	if usage := h.Resources.Descriptors.GetUsage(); usage.Reserved > usage.Capacity*3/8 || h.openDatabases.waitingCount.Load() > 0 {
 		return min(shortIdleTimeout, h.Config.IdleTimeout)
 	}
 	return h.Config.IdleTimeout

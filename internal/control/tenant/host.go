@@ -37,6 +37,7 @@ type host struct {
 	copies        *localcopy.Disk
 	admission     admission
 	storedSpace   *storedSpace
+	openDatabases *openDatabases
 	pageBudget    *pagestore.Budget
 	heapBudget    *engine.HeapBudget
 	restoreBudget *restore.Budget
@@ -62,6 +63,7 @@ func newHost(ctx context.Context, options Options) *host {
 		pageBudget:    pagestore.NewBudget(memory.DirtyPageBytes),
 		admission:     admission{files: options.FS, disk: options.Resources.Disk, config: options.Config, log: options.Log},
 		storedSpace:   newStoredSpace(options.Resources.Disk),
+		openDatabases: newOpenDatabases(options.Resources.Descriptors),
 		heapBudget:    engine.NewHeapBudget(options.Resources.Memory, memory.IdleHeapBytes).LimitMappings(options.Resources.Mappings, options.Resources.IdleMappings),
 		restoreBudget: restore.NewBudget(memory.RestoreBytes),
 		hydrations:    newHydrationQueue(memory.RestoreBytes),

@@ -50,7 +50,7 @@ func newTenant(owner *executor, name string) *Tenant {
 		host: owner.host, executor: owner, id: owner.id, name: name, log: owner.local.getLog(),
 		requests: &requestGate{name: name}, share: owner.local.ReadShare(),
 	}
-	tenant.database = &database{executor: owner, name: name, getBackup: tenant.getBackup}
+	tenant.database = &database{executor: owner, name: name, share: tenant.share, getBackup: tenant.getBackup}
 	tenant.retention = &logRetention{executor: owner, log: tenant.log, database: tenant.database}
 	owner.setTenant(tenant)
 	return tenant
