@@ -1,4 +1,4 @@
-# n2006. Two tenants' stalled uploads stopped the others' backup jobs (open)
+# n2006. Two tenants' stalled uploads stopped the others' backup jobs
 
 **Found by:** an independent tester
 
@@ -6,6 +6,8 @@
 
 **Cause.** A node runs two to four jobs of a kind. An upload retries without limit, and keeps its slot meanwhile.
 
-**Fix.** Open, and not attempted. A stalled upload would have to give up its slot, but any error of an upload now counts as the loss of its view.
+**Fix.** A data job, or the upload of a large transaction, is cancelled and queued again if other work waits for its slot and one of its PUTs has failed for 2 s (`progress.WithYield`). The PUT must also have failed for longer than the job ran before it, so a short fault does not discard a long upload. A cancelled snapshot keeps its view and its confirmed chunks. Letting stalled jobs continue outside the limit was rejected, because an outage would then take unbounded memory.
 
-**Test.** `TestStalledSnapshotsLeaveASlotForOtherTenants` in `test/lifecycle` is expected to fail.
+Cost: during an outage the jobs take turns and repeat their encoding, and a cancelled segment upload leaves its objects to the orphan sweep. Each stalled job ahead in the queue still holds a slot for 2 s or more, or for the store's progress timeout if its PUT hangs.
+
+**Test.** `TestStalledSnapshotsLeaveASlotForOtherTenants`, `TestStalledSegmentUploadsLeaveASlotForOtherTenants` and `TestStalledCompactionsLeaveASlotForOtherTenants` in `test/lifecycle`.

@@ -6,6 +6,6 @@
 
 **Cause.** A seal uploads the unshipped transactions of every tenant first, and no tenant is claimed before the seal.
 
-**Fix.** Open, and not attempted. The seal would have to store the transaction outside the tenant's prefix, which changes the format.
+**Fix.** Open, and not attempted. `sealer.uploadSegments` must finish before the seal, which voids whatever it does not reference. The seal would have to store the transaction outside the tenant's prefix. Restores, compaction, collection and the orphan sweep would then have to handle such a segment, which needs a new format. Sealing without the transaction would lose an acknowledged write.
 
 **Test.** `TestUnshippedTransactionDoesNotBlockTheFailoverOfOtherTenants` in `test/lifecycle` is expected to fail.

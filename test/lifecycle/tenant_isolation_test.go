@@ -1,6 +1,7 @@
 package lifecycle_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -46,11 +47,7 @@ func TestUndoFilesStayWithinTheDescriptorShare(t *testing.T) {
 		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
 		time.Sleep(2 * time.Second)
 		require.Positive(f.t, openCount.Load())
-		var violation error
-		if count := openCount.Load(); count >= descriptorLimit/2 {
-			violation = fmt.Errorf("the undo files take %d descriptors of %d", count, descriptorLimit)
-		}
-		knownbug.ExpectFailure(f.t, "n2004", "the undo files take", violation)
+		require.Less(f.t, openCount.Load(), int64(descriptorLimit/2))
 		time.Sleep(time.Minute) // The transactions time out.
 		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, name))
 	})
@@ -66,7 +63,7 @@ func TestReadTransactionsLeaveDiskSpaceForWrites(t *testing.T) {
 			err = f.replaceRow(name, 2*rowBytes) // A transaction of this size starts a checkpoint.
 			time.Sleep(100 * time.Millisecond)
 		}
-		knownbug.ExpectFailure(f.t, "n2005", "resource limit reached: disk", err)
+		require.NoError(f.t, err)
 	})
 }
 
@@ -81,12 +78,52 @@ func TestStalledSnapshotsLeaveASlotForOtherTenants(t *testing.T) {
 			f.requireSuccess(f.admin.RestoreTenant(f.ctx, tenant, chain.AtTxid(1)))
 			time.Sleep(time.Minute)
 		}
-		var violation error
-		if generation := f.readManifest().CurrentGeneration(); generation.IsPending() {
-			violation = fmt.Errorf("generation %s has no snapshot", generation.ID)
-		}
-		knownbug.ExpectFailure(f.t, "n2006", "has no snapshot", violation)
+		require.False(f.t, f.readManifest().CurrentGeneration().IsPending())
 	})
+}
+
+func TestStalledSegmentUploadsLeaveASlotForOtherTenants(t *testing.T) {
+	runWithOptions(t, newSingleNodeOptions(0), func(f *fixture) {
+		f.createTenant(1)
+		stalled := f.commitWithRefusedSegments(8, 6<<20) // These transactions are too large for a pack.
+		time.Sleep(time.Second)
+		require.NoError(f.t, f.replaceRow(name, 6<<20))
+		ctx, cancel := context.WithTimeout(f.ctx, time.Minute)
+		defer cancel()
+		f.requireSuccess(f.admin.SyncTenant(ctx, name))
+		f.refuseUploads()
+		for _, tenant := range stalled {
+			f.requireSuccess(f.admin.SyncTenant(f.ctx, tenant))
+			f.requireSuccess(f.admin.VerifyTenant(f.ctx, tenant))
+		}
+	})
+}
+
+func TestStalledCompactionsLeaveASlotForOtherTenants(t *testing.T) {
+	options := newSingleNodeOptions(0)
+	options.Settings.BackgroundWorkers, options.Settings.CompactionInterval = 2, 4*time.Second
+	runWithOptions(t, options, func(f *fixture) {
+		f.createTenant(1)
+		f.commitWithRefusedSegments(16, 1)
+		time.Sleep(10 * time.Second)
+		compactedTxid := f.readManifest().Compacted.Txid
+		require.NoError(f.t, f.insertBytes(name, 1))
+		time.Sleep(time.Minute)
+		require.Greater(f.t, f.readManifest().Compacted.Txid, compactedTxid)
+	})
+}
+
+// commitWithRefusedSegments returns the names of new tenants that have each committed byteCount bytes.
+func (f *fixture) commitWithRefusedSegments(tenantCount, byteCount int) (names []string) {
+	var prefixes []string
+	for _, tenant := range f.createTenantsWithTable(tenantCount) {
+		names, prefixes = append(names, tenant.Name), append(prefixes, tenant.ID.KeyPrefix()+"segments/")
+	}
+	f.refuseUploads(prefixes...)
+	for _, tenant := range names {
+		require.NoError(f.t, f.replaceRow(tenant, byteCount))
+	}
+	return names
 }
 
 // commitUnshippableTransaction commits a transaction that is too large for a pack, while the store refuses its segment.
@@ -137,13 +174,25 @@ func TestForksOfAnOwnerTokenLeaveDescriptorsForOtherTenants(t *testing.T) {
 		f.createNeighbor(neighbor, f.owner)
 		token, err := f.admin.CreateToken(f.ctx, name, adminapi.TokenRequest{Access: adminapi.AccessOwner})
 		require.NoError(f.t, err)
-		for index := range 8 {
-			fork := fmt.Sprint("copy", index)
-			f.requireSuccess(client.Call[map[string]any](f.ctx, f.NewClient(f.owner, token.Token), "POST", "/v1/tenants/"+name+"/fork",
-				map[string]any{"name": fork, "expires_in": "1h"}))
-			f.requireSuccess(client.Call[map[string]any](f.ctx, f.admin, "POST", "/db/"+fork+"/v2/pipeline",
-				map[string]any{"requests": []any{map[string]any{"type": "sequence", "sql": "BEGIN"}}}))
+		createFork := func(fork, sql string) error {
+			_, err := client.Call[map[string]any](f.ctx, f.NewClient(f.owner, token.Token), "POST", "/v1/tenants/"+name+"/fork",
+				map[string]any{"name": fork, "expires_in": "1h"})
+			if err == nil {
+				_, err = client.Call[map[string]any](f.ctx, f.admin, "POST", "/db/"+fork+"/v2/pipeline",
+					map[string]any{"requests": []any{map[string]any{"type": "sequence", "sql": sql}}})
+			}
+			return err
 		}
-		knownbug.ExpectFailure(f.t, "n2010", "too many databases are in use", f.insertBytes(neighbor, 1))
+		for index := range 8 {
+			require.NoError(f.t, createFork(fmt.Sprint("idle", index), countItemsSQL), "idle forks must close early")
+		}
+		for index := range 8 {
+			if err := createFork(fmt.Sprint("copy", index), "BEGIN"); err != nil {
+				require.ErrorContains(f.t, err, "too many databases are in use")
+				require.GreaterOrEqual(f.t, index, 4, "the only busy owner gets half of the node's 8 databases")
+				break
+			}
+		}
+		require.NoError(f.t, f.insertBytes(neighbor, 1))
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/base/task"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
@@ -229,18 +230,22 @@ func (p *Planner) submitJob(kind Kind, job Job) {
 		return
 	}
 	m := p.options.GetManifest()
-	p.options.Pool.selectQueue(&job, int64(m.Compacted.PageCount)*int64(m.PageSize)).Submit(func() {
+	queue := p.options.Pool.selectQueue(&job, int64(m.Compacted.PageCount)*int64(m.PageSize))
+	queue.Submit(func() {
 		// An explicit request may have done the work while the job was queued.
 		if p.findDueTime(kind, job) <= p.options.Clock.Now() {
-			p.runJob(kind, job)
+			p.runJob(kind, job, queue)
 		}
 		p.updateState(kind, func(state *jobState) { state.isActive = false })
 		p.Wake(0)
 	})
 }
 
-func (p *Planner) runJob(kind Kind, job Job) {
-	ctx, cancel := context.WithCancel(p.options.Tasks.Context())
+func (p *Planner) runJob(kind Kind, job Job, queue *Queue) {
+	ctx, cancel := progress.WithYield(p.options.Tasks.Context(), func() bool {
+		_, waitingCount := queue.CountJobs()
+		return job.cost != CostMetadata && waitingCount > 0
+	})
 	defer cancel()
 	_, end, ok := p.options.Tasks.Begin(ctx)
 	if !ok {
@@ -272,5 +277,7 @@ func (p *Planner) runJob(kind Kind, job Job) {
 	})
 	if err != nil && ctx.Err() == nil {
 		p.options.OnFailure(ctx, job.name, err)
+	} else if err != nil && progress.HasYielded(ctx) {
+		p.options.OnFailure(p.options.Tasks.Context(), job.name, context.Cause(ctx))
 	}
 }

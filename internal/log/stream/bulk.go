@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
@@ -37,6 +38,8 @@ type upload struct {
 	cancel context.CancelFunc
 	// result is nil until the segment is confirmed.
 	result atomic.Pointer[segment.Ref]
+	// hasYielded is set once the upload has given its slot to a waiting one. It must then be started again.
+	hasYielded atomic.Bool
 }
 
 // readRange yields the entries of [from, to), and fails if read returns any other range.
@@ -135,6 +138,8 @@ type bulkUploader struct {
 	finished              contextutil.Signal
 	onStep                func()
 	rangeLimit, openLimit *semaphore.Weighted
+	// hasWaiter is set while an upload waits for rangeLimit.
+	hasWaiter atomic.Bool
 }
 
 func newBulkUploader(
@@ -147,15 +152,15 @@ func newBulkUploader(
 }
 
 // startUploads starts the upload that each tenant's queue waits for, within the
-// limits. The random order of the map keeps any tenant from starving.
+// limits. The random order of the map keeps any tenant from starving, and uploads that have yielded come last.
 func (u *bulkUploader) startUploads(ctx context.Context, queues map[chain.TenantID]*tenantQueue) {
+	var unstarted, yielded []*item
 	for tenant, queue := range queues {
 		if len(queue.items) > 0 {
-			if first := queue.items[0]; first.needsUpload() && first.upload == nil && u.rangeLimit.TryAcquire(1) {
-				records, isOneTransaction := first.readRecords(u.log.ReadEntries), first.event.FirstTxid == first.event.Head.Txid
-				first.upload = u.startUpload(ctx, u.rangeLimit, func(ctx context.Context) (*segment.Ref, error) {
-					return u.runUpload(ctx, tenant, records, isOneTransaction)
-				})
+			if first := queue.items[0]; first.needsUpload() && first.upload == nil {
+				unstarted = append(unstarted, first)
+			} else if first.needsUpload() && first.upload.hasYielded.Load() {
+				yielded = append(yielded, first)
 			}
 		} else if open := queue.open; open != nil && open.isBulk && open.upload == nil && u.openLimit.TryAcquire(1) {
 			open.upload = u.startUpload(ctx, u.openLimit, func(ctx context.Context) (*segment.Ref, error) {
@@ -163,13 +168,30 @@ func (u *bulkUploader) startUploads(ctx context.Context, queues map[chain.Tenant
 			})
 		}
 	}
+	u.hasWaiter.Store(!u.startRangeUploads(ctx, unstarted) || !u.startRangeUploads(ctx, yielded))
+}
+
+// startRangeUploads reports whether rangeLimit admitted the uploads of all pieces.
+func (u *bulkUploader) startRangeUploads(ctx context.Context, pieces []*item) bool {
+	for _, piece := range pieces {
+		if !u.rangeLimit.TryAcquire(1) {
+			return false
+		}
+		tenant, records := piece.event.Tenant, piece.readRecords(u.log.ReadEntries)
+		isOneTransaction := piece.event.FirstTxid == piece.event.Head.Txid
+		piece.upload = u.startUpload(ctx, u.rangeLimit, func(ctx context.Context) (*segment.Ref, error) {
+			return u.runUpload(ctx, tenant, records, isOneTransaction)
+		})
+	}
+	return true
 }
 
 // startUpload releases one unit of limit when the upload ends.
 func (u *bulkUploader) startUpload(
 	ctx context.Context, limit *semaphore.Weighted, run func(context.Context) (*segment.Ref, error),
 ) *upload {
-	ctx, cancel := context.WithCancel(progress.WithStepFunc(ctx, u.onStep))
+	ctx, cancel := progress.WithYield(progress.WithStepFunc(ctx, u.onStep),
+		func() bool { return limit == u.rangeLimit && u.hasWaiter.Load() })
 	started := &upload{cancel: cancel}
 	u.group.Go(func() error {
 		defer cancel()
@@ -178,8 +200,9 @@ func (u *bulkUploader) startUpload(
 		if errors.Is(err, errLogRead) && ctx.Err() == nil {
 			return err
 		}
-		// Any other error means that the transaction was aborted or the writer is stopping.
+		// Any other error means that the transaction was aborted, the upload has yielded or the writer is stopping.
 		started.result.Store(ref)
+		started.hasYielded.Store(ref == nil && progress.HasYielded(ctx))
 		u.finished.Notify()
 		return nil
 	})
@@ -206,10 +229,14 @@ func (u *bulkUploader) runUpload(
 type retryingStore struct{ objectstore.Store }
 
 func (s retryingStore) Put(ctx context.Context, key string, data []byte, options objectstore.PutOptions) (string, error) {
+	startedAt := time.Now()
 	return retryForever(ctx, key, func() (string, error) {
 		etag, err := s.Store.Put(ctx, key, data, options)
 		if errors.Is(err, objectstore.ErrPreconditionFailed) {
 			return "", backoff.Permanent(err)
+		}
+		if err != nil {
+			progress.RecordWriteFailure(ctx, startedAt, err)
 		}
 		return etag, err
 	})

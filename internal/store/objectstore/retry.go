@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -127,6 +128,9 @@ func (c *call[T]) runAttempts(ctx context.Context) (none T, err error) {
 		if c.maxByteCount > max(reportedByteCount, maxHedgedResponseSize) {
 			reportedByteCount = c.maxByteCount
 			progress.RecordStep(ctx)
+		}
+		if c.method == http.MethodPut && !c.retryAt.IsZero() {
+			progress.RecordWriteFailure(ctx, c.progressedAt, fmt.Errorf("%s %s: %w", c.method, c.key, c.lastErr))
 		}
 		select {
 		case <-ctx.Done():

@@ -218,8 +218,10 @@ func (u *upload) finishSnapshot(ctx context.Context) (manifest.Snapshot, error) 
 func retryRequest[T any](ctx context.Context, key string, request func() (T, error)) (T, error) {
 	policy := backoff.NewExponentialBackOff()
 	policy.InitialInterval, policy.MaxInterval = 50*time.Millisecond, 5*time.Second
+	startedAt := time.Now()
 	return backoff.Retry(ctx, request, backoff.WithBackOff(policy), backoff.WithMaxElapsedTime(0),
 		backoff.WithNotify(func(err error, delay time.Duration) {
+			progress.RecordWriteFailure(ctx, startedAt, err)
 			slog.WarnContext(ctx, "snapshot request failed and will be retried", "key", key, "delay", delay, "error", err)
 		}))
 }
