@@ -1,0 +1,9 @@
+# n2334. Concurrent transactions of many tenants bypassed the limit of the log
+
+**Found by:** an independent tester
+
+**Symptom.** During a store outage, 60 forks of one owner token each got one insert of 8 MiB at once. All committed, and the log reached 483 MiB with a `max_log_bytes` of 64 MiB. Sent one at a time, 52 were refused. L1 allows only one transaction beyond the limit. This bypasses the fix of n2001.
+
+**Cause.** Backpressure applies when a transaction starts, so transactions that overlap are all admitted on the same size of the log.
+
+**Fix.** Open.
