@@ -6,6 +6,6 @@
 
 **Cause:** The fix of [n1654](n1654-stop-interrupts-long-requests.md) counts a transfer only once it is complete. Concurrent chunks share the bandwidth, so all can end after more than 5 minutes.
 
-**Fix:** Open; none was tried. Counting every transferred byte would let a failing upload delay a stop for ever. The store's client would have to report the bytes beyond those of all earlier attempts, including the snapshot's own repetitions.
+**Fix:** The store's client reports every 64 KiB of a body to `progress.RecordTransfer`. That counts as work only beyond the furthest earlier attempt of the same transfer in the same call, so a failing upload cannot delay a stop for ever. An upload is identified by its checksum. Cost: a call remembers up to 4,096 transfers.
 
-**Test:** `TestStopWaitsForADownloadWhoseChunksTakeSixMinutes` in `internal/server/api` is expected to fail.
+**Test:** `TestIncompleteTransferRecordsWork` and `TestRepeatedFailingUploadRecordsWorkOnlyOnce` in `internal/store/objectstore`. They use the real client, which the former expected failure only imitated.

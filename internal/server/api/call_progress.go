@@ -44,6 +44,8 @@ func (p *progressTime) measureStall() time.Duration {
 // callProgress follows the calls that the stop of any node would await.
 type callProgress struct {
 	local progressTime
+	// finiteCallCount is the number of awaited transfers to which clientPacedStopTimeout does not apply.
+	finiteCallCount atomic.Int64
 	// byEntryNode maps an awaitedByHeader to its *progressTime.
 	byEntryNode sync.Map
 	// targets maps the id of each node that has received an awaited call to its peer.Address.

@@ -153,6 +153,8 @@ func (h *Handler) forkForPeer(ctx context.Context, request ForkRequest) (adminap
 		return adminapi.ForkResult{}, failure.Errorf(failure.NotOwner, "node %s is stopping", h.options.Config.NodeID)
 	}
 	defer end()
+	h.running.progress.finiteCallCount.Add(1)
+	defer h.running.progress.finiteCallCount.Add(-1)
 	ctx, endTracking := h.running.progress.trackWork(ctx, true, "")
 	defer endTracking()
 	caller := scope{name: request.SourceName}

@@ -16,12 +16,19 @@ const (
 	stopGracePeriod = 2 * time.Second
 	// transferStopTimeout is how long a stop waits while none of its calls makes progress.
 	transferStopTimeout = 5 * time.Minute
+	// clientPacedStopTimeout is how long a stop waits for the calls of isClientPaced. It is half of the systemd unit's timeout.
+	clientPacedStopTimeout = 30 * time.Minute
 	// resultPollDuration is the time that a client has to poll an operation that finished during a stop.
 	resultPollDuration = time.Second
 )
 
 // transferEndpoints may read a whole database, so query_timeout does not bound them.
 var transferEndpoints = []string{"export", "download", "fork", "restore", "reset", "verify", "snapshot", "compact", "move"}
+
+// isClientPaced reports whether the holder of a tenant token can make c advance for any length of time.
+func (c *call) isClientPaced() bool {
+	return !c.identity.Admin && (c.endpoint.body == hranaBody || c.isImport() || c.endpoint.name == "export" || c.endpoint.name == "download")
+}
 
 // runningCalls holds the calls that began before the node was told to stop.
 type runningCalls struct {
@@ -53,7 +60,14 @@ func (r runningCalls) admitWork(ctx context.Context, c *call) (_ context.Context
 	leaveGroup, isAdmitted := group.Admit()
 	isAwaited = isAdmitted || c.message != nil && c.message.IsAwaited()
 	ctx, endTracking := r.progress.trackWork(ctx, isAwaited, entryNode)
+	isFinite := isAwaited && group == r.transfers && !c.isClientPaced()
+	if isFinite {
+		r.progress.finiteCallCount.Add(1)
+	}
 	return ctx, isAwaited, func() {
+		if isFinite {
+			r.progress.finiteCallCount.Add(-1)
+		}
 		if endTracking(); isAdmitted {
 			leaveGroup()
 		}
@@ -99,8 +113,12 @@ func (h *Handler) closeTransfers(ctx context.Context, stallTimeout time.Duration
 		defer finish()
 		h.running.transfers.Close()
 	}()
+	clientDeadline := time.Now().Add(clientPacedStopTimeout)
 	for contextutil.Sleep(ctx, stallTimeout); ctx.Err() == nil; {
 		remaining := stallTimeout - h.measureStall(ctx)
+		if h.running.progress.finiteCallCount.Load() == 0 {
+			remaining = min(remaining, time.Until(clientDeadline))
+		}
 		if remaining <= 0 {
 			return
 		}

@@ -35,9 +35,13 @@ type readRequest struct {
 type readDiagnosis struct {
 	client  *Client
 	request readRequest
-	// failureCount is used only by the call's goroutine.
+	// failureCount and bodyStallCount are used only by the call's goroutine.
 	failureCount   int
+	bodyStallCount int
 	isRoundRunning atomic.Bool
+	// openBodyCount is the number of attempts that are receiving the object. A stall is then no evidence against
+	// the object: a limit on bandwidth causes it too, and the one-byte reads of a control round pass that limit.
+	openBodyCount atomic.Int32
 
 	mutex      sync.Mutex
 	passCount  int
@@ -45,8 +49,24 @@ type readDiagnosis struct {
 	advancedAt time.Time
 }
 
+// bodyStartKey is the context key of a func() to call when a response with a success status begins.
+type bodyStartKey struct{}
+
+// trackAttempt returns the context of one attempt, whose response counts in openBodyCount until end.
+func (d *readDiagnosis) trackAttempt(ctx context.Context) (_ context.Context, end func()) {
+	var bodyCount int32
+	return context.WithValue(ctx, bodyStartKey{}, func() {
+		bodyCount++
+		d.openBodyCount.Add(1)
+	}), func() { d.openBodyCount.Add(-bodyCount) }
+}
+
 // recordFailure starts a control round in rounds if one is due. The call goes on meanwhile.
 func (d *readDiagnosis) recordFailure(ctx context.Context, rounds *sync.WaitGroup) {
+	if d.openBodyCount.Load() > 0 {
+		d.recordBodyStall()
+		return
+	}
 	d.failureCount++
 	if d.failureCount >= minDiagnosedFailureCount && d.isRoundRunning.CompareAndSwap(false, true) {
 		rounds.Go(func() {
@@ -55,6 +75,15 @@ func (d *readDiagnosis) recordFailure(ctx context.Context, rounds *sync.WaitGrou
 				d.runControlRound(ctx)
 			}
 		})
+	}
+}
+
+// recordBodyStall gives a stalled body as much time as the control rounds of a verdict would.
+func (d *readDiagnosis) recordBodyStall() {
+	if d.bodyStallCount++; d.bodyStallCount <= minDiagnosedFailureCount+conclusiveScore {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.advancedAt = time.Now()
 	}
 }
 
@@ -102,7 +131,7 @@ func (d *readDiagnosis) runControlRound(ctx context.Context) bool {
 	return true
 }
 
-// getAdvancedAt returns when the evidence last grew beyond its earlier maximum.
+// getAdvancedAt returns when the evidence last grew beyond its earlier maximum, or recordBodyStall extended the call.
 func (d *readDiagnosis) getAdvancedAt() time.Time {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -112,7 +141,7 @@ func (d *readDiagnosis) getAdvancedAt() time.Time {
 func (d *readDiagnosis) isUnreadable() bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return d.passCount >= minFreshPassCount && d.client.evidence.isConclusive(d.request)
+	return d.openBodyCount.Load() == 0 && d.passCount >= minFreshPassCount && d.client.evidence.isConclusive(d.request)
 }
 
 // formatAdjacentKey returns an unused key that shares the longest possible prefix with key.

@@ -23,7 +23,11 @@ func executeRead[T any](
 	target := client.selectEndpoint(client.BucketKey(request.key))
 	options := target.newReadOptions(request.method, request.key).applyUrgency(ctx)
 	options.diagnosis = &readDiagnosis{client: client, request: request}
-	value, err := executeCall(ctx, target, options, func(ctx context.Context) (T, error) { return send(ctx, target) })
+	value, err := executeCall(ctx, target, options, func(ctx context.Context) (T, error) {
+		ctx, endAttempt := options.diagnosis.trackAttempt(ctx)
+		defer endAttempt()
+		return send(ctx, target)
+	})
 	if isDefiniteResult(err) {
 		client.evidence.clearRequest(request)
 	}

@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"fmt"
@@ -15,6 +16,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"bilberry.dev/bilberry/internal/base/progress"
 )
 
 // maxIdleConnections per endpoint exceeds the parallelism of a restore, so connections are reused.
@@ -115,7 +118,7 @@ func (c progressClient) Do(request *http.Request) (*http.Response, error) {
 	if request.ContentLength > 0 {
 		// The SDK closes the original body after Do, which ends all reads of the caller's buffer.
 		request = request.WithContext(request.Context())
-		request.Body = progressReader{request.Body, current, &current.counters.bytesSent}
+		request.Body = progressReader{request.Body, current, &current.counters.bytesSent, request}
 	}
 	response, err := c.base.Do(request)
 	if err != nil {
@@ -123,7 +126,10 @@ func (c progressClient) Do(request *http.Request) (*http.Response, error) {
 	}
 	current.responseSize.Store(response.ContentLength)
 	current.recordProgress(0)
-	response.Body = progressReader{response.Body, current, &current.counters.bytesReceived}
+	if onBodyStart, ok := request.Context().Value(bodyStartKey{}).(func()); ok && response.StatusCode < http.StatusMultipleChoices {
+		onBodyStart()
+	}
+	response.Body = progressReader{response.Body, current, &current.counters.bytesReceived, request}
 	return response, nil
 }
 
@@ -131,6 +137,15 @@ type progressReader struct {
 	io.ReadCloser
 	attempt   *attempt
 	byteTotal *atomic.Int64
+	request   *http.Request
+}
+
+// transferUnitBytes of a body are reported to progress.RecordTransfer at once.
+const transferUnitBytes = 64 << 10
+
+// getTransferID identifies an upload by its content, because a repetition may have another key.
+func getTransferID(request *http.Request) string {
+	return cmp.Or(request.Header.Get("X-Amz-Checksum-Crc32c"), request.URL.Path+request.Header.Get("Range"))
 }
 
 func (r progressReader) Read(buffer []byte) (int, error) {
@@ -138,6 +153,9 @@ func (r progressReader) Read(buffer []byte) (int, error) {
 	if byteCount > 0 {
 		r.byteTotal.Add(int64(byteCount))
 		r.attempt.recordProgress(byteCount)
+		if total := r.attempt.byteCount.Load(); total%transferUnitBytes < int64(byteCount) {
+			progress.RecordTransfer(r.request.Context(), getTransferID(r.request), total-total%transferUnitBytes)
+		}
 	}
 	return byteCount, err
 }

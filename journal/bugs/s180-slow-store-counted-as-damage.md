@@ -1,0 +1,13 @@
+# s180. A limit on bandwidth made an intact object count as corrupt
+
+**Found by:** an independent tester.
+
+**Symptom:** A proxy limited large bodies to 100 or 185 kB/s. An in-place restore of 64 MB failed with `object_corrupt` in three of three runs, on an intact store (C9).
+
+**Cause:** Concurrent transfers share the bandwidth, so each pauses for seconds. Each pause counted as a failure of the read, and the one-byte reads of the control rounds passed the limit.
+
+**Fix:** While an attempt is receiving the object, a stall adds no evidence and the call reaches no verdict. It ends with `unavailable` if it times out. A first version also lost the time that the control rounds had added to the timeout, so restores failed that had outlasted a pause of 40 s; that time is kept.
+
+Cost: an object whose body always hangs, on a connection that stays open, is now `unavailable` and starts no repair. A cut body and a key that never answers are still damage. Untested: a proxy that buffers whole bodies, or cuts slow ones.
+
+**Test:** `TestThrottledBodyIsNotDamage` and `TestReadOutlastsPausesOfItsBody` in `internal/store/objectstore`.
