@@ -47,6 +47,9 @@ func (t throttledTransport) RoundTrip(request *http.Request) (*http.Response, er
 	return response, err
 }
 
+// throttleEndKey is the context key of the time.Time after which reads have no delay.
+type throttleEndKey struct{}
+
 type throttledBody struct {
 	io.ReadCloser
 	ctx   context.Context
@@ -54,6 +57,9 @@ type throttledBody struct {
 }
 
 func (b throttledBody) Read(buffer []byte) (int, error) {
+	if endTime, ok := b.ctx.Value(throttleEndKey{}).(time.Time); ok && time.Now().After(endTime) {
+		return b.ReadCloser.Read(buffer)
+	}
 	if !contextutil.Sleep(b.ctx, b.delay) {
 		return 0, b.ctx.Err()
 	}
@@ -82,7 +88,11 @@ func TestThrottledBodyIsNotDamage(t *testing.T) {
 func TestReadOutlastsPausesOfItsBody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		bucket := openThrottledBucket(t, 40*time.Second)
-		require.NoError(t, bucket.client.ReadRange(t.Context(), targetKey, 0, make([]byte, throttledReadSize)))
+		startTime := time.Now()
+		ctx := context.WithValue(t.Context(), throttleEndKey{}, startTime.Add(40*time.Second))
+		_, err := objectstore.GetVerified(ctx, bucket.client, bucket.target)
+		require.NoError(t, err)
+		require.Greater(t, time.Since(startTime), 40*time.Second)
 	})
 }
 
