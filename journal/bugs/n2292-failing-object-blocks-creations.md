@@ -6,4 +6,6 @@
 
 **Cause:** The fix of [n1506](n1506-creation-takes-a-deleted-binding.md) made each creation depend on those objects.
 
-**Fix:** Open.
+**Fix:** Those reads end after 2 s without progress, and the objects of the name then decide. The cost: each creation waits that long while the object fails, and a name that has lost all three objects is not protected by an unreadable manifest or index.
+
+**Test:** `TestFailingObjectOfASilentNodeDoesNotBlockCreations` in `test/lifecycle`.

@@ -206,3 +206,16 @@ func TestNodeThatLoadsItsTenantsDoesNotDenyTheirLostNames(t *testing.T) {
 		f.requireRowCount(f.admin, 1)
 	})
 }
+
+func TestFailingObjectOfASilentNodeDoesNotBlockCreations(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createCompactedTenant()
+		defer f.takeDown(f.owner)()
+		f.waitForFailover(f.owner)
+		for index, keyPart := range []string{"streams/" + f.owner.ID + "/", f.id.String() + "/manifest"} {
+			f.refuseDownloads(keyPart)
+			f.requireSuccess(f.admin.CreateTenant(f.ctx, fmt.Sprint("unused-", index), adminapi.CreateRequest{}))
+		}
+		f.endStoreFaults()
+	})
+}

@@ -11,15 +11,20 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // A node that begins to work on a copy of its bucket leaves a marker in the former one. A rehearsal on a cloned disk does
-// the same, so all markers end once one of their nodes starts on the former bucket. Only the key of a marker is read.
+// the same, so all markers end once one of their nodes starts on the former bucket.
 
-const moveMarkerPrefix = "store-moves/"
+const (
+	moveMarkerPrefix = "store-moves/"
+	// latestMoveMarkerKey holds a copy of the marker that was written last, for a node whose listing is stale.
+	latestMoveMarkerKey = moveMarkerPrefix + "latest/marker"
+)
 
 // MoveMarker states that a node has left the store after Epoch of its Stream.
 type MoveMarker struct {
@@ -45,6 +50,23 @@ func listMoveMarkers(ctx context.Context, store objectstore.Store) (markers []Mo
 	return markers, nil
 }
 
+// findMoveMarkers returns the listed markers, or else the latest one, unless that is absent or damaged.
+func findMoveMarkers(ctx context.Context, store objectstore.Store) ([]MoveMarker, error) {
+	waitForLatest := parallel.Start(func() (objectstore.Object, error) { return store.Get(ctx, latestMoveMarkerKey) })
+	markers, listErr := listMoveMarkers(ctx, store)
+	object, err := waitForLatest()
+	var latest MoveMarker
+	switch {
+	case listErr != nil || len(markers) > 0:
+		return markers, listErr
+	case err != nil && !failure.IsDamage(objectstore.ClassifyReadError(latestMoveMarkerKey, err)):
+		return nil, fmt.Errorf("read the marker of a bucket move: %w", err)
+	case json.Unmarshal(object.Data, &latest) == nil && latest.Stream.Node != "":
+		return []MoveMarker{latest}, nil
+	}
+	return nil, nil
+}
+
 // MarkFormerStore writes marker, of this registered node, to former if the node's stream ends there with that sealed epoch.
 // It writes nothing if former is another name of this node's store, is another cluster's, or has failed the node over.
 func (m *Membership) MarkFormerStore(ctx context.Context, former objectstore.Store, marker MoveMarker) error {
@@ -61,16 +83,16 @@ func (m *Membership) MarkFormerStore(ctx context.Context, former objectstore.Sto
 	if err == nil {
 		_, err = former.Put(ctx, marker.getKey(), data, objectstore.PutOptions{IfAbsent: true})
 	}
-	if errors.Is(err, objectstore.ErrPreconditionFailed) {
-		return nil
+	if err == nil || errors.Is(err, objectstore.ErrPreconditionFailed) {
+		_, err = former.Put(ctx, latestMoveMarkerKey, data, objectstore.PutOptions{})
 	}
 	return err
 }
 
 // CheckMoveMarkers returns an error if other nodes have left this store, and this node has not. It must precede
-// the registration. A node for which hasBinding is false cannot have missed a move, and puts the store to use again.
-func (m *Membership) CheckMoveMarkers(ctx context.Context, hasBinding bool) error {
-	markers, err := listMoveMarkers(ctx, m.store)
+// the registration. A node for which hasJoined is false cannot have missed a move, and puts the store to use again.
+func (m *Membership) CheckMoveMarkers(ctx context.Context, hasJoined bool) error {
+	markers, err := findMoveMarkers(ctx, m.store)
 	if err != nil || len(markers) == 0 {
 		return err
 	}
@@ -78,7 +100,7 @@ func (m *Membership) CheckMoveMarkers(ctx context.Context, hasBinding bool) erro
 	for _, marker := range markers {
 		nodes, keys = append(nodes, marker.Stream.Node), append(keys, marker.getKey())
 	}
-	isInUse := !hasBinding || slices.Contains(nodes, m.nodeID)
+	isInUse := !hasJoined || slices.Contains(nodes, m.nodeID)
 	for index := 0; !isInUse && index < min(len(markers), neighborCount); index++ {
 		if isInUse, err = m.hasContinuedAfter(ctx, markers[index]); err != nil {
 			return err
@@ -88,7 +110,7 @@ func (m *Membership) CheckMoveMarkers(ctx context.Context, hasBinding bool) erro
 		return fmt.Errorf("the cluster may have moved to another store: nodes %q have left this one for a copy. Correct store_url. "+
 			"If the copy is not in use, start one of those nodes on this store, with an empty data_dir if its disk is gone", nodes)
 	}
-	if err := m.store.Delete(ctx, keys...); err != nil {
+	if err := m.store.Delete(ctx, append(keys, latestMoveMarkerKey)...); err != nil {
 		slog.Warn("deleting the markers of a bucket move failed", "error", err)
 	}
 	return nil

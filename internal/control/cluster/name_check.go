@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -10,6 +12,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
@@ -20,7 +23,12 @@ const (
 	nameCheckTimeout = 250 * time.Millisecond
 	// maxUnknownNameCallRate bounds the calls, per second and in a burst, that requests for unknown names cause.
 	maxUnknownNameCallRate = 1000
+	// indexedNameTimeout bounds a stall of the reads of silent nodes' tenant names.
+	indexedNameTimeout = 2 * time.Second
 )
+
+// ErrIndexedNamesUnreadable means that FindLiveTenant found no tenant, but could not read every name of a silent node's tenants.
+var ErrIndexedNamesUnreadable = errors.New("read the tenant names of the nodes that do not answer")
 
 // nameAnswers is what the nodes have said about a name.
 type nameAnswers struct {
@@ -36,7 +44,14 @@ func (r *Router) FindLiveTenant(ctx context.Context, name string) (_ Location, f
 	if location, found, err := r.findKnownTenant(ctx, name, waitForAnswers); found || err != nil {
 		return location, found, err
 	}
-	return r.findIndexedTenant(ctx, waitForAnswers().silentNodes, name)
+	silentNodes := waitForAnswers().silentNodes
+	ctx, cancel := progress.WithStallTimeout(ctx, indexedNameTimeout)
+	defer cancel()
+	location, found, err := r.findIndexedTenant(ctx, silentNodes, name)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", ErrIndexedNamesUnreadable, err)
+	}
+	return location, found, err
 }
 
 func (r *Router) startNameCheck(ctx context.Context, name string) (waitForAnswers func() nameAnswers) {

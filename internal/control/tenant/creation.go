@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
@@ -64,6 +65,9 @@ func checkNameIsFree(ctx context.Context, shared *host, request NameRequest) err
 	}
 	waitForNodes := parallel.Start(func() (isServed bool, err error) {
 		_, isServed, err = shared.Router.FindLiveTenant(ctx, request.Name)
+		if errors.Is(err, cluster.ErrIndexedNamesUnreadable) {
+			return false, ctx.Err() // The objects of the name decide, or another tenant's failing object would block all creations.
+		}
 		return isServed, err
 	})
 	current, err := catalog.ReadManifestOfNewName(ctx, shared.Store, request.Name)

@@ -1,9 +1,15 @@
 package node
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
+	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
 func (s testStore) listMoveMarkers(t *testing.T) (keys []string) {
@@ -49,7 +55,7 @@ func TestOriginalStartsAfterARehearsalOnAClonedDisk(t *testing.T) {
 	original, clone := last[0], *last[0]
 	clone.settings.DataDir = original.cloneDisk()
 	moveStoppedCluster([]*testNode{&clone})
-	require.Len(t, original.store.listMoveMarkers(t), 1)
+	require.Equal(t, []string{"store-moves/latest/marker", "store-moves/node-0/1-1"}, original.store.listMoveMarkers(t))
 	startNodes(absent[0], original)
 	absent[0].requireRowCount(1)
 	require.Empty(t, original.store.listMoveMarkers(t))
@@ -72,4 +78,53 @@ func TestNewEndpointNameLeavesNoMarker(t *testing.T) {
 	startNodes(last...)
 	require.Empty(t, last[0].store.listMoveMarkers(t))
 	startNodes(absent...)
+}
+
+func TestAbsentNodeFindsAMoveMarkerDespiteAStaleListing(t *testing.T) {
+	moved, absent := stopClusterForMove(t, 1, 1)
+	moveStoppedCluster(moved)
+	require.NoError(t, absent[0].store.SetFaults(1,
+		emulator.Rule{Fault: emulator.FaultStaleListing, KeyContains: "store-moves/", DelayMilliseconds: 600_000}))
+	absent[0].start()
+	require.NoError(t, absent[0].checkWaitsForCluster())
+}
+
+func TestAbsentNodeWithADamagedBindingKeepsTheMoveMarkers(t *testing.T) {
+	moved, absent := stopClusterForMove(t, 1, 1)
+	moveStoppedCluster(moved)
+	require.NoError(t, os.Truncate(filepath.Join(absent[0].settings.DataDir, bindingFileName), 0))
+	absent[0].start()
+	require.NoError(t, absent[0].checkWaitsForCluster())
+}
+
+func TestMoveMarkerIsWrittenAfterAnOutageOfTheFormerStore(t *testing.T) {
+	moved, absent := stopClusterForMove(t, 1, 1)
+	network, former := moved[0].network, moved[0].store
+	setStore(network.copyStore(former), "copy", moved...)
+	require.NoError(t, former.SetFaults(1, emulator.Rule{Fault: emulator.FaultUnavailable}))
+	startNodes(moved...)
+	require.NoError(t, former.SetFaults(1))
+	network.waitUntil(func() error {
+		if len(former.listMoveMarkers(t)) < 2 {
+			return errors.New("the former store lacks a marker")
+		}
+		return nil
+	})
+	stopNodes(moved...)
+	absent[0].start()
+	require.NoError(t, absent[0].checkWaitsForCluster())
+}
+
+// The uncloned node has the same disk, store and peers as in TestFailedOverNodeWaitsAfterTheOnlyOtherNodeHasMoved.
+func TestUnclonedNodeStartsAloneAfterARehearsalOnAClonedDisk(t *testing.T) {
+	last, uncloned := stopClusterForMove(t, 1, 1)
+	clone := *last[0]
+	clone.settings.DataDir = last[0].cloneDisk()
+	moveStoppedCluster([]*testNode{&clone})
+	uncloned[0].start()
+	var violation error
+	if uncloned[0].checkWaitsForCluster() == nil {
+		violation = errors.New("the rehearsal keeps an original node from starting")
+	}
+	knownbug.ExpectFailure(t, "n2291", "keeps an original node from starting", violation)
 }

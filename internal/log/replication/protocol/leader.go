@@ -64,11 +64,13 @@ type Leader struct {
 	misplacedMember  string
 	// hasUncheckedCopy is set for a node whose last incarnation held a copy while AreProcessesChecked was false.
 	hasUncheckedCopy map[string]bool
+	// isReplaced is set for a node that has returned without such a copy.
+	isReplaced map[string]bool
 }
 
 // NewLeader returns the leader of an empty log. It acknowledges nothing before Open.
 func NewLeader(options LeaderOptions) *Leader {
-	return &Leader{options: options, droppedAt: map[string]int{}, hasUncheckedCopy: map[string]bool{}}
+	return &Leader{options: options, droppedAt: map[string]int{}, hasUncheckedCopy: map[string]bool{}, isReplaced: map[string]bool{}}
 }
 
 // Open records that the index holds the epoch with the given members.
@@ -175,7 +177,10 @@ func (l *Leader) ReceiveStatus(status Message) {
 	}
 	if status.Incarnation != p.incarnation {
 		if l.isUnsafeReplacement(status) {
-			l.Stop()
+			l.isReplaced[p.node] = true
+			if l.MayBeMember(p.node) {
+				l.Stop()
+			}
 			return
 		}
 		l.round++

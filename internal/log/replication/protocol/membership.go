@@ -172,6 +172,9 @@ func (l *Leader) TakeProposal() ([]string, bool) {
 	if l.proposal == nil {
 		l.proposeMembers(l.selectReplacement())
 	}
+	if l.proposal == nil && len(l.isReplaced) > 0 {
+		l.proposal = l.members
+	}
 	return l.proposal, l.proposal != nil && l.proposalRequest.tryStart(l.tickCount)
 }
 
@@ -205,6 +208,9 @@ func (l *Leader) CompleteProposal(succeeded bool) {
 	}
 	l.peers = slices.DeleteFunc(l.peers, l.isLearner)
 	l.advance()
+	if len(l.isReplaced) > 0 {
+		l.Stop()
+	}
 }
 
 // TakeIndexRead reports whether the driver should read the index, which is the case only

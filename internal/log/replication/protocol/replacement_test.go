@@ -46,3 +46,17 @@ func TestLeaderStopsForAClonedDiskWhileARecoveryMayCountTheFormerCopy(t *testing
 	}
 	knownbug.ExpectFailure(t, "n1504", "lacks acknowledged frames", violation)
 }
+
+func TestLeaderCommitsWithoutAReplacedDiskDuringAStoreOutage(t *testing.T) {
+	leader := replaceMember(false, FlagPresent, FlagPresent)
+	leader.proposal = []string{"b"}
+	leader.CompleteProposal(true)
+	leader.UpdateLearners([]string{"a"})
+	leader.ReceiveStatus(Message{From: "a", Request: 1, Round: leader.StartRound(), Incarnation: 3})
+	proposal, _ := leader.TakeProposal()
+	require.Equal(t, []string{"b"}, proposal)
+	leader.CompleteProposal(false)
+	require.False(t, leader.IsStopped())
+	leader.CompleteProposal(true)
+	require.True(t, leader.IsStopped())
+}
