@@ -58,6 +58,19 @@ func (e *execution) applyLayers(
 	ctx context.Context, stepIndex int, interval pageInterval, loadPages func() ([]byte, error),
 ) ([]byte, error) {
 	reader := blockReader{store: e.store, cache: e.layerCache, throttle: e.options.Throttle, consumed: interval}
-	replay := newRangeReplay(reader, e.histories[stepIndex:][:e.countLayersFrom(stepIndex)], interval, false)
-	return replay.replayPages(ctx, rangeWindowBytes, loadPages)
+	histories := e.histories[stepIndex:][:e.countLayersFrom(stepIndex)]
+	// A later transaction has an image of each page that it adds, so a damaged block of a truncated page is not needed.
+	if count := len(histories); count > 0 && histories[count-1].isWholeSegment() {
+		if interval.last = min(interval.last, histories[count-1].segment.Last.PageCount); interval.last < interval.first {
+			return loadPages()
+		}
+	}
+	var pages []byte
+	_, err := newRangeReplay(reader, histories, interval, false).replayPages(ctx, rangeWindowBytes, func() (_ []byte, err error) {
+		if pages, err = loadPages(); err != nil {
+			return nil, err
+		}
+		return pages[:interval.countPages()*e.pageSize], nil
+	})
+	return pages, err
 }

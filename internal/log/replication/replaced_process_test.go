@@ -40,6 +40,8 @@ func TestReplacedMemberDoesNotSealWithItsOutdatedCopy(t *testing.T) {
 	c.openEpoch()
 	c.commitEntries(1)
 	c.waitForCopies("n1", "n2")
+	// The epoch may have opened with n2 alone, and only a member that the index lists starts a recovery.
+	c.waitUntil("both members in the index", func() bool { return len(c.readIndex().Replicas) == 2 })
 
 	c.setStoreBlocked(true)
 	c.nodes[0].stopService()
