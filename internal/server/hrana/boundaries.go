@@ -43,6 +43,8 @@ type boundaries struct {
 	digest uint64
 	// hasAutocommitQuery is set if there is a get_autocommit.
 	hasAutocommitQuery bool
+	// These include conditional statements. hasFinish stands for engine.Effect.IsFinish.
+	hasWrite, hasCommit, hasFinish bool
 	// described is the last boundary that may end a transaction among the texts that are only described.
 	described boundary
 	// onlyRollsBack is set if there is a statement, and each is a ROLLBACK.
@@ -63,6 +65,18 @@ func (b *boundaries) addBoundary(added boundary) {
 	}
 }
 
+// addEffect records the effect of a statement that may run.
+func (b *boundaries) addEffect(effect engine.Effect) {
+	b.hasWrite = b.hasWrite || effect == engine.EffectWrite
+	b.hasCommit = b.hasCommit || effect == engine.EffectCommit
+	b.hasFinish = b.hasFinish || effect.IsFinish()
+}
+
+// mayLeaveWrites reports whether writes can join the open transaction although the request's end fails or is skipped.
+func (b *boundaries) mayLeaveWrites() bool {
+	return b.isFirstConditionalRollback || b.hasWrite && !b.hasCommit && !b.first.isEnd()
+}
+
 // getRefusedEnd returns the state to record if the request fails. A driver describes a prepared statement
 // before it runs it, and reports that failure as the statement's. Another client only prepares the statement
 // and continues its transaction, so a described ROLLBACK counts as a COMMIT, after which no other statement runs.
@@ -79,7 +93,11 @@ func (b *boundaries) getRefusedEnd() refusedEnd {
 // getRepeatableEnd is getRefusedEnd for a request of which no statement has run, so that it cannot have begun the transaction.
 func (b *boundaries) getRepeatableEnd() refusedEnd {
 	end := b.getRefusedEnd()
-	if (b.last == boundaryRelease || b.last == boundaryCommit) && b.first != boundaryBegin {
+	isReopening := b.hasFinish && !b.last.mayEnd()
+	if isReopening {
+		end.refused = boundaryRelease // The client may consider the transaction ended, and the next one not begun.
+	}
+	if (isReopening || b.last == boundaryRelease || b.last == boundaryCommit) && b.first != boundaryBegin {
 		end.digest = b.digest
 	}
 	return end
@@ -146,8 +164,14 @@ func (b *requestBody) findBoundaries() (found boundaries) {
 		}
 		return classifyBoundary(text)
 	}
+	addStatement := func(sql sqlReference) boundary {
+		if text, isKnown := resolveText(sql); isKnown {
+			found.addEffect(engine.ClassifyStatement(text))
+		}
+		return classify(sql)
+	}
 	found.digest = b.digestStatements()
-	found.addSteps(b.steps, classify)
+	found.addSteps(b.steps, addStatement)
 	for _, request := range b.requests {
 		switch sql := request.statement.sql; request.kind {
 		case "store_sql":
@@ -155,7 +179,7 @@ func (b *requestBody) findBoundaries() (found boundaries) {
 		case "get_autocommit":
 			found.hasAutocommitQuery = true
 		case "execute":
-			found.addBoundary(classify(sql))
+			found.addBoundary(addStatement(sql))
 		case "describe":
 			if described := classify(sql); described.mayEnd() {
 				found.described = described
@@ -166,10 +190,10 @@ func (b *requestBody) findBoundaries() (found boundaries) {
 				found.addBoundary(classify(sql))
 			}
 			for scanner := sqlscript.NewScanner(strings.NewReader(text), len(text)+1); scanner.Scan(); {
-				found.addBoundary(classifyBoundary(scanner.Statement().Text))
+				found.addBoundary(addStatement(sqlReference{text: scanner.Statement().Text, hasText: true}))
 			}
 		default:
-			found.addSteps(request.steps, classify)
+			found.addSteps(request.steps, addStatement)
 		}
 	}
 	return found

@@ -34,13 +34,15 @@ type requestHandler struct {
 	hasUndescribedFinish bool
 	// hasUnstartedTransaction is set if the body had that error or a refusal, or ended with a failed BEGIN or a busy write lock.
 	hasUnstartedTransaction bool
-	// hasInvalidStatement is set after SQLITE_ERROR, as for an unknown savepoint. Such a body does not settle a refusedEnd.
-	hasInvalidStatement bool
+	// hasCrossedBoundary is set if the body advanced engine.Session.GetBoundaryCount, which settles a refusedEnd.
+	hasCrossedBoundary bool
 }
 
 // runBody runs body, encodes its results and confirms them.
 func (h *requestHandler) runBody(ctx context.Context, body *requestBody) error {
+	boundaryCount := h.stream.session.GetBoundaryCount()
 	h.runRequests(ctx, body)
+	h.hasCrossedBoundary = h.stream.session.GetBoundaryCount() != boundaryCount
 	if h.hasSkippedFinish && !h.stream.session.IsAutocommit() {
 		// A repetition of the body would add its writes to the open transaction, and commit them twice.
 		h.stream.session.Close()
@@ -76,9 +78,8 @@ func (h *requestHandler) waitForCPU(ctx context.Context) {
 	}
 }
 
-// recordRefusal keeps err if it is the first refusal, and sets hasInvalidStatement.
+// recordRefusal keeps err if it is the first refusal.
 func (h *requestHandler) recordRefusal(err error) {
-	h.hasInvalidStatement = h.hasInvalidStatement || getErrorCode(err) == "SQLITE_ERROR"
 	if h.refusal == nil && failure.CodeOf(err) != failure.Internal {
 		h.refusal = err
 	}
@@ -186,7 +187,9 @@ func (h *requestHandler) resolveQuery(reference sqlReference) (string, error) {
 	if limitError == nil {
 		return sql, err
 	}
-	if !h.hasRolledBackAtLimit && engine.IsRollback(sql) {
+	// "no such savepoint" would hide that the transaction has been rolled back.
+	lacksSavepoint := engine.ClassifyStatement(sql) == engine.EffectRollbackTo && h.stream.session.IsAutocommit()
+	if !h.hasRolledBackAtLimit && engine.IsRollback(sql) && !lacksSavepoint {
 		h.hasRolledBackAtLimit = true
 		return sql, nil
 	}

@@ -16,8 +16,8 @@ const (
 	fallbackHeader = "Bilberry-Fallback-Baton"
 	// unstartedHeader reports requestHandler.hasUnstartedTransaction.
 	unstartedHeader = "Bilberry-Unstarted-Transaction"
-	// invalidStatementHeader reports requestHandler.hasInvalidStatement.
-	invalidStatementHeader = "Bilberry-Invalid-Statement"
+	// noBoundaryHeader reports that a stream has a transaction, and that requestHandler.hasCrossedBoundary is not set.
+	noBoundaryHeader = "Bilberry-No-Boundary"
 )
 
 // Message is one message of a WebSocket client. The node that has the socket keeps each stream's

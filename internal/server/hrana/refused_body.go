@@ -31,6 +31,7 @@ type FailedBody struct {
 	// isWhole is set if the body was read to its end, and isScanned if it is also well-formed and continues a transaction.
 	isWhole, isScanned bool
 	end                refusedEnd
+	requests           []streamRequest
 }
 
 // endDetector records whether its source has ended without an error.
@@ -51,7 +52,7 @@ func ReadFailedBody(reader io.Reader, format Format) FailedBody {
 	prefix, _ := io.ReadAll(io.LimitReader(source, maxDecodedRefusalBytes+1)) // The scan meets the error again.
 	body.envelope, body.isScanned = scanEnvelope(io.MultiReader(bytes.NewReader(prefix), source), format)
 	if body.isWhole = source.hasEnded; body.isScanned {
-		body.end = classifyRefusedBody(prefix, format)
+		body.end, body.requests = classifyRefusedBody(prefix, format)
 	}
 	if body.end.refused == boundaryUnknown {
 		body.end.digest = body.digest
@@ -90,8 +91,15 @@ func (b FailedBody) WriteRefusedEnd(writer http.ResponseWriter, refusal error) (
 		output.tail = append(output.tail, wire.encodeStepError(0, refusal)...)
 	} else {
 		wire.beginPipeline()
-		for range min(b.requestCount, maxRefusedResultCount) {
-			wire.writeFailure(refusal)
+		for index := range min(b.requestCount, maxRefusedResultCount) {
+			if marked.refused != boundaryRollback || index >= len(b.requests) || b.requests[index].kind != "get_autocommit" {
+				wire.writeFailure(refusal)
+				continue
+			}
+			// The next statement runs in autocommit mode. After a failure, a driver would keep its previous answer.
+			wire.beginResponse(b.requests[index].kind)
+			wire.writeAutocommit(true)
+			wire.endResponse()
 		}
 	}
 	wire.writeBaton(marked.markBaton(baton))
@@ -99,22 +107,22 @@ func (b FailedBody) WriteRefusedEnd(writer http.ResponseWriter, refusal error) (
 	return true
 }
 
-// classifyRefusedBody returns the state after the refusal of the body that starts with prefix.
-func classifyRefusedBody(prefix []byte, format Format) refusedEnd {
+// classifyRefusedBody returns the state after the refusal of the body that starts with prefix, and its requests if their effect is known.
+func classifyRefusedBody(prefix []byte, format Format) (refusedEnd, []streamRequest) {
 	if len(prefix) > maxDecodedRefusalBytes {
-		return refusedEnd{refused: boundaryUnknown}
+		return refusedEnd{refused: boundaryUnknown}, nil
 	}
 	body, err := decodeBody(prefix, format, new(resource.Allowance), new(timeslice.Task))
 	if err != nil && format.Encoding == JSON && !endKeywords.Match(prefix) {
-		return refusedEnd{}
+		return refusedEnd{}, nil
 	} else if err != nil {
-		return unreadEnd
+		return unreadEnd, nil
 	}
 	// The Rust driver sends a close with its COMMIT or ROLLBACK, and keeps its baton if that request is refused.
 	isClosing := slices.ContainsFunc(body.requests, func(request streamRequest) bool { return request.kind == "close" })
 	found := body.findBoundaries()
 	if !found.last.isEnd() && (found.hasUnknownText || isClosing) {
-		return refusedEnd{refused: boundaryUnknown}
+		return refusedEnd{refused: boundaryUnknown}, nil
 	}
-	return found.getRepeatableEnd()
+	return found.getRepeatableEnd(), body.requests
 }

@@ -58,6 +58,11 @@ func (r refusedEnd) isRepeatedBy(data []byte, format Format) bool {
 	return isValid && scanned.digest == r.digest
 }
 
+// isSettledBy reports whether the request next, which was not refused, shows that its client knows the transaction's state.
+func (r refusedEnd) isSettledBy(next boundaries, hasCrossedBoundary bool) bool {
+	return next.statementCount > 0 && (hasCrossedBoundary || r.digest == next.digest)
+}
+
 // checkNextRequest returns whether the transaction must be rolled back before next, and the refusal of next, if any.
 func (r refusedEnd) checkNextRequest(next boundaries) (mustRollBack bool, refusal error) {
 	switch {
@@ -67,7 +72,7 @@ func (r refusedEnd) checkNextRequest(next boundaries) (mustRollBack bool, refusa
 		return false, nil
 	case r.refused == boundaryCommit && next.first == boundaryCommit, r.digest == next.digest:
 		return false, nil
-	case (r.refused == boundaryRelease || r.refused == boundaryUnread) && next.first.mayEnd() && !next.isFirstConditionalRollback:
+	case (r.refused == boundaryRelease || r.refused == boundaryUnread) && next.first.mayEnd() && !next.mayLeaveWrites():
 		return false, nil
 	case r.refused == boundaryUnread:
 		return false, errFollowsRefusedRelease // The client may have seen no error, and expect a BEGIN to fail.
@@ -121,17 +126,18 @@ func (s *stream) resolveRefusedEnd(ctx context.Context, body *requestBody) error
 }
 
 // findRefusedEnd returns the state of a stream over HTTP that still has a transaction after body.
-func (b *requestBody) findRefusedEnd(hasFailed, hasInvalidStatement bool) refusedEnd {
-	switch next := b.refusedEnd; {
-	case hasFailed:
-		found := b.findBoundaries()
-		end := found.getRefusedEnd()
-		if end.refused == boundaryRollback && found.hasAutocommitQuery {
-			end.refused = boundaryCommit // The response reports an open transaction, so no write may commit alone.
-		}
-		return next.merge(end)
-	case next.isPending() && (hasInvalidStatement || b.findBoundaries().statementCount == 0):
+func (b *requestBody) findRefusedEnd(hasFailed, hasCrossedBoundary bool) refusedEnd {
+	next := b.refusedEnd
+	if hasCrossedBoundary || next.isPending() && !hasFailed && next.isSettledBy(b.findBoundaries(), false) {
+		next = refusedEnd{}
+	}
+	if !hasFailed {
 		return next
 	}
-	return refusedEnd{}
+	found := b.findBoundaries()
+	end := found.getRefusedEnd()
+	if end.refused == boundaryRollback && found.hasAutocommitQuery {
+		end.refused = boundaryCommit // The response reports an open transaction, so no write may commit alone.
+	}
+	return next.merge(end)
 }

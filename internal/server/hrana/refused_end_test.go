@@ -1,9 +1,15 @@
 package hrana
 
 import (
+	"encoding/json"
+	"fmt"
+	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/failure"
 )
 
 func TestInvalidEndDoesNotClearARefusedRelease(t *testing.T) {
@@ -42,4 +48,62 @@ func TestAutocommitIsReportedAfterARefusedRollback(t *testing.T) {
 	require.Contains(t, s.runRequest(`{"type":"get_autocommit"}`, ""), `"is_autocommit":true`)
 	s.runRequest(buildInsert("later"), "")
 	s.requireValues("later")
+}
+
+func TestRefusalOfARollbackReportsAutocommit(t *testing.T) {
+	s := openHTTPTransaction(t)
+	for end, expectedCode := range map[string]string{"ROLLBACK": "", "COMMIT": codeRateLimited} {
+		body := fmt.Sprintf(`{"baton":%q,"requests":[%s,{"type":"get_autocommit"}]}`, s.baton, buildSequence(end))
+		recorder, refusal := httptest.NewRecorder(), failure.Errorf(failure.RateLimited, "refused")
+		require.True(t, ReadFailedBody(strings.NewReader(body), Format{}).WriteRefusedEnd(recorder, refusal))
+		var response pipelineResponse
+		require.NoError(t, json.Unmarshal(recorder.Body.Bytes(), &response))
+		response.requireCodes(t, codeRateLimited, expectedCode)
+		require.Equal(t, end == "ROLLBACK", response.Results[1].Response.IsAutocommit)
+	}
+}
+
+func TestWriteDoesNotRunBesideAnEndThatMayFail(t *testing.T) {
+	insert := buildExecute(buildInsert("ambiguous"))
+	for expectedCode, requests := range map[string][]string{
+		"SQLITE_ERROR":  {buildExecute("ROLLBACK TO missing"), insert},
+		codeUnavailable: {insert, buildExecute("RELEASE missing")},
+	} {
+		s := openHTTPTransaction(t)
+		s.refusePipeline(buildExecute("RELEASE outermost"))
+		s.postPipeline(s.baton, requests...).requireCodes(t, expectedCode, codeUnavailable)
+	}
+
+	socket := openTransaction(t, "SAVEPOINT outermost")
+	socket.refuseRequest("RELEASE outermost")
+	socket.runRequest("ROLLBACK TO missing; RELEASE missing", "SQL_MANY_STATEMENTS")
+	socket.runRequest(insert, codeUnavailable)
+}
+
+func TestRefusedEndIsRecordedIfABeginFollowsIt(t *testing.T) {
+	for script, expectedValues := range map[string]string{"COMMIT; BEGIN": "open,later", "ROLLBACK; SAVEPOINT next": "later"} {
+		s := openHTTPTransaction(t)
+		s.refusePipeline(buildSequence(script))
+		s.runPipeline(codeUnavailable, buildExecute(buildInsert("ambiguous")))
+		s.runPipeline("", buildSequence(script))
+		s.runPipeline("", buildExecute(buildInsert("later")))
+		s.runPipeline("", buildExecute("COMMIT"))
+		s.requireValues(expectedValues)
+	}
+}
+
+func TestRollbackToReportsTheRollbackOfARefusedCommit(t *testing.T) {
+	s := openHTTPTransaction(t)
+	s.runPipeline("", buildExecute("SAVEPOINT nested"))
+	s.refusePipeline(buildExecute("COMMIT"))
+	s.runPipeline(codeStreamExpired, buildExecute("ROLLBACK TO nested"))
+}
+
+func TestInvalidStatementDoesNotKeepASettledRefusal(t *testing.T) {
+	s := openHTTPTransaction(t)
+	s.refusePipeline(buildExecute("COMMIT"))
+	s.runPipeline("", buildExecute("COMMIT"), buildExecute("BEGIN"), buildExecute("SELECT missing"))
+	s.runPipeline("", buildExecute(buildInsert("later")))
+	s.runPipeline("", buildExecute("COMMIT"))
+	s.requireValues("open,later")
 }

@@ -153,15 +153,14 @@ func (s *Server) serveDecoded(
 		suspended := s.suspendStream(current, body, target)
 		next = suspended.encode(current.scope)
 		if body.message == nil && suspended.kind == streamInTransaction {
-			next = body.findRefusedEnd(handler.hasUnstartedTransaction || rejection != nil, handler.hasInvalidStatement).markBaton(next)
+			next = body.findRefusedEnd(handler.hasUnstartedTransaction || rejection != nil, handler.hasCrossedBoundary).markBaton(next)
+		} else if suspended.kind == streamInTransaction && !handler.hasCrossedBoundary {
+			writer.Header().Set(noBoundaryHeader, "true")
 		}
 		if body.message != nil && (suspended.kind == streamInTransaction || suspended.kind == streamFailed) {
 			fallback := baton{kind: streamPortable, issuer: s.options.NodeID, state: current.session.AppendStateAfterRollback(nil)}
 			writer.Header().Set(fallbackHeader, fallback.encode(current.scope))
 		}
-	}
-	if body.message != nil && handler.hasInvalidStatement {
-		writer.Header().Set(invalidStatementHeader, "true")
 	}
 	if body.message == nil {
 		wire.writeBaton(next)

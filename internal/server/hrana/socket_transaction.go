@@ -139,8 +139,8 @@ func (s *socketStream) sendToSession(message *Message) (body []byte, hasFailed b
 	if isLost && s.fallbackBaton != nil && message.findBoundaries().last.isEnd() {
 		s.baton = *s.fallbackBaton
 	}
-	isAccepted := !hasFailed && response.header.Get(invalidStatementHeader) == ""
-	if s.refusedEnd.isPending() && (!s.isInTransaction() || isAccepted && message.findBoundaries().statementCount > 0) {
+	hasCrossedBoundary := response.header.Get(noBoundaryHeader) == ""
+	if s.refusedEnd.isPending() && (!s.isInTransaction() || !hasFailed && s.refusedEnd.isSettledBy(message.findBoundaries(), hasCrossedBoundary)) {
 		s.refusedEnd = refusedEnd{}
 	}
 	return response.body, hasFailed, err

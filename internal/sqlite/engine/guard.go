@@ -46,6 +46,7 @@ func (s *Session) runGuarded(requestContext context.Context, effect Effect, acti
 		} else {
 			progress.RecordWork(requestContext)
 		}
+		s.countBoundary(effect, wasOpen, err)
 	}()
 	return s.settleStatement(requestContext, effect, s.runWatched(ctx, action))
 }

@@ -41,6 +41,7 @@ type Session struct {
 	idleTimer       *time.Timer
 	unconfirmed     observations
 	confirmedTxid   chain.Txid
+	boundaryCount   uint64
 	hasCommitted    bool
 	hasLostState    bool // it was not portable when it was closed
 }
