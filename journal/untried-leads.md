@@ -4,7 +4,7 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 
 | Area | Lead |
 |-|-|
-| Streams | After a refused end, a write in the same HTTP body as a `ROLLBACK TO` that fails may still join the transaction (n2051). |
+| Streams | Over HTTP, `@libsql/sqlite3`, `@tursodatabase/serverless` and the Rust driver's prepared statements keep a stream whose transaction timed out, and fail even after `ROLLBACK`. A `COMMIT` after a refused `ROLLBACK TO` commits that savepoint's writes. |
 | Failover | In two runs of n702's scenario, the tenant had no owner for 40 s. Five later runs with the same proxy passed. A sixth timed out in its setup, after 30 s without two connected replicas, on an overloaded machine. |
 | Accepted loss | A gap from before format 3 lacks the field of n1104. In a run, one without that of n1102 kept the seconds after its last recovered commit listed as lost. With two erased disks and damaged packs, published txids were retired once, probably by n605. |
 | Emptied bucket | Name lookups share 200 calls a second, so on 400 nodes healthy ones may count as silent. By the code, that gives `unavailable` and no wrong answer. |
