@@ -48,6 +48,9 @@ const (
 // storeHook follows a node's store request, before the node gets the response.
 type storeHook func(machine *cluster.Machine, method, key string)
 
+// responseHook is a storeHook that also gets the HTTP status.
+type responseHook func(machine *cluster.Machine, method, key string, status int)
+
 // fileHook precedes a node's file system call, which fails with its error.
 type fileHook func(*cluster.Machine, memfs.Call) error
 
@@ -60,9 +63,10 @@ type fixture struct {
 	admin *client.Client
 	id    chain.TenantID
 	// checksums has the checksum of the live database after each txid.
-	checksums map[chain.Txid]chain.Checksum
-	hook      atomic.Pointer[storeHook]
-	fileHook  atomic.Pointer[fileHook]
+	checksums    map[chain.Txid]chain.Checksum
+	hook         atomic.Pointer[storeHook]
+	fileHook     atomic.Pointer[fileHook]
+	responseHook atomic.Pointer[responseHook]
 	// hasDamagedPage is set once createUnrecoverablePoint has damaged the files of owner.
 	hasDamagedPage bool
 }
@@ -100,6 +104,11 @@ func runWithOptions(t *testing.T, options cluster.Options, scenario func(*fixtur
 					return (*hook)(machine, call)
 				}
 				return nil
+			},
+			AfterStoreResponse: func(machine *cluster.Machine, method, key string, status int) {
+				if hook := f.responseHook.Load(); hook != nil {
+					(*hook)(machine, method, key, status)
+				}
 			},
 			AfterStoreRequest: func(machine *cluster.Machine, method, key string) {
 				if hook := f.hook.Load(); hook != nil {

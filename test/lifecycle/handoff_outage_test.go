@@ -2,11 +2,13 @@ package lifecycle_test
 
 import (
 	"errors"
+	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -47,7 +49,11 @@ func (f *fixture) executeThroughEveryNode(sql string) (err error) {
 // moveWithFault moves the tenant to target, and calls fault once the source has written the object with keySuffix.
 // It returns after outageDuration.
 func (f *fixture) moveWithFault(target *cluster.Machine, keySuffix string, fault func()) (wait func() error) {
-	hasRun := f.runAfterPut(keySuffix, func(*cluster.Machine) { fault() })
+	return f.moveWithTrigger(target, f.runAfterPut(keySuffix, func(*cluster.Machine) { fault() }))
+}
+
+// moveWithTrigger is moveWithFault for an installed hook that sets hasRun.
+func (f *fixture) moveWithTrigger(target *cluster.Machine, hasRun *atomic.Bool) (wait func() error) {
 	wait = startCall(func() (any, error) { return f.connect(f.owner).MoveTenant(f.ctx, name, target.ID) })
 	time.Sleep(outageDuration)
 	require.True(f.t, hasRun.Load())
@@ -122,19 +128,48 @@ func TestOwnerRecreatesALostManifestAfterAWithdrawnHandoff(t *testing.T) {
 	})
 }
 
+// runAfterConfirmedPut calls action once, just before f.owner receives the response that confirms its next write of key:
+// that of the PUT, or that of the read-back if another node or an earlier attempt has stored the object first.
+func (f *fixture) runAfterConfirmedPut(key string, action func()) (hasRun *atomic.Bool) {
+	hasRun, isReadingBack := new(atomic.Bool), new(atomic.Bool)
+	f.responseHook.Store(new(responseHook(func(machine *cluster.Machine, method, requestKey string, status int) {
+		switch {
+		case machine != f.owner || requestKey != key:
+		case method == "PUT" && status == http.StatusPreconditionFailed:
+			isReadingBack.Store(true)
+		case status == http.StatusOK && (method == "PUT" || isReadingBack.Load()) && hasRun.CompareAndSwap(false, true):
+			action()
+		}
+	})))
+	return hasRun
+}
+
+// healBeforeSourceWritesWitness makes another client of the store write the witness of the next change of the manifest first.
+func (f *fixture) healBeforeSourceWritesWitness() {
+	store, err := f.OpenStore(f.ctx)
+	require.NoError(f.t, err)
+	f.runAfterPut(catalog.ManifestKey(f.id)+".1", func(*cluster.Machine) {
+		_, err := catalog.HealManifest(f.ctx, store, f.id)
+		assert.NoError(f.t, err)
+	})
+}
+
 func TestTargetServesACommittedMoveWithoutTheStore(t *testing.T) {
-	for _, scope := range []string{"every node", "target"} {
+	for _, scope := range []string{"every node", "target", "every node after a concurrent heal"} {
 		t.Run(scope, func(t *testing.T) {
 			runScenario(t, func(f *fixture) {
 				f.createCompactedTenant()
+				if scope == "every node after a concurrent heal" {
+					f.healBeforeSourceWritesWitness()
+				}
 				target, endFault := f.Machines[1], f.endOutage
-				wait := f.moveWithFault(target, catalog.WitnessKey(f.id), func() {
+				wait := f.moveWithTrigger(target, f.runAfterConfirmedPut(catalog.WitnessKey(f.id), func() {
 					if scope == "target" {
 						endFault = target.BlockStore()
 					} else {
 						f.startOutage()
 					}
-				})
+				}))
 				require.NoError(f.t, f.executeThroughEveryNode("INSERT INTO items VALUES (1)"))
 				endFault()
 				require.NoError(f.t, wait())

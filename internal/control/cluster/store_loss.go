@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
@@ -58,20 +59,39 @@ func (r *Router) FindOwnerDuringRebuild(ctx context.Context, name string) (_ Loc
 		return Location{}, false, nil
 	}
 	r.membership.loadRecords(ctx, r.membership.getActiveRing())
+	for deadline := time.Now().Add(watchProbeTimeout); ; {
+		location, found, undecidedNode := r.askPossibleOwners(ctx, name)
+		if undecidedNode == "" {
+			return location, found, nil
+		}
+		// A reachable node neither confirms nor denies while it starts an epoch or loads its tenants.
+		if time.Now().After(deadline) || !r.answersProbe(ctx, undecidedNode) || !contextutil.Sleep(ctx, routeRetryInterval) {
+			return Location{}, false, failure.Errorf(failure.Unavailable,
+				"the store has lost objects, and node %s, which may have a tenant %q, does not answer", undecidedNode, name)
+		}
+	}
+}
+
+// askPossibleOwners asks every node once. Unless one serves name, undecidedNode is one that may and has not denied it, or empty.
+func (r *Router) askPossibleOwners(ctx context.Context, name string) (_ Location, found bool, undecidedNode string) {
 	askCtx, cancel := context.WithTimeout(ctx, watchProbeTimeout)
 	defer cancel()
 	answers := make(chan Location, 1)
 	denials := r.askNodes(askCtx, name, answers, cancel)
 	if len(answers) > 0 {
-		return <-answers, true, nil
+		return <-answers, true, ""
 	}
 	for _, node := range r.membership.getActiveRing() {
 		if _, hasDenied := denials.Load(node); !hasDenied && r.mayServeTenants(ctx, node) {
-			return Location{}, false, failure.Errorf(failure.Unavailable,
-				"the store has lost objects, and node %s, which may have a tenant %q, does not answer", node, name)
+			return Location{}, false, node
 		}
 	}
-	return Location{}, false, nil
+	return Location{}, false, ""
+}
+
+func (r *Router) answersProbe(ctx context.Context, node string) bool {
+	_, err := r.membership.sendProbe(ctx, node, probeTimeout)
+	return err == nil
 }
 
 // findLiveSuccessor is FindOwnerDuringRebuild for a name that a deleted tenant may have rewritten first.

@@ -43,6 +43,8 @@ type executor struct {
 	hydration hydration
 	// arrival is nil unless a handoff to this node is attached and not loaded yet.
 	arrival atomic.Pointer[arrival]
+	// tenantName is nil until a reconciliation has read the manifest.
+	tenantName atomic.Pointer[string]
 
 	mutex sync.Mutex
 	state lifecycle.State

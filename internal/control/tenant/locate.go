@@ -33,7 +33,11 @@ func (m *Manager) mayBeLoading(name string) bool {
 		if state := executor.getState(); state.Ownership != lifecycle.Loading || state.Task == lifecycle.Creation {
 			continue
 		}
-		if tenant := executor.getTenant(); tenant == nil || tenant.name == name || "id:"+tenant.id.String() == name {
+		known := executor.tenantName.Load()
+		if tenant := executor.getTenant(); tenant != nil {
+			known = &tenant.name
+		}
+		if known == nil || *known == name || "id:"+executor.id.String() == name {
 			return true
 		}
 	}

@@ -106,6 +106,7 @@ func (r *reconciliation) inspectManifest(ctx context.Context) (lifecycle.Event, 
 		return r.inspectWithoutManifest(ctx, err)
 	}
 	if err == nil {
+		r.executor.tenantName.Store(new(current.Manifest.Name))
 		err = shared.checkKnownVersion(current)
 	}
 	if err == nil && !r.isAttached(current.Manifest.Owner) {

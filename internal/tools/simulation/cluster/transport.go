@@ -89,6 +89,9 @@ func (t *storeTransport) sendRequest(request *http.Request, isMutation bool) (*h
 	}
 	if lifetime.Err() == nil {
 		machine.cluster.options.AfterStoreRequest(machine, request.Method, key)
+		if hook := machine.cluster.options.AfterStoreResponse; hook != nil && err == nil {
+			hook(machine, request.Method, key, response.StatusCode)
+		}
 	}
 	if machine.paused.waitUntilOpen(lifetime) != nil && err == nil {
 		_ = response.Body.Close()
