@@ -1,0 +1,9 @@
+# n2393. A job held its slot while it waited for a stalled call's lock
+
+**Found by:** an independent tester, as a way around the fix of n2006
+
+**Symptom.** The store refused the uploads of two tenants' `snapshot` calls, on a node with two `background_workers`. A third tenant got no snapshot, and its writes failed with `backlog_full` (L5, B13).
+
+**Cause.** The call's pending generation makes the snapshot job due. That job waited for the call's lock, and had no failing PUT that made it yield.
+
+**Fix.** Open.
