@@ -269,6 +269,9 @@ func (r *Router) waitUntilServed(ctx context.Context, tenant chain.TenantID, id 
 		}
 		if !known.unansweredSince.IsZero() {
 			if claimer, found := r.membership.findClaimer(id.Node, tenant); found {
+				if time.Since(known.probedAt) >= ownerPollInterval {
+					r.membership.startSharedProbe(id.Node) // The node may be back and own the tenant again.
+				}
 				return Location{tenant, claimer}, nil
 			}
 		}
