@@ -22,7 +22,8 @@ func (f *fixture) readForkStatus(fork adminapi.ForkResult) adminapi.TenantStatus
 	return status
 }
 
-func TestHydrationThatExceedsTheDiskWaitsAndLeavesOtherTenantsWritable(t *testing.T) {
+// runWithForkThatExceedsTheDisk runs test with a shared fork on the node of neighbor, which has no space to hydrate it.
+func runWithForkThatExceedsTheDisk(t *testing.T, test func(*fixture, adminapi.ForkResult)) {
 	settings := config.Default()
 	settings.MinFreeDiskBytes = reserveBytes
 	runWithSettings(t, settings, func(f *fixture) {
@@ -36,15 +37,51 @@ func TestHydrationThatExceedsTheDiskWaitsAndLeavesOtherTenantsWritable(t *testin
 		f.createNeighbor(neighbor, machine)
 		time.Sleep(time.Minute)
 		machine.Disk.SetCapacity(machine.Disk.UsedBytes() + reserveBytes + 40e6)
+		test(f, fork)
+	})
+}
 
-		ctx, cancel := context.WithTimeout(f.ctx, 10*time.Second)
-		defer cancel()
-		_, err := f.admin.SnapshotTenant(ctx, fork.Name)
-		require.Error(f.t, err)
+func (f *fixture) requestSnapshotWithTimeout(fork adminapi.ForkResult) error {
+	ctx, cancel := context.WithTimeout(f.ctx, 10*time.Second)
+	defer cancel()
+	_, err := f.admin.SnapshotTenant(ctx, fork.Name)
+	return err
+}
+
+func TestHydrationThatExceedsTheDiskWaitsAndLeavesOtherTenantsWritable(t *testing.T) {
+	runWithForkThatExceedsTheDisk(t, func(f *fixture, fork adminapi.ForkResult) {
+		require.Error(f.t, f.requestSnapshotWithTimeout(fork))
 		require.NoError(f.t, f.insertBytes(neighbor, 20_000))
 
-		machine.Disk.SetCapacity(machine.Disk.UsedBytes() + 2*usableBytes)
+		disk := f.Machines[1].Disk
+		disk.SetCapacity(disk.UsedBytes() + 2*usableBytes)
 		require.Eventually(f.t, func() bool { return f.readForkStatus(fork).Hydrated }, 5*time.Minute, time.Second)
+	})
+}
+
+// A request and a job share the wait for hydration, and a job holds a worker during it.
+func TestSnapshotWithoutDiskSpaceFailsAndIsRetried(t *testing.T) {
+	runWithForkThatExceedsTheDisk(t, func(f *fixture, fork adminapi.ForkResult) {
+		f.requireCode(failure.BacklogFull, f.requestSnapshotWithTimeout(fork))
+		disk := f.Machines[1].Disk
+		disk.SetCapacity(disk.UsedBytes() + 4*usableBytes)
+		require.Eventually(f.t, func() bool { return f.readForkStatus(fork).SnapshotPendingSince == nil }, 5*time.Minute, time.Second)
+	})
+}
+
+func TestRestoredForkWithoutDiskSpaceMovesAndKeepsItsUndoPoint(t *testing.T) {
+	runWithForkThatExceedsTheDisk(t, func(f *fixture, fork adminapi.ForkResult) {
+		require.NoError(f.t, f.insertBytes(fork.Name, 100))
+		require.Error(f.t, f.requestSnapshotWithTimeout(fork))
+		var restored adminapi.RestoreResult
+		f.waitUntil(func() (err error) {
+			restored, err = f.admin.RestoreTenant(f.ctx, fork.Name, chain.AtTxid(fork.CommitTxid))
+			return err
+		})
+		ctx, cancel := context.WithTimeout(f.ctx, time.Minute)
+		defer cancel()
+		f.requireSuccess(f.admin.MoveTenant(ctx, fork.Name, f.Machines[2].ID))
+		require.NoError(f.t, f.restoreForkTxid(fork, restored.UndoTxid))
 	})
 }
 
@@ -67,7 +104,8 @@ func TestForkWithALostBaseFailsItsSnapshotAndIsNotHydratedAfterAMove(t *testing.
 	})
 }
 
-func TestExpiredForkForwardsTheDamageReportOfItsSource(t *testing.T) {
+// checkDamageReachesGrandchild damages a source after changeChild has run on the fork between it and a shared fork.
+func checkDamageReachesGrandchild(t *testing.T, changeChild func(f *fixture, child adminapi.ForkResult)) {
 	settings := newSettingsWithoutVerification()
 	settings.GCGrace, settings.BackgroundBandwidth = 5*time.Second, 50_000 // The source's scrub outlasts the assertions.
 	runWithSettings(t, settings, func(f *fixture) {
@@ -80,12 +118,7 @@ func TestExpiredForkForwardsTheDamageReportOfItsSource(t *testing.T) {
 		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
 		child := f.createFork(name, "child", "24h")
 		grandchild := f.createFork(child.Name, "grandchild", "24h")
-		f.requireSuccess(f.admin.DeleteTenant(f.ctx, child.Name))
-		f.requireSuccess(f.admin.UpdateSettings(f.ctx, child.Name, adminapi.TenantSettings{Retention: "10s"}))
-		require.Eventually(f.t, func() bool {
-			current, err := catalog.ReadManifest(f.ctx, f.CloneStore(), child.ID)
-			return err == nil && current.Manifest.IsExpired()
-		}, 5*time.Minute, time.Second)
+		changeChild(f, child)
 
 		segments := f.readManifest().CurrentGeneration().Segments
 		f.damageObjects(emulator.DamageDelete, segments[len(segments)-1].Objects[0].Key)
@@ -94,5 +127,36 @@ func TestExpiredForkForwardsTheDamageReportOfItsSource(t *testing.T) {
 		f.refuseUploads("/snapshots/", "/segments/")
 		time.Sleep(10 * time.Second)
 		require.False(f.t, f.readForkStatus(grandchild).Protected)
+	})
+}
+
+func TestExpiredForkForwardsTheDamageReportOfItsSource(t *testing.T) {
+	checkDamageReachesGrandchild(t, func(f *fixture, child adminapi.ForkResult) {
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, child.Name))
+		f.requireSuccess(f.admin.UpdateSettings(f.ctx, child.Name, adminapi.TenantSettings{Retention: "10s"}))
+		require.Eventually(f.t, func() bool {
+			current, err := catalog.ReadManifest(f.ctx, f.CloneStore(), child.ID)
+			return err == nil && current.Manifest.IsExpired()
+		}, 5*time.Minute, time.Second)
+	})
+}
+
+func TestForkWithALaterSnapshotForwardsTheDamageReportOfItsSource(t *testing.T) {
+	checkDamageReachesGrandchild(t, func(f *fixture, child adminapi.ForkResult) {
+		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, child.Name, "CREATE TABLE later(value)"))
+		f.refuseUploads("/snapshots/" + child.Generation)
+		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, child.Name))
+		time.Sleep(10 * time.Minute) // The copy of the base has then read the source, and meets no damage.
+	})
+}
+
+func TestVerificationThatHealsARecordLeavesAForkShared(t *testing.T) {
+	runWithUndetectedDamage(t, func(f *fixture) {
+		f.createTenant(1)
+		fork := f.createFork(name, "copy", "24h")
+		time.Sleep(time.Minute)
+		f.damageObjects(emulator.DamageDelete, catalog.ManifestKey(fork.ID)+".0")
+		f.requireSuccess(f.admin.VerifyTenant(f.ctx, fork.Name))
+		require.True(f.t, f.readForkStatus(fork).Shared)
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -233,5 +234,17 @@ func TestVerifyOfASparseCopyReturnsAfterItsRepair(t *testing.T) {
 		require.NoError(f.t, err)
 		require.Empty(f.t, report.Damaged)
 		require.NoError(f.t, f.checkTxids(5, 6, 7))
+	})
+}
+
+func TestDeletedTenantIsNotHydratedAfterAFailover(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(1)
+		f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+		f.takeDown(f.owner)
+		f.waitForFailover(f.owner)
+		require.False(f.t, f.waitForStatus().Hydrated)
+		f.requireSuccess(f.admin.RestoreTenant(f.ctx, name, chain.Point{}))
+		require.True(f.t, f.waitForStatus().Hydrated)
 	})
 }

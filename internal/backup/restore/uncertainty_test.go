@@ -187,3 +187,21 @@ func TestTimestampIsExactOrNamesEveryTxidThatTrueTimeAllows(t *testing.T) {
 	}
 	require.Len(t, kindCounts, 7, "expected every kind of answer")
 }
+
+func TestTimestampThatMayPrecedeTheCreationOfAnIdleTenantIsUncertain(t *testing.T) {
+	t.Parallel()
+	const pauseDuration = 8 * time.Second
+	f := newFixture(t, memstore.New(), historytest.New(1, 512, 1))
+	createdAt := f.GetHead().Time
+	f.manifest.CreatedAt = createdAt
+	f.putPack(pack.NewBody(), createdAt.Add(2*pauseDuration))
+	f.saveManifest()
+	early := clock.UncertainRange{First: createdAt, Last: createdAt, Offset: pauseDuration}
+	require.NoError(t, timerecord.AddRanges(t.Context(), f.store, f.manifest.Tenant, []clock.UncertainRange{early}))
+
+	_, err := f.openReader().Resolve(t.Context(), chain.AtTime(createdAt.Add(pauseDuration/2)))
+	require.Equal(t, failure.TimestampUncertain, failure.CodeOf(err), err)
+	position, err := f.openReader().Resolve(t.Context(), chain.AtTime(createdAt.Add(pauseDuration)))
+	require.NoError(t, err)
+	require.Equal(t, f.GetHead(), position)
+}
