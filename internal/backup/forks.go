@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -59,18 +60,20 @@ func (t *Tenant) HandleSourceDamage(ctx context.Context) error {
 	})
 }
 
-// forwardAncestorDamage sends the keys of other tenants to the forks that read those through an expired
-// fork base. No verification of this tenant covers that base, so only they can confirm the damage.
+// forwardAncestorDamage sends the keys of other tenants to the forks that read those through a fork base
+// that has expired or precedes a snapshot. This tenant dismisses such a report, so only they can confirm the damage.
 func (t *Tenant) forwardAncestorDamage(ctx context.Context, keys []string) error {
 	m := t.Manifest()
 	keys = slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return strings.HasPrefix(key, m.Tenant.KeyPrefix()) })
-	if len(keys) == 0 || !m.HoldsForkBase() {
+	if len(keys) == 0 || !m.NeedsSourcePin() {
 		return nil
 	}
 	var group errgroup.Group
 	group.SetLimit(forwardingConcurrency)
 	for _, pin := range m.Pins {
-		if !m.IsBeforeHistory(pin.Txid) {
+		readsHeldBase := m.HoldsForkBase() && m.IsBeforeHistory(pin.Txid)
+		readsReplacedBase := len(m.ListAncestors(pin.Txid)) > 0 && len(m.ListAncestors(math.MaxInt64)) == 0
+		if !readsHeldBase && !readsReplacedBase {
 			continue
 		}
 		group.Go(func() error {

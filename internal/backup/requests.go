@@ -3,11 +3,13 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"bilberry.dev/bilberry/internal/backup/commit"
 	"bilberry.dev/bilberry/internal/backup/compaction"
+	"bilberry.dev/bilberry/internal/backup/generation"
 	"bilberry.dev/bilberry/internal/backup/repair"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/backup/verify"
@@ -84,6 +86,9 @@ func (t *Tenant) CompleteUndoSnapshots(ctx context.Context) error {
 		err := t.runExplicit(ctx, t.locks.snapshot, func(ctx context.Context) error {
 			return t.snapshotter.CompleteSnapshot(ctx, pending.ID)
 		})
+		if errors.Is(err, generation.ErrNoHydrationSpace) {
+			return nil // Only a move provides that space. The views are retired with the files, as after a failover.
+		}
 		if err != nil {
 			return err
 		}

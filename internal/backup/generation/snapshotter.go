@@ -29,6 +29,9 @@ var (
 	errCancelled = errors.New("the snapshot is cancelled")
 )
 
+// ErrNoHydrationSpace marks an error of Database.OpenSnapshotView that leaves the view intact, however often it repeats.
+var ErrNoHydrationSpace = errors.New("the node has no disk space for the absent pages")
+
 // View is an immutable state of the live database.
 type View interface {
 	chain.PageSource
@@ -245,7 +248,8 @@ func (s *Snapshotter) uploadFromView(ctx context.Context, generation *manifest.G
 	}
 	view, err := s.Database.OpenSnapshotView(ctx, generation.ID)
 	if err != nil {
-		if errors.Is(err, fs.ErrNotExist) || (ctx.Err() == nil && s.CountFailures() >= maxViewFailureCount) {
+		mayBeLost := ctx.Err() == nil && !errors.Is(err, ErrNoHydrationSpace)
+		if errors.Is(err, fs.ErrNotExist) || (mayBeLost && s.CountFailures() >= maxViewFailureCount) {
 			return fmt.Errorf("%w: %w", errViewLost, err)
 		}
 		return err

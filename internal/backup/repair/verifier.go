@@ -262,7 +262,8 @@ func (v *Verifier) checkData(ctx context.Context, all verify.Findings, scan *Sca
 		}
 	}
 	// An explicit request starts a generation after any damage; a healed copy alone needs none.
-	needsRepair := len(found.Findings) > 0 || (len(all) > 0 && isExplicit) ||
+	// For a shared fork, that would hold the position until a database is copied that may not fit its node.
+	needsRepair := len(found.Findings) > 0 || (len(all) > 0 && isExplicit && !v.Committer.Manifest().IsShared()) ||
 		v.Committer.Manifest().Protection() == manifest.Unrepairable
 	maps.Copy(all, found.Findings)
 	// What a former owner finds missing, its successor may have collected.

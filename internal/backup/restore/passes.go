@@ -56,13 +56,18 @@ func (e *execution) runPass(ctx context.Context, chunks [][]byte, write writeFun
 
 var errSpillRefused = errors.New("the disk has no space for the spill file")
 
+// isSpaceError reports whether err is a full disk or a refused reservation.
+func isSpaceError(err error) bool {
+	return errors.Is(err, resource.ErrExhausted) || errors.Is(err, syscall.ENOSPC)
+}
+
 // addPatch ignores a range outside the pass.
 func (e *execution) addPatch(rangeIndex int, pagePatch chain.PagePatch) error {
 	if !e.pass.containsRange(rangeIndex) {
 		return nil
 	}
 	err := e.patches.Add(rangeIndex, pagePatch)
-	if err != nil && (errors.Is(err, resource.ErrExhausted) || errors.Is(err, syscall.ENOSPC)) {
+	if isSpaceError(err) {
 		return errSpillRefused
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cenkalti/backoff/v5"
 
+	"bilberry.dev/bilberry/internal/backup/generation"
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -31,6 +33,8 @@ type hydration struct {
 	executor *executor
 	// damage is the error of the last attempt, if no copy had a page that the backup has lost.
 	damage atomic.Pointer[error]
+	// diskRefusal is the error of the last attempt, if the node refused it the disk space.
+	diskRefusal atomic.Pointer[error]
 	// attemptCount counts the attempts that have started, and damagedAttempt is the number of the last that met damage.
 	attemptCount, damagedAttempt atomic.Uint64
 	// forkTime is nil unless this node has created the tenant as a sparse fork.
@@ -91,7 +95,11 @@ func (h *hydration) runAttempts(ctx context.Context, wakeup contextutil.Signal) 
 func (h *hydration) runAttempt(ctx context.Context) (isStillNeeded bool) {
 	attempt, isStandby := h.attemptCount.Add(1), func() bool { return h.executor.getTenant() == nil }
 	err := h.executor.host.hydrations.runHydration(ctx, h.executor.local.MeasureAbsentPages(), isStandby, h.hydratePages)
-	var previousDamage *error
+	var previousDamage, diskRefusal *error
+	if isDiskRefusal(err) {
+		diskRefusal = &err
+	}
+	h.diskRefusal.Store(diskRefusal)
 	if failure.IsDamage(err) {
 		previousDamage = h.damage.Swap(&err)
 		h.damagedAttempt.Store(attempt)
@@ -161,7 +169,8 @@ func (h *hydration) confirmDamage(ctx context.Context) error {
 	return cmp.Or(h.waitUntilDone(ctx), h.getDamage())
 }
 
-// waitUntilDone returns the damage of an attempt that starts after the call. It outlasts other errors.
+// waitUntilDone returns the damage of an attempt that starts after the call. It also returns a lack of
+// disk space, which can last while the caller holds a worker or a lock. It outlasts other errors.
 func (h *hydration) waitUntilDone(ctx context.Context) error {
 	earlierCount := h.attemptCount.Load()
 	for attemptEnded := h.startIfNeeded(); attemptEnded != nil; attemptEnded = h.startIfNeeded() {
@@ -171,6 +180,9 @@ func (h *hydration) waitUntilDone(ctx context.Context) error {
 		}
 		if damage := h.getDamage(); damage != nil && h.damagedAttempt.Load() > earlierCount {
 			return damage
+		}
+		if refusal := h.diskRefusal.Load(); refusal != nil {
+			return fmt.Errorf("%w: %w", generation.ErrNoHydrationSpace, *refusal)
 		}
 	}
 	return nil

@@ -44,7 +44,8 @@ func (t *Tenant) LocalStatus() adminapi.TenantStatus {
 		// The manifest can show the last write of an undeletion long before its task ends and admits SQL.
 		deletedAt = chain.Time(t.previousDeletedAt.Load())
 	}
-	lacksFiles := current.Protection() == manifest.Unrepairable && t.executor.getState().Copy != lifecycle.CopyComplete
+	copyState := t.executor.getState().Copy
+	lacksFiles := copyState == lifecycle.CopyAbsent || current.Protection() == manifest.Unrepairable && copyState != lifecycle.CopyComplete
 	return adminapi.TenantStatus{
 		Name:                 t.name,
 		ID:                   t.id,
