@@ -8,4 +8,4 @@
 
 **Fix.** A timestamp that may precede the creation gives `timestamp_uncertain`. The cost is that refusal for as long after a creation as the clocks differed.
 
-**Test.** `TestTimestampIsExactOrNamesEveryTxidThatTrueTimeAllows`, whose model now moves the creation too.
+**Test.** `TestTimestampThatMayPrecedeTheCreationOfAnIdleTenantIsUncertain`. The random model of `TestTimestampIsExactOrNamesEveryTxidThatTrueTimeAllows` passes without the fix, because its first commit follows the creation at once.

@@ -6,4 +6,6 @@
 
 **Cause.** A restore of 64 MiB or more ignored each error of its allocation but `ENOSPC`, and so a refused reservation. It then wrote through a second descriptor, for which a backup job reserves nothing.
 
-**Fix.** Open.
+**Fix.** A refused allocation fails the restore. The copy of a base therefore needs a reservation of its size beside the hydrated database. Until then the fork keeps reading its source.
+
+**Test.** `TestDirectOutputFailsIfItsDiskSpaceIsRefused`.

@@ -6,4 +6,6 @@
 
 **Cause.** Each fork's snapshot job held a worker while it waited for hydration.
 
-**Fix.** Open.
+**Fix.** The wait ends when hydration is refused its space, and the job is retried. Such failures never make its view count as lost. A `snapshot` or `verify` that needs the hydration now gives `backlog_full`, also if the lack is brief.
+
+**Test.** `TestSnapshotWithoutDiskSpaceFailsAndIsRetried` in `test/lifecycle`, which checks the end of that wait for one fork.

@@ -6,4 +6,6 @@
 
 **Cause.** A move first uploads the undo snapshot, which waits for hydration.
 
-**Fix.** Open.
+**Fix.** The move omits an undo snapshot for which the node has no space. The restore has proved that point from the store, and its view is retired with the files, as after a failover. The point then has no snapshot of its own.
+
+**Test.** `TestRestoredForkWithoutDiskSpaceMovesAndKeepsItsUndoPoint` in `test/lifecycle`.

@@ -6,4 +6,6 @@
 
 **Cause.** Absent files counted only for an unrepairable tenant.
 
-**Fix.** Open.
+**Fix.** A tenant whose local copy is absent is not `hydrated`.
+
+**Test.** `TestDeletedTenantIsNotHydratedAfterAFailover` in `test/lifecycle`.
