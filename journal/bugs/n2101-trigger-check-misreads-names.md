@@ -6,6 +6,6 @@
 
 **Cause.** The check took only the first table and the first alias, ignored an unqualified rowid in a condition, and read strings as names.
 
-**Fix.** The check takes every joined table, the alias of the enclosing query, and a lookup by another table's column. It skips strings and counts. Cost: more dumps need `--allow new_rowids`. It still reads tokens: it misses `excluded.rowid`, and refuses some lookups of the trigger's own row, such as `t.rowid = new.rowid`.
+**Fix.** The check takes every joined table, the alias of the enclosing query, and a lookup by another table's column. It skips strings and counts. Cost: more dumps need `--allow new_rowids`. It also resolves `excluded.rowid`, and accepts a lookup of the trigger's own row by `t.rowid = new.rowid`. It still reads tokens.
 
 **Test.** `TestDumpIsRefusedIfATriggerStoresNewRowIDsFromAQuery`.

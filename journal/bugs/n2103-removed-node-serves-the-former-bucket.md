@@ -6,6 +6,8 @@
 
 **Cause:** The check for a missed move used the node's record in memory, which shows no removal. Each node also revoked the other's removal at its first probe.
 
-**Fix:** Both steps check for a missed move with the stored removal. The cost is one read of the node's record in each failover and revocation. Two such nodes can still serve their own tenants that never failed over, which is why a machine that may return must not be removed.
+**Fix:** Both steps check for a missed move with the stored removal. The cost is one read of the node's record in each failover and revocation.
 
-**Test:** `TestRemovedNodesThatMayHaveMissedAMoveStayRemovedAndAbandonNoStream` in `internal/control/cluster`.
+One case stays open: two such nodes still serve their own tenants that never failed over. Each is the other's replica, so they need no store to answer, and cannot tell the move from a store outage with a partition, in which they must serve (P6). A periodic read of the markers would shorten that time, but was not built.
+
+**Test:** `TestRemovedNodesThatMayHaveMissedAMoveStayRemovedAndAbandonNoStream` in `internal/control/cluster`. `TestRemovedNodeThatRunsOnAfterAMoveRefusesWrites` in `internal/server/node` is expected to fail.

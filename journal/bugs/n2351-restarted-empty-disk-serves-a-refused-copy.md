@@ -6,4 +6,6 @@
 
 **Cause:** The node created the log of its next epoch before it waited. Its next process derived a stream position from that log's name, and so no longer counted as an empty disk.
 
-**Fix:** open.
+**Fix:** A node waits while its data directory has no store binding. The cost is that one with a damaged binding, or of the first release, waits for its starting neighbors too.
+
+**Test:** `TestEmptyDiskStillWaitsAfterARestart` in `internal/server/node`.

@@ -6,4 +6,6 @@
 
 **Cause:** The wait depended on the latest probe alone, and a silent node did not count.
 
-**Fix:** open.
+**Fix:** The process remembers a node that has matched the store without accepting it, and waits through its silence. The cost: if that node is gone for good, the wait lasts until another node joins, or it is replaced or removed.
+
+**Test:** `TestEmptyDiskStillWaitsForANodeThatHasFallenSilent` in `internal/server/node`.

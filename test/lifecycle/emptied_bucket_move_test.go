@@ -53,3 +53,25 @@ func TestRetiredCopyIsProvedSoonAfterItsManifestIsRebuilt(t *testing.T) {
 		require.Empty(f.t, health.Problems)
 	})
 }
+
+func TestBucketIsEmptiedWhileTheSourceOfAMoveIsFenced(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createCompactedTenant()
+		f.insertRows(1)
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		time.Sleep(time.Minute)
+		hasRun := f.runAfterPut(catalog.ManifestKey(f.id)+".0", func(*cluster.Machine) {
+			fault := emulator.Rule{Fault: emulator.FaultUnavailable, KeyContains: catalog.ManifestKey(f.id)}
+			require.NoError(f.t, f.Store.SetFaults(1, fault))
+			resume := f.owner.Pause()
+			time.Sleep(fencingPause)
+			f.emptyBucket()
+			resume()
+		})
+		_, _ = f.connect(f.owner).MoveTenant(f.ctx, name, f.Machines[1].ID) // Its outcome is unknown.
+		require.True(f.t, hasRun.Load())
+		f.endOutage()
+		time.Sleep(5 * time.Minute)
+		f.requireRebuiltTenant()
+	})
+}

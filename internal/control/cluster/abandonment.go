@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/progress"
@@ -155,7 +157,12 @@ func (f *Failover) abandonStream(ctx context.Context, id chain.StreamID, epoch u
 	attemptCtx, cancel := progress.WithStallTimeout(ctx, abandonTimeout)
 	defer cancel()
 	// The stream may be the only sign that the cluster has moved to another store while this node was paused or cut off.
-	if err := f.Membership.checkOwnStoreIsCurrent(attemptCtx); err != nil {
+	var checks errgroup.Group
+	checks.Go(func() error { return f.Membership.checkOwnStoreIsCurrent(attemptCtx) })
+	checks.Go(func() error {
+		return f.Membership.checkStreamHasNotMoved(attemptCtx, MoveMarker{Stream: id, Epoch: epoch})
+	})
+	if err := checks.Wait(); err != nil {
 		return err
 	}
 	switch err := stream.Abandon(attemptCtx, f.Membership.store, id, epoch); {

@@ -75,6 +75,8 @@ type member struct {
 	unansweredSince time.Time
 	lastReady       readyState
 	lastReads       *readRun
+	// wasMatched is set if the last answer that CheckNoMoveIsPending has seen was StoreMatched.
+	wasMatched bool
 }
 
 // readyState is what the last probe that found a node ready has shown. It outlasts the node's process.

@@ -10,6 +10,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
 // addSealedNodes returns three nodes whose first epochs are sealed. The stream of absent is also abandoned.
@@ -57,5 +58,21 @@ func TestRemovedNodesThatMayHaveMissedAMoveStayRemovedAndAbandonNoStream(t *test
 		failover := &Failover{Membership: first, SuspectTimeout: 2 * time.Second, FailoverTimeout: 3 * time.Second}
 		failover.HandleSeal(ctx, moved[0].Self().Stream(), 1, time.Now())
 		require.Zero(t, failover.Count())
+	})
+}
+
+func TestStreamIsNotAbandonedWhileItsMoveMarkerExists(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		fleet := newMemoryFleet()
+		nodes, _ := fleet.addSealedNodes(t)
+		marker := MoveMarker{Stream: nodes[0].Self().Stream(), Epoch: 1}
+		_, err := fleet.store.Put(ctx, marker.getKey(), []byte("{}"), objectstore.PutOptions{})
+		require.NoError(t, err)
+		failover := &Failover{Membership: nodes[1], SuspectTimeout: 2 * time.Second, FailoverTimeout: 3 * time.Second}
+		require.ErrorContains(t, failover.abandonStream(ctx, marker.Stream, 1), "have left this one for a copy")
+		require.NoError(t, fleet.store.Delete(ctx, marker.getKey()))
+		require.NoError(t, failover.abandonStream(ctx, marker.Stream, 1))
 	})
 }

@@ -116,6 +116,14 @@ func (m *Membership) CheckMoveMarkers(ctx context.Context, hasJoined bool) error
 	return nil
 }
 
+// checkStreamHasNotMoved is CheckMoveMarkers, if the store has marker. A node that was paused during a move does not register again.
+func (m *Membership) checkStreamHasNotMoved(ctx context.Context, marker MoveMarker) error {
+	if _, err := m.store.Get(ctx, marker.getKey()); errors.Is(err, objectstore.ErrNotFound) {
+		return nil
+	}
+	return m.CheckMoveMarkers(ctx, true)
+}
+
 // hasContinuedAfter reports whether the node of marker has a later epoch or stream in this store.
 func (m *Membership) hasContinuedAfter(ctx context.Context, marker MoveMarker) (bool, error) {
 	record, err := readOrRebuildRecord(ctx, m.store, marker.Stream.Node)

@@ -90,11 +90,18 @@ func (m *Membership) CheckNoMoveIsPending(ctx context.Context) (pendingErr error
 		m.probeNodes(ctx, neighbors)
 	}
 	for _, node := range neighbors {
-		switch check := m.getMember(node).status.StoreCheck; {
+		known := m.getMember(node)
+		check := known.status.StoreCheck
+		if known.probeErr == nil && check != "" && check != StorePending {
+			m.updateMember(node, func(known *member) { known.wasMatched = check == StoreMatched })
+		}
+		switch {
 		case isJoined(node):
 			return nil
 		case check == StorePending || check == StoreMatched:
 			pendingErr = fmt.Errorf("data_dir is new, and node %q is still checking this store; see its /healthz", node)
+		case check == "" && known.wasMatched:
+			pendingErr = fmt.Errorf("data_dir is new, and node %q has not accepted this store and no longer answers; start it again", node)
 		}
 	}
 	return pendingErr

@@ -210,6 +210,7 @@ func (e *executor) performAction(ctx context.Context, action lifecycle.Action, a
 	case lifecycle.Unload:
 		if e.setTenant(nil); tenant != nil {
 			tenant.close(e.host.newNotOwnerError(e.id))
+			e.keepManifestOfFailedMove(tenant)
 		}
 	case lifecycle.OpenDatabase, lifecycle.EndSessions:
 		e.performAfterTask(action.Kind, tenant)

@@ -8,6 +8,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
@@ -38,6 +39,18 @@ func collectManifests(previous *Manager) map[chain.TenantID]inheritedManifest {
 		}
 	}
 	return entries
+}
+
+// keepManifestOfFailedMove follows the unloading of tenant. A fence fails a move before the next epoch collects the manifests.
+func (e *executor) keepManifestOfFailedMove(tenant *Tenant) {
+	state := e.getState()
+	if state.Ownership != lifecycle.OwnerUnknown || state.Task != lifecycle.Move && state.Task != lifecycle.VerifiedMove {
+		return
+	}
+	entry := inheritedManifest{tenant.getBackup().GetStoredManifest(), tenant.hasHeldName.Load()}
+	e.host.inherited.mutex.Lock()
+	defer e.host.inherited.mutex.Unlock()
+	e.host.inherited.entries[e.id] = entry
 }
 
 func (i *inheritedManifests) findManifest(id chain.TenantID) *catalog.Versioned {

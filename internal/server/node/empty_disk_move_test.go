@@ -12,12 +12,16 @@ import (
 )
 
 // checkWaitsForAcceptance returns an error if the started node becomes ready instead.
-func (n *testNode) checkWaitsForAcceptance() (violation error) {
+func (n *testNode) checkWaitsForAcceptance() error {
+	return n.checkWaitsWithProblem("is still checking this store")
+}
+
+func (n *testNode) checkWaitsWithProblem(problem string) (violation error) {
 	n.network.waitUntil(func() error {
 		health, err := n.getHealth()
 		if health.Ready {
 			violation = errors.New("the node serves a copy that an owner refuses")
-		} else if !strings.Contains(fmt.Sprint(health.Problems), "is still checking this store") {
+		} else if !strings.Contains(fmt.Sprint(health.Problems), problem) {
 			return errors.Join(err, errors.New("the node neither serves nor waits for another"))
 		}
 		return nil
@@ -64,4 +68,25 @@ func TestFailedOverNodesMoveWithoutTheDiskOfTheLastNode(t *testing.T) {
 	require.NoError(t, absent[0].checkSuspectsNoRehearsal())
 	last[0].waitUntilReady()
 	absent[0].requireRowCount(1)
+}
+
+func TestEmptyDiskStillWaitsAfterARestart(t *testing.T) {
+	nodes, _ := prepareRefusedCopy(t, 2)
+	nodes[1].start()
+	nodes[1].waitForStartupProblem("have not accepted this store")
+	for range 2 {
+		nodes[2].start()
+		require.NoError(t, nodes[2].checkWaitsForAcceptance())
+		nodes[2].stop()
+	}
+}
+
+func TestEmptyDiskStillWaitsForANodeThatHasFallenSilent(t *testing.T) {
+	nodes, _ := prepareRefusedCopy(t, 0)
+	nodes[1].start()
+	nodes[1].waitForStartupProblem("have not accepted this store")
+	nodes[2].start()
+	require.NoError(t, nodes[2].checkWaitsForAcceptance())
+	nodes[1].stop()
+	require.NoError(t, nodes[2].checkWaitsWithProblem("no longer answers"))
 }

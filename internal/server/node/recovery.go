@@ -169,7 +169,8 @@ func (n *node) openEpoch(ctx context.Context, id chain.StreamID, epoch uint64) (
 		return nil, fmt.Errorf("choose the replicas of stream %s: %w", id, err)
 	}
 	// This follows the wait for a replica, which may be a node that waits at a new store_url.
-	if n.binding.isDerived && n.binding.getStreamNumber() == 0 {
+	// That wait creates a log, so after a restart only the absent binding shows that the disk began empty.
+	if n.binding.getState().StoreURL == "" {
 		if err := n.membership.CheckNoMoveIsPending(ctx); err != nil {
 			return nil, err
 		}

@@ -39,6 +39,16 @@ func TestDumpIsRefusedIfATriggerStoresNewRowIDsFromAQuery(t *testing.T) {
 		"UPDATE history SET item = rowid FROM items":                                               true,
 		"INSERT INTO history SELECT 1, json_object('oid', name) FROM items":                        false,
 		"INSERT INTO history SELECT 1, count(DISTINCT rowid) FROM items":                           false,
+
+		"UPDATE items SET name = 1 WHERE rowid = new.previous":                               true,
+		"DELETE FROM items WHERE new.previous = items.rowid":                                 true,
+		"UPDATE history SET kind = (SELECT name FROM items WHERE history.item = rowid)":      true,
+		"INSERT INTO items VALUES (1, 1) ON CONFLICT DO UPDATE SET name = excluded.rowid":    true,
+		"INSERT INTO history SELECT 1, name FROM items WHERE items.rowid = new.rowid":        false,
+		"INSERT INTO history SELECT 1, name FROM items i WHERE new.rowid = i.rowid":          false,
+		"INSERT INTO history SELECT 1, i.rowid FROM items i WHERE new.rowid = i.rowid":       true,
+		"DELETE FROM history WHERE history.rowid = new.rowid":                                true,
+		"INSERT INTO history SELECT 1, name FROM items, (SELECT 1 oid) WHERE oid = new.name": false,
 	} {
 		_, _, err := prepareInput(t, adminapi.FormatDump, []byte(`CREATE TABLE items (name, previous); CREATE TABLE history (kind, item);
 			INSERT INTO items VALUES ('first', NULL); CREATE TRIGGER link AFTER INSERT ON items BEGIN `+body+`; END;`))

@@ -167,14 +167,25 @@ func (l tokenList) listRowIDSources(index int, triggerTable string) []string {
 		return nil
 	case isQualified && (qualifier == "new" || qualifier == "old"):
 		return []string{triggerTable}
+	case isQualified && qualifier == "excluded":
+		return []string{l.findWrittenTable()}
 	case isQualified && clause.Is("by"):
 		return nil // New rowids keep the order of the rows.
 	case isQualified:
 		return []string{l.resolveAlias(qualifier, queryStart)}
 	case l.get(index - 1).Is("as"), l.isCounted(index), strings.HasPrefix(string(l[index]), "'"):
 		return nil
-	case clause.Is("select"), clause.Is("where") && l[queryStart].Is("select") && l.isComparedWithColumn(index):
+	case clause.Is("select"):
 		return l.listJoinedTables(queryStart)
+	case clause.Is("where") && l.findComparedQualifier(index) != "":
+		tables := l.listJoinedTables(queryStart)
+		if !l[queryStart].Is("select") {
+			tables = append(tables, l.findWrittenTable())
+		}
+		// In a join, oid is more likely an ordinary column.
+		if len(tables) == 1 || l[index].Name() != "oid" {
+			return tables
+		}
 	case clause.Is("set"):
 		return append([]string{l.findWrittenTable()}, l.listJoinedTables(0)...)
 	}
@@ -189,10 +200,29 @@ func (l tokenList) isCounted(index int) bool {
 	return l.get(index-2).Is("count") && l.get(index-1).Is("(")
 }
 
-// isComparedWithColumn reports whether "= table.column" follows index, with a column that is no rowid.
-func (l tokenList) isComparedWithColumn(index int) bool {
-	next := l.skipTokens(index+1, "=")
-	return next > index+1 && l.get(next+1).Is(".") && !slices.Contains(rowIDNames, l.get(next+2).Name())
+// findComparedQualifier returns the qualifier of a column that "=" compares with the name at index, or "" if that is a rowid too.
+func (l tokenList) findComparedQualifier(index int) string {
+	isColumn := func(start int) bool {
+		return l.get(start+1).Is(".") && !slices.Contains(rowIDNames, l.get(start+2).Name())
+	}
+	if next := l.skipTokens(index+1, "="); next > index+1 && isColumn(next) {
+		return l[next].Name()
+	}
+	if l.get(index - 1).Is(".") {
+		index -= 2
+	}
+	if l.get(index-1).Is("=") && isColumn(index-4) {
+		return l.get(index - 4).Name()
+	}
+	return ""
+}
+
+// isTriggerRowCondition reports whether the name at index is the first rowid of "table.rowid = new.rowid" in a condition,
+// in either order, or of the same with old. table is that of the trigger, and names are those of its rowid.
+func (l tokenList) isTriggerRowCondition(index int, table string, names []string) bool {
+	return l.get(index-3).Is("where", "and", "on") && l.get(index-1).Is(".") && l.get(index+1).Is("=") && l.get(index+3).Is(".") &&
+		l.get(index-2).Is("new", "old") != l.get(index+2).Is("new", "old") &&
+		slices.Contains(names, l.get(index+4).Name()) && slices.Contains(l.listRowIDSources(index+4, table), table)
 }
 
 // isUsedAsData is false if the rowid of table at index only selects the rows of that table which the statement writes.

@@ -126,7 +126,7 @@ func (r renumberedTables) findStoredRowIDs(trigger schemaObject, views rowIDView
 	for _, statement := range splitTriggerBody(trigger.sql) {
 		target := statement.findWrittenTable()
 		if target != "" && !slices.Contains(externalIndexes, target) {
-			source := cmp.Or(r.findUsedRowIDs(statement, triggerTable, lastInserted), views.findUsedRowIDs(statement, triggerTable))
+			source := cmp.Or(r.findUsedRowIDs(statement, views, triggerTable, lastInserted), views.findUsedRowIDs(statement, triggerTable))
 			if source != "" {
 				return source
 			}
@@ -139,7 +139,7 @@ func (r renumberedTables) findStoredRowIDs(trigger schemaObject, views rowIDView
 }
 
 // findUsedRowIDs is findStoredRowIDs for one write, in which last_insert_rowid() gives a rowid of lastInserted.
-func (r renumberedTables) findUsedRowIDs(statement tokenList, triggerTable, lastInserted string) string {
+func (r renumberedTables) findUsedRowIDs(statement tokenList, views rowIDViews, triggerTable, lastInserted string) string {
 	comparisonEnd := -1
 	for index, token := range statement {
 		if _, isRenumbered := r[lastInserted]; isRenumbered && token.Is("last_insert_rowid") && statement.isUsedAsData(index, lastInserted) {
@@ -155,7 +155,13 @@ func (r renumberedTables) findUsedRowIDs(statement tokenList, triggerTable, last
 			continue
 		}
 		source := sources[sourceIndex]
-		if source == triggerTable && source == statement.findWrittenTable() {
+		// A column of the trigger's row holds a former rowid, unless a view has just read the new one into it.
+		if qualifier := statement.findComparedQualifier(index); (qualifier == "new" || qualifier == "old") && views[triggerTable].table == "" {
+			return source
+		}
+		if source == triggerTable && statement.isTriggerRowCondition(index, source, r[source]) {
+			comparisonEnd = index + 4
+		} else if source == triggerTable && source == statement.findWrittenTable() {
 			comparisonEnd = statement.findComparisonEnd(index, r[source]) // New rowids give it the same result.
 		}
 		if index > comparisonEnd && statement.isUsedAsData(index, source) && !statement.onlyLooksUpRow(index, source, r[source]) {
