@@ -13,7 +13,7 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Upgrade | One mixed cluster ended `degraded`, with a retired log that a truncated segment kept. Two runs that truncated a segment after a move ended healthy. |
 | Emptied bucket | Two refusals in `server/node/lost_manifest.go` have no test. |
 | Emptied bucket | A move or in-place restore that meets the deletion can answer `internal`; in the runs, the tenant kept serving. A retired copy whose second proof meets the deletion may wait for hours (see n2108). |
-| Bucket move | Two paused nodes for which empty disks stood in may take over the former bucket when they resume (see n2103). In about 30 moves after two removals, a moved node once refused connections; its log was not kept. |
+| Bucket move | In about 30 moves after two removals, a moved node once refused connections; its log was not kept. |
 | Bucket move | A node that has long been dead, and was never removed, counts as one of the two silent nodes of n1301. In a run, the others waited as documented, and the documented remedy worked. |
 | Bucket move | A node with an empty disk does not look for a rehearsal's ownership marker (n1872). In a run that omitted the required deletions of the last copy, that blocked a failover. |
 | Forks | The mark for valid objects that restore another database may expire before a fork is notified (n1833). |
