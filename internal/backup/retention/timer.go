@@ -15,7 +15,7 @@ import (
 
 // Timer decides whether a period has passed since a tenant's creation or deletion. Either of two proofs
 // suffices: the latest time that the event may have, or the monotonic time since this owner first saw it.
-// So a wrong clock never shortens the period, and at most restarts it. The zero Timer is ready for use.
+// So a wrong clock never shortens the period, and at most restarts it with a margin for a slew. The zero Timer is ready for use.
 type Timer struct {
 	observed atomic.Pointer[observedEvent]
 }
@@ -24,6 +24,12 @@ type observedEvent struct {
 	// latestTime is recordedTime until the time record has been read.
 	recordedTime, latestTime chain.Time
 	observedAt               time.Time
+}
+
+// measureMonotonicRemainder adds a margin to period, because a slew also speeds up the monotonic clock.
+func (e observedEvent) measureMonotonicRemainder(period time.Duration) time.Duration {
+	elapsed := time.Since(e.observedAt)
+	return period - (elapsed - elapsed/(clock.SlewDivisor+1))
 }
 
 func (t *Timer) observeEvent(recordedTime chain.Time) observedEvent {
@@ -41,7 +47,7 @@ func (t *Timer) Reset() { t.observed.Store(nil) }
 // MeasureRemainder returns the time until ConfirmElapsed is worth a call. It does no I/O.
 func (t *Timer) MeasureRemainder(findCutoff clock.CutoffFinder, recordedTime chain.Time, period time.Duration) time.Duration {
 	event := t.observeEvent(recordedTime)
-	return min(period-time.Since(event.observedAt), time.Duration(event.latestTime-findCutoff(period)))
+	return min(event.measureMonotonicRemainder(period), time.Duration(event.latestTime-findCutoff(period)))
 }
 
 // ConfirmElapsed reports whether period has certainly passed since the event that has recordedTime.
@@ -50,7 +56,7 @@ func (t *Timer) ConfirmElapsed(
 	findCutoff clock.CutoffFinder, recordedTime chain.Time, period time.Duration,
 ) (bool, error) {
 	event := t.observeEvent(recordedTime)
-	if time.Since(event.observedAt) >= period {
+	if event.measureMonotonicRemainder(period) <= 0 {
 		return true, nil
 	}
 	// A jump after the read has no range in its result.

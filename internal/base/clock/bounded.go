@@ -146,9 +146,9 @@ func (b *Bounded) ObserveStore(sent, received, storeTime time.Time) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.readWall()
-	if b.readings.setStore(next, b.current.Load()) {
+	if hasChanged, hasStepped := b.readings.setStore(next, b.current.Load()); hasChanged {
 		b.stepped.Notify()
-		if !next.contradicts(b.current.Load().offset) {
+		if hasStepped && !next.contradicts(b.current.Load().offset) {
 			b.uncertainty.recordStoreReturn(b.Now())
 		}
 	}

@@ -8,6 +8,8 @@ import (
 const (
 	// driftDivisor bounds the rate at which two clocks diverge to one part in this many.
 	driftDivisor = 10_000
+	// SlewDivisor bounds the rate at which a time daemon slews both clocks of a machine. chrony's default is one part in 12.
+	SlewDivisor = 10
 	// peerLifetime is how long a peer's reading votes, and maxPeerCount how many do.
 	peerLifetime = time.Minute
 	maxPeerCount = 8
@@ -64,11 +66,12 @@ func (r *readings) setWall(wall offset) (hasStepped bool) {
 	return hasStepped
 }
 
-// setStore reports whether the store's clock has stepped.
-func (r *readings) setStore(next reading, current *decision) (hasStepped bool) {
+// setStore reports whether the offset of the store's clock has changed by over Resolution,
+// and whether that is a step: more than a slew of this machine since the previous reading explains.
+func (r *readings) setStore(next reading, current *decision) (hasChanged, hasStepped bool) {
 	if r.store == nil {
 		r.store = &next
-		return false
+		return false, false
 	}
 	previous := r.store.getAgedInterval()
 	common := interval{max(previous.low, next.low), min(previous.high, next.high)}
@@ -76,16 +79,17 @@ func (r *readings) setStore(next reading, current *decision) (hasStepped bool) {
 		// Answers on both sides of a full second locate it to within a round trip.
 		next.interval = common
 	} else if next.sentAt.Before(r.store.sentAt) {
-		return false // A slow answer from before the change.
+		return false, false // A slow answer from before the change.
 	}
-	if hasStepped = common.low-common.high > Resolution; hasStepped {
+	if hasChanged = common.low-common.high > Resolution; hasChanged {
+		hasStepped = common.low-common.high > next.receivedAt.Sub(r.store.sentAt)/SlewDivisor
 		r.markPeersOutdated()
 	}
 	if !previous.contradicts(current.offset) {
 		r.hasStoreStepped = hasStepped && current.confidence == confirmed
 	}
 	r.store = &next
-	return hasStepped
+	return hasChanged, hasStepped
 }
 
 // recordAnswer follows setStore and the election.

@@ -55,12 +55,18 @@ type admission struct {
 	}
 	latest                       atomic.Pointer[spaceSample]
 	throttledCount, refusedCount atomic.Uint64
+	largeCommits                 largeCommits
+}
+
+// getTenantCap returns the most that one tenant's log counts towards the utilization.
+func (a *admission) getTenantCap() int64 {
+	return int64(refuseHeavyThreshold * float64(a.config.MaxLogBytes))
 }
 
 func (a *admission) measureSpace() *spaceSample {
 	sample := &spaceSample{time: time.Now(), logEnd: a.log.End(), disk: a.disk.GetUsage()}
 	// One transaction may exceed the limit. The cap keeps that from refusing the other tenants.
-	sample.Usage = a.log.MeasureUsage(int64(refuseHeavyThreshold * float64(a.config.MaxLogBytes)))
+	sample.Usage = a.log.MeasureUsage(a.getTenantCap())
 	var err error
 	if sample.diskFreeBytes, err = a.files.ReadFreeBytes(a.config.DataDir); err != nil {
 		slog.Error("free disk space is unknown, so writes are refused", "error", err)
@@ -83,8 +89,7 @@ func (a *admission) computeUtilization(sample *spaceSample) float64 {
 func (a *admission) computeLogUtilization(sample *spaceSample) float64 {
 	logBytes := sample.CappedBytes
 	if sample.CappedBytes == sample.Bytes {
-		logBytes += min(int64(a.log.End()-sample.logEnd),
-			max(0, int64(refuseHeavyThreshold*float64(a.config.MaxLogBytes))-logBytes))
+		logBytes += min(int64(a.log.End()-sample.logEnd), max(0, a.getTenantCap()-logBytes))
 	}
 	return float64(logBytes+1) / float64(a.config.MaxLogBytes)
 }

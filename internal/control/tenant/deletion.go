@@ -11,6 +11,11 @@ import (
 
 // Delete marks the tenant as deleted. Its backup stays restorable until retention ends.
 func (t *Tenant) Delete(ctx context.Context) error {
+	defer t.excludeRestores(ctx)()
+	return t.runDeletion(ctx)
+}
+
+func (t *Tenant) runDeletion(ctx context.Context) error {
 	// During a store outage, fail before any request is paused.
 	if err := t.publishTail(ctx); err != nil {
 		return err

@@ -42,6 +42,13 @@ type ForkRequest struct {
 // Fork makes a tenant on this node from a point of a source that any node may own.
 func (m *Manager) Fork(ctx context.Context, request ForkRequest) (*Tenant, chain.Position, error) {
 	shared := m.host
+	if request.SharesLimits {
+		creations := shared.getHistoryLimits(resource.Owner(request.Name.Creator.Share.Tenant.String())).forkCreations
+		if err := creations.Acquire(ctx, 1); err != nil {
+			return nil, chain.Position{}, err
+		}
+		defer creations.Release(1)
+	}
 	point, err := callOwner(ctx, shared, request.Source, resolveMethod, resolveRequest{request.Source.ID, request.Point})
 	if err != nil {
 		return nil, chain.Position{}, err

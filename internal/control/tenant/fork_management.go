@@ -46,15 +46,16 @@ func (m *Manager) readTokens(ctx context.Context, id chain.TenantID) (manifest.T
 
 // ListForks returns a page of the tenant's live forks. If tokenID is not empty, it has only those that this token made.
 func (t *Tenant) ListForks(ctx context.Context, tokenID, cursor string, limit int) (adminapi.TenantList, error) {
-	listings := t.host.getHistoryLimits(t.share).forkListings
-	if err := listings.Acquire(ctx, 1); err != nil {
+	limits := t.host.getHistoryLimits(t.share)
+	endListing, err := limits.beginListing(ctx, tokenID)
+	if err != nil {
 		return adminapi.TenantList{}, err
 	}
-	defer listings.Release(1)
+	defer endListing()
 	if err := t.confirmServing(ctx); err != nil {
 		return adminapi.TenantList{}, err
 	}
-	forks, nextCursor, err := catalog.ListForks(ctx, t.host.Store, t.id, tokenID, cursor, limit)
+	forks, nextCursor, err := catalog.ListForks(ctx, limits.listingStore, t.id, tokenID, cursor, limit)
 	page := adminapi.TenantList{NextCursor: nextCursor}
 	for _, fork := range forks {
 		if tokenID == "" || fork.GetCreator().TokenID == tokenID {
@@ -117,7 +118,7 @@ func (t *Tenant) deleteIfDue(ctx context.Context) error {
 	if isDue, err := t.getBackup().ConfirmDeletionDue(ctx); !isDue {
 		return err
 	}
-	return ignoreRefusal(t.Delete(ctx))
+	return ignoreRefusal(t.runDeletion(ctx)) // Delete would wait for an undeletion, which makes the fork permanent.
 }
 
 // checkLifetime refuses a task for a fork that is due for deletion, which a series of tasks would postpone.

@@ -44,6 +44,7 @@ func (t *Tenant) moveAndHold(ctx context.Context, node string, holdTime time.Dur
 	if _, err := t.host.Membership.FindNode(ctx, node); err != nil {
 		return err
 	}
+	defer t.excludeRestores(ctx)()
 	task := &handoff{detachment: detachment{tenant: t}, node: node, holdTime: holdTime}
 	err := t.runTask(ctx, lifecycle.MoveRequested, handlers{
 		lifecycle.VerifyBackup:  task.verifyBackup,

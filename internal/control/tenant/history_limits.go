@@ -3,11 +3,14 @@ package tenant
 import (
 	"cmp"
 	"context"
+	"math"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -23,14 +26,22 @@ const (
 	minReadChargeBytes = 64 << 10
 	// maxReadDelay is the wait beyond which a read is refused instead.
 	maxReadDelay = 5 * time.Second
+
+	// maxListingReadCount is the number of concurrent reads of a single listing of forks.
+	maxListingReadCount = 128
+	// forkDescriptors is a multiple of the store connections and files that the creation of a fork uses at once.
+	forkDescriptors = 32
 )
 
 // historyLimits bounds what the requests of one share read of their history from the store.
 type historyLimits struct {
 	pointStore, pastSQLStore objectstore.Store
 	largeRestores            *semaphore.Weighted
-	// forkListings admits one listing at a time, since each reads many manifests concurrently.
-	forkListings *semaphore.Weighted
+	// forkCreations and listingStore bound store connections, which no descriptor share covers.
+	forkCreations *semaphore.Weighted
+	listingStore  objectstore.Store
+	// runningListings maps a token id to a channel that the end of its listing of forks closes.
+	runningListings sync.Map
 }
 
 func (h *host) getHistoryLimits(share resource.Owner) *historyLimits {
@@ -40,10 +51,28 @@ func (h *host) getHistoryLimits(share resource.Owner) *historyLimits {
 			pointStore:    limitReadRate(h.Store, pointBytesPerSecond),
 			pastSQLStore:  limitReadRate(h.Store, pastSQLBytesPerSecond),
 			largeRestores: semaphore.NewWeighted(1),
-			forkListings:  semaphore.NewWeighted(1),
+			forkCreations: semaphore.NewWeighted(max(1, h.Resources.Descriptors.GetUsage().Capacity/forkDescriptors)),
+			listingStore:  objectstore.LimitReads(h.Store, maxListingReadCount, math.MaxInt64),
 		})
 	}
 	return limits.(*historyLimits)
+}
+
+// beginListing admits one listing of tokenID at a time, so that one token's stalled reads do not fill listingStore.
+func (l *historyLimits) beginListing(ctx context.Context, tokenID string) (end func(), err error) {
+	ended := make(chan struct{})
+	for {
+		running, isRunning := l.runningListings.LoadOrStore(tokenID, ended)
+		if !isRunning {
+			return func() {
+				l.runningListings.Delete(tokenID)
+				close(ended)
+			}, nil
+		}
+		if !contextutil.WaitForEvent(ctx, running.(chan struct{})) {
+			return nil, ctx.Err()
+		}
+	}
 }
 
 // selectRestoreSlots returns the restore.Options.Slots of a database of sizeBytes.

@@ -64,6 +64,10 @@ func (t *Tenant) restoreFrom(
 	if err := t.checkLifetime(ctx); err != nil {
 		return restored, 0, err
 	}
+	if !t.restores.tryBeginRestore() {
+		return restored, 0, failure.Errorf(failure.Conflict, "tenant %q: %w", t.name, refusalError(lifecycle.TaskRunning))
+	}
+	defer t.restores.endRestore()
 	names := naming{executor: t.executor}
 	if task.isUndeletion {
 		defer t.startNameMarkerUpdate()
@@ -206,9 +210,13 @@ func (r *restoration) preserveState(ctx context.Context) (err error) {
 	return err
 }
 
+func (t *Tenant) getRestoreLockTimeout() time.Duration {
+	return max(t.host.Config.QueryTimeout, generationTimeout)
+}
+
 // acquireWriteLock has a timeout, because the tenant refuses deletions and moves during the wait.
 func (r *restoration) acquireWriteLock(ctx context.Context) error {
-	timeout := max(r.tenant.host.Config.QueryTimeout, generationTimeout)
+	timeout := r.tenant.getRestoreLockTimeout()
 	lockCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err := r.replacement.AcquireWriteLock(lockCtx)

@@ -48,6 +48,9 @@ func (t *Tenant) newEngineOptions() engine.Options {
 		TempDirectory: filepath.Join(settings.DataDir, localcopy.TemporaryDirectory),
 		Scheduler:     t.host.Scheduler,
 		HeapBudget:    t.host.heapBudget,
+		AdmitLargeCommit: func(sizeBytes int64) (func(), error) {
+			return t.host.admission.admitLargeCommit(t.log, sizeBytes)
+		},
 		Limits: engine.Limits{
 			QueryTimeout:       settings.QueryTimeout,
 			TransactionTimeout: settings.TransactionTimeout,

@@ -35,6 +35,7 @@ type Tenant struct {
 	requests  *requestGate
 	database  *database
 	retention *logRetention
+	restores  restoreExclusion
 
 	// hasHeldName is set once the name is known to have referred to the tenant, which that of a refused creation never did.
 	hasHeldName atomic.Bool

@@ -92,6 +92,11 @@ func (f *mainFile) CommitPhaseTwo() error {
 	if isChanged, err := f.isChanged(); err != nil || !isChanged {
 		return f.files.recordError(err)
 	}
+	release, err := f.admitCommit()
+	if err != nil {
+		return f.files.recordError(err)
+	}
+	defer release()
 	// A rebuild resets the counter by which FTS5 detects another connection's change of an option.
 	txid, err := f.database.commits.trackCommit(f.txid, f.hasChangedSearchOption, func() (chain.Txid, error) {
 		position, _, err := f.transaction.Commit(f.getContext())
@@ -107,6 +112,14 @@ func (f *mainFile) CommitPhaseTwo() error {
 	f.committedTxid, f.cacheTxid, f.isCacheValid = txid, txid, true
 	f.txid = txid
 	return nil
+}
+
+func (f *mainFile) admitCommit() (release func(), err error) {
+	admit, sizeBytes := f.database.options.AdmitLargeCommit, min(len(f.writtenPages), int(f.pageCount))*f.pageSize
+	if admit == nil || f.isDeleting || sizeBytes <= maxShortCommitBytes {
+		return func() {}, nil
+	}
+	return admit(int64(sizeBytes))
 }
 
 // scheduleCommit makes a large commit run in a slot, because encoding its pages is a third of its transaction's work.

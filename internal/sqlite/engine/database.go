@@ -74,7 +74,9 @@ type Options struct {
 	Gate Gate
 	// CheckClock, if not nil, is called between the start of a request and its first commit. An error refuses the statement.
 	CheckClock func(context.Context) error
-	Limits     Limits
+	// AdmitLargeCommit, if not nil, may roll back a large transaction that has done more than delete. release follows its commit.
+	AdmitLargeCommit func(sizeBytes int64) (release func(), err error)
+	Limits           Limits
 	// Disk, if not nil, provides the space of temporary files, in the share of Owner.
 	Disk  *resource.Pool
 	Owner resource.Owner
