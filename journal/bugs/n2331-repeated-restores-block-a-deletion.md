@@ -6,4 +6,6 @@
 
 **Cause.** A running restore refuses a deletion or move, and the next restore starts a round trip after it.
 
-**Fix.** Open.
+**Fix.** A deletion or move refuses new restores, and waits for the running one for 20 s beyond that one's lock timeout, so 50 s by default. It then gives `conflict` as before. Cost: that wait, also in a drain or rebalancing.
+
+**Test.** `TestRepeatedRestoresBlockNoMoveOrDeletion` in `test/lifecycle`.

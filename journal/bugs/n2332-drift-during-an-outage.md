@@ -6,4 +6,6 @@
 
 **Cause.** Any change of over a second between two readings of the store counted as a step, however far apart they were. A store that steps back is taken to be wrong.
 
-**Fix.** Open.
+**Fix.** A change is a step only if it also exceeds a tenth of the time between the readings. chrony slews by at most a twelfth by default; a faster slew still passes for a step. Cost: a real step of the store that is this small, during an outage, makes timestamps uncertain as a drift does.
+
+**Test.** `TestDriftDuringAnOutageIsNoStepOfTheStore` in `internal/base/clock`.

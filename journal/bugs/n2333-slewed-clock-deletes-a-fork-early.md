@@ -6,4 +6,6 @@
 
 **Cause.** The monotonic time since the owner first saw a creation or deletion is a proof of its own that a period has passed. A slew changes the monotonic clock too.
 
-**Fix.** Open.
+**Fix.** That proof needs a tenth more than the period. It also decides the expiry of a deleted tenant. Cost: while the clocks disagree, either can be later by up to that tenth.
+
+**Test.** `TestMonotonicProofAllowsForASlew` in `internal/backup/retention`.

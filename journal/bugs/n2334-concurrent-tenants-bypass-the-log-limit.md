@@ -6,4 +6,6 @@
 
 **Cause.** Backpressure applies when a transaction starts, so transactions that overlap are all admitted on the same size of the log.
 
-**Fix.** Open.
+**Fix.** A transaction that has written over 512 KiB is rolled back at its commit, with `backlog_full`, if the log and the other such commits in progress have reached the limit. Deletions, smaller transactions and in-place restores are still checked only at their start. Cost: its work is wasted. A commit in progress counts with whole pages, so this can refuse a transaction whose patches would have fitted.
+
+**Test.** `TestOverlappingTransactionsOfManyTenantsMeetTheLogLimit` in `test/lifecycle`.

@@ -6,4 +6,6 @@
 
 **Cause.** Each fork sends several store requests at once, whose connections belong to no share.
 
-**Fix.** Open.
+**Fix.** A node runs one owner-token fork of a share for each 32 descriptors of its pool: 16 at a limit of 1,024. Cost: further ones queue.
+
+**Test.** `TestConcurrentForksOfAnOwnerTokenAreBoundedByTheDescriptorLimit` in `test/lifecycle`.
