@@ -1,10 +1,10 @@
-# Leads that nobody has reproduced
+# Leads that are not confirmed as bugs
 
 Independent testers noted these while they checked the [fixes](bugs). None is confirmed, so none is a known issue.
 
 | Area | Lead |
 |-|-|
-| Streams | Over HTTP, `@libsql/sqlite3`, `@tursodatabase/serverless` and the Rust driver's prepared statements keep a stream whose transaction timed out, and fail even after `ROLLBACK`. A `COMMIT` after a refused `ROLLBACK TO` commits that savepoint's writes. |
+| Streams | Over HTTP, `@libsql/sqlite3`, `@tursodatabase/serverless` and the Rust driver's prepared statements keep a stream whose transaction timed out, and fail even after `ROLLBACK`. |
 | Failover | In two runs of n702's scenario, the tenant had no owner for 40 s. Five later runs with the same proxy passed. A sixth timed out in its setup, after 30 s without two connected replicas, on an overloaded machine. |
 | Accepted loss | A gap from before format 3 lacks the field of n1104. In a run, one without that of n1102 kept the seconds after its last recovered commit listed as lost. With two erased disks and damaged packs, published txids were retired once, probably by n605. |
 | Emptied bucket | Name lookups share 200 calls a second, so on 400 nodes healthy ones may count as silent. By the code, that gives `unavailable` and no wrong answer. |
@@ -18,6 +18,17 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Forks | The mark for valid objects that restore another database may expire before a fork is notified (n1833). In a run that replaced a chunk with another valid one, the fork was notified. |
 | Maintenance | The orphan sweep should skip a run that is due while the node is down, as the audit does (n2153). |
 | Forks | A refused fork has no pin. Once, a verification within its minute of retention logged that as damage. |
+| Emptied bucket | After a crash too, a fork was refused because a node "does not answer", in 3 of 4 runs before s190. n1815's fix may rebuild an old state once the successor is removed. |
+| Bucket move | `hasOnlyReplacedDisks` takes a node that is not ready for one that never served. One attempt did not show it. A continuous mirror might copy a handshake's challenge to a node with an empty disk. |
+| Manifests | If only a manifest is lost while its owner fails over, the former owner does not rewrite it from memory (C7). Nobody has checked that a manifest which a move rewrites keeps later revocations and settings. |
+| Manifests | After a rollback over a compaction, health advises `accept-loss`, which then lists commits as lost whose segments exist. A claimer of an earlier release ignores version bounds. |
+| Failover | Failing listings, or 503s on `nodes/` alone, block a failover. |
+| Store | Objects in `attempts/`, `ownerships/` and `change-witnesses/` are never deleted, and an owner token created 900 of the first kind in 11 s. |
+| Console | By the code, a delayed first request can run after its repetition was refused. |
+| Clocks | A slew of over 10% during a store outage still passes for a step (n2332). |
+| Overload | Small commits and in-place restores meet the log's limit only at their start. An opening that waits for its owner's share may hold a slot of the node for 10 s. |
+| Restores | By the code, s162 remains for a fork from within a damaged layer. |
+| Tests | `runAfterPut` also triggers on a refused PUT, so its other tests may fail like s192. |
 | Import | The check of rowids in triggers reads tokens, and may miss other forms of query (n2101). |
 
 No tester ran clock steps on real processes. SeaweedFS under load and rotations of secrets and certificates were run, without a find.
