@@ -8,6 +8,6 @@
 
 **Fix.** Beyond two txids, readers keep their undo images in one shared temporary file. A checkpoint saves the newest state first, and an older state refers to each image that did not change between the two. An image is thus stored at most three times, however many readers there are. Ending the oldest reader was rejected, because that may be an export or a restore. Stored formats are unchanged.
 
-Cost: the shared file's index takes 32 bytes of memory for each image, outside the memory shares. That is why the first two txids keep their own files. Free slots are reused, but the file shrinks only when its last reader ends.
+Cost: the shared file's index takes 32 bytes of memory for each image, outside the memory shares. That is why the first two txids keep their own files. Free slots are reused, and n2394 makes the file shrink.
 
 **Test.** `TestReadTransactionsLeaveDiskSpaceForWrites` in `test/lifecycle`, and `shared_undo_test.go` in `internal/sqlite/pagestore`.

@@ -6,4 +6,6 @@
 
 **Cause.** An upload that had yielded restarted only if no new upload waited.
 
-**Fix.** Open.
+**Fix.** One upload that has yielded goes before the new ones at a time. Cost: stalled uploads can keep one of the six slots while others wait.
+
+**Test.** `TestYieldedUploadRestartsWhileOtherUploadsWait` in `test/lifecycle`.

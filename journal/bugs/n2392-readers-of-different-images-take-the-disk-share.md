@@ -6,4 +6,6 @@
 
 **Cause.** Readers share only equal undo images. The others count against the tenant's disk share without a bound, and the writers are refused instead of a reader.
 
-**Fix.** Open.
+**Fix.** Open, and not attempted. It needs a rule that ends SQL readers, but no export or restore, before the writer's own reservation is refused. L2 says that reads continue at a disk limit.
+
+**Test.** `TestReadersOfDifferentImagesLeaveDiskSpaceForWrites` in `test/lifecycle`, expected to fail.

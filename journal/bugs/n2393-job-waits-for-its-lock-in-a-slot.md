@@ -6,4 +6,6 @@
 
 **Cause.** The call's pending generation makes the snapshot job due. That job waited for the call's lock, and had no failing PUT that made it yield.
 
-**Fix.** Open.
+**Fix.** A data job that waits for one of its tenant's locks yields as it does for a failing PUT. That does not count as a failure. Cost: it loses its position among the lock's waiters, and holds a slot for 2 s in each turn.
+
+**Test.** `TestStalledSnapshotCallsLeaveASlotForOtherTenants` in `test/lifecycle`.

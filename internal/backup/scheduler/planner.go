@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -273,11 +274,13 @@ func (p *Planner) runJob(kind Kind, job Job, queue *Queue) {
 		delay := minRetryDelay << min(state.failureCount, maxRetryDoublings)
 		state.retryAt = p.options.Clock.Now().Add(delay + rand.N(delay))
 		state.isRequested = state.isRequested || wasRequested
-		state.failureCount++
+		if !errors.Is(err, errLockHeld) {
+			state.failureCount++
+		}
 	})
 	if err != nil && ctx.Err() == nil {
 		p.options.OnFailure(ctx, job.name, err)
-	} else if err != nil && progress.HasYielded(ctx) {
+	} else if err != nil && progress.HasYielded(ctx) && !errors.Is(err, errLockHeld) {
 		p.options.OnFailure(p.options.Tasks.Context(), job.name, context.Cause(ctx))
 	}
 }

@@ -140,6 +140,8 @@ type bulkUploader struct {
 	rangeLimit, openLimit *semaphore.Weighted
 	// hasWaiter is set while an upload waits for rangeLimit.
 	hasWaiter atomic.Bool
+	// restarted is the last yielded upload that was started before the new ones. Only startUploads uses it.
+	restarted *upload
 }
 
 func newBulkUploader(
@@ -152,7 +154,8 @@ func newBulkUploader(
 }
 
 // startUploads starts the upload that each tenant's queue waits for, within the
-// limits. The random order of the map keeps any tenant from starving, and uploads that have yielded come last.
+// limits. The random order of the map keeps any tenant from starving, and uploads that have yielded come last,
+// except for one at a time.
 func (u *bulkUploader) startUploads(ctx context.Context, queues map[chain.TenantID]*tenantQueue) {
 	var unstarted, yielded []*item
 	for tenant, queue := range queues {
@@ -167,6 +170,10 @@ func (u *bulkUploader) startUploads(ctx context.Context, queues map[chain.Tenant
 				return u.runUpload(ctx, tenant, followTransaction(ctx, u.log, tenant, open.offset), true)
 			})
 		}
+	}
+	isRestartDue := u.restarted == nil || u.restarted.result.Load() != nil || u.restarted.hasYielded.Load()
+	if len(yielded) > 0 && isRestartDue && u.startRangeUploads(ctx, yielded[:1]) {
+		u.restarted, yielded = yielded[0].upload, yielded[1:]
 	}
 	u.hasWaiter.Store(!u.startRangeUploads(ctx, unstarted) || !u.startRangeUploads(ctx, yielded))
 }

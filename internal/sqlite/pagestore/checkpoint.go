@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 )
 
 // checkpoint is the plan to bring the database file to one state.
@@ -46,6 +47,9 @@ func (s *Store) withCheckpointLock(ctx context.Context, action func(context.Cont
 // runCheckpoint needs checkpointLock.
 func (s *Store) runCheckpoint(ctx context.Context) error {
 	defer s.resetCheckpointSpace()
+	if err := s.sharedUndo.shrinkFile(s.pageSize); err != nil {
+		slog.Warn("shrinking the shared undo file failed", "path", s.directory.path, "error", err)
+	}
 	// A journal that the header may name must be applied before it is replaced.
 	err := s.applyJournaled(ctx)
 	if err == nil {

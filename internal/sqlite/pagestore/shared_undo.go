@@ -27,7 +27,9 @@ type undoImage struct {
 // A state's image of a page is the first one at or after its txid. That stays the same image while the state refers
 // to it, because checkpoints save newer states first: each state in between already has an image of the page.
 type sharedUndoFile struct {
-	// mutex is not held while an image is read or written.
+	// slotLock is held for reading from the lookup of a slot to the end of its read. It is taken before mutex.
+	slotLock sync.RWMutex
+	// mutex is not held while an image is read or written, except by moveImages.
 	mutex sync.Mutex
 	// file is a temporary array of page-sized slots. It is nil while there is no image and no writer.
 	file      vfs.File
@@ -133,6 +135,8 @@ type sharedUndoReader struct{ state *viewState }
 // readBlock fills pages and returns ErrDamaged unless each page matches its hash.
 func (r sharedUndoReader) readBlock(pages block) error {
 	f := &r.state.store.sharedUndo
+	f.slotLock.RLock()
+	defer f.slotLock.RUnlock()
 	for index := range pages.count {
 		page, data := pages.getNumber(index), pages.getPage(index)
 		f.mutex.Lock()

@@ -1,6 +1,7 @@
 package pagestore
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -100,4 +101,50 @@ func TestCheckpointIsRetriedAfterAFailedWriteOfSharedUndoImages(t *testing.T) {
 		}
 		require.Nil(t, f.store.sharedUndo.file)
 	}
+}
+
+func TestCheckpointShrinksTheSharedUndoFile(t *testing.T) {
+	for successCount := range 5 {
+		f := newFixture(t)
+		var views []*View
+		for range 12 {
+			views = append(views, f.openViewsBeforeRewrite(1)...)
+		}
+		f.runCheckpoint()
+		for _, view := range views[1:] {
+			require.NoError(t, view.Close())
+		}
+		f.store.sharedUndo.file = &failingWriteFile{f.store.sharedUndo.file, successCount}
+		for range 2 {
+			f.runCheckpoint()
+			f.checkView(views[0])
+		}
+		size, err := f.store.sharedUndo.file.Size()
+		require.NoError(t, err)
+		require.EqualValues(t, 19*f.pageSize, size)
+	}
+}
+
+func TestViewsAreReadAndClosedWhileTheSharedUndoFileShrinks(t *testing.T) {
+	f := newFixture(t)
+	var views []*View
+	for range 24 {
+		views = append(views, f.openViewsBeforeRewrite(1)...)
+	}
+	f.runCheckpoint()
+	results := make(chan error, len(views))
+	for index, view := range views {
+		go func() {
+			var err error
+			for remainingCount := len(views) - index; remainingCount > 0 && err == nil; remainingCount-- {
+				_, err = readDatabase(view) // Each image is checked against its hash.
+				err = errors.Join(err, f.store.Checkpoint(t.Context()))
+			}
+			results <- errors.Join(err, view.Close())
+		}()
+	}
+	for range views {
+		require.NoError(t, <-results)
+	}
+	require.Nil(t, f.store.sharedUndo.file)
 }
