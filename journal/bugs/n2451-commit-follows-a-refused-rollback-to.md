@@ -6,4 +6,6 @@
 
 **Cause:** A refused `ROLLBACK TO` counted as a `RELEASE`, after which any end runs.
 
-**Fix:** open.
+**Fix:** The refusal records whether its first boundary is a `ROLLBACK` or `ROLLBACK TO`. Until such a statement has run, a `COMMIT` rolls the transaction back with `STREAM_EXPIRED`, and a `RELEASE` is refused. Cost: the outer transaction fails too, and a refused `RELEASE` ends a stream over HTTP. An earlier release ignores the mark.
+
+**Test:** `TestCommitDoesNotFollowARefusedRollbackTo` in `internal/server/hrana`.

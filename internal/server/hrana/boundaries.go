@@ -39,12 +39,14 @@ type boundaries struct {
 	first, last boundary
 	// isFirstConditionalRollback is set if first stands for a conditional ROLLBACK, which the Go driver appends to every script.
 	isFirstConditionalRollback bool
+	// startsWithRollback is set if first stands for a ROLLBACK or ROLLBACK TO, and describesRollbackTo if described does for the latter.
+	startsWithRollback, describesRollbackTo bool
 	// digest is the result of digestStatements.
 	digest uint64
 	// hasAutocommitQuery is set if there is a get_autocommit.
 	hasAutocommitQuery bool
 	// These include conditional statements. hasFinish stands for engine.Effect.IsFinish.
-	hasWrite, hasCommit, hasFinish bool
+	hasStart, hasWrite, hasCommit, hasFinish bool
 	// described is the last boundary that may end a transaction among the texts that are only described.
 	described boundary
 	// onlyRollsBack is set if there is a statement, and each is a ROLLBACK.
@@ -67,6 +69,10 @@ func (b *boundaries) addBoundary(added boundary) {
 
 // addEffect records the effect of a statement that may run.
 func (b *boundaries) addEffect(effect engine.Effect) {
+	if b.first == boundaryNone && !b.hasFinish && !b.hasStart {
+		b.startsWithRollback = effect == engine.EffectRollback || effect == engine.EffectRollbackTo
+	}
+	b.hasStart = b.hasStart || effect == engine.EffectBegin || effect == engine.EffectSavepoint
 	b.hasWrite = b.hasWrite || effect == engine.EffectWrite
 	b.hasCommit = b.hasCommit || effect == engine.EffectCommit
 	b.hasFinish = b.hasFinish || effect.IsFinish()
@@ -77,17 +83,22 @@ func (b *boundaries) mayLeaveWrites() bool {
 	return b.isFirstConditionalRollback || b.hasWrite && !b.hasCommit && !b.first.isEnd()
 }
 
+// discardsEarlierWrites reports whether the request is meant to roll back writes of earlier requests.
+func (b *boundaries) discardsEarlierWrites() bool {
+	return b.startsWithRollback && !b.isFirstConditionalRollback
+}
+
 // getRefusedEnd returns the state to record if the request fails. A driver describes a prepared statement
 // before it runs it, and reports that failure as the statement's. Another client only prepares the statement
 // and continues its transaction, so a described ROLLBACK counts as a COMMIT, after which no other statement runs.
 func (b *boundaries) getRefusedEnd() refusedEnd {
 	switch {
 	case b.last.mayEnd():
-		return refusedEnd{refused: b.last}
+		return refusedEnd{refused: b.last, needsRollback: b.discardsEarlierWrites() && b.statementCount == 1}
 	case b.described.isEnd():
 		return refusedEnd{refused: boundaryCommit}
 	}
-	return refusedEnd{refused: b.described}
+	return refusedEnd{refused: b.described, needsRollback: b.describesRollbackTo}
 }
 
 // getRepeatableEnd is getRefusedEnd for a request of which no statement has run, so that it cannot have begun the transaction.
@@ -100,6 +111,7 @@ func (b *boundaries) getRepeatableEnd() refusedEnd {
 	if (isReopening || b.last == boundaryRelease || b.last == boundaryCommit) && b.first != boundaryBegin {
 		end.digest = b.digest
 	}
+	end.needsRollback = end.needsRollback || b.discardsEarlierWrites()
 	return end
 }
 
@@ -182,7 +194,8 @@ func (b *requestBody) findBoundaries() (found boundaries) {
 			found.addBoundary(addStatement(sql))
 		case "describe":
 			if described := classify(sql); described.mayEnd() {
-				found.described = described
+				text, _ := resolveText(sql)
+				found.described, found.describesRollbackTo = described, engine.ClassifyStatement(text) == engine.EffectRollbackTo
 			}
 		case "sequence":
 			text, isKnown := resolveText(sql)

@@ -44,6 +44,8 @@ type Failure struct {
 	Key      FailureKey
 	Boundary boundary
 	Digest   uint64
+	// NeedsRollback is refusedEnd.needsRollback.
+	NeedsRollback bool
 	// Sender is that of the request's Delivery.
 	Sender uint64
 }
@@ -55,10 +57,12 @@ func (r refusedEnd) toFailure(key FailureKey) Failure {
 	if !r.isPending() {
 		return Failure{}
 	}
-	return Failure{Key: key, Boundary: r.refused, Digest: r.digest}
+	return Failure{Key: key, Boundary: r.refused, Digest: r.digest, NeedsRollback: r.needsRollback}
 }
 
-func (f Failure) getRefusedEnd() refusedEnd { return refusedEnd{refused: f.Boundary, digest: f.Digest} }
+func (f Failure) getRefusedEnd() refusedEnd {
+	return refusedEnd{refused: f.Boundary, digest: f.Digest, needsRollback: f.NeedsRollback}
+}
 
 // FailureQuery asks for the failures that followed the delivery of a baton.
 type FailureQuery struct {

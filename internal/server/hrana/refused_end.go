@@ -28,12 +28,20 @@ type refusedEnd struct {
 	refused boundary
 	// digest, unless zero, identifies the request that may be repeated: by its body for boundaryUnknown, else by its statements.
 	digest uint64
+	// needsRollback is set if the request would have discarded writes of the transaction, which therefore must not commit.
+	needsRollback bool
 }
 
 func (r refusedEnd) isPending() bool { return r.refused != boundaryNone }
 
 // merge returns r after the further failure later. A refused ROLLBACK is never overridden.
 func (r refusedEnd) merge(later refusedEnd) refusedEnd {
+	merged := r.mergeBoundary(later)
+	merged.needsRollback = r.needsRollback || later.needsRollback
+	return merged
+}
+
+func (r refusedEnd) mergeBoundary(later refusedEnd) refusedEnd {
 	switch {
 	case !later.refused.mayEnd() || later == r || r.refused == boundaryRollback:
 		return r
@@ -70,6 +78,11 @@ func (r refusedEnd) checkNextRequest(next boundaries) (mustRollBack bool, refusa
 		return true, nil // The answer must hold for the next statement, which runs in autocommit mode.
 	case !r.isPending() || next.statementCount == 0 || next.onlyRollsBack:
 		return false, nil
+	case r.needsRollback && r.refused != boundaryRollback && next.first.mayEnd() && !next.discardsEarlierWrites():
+		if next.first == boundaryCommit {
+			return true, errFollowsRefusedEnd
+		}
+		return false, errFollowsRefusedRelease
 	case r.refused == boundaryCommit && next.first == boundaryCommit, r.digest == next.digest:
 		return false, nil
 	case (r.refused == boundaryRelease || r.refused == boundaryUnread) && next.first.mayEnd() && !next.mayLeaveWrites():
@@ -91,6 +104,9 @@ func (r refusedEnd) markBaton(baton string) string {
 	if !r.isPending() {
 		return baton
 	}
+	if r.needsRollback {
+		return fmt.Sprintf("%s.0%d.%x", baton, r.refused, r.digest) // An earlier release ignores the leading zero.
+	}
 	return fmt.Sprintf("%s.%d.%x", baton, r.refused, r.digest)
 }
 
@@ -106,7 +122,7 @@ func cutRefusedEnd(marked string) (string, refusedEnd) {
 	if numberError != nil || digestError != nil || !boundary(number).mayEnd() {
 		return marked, refusedEnd{}
 	}
-	return baton, refusedEnd{refused: boundary(number), digest: digest}
+	return baton, refusedEnd{refused: boundary(number), digest: digest, needsRollback: strings.HasPrefix(boundaryText, "0")}
 }
 
 // resolveRefusedEnd precedes a body over HTTP. It returns the error with which the body's statements fail, or nil.

@@ -107,3 +107,31 @@ func TestInvalidStatementDoesNotKeepASettledRefusal(t *testing.T) {
 	s.runPipeline("", buildExecute("COMMIT"))
 	s.requireValues("open,later")
 }
+
+func TestCommitDoesNotFollowARefusedRollbackTo(t *testing.T) {
+	for _, script := range []string{"ROLLBACK TO nested", "ROLLBACK TO nested; RELEASE nested", "ROLLBACK; BEGIN"} {
+		s := openHTTPTransaction(t)
+		s.runPipeline("", buildExecute("SAVEPOINT nested"), buildExecute(buildInsert("abandoned")))
+		s.refusePipeline(buildSequence(script))
+		s.refusePipeline(buildExecute("COMMIT"))
+		s.runPipeline(codeStreamExpired, buildExecute("COMMIT"))
+		s.runPipeline("", buildExecute(buildInsert("later")))
+		s.requireValues("later")
+	}
+
+	socket := openTransaction(t, "SAVEPOINT outermost")
+	socket.runRequest("SAVEPOINT nested", "")
+	socket.runRequest(buildInsert("abandoned"), "")
+	socket.refuseRequest("ROLLBACK TO nested")
+	socket.runRequest("RELEASE outermost", codeUnavailable)
+	socket.runRequest("ROLLBACK TO nested", "")
+	socket.runRequest("RELEASE outermost", "")
+	socket.requireValues("open")
+}
+
+func TestCommitFollowsARefusedRequestThatDiscardsOnlyItsOwnWrites(t *testing.T) {
+	s := openHTTPTransaction(t)
+	s.refusePipeline(buildSequence("SAVEPOINT nested; ROLLBACK TO nested; RELEASE nested"))
+	s.runPipeline("", buildExecute("COMMIT"))
+	s.requireValues("open")
+}
