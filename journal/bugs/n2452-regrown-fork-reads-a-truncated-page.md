@@ -6,4 +6,6 @@
 
 **Cause:** The fix of [s162](s162-regrowth-reads-a-truncated-page.md) skips truncated pages only if the last layer is replayed whole. Its oracle drops them at the end of every layer.
 
-**Fix:** open.
+**Fix:** Layers that end at a fork point are replayed only up to its page count, and the oracle models that. No cost.
+
+**Test:** `TestRegrownForkFromWithinALayerIsReconstructibleIfAndOnlyIfItRestores` in `internal/tools/simulation/lastcopy`.

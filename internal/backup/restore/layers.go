@@ -60,8 +60,11 @@ func (e *execution) applyLayers(
 	reader := blockReader{store: e.store, cache: e.layerCache, throttle: e.options.Throttle, consumed: interval}
 	histories := e.histories[stepIndex:][:e.countLayersFrom(stepIndex)]
 	// A later transaction has an image of each page that it adds, so a damaged block of a truncated page is not needed.
-	if count := len(histories); count > 0 && histories[count-1].isWholeSegment() {
-		if interval.last = min(interval.last, histories[count-1].segment.Last.PageCount); interval.last < interval.first {
+	if count := len(histories); count > 0 {
+		if pageCount, isKnown := histories[count-1].findLastPageCount(); isKnown {
+			interval.last = min(interval.last, pageCount)
+		}
+		if interval.last < interval.first {
 			return loadPages()
 		}
 	}

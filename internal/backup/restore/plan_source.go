@@ -103,6 +103,9 @@ func (p *planner) planSource(
 		return nil, fmt.Errorf("generation %s starts from txid %d of tenant %q: %w",
 			generation.ID, parent.Txid, parent.TenantName, err)
 	}
+	if count := len(result.steps); count > 0 {
+		result.steps[count-1].forkPageCount = generation.Base.PageCount
+	}
 	result.steps = slices.Concat(result.steps, later)
 	return result, nil
 }

@@ -28,6 +28,15 @@ type step struct {
 	segment             *segment.Ref // nil if the transactions are in piece
 	piece               segmentstore.Span
 	useMerged           bool
+	forkPageCount       uint32 // at lastTxid, if a fork starts there
+}
+
+// findLastPageCount returns the size of the database at lastTxid of a step with a segment.
+func (s step) findLastPageCount() (pageCount uint32, isKnown bool) {
+	if s.lastTxid == s.segment.Last.Txid {
+		return s.segment.Last.PageCount, true
+	}
+	return s.forkPageCount, s.forkPageCount > 0
 }
 
 func (s step) containsTxid(txid chain.Txid) bool { return s.firstTxid <= txid && txid <= s.lastTxid }

@@ -63,11 +63,15 @@ func (w layerWalk) followLayers(from point, lost lostPages) {
 		content := readLayer(w.objects, ref)
 		for txid := ref.FirstTxid; content != nil && txid <= ref.Last.Txid; txid++ {
 			at, lostAtTxid := point{from.tenant, txid}, content.advancePages(lost, txid)
+			pageCount, hasPosition := content.pageCounts[txid]
 			if txid == ref.Last.Txid {
-				// A later transaction has an image of each page that it adds.
-				maps.DeleteFunc(lostAtTxid, func(page, _ uint32) bool { return page > ref.Last.PageCount })
+				pageCount = ref.Last.PageCount
 			}
-			if pageCount, hasPosition := content.pageCounts[txid]; !hasPosition || !w.addEdge(at, pageCount, lostAtTxid) {
+			if hasPosition || txid == ref.Last.Txid {
+				// A later transaction has an image of each page that it adds.
+				maps.DeleteFunc(lostAtTxid, func(page, _ uint32) bool { return page > pageCount })
+			}
+			if !hasPosition || !w.addEdge(at, pageCount, lostAtTxid) {
 				w.followPaths(at, lostAtTxid)
 			}
 		}
@@ -90,7 +94,7 @@ func (w layerWalk) followPaths(from point, lost lostPages) {
 // addEdge does nothing if at has a lost page. It reports whether the graph's other edges continue from at.
 func (w layerWalk) addEdge(at point, pageCount uint32, lost lostPages) (isContinued bool) {
 	if !lost.preventsRestore(pageCount) {
-		// From within a layer, the restore of a later point reads the damaged block of a truncated page that has grown again.
+		// After a truncation outside layers, the restore of a later point reads the damaged block of a truncated page that has grown again.
 		w.copies[edge{from: w.start, to: at, isFinal: len(lost) > 0}] = struct{}{}
 	}
 	return len(lost) == 0
