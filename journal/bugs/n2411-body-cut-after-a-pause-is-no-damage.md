@@ -6,4 +6,6 @@
 
 **Cause:** Since [s180](s180-slow-store-counted-as-damage.md), no failure counts while any attempt has an open body. A pause of 0.4 s starts another attempt, so one is always open.
 
-**Fix:** open.
+**Fix:** With an open body, a control round also reads the first undelivered byte. Eight consecutive failures of that read allow a verdict. Cost: three small GETs for each stall.
+
+**Test:** `TestBodyThatAlwaysFailsAfterAPauseIsDamage`.

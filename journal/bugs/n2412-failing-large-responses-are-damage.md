@@ -6,4 +6,6 @@
 
 **Cause:** A control round reads one byte, so it passes whenever a failure depends on the size of a response. The fix of [s180](s180-slow-store-counted-as-damage.md) covers only an open body.
 
-**Fix:** open.
+**Fix:** open, and not attempted. A read that resumes at the cut might close it.
+
+**Test:** `TestFailureOfAllLargeResponsesIsNotDamage`, expected to fail.

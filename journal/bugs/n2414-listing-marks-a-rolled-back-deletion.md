@@ -6,4 +6,6 @@
 
 **Cause:** The fix of [n2271](n2271-rolled-back-undeletion-frees-the-name.md) left the listing out. That marks a name as deleted without reading the version bounds, and only a write of the binding voids the marker.
 
-**Fix:** open.
+**Fix:** A marker of a deletion needs a check of the bounds, which costs two GETs. A listing by an earlier release still writes it.
+
+**Test:** `TestRollbackOfAnUndeletionFreesNoName`.

@@ -8,7 +8,10 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/timerecord"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
+	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
 func TestRollbackOfAnUndeletionFreesNoName(t *testing.T) {
@@ -35,6 +38,12 @@ func TestRollbackOfAnUndeletionFreesNoName(t *testing.T) {
 			}
 		}
 		require.Contains(f.t, waitingTenants, name)
+		clone := f.CloneStore()
+		_, _, err = catalog.ListTenants(f.ctx, clone, "", 10, false)
+		require.NoError(f.t, err)
+		for _, key := range clone.Keys() {
+			require.NotContains(f.t, key, name+"/deleted-")
+		}
 
 		putBack()
 		f.requireRowCount(f.admin, 2)
@@ -77,5 +86,20 @@ func TestSealerWritesNoRolledBackManifest(t *testing.T) {
 
 		putBack()
 		l.requireRowCount(l.admin, 3)
+	})
+}
+
+func TestFailedForkDoesNotBlockAFailover(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createTenant(2)
+		rule := emulator.Rule{Fault: emulator.FaultUnavailable, Method: "PUT", KeyContains: catalog.GetBoundPrefix(f.id) + "loaded"}
+		require.NoError(f.t, f.Store.SetFaults(1, rule))
+		_, _ = f.admin.ForkTenantWithExpiry(f.ctx, name, "preview", chain.Point{}, "7d")
+		f.takeDown(f.owner)
+		time.Sleep(time.Minute)
+		_, violation := f.admin.ExecuteSQL(f.ctx, name, "SELECT 1")
+		knownbug.ExpectFailure(f.t, "n2415", "owner|manifest-bounds", violation)
+		require.NoError(f.t, f.Store.SetFaults(1))
+		f.requireRowCount(f.admin, 2)
 	})
 }

@@ -103,6 +103,9 @@ func (h *Handler) readBody(c *call) (err error) {
 	if c.endpoint.body == hranaBody {
 		return h.bufferSQLBody(c)
 	}
+	if !c.identity.Admin {
+		defer h.running.beginClientPacedBody(c)()
+	}
 	c.body, err = io.ReadAll(&bodyReader{call: c, limit: smallBodyBytes})
 	if bytes.HasPrefix(c.body, []byte(chain.SQLiteMagic)) {
 		return failure.Errorf(failure.InvalidRequest, "the body is a SQLite file; import it with PUT and Content-Type: %s", adminapi.SQLiteMediaType)

@@ -74,6 +74,15 @@ func (r runningCalls) admitWork(ctx context.Context, c *call) (_ context.Context
 	}
 }
 
+// beginClientPacedBody applies clientPacedStopTimeout to c, a call of a tenant token, while its body is read.
+func (r runningCalls) beginClientPacedBody(c *call) (end func()) {
+	if !c.isAwaited || c.isClientPaced() || !slices.Contains(transferEndpoints, c.endpoint.name) {
+		return func() {}
+	}
+	r.progress.finiteCallCount.Add(-1)
+	return func() { r.progress.finiteCallCount.Add(1) }
+}
+
 // addMessage is addCall for a WebSocket message, which may wait on its stream before it becomes a call. It returns nil during a stop.
 func (r runningCalls) addMessage() (end func()) {
 	if end, ok := r.transfers.Admit(); ok {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -64,6 +65,25 @@ func TestTenantTokenCannotDelayAStopWithoutLimit(t *testing.T) {
 			}), testCase.route.name)
 		})
 	}
+}
+
+func TestUnfinishedBodyOfATenantTokenDoesNotExtendAStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &Handler{running: newRunningCalls()}
+		script, endScript := beginCall(t, h, endpoint{name: "pipeline_v2", body: hranaBody}, false)
+		restore, endRestore := beginCall(t, h, endpoint{name: "restore", body: jsonBody}, false)
+		reader, writer := io.Pipe()
+		restore.request.Body = reader
+		go func() {
+			defer endRestore()
+			_ = h.readBody(restore)
+		}()
+		require.Equal(t, clientPacedStopTimeout, measureStop(t, h, func() {
+			defer endScript()
+			recordWorkFor(script, 2*time.Hour)
+			require.NoError(t, writer.Close())
+		}))
+	})
 }
 
 func TestStopWaitsForACallQueuedBehindWorkThatItDoesNotAwait(t *testing.T) {

@@ -100,7 +100,7 @@ func (p *pageReader) repairMarkers(ctx context.Context, listed listedName, kind 
 }
 
 func (p *pageReader) readTenants(ctx context.Context, listed listedName) (tenants []ListedTenant, _ error) {
-	current, kind, err := readMarkedState(ctx, p.store, listed.name)
+	current, kind, err := readMarkedState(ctx, p.store, listed)
 	switch {
 	case failure.CodeOf(err) == failure.TenantNotFound:
 		return nil, nil

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -33,7 +34,7 @@ func UpdateNameMarker(ctx context.Context, store objectstore.Store, name string)
 		if err != nil {
 			return err
 		}
-		current, kind, err := readMarkedState(ctx, store, name)
+		current, kind, err := readMarkedState(ctx, store, listed)
 		if err != nil {
 			return err
 		}
@@ -44,9 +45,9 @@ func UpdateNameMarker(ctx context.Context, store objectstore.Store, name string)
 	return nil
 }
 
-// readMarkedState returns the manifest of the newest tenant of name, and the marker that it justifies.
-func readMarkedState(ctx context.Context, store objectstore.Store, name string) (*manifest.Manifest, markerKind, error) {
-	id, err := resolveName(ctx, store, name, newHolderLookup(ctx, store, name))
+// readMarkedState returns the manifest of the newest tenant of listed, and the marker that it justifies.
+func readMarkedState(ctx context.Context, store objectstore.Store, listed listedName) (*manifest.Manifest, markerKind, error) {
+	id, err := resolveName(ctx, store, listed.name, newHolderLookup(ctx, store, listed.name))
 	if err != nil {
 		return nil, markerNone, err
 	}
@@ -60,9 +61,17 @@ func readMarkedState(ctx context.Context, store objectstore.Store, name string) 
 		return current, markerNone, nil
 	case current.IsExpired():
 		return current, markerExpired, nil
+	case !listed.hasMarker(markerDeleted) && !isDeletionConfirmed(ctx, store, stored):
+		return current, markerNone, nil // The return of a rolled-back undeletion would not void the marker.
 	default:
 		return current, markerDeleted, nil
 	}
+}
+
+func isDeletionConfirmed(ctx context.Context, store objectstore.Store, deleted *Versioned) bool {
+	ctx, cancel := progress.WithStallTimeout(ctx, markingTimeout)
+	defer cancel()
+	return CheckDeletionIsLatest(ctx, store, deleted) == nil
 }
 
 // formatMarkerKey returns "" for markerNone, and unless both copies of the binding are listed with an ETag.

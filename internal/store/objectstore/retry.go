@@ -170,7 +170,7 @@ func (c *call[T]) recordResult(ctx context.Context, result *attemptResult[T]) bo
 	case c.diagnosis == nil || !mayBeCausedByObject(result.err):
 		return !isRetryable(result.err)
 	case isRetryable(result.err):
-		c.diagnosis.recordFailure(ctx, &c.running)
+		c.diagnosis.recordFailure(ctx, &c.running, c.maxByteCount)
 		return false
 	default:
 		// A refusal is final unless it concerns only this object, as after the loss of its encryption key.
@@ -239,7 +239,7 @@ func (c *call[T]) scheduleAttempt(ctx context.Context) (time.Duration, error) {
 	if isStalled && len(c.live) > 0 {
 		c.endpoint.recordFailure(c.class, errStalled)
 		if c.diagnosis != nil && time.Since(c.startedAt) >= minDiagnosedStallTime {
-			c.diagnosis.recordFailure(ctx, &c.running)
+			c.diagnosis.recordFailure(ctx, &c.running, c.maxByteCount)
 		}
 	}
 	c.startAttempt(ctx, true)
