@@ -86,3 +86,10 @@ func TestClosingReleasesAllDiskSpace(t *testing.T) {
 	require.NoError(t, fixture.Store.Close())
 	require.Zero(t, disk.GetUsage().Reserved)
 }
+
+func TestRefusalOfARunningStatementKeepsTheCounters(t *testing.T) {
+	_, session, _ := openOnDisk(t, 16<<20)
+	executeAll(t, session, "INSERT INTO items VALUES (7, 1)")
+	requireDiskRefusal(t, session, "INSERT INTO items(value) SELECT zeroblob(100000) FROM generate_series(1, 1000)")
+	requireValue(t, session, "SELECT concat_ws(' ', last_insert_rowid(), changes(), total_changes())", "7 1 1")
+}

@@ -29,7 +29,7 @@ func (s *Session) runGuarded(requestContext context.Context, effect Effect, acti
 		defer s.excludeFromLifetime(time.Now())
 	}
 	s.queryTimeout = timeout
-	wasOpen := s.transaction.isOpen
+	wasOpen, previousCounters := s.transaction.isOpen, s.counters
 	s.failure.beginStatement(effect, wasOpen)
 	s.startTask(ctx)
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
@@ -40,6 +40,9 @@ func (s *Session) runGuarded(requestContext context.Context, effect Effect, acti
 			if s.connection != nil {
 				s.connection.isBroken = true
 			}
+		}
+		if _, isSQLiteError := errors.AsType[*Error](err); err != nil && !isSQLiteError && IsRefusal(err) {
+			s.counters = previousCounters // A client repeats the statement, which may read last_insert_rowid().
 		}
 		if s.updateState(err); err != nil {
 			s.failure.recordError(err, effect, wasOpen, s.transaction.isOpen)
