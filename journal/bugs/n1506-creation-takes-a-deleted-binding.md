@@ -8,7 +8,7 @@
 
 **Fix.** A creation, import or fork asks every node for the name, for at most 250 ms, and consults its own cached route. The manifest of a tenant that they name decides, since either may have missed a deletion. Requests for unknown names do the same, up to 1,000 calls a second. The cost is one call to each node, beside the store reads. A silent node adds the 250 ms until it has left probes unanswered for 3 s.
 
-For each node that gives no answer, a creation also reads the published stream index and the manifests in it. Names never change, so a node reads each manifest once. An unfinished creation does not count, nor does a tenant of the first two releases without a compacted commit, which may be one. The cost, while a node is silent: its record and, until its failover, its index are read for each creation, which fails if the store cannot supply them.
+For each node that gives no answer, a creation also reads the published stream index and the manifests in it. Names never change, so a node reads each manifest once. An unfinished creation does not count, nor does a tenant of the first release without a compacted commit, which may be one: the second release introduced both the recorded retention and the pending name. The cost, while a node is silent: its record and, until its failover, its index are read for each creation, which fails if the store cannot supply them.
 
 Still open for a tenant that its silent owner has received since its last pack, until the log is sealed. An attempt refused creations until that seal. It closed the case, but one silent node then stopped all creations, without limit if its log has no quorum, and `TestTenantOfASilentOwnerKeepsItsNameIfOnlyNamesAreDeleted` failed. That trades an ordinary fault for one beyond the limit of C5, so it was undone.
 
