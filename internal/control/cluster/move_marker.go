@@ -90,8 +90,8 @@ func (m *Membership) MarkFormerStore(ctx context.Context, former objectstore.Sto
 }
 
 // CheckMoveMarkers returns an error if other nodes have left this store, and this node has not. It must precede
-// the registration. A node for which hasJoined is false cannot have missed a move, and puts the store to use again.
-func (m *Membership) CheckMoveMarkers(ctx context.Context, hasJoined bool) error {
+// the registration. A new node is refused too, since it would take over the tenants of the nodes that have left.
+func (m *Membership) CheckMoveMarkers(ctx context.Context) error {
 	markers, err := findMoveMarkers(ctx, m.store)
 	if err != nil || len(markers) == 0 {
 		return err
@@ -100,7 +100,7 @@ func (m *Membership) CheckMoveMarkers(ctx context.Context, hasJoined bool) error
 	for _, marker := range markers {
 		nodes, keys = append(nodes, marker.Stream.Node), append(keys, marker.getKey())
 	}
-	isInUse := !hasJoined || slices.Contains(nodes, m.nodeID)
+	isInUse := slices.Contains(nodes, m.nodeID)
 	for index := 0; !isInUse && index < min(len(markers), neighborCount); index++ {
 		if isInUse, err = m.hasContinuedAfter(ctx, markers[index]); err != nil {
 			return err
@@ -121,7 +121,7 @@ func (m *Membership) checkStreamHasNotMoved(ctx context.Context, marker MoveMark
 	if _, err := m.store.Get(ctx, marker.getKey()); errors.Is(err, objectstore.ErrNotFound) {
 		return nil
 	}
-	return m.CheckMoveMarkers(ctx, true)
+	return m.CheckMoveMarkers(ctx)
 }
 
 // hasContinuedAfter reports whether the node of marker has a later epoch or stream in this store.

@@ -128,3 +128,17 @@ func TestUnclonedNodeStartsAloneAfterARehearsalOnAClonedDisk(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "n2291", "keeps an original node from starting", violation)
 }
+
+func TestNewNodeWaitsOnTheFormerStoreAndKeepsTheMoveMarkers(t *testing.T) {
+	moved, _ := stopClusterForMove(t, 1, 0)
+	network, former := moved[0].network, moved[0].store
+	moveStoppedCluster(moved)
+	added := network.newNode("node-1", "host-1", former, 0)
+	added.start()
+	require.NoError(t, added.checkWaitsForCluster())
+	require.Len(t, former.listMoveMarkers(t), 2)
+	added.stop()
+
+	startNodes(added, network.newNode("node-0", "host-2", former, 0))
+	added.requireRowCount(1)
+}
