@@ -18,7 +18,7 @@ import (
 )
 
 // A node that begins to work on a copy of its bucket leaves a marker in the former one. A rehearsal on a cloned disk does
-// the same, so all markers end once one of their nodes starts on the former bucket.
+// the same, so all markers end once one of their nodes starts on the former bucket with its own data directory.
 
 const (
 	moveMarkerPrefix = "store-moves/"
@@ -91,7 +91,8 @@ func (m *Membership) MarkFormerStore(ctx context.Context, former objectstore.Sto
 
 // CheckMoveMarkers returns an error if other nodes have left this store, and this node has not. It must precede
 // the registration. A new node is refused too, since it would take over the tenants of the nodes that have left.
-func (m *Membership) CheckMoveMarkers(ctx context.Context) error {
+// So is a marked node unless hasBinding: only the data directory that wrote the marked epoch shows that a clone wrote the marker.
+func (m *Membership) CheckMoveMarkers(ctx context.Context, hasBinding bool) error {
 	markers, err := findMoveMarkers(ctx, m.store)
 	if err != nil || len(markers) == 0 {
 		return err
@@ -100,7 +101,7 @@ func (m *Membership) CheckMoveMarkers(ctx context.Context) error {
 	for _, marker := range markers {
 		nodes, keys = append(nodes, marker.Stream.Node), append(keys, marker.getKey())
 	}
-	isInUse := slices.Contains(nodes, m.nodeID)
+	isInUse := hasBinding && slices.Contains(nodes, m.nodeID)
 	for index := 0; !isInUse && index < min(len(markers), neighborCount); index++ {
 		if isInUse, err = m.hasContinuedAfter(ctx, markers[index]); err != nil {
 			return err
@@ -108,7 +109,8 @@ func (m *Membership) CheckMoveMarkers(ctx context.Context) error {
 	}
 	if !isInUse {
 		return fmt.Errorf("the cluster may have moved to another store: nodes %q have left this one for a copy. Correct store_url. "+
-			"If the copy is not in use, start one of those nodes on this store, with an empty data_dir if its disk is gone", nodes)
+			"If the copy is not in use, start one of those nodes on this store with its own data_dir, or delete the objects in %s",
+			nodes, m.store.BucketKey(moveMarkerPrefix))
 	}
 	if err := m.store.Delete(ctx, append(keys, latestMoveMarkerKey)...); err != nil {
 		slog.Warn("deleting the markers of a bucket move failed", "error", err)
@@ -121,7 +123,7 @@ func (m *Membership) checkStreamHasNotMoved(ctx context.Context, marker MoveMark
 	if _, err := m.store.Get(ctx, marker.getKey()); errors.Is(err, objectstore.ErrNotFound) {
 		return nil
 	}
-	return m.CheckMoveMarkers(ctx)
+	return m.CheckMoveMarkers(ctx, true)
 }
 
 // hasContinuedAfter reports whether the node of marker has a later epoch or stream in this store.

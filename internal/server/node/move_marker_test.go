@@ -139,6 +139,22 @@ func TestNewNodeWaitsOnTheFormerStoreAndKeepsTheMoveMarkers(t *testing.T) {
 	require.Len(t, former.listMoveMarkers(t), 2)
 	added.stop()
 
+	require.NoError(t, former.client.Delete(t.Context(), former.listMoveMarkers(t)...))
 	startNodes(added, network.newNode("node-0", "host-2", former, 0))
 	added.requireRowCount(1)
+}
+
+func TestEmptyDiskOfAMovedNodeWaitsOnTheFormerStoreAndKeepsTheMoveMarkers(t *testing.T) {
+	moved, absent := stopClusterForMove(t, 1, 1)
+	network, former := moved[0].network, moved[0].store
+	moveStoppedCluster(moved)
+	replacement := network.newNode("node-0", "host-0", former, 0)
+	for range 2 { // The first process must leave nothing that the second takes for a used disk.
+		replacement.start()
+		require.NoError(t, replacement.checkWaitsForCluster())
+		replacement.stop()
+	}
+	require.Len(t, former.listMoveMarkers(t), 2)
+	absent[0].start()
+	require.NoError(t, absent[0].checkWaitsForCluster())
 }

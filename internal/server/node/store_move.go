@@ -35,7 +35,7 @@ func (n *node) checkClusterHasMoved(ctx context.Context) error {
 func (n *node) checkNoMoveWasMissed(ctx context.Context, stored cluster.Record) error {
 	lastURL := n.binding.getState().StoreURL
 	var group errgroup.Group
-	group.Go(func() error { return n.membership.CheckMoveMarkers(ctx) })
+	group.Go(func() error { return n.membership.CheckMoveMarkers(ctx, lastURL != "") })
 	if lastURL == n.config.StoreURL {
 		group.Go(func() error { return n.membership.CheckNoMoveWasMissed(ctx, stored) })
 	}

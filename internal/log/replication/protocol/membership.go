@@ -101,7 +101,8 @@ func (l *Leader) isMisplacedMember(p *peer) bool {
 }
 
 func (l *Leader) isReadyLearner(p *peer) bool {
-	return l.isLearner(p) && p.validated && p.caughtUp && p.lagTicks < SuspectTicks && l.isAcceptableLearner(p)
+	return l.isLearner(p) && p.validated && p.caughtUp && p.lagTicks < SuspectTicks &&
+		!l.isReplaced[p.node] && l.isAcceptableLearner(p)
 }
 
 func (l *Leader) countVacancies() int {

@@ -60,3 +60,23 @@ func TestLeaderCommitsWithoutAReplacedDiskDuringAStoreOutage(t *testing.T) {
 	leader.CompleteProposal(true)
 	require.True(t, leader.IsStopped())
 }
+
+func TestLeaderDoesNotProposeALearnerWhoseDiskWasReplaced(t *testing.T) {
+	leader := replaceMember(false, FlagPresent, FlagPresent)
+	leader.proposal = []string{"b"}
+	leader.CompleteProposal(true)
+	leader.UpdateLearners([]string{"a"})
+	sendStatus := func(incarnation uint64, flags Flags, offset uint64) {
+		leader.ReceiveStatus(Message{From: "a", Flags: flags, Request: 1, Round: leader.StartRound(), Incarnation: incarnation, Synced: offset})
+		leader.CompleteIndexRead(leader.StartRound(), EpochOpen)
+	}
+	sendStatus(2, FlagPresent, 20)
+	require.Equal(t, []string{"b", "a"}, leader.selectReplacement())
+
+	sendStatus(3, 0, 0)
+	proposal, _ := leader.TakeProposal()
+	require.Equal(t, []string{"b"}, proposal)
+	leader.CompleteProposal(false)
+	sendStatus(3, 0, 0)
+	require.False(t, leader.IsStopped())
+}
