@@ -46,7 +46,7 @@ type boundaries struct {
 	// hasAutocommitQuery is set if there is a get_autocommit.
 	hasAutocommitQuery bool
 	// These include conditional statements. hasFinish stands for engine.Effect.IsFinish.
-	hasStart, hasWrite, hasCommit, hasFinish bool
+	hasStart, hasWrite, hasCommit, hasRelease, hasFinish bool
 	// described is the last boundary that may end a transaction among the texts that are only described.
 	described boundary
 	// onlyRollsBack is set if there is a statement, and each is a ROLLBACK.
@@ -75,6 +75,7 @@ func (b *boundaries) addEffect(effect engine.Effect) {
 	b.hasStart = b.hasStart || effect == engine.EffectBegin || effect == engine.EffectSavepoint
 	b.hasWrite = b.hasWrite || effect == engine.EffectWrite
 	b.hasCommit = b.hasCommit || effect == engine.EffectCommit
+	b.hasRelease = b.hasRelease || effect == engine.EffectRelease
 	b.hasFinish = b.hasFinish || effect.IsFinish()
 }
 
@@ -111,7 +112,8 @@ func (b *boundaries) getRepeatableEnd() refusedEnd {
 	if (isReopening || b.last == boundaryRelease || b.last == boundaryCommit) && b.first != boundaryBegin {
 		end.digest = b.digest
 	}
-	end.needsRollback = end.needsRollback || b.discardsEarlierWrites()
+	// Knex reports a nested transaction whose RELEASE fails as failed, and sends no ROLLBACK TO.
+	end.needsRollback = end.needsRollback || b.discardsEarlierWrites() || b.hasRelease && b.statementCount == 1
 	return end
 }
 

@@ -28,7 +28,7 @@ type refusedEnd struct {
 	refused boundary
 	// digest, unless zero, identifies the request that may be repeated: by its body for boundaryUnknown, else by its statements.
 	digest uint64
-	// needsRollback is set if the request would have discarded writes of the transaction, which therefore must not commit.
+	// needsRollback is set if the client may consider writes of the transaction discarded, which therefore must not commit.
 	needsRollback bool
 }
 
@@ -37,7 +37,9 @@ func (r refusedEnd) isPending() bool { return r.refused != boundaryNone }
 // merge returns r after the further failure later. A refused ROLLBACK is never overridden.
 func (r refusedEnd) merge(later refusedEnd) refusedEnd {
 	merged := r.mergeBoundary(later)
-	merged.needsRollback = r.needsRollback || later.needsRollback
+	// An unknown request may have been a ROLLBACK TO, and a COMMIT could follow boundaryRelease.
+	hasUnknown := r.refused == boundaryUnknown || later.refused == boundaryUnknown
+	merged.needsRollback = r.needsRollback || later.needsRollback || hasUnknown && merged.refused == boundaryRelease
 	return merged
 }
 
@@ -76,7 +78,7 @@ func (r refusedEnd) checkNextRequest(next boundaries) (mustRollBack bool, refusa
 	switch {
 	case r.refused == boundaryRollback && next.statementCount == 0 && next.hasAutocommitQuery && next.described != boundaryRollback:
 		return true, nil // The answer must hold for the next statement, which runs in autocommit mode.
-	case !r.isPending() || next.statementCount == 0 || next.onlyRollsBack:
+	case !r.isPending() || next.statementCount == 0 || next.onlyRollsBack, r.refused == boundaryRelease && r.digest == next.digest:
 		return false, nil
 	case r.needsRollback && r.refused != boundaryRollback && next.first.mayEnd() && !next.discardsEarlierWrites():
 		if next.first == boundaryCommit {

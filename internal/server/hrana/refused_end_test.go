@@ -14,7 +14,7 @@ import (
 
 func TestInvalidEndDoesNotClearARefusedRelease(t *testing.T) {
 	s := openTransaction(t, "SAVEPOINT outermost")
-	s.refuseRequest("RELEASE outermost")
+	s.refuseRequest(buildSequence("SELECT 1; RELEASE outermost")) // After a single RELEASE, another end would not run.
 	for _, sql := range []string{"ROLLBACK TO missing", "RELEASE missing", "COMMIT now"} {
 		s.runRequest(sql, "SQLITE_ERROR")
 		s.runRequest(buildInsert("ambiguous"), codeUnavailable)
@@ -134,4 +134,32 @@ func TestCommitFollowsARefusedRequestThatDiscardsOnlyItsOwnWrites(t *testing.T) 
 	s.refusePipeline(buildSequence("SAVEPOINT nested; ROLLBACK TO nested; RELEASE nested"))
 	s.runPipeline("", buildExecute("COMMIT"))
 	s.requireValues("open")
+}
+
+func TestSavepointWhoseReleaseWasRefusedDoesNotCommitWithItsParent(t *testing.T) {
+	s := openHTTPTransaction(t)
+	s.runPipeline("", buildExecute("SAVEPOINT parent"), buildExecute("SAVEPOINT nested"), buildExecute(buildInsert("abandoned")))
+	s.refusePipeline(buildExecute("RELEASE nested"))
+	s.runPipeline(codeUnavailable, buildExecute("RELEASE parent"))
+	s.runPipeline(codeUnavailable, buildExecute("COMMIT"))
+	s.requireValues("")
+
+	socket := openTransaction(t, "BEGIN")
+	socket.runRequest("SAVEPOINT nested", "")
+	socket.refuseRequest("RELEASE nested")
+	socket.runRequest("COMMIT", codeStreamExpired)
+	socket.runRequest(buildInsert("later"), "")
+	socket.requireValues("later")
+}
+
+func TestCommitDoesNotFollowTwoRefusalsOfStoredSQL(t *testing.T) {
+	s := openHTTPTransaction(t)
+	s.runPipeline("", `{"type":"store_sql","sql_id":11,"sql":"ROLLBACK TO nested"}`, `{"type":"store_sql","sql_id":12,"sql":"SAVEPOINT nested"}`,
+		buildExecute("SAVEPOINT nested"), buildExecute(buildInsert("abandoned")))
+	for id := 11; id <= 12; id++ {
+		s.refusePipeline(fmt.Sprintf(`{"type":"execute","stmt":{"sql_id":%d}}`, id))
+	}
+	s.runPipeline(codeStreamExpired, buildExecute("COMMIT"))
+	s.runPipeline("", buildExecute(buildInsert("later")))
+	s.requireValues("later")
 }

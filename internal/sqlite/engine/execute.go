@@ -114,6 +114,9 @@ func (e *execution) execute(ctx context.Context) error {
 	if err := s.connection.current.bindArguments(e.statement); err != nil {
 		return err
 	}
+	if err := s.failure.checkSavepoint(e.effect); err != nil {
+		return err
+	}
 	s.failure.recordCompiled(e.effect)
 	if s.connection.current.assignment.name != "" {
 		if err := s.applyAssignment(e.statement.SQL); err != nil {

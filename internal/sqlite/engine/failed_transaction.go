@@ -65,6 +65,15 @@ func (f *transactionFailure) checkWritable() error {
 	return fmt.Errorf("the statement was not run, because its transaction failed; end it with ROLLBACK: %w", f.cause)
 }
 
+// checkSavepoint refuses a SAVEPOINT after a rollback by error. It would begin another transaction,
+// whose COMMIT the client would take for that of the failed one.
+func (f *transactionFailure) checkSavepoint(effect Effect) error {
+	if effect != EffectSavepoint || f.kind != failureRolledBack {
+		return nil
+	}
+	return f.checkWritable()
+}
+
 // HasUnstartedTransaction reports whether the session refuses writes only until its next Confirm.
 // A transport whose client can send more before it has read the results must refuse those itself.
 func (s *Session) HasUnstartedTransaction() bool {

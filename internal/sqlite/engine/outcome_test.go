@@ -176,3 +176,13 @@ func TestTimeoutDuringAReadIsAnOutageOnlyIfTheReadStalled(t *testing.T) {
 		})
 	}
 }
+
+func TestSavepointDoesNotHideTheRollbackOfItsTransaction(t *testing.T) {
+	_, session := openWithTable(t, engine.Limits{})
+	executeAll(t, session, "BEGIN", "INSERT INTO items VALUES (1, 'outer')", "SAVEPOINT first")
+	requireErrorCode(t, session, "INSERT OR ROLLBACK INTO items VALUES (1, 'duplicate')", "SQLITE_CONSTRAINT")
+	requireErrorCode(t, session, "SAVEPOINT second", "SQLITE_CONSTRAINT")
+	requireErrorCode(t, session, "COMMIT", "SQLITE_ERROR")
+	executeAll(t, session, "SAVEPOINT third", "INSERT INTO items VALUES (2, 'later')", "RELEASE third")
+	requireValue(t, session, "SELECT group_concat(value) FROM items", "later")
+}
