@@ -29,7 +29,7 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Overload | Small commits and in-place restores meet the log's limit only at their start. An opening that waits for its owner's share may hold a slot of the node for 10 s. |
 | Overload | With 1,024 descriptors, 40 polled forks got their source's write refused, and a move into a full share left the fork unavailable (n2010). By the code, yielded uploads count as failures of a snapshot's view. |
 | Slow store | Behind a throttling proxy, two snapshots sent twice their size without finishing in 350 s. Hedging may be the cause. After n2411's fix, s180's three throttled restores all gave `unavailable`, in one run; two had succeeded before. |
-| Streams | After a refused `RELEASE`, Knex reports its nested transaction as failed, and `COMMIT` commits its writes, as in SQLite. A `ROLLBACK TO` that no node read, or a later one to an inner savepoint, may get around n2451. |
+| Streams | By the code, `COMMIT` runs after a `ROLLBACK TO` that no node read, or after a later one to an inner savepoint (n2451). The tested ORMs send neither sequence. |
 | Tests | `runAfterPut` also triggers on a refused PUT, so its other tests may fail like s192. |
 | Import | The check of rowids in triggers reads tokens, and may miss other forms of query (n2101). |
 
