@@ -55,6 +55,7 @@ type Membership struct {
 	statusFunc atomic.Pointer[func() Status]
 	// lastProbedAt is when another node last probed this one.
 	lastProbedAt atomic.Pointer[time.Time]
+	moveSample   atomic.Pointer[moveSample]
 
 	mutex    sync.Mutex
 	members  map[string]*member

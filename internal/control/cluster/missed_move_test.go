@@ -71,8 +71,8 @@ func TestStreamIsNotAbandonedWhileItsMoveMarkerExists(t *testing.T) {
 		_, err := fleet.store.Put(ctx, marker.getKey(), []byte("{}"), objectstore.PutOptions{})
 		require.NoError(t, err)
 		failover := &Failover{Membership: nodes[1], SuspectTimeout: 2 * time.Second, FailoverTimeout: 3 * time.Second}
-		require.ErrorContains(t, failover.abandonStream(ctx, marker.Stream, 1), "have left this one for a copy")
+		require.ErrorContains(t, failover.abandonStream(ctx, marker.Stream, 1, true), "have left this one for a copy")
 		require.NoError(t, fleet.store.Delete(ctx, marker.getKey()))
-		require.NoError(t, failover.abandonStream(ctx, marker.Stream, 1))
+		require.NoError(t, failover.abandonStream(ctx, marker.Stream, 1, true))
 	})
 }

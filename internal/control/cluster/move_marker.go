@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -25,6 +26,8 @@ const (
 	// latestMoveMarkerKey holds a copy of the marker that was written last, for a node whose listing is stale.
 	latestMoveMarkerKey = moveMarkerPrefix + "latest/marker"
 )
+
+var errMayHaveMoved = errors.New("the cluster may have moved to another store")
 
 // MoveMarker states that a node has left the store after Epoch of its Stream.
 type MoveMarker struct {
@@ -97,9 +100,9 @@ func (m *Membership) CheckMoveMarkers(ctx context.Context, hasBinding bool) erro
 	if err != nil || len(markers) == 0 {
 		return err
 	}
-	var nodes, keys []string
+	var nodes []string
 	for _, marker := range markers {
-		nodes, keys = append(nodes, marker.Stream.Node), append(keys, marker.getKey())
+		nodes = append(nodes, marker.Stream.Node)
 	}
 	isInUse := hasBinding && slices.Contains(nodes, m.nodeID)
 	for index := 0; !isInUse && index < min(len(markers), neighborCount); index++ {
@@ -108,22 +111,40 @@ func (m *Membership) CheckMoveMarkers(ctx context.Context, hasBinding bool) erro
 		}
 	}
 	if !isInUse {
-		return fmt.Errorf("the cluster may have moved to another store: nodes %q have left this one for a copy. Correct store_url. "+
+		return fmt.Errorf("%w: nodes %q have left this one for a copy. Correct store_url. "+
 			"If the copy is not in use, start one of those nodes on this store with its own data_dir, or delete the objects in %s",
-			nodes, m.store.BucketKey(moveMarkerPrefix))
+			errMayHaveMoved, nodes, m.store.BucketKey(moveMarkerPrefix))
 	}
-	if err := m.store.Delete(ctx, append(keys, latestMoveMarkerKey)...); err != nil {
+	if err := m.deleteMoveMarkers(ctx, markers); err != nil {
 		slog.Warn("deleting the markers of a bucket move failed", "error", err)
 	}
 	return nil
 }
 
+func (m *Membership) deleteMoveMarkers(ctx context.Context, markers []MoveMarker) error {
+	var keys []string
+	for _, marker := range markers {
+		keys = append(keys, marker.getKey())
+	}
+	return m.store.Delete(ctx, append(keys, latestMoveMarkerKey)...)
+}
+
 // checkStreamHasNotMoved is CheckMoveMarkers, if the store has marker. A node that was paused during a move does not register again.
-func (m *Membership) checkStreamHasNotMoved(ctx context.Context, marker MoveMarker) error {
+// hasSeenStop is set if the marked node may have told this one of its stop. If this node has run on its store ever since,
+// then a clone wrote marker: without it the stream would be abandoned now, however soon a real move followed.
+func (m *Membership) checkStreamHasNotMoved(ctx context.Context, marker MoveMarker, hasSeenStop bool) error {
 	if _, err := m.store.Get(ctx, marker.getKey()); errors.Is(err, objectstore.ErrNotFound) {
 		return nil
 	}
-	return m.CheckMoveMarkers(ctx, true)
+	err := m.CheckMoveMarkers(ctx, true)
+	if !errors.Is(err, errMayHaveMoved) || !hasSeenStop || errors.Is(m.getMember(marker.Stream.Node).probeErr, peer.ErrOtherStore) {
+		return err
+	}
+	if stored, readErr := m.ReadOwnRecord(ctx); readErr != nil || stored.Removed || !m.isUninterrupted() {
+		return err
+	}
+	slog.Warn("the move marker of a stopped node is taken for that of a rehearsal, and deleted", "stream", marker.Stream)
+	return m.deleteMoveMarkers(ctx, []MoveMarker{marker})
 }
 
 // hasContinuedAfter reports whether the node of marker has a later epoch or stream in this store.

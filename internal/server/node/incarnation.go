@@ -76,6 +76,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	current.services.Go(func() { current.cancel(writer.Run(current.lifetime, log, streamOptions)) })
 	current.services.Go(func() { n.registerAfterIndexLoss(current.lifetime, indexLost) })
 	current.services.Go(func() { n.auditOwnRecord(current.lifetime) })
+	current.services.Go(func() { current.cancel(n.membership.WatchMoveMarkers(current.lifetime, n.store.IsHealthy)) })
 	current.services.Go(func() { current.cancel(current.backups.Run(current.lifetime)) })
 	current.services.Go(func() {
 		for contextutil.Sleep(current.lifetime, bindingSaveInterval) {

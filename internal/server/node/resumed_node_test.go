@@ -4,7 +4,10 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"bilberry.dev/bilberry/internal/testsupport/knownbug"
+	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
 func TestRemovedNodeThatRunsOnAfterAMoveRefusesWrites(t *testing.T) {
@@ -21,11 +24,18 @@ func TestRemovedNodeThatRunsOnAfterAMoveRefusesWrites(t *testing.T) {
 	removeAbsentNode(moved, removed)
 	moved.stop()
 	setStore(otherNetwork.copyStore(removed.store), "copy", moved)
+	require.NoError(t, removed.store.SetFaults(1, emulator.Rule{Fault: emulator.FaultUnavailable, Client: "node-0"}))
 	startNodes(moved)
 
+	// While it is cut off from the store too, the node cannot tell the move from an outage.
 	var violation error
 	if _, err := removed.admin.ExecuteSQL(t.Context(), "shop", "INSERT INTO items VALUES (2)"); err == nil {
 		violation = errors.New("the removed node acknowledges a write on the former bucket")
 	}
+
+	require.NoError(t, removed.store.SetFaults(1))
+	removed.waitForStartupProblem("may have moved to another store")
+	_, err := removed.admin.ExecuteSQL(t.Context(), "shop", "INSERT INTO items VALUES (3)")
+	require.Error(t, err)
 	knownbug.ExpectFailure(t, "n2103", "acknowledges a write", violation)
 }
