@@ -8,6 +8,8 @@
 
 **Fix:** Both steps check for a missed move with the stored removal. The cost is one read of the node's record in each failover and revocation.
 
-One case stays open: two such nodes still serve their own tenants that never failed over. Each is the other's replica, so they need no store to answer, and cannot tell the move from a store outage with a partition, in which they must serve (P6). A periodic read of the markers would shorten that time, but was not built.
+Two such nodes still served their own tenants for ever, since each is the other's replica. So a serving node now reads the latest move marker every 10 s, and at once after a pause of 2 s or a store outage (`control/cluster/move_watch.go`). It ends its epoch and waits if it is removed, or if the marker appeared during that interruption. Stopping for every marker was rejected: a rehearsal on a cloned disk would stop the original ([n2291](n2291-rehearsal-blocks-the-original.md)). The cost: one read every 10 s, and after a pause new requests wait for that read, for at most 1 s. With two of four processes paused, and removed or replaced, a write that was queued at one and all later ones were refused; before, all were acknowledged.
 
-**Test:** `TestRemovedNodesThatMayHaveMissedAMoveStayRemovedAndAbandonNoStream` in `internal/control/cluster`. `TestRemovedNodeThatRunsOnAfterAMoveRefusesWrites` in `internal/server/node` is expected to fail.
+Two cases cannot be fixed. Nodes that are cut off from both the store and the others see a store outage with a partition, in which they must serve (P6). Replaced nodes that are cut off from the others alone see what the original sees in a rehearsal (O13). A request that was running when the pause began can still be acknowledged; a check in the commit path was not built.
+
+**Test:** `TestRemovedNodesThatMayHaveMissedAMoveStayRemovedAndAbandonNoStream` and `move_watch_test.go` in `internal/control/cluster`. `TestRemovedNodeThatRunsOnAfterAMoveRefusesWrites` in `internal/server/node` is expected to fail while the node is cut off, and requires the refusal afterwards.

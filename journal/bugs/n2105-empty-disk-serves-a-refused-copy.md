@@ -10,4 +10,10 @@
 
 One case stays open: empty disks that need no other node as a replica, and start while no other answers. To them the copy looks exactly like a rebuild or a rehearsal, which must serve.
 
+No fix exists. An empty disk has only the bucket and the network to go by, and a rehearsal on the same copy gives it the same of both. Three remedies were rejected unbuilt:
+
+- Waiting for the silent nodes blocks a rehearsal or rebuild with fewer nodes (O7, O14).
+- Checking the copy needs the list of what it should hold, which only the owners' disks have. A list in the bucket is copied or omitted like any object.
+- A refusing node could leave a marker in the copy. That misses empty disks that start before it, and blocks the documented recovery from an outdated copy, which is a refusal followed by empty disks.
+
 **Test:** `empty_disk_move_test.go` in `internal/server/node`. `TestEmptyDiskThatStartsFirstDoesNotServeARefusedCopy` is expected to fail.

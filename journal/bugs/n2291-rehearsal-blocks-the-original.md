@@ -6,6 +6,8 @@
 
 **Cause:** The fix of [n1301](n1301-absent-node-serves-the-former-bucket.md) lets the clone write a marker to the original bucket.
 
-**Fix:** Open; no change was built. A clone of a stopped node has the same disk, stores and peers as that node in a real move, so it writes the same marker. The waiting node cannot tell the two apart either. Without markers it would lose writes, which is worse than this wait.
+**Fix:** A running original also refused to fail the cloned node over, if the clone started within the 10 s before that. Now a log replica deletes the marker and goes on, provided that it saw the node stop, is not removed, finds no node of another store at that address, and has not been paused or cut off from the store for two minutes. That gives up little: had a real move taken over 10 s, this node would have failed the stream over before any marker. On three processes the tenant was writable 10 s after the stop; before, it was not after 45 s. Nodes that hold no copy of the log still wait, since they cannot tell the stop from a partition.
 
-**Test:** `TestUnclonedNodeStartsAloneAfterARehearsalOnAClonedDisk`, which is expected to fail.
+The rest is open. A clone of a stopped node has the same disk, stores and peers as that node in a real move, so it writes the same marker. The waiting node cannot tell the two apart either. Without markers it would lose writes, which is worse than this wait.
+
+**Test:** `TestUninterruptedNodeThatSawAStopFailsOverDespiteAMoveMarker` in `internal/control/cluster`, and `TestUnclonedNodeStartsAloneAfterARehearsalOnAClonedDisk`, which is expected to fail.

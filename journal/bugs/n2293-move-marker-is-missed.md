@@ -6,6 +6,6 @@
 
 **Cause:** The marker was written in one attempt, found only by a listing, and deleted by any node without a valid binding.
 
-**Fix:** The process retries an outage until it stops. The last marker is also stored under a fixed key. Only a node that has no record in the bucket, or has a marker of its own, deletes the markers; [n2431](n2431-new-node-deletes-move-markers.md) removed the first exception. The cost: one more read at each start and fence, and requests to a former endpoint that is gone until the next restart. A process that stops before the former bucket returns leaves the open case of n1301.
+**Fix:** The node retries an outage for 30 days. Its store binding holds the marker, since at first a restart ended the retries. The last marker is also stored under a fixed key. Only a node that has no record in the bucket, or has a marker of its own, deletes the markers; [n2431](n2431-new-node-deletes-move-markers.md) removed the first exception. The cost: one more read at each start and fence, and for those 30 days an attempt a minute at a former endpoint that is gone.
 
 **Test:** `move_marker_test.go` in `internal/server/node`.

@@ -6,6 +6,6 @@
 
 **Cause:** In the former bucket they were neither removed nor failed over, so they ruled out a move. Only a registration read the move markers.
 
-**Fix:** A failover reads the marker of the epoch that it abandons, and if that exists, checks the markers as a registration does. The cost is one concurrent read. A stopped node whose cloned disk has started on a copy is not failed over until it starts again.
+**Fix:** A failover reads the marker of the epoch that it abandons, and if that exists, checks the markers as a registration does. The cost is one concurrent read. A stopped node whose cloned disk has started on a copy may not be failed over until it starts again ([n2291](n2291-rehearsal-blocks-the-original.md)).
 
 **Test:** `TestStreamIsNotAbandonedWhileItsMoveMarkerExists` in `internal/control/cluster`.

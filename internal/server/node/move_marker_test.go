@@ -98,11 +98,23 @@ func TestAbsentNodeWithADamagedBindingKeepsTheMoveMarkers(t *testing.T) {
 }
 
 func TestMoveMarkerIsWrittenAfterAnOutageOfTheFormerStore(t *testing.T) {
+	checkMarkerAfterOutage(t, 0)
+}
+
+func TestMoveMarkerIsWrittenAfterRestartsDuringAnOutageOfTheFormerStore(t *testing.T) {
+	checkMarkerAfterOutage(t, 2)
+}
+
+func checkMarkerAfterOutage(t *testing.T, restartCount int) {
 	moved, absent := stopClusterForMove(t, 1, 1)
 	network, former := moved[0].network, moved[0].store
 	setStore(network.copyStore(former), "copy", moved...)
 	require.NoError(t, former.SetFaults(1, emulator.Rule{Fault: emulator.FaultUnavailable}))
 	startNodes(moved...)
+	for range restartCount {
+		stopNodes(moved...)
+		startNodes(moved...)
+	}
 	require.NoError(t, former.SetFaults(1))
 	network.waitUntil(func() error {
 		if len(former.listMoveMarkers(t)) < 2 {

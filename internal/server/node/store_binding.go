@@ -54,6 +54,8 @@ type bindingState struct {
 	ExpiryTime chain.Time `json:"expiry_time,omitempty"`
 	// ConfirmedTime is a time on which the clocks agreed, so that the commits of the next process really follow it.
 	ConfirmedTime chain.Time `json:"confirmed_time,omitempty"`
+	// PendingMarker is not modified once it is saved.
+	PendingMarker *pendingMarker `json:"pending_move_marker,omitempty"`
 	// Manifests is not modified once it is saved.
 	Manifests tenant.ManifestVersions `json:"manifests,omitempty"`
 }
@@ -99,6 +101,8 @@ type storeBinding struct {
 	saved bindingState
 	// tenants is the latest Manager, even if it is closed. It supplies bindingState.Manifests.
 	tenants atomic.Pointer[tenant.Manager]
+	// pendingMarker supplies bindingState.PendingMarker.
+	pendingMarker atomic.Pointer[pendingMarker]
 	// lastAbandoned is the latest own stream that this process has found abandoned, or nil.
 	lastAbandoned atomic.Pointer[abandonedStream]
 }
@@ -113,6 +117,7 @@ func loadStoreBinding(files vfs.FS, settings config.Config) (*storeBinding, erro
 	}
 	if err == nil {
 		if binding.saved, err = decodeBindingState(content); err == nil {
+			binding.pendingMarker.Store(binding.saved.PendingMarker)
 			return binding, nil
 		}
 		slog.Warn("the store binding is damaged and is derived again", "path", binding.getPath(), "error", err)
@@ -202,7 +207,7 @@ func (b *storeBinding) save(state bindingState) error {
 		next.StoredMark = max(next.StoredMark, saved.StoredMark)
 		next.AwaitsFirstPack = next.AwaitsFirstPack && saved.AwaitsFirstPack
 	}
-	state.Lineage = b.lineage
+	state.Lineage, state.PendingMarker = b.lineage, b.pendingMarker.Load()
 	state.Manifests = b.listManifestVersions(b.saved)
 	earlierIDs := slices.DeleteFunc(b.saved.listLocationIDs(b.saved.StoreURL), func(id peer.LocationID) bool { return id == state.LocationID })
 	state.EarlierLocationIDs = append([]peer.LocationID(nil), earlierIDs[:min(len(earlierIDs), maxLocationIDCount)]...)
