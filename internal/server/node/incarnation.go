@@ -83,10 +83,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 			n.saveStoreBinding(writer)
 		}
 	})
-	current.services.Go(func() {
-		<-leader.Done()
-		current.cancel(leader.Err())
-	})
+	current.services.Go(current.cancelWithLeader)
 	current.tenants = tenant.Start(current.lifetime, n.newTenantOptions(current), n.binding.tenants.Load())
 	n.binding.tenants.Store(current.tenants)
 	// Only a pack shows that this epoch exists if the index is rolled back, so one precedes the first request.
@@ -186,6 +183,11 @@ func (n *node) newStreamOptions(backups *backup.Service, indexLost contextutil.S
 			return catalog.ReadCompactedTxid(ctx, n.store, id)
 		},
 	}
+}
+
+func (i *incarnation) cancelWithLeader() {
+	<-i.leader.Done()
+	i.cancel(i.leader.Err())
 }
 
 // stop fails every waiting request and ends all work of the incarnation.
