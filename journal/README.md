@@ -38,6 +38,7 @@ Reviews and runs: [Review of imports, configuration, SQL replies and store error
 - [A stream index that the store rolls back](index-rollback.md)
 - [Leaving replica sets, and removing a node](planned-stops.md)
 - [Failover in five seconds](fast-failover.md)
+- [A failover waits while listings or node records fail](failover-in-a-partial-store-outage.md)
 - [Rebalancing without a master](rebalancing.md)
 - [A late log copy, damaged frames, and commits beyond a seal](late-log-copy.md)
 - [Telling a busy owner from a failed one](busy-owners.md)
