@@ -5,12 +5,16 @@ compatibility-fixture: ## Record the current formats in test/compatibility/testd
 	$(GO) test -count=1 ./test/compatibility -run TestGenerateFixture -generate "$(FIXTURE)"
 	$(GO) test -count=1 ./test/compatibility
 
-RELEASED_COMMIT ?= ad6a748
+# The second and the third release.
+RELEASED_COMMIT ?= 8b00272 ad6a748
 
 .PHONY: test-upgrade
-test-upgrade: ## Upgrade a cluster node by node under load, from RELEASED_COMMIT of this repository
+test-upgrade: ## Upgrade a cluster node by node under load, from each commit of this repository in RELEASED_COMMIT
+	for commit in $(RELEASED_COMMIT); do $(MAKE) test-upgrade-from-$$commit || exit; done
+
+test-upgrade-from-%:
 	rm -rf bin/_released && mkdir -p bin/_released
-	git archive $(RELEASED_COMMIT) | tar -x -C bin/_released
+	git archive $* | tar -x -C bin/_released
 	$(GO) build -C bin/_released -o ../bilberry-released ./cmd/bilberry
 	rm -rf bin/_released
 	$(GO) test $(TEST_FLAGS) -v ./test/compatibility -run UpgradesNodeByNode -released-binary "$(CURDIR)/bin/bilberry-released"

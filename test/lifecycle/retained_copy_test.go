@@ -39,6 +39,9 @@ func (f *fixture) createLostPoint() (successor *cluster.Machine, bringBack func(
 	return successor, bringBack
 }
 
+// damagedPageOffset is the byte of the database file that createUnrecoverablePoint flips.
+const damagedPageOffset = 2*4096 - 1
+
 // createUnrecoverablePoint leaves the only copy of txid 4 in the retired files of f.owner.
 // It lies within a lost segment, and the files cannot give a snapshot, because their last page is damaged.
 func (f *fixture) createUnrecoverablePoint() {
@@ -59,7 +62,7 @@ func (f *fixture) createUnrecoverablePoint() {
 	time.Sleep(5 * time.Second) // The successor's log is released.
 	f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix(f.id.KeyPrefix()+"segments/")...)
 	f.deleteCompactedPacks()
-	require.NoError(f.t, f.owner.Disk.FlipByte(f.listDatabaseFiles(f.owner, "tenants")[0], 2*4096-1))
+	require.NoError(f.t, f.owner.Disk.FlipByte(f.listDatabaseFiles(f.owner, "tenants")[0], damagedPageOffset))
 	f.hasDamagedPage = true
 	bringBack()
 }
@@ -109,11 +112,14 @@ func (f *fixture) drainTenants(machine *cluster.Machine) {
 // requireFileAtTxid checks that the database file at path is at txid.
 func (f *fixture) requireFileAtTxid(machine *cluster.Machine, path string, txid chain.Txid) {
 	f.t.Helper()
-	pages, err := pagestore.Open(filepath.Dir(path), pagestore.Options{FS: machine.Disk.Clone().NewProcess(nil)})
+	disk := machine.Disk.Clone()
+	if f.hasDamagedPage { // Every other byte must be intact.
+		require.NoError(f.t, disk.FlipByte(path, damagedPageOffset))
+	}
+	pages, err := pagestore.Open(filepath.Dir(path), pagestore.Options{FS: disk.NewProcess(nil)})
 	require.NoError(f.t, err)
 	defer pages.Close()
-	err = pages.Verify(f.ctx)
-	require.Equal(f.t, f.hasDamagedPage, err != nil, "%v", err)
+	require.NoError(f.t, pages.Verify(f.ctx))
 	require.Equal(f.t, f.checksums[txid], pages.Position().Checksum)
 }
 

@@ -77,7 +77,9 @@ func (a actor) rollBackIndex() injection {
 	if a.random.IntN(3) > 0 {
 		a.schedule.add(a.killNode(machine))
 		a.trace.Printf("fault", "%s is rolled back", key)
-		time.Sleep(10*time.Second + drawDuration(a.random, 20*time.Second))
+		// With a short wait, the node can return before another has acted on the index.
+		minWait := pickOne(a.random, 0, 10*time.Second)
+		time.Sleep(minWait + drawDuration(a.random, 30*time.Second-minWait))
 	}
 	return injection{description: fmt.Sprintf("roll both copies of %s back", key)}
 }

@@ -150,8 +150,13 @@ func TestRules(t *testing.T) {
 		"an answered time is uncertain after a later commit got it": {func(b *builder) {
 			point := b.addOvertakenAnswer()
 			b.addFailure(history.Resolve, point, failure.TimestampUncertain, "", nil)
-			b.Calls[len(b.Calls)-1].Err.FromTxid = new(chain.Txid(2))
+			refusal := b.Calls[len(b.Calls)-1].Err
+			refusal.FromTxid, refusal.ToTxid = new(chain.Txid(2)), new(chain.Txid(3))
 		}, nil},
+		"a node refuses an uncertain time without its last candidate": {func(b *builder) {
+			b.addFailure(history.Resolve, b.addOvertakenAnswer(), failure.TimestampUncertain, "", nil)
+			b.Calls[len(b.Calls)-1].Err.FromTxid = new(chain.Txid(2))
+		}, []string{"timestamp_untrue"}},
 		"an answered time selects a later commit that got it": {func(b *builder) {
 			point := b.addOvertakenAnswer()
 			b.addState(history.Resolve, 3, "2,3,5,").Point = point

@@ -92,6 +92,10 @@ func (j *Judge) checkUncertainTimestamp(t *tenant, call *history.Call) {
 		j.report("false_uncertainty", "no clock was wrong: %s", call)
 	}
 	if call.Err.FromTxid != nil {
+		// Only a reader of the store cannot know the last commit.
+		if call.Err.ToTxid == nil && call.Kind != history.RestoreTime && call.Kind != history.RestoreClosedTime {
+			j.report("timestamp_untrue", "a node names no last candidate: %s", call)
+		}
 		j.checkTrueTime(t, call, *call.Err.FromTxid, *cmp.Or(call.Err.ToTxid, new(chain.Txid(math.MaxUint64))))
 	}
 }
