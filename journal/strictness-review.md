@@ -50,3 +50,30 @@ A third reader read every removed or altered line since `09f2b09`.
 The expected failures of n1504 and n1873 show the check of a reply, not a whole recovery. That of n206 has no node of an earlier release.
 
 The scripts of e101, e107 and e108 often fail in their setup: their proxy polls about 660 blocked connections every 5 ms, and starves. They pass if it polls every 0.5 s. A second reader confirmed that, and saw the changed scripts fail on `ad6a748` in 12 of 13 runs.
+
+## From the third release to `1dfe688`
+
+A fourth reader read every removed or altered line of the tests, helpers and make files of `ad6a748`, every change to the existing files of the simulation and the checker, and the new exemptions and paths of the judge and the oracle. The CI script, the lint configuration and the alert tests had not changed.
+
+| Change | Verdict | Result |
+|-|-|-|
+| `make test-upgrade` started from the third release instead of the second | Weakened: the upgrade from the second is promised too | It runs from both, and passes |
+| A retired file with one flipped byte had to fail its verification, with any error | Weakened: other damage would pass | The test flips the byte back, and the file must verify |
+| The simulation accepted `timestamp_uncertain` without `to_txid` from a node too | Weakened: only a reader of the store needs that | A node must name it. Seeds 1 to 200 pass. |
+| After an index rollback and a crash, the simulation waited 10 to 30 s, not 0 to 30 s | Weakened: the node seldom returned before another had acted | Both ranges are drawn. 140 seeds pass with this fault always enabled and waits below 10 s. |
+| [j19](bugs/j19-restore-exhausts-ports.md) deleted the test of dial pacing | Right: the code is gone, and the read limit has a test of the same scope | The manual still described the pacing. Corrected. |
+| [s192](bugs/s192-outage-test-starts-before-the-witness.md) starts an outage at the source's confirmed write | Right: the assertions are unchanged, and the earlier moment is e104, which has tests | Kept |
+| s160 and n2452 let the oracle count more copies | Right: each has a test in both directions | Kept |
+| The checker's rule on log retention excuses other faults than before | Stricter. An external fault already overlapped every interval. | Kept |
+
+The same reader compared the manual with each promise and contradiction of the third release.
+
+| Statement | Verdict | Result |
+|-|-|-|
+| P3 excepted the backlog of an outage | An added limit | Removed, and listed as [n2581](bugs/n2581-outage-seconds-restore-late.md) |
+| A stop gave some calls `query_timeout` or 30 minutes | An added limit | Listed as [n2582](bugs/n2582-stop-bounds-some-calls.md) |
+| A restart of an owner whose replica is gone needed `node remove` | Untrue of a clean restart, as `TestOneFailureDuringMaintenanceNeedsNoOperator` shows. After a crash it is the wait that P6 always had. | The promise has its former wording |
+| Writes fail after "any other" error that rolls back | It read as an exception for timeouts and unreadable pages, which the code does not make | Corrected |
+| The pages stated e104, s41, s43 and s70 as behaviour | Bugs, not limits | They link to the known issues |
+| P6 excepts absent pages, and P10 says when a shared fork takes a snapshot | The first limit was published, and no node can read a page that it lacks. The second is the stronger statement. | Kept |
+| A full restore takes time by its size, SeaweedFS has its own order of names, and the first release calls a later version corrupt | The first and the last cannot be otherwise. Both orders were published, so either change would break a documented one. | Kept |
