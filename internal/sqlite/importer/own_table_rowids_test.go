@@ -49,6 +49,22 @@ func TestDumpIsRefusedIfATriggerStoresNewRowIDsFromAQuery(t *testing.T) {
 		"INSERT INTO history SELECT 1, i.rowid FROM items i WHERE new.rowid = i.rowid":       true,
 		"DELETE FROM history WHERE history.rowid = new.rowid":                                true,
 		"INSERT INTO history SELECT 1, name FROM items, (SELECT 1 oid) WHERE oid = new.name": false,
+
+		"UPDATE items SET name = 1 WHERE rowid IS new.previous":                                 true,
+		"UPDATE items SET name = 1 WHERE rowid IN (new.previous, 1)":                            true,
+		"UPDATE items SET name = 1 WHERE name AND (new.previous) == rowid":                      true,
+		"UPDATE items SET name = 1 WHERE rowid = CAST(new.previous AS INT)":                     true,
+		"UPDATE items SET name = 1 FROM history WHERE items.rowid = item":                       true,
+		"DELETE FROM items WHERE rowid NOT IN (SELECT item FROM history)":                       true,
+		"DELETE FROM items WHERE rowid = (SELECT item FROM history WHERE history.rowid = 1)":    true,
+		"DELETE FROM items WHERE previous = new.rowid":                                          true,
+		"INSERT INTO history SELECT 1, name FROM items WHERE rowid IN (new.previous)":           true,
+		"UPDATE items SET name = 1 WHERE rowid = 1 AND name = new.name":                         false,
+		"UPDATE items SET name = 1 WHERE name = new.name AND rowid IS NOT NULL":                 false,
+		"UPDATE items SET name = 1 WHERE (rowid IS new.rowid) OR name = new.name":               false,
+		"UPDATE items SET name = 1 WHERE rowid = last_insert_rowid()":                           false,
+		"DELETE FROM items WHERE rowid NOT IN (SELECT rowid FROM items ORDER BY name LIMIT 10)": false,
+		"DELETE FROM items WHERE rowid = (SELECT min(id) FROM (SELECT rowid AS id FROM items))": false,
 	} {
 		_, _, err := prepareInput(t, adminapi.FormatDump, []byte(`CREATE TABLE items (name, previous); CREATE TABLE history (kind, item);
 			INSERT INTO items VALUES ('first', NULL); CREATE TRIGGER link AFTER INSERT ON items BEGIN `+body+`; END;`))

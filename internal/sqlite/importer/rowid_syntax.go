@@ -177,7 +177,7 @@ func (l tokenList) listRowIDSources(index int, triggerTable string) []string {
 		return nil
 	case clause.Is("select"):
 		return l.listJoinedTables(queryStart)
-	case clause.Is("where") && l.findComparedQualifier(index) != "":
+	case clause.Is("where") && l.findStoredOperand(index) != nil:
 		tables := l.listJoinedTables(queryStart)
 		if !l[queryStart].Is("select") {
 			tables = append(tables, l.findWrittenTable())
@@ -198,23 +198,6 @@ func (l tokenList) isCounted(index int) bool {
 		index--
 	}
 	return l.get(index-2).Is("count") && l.get(index-1).Is("(")
-}
-
-// findComparedQualifier returns the qualifier of a column that "=" compares with the name at index, or "" if that is a rowid too.
-func (l tokenList) findComparedQualifier(index int) string {
-	isColumn := func(start int) bool {
-		return l.get(start+1).Is(".") && !slices.Contains(rowIDNames, l.get(start+2).Name())
-	}
-	if next := l.skipTokens(index+1, "="); next > index+1 && isColumn(next) {
-		return l[next].Name()
-	}
-	if l.get(index - 1).Is(".") {
-		index -= 2
-	}
-	if l.get(index-1).Is("=") && isColumn(index-4) {
-		return l.get(index - 4).Name()
-	}
-	return ""
 }
 
 // isTriggerRowCondition reports whether the name at index is the first rowid of "table.rowid = new.rowid" in a condition,

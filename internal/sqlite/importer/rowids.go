@@ -155,8 +155,9 @@ func (r renumberedTables) findUsedRowIDs(statement tokenList, views rowIDViews, 
 			continue
 		}
 		source := sources[sourceIndex]
-		// A column of the trigger's row holds a former rowid, unless a view has just read the new one into it.
-		if qualifier := statement.findComparedQualifier(index); (qualifier == "new" || qualifier == "old") && views[triggerTable].table == "" {
+		// A column holds a former rowid, unless a view has just read the new one into the trigger's row.
+		if operand := statement.findStoredOperand(index); operand != nil &&
+			(views[triggerTable].table == "" || !operand.hasName([]string{"new", "old"})) {
 			return source
 		}
 		if source == triggerTable && statement.isTriggerRowCondition(index, source, r[source]) {

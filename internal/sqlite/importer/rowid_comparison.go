@@ -1,0 +1,70 @@
+package importer
+
+import (
+	"slices"
+
+	"bilberry.dev/bilberry/internal/sqlite/sqlscript"
+)
+
+// equalityTokens form the operators that test whether a value is among others.
+var equalityTokens = []string{"=", "!", "is", "not", "in"}
+
+// findStoredOperand returns what a condition tests the rowid at index for equality with, if that reads a column
+// and takes its value from no rowid. Such a column holds former rowids. Otherwise the result is nil.
+func (l tokenList) findStoredOperand(index int) tokenList {
+	if !l.get(l.findClause(index)).Is("where", "on") {
+		return nil
+	}
+	start := index
+	if l.get(index - 1).Is(".") {
+		start -= 2
+	}
+	operand := l.readOperand(index+1, 1)
+	if operand == nil {
+		operand = l.readOperand(start-1, -1)
+	}
+	for offset, token := range operand {
+		isRowID := slices.Contains(rowIDNames, token.Name()) || token.Is("last_insert_rowid")
+		if isRowID && !operand.get(operand.findClause(offset)).Is("where", "on", "by") {
+			return nil
+		}
+	}
+	if !slices.ContainsFunc(operand, mayNameColumn) {
+		return nil
+	}
+	return operand
+}
+
+// readOperand returns the operand beyond the equality operator at index, or nil. step is 1 to read forward and -1 backward.
+func (l tokenList) readOperand(index, step int) tokenList {
+	first := index
+	for l.get(first).Is(equalityTokens...) {
+		first += step
+	}
+	if first == index || l.get(first).Is("<", ">") {
+		return nil
+	}
+	end := first
+	for depth := 0; l.get(end) != ""; end += step {
+		if l[end].Is("(") {
+			depth += step
+		} else if l[end].Is(")") {
+			depth -= step
+		}
+		if depth < 0 || depth == 0 && l[end].Is(",", "and", "or", "where", "on", "when", "then", "else", "end", "join", "left", "inner",
+			"cross", "group", "order", "limit", "union", "intersect", "except") {
+			break
+		}
+	}
+	if step < 0 {
+		return l[end+1 : first+1]
+	}
+	return l[first:end]
+}
+
+// mayNameColumn is false for an operator or a literal.
+func mayNameColumn(token sqlscript.Token) bool {
+	first := token[0]
+	isName := first|0x20 >= 'a' && first|0x20 <= 'z' || first >= 0x80 || slices.Contains([]byte("_\"`["), first)
+	return isName && !token.Is("null")
+}
