@@ -31,6 +31,9 @@ func (t *transition) handleInspection(event Event) {
 	t.Existence, t.Protection, t.Name = event.Existence, event.Protection, NameUnchecked
 	isMoveExpected := t.Task == Reconciliation && (t.Copy == CopyStandby || t.Ownership == Incoming)
 	if isMoveExpected && event.Ownership == Foreign {
+		if t.Ownership != Incoming {
+			t.Ownership = Foreign // It is Abandoned after a claim that another node has won.
+		}
 		t.finishTask()
 		return
 	}
