@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/vfs"
+	"bilberry.dev/bilberry/internal/server/client"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 	"bilberry.dev/bilberry/internal/tools/emulator"
@@ -142,8 +143,11 @@ func TestDamagedLocalPageDoesNotCancelARepairWhoseViewIsIntact(t *testing.T) {
 	require.Greater(t, len(content), 1<<20)
 	content[500_000] ^= 1
 	require.NoError(t, errors.Join(os.WriteFile(path, content, 0o600), owner.Restart(ctx)))
-	_, err = f.admin.ExecuteSQL(ctx, "shop", "SELECT length(hex(payload)) FROM items")
-	require.Error(t, err)
+	// The query fails on the damaged page, unless a background job has read that page first and caused the rebuild.
+	if result, err := f.admin.ExecuteSQL(ctx, "shop", "SELECT length(hex(payload)) FROM items"); err == nil {
+		require.Equal(t, []client.Values{{int64(2 * 10_000)}, {int64(2 << 20)}}, result.Rows)
+		require.Contains(t, owner.ReadLogTail(1<<20), "the local database is damaged", "the query has read a damaged page")
+	}
 	require.Equal(t, latest, f.export("shop"), "the view and the log rebuild the database")
 	// This interrupts the upload, which has read its only chunk already.
 	require.NoError(t, errors.Join(owner.Kill(), owner.Restart(ctx)))
