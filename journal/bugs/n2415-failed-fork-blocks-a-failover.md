@@ -4,8 +4,10 @@
 
 **Symptom:** The store refused writes of a tenant's `loaded` bound. After a fork attempt and its owner's crash, the tenant stayed down (O7).
 
-**Cause:** Since n2272, the witness of a new pin needs that bound, and a claim needs the witness.
+**Cause:** Since n2272, the witness of a new pin needs that bound, and a claim needs the witness. A restart, and a revocation whose settings bound is refused, had the same effect.
 
-**Fix:** open, and not attempted.
+**Fix:** If the bounds of a change fail or stall for 2 s, its version goes to a fallback bound, `change-witnesses/<id>.bound`, which every check reads too. It has the prefix of the witness, which a claim needs anyway. The change then succeeds. Skipping the bound was rejected unbuilt: a repeated call would acknowledge a change that no bound covers.
 
-**Test:** `TestFailedForkDoesNotBlockAFailover`, expected to fail.
+The cost, counted and not timed: one more parallel GET in each claim, load after a restart, and restore from a sealed or detached stream. Like `loaded`, the fallback is overwritten, so it misses a rollback that includes it.
+
+**Test:** `TestUnwritableBoundBlocksNeitherAFailoverNorARestart`, `TestFallbackBoundShowsARollback`.

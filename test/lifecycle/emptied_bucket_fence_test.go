@@ -165,3 +165,19 @@ func TestDeletionReachesTheStreamOfAFencedOwnerLast(t *testing.T) {
 		f.requireRebuiltTenant()
 	})
 }
+
+func TestFormerOwnerRewritesAManifestThatWasLostBeforeItsFailover(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		f.createCompactedTenant()
+		f.revokeAllTokens()
+		f.insertRows(1)
+		resume := f.owner.Pause()
+		f.deleteRegister(catalog.ManifestKey(f.id))
+		time.Sleep(3 * fencingPause)
+		resume()
+		time.Sleep(time.Minute)
+		f.requireRebuiltTenant()
+		require.EqualValues(f.t, 1, f.readManifest().Tokens.Epoch)
+		require.NoError(f.t, f.checkEveryTxid())
+	})
+}

@@ -148,7 +148,7 @@ func TestRollbackOfManifestAndWitnessWithinAnOwnershipUndoesNoRevocation(t *test
 		"several changes": func(f *fixture) { f.applyRetentions("2000h", "1000h"); f.revokeAllTokens() },
 		"deletion":        func(f *fixture) { f.requireSuccess(f.admin.DeleteTenant(f.ctx, name)) },
 		"repeated after a failed write of the bound": func(f *fixture) {
-			f.refuseUploads(catalog.GetBoundPrefix(f.id))
+			f.refuseUploads(catalog.GetBoundPrefix(f.id), catalog.GetFallbackBoundKey(f.id))
 			_, err := f.admin.UpdateSettings(f.ctx, name, adminapi.TenantSettings{Retention: "2000h"})
 			f.requireCode(failure.OutcomeUnknown, err)
 			f.refuseUploads()

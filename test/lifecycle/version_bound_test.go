@@ -10,8 +10,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/timerecord"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
-	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
 func TestRollbackOfAnUndeletionFreesNoName(t *testing.T) {
@@ -89,17 +87,76 @@ func TestSealerWritesNoRolledBackManifest(t *testing.T) {
 	})
 }
 
-func TestFailedForkDoesNotBlockAFailover(t *testing.T) {
+func TestUnwritableBoundBlocksNeitherAFailoverNorARestart(t *testing.T) {
+	for label, change := range map[string]func(*fixture){
+		"fork":       func(f *fixture) { _, _ = f.admin.ForkTenantWithExpiry(f.ctx, name, "preview", chain.Point{}, "7d") },
+		"revocation": func(f *fixture) { _, _ = f.admin.RevokeTokens(f.ctx, name, adminapi.RevokeRequest{All: true}) },
+	} {
+		for recovery, ownerReturns := range map[string]bool{"restart": true, "failover": false} {
+			t.Run(label+" and "+recovery, func(t *testing.T) {
+				runScenario(t, func(f *fixture) {
+					f.createTenant(2)
+					f.refuseUploads(catalog.GetBoundPrefix(f.id))
+					change(f)
+					if bringBack := f.takeDown(f.owner); ownerReturns {
+						bringBack()
+					}
+					time.Sleep(time.Minute)
+					f.requireSuccess(f.admin.ExecuteSQL(f.ctx, name, "SELECT 1"))
+					f.refuseUploads()
+					f.requireRowCount(f.admin, 2)
+				})
+			})
+		}
+	}
+}
+
+func TestFallbackBoundShowsARollback(t *testing.T) {
+	for label, change := range map[string]func(*fixture){
+		"fork":       func(f *fixture) { f.createFork(name, "preview", "7d") },
+		"revocation": (*fixture).revokeAllTokens,
+	} {
+		t.Run(label, func(t *testing.T) {
+			runScenario(t, func(f *fixture) {
+				f.createTenant(2)
+				rollBack := f.saveManifestAndWitness()
+				f.refuseUploads(catalog.GetBoundPrefix(f.id))
+				change(f)
+				f.takeDown(f.owner)
+				putBack := f.saveManifest()
+				rollBack()
+				f.requireTenantIsRefused()
+
+				putBack()
+				f.requireRowCount(f.admin, 2)
+				f.refuseUploads()
+			})
+		})
+	}
+}
+
+func TestRollbackOverACompactionNamesTheManifest(t *testing.T) {
 	runScenario(t, func(f *fixture) {
-		f.createTenant(2)
-		rule := emulator.Rule{Fault: emulator.FaultUnavailable, Method: "PUT", KeyContains: catalog.GetBoundPrefix(f.id) + "loaded"}
-		require.NoError(f.t, f.Store.SetFaults(1, rule))
-		_, _ = f.admin.ForkTenantWithExpiry(f.ctx, name, "preview", chain.Point{}, "7d")
+		f.createCompactedTenant()
+		rollBack := f.saveManifestAndWitness()
+		f.insertRows(2)
+		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+		f.insertRows(1)
+		time.Sleep(30 * time.Second) // The stream's index drops the compacted pieces.
 		f.takeDown(f.owner)
+		putBack := f.saveManifest()
+		rollBack()
 		time.Sleep(time.Minute)
-		_, violation := f.admin.ExecuteSQL(f.ctx, name, "SELECT 1")
-		knownbug.ExpectFailure(f.t, "n2415", "owner|manifest-bounds", violation)
-		require.NoError(f.t, f.Store.SetFaults(1))
-		f.requireRowCount(f.admin, 2)
+
+		_, err := f.restorePoint(chain.Point{})
+		require.ErrorContains(f.t, err, "rolled back "+catalog.ManifestKey(f.id))
+		preview, err := f.admin.AcceptLoss(f.ctx, f.owner.ID, adminapi.AcceptLossRequest{DryRun: true})
+		require.NoError(f.t, err)
+		require.Len(f.t, preview.DamagedTenants, 1)
+		require.Contains(f.t, preview.DamagedTenants[0].Message, "put the newest version of both copies back")
+
+		putBack()
+		f.requireRowCount(f.admin, 4)
+		require.NoError(f.t, f.checkEveryTxid())
 	})
 }

@@ -196,7 +196,7 @@ func (v *view) describeGap(ctx context.Context, first, last chain.Txid) error {
 			return manifest.LostRange{Range: damage.Range, Generation: damage.Generation, Key: damage.Key, Code: damage.Code}.Err()
 		}
 	}
-	key := getManifestKey(m.Tenant)
+	key, remedy := getManifestKey(m.Tenant), ""
 	if first > max(m.Compacted.Txid, m.Owner.Start.Txid) {
 		loaded, err := v.loadTail(ctx)
 		if err != nil {
@@ -206,6 +206,8 @@ func (v *view) describeGap(ctx context.Context, first, last chain.Txid) error {
 			return v.describeUnpublished(loaded, chain.AtTxid(first))
 		}
 		key = getIndexKey(m.Owner)
+		remedy = fmt.Sprintf("; a stream drops only compacted txids, so the store may have rolled back %s and its witness: "+
+			"put the newest version of both copies back before you accept a loss", catalog.ManifestKey(m.Tenant))
 	} else if first > m.Compacted.Txid {
 		// The index of the stream that published first no longer lists it, so that index was rolled back.
 		for _, owner := range m.FormerOwners {
@@ -214,7 +216,7 @@ func (v *view) describeGap(ctx context.Context, first, last chain.Txid) error {
 			}
 		}
 	}
-	err := failure.Errorf(failure.ObjectMissing, "%s references no object for txids %d to %d", key, first, last).WithKey(key)
+	err := failure.Errorf(failure.ObjectMissing, "%s references no object for txids %d to %d%s", key, first, last, remedy).WithKey(key)
 	return fmt.Errorf("generation %s: %w", v.findGenerationID(first), err)
 }
 

@@ -81,8 +81,8 @@ func (h *host) checkKnownVersion(current *catalog.Versioned) error {
 	id := current.Manifest.Tenant
 	if err := cmp.Or(current.CheckNotBefore(h.KnownVersions[id]), current.CheckNotBefore(h.listHandoffs()[id])); err != nil {
 		return fmt.Errorf("%w; put the newest version of both copies back, or accept this one: "+
-			"delete the objects in %s, stop node %s, remove the file store-binding from its data_dir, and start it",
-			err, catalog.GetBoundPrefix(id), h.Config.NodeID)
+			"delete %s, stop node %s, remove the file store-binding from its data_dir, and start it",
+			err, catalog.DescribeBounds(id), h.Config.NodeID)
 	}
 	return nil
 }

@@ -69,8 +69,8 @@ func checkNoTenantIsTaken(outcomes []epochOutcome, callErr error) error {
 	return callErr
 }
 
-// recreateAbandonedIndex lets this node claim the tenant of last from its own former stream, if a deletion of the
-// bucket has interrupted that stream's failover. It fails unless the store has lost more than the manifest.
+// recreateAbandonedIndex lets this node claim the tenant of last from its own former stream, if the loss of the manifest has
+// interrupted that stream's failover. It fails unless the store has lost that stream's index too, or the witness equals last.
 func (n *node) recreateAbandonedIndex(ctx context.Context, request epochOutcomeRequest, last *catalog.Versioned) error {
 	abandoned := n.binding.lastAbandoned.Load()
 	if abandoned == nil || abandoned.id != request.Stream {
@@ -79,14 +79,19 @@ func (n *node) recreateAbandonedIndex(ctx context.Context, request epochOutcomeR
 	if _, err := stream.ReadIndex(ctx, n.store, abandoned.id); stream.IsIndexLost(err) {
 		abandoned.wasLost.Store(true)
 	}
-	if !abandoned.wasLost.Load() {
-		return fmt.Errorf("that version names stream %s, which has failed over", abandoned.id)
+	isIndexLost := abandoned.wasLost.Load()
+	if !isIndexLost {
+		if isLatest, err := catalog.IsWitnessOf(ctx, n.store, last); err != nil {
+			return err
+		} else if !isLatest {
+			return fmt.Errorf("that version names stream %s, which has failed over, and is not that of the witness", abandoned.id)
+		}
 	}
 	if err := catalog.CheckOwnershipNotRolledBack(ctx, n.store, last.Manifest); err != nil {
 		return err
 	}
 	// A successor may have failed over in turn, so even a node without tenants must answer.
-	if err := checkNoTenantIsTaken(cluster.CallOtherNodes(ctx, n.router, epochOutcomeMethod, request)); err != nil {
+	if err := checkNoTenantIsTaken(cluster.CallOtherNodes(ctx, n.router, epochOutcomeMethod, request)); err != nil || !isIndexLost {
 		return err
 	}
 	n.router.ReportStoreLoss()

@@ -153,7 +153,7 @@ func (b *storeBinding) checkTenantCopy(ctx context.Context, store objectstore.St
 		return err
 	}
 	if err := catalog.CheckVersionBounds(ctx, store, current); failure.IsDamage(err) {
-		return b.newRehearsalError("an object in " + catalog.GetBoundPrefix(id))
+		return b.newRehearsalError("an object in " + catalog.GetBoundPrefix(id) + ", or " + catalog.GetFallbackBoundKey(id))
 	} else if err != nil {
 		return err
 	}

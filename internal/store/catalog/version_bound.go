@@ -8,10 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -19,7 +21,10 @@ import (
 // A version bound is a version that a manifest has reached. The key of a settings bound derives from the
 // settings that a change has replaced, so every manifest before that change leads to it without a listing. An earlier
 // release writes none, so the load bound has the version at the last load. A new pin raises that too.
-// A missing or damaged bound proves nothing.
+// The fallback bound replaces one that cannot be written. A missing or damaged bound proves nothing.
+
+// boundStallTimeout is how long the bounds of a change may fail before the fallback bound is written.
+const boundStallTimeout = 2 * time.Second
 
 var boundFormat = chain.Format{Name: "version bound", Magic: "BBVB", Version: 1}
 
@@ -28,6 +33,14 @@ var boundFormat = chain.Format{Name: "version bound", Magic: "BBVB", Version: 1}
 func GetBoundPrefix(id chain.TenantID) string { return "manifest-bounds/" + id.String() + "/" }
 
 func getLoadBoundKey(id chain.TenantID) string { return GetBoundPrefix(id) + "loaded" }
+
+// GetFallbackBoundKey returns the key of the fallback bound of id. It has the prefix of the witness, which a claim needs anyway.
+func GetFallbackBoundKey(id chain.TenantID) string { return WitnessKey(id) + ".bound" }
+
+// DescribeBounds names the keys of all version bounds of id, for an operator who accepts a rollback.
+func DescribeBounds(id chain.TenantID) string {
+	return fmt.Sprintf("the objects in %s and any %s", GetBoundPrefix(id), GetFallbackBoundKey(id))
+}
 
 // getSettingsBoundKey returns the key of the version that has replaced the revocations, retention or deletion of m.
 func getSettingsBoundKey(m *manifest.Manifest) string {
@@ -84,7 +97,21 @@ func raiseBound(ctx context.Context, store objectstore.Store, key string, commit
 	return failure.Errorf(failure.Unavailable, "%d writes of %s were torn or preempted", maxWitnessAttempts, key)
 }
 
-// storeSettingsBound precedes the write of the witness of committed.
+// storeChangeBounds precedes the write of the witness of committed. No node can load or claim
+// the tenant before that, so an unwritable bound is replaced by the fallback bound.
+func storeChangeBounds(ctx context.Context, store objectstore.Store, committed *Versioned) error {
+	boundCtx, cancel := progress.WithStallTimeout(ctx, boundStallTimeout)
+	defer cancel()
+	err := storeSettingsBound(boundCtx, store, committed)
+	if err == nil {
+		err = storePinBound(boundCtx, store, committed)
+	}
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	return raiseBound(ctx, store, GetFallbackBoundKey(committed.Manifest.Tenant), committed.GetVersion())
+}
+
 func storeSettingsBound(ctx context.Context, store objectstore.Store, committed *Versioned) error {
 	key := committed.witness.settingsBoundKey
 	if key == "" || committed.Manifest.IsExpired() || key == getSettingsBoundKey(committed.Manifest) {
@@ -105,7 +132,6 @@ func hasNewPin(previous, next *manifest.Manifest) bool {
 	})
 }
 
-// storePinBound precedes the write of the witness of committed.
 func storePinBound(ctx context.Context, store objectstore.Store, committed *Versioned) error {
 	if !committed.witness.lacksPin {
 		return nil
@@ -135,14 +161,16 @@ func CheckDeletionIsLatest(ctx context.Context, store objectstore.Store, current
 	return CheckVersionBounds(ctx, store, current)
 }
 
-// checkWithLoadBound runs check, and meanwhile compares version with the load bound of id.
+// checkWithLoadBound runs check, and meanwhile compares version with the load and fallback bounds of id.
 func checkWithLoadBound(ctx context.Context, store objectstore.Store, id chain.TenantID, version manifest.Version, check func() error) error {
-	waitForBound := parallel.Start(func() (struct{}, error) {
-		return struct{}{}, checkBound(ctx, store, id, getLoadBoundKey(id), version)
-	})
+	startCheck := func(key string) func() (struct{}, error) {
+		return parallel.Start(func() (struct{}, error) { return struct{}{}, checkBound(ctx, store, id, key, version) })
+	}
+	waitForLoadBound, waitForFallbackBound := startCheck(getLoadBoundKey(id)), startCheck(GetFallbackBoundKey(id))
 	err := check()
-	_, boundErr := waitForBound()
-	return cmp.Or(err, boundErr)
+	_, loadErr := waitForLoadBound()
+	_, fallbackErr := waitForFallbackBound()
+	return cmp.Or(err, loadErr, fallbackErr)
 }
 
 // checkBound returns damage if the bound at key exceeds both version and that of the stored manifest of id.
@@ -157,7 +185,7 @@ func checkBound(ctx context.Context, store objectstore.Store, id chain.TenantID,
 	}
 	if err := stored.CheckNotBefore(bound); err != nil {
 		return fmt.Errorf("%w, as %s shows; put the newest version of both copies back, "+
-			"or accept this one: delete the objects in %s", err, key, GetBoundPrefix(id))
+			"or accept this one: delete %s", err, key, DescribeBounds(id))
 	}
 	return nil
 }

@@ -70,6 +70,12 @@ func readWitness(ctx context.Context, store objectstore.Store, id chain.TenantID
 	return witness{}, fmt.Errorf("read %s: %w", WitnessKey(id), err)
 }
 
+// IsWitnessOf reports whether the stored witness equals known, so that no later change of that manifest was acknowledged.
+func IsWitnessOf(ctx context.Context, store objectstore.Store, known *Versioned) (bool, error) {
+	stored, err := readWitness(ctx, store, known.Manifest.Tenant)
+	return err == nil && stored.compareWith(known).isCurrent, err
+}
+
 // compareWith takes a fence for a lost manifest, and not for a rolled-back one.
 func (w witness) compareWith(current *Versioned) witnessState {
 	state := witnessState{etag: w.etag}
@@ -201,10 +207,7 @@ func storeWitness(ctx context.Context, store objectstore.Store, committed *Versi
 		if err := storeOwnershipMarker(ctx, store, committed); err != nil {
 			return nil, err
 		}
-		if err := storeSettingsBound(ctx, store, committed); err != nil {
-			return nil, err
-		}
-		if err := storePinBound(ctx, store, committed); err != nil {
+		if err := storeChangeBounds(ctx, store, committed); err != nil {
 			return nil, err
 		}
 		// The condition keeps a delayed request from replacing a later witness.

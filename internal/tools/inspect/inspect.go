@@ -68,6 +68,7 @@ var formats = []format{
 	{"tenants/*/manifest-archives/*", "archive", false, decodeWith(manifest.DecodeArchive)},
 	{"streams/*/*/packs/*", "pack", false, decodePack},
 	{"tenants/*/manifest.[01]", "manifest", true, decodeWith(manifest.Decode)},
+	{"change-witnesses/*.bound", "version_bound", false, decodeWith(catalog.DecodeVersionBound)},
 	{"change-witnesses/*", "manifest_witness", false, decodeWitness},
 	{"ownerships/*/*", "ownership_marker", false, decodeWitness},
 	{"manifest-bounds/*/*", "version_bound", false, decodeWith(catalog.DecodeVersionBound)},
