@@ -6,6 +6,6 @@
 
 **Cause.** A fork confirms an ancestor's damage, and so informs its forks, only if its latest point needs that ancestor.
 
-**Fix.** It forwards the report to each fork whose txid precedes its snapshots, and the sender waits for those calls. Its own points before the snapshot stay listed until its verification or the copy of its base meets the damage.
+**Fix.** It forwards the report to each fork whose txid precedes its snapshots, and the sender waits for those calls. Its own points before the snapshot stayed listed, which is [s213](s213-fork-with-a-later-snapshot-lists-damaged-points.md).
 
 **Test.** `TestForkWithALaterSnapshotForwardsTheDamageReportOfItsSource` in `test/lifecycle`.

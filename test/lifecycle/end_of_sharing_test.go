@@ -106,6 +106,14 @@ func TestForkWithALostBaseFailsItsSnapshotAndIsNotHydratedAfterAMove(t *testing.
 
 // checkDamageReachesGrandchild damages a source after changeChild has run on the fork between it and a shared fork.
 func checkDamageReachesGrandchild(t *testing.T, changeChild func(f *fixture, child adminapi.ForkResult)) {
+	runWithDamagedGrandparent(t, changeChild, func(f *fixture, _, grandchild adminapi.ForkResult) {
+		require.False(f.t, f.readForkStatus(grandchild).Protected)
+	})
+}
+
+func runWithDamagedGrandparent(
+	t *testing.T, changeChild func(*fixture, adminapi.ForkResult), check func(f *fixture, child, grandchild adminapi.ForkResult),
+) {
 	settings := newSettingsWithoutVerification()
 	settings.GCGrace, settings.BackgroundBandwidth = 5*time.Second, 50_000 // The source's scrub outlasts the assertions.
 	runWithSettings(t, settings, func(f *fixture) {
@@ -126,7 +134,7 @@ func checkDamageReachesGrandchild(t *testing.T, changeChild func(f *fixture, chi
 		f.requireCode(failure.ObjectMissing, err)
 		f.refuseUploads("/snapshots/", "/segments/")
 		time.Sleep(10 * time.Second)
-		require.False(f.t, f.readForkStatus(grandchild).Protected)
+		check(f, child, grandchild)
 	})
 }
 
@@ -142,11 +150,30 @@ func TestExpiredForkForwardsTheDamageReportOfItsSource(t *testing.T) {
 }
 
 func TestForkWithALaterSnapshotForwardsTheDamageReportOfItsSource(t *testing.T) {
-	checkDamageReachesGrandchild(t, func(f *fixture, child adminapi.ForkResult) {
-		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, child.Name, "CREATE TABLE later(value)"))
-		f.refuseUploads("/snapshots/" + child.Generation)
-		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, child.Name))
-		time.Sleep(10 * time.Minute) // The copy of the base has then read the source, and meets no damage.
+	checkDamageReachesGrandchild(t, (*fixture).createSnapshotAfterPendingBase)
+}
+
+func (f *fixture) createSnapshotAfterPendingBase(child adminapi.ForkResult) {
+	f.requireSuccess(f.admin.ExecuteSQL(f.ctx, child.Name, "CREATE TABLE later(value)"))
+	f.refuseUploads("/snapshots/" + child.Generation)
+	f.requireSuccess(f.admin.SnapshotTenant(f.ctx, child.Name))
+	time.Sleep(10 * time.Minute) // The copy of the base has then read the source, and meets no damage.
+}
+
+func TestForkWithALaterSnapshotOmitsThePointsThatNeedItsDamagedSource(t *testing.T) {
+	runWithDamagedGrandparent(t, (*fixture).createSnapshotAfterPendingBase, func(f *fixture, child, _ adminapi.ForkResult) {
+		for _, restorable := range f.readForkStatus(child).Restorable {
+			require.Greater(f.t, restorable.FromTxid, child.CommitTxid)
+		}
+
+		f.refuseUploads(f.id.KeyPrefix()+"segments/", f.id.KeyPrefix()+"snapshots/") // The source stays damaged.
+		require.Eventually(f.t, func() bool {
+			status := f.readForkStatus(child)
+			return status.Protected && status.SnapshotPendingSince == nil
+		}, time.Hour, 10*time.Second)
+		require.Equal(f.t, child.CommitTxid, f.readForkStatus(child).Restorable[0].FromTxid)
+		require.NoError(f.t, f.restoreForkTxid(child, child.CommitTxid))
+		f.requireSuccess(f.admin.SyncTenant(f.ctx, child.Name))
 	})
 }
 

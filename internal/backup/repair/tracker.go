@@ -290,7 +290,15 @@ func omitKeys(keys, omitted []string) []string {
 	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return slices.Contains(omitted, key) })
 }
 
-// isProtectedByAncestors reports whether m is a fork whose latest point needs the objects of its ancestors.
+// isProtectedByAncestors reports whether m is a fork that lists a point which needs the objects of its ancestors.
+// After a repair, it lists none before its first snapshot.
 func isProtectedByAncestors(m *manifest.Manifest) bool {
-	return m.Protection() == manifest.Protected && len(m.ListAncestors(math.MaxInt64)) > 0
+	if m.Protection() != manifest.Protected || !m.DependsOnSource() {
+		return false
+	}
+	txid := max(m.Generations[0].Base.Txid, m.Horizon.Txid)
+	if m.IsBaseUnderRepair() {
+		txid = math.MaxInt64
+	}
+	return len(m.ListAncestors(txid)) > 0
 }
