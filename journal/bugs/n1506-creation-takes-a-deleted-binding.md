@@ -12,4 +12,8 @@ For each node that gives no answer, a creation also reads the published stream i
 
 Still open for a tenant that its silent owner has received since its last pack, until the log is sealed. An attempt refused creations until that seal. It closed the case, but one silent node then stopped all creations, without limit if its log has no quorum, and `TestTenantOfASilentOwnerKeepsItsNameIfOnlyNamesAreDeleted` failed. That trades an ordinary fault for one beyond the limit of C5, so it was undone.
 
+Two other fixes were rejected unbuilt. Acknowledging a creation or move only once a pack lists it would fail both whenever packs are refused. Otherwise only the tenant's manifest has its name, and only a listing finds that: it may be stale, and each creation would read all manifests while a node is silent.
+
+A slow store does not disable the guard, because the [timeout of its reads](n2292-failing-object-blocks-creations.md) grows with the store's mean latency. With 2.5, 3.5 and 6 s added to every request, each of ten creations was refused.
+
 **Test.** The tests that end in `KeepsItsNameIfOnlyNamesAreDeleted`, in `test/lifecycle`. That of an unpublished tenant is expected to fail.
