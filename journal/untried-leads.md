@@ -20,8 +20,7 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Forks | A refused fork has no pin. Once, a verification within its minute of retention logged that as damage. |
 | Emptied bucket | After a crash too, a fork was refused because a node "does not answer", in 3 of 4 runs before s190. n1815's fix may rebuild an old state once the successor is removed. |
 | Bucket move | `hasOnlyReplacedDisks` takes a node that is not ready for one that never served. One attempt did not show it. A continuous mirror might copy a handshake's challenge to a node with an empty disk. |
-| Manifests | If only a manifest is lost while its owner fails over, the former owner does not rewrite it from memory (C7). Nobody has checked that a manifest which a move rewrites keeps later revocations and settings. |
-| Manifests | After a rollback over a compaction, health advises `accept-loss`, which then lists commits as lost whose segments exist. A claimer of an earlier release ignores version bounds. |
+| Manifests | A claimer of an earlier release ignores version bounds. |
 | Store | Objects in `attempts/`, `ownerships/` and `change-witnesses/` are never deleted, and an owner token created 900 of the first kind in 11 s. |
 | Console | By the code, a delayed first request can run after its repetition was refused. |
 | Clocks | A slew of over 10% during a store outage still passes for a step (n2332). |
