@@ -119,9 +119,11 @@ func (c *call) getImportFormat() adminapi.ImportFormat {
 	return importFormats[mediaType]
 }
 
-func (c *call) prefersAsync() bool {
+func (c *call) prefersAsync() bool { return c.hasPreference("respond-async") }
+
+func (c *call) hasPreference(name string) bool {
 	for preference := range strings.SplitSeq(strings.Join(c.request.Header.Values("Prefer"), ","), ",") {
-		if strings.EqualFold(strings.TrimSpace(preference), "respond-async") {
+		if strings.EqualFold(strings.TrimSpace(preference), name) {
 			return true
 		}
 	}

@@ -96,6 +96,9 @@ func (h *Handler) startAttempt(c *call, digest attempt.Digest, claim *attemptCla
 	if claim.operation, err = h.backend.ClaimAttempt(ctx, digest, proposed); err != nil {
 		return newUnknownAttemptError(err)
 	}
+	if claim.operation.Error != nil {
+		return claim.operation.Error
+	}
 	claim.isWon = claim.operation.ID == proposed.ID
 	return nil
 }
@@ -112,15 +115,26 @@ func (h *Handler) resolveRefusedAttempt(serve func(*call) error) func(*call) err
 		}
 		ctx, cancel := context.WithTimeout(c.getContext(), attemptRecordTimeout)
 		defer cancel()
-		switch operation, err := h.backend.ReadAttempt(ctx, digest); {
-		case err == nil:
+		switch operation, err := h.findOrRefuseAttempt(ctx, c, digest, refusal); {
+		case err == nil && operation.Error == nil:
 			return c.writeAccepted(operation)
-		case failure.CodeOf(err) == failure.ObjectMissing:
+		case err == nil || failure.CodeOf(err) == failure.ObjectMissing:
 			return refusal
 		default:
 			return newUnknownAttemptError(refusal)
 		}
 	}
+}
+
+// findOrRefuseAttempt returns the record of digest. If there is none and the client will not repeat the refused call,
+// it stores one whose Error is refusal, so that a delayed request of the attempt cannot run afterwards.
+func (h *Handler) findOrRefuseAttempt(ctx context.Context, c *call, digest attempt.Digest, refusal error) (adminapi.Operation, error) {
+	if !c.hasPreference("final-refusal") {
+		return h.backend.ReadAttempt(ctx, digest)
+	}
+	return h.backend.ClaimAttempt(ctx, digest, adminapi.Operation{
+		Kind: c.endpoint.name, Tenant: c.tenantName, State: adminapi.OperationFailed, Error: failure.From(refusal),
+	})
 }
 
 // convertAttemptRefusal is resolveRefusedAttempt for a refusal before the body is read, without which no record is found.

@@ -30,13 +30,13 @@ export function hasErrorCode(error, ...codes) {
  */
 export async function callApi(path, { method, query, body, signal } = {}) {
   let response, result;
-  // The browser may send a POST twice. The id lets the node recognize that.
+  // The browser may send a POST twice. The id lets the node recognize that, and final-refusal keeps a delayed copy from running after a refusal.
   const attemptId = crypto.getRandomValues(new Uint32Array(4)).join("-");
   try {
     response = await fetch(`api/${path}${query ? `?${new URLSearchParams(query)}` : ""}`, {
       method,
       body: JSON.stringify(body),
-      headers: method === "POST" ? { "Content-Type": "application/json", Prefer: `respond-async, attempt=${attemptId}` } : {},
+      headers: method === "POST" ? { "Content-Type": "application/json", Prefer: `respond-async, attempt=${attemptId}, final-refusal` } : {},
       signal: AbortSignal.any([AbortSignal.timeout(requestTimeout), ...(signal ? [signal] : [])]),
     });
     result = await response.json();
