@@ -22,7 +22,6 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Bucket move | `hasOnlyReplacedDisks` takes a node that is not ready for one that never served. One attempt did not show it. A continuous mirror might copy a handshake's challenge to a node with an empty disk. |
 | Manifests | A claimer of an earlier release ignores version bounds. |
 | Store | Objects in `attempts/`, `ownerships/` and `change-witnesses/` are never deleted, and an owner token created 900 of the first kind in 11 s. |
-| Console | By the code, a delayed first request can run after its repetition was refused. |
 | Clocks | A slew of over 10% during a store outage still passes for a step (n2332). |
 | Overload | Small commits and in-place restores meet the log's limit only at their start. An opening that waits for its owner's share may hold a slot of the node for 10 s. |
 | Overload | With 1,024 descriptors, 40 polled forks got their source's write refused, and a move into a full share left the fork unavailable (n2010). By the code, yielded uploads count as failures of a snapshot's view. |
