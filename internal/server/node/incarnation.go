@@ -208,7 +208,7 @@ func (n *node) shutDown(ctx context.Context, current *incarnation) error {
 	defer cancel()
 	n.timeRecorder.FlushRanges(ctx)
 	if _, err := n.replication.Recover(ctx, current.writer.ID(), false); err != nil {
-		return fmt.Errorf("the tail of the log stays on this node and its replicas until it can be published: %w", err)
+		return newUnpublishedLogError(err)
 	}
 	n.saveSealedBinding(ctx, current.writer)
 	slog.Info("node has published its log and stopped")

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/log/stream"
 )
@@ -22,9 +23,18 @@ func (n *node) sealRemainingLog(ctx context.Context) error {
 		err = n.sealEarlierEpoch(ctx, chain.StreamID{Node: n.config.NodeID, Number: position.Number}, position.Epoch)
 	}
 	if err != nil {
-		return fmt.Errorf("the tail of the log stays on this node and its replicas until it can be published: %w", err)
+		return newUnpublishedLogError(err)
 	}
 	return nil
+}
+
+// newUnpublishedLogError explains a stop whose seal failed with cause. In a store outage, sealTimeout may end before the store's own timeout.
+func newUnpublishedLogError(cause error) error {
+	err := fmt.Errorf("the tail of the log stays on this node and its replicas until it can be published: %w", cause)
+	if failure.CodeOf(cause) == failure.Internal && errors.Is(cause, context.DeadlineExceeded) {
+		return failure.Errorf(failure.Unavailable, "%w", err)
+	}
+	return err
 }
 
 func (n *node) sealEarlierEpoch(ctx context.Context, id chain.StreamID, epoch uint64) error {
