@@ -3,7 +3,6 @@ package objectstore
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,8 +23,6 @@ const (
 	minFailedProbeCount = conclusiveScore / 2
 	// probeTimeoutFactor times the duration of a control round is the timeout of its probe.
 	probeTimeoutFactor = 4
-	// noProbe is the receivedByteCount of a control round without an open body.
-	noProbe = -1
 )
 
 // readRequest identifies a read. Ranges are separate, because a store may fail only some of an object.
@@ -38,58 +35,53 @@ type readRequest struct {
 // readDiagnosis decides for one call whether its failures belong to the object or to the store.
 // After a failure it runs a control round: the same method on an absent key next to the failing
 // one, which throttling of the prefix would also hit, and on an object that was readable recently,
-// which an outage of the store's data path would also hit. See journal/unreadable-objects.md.
+// which an outage of the store's data path would also hit. For a GET it then probes the first missing
+// byte, which a link that limits the size or rate of responses lets pass. See journal/unreadable-objects.md.
 type readDiagnosis struct {
 	client  *Client
 	request readRequest
-	// failureCount and bodyStallCount are used only by the call's goroutine.
+	// read is nil for a HEAD.
+	read *resumableRead
+	// failureCount, bodyStallCount and stallOffset are used only by the call's goroutine.
 	failureCount   int
 	bodyStallCount int
+	stallOffset    int64
 	isRoundRunning atomic.Bool
-	// openBodyCount is the number of attempts that are receiving the object. A stall alone is then no evidence against
-	// the object: a limit on bandwidth causes it too, and the one-byte reads of a control round pass that limit.
-	openBodyCount atomic.Int32
-	// failedProbeCount is the number of consecutive failures of probeNextByte.
-	failedProbeCount atomic.Int32
 
-	mutex      sync.Mutex
-	passCount  int
-	maxScore   int
-	advancedAt time.Time
+	mutex sync.Mutex
+	// passCount is the number of control rounds that have counted against the object since a probe last passed.
+	passCount        int
+	maxScore         int
+	minResponseLimit int
+	advancedAt       time.Time
 }
 
-// bodyStartKey is the context key of a func() to call when a response with a success status begins.
-type bodyStartKey struct{}
-
-// trackAttempt returns the context of one attempt, whose response counts in openBodyCount until end.
-func (d *readDiagnosis) trackAttempt(ctx context.Context) (_ context.Context, end func()) {
-	var bodyCount int32
-	return context.WithValue(ctx, bodyStartKey{}, func() {
-		bodyCount++
-		d.openBodyCount.Add(1)
-	}), func() { d.openBodyCount.Add(-bodyCount) }
-}
+// hasOpenBody reports whether an attempt is receiving the object. A limit on bandwidth may then be the cause of a stall.
+func (d *readDiagnosis) hasOpenBody() bool { return d.read != nil && d.read.openBodyCount.Load() > 0 }
 
 // recordFailure starts a control round in rounds if one is due. The call goes on meanwhile.
-func (d *readDiagnosis) recordFailure(ctx context.Context, rounds *sync.WaitGroup, receivedByteCount int64) {
-	if d.openBodyCount.Load() > 0 {
+func (d *readDiagnosis) recordFailure(ctx context.Context, rounds *sync.WaitGroup) {
+	hasOpenBody := d.hasOpenBody()
+	if hasOpenBody {
 		d.recordBodyStall()
-	} else {
-		receivedByteCount = noProbe
 	}
 	d.failureCount++
 	if d.failureCount >= minDiagnosedFailureCount && d.isRoundRunning.CompareAndSwap(false, true) {
 		rounds.Go(func() {
 			defer d.isRoundRunning.Store(false)
-			if d.waitForToken(ctx) {
-				d.runControlRound(ctx, receivedByteCount)
+			// A probe that times out is another failure, and has taken as long as the next stall would.
+			for d.waitForToken(ctx) && d.runControlRound(ctx, hasOpenBody) == roundProbeTimedOut {
+				hasOpenBody = d.hasOpenBody()
 			}
 		})
 	}
 }
 
-// recordBodyStall gives a stalled body as much time as the control rounds of a verdict would.
+// recordBodyStall gives each pause of a body as much time as the control rounds of a verdict would.
 func (d *readDiagnosis) recordBodyStall() {
+	if offset := d.read.getMissingOffset(); offset > d.stallOffset {
+		d.stallOffset, d.bodyStallCount = offset, 0
+	}
 	if d.bodyStallCount++; d.bodyStallCount <= minDiagnosedFailureCount+conclusiveScore {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
@@ -109,18 +101,27 @@ func (d *readDiagnosis) waitForToken(ctx context.Context) bool {
 
 // tryControlRound is runControlRound if the budget has a token now.
 func (d *readDiagnosis) tryControlRound(ctx context.Context) bool {
-	return d.client.retryBudget.takeTokens(classControl, 0, false) && d.runControlRound(ctx, noProbe)
+	return d.client.retryBudget.takeTokens(classControl, 0, false) && d.runControlRound(ctx, d.hasOpenBody()) != roundFailed
 }
 
-// runControlRound reports whether the store answered both control requests. The caller has taken a token.
-func (d *readDiagnosis) runControlRound(ctx context.Context, receivedByteCount int64) bool {
+type roundResult int
+
+const (
+	// roundFailed means that the store did not answer both control requests.
+	roundFailed roundResult = iota
+	roundPassed
+	roundProbeTimedOut
+)
+
+// runControlRound needs a token, which the caller has taken.
+func (d *readDiagnosis) runControlRound(ctx context.Context, hasOpenBody bool) roundResult {
 	client, target := d.client, d.client.selectEndpoint(d.client.BucketKey(d.request.key))
 	controlKey, hasControlKey := client.findControlKey(ctx, d.request.key)
 	if !hasControlKey {
-		return false
+		return roundFailed
 	}
 	startedAt := time.Now()
-	err := client.sendControlRequest(ctx, target, d.request.method, formatAdjacentKey(d.request.key), 0)
+	err := client.sendControlRequest(ctx, target, d.request.method, formatAdjacentKey(d.request.key))
 	if err == nil || errors.Is(err, ErrNotFound) {
 		err = client.readControlKey(ctx, d.request.method, controlKey)
 	}
@@ -128,39 +129,61 @@ func (d *readDiagnosis) runControlRound(ctx context.Context, receivedByteCount i
 		if ctx.Err() == nil && !errors.Is(err, ErrNotFound) {
 			client.evidence.recordRound(d.request, false)
 		}
-		return false
+		return roundFailed
 	}
-	// The success repays the tokens of the failed attempt, and shows that there is no outage.
-	target.recordSuccess(classRead, time.Since(startedAt) <= 2*readHedgeAfter)
-	if receivedByteCount != noProbe && d.probeNextByte(ctx, target, receivedByteCount, time.Since(startedAt)) {
-		return true
+	// The success shows that there is no outage, and repays the tokens of the failed attempt.
+	// It does not pay for the hedges of an open body, which would overload a slow link.
+	duration := time.Since(startedAt)
+	target.recordSuccess(classRead, !hasOpenBody && duration <= 2*readHedgeAfter)
+	if d.read == nil {
+		d.recordEvidence()
+		return roundPassed
 	}
-	score := client.evidence.recordRound(d.request, true)
+	return d.probeNextByte(ctx, target, hasOpenBody, max(urgentStallAfter, probeTimeoutFactor*duration))
+}
+
+// probeNextByte reads the first byte that no attempt has received. Only a failure of that read counts against the object.
+func (d *readDiagnosis) probeNextByte(ctx context.Context, target *endpoint, hasOpenBody bool, timeout time.Duration) roundResult {
+	probeCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	switch err := d.client.sendByteRequest(probeCtx, target, d.request.key, d.read.getMissingOffset()); {
+	case ctx.Err() != nil:
+	case err == nil:
+		d.recordPassedProbe(hasOpenBody)
+	case probeCtx.Err() != nil:
+		d.recordEvidence()
+		return roundProbeTimedOut
+	case mayBeCausedByObject(err):
+		d.recordEvidence()
+	}
+	return roundPassed
+}
+
+func (d *readDiagnosis) recordEvidence() {
+	score := d.client.evidence.recordRound(d.request, true)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.passCount++; score > d.maxScore {
 		d.maxScore, d.advancedAt = score, time.Now()
 	}
-	return true
 }
 
-// probeNextByte reads the first byte that an open body has not delivered, which a limit on bandwidth lets pass.
-// It reports false if that read fails for a cause that may be the object.
-func (d *readDiagnosis) probeNextByte(ctx context.Context, target *endpoint, receivedByteCount int64, roundDuration time.Duration) bool {
-	probeCtx, cancel := context.WithTimeout(ctx, max(urgentStallAfter, probeTimeoutFactor*roundDuration))
-	defer cancel()
-	var rangeOffset int64
-	_, _ = fmt.Sscanf(d.request.byteRange, "bytes=%d-", &rangeOffset) // Fails only for a read of the whole object.
-	err := d.client.sendControlRequest(probeCtx, target, d.request.method, d.request.key, rangeOffset+receivedByteCount)
-	if err == nil || ctx.Err() != nil || probeCtx.Err() == nil && !mayBeCausedByObject(err) {
-		d.failedProbeCount.Store(0)
-		return true
+// recordPassedProbe makes the attempts request less at once, unless a response is only slow.
+// The link may fail large responses, or the store each range that includes a later, damaged byte.
+func (d *readDiagnosis) recordPassedProbe(hasOpenBody bool) {
+	d.client.evidence.recordRound(d.request, false)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.passCount = 0
+	if hasOpenBody {
+		return
 	}
-	d.failedProbeCount.Add(1)
-	return false
+	if limit := d.read.lowerResponseLimit(); d.minResponseLimit == 0 || limit < d.minResponseLimit {
+		d.minResponseLimit, d.advancedAt = limit, time.Now()
+	}
 }
 
-// getAdvancedAt returns when the evidence last grew beyond its earlier maximum, or recordBodyStall extended the call.
+// getAdvancedAt returns when the evidence or the response limit last passed its earlier extreme, or recordBodyStall extended the call.
 func (d *readDiagnosis) getAdvancedAt() time.Time {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -170,7 +193,7 @@ func (d *readDiagnosis) getAdvancedAt() time.Time {
 func (d *readDiagnosis) isUnreadable() bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	mayBeThrottled := d.openBodyCount.Load() > 0 && d.failedProbeCount.Load() < minFailedProbeCount
+	mayBeThrottled := d.hasOpenBody() && d.passCount < minFailedProbeCount
 	return !mayBeThrottled && d.passCount >= minFreshPassCount && d.client.evidence.isConclusive(d.request)
 }
 
@@ -199,7 +222,7 @@ func (c *Client) findControlKey(ctx context.Context, failingKey string) (key str
 }
 
 func (c *Client) readControlKey(ctx context.Context, method, key string) error {
-	err := c.sendControlRequest(ctx, c.selectEndpoint(c.BucketKey(key)), method, key, 0)
+	err := c.sendControlRequest(ctx, c.selectEndpoint(c.BucketKey(key)), method, key)
 	if errors.Is(err, ErrNotFound) {
 		c.controlKeys.removeKey(key)
 	} else if err != nil && ctx.Err() == nil {
@@ -208,17 +231,17 @@ func (c *Client) readControlKey(ctx context.Context, method, key string) error {
 	return err
 }
 
-// sendControlRequest makes one attempt to read the metadata of key, or its byte at offset.
-func (c *Client) sendControlRequest(ctx context.Context, target *endpoint, method, key string, offset int64) (err error) {
+// sendControlRequest makes one attempt to read the metadata or the first byte of key.
+func (c *Client) sendControlRequest(ctx context.Context, target *endpoint, method, key string) error {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
-	c.counters.byMethod[method].requests.Add(1)
 	if method == MethodHead {
-		_, err = c.sendHead(ctx, target, key)
-	} else {
-		_, err = c.sendGet(ctx, target, key, new(formatByteRange(offset, 1)))
+		c.counters.byMethod[method].requests.Add(1)
+		_, err := c.sendHead(ctx, target, key)
+		return translateError(method, err)
 	}
-	if err = translateError(method, err); errors.Is(err, ErrInvalidRange) {
+	err := c.sendByteRequest(ctx, target, key, 0)
+	if errors.Is(err, ErrInvalidRange) {
 		return nil // The object is empty.
 	}
 	return err

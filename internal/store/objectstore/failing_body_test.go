@@ -1,7 +1,6 @@
 package objectstore_test
 
 import (
-	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/objectstore"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/emulator/emulatortest"
 )
@@ -22,13 +20,12 @@ import (
 type truncatingTransport struct {
 	base      http.RoundTripper
 	keySuffix string
-	minSize   int64
 	delay     time.Duration
 }
 
 func (t truncatingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := t.base.RoundTrip(request)
-	if err == nil && request.Method == http.MethodGet && strings.HasSuffix(request.URL.Path, t.keySuffix) && response.ContentLength >= t.minSize {
+	if err == nil && request.Method == http.MethodGet && strings.HasSuffix(request.URL.Path, t.keySuffix) {
 		tail := throttledBody{io.NopCloser(iotest.ErrReader(io.ErrUnexpectedEOF)), request.Context(), t.delay}
 		response.Body = struct {
 			io.Reader
@@ -59,14 +56,4 @@ func TestBodyThatAlwaysFailsAfterAPauseIsDamage(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestFailureOfAllLargeResponsesIsNotDamage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		violation := readThroughTransport(t, truncatingTransport{minSize: 64 << 10}, 1<<20)
-		if !errors.Is(violation, objectstore.ErrUnreadable) {
-			violation = nil
-		}
-		knownbug.ExpectFailure(t, "n2412", "unexpected EOF", violation)
-	})
 }

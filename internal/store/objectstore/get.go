@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
-	"strings"
-	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -17,17 +14,12 @@ import (
 )
 
 // executeRead is executeCall for a read of one object, which may turn out to be unreadable.
-func executeRead[T any](
-	ctx context.Context, client *Client, request readRequest, send func(context.Context, *endpoint) (T, error),
-) (T, error) {
+func executeRead[T any](ctx context.Context, diagnosis *readDiagnosis, send func(context.Context, *endpoint) (T, error)) (T, error) {
+	client, request := diagnosis.client, diagnosis.request
 	target := client.selectEndpoint(client.BucketKey(request.key))
 	options := target.newReadOptions(request.method, request.key).applyUrgency(ctx)
-	options.diagnosis = &readDiagnosis{client: client, request: request}
-	value, err := executeCall(ctx, target, options, func(ctx context.Context) (T, error) {
-		ctx, endAttempt := options.diagnosis.trackAttempt(ctx)
-		defer endAttempt()
-		return send(ctx, target)
-	})
+	options.diagnosis = diagnosis
+	value, err := executeCall(ctx, target, options, func(ctx context.Context) (T, error) { return send(ctx, target) })
 	if isDefiniteResult(err) {
 		client.evidence.clearRequest(request)
 	}
@@ -39,24 +31,19 @@ func executeRead[T any](
 
 // Get implements Store.
 func (c *Client) Get(ctx context.Context, key string) (Object, error) {
-	request := readRequest{method: MethodGet, key: key}
-	return executeRead(ctx, c, request, func(ctx context.Context, target *endpoint) (Object, error) {
-		return c.sendGet(ctx, target, key, nil)
-	})
+	read := &resumableRead{client: c, key: key, version: objectVersion{size: -1}}
+	return executeRead(ctx, &readDiagnosis{client: c, request: readRequest{method: MethodGet, key: key}, read: read}, read.sendAttempt)
 }
 
-// sendGet reads the whole object if byteRange is nil.
-func (c *Client) sendGet(ctx context.Context, target *endpoint, key string, byteRange *string) (Object, error) {
-	output, err := target.api.GetObject(ctx, c.buildGetInput(key, byteRange))
-	if err != nil {
-		return Object{}, err
+// sendByteRequest makes one attempt to read the byte of key at offset.
+func (c *Client) sendByteRequest(ctx context.Context, target *endpoint, key string, offset int64) error {
+	c.counters.byMethod[MethodGet].requests.Add(1)
+	output, err := target.api.GetObject(ctx, c.buildGetInput(key, new(formatByteRange(offset, 1))))
+	if err == nil {
+		defer output.Body.Close()
+		_, err = readWholeBody(output)
 	}
-	defer output.Body.Close()
-	data, err := readWholeBody(output)
-	if err != nil {
-		return Object{}, err
-	}
-	return Object{Data: data, ETag: aws.ToString(output.ETag)}, nil
+	return translateError(MethodGet, err)
 }
 
 func (c *Client) buildGetInput(key string, byteRange *string) *s3.GetObjectInput {
@@ -71,12 +58,19 @@ func readWholeBody(output *s3.GetObjectOutput) ([]byte, error) {
 	if output.ContentLength == nil {
 		return io.ReadAll(http.MaxBytesReader(nil, output.Body, MaxObjectSize))
 	}
-	if *output.ContentLength > MaxObjectSize {
-		return nil, failure.Errorf(failure.TooLarge, "size is %d bytes, the limit is %d", *output.ContentLength, MaxObjectSize)
+	if err := checkObjectSize(*output.ContentLength); err != nil {
+		return nil, err
 	}
 	data := make([]byte, *output.ContentLength)
 	_, err := io.ReadFull(output.Body, data)
 	return data, err
+}
+
+func checkObjectSize(size int64) error {
+	if size > MaxObjectSize {
+		return failure.Errorf(failure.TooLarge, "size is %d bytes, the limit is %d", size, MaxObjectSize)
+	}
+	return nil
 }
 
 // ReadRange implements Store.
@@ -89,64 +83,10 @@ func (c *Client) ReadRange(ctx context.Context, key string, offset int64, buffer
 		return err
 	}
 	defer rangeReads.Release(1)
-	var isBufferOwned atomic.Bool
 	request := readRequest{method: MethodGet, key: key, byteRange: formatByteRange(offset, len(buffer))}
-	data, err := executeRead(ctx, c, request, func(ctx context.Context, target *endpoint) ([]byte, error) {
-		output, err := target.api.GetObject(ctx, c.buildGetInput(key, &request.byteRange))
-		if err != nil {
-			return nil, err
-		}
-		defer output.Body.Close()
-		// One attempt owns buffer until it fails; a concurrent one needs its own.
-		if isBufferOwned.Swap(true) {
-			private := make([]byte, len(buffer))
-			return private, c.completeRange(ctx, target, key, output, offset, private)
-		}
-		err = c.completeRange(ctx, target, key, output, offset, buffer)
-		isBufferOwned.Store(err == nil)
-		return buffer, err
-	})
-	if err == nil && &data[0] != &buffer[0] {
-		copy(buffer, data)
-	}
+	read := &resumableRead{client: c, key: key, isRange: true, offset: offset, data: buffer}
+	_, err := executeRead(ctx, &readDiagnosis{client: c, request: request, read: read}, read.sendAttempt)
 	return err
-}
-
-// completeRange fills destination from output, and requests the rest if the store answers with part of the range.
-func (c *Client) completeRange(
-	ctx context.Context, target *endpoint, key string, output *s3.GetObjectOutput, offset int64, destination []byte,
-) error {
-	count, err := readRangeBody(output, offset, destination)
-	for err == nil && count < len(destination) {
-		offset, destination = offset+int64(count), destination[count:]
-		target.counters.byMethod[MethodGet].requests.Add(1)
-		output, err = target.api.GetObject(ctx, c.buildGetInput(key, aws.String(formatByteRange(offset, len(destination)))))
-		if err == nil {
-			count, err = readRangeBody(output, offset, destination)
-			_ = output.Body.Close()
-		}
-	}
-	return err
-}
-
-// readRangeBody returns the number of bytes in the response. Only the object's size proves that it is too short.
-func readRangeBody(output *s3.GetObjectOutput, offset int64, destination []byte) (int, error) {
-	contentRange := aws.ToString(output.ContentRange)
-	_, sizeText, _ := strings.Cut(contentRange, "/")
-	size, err := strconv.ParseInt(sizeText, 10, 64)
-	if contentRange == "" && output.ContentLength != nil { // The response is the whole object.
-		size, err = *output.ContentLength, nil
-	}
-	if err == nil && size < offset+int64(len(destination)) {
-		return 0, ErrInvalidRange
-	}
-	if !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", offset)) {
-		return 0, fmt.Errorf("%w: Content-Range is %q for offset %d", ErrUnsupportedStore, contentRange, offset)
-	}
-	if length := aws.ToInt64(output.ContentLength); length > 0 && length < int64(len(destination)) {
-		destination = destination[:length]
-	}
-	return io.ReadFull(output.Body, destination)
 }
 
 // checkOffset handles the ranges that a Range header cannot express.
@@ -160,8 +100,8 @@ func (c *Client) checkOffset(ctx context.Context, key string, offset int64) erro
 
 // Head implements Store.
 func (c *Client) Head(ctx context.Context, key string) (ObjectInfo, error) {
-	request := readRequest{method: MethodHead, key: key}
-	return executeRead(ctx, c, request, func(ctx context.Context, target *endpoint) (ObjectInfo, error) {
+	diagnosis := &readDiagnosis{client: c, request: readRequest{method: MethodHead, key: key}}
+	return executeRead(ctx, diagnosis, func(ctx context.Context, target *endpoint) (ObjectInfo, error) {
 		return c.sendHead(ctx, target, key)
 	})
 }

@@ -25,6 +25,10 @@ const (
 	maxLiveAttemptCount = 4
 	// maxHedgedResponseSize is the largest response that is requested again while it is arriving.
 	maxHedgedResponseSize = 256 << 10
+	// A larger body that has resumed after a pause may pause pauseAllowanceFactor times as long, up to maxPauseAllowance,
+	// before the delays of a hedge and of the timeout begin. Transfers that share a slow link pause regularly.
+	pauseAllowanceFactor = 2
+	maxPauseAllowance    = time.Minute
 )
 
 var errStalled = errors.New("the store does not respond")
@@ -53,6 +57,9 @@ type attempt struct {
 	activeAfter  atomic.Int64 // Nanoseconds from startedAt to the latest progress.
 	byteCount    atomic.Int64
 	responseSize atomic.Int64
+	// bulkActiveAfter is activeAfter for a body above maxHedgedResponseSize, and longestPause its largest increase.
+	bulkActiveAfter atomic.Int64
+	longestPause    atomic.Int64
 	// isLate is set once a hedge of this attempt is due. Only the call's goroutine uses it.
 	isLate bool
 	// hasToken is set if the retry budget has paid for the attempt.
@@ -62,6 +69,19 @@ type attempt struct {
 func (a *attempt) recordProgress(byteCount int) {
 	a.activeAfter.Store(int64(time.Since(a.startedAt)))
 	a.byteCount.Add(int64(byteCount))
+}
+
+func (a *attempt) recordBulkProgress() {
+	elapsed := max(1, int64(time.Since(a.startedAt))) // Zero means that there was none.
+	if previous := a.bulkActiveAfter.Swap(elapsed); previous > 0 {
+		a.longestPause.Store(max(a.longestPause.Load(), elapsed-previous))
+	}
+}
+
+// supersedesHedge reports whether the bulk transfer of a has resumed from a stall since hedge started, and hedge has not overtaken it.
+func (a *attempt) supersedesHedge(hedge *attempt) bool {
+	resumedAt := a.startedAt.Add(time.Duration(a.bulkActiveAfter.Load()))
+	return time.Duration(a.longestPause.Load()) >= bulkStallAfter && resumedAt.After(hedge.startedAt) && a.byteCount.Load() >= hedge.byteCount.Load()
 }
 
 type attemptResult[T any] struct {
@@ -91,6 +111,8 @@ type call[T any] struct {
 	// progressedAt is when an attempt last transferred more than all earlier ones, maxByteCount.
 	progressedAt time.Time
 	maxByteCount int64
+	// pauseEndsAt is the end of the allowance for a pause of the attempt that reached maxByteCount.
+	pauseEndsAt time.Time
 }
 
 // executeCall runs send, concurrently if it is slow, until one attempt has a definite
@@ -170,7 +192,7 @@ func (c *call[T]) recordResult(ctx context.Context, result *attemptResult[T]) bo
 	case c.diagnosis == nil || !mayBeCausedByObject(result.err):
 		return !isRetryable(result.err)
 	case isRetryable(result.err):
-		c.diagnosis.recordFailure(ctx, &c.running, c.maxByteCount)
+		c.diagnosis.recordFailure(ctx, &c.running)
 		return false
 	default:
 		// A refusal is final unless it concerns only this object, as after the loss of its encryption key.
@@ -209,8 +231,12 @@ func (c *call[T]) newTimeoutError() error {
 // scheduleAttempt starts an attempt if one is due, and returns when to check again.
 func (c *call[T]) scheduleAttempt(ctx context.Context) (time.Duration, error) {
 	c.collectProgress()
+	c.cancelSupersededHedges()
+	if delay := time.Until(c.pauseEndsAt); delay > 0 && c.retryAt.IsZero() {
+		return min(delay, c.stallAfter), nil
+	}
 	isStalled := time.Since(c.activeAt) >= c.stallAfter
-	if time.Since(c.progressedAt) >= c.endpoint.progressTimeout {
+	if min(time.Since(c.progressedAt), time.Since(c.pauseEndsAt)) >= c.endpoint.progressTimeout {
 		if isStalled || len(c.live) == 0 {
 			return 0, c.newTimeoutError()
 		}
@@ -239,7 +265,7 @@ func (c *call[T]) scheduleAttempt(ctx context.Context) (time.Duration, error) {
 	if isStalled && len(c.live) > 0 {
 		c.endpoint.recordFailure(c.class, errStalled)
 		if c.diagnosis != nil && time.Since(c.startedAt) >= minDiagnosedStallTime {
-			c.diagnosis.recordFailure(ctx, &c.running, c.maxByteCount)
+			c.diagnosis.recordFailure(ctx, &c.running)
 		}
 	}
 	c.startAttempt(ctx, true)
@@ -285,9 +311,19 @@ func (c *call[T]) collectProgress() {
 		}
 		if byteCount > c.maxByteCount {
 			c.maxByteCount, c.progressedAt = byteCount, activeAt
+			c.pauseEndsAt = activeAt.Add(min(pauseAllowanceFactor*time.Duration(live.longestPause.Load()), maxPauseAllowance))
 		}
 		if live.responseSize.Load() > maxHedgedResponseSize {
 			c.hedgeAfter, c.stallAfter = 0, max(c.stallAfter, bulkStallAfter)
+		}
+	}
+}
+
+// cancelSupersededHedges frees the bandwidth that duplicates of a slow transfer would take from it.
+func (c *call[T]) cancelSupersededHedges() {
+	for index := len(c.live) - 1; index > 0; index-- {
+		if slices.ContainsFunc(c.live[:index], func(earlier *attempt) bool { return earlier.supersedesHedge(c.live[index]) }) {
+			c.removeAttempt(index)
 		}
 	}
 }

@@ -11,11 +11,13 @@ import (
 	"os"
 	"strconv"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"golang.org/x/sys/unix"
 
 	"bilberry.dev/bilberry/internal/base/progress"
 )
@@ -23,8 +25,20 @@ import (
 // maxIdleConnections per endpoint exceeds the parallelism of a restore, so connections are reused.
 const maxIdleConnections = 256
 
+// maxUnsentByteCount bounds what an upload can write to its socket ahead of the link. It does not limit the bytes in flight.
+const maxUnsentByteCount = 128 << 10
+
+// limitUnsentBytes makes the progress of an upload visible. A socket would accept megabytes at once,
+// and the time that a slow link takes for them would count as a stall.
+func limitUnsentBytes(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentByteCount) // A sandbox may lack it.
+	})
+}
+
 func newHTTPClient() *awshttp.BuildableClient {
-	return awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
+	client := awshttp.NewBuildableClient().WithDialerOptions(func(dialer *net.Dialer) { dialer.Control = limitUnsentBytes })
+	return client.WithTransportOptions(func(transport *http.Transport) {
 		transport.MaxIdleConns = 0
 		transport.MaxIdleConnsPerHost = maxIdleConnections
 		transport.DisableCompression = true
@@ -107,6 +121,13 @@ func selectHTTPClient(client aws.HTTPClient, options Options) aws.HTTPClient {
 
 type attemptContextKey struct{}
 
+// setAttemptByteCount counts the bytes that earlier attempts have received for the attempt of ctx, which continues after them.
+func setAttemptByteCount(ctx context.Context, byteCount int) {
+	if current, ok := ctx.Value(attemptContextKey{}).(*attempt); ok {
+		current.byteCount.Store(int64(byteCount))
+	}
+}
+
 // progressClient reports the body bytes of each request and response to its attempt.
 type progressClient struct{ base aws.HTTPClient }
 
@@ -118,7 +139,7 @@ func (c progressClient) Do(request *http.Request) (*http.Response, error) {
 	if request.ContentLength > 0 {
 		// The SDK closes the original body after Do, which ends all reads of the caller's buffer.
 		request = request.WithContext(request.Context())
-		request.Body = progressReader{request.Body, current, &current.counters.bytesSent, request}
+		request.Body = progressReader{request.Body, current, &current.counters.bytesSent, request, request.ContentLength}
 	}
 	response, err := c.base.Do(request)
 	if err != nil {
@@ -126,10 +147,10 @@ func (c progressClient) Do(request *http.Request) (*http.Response, error) {
 	}
 	current.responseSize.Store(response.ContentLength)
 	current.recordProgress(0)
-	if onBodyStart, ok := request.Context().Value(bodyStartKey{}).(func()); ok && response.StatusCode < http.StatusMultipleChoices {
-		onBodyStart()
+	if response.ContentLength > maxHedgedResponseSize {
+		current.recordBulkProgress()
 	}
-	response.Body = progressReader{response.Body, current, &current.counters.bytesReceived, request}
+	response.Body = progressReader{response.Body, current, &current.counters.bytesReceived, request, response.ContentLength}
 	return response, nil
 }
 
@@ -138,6 +159,7 @@ type progressReader struct {
 	attempt   *attempt
 	byteTotal *atomic.Int64
 	request   *http.Request
+	bodySize  int64
 }
 
 // transferUnitBytes of a body are reported to progress.RecordTransfer at once.
@@ -153,6 +175,9 @@ func (r progressReader) Read(buffer []byte) (int, error) {
 	if byteCount > 0 {
 		r.byteTotal.Add(int64(byteCount))
 		r.attempt.recordProgress(byteCount)
+		if r.bodySize > maxHedgedResponseSize {
+			r.attempt.recordBulkProgress()
+		}
 		if total := r.attempt.byteCount.Load(); total%transferUnitBytes < int64(byteCount) {
 			progress.RecordTransfer(r.request.Context(), getTransferID(r.request), total-total%transferUnitBytes)
 		}
