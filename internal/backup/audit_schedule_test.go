@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func TestAuditThatWasDueDuringDowntimeFollowsTheStart(t *testing.T) {
@@ -18,12 +16,6 @@ func TestAuditThatWasDueDuringDowntimeFollowsTheStart(t *testing.T) {
 		d, period := n.createDatabase(), n.service.schedule.Audit
 		n.writeSegments(d, 1, 2)
 		advanceTo := func(dueTime chain.Time) { advanceClock(time.Duration(dueTime - chain.Now())) }
-		checkAudited := func() error {
-			if d.tenant.resources.Counters.DamagedObjects.Load() == 0 {
-				return errors.New("the missing snapshot is not found")
-			}
-			return nil
-		}
 		// The next restore verification is then a day away.
 		advanceTo(scheduler.FindNextRun(d.id, n.service.schedule.Sample, chain.Now()).Add(time.Minute))
 		n.damageKeys(n.listKeys("/snapshots/"), memstore.DamageDelete)
@@ -31,8 +23,6 @@ func TestAuditThatWasDueDuringDowntimeFollowsTheStart(t *testing.T) {
 		advanceTo(scheduler.FindNextRun(d.id, period, chain.Now()).Add(time.Minute))
 		n.restartWithTombstones()
 		advanceClock(period / 2)
-		knownbug.ExpectFailure(t, "n2153", "is not found", checkAudited())
-		advanceClock(period)
-		require.NoError(t, checkAudited())
+		require.NotZero(t, d.tenant.resources.Counters.DamagedObjects.Load(), "the missing snapshot is not found")
 	})
 }

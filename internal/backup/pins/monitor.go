@@ -51,7 +51,8 @@ type Monitor struct {
 
 // FindAuditTime is the due time of AuditHeldObjects.
 func (m *Monitor) FindAuditTime(current *manifest.Manifest, lastRun chain.Time) chain.Time {
-	return scheduler.ScheduleIf(len(current.Pins) > 0, scheduler.FindNextRun(current.Tenant, m.AuditPeriod, lastRun))
+	dueTime := scheduler.FindNextRunOrRepeat(current.Tenant, m.AuditPeriod, current.CreatedAt, m.Tenant.AdoptedAt, lastRun)
+	return scheduler.ScheduleIf(len(current.Pins) > 0, dueTime)
 }
 
 // AuditHeldObjects checks that every held object exists. It also repeats

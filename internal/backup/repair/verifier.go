@@ -74,7 +74,7 @@ type Verifier struct {
 // FindAuditTime is the due time of RunAudit.
 func (v *Verifier) FindAuditTime(m *manifest.Manifest, lastRun chain.Time) chain.Time {
 	spacing := min(auditSpacingFactor*time.Duration(v.lastAuditDuration.Load()), v.Schedule.Sample/minAuditsPerSample)
-	return max(scheduler.FindNextRun(m.Tenant, v.Schedule.Audit, lastRun), lastRun.Add(spacing))
+	return max(scheduler.FindNextRunOrRepeat(m.Tenant, v.Schedule.Audit, m.CreatedAt, v.Tenant.AdoptedAt, lastRun), lastRun.Add(spacing))
 }
 
 // RunAudit checks that every referenced object exists. It writes nothing unless one is damaged.

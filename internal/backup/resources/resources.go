@@ -52,6 +52,8 @@ type Tenant struct {
 	Name string
 	// Directory is the tenant's local directory.
 	Directory string
+	// AdoptedAt is when this node took over the tenant's backup.
+	AdoptedAt chain.Time
 }
 
 // NewLogger returns a logger that names the tenant. It is not kept, because most tenants are idle.

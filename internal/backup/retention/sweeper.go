@@ -29,8 +29,8 @@ type Sweeper struct {
 }
 
 // FindSweepTime is the due time of SweepOrphans.
-func (s *Sweeper) FindSweepTime(_ *manifest.Manifest, lastRun chain.Time) chain.Time {
-	return scheduler.FindNextRun(s.Tenant.ID, s.Period, lastRun)
+func (s *Sweeper) FindSweepTime(m *manifest.Manifest, lastRun chain.Time) chain.Time {
+	return scheduler.FindNextRunOrRepeat(s.Tenant.ID, s.Period, m.CreatedAt, s.Tenant.AdoptedAt, lastRun)
 }
 
 // SweepOrphans adds abandoned uploads to the garbage list. Its commit also fences earlier incarnations,

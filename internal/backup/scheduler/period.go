@@ -44,3 +44,14 @@ func FindNextRun(tenant chain.TenantID, period time.Duration, previous chain.Tim
 	elapsed := (time.Duration(previous) - ComputePhase(tenant, period)) % period
 	return previous.Add(period - (elapsed+period)%period)
 }
+
+// FindNextRunOrRepeat is FindNextRun for a job whose runs no record shows, of a tenant that was adopted at adoptedAt.
+// The run before that may have been skipped or interrupted, so it is repeated as long after adoptedAt as it was due before,
+// unless a regular run comes first. The repeats of all tenants thus have the rate of their regular runs, and no burst.
+func FindNextRunOrRepeat(tenant chain.TenantID, period time.Duration, createdAt, adoptedAt, previous chain.Time) chain.Time {
+	firstRun := FindNextRun(tenant, period, adoptedAt)
+	uncertainRun := firstRun.Add(-period)
+	repeatTime := adoptedAt.Add(max(MinPeriod, time.Duration(adoptedAt-uncertainRun)))
+	isRepeatPending := uncertainRun > createdAt && previous < repeatTime && repeatTime < firstRun
+	return min(FindNextRun(tenant, period, previous), ScheduleIf(isRepeatPending, repeatTime))
+}
