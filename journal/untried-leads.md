@@ -25,7 +25,8 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Clocks | A slew of over 10% during a store outage still passes for a step (n2332). |
 | Overload | Small commits and in-place restores meet the log's limit only at their start. An opening that waits for its owner's share may hold a slot of the node for 10 s. |
 | Overload | With 1,024 descriptors, 40 polled forks got their source's write refused, and a move into a full share left the fork unavailable (n2010). By the code, yielded uploads count as failures of a snapshot's view. |
-| Slow store | Behind a throttling proxy, two snapshots sent twice their size without finishing in 350 s. Hedging may be the cause. After n2411's fix, s180's three throttled restores all gave `unavailable`, in one run; two had succeeded before. |
+| Slow store | On a slow link, hedges that keep pace double a transfer, and an in-place restore of 64 MB reads its chunks twice. By the code, a proxy that removes `Content-Length` and cuts bodies at a fixed size by closing the connection still makes objects count as corrupt. |
+| Listings | By the code, a listing still marks a rolled-back undeletion if the newest manifest returns between its two reads of it (n2414). |
 | Streams | By the code, `COMMIT` runs after a `ROLLBACK TO` that no node read, or after a later one to an inner savepoint (n2451). The tested ORMs send neither sequence. |
 | Tests | `runAfterPut` also triggers on a refused PUT, so its other tests may fail like s192. |
 | Import | The check of rowids in triggers reads tokens, and may miss other forms of query (n2101). |
