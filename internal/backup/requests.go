@@ -99,6 +99,9 @@ func (t *Tenant) CompleteUndoSnapshots(ctx context.Context) error {
 // Snapshot starts a generation and returns once its snapshot is committed.
 func (t *Tenant) Snapshot(ctx context.Context) error {
 	return t.runExplicit(ctx, t.locks.snapshot, func(ctx context.Context) error {
+		if err := t.snapshotter.CheckHydrationSpace(ctx); err != nil {
+			return err
+		}
 		generationID, err := t.snapshotter.CommitGeneration(ctx, manifest.ReasonSnapshot, nil)
 		if err != nil {
 			return err

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
 func TestReadersOfDifferentImagesLeaveDiskSpaceForWrites(t *testing.T) {
@@ -18,6 +18,6 @@ func TestReadersOfDifferentImagesLeaveDiskSpaceForWrites(t *testing.T) {
 			_, err = f.admin.ExecuteSQL(f.ctx, name, "UPDATE counters SET counter = counter + 1")
 			time.Sleep(100 * time.Millisecond)
 		}
-		knownbug.ExpectFailure(f.t, "n2392", "resource limit reached: disk", err)
+		require.NoError(f.t, err)
 	})
 }

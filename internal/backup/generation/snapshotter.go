@@ -68,6 +68,8 @@ type Snapshotter struct {
 	// ReportAncestorDamage passes on the damage that keeps a fork from copying its base.
 	ReportAncestorDamage func(key string)
 
+	baseCopy baseCopyState
+
 	mutex sync.Mutex
 	// failedIDs lists the generations whose commit has failed, but may still take effect.
 	failedIDs []string
@@ -184,14 +186,14 @@ func (s *Snapshotter) FindSnapshotTime(m *manifest.Manifest, _ chain.Time) chain
 	return scheduler.ScheduleIf(slices.ContainsFunc(m.Generations, manifest.Generation.IsPending), scheduler.Immediately)
 }
 
-// CompleteNextSnapshot is CompleteSnapshot for a repair's generation, or else for the oldest pending one.
+// CompleteNextSnapshot is CompleteSnapshot for a repair's generation, or else for the next pending one.
 func (s *Snapshotter) CompleteNextSnapshot(ctx context.Context) error {
 	m := s.Committer.Manifest()
 	if repair := m.RepairGeneration(); repair != nil {
 		return s.CompleteSnapshot(ctx, repair.ID)
 	}
-	if index := slices.IndexFunc(m.Generations, manifest.Generation.IsPending); index >= 0 {
-		return s.CompleteSnapshot(ctx, m.Generations[index].ID)
+	if next := s.findNextPending(m); next != nil {
+		return s.CompleteSnapshot(ctx, next.ID)
 	}
 	return nil
 }
@@ -216,7 +218,7 @@ func (s *Snapshotter) RequireSnapshot(ctx context.Context, generationID string) 
 	var marks []manifest.Damage
 	if generation.IsForkBase(s.Tenant.ID) {
 		// A fork needs exactly this base to become independent of its source.
-		uploaded, err := s.uploadFromBackup(ctx, s.Chain.NewReader(), generation.Base, generationID)
+		uploaded, err := s.copyForkBase(ctx, generation)
 		if err == nil {
 			return s.commitSnapshot(ctx, generationID, uploaded)
 		}

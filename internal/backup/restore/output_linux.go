@@ -25,7 +25,7 @@ func fillFile(files vfs.FS, file vfs.File, size int64, produce func(writeFunc) e
 		return produce(writeBuffered)
 	}
 	// Direct writes are concurrent only within allocated blocks. They are correct without them.
-	if err := file.Allocate(vfs.ExtendSize, 0, size); isSpaceError(err) {
+	if err := file.Allocate(vfs.ExtendSize, 0, size); IsSpaceError(err) {
 		return err
 	}
 	direct, err := files.OpenFile(file.Name(), os.O_WRONLY|unix.O_DIRECT)

@@ -56,8 +56,8 @@ func (e *execution) runPass(ctx context.Context, chunks [][]byte, write writeFun
 
 var errSpillRefused = errors.New("the disk has no space for the spill file")
 
-// isSpaceError reports whether err is a full disk or a refused reservation.
-func isSpaceError(err error) bool {
+// IsSpaceError reports whether err is a full disk or a refused reservation.
+func IsSpaceError(err error) bool {
 	return errors.Is(err, resource.ErrExhausted) || errors.Is(err, syscall.ENOSPC)
 }
 
@@ -67,7 +67,7 @@ func (e *execution) addPatch(rangeIndex int, pagePatch chain.PagePatch) error {
 		return nil
 	}
 	err := e.patches.Add(rangeIndex, pagePatch)
-	if isSpaceError(err) {
+	if IsSpaceError(err) {
 		return errSpillRefused
 	}
 	return err

@@ -84,6 +84,15 @@ func TestScratchFileIsReservedUntilItIsClosed(t *testing.T) {
 	assert.Zero(t, pool.GetUsage().Reserved)
 }
 
+func TestRefusedAllocationTakesNoSpace(t *testing.T) {
+	pool, disk := NewPool(Disk, 32<<20), memfs.NewDisk(0)
+	file, err := vfs.CreateUnlinkedFile(ScratchFS{FS: disk.NewProcess(nil), Pool: pool, Owner: "backup"}, "/", "output-")
+	require.NoError(t, err)
+	require.ErrorIs(t, file.Allocate(vfs.ExtendSize, 0, 40<<20), ErrExhausted)
+	assert.Zero(t, pool.GetUsage().Reserved)
+	assert.Zero(t, disk.UsedBytes())
+}
+
 func TestLargeOwnersLeaveRoomForAnUnreservedLogFile(t *testing.T) {
 	free := int64(2048)
 	pool := newDiskPool(&free, 512)

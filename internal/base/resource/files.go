@@ -40,6 +40,13 @@ func (s *FS) OpenFile(path string, flag int) (vfs.File, error) {
 	return &reservingFile{File: file, files: s}, nil
 }
 
+func (s *FS) reserveMissing(missingBytes int64) error {
+	if missingBytes <= 0 {
+		return nil
+	}
+	return s.GrowWithPriority(s.priority, missingBytes+fileGrowthStep)
+}
+
 type reservingFile struct {
 	vfs.File
 	files *FS
@@ -56,10 +63,8 @@ func (f *reservingFile) extendTo(end int64, write func() error) error {
 	files.claimedBytes += growth
 	missingBytes := files.claimedBytes - files.GetAmount()
 	files.mutex.Unlock()
-	if missingBytes > 0 {
-		if err := files.GrowWithPriority(files.priority, missingBytes+fileGrowthStep); err != nil {
-			return err
-		}
+	if err := files.reserveMissing(missingBytes); err != nil {
+		return err
 	}
 	defer files.AddWritten(growth)
 	return write()
@@ -85,7 +90,15 @@ func (f *reservingFile) WriteAt(data []byte, offset int64) (count int, err error
 	return count, err
 }
 
+// Allocate reserves the whole range first, so that one that cannot fit takes no space from other owners.
 func (f *reservingFile) Allocate(mode vfs.AllocateMode, offset, length int64) error {
+	files := f.files
+	files.mutex.Lock()
+	missingBytes := files.claimedBytes + max(0, offset+length-files.ends[f.Name()]) - files.GetAmount()
+	files.mutex.Unlock()
+	if err := files.reserveMissing(missingBytes); err != nil {
+		return err
+	}
 	for start, end := offset, offset+length; start < end; start += allocationStep {
 		size := min(allocationStep, end-start)
 		if err := f.extendTo(start+size, func() error { return f.File.Allocate(mode, start, size) }); err != nil {

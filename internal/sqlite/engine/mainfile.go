@@ -60,7 +60,7 @@ func newMainFile(database *Database, files *fileSystem) mainFile {
 // pinView opens a view of the latest state, unless one is open, and returns its txid.
 func (f *mainFile) pinView() chain.Txid {
 	if f.view == nil {
-		f.view = f.database.store.BeginRead()
+		f.view = f.database.store.BeginEvictableRead()
 		position := f.view.Position()
 		f.txid, f.pageCount = position.Txid, position.PageCount
 	}

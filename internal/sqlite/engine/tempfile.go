@@ -126,6 +126,9 @@ func (s *fileSystem) reserveTempSpace(addedBytes int64) error {
 	}
 	s.tempSpace.Record(s.reservedBytes, s.diskBytes)
 	if err := s.tempSpace.ResizeWithPriority(priority, neededBytes); err != nil {
+		if main.transaction != nil {
+			main.database.store.RecordSpaceRefusal()
+		}
 		return newError(CodeFull, "a temporary file cannot grow: %s", err.Error())
 	}
 	s.reservedBytes = neededBytes

@@ -47,7 +47,7 @@ func (s *Store) withCheckpointLock(ctx context.Context, action func(context.Cont
 // runCheckpoint needs checkpointLock.
 func (s *Store) runCheckpoint(ctx context.Context) error {
 	defer s.resetCheckpointSpace()
-	if err := s.sharedUndo.shrinkFile(s.pageSize); err != nil {
+	if err := s.reclaimUndoSpace(); err != nil {
 		slog.Warn("shrinking the shared undo file failed", "path", s.directory.path, "error", err)
 	}
 	// A journal that the header may name must be applied before it is replaced.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/resource"
 )
 
 // checkpointScheduler is the state of automatic checkpoints, guarded by Store.mutex.
@@ -18,6 +19,8 @@ type checkpointScheduler struct {
 	// allowedBytes is the dirty memory below which writers continue although a limit is reached.
 	// It is zero until a writer waits for the current attempt.
 	allowedBytes int64
+	// wasSpaceRefused makes a checkpoint due even without a commit, because it reclaims the space of undo images.
+	wasSpaceRefused bool
 }
 
 // A checkpoint frees its memory only at its end, which on a slow disk is beyond the timeout of a statement.
@@ -35,8 +38,11 @@ func (s *Store) recordCheckpointProgress(writtenBytes int) {
 }
 
 func (s *Store) isCheckpointDueLocked() bool {
-	if s.fatalErr != nil || errors.Is(s.scheduler.lastErr, ErrDamaged) || s.position.Txid == s.checkpointed.Txid {
+	if s.fatalErr != nil || errors.Is(s.scheduler.lastErr, ErrDamaged) {
 		return false
+	}
+	if s.scheduler.wasSpaceRefused || s.position.Txid == s.checkpointed.Txid {
+		return s.scheduler.wasSpaceRefused
 	}
 	return s.scheduler.isRequested || len(s.spilledCommits) > 0 ||
 		s.dirtyBytes.Load() >= s.limits.checkpointBytes ||
@@ -81,6 +87,9 @@ func (s *Store) recordCheckpointResult(err error, isCancelled bool) {
 	hasFailed := err != nil && !isCancelled
 	if err == nil || hasFailed {
 		s.scheduler.lastErr = err
+	}
+	if errors.Is(err, resource.ErrExhausted) {
+		s.recordSpaceRefusalLocked()
 	}
 	if hasFailed || s.journaled != nil {
 		s.scheduler.isRequested = true

@@ -5,12 +5,18 @@ import (
 	"slices"
 )
 
-// shrinkFile moves the images to the first slots and truncates the file, if at least half of its slots are free.
-// The caller holds checkpointLock. After an error every image is still readable.
-func (f *sharedUndoFile) shrinkFile(pageSize int) (err error) {
+func (f *sharedUndoFile) countImages() int64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return int64(f.slotCount) - int64(len(f.freeSlots))
+}
+
+// shrinkFile moves the images to the first slots and truncates the file, if at least half of its slots are free,
+// or any and isUrgent is set. The caller holds checkpointLock. After an error every image is still readable.
+func (f *sharedUndoFile) shrinkFile(pageSize int, isUrgent bool) (err error) {
 	f.mutex.Lock()
 	usedCount := f.slotCount - uint32(len(f.freeSlots))
-	if f.file == nil || usedCount > f.slotCount/2 {
+	if f.file == nil || len(f.freeSlots) == 0 || (usedCount > f.slotCount/2 && !isUrgent) {
 		f.mutex.Unlock()
 		return nil
 	}

@@ -92,6 +92,7 @@ func (t *Transaction) reserveSpace(addedCount int, pageCount uint32) error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.requestCheckpointLocked() // It releases the space of the earlier transactions.
+		s.recordSpaceRefusalLocked()
 		return err
 	}
 	space.writerBytes, space.writerPriority = reservedBytes, priority

@@ -15,8 +15,9 @@ import (
 // safe for concurrent use. An open View delays nothing, but costs disk space
 // for the pages that checkpoints overwrite.
 type View struct {
-	state    *viewState
-	isClosed atomic.Bool
+	state       *viewState
+	isEvictable bool
+	isClosed    atomic.Bool
 }
 
 // BeginRead returns a View of the last committed transaction, which may not be durable yet.
@@ -47,7 +48,11 @@ func (v *View) ReadPages(ctx context.Context, firstPage uint32, buffer []byte) e
 
 // Close releases v. It is idempotent and does not remove a snapshot view.
 func (v *View) Close() error {
-	if !v.isClosed.Swap(true) {
+	switch {
+	case v.isClosed.Swap(true):
+	case v.isEvictable:
+		v.state.releaseEvictableReference()
+	default:
 		v.state.releaseReference()
 	}
 	return nil
@@ -60,6 +65,8 @@ type viewState struct {
 
 	// Guarded by Store.mutex. A change of snapshotName also needs checkpointLock.
 	referenceCount int
+	evictableCount int // the part of referenceCount that BeginEvictableRead added
+	isEvicted      bool
 	snapshotName   string // not empty while the state is a stored snapshot view
 
 	// mutex is held for reading throughout each read, so no read of the database
@@ -183,6 +190,9 @@ func (v *viewState) readPrefix(pages block) (count int, isAbsent bool, err error
 }
 
 func (v *viewState) checkReadableLocked() error {
+	if v.isEvicted {
+		return ErrEvicted
+	}
 	if v.referenceCount == 0 {
 		return ErrClosed // View.Close raced with the read, and versions may be gone
 	}

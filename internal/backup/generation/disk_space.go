@@ -1,0 +1,82 @@
+package generation
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/format/manifest"
+)
+
+// This file has the snapshots that wait for disk space, which can last until an operator acts.
+
+// baseCopyState describes the copy of a fork's base. Only the one caller of RequireSnapshot uses it.
+type baseCopyState struct {
+	// wasRefused is set once the copy has lacked disk space.
+	wasRefused bool
+	// checkedRepairID is the last repair generation after which the base has been read without damage.
+	checkedRepairID string
+}
+
+// CheckHydrationSpace returns ErrNoHydrationSpace while the snapshot of an earlier request waits for that space.
+// Another generation would add a view, which keeps its own copy of each page that changes.
+func (s *Snapshotter) CheckHydrationSpace(ctx context.Context) error {
+	current := s.Committer.Manifest().CurrentGeneration()
+	if current.Reason != manifest.ReasonSnapshot || !current.IsPending() {
+		return nil
+	}
+	view, err := s.Database.OpenSnapshotView(ctx, current.ID)
+	if err == nil {
+		return view.Close()
+	}
+	if errors.Is(err, ErrNoHydrationSpace) || ctx.Err() != nil {
+		return err
+	}
+	return nil // The job supersedes a snapshot whose view is lost.
+}
+
+// findNextPending returns the oldest generation with a pending snapshot, or nil. A fork's base
+// that has lacked space comes last, because the upload of a view needs none and releases some.
+func (s *Snapshotter) findNextPending(m *manifest.Manifest) (next *manifest.Generation) {
+	for index, generation := range m.Generations {
+		if generation.IsPending() {
+			if next = &m.Generations[index]; !s.baseCopy.wasRefused || !generation.IsForkBase(s.Tenant.ID) {
+				break
+			}
+		}
+	}
+	return next
+}
+
+// copyForkBase uploads the base of generation from the fork's source. Without the space for that, it
+// reads the base once after each repair, because nothing else lists the loss of the points that need it.
+func (s *Snapshotter) copyForkBase(ctx context.Context, generation *manifest.Generation) (manifest.Snapshot, error) {
+	uploaded, err := s.uploadFromBackup(ctx, s.Chain.NewReader(), generation.Base, generation.ID)
+	if !restore.IsSpaceError(err) {
+		return uploaded, err
+	}
+	s.baseCopy.wasRefused = true
+	for _, later := range slices.Backward(s.Committer.Manifest().Generations) {
+		if later.Reason == manifest.ReasonRepair {
+			return uploaded, cmp.Or(s.checkBaseAfterRepair(ctx, generation.Base.Txid, later.ID), err)
+		}
+	}
+	return uploaded, err
+}
+
+func (s *Snapshotter) checkBaseAfterRepair(ctx context.Context, baseTxid chain.Txid, repairID string) error {
+	if s.baseCopy.checkedRepairID == repairID {
+		return nil
+	}
+	options, err := s.Tenant.BuildRestoreOptions(ctx)
+	if err == nil {
+		_, err = s.Chain.NewReader().Verify(ctx, chain.AtTxid(baseTxid), options)
+	}
+	if err == nil {
+		s.baseCopy.checkedRepairID = repairID
+	}
+	return err
+}
