@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
@@ -64,10 +65,41 @@ func TestLostBaseIsListedWithoutDiskSpaceForItsCopy(t *testing.T) {
 	runWithRefusedBaseCopy(t, func(f *fixture, fork adminapi.ForkResult, chunkKey string) {
 		f.insertRows(1)
 		f.damageObjects(emulator.DamageDelete, chunkKey)
-		result, err := f.admin.VerifyTenant(f.ctx, fork.Name)
+		f.requireSuccess(f.admin.VerifyTenant(f.ctx, fork.Name))
+		result, err := f.admin.VerifyTenant(f.ctx, fork.Name) // This one tries to rebuild the lost snapshot.
 		require.NoError(f.t, err)
 		require.True(f.t, result.Protected)
 		require.NotEmpty(f.t, result.Lost)
 		require.Equal(f.t, fork.Receipt.Txid, result.Lost[0].FromTxid)
 	})
+}
+
+// checkStandbyAfterRefusal has a standby's node refuse a fork's snapshot, which lacks about shortfallBytes.
+func checkStandbyAfterRefusal(t *testing.T, shortfallBytes int64, expectsSameStandby bool) {
+	const databaseBytes = 70e6
+	settings := config.Default()
+	settings.MinFreeDiskBytes, settings.StandbySizeBytes = 4<<20, 1<<20
+	runWithSettings(t, settings, func(f *fixture) {
+		f.createTenant(1)
+		require.NoError(f.t, f.insertBytes(name, 10e6))
+		standby := f.waitForStandby(nil)
+		f.createNeighbor(neighbor, f.owner)
+		f.requireSuccess(f.admin.ExecuteSQL(f.ctx, neighbor, "INSERT INTO items SELECT zeroblob(1e6) FROM generate_series(1, 70)"))
+		f.requireSuccess(f.admin.SnapshotTenant(f.ctx, neighbor))
+		fork := f.createFork(neighbor, "copy", "24h")
+		f.requireSuccess(f.admin.MoveTenant(f.ctx, fork.Name, standby.ID))
+		time.Sleep(2 * time.Minute)
+		standby.Disk.SetCapacity(standby.Disk.UsedBytes() + settings.MinFreeDiskBytes + databaseBytes - shortfallBytes)
+		f.requireCode(failure.BacklogFull, f.requestSnapshotWithTimeout(fork))
+		time.Sleep(2 * time.Minute)
+		require.Equal(f.t, expectsSameStandby, f.readManifest().Standby == standby.ID)
+	})
+}
+
+func TestStandbyStaysBesideAForkThatWouldNotFitWithoutIt(t *testing.T) {
+	checkStandbyAfterRefusal(t, 45e6, true)
+}
+
+func TestStandbyLeavesItsSpaceToAForkThatThenFits(t *testing.T) {
+	checkStandbyAfterRefusal(t, 5e6, false)
 }

@@ -71,12 +71,18 @@ func (s *Snapshotter) checkBaseAfterRepair(ctx context.Context, baseTxid chain.T
 	if s.baseCopy.checkedRepairID == repairID {
 		return nil
 	}
-	options, err := s.Tenant.BuildRestoreOptions(ctx)
-	if err == nil {
-		_, err = s.Chain.NewReader().Verify(ctx, chain.AtTxid(baseTxid), options)
-	}
+	err := s.verifyBase(ctx, s.Chain.NewReader(), baseTxid)
 	if err == nil {
 		s.baseCopy.checkedRepairID = repairID
+	}
+	return err
+}
+
+// verifyBase returns the damage that uploadFromBackup would meet, and needs no space for the database.
+func (s *Snapshotter) verifyBase(ctx context.Context, reader *restore.Reader, baseTxid chain.Txid) error {
+	options, err := s.Tenant.BuildRestoreOptions(ctx)
+	if err == nil {
+		_, err = reader.Verify(ctx, chain.AtTxid(baseTxid), options)
 	}
 	return err
 }

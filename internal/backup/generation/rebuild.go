@@ -1,6 +1,7 @@
 package generation
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -30,7 +31,11 @@ func (s *Snapshotter) RebuildOldestSnapshot(ctx context.Context) error {
 	}
 	// A key is never reused.
 	name := oldest.ID + "-" + newRandomSuffix()
-	uploaded, err := s.uploadFromBackup(ctx, restore.NewReader(s.Tenant.DataStore, &path, nil), oldest.Base, name)
+	reader := restore.NewReader(s.Tenant.DataStore, &path, nil)
+	uploaded, err := s.uploadFromBackup(ctx, reader, oldest.Base, name)
+	if restore.IsSpaceError(err) {
+		err = cmp.Or(s.verifyBase(ctx, reader, oldest.Base.Txid), err)
+	}
 	s.removeScratchPath(s.getProgressPath(name))
 	if code := failure.CodeOf(err); failure.IsDamage(err) || code == failure.PointExpired || code == failure.NotBackedUp {
 		s.Tenant.NewLogger().Warn("the oldest snapshot cannot be rebuilt", "generation", oldest.ID, "error", err)

@@ -3,12 +3,16 @@ package resource
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/failure"
 )
 
 // ErrExhausted is the cause of every refusal.
 var ErrExhausted = errors.New("resource limit reached")
+
+// RefusalWindow is the time for which a refusal counts as recent.
+const RefusalWindow = 10 * time.Minute
 
 // Owner identifies whose share a reservation counts against, such as a tenant.
 type Owner string
@@ -26,6 +30,9 @@ type Pool struct {
 	reserved     int64
 	totals       map[Owner]int64
 	refusedCount uint64
+	// minShortfall is the least that a recent refusal has lacked, and shortfallTime is when that was.
+	minShortfall  int64
+	shortfallTime time.Time
 	// written is the part of reserved that the meter sees. settled is the sum of all decreases of the other part.
 	written, settled int64
 }
@@ -91,6 +98,13 @@ func (p *Pool) GetUsage() Usage {
 	return Usage{Name: p.kind.Name, Capacity: max(0, p.capacity), Reserved: p.reserved, RefusedCount: p.refusedCount}
 }
 
+// GetMinShortfall returns the least additional capacity that a recent refusal needed. It is valid only if there was one.
+func (p *Pool) GetMinShortfall() int64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.minShortfall
+}
+
 // NewReservation returns an empty reservation of owner.
 func (p *Pool) NewReservation(owner Owner) *Reservation {
 	return &Reservation{pool: p, owner: owner}
@@ -117,6 +131,9 @@ func (p *Pool) checkGrowth(growing *Reservation, priority Priority, amount int64
 // recordRefusal returns the error for an owner that has total and may have limit. The caller holds the mutex.
 func (p *Pool) recordRefusal(amount, total, limit int64) error {
 	p.refusedCount++
+	if shortfall := amount - (limit - total); shortfall <= p.minShortfall || time.Since(p.shortfallTime) >= RefusalWindow {
+		p.minShortfall, p.shortfallTime = shortfall, time.Now()
+	}
 	return failure.Errorf(p.kind.Code,
 		"%w: %s: %d more %s are needed, but %d of a share of %d are in use (the node has reserved %d of %d)",
 		ErrExhausted, p.kind.Name, amount, p.kind.Unit, total, limit, p.reserved, max(0, p.capacity))

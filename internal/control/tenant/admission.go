@@ -3,6 +3,7 @@ package tenant
 import (
 	"context"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -28,8 +29,6 @@ const (
 	heavyLogDivisor = 32
 	// A refused tenant's deletions may log 1/deletionLogDivisor of max_log_bytes or of min_free_disk_bytes.
 	deletionLogDivisor = 4
-	// Disk space counts as low for refusalWindow after a refused reservation.
-	refusalWindow = 10 * time.Minute
 )
 
 // spaceSample is one measurement of log and disk space.
@@ -154,7 +153,12 @@ func (a *admission) admitWrite(ctx context.Context, tenantBytes int64) error {
 // isDiskSpaceLow reports whether free space alone gives a utilization of at least
 // reduceThreshold, three quarters of the disk are reserved, or a reservation was refused lately.
 func (a *admission) isDiskSpaceLow() bool {
+	return a.needsDiskSpace(func() int64 { return math.MaxInt64 })
+}
+
+// needsDiskSpace is isDiskSpaceLow, but ignores the refusals that lacked more than the bytes that the caller can free.
+func (a *admission) needsDiskSpace(measureFreeableBytes func() int64) bool {
 	sample := a.latest.Load()
 	return sample.diskFreeBytes <= 3*a.config.MinFreeDiskBytes || sample.disk.Reserved > sample.disk.Capacity/4*3 ||
-		sample.time.Sub(sample.lastRefusal) < refusalWindow
+		(sample.time.Sub(sample.lastRefusal) < resource.RefusalWindow && a.disk.GetMinShortfall() <= measureFreeableBytes())
 }

@@ -45,6 +45,8 @@ type executor struct {
 	arrival atomic.Pointer[arrival]
 	// tenantName is nil until a reconciliation has read the manifest.
 	tenantName atomic.Pointer[string]
+	// standbyBytes is the database size in the last request to follow the tenant.
+	standbyBytes atomic.Int64
 
 	mutex sync.Mutex
 	state lifecycle.State

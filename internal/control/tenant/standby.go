@@ -59,18 +59,29 @@ func (m *Manager) followTenant(ctx context.Context, request followRequest) (resp
 	return response, err
 }
 
-func (h *host) mayKeepStandbys() bool { return !h.isDraining() && !h.admission.isDiskSpaceLow() }
+// mayKeepStandby is true in spite of refused work that would not fit without the standbys either, and may be retried forever.
+func (e *executor) mayKeepStandby() bool {
+	return !e.host.isDraining() && !e.host.admission.needsDiskSpace(func() (totalBytes int64) {
+		for _, other := range e.host.registry.listExecutors() {
+			if other == e || other.getState().Copy == lifecycle.CopyStandby {
+				totalBytes += 2 * other.standbyBytes.Load() // Its journal and undo images take space too.
+			}
+		}
+		return totalBytes
+	})
+}
 
 // isStandbyOf reports whether this node keeps its files as the standby that current names.
 func (e *executor) isStandbyOf(current *manifest.Manifest) bool {
-	return current.Standby == e.host.Config.NodeID && e.local.IsStandby() && e.host.mayKeepStandbys()
+	return current.Standby == e.host.Config.NodeID && e.local.IsStandby() && e.mayKeepStandby()
 }
 
 func (e *executor) checkMayFollow(sizeBytes int64) error {
 	state, usage := e.getState(), e.host.Resources.Disk.GetUsage()
 	isNew := state.Copy != lifecycle.CopyStandby
+	e.standbyBytes.Store(sizeBytes)
 	switch {
-	case !e.host.mayKeepStandbys(), isNew && usage.Reserved+sizeBytes > usage.Capacity/2:
+	case !e.mayKeepStandby(), isNew && usage.Reserved+sizeBytes > usage.Capacity/2:
 		return failure.Errorf(failure.Conflict, "node %s is draining, or has no space for a standby of %d bytes",
 			e.host.Config.NodeID, sizeBytes)
 	case state.Ownership == lifecycle.Incoming, isNew && !e.local.IsAbsent():
