@@ -93,3 +93,22 @@ func TestRefusalOfARunningStatementKeepsTheCounters(t *testing.T) {
 	requireDiskRefusal(t, session, "INSERT INTO items(value) SELECT zeroblob(100000) FROM generate_series(1, 1000)")
 	requireValue(t, session, "SELECT concat_ws(' ', last_insert_rowid(), changes(), total_changes())", "7 1 1")
 }
+
+func TestEvictedReadTransactionEndsItsSession(t *testing.T) {
+	fixture, writer, _ := openOnDisk(t, 1<<30)
+	executeAll(t, writer, "INSERT INTO items(value) SELECT randomblob(100000) FROM generate_series(1, 100)")
+	oldest, evicted := fixture.OpenSession(t), fixture.OpenSession(t)
+	for _, reader := range []*engine.Session{oldest, evicted} {
+		executeAll(t, reader, "BEGIN", "SELECT count(*) FROM sqlite_schema")
+		executeAll(t, writer, "UPDATE items SET value = randomblob(length(value) + 1)")
+		require.NoError(t, fixture.Store.Checkpoint(t.Context()))
+	}
+	fixture.Store.RecordSpaceRefusal()
+	require.NoError(t, fixture.Store.Checkpoint(t.Context()))
+
+	const sql = "SELECT max(length(hex(value))) / 2 FROM items"
+	requireDiskRefusal(t, evicted, sql)
+	requireDiskRefusal(t, evicted, sql) // In autocommit mode this would read another snapshot.
+	requireValue(t, oldest, sql, 100000)
+	requireValue(t, fixture.OpenSession(t), sql, 100002)
+}

@@ -13,7 +13,8 @@ const (
 
 // ErrEvicted reports a read of a View that a checkpoint has ended.
 var ErrEvicted error = failure.Errorf(failure.BacklogFull,
-	"the read transaction was ended, because writes need the disk space of its old page images; begin a new one")
+	"%w: the read was ended, because writes need the disk space of its old page images; repeat it on a new stream",
+	resource.ErrExhausted)
 
 // BeginEvictableRead is BeginRead for a reader that must not take the disk space of the writer.
 // Unless it is the oldest such View, its reads may begin to fail with ErrEvicted.
