@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -18,10 +19,13 @@ const (
 	minPauseDuration = 2 * time.Second
 	// moveCheckInterval separates the reads of the markers while the node is not interrupted.
 	moveCheckInterval = 10 * time.Second
-	moveCheckTimeout  = 3 * time.Second
+	// moveCheckTimeout is how long the store may stall in one check.
+	moveCheckTimeout = 3 * time.Second
 	// resumeTimeout bounds the wait of requests for the read that follows a pause, since the store may be down.
-	resumeTimeout      = time.Second
-	resumePollInterval = 10 * time.Millisecond
+	resumeTimeout = time.Second
+	// markerResumeTimeout replaces resumeTimeout once that read has found a new marker, whose check takes more reads.
+	markerResumeTimeout = 10 * time.Second
+	resumePollInterval  = 10 * time.Millisecond
 	// lateMarkerDuration is how long after an interruption a moved node may still retry the write of its marker.
 	lateMarkerDuration = 2 * time.Minute
 )
@@ -60,19 +64,23 @@ func (m *Membership) WatchMoveMarkers(ctx context.Context, isStoreHealthy func()
 	sample.time, sample.isChecked = time.Now(), false
 	defer func() {
 		sample.time = time.Time{}
+		if limit := time.Now().Add(resumeTimeout); sample.resumeDeadline.After(limit) {
+			sample.resumeDeadline = limit // The caller stops serving meanwhile.
+		}
 		m.moveSample.Store(new(sample))
 	}()
 	ticker := time.NewTicker(moveSampleInterval)
 	defer ticker.Stop()
 	results := make(chan moveCheckResult, 1)
-	var lastCheckTime time.Time
+	markerRead := contextutil.NewSignal()
+	var lastCheckTime, resumedAt time.Time
 	var isChecking, hadMarker bool
 	for isTick := true; ; {
 		m.moveSample.Store(new(sample))
 		isUrgent := !sample.isChecked && (isStoreHealthy() || sample.time.Before(sample.resumeDeadline))
 		if isTick && !isChecking && (isUrgent || time.Since(lastCheckTime) >= moveCheckInterval) {
 			isChecking, lastCheckTime = true, time.Now()
-			go func() { results <- m.checkLatestMoveMarker(ctx) }()
+			go func() { results <- m.checkLatestMoveMarker(ctx, markerRead) }()
 		}
 		var result moveCheckResult
 		select {
@@ -80,13 +88,17 @@ func (m *Membership) WatchMoveMarkers(ctx context.Context, isStoreHealthy func()
 			return ctx.Err()
 		case <-ticker.C:
 			isTick = true
+		case <-markerRead:
+			if isTick = false; !hadMarker && !sample.resumeDeadline.IsZero() {
+				sample.resumeDeadline = resumedAt.Add(markerResumeTimeout)
+			}
 		case result = <-results:
 			isTick, isChecking = false, false
 		}
 		now := time.Now()
 		isPaused, hasMarker := sample.isOutdated(now), errors.Is(result.err, errMayHaveMoved)
 		if isPaused {
-			sample.resumeDeadline = now.Add(resumeTimeout)
+			resumedAt, sample.resumeDeadline = now, now.Add(resumeTimeout)
 		}
 		if sample.time = now; isPaused || !isStoreHealthy() || result.err != nil && !hasMarker {
 			sample.interruptedAt, sample.isChecked = now, false
@@ -101,12 +113,15 @@ func (m *Membership) WatchMoveMarkers(ctx context.Context, isStoreHealthy func()
 }
 
 // checkLatestMoveMarker is CheckMoveMarkers with a single read if the store has no marker.
-func (m *Membership) checkLatestMoveMarker(ctx context.Context) moveCheckResult {
-	ctx, cancel := context.WithTimeout(ctx, moveCheckTimeout)
+// It notifies markerRead if that read finds one.
+func (m *Membership) checkLatestMoveMarker(ctx context.Context, markerRead contextutil.Signal) moveCheckResult {
+	ctx, cancel := progress.WithStallTimeout(ctx, moveCheckTimeout)
 	defer cancel()
 	result := moveCheckResult{startedAt: time.Now()}
 	if _, err := m.store.Get(ctx, latestMoveMarkerKey); errors.Is(err, objectstore.ErrNotFound) {
 		return result
+	} else if err == nil {
+		markerRead.Notify()
 	}
 	if result.err = m.CheckMoveMarkers(ctx, true); errors.Is(result.err, errMayHaveMoved) {
 		stored, _ := m.ReadOwnRecord(ctx) // After an error the next check finds a removal.

@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"context"
+	"errors"
+	"iter"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -9,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -22,6 +26,31 @@ type watchFixture struct {
 	lacksStore       atomic.Bool
 	isPauseDue       atomic.Bool
 	result           chan error
+	store            *slowReadStore
+}
+
+// slowReadStore delays each Get by latency, and then records a step as objectstore.Client does.
+type slowReadStore struct {
+	objectstore.Store
+	latency         atomic.Int64
+	isListingDenied atomic.Bool
+}
+
+func (s *slowReadStore) List(ctx context.Context, prefix, startAfter string) iter.Seq2[objectstore.ObjectInfo, error] {
+	if s.isListingDenied.Load() {
+		return func(yield func(objectstore.ObjectInfo, error) bool) {
+			yield(objectstore.ObjectInfo{}, errors.New("access denied"))
+		}
+	}
+	return s.Store.List(ctx, prefix, startAfter)
+}
+
+func (s *slowReadStore) Get(ctx context.Context, key string) (objectstore.Object, error) {
+	if !contextutil.Sleep(ctx, time.Duration(s.latency.Load())) && ctx.Err() != nil {
+		return objectstore.Object{}, ctx.Err()
+	}
+	progress.RecordStep(ctx)
+	return s.Store.Get(ctx, key)
 }
 
 const testPauseDuration = 2 * minPauseDuration
@@ -31,6 +60,8 @@ func runWatchTest(t *testing.T, test func(*watchFixture)) {
 		f := &watchFixture{t: t, fleet: newMemoryFleet(), result: make(chan error, 1)}
 		nodes, _ := f.fleet.addSealedNodes(t)
 		f.stopped, f.running = nodes[0], nodes[1]
+		f.store = &slowReadStore{Store: f.running.store}
+		f.running.store = f.store
 		f.fleet.isPoweredOff.Store(true)
 		go func() {
 			f.result <- f.running.WatchMoveMarkers(t.Context(), func() bool {
@@ -85,6 +116,31 @@ func TestRequestAfterAPauseWaitsUntilTheMoveMarkerIsFound(t *testing.T) {
 		f.writeMarker()
 		f.running.WaitForMoveCheck(f.t.Context())
 		f.requireWatchEnded()
+	})
+}
+
+func TestRequestAfterAPauseWaitsUntilASlowStoreHasConfirmedTheMoveMarker(t *testing.T) {
+	runWatchTest(t, func(f *watchFixture) {
+		f.isPauseDue.Store(true)
+		time.Sleep(testPauseDuration)
+		f.store.latency.Store(int64(moveCheckTimeout * 3 / 10)) // The check makes at least four reads in sequence.
+		f.writeMarker()
+		time.Sleep(moveSampleInterval * 3 / 2)
+		f.running.WaitForMoveCheck(f.t.Context())
+		f.requireWatchEnded()
+	})
+}
+
+func TestWaitAfterAPauseEndsIfTheMoveMarkerCannotBeConfirmed(t *testing.T) {
+	runWatchTest(t, func(f *watchFixture) {
+		f.isPauseDue.Store(true)
+		time.Sleep(testPauseDuration)
+		f.store.isListingDenied.Store(true)
+		f.writeMarker()
+		startTime := time.Now()
+		f.running.WaitForMoveCheck(f.t.Context())
+		require.LessOrEqual(f.t, time.Since(startTime), moveSampleInterval+markerResumeTimeout)
+		require.Empty(f.t, f.result)
 	})
 }
 
