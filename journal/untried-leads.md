@@ -37,5 +37,6 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Overload | A `DELETE` whose trigger inserts counts as a deletion, so n2334's check skips it: one of 900 kB committed on a full log. Many forks of one token could each log such a transaction. |
 | Forks | With 140 failing manifests in one token's listing, another token's listing took 14 s, in one run (n2335). With one, it took 0.2 s. |
 | Streams | After an outermost `RELEASE` fails with `backlog_full` (n2334), the transaction is gone, yet reads give `unavailable` until the client sends `ROLLBACK`; `ROLLBACK TO` does not end that. |
+| Bucket move | By the code, calls that name a tenant by `id:` skip the wait after a pause, and pauses that recur within 1 s of running time prolong that wait while the store is down (n2103). A replica that deletes one rehearsal marker deletes the latest one too, so running nodes miss the others. |
 
 No tester ran clock steps on real processes. SeaweedFS under load and rotations of secrets and certificates were run, without a find.
