@@ -37,9 +37,10 @@ func (r refusedEnd) isPending() bool { return r.refused != boundaryNone }
 // merge returns r after the further failure later. A refused ROLLBACK is never overridden.
 func (r refusedEnd) merge(later refusedEnd) refusedEnd {
 	merged := r.mergeBoundary(later)
-	// An unknown request may have been a ROLLBACK TO, and a COMMIT could follow boundaryRelease.
+	// An unknown request may have been a ROLLBACK TO, and a COMMIT could follow these boundaries.
 	hasUnknown := r.refused == boundaryUnknown || later.refused == boundaryUnknown
-	merged.needsRollback = r.needsRollback || later.needsRollback || hasUnknown && merged.refused == boundaryRelease
+	permitsCommit := merged.refused == boundaryRelease || merged.refused == boundaryCommit
+	merged.needsRollback = r.needsRollback || later.needsRollback || hasUnknown && permitsCommit
 	return merged
 }
 
@@ -55,8 +56,18 @@ func (r refusedEnd) mergeBoundary(later refusedEnd) refusedEnd {
 		return r
 	case later.refused == boundaryUnread:
 		return later
+	case later.staysRepeatableBeside(r):
+		return later
+	case r.staysRepeatableBeside(later):
+		return r
 	}
 	return refusedEnd{refused: boundaryRelease} // Either request may have been the end, so repeating one proves nothing.
+}
+
+// staysRepeatableBeside reports whether r keeps its digest although other was refused too. A driver describes a RELEASE before
+// each attempt to run it. That refusal alone permits any end, whereas r permits no RELEASE but its own repetition.
+func (r refusedEnd) staysRepeatableBeside(other refusedEnd) bool {
+	return r.refused == boundaryRelease && r.needsRollback && other == refusedEnd{refused: boundaryRelease}
 }
 
 // isRepeatedBy reports whether the body data is the one that was refused with boundaryUnknown.

@@ -163,3 +163,40 @@ func TestCommitDoesNotFollowTwoRefusalsOfStoredSQL(t *testing.T) {
 	s.runPipeline("", buildExecute(buildInsert("later")))
 	s.requireValues("later")
 }
+
+func TestPreparedReleaseCanBeRepeatedAfterRefusalsOfBothItsRequests(t *testing.T) {
+	describe, execute := `{"type":"describe","sql":"RELEASE nested"}`, buildExecute("RELEASE nested")
+	for _, refused := range [][]string{{describe, execute}, {execute, describe}} {
+		for end, expectedCode := range map[string]string{execute: "", buildExecute("COMMIT"): codeStreamExpired} {
+			s, socket := openHTTPTransaction(t), openTransaction(t, "BEGIN")
+			s.runPipeline("", buildExecute("SAVEPOINT nested"))
+			socket.runRequest("SAVEPOINT nested", "")
+			for _, request := range refused {
+				s.refusePipeline(request)
+				socket.refuseRequest(request)
+			}
+			s.runPipeline(expectedCode, end)
+			socket.runRequest(end, expectedCode)
+		}
+	}
+}
+
+func TestRepeatedCommitDoesNotFollowARefusalOfStoredSQL(t *testing.T) {
+	s := openHTTPTransaction(t)
+	s.runPipeline("", `{"type":"store_sql","sql_id":11,"sql":"ROLLBACK TO nested"}`,
+		buildExecute("SAVEPOINT nested"), buildExecute(buildInsert("abandoned")))
+	s.refusePipeline(`{"type":"execute","stmt":{"sql_id":11}}`)
+	s.refusePipeline(buildExecute("COMMIT"))
+	s.runPipeline(codeStreamExpired, buildExecute("COMMIT"))
+	s.runPipeline("", buildExecute(buildInsert("later")))
+	s.requireValues("later")
+}
+
+func TestInvalidRollbackToDoesNotClearARefusedSingleRelease(t *testing.T) {
+	s := openTransaction(t, "SAVEPOINT outermost")
+	s.refuseRequest("RELEASE outermost")
+	s.runRequest("ROLLBACK TO missing", "SQLITE_ERROR")
+	s.runRequest(buildInsert("ambiguous"), codeUnavailable)
+	s.runRequest("COMMIT", codeStreamExpired)
+	s.requireValues("")
+}
