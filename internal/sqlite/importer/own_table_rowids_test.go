@@ -1,11 +1,13 @@
 package importer_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func TestDumpIsRefusedIfATriggerStoresNewRowIDsFromAQuery(t *testing.T) {
@@ -65,6 +67,19 @@ func TestDumpIsRefusedIfATriggerStoresNewRowIDsFromAQuery(t *testing.T) {
 		"UPDATE items SET name = 1 WHERE rowid = last_insert_rowid()":                           false,
 		"DELETE FROM items WHERE rowid NOT IN (SELECT rowid FROM items ORDER BY name LIMIT 10)": false,
 		"DELETE FROM items WHERE rowid = (SELECT min(id) FROM (SELECT rowid AS id FROM items))": false,
+
+		"DELETE FROM items WHERE name IN (SELECT name FROM items i GROUP BY 1 HAVING i.rowid = new.previous)": true,
+		"DELETE FROM items WHERE (SELECT CASE WHEN new.previous = items.rowid THEN 1 END)":                    true,
+		"DELETE FROM items WHERE rowid <= new.previous":                                                       true,
+		"DELETE FROM items WHERE new.previous <> rowid":                                                       true,
+		"DELETE FROM items WHERE rowid BETWEEN new.previous AND 9":                                            true,
+		"DELETE FROM items WHERE new.end = rowid":                                                             true,
+		"DELETE FROM items WHERE rowid = CASE WHEN new.name THEN new.previous END":                            true,
+		"DELETE FROM items WHERE rowid = CASE WHEN new.name THEN new.rowid END":                               false,
+		"DELETE FROM items WHERE rowid <= new.rowid - (SELECT item FROM history)":                             false,
+		"DELETE FROM items WHERE new.rowid > 1000 AND rowid < (SELECT max(rowid) FROM items) - 1000":          false,
+		"DELETE FROM items WHERE (SELECT 1 < i.rowid AND i.rowid < 9 FROM items i)":                           false,
+		"UPDATE items SET name = rowid <> new.rowid":                                                          false,
 	} {
 		_, _, err := prepareInput(t, adminapi.FormatDump, []byte(`CREATE TABLE items (name, previous); CREATE TABLE history (kind, item);
 			INSERT INTO items VALUES ('first', NULL); CREATE TRIGGER link AFTER INSERT ON items BEGIN `+body+`; END;`))
@@ -73,6 +88,20 @@ func TestDumpIsRefusedIfATriggerStoresNewRowIDsFromAQuery(t *testing.T) {
 		} else {
 			assert.NoError(t, err, body)
 		}
+	}
+}
+
+func TestDumpIsRefusedIfATriggerComparesStoredRowIDsInAnExpression(t *testing.T) {
+	for _, condition := range []string{"CAST(rowid AS TEXT) = new.previous", "rowid IN (new.rowid, new.previous)"} {
+		_, _, err := prepareInput(t, adminapi.FormatDump, []byte(`CREATE TABLE items (name, previous); INSERT INTO items VALUES ('first', NULL);
+			CREATE TRIGGER link AFTER INSERT ON items BEGIN UPDATE items SET name = 1 WHERE `+condition+`; END;`))
+		var violation error
+		if err == nil {
+			violation = fmt.Errorf("the dump is accepted with the condition %s", condition)
+		} else {
+			assert.ErrorContains(t, err, "--allow new_rowids")
+		}
+		knownbug.ExpectFailure(t, "n2624", "the dump is accepted", violation)
 	}
 }
 

@@ -6,14 +6,14 @@ import (
 	"bilberry.dev/bilberry/internal/sqlite/sqlscript"
 )
 
-// equalityTokens form the operators that test whether a value is among others.
-var equalityTokens = []string{"=", "!", "is", "not", "in"}
+// comparisonTokens form the operators that compare a value with others.
+var comparisonTokens = []string{"=", "!", "<", ">", "is", "not", "in", "between"}
 
-// findStoredOperand returns what a condition tests the rowid at index for equality with, if that reads a column
+// findStoredOperand returns what the rowid at index is compared with, if that reads a column
 // and takes its value from no rowid. Such a column holds former rowids. Otherwise the result is nil.
 func (l tokenList) findStoredOperand(index int) tokenList {
-	if !l.get(l.findClause(index)).Is("where", "on") {
-		return nil
+	if l.get(l.findClause(index)).Is("set") {
+		return nil // Its "=" may be an assignment.
 	}
 	start := index
 	if l.get(index - 1).Is(".") {
@@ -35,24 +35,27 @@ func (l tokenList) findStoredOperand(index int) tokenList {
 	return operand
 }
 
-// readOperand returns the operand beyond the equality operator at index, or nil. step is 1 to read forward and -1 backward.
+// readOperand returns the operand beyond the comparison operator at index, or nil. step is 1 to read forward and -1 backward.
 func (l tokenList) readOperand(index, step int) tokenList {
 	first := index
-	for l.get(first).Is(equalityTokens...) {
+	for l.get(first).Is(comparisonTokens...) {
 		first += step
 	}
-	if first == index || l.get(first).Is("<", ">") {
+	if first == index {
 		return nil
 	}
 	end := first
 	for depth := 0; l.get(end) != ""; end += step {
-		if l[end].Is("(") {
+		if l.get(end - 1).Is(".") {
+			continue // A qualified name may be a keyword.
+		}
+		if l[end].Is("(", "case") {
 			depth += step
-		} else if l[end].Is(")") {
+		} else if l[end].Is(")", "end") {
 			depth -= step
 		}
-		if depth < 0 || depth == 0 && l[end].Is(",", "and", "or", "where", "on", "when", "then", "else", "end", "join", "left", "inner",
-			"cross", "group", "order", "limit", "union", "intersect", "except") {
+		if depth < 0 || depth == 0 && l[end].Is(",", "and", "or", "where", "on", "when", "then", "else", "join", "left", "inner",
+			"cross", "select", "from", "as", "having", "group", "order", "limit", "union", "intersect", "except") {
 			break
 		}
 	}
