@@ -6,6 +6,6 @@
 
 **Cause:** The check knew only `=` beside a column of the trigger's row.
 
-**Fix:** It reads the whole operand of `=`, `!=`, `IS` or `IN` in a condition, on either side. The operand counts if it has a name and takes its value from no rowid. The cost: more dumps need `--allow new_rowids`. The check still reads tokens, and ignores `<`, `>` and `BETWEEN`.
+**Fix:** It reads the whole operand of `=`, `!=`, `IS` or `IN` in a condition, on either side. The operand counts if it has a name and takes its value from no rowid. The cost: more dumps need `--allow new_rowids`. The check still reads tokens: see [n2623](n2623-trigger-compares-a-stored-rowid.md).
 
 **Test:** `TestDumpIsRefusedIfATriggerStoresNewRowIDsFromAQuery` in `internal/sqlite/importer`.
