@@ -23,6 +23,9 @@ const (
 	minFailedProbeCount = conclusiveScore / 2
 	// probeTimeoutFactor times the duration of a control round is the timeout of its probe.
 	probeTimeoutFactor = 4
+	// minPassedProbeCount consecutive probes of one byte must pass before the response limit falls. Failures that are independent
+	// of the size must lower it less often than responses raise it: a lower limit means more requests, and so more failures.
+	minPassedProbeCount = 4
 )
 
 // readRequest identifies a read. Ranges are separate, because a store may fail only some of an object.
@@ -54,6 +57,9 @@ type readDiagnosis struct {
 	maxScore         int
 	minResponseLimit int
 	advancedAt       time.Time
+	// passedProbeCount is the number of consecutive probes that have passed at probeOffset.
+	passedProbeCount int
+	probeOffset      int64
 }
 
 // hasOpenBody reports whether an attempt is receiving the object. A limit on bandwidth may then be the cause of a stall.
@@ -146,10 +152,11 @@ func (d *readDiagnosis) runControlRound(ctx context.Context, hasOpenBody bool) r
 func (d *readDiagnosis) probeNextByte(ctx context.Context, target *endpoint, hasOpenBody bool, timeout time.Duration) roundResult {
 	probeCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	switch err := d.client.sendByteRequest(probeCtx, target, d.request.key, d.read.getMissingOffset()); {
+	offset := d.read.getMissingOffset()
+	switch err := d.client.sendByteRequest(probeCtx, target, d.request.key, offset); {
 	case ctx.Err() != nil:
 	case err == nil:
-		d.recordPassedProbe(hasOpenBody)
+		d.recordPassedProbe(offset, hasOpenBody)
 	case probeCtx.Err() != nil:
 		d.recordEvidence()
 		return roundProbeTimedOut
@@ -163,19 +170,26 @@ func (d *readDiagnosis) recordEvidence() {
 	score := d.client.evidence.recordRound(d.request, true)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.passedProbeCount = 0
 	if d.passCount++; score > d.maxScore {
 		d.maxScore, d.advancedAt = score, time.Now()
 	}
 }
 
-// recordPassedProbe makes the attempts request less at once, unless a response is only slow.
+// recordPassedProbe makes the attempts request less at once if they keep failing at offset, unless a response is only slow.
 // The link may fail large responses, or the store each range that includes a later, damaged byte.
-func (d *readDiagnosis) recordPassedProbe(hasOpenBody bool) {
+func (d *readDiagnosis) recordPassedProbe(offset int64, hasOpenBody bool) {
 	d.client.evidence.recordRound(d.request, false)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.passCount = 0
 	if hasOpenBody {
+		return
+	}
+	if offset != d.probeOffset {
+		d.probeOffset, d.passedProbeCount = offset, 0
+	}
+	if d.passedProbeCount++; d.passedProbeCount < minPassedProbeCount {
 		return
 	}
 	if limit := d.read.lowerResponseLimit(); d.minResponseLimit == 0 || limit < d.minResponseLimit {

@@ -1,0 +1,53 @@
+package objectstore_test
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+// Every read begins with initialFailureCount failures, which lower its response limit.
+func TestFailuresThatAreIndependentOfSizeDoNotShrinkARead(t *testing.T) {
+	const initialFailureCount, failureRate, maxRequestCount = 7, 0.2, 1000
+	cutInHalf := func(ctx context.Context, response *http.Response) (*http.Response, error) {
+		return cutResponse(response.ContentLength/2)(ctx, response)
+	}
+	for name, fault := range map[string]responseFault{"status 503": refuseResponse(http.StatusServiceUnavailable), "cut": cutInHalf} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var (
+					mutex        sync.Mutex
+					random       = rand.New(rand.NewPCG(1, 2))
+					requestCount int
+				)
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				data := generateBytes(1 << 20)
+				client, _ := openProxiedBucket(t, data, injectFault(fault, func(request *http.Request, response *http.Response) bool {
+					time.Sleep(time.Millisecond)
+					if !strings.HasSuffix(request.URL.Path, targetKey) || response.ContentLength == 1 {
+						return false
+					}
+					mutex.Lock()
+					defer mutex.Unlock()
+					if requestCount++; requestCount > maxRequestCount {
+						cancel()
+					}
+					return requestCount <= initialFailureCount || random.Float64() < failureRate
+				}))
+				_, err := objectstore.GetVerified(ctx, client, chain.NewObjectRef(targetKey, data))
+				require.NoError(t, err, "after %d requests", requestCount)
+			})
+		})
+	}
+}
