@@ -106,6 +106,12 @@ func TestFailureOfAllLargeResponsesIsNotDamage(t *testing.T) {
 	}
 	for _, sizeLimit := range []int64{1400, 64 << 10} {
 		checkReads("cut", sizeLimit, cutResponse(sizeLimit))
+		checkReads("cut without Content-Length", sizeLimit, func(_ context.Context, response *http.Response) (*http.Response, error) {
+			content, err := io.ReadAll(io.LimitReader(response.Body, sizeLimit))
+			response.Header.Del("Content-Length")
+			response.ContentLength, response.Body = -1, io.NopCloser(bytes.NewReader(content))
+			return response, err
+		})
 		for name, fault := range undeliveredResponseFaults {
 			checkReads(name, sizeLimit, fault)
 		}

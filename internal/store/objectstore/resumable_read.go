@@ -69,7 +69,7 @@ func (r *resumableRead) sendAttempt(ctx context.Context, target *endpoint) (Obje
 			return Object{}, errObjectChanged
 		}
 		if err == nil {
-			err = r.receiveResponse(output, index)
+			err = r.receiveResponse(ctx, target, output, index)
 		}
 		if object, isComplete := r.getObject(); isComplete {
 			return object, nil
@@ -97,7 +97,7 @@ func (r *resumableRead) planRequest() (index int, byteRange *string) {
 	return index, new(formatByteRange(r.offset+int64(index), size))
 }
 
-func (r *resumableRead) receiveResponse(output *s3.GetObjectOutput, index int) error {
+func (r *resumableRead) receiveResponse(ctx context.Context, target *endpoint, output *s3.GetObjectOutput, index int) error {
 	r.openBodyCount.Add(1)
 	defer r.openBodyCount.Add(-1)
 	defer output.Body.Close()
@@ -105,7 +105,7 @@ func (r *resumableRead) receiveResponse(output *s3.GetObjectOutput, index int) e
 	version := objectVersion{etag: aws.ToString(output.ETag), size: parseObjectSize(output)}
 	switch {
 	case !r.isRange && contentRange == "" && version.size < 0:
-		return r.receiveUnsizedObject(output, version)
+		return r.receiveUnsizedObject(ctx, target, output, version)
 	case !r.isRange && contentRange == "":
 		index = 0
 	case r.isRange && version.size >= 0 && version.size < r.offset+int64(len(r.data)):
@@ -149,14 +149,34 @@ func parseObjectSize(output *s3.GetObjectOutput) int64 {
 }
 
 // receiveUnsizedObject keeps nothing of a response that fails.
-func (r *resumableRead) receiveUnsizedObject(output *s3.GetObjectOutput, version objectVersion) error {
+func (r *resumableRead) receiveUnsizedObject(ctx context.Context, target *endpoint, output *s3.GetObjectOutput, version objectVersion) error {
 	data, err := readWholeBody(output)
+	if err == nil {
+		err = r.checkObjectEnd(ctx, target, objectVersion{etag: version.etag, size: int64(len(data))})
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err == nil && !r.isComplete {
 		r.data, r.version, r.receivedByteCount, r.isComplete = data, version, len(data), true
 	}
 	return err
+}
+
+// checkObjectEnd fails if the object is longer than received. A body without a length ends without an error where it is cut.
+func (r *resumableRead) checkObjectEnd(ctx context.Context, target *endpoint, received objectVersion) error {
+	target.counters.byMethod[MethodGet].requests.Add(1)
+	output, err := target.api.GetObject(ctx, r.client.buildGetInput(r.key, new(formatByteRange(received.size, 1))))
+	if getStatusCode(err) == http.StatusRequestedRangeNotSatisfiable {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer output.Body.Close()
+	if aws.ToString(output.ETag) == received.etag && parseObjectSize(output) > received.size {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
 }
 
 // selectVersion discards the bytes of any other version.
