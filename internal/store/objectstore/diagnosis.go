@@ -56,6 +56,9 @@ type readDiagnosis struct {
 	passCount        int
 	maxScore         int
 	minResponseLimit int
+	// unreadableOffset is the missing offset at which the evidence was last conclusive, or nil. A call with live
+	// attempts ends only at its timeout, and one failed round just before that must not undo the verdict.
+	unreadableOffset *int64
 	advancedAt       time.Time
 	// passedProbeCount is the number of consecutive probes that have passed at probeOffset.
 	passedProbeCount int
@@ -174,6 +177,9 @@ func (d *readDiagnosis) recordEvidence() {
 	if d.passCount++; score > d.maxScore {
 		d.maxScore, d.advancedAt = score, time.Now()
 	}
+	if d.read != nil && d.passCount >= minFailedProbeCount && d.client.evidence.isConclusive(d.request) {
+		d.unreadableOffset = new(d.read.getMissingOffset())
+	}
 }
 
 // recordPassedProbe makes the attempts request less at once if they keep failing at offset, unless a response is only slow.
@@ -182,7 +188,7 @@ func (d *readDiagnosis) recordPassedProbe(offset int64, hasOpenBody bool) {
 	d.client.evidence.recordRound(d.request, false)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.passCount = 0
+	d.passCount, d.unreadableOffset = 0, nil
 	if hasOpenBody {
 		return
 	}
@@ -207,6 +213,9 @@ func (d *readDiagnosis) getAdvancedAt() time.Time {
 func (d *readDiagnosis) isUnreadable() bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if d.unreadableOffset != nil && *d.unreadableOffset == d.read.getMissingOffset() {
+		return true
+	}
 	mayBeThrottled := d.hasOpenBody() && d.passCount < minFailedProbeCount
 	return !mayBeThrottled && d.passCount >= minFreshPassCount && d.client.evidence.isConclusive(d.request)
 }
