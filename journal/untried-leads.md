@@ -28,7 +28,7 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Clocks | A slew of over 10% during a store outage still passes for a step (n2332). |
 | Overload | Small commits and in-place restores meet the log's limit only at their start. An opening that waits for its owner's share may hold a slot of the node for 10 s. |
 | Overload | With 1,024 descriptors, 40 polled forks got their source's write refused, and a move into a full share left the fork unavailable (n2010). By the code, yielded uploads count as failures of a snapshot's view. |
-| Slow store | On a slow link, hedges that keep pace double a transfer, and an in-place restore of 64 MB reads its chunks twice. By the code, a proxy that removes `Content-Length` and cuts bodies at a fixed size by closing the connection still makes objects count as corrupt. |
+| Slow store | On a slow link, hedges that keep pace double a transfer, and an in-place restore of 64 MB reads its chunks twice. After n2412's fix, the tests of `objectstore` hung once, probably in `TestBodyThatAlwaysFailsAfterAPauseIsDamage` or `TestConfirmedPutIsWholeUnderEveryFault`; about 900 and 70 further runs of these did not. |
 | Listings | By the code, a listing still marks a rolled-back undeletion if the newest manifest returns between its two reads of it (n2414). |
 | Streams | `COMMIT` runs after a `ROLLBACK TO` that no node read, or after a later one to an inner savepoint (n2451). The tested ORMs send neither sequence. It also runs after a refused `RELEASE` that shared its request with other statements, or was only described (n2522). A minimal client shows all four, on the third release too. The refused request has no effect, as promised, so only an ORM that reports these writes as discarded would make this a bug. |
 | Tests | The simulation's last-copy oracle lets a later layer replace the pages of a damaged block even if a segment lies between the two layers, where a restore fails with `object_corrupt`. In random histories with forks, it counted 268 of 20,908 points as restorable that were not, all of that shape; before n2452 it counted 264. |
