@@ -8,7 +8,7 @@
 
 **Fix:** A GET counts against an object only if a read of the first missing byte alone fails too. That is not enough by itself: behind a buffering proxy, a damaged byte in the middle fails the whole response and not the first byte. So each attempt resumes at the first missing byte, and after each probe that passes it requests a quarter as much at once. The read then either completes or arrives at the damaged byte. A change of ETag or size discards what was received. A whole object that arrives without a length costs one more GET, which checks that it ends there.
 
-Through each of the three proxies, 16 MB now restored exactly, in 1 to 10 s, and `verify` found no damage. A flipped bit in MinIO's file was still reported, in 3.7 to 4.1 s instead of 3.4 to 3.8 s. One unreadable byte behind a buffering proxy took 7 s instead of 4 s.
+Through each of the three proxies, 16 MB now restored exactly, in 3 to 17 s, and `verify` found no damage. A flipped bit in MinIO's file was still reported, in 3.7 to 4.1 s instead of 3.4 to 3.8 s. One unreadable byte behind a buffering proxy took 12 s instead of 4 s.
 
 A first version gave `unavailable` for a failing body in 2 of 266 runs, probably because a control round met a random error just before the timeout. A verdict now holds until its byte is read.
 
