@@ -6,6 +6,6 @@
 
 **Cause:** The check knew only tests of equality in `WHERE` and `ON`, and ended an operand at `WHEN`.
 
-**Fix:** It reads every comparison outside `SET`, and a whole `CASE`. Cost: more dumps need `--allow new_rowids`, such as one that compares a rowid with a configured number of rows. None of the 60 harmless triggers is newly refused. [n2624](n2624-trigger-hides-a-stored-rowid.md) remains.
+**Fix:** It reads every comparison outside `SET`, and a whole `CASE`. Cost: more dumps need `--allow new_rowids`, such as one that compares a rowid with a configured number of rows. None of the 60 harmless triggers is newly refused. [n2624](n2624-trigger-hides-a-stored-rowid.md) is a further case.
 
 **Test:** `TestDumpIsRefusedIfATriggerStoresNewRowIDsFromAQuery` in `internal/sqlite/importer`.

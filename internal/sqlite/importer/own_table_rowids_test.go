@@ -1,13 +1,11 @@
 package importer_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func TestDumpIsRefusedIfATriggerStoresNewRowIDsFromAQuery(t *testing.T) {
@@ -92,16 +90,29 @@ func TestDumpIsRefusedIfATriggerStoresNewRowIDsFromAQuery(t *testing.T) {
 }
 
 func TestDumpIsRefusedIfATriggerComparesStoredRowIDsInAnExpression(t *testing.T) {
-	for _, condition := range []string{"CAST(rowid AS TEXT) = new.previous", "rowid IN (new.rowid, new.previous)"} {
+	for condition, isRefused := range map[string]bool{
+		"CAST(rowid AS TEXT) = new.previous":                       true,
+		"new.previous = CAST(items.rowid AS TEXT)":                 true,
+		"rowid IN (new.rowid, new.previous)":                       true,
+		"new.previous IN (0, rowid)":                               true,
+		"rowid = coalesce(new.previous, new.rowid)":                true,
+		"'item:' || rowid = new.previous":                          true,
+		"new.previous = 1 + rowid":                                 true,
+		"(abs(coalesce(rowid, 0))) = new.previous":                 true,
+		"CAST(rowid AS TEXT) = CAST(new.rowid AS TEXT)":            false,
+		"rowid IN (new.rowid, new.rowid - 1)":                      false,
+		"rowid <= max(0, new.rowid - 100)":                         false,
+		"name = new.name AND (rowid % 2 = 0 OR rowid = new.rowid)": false,
+		"(SELECT max(rowid) FROM items) - rowid > 100":             false,
+		"rowid = last_insert_rowid()":                              false,
+	} {
 		_, _, err := prepareInput(t, adminapi.FormatDump, []byte(`CREATE TABLE items (name, previous); INSERT INTO items VALUES ('first', NULL);
 			CREATE TRIGGER link AFTER INSERT ON items BEGIN UPDATE items SET name = 1 WHERE `+condition+`; END;`))
-		var violation error
-		if err == nil {
-			violation = fmt.Errorf("the dump is accepted with the condition %s", condition)
+		if isRefused {
+			assert.ErrorContains(t, err, "--allow new_rowids", condition)
 		} else {
-			assert.ErrorContains(t, err, "--allow new_rowids")
+			assert.NoError(t, err, condition)
 		}
-		knownbug.ExpectFailure(t, "n2624", "the dump is accepted", violation)
 	}
 }
 
