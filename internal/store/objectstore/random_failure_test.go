@@ -1,12 +1,16 @@
 package objectstore_test
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -47,6 +51,36 @@ func TestFailuresThatAreIndependentOfSizeDoNotShrinkARead(t *testing.T) {
 				}))
 				_, err := objectstore.GetVerified(ctx, client, chain.NewObjectRef(targetKey, data))
 				require.NoError(t, err, "after %d requests", requestCount)
+			})
+		})
+	}
+}
+
+// A server that fails after the headers may write its error message into the body.
+func TestErrorTextInFailedResponsesIsNotDamage(t *testing.T) {
+	const failureCount = 6
+	data := generateBytes(1 << 20)
+	ref := chain.NewObjectRef(targetKey, data)
+	appendErrorText := func(_ context.Context, response *http.Response) (*http.Response, error) {
+		response.Body = io.NopCloser(io.MultiReader(bytes.NewReader(data[:1000]), strings.NewReader("internal error"), iotest.ErrReader(io.ErrUnexpectedEOF)))
+		return response, nil
+	}
+	for name, read := range map[string]func(context.Context, objectstore.Store) error{
+		"object": func(ctx context.Context, store objectstore.Store) error {
+			_, err := objectstore.GetVerified(ctx, store, ref)
+			return err
+		},
+		"range": func(ctx context.Context, store objectstore.Store) error {
+			return objectstore.ReadRangeVerified(ctx, store, targetKey, 0, make([]byte, len(data)), ref.CheckContent)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var responseCount atomic.Int32
+				client, _ := openProxiedBucket(t, data, injectFault(appendErrorText, func(_ *http.Request, response *http.Response) bool {
+					return response.ContentLength == int64(len(data)) && responseCount.Add(1) <= failureCount
+				}))
+				require.NoError(t, read(t.Context(), client))
 			})
 		})
 	}

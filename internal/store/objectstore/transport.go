@@ -151,6 +151,9 @@ func (c progressClient) Do(request *http.Request) (*http.Response, error) {
 		current.recordBulkProgress()
 	}
 	response.Body = progressReader{response.Body, current, &current.counters.bytesReceived, request, response.ContentLength}
+	if needsCompleteBodies(request.Context()) {
+		response.Body = &completeBody{ReadCloser: response.Body}
+	}
 	return response, nil
 }
 

@@ -31,7 +31,7 @@ func GetVerified(ctx context.Context, store Store, ref chain.ObjectRef) ([]byte,
 // An unreadable object may be valid, so its ErrUnreadable keeps the code failure.Unavailable.
 func GetValidated(ctx context.Context, store Store, key string, validate func([]byte) error) (Object, error) {
 	var object Object
-	err := readUntilValid(key, validate, func() (data []byte, err error) {
+	err := readUntilValid(ctx, key, validate, func(ctx context.Context) (data []byte, err error) {
 		object, err = store.Get(ctx, key)
 		return object.Data, err
 	})
@@ -41,7 +41,7 @@ func GetValidated(ctx context.Context, store Store, key string, validate func([]
 // ReadRangeVerified fills buffer with bytes at offset that validate accepts. A damaged
 // or unreadable object gives failure.ObjectMissing or failure.ObjectCorrupt.
 func ReadRangeVerified(ctx context.Context, store Store, key string, offset int64, buffer []byte, validate func([]byte) error) error {
-	return ClassifyReadError(key, readUntilValid(key, validate, func() ([]byte, error) {
+	return ClassifyReadError(key, readUntilValid(ctx, key, validate, func(ctx context.Context) ([]byte, error) {
 		return buffer, store.ReadRange(ctx, key, offset, buffer)
 	}))
 }
@@ -61,11 +61,12 @@ func ReadETag(ctx context.Context, store Store, key string) (string, error) {
 
 // readUntilValid separates stored damage, which repeats exactly, from
 // corruption in transit, which is failure.Unavailable if it persists.
-func readUntilValid(key string, validate func([]byte) error, read func() ([]byte, error)) error {
+func readUntilValid(ctx context.Context, key string, validate func([]byte) error, read func(context.Context) ([]byte, error)) error {
 	invalidCounts := map[chain.Checksum]int{}
 	var validationErr error
+	readCtx := ctx
 	for range maxValidatedReadCount {
-		data, err := read()
+		data, err := read(readCtx)
 		if errors.Is(err, ErrUnreadable) {
 			return err
 		}
@@ -75,6 +76,7 @@ func readUntilValid(key string, validate func([]byte) error, read func() ([]byte
 		if validationErr = validate(data); validationErr == nil {
 			return nil
 		}
+		readCtx = withCompleteBodies(ctx) //nolint:fatcontext // It derives from ctx, so contexts do not nest.
 		checksum := chain.HashBytes(data)
 		if invalidCounts[checksum]++; invalidCounts[checksum] == damageConfirmationCount {
 			return failure.NewCorrupt(key, validationErr)

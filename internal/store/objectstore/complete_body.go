@@ -1,0 +1,36 @@
+package objectstore
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+)
+
+type completeBodiesKey struct{}
+
+// withCompleteBodies makes the reads under ctx keep no byte of a response that fails, since it may end in the server's error message.
+func withCompleteBodies(ctx context.Context) context.Context {
+	return context.WithValue(ctx, completeBodiesKey{}, true)
+}
+
+func needsCompleteBodies(ctx context.Context) bool { return ctx.Value(completeBodiesKey{}) != nil }
+
+// completeBody returns no byte until its ReadCloser has ended without an error.
+type completeBody struct {
+	io.ReadCloser
+	content *bytes.Reader
+	err     error
+}
+
+func (b *completeBody) Read(buffer []byte) (int, error) {
+	if b.content == nil {
+		var data []byte
+		data, b.err = io.ReadAll(http.MaxBytesReader(nil, b.ReadCloser, MaxObjectSize))
+		b.content = bytes.NewReader(data)
+	}
+	if b.err != nil {
+		return 0, b.err
+	}
+	return b.content.Read(buffer)
+}
