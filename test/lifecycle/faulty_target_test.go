@@ -13,6 +13,7 @@ import (
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
+	"bilberry.dev/bilberry/internal/tools/simulation/network"
 )
 
 // runWithFaultyTarget gives the least loaded node each kind of fault, and then calls scenario.
@@ -91,6 +92,18 @@ func TestDrainAvoidsATargetThatHasJustBegunToDrain(t *testing.T) {
 			}
 		}
 		require.Equal(f.t, f.Machines[3].ID, f.waitForStatus().Owner)
+	})
+}
+
+func TestDrainWaitsForAReplacementThatIsBrieflySilent(t *testing.T) {
+	runWithNodes(t, 3, func(f *fixture) {
+		drained, owner, replica := f.Machines[0], f.Machines[1], f.Machines[2]
+		unblock := f.Network.Block(network.Link{From: owner.ID, To: replica.ID}, network.Link{From: replica.ID, To: owner.ID})
+		time.Sleep(200 * time.Millisecond)
+		waitForDrain := startCall(func() (adminapi.DrainResult, error) { return f.connect(drained).DrainNode(f.ctx, drained.ID) })
+		time.Sleep(1500 * time.Millisecond)
+		unblock()
+		require.NoError(f.t, waitForDrain())
 	})
 }
 

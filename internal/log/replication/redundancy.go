@@ -27,9 +27,15 @@ const maxReportedPaths = 10
 // and returns failure.Conflict with the directory of a copy that is quarantined, or still needed by its log.
 // mustRelease reports whether the log of owner must not depend on this node for its further commits.
 func (s *Service) CheckDiskIsRedundant(ctx context.Context, mustRelease func(ctx context.Context, owner string) (bool, error)) error {
+	// An owner whose other member is silent for a moment lets LeaveMemberSets return, and replaces this node afterwards.
+	deadline := time.Now().Add(s.convertTicks(departureTicks))
 	for _, r := range s.listReplicas() {
-		if conflict := r.checkIsReleased(ctx); conflict != nil {
-			if isRequired, err := mustRelease(ctx, r.log.Stream.Node); isRequired || err != nil {
+		for conflict := r.checkIsReleased(ctx); conflict != nil; conflict = r.checkIsReleased(ctx) {
+			isRequired, err := mustRelease(ctx, r.log.Stream.Node)
+			if !isRequired && err == nil {
+				break
+			}
+			if err != nil || time.Now().After(deadline) || !contextutil.Sleep(ctx, s.convertTicks(resendTicks)) {
 				return cmp.Or(err, conflict)
 			}
 		}
