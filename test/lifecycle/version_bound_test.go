@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/timerecord"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func TestRollbackOfAnUndeletionFreesNoName(t *testing.T) {
@@ -135,18 +136,24 @@ func TestFallbackBoundShowsARollback(t *testing.T) {
 	}
 }
 
+// rollBackOverCompaction takes the owner down, and rolls the manifest and its witness back to before a compaction.
+func (f *fixture) rollBackOverCompaction() (putBack func()) {
+	f.createCompactedTenant()
+	rollBack := f.saveManifestAndWitness()
+	f.insertRows(2)
+	f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
+	f.insertRows(1)
+	time.Sleep(30 * time.Second) // The stream's index drops the compacted pieces.
+	f.takeDown(f.owner)
+	putBack = f.saveManifest()
+	rollBack()
+	time.Sleep(time.Minute)
+	return putBack
+}
+
 func TestRollbackOverACompactionNamesTheManifest(t *testing.T) {
 	runScenario(t, func(f *fixture) {
-		f.createCompactedTenant()
-		rollBack := f.saveManifestAndWitness()
-		f.insertRows(2)
-		f.requireSuccess(f.admin.CompactTenant(f.ctx, name))
-		f.insertRows(1)
-		time.Sleep(30 * time.Second) // The stream's index drops the compacted pieces.
-		f.takeDown(f.owner)
-		putBack := f.saveManifest()
-		rollBack()
-		time.Sleep(time.Minute)
+		putBack := f.rollBackOverCompaction()
 
 		_, err := f.restorePoint(chain.Point{})
 		require.ErrorContains(f.t, err, "rolled back "+catalog.ManifestKey(f.id))
@@ -158,5 +165,17 @@ func TestRollbackOverACompactionNamesTheManifest(t *testing.T) {
 		putBack()
 		f.requireRowCount(f.admin, 4)
 		require.NoError(f.t, f.checkEveryTxid())
+	})
+}
+
+func TestNewestManifestEndsTheAcceptedLossOfARollback(t *testing.T) {
+	runScenario(t, func(f *fixture) {
+		putBack := f.rollBackOverCompaction()
+		f.requireSuccess(f.admin.AcceptLoss(f.ctx, f.owner.ID, adminapi.AcceptLossRequest{Confirm: f.owner.ID}))
+		time.Sleep(time.Minute)
+
+		putBack()
+		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
+		knownbug.ExpectFailure(f.t, "n2662", `txids \d+ to \d+ of generation \S+ are lost`, f.checkEveryTxid())
 	})
 }
