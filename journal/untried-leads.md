@@ -23,7 +23,6 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Emptied bucket | After a crash too, a fork was refused because a node "does not answer", in 3 of 4 runs before s190. n1815's fix may rebuild an old state once the successor is removed. |
 | Bucket move | `hasOnlyReplacedDisks` takes a node that is not ready for one that never served. One attempt did not show it. A continuous mirror might copy a handshake's challenge to a node with an empty disk. |
 | Manifests | A claimer of an earlier release ignores version bounds. |
-| Repair | A repair seems to wait behind an older snapshot whose uploads the store keeps refusing (s213). Seen in one simulated run at 50 kB/s, which may be the cause. |
 | Store | Objects in `attempts/`, `ownerships/` and `change-witnesses/` are never deleted, and an owner token created 900 of the first kind in 11 s. |
 | Clocks | A slew of over 10% during a store outage still passes for a step (n2332). |
 | Overload | Small commits and in-place restores meet the log's limit only at their start. An opening that waits for its owner's share may hold a slot of the node for 10 s. |

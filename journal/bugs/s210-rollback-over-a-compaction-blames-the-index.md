@@ -6,6 +6,6 @@
 
 **Cause:** The index had dropped the compacted pieces, and the old manifest lacks their segments. No version bound covers a compaction.
 
-**Fix:** The error for that gap, which restores, claims and the preview of `accept-loss` show, names the manifest and says to put its newest version back first. It costs nothing. `accept-loss` is not refused, since that version may be gone. The store has then destroyed every reference to the segments, which is the limit of P1; nothing adopts unreferenced segments.
+**Fix:** The error for that gap, which restores, claims and the preview of `accept-loss` show, names the manifest and says to put its newest version back first. It costs nothing. `accept-loss` is not refused, since that version may be gone. Nothing adopts unreferenced segments, which is [n2662](n2662-newest-manifest-ends-no-accepted-loss.md).
 
 **Test:** `TestRollbackOverACompactionNamesTheManifest` in `test/lifecycle`.
