@@ -17,7 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 // Every read begins with initialFailureCount failures, which lower its response limit.
@@ -84,4 +86,30 @@ func TestErrorTextInFailedResponsesIsNotDamage(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestObjectWhoseResponsesHoldOnlyErrorTextIsDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const errorText = "internal error"
+		replaceBody := func(_ context.Context, response *http.Response) (*http.Response, error) {
+			var body io.Reader = strings.NewReader(errorText[:min(len(errorText), int(response.ContentLength))])
+			if response.ContentLength > int64(len(errorText)) {
+				body = io.MultiReader(body, iotest.ErrReader(io.ErrUnexpectedEOF))
+			}
+			response.Body = io.NopCloser(body)
+			return response, nil
+		}
+		data := generateBytes(1 << 20)
+		client, _ := openProxiedBucket(t, data, injectFault(replaceBody, func(request *http.Request, _ *http.Response) bool {
+			return strings.HasSuffix(request.URL.Path, targetKey)
+		}))
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		_, err := objectstore.GetVerified(ctx, client, chain.NewObjectRef(targetKey, data))
+		require.Error(t, err)
+		if failure.IsDamage(err) {
+			err = nil
+		}
+		knownbug.ExpectFailure(t, "n2643", "deadline exceeded", err)
+	})
 }
