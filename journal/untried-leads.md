@@ -42,3 +42,4 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Emptied bucket | A replica copy of an earlier stream kept failing a drain with `conflict` after the rebuild, because its commits are in no segment. It did so for over a minute, in one run. |
 
 No tester ran clock steps on real processes. SeaweedFS under load and rotations of secrets and certificates were run, without a find.
+- Resumed reads, not run on real processes: an object that is replaced or deleted during a read; an outage during a slow upload; a resumed `Get` whose `Content-Range` has no total size, which should fail with `ErrUnsupportedStore` (`store/objectstore/resumable_read.go`).

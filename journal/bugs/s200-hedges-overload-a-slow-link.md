@@ -10,6 +10,6 @@
 
 The restore now succeeded at 185 kB/s, in 726 s, since it reads its chunks twice. One of 320 MB at 600 kB/s took 550 s and transferred 330 MB.
 
-Cost: if a connection dies after a long pause, its replacement starts up to a minute later. An object whose bodies all hang halfway counted as unreadable after 94 s instead of 57 s.
+Cost: if a connection dies after a long pause, its replacement starts up to a minute later. An object whose bodies all hang halfway counted as unreadable after 94 s instead of 57 s. After a pause of 12 s, an independent tester's restore took 24 s instead of 2 s to replace dead connections, and 74 s instead of 46 s to fail in an outage.
 
 **Test:** `TestConcurrentTransfersFinishOnASharedSlowLink`.
