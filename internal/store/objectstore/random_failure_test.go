@@ -100,8 +100,8 @@ func TestObjectWhoseResponsesHoldOnlyErrorTextIsDamage(t *testing.T) {
 			return response, nil
 		}
 		data := generateBytes(1 << 20)
-		client, _ := openProxiedBucket(t, data, injectFault(replaceBody, func(request *http.Request, _ *http.Response) bool {
-			return strings.HasSuffix(request.URL.Path, targetKey)
+		client, _ := openProxiedBucket(t, data, injectFault(replaceBody, func(request *http.Request, response *http.Response) bool {
+			return strings.HasSuffix(request.URL.Path, targetKey) && response.StatusCode < http.StatusMultipleChoices
 		}))
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
