@@ -74,6 +74,22 @@ func TestLostBaseIsListedWithoutDiskSpaceForItsCopy(t *testing.T) {
 	})
 }
 
+func TestBaseLostAfterARepairIsListedWithoutDiskSpaceForItsCopy(t *testing.T) {
+	runWithRefusedBaseCopy(t, func(f *fixture, fork adminapi.ForkResult, chunkKey string) {
+		f.insertRows(1)
+		f.damageObjects(emulator.DamageDelete, f.listKeysWithPrefix(fork.ID.KeyPrefix() + "snapshots/")[0])
+		_, err := f.admin.VerifyTenant(f.ctx, fork.Name) // It repairs the fork, and finds the base intact.
+		f.requireCode(failure.BacklogFull, err)
+
+		f.damageObjects(emulator.DamageDelete, chunkKey)
+		result, err := f.admin.VerifyTenant(f.ctx, fork.Name)
+		require.NoError(f.t, err)
+		require.True(f.t, result.Protected)
+		require.NotEmpty(f.t, result.Lost)
+		require.Equal(f.t, fork.Receipt.Txid, result.Lost[0].FromTxid)
+	})
+}
+
 // checkStandbyAfterRefusal has a standby's node refuse a fork's snapshot, which lacks about shortfallBytes.
 func checkStandbyAfterRefusal(t *testing.T, shortfallBytes int64, expectsSameStandby bool) {
 	const databaseBytes = 70e6

@@ -17,8 +17,14 @@ import (
 type baseCopyState struct {
 	// wasRefused is set once the copy has lacked disk space.
 	wasRefused bool
-	// checkedRepairID is the last repair generation after which the base has been read without damage.
-	checkedRepairID string
+	// lastCheck describes the manifest at the last read of the base that found no damage.
+	lastCheck baseCheck
+}
+
+// baseCheck identifies a manifest's latest repair generation and scrub.
+type baseCheck struct {
+	repairID   string
+	scrubbedAt chain.Time
 }
 
 // CheckHydrationSpace returns ErrNoHydrationSpace while the snapshot of an earlier request waits for that space.
@@ -52,28 +58,30 @@ func (s *Snapshotter) findNextPending(m *manifest.Manifest) (next *manifest.Gene
 }
 
 // copyForkBase uploads the base of generation from the fork's source. Without the space for that, it
-// reads the base once after each repair, because nothing else lists the loss of the points that need it.
+// reads a repaired fork's base after each repair or scrub, because nothing else lists the loss of the points that need it.
 func (s *Snapshotter) copyForkBase(ctx context.Context, generation *manifest.Generation) (manifest.Snapshot, error) {
 	uploaded, err := s.uploadFromBackup(ctx, s.Chain.NewReader(), generation.Base, generation.ID)
 	if !restore.IsSpaceError(err) {
 		return uploaded, err
 	}
 	s.baseCopy.wasRefused = true
-	for _, later := range slices.Backward(s.Committer.Manifest().Generations) {
+	m := s.Committer.Manifest()
+	for _, later := range slices.Backward(m.Generations) {
 		if later.Reason == manifest.ReasonRepair {
-			return uploaded, cmp.Or(s.checkBaseAfterRepair(ctx, generation.Base.Txid, later.ID), err)
+			check := baseCheck{repairID: later.ID, scrubbedAt: m.Verification.ScrubbedAt}
+			return uploaded, cmp.Or(s.checkBaseAfterRepair(ctx, generation.Base.Txid, check), err)
 		}
 	}
 	return uploaded, err
 }
 
-func (s *Snapshotter) checkBaseAfterRepair(ctx context.Context, baseTxid chain.Txid, repairID string) error {
-	if s.baseCopy.checkedRepairID == repairID {
+func (s *Snapshotter) checkBaseAfterRepair(ctx context.Context, baseTxid chain.Txid, check baseCheck) error {
+	if s.baseCopy.lastCheck == check {
 		return nil
 	}
 	err := s.verifyBase(ctx, s.Chain.NewReader(), baseTxid)
 	if err == nil {
-		s.baseCopy.checkedRepairID = repairID
+		s.baseCopy.lastCheck = check
 	}
 	return err
 }

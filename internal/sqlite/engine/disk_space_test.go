@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/engine/enginetest"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func openOnDisk(t *testing.T, capacityBytes int64) (*enginetest.Fixture, *engine.Session, *resource.Pool) {
@@ -111,4 +113,24 @@ func TestEvictedReadTransactionEndsItsSession(t *testing.T) {
 	requireDiskRefusal(t, evicted, sql) // In autocommit mode this would read another snapshot.
 	requireValue(t, oldest, sql, 100000)
 	requireValue(t, fixture.OpenSession(t), sql, 100002)
+}
+
+func TestSecondReadContinuesWhileEveryWriteFits(t *testing.T) {
+	fixture, writer, disk := openOnDisk(t, 1<<30)
+	executeAll(t, writer, "INSERT INTO items(value) SELECT randomblob(100000) FROM generate_series(1, 100)")
+	oldest, second := fixture.OpenSession(t), fixture.OpenSession(t)
+	for _, reader := range []*engine.Session{oldest, second} {
+		executeAll(t, reader, "BEGIN", "SELECT count(*) FROM sqlite_schema")
+		executeAll(t, writer, "INSERT INTO items(value) VALUES (1)")
+	}
+	require.NoError(t, fixture.Store.Checkpoint(t.Context()))
+	disk.SetCapacity(28e6) // Each reader needs 10 MB, and each update 1 MB.
+	for firstID := 1; firstID <= 100; firstID += 5 {
+		executeAll(t, writer, fmt.Sprintf("UPDATE items SET value = randomblob(100000) WHERE id BETWEEN %d AND %d", firstID, firstID+4))
+		require.NoError(t, fixture.Store.Checkpoint(t.Context()))
+	}
+	require.Zero(t, disk.GetUsage().RefusedCount)
+
+	_, err := second.Execute(t.Context(), &engine.Statement{SQL: "SELECT max(length(hex(value))) FROM items"}, nil)
+	knownbug.ExpectFailure(t, "n2681", "the read was ended", err)
 }
