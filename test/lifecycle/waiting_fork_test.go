@@ -12,6 +12,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/config"
+	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
@@ -27,6 +28,20 @@ func TestRepeatedSnapshotCallWithoutDiskSpaceAddsNoGeneration(t *testing.T) {
 			f.requireCode(failure.BacklogFull, f.requestSnapshotWithTimeout(fork))
 		}
 		require.Len(f.t, f.listForkGenerations(fork), 2)
+	})
+}
+
+func TestResetsOfAForkWithoutHydrationSpaceLeaveSpaceForItsWrites(t *testing.T) {
+	runWithForkThatExceedsTheDisk(t, func(f *fixture, fork adminapi.ForkResult) {
+		f.requireCode(failure.BacklogFull, f.requestSnapshotWithTimeout(fork))
+		var err error
+		for index := 0; err == nil && index < 12; index++ {
+			if _, err = f.admin.ExecuteSQL(f.ctx, fork.Name, "INSERT INTO items(payload) VALUES (zeroblob(5e6))"); err == nil {
+				_, err = f.admin.ResetFork(f.ctx, fork.Name, chain.Point{})
+			}
+			time.Sleep(time.Minute) // The log is released.
+		}
+		knownbug.ExpectFailure(f.t, "n2683", "resource limit reached: disk", err)
 	})
 }
 
