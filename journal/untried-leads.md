@@ -15,8 +15,8 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Bucket move | In about 30 moves after two removals, a moved node once refused connections; its log was not kept. |
 | Bucket move | A node that has long been dead, and was never removed, counts as one of the two silent nodes of n1301. In a run, the others waited as documented, and the documented remedy worked. |
 | Bucket move | A node with an empty disk does not look for a rehearsal's ownership marker (n1872). In a run that omitted the required deletions of the last copy, that blocked a failover. |
-| Forks | By the code, each reset of a fork that waits for the space to hydrate adds an undo view, which keeps its own copy of changed pages until a move. Such a fork also keeps retrying its hydration after its deletion. |
-| Disk space | By the code, stalled exports at different txids each keep their undo images, and are never ended for a writer (n2392). |
+| Forks | By the code, a fork that waits for the space to hydrate keeps retrying its hydration after its deletion. A rebuild of the oldest snapshot that lacked space is retried only by the next scrub or `verify`. |
+| Disk space | By the code, stalled exports at different txids each keep their undo images, and are never ended for a writer (n2392). Only the admin token can export. |
 | Forks | The mark for valid objects that restore another database may expire before a fork is notified (n1833). In a run that replaced a chunk with another valid one, the fork was notified. |
 | Maintenance | The orphan sweep should skip a run that is due while the node is down, as the audit does (n2153). |
 | Forks | A refused fork has no pin. Once, a verification within its minute of retention logged that as damage. |
