@@ -18,7 +18,6 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Forks | By the code, a fork that waits for the space to hydrate keeps retrying its hydration after its deletion. A rebuild of the oldest snapshot that lacked space is retried only by the next scrub or `verify`. |
 | Disk space | By the code, stalled exports at different txids each keep their undo images, and are never ended for a writer (n2392). Only the admin token can export. |
 | Forks | The mark for valid objects that restore another database may expire before a fork is notified (n1833). In a run that replaced a chunk with another valid one, the fork was notified. |
-| Maintenance | The orphan sweep should skip a run that is due while the node is down, as the audit does (n2153). |
 | Forks | A refused fork has no pin. Once, a verification within its minute of retention logged that as damage. |
 | Emptied bucket | After a crash too, a fork was refused because a node "does not answer", in 3 of 4 runs before s190. n1815's fix may rebuild an old state once the successor is removed. |
 | Bucket move | `hasOnlyReplacedDisks` takes a node that is not ready for one that never served. One attempt did not show it. A continuous mirror might copy a handshake's challenge to a node with an empty disk. |
@@ -40,6 +39,6 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Bucket move | By the code, calls that name a tenant by `id:` skip the wait after a pause, and pauses that recur within 1 s of running time prolong that wait while the store is down (n2103). A replica that deletes one rehearsal marker deletes the latest one too, so running nodes miss the others. |
 | Upgrade | A node of an earlier release that was drained and stopped during the upgrade can start afterwards, and creates tenants on itself for clients that call it directly. In two runs those tenants failed over intact. |
 | Emptied bucket | A replica copy of an earlier stream kept failing a drain with `conflict` after the rebuild, because its commits are in no segment. It did so for over a minute, in one run. |
+| Store | Resumed reads, not run on real processes: an object that is replaced or deleted during a read; an outage during a slow upload; a resumed `Get` whose `Content-Range` has no total size, which should fail with `ErrUnsupportedStore` (`store/objectstore/resumable_read.go`). |
 
 No tester ran clock steps on real processes. SeaweedFS under load and rotations of secrets and certificates were run, without a find.
-- Resumed reads, not run on real processes: an object that is replaced or deleted during a read; an outage during a slow upload; a resumed `Get` whose `Content-Range` has no total size, which should fail with `ErrUnsupportedStore` (`store/objectstore/resumable_read.go`).
