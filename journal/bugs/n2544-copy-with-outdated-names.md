@@ -2,10 +2,14 @@
 
 **Found by:** an independent tester, with copies that omit one kind of object.
 
-**Symptom:** The last copy of a bucket move skipped only `names/` and `name-holders/`, and the nodes accepted it (O13, C5). A name that had been reused and deleted since the first copy restored its former tenant. A tenant that had been undeleted served, but was not listed. One that had been created and deleted was not found by name. `verify` repaired none of these. A live tenant's missing name is refused, and an outdated one is bound again.
+**Symptom:** The last copy of a bucket move skipped only `names/` and `name-holders/`, and the nodes accepted it (O13, C5). A name that had been reused and deleted since the first copy restored its former tenant. A tenant that had been undeleted served, but was not listed. One that had been created and deleted was not found by name. `verify` repaired none of these.
 
-**Cause:** `checkTenantCopy` requires only that a live tenant's binding exists. The store binding records no version of a name.
+**Cause:** Only the process that deleted a tenant knew that it had held its name, so no later one could tell it from a refused creation. Nothing removed a deletion marker whose binding had returned to the same ETags.
 
-**Fix:** None, and none was built. The copy alone cannot show the omission: a refused creation of an earlier release is also a deleted tenant that its name does not lead to, so a check by times would refuse complete copies. The store binding would have to record the revision of each name that its node has written.
+**Fix:** A deletion sets `held_name` in the manifest, from format 4. At a new `store_url`, once the cluster has agreed on the copy, each owner binds the names of such tenants again and updates the markers of its live ones. Audits repeat both for tenants with the field, which covers an owner with an empty disk. Refusal was rejected: such a copy cannot be told from a complete copy of a bucket with the same damage.
 
-**Test:** `TestCopyWithOutdatedNamesIsRefusedOrRepaired` in `internal/server/node`, which is expected to fail.
+**Cost:** A listing and a few reads per tenant at the first start on a copy, and at each audit of an undeleted tenant. The start waits 3 s at most for them, and the rest runs while the node serves.
+
+**Not repaired:** the name of a tenant that was deleted before format 4, or has expired. That takes an upgrade or the expiry of a name's newest tenant between the two copies.
+
+**Tests:** `TestCopyWithOutdatedNamesIsRepaired` and `TestCopyWithAnOutdatedMarkerListsAnUndeletedTenant` in `internal/server/node`. `TestCopyWithOutdatedNamesOfFormat3IsRepaired` is expected to fail. On real processes, copies of buckets with lost, corrupt or outdated names, or with interrupted creations and deletions, were accepted, and no name object of an intact bucket changed.

@@ -186,14 +186,21 @@ func TestInterruptedCreationIsNotListedAfterItsNameIsReused(t *testing.T) {
 
 func (f *fixture) interruptCreationOfFormat3() {
 	f.interruptCreation()
-	restart := f.takeDown(f.FindMachine(f.readManifest().Owner.Stream.Node))
+	require.True(f.t, f.readManifest().IsCreationAborted)
+	f.clearNameFieldsOfFormat4(f.id)
+}
+
+// clearNameFieldsOfFormat4 rewrites the manifest of id, while its owner is down, without the fields that format 3 lacks.
+func (f *fixture) clearNameFieldsOfFormat4(id chain.TenantID) {
 	store, err := f.OpenStore(f.ctx)
 	require.NoError(f.t, err)
-	current, err := catalog.HealManifest(f.ctx, store, f.id)
+	current, err := catalog.ReadManifest(f.ctx, store, id)
 	require.NoError(f.t, err)
-	require.True(f.t, current.Manifest.IsCreationAborted)
+	restart := f.takeDown(f.FindMachine(current.Manifest.Owner.Stream.Node))
+	current, err = catalog.HealManifest(f.ctx, store, id)
+	require.NoError(f.t, err)
 	next := current.Manifest.Clone()
-	next.IsCreationAborted = false // Format 3 lacks the field.
+	next.IsCreationAborted, next.HasHeldName = false, false
 	f.requireSuccess(catalog.SwapManifest(f.ctx, store, current, next))
 	restart()
 	time.Sleep(10 * time.Second)
@@ -208,7 +215,9 @@ func TestInterruptedCreationOfFormat3IsNotListedAfterItsNameIsReused(t *testing.
 
 // listAfterLossOfFormerRecords reuses the name, and loses the record of its holder, as that holder's expiry does.
 func (f *fixture) listAfterLossOfFormerRecords() (ids []chain.TenantID) {
-	f.requireSuccess(f.admin.DeleteTenant(f.ctx, name))
+	holder, err := f.admin.DeleteTenant(f.ctx, name)
+	require.NoError(f.t, err)
+	f.clearNameFieldsOfFormat4(holder.ID)
 	f.requireSuccess(f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
 	f.deleteObjectsIn("names/" + name + "/former-")
 	for _, tenant := range f.listTenantsAfterRestarts() {

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"syscall"
 
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
 // Delete marks the tenant as deleted. Its backup stays restorable until retention ends.
@@ -29,10 +31,18 @@ func (t *Tenant) runDeletion(ctx context.Context) error {
 	return t.runTask(ctx, lifecycle.DeleteRequested, handlers{
 		lifecycle.Detach: reportOutcome(detached.detach),
 		lifecycle.MarkDeleted: func(context.Context) (lifecycle.Event, error) {
-			return (&detachedChange{tenant: t, change: t.setDeletedAt}).commit()
+			return (&detachedChange{tenant: t, change: t.recordDeletion}).commit()
 		},
 		lifecycle.Reattach: reportOutcome(detached.reattach),
 	})
+}
+
+// recordDeletion also stores hasHeldName, so that a later process or owner can repair the name.
+func (t *Tenant) recordDeletion(next *manifest.Manifest) error {
+	if t.hasHeldName.Load() && t.host.Membership.FormatGate.Allows(formatgate.TimeCopyFormat) {
+		next.HasHeldName = true
+	}
+	return t.setDeletedAt(next)
 }
 
 // eviction retires the files of a deleted tenant when disk space is low. Until then they stay as the source of a repair.

@@ -128,6 +128,8 @@ func (t *Tenant) repairListings(ctx context.Context) {
 		if hasHeldName {
 			t.hasHeldName.Store(true)
 		}
+	} else if current.HasHeldName {
+		err = catalog.UpdateNameMarker(ctx, t.host.Store, t.name) // An outdated binding revalidates the marker of its deletion.
 	}
 	if entry, isFork := t.findForkEntry(); isFork {
 		err = errors.Join(err, entry.WriteIfMissing(ctx, t.host.Store))

@@ -23,6 +23,8 @@ type Manifest struct {
 	PendingName *PendingName `json:"pending_name,omitempty"`
 	// IsCreationAborted is set if the recovery of the tenant's creation has deleted it. An undeletion clears it.
 	IsCreationAborted bool `json:"creation_aborted,omitempty"`
+	// HasHeldName is set by the deletion of a tenant that held its name, which a refused or aborted creation never did.
+	HasHeldName bool `json:"held_name,omitempty"`
 	// ExpiresAt, if not zero, is when the owner deletes the tenant.
 	ExpiresAt chain.Time `json:"expires_at,omitempty"`
 	// Origin outlasts the first generation of a fork. Use FindOrigin.

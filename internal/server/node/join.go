@@ -65,6 +65,7 @@ func (n *node) joinCluster(ctx context.Context) error {
 			expiryTime, err = n.membership.FindExpiryTime(ctx)
 		}
 		if err == nil {
+			n.repairCopiedNames(ctx)
 			n.markFormerStore(ctx)
 			n.binding.acceptStore(n.location.GetID())
 			setFormerIDs()

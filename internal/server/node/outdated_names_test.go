@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,11 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
-func TestCopyWithOutdatedNamesIsRefusedOrRepaired(t *testing.T) {
+// moveWithOutdatedNames reuses and deletes the name "shop" between two copies, of which the second skips the name objects.
+// It returns the stopped node, whose store is that copy, and the newest tenant.
+func moveWithOutdatedNames(t *testing.T) (*testNode, chain.TenantID) {
 	network := newTestNetwork(t)
 	node := network.newNode("node", "host", network.newStore(), 0)
 	startNodes(node)
@@ -29,28 +31,56 @@ func TestCopyWithOutdatedNamesIsRefusedOrRepaired(t *testing.T) {
 
 	node.setEndpoint("copy")
 	node.store = network.mergeStores(advanceCopy, node.store, func(key string) bool { return strings.HasPrefix(key, "name") })
-	node.start()
-	isRefused := false
+	return node, newest.ID
+}
+
+func (n *testNode) checkShopIsBoundTo(expected chain.TenantID) error {
+	bound, err := catalog.ResolveName(n.network.t.Context(), n.store.client, "shop")
+	if err == nil && bound != expected {
+		err = fmt.Errorf("the name selects the former tenant %s, expected %s", bound, expected)
+	}
+	return err
+}
+
+func TestCopyWithOutdatedNamesIsRepaired(t *testing.T) {
+	node, newest := moveWithOutdatedNames(t)
+	startNodes(node)
+	node.network.waitUntil(func() error { return node.checkShopIsBoundTo(newest) })
+}
+
+func TestCopyWithOutdatedNamesOfFormat3IsRepaired(t *testing.T) {
+	node, newest := moveWithOutdatedNames(t)
+	current, err := catalog.HealManifest(t.Context(), node.store.client, newest)
+	require.NoError(t, err)
+	next := current.Manifest.Clone()
+	next.HasHeldName = false // Format 3 lacks the field.
+	_, err = catalog.SwapManifest(t.Context(), node.store.client, current, next)
+	require.NoError(t, err)
+	require.NoError(t, catalog.RepairCopiedName(t.Context(), node.store.client, newest))
+	knownbug.ExpectFailure(t, "n2544", "selects the former tenant", node.checkShopIsBoundTo(newest))
+}
+
+func TestCopyWithAnOutdatedMarkerListsAnUndeletedTenant(t *testing.T) {
+	network := newTestNetwork(t)
+	node := network.newNode("node", "host", network.newStore(), 0)
+	startNodes(node)
+	node.createShop()
+	_, err := node.admin.DeleteTenant(t.Context(), "shop")
+	require.NoError(t, err)
+	require.NoError(t, catalog.UpdateNameMarker(t.Context(), node.store.client, "shop"))
+	advanceCopy := network.copyStore(node.store)
+	_, err = node.admin.RestoreTenant(t.Context(), "shop", chain.Point{})
+	require.NoError(t, err)
+	node.stop()
+
+	node.setEndpoint("copy")
+	node.store = network.mergeStores(advanceCopy, node.store, func(key string) bool { return strings.HasPrefix(key, "name") })
+	startNodes(node)
 	network.waitUntil(func() error {
-		select {
-		case <-node.ended:
-			isRefused = true
-			return nil
-		default:
-		}
-		health, err := node.getHealth()
-		if err == nil && !health.Ready {
-			err = errors.New("the node is not ready")
+		tenants, err := node.admin.ListTenants(t.Context(), false)
+		if err == nil && len(tenants) != 1 {
+			err = fmt.Errorf("the listing has %d tenants, expected 1", len(tenants))
 		}
 		return err
 	})
-	var violation error
-	if isRefused {
-		require.ErrorIs(t, node.err, errWrongStore)
-	} else if bound, err := catalog.ResolveName(t.Context(), node.store.client, "shop"); err != nil {
-		t.Fatal(err)
-	} else if bound != newest.ID {
-		violation = fmt.Errorf("the name selects the former tenant %s, expected %s", bound, newest.ID)
-	}
-	knownbug.ExpectFailure(t, "n2544", "selects the former tenant", violation)
 }

@@ -50,6 +50,7 @@ func RepairDeletedName(
 	hasLiveSuccessor func() (bool, error),
 ) (hasHeldName bool, err error) {
 	name, id := deleted.Name, deleted.Tenant
+	isKnownHolder = isKnownHolder || deleted.HasHeldName
 	defer func() {
 		if hasHeldName {
 			err = cmp.Or(err, recordReservedName(ctx, store, name, id))
@@ -75,6 +76,26 @@ func RepairDeletedName(
 		err = recordFormerTenant(ctx, store, name, id)
 	}
 	return true, err
+}
+
+// RepairCopiedName corrects, from the manifest of id, what a copy with outdated name objects says of that tenant:
+// the marker that hides it after an undeletion, or the binding of a deleted one. A live tenant binds its name when it loads.
+func RepairCopiedName(ctx context.Context, store objectstore.Store, id chain.TenantID) error {
+	stored, err := ReadManifest(ctx, store, id)
+	if err != nil {
+		return err
+	}
+	switch current := stored.Manifest; {
+	case !current.IsDeleted():
+		err = UpdateNameMarker(ctx, store, current.Name)
+	case current.HasHeldName && !current.IsExpired():
+		// The owner of a live successor has found a binding in the copy, and replaces it if it selects a deleted tenant.
+		_, err = RepairDeletedName(ctx, store, current, true, func() (bool, error) { return false, nil })
+	}
+	if err != nil {
+		return fmt.Errorf("repair the name %q of tenant %s: %w", stored.Manifest.Name, id, err)
+	}
+	return nil
 }
 
 // showsEarlierHolder reports whether the store shows that deleted has held its name. bound and resolveErr are from ResolveName.
