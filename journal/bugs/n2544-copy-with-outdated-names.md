@@ -12,4 +12,4 @@
 
 **Not repaired:** the name of a tenant that was deleted before format 4, or has expired. That takes an upgrade or the expiry of a name's newest tenant between the two copies.
 
-**Tests:** `TestCopyWithOutdatedNamesIsRepaired` and `TestCopyWithAnOutdatedMarkerListsAnUndeletedTenant` in `internal/server/node`. `TestCopyWithOutdatedNamesOfFormat3IsRepaired` is expected to fail. On real processes, copies of buckets with lost, corrupt or outdated names, or with interrupted creations and deletions, were accepted, and no name object of an intact bucket changed.
+**Tests:** `TestCopyWithOutdatedNamesIsRepaired` and `TestCopyWithAnOutdatedMarkerListsAnUndeletedTenant` in `internal/server/node`. `TestCopyWithOutdatedNamesOfFormat3IsRepaired` is expected to fail. On real processes, copies of buckets with lost, corrupt or outdated names, or with interrupted creations and deletions, were accepted, and no name object of an intact, cleanly stopped bucket changed.
