@@ -38,6 +38,5 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Streams | After an outermost `RELEASE` fails with `backlog_full` (n2334), the transaction is gone, yet reads give `unavailable` until the client sends `ROLLBACK`; `ROLLBACK TO` does not end that. |
 | Bucket move | By the code, calls that name a tenant by `id:` skip the wait after a pause, and pauses that recur within 1 s of running time prolong that wait while the store is down (n2103). A replica that deletes one rehearsal marker deletes the latest one too, so running nodes miss the others. |
 | Emptied bucket | A replica copy of an earlier stream kept failing a drain with `conflict` after the rebuild, because its commits are in no segment. It did so for over a minute, in one run. Eleven targeted runs did not repeat it. O9 allows that answer, and its message gives the remedy. |
-| Store | Resumed reads, not run on real processes: an object that is replaced or deleted during a read; an outage during a slow upload; a resumed `Get` whose `Content-Range` has no total size, which should fail with `ErrUnsupportedStore` (`store/objectstore/resumable_read.go`). |
 
 No tester ran clock steps on real processes. SeaweedFS under load and rotations of secrets and certificates were run, without a find.
