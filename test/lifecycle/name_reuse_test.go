@@ -214,10 +214,12 @@ func TestInterruptedCreationOfFormat3IsNotListedAfterItsNameIsReused(t *testing.
 }
 
 // listAfterLossOfFormerRecords reuses the name, and loses the record of its holder, as that holder's expiry does.
-func (f *fixture) listAfterLossOfFormerRecords() (ids []chain.TenantID) {
+func (f *fixture) listAfterLossOfFormerRecords(isFormat3 bool) (ids []chain.TenantID) {
 	holder, err := f.admin.DeleteTenant(f.ctx, name)
 	require.NoError(f.t, err)
-	f.clearNameFieldsOfFormat4(holder.ID)
+	if isFormat3 {
+		f.clearNameFieldsOfFormat4(holder.ID)
+	}
 	f.requireSuccess(f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
 	f.deleteObjectsIn("names/" + name + "/former-")
 	for _, tenant := range f.listTenantsAfterRestarts() {
@@ -227,11 +229,15 @@ func (f *fixture) listAfterLossOfFormerRecords() (ids []chain.TenantID) {
 }
 
 func TestFormerHolderWithoutACommitIsListedAfterTheLossOfItsRecord(t *testing.T) {
-	runScenario(t, func(f *fixture) {
-		holder, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
-		require.NoError(f.t, err)
-		require.Contains(f.t, f.listAfterLossOfFormerRecords(), holder.ID)
-	})
+	for label, isFormat3 := range map[string]bool{"format 3": true, "format 4": false} {
+		t.Run(label, func(t *testing.T) {
+			runScenario(t, func(f *fixture) {
+				holder, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
+				require.NoError(f.t, err)
+				require.Contains(f.t, f.listAfterLossOfFormerRecords(isFormat3), holder.ID)
+			})
+		})
+	}
 }
 
 func TestInterruptedCreationOfFormat3IsNotListedWithoutARecordOfItsRival(t *testing.T) {
@@ -239,7 +245,7 @@ func TestInterruptedCreationOfFormat3IsNotListedWithoutARecordOfItsRival(t *test
 		f.interruptCreationOfFormat3()
 		f.applyRetentions("1min") // No owner rewrites the record of this rival.
 		var violation error
-		if slices.Contains(f.listAfterLossOfFormerRecords(), f.id) {
+		if slices.Contains(f.listAfterLossOfFormerRecords(true), f.id) {
 			violation = fmt.Errorf("the listing has the interrupted creation %s", f.id)
 		}
 		knownbug.ExpectFailure(f.t, "n1871", "the listing has the interrupted creation", violation)
