@@ -3,6 +3,7 @@ package objectstore
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 )
@@ -16,11 +17,12 @@ func withCompleteBodies(ctx context.Context) context.Context {
 
 func needsCompleteBodies(ctx context.Context) bool { return ctx.Value(completeBodiesKey{}) != nil }
 
-// completeBody returns no byte until its ReadCloser has ended without an error.
+// completeBody returns no byte until its ReadCloser has ended without an error, and with as many bytes as contentRange states.
 type completeBody struct {
 	io.ReadCloser
-	content *bytes.Reader
-	err     error
+	contentRange string
+	content      *bytes.Reader
+	err          error
 }
 
 func (b *completeBody) Read(buffer []byte) (int, error) {
@@ -28,6 +30,11 @@ func (b *completeBody) Read(buffer []byte) (int, error) {
 		var data []byte
 		data, b.err = io.ReadAll(http.MaxBytesReader(nil, b.ReadCloser, MaxObjectSize))
 		b.content = bytes.NewReader(data)
+		var firstOffset, lastOffset int64
+		_, parseErr := fmt.Sscanf(b.contentRange, "bytes %d-%d", &firstOffset, &lastOffset)
+		if b.err == nil && parseErr == nil && int64(len(data)) != lastOffset-firstOffset+1 {
+			b.err = io.ErrUnexpectedEOF
+		}
 	}
 	if b.err != nil {
 		return 0, b.err

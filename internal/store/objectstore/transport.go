@@ -152,7 +152,7 @@ func (c progressClient) Do(request *http.Request) (*http.Response, error) {
 	}
 	response.Body = progressReader{response.Body, current, &current.counters.bytesReceived, request, response.ContentLength}
 	if needsCompleteBodies(request.Context()) {
-		response.Body = &completeBody{ReadCloser: response.Body}
+		response.Body = &completeBody{ReadCloser: response.Body, contentRange: response.Header.Get("Content-Range")}
 	}
 	return response, nil
 }
