@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -40,4 +41,42 @@ func TestErrorTextInShortRangeResponsesIsNotDamage(t *testing.T) {
 		require.Equal(t, failure.ObjectCorrupt, failure.CodeOf(err), err)
 		require.NotErrorIs(t, err, objectstore.ErrUnreadable)
 	})
+}
+
+func TestGetResumesWithoutATotalSizeInContentRange(t *testing.T) {
+	data := generateBytes(1000)
+	for name, finalData := range map[string][]byte{"unchanged": data, "replaced": generateBytes(2000)} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var (
+					client, direct    *objectstore.Client
+					isCut, isReplaced atomic.Bool
+				)
+				client, direct = openProxiedBucket(t, data, func(base http.RoundTripper, request *http.Request) (*http.Response, error) {
+					isFirst := !isCut.Swap(true)
+					if !isFirst && !isReplaced.Load() {
+						<-request.Context().Done() // A hedge of the first attempt would return the whole object.
+						return nil, request.Context().Err()
+					}
+					response, err := base.RoundTrip(request)
+					if err != nil {
+						return nil, err
+					}
+					if byteRange, _, hasRange := strings.Cut(response.Header.Get("Content-Range"), "/"); hasRange {
+						response.Header.Set("Content-Range", byteRange+"/*")
+					}
+					if !isFirst {
+						return response, nil
+					}
+					defer response.Body.Close()
+					defer isReplaced.Store(true)
+					defer putObject(t, direct, targetKey, finalData)
+					return cutResponse(500)(request.Context(), response)
+				})
+				object, err := client.Get(t.Context(), targetKey)
+				require.NoError(t, err)
+				require.Equal(t, finalData, object.Data)
+			})
+		})
+	}
 }

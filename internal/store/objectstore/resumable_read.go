@@ -110,8 +110,13 @@ func (r *resumableRead) receiveResponse(ctx context.Context, target *endpoint, o
 		index = 0
 	case r.isRange && version.size >= 0 && version.size < r.offset+int64(len(r.data)):
 		return ErrInvalidRange // Only the object's size proves that it is too short.
-	case !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", r.offset+int64(index))), !r.isRange && version.size < 0:
+	case !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", r.offset+int64(index))):
 		return fmt.Errorf("%w: Content-Range is %q for offset %d", ErrUnsupportedStore, contentRange, r.offset+int64(index))
+	case !r.isRange && version.size < 0:
+		if version = r.getVersion(); version.size < 0 || version.etag != aws.ToString(output.ETag) {
+			r.restartWithoutRange()
+			return errObjectChanged
+		}
 	}
 	if err := r.selectVersion(version); err != nil {
 		return err
@@ -217,7 +222,13 @@ func (r *resumableRead) getObject() (_ Object, isComplete bool) {
 	return Object{Data: r.data, ETag: r.version.etag}, r.isComplete
 }
 
-// restartWithoutRange is for an object that has shrunk. No range fits an empty one.
+func (r *resumableRead) getVersion() objectVersion {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.version
+}
+
+// restartWithoutRange is for an object that has shrunk, or whose size no response has stated. No range fits an empty one.
 func (r *resumableRead) restartWithoutRange() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
