@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -11,11 +12,12 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/testsupport/knownbug"
+	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
-// moveWithOutdatedNames reuses and deletes the name "shop" between two copies, of which the second skips the name objects.
+// moveWithOutdatedNames reuses and deletes the name "shop" between two copies, of which the second skips skippedPrefix.
 // It returns the stopped node, whose store is that copy, and the newest tenant.
-func moveWithOutdatedNames(t *testing.T) (*testNode, chain.TenantID) {
+func moveWithOutdatedNames(t *testing.T, skippedPrefix string) (*testNode, chain.TenantID) {
 	network := newTestNetwork(t)
 	node := network.newNode("node", "host", network.newStore(), 0)
 	startNodes(node)
@@ -30,7 +32,7 @@ func moveWithOutdatedNames(t *testing.T) (*testNode, chain.TenantID) {
 	node.stop()
 
 	node.setEndpoint("copy")
-	node.store = network.mergeStores(advanceCopy, node.store, func(key string) bool { return strings.HasPrefix(key, "name") })
+	node.store = network.mergeStores(advanceCopy, node.store, func(key string) bool { return strings.HasPrefix(key, skippedPrefix) })
 	return node, newest.ID
 }
 
@@ -43,13 +45,13 @@ func (n *testNode) checkShopIsBoundTo(expected chain.TenantID) error {
 }
 
 func TestCopyWithOutdatedNamesIsRepaired(t *testing.T) {
-	node, newest := moveWithOutdatedNames(t)
+	node, newest := moveWithOutdatedNames(t, "name")
 	startNodes(node)
 	node.network.waitUntil(func() error { return node.checkShopIsBoundTo(newest) })
 }
 
 func TestCopyWithOutdatedNamesOfFormat3IsRepaired(t *testing.T) {
-	node, newest := moveWithOutdatedNames(t)
+	node, newest := moveWithOutdatedNames(t, "name")
 	current, err := catalog.HealManifest(t.Context(), node.store.client, newest)
 	require.NoError(t, err)
 	next := current.Manifest.Clone()
@@ -83,4 +85,30 @@ func TestCopyWithAnOutdatedMarkerListsAnUndeletedTenant(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestCopyWithABindingOlderThanItsHolderListsTheNewestTenant(t *testing.T) {
+	node, newest := moveWithOutdatedNames(t, "names/")
+	startNodes(node)
+	require.NoError(t, catalog.RepairCopiedName(t.Context(), node.store.client, newest))
+	tenants, _, err := catalog.ListTenants(t.Context(), node.store.client, "", 10, true)
+	require.NoError(t, err)
+	require.NotEmpty(t, tenants)
+	if listed := tenants[0].Manifest.Tenant; listed != newest {
+		err = fmt.Errorf("the listing begins with the former tenant %s, expected %s", listed, newest)
+	}
+	knownbug.ExpectFailure(t, "n2721", "begins with the former tenant", err)
+}
+
+func TestUndeletionDuringTheRepairOfNamesSelectsNoFormerTenant(t *testing.T) {
+	node, newest := moveWithOutdatedNames(t, "name")
+	// The refused record of the former tenant keeps the repair from ending, as a long queue of other tenants does.
+	require.NoError(t, node.store.SetFaults(1,
+		emulator.Rule{Fault: emulator.FaultUnavailable, Method: http.MethodPut, KeyContains: "names/shop/former-"}))
+	startNodes(node)
+	var violation error
+	if restored, err := node.admin.RestoreTenant(t.Context(), "shop", chain.Point{}); err == nil && restored.ID != newest {
+		violation = fmt.Errorf("the call undeleted the former tenant %s, expected %s", restored.ID, newest)
+	}
+	knownbug.ExpectFailure(t, "n2722", "undeleted the former tenant", violation)
 }
