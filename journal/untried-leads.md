@@ -13,6 +13,7 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Emptied bucket | Two refusals in `server/node/lost_manifest.go` have no test. |
 | Emptied bucket | A move or in-place restore that meets the deletion can answer `internal`; in the runs, the tenant kept serving. A retired copy whose second proof meets the deletion may wait for hours (see n2108). |
 | Bucket move | In about 30 moves after two removals, a moved node once refused connections; its log was not kept. |
+| Copied names | By the code, the repair orders deleted tenants by creation times from different nodes' clocks, and an outdated holder beside a lost binding keeps a name with its former tenant. |
 | Bucket move | A node that has long been dead, and was never removed, counts as one of the two silent nodes of n1301. In a run, the others waited as documented, and the documented remedy worked. |
 | Bucket move | A node with an empty disk does not look for a rehearsal's ownership marker (n1872). In a run that omitted the required deletions of the last copy, that blocked a failover. |
 | Forks | By the code, a fork that waits for the space to hydrate keeps retrying its hydration after its deletion. A rebuild of the oldest snapshot that lacked space is retried only by the next scrub or `verify`. |
