@@ -6,6 +6,6 @@
 
 **Cause:** The repair resolves the name through the holder, finds its own tenant, and leaves the binding. A listing reads only the binding.
 
-**Open.** The repair could call `UndoNameRollback` first.
+**Fix:** The repair calls `UndoNameRollback` first. Cost: a few reads for each deleted tenant at the first start on a copy.
 
-**Test:** `TestCopyWithABindingOlderThanItsHolderListsTheNewestTenant` in `internal/server/node`, expected to fail.
+**Test:** `TestCopyWithABindingOlderThanItsHolderListsTheNewestTenant` in `internal/server/node`.

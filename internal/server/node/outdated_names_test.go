@@ -94,10 +94,7 @@ func TestCopyWithABindingOlderThanItsHolderListsTheNewestTenant(t *testing.T) {
 	tenants, _, err := catalog.ListTenants(t.Context(), node.store.client, "", 10, true)
 	require.NoError(t, err)
 	require.NotEmpty(t, tenants)
-	if listed := tenants[0].Manifest.Tenant; listed != newest {
-		err = fmt.Errorf("the listing begins with the former tenant %s, expected %s", listed, newest)
-	}
-	knownbug.ExpectFailure(t, "n2721", "begins with the former tenant", err)
+	require.Equal(t, newest, tenants[0].Manifest.Tenant)
 }
 
 func TestUndeletionDuringTheRepairOfNamesSelectsNoFormerTenant(t *testing.T) {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
 )
 
 // A former tenant of a name is a deleted one whose name has been reused. Only its id finds its backup, so an
@@ -89,6 +91,11 @@ func RepairCopiedName(ctx context.Context, store objectstore.Store, id chain.Ten
 	case !current.IsDeleted():
 		err = UpdateNameMarker(ctx, store, current.Name)
 	case current.HasHeldName && !current.IsExpired():
+		// RepairDeletedName accepts a binding that is older than the holder, but listings read only the binding.
+		err = ignoreDamage(UndoNameRollback(ctx, store, current.Name))
+		if err != nil && !errors.Is(err, objectstore.ErrNotFound) && !errors.Is(err, register.ErrConflict) {
+			break
+		}
 		// The owner of a live successor has found a binding in the copy, and replaces it if it selects a deleted tenant.
 		_, err = RepairDeletedName(ctx, store, current, true, func() (bool, error) { return false, nil })
 	}
