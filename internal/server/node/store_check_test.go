@@ -230,8 +230,8 @@ func (n *testNode) deleteStream(id chain.StreamID) {
 	}
 }
 
-// startHalfOnACopy stops two of four nodes, and starts them together on a copy that lacks nothing of theirs.
-func startHalfOnACopy(t *testing.T, endpoint string) (moved []*testNode, original testStore) {
+// redirectHalfToACopy stops two of four nodes, and directs them to a copy that lacks nothing of theirs.
+func redirectHalfToACopy(t *testing.T, endpoint string) (moved []*testNode, original testStore) {
 	network := newTestNetwork(t)
 	original = network.newStore()
 	nodes := append(network.newCluster("host", original), network.newNode("node-3", "host-3", original, 2))
@@ -250,6 +250,12 @@ func startHalfOnACopy(t *testing.T, endpoint string) (moved []*testNode, origina
 		node.store = copied
 		node.setEndpoint(endpoint)
 	}
+	return moved, original
+}
+
+// startHalfOnACopy starts the nodes of redirectHalfToACopy together.
+func startHalfOnACopy(t *testing.T, endpoint string) (moved []*testNode, original testStore) {
+	moved, original = redirectHalfToACopy(t, endpoint)
 	for _, node := range moved {
 		node.start()
 	}
