@@ -50,6 +50,9 @@ func (n *node) joinCluster(ctx context.Context) error {
 		if err == nil {
 			err = n.membership.Join(ctx)
 		}
+		if err == nil && !n.binding.hasNewURL() { // At a new URL, checkClusterHasMoved waits for silent nodes.
+			n.membership.WaitForSilentPeers(ctx, n.binding.getState().PeerNodes)
+		}
 		if err == nil {
 			peers := n.membership.GetPeerReachability()
 			err = cmp.Or(n.binding.checkPeers(peers), n.binding.checkNoPeerWorksElsewhere(peers), n.clock.CheckUndisputed())

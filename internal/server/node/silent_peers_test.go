@@ -6,7 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"bilberry.dev/bilberry/internal/testsupport/knownbug"
+	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
 // checkWaitsOnTheCopy returns an error if the starting node becomes ready before it reports a peer on another store.
@@ -32,4 +35,16 @@ func TestNodesWaitOnACopyWhileTheirFormerPeersAreCutOff(t *testing.T) {
 		node.start()
 	}
 	knownbug.ExpectFailure(t, "s232", "serves the copy", moved[0].checkWaitsOnTheCopy())
+}
+
+func TestNodesWaitOnACopyWhileHandshakesOutlastTheProbes(t *testing.T) {
+	moved, _ := redirectHalfToACopy(t, "store")
+	slowChallenge := emulator.Rule{Fault: emulator.FaultSlowStream, KeyContains: "probes/challenge-", DelayMilliseconds: 2000}
+	require.NoError(t, moved[0].store.SetFaults(1, slowChallenge))
+	for _, node := range moved {
+		node.start()
+	}
+	for _, node := range moved {
+		require.NoError(t, node.checkWaitsOnTheCopy())
+	}
 }
