@@ -6,6 +6,6 @@
 
 **Cause:** `Join` and `WaitForSilentPeers` return no error when their context ends. `joinCluster` then finds no peer on another store and opens the store gate, which lets `sealRemainingLog` write.
 
-**Open.** `joinCluster` could return the context's error after the wait. A crashed node that is stopped during the wait on the right store would then exit with an error, and keep its log unpublished.
+**Fix:** At an unchanged URL, `joinCluster` returns the context's error after the wait. Cost: a crashed node that is stopped during the wait on the right store exits with an error after the seal's timeout, and keeps its log unpublished.
 
-**Test:** `TestStopDuringTheWaitForSilentPeersDoesNotSealTheLogOnACopy` in `internal/server/node`, expected to fail.
+**Test:** `TestStopDuringTheWaitForSilentPeersDoesNotSealTheLogOnACopy` in `internal/server/node`.

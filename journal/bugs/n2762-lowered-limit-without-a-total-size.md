@@ -6,6 +6,6 @@
 
 **Cause:** After four passed probes, each control round lowers the response limit, so the next attempt requests a range. No response has stated the size, so that attempt resets the limit and fails, which starts another round. The read succeeds only if a retry precedes that round.
 
-**Open.** A read that has met a range without a total size could stop lowering its limit until it knows the size.
+**Fix:** After such a range, the read requests the whole object until a response states its size. No cost is known.
 
-**Test:** `TestGetOutlastsErrorsWithoutATotalSizeInContentRange` in `internal/store/objectstore`, expected to fail.
+**Test:** `TestGetOutlastsErrorsWithoutATotalSizeInContentRange` in `internal/store/objectstore`.

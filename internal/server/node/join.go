@@ -52,6 +52,7 @@ func (n *node) joinCluster(ctx context.Context) error {
 		}
 		if err == nil && !n.binding.hasNewURL() { // At a new URL, checkClusterHasMoved waits for silent nodes.
 			n.membership.WaitForSilentPeers(ctx, n.binding.getState().PeerNodes)
+			err = ctx.Err() // Interrupted probes show nothing about the store.
 		}
 		if err == nil {
 			peers := n.membership.GetPeerReachability()

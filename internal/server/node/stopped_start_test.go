@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/vfs"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
@@ -43,11 +41,5 @@ func TestStopDuringTheWaitForSilentPeersDoesNotSealTheLogOnACopy(t *testing.T) {
 	require.NoError(t, err)
 	defer connection.Close()
 	node.cancel()
-	var violation error
-	if err := node.waitForExit(); err == nil {
-		violation = errors.New("the stop succeeded, although only the copy has the seal")
-	} else {
-		require.ErrorContains(t, err, "the tail of the log stays on this node")
-	}
-	knownbug.ExpectFailure(t, "n2761", "only the copy has the seal", violation)
+	require.ErrorContains(t, node.waitForExit(), "the tail of the log stays on this node", "only the copy would have the seal")
 }

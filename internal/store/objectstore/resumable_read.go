@@ -56,6 +56,8 @@ type resumableRead struct {
 	// responseLimit is zero if there is none.
 	responseLimit int
 	responseCount int
+	// needsWholeRequest is set from a range that could not be used until a response states the object's size.
+	needsWholeRequest bool
 }
 
 // sendAttempt makes one attempt, which requests the rest while responses end without an error.
@@ -65,7 +67,7 @@ func (r *resumableRead) sendAttempt(ctx context.Context, target *endpoint) (Obje
 		setAttemptByteCount(ctx, index)
 		output, err := target.api.GetObject(ctx, r.client.buildGetInput(r.key, byteRange))
 		if !r.isRange && getStatusCode(err) == http.StatusRequestedRangeNotSatisfiable {
-			r.restartWithoutRange()
+			r.restartWithoutRange(false)
 			return Object{}, errObjectChanged
 		}
 		if err == nil {
@@ -86,6 +88,9 @@ func (r *resumableRead) sendAttempt(ctx context.Context, target *endpoint) (Obje
 func (r *resumableRead) planRequest() (index int, byteRange *string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.needsWholeRequest {
+		return 0, nil
+	}
 	// A hedge can start just after another attempt has completed the read.
 	index = min(r.receivedByteCount, max(0, len(r.data)-1))
 	size := len(r.data) - index
@@ -114,7 +119,7 @@ func (r *resumableRead) receiveResponse(ctx context.Context, target *endpoint, o
 		return fmt.Errorf("%w: Content-Range is %q for offset %d", ErrUnsupportedStore, contentRange, r.offset+int64(index))
 	case !r.isRange && version.size < 0:
 		if version = r.getVersion(); version.size < 0 || version.etag != aws.ToString(output.ETag) {
-			r.restartWithoutRange()
+			r.restartWithoutRange(true)
 			return errObjectChanged
 		}
 	}
@@ -188,6 +193,7 @@ func (r *resumableRead) checkObjectEnd(ctx context.Context, target *endpoint, re
 func (r *resumableRead) selectVersion(version objectVersion) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.needsWholeRequest = false
 	if r.isComplete || r.version == version {
 		return nil
 	}
@@ -229,11 +235,11 @@ func (r *resumableRead) getVersion() objectVersion {
 }
 
 // restartWithoutRange is for an object that has shrunk, or whose size no response has stated. No range fits an empty one.
-func (r *resumableRead) restartWithoutRange() {
+func (r *resumableRead) restartWithoutRange(lacksSize bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !r.isComplete {
-		r.receivedByteCount, r.responseLimit = 0, 0
+		r.receivedByteCount, r.responseLimit, r.needsWholeRequest = 0, 0, lacksSize
 	}
 }
 

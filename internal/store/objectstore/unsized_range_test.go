@@ -7,7 +7,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
 // newUnsizedRangeProxy omits the total size from Content-Range. It refuses whole reads of targetKey
@@ -34,14 +34,13 @@ func newUnsizedRangeProxy() proxyFunc {
 }
 
 func TestGetOutlastsErrorsWithoutATotalSizeInContentRange(t *testing.T) {
-	// About one read in four fails, because the delays of retries and control rounds are random.
-	const maxReadCount = 200
-	var err error
-	for readCount := 0; readCount < maxReadCount && err == nil; readCount++ {
+	// The delays of retries and control rounds are random, and one order in four matters.
+	for range 200 {
 		synctest.Test(t, func(t *testing.T) {
 			client, _ := openProxiedBucket(t, generateBytes(1000), newUnsizedRangeProxy())
-			_, err = client.Get(t.Context(), targetKey)
+			object, err := client.Get(t.Context(), targetKey)
+			require.NoError(t, err)
+			require.Len(t, object.Data, 1000)
 		})
 	}
-	knownbug.ExpectFailure(t, "n2762", "the object was replaced while it was read", err)
 }
