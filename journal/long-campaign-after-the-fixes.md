@@ -1,6 +1,8 @@
 # The long campaign after the fixes
 
-No run of all 32 clusters of `make check-long` was completed since the [fixes](bugs). Eight passed with 8 cores for each; with the default of 4 cores, it fails. No judged history had a lost write or wrong content.
+All 32 clusters of `make check-long CHECK_FLAGS="--concurrency 4"` passed on `a96a425`, in the [final check](final-check-after-the-fixes.md). That gives each cluster 8 cores; eight simulation seeds at low priority and another test ran beside them. The run took 33 minutes, and had 448,626 acknowledged writes, 263,547 restores equal to the replayed SQL, 2,554 process and network faults, and 389 damaged objects. Two small fixes, n2761 and n2762, came later.
+
+With the default of 4 cores for each cluster it failed on the earlier commits below, and was not tried again. No judged history had a lost write or wrong content.
 
 | Run | Result |
 |-|-|
