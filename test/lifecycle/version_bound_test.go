@@ -175,7 +175,11 @@ func TestNewestManifestEndsTheAcceptedLossOfARollback(t *testing.T) {
 		time.Sleep(time.Minute)
 
 		putBack()
-		f.requireSuccess(f.admin.VerifyTenant(f.ctx, name))
+		// The manifest names the stopped node until the present owner has noticed the rollback and rewritten it.
+		f.waitUntil(func() error {
+			_, err := f.admin.VerifyTenant(f.ctx, name)
+			return err
+		})
 		knownbug.ExpectFailure(f.t, "n2662", `txids \d+ to \d+ of generation \S+ are lost`, f.checkEveryTxid())
 	})
 }
