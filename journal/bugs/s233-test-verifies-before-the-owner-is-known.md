@@ -6,6 +6,6 @@
 
 **Cause:** The test's setup was wrong. It puts back a manifest that names a stopped node, and called `verify` at once. A node that had read that manifest sent the call there.
 
-**Fix:** The test repeats `verify` until it succeeds. Its check is unchanged.
+**Fix:** The test repeats `verify` while it gives `unavailable`. Its check is unchanged.
 
 **Test:** The same test, which then passed 192 of 192 runs.

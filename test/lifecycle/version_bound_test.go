@@ -8,6 +8,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/timerecord"
 	"bilberry.dev/bilberry/internal/testsupport/knownbug"
@@ -178,6 +179,9 @@ func TestNewestManifestEndsTheAcceptedLossOfARollback(t *testing.T) {
 		// The manifest names the stopped node until the present owner has noticed the rollback and rewritten it.
 		f.waitUntil(func() error {
 			_, err := f.admin.VerifyTenant(f.ctx, name)
+			if err != nil {
+				f.requireCode(failure.Unavailable, err)
+			}
 			return err
 		})
 		knownbug.ExpectFailure(f.t, "n2662", `txids \d+ to \d+ of generation \S+ are lost`, f.checkEveryTxid())

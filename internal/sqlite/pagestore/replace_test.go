@@ -42,6 +42,7 @@ func commitReplacement(t *testing.T, replacement *Replacement) (chain.Position, 
 
 func TestReplacementTakesTxidWithoutChangesAndRejectsOtherPageSize(t *testing.T) {
 	f := newFixture(t)
+	f.disableAutomaticCheckpoints() // One that finished first would leave none to interrupt.
 	after, err := commitReplacement(t, f.prepareReplacement(f.history[0], nil))
 	require.NoError(t, err)
 	require.Equal(t,
