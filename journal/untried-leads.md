@@ -32,6 +32,7 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Streams | `COMMIT` runs after a `ROLLBACK TO` that no node read, or after a later one to an inner savepoint (n2451). The tested ORMs send neither sequence. It also runs after a refused `RELEASE` that shared its request with other statements, or was only described (n2522). A minimal client shows all four, on the third release too. The refused request has no effect, as promised, so only an ORM that reports these writes as discarded would make this a bug. |
 | Tests | The simulation's last-copy oracle lets a later layer replace the pages of a damaged block even if a segment lies between the two layers, where a restore fails with `object_corrupt`. In random histories with forks, it counted 268 of 20,908 points as restorable that were not, all of that shape; before n2452 it counted 264. |
 | Tests | `runAfterPut` also triggers on a refused PUT, so its other tests may fail like s192. |
+| Start | Two killed nodes did not start within 100 s beside a peer that stayed paused or without its store, also before s232. It may be the documented wait for a recovery quorum. |
 | Import | The check of rowids in triggers reads tokens, and may miss other forms of query (n2101). It refuses the harmless `UPDATE users ... WHERE rowid = (SELECT owner FROM items WHERE rowid = new.rowid)`, which the third release imported. |
 | Tests | The tests of `internal/server/hrana` still pass if `mayLeaveWrites` ignores a conditional `ROLLBACK` or a `COMMIT`. |
 | Overload | A `DELETE` whose trigger inserts counts as a deletion, so n2334's check skips it: one of 900 kB committed on a full log. Many forks of one token could each log such a transaction. |
