@@ -26,11 +26,8 @@ func appendBugIDs(bugIDs []string, pattern *regexp.Regexp, text string) []string
 }
 
 func TestKnownIssuesMatchTheExpectedFailures(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+	page, err := os.ReadFile("../../docs/known-issues.md")
 	require.NoError(t, err)
-	_, section, found := strings.Cut(string(readme), "\n## Known issues\n")
-	require.True(t, found, "the README has no known issues")
-	section, _, _ = strings.Cut(section, "\n## ")
 
 	var testedBugIDs []string
 	for _, directory := range []string{"../../cmd", "../../internal", "../../test"} {
@@ -43,6 +40,6 @@ func TestKnownIssuesMatchTheExpectedFailures(t *testing.T) {
 			return err
 		}))
 	}
-	require.ElementsMatch(t, appendBugIDs(nil, knownIssuePattern, section), testedBugIDs,
-		"list A is the README's, list B that of the calls of knownbug.ExpectFailure")
+	require.ElementsMatch(t, appendBugIDs(nil, knownIssuePattern, string(page)), testedBugIDs,
+		"list A is that of docs/known-issues.md, list B that of the calls of knownbug.ExpectFailure")
 }

@@ -15,7 +15,7 @@ type Reporter interface {
 
 // ExpectFailure takes the result of the check that the open bug bugID breaks. The test passes only if
 // violation matches the regular expression symptom. It fails for any other error, and for nil, which
-// means that the bug is gone. The README's known issues must have an entry for bugID.
+// means that the bug is gone. docs/known-issues.md must have an entry for bugID.
 func ExpectFailure(t Reporter, bugID, symptom string, violation error) {
 	t.Helper()
 	if err := checkSymptom(symptom, violation); err != nil {
@@ -33,7 +33,7 @@ func checkSymptom(symptom string, violation error) error {
 	case pattern.MatchString(""):
 		return fmt.Errorf("symptom %q matches the empty string, so it identifies no failure", symptom)
 	case violation == nil:
-		return fmt.Errorf("the check passed; assert it directly and remove the README entry for %q", symptom)
+		return fmt.Errorf("the check passed; assert it directly and remove the known issue for %q", symptom)
 	case !pattern.MatchString(violation.Error()):
 		return fmt.Errorf("the failure does not match symptom %q: %w", symptom, violation)
 	}
