@@ -11,8 +11,10 @@ const (
 	SafeguardFormat = 3
 	// TimeCopyFormat adds the manifest's copy of the time record.
 	TimeCopyFormat = 4
+	// RecordFormat adds the cluster record, and every other stored field and peer call that format 4 lacks.
+	RecordFormat = 5
 	// CurrentFormat is the highest format that this release reads and writes.
-	CurrentFormat = TimeCopyFormat
+	CurrentFormat = RecordFormat
 )
 
 // Gate starts closed, and opens for ever higher formats. It is safe for concurrent use.

@@ -173,10 +173,10 @@ func TestFormatGateOpensForTheHighestFormatThatEveryNodeReads(t *testing.T) {
 		require.False(t, upgraded.FormatGate.Allows(formatgate.TimeCopyFormat))
 		require.Equal(t, formatgate.SafeguardFormat, upgraded.Self().Version)
 
-		registerMaxFormat(t, outdated, formatgate.TimeCopyFormat)
+		registerMaxFormat(t, outdated, formatgate.CurrentFormat)
 		upgrade.Run(t.Context())
 		require.True(t, upgraded.FormatGate.Allows(formatgate.TimeCopyFormat))
-		require.Equal(t, formatgate.TimeCopyFormat, upgraded.Self().Version, "a release of format 3 cannot start under this id")
+		require.Equal(t, formatgate.CurrentFormat, upgraded.Self().Version, "a release of format 3 cannot start under this id")
 
 		late := fleet.addNode(t, "")
 		registerMaxFormat(t, late, formatgate.LayerFormat)

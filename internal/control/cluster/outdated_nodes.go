@@ -18,13 +18,13 @@ import (
 const (
 	// aliasPrefix precedes a node's id in its alias. No node id starts with it. A release lists
 	// no alias whose prefix it knows, so each format needs a new one.
-	aliasPrefix = "-"
-	// format3AliasPrefix is that of the aliases which an upgraded cluster retains.
-	format3AliasPrefix = "_"
+	aliasPrefix = "~"
+	// retainedAliasPrefixes are those of formats 3 and 4, whose aliases an upgraded cluster retains.
+	retainedAliasPrefixes = "_-"
 )
 
 func isAlias(node string) bool {
-	return strings.HasPrefix(node, aliasPrefix) || strings.HasPrefix(node, format3AliasPrefix)
+	return strings.IndexAny(node, aliasPrefix+retainedAliasPrefixes) == 0
 }
 
 // outdatedNodeLifetime is how long after its last answer an outdated node counts as running.
