@@ -69,8 +69,9 @@ func TestCompactionBytesFollowTheChangesAndBulkMovesByReference(t *testing.T) {
 }
 
 func TestMergeWhoseOutputIsStoredWronglyKeepsItsInputs(t *testing.T) {
-	for _, options := range []Options{{}, withFormat1} {
-		runNode(t, options, func(t *testing.T, n *node) {
+	for _, omitsHashes := range []bool{false, true} {
+		runNode(t, Options{}, func(t *testing.T, n *node) {
+			n.omitsHashes = omitsHashes
 			d := n.createDatabase()
 			n.writeSegments(d, 3, 1000)
 			before := d.tenant.Manifest().Generations

@@ -11,7 +11,6 @@ import (
 	"bilberry.dev/bilberry/internal/backup/retention"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -90,7 +89,7 @@ func (s *Service) commitFirstManifest(
 	}
 	m.Generations = []manifest.Generation{first}
 	writer := manifest.Incarnation{OwnershipEpoch: m.Owner.Epoch, StreamEpoch: s.options.Stream.Epoch()}
-	m.SetWriter(writer, s.options.FormatGate.Allows(formatgate.SafeguardFormat))
+	m.SetWriter(writer)
 	return catalog.CreateManifest(ctx, s.options.Store, m)
 }
 

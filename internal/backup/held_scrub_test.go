@@ -10,7 +10,6 @@ import (
 
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
@@ -19,9 +18,8 @@ import (
 const heldScrubPeriod = intervalsPerScrub * time.Hour
 
 // runWithHeldSegment calls test a minute after a scrub of root, which holds the segment at key only for a fork.
-func runWithHeldSegment(t *testing.T, format int, isExpired bool, test func(n *node, root *database, key string)) {
-	options := Options{Retention: 10 * time.Minute, GCGrace: time.Minute, VerifyInterval: time.Hour, FormatGate: &formatgate.Gate{}}
-	options.FormatGate.OpenFor(format)
+func runWithHeldSegment(t *testing.T, isExpired bool, test func(n *node, root *database, key string)) {
+	options := Options{Retention: 10 * time.Minute, GCGrace: time.Minute, VerifyInterval: time.Hour}
 	runNode(t, options, func(t *testing.T, n *node) {
 		n.forkLifetime = 10 * day
 		root := n.createDatabase()
@@ -42,23 +40,21 @@ func runWithHeldSegment(t *testing.T, format int, isExpired bool, test func(n *n
 }
 
 func TestScrubOfHeldObjectsThatWasDueDuringDowntimeFollowsTheStart(t *testing.T) {
-	for _, format := range []int{formatgate.SafeguardFormat, formatgate.CurrentFormat} {
-		for _, isExpired := range []bool{false, true} {
-			runWithHeldSegment(t, format, isExpired, func(n *node, root *database, key string) {
-				n.flipByte(key, 100)
-				n.stopIncarnation()
-				advanceClock(heldScrubPeriod)
-				n.restartWithTombstones()
-				advanceClock(time.Minute)
-				require.Positive(n.t, root.tenant.resources.Counters.DamagedObjects.Load(), "format %d, isExpired %t", format, isExpired)
-			})
-		}
+	for _, isExpired := range []bool{false, true} {
+		runWithHeldSegment(t, isExpired, func(n *node, root *database, key string) {
+			n.flipByte(key, 100)
+			n.stopIncarnation()
+			advanceClock(heldScrubPeriod)
+			n.restartWithTombstones()
+			advanceClock(time.Minute)
+			require.Positive(n.t, root.tenant.resources.Counters.DamagedObjects.Load(), "isExpired %t", isExpired)
+		})
 	}
 }
 
 func TestRestartDoesNotRepeatACompletedScrubOfHeldObjects(t *testing.T) {
 	for _, isExpired := range []bool{false, true} {
-		runWithHeldSegment(t, formatgate.CurrentFormat, isExpired, func(n *node, _ *database, key string) {
+		runWithHeldSegment(t, isExpired, func(n *node, _ *database, key string) {
 			var readCount atomic.Int64
 			n.keepsHook = true
 			n.store.SetHook(func(_ context.Context, request memstore.Request, apply func() error) error {

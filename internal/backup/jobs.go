@@ -89,7 +89,6 @@ func (t *Tenant) connectStorageWorkers() {
 	t.releaser = &release.Releaser{Tenant: tenant, Committer: committer, Log: t.source}
 	t.expirer = &retention.Expirer{
 		Tenant: tenant, Committer: committer, Chain: t.chain, Setting: options.Retention, RewriteLock: t.locks.rewrite,
-		FormatGate: options.FormatGate,
 	}
 	t.collector = &retention.Collector{Tenant: tenant, Committer: committer, Grace: options.GCGrace, OnExpired: func() {
 		t.tasks.Cancel()
@@ -97,11 +96,11 @@ func (t *Tenant) connectStorageWorkers() {
 	}}
 	t.sweeper = &retention.Sweeper{Tenant: tenant, Committer: committer, Chain: t.chain, Period: options.getSweepPeriod()}
 	t.pins = &pins.Registry{
-		Tenant: tenant, Committer: committer, FormatGate: options.FormatGate, GetRetention: t.expirer.GetPeriod,
+		Tenant: tenant, Committer: committer, GetRetention: t.expirer.GetPeriod,
 		NodeRetention: options.Retention, Notifier: t.source,
 	}
 	t.pinMonitor = &pins.Monitor{
-		Tenant: tenant, Committer: committer, Notifier: t.source, FormatGate: options.FormatGate,
+		Tenant: tenant, Committer: committer, Notifier: t.source,
 		AuditPeriod: t.service.schedule.Audit, ScrubPeriod: t.service.schedule.Scrub,
 	}
 	t.snapshotter = &generation.Snapshotter{
@@ -110,7 +109,7 @@ func (t *Tenant) connectStorageWorkers() {
 		CountFailures: func() int { return t.planner.CountFailures(jobSnapshot) }, RequestVerification: t.RequestVerification,
 	}
 	t.upgrader = &generation.FormatUpgrader{
-		Snapshotter: t.snapshotter, Gate: options.FormatGate, Period: t.service.schedule.Audit,
+		Snapshotter: t.snapshotter, Period: t.service.schedule.Audit,
 	}
 }
 
@@ -123,8 +122,8 @@ func (t *Tenant) connectRepairWorkers() {
 	t.repairer = &repair.Repairer{
 		Tenant: tenant, Committer: committer, Chain: t.chain, Position: t.position,
 		Compactor: t.compactor, Snapshotter: t.snapshotter, Scrubber: scrubber, RewriteLock: t.locks.rewrite,
-		PreemptRewrites: func() { t.planner.Preempt(t.locks.rewrite) }, FormatGate: t.service.options.FormatGate,
-		GCGrace: t.service.options.GCGrace,
+		PreemptRewrites: func() { t.planner.Preempt(t.locks.rewrite) },
+		GCGrace:         t.service.options.GCGrace,
 	}
 	t.pinMonitor.Repair, t.pinMonitor.RequestScrub = t.repairHeldObjects, t.requestHeldScrub
 	t.releaser.FillSkippedRanges = t.repairer.FillSkippedRanges

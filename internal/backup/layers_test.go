@@ -13,7 +13,6 @@ import (
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/block"
 	"bilberry.dev/bilberry/internal/format/layer"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -238,15 +237,16 @@ func TestScrubFindsAPageSetThatLacksAPage(t *testing.T) {
 }
 
 func TestTenantReachesPageReadsByItselfAfterAnUpgrade(t *testing.T) {
-	gate := new(formatgate.Gate)
-	runNode(t, Options{FormatGate: gate}, func(t *testing.T, n *node) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		n.omitsHashes = true
 		d := n.createDatabase()
 		n.writeSegments(d, 18, 2)
 		require.Len(t, d.tenant.Manifest().Generations, 1)
 		require.NotContains(t, string(d.tenant.committer.Current().Data), "layer")
 
 		n.commitTransactions(d, 1)
-		gate.Open()
+		n.omitsHashes = false
+		d.setFormatUpgradePeriod(time.Hour)
 		n.writeSegments(d, 30, 2)
 		generations := d.tenant.Manifest().Generations
 		require.Len(t, generations, 2)

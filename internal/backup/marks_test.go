@@ -8,7 +8,6 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -53,8 +52,9 @@ func (n *node) markSegmentOfResizes(choosePageCount func(index int) int) (d *dat
 }
 
 func TestLostRangeStartsAtTheDamagedBlock(t *testing.T) {
-	for _, gate := range []*formatgate.Gate{nil, withFormat1.FormatGate} {
-		runNode(t, Options{VerifyInterval: withoutVerification.VerifyInterval, FormatGate: gate}, func(_ *testing.T, n *node) {
+	for _, omitsHashes := range []bool{false, true} {
+		runNode(t, Options{VerifyInterval: withoutVerification.VerifyInterval}, func(_ *testing.T, n *node) {
+			n.omitsHashes = omitsHashes
 			d, _ := n.markPartOfASegment()
 			n.requireAccurateStatus(d)
 		})
@@ -68,8 +68,8 @@ func TestLostRangeOfTruncatedPagesCoversEveryFailingTxid(t *testing.T) {
 		d, _ := n.markSegmentOfResizes(alternateSizes)
 		n.requireListedPointsRestore(d) // With layers, a lost txid without the damaged pages still restores.
 	})
-	options.FormatGate = withFormat1.FormatGate
 	runNode(t, options, func(_ *testing.T, n *node) {
+		n.omitsHashes = true
 		d, _ := n.markSegmentOfResizes(alternateSizes)
 		require.Greater(n.t, d.tenant.Status().Lost[0].FromTxid, chain.Txid(1))
 		n.requireAccurateStatus(d)

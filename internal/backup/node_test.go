@@ -52,6 +52,8 @@ type node struct {
 	databases    []*database
 	// keepsHook makes the store hook outlive a restart or failover.
 	keepsHook bool
+	// omitsHashes makes later records lack their hashes, as those of format 1 do, and postpones a new database's format upgrade.
+	omitsHashes bool
 	// writesImages makes commits log the whole of the page that they change.
 	writesImages bool
 
@@ -182,7 +184,15 @@ func (n *node) createDatabase() *database {
 	base := newDatabaseState(0, [][]byte{fillRandomBytes(n.random, make([]byte, testPageSize))})
 	d, err := n.addDatabase(chain.NewTenantID(), base, nil)
 	require.NoError(n.t, err)
+	if n.omitsHashes {
+		d.setFormatUpgradePeriod(10_000 * day)
+	}
 	return d
+}
+
+func (d *database) setFormatUpgradePeriod(period time.Duration) {
+	synctest.Wait()
+	d.tenant.upgrader.Period = period
 }
 
 func (n *node) pinState(source *database, pin manifest.Pin) (manifest.Parent, error) {
@@ -212,7 +222,7 @@ func (n *node) commitResize(d *database, pageCount int) {
 	defer d.mutex.Unlock()
 	for index, part := range parts {
 		record := chain.Record{Position: chain.Position{Txid: state.position.Txid, PageCount: state.position.PageCount}, Part: uint32(index), Patches: part}
-		if record.HasHashes = n.options.FormatGate.IsOpen(); index == len(parts)-1 {
+		if record.HasHashes = !n.omitsHashes; index == len(parts)-1 {
 			record.Final, record.Checksum, record.TruncatedHash = true, state.position.Checksum, truncatedHash
 		}
 		record.Time = n.log.Append(d.id, record)

@@ -71,7 +71,7 @@ type Options struct {
 	Clock  clock.Clock
 	// FindCutoff decides what has expired, and FindLifetimeCutoff which forks are deleted. The defaults trust Clock.
 	FindCutoff, FindLifetimeCutoff clock.CutoffFinder
-	// FormatGate is closed while a node of the previous release may read the backup.
+	// FormatGate tells which format every node that may read the backup reads.
 	FormatGate *formatgate.Gate
 	// TempDirectory receives the spill files of ProveRedundant. The default is the system's.
 	TempDirectory string

@@ -9,7 +9,6 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -145,8 +144,6 @@ func TestDamagedPackIsUploadedAgainFromTheLogOrRecordedAsLost(t *testing.T) {
 	}
 }
 
-var withFormat1 = Options{FormatGate: new(formatgate.Gate)}
-
 // compactWithMergedSection gives d a first segment of an earlier release, with a merged section of the log of source.
 func (n *node) compactWithMergedSection(d, source *database) segment.Ref {
 	records, _ := source.ReadRecords(0, source.getHead().position.Txid)
@@ -158,7 +155,8 @@ func (n *node) compactWithMergedSection(d, source *database) segment.Ref {
 
 func TestDamageToOneSectionLosesOnlyWhatTheOtherCannotSupply(t *testing.T) {
 	for _, section := range []string{"history", "merged"} {
-		runNode(t, withFormat1, func(t *testing.T, n *node) {
+		runNode(t, Options{}, func(t *testing.T, n *node) {
+			n.omitsHashes = true
 			d := n.createDatabase()
 			n.commitTransactions(d, 2000)
 			ref := n.compactWithMergedSection(d, d)
@@ -243,7 +241,8 @@ func TestRepairOfTheLatestChainDoesNotWaitForOlderHistory(t *testing.T) {
 }
 
 func TestWrongMergedSectionWithValidChecksumsIsRewrittenFromHistory(t *testing.T) {
-	runNode(t, withFormat1, func(t *testing.T, n *node) {
+	runNode(t, Options{}, func(t *testing.T, n *node) {
+		n.omitsHashes = true
 		d, other := n.createDatabase(), n.createDatabase()
 		for range 2000 {
 			n.commitResize(d, 4)

@@ -15,7 +15,6 @@ import (
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
@@ -196,7 +195,7 @@ func (t *Tenant) SetRetention(ctx context.Context, period time.Duration) error {
 	}
 	return t.Update(ctx, func(m *manifest.Manifest) error {
 		m.Retention = manifest.Retention{Period: period, IsExplicit: true}
-		if m.ExpiresAt != 0 && m.Origin != nil && t.service.options.FormatGate.Allows(formatgate.SafeguardFormat) {
+		if m.ExpiresAt != 0 && m.Origin != nil {
 			m.Origin.PermanentRetention = m.Retention
 		}
 		return commit.CheckNotExpired(m)

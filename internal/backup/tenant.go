@@ -34,7 +34,7 @@ func (s *Service) Adopt(current *catalog.Versioned, source Source) *Tenant {
 		service: s, source: source, tasks: task.NewGroup(context.Background()),
 		resources: &resources.Tenant{Node: s.resources, ID: m.Tenant, Name: m.Name, Directory: source.Directory(), AdoptedAt: s.options.Clock.Now()},
 	}
-	t.committer = commit.New(t.resources, current, s.options.Stream.Epoch(), s.options.FormatGate, manifestObserver{t})
+	t.committer = commit.New(t.resources, current, s.options.Stream.Epoch(), manifestObserver{t})
 	t.connectStorageWorkers()
 	t.connectRepairWorkers()
 	t.planner = scheduler.NewPlanner(scheduler.PlannerOptions{

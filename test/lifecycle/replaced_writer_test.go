@@ -35,7 +35,7 @@ func (f *fixture) cloneCommitter() *commit.Committer {
 	index, err := stream.ReadIndex(f.ctx, store, current.Manifest.Owner.Stream)
 	require.NoError(f.t, err)
 	tenant := &resources.Tenant{Node: &resources.Node{Store: store}, ID: f.id, Name: name}
-	return commit.New(tenant, current, index.Epoch, nil, nopObserver{})
+	return commit.New(tenant, current, index.Epoch, nopObserver{})
 }
 
 func TestReplacedProcessCannotRepeatItsHandoffOrDeletion(t *testing.T) {

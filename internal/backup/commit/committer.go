@@ -12,7 +12,6 @@ import (
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -46,7 +45,6 @@ type Observer interface {
 type Committer struct {
 	tenant      *resources.Tenant
 	observer    Observer
-	gate        *formatgate.Gate
 	stream      chain.StreamID
 	incarnation manifest.Incarnation
 
@@ -61,11 +59,11 @@ type Committer struct {
 
 // New returns the Committer of current, whose owner writes streamEpoch of its stream.
 func New(
-	tenant *resources.Tenant, current *catalog.Versioned, streamEpoch uint64, gate *formatgate.Gate, observer Observer,
+	tenant *resources.Tenant, current *catalog.Versioned, streamEpoch uint64, observer Observer,
 ) *Committer {
 	owner := current.Manifest.Owner
 	committer := &Committer{
-		tenant: tenant, observer: observer, gate: gate, stream: owner.Stream, lock: scheduler.NewLock(),
+		tenant: tenant, observer: observer, stream: owner.Stream, lock: scheduler.NewLock(),
 		incarnation: manifest.Incarnation{OwnershipEpoch: owner.Epoch, StreamEpoch: streamEpoch},
 	}
 	committer.current.Store(current)
@@ -180,7 +178,7 @@ func (c *Committer) prepareChange(change func(*manifest.Manifest) error) (*manif
 	if err != nil || (bytes.Equal(encoded, current.Data) && !c.needsFence()) {
 		return nil, err
 	}
-	next.SetWriter(c.incarnation, c.gate.Allows(formatgate.SafeguardFormat))
+	next.SetWriter(c.incarnation)
 	return next, nil
 }
 

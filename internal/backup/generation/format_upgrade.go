@@ -7,7 +7,6 @@ import (
 	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/snapshot"
 )
@@ -15,7 +14,6 @@ import (
 // FormatUpgrader ends a generation that only a full restore can read, so that later points can be read by page.
 type FormatUpgrader struct {
 	Snapshotter *Snapshotter
-	Gate        *formatgate.Gate
 	// Period spreads the tenants' snapshots, each of which keeps its tenant's log while it is pending.
 	Period time.Duration
 }
@@ -25,11 +23,8 @@ func (u *FormatUpgrader) FindUpgradeTime(m *manifest.Manifest, lastRun chain.Tim
 	return scheduler.ScheduleIf(needsFormatUpgrade(m), scheduler.FindNextRun(m.Tenant, u.Period, lastRun))
 }
 
-// UpgradeFormat starts a generation, unless the gate is still closed.
+// UpgradeFormat starts a generation.
 func (u *FormatUpgrader) UpgradeFormat(ctx context.Context) error {
-	if !u.Gate.IsOpen() {
-		return nil
-	}
 	_, err := u.Snapshotter.CommitGeneration(ctx, manifest.ReasonFormatUpgrade, nil)
 	return err
 }

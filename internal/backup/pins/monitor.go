@@ -18,7 +18,6 @@ import (
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
@@ -34,15 +33,12 @@ type Monitor struct {
 	Tenant                   *resources.Tenant
 	Committer                *commit.Committer
 	Notifier                 ForkNotifier
-	FormatGate               *formatgate.Gate
 	AuditPeriod, ScrubPeriod time.Duration
 	// Repair replaces or bypasses the damaged objects of Manifest.Held, as far as it can.
 	Repair func(context.Context, verify.Findings) error
 	// RequestScrub runs ScrubHeldObjects in the background.
 	RequestScrub func()
 
-	// isHeldPathDamaged stands for manifest.Pin.IsPathDamaged until FormatGate allows that field.
-	isHeldPathDamaged atomic.Bool
 	// hasScrubbed is set once ScrubHeldObjects has succeeded.
 	hasScrubbed atomic.Bool
 	// notified has a chain.TenantID key for each fork that has been notified since the last audit.
@@ -85,7 +81,7 @@ func (m *Monitor) FindScrubTime(current *manifest.Manifest, lastRun chain.Time) 
 func (m *Monitor) ScrubHeldObjects(ctx context.Context) error {
 	startedAt := m.Tenant.Clock.Now()
 	_, err := m.CheckHeldObjects(ctx)
-	if err == nil && m.FormatGate.Allows(formatgate.TimeCopyFormat) {
+	if err == nil {
 		err = m.Committer.Update(ctx, func(current *manifest.Manifest) error {
 			current.Verification.HeldScrubbedAt = startedAt
 			return nil
@@ -118,7 +114,7 @@ func (m *Monitor) CheckHeldObjects(ctx context.Context) (verify.Findings, error)
 	if err == nil && len(m.omitKnownDamage(remaining)) > 0 {
 		err = m.MarkHeldPathDamaged(ctx)
 	}
-	if err == nil && m.FormatGate.Allows(formatgate.SafeguardFormat) {
+	if err == nil {
 		err = m.Committer.Update(ctx, func(current *manifest.Manifest) error {
 			current.DamagedHeldKeys = slices.Sorted(maps.Keys(remaining))
 			return nil
@@ -163,10 +159,6 @@ func (m *Monitor) listHeldObjects(ctx context.Context) iter.Seq2[verify.Object, 
 
 // MarkHeldPathDamaged has every fork that reads held objects notified, also by a later owner.
 func (m *Monitor) MarkHeldPathDamaged(ctx context.Context) error {
-	if !m.FormatGate.Allows(formatgate.SafeguardFormat) {
-		m.isHeldPathDamaged.Store(true)
-		return nil
-	}
 	return m.Committer.Update(ctx, func(current *manifest.Manifest) error {
 		for index, pin := range current.Pins {
 			current.Pins[index].IsPathDamaged = pin.IsPathDamaged || current.IsBeforeHistory(pin.Txid)
@@ -178,10 +170,10 @@ func (m *Monitor) MarkHeldPathDamaged(ctx context.Context) error {
 func (m *Monitor) needsNotification(current *manifest.Manifest, pin manifest.Pin) bool {
 	_, isDamaged := current.FindLostRange(pin.Txid)
 	if current.IsBeforeHistory(pin.Txid) {
-		isDamaged = pin.IsPathDamaged || m.isHeldPathDamaged.Load() || !current.HasHeldPath(pin.Txid)
+		isDamaged = pin.IsPathDamaged || !current.HasHeldPath(pin.Txid)
 	}
-	// A permanent fork reads the same objects until it has its snapshot. A release before format 2 lacks the call.
-	if canNotify := pin.IsShared || pin.IsForkCreated && m.FormatGate.IsOpen(); !canNotify || !isDamaged {
+	// A permanent fork reads the same objects until it has its snapshot.
+	if canNotify := pin.IsShared || pin.IsForkCreated; !canNotify || !isDamaged {
 		return false
 	}
 	_, isNotified := m.notified.Load(pin.Fork)

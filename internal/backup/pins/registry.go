@@ -12,7 +12,6 @@ import (
 	"bilberry.dev/bilberry/internal/backup/resources"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
@@ -27,9 +26,8 @@ type SourceNotifier interface {
 
 // Registry adds and releases the pins of one source tenant.
 type Registry struct {
-	Tenant     *resources.Tenant
-	Committer  *commit.Committer
-	FormatGate *formatgate.Gate
+	Tenant    *resources.Tenant
+	Committer *commit.Committer
 	// GetRetention returns the tenant's retention period, or zero if it is unknown.
 	GetRetention func(*manifest.Manifest) time.Duration
 	// NodeRetention is the node's setting, which a fork gets if it is longer than its source's retention.

@@ -117,7 +117,7 @@ func (r *Registry) applyState(m *manifest.Manifest, pin *manifest.Pin, state for
 	switch {
 	case state == forkDependent, state == forkShared:
 		pin.IsForkCreated, pin.ForkLostAt, pin.IsShared = true, 0, pin.IsShared || state == forkShared
-	case state == forkLost && r.FormatGate.IsOpen():
+	case state == forkLost:
 		pin.ForkLostAt = cmp.Or(pin.ForkLostAt, r.Tenant.Clock.Now())
 		retention := r.GetRetention(m)
 		return retention == 0 || r.Tenant.FindCutoff(max(retention, r.NodeRetention)) < pin.ForkLostAt

@@ -7,7 +7,6 @@ import (
 	"bilberry.dev/bilberry/internal/backup/retention"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -19,7 +18,7 @@ func (r *Repairer) recoverGaps(ctx context.Context) error {
 	m := r.Committer.Manifest()
 	for _, gap := range m.Gaps {
 		missing, isMissing := gap.FindUnrecoveredRange()
-		if !isMissing || m.Compacted.Txid < gap.Base.Txid || !r.FormatGate.Allows(formatgate.SafeguardFormat) {
+		if !isMissing || m.Compacted.Txid < gap.Base.Txid {
 			continue
 		}
 		var sources []recordSource

@@ -10,7 +10,6 @@ import (
 	"bilberry.dev/bilberry/internal/backup/retention"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -89,13 +88,9 @@ func isWithinUnusableHistory(m *manifest.Manifest, generations []manifest.Genera
 }
 
 // recoverSinglePoint adds position to Manifest.Recovered. The caller holds RewriteLock.
-// Until every node reads that field it does nothing, so the copy stays on its disk and is offered again.
 func (r *Repairer) recoverSinglePoint(
 	ctx context.Context, position chain.Position, openSource func(chain.Position) chain.PageSource,
 ) error {
-	if !r.FormatGate.Allows(formatgate.SafeguardFormat) {
-		return nil
-	}
 	id := generation.NewID(r.Tenant.Clock.Now())
 	uploaded, err := generation.Upload(ctx, r.Tenant, id, position, openSource(position), "")
 	if err != nil {

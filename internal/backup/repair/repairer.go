@@ -16,7 +16,6 @@ import (
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
@@ -37,7 +36,6 @@ type Repairer struct {
 	RewriteLock scheduler.Lock
 	// PreemptRewrites cancels the background job that holds RewriteLock, since a merge of layers takes up to a minute.
 	PreemptRewrites func()
-	FormatGate      *formatgate.Gate
 	GCGrace         time.Duration
 }
 

@@ -15,7 +15,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -241,7 +240,7 @@ func (t *Tracker) writeManifest(ctx context.Context, resolvedKeys []string, unre
 	t.mutex.Lock()
 	pending.Keys, pending.Affected = omitKeys(t.confirmed, resolvedKeys), slices.Clone(t.affected)
 	t.mutex.Unlock()
-	if slices.Sort(pending.Keys); len(pending.Keys) == 0 || !t.Repairer.FormatGate.Allows(formatgate.SafeguardFormat) {
+	if slices.Sort(pending.Keys); len(pending.Keys) == 0 {
 		pending = nil
 	}
 	return t.Repairer.Committer.Update(ctx, func(m *manifest.Manifest) error {

@@ -14,7 +14,6 @@ import (
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/timerecord"
@@ -29,7 +28,6 @@ type Expirer struct {
 	Setting time.Duration
 	// RewriteLock is held from the upload of an archive to its commit.
 	RewriteLock scheduler.Lock
-	FormatGate  *formatgate.Gate
 
 	lifetimeTimer, deletionTimer Timer
 	// hasSearchedArchive is set once recordOrigin has read the oldest archive.
@@ -150,7 +148,7 @@ func (e *Expirer) attemptHistoryExpiry(ctx context.Context) error {
 		if err := expiry.ApplyTo(m, cutoff, e.Tenant.Clock.Now()); err != nil {
 			return err
 		}
-		e.keepHeldDamage(m, marks)
+		m.AddDamagedHeldKeys(marks)
 		if len(listUncheckedObjects(m.Held, checked)) > 0 {
 			return ErrStale
 		}
@@ -177,13 +175,6 @@ func (e *Expirer) attemptHistoryExpiry(ctx context.Context) error {
 		}
 		return e.Committer.Update(ctx, applyExpiry)
 	})
-}
-
-// keepHeldDamage records which of marks belong to held segments, so that their damage is not reported as new.
-func (e *Expirer) keepHeldDamage(m *manifest.Manifest, marks []manifest.Damage) {
-	if e.FormatGate.Allows(formatgate.SafeguardFormat) {
-		m.AddDamagedHeldKeys(marks)
-	}
 }
 
 // markExpired sets m.ExpiredAt, and holds what the pins of m need.
@@ -282,7 +273,7 @@ func (e *Expirer) ExpireTenant(ctx context.Context) error {
 			return ErrStale
 		}
 		e.keepOrigin(m)
-		e.keepHeldDamage(m, m.Damaged)
+		m.AddDamagedHeldKeys(m.Damaged)
 		m.AddGarbage(manifest.Garbage{Generations: m.Generations, Archives: m.Archives}, now)
 		*m = manifest.Manifest{
 			Tenant: m.Tenant, Name: m.Name, PageSize: m.PageSize, CreatedAt: m.CreatedAt, DeletedAt: m.DeletedAt, ExpiredAt: now,

@@ -2,7 +2,6 @@ package retention
 
 import (
 	"context"
-	"time"
 
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/base/chain"
@@ -12,12 +11,9 @@ import (
 
 // A fork that was made before format 2 has no Manifest.Origin, so only its first generation names its source.
 
-// gatePollInterval is how often recordOrigin runs while the format gate is closed.
-const gatePollInterval = 10 * time.Second
-
 // keepOrigin precedes each change that may remove the first generation from m.
 func (e *Expirer) keepOrigin(m *manifest.Manifest) {
-	if origin, isFork := m.FindOrigin(); isFork && e.FormatGate.IsOpen() {
+	if origin, isFork := m.FindOrigin(); isFork {
 		m.Origin = &origin
 	}
 }
@@ -28,20 +24,14 @@ func (e *Expirer) mayArchiveHaveOrigin(m *manifest.Manifest) bool {
 }
 
 // findOriginTime is the due time of recordOrigin.
-func (e *Expirer) findOriginTime(m *manifest.Manifest, lastRun chain.Time) chain.Time {
-	if !e.mayArchiveHaveOrigin(m) {
-		return scheduler.Never
-	}
-	if e.FormatGate.IsOpen() {
-		return scheduler.Immediately
-	}
-	return lastRun.Add(gatePollInterval)
+func (e *Expirer) findOriginTime(m *manifest.Manifest, _ chain.Time) chain.Time {
+	return scheduler.ScheduleIf(e.mayArchiveHaveOrigin(m), scheduler.Immediately)
 }
 
 // recordOrigin stores the origin of a fork whose first generation was archived without keepOrigin.
 func (e *Expirer) recordOrigin(ctx context.Context) error {
 	current := e.Committer.Manifest()
-	if !e.mayArchiveHaveOrigin(current) || !e.FormatGate.IsOpen() {
+	if !e.mayArchiveHaveOrigin(current) {
 		return nil
 	}
 	archived, err := catalog.ReadUnlessLost(ctx, e.Tenant.DataStore, current, current.Archives[0])

@@ -21,10 +21,9 @@ const ClaimMethod peer.Method[ClaimRequest, struct{}] = "claim"
 
 // ClaimRequest names a tenant of the abandoned Stream.
 type ClaimRequest struct {
-	Tenant chain.TenantID `json:"tenant"`
-	Stream chain.StreamID `json:"stream"`
-	// LossConsent does not use the key accepts_loss, which a node of the first release applies to any owner.
-	LossConsent *LossConsent `json:"loss_consent,omitempty"`
+	Tenant      chain.TenantID `json:"tenant"`
+	Stream      chain.StreamID `json:"stream"`
+	LossConsent *LossConsent   `json:"loss_consent,omitempty"`
 }
 
 // LossConsent is an operator's permission to claim a tenant from one owner, even if its backup is too
@@ -87,9 +86,8 @@ func (m *Membership) reassignTenant(ctx context.Context, request ClaimRequest) e
 		if claimErr == nil {
 			m.claimers.addClaimers(request.Stream.Node, claimers{request.Tenant: target.Address})
 		}
-		// Every node meets the same damage, but one of the first release ignores the consent.
-		isFinal := failure.IsDamage(claimErr) && request.LossConsent == nil
-		if claimErr == nil || isFinal || ctx.Err() != nil {
+		// Every node meets the same damage.
+		if claimErr == nil || failure.IsDamage(claimErr) || ctx.Err() != nil {
 			break
 		}
 		failedNodes = append(failedNodes, target.Node)

@@ -101,13 +101,6 @@ func (u *FormatUpgrade) findOutdatedNode(ctx context.Context, format int) (strin
 	return u.findOutdatedNodeAmong(ctx, format, u.Membership.getRing()[1:])
 }
 
-// FindOutdatedNodeExcept returns a node that would keep the gate closed even without excluded, or "".
-func (u *FormatUpgrade) FindOutdatedNodeExcept(ctx context.Context, excluded string) (string, error) {
-	nodes := slices.Clone(u.Membership.getRing()[1:])
-	nodes = slices.DeleteFunc(nodes, func(node string) bool { return node == excluded })
-	return u.findOutdatedNodeAmong(ctx, formatgate.LayerFormat, nodes)
-}
-
 func (u *FormatUpgrade) findOutdatedNodeAmong(ctx context.Context, format int, nodes []string) (string, error) {
 	isUpgraded := func(node string) bool { return u.Membership.getMember(node).record.Version >= format }
 	if slices.ContainsFunc(u.Membership.getRing(), isUpgraded) {

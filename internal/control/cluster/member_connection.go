@@ -68,9 +68,6 @@ func (m *Membership) watchConnections(node string) (listConnections func() []net
 // lineageFormat is the first format of which every reader states and checks a peer.Lineage.
 const lineageFormat = formatgate.TimeCopyFormat
 
-// AreProcessesChecked reports whether every registered node rejects the replies of a replaced process.
-func (m *Membership) AreProcessesChecked() bool { return m.FormatGate.Allows(lineageFormat) }
-
 // checkProcess fails if stored shows that the process with lineage has been replaced.
 func checkProcess(stored Record, lineage peer.Lineage) error {
 	// A release that reads only format 1 keeps the MaxFormat of its predecessor.

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
@@ -74,7 +73,7 @@ func (m *Membership) IsStuckStarting(ctx context.Context, node string) bool {
 // several nodes that it can call state that they cannot call it.
 func (m *Membership) IsUnreachable(ctx context.Context, minSilence time.Duration) bool {
 	isSilent := func() bool { return time.Since(*m.lastProbedAt.Load()) >= minSilence }
-	if !isSilent() || !m.FormatGate.Allows(formatgate.SafeguardFormat) || len(m.getActiveRing()) <= witnessCount {
+	if !isSilent() || len(m.getActiveRing()) <= witnessCount {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, 3*callerProbeTimeout)

@@ -18,7 +18,6 @@ import (
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/task"
 	"bilberry.dev/bilberry/internal/base/vfs"
@@ -52,7 +51,6 @@ type Options struct {
 	PageBudget    *pagestore.Budget
 	RestoreBudget *restore.Budget
 	BlockCache    *blockcache.Cache
-	FormatGate    *formatgate.Gate
 	// Tasks runs the collector.
 	Tasks *task.Group
 	// SendOffer returns nil once the tenant's owner has repaired what it can from an Offer.

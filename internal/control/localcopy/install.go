@@ -68,7 +68,7 @@ func (c *Copy) installSparseReplacement(ctx context.Context, reader *restore.Rea
 
 func (c *Copy) prefersSparseFiles(current *manifest.Manifest, position chain.Position, isShared bool) bool {
 	isSmall := estimateRestoreBytes(current, position) < c.options.Config.SparseThresholdBytes
-	return c.options.FormatGate.IsOpen() && (isShared || !isSmall)
+	return isShared || !isSmall
 }
 
 func (c *Copy) installSparse(source *restore.Pages, isShared bool, priority resource.Priority) (err error) {

@@ -11,7 +11,6 @@ import (
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/log/stream"
@@ -47,9 +46,7 @@ func (c *localCopy) applyAcceptedLoss(ctx context.Context, current *catalog.Vers
 	}
 	next, now := previous.Clone(), c.host.Clock.Now()
 	gap := manifest.NewGap(survivor, head, loss.EndTime, loss.Slot.Key(previous.Owner.Stream))
-	if c.host.Membership.FormatGate.Allows(formatgate.SafeguardFormat) {
-		gap.RecordPublication(previous, head)
-	}
+	gap.RecordPublication(previous, head)
 	next.AddGap(gap, loss.Slot.Epoch, generation.NewID(now), now)
 	if err := verify.UpdateLostRanges(ctx, store, next, gap.Base); err != nil {
 		return nil, err

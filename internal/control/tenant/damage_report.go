@@ -12,7 +12,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -39,12 +38,7 @@ func sendDamageReport(ctx context.Context, shared *host, report damageReport) er
 	if err != nil || (current.Manifest.IsExpired() && len(current.Manifest.Pins) == 0) {
 		return err
 	}
-	node := current.Manifest.Owner.Stream.Node
-	if shared.Membership.FormatGate.Allows(formatgate.SafeguardFormat) {
-		_, err = cluster.Call(ctx, shared.Membership, node, reportObjectsMethod, report)
-	} else {
-		_, err = cluster.Call(ctx, shared.Membership, node, reportDamageMethod, report.Tenant)
-	}
+	_, err = cluster.Call(ctx, shared.Membership, current.Manifest.Owner.Stream.Node, reportObjectsMethod, report)
 	return err
 }
 
@@ -112,15 +106,6 @@ func (m *Manager) handleDamageReport(ctx context.Context, report damageReport) (
 	tenant, err := m.Load(ctx, report.Tenant)
 	if err == nil {
 		err = tenant.getBackup().HandleDamageReport(ctx, report.Keys)
-	}
-	return struct{}{}, err
-}
-
-// reportDamage serves the nodes that cannot name the damaged objects.
-func (m *Manager) reportDamage(ctx context.Context, id chain.TenantID) (struct{}, error) {
-	tenant, err := m.Load(ctx, id)
-	if err == nil {
-		tenant.getBackup().ReportRestoreDamage(nil)
 	}
 	return struct{}{}, err
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"syscall"
 
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -39,7 +38,7 @@ func (t *Tenant) runDeletion(ctx context.Context) error {
 
 // recordDeletion also stores hasHeldName, so that a later process or owner can repair the name.
 func (t *Tenant) recordDeletion(next *manifest.Manifest) error {
-	if t.hasHeldName.Load() && t.host.Membership.FormatGate.Allows(formatgate.TimeCopyFormat) {
+	if t.hasHeldName.Load() {
 		next.HasHeldName = true
 	}
 	return t.setDeletedAt(next)

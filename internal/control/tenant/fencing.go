@@ -3,7 +3,6 @@ package tenant
 import (
 	"context"
 
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
@@ -19,7 +18,7 @@ func (h *host) swapAsOwner(ctx context.Context, previous *catalog.Versioned, nex
 		return nil, h.newNotOwnerError(next.Tenant)
 	}
 	writer := manifest.Incarnation{OwnershipEpoch: next.Owner.Epoch, StreamEpoch: streamEpoch}
-	next.SetWriter(writer, h.Membership.FormatGate.Allows(formatgate.SafeguardFormat))
+	next.SetWriter(writer)
 	return catalog.SwapManifest(ctx, h.Store, previous, next)
 }
 

@@ -13,7 +13,6 @@ import (
 	"bilberry.dev/bilberry/internal/backup/retention"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -53,14 +52,10 @@ func (m *Manager) Fork(ctx context.Context, request ForkRequest) (*Tenant, chain
 	if err != nil {
 		return nil, chain.Position{}, err
 	}
-	task := &forking{host: shared, request: request, point: point}
-	// The source's owner accepts a lifetime only once its gate is open.
-	if parent := point.Parent; request.Lifetime > 0 || shared.Membership.FormatGate.IsOpen() {
-		task.origin = &manifest.Origin{
-			Tenant: parent.Tenant, TenantName: parent.TenantName, Txid: parent.Txid, Creator: request.Name.Creator,
-		}
-	}
-	if request.Lifetime > 0 && shared.Membership.FormatGate.Allows(formatgate.SafeguardFormat) {
+	task := &forking{host: shared, request: request, point: point, origin: &manifest.Origin{
+		Tenant: point.Parent.Tenant, TenantName: point.Parent.TenantName, Txid: point.Parent.Txid, Creator: request.Name.Creator,
+	}}
+	if request.Lifetime > 0 {
 		task.origin.PermanentRetention = retention.ChooseForFork(point.Manifest.Retention, shared.Config.Retention)
 	}
 	if task.isShared() && point.PinCount >= maxPinCount {
@@ -82,8 +77,7 @@ type forking struct {
 	request  ForkRequest
 	point    resolveResponse
 	creation creation
-	// origin is nil while an earlier release may have to read the fork's manifest.
-	origin *manifest.Origin
+	origin   *manifest.Origin
 }
 
 func (f *forking) listAncestors() []chain.TenantID {
@@ -103,10 +97,7 @@ func (f *forking) isShared() bool {
 }
 
 func (f *forking) pinBase(ctx context.Context, fork chain.TenantID) error {
-	entry := catalog.ForkEntry{Source: f.request.Source.ID, Fork: fork, Name: f.request.Name.Name}
-	if f.origin != nil {
-		entry.TokenID = f.origin.Creator.TokenID
-	}
+	entry := catalog.ForkEntry{Source: f.request.Source.ID, Fork: fork, Name: f.request.Name.Name, TokenID: f.origin.Creator.TokenID}
 	base := manifest.Generation{Parent: &f.point.Parent, IsShared: f.isShared()}
 	var writes errgroup.Group
 	writes.Go(func() error { return entry.Write(ctx, f.host.Store) })

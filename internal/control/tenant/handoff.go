@@ -114,7 +114,7 @@ func (h *handoff) copyToTarget(ctx context.Context) (lifecycle.Event, error) {
 // selectCopyMethod lets an idle tenant move before its pages do.
 func (h *handoff) selectCopyMethod(ctx context.Context) peer.Method[chain.TenantID, chain.StreamID] {
 	err := h.tenant.retention.closeIdleDatabase(ctx, lazyMoveIdleDuration)
-	if err == nil && !h.tenant.database.isOpen() && h.tenant.host.Membership.FormatGate.IsOpen() {
+	if err == nil && !h.tenant.database.isOpen() {
 		return prepareMethod
 	}
 	return copyMethod

@@ -74,7 +74,7 @@ func newHost(ctx context.Context, options Options) *host {
 	shared.copies = localcopy.NewDisk(localcopy.Options{
 		Config: options.Config, FS: options.FS, Store: options.Store, Log: options.Log, Leader: options.Leader,
 		Backups: options.Backups, DiskSpace: options.Resources.Disk, PageBudget: shared.pageBudget,
-		RestoreBudget: shared.restoreBudget, BlockCache: options.BlockCache, FormatGate: options.Membership.FormatGate,
+		RestoreBudget: shared.restoreBudget, BlockCache: options.BlockCache,
 		Tasks: shared.tasks, SendOffer: shared.sendOffer, RequestPages: shared.requestPages,
 		CheckOwnerIsHydrated: shared.checkOwnerIsHydrated,
 	})

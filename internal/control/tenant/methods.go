@@ -13,7 +13,6 @@ import (
 const (
 	resolveMethod       peer.Method[resolveRequest, resolveResponse] = "resolve"
 	pinMethod           peer.Method[pinRequest, struct{}]            = "pin"
-	reportDamageMethod  peer.Method[chain.TenantID, struct{}]        = "report-damage"
 	reportObjectsMethod peer.Method[damageReport, struct{}]          = "report-damaged-objects"
 	compactTailMethod   peer.Method[chain.TenantID, struct{}]        = "compact-tail"
 	checkPinsMethod     peer.Method[chain.TenantID, struct{}]        = "check-pins"
@@ -33,7 +32,6 @@ func HandlePeers(server *peer.Server, getManager func() (*Manager, error)) {
 	handleMethod(server, getManager, cluster.LocateMethod, (*Manager).locateTenant)
 	handleMethod(server, getManager, resolveMethod, (*Manager).resolveForFork)
 	handleMethod(server, getManager, pinMethod, (*Manager).pinForFork)
-	handleMethod(server, getManager, reportDamageMethod, (*Manager).reportDamage)
 	handleMethod(server, getManager, reportObjectsMethod, (*Manager).handleDamageReport)
 	handleMethod(server, getManager, compactTailMethod, (*Manager).compactTail)
 	handleMethod(server, getManager, checkPinsMethod, (*Manager).checkPins)

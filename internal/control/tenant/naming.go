@@ -11,7 +11,6 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -143,8 +142,7 @@ func (n naming) markDeleted(context.Context) error {
 	tenant := n.executor.getTenant()
 	return markPartialEffect(tenant.commitChange(func(next *manifest.Manifest) error {
 		// The retention stays, unlike that of a refused creation, because this one may have been acknowledged.
-		isCreation := next.PendingName != nil && next.PendingName.DeletedAt == 0
-		if isCreation && tenant.host.Membership.FormatGate.Allows(formatgate.TimeCopyFormat) {
+		if isCreation := next.PendingName != nil && next.PendingName.DeletedAt == 0; isCreation {
 			next.IsCreationAborted = true
 		}
 		return tenant.setDeletedAt(next)

@@ -23,7 +23,7 @@ type offerRequest struct {
 	Database *chain.Position
 	// Txids are those of the states in the node's retired files, and the pinned ones in its retired log.
 	Txids []chain.Txid
-	// Checkpoints are the positions of Txids. A release before format 3 neither sends nor reads them.
+	// Checkpoints are the positions of Txids.
 	Checkpoints []chain.Position
 }
 
@@ -110,8 +110,7 @@ func (t *Tenant) repairWithCopy(ctx context.Context, offer offerRequest) error {
 		return err
 	}
 	t.getBackup().RequestVerification()
-	// An earlier release serves no pages.
-	if _, err := t.verifyBackup(ctx); err != nil || !t.host.Membership.FormatGate.IsOpen() {
+	if _, err := t.verifyBackup(ctx); err != nil {
 		return err
 	}
 	if err := ignoreDamage(t.getBackup().RecoverUndoPoints(ctx, openSource)); err != nil {

@@ -35,7 +35,7 @@ func (t *Tenant) Place(ctx context.Context, node string) error {
 }
 
 func (h *host) computePlacedUntil(holdTime time.Duration) chain.Time {
-	if holdTime == 0 || !h.Membership.FormatGate.IsOpen() {
+	if holdTime == 0 {
 		return 0
 	}
 	return h.Clock.Now().Add(holdTime)
@@ -65,7 +65,7 @@ func (r *rebalancer) runRounds(ctx context.Context) {
 	for contextutil.Sleep(ctx, rebalance.Interval) {
 		observed := r.observeNode()
 		r.usage.Store(&observed.Usage)
-		if !r.host.Config.Rebalance || !r.host.Membership.FormatGate.IsOpen() || r.host.isDraining() {
+		if !r.host.Config.Rebalance || r.host.isDraining() {
 			continue
 		}
 		if slices.ContainsFunc(observed.Tenants, func(tenant rebalance.Tenant) bool { return tenant.IsMovable }) {

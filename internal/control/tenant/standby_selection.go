@@ -85,9 +85,8 @@ func (h *host) maintainStandbys(ctx context.Context) {
 			if link == nil {
 				link = newStandbyLink(tenant, now)
 			}
-			if links[tenant] = link; h.Membership.FormatGate.IsOpen() {
-				link.startStepIfDue(now)
-			}
+			links[tenant] = link
+			link.startStepIfDue(now)
 		}
 	}
 }

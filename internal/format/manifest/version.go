@@ -32,7 +32,6 @@ func (v Version) String() string {
 }
 
 // SetWriter precedes every write of m by an owner. It fences the incarnations before writer.
-// canWitness states that every node of the cluster maintains witnesses.
-func (m *Manifest) SetWriter(writer Incarnation, canWitness bool) {
-	m.Writer, m.IsWitnessed = writer, m.IsWitnessed || canWitness
+func (m *Manifest) SetWriter(writer Incarnation) {
+	m.Writer, m.IsWitnessed = writer, true
 }

@@ -65,7 +65,6 @@ func newLeader(s *Service, log protocol.LogID, file *logfile.Log) *Leader {
 		durableOffset: newWatermark(), confirmedRound: newWatermark(),
 		machine: protocol.NewLeader(protocol.LeaderOptions{
 			Log: log, Request: request, ReplicaCount: s.options.ReplicaCount, WindowBytes: windowBytes,
-			AreProcessesChecked: s.options.AreProcessesChecked,
 		}),
 	}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())

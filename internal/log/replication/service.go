@@ -74,8 +74,6 @@ type Options struct {
 	// WatchAddresses, if set, returns a function that fails if a message that one of nodes has
 	// sent since the call may come from a replaced process.
 	WatchAddresses func(ctx context.Context, nodes []string) (checkAddress func(node string) error)
-	// AreProcessesChecked is that of protocol.LeaderOptions. It must not block.
-	AreProcessesChecked func() bool
 	// OnNoQuorum, if set, receives the report of each recovery that fails with ErrNoQuorum. It must not block.
 	OnNoQuorum func(Report)
 }

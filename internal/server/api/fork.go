@@ -8,7 +8,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/timestamp"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -52,7 +51,7 @@ func (h *Handler) serveReset(c *call, fork Tenant) error {
 const maxForkLifetime = 3650 * 24 * time.Hour
 
 // parseForkLifetime returns zero for an empty expiresIn.
-func parseForkLifetime(expiresIn string, gate *formatgate.Gate) (time.Duration, error) {
+func parseForkLifetime(expiresIn string) (time.Duration, error) {
 	if expiresIn == "" {
 		return 0, nil
 	}
@@ -62,9 +61,6 @@ func parseForkLifetime(expiresIn string, gate *formatgate.Gate) (time.Duration, 
 	}
 	if err != nil {
 		return 0, failure.Errorf(failure.InvalidRequest, "expires_in is %.100q, %w", expiresIn, err)
-	}
-	if !gate.IsOpen() {
-		return 0, failure.Errorf(failure.Conflict, "expires_in is refused until every node of the cluster is upgraded")
 	}
 	return lifetime, nil
 }
@@ -78,7 +74,7 @@ func (h *Handler) buildForkRequest(c *call, source Tenant, body adminapi.ForkReq
 	if err = errors.Join(err, catalog.ValidateName(body.Name)); err != nil {
 		return request, err
 	}
-	request.Lifetime, err = parseForkLifetime(body.ExpiresIn, h.options.Membership.FormatGate)
+	request.Lifetime, err = parseForkLifetime(body.ExpiresIn)
 	if err != nil {
 		return request, err
 	}

@@ -85,7 +85,6 @@ func TestForkCountsAgainstItsSourceAndNotAgainstALaterTenantOfThatName(t *testin
 
 func TestRefusedForksWriteLittleToTheAuditLog(t *testing.T) {
 	node := startCluster(t, 1).nodes[0]
-	node.handler.options.Membership.FormatGate.Open()
 	node.handler.limits.auditRates = newRateTable[auditRateKey](0, 3)
 	node.createTenant("shop")
 	token, body := node.createToken("shop", adminapi.AccessOwner).Token, `{"name":"shop","expires_in":"`+strings.Repeat("0", 60_000)+`1h"}`

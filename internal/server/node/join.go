@@ -10,7 +10,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -153,10 +152,7 @@ func (n *node) saveSealedBinding(ctx context.Context, writer *stream.Writer) {
 }
 
 func (n *node) saveStreamPosition(writer *stream.Writer, position streamPosition) {
-	// An earlier release that advances a rolled-back index keeps the writer id of an earlier epoch.
-	if n.membership.FormatGate.Allows(formatgate.SafeguardFormat) {
-		position.WriterID = writer.GetWriterID()
-	}
+	position.WriterID = writer.GetWriterID()
 	err := n.binding.save(bindingState{
 		NodeID:         n.config.NodeID,
 		StoreURL:       n.config.StoreURL,

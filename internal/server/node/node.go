@@ -212,9 +212,8 @@ func (n *node) newReplication(lifetime context.Context) (*replication.Service, e
 		Dial:                 n.membership.Dial,
 		Candidates:           func() []string { return n.membership.ListReplicaCandidates(lifetime) },
 		FindMisplacedReplica: n.membership.FindMisplacedReplica,
-		IsRemoved:            n.isRemoved,
+		IsRemoved:            n.membership.IsRemoved,
 		WatchAddresses:       n.membership.WatchAddresses,
-		AreProcessesChecked:  n.membership.AreProcessesChecked,
 		OnNoQuorum:           n.blockedLogs.addReport,
 		OnSealed: func(id chain.StreamID, epoch uint64, silentSince time.Time) {
 			if n.storeGate.waitUntilOpen(lifetime) == nil {

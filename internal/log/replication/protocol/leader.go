@@ -13,8 +13,6 @@ type LeaderOptions struct {
 	ReplicaCount int
 	// WindowBytes bounds the bytes sent to a peer and not yet fsynced there.
 	WindowBytes uint64
-	// AreProcessesChecked reports whether every node's recovery rejects the copy of a replaced process. Nil means true.
-	AreProcessesChecked func() bool
 }
 
 // peer is the leader's view of a member, or of a learner that is backfilled to become one.
@@ -62,15 +60,11 @@ type Leader struct {
 	proposalRequest  storeRequest
 	indexRequest     storeRequest
 	misplacedMember  string
-	// hasUncheckedCopy is set for a node whose last incarnation held a copy while AreProcessesChecked was false.
-	hasUncheckedCopy map[string]bool
-	// isReplaced is set for a node that has returned without such a copy.
-	isReplaced map[string]bool
 }
 
 // NewLeader returns the leader of an empty log. It acknowledges nothing before Open.
 func NewLeader(options LeaderOptions) *Leader {
-	return &Leader{options: options, droppedAt: map[string]int{}, hasUncheckedCopy: map[string]bool{}, isReplaced: map[string]bool{}}
+	return &Leader{options: options, droppedAt: map[string]int{}}
 }
 
 // Open records that the index holds the epoch with the given members.
@@ -176,13 +170,6 @@ func (l *Leader) ReceiveStatus(status Message) {
 		return
 	}
 	if status.Incarnation != p.incarnation {
-		if l.isUnsafeReplacement(status) {
-			l.isReplaced[p.node] = true
-			if l.MayBeMember(p.node) {
-				l.Stop()
-			}
-			return
-		}
 		l.round++
 		*p = peer{
 			node: p.node, incarnation: status.Incarnation, firstRound: l.round, next: status.Offset,
@@ -198,7 +185,6 @@ func (l *Leader) ReceiveStatus(status Message) {
 	if status.Has(FlagPresent) {
 		p.recordSynced(status.Synced, l.end)
 	}
-	l.recordUncheckedCopy(p)
 	l.advance()
 }
 

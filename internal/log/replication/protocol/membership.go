@@ -101,8 +101,7 @@ func (l *Leader) isMisplacedMember(p *peer) bool {
 }
 
 func (l *Leader) isReadyLearner(p *peer) bool {
-	return l.isLearner(p) && p.validated && p.caughtUp && p.lagTicks < SuspectTicks &&
-		!l.isReplaced[p.node] && l.isAcceptableLearner(p)
+	return l.isLearner(p) && p.validated && p.caughtUp && p.lagTicks < SuspectTicks && l.isAcceptableLearner(p)
 }
 
 func (l *Leader) countVacancies() int {
@@ -173,9 +172,6 @@ func (l *Leader) TakeProposal() ([]string, bool) {
 	if l.proposal == nil {
 		l.proposeMembers(l.selectReplacement())
 	}
-	if l.proposal == nil && len(l.isReplaced) > 0 {
-		l.proposal = l.members
-	}
 	return l.proposal, l.proposal != nil && l.proposalRequest.tryStart(l.tickCount)
 }
 
@@ -209,9 +205,6 @@ func (l *Leader) CompleteProposal(succeeded bool) {
 	}
 	l.peers = slices.DeleteFunc(l.peers, l.isLearner)
 	l.advance()
-	if len(l.isReplaced) > 0 {
-		l.Stop()
-	}
 }
 
 // TakeIndexRead reports whether the driver should read the index, which is the case only
