@@ -109,6 +109,8 @@ type Database struct {
 
 	cpuShare *timeslice.Group
 
+	foreignKeysPragma sharedPragma
+
 	// writerSlot is a FIFO semaphore in front of the store's write lock. It is
 	// held until the writer's connection is back in the pool, so that the next
 	// writer takes that connection and its page cache.

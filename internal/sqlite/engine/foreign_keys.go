@@ -14,8 +14,8 @@ import (
 // them by default, so it differs from SQLite in three rules:
 //
 //   - DROP TABLE runs no foreign-key action.
-//   - A transaction that drops and recreates a parent table cannot commit new orphans.
-//   - PRAGMA foreign_keys also works inside a transaction.
+//   - A transaction that drops a parent table cannot commit new orphans.
+//   - Inside a transaction, PRAGMA foreign_keys=OFF takes effect at once, and ON when the transaction ends.
 //
 // Internal queries qualify a pragma function with "builtin", a schema that cannot exist.
 // Otherwise SQLite would prefer a tenant's table or view of the same name.
@@ -37,10 +37,37 @@ func (s *Session) applyForeignKeyPragma(assignment pragmaAssignment) {
 	case deferForeignKeysPragmaName:
 		s.connection.mayDeferForeignKeys = true
 	case foreignKeysPragmaName:
-		isEnforced := parseBoolean(assignment.value)
-		if s.connection.setForeignKeys(isEnforced); isEnforced {
-			delete(s.settings, foreignKeysPragmaName) // the default
-		}
+		s.applyEnforcement(parseBoolean(assignment.value))
+	}
+}
+
+// applyEnforcement follows PRAGMA foreign_keys. A migration ends each table rebuild with ON, and relies on
+// SQLite to ignore that inside a transaction: the REPLACE of a later migration must not delete child rows.
+func (s *Session) applyEnforcement(isEnforced bool) {
+	c, shared := s.connection, &s.database.foreignKeysPragma
+	if c.hasPendingEnforcement = isEnforced; isEnforced {
+		delete(s.settings, foreignKeysPragmaName) // the default
+	} else {
+		c.setForeignKeys(false)
+	}
+	switch {
+	case s.isReadOnly:
+	case isEnforced:
+		shared.reset()
+	case !s.transaction.isOpen:
+		shared.turnOff()
+	}
+}
+
+// settleForeignKeys follows each statement.
+func (c *connection) settleForeignKeys() {
+	c.resumeForeignKeys()
+	if c.files.main.committedTxid != 0 && c.session.settings[foreignKeysPragmaName] != "" {
+		c.database.foreignKeysPragma.reset() // The session has used its pragma itself.
+	}
+	if c.hasPendingEnforcement && c.sqlite.GetAutocommit() {
+		c.hasPendingEnforcement = false
+		c.setForeignKeys(true)
 	}
 }
 
@@ -66,10 +93,13 @@ func (c *connection) resumeForeignKeys() {
 func (s *Session) applyForeignKeyRules(sql string, effect Effect) error {
 	c, changes := s.connection, &s.transaction.tableChanges
 	switch {
-	case !s.transaction.isOpen:
 	case c.hasSuspendedForeignKeys:
 		table, _ := parseDroppedTable(sql)
+		if !s.transaction.isOpen {
+			return s.checkParentDrop(table)
+		}
 		return s.recordDrop(table)
+	case !s.transaction.isOpen:
 	case c.current.keyword == keywordSchema:
 		if oldName, newName, isRename := parseRenamedTable(sql); isRename {
 			changes.add(newName, changes.get(oldName))

@@ -14,7 +14,7 @@ const createChild = `CREATE TABLE child(parent REFERENCES Items ON DELETE CASCAD
 const rebuildParent = `CREATE TABLE rebuilt(id INTEGER PRIMARY KEY, value NOT NULL); INSERT INTO rebuilt SELECT * FROM items;
 	DROP TABLE items; ALTER TABLE rebuilt RENAME TO items;`
 
-func TestForeignKeysPragmaWorksInsideATransaction(t *testing.T) {
+func TestForeignKeysTurnOffAtOnceAndOnAfterTheTransaction(t *testing.T) {
 	_, session := openWithTable(t, engine.Limits{})
 	require.NoError(t, session.ExecuteScript(t.Context(), createChild))
 	for _, begin := range []string{"BEGIN", "BEGIN IMMEDIATE", "SAVEPOINT s"} {
@@ -24,17 +24,21 @@ func TestForeignKeysPragmaWorksInsideATransaction(t *testing.T) {
 			requireValue(t, session, "SELECT parent FROM child", 1)
 			requireValue(t, session, "PRAGMA foreign_keys", 0)
 			executeAll(t, session, "INSERT INTO items VALUES (1, 1)", "PRAGMA foreign_keys=true", "DELETE FROM items")
+			requireValue(t, session, "SELECT count(*) FROM child", 1)
+			executeAll(t, session, "ROLLBACK", "BEGIN", "DELETE FROM items")
 			requireValue(t, session, "SELECT count(*) FROM child", 0)
 			executeAll(t, session, "ROLLBACK")
 		}
 	}
+	executeAll(t, session, "BEGIN", "PRAGMA foreign_keys=ON", "PRAGMA foreign_keys=OFF", "COMMIT")
+	requireValue(t, session, "PRAGMA foreign_keys", 0)
 }
 
 func TestMigrationsKeepChildRows(t *testing.T) {
 	fixture, session := openWithTable(t, engine.Limits{})
 	require.NoError(t, session.ExecuteScript(t.Context(), createChild))
 	for _, script := range []string{
-		rebuildParent,
+		"PRAGMA foreign_keys=off; BEGIN; PRAGMA foreign_keys=ON; REPLACE INTO items VALUES (1, 2); COMMIT",
 		"BEGIN;" + rebuildParent + "COMMIT",
 		"SAVEPOINT s;" + rebuildParent + "RELEASE s",
 		"BEGIN; PRAGMA foreign_keys=OFF;" + rebuildParent + "COMMIT",
@@ -55,17 +59,61 @@ func TestMigrationsKeepChildRows(t *testing.T) {
 	requireValue(t, session, "SELECT count(*) FROM child", 0)
 }
 
-func TestDropTableRunsNoForeignKeyAction(t *testing.T) {
+func TestDropOfReferencedRowsIsRefused(t *testing.T) {
 	for _, action := range []string{"CASCADE", "SET NULL", "SET DEFAULT", "RESTRICT", "NO ACTION"} {
-		for _, script := range []string{"DROP TABLE items", "BEGIN; /**/ drop table if exists main.[ITEMS]; COMMIT"} {
-			_, session := openWithTable(t, engine.Limits{})
+		for _, script := range []string{
+			"DROP TABLE items", rebuildParent, "BEGIN; /**/ drop table if exists main.[ITEMS]; COMMIT", "SAVEPOINT s; DROP TABLE items; RELEASE s",
+			"BEGIN; ALTER TABLE items RENAME TO old; CREATE TABLE items AS SELECT * FROM old; DROP TABLE old; COMMIT",
+			"BEGIN; DROP TABLE items; ALTER TABLE child RENAME TO renamed; COMMIT",
+			"BEGIN; DROP TABLE items; CREATE VIEW items AS SELECT 1 AS id; COMMIT",
+			"BEGIN;" + rebuildParent + "ALTER TABLE items RENAME TO old; DROP TABLE old; COMMIT",
+		} {
+			fixture, session := openWithTable(t, engine.Limits{})
 			executeAll(t, session, "CREATE TABLE child(parent REFERENCES items ON DELETE "+action+")",
 				"INSERT INTO items VALUES (1, 1)", "INSERT INTO child VALUES (1)")
-			require.NoError(t, session.ExecuteScript(t.Context(), script))
-			requireValue(t, session, "SELECT parent FROM child", 1)
-			requireErrorCode(t, session, "DROP TABLE items", "SQLITE_ERROR")
+			require.ErrorContains(t, session.ExecuteScript(t.Context(), script), "refer to the dropped table", script)
+			requireValue(t, fixture.OpenSession(t), "SELECT count(*) FROM child JOIN items ON id = parent", 1)
 			requireValue(t, session, "PRAGMA foreign_keys", 1)
 		}
+	}
+}
+
+func TestDropThatAddsNoOrphanCommits(t *testing.T) {
+	for _, script := range []string{
+		"DELETE FROM items; DROP TABLE items", "BEGIN; DELETE FROM items; DROP TABLE items; COMMIT",
+		"BEGIN; DROP TABLE items; DROP TABLE child; COMMIT", "CREATE TEMP TABLE items(id); DROP TABLE items",
+		"CREATE TABLE tree(id PRIMARY KEY, up REFERENCES tree); INSERT INTO tree VALUES (1, 1); DROP TABLE tree",
+	} {
+		_, session := openWithTable(t, engine.Limits{})
+		require.NoError(t, session.ExecuteScript(t.Context(), createChild+
+			"PRAGMA foreign_keys=OFF; INSERT INTO child VALUES (7), (NULL); PRAGMA foreign_keys=ON;"+script), script)
+	}
+}
+
+func TestUnusedPragmaOfAnotherSessionAllowsARebuild(t *testing.T) {
+	const turnOff = "PRAGMA foreign_keys=OFF;"
+	for name, test := range map[string]struct {
+		script                string
+		isReadOnly, isAllowed bool
+	}{
+		"unused":           {script: turnOff, isAllowed: true},
+		"read-only":        {script: turnOff, isReadOnly: true},
+		"turned on again":  {script: turnOff + "PRAGMA foreign_keys=ON"},
+		"used by a commit": {script: turnOff + "INSERT INTO items VALUES (2, 2)"},
+		"in a transaction": {script: "BEGIN;" + turnOff + "ROLLBACK"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fixture, session := openWithTable(t, engine.Limits{})
+			require.NoError(t, session.ExecuteScript(t.Context(), createChild))
+			other, err := fixture.Database.OpenSession(t.Context(), test.isReadOnly)
+			require.NoError(t, err)
+			require.NoError(t, other.ExecuteScript(t.Context(), test.script))
+			other.Close()
+			requireErrorCode(t, session, "INSERT INTO child VALUES (7)", "SQLITE_CONSTRAINT")
+			err = session.ExecuteScript(t.Context(), rebuildParent)
+			require.Equal(t, test.isAllowed, err == nil, "error: %v", err)
+			requireValue(t, session, "SELECT count(*) FROM child JOIN items ON id = parent", 1)
+		})
 	}
 }
 

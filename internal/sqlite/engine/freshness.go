@@ -98,7 +98,7 @@ func (c *connection) isolateState(hasKeptChanges bool) {
 	if c.isBroken {
 		return
 	}
-	c.resumeForeignKeys()
+	c.settleForeignKeys()
 	main := &c.files.main
 	if main.committedTxid != 0 {
 		c.schemaTxid, c.header = main.committedTxid, main.writtenHeader

@@ -52,18 +52,27 @@ func listForeignKeys(source rowSource) (keys []*foreignKey, err error) {
 	return keys, err
 }
 
+// buildJoin joins the child table c with its parent table p by operator. The parent must have the key's columns.
+func (k *foreignKey) buildJoin(operator string) string {
+	var matches []string
+	for index, name := range k.childColumns {
+		// As in a foreign key, only the parent's affinity and collation apply.
+		matches = append(matches, "p."+sqlite3.QuoteIdentifier(k.parentColumns[index])+" = +c."+sqlite3.QuoteIdentifier(name))
+	}
+	return "main." + sqlite3.QuoteIdentifier(k.child) + " c " + operator + " main." + sqlite3.QuoteIdentifier(k.parent) +
+		" p ON " + strings.Join(matches, " AND ")
+}
+
 // buildOrphanQuery returns a query for the values of each row that has no parent, as one text.
 func (k *foreignKey) buildOrphanQuery() string {
-	var values, conditions, matches []string
-	for index, name := range k.childColumns {
+	var values, conditions []string
+	for _, name := range k.childColumns {
 		column := "c." + sqlite3.QuoteIdentifier(name)
 		values, conditions = append(values, "hex("+column+")"), append(conditions, column+" NOTNULL")
-		// As in a foreign key, only the parent's affinity and collation apply.
-		matches = append(matches, "p."+sqlite3.QuoteIdentifier(k.parentColumns[index])+" = +"+column)
 	}
 	tables := "main." + sqlite3.QuoteIdentifier(k.child) + " c"
 	if !slices.Contains(k.parentColumns, "") {
-		tables += " LEFT JOIN main." + sqlite3.QuoteIdentifier(k.parent) + " p ON " + strings.Join(matches, " AND ")
+		tables = k.buildJoin("LEFT JOIN")
 		conditions = append(conditions, "p."+sqlite3.QuoteIdentifier(k.parentColumns[0])+" ISNULL")
 	}
 	return "SELECT " + strings.Join(values, " || ',' || ") + " FROM " + tables + " WHERE " + strings.Join(conditions, " AND ")
@@ -76,7 +85,7 @@ func (s *Session) isUnchecked(key *foreignKey) bool {
 	return changes&tableDropped != 0 || changes&tableWritten != 0 && isDeferred
 }
 
-// checkOrphans fails if the transaction has added an orphan, other than by dropping its parent table for good.
+// checkOrphans fails if the transaction has added an orphan.
 func (s *Session) checkOrphans() error {
 	keys, err := listForeignKeys(s.connection.visitRows)
 	if err != nil {
@@ -88,12 +97,15 @@ func (s *Session) checkOrphans() error {
 	}
 	defer earlier.memory.Release()
 	for _, key := range keys {
-		if !key.hasParent || !s.isUnchecked(key) {
+		if !s.isUnchecked(key) {
 			continue
 		}
 		err := s.connection.visitRows(key.buildOrphanQuery(), func(row []string) error {
 			if found, err := earlier.takeOrphan(key.tablePair, row[0]); found || err != nil {
 				return err
+			}
+			if !key.hasParent {
+				return newDroppedParentError(key)
 			}
 			return newError(resultCodeNames[sqlite3.CONSTRAINT], "FOREIGN KEY constraint failed: the transaction dropped a parent table, "+
 				"and rows of %.100q have lost their parents in %.100q; PRAGMA foreign_key_check lists them", key.child, key.parent)
