@@ -25,8 +25,8 @@ func newRootCommand() *cobra.Command {
 	}
 	root.PersistentFlags().Bool("json", false, "print results and errors as JSON")
 	root.AddCommand(
-		newBenchCommand(), newCheckCommand(), newDevCommand(), newDoctorCommand(), newEmulatorCommand(),
-		newInspectCommand(), newNodeCommand(), newRestoreCommand(), newSQLCommand(), newTenantCommand(),
+		newBenchCommand(), newCheckCommand(), newClusterCommand(), newDevCommand(), newDoctorCommand(), newEmulatorCommand(),
+		newInspectCommand(), newNodeCommand(), newRestoreCommand(), newSQLCommand(), newStoreCommand(), newTenantCommand(),
 		newTokenCommand(), newVerifyCommand(), newVersionCommand(),
 	)
 	return root

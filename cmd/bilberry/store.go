@@ -1,0 +1,11 @@
+package main
+
+import "github.com/spf13/cobra"
+
+func newStoreCommand() *cobra.Command {
+	return newGroupCommand("store", "Mirror and move the object store")
+}
+
+func newClusterCommand() *cobra.Command {
+	return newGroupCommand("cluster", "Recover a cluster from a mirror or copy, and retire its former bucket")
+}
