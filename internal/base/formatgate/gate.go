@@ -13,6 +13,8 @@ const (
 	TimeCopyFormat = 4
 	// RecordFormat adds the cluster record, and every other stored field and peer call that format 4 lacks.
 	RecordFormat = 5
+	// MinPeerFormat is the lowest format of a release beside which this one runs.
+	MinPeerFormat = 4
 	// CurrentFormat is the highest format that this release reads and writes.
 	CurrentFormat = RecordFormat
 )

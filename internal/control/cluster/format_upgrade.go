@@ -31,16 +31,18 @@ const (
 	formatInUse
 )
 
-// FormatUpgrade opens the format gate of its Membership for each format once every node reads it.
+// FormatUpgrade opens the format gate of its Membership once every node reads the current format.
 type FormatUpgrade struct {
 	Membership *Membership
 
-	awaitedNodes [formatgate.CurrentFormat + 1]atomic.Pointer[string] // by format
+	awaitedNode atomic.Pointer[string]
+	// isFloorEnforced is set once no node below formatgate.MinPeerFormat runs or can start.
+	isFloorEnforced atomic.Bool
 }
 
-// GetAwaitedNode returns a node that keeps the gate closed for format, or "".
-func (u *FormatUpgrade) GetAwaitedNode(format int) string {
-	if node := u.awaitedNodes[format].Load(); node != nil && !u.Membership.FormatGate.Allows(format) {
+// GetAwaitedNode returns a node that keeps the gate closed, or "".
+func (u *FormatUpgrade) GetAwaitedNode() string {
+	if node := u.awaitedNode.Load(); node != nil && !u.Membership.FormatGate.Allows(formatgate.CurrentFormat) {
 		return *node
 	}
 	return ""
@@ -58,52 +60,61 @@ func (u *FormatUpgrade) Run(ctx context.Context) {
 	}
 }
 
-// Check opens the gate for the highest format that the other nodes allow. This node must be registered.
+// Check fails beside a running node below formatgate.MinPeerFormat, and opens the gate if every other node
+// reads the current format. This node must be registered.
 func (u *FormatUpgrade) Check(ctx context.Context) error {
 	gate := u.Membership.FormatGate
-	gate.OpenFor(u.Membership.Self().Version)
-	for format := formatgate.CurrentFormat; format >= formatgate.LayerFormat && !gate.Allows(format); format-- {
-		if err := u.checkUpgradeTo(ctx, format); err != nil {
+	if gate.OpenFor(u.Membership.Self().Version); gate.Allows(formatgate.CurrentFormat) {
+		return nil
+	}
+	if !u.isFloorEnforced.Load() && !u.isFormatKnownInUse() {
+		if err := u.Membership.enforceFormatFloor(ctx); err != nil {
 			return err
 		}
+		u.isFloorEnforced.Store(true)
 	}
-	return nil
-}
-
-func (u *FormatUpgrade) checkUpgradeTo(ctx context.Context, format int) error {
-	node, err := u.findOutdatedNode(ctx, format)
+	node, err := u.findOutdatedNode(ctx)
 	if err != nil {
 		return err
 	}
+	format := formatgate.CurrentFormat
 	if node != "" {
-		if previous := u.awaitedNodes[format].Swap(&node); previous == nil || *previous != node {
-			slog.Info("the previous format is written until every node is upgraded", "awaited_node", node, "format", format)
+		format = formatgate.MinPeerFormat
+		if previous := u.awaitedNode.Swap(&node); previous == nil || *previous != node {
+			slog.Info("the previous format is written until every node is upgraded", "awaited_node", node, "format", formatgate.CurrentFormat)
 		}
-		return nil
 	}
-	if _, err := u.Membership.Register(ctx, func(record *Record) { record.Version = format }); err != nil {
-		return err
+	if u.Membership.Self().Version < format {
+		if _, err := u.Membership.Register(ctx, func(record *Record) { record.Version = format }); err != nil {
+			return err
+		}
 	}
-	u.Membership.FormatGate.OpenFor(format)
+	gate.OpenFor(format)
 	return nil
 }
 
-func (u *FormatUpgrade) findOutdatedNode(ctx context.Context, format int) (string, error) {
+// isFormatKnownInUse reports whether a cached record shows that its node may have written the current format.
+func (u *FormatUpgrade) isFormatKnownInUse() bool {
+	return slices.ContainsFunc(u.Membership.getRing(), func(node string) bool {
+		return u.Membership.getMember(node).record.Version >= formatgate.CurrentFormat
+	})
+}
+
+func (u *FormatUpgrade) findOutdatedNode(ctx context.Context) (string, error) {
 	// An upgrade may take hours, during which each node polls one record instead of all.
-	if awaited := u.GetAwaitedNode(format); awaited != "" {
-		if node, err := u.findOutdatedNodeAmong(ctx, format, []string{awaited}); node != "" || err != nil {
+	if awaited := u.GetAwaitedNode(); awaited != "" {
+		if node, err := u.findOutdatedNodeAmong(ctx, []string{awaited}); node != "" || err != nil {
 			return node, err
 		}
 	}
 	if err := u.Membership.refreshRing(ctx, 0); err != nil {
 		return "", err
 	}
-	return u.findOutdatedNodeAmong(ctx, format, u.Membership.getRing()[1:])
+	return u.findOutdatedNodeAmong(ctx, u.Membership.getRing()[1:])
 }
 
-func (u *FormatUpgrade) findOutdatedNodeAmong(ctx context.Context, format int, nodes []string) (string, error) {
-	isUpgraded := func(node string) bool { return u.Membership.getMember(node).record.Version >= format }
-	if slices.ContainsFunc(u.Membership.getRing(), isUpgraded) {
+func (u *FormatUpgrade) findOutdatedNodeAmong(ctx context.Context, nodes []string) (string, error) {
+	if u.isFormatKnownInUse() {
 		return "", nil
 	}
 	for batch := range slices.Chunk(nodes, readConcurrency) {
@@ -111,7 +122,7 @@ func (u *FormatUpgrade) findOutdatedNodeAmong(ctx context.Context, format int, n
 		var group errgroup.Group
 		for index, node := range batch {
 			group.Go(func() (err error) {
-				supports[index], err = u.readFormatSupport(ctx, node, format)
+				supports[index], err = u.readFormatSupport(ctx, node)
 				return err
 			})
 		}
@@ -125,7 +136,7 @@ func (u *FormatUpgrade) findOutdatedNodeAmong(ctx context.Context, format int, n
 	return "", nil
 }
 
-func (u *FormatUpgrade) readFormatSupport(ctx context.Context, node string, format int) (formatSupport, error) {
+func (u *FormatUpgrade) readFormatSupport(ctx context.Context, node string) (formatSupport, error) {
 	stored, err := u.Membership.reloadRecord(ctx, node)
 	switch {
 	case failure.CodeOf(err) == failure.NotFound:
@@ -135,9 +146,9 @@ func (u *FormatUpgrade) readFormatSupport(ctx context.Context, node string, form
 	}
 	status, probeErr := u.Membership.Probe(ctx, node, time.Second)
 	switch {
-	case max(stored.Version, status.Record.Version) >= format:
+	case max(stored.Version, status.Record.Version) >= formatgate.CurrentFormat:
 		return formatInUse, nil
-	case probeErr == nil && status.Record.MaxFormat >= format:
+	case probeErr == nil && status.Record.MaxFormat >= formatgate.CurrentFormat:
 		return formatReadable, nil
 	case probeErr == nil:
 		return formatUnreadable, nil
@@ -167,13 +178,17 @@ func (u *FormatUpgrade) hasLeftCluster(ctx context.Context, record Record) (bool
 	return isStopped && !hasAttachedTenant(index) && !u.Membership.MayOwnTenants(ctx, record.Node), nil
 }
 
-// checkFormat refuses a node of an earlier release that starts after the gate has opened, so that it
-// receives no tenant and no log.
+func (m *Membership) getWrittenFormat() int {
+	if m.FormatGate.Allows(formatgate.CurrentFormat) {
+		return formatgate.CurrentFormat
+	}
+	return formatgate.MinPeerFormat
+}
+
+// checkFormat refuses a node that cannot read what this node writes, so that it receives no tenant and no log.
 func (m *Membership) checkFormat(record Record) error {
-	unreadable := max(record.MaxFormat+1, formatgate.LayerFormat)
-	if unreadable <= formatgate.CurrentFormat && m.FormatGate.Allows(unreadable) {
-		return failure.Errorf(failure.Unavailable, "node %s runs a release that cannot read format %d; upgrade it",
-			record.Node, unreadable)
+	if format := m.getWrittenFormat(); record.MaxFormat < format {
+		return failure.Errorf(failure.Unavailable, "node %s runs a release that cannot read format %d; upgrade it", record.Node, format)
 	}
 	return nil
 }

@@ -29,22 +29,22 @@ func TestFormatGateWaitsForTheLastNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet := newMemoryFleet()
 		outdated := fleet.addNode(t, "")
-		registerMaxFormat(t, outdated, 0)
+		registerMaxFormat(t, outdated, formatgate.MinPeerFormat)
 		upgraded := fleet.addNode(t, "")
 		upgrade := checkUpgrade(t, upgraded)
-		require.False(t, upgraded.FormatGate.IsOpen())
-		require.Equal(t, outdated.nodeID, upgrade.GetAwaitedNode(formatgate.LayerFormat))
+		require.False(t, upgraded.FormatGate.Allows(formatgate.CurrentFormat))
+		require.Equal(t, outdated.nodeID, upgrade.GetAwaitedNode())
 
 		fleet.isPoweredOff.Store(true)
 		time.Sleep(time.Minute)
 		require.NoError(t, upgrade.Check(t.Context()))
-		require.False(t, upgraded.FormatGate.IsOpen(), "a stopped node may return with its release")
+		require.False(t, upgraded.FormatGate.Allows(formatgate.CurrentFormat), "a stopped node may return with its release")
 
 		fleet.isPoweredOff.Store(false)
 		registerMaxFormat(t, outdated, formatgate.CurrentFormat)
 		upgrade.Run(t.Context())
-		require.True(t, upgraded.FormatGate.IsOpen())
-		require.Empty(t, upgrade.GetAwaitedNode(formatgate.LayerFormat))
+		require.True(t, upgraded.FormatGate.Allows(formatgate.CurrentFormat))
+		require.Empty(t, upgrade.GetAwaitedNode())
 		stored, err := upgraded.ReadOwnRecord(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, upgradedRecordVersion, stored.Version)
@@ -55,8 +55,8 @@ func TestRolledBackNodeKeepsTheFormatGateClosed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet := newMemoryFleet()
 		rolledBack := fleet.addNode(t, "")
-		rolledBack.updateMember(rolledBack.nodeID, func(self *member) { self.record.MaxFormat = 0 })
-		require.Equal(t, rolledBack.nodeID, checkUpgrade(t, fleet.addNode(t, "")).GetAwaitedNode(formatgate.LayerFormat))
+		rolledBack.updateMember(rolledBack.nodeID, func(self *member) { self.record.MaxFormat = formatgate.MinPeerFormat })
+		require.Equal(t, rolledBack.nodeID, checkUpgrade(t, fleet.addNode(t, "")).GetAwaitedNode())
 	})
 }
 
@@ -67,26 +67,26 @@ func TestStoppedNodeKeepsTheFormatGateClosedWhateverItsRecordStates(t *testing.T
 		fleet.isPoweredOff.Store(true)
 		time.Sleep(time.Minute)
 		upgrade := checkUpgrade(t, upgraded)
-		require.False(t, upgraded.FormatGate.IsOpen())
-		require.Equal(t, stopped.nodeID, upgrade.GetAwaitedNode(formatgate.SafeguardFormat))
+		require.False(t, upgraded.FormatGate.Allows(formatgate.CurrentFormat))
+		require.Equal(t, stopped.nodeID, upgrade.GetAwaitedNode())
 
 		require.NoError(t, upgraded.RemoveNode(t.Context(), stopped.nodeID))
 		require.NoError(t, upgrade.Check(t.Context()))
-		require.True(t, upgraded.FormatGate.Allows(formatgate.SafeguardFormat))
+		require.True(t, upgraded.FormatGate.Allows(formatgate.CurrentFormat))
 	})
 }
 
 func TestDrainingNodeThatMissesAProbeKeepsTheFormatGateClosed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet := newMemoryFleet()
-		draining, err := fleet.addNode(t, "").Register(t.Context(), func(record *Record) { record.MaxFormat, record.Draining = 0, true })
+		draining, err := fleet.addNode(t, "").Register(t.Context(), func(record *Record) { record.MaxFormat, record.Draining = formatgate.MinPeerFormat, true })
 		require.NoError(t, err)
 		_, err = stream.OpenEpoch(t.Context(), fleet.store, draining.Stream(), 1, nil)
 		require.NoError(t, err)
 		upgraded := fleet.addNode(t, "")
 		fleet.isPoweredOff.Store(true)
 		time.Sleep(time.Minute)
-		require.Equal(t, draining.Node, checkUpgrade(t, upgraded).GetAwaitedNode(formatgate.LayerFormat))
+		require.Equal(t, draining.Node, checkUpgrade(t, upgraded).GetAwaitedNode())
 	})
 }
 
@@ -96,7 +96,7 @@ func TestNodeThatDiedBeforeItsDrainEndedKeepsTheFormatGateClosed(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				fleet := newMemoryFleet()
 				draining, err := fleet.addNode(t, "").Register(t.Context(), func(record *Record) {
-					record.MaxFormat, record.Draining, record.CreatedStreamNumber = 0, true, 1
+					record.MaxFormat, record.Draining, record.CreatedStreamNumber = formatgate.MinPeerFormat, true, 1
 				})
 				require.NoError(t, err)
 				upgraded := fleet.addNode(t, "")
@@ -114,7 +114,7 @@ func TestNodeThatDiedBeforeItsDrainEndedKeepsTheFormatGateClosed(t *testing.T) {
 				fleet.isPoweredOff.Store(true)
 				time.Sleep(time.Minute)
 				checkUpgrade(t, upgraded)
-				require.Equal(t, state == "drained", upgraded.FormatGate.IsOpen())
+				require.Equal(t, state == "drained", upgraded.FormatGate.Allows(formatgate.CurrentFormat))
 			})
 		})
 	}
@@ -123,14 +123,14 @@ func TestNodeThatDiedBeforeItsDrainEndedKeepsTheFormatGateClosed(t *testing.T) {
 func TestDrainedAndStoppedNodeDoesNotKeepTheFormatGateClosed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet := newMemoryFleet()
-		_, err := fleet.addNode(t, "").Register(t.Context(), func(record *Record) { record.MaxFormat, record.Draining = 0, true })
+		_, err := fleet.addNode(t, "").Register(t.Context(), func(record *Record) { record.MaxFormat, record.Draining = formatgate.MinPeerFormat, true })
 		require.NoError(t, err)
 		upgraded := fleet.addNode(t, "")
-		require.NotEmpty(t, checkUpgrade(t, upgraded).GetAwaitedNode(formatgate.LayerFormat))
+		require.NotEmpty(t, checkUpgrade(t, upgraded).GetAwaitedNode())
 		fleet.isPoweredOff.Store(true)
 		time.Sleep(time.Minute)
 		checkUpgrade(t, upgraded)
-		require.True(t, upgraded.FormatGate.IsOpen())
+		require.True(t, upgraded.FormatGate.Allows(formatgate.CurrentFormat))
 	})
 }
 
@@ -140,47 +140,14 @@ func TestOutdatedNodeIsRefusedOnceTheFormatGateIsOpen(t *testing.T) {
 		first := fleet.addNode(t, "")
 		checkUpgrade(t, first)
 		outdated := fleet.addNode(t, "")
-		registerMaxFormat(t, outdated, 0)
+		registerMaxFormat(t, outdated, formatgate.MinPeerFormat)
 		_, err := first.Probe(t.Context(), outdated.nodeID, 0)
-		require.ErrorContains(t, err, "cannot read format 2")
+		require.ErrorContains(t, err, "cannot read format 5")
 		_, err = first.Dial(t.Context(), outdated.nodeID)
-		require.ErrorContains(t, err, "cannot read format 2")
+		require.ErrorContains(t, err, "cannot read format 5")
 
 		later := fleet.addNode(t, "")
 		checkUpgrade(t, later)
-		require.True(t, later.FormatGate.IsOpen())
-	})
-}
-
-func TestFormatGateOpensForTheHighestFormatThatEveryNodeReads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		fleet := newMemoryFleet()
-		outdated := fleet.addNode(t, "")
-		registerMaxFormat(t, outdated, formatgate.LayerFormat)
-		upgraded := fleet.addNode(t, "")
-		upgrade := checkUpgrade(t, upgraded)
-		require.True(t, upgraded.FormatGate.IsOpen())
-		require.False(t, upgraded.FormatGate.Allows(formatgate.SafeguardFormat))
-		require.Equal(t, formatgate.LayerFormat, upgraded.Self().Version, "the node can still be rolled back")
-		require.Equal(t, outdated.nodeID, upgrade.GetAwaitedNode(formatgate.SafeguardFormat))
-		_, err := upgraded.Probe(t.Context(), outdated.nodeID, 0)
-		require.NoError(t, err)
-
-		registerMaxFormat(t, outdated, formatgate.SafeguardFormat)
-		time.Sleep(formatCheckInterval)
-		require.NoError(t, upgrade.Check(t.Context()))
-		require.True(t, upgraded.FormatGate.Allows(formatgate.SafeguardFormat))
-		require.False(t, upgraded.FormatGate.Allows(formatgate.TimeCopyFormat))
-		require.Equal(t, formatgate.SafeguardFormat, upgraded.Self().Version)
-
-		registerMaxFormat(t, outdated, formatgate.CurrentFormat)
-		upgrade.Run(t.Context())
-		require.True(t, upgraded.FormatGate.Allows(formatgate.TimeCopyFormat))
-		require.Equal(t, formatgate.CurrentFormat, upgraded.Self().Version, "a release of format 3 cannot start under this id")
-
-		late := fleet.addNode(t, "")
-		registerMaxFormat(t, late, formatgate.LayerFormat)
-		_, err = upgraded.Probe(t.Context(), late.nodeID, 0)
-		require.ErrorContains(t, err, "cannot read format 3")
+		require.True(t, later.FormatGate.Allows(formatgate.CurrentFormat))
 	})
 }

@@ -65,13 +65,10 @@ func (m *Membership) watchConnections(node string) (listConnections func() []net
 	}
 }
 
-// lineageFormat is the first format of which every reader states and checks a peer.Lineage.
-const lineageFormat = formatgate.TimeCopyFormat
-
 // checkProcess fails if stored shows that the process with lineage has been replaced.
 func checkProcess(stored Record, lineage peer.Lineage) error {
-	// A release that reads only format 1 keeps the MaxFormat of its predecessor.
-	if len(lineage) == 0 && stored.MaxFormat >= lineageFormat && stored.Version >= formatgate.LayerFormat {
+	// Every release from formatgate.MinPeerFormat states a lineage.
+	if len(lineage) == 0 && stored.MaxFormat >= formatgate.MinPeerFormat && stored.Version > recordVersion {
 		return newProcessError(stored.Address, "of an earlier release", stored.ProcessID)
 	}
 	if stored.ProcessID == "" || len(lineage) == 0 || lineage.Continues(stored.ProcessID) {

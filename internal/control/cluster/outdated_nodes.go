@@ -16,8 +16,8 @@ import (
 // node probes that alias, which raises the caller's record. It then cannot record its stream, and never serves.
 
 const (
-	// aliasPrefix precedes a node's id in its alias. No node id starts with it. A release lists
-	// no alias whose prefix it knows, so each format needs a new one.
+	// aliasPrefix precedes a node's id in its alias. No node id starts with it. Releases up to format 4 list it.
+	// Later ones need no alias, because they obey the min_format of the cluster record.
 	aliasPrefix = "~"
 	// retainedAliasPrefixes are those of formats 3 and 4, whose aliases an upgraded cluster retains.
 	retainedAliasPrefixes = "_-"
@@ -35,6 +35,10 @@ func (m *Membership) RegisterAlias(ctx context.Context) error {
 	if !m.FormatGate.Allows(formatgate.CurrentFormat) {
 		return nil
 	}
+	return m.writeAlias(ctx)
+}
+
+func (m *Membership) writeAlias(ctx context.Context) error {
 	alias := Record{Address: peer.Address{Node: aliasPrefix + m.nodeID, URL: m.Self().URL}, Draining: true, Removed: true}
 	_, err := writeRecord(ctx, m.store, alias, func(Record) error { return nil })
 	return err
@@ -43,25 +47,26 @@ func (m *Membership) RegisterAlias(ctx context.Context) error {
 // HandleAliasProbes makes server answer the probes of this node's alias.
 func (m *Membership) HandleAliasProbes(server *peer.Server) {
 	probeMethod.Handle(server.AddAlias(aliasPrefix+m.nodeID), func(ctx context.Context, caller Record) (Status, error) {
-		if m.FormatGate.Allows(formatgate.CurrentFormat) && caller.MaxFormat < formatgate.CurrentFormat {
+		format := m.getWrittenFormat()
+		if caller.MaxFormat < format {
 			// The caller may give up on its probe, and then still waits for a log replica.
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), recordLifetime)
 			defer cancel()
-			err := m.raiseRecord(ctx, caller.Address)
+			err := m.raiseRecord(ctx, caller.Address, format)
 			slog.Error("a node of an earlier release has started, and is refused until it is upgraded", "outdated_node", caller.Node, "error", err)
 		}
-		return Status{}, failure.Errorf(failure.Unavailable, "the cluster writes format %d; upgrade node %s", formatgate.CurrentFormat, caller.Node)
+		return Status{}, failure.Errorf(failure.Unavailable, "the cluster writes format %d; upgrade node %s", format, caller.Node)
 	})
 }
 
-// raiseRecord keeps every earlier release from writing the record of the node at address again.
-func (m *Membership) raiseRecord(ctx context.Context, address peer.Address) error {
+// raiseRecord keeps every release before format from writing the record of the node at address again.
+func (m *Membership) raiseRecord(ctx context.Context, address peer.Address, format int) error {
 	record, err := readRecord(ctx, m.store, address.Node)
 	if err != nil || record.Address != address {
 		return err
 	}
 	raised := record
-	raised.Version = upgradedRecordVersion
+	raised.Version = max(record.Version, format)
 	_, err = writeRecord(ctx, m.store, raised, func(stored Record) error {
 		if stored != record && stored != raised {
 			return failure.Errorf(failure.Conflict, "node %s has just changed its record", address.Node)

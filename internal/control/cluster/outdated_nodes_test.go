@@ -11,8 +11,9 @@ import (
 )
 
 func TestProbeOfAnAliasRaisesTheRecordOfAnOutdatedNode(t *testing.T) {
-	checkAliasProbe(t, formatgate.LayerFormat)
-	checkAliasProbe(t, formatgate.SafeguardFormat)
+	for maxFormat := range formatgate.CurrentFormat {
+		checkAliasProbe(t, maxFormat)
+	}
 }
 
 func checkAliasProbe(t *testing.T, maxFormat int) {
@@ -24,7 +25,7 @@ func checkAliasProbe(t *testing.T, maxFormat int) {
 		alias, err := readRecord(t.Context(), fleet.store, aliasPrefix+upgraded.nodeID)
 		require.NoError(t, err)
 		require.Equal(t, recordVersion, alias.Version, "every release reads it")
-		require.NotRegexp(t, "^_", alias.Node, "a release of format 3 lists it")
+		require.NotRegexp(t, "^[_-]", alias.Node, "a release of format 3 or 4 lists it")
 		retained := alias
 		retained.Node = "_" + upgraded.nodeID
 		_, err = writeRecord(t.Context(), fleet.store, retained, nil)

@@ -19,9 +19,14 @@ var absenceStatusCodes = []int{
 // IsAnsweredAt reports whether a process that may be the node of address answers there,
 // even if only to refuse this node's secret or to fail the TLS handshake.
 func (c *Client) IsAnsweredAt(ctx context.Context, address Address) bool {
+	return c.ServesMethodAt(ctx, address, string(handshakeMethod))
+}
+
+// ServesMethodAt is IsAnsweredAt for the route of method. The request has no valid body, so it has no effect.
+func (c *Client) ServesMethodAt(ctx context.Context, address Address, method string) bool {
 	ctx, cancel := context.WithTimeout(ctx, greetingTimeout)
 	defer cancel()
-	request, err := handshakeMethod.encodeRequest(ctx, c, address, handshakeRequest{Locations: c.location.getHistory()})
+	request, err := c.newRequest(ctx, address, PathPrefix+method, nil)
 	if err != nil {
 		return false // The address has no valid URL.
 	}
