@@ -16,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/base/timeslice"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/server/hrana"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/sqlite/pastsql"
@@ -45,7 +46,7 @@ func openStoredDatabase(command *cobra.Command, name string, point chain.Point) 
 	if err != nil {
 		return nil, err
 	}
-	pages, err := openStoredPages(command, store, clocks, name, point)
+	pages, current, err := openStoredPages(command, store, clocks, name, point)
 	if err != nil {
 		return nil, convertErrorKey(store, catalog.ExplainNameReuse(command.Context(), store, name, point, err))
 	}
@@ -57,6 +58,7 @@ func openStoredDatabase(command *cobra.Command, name string, point chain.Point) 
 		QueryTimeout: cmp.Or(timeout, localTimeout), TransactionTimeout: localTimeout,
 		MemoryBytes: localHeapBytes, MaxTempBytes: localTempBytes,
 	}}
+	options.RefusesDoubleQuotedStrings = func() bool { return current.RefusesDoubleQuotedStringsAt(pages.Position().Txid) }
 	return &localDatabase{
 		Database: pastsql.Open(pages, options, context.Context.Err),
 		server:   hrana.NewServer(hrana.Options{StreamTimeout: localTimeout, MaxResponseBytes: localResponseBytes}),
@@ -65,21 +67,22 @@ func openStoredDatabase(command *cobra.Command, name string, point chain.Point) 
 
 func openStoredPages(
 	command *cobra.Command, store objectstore.Store, clocks restore.Clocks, name string, point chain.Point,
-) (*restore.Pages, error) {
+) (*restore.Pages, *manifest.Manifest, error) {
 	ctx, stopProgressBar := startProgressBar(command)
 	defer stopProgressBar()
 	ctx = objectstore.WithUrgentReads(ctx)
 	reader, err := openBackup(ctx, store, clocks, name)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	options := restore.PageOptions{Cache: blockcache.New(localCacheBytes), MayRestoreFully: true}
 	go reader.PrefetchPoint(command.Context(), point, options)
 	position, err := reader.Resolve(ctx, point)
 	if err != nil {
-		return nil, restore.RefuseUnboundedCandidates(err)
+		return nil, nil, restore.RefuseUnboundedCandidates(err)
 	}
-	return reader.OpenPages(ctx, position, options)
+	pages, err := reader.OpenPages(ctx, position, options)
+	return pages, reader.Manifest(), err
 }
 
 // RoundTrip implements http.RoundTripper for pipeline requests.

@@ -22,7 +22,7 @@ func newTenantCommand() *cobra.Command {
 		newTenantListCommand(), newTenantStatusCommand(), newTenantChainCommand(),
 		newTenantForkCommand(), newTenantForksCommand(), newTenantResetCommand(),
 		newTenantBisectCommand(), newTenantRestoreCommand(), newTenantMoveCommand(),
-		newTenantSetRetentionCommand(), newTenantSyncCommand(),
+		newTenantSetCommand(), newTenantSetRetentionCommand(), newTenantSyncCommand(),
 		newTenantJobCommand("snapshot", "Start a new generation and upload its snapshot", (*client.Client).SnapshotTenant),
 		newTenantJobCommand("compact", "Compact everything published to the top level", (*client.Client).CompactTenant))
 }
@@ -38,11 +38,14 @@ func newTenantCreateCommand() *cobra.Command {
 	pageSize := command.Flags().Int("page-size", 4096, "page size in bytes, a power of two from 512 to 65536")
 	mode := command.Flags().String("auto-vacuum", "none", "none, full or incremental")
 	setFlagCompletions(command, "auto-vacuum", modes...)
+	getDoubleQuotedStrings := addDoubleQuotedStringsFlag(command)
 	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
 		if !slices.Contains(modes, *mode) {
 			return commandOutput{}, newUsageError("--auto-vacuum is %q, expected none, full or incremental", *mode)
 		}
-		request := adminapi.CreateRequest{PageSize: *pageSize, AutoVacuum: slices.Index(modes, *mode)}
+		request := adminapi.CreateRequest{
+			PageSize: *pageSize, AutoVacuum: slices.Index(modes, *mode), DoubleQuotedStrings: getDoubleQuotedStrings(),
+		}
 		// The request omits a page size of 0, so the node would not refuse it.
 		if err := engine.ValidateFileOptions(request.PageSize, request.AutoVacuum); err != nil {
 			return commandOutput{}, err

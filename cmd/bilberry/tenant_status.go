@@ -79,6 +79,7 @@ func formatStatus(status adminapi.TenantStatus) string {
 		{"Generation", status.Generation},
 		{"Verified", formatOptionalTime(status.VerifiedAt, "not yet")},
 		{"Retention", cmp.Or(status.Settings.Retention, "unknown, so nothing expires")},
+		{"Quotes", "double-quoted strings are " + formatDoubleQuotedStrings(status.Settings)},
 	}
 	rows = append(rows, listForkRows(status.ForkStatus)...)
 	for _, restorable := range status.Restorable {

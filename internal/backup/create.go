@@ -33,7 +33,12 @@ type CreateRequest struct {
 	Lifetime  time.Duration
 	IsShared  bool
 	Ancestors []chain.TenantID
+	// RefusesDoubleQuotedStrings needs format 5.
+	RefusesDoubleQuotedStrings bool
 }
+
+// AllowsFormat reports whether every node of the cluster reads format.
+func (s *Service) AllowsFormat(format int) bool { return s.options.FormatGate.Allows(format) }
 
 // Create commits a tenant's first manifest. Without a Parent it uploads the
 // snapshot first; a fork's snapshot follows in the background. After an error, call Discard.
@@ -65,6 +70,7 @@ func (s *Service) commitFirstManifest(
 		CreatedAt: cmp.Or(request.Owner.ClosedTime, first.CreatedAt), Owner: request.Owner, Compacted: first.Base,
 		Retention: manifest.Retention{Period: s.options.Retention},
 	}
+	m.SetDoubleQuotedStrings(!request.RefusesDoubleQuotedStrings, first.Base.Txid)
 	if parent := request.Parent; parent != nil {
 		parentPosition := chain.Position{Txid: parent.Txid, Checksum: parent.Checksum}
 		if err := cmp.Or(generation.CheckPosition(view, first.Base), generation.CheckPosition(view, parentPosition)); err != nil {

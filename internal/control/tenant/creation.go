@@ -9,8 +9,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/backup"
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/cluster"
@@ -38,20 +40,25 @@ func (r NameRequest) mayReplace(current *manifest.Manifest) bool {
 }
 
 // Create makes an empty tenant on this node.
-func (m *Manager) Create(ctx context.Context, name string, pageSize, autoVacuum int) (*Tenant, error) {
+// By default it refuses double-quoted strings, unless a node of an earlier release could become its owner.
+func (m *Manager) Create(ctx context.Context, name string, options adminapi.CreateRequest) (*Tenant, error) {
+	if err := m.host.checkQuoteSetting(options.DoubleQuotedStrings); err != nil {
+		return nil, err
+	}
 	file := m.host.newTemporaryFile(creationShare, resource.Elevated)
 	defer file.remove()
-	if err := engine.CreateFile(file.files, file.path, pageSize, autoVacuum); err != nil {
+	if err := engine.CreateFile(file.files, file.path, options.PageSize, options.AutoVacuum); err != nil {
 		return nil, m.host.markNewFileError(err)
 	}
-	return createFromFile(ctx, file, name, manifest.ReasonCreate, pageSize)
+	isAllowed := cmp.Or(options.DoubleQuotedStrings, new(!m.host.Backups.AllowsFormat(formatgate.RecordFormat)))
+	return createFromFile(ctx, file, name, manifest.ReasonCreate, options.PageSize, *isAllowed)
 }
 
-func createFromFile(ctx context.Context, file *temporaryFile, name, reason string, pageSize int) (*Tenant, error) {
+func createFromFile(ctx context.Context, file *temporaryFile, name, reason string, pageSize int, doubleQuotedStrings bool) (*Tenant, error) {
 	shared := file.host
 	task := &creation{name: NameRequest{Name: name, MayReuse: true}}
 	task.install = func(ctx context.Context, local *localCopy, request *backup.CreateRequest) (err error) {
-		request.Reason, request.PageSize = reason, pageSize
+		request.Reason, request.PageSize, request.RefusesDoubleQuotedStrings = reason, pageSize, !doubleQuotedStrings
 		request.Owner.Start, err = local.Install(ctx, file.path, 0, shared.Clock.Now())
 		return err
 	}

@@ -111,7 +111,7 @@ func (f *forking) describeFork(request *backup.CreateRequest) {
 	if request.IsShared = f.isShared(); request.IsShared {
 		request.Ancestors = f.listAncestors()
 	}
-	request.Origin = f.origin
+	request.Origin, request.RefusesDoubleQuotedStrings = f.origin, !source.AllowsDoubleQuotedStrings()
 }
 
 func (f *forking) installBase(ctx context.Context, local *localCopy, request *backup.CreateRequest) error {

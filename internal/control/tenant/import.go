@@ -34,7 +34,7 @@ func (m *Manager) Import(
 	if err != nil || options.DryRun {
 		return nil, report, err
 	}
-	tenant, err := createFromFile(ctx, upload, name, manifest.ReasonImport, report.PageSize)
+	tenant, err := createFromFile(ctx, upload, name, manifest.ReasonImport, report.PageSize, true)
 	if failure.CodeOf(err) == failure.NotOwner {
 		// The body is consumed, so only the client can send it to another node.
 		err = failure.Errorf(failure.Unavailable, "%w", err)

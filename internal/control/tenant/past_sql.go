@@ -58,5 +58,7 @@ func (t *Tenant) openPastDatabase(ctx context.Context, point chain.Point) (*past
 	}
 	// The pages need no owner, but a fenced one may not know that the token was revoked.
 	confirmOwnership := func(ctx context.Context) error { return commitGate{t}.Confirm(ctx, 0, false) }
-	return pastsql.Open(pages, t.newEngineOptions(), confirmOwnership), nil
+	engineOptions := t.newEngineOptions()
+	engineOptions.RefusesDoubleQuotedStrings = func() bool { return t.getBackup().Manifest().RefusesDoubleQuotedStringsAt(position.Txid) }
+	return pastsql.Open(pages, engineOptions, confirmOwnership), nil
 }

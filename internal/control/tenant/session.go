@@ -39,15 +39,16 @@ func (t *Tenant) admitsSessions() bool { return t.requests.admitsSessions() && !
 func (t *Tenant) newEngineOptions() engine.Options {
 	settings := t.host.Config
 	return engine.Options{
-		Gate:          commitGate{t},
-		CheckClock:    t.readReplicaClock,
-		FS:            t.host.FS,
-		Disk:          t.host.Resources.Disk,
-		Descriptors:   t.host.Resources.Descriptors,
-		Owner:         t.share,
-		TempDirectory: filepath.Join(settings.DataDir, localcopy.TemporaryDirectory),
-		Scheduler:     t.host.Scheduler,
-		HeapBudget:    t.host.heapBudget,
+		Gate:                       commitGate{t},
+		CheckClock:                 t.readReplicaClock,
+		FS:                         t.host.FS,
+		Disk:                       t.host.Resources.Disk,
+		Descriptors:                t.host.Resources.Descriptors,
+		Owner:                      t.share,
+		TempDirectory:              filepath.Join(settings.DataDir, localcopy.TemporaryDirectory),
+		Scheduler:                  t.host.Scheduler,
+		HeapBudget:                 t.host.heapBudget,
+		RefusesDoubleQuotedStrings: func() bool { return !t.getBackup().Manifest().AllowsDoubleQuotedStrings() },
 		AdmitLargeCommit: func(sizeBytes int64) (func(), error) {
 			return t.host.admission.admitLargeCommit(t.log, sizeBytes)
 		},

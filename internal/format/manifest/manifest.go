@@ -61,6 +61,8 @@ type Manifest struct {
 
 	// Retention is zero if a release that does not know the field wrote the manifest last.
 	Retention Retention `json:"retention,omitzero"`
+	// StrictQuotesAfter, if not nil, is the txid after which the tenant refuses double-quoted strings. It needs format 5.
+	StrictQuotesAfter *chain.Txid `json:"strict_quotes_after,omitempty"`
 	// Horizon is the oldest retained point. Earlier times and txids have expired.
 	Horizon Horizon `json:"horizon,omitzero"`
 	// UncertainTimes is a copy of the time record, whose loss would otherwise read as a tenant without a clock fault.

@@ -131,8 +131,8 @@ type Tenant interface {
 	Snapshot(ctx context.Context) error
 	Compact(ctx context.Context) error
 	Verify(ctx context.Context) (adminapi.VerifyResult, error)
-	// SetRetention durably stores how long each point stays restorable.
-	SetRetention(ctx context.Context, period time.Duration) error
+	// UpdateSettings durably stores retention unless it is zero, and doubleQuotedStrings unless it is nil.
+	UpdateSettings(ctx context.Context, retention time.Duration, doubleQuotedStrings *bool) error
 	Delete(ctx context.Context) error
 	// Move returns once the node with the given id owns the tenant.
 	Move(ctx context.Context, node string) error

@@ -43,7 +43,7 @@ func (f *fakeTenant) Compact(ctx context.Context) error  { return f.cluster.runJ
 
 func (f *fakeTenant) GetOwnership() *engine.Ownership { return &f.ownership }
 
-func (f *fakeTenant) SetRetention(context.Context, time.Duration) error { return nil }
+func (f *fakeTenant) UpdateSettings(context.Context, time.Duration, *bool) error { return nil }
 
 func (f *fakeTenant) Tokens() manifest.Tokens {
 	defer f.cluster.lock()()

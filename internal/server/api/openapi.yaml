@@ -60,7 +60,7 @@ paths:
       responses: {"200": &status {$ref: "#/components/responses/Status"}, default: *error}
     patch:
       operationId: update_settings
-      summary: Set the retention, whatever the nodes' settings. History beyond a shorter one expires for good.
+      summary: Change the settings that the body names. History beyond a shorter retention expires for good.
       parameters: [*name_or_id]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/TenantSettings"}}}}
       responses: {"200": *status, default: *error}
@@ -386,6 +386,7 @@ components:
       properties:
         page_size: {type: integer, enum: [512, 1024, 2048, 4096, 8192, 16384, 32768, 65536], default: 4096}
         auto_vacuum: {type: integer, enum: [0, 1, 2], default: 0}
+        double_quoted_strings: {type: boolean, description: False by default once every node is upgraded.}
     ImportResult:
       allOf:
         - {$ref: "#/components/schemas/TenantStatus"}
@@ -436,6 +437,7 @@ components:
       type: object
       properties:
         retention: {type: string, description: A duration such as 720h. Absent from a status while it is unknown and nothing expires.}
+        double_quoted_strings: {type: boolean, description: Whether an unknown name in double quotes is taken for a string.}
     TenantEntry:
       type: object
       properties:

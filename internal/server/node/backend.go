@@ -33,8 +33,8 @@ func (t apiTenant) UpdateTokens(ctx context.Context, update func(*manifest.Token
 	return t.node.secureChange(ctx, t.Tenant.UpdateTokens(ctx, update))
 }
 
-func (t apiTenant) SetRetention(ctx context.Context, period time.Duration) error {
-	return t.node.secureChange(ctx, t.Tenant.SetRetention(ctx, period))
+func (t apiTenant) UpdateSettings(ctx context.Context, retention time.Duration, doubleQuotedStrings *bool) error {
+	return t.node.secureChange(ctx, t.Tenant.UpdateSettings(ctx, retention, doubleQuotedStrings))
 }
 
 func (t apiTenant) Delete(ctx context.Context) error {
@@ -106,7 +106,7 @@ func (b backend) Create(ctx context.Context, name string, options adminapi.Creat
 	if err != nil {
 		return nil, err
 	}
-	created, err := manager.Create(ctx, name, options.PageSize, options.AutoVacuum)
+	created, err := manager.Create(ctx, name, options)
 	return apiTenant{created, b.node}, err
 }
 

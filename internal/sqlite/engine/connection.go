@@ -43,6 +43,8 @@ type connection struct {
 	isBroken          bool // SQLite's state is undefined after a panic
 	isAborting        bool // the commit hook must turn a commit into a rollback
 
+	refusesDoubleQuotedStrings bool
+
 	hasOutdatedStatements   bool  // the schema has changed since statements was filled
 	mayDeferForeignKeys     bool  // defer_foreign_keys may be on, or was in the current transaction
 	hasChangedSchema        bool  // in the current transaction

@@ -77,6 +77,8 @@ type Options struct {
 	// AdmitLargeCommit, if not nil, may roll back a large transaction that has done more than delete. release follows its commit.
 	AdmitLargeCommit func(sizeBytes int64) (release func(), err error)
 	Limits           Limits
+	// RefusesDoubleQuotedStrings, if not nil, is called before each statement.
+	RefusesDoubleQuotedStrings func() bool
 	// Disk, if not nil, provides the space of temporary files, in the share of Owner.
 	Disk  *resource.Pool
 	Owner resource.Owner

@@ -20,6 +20,9 @@ var errOutdatedConnection = errors.New("the text encoding of the database has ch
 // the connection has cached of another state, and returns the txid.
 func (c *connection) pinSnapshot() (chain.Txid, error) {
 	txid := c.files.main.pinView()
+	if err := c.applyQuoteSetting(); err != nil {
+		return txid, err
+	}
 	external := c.database.commits.findExternal(txid)
 	if txid == c.schemaTxid {
 		return txid, nil
