@@ -10,9 +10,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/register"
 )
@@ -47,7 +50,9 @@ type Record struct {
 	// StoreEpoch is 1 in a cluster's first bucket. Each promotion and recovery raises it.
 	StoreEpoch uint64 `json:"store_epoch"`
 	State      State  `json:"state"`
-	// Nodes is sorted, and includes every node that has opened an epoch since the record exists.
+	// MinFormat is the format that a node must read.
+	MinFormat int `json:"min_format"`
+	// Nodes is sorted, and includes every node that has served since the record exists.
 	Nodes []string `json:"nodes,omitempty"`
 	// URLs lists the store URLs at which nodes may use this bucket.
 	URLs []string `json:"urls,omitempty"`
@@ -64,17 +69,21 @@ func NewRecord() Record { return Record{ClusterID: rand.Text(), StoreEpoch: 1} }
 
 // NewMirrorRecord returns the record of a mirror of r's bucket.
 func (r Record) NewMirrorRecord() Record {
-	return Record{ClusterID: r.ClusterID, StoreEpoch: r.StoreEpoch, State: StateMirror}
+	return Record{ClusterID: r.ClusterID, StoreEpoch: r.StoreEpoch, State: StateMirror, MinFormat: r.MinFormat}
 }
 
 // NewPromotedRecord returns the record with which r's cluster continues in another bucket, for Activate.
 func (r Record) NewPromotedRecord() Record {
-	return Record{ClusterID: r.ClusterID, StoreEpoch: r.StoreEpoch + 1, Nodes: r.Nodes, FormerClusterID: r.FormerClusterID}
+	r.StoreEpoch++
+	return r
 }
 
 // NewRecoveryRecord returns the record of a new cluster that is being made of r's bucket. r is zero if the bucket has none.
 func (r Record) NewRecoveryRecord() Record {
-	return Record{ClusterID: rand.Text(), StoreEpoch: max(r.StoreEpoch, 1) + 1, State: StateRecovering, FormerClusterID: r.ClusterID}
+	return Record{
+		ClusterID: rand.Text(), StoreEpoch: max(r.StoreEpoch, 1) + 1, State: StateRecovering,
+		MinFormat: r.MinFormat, FormerClusterID: r.ClusterID,
+	}
 }
 
 // HasURL reports whether URLs has storeURL, in any spelling.
@@ -89,6 +98,9 @@ type Stored struct {
 	// hasUnknownField is set if a later release has added a field, which a rewrite would drop.
 	hasUnknownField bool
 }
+
+// IsDegraded reports whether a copy of the register is missing or damaged. Heal repairs it.
+func (s Stored) IsDegraded() bool { return len(s.value.Degraded) > 0 }
 
 // IsLost reports whether err, a result of Read or Heal, shows that the bucket has no valid record.
 func IsLost(err error) bool {
@@ -113,6 +125,9 @@ func decodeValue(value register.Value, err error) (Stored, error) {
 	if err == nil && stored.Version != recordVersion {
 		err = fmt.Errorf("%w %d, expected %d", chain.ErrUnsupportedVersion, stored.Version, recordVersion)
 	}
+	if err == nil && stored.State == StateActive && len(stored.URLs) == 0 {
+		err = fmt.Errorf("%w: it is active, but lists no URL", chain.ErrMalformed)
+	}
 	if err != nil {
 		return Stored{}, fmt.Errorf("read the cluster record: %w", err)
 	}
@@ -132,7 +147,7 @@ func Swap(ctx context.Context, store objectstore.Store, previous Stored, next Re
 	if previous.hasUnknownField {
 		return Stored{}, fmt.Errorf("the cluster record has a field of a later release: %w", chain.ErrUnsupportedVersion)
 	}
-	next.Version = recordVersion
+	next.Version, next.MinFormat = recordVersion, max(next.MinFormat, formatgate.RecordFormat)
 	next.Nodes = slices.Compact(slices.Sorted(slices.Values(next.Nodes)))
 	data, err := json.Marshal(next)
 	if err != nil {
@@ -154,6 +169,10 @@ func Activate(ctx context.Context, store objectstore.Store, storeURL string, pre
 	anchors, err := WriteAnchors(ctx, store)
 	if err != nil {
 		return Stored{}, err
+	}
+	// A copy whose anchors were written in the same second would pass for this bucket.
+	if !contextutil.Sleep(ctx, time.Second) {
+		return Stored{}, ctx.Err()
 	}
 	next.State, next.URLs, next.Anchors, next.SuccessorURL = StateActive, []string{storeURL}, anchors, ""
 	return Swap(ctx, store, previous, next)

@@ -3,7 +3,6 @@ package clusterrecord_test
 import (
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -64,7 +63,7 @@ func TestRecordWithTwoDamagedCopiesIsLostAndCanBeCreated(t *testing.T) {
 
 func TestRecordWithAnUnknownFieldIsNotRewritten(t *testing.T) {
 	store := memstore.New()
-	_, err := register.Swap(t.Context(), store, clusterrecord.Key, register.Value{}, []byte(`{"version":1,"state":"active","later":1}`))
+	_, err := register.Swap(t.Context(), store, clusterrecord.Key, register.Value{}, []byte(`{"version":1,"state":"mirror","later":1}`))
 	require.NoError(t, err)
 	stored, err := clusterrecord.Read(t.Context(), store)
 	require.NoError(t, err)
@@ -75,7 +74,6 @@ func TestRecordWithAnUnknownFieldIsNotRewritten(t *testing.T) {
 func TestAnchorsTellACopyFromTheOriginalUntilItIsActivated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		original, stored := createCluster(t)
-		time.Sleep(time.Second)
 		copied := copyBucket(t, original)
 		require.NoError(t, original.Delete(t.Context(), clusterrecord.GetAnchorKeys()[0]))
 		anchors, err := clusterrecord.WriteAnchors(t.Context(), original)
