@@ -5,16 +5,15 @@ compatibility-fixture: ## Record the current formats in test/compatibility/testd
 	$(GO) test -count=1 ./test/compatibility -run TestGenerateFixture -generate "$(FIXTURE)"
 	$(GO) test -count=1 ./test/compatibility
 
-# The second and the third release.
-RELEASED_COMMIT ?= 8b00272 ad6a748
+# Releases 0.1 to 0.4, as in test/compatibility/stopped_upgrade_test.go.
+RELEASED_BINARIES := $(addprefix bin/_releases/bilberry-,a0e669e 8b00272 ad6a748 e1eab94)
 
 .PHONY: test-upgrade
-test-upgrade: ## Upgrade a cluster node by node under load, from each commit of this repository in RELEASED_COMMIT
-	for commit in $(RELEASED_COMMIT); do $(MAKE) test-upgrade-from-$$commit || exit; done
+test-upgrade: $(RELEASED_BINARIES) ## Upgrade clusters under load: node by node from 0.4, and from every release after a stop or a kill
+	$(GO) test $(TEST_FLAGS) -v ./test/compatibility -run 'UpgradesNodeByNode|OfEachRelease|BesideARelease' -releases "$(CURDIR)/bin/_releases"
 
-test-upgrade-from-%:
-	rm -rf bin/_released && mkdir -p bin/_released
-	git archive $* | tar -x -C bin/_released
-	$(GO) build -C bin/_released -o ../bilberry-released ./cmd/bilberry
-	rm -rf bin/_released
-	$(GO) test $(TEST_FLAGS) -v ./test/compatibility -run UpgradesNodeByNode -released-binary "$(CURDIR)/bin/bilberry-released"
+bin/_releases/bilberry-%:
+	rm -rf $@.source && mkdir -p $@.source
+	git archive $* | tar -x -C $@.source
+	$(GO) build -C $@.source -buildvcs=false -o ../$(@F) ./cmd/bilberry
+	rm -rf $@.source

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,7 +24,14 @@ import (
 	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
 )
 
-var releasedBinary = flag.String("released-binary", "", "path of the executable of the previous release")
+var releasesDirectory = flag.String("releases", "", "directory with an executable bilberry-COMMIT of each release")
+
+func findReleasedBinary(t *testing.T, commit string) string {
+	if *releasesDirectory == "" {
+		t.Skip("run make test-upgrade")
+	}
+	return filepath.Join(*releasesDirectory, "bilberry-"+commit)
+}
 
 // loadedTenant has a client that inserts numbered rows through random nodes.
 type loadedTenant struct {
@@ -56,11 +64,15 @@ func (l *loadedTenant) requireAcknowledgedRows(cluster testCluster) {
 	require.Subset(cluster.t, storedTxids, l.acknowledgedTxids)
 }
 
+func (l *loadedTenant) waitForWrites(t *testing.T) {
+	minCount := l.acknowledgedCount.Load() + 20
+	require.Eventually(t, func() bool { return l.acknowledgedCount.Load() >= minCount }, time.Minute, 10*time.Millisecond)
+}
+
 // exerciseOperations moves the tenant to node, and makes that node write and read each kind of object.
 func (l *loadedTenant) exerciseOperations(cluster testCluster, node string) {
 	t, ctx := cluster.t, cluster.t.Context()
-	minCount := l.acknowledgedCount.Load() + 20
-	require.Eventually(t, func() bool { return l.acknowledgedCount.Load() >= minCount }, time.Minute, 10*time.Millisecond)
+	l.waitForWrites(t)
 	cluster.requireSuccess(cluster.admin.MoveTenant(ctx, l.name, node))
 	l.states = append(l.states, cluster.exportState(l.name))
 	cluster.requireSuccess(cluster.admin.CompactTenant(ctx, l.name))
@@ -89,53 +101,75 @@ func countNodesWithOpenGate(cluster testCluster) (count int) {
 	return count
 }
 
-func TestClusterUpgradesNodeByNodeUnderLoad(t *testing.T) {
-	if *releasedBinary == "" {
-		t.Skip("run make test-upgrade")
-	}
-	currentBinary := clustertest.BuildBinary(t)
+// loadedCluster has as many tenants as nodes, each with a client that writes until stopLoad returns.
+type loadedCluster struct {
+	testCluster
+	tenants  []*loadedTenant
+	stopLoad func()
+}
+
+func startLoadedCluster(t *testing.T, commit string) loadedCluster {
 	processes := clustertest.Start(t, devcluster.Options{
-		Binary: *releasedBinary, Settings: map[string]string{"compaction_interval": "1s"},
+		Binary: findReleasedBinary(t, commit), Settings: map[string]string{"compaction_interval": "1s"},
 	})
 	var nodes []*client.Client
 	for _, node := range processes.Nodes {
 		nodes = append(nodes, client.New(node.URL, processes.Info.AdminToken, client.Options{}))
 	}
-	cluster := testCluster{processes, t, nodes[0]}
 	var clients sync.WaitGroup
-	loadCtx, stopLoad := context.WithCancel(t.Context())
-	defer stopLoad()
-	var tenants []*loadedTenant
+	loadCtx, cancel := context.WithCancel(t.Context())
+	cluster := loadedCluster{testCluster: testCluster{processes, t, nodes[0]}, stopLoad: func() {
+		cancel()
+		clients.Wait()
+	}}
+	t.Cleanup(cluster.stopLoad)
 	for index := range nodes {
 		tenant := &loadedTenant{name: fmt.Sprint("shop", index), acknowledgedTxids: map[int64]chain.Txid{}}
 		cluster.requireSuccess(cluster.admin.CreateTenant(t.Context(), tenant.name, adminapi.CreateRequest{}))
 		cluster.requireSuccess(cluster.admin.ExecuteSQL(t.Context(), tenant.name, "CREATE TABLE items(id, txid, payload)"))
 		clients.Go(func() { tenant.insertRows(loadCtx, nodes) })
-		tenants = append(tenants, tenant)
+		cluster.tenants = append(cluster.tenants, tenant)
 	}
+	return cluster
+}
 
-	// The first node is also rolled back once, which must work until the last one is upgraded.
+func (c loadedCluster) requireAcknowledgedRows() {
+	c.stopLoad()
+	for _, tenant := range c.tenants {
+		tenant.requireAcknowledgedRows(c.testCluster)
+		c.t.Logf("%s has all of its %d acknowledged writes", tenant.name, len(tenant.acknowledgedTxids))
+	}
+}
+
+// requireCompleteUpgrade follows the start of the last node on the current release, and ends the load.
+func (c loadedCluster) requireCompleteUpgrade() {
+	require.Eventually(c.t, func() bool { return countNodesWithOpenGate(c.testCluster) == len(c.Nodes) }, time.Minute, 100*time.Millisecond)
+	for index, tenant := range c.tenants {
+		tenant.exerciseOperations(c.testCluster, c.Nodes[index].ID)
+	}
+	c.requireAcknowledgedRows()
+}
+
+func TestClusterUpgradesNodeByNodeUnderLoad(t *testing.T) {
+	t.Parallel()
+	commit := releaseCommits[len(releaseCommits)-1]
+	cluster := startLoadedCluster(t, commit)
+	current, released := clustertest.BuildBinary(t), findReleasedBinary(t, commit)
+
+	// The first node is rolled back, and so is the second when only one node is left to upgrade.
 	for stepIndex, step := range []struct {
 		nodeIndex int
 		binary    string
-	}{{0, currentBinary}, {0, *releasedBinary}, {1, currentBinary}, {2, currentBinary}, {0, currentBinary}} {
-		require.Zero(t, countNodesWithOpenGate(cluster))
+	}{{0, current}, {0, released}, {1, current}, {2, current}, {1, released}, {0, current}, {1, current}} {
+		require.Zero(t, countNodesWithOpenGate(cluster.testCluster))
 		node := cluster.Nodes[step.nodeIndex]
 		require.NoError(t, node.Stop())
 		node.Command[0] = step.binary
 		require.NoError(t, node.Restart(t.Context()))
-		for index, tenant := range tenants {
-			tenant.exerciseOperations(cluster, cluster.Nodes[(stepIndex+index)%len(nodes)].ID)
+		for index, tenant := range cluster.tenants {
+			tenant.exerciseOperations(cluster.testCluster, cluster.Nodes[(stepIndex+index)%len(cluster.Nodes)].ID)
 		}
 	}
-	require.Eventually(t, func() bool { return countNodesWithOpenGate(cluster) == len(nodes) }, time.Minute, time.Second)
-	for index, tenant := range tenants {
-		tenant.exerciseOperations(cluster, cluster.Nodes[index].ID)
-	}
-	stopLoad()
-	clients.Wait()
-	for _, tenant := range tenants {
-		tenant.requireAcknowledgedRows(cluster)
-		t.Logf("%s has all of its %d acknowledged writes", tenant.name, len(tenant.acknowledgedTxids))
-	}
+	cluster.requireCompleteUpgrade()
+	cluster.requireReleaseStaysOut(commit)
 }

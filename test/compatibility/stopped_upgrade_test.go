@@ -1,0 +1,95 @@
+package compatibility_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/tools/devcluster"
+	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
+)
+
+// releaseCommits is in order of release. Only the last one runs beside the current release.
+var releaseCommits = []string{"a0e669e", "8b00272", "ad6a748", "e1eab94"}
+
+const logSearchBytes = 1 << 20
+
+func waitForLogText(t *testing.T, node *devcluster.Process, text string) {
+	t.Helper()
+	require.Eventually(t, func() bool { return strings.Contains(node.ReadLogTail(logSearchBytes), text) },
+		time.Minute, 50*time.Millisecond, "the log of %s lacks %q", node.ID, text)
+}
+
+func TestClusterOfEachReleaseOpensAfterAllNodesStop(t *testing.T) {
+	for _, commit := range releaseCommits {
+		for signal, stopNode := range map[string]func(*devcluster.Process) error{
+			"SIGTERM": (*devcluster.Process).Stop, "SIGKILL": (*devcluster.Process).Kill,
+		} {
+			t.Run(commit+"/"+signal, func(t *testing.T) {
+				t.Parallel()
+				cluster := startLoadedCluster(t, commit)
+				cluster.recordStatesAndForks()
+				for _, node := range cluster.Nodes {
+					require.NoError(t, stopNode(node))
+					node.Command[0] = clustertest.BuildBinary(t)
+				}
+				require.NoError(t, devcluster.StartAll(t.Context(), cluster.Nodes))
+				cluster.requireCompleteUpgrade()
+				cluster.requireForks()
+				cluster.requireReleaseStaysOut(commit)
+			})
+		}
+	}
+}
+
+func TestNodeRefusesToRunBesideAReleaseBeforeFormat4(t *testing.T) {
+	for _, commit := range releaseCommits[:len(releaseCommits)-1] {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			cluster := startLoadedCluster(t, commit)
+			node := cluster.Nodes[2]
+			require.NoError(t, node.Stop())
+			node.Command[0] = clustertest.BuildBinary(t)
+			require.NoError(t, node.Start())
+			waitForLogText(t, node, "stop every node of the cluster, then start them all on this release")
+
+			require.NoError(t, node.Stop())
+			node.Command[0] = findReleasedBinary(t, commit)
+			require.NoError(t, node.Restart(t.Context()), "the refusal has changed nothing")
+			for _, tenant := range cluster.tenants {
+				tenant.waitForWrites(t)
+			}
+			cluster.requireAcknowledgedRows()
+		})
+	}
+}
+
+func (l *loadedTenant) getEarlierForkName() string { return fmt.Sprint(l.name, "-earlier") }
+
+func (c loadedCluster) recordStatesAndForks() {
+	for _, tenant := range c.tenants {
+		tenant.waitForWrites(c.t)
+		state := c.exportState(tenant.name)
+		tenant.states = append(tenant.states, state)
+		c.requireSuccess(c.admin.ForkTenant(c.t.Context(), tenant.name, tenant.getEarlierForkName(), chain.AtTxid(state.Txid)))
+	}
+}
+
+func (c loadedCluster) requireForks() {
+	for _, tenant := range c.tenants {
+		require.Equal(c.t, tenant.states[0].SHA256, c.exportState(tenant.getEarlierForkName()).SHA256)
+	}
+}
+
+func (c loadedCluster) requireReleaseStaysOut(commit string) {
+	node := c.Nodes[2]
+	require.NoError(c.t, node.Kill())
+	node.Command[0] = findReleasedBinary(c.t, commit)
+	require.NoError(c.t, node.Start())
+	waitForLogText(c.t, node, "nodes/"+node.ID+"/index")
+	require.Equal(c.t, len(c.Nodes), countNodesWithOpenGate(c.testCluster), "the earlier release has rewritten its record")
+}
