@@ -77,10 +77,8 @@ func runPrompt(command *cobra.Command, stream *client.Stream, tenant string) err
 func runEntry(ctx context.Context, command *cobra.Command, stream *client.Stream, script string, state promptState) promptState {
 	dotCommand := dotCommandPattern.FindStringSubmatch(script)
 	if state == stateUnstarted && dotCommand == nil && !startsWithBegin(script) {
-		return skipEntry(ctx, command, stream, script)
+		return skipEntry(command, script)
 	}
-	wasInTransaction := state == stateInTransaction
-	wasRolledBack := wasInTransaction && !stream.InTransaction()
 	var err error
 	if dotCommand != nil {
 		err = runDotCommand(ctx, command, stream, dotCommand[1], dotCommand[2])
@@ -95,11 +93,11 @@ func runEntry(ctx context.Context, command *cobra.Command, stream *client.Stream
 	switch {
 	case err == nil && isUnstarted:
 		return stateUnstarted
-	case err == nil && (stream.InTransaction() || wasRolledBack):
+	case err == nil && stream.InTransaction():
 		return stateInTransaction
 	case err == nil:
 		return stateAutocommit
-	case isUnstarted || !wasInTransaction && !stream.InTransaction():
+	case !stream.InTransaction():
 		command.PrintErrln("Error:", err)
 		if stream.IsLost() {
 			replaceConnection(command, stream)
@@ -122,7 +120,7 @@ func runEntry(ctx context.Context, command *cobra.Command, stream *client.Stream
 const unstartedHelp = "Enter ROLLBACK; to leave the failed transaction, or BEGIN; to start another."
 
 // skipEntry refuses script in stateUnstarted, because it may be the rest of a pasted transaction.
-func skipEntry(ctx context.Context, command *cobra.Command, stream *client.Stream, script string) promptState {
+func skipEntry(command *cobra.Command, script string) promptState {
 	if leavesTransactionOpen(script, true) {
 		command.PrintErrf("Error: the entry was not run, because its transaction has failed.\n%s\n", unstartedHelp)
 		return stateUnstarted
@@ -131,10 +129,6 @@ func skipEntry(ctx context.Context, command *cobra.Command, stream *client.Strea
 		command.PrintErrln("Error: the entry was not run, because its transaction has failed.")
 	}
 	command.PrintErrln("The transaction has ended.")
-	// After a rollback by error, the node refuses writes until this statement, which then has no transaction and fails.
-	if _, _ = stream.ExecuteBatch(ctx, []client.Statement{{SQL: "ROLLBACK"}}); stream.IsLost() {
-		replaceConnection(command, stream)
-	}
 	return stateAutocommit
 }
 

@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/peer"
@@ -29,7 +28,7 @@ const (
 	unusedBatonsFileName = "unused-batons"
 	// batonSeparator has the length of an id. It follows the batons with hrana.BatonUnusedLatest, and precedes the others.
 	batonSeparator = "end of the latest batons"
-	// periodSeparator precedes hrana.SavedPeriods. An earlier release takes those for batons, which no client has.
+	// periodSeparator precedes hrana.SavedPeriods.
 	periodSeparator = "end of the unused batons"
 )
 
@@ -48,11 +47,7 @@ func (h *Handler) redeemBatonAtIssuer(ctx context.Context, issuer string, id hra
 }
 
 func (h *Handler) redeemBatonForPeer(_ context.Context, id hrana.BatonID) (hrana.BatonStatus, error) {
-	status := h.sqlServer.RedeemBaton(id)
-	if status == hrana.BatonUnusedLatest && !h.options.Membership.FormatGate.Allows(formatgate.SafeguardFormat) {
-		return hrana.BatonUnused, nil // An earlier release would refuse the write.
-	}
-	return status, nil
+	return h.sqlServer.RedeemBaton(id), nil
 }
 
 // queryFormerOwners asks every other node, because no record names the owner of an earlier txid.

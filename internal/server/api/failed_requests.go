@@ -20,7 +20,7 @@ import (
 // This file connects the hrana.FailureLog of a node to its requests, its connections and the other nodes.
 
 const (
-	// deliveryHeader has the hrana.Delivery of a forwarded request, as JSON. An earlier release ignores it.
+	// deliveryHeader has the hrana.Delivery of a forwarded request, as JSON.
 	deliveryHeader = "Bilberry-Delivery"
 
 	queryFailuresMethod peer.Method[hrana.FailureQuery, hrana.Failure] = "query-failures"
@@ -38,7 +38,7 @@ func (h *Handler) PrepareListenerClose() { h.sqlServer.Failures.Close() }
 // beginDelivery returns the Delivery of a SQL request over HTTP.
 func (h *Handler) beginDelivery(c *call) (delivery hrana.Delivery) {
 	if c.fromPeer {
-		_ = json.Unmarshal([]byte(c.request.Header.Get(deliveryHeader)), &delivery) // An earlier release sends none.
+		_ = json.Unmarshal([]byte(c.request.Header.Get(deliveryHeader)), &delivery) // A peer has encoded it.
 		return delivery
 	}
 	sender := h.digestSender(c)
@@ -62,7 +62,7 @@ func (h *Handler) digestSender(c *call) uint64 {
 }
 
 func (h *Handler) recordInterruption(connection, sender uint64) {
-	failed := hrana.NewUnreadFailure(hrana.FailureKey{Connection: connection})
+	failed := hrana.NewFailure(hrana.FailureKey{Connection: connection})
 	failed.Sender = sender
 	h.sqlServer.Failures.Record(failed)
 }

@@ -20,7 +20,10 @@ import (
 	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
-const laterInsert = "INSERT INTO t VALUES ('later')"
+const (
+	laterInsert              = "INSERT INTO t VALUES ('later')"
+	codeAborted failure.Code = engine.CodeTransactionAborted
+)
 
 // openSpreadTransaction returns a stream that has inserted "open" in a transaction. Node 0 owns it, and node 1 has delivered its baton.
 func openSpreadTransaction(t *testing.T) ([]*fakeNode, *testStream) {
@@ -62,6 +65,21 @@ func (n *fakeNode) sendTruncatedPipeline(body string, byteCount int) {
 func (n *fakeNode) requirePipelineStatus(expected int, token, body string, headers ...string) {
 	response, content := n.sendRequest(token, "POST /db/shop/v3/pipeline", body, headers...)
 	require.Equal(n.cluster.t, expected, response.StatusCode, content)
+}
+
+// requireAborted checks that no write joins the transaction of s, and that one after its ROLLBACK commits alone.
+func (s *testStream) requireAborted() {
+	s.t.Helper()
+	for _, sql := range []string{laterInsert, "BEGIN", laterInsert} {
+		s.entry.handler.limits.sqlRequests.waitUntilUsed(s.t, 0)
+		require.Equal(s.t, codeAborted, s.executeSQL(sql), sql)
+	}
+	for _, sql := range []string{"ROLLBACK", laterInsert} {
+		s.entry.handler.limits.sqlRequests.waitUntilUsed(s.t, 0)
+		require.Empty(s.t, s.executeSQL(sql), sql)
+	}
+	s.entry.handler.limits.sqlRequests.waitUntilUsed(s.t, 0)
+	require.Equal(s.t, "later", s.entry.readCommittedValues())
 }
 
 // failuresAfterTheBaton each fail a pipeline whose start the node receives.
@@ -110,38 +128,33 @@ func TestWriteSurvivesARollbackThatWasRefusedUnread(t *testing.T) {
 							return nodes[0].handler.sqlServer.Failures.BeginDelivery(0, 0).Position > 0
 						}, time.Minute, time.Millisecond)
 					}
-					if code := stream.executeSQL(laterInsert); code != "" {
-						require.Equal(t, failure.Unavailable, code)
-						require.Equal(t, failure.Unavailable, stream.executeSQL(laterInsert))
-						require.Empty(t, stream.executeSQL("ROLLBACK"))
-						require.Empty(t, stream.executeSQL(laterInsert))
-					}
-					require.Equal(t, "later", nodes[0].readCommittedValues())
+					stream.requireAborted()
 				})
 			}
 		}
 	}
 }
 
-func TestCommitIsRepeatedAfterAnyFailure(t *testing.T) {
+func TestCommitFailsAfterARollbackToThatNoNodeRead(t *testing.T) {
 	for _, failures := range []map[string]func(*fakeNode, string){failuresAfterTheBaton, failuresBeforeTheBaton} {
 		for name, failRequest := range failures {
 			nodes, stream := openSpreadTransaction(t)
-			failRequest(nodes[1], fmt.Sprintf(pipelineFormat, stream.baton, "COMMIT"))
-			require.Empty(t, stream.executeSQL("COMMIT"), name)
-			require.Equal(t, "open", nodes[0].readCommittedValues(), name)
+			require.Empty(t, stream.executeSQL("SAVEPOINT nested"))
+			failRequest(nodes[1], fmt.Sprintf(pipelineFormat, stream.baton, "ROLLBACK TO nested"))
+			require.Equal(t, codeAborted, stream.executeSQL("COMMIT"), name)
+			require.Empty(t, stream.executeSQL(laterInsert), name)
+			require.Equal(t, "later", nodes[0].readCommittedValues(), name)
 		}
 	}
 }
 
-func TestTransactionContinuesAfterFailuresThatCannotHaveEndedIt(t *testing.T) {
+func TestTransactionContinuesAfterFailuresOfOtherStreams(t *testing.T) {
 	nodes, stream := openSpreadTransaction(t)
 	stream.headers = []string{"Connection: close"}
 	for _, node := range nodes {
 		for _, failRequest := range failuresAfterTheBaton {
 			failRequest(stream.entry, fmt.Sprintf(pipelineFormat, "", "ROLLBACK"))
 		}
-		stream.entry.requirePipelineStatus(http.StatusUnauthorized, "invalid", fmt.Sprintf(pipelineFormat, stream.baton, laterInsert))
 		stream.entry.requirePipelineStatus(http.StatusUnauthorized, "invalid", selectPipeline, "Expect: 100-continue")
 		stream.entry = node
 		require.Empty(t, stream.executeSQL(laterInsert))
@@ -150,7 +163,7 @@ func TestTransactionContinuesAfterFailuresThatCannotHaveEndedIt(t *testing.T) {
 	require.Equal(t, "open,later,later,later", nodes[0].readCommittedValues())
 }
 
-func TestOnlyAnEndFollowsTheLossOfTheNodeThatDeliveredTheBaton(t *testing.T) {
+func TestLossOfTheNodeThatDeliveredTheBatonAbortsTheTransaction(t *testing.T) {
 	for name, interrupt := range map[string]func(*fakeNode){
 		"stopping": func(node *fakeNode) { node.handler.PrepareListenerClose() },
 		"paused":   func(node *fakeNode) { node.pause() },
@@ -158,9 +171,9 @@ func TestOnlyAnEndFollowsTheLossOfTheNodeThatDeliveredTheBaton(t *testing.T) {
 		nodes, stream := openSpreadTransaction(t)
 		interrupt(nodes[1])
 		stream.entry = nodes[2]
-		require.Equal(t, failure.Unavailable, stream.executeSQL(laterInsert), name)
-		require.Empty(t, stream.executeSQL("COMMIT"), name)
-		require.Equal(t, "open", nodes[0].readCommittedValues(), name)
+		require.Equal(t, codeAborted, stream.executeSQL("BEGIN"), name)
+		require.Equal(t, codeAborted, stream.executeSQL("COMMIT"), name)
+		require.Empty(t, nodes[0].readCommittedValues(), name)
 	}
 }
 

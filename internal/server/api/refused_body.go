@@ -36,21 +36,21 @@ func (h *Handler) answerRefusedBody(c *call, err error) (isAnswered bool) {
 		delivery := h.beginDelivery(c)
 		failed := body.GetFailure(delivery)
 		// A peer has the whole body, and logs the failure itself if it could not send the baton.
-		mayHaveEnded := failed != hrana.Failure{} && (!c.fromPeer || failed.Key.Baton != 0)
+		mayAbort := failed != hrana.Failure{} && (!c.fromPeer || failed.Key.Baton != 0)
 		sender, isSigned := h.sqlServer.VerifySender(body, c.tenantName)
 		if !isSigned {
 			sender = delivery.Sender
 		}
-		if mayHaveEnded {
+		if mayAbort {
 			failed.Sender = sender
 			h.sqlServer.Failures.Record(failed)
 		}
-		isAnswered = isTemporary && c.getContext().Err() == nil && body.WriteRefusedEnd(&c.writer, err)
-		if mayHaveEnded && !isAnswered && !c.fromPeer && !c.hasReachedSQLServer {
+		isAnswered = isTemporary && c.getContext().Err() == nil && body.WriteMarkedRefusal(&c.writer, err)
+		if mayAbort && !isAnswered && !c.fromPeer && !c.hasReachedSQLServer {
 			if !isSigned {
 				h.reportFailure(c, failed, err)
 			} else if !h.reportSignedFailure(c.tenantName, failed) && c.writer.statusCode == 0 {
-				isAnswered = body.WriteRefusedEnd(&c.writer, c.hideUnknownName(err))
+				isAnswered = body.WriteMarkedRefusal(&c.writer, c.hideUnknownName(err))
 			}
 		}
 	}

@@ -56,8 +56,8 @@ func (s *testStream) readResponse(statusCode int, body string) failure.Code {
 	return reply.Results[0].Error.Code
 }
 
-func TestWritesOverHTTPNeverJoinATransactionWhoseEndWasRefused(t *testing.T) {
-	const insert, expired = "INSERT INTO t VALUES ('later')", "STREAM_EXPIRED"
+func TestWritesOverHTTPNeverJoinATransactionWithARefusedRequest(t *testing.T) {
+	const insert = laterInsert
 	for _, testCase := range []struct {
 		refused        string
 		next           []string
@@ -65,11 +65,11 @@ func TestWritesOverHTTPNeverJoinATransactionWhoseEndWasRefused(t *testing.T) {
 		expectedValues string
 	}{
 		{"ROLLBACK", []string{insert}, []failure.Code{""}, "later"},
-		{"COMMIT", []string{"COMMIT", insert}, []failure.Code{"", ""}, "open,later"},
-		{"COMMIT", []string{insert, insert}, []failure.Code{expired, ""}, "later"},
+		{"COMMIT", []string{"COMMIT", insert}, []failure.Code{codeAborted, ""}, "later"},
+		{"COMMIT", []string{"ROLLBACK", insert}, []failure.Code{"", ""}, "later"},
 		{"COMMIT", []string{"BEGIN", insert, "COMMIT"}, []failure.Code{"", "", ""}, "later"},
-		{"RELEASE s", []string{insert, insert, "RELEASE s"}, []failure.Code{failure.Unavailable, failure.Unavailable, ""}, "open"},
-		{insert, []string{insert, "COMMIT"}, []failure.Code{"", ""}, "open,later"},
+		{"RELEASE s", []string{insert, "RELEASE s", "ROLLBACK", insert}, []failure.Code{codeAborted, codeAborted, "", ""}, "later"},
+		{insert, []string{insert, "COMMIT", insert}, []failure.Code{codeAborted, codeAborted, ""}, "later"},
 	} {
 		for variant := range 4 {
 			nodes := startCluster(t, 2, "max_tenant_requests=1", "transaction_timeout=1h").nodes
@@ -148,17 +148,7 @@ func TestWritesDoNotJoinATransactionWhoseLargeEndWasRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			node, stream := openTestTransaction(t, "max_tenant_requests=1")
 			refuse(node, stream)
-			for _, step := range []struct {
-				sql          string
-				expectedCode failure.Code
-			}{{"INSERT INTO t VALUES ('ambiguous')", failure.Unavailable}, {commit, ""}} {
-				node.handler.limits.sqlRequests.waitUntilUsed(t, 0)
-				require.Equal(t, step.expectedCode, stream.executeSQL(step.sql))
-			}
-			node.handler.limits.sqlRequests.waitUntilUsed(t, 0)
-			result, err := node.admin.ExecuteSQL(t.Context(), "shop", "SELECT group_concat(x) FROM t")
-			require.NoError(t, err)
-			require.Equal(t, "open", result.Rows[0][0])
+			stream.requireAborted()
 		})
 	}
 }

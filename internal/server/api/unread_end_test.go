@@ -1,10 +1,8 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"encoding/base64"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -16,6 +14,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/server/auth"
 	"bilberry.dev/bilberry/internal/server/hrana"
 )
 
@@ -27,29 +26,6 @@ func TestScriptWithAConditionalRollbackDoesNotJoinAnAbandonedTransaction(t *test
 	_, content := stream.entry.sendRequest(adminToken, "POST /db/shop/v2/pipeline", fmt.Sprintf(scriptFormat, stream.baton, laterInsert))
 	require.Contains(t, content, "may have been lost")
 	require.Empty(t, nodes[0].readCommittedValues())
-}
-
-func TestNestedBeginKeepsATransactionWhoseEntryNodeHasStopped(t *testing.T) {
-	nodes, stream := openSpreadTransaction(t)
-	nodes[1].handler.PrepareListenerClose()
-	stream.entry = nodes[2]
-	for range 2 {
-		require.Equal(t, failure.Unavailable, stream.executeSQL("BEGIN"))
-	}
-	require.Empty(t, stream.executeSQL("COMMIT"))
-	require.Equal(t, "open", nodes[0].readCommittedValues())
-}
-
-func TestMarkedBatonDoesNotHideAFailedRollback(t *testing.T) {
-	for _, name := range []string{"truncated", "undecodable"} {
-		node, stream := openTestTransaction(t, "max_tenant_requests=1")
-		insert := laterInsert + " -- " + strings.Repeat("x", 70<<10)
-		stream.refuseSQL(insert)
-		node.handler.limits.sqlRequests.waitUntilUsed(t, 0)
-		failuresAfterTheBaton[name](node, fmt.Sprintf(pipelineFormat, stream.baton, "ROLLBACK"))
-		node.handler.limits.sqlRequests.waitUntilUsed(t, 0)
-		require.Equal(t, failure.Unavailable, stream.executeSQL(insert), name)
-	}
 }
 
 func (n *fakeNode) overflowFailureLog(token string) {
@@ -72,13 +48,10 @@ func TestWriteSurvivesARollbackWithAnInvalidTokenDuringAnOverflow(t *testing.T) 
 		require.Eventually(t, func() bool { return failures.BeginDelivery(0, 0).Position > 0 }, time.Minute, time.Millisecond)
 		for _, node := range nodes {
 			for index := range uint64(32768) {
-				node.handler.sqlServer.Failures.Record(hrana.NewUnreadFailure(hrana.FailureKey{Baton: index + 1}))
+				node.handler.sqlServer.Failures.Record(hrana.NewFailure(hrana.FailureKey{Baton: index + 1}))
 			}
 		}
-		require.Equal(t, failure.Unavailable, stream.executeSQL(laterInsert), "after a refusal by node %d", nodeIndex)
-		require.Empty(t, stream.executeSQL("ROLLBACK"))
-		require.Empty(t, stream.executeSQL(laterInsert))
-		require.Equal(t, "later", nodes[0].readCommittedValues())
+		stream.requireAborted()
 	}
 }
 
@@ -92,12 +65,7 @@ func TestRefusedRollbackIsReportedBeyondTheRateOfReports(t *testing.T) {
 				failRequest = failuresBeforeTheBaton[name]
 			}
 			failRequest(nodes[2], fmt.Sprintf(pipelineFormat, stream.baton, "ROLLBACK"))
-			if code := stream.executeSQL(laterInsert); name == "invalid token" {
-				require.Empty(t, code)
-				require.Equal(t, "later", nodes[0].readCommittedValues())
-			} else {
-				require.Equal(t, failure.Unavailable, code)
-			}
+			stream.requireAborted()
 		})
 	}
 }
@@ -121,10 +89,9 @@ func TestRefusedTokenMarksASignedBatonIfTheOwnerIsUnreachable(t *testing.T) {
 }
 
 func TestWriteSurvivesARollbackThatIsSlightlyTooLarge(t *testing.T) {
-	nodes, stream := openSpreadTransaction(t)
+	_, stream := openSpreadTransaction(t)
 	require.Equal(t, failure.TooLarge, stream.executeSQL("ROLLBACK -- "+strings.Repeat("x", 8<<10)))
-	require.Empty(t, stream.executeSQL(laterInsert))
-	require.Equal(t, "later", nodes[0].readCommittedValues())
+	stream.requireAborted()
 }
 
 func TestOverflowOfTheFailureLogStopsOnlyTheTransactionsOfItsSender(t *testing.T) {
@@ -137,61 +104,7 @@ func TestOverflowOfTheFailureLogStopsOnlyTheTransactionsOfItsSender(t *testing.T
 	failuresAfterTheBaton["truncated"](nodes[0], fmt.Sprintf(pipelineFormat, stream.baton, "ROLLBACK"))
 	stream.entry = nodes[0]
 	stream.entry.overflowFailureLog("invalid")
-	require.Equal(t, failure.Unavailable, stream.executeSQL(laterInsert), "after the eviction of the stream's own failure")
-}
-
-// executeScript sends statements as the Go driver does, and returns the response.
-func (s *testStream) executeScript(statements ...string) string {
-	var steps, condition string
-	for index, sql := range statements {
-		steps += fmt.Sprintf(`{"stmt":{"sql":%q},"condition":%s},`, sql, cmp.Or(condition, "null"))
-		condition = fmt.Sprintf(`{"type":"ok","step":%d}`, index)
-	}
-	response, content := s.entry.sendRequest(adminToken, "POST /db/shop/v2/pipeline", fmt.Sprintf(
-		`{"baton":%q,"requests":[{"type":"batch","batch":{"steps":[%s{"stmt":{"sql":"ROLLBACK"},"condition":{"type":"not","cond":%s}}]}}]}`,
-		s.baton, steps, condition))
-	if response.StatusCode == http.StatusOK {
-		require.NoError(s.t, json.Unmarshal([]byte(content), &struct{ Baton *string }{&s.baton}))
-	}
-	return content
-}
-
-func TestScriptRunsAfterARefusedScriptOnlyIfThatHadNoOtherEnd(t *testing.T) {
-	for _, testCase := range []struct {
-		refused, next []string
-		isNextRefused bool
-	}{
-		{[]string{"RELEASE s"}, []string{laterInsert}, true},
-		{[]string{laterInsert, "ROLLBACK"}, []string{laterInsert}, true},
-		{[]string{"COMMIT", laterInsert}, []string{laterInsert}, true},
-		{[]string{laterInsert}, []string{laterInsert}, false},
-		{[]string{"COMMIT", laterInsert}, []string{"COMMIT", laterInsert}, false},
-	} {
-		node, stream := openTestTransaction(t, "max_tenant_requests=1")
-		requests := node.handler.limits.sqlRequests
-		requests.waitUntilUsed(t, 0)
-		slot, err := requests.reserve(scope{name: "shop"}, 1)
-		require.NoError(t, err)
-		require.Contains(t, stream.executeScript(testCase.refused...), failure.RateLimited)
-		slot.release()
-		if content := stream.executeScript(testCase.next...); testCase.isNextRefused {
-			require.Contains(t, content, "could have ended the transaction", testCase)
-		} else {
-			require.NotContains(t, content, `"code"`, testCase)
-		}
-	}
-}
-
-func TestMarkedBatonDoesNotHideAnotherRefusedEnd(t *testing.T) {
-	padding := " -- " + strings.Repeat("x", 70<<10)
-	for _, end := range []string{"RELEASE s", "ROLLBACK" + padding} {
-		node, stream := openTestTransaction(t, "max_tenant_requests=1")
-		for _, sql := range []string{laterInsert + padding, end} {
-			node.handler.limits.sqlRequests.waitUntilUsed(t, 0)
-			stream.refuseSQL(sql)
-		}
-		require.Equal(t, failure.Unavailable, stream.executeSQL(laterInsert+padding))
-	}
+	require.Equal(t, codeAborted, stream.executeSQL(laterInsert), "after the eviction of the stream's own failure")
 }
 
 func TestRequestsWithoutAValidTokenDoNotSuppressTheReportOfAnotherSender(t *testing.T) {
@@ -204,8 +117,7 @@ func TestRequestsWithoutAValidTokenDoNotSuppressTheReportOfAnotherSender(t *test
 	nodes[2].sendRequest(refusedToken, target, fmt.Sprintf(pipelineFormat, stream.baton, "ROLLBACK"))
 	require.Eventually(t, func() bool { return nodes[0].handler.sqlServer.Failures.BeginDelivery(0, 0).Position == 2 },
 		10*time.Second, time.Millisecond, "the owner has not received both reports")
-	require.Empty(t, stream.executeSQL(laterInsert))
-	require.Equal(t, "later", nodes[0].readCommittedValues())
+	stream.requireAborted()
 }
 
 // slowRouteBackend answers a cached lookup after refusedTokenDelay has passed.
@@ -228,6 +140,17 @@ func TestRefusalOfAnExpiredTokenFollowsItsSlowReport(t *testing.T) {
 	require.NoError(t, err)
 	refusing.backend = slowRouteBackend{refusing.backend}
 	nodes[2].requirePipelineStatus(http.StatusUnauthorized, expired.Token, fmt.Sprintf(pipelineFormat, stream.baton, "ROLLBACK"))
-	require.Empty(t, stream.executeSQL(laterInsert))
-	require.Equal(t, "later", nodes[0].readCommittedValues())
+	stream.requireAborted()
+}
+
+func TestRefusalOfAnExpiredOwnerTokenOnAForkFollowsItsSlowReport(t *testing.T) {
+	nodes, stream := openSpreadTransaction(t)
+	refusing := nodes[2].handler
+	expired, err := refusing.authenticator.IssueToken(auth.Grant{
+		TenantName: "source", Access: adminapi.AccessOwner, ExpiresAt: new(time.Now().Add(-time.Hour)),
+	})
+	require.NoError(t, err)
+	refusing.backend = slowRouteBackend{refusing.backend}
+	nodes[2].requirePipelineStatus(http.StatusUnauthorized, expired.Token, fmt.Sprintf(pipelineFormat, stream.baton, "ROLLBACK"))
+	stream.requireAborted()
 }

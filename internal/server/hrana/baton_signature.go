@@ -28,7 +28,7 @@ func signSender(key, tenantName string, id BatonID, sender uint64) []byte {
 // VerifySender returns the Delivery.Sender of the stream of body, if a node has signed its baton for tenantName.
 func (s *Server) VerifySender(body FailedBody, tenantName string) (sender uint64, isSigned bool) {
 	const senderOffset = 1 + len(BatonID{})
-	text, _ := cutRefusedEnd(body.baton)
+	text, _ := cutRefusalMark(body.baton)
 	data, err := base64.RawURLEncoding.DecodeString(text)
 	if err != nil || len(data) != senderOffset+senderBytes+signatureBytes+checksumBytes {
 		return 0, false

@@ -24,7 +24,7 @@ func TestSenderOfABatonNeedsTheSignatureForItsTenantAndID(t *testing.T) {
 		"earlier release": {nil, 0},
 	} {
 		text := baton{kind: streamInTransaction, id: id, signedSender: testCase.signedSender}.encode(streamScope{})
-		sender, isSigned := server.VerifySender(FailedBody{envelope: envelope{baton: unreadEnd.markBaton(text)}}, "shop")
+		sender, isSigned := server.VerifySender(FailedBody{envelope: envelope{baton: text + string(markAborted)}}, "shop")
 		require.Equal(t, testCase.expectedSender, sender, name)
 		require.Equal(t, testCase.expectedSender != 0, isSigned, name)
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 
-	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -20,33 +19,27 @@ type envelope struct {
 	hasBaton, hasStatements bool
 	// requestCount is that of a pipeline.
 	requestCount int
-	// digest covers the body without its baton, so a repetition has the same.
-	digest uint64
 }
 
 type envelopeScanner struct {
 	envelope
 	reader *bufio.Reader
-	hashed *bufio.Writer
 }
 
 // scanEnvelope reads a body of any size in constant memory, without validating its statements.
 // It fails as soon as it finds that the body does not continue an open transaction.
 func scanEnvelope(reader io.Reader, format Format) (_ envelope, isValid bool) {
-	hasher := xxh3.New()
-	s := envelopeScanner{reader: bufio.NewReader(reader), hashed: bufio.NewWriterSize(hasher, 512)}
+	s := envelopeScanner{reader: bufio.NewReader(reader)}
 	if format.Encoding == Protobuf {
 		isValid = s.scanProtobuf()
 	} else {
 		isValid = s.scanJSON()
 	}
-	_ = s.hashed.Flush() // A hasher accepts every write, so no write to s.hashed fails.
-	s.digest = hasher.Sum64()
 	return s.envelope, isValid && s.isInTransaction()
 }
 
 func (e envelope) isInTransaction() bool {
-	baton, _ := cutRefusedEnd(e.baton)
+	baton, _ := cutRefusalMark(e.baton)
 	kind, _ := inspectBaton(baton)
 	return kind == streamInTransaction
 }
@@ -58,12 +51,12 @@ func (s *envelopeScanner) scanProtobuf() (isValid bool) {
 			return errors.Is(err, io.EOF)
 		}
 		number, wireType := protowire.DecodeTag(tag)
-		var integer, length uint64
+		var length uint64
 		switch wireType {
 		case protowire.BytesType:
 			length, err = binary.ReadUvarint(s.reader)
 		case protowire.VarintType:
-			integer, err = binary.ReadUvarint(s.reader)
+			_, err = binary.ReadUvarint(s.reader)
 		case protowire.Fixed32Type:
 			length = 4
 		case protowire.Fixed64Type:
@@ -86,8 +79,7 @@ func (s *envelopeScanner) scanProtobuf() (isValid bool) {
 			s.hasStatements = true
 			s.requestCount++
 		}
-		_, _ = s.hashed.Write(binary.AppendUvarint(binary.AppendUvarint(s.hashed.AvailableBuffer(), tag), integer+length))
-		if _, err := io.CopyN(s.hashed, s.reader, int64(length)); err != nil {
+		if _, err := io.CopyN(io.Discard, s.reader, int64(length)); err != nil {
 			return false
 		}
 	}
@@ -101,7 +93,6 @@ func (s *envelopeScanner) scanJSON() (isValid bool) {
 		if err != nil {
 			return depth == 0 && errors.Is(err, io.EOF)
 		}
-		_ = s.hashed.WriteByte(character)
 		isBaton := depth == 1 && !expectsName && name == "baton"
 		switch character {
 		case '{', '[':
@@ -121,12 +112,12 @@ func (s *envelopeScanner) scanJSON() (isValid bool) {
 		case '"':
 			switch {
 			case isBaton:
-				s.baton, s.hasBaton = s.readJSONString(io.Discard)
+				s.baton, s.hasBaton = s.readJSONString()
 				isValid = s.hasBaton && s.isInTransaction()
 			case expectsName:
-				name, isValid = s.readJSONString(s.hashed)
+				name, isValid = s.readJSONString()
 			default:
-				isValid = s.copyJSONString(s.hashed, nil)
+				isValid = s.skipJSONString(nil)
 			}
 			if expectsName = false; !isValid {
 				return false
@@ -135,18 +126,17 @@ func (s *envelopeScanner) scanJSON() (isValid bool) {
 	}
 }
 
-// readJSONString is copyJSONString that returns the start of the text, with its escapes.
-func (s *envelopeScanner) readJSONString(destination io.Writer) (text string, isValid bool) {
+// readJSONString is skipJSONString that returns the start of the text, with its escapes.
+func (s *envelopeScanner) readJSONString() (text string, isValid bool) {
 	var start []byte
-	isValid = s.copyJSONString(destination, &start)
+	isValid = s.skipJSONString(&start)
 	return string(start), isValid
 }
 
-// copyJSONString follows the opening quote of a string. Unless start is nil, it gets up to maxEnvelopeTextBytes of the text.
-func (s *envelopeScanner) copyJSONString(destination io.Writer, start *[]byte) (isValid bool) {
+// skipJSONString follows the opening quote of a string. Unless start is nil, it gets up to maxEnvelopeTextBytes of the text.
+func (s *envelopeScanner) skipJSONString(start *[]byte) (isValid bool) {
 	for backslashCount := 0; ; {
 		piece, err := s.reader.ReadSlice('"')
-		_, _ = destination.Write(piece)
 		if err == nil {
 			piece = piece[:len(piece)-1]
 		} else if !errors.Is(err, bufio.ErrBufferFull) {

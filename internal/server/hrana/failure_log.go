@@ -17,11 +17,7 @@ import (
 
 const maxLoggedFailures = 1 << 15
 
-// unreadEnd stands for a request whose statements no node has seen. Only an end may follow it.
-var unreadEnd = refusedEnd{refused: boundaryUnread}
-
 // Delivery describes where a request over HTTP entered the cluster, and so where its response leaves.
-// It is zero if an earlier release has forwarded the request.
 type Delivery struct {
 	Node, URL string
 	// Process identifies the FailureLog of the entry node, and Position is its length before the request was routed.
@@ -39,30 +35,18 @@ type FailureKey struct {
 	Connection, Client uint64
 }
 
-// Failure is a request that may have been meant to end a transaction. The zero Failure is none.
+// Failure is a request that may belong to a transaction. The zero Failure is none.
 type Failure struct {
-	Key      FailureKey
-	Boundary boundary
-	Digest   uint64
-	// NeedsRollback is refusedEnd.needsRollback.
+	Key FailureKey
+	// Boundary is not zero, and NeedsRollback is set. Release 0.4 tells kinds of failures apart by them.
+	Boundary      uint8
 	NeedsRollback bool
 	// Sender is that of the request's Delivery.
 	Sender uint64
 }
 
-// NewUnreadFailure returns the Failure of a request whose statements are unknown.
-func NewUnreadFailure(key FailureKey) Failure { return unreadEnd.toFailure(key) }
-
-func (r refusedEnd) toFailure(key FailureKey) Failure {
-	if !r.isPending() {
-		return Failure{}
-	}
-	return Failure{Key: key, Boundary: r.refused, Digest: r.digest, NeedsRollback: r.needsRollback}
-}
-
-func (f Failure) getRefusedEnd() refusedEnd {
-	return refusedEnd{refused: f.Boundary, digest: f.Digest, needsRollback: f.NeedsRollback}
-}
+// NewFailure returns the Failure of a request that belongs to a stream of key.
+func NewFailure(key FailureKey) Failure { return Failure{Key: key, Boundary: 7, NeedsRollback: true} }
 
 // FailureQuery asks for the failures that followed the delivery of a baton.
 type FailureQuery struct {
@@ -73,7 +57,6 @@ type FailureQuery struct {
 type loggedFailure struct {
 	position uint64
 	sender   uint64
-	end      refusedEnd
 }
 
 // FailureLog holds the latest failures of one process. It is safe for concurrent use.
@@ -102,9 +85,7 @@ func (l *FailureLog) Record(failed Failure) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	logged, _ := l.failures.Peek(failed.Key)
-	l.failures.Add(failed.Key, loggedFailure{
-		position: l.position.Add(1), sender: cmp.Or(logged.sender, failed.Sender), end: logged.end.merge(failed.getRefusedEnd()),
-	})
+	l.failures.Add(failed.Key, loggedFailure{position: l.position.Add(1), sender: cmp.Or(logged.sender, failed.Sender)})
 }
 
 // Close must precede the closing of the node's listener, after which any request can fail unseen.
@@ -120,16 +101,16 @@ func (l *FailureLog) BeginDelivery(connection, client uint64) Delivery {
 
 // AnswerQuery runs on the node of query.Delivery.
 func (l *FailureLog) AnswerQuery(query FailureQuery) Failure {
-	if query.Delivery.Process != l.process || l.isClosed.Load() {
-		return NewUnreadFailure(FailureKey{})
+	if query.Delivery.Process != l.process || l.isClosed.Load() || l.hasFailure(query) {
+		return NewFailure(FailureKey{})
 	}
-	return l.findFailures(query).toFailure(FailureKey{})
+	return Failure{}
 }
 
-func (l *FailureLog) findFailures(query FailureQuery) (found refusedEnd) {
+func (l *FailureLog) hasFailure(query FailureQuery) bool {
 	delivery := query.Delivery
 	if l.position.Load() == delivery.Position {
-		return found
+		return false
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -138,41 +119,33 @@ func (l *FailureLog) findFailures(query FailureQuery) (found refusedEnd) {
 		{Connection: delivery.Connection, Client: delivery.Client},
 	} {
 		if logged, _ := l.failures.Peek(key); logged.position > delivery.Position {
-			found = found.merge(logged.end)
+			return true
 		}
 	}
-	if l.evictedPositions[delivery.Sender] > delivery.Position {
-		return found.merge(unreadEnd)
-	}
-	return found
+	return l.evictedPositions[delivery.Sender] > delivery.Position
 }
 
-// applyFailures sets body.refusedEnd before body runs on current, and records delivery for the next request.
-func (s *Server) applyFailures(ctx context.Context, current *stream, body *requestBody, format Format, delivery Delivery) {
-	body.refusedEnd = body.refusedEnd.merge(s.findFailedEnd(ctx, current, body.baton, delivery))
-	if body.refusedEnd.isRepeatedBy(body.data, format) {
-		body.refusedEnd = refusedEnd{}
-	}
+// recordDelivery keeps the delivery of a request on current, for hasFailedRequest at the next one.
+func (s *Server) recordDelivery(current *stream, delivery Delivery) {
 	current.entryDelivery, current.ownerDelivery = delivery, s.Failures.BeginDelivery(0, delivery.Client)
 	current.ownerDelivery.Sender = delivery.Sender
 }
 
-// findFailedEnd returns the mark that baton lacks. baton has resumed the stream, in a request with the Delivery next.
-func (s *Server) findFailedEnd(ctx context.Context, resumed *stream, baton string, next Delivery) refusedEnd {
+// hasFailedRequest reports whether another request with baton may have failed in a transaction.
+// baton has resumed the stream, in a request with the Delivery next.
+func (s *Server) hasFailedRequest(ctx context.Context, resumed *stream, baton string, next Delivery) bool {
 	if kind, _ := inspectBaton(baton); kind != streamInTransaction {
-		return refusedEnd{}
+		return false
 	}
 	query := FailureQuery{Delivery: resumed.entryDelivery, Baton: xxh3.HashString(baton)}
-	found := s.Failures.findFailures(FailureQuery{Delivery: resumed.ownerDelivery, Baton: query.Baton})
 	switch previous := query.Delivery; {
-	case previous.Process == 0, previous.Process == next.Process && previous.Position == next.Position:
-		return found
+	case s.Failures.hasFailure(FailureQuery{Delivery: resumed.ownerDelivery, Baton: query.Baton}):
+		return true
+	case previous.Process == next.Process && previous.Position == next.Position:
+		return false
 	case previous.Process == s.Failures.process:
-		return found.merge(s.Failures.AnswerQuery(query).getRefusedEnd())
+		return s.Failures.AnswerQuery(query) != Failure{}
 	}
 	answer, err := s.options.QueryEntryNode(ctx, query)
-	if err != nil {
-		return found.merge(unreadEnd)
-	}
-	return found.merge(answer.getRefusedEnd())
+	return err != nil || answer != Failure{}
 }

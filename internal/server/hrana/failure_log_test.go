@@ -12,12 +12,12 @@ func TestFailureAffectsOnlyEarlierDeliveriesOnItsConnectionUntilItIsEvicted(t *t
 		return log.AnswerQuery(FailureQuery{Delivery: delivery, Baton: 1}) != Failure{}
 	}
 	earlier, other := log.BeginDelivery(1, 7), log.BeginDelivery(2, 7)
-	log.Record(NewUnreadFailure(FailureKey{Connection: 1}))
+	log.Record(NewFailure(FailureKey{Connection: 1}))
 	later := log.BeginDelivery(1, 7)
 	require.True(t, isAffected(earlier))
 	require.False(t, isAffected(other))
 	for index := range uint64(maxLoggedFailures) {
-		log.Record(NewUnreadFailure(FailureKey{Baton: index + 2}))
+		log.Record(NewFailure(FailureKey{Baton: index + 2}))
 	}
 	require.True(t, isAffected(earlier))
 	require.False(t, isAffected(later))

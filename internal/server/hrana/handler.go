@@ -28,27 +28,22 @@ type requestHandler struct {
 	rejection error
 	// hasRolledBackAtLimit allows only one ROLLBACK beyond a limit, because its error takes space too.
 	hasRolledBackAtLimit bool
-	// hasSkippedFinish is set if rejection prevented a statement that ends a transaction.
-	hasSkippedFinish bool
-	// hasUndescribedFinish is set if the description of such a statement met a temporary error, such as its timeout.
-	hasUndescribedFinish bool
-	// hasUnstartedTransaction is set if the body had that error or a refusal, or ended with a failed BEGIN or a busy write lock.
+	// hasSeenAutocommit is set once a statement of the body has started outside a transaction.
+	hasSeenAutocommit bool
+	// hasUnstartedTransaction is set if the body had a refusal, or ended with a failed BEGIN.
 	hasUnstartedTransaction bool
-	// hasCrossedBoundary is set if the body advanced engine.Session.GetBoundaryCount, which settles a refusedEnd.
-	hasCrossedBoundary bool
 }
 
 // runBody runs body, encodes its results and confirms them.
 func (h *requestHandler) runBody(ctx context.Context, body *requestBody) error {
-	boundaryCount := h.stream.session.GetBoundaryCount()
-	h.runRequests(ctx, body)
-	h.hasCrossedBoundary = h.stream.session.GetBoundaryCount() != boundaryCount
-	if h.hasSkippedFinish && !h.stream.session.IsAutocommit() {
-		// A repetition of the body would add its writes to the open transaction, and commit them twice.
-		h.stream.session.Close()
+	if h.runRequests(ctx, body); h.rejection != nil {
+		h.stream.session.AbortTransaction(ctx, h.rejection)
+		if body.isOnlyEnd() {
+			h.stream.session.RollBackTransaction(ctx)
+		}
 	}
 	// A refusal can precede the session, which then does not know that it was a BEGIN that failed.
-	h.hasUnstartedTransaction = h.refusal != nil || h.hasUndescribedFinish || h.stream.session.HasUnstartedTransaction()
+	h.hasUnstartedTransaction = h.refusal != nil || h.stream.session.HasUnstartedTransaction()
 	// A refused request without any effect fails as a whole, so that it can be
 	// repeated. Its results are discarded, which leaves nothing to confirm.
 	if h.refusal != nil && body.baton == "" && !h.stream.session.HasCommitted() {
@@ -144,7 +139,7 @@ func (h *requestHandler) runRequest(ctx context.Context, request *streamRequest)
 }
 
 func (h *requestHandler) runSequence(ctx context.Context, reference sqlReference) error {
-	sql, err := h.resolveStatement(reference)
+	sql, err := h.resolveStatement(ctx, reference)
 	if err != nil {
 		return err
 	}
@@ -160,8 +155,9 @@ func (h *requestHandler) runDescribe(ctx context.Context, reference sqlReference
 		return err
 	}
 	description, err := h.stream.session.Describe(ctx, sql)
-	if err != nil && engine.IsRetryable(err) && engine.ClassifyStatement(sql).IsFinish() {
-		h.hasUndescribedFinish = true
+	if err != nil && engine.IsRetryable(err) {
+		// A driver describes a prepared statement, such as ROLLBACK, and reports this error as that of the statement.
+		h.stream.session.AbortTransaction(ctx, err)
 	}
 	h.output.columnsError = nil
 	h.wire.writeDescription(description)
@@ -169,10 +165,11 @@ func (h *requestHandler) runDescribe(ctx context.Context, reference sqlReference
 }
 
 // resolveStatement is resolveQuery for a statement that would run, and so may be the BEGIN of the following ones.
-func (h *requestHandler) resolveStatement(reference sqlReference) (string, error) {
+func (h *requestHandler) resolveStatement(ctx context.Context, reference sqlReference) (string, error) {
+	h.hasSeenAutocommit = h.hasSeenAutocommit || h.stream.session.IsAutocommit()
 	sql, err := h.resolveQuery(reference)
 	if err != nil {
-		h.stream.session.RecordRefusal(err)
+		h.stream.session.RecordRefusal(ctx, err)
 	}
 	return sql, err
 }
@@ -187,21 +184,16 @@ func (h *requestHandler) resolveQuery(reference sqlReference) (string, error) {
 	if limitError == nil {
 		return sql, err
 	}
-	// "no such savepoint" would hide that the transaction has been rolled back.
-	lacksSavepoint := engine.ClassifyStatement(sql) == engine.EffectRollbackTo && h.stream.session.IsAutocommit()
-	if !h.hasRolledBackAtLimit && engine.IsRollback(sql) && !lacksSavepoint {
+	if !h.hasRolledBackAtLimit && engine.ClassifyStatement(sql) == engine.EffectRollback {
 		h.hasRolledBackAtLimit = true
 		return sql, nil
-	}
-	if h.rejection != nil && engine.ClassifyStatement(sql).IsFinish() {
-		h.hasSkippedFinish = true
 	}
 	return "", limitError
 }
 
 // runStatement writes the statement's whole result, or nothing if it fails.
 func (h *requestHandler) runStatement(ctx context.Context, statement *statement) (_ engine.Result, err error) {
-	if statement.SQL, err = h.resolveStatement(statement.sql); err != nil {
+	if statement.SQL, err = h.resolveStatement(ctx, statement.sql); err != nil {
 		return engine.Result{}, err
 	}
 	start, startTime := h.output.getLength(), time.Now()
@@ -215,6 +207,17 @@ func (h *requestHandler) runStatement(ctx context.Context, statement *statement)
 	}
 	h.wire.writeResult(result, time.Since(startTime))
 	return result, nil
+}
+
+// runStep lets a step that depends on earlier ones end only an aborted transaction that this body has begun. The Go driver
+// appends such a ROLLBACK to every script, and a repetition of the script would run without the rest of its transaction.
+func (h *requestHandler) runStep(ctx context.Context, step *batchStep, index int) (engine.Result, error) {
+	if step.condition != nil && index > 0 && !h.hasSeenAutocommit {
+		if err := h.stream.session.GetAbortError(); err != nil {
+			return engine.Result{}, err
+		}
+	}
+	return h.runStatement(ctx, &step.statement)
 }
 
 // stepFailure is the error of a step, and the range of the response that was written for it.
@@ -240,7 +243,7 @@ func (h *requestHandler) runSteps(
 			onNoResult(index, nil)
 			continue
 		}
-		result, err := h.runStatement(ctx, &step.statement)
+		result, err := h.runStep(ctx, step, index)
 		txid, hasCommitted = max(txid, result.Txid), hasCommitted || result.HasCommitted
 		if err == nil {
 			outcomes[index] = stepSucceeded

@@ -106,7 +106,7 @@ func TestRepeatedBatchDoesNotJoinTheTransactionWhoseCommitWasRefused(t *testing.
 	require.Equal(t, []string{"", "", "rate_limited", "rate_limited"}, getStepCodes(t, response))
 	response = s.postPipeline(response.Baton, buildUnconditionalBatch("BEGIN", insertItem, "SELECT 1", "COMMIT"))
 	require.EqualValues(t, 1, s.Store.Position().Txid)
-	require.Equal(t, slices.Repeat([]string{"unavailable"}, 4), getStepCodes(t, response))
+	require.Equal(t, slices.Repeat([]string{codeAborted}, 4), getStepCodes(t, response))
 }
 
 func TestDecodedFormIsChargedBeforeAnythingRuns(t *testing.T) {

@@ -16,7 +16,7 @@ const (
 	fallbackHeader = "Bilberry-Fallback-Baton"
 	// unstartedHeader reports requestHandler.hasUnstartedTransaction.
 	unstartedHeader = "Bilberry-Unstarted-Transaction"
-	// noBoundaryHeader reports that a stream has a transaction, and that requestHandler.hasCrossedBoundary is not set.
+	// noBoundaryHeader accompanies an open transaction. A socket's node of release 0.4 then keeps its record of a refusal.
 	noBoundaryHeader = "Bilberry-No-Boundary"
 )
 
@@ -106,9 +106,13 @@ func (s *Server) ServeForwardedMessage(ctx context.Context, writer http.Response
 
 // ServeMessage runs the request of message on the tenant's owner. It reports errors as ServeBody does.
 func (s *Server) ServeMessage(ctx context.Context, writer http.ResponseWriter, message *Message, target Target) error {
-	body := requestBody{
-		baton: message.baton, requests: []streamRequest{message.request}, steps: message.request.steps,
-		resultCount: message.resultCount, message: message,
+	return s.serveDecoded(ctx, writer, message.toBody(), Format{message.encoding, message.request.kind == "open_cursor"}, target)
+}
+
+func (m *Message) toBody() *requestBody {
+	body := &requestBody{baton: m.baton, requests: []streamRequest{m.request}, resultCount: m.resultCount, message: m}
+	if m.request.kind == "open_cursor" {
+		body.steps = m.request.steps
 	}
-	return s.serveDecoded(ctx, writer, &body, Format{message.encoding, message.request.kind == "open_cursor"}, target)
+	return body
 }

@@ -25,15 +25,9 @@ type Format struct {
 // requestBody is the body of a pipeline request (requests) or a cursor request (steps).
 // Its strings share memory with the HTTP body.
 type requestBody struct {
-	// data is the encoding of a body over HTTP.
-	data  []byte
-	baton string
-	// refusedEnd is the mark of a baton over HTTP.
-	refusedEnd refusedEnd
-	requests   []streamRequest
-	steps      []batchStep
-	// storedSQL is that of the body's stream over HTTP, once the owner has found it.
-	storedSQL map[int32]string
+	baton    string
+	requests []streamRequest
+	steps    []batchStep
 	// resultCount is the number of requests and steps.
 	resultCount int
 	// message is set if the body stands for a WebSocket message, which is never delivered twice.

@@ -40,17 +40,30 @@ func (s *httpStream) runPipeline(expectedCode string, requests ...string) {
 	s.baton = response.Baton
 }
 
-func (s *httpStream) refusePipeline(requests ...string) {
+// runRequest is testSocket.runRequest.
+func (s *httpStream) runRequest(request, expectedCode string) string {
+	s.t.Helper()
+	recorder := s.postBody(fmt.Sprintf(`{"baton":%q,"requests":[%s]}`, s.baton, buildRequest(request)), false)
+	require.Equal(s.t, expectedCode, s.readResponse(recorder).getFirstCode(), request)
+	return recorder.Body.String()
+}
+
+func (s *httpStream) readResponse(recorder *httptest.ResponseRecorder) (response pipelineResponse) {
+	require.NoError(s.t, json.Unmarshal(recorder.Body.Bytes(), &response))
+	s.baton = response.Baton
+	return response
+}
+
+func (s *httpStream) refuseRequest(request string) { s.refusePipeline(buildRequest(request)) }
+
+func (s *httpStream) refusePipeline(requests ...string) pipelineResponse {
 	s.t.Helper()
 	recorder, body := httptest.NewRecorder(), fmt.Sprintf(`{"baton":%q,"requests":[%s]}`, s.baton, strings.Join(requests, ","))
-	if !ReadFailedBody(strings.NewReader(body), Format{}).WriteRefusedEnd(recorder, failure.Errorf(failure.RateLimited, "refused")) {
-		return
-	}
-	var response pipelineResponse
-	require.NoError(s.t, json.Unmarshal(recorder.Body.Bytes(), &response))
+	require.True(s.t, ReadFailedBody(strings.NewReader(body), Format{}).WriteMarkedRefusal(recorder, failure.Errorf(failure.RateLimited, "refused")))
+	response := s.readResponse(recorder)
 	require.Len(s.t, response.Results, len(requests))
 	require.Equal(s.t, codeRateLimited, response.getFirstCode())
-	s.baton = response.Baton
+	return response
 }
 
 func TestWriteAfterARefusedEndThatClosesItsStreamCommitsAlone(t *testing.T) {
@@ -61,40 +74,20 @@ func TestWriteAfterARefusedEndThatClosesItsStreamCommitsAlone(t *testing.T) {
 	s.requireValues("later")
 }
 
-func TestRefusedBodyOfUnknownEffectAdmitsOnlyItsRepetitionOrANewTransaction(t *testing.T) {
-	large := buildExecute("SELECT '" + strings.Repeat("x", maxDecodedRefusalBytes) + "'")
-	for name, testCase := range map[string]struct {
-		requests       []string
-		expectedValues string
-	}{
-		"large":         {[]string{large, buildExecute("COMMIT")}, "open,later"},
-		"large, no end": {[]string{large}, ""},
-		"stored":        {[]string{`{"type":"execute","stmt":{"sql_id":1}}`}, "open,later"},
-		"stored script": {[]string{`{"type":"sequence","sql_id":2}`}, "later"},
-		"close":         {[]string{closeRequest}, "later"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := openHTTPTransaction(t)
-			for range 2 {
-				s.refusePipeline(testCase.requests...)
-				s.runPipeline(codeUnavailable, buildExecute(buildInsert("ambiguous")))
-			}
-			s.runPipeline("", testCase.requests...)
-			s.runPipeline("", buildExecute(buildInsert("later")))
-			s.requireValues(testCase.expectedValues)
-
-			s = openHTTPTransaction(t)
-			s.refusePipeline(testCase.requests...)
-			s.runPipeline("", buildExecute("BEGIN"), buildExecute(buildInsert("next")), buildExecute("COMMIT"))
-			s.requireValues("next")
-
-			s = openHTTPTransaction(t)
-			s.refusePipeline(testCase.requests...)
-			s.runPipeline("", `{"type":"execute","stmt":{"sql_id":2}}`)
-			s.runPipeline("", buildExecute(buildInsert("later")))
-			s.requireValues("later")
-		})
+func TestRefusalReportsAutocommitOnlyAfterAnEnd(t *testing.T) {
+	for sql, isEnd := range map[string]bool{"ROLLBACK": true, "COMMIT": true, "SELECT 1; ROLLBACK": false} {
+		s := openHTTPTransaction(t)
+		require.Equal(t, isEnd, s.refusePipeline(buildSequence(sql), getAutocommitRequest).Results[1].Response.IsAutocommit, sql)
+		requireAutocommit(t, s, isEnd)
 	}
+}
+
+func TestStoredRollbackEndsAnAbortedTransaction(t *testing.T) {
+	s := openHTTPTransaction(t)
+	s.refusePipeline(closeRequest)
+	s.runPipeline(codeAborted, buildExecute(buildInsert("ambiguous")))
+	s.runPipeline("", `{"type":"execute","stmt":{"sql_id":2}}`, buildExecute(buildInsert("later")))
+	s.requireValues("later")
 }
 
 func TestRefusedBodyWithItsOwnStoredSQLIsClassified(t *testing.T) {
@@ -104,9 +97,9 @@ func TestRefusedBodyWithItsOwnStoredSQLIsClassified(t *testing.T) {
 	s.requireValues("later")
 }
 
-func TestEnvelopeHasTheBatonAndADigestOfTheRest(t *testing.T) {
+func TestEnvelopeHasTheBatonAndTheRequestCount(t *testing.T) {
 	plain := baton{kind: streamInTransaction}.encode(streamScope{})
-	marked := refusedEnd{refused: boundaryUnknown, digest: 1 << 63}.markBaton(plain)
+	marked := plain + string(markAborted)
 	appendField := func(data []byte, number protowire.Number, value string) []byte {
 		return protowire.AppendString(protowire.AppendTag(data, number, protowire.BytesType), value)
 	}
@@ -122,16 +115,12 @@ func TestEnvelopeHasTheBatonAndADigestOfTheRest(t *testing.T) {
 		scan := func(body string) (envelope, bool) {
 			return scanEnvelope(iotest.HalfReader(strings.NewReader(body)), Format{Encoding: encoding})
 		}
-		digests := map[uint64]bool{}
 		// The lengths put each escape at the end of the reader's buffer.
 		for length := 4080; length < 4110; length++ {
 			text := strings.Repeat("x", length) + `\\"},{"baton":"\`
-			first, isValid := scan(encode(plain, text))
+			scanned, isValid := scan(encode(marked, text))
 			require.True(t, isValid)
-			repeated, _ := scan(encode(marked, text))
-			require.Equal(t, envelope{baton: marked, hasBaton: true, hasStatements: true, requestCount: 2, digest: first.digest}, repeated)
-			require.NotContains(t, digests, first.digest)
-			digests[first.digest] = true
+			require.Equal(t, envelope{baton: marked, hasBaton: true, hasStatements: true, requestCount: 2}, scanned)
 		}
 		whole := encode(plain, "text")
 		for _, body := range []string{encode("", "text"), encode(baton{kind: streamPortable}.encode(streamScope{}), "text"), whole[:len(whole)-1]} {
@@ -139,41 +128,6 @@ func TestEnvelopeHasTheBatonAndADigestOfTheRest(t *testing.T) {
 			require.False(t, isValid, body)
 		}
 	}
-}
-
-func TestWriteDoesNotJoinATransactionWhoseEndCouldNotBePrepared(t *testing.T) {
-	buildDescribe := func(sql string) string { return fmt.Sprintf(`{"type":"describe","sql":%q}`, sql) }
-	for end, repeatedValues := range map[string]string{"ROLLBACK": "later", "COMMIT": "open,later"} {
-		t.Run(end, func(t *testing.T) {
-			s := openHTTPTransaction(t)
-			s.refusePipeline(buildDescribe(end))
-			s.runPipeline("", buildDescribe(buildInsert("ambiguous")))
-			s.runPipeline(codeStreamExpired, buildExecute(buildInsert("ambiguous")))
-			s.runPipeline("", buildExecute(buildInsert("later")))
-			s.requireValues("later")
-
-			s = openHTTPTransaction(t)
-			s.refusePipeline(buildDescribe(end))
-			s.runPipeline("", buildDescribe(end))
-			s.runPipeline("", buildExecute(end))
-			s.runPipeline("", buildExecute(buildInsert("later")))
-			s.requireValues(repeatedValues)
-
-			socket := openTransaction(t, "BEGIN")
-			socket.refuseRequest(buildDescribe(end))
-			socket.runRequest(buildInsert("ambiguous"), codeStreamExpired)
-			socket.runRequest(buildInsert("later"), "")
-			socket.requireValues("later")
-		})
-	}
-
-	s := openHTTPTransaction(t)
-	s.refusePipeline(buildDescribe("SELECT 1"))
-	s.runPipeline("", buildExecute("SAVEPOINT nested"))
-	s.refusePipeline(buildDescribe("RELEASE nested"))
-	s.runPipeline(codeUnavailable, buildExecute(buildInsert("ambiguous")))
-	s.runPipeline("", buildExecute("COMMIT"))
-	s.requireValues("open")
 }
 
 // interruptDescription sends a description of sql whose timeout has passed.
@@ -185,25 +139,17 @@ func (s *httpStream) interruptDescription(sql string) {
 	target.Memory, target.Decoding = new(resource.Allowance), new(timeslice.Task)
 	body := fmt.Appendf(nil, `{"baton":%q,"requests":[{"type":"describe","sql":%q}]}`, s.baton, sql)
 	require.NoError(s.t, s.server.ServeBody(ctx, recorder, body, Format{}, target))
-	var response pipelineResponse
-	require.NoError(s.t, json.Unmarshal(recorder.Body.Bytes(), &response))
-	response.requireCodes(s.t, engine.CodeInterrupt)
-	s.baton = response.Baton
+	s.readResponse(recorder).requireCodes(s.t, engine.CodeInterrupt)
 }
 
-func TestWriteDoesNotJoinATransactionWhoseEndTimedOutInItsDescription(t *testing.T) {
-	for _, end := range []string{"ROLLBACK", "COMMIT"} {
+func TestDescriptionThatTimesOutAbortsItsTransaction(t *testing.T) {
+	for _, sql := range []string{"ROLLBACK", "COMMIT", "SELECT 1"} {
 		s := &httpStream{testServer: startServer(t, Options{}, engine.Limits{TransactionTimeout: time.Hour})}
-		s.runPipeline("", buildExecute("BEGIN"))
-		s.interruptDescription(end)
-		s.runPipeline(codeStreamExpired, buildExecute(buildInsert("ambiguous")))
-		s.runPipeline("", buildExecute(buildInsert("later")))
+		s.runRequest("BEGIN", "")
+		s.interruptDescription(sql)
+		s.runRequest(buildInsert("ambiguous"), codeAborted)
+		s.runRequest("ROLLBACK", "")
+		s.runRequest(buildInsert("later"), "")
 		s.requireValues("later")
-
-		s.runPipeline("", buildExecute("BEGIN"))
-		s.interruptDescription("SELECT 1")
-		s.runPipeline("", buildExecute(buildInsert("continued")))
-		s.runPipeline("", buildExecute("COMMIT"))
-		s.requireValues("later,continued")
 	}
 }

@@ -21,12 +21,12 @@ func (s *Server) suspendStream(current *stream, body *requestBody, target Target
 	switch next.state, isPortable = session.AppendState(nil); {
 	case isPortable && len(current.storedSQL) == 0:
 		next.kind = streamPortable
-	case !session.IsAutocommit() || session.HasFailedTransaction():
+	case !session.IsAutocommit():
 		next.kind = streamInTransaction
 	case session.Err() != nil:
 		next.kind = streamFailed
 	}
-	isAbandoned := next.kind == streamFailed && body.message != nil && body.message.findBoundaries().last.isEnd()
+	isAbandoned := next.kind == streamFailed && body.message != nil && body.findLastControl().IsEnd()
 	if isAbandoned || (next.kind == streamPortable && !session.HasSettings()) {
 		current.close() // An open session would delay a move, and keep an idle database open.
 		if body.message == nil {

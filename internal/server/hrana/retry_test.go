@@ -101,7 +101,7 @@ func TestDeletionDoesNotCommitWithoutTheRefusedWriteOfItsTransaction(t *testing.
 		response := s.postPipeline(baton,
 			buildExecute(begin), buildExecute("DELETE FROM items"), buildExecute(insertSQL), buildExecute("COMMIT"))
 		require.EqualValues(t, 2, s.Store.Position().Txid, begin)
-		response.requireCodes(t, "", "", string(failure.BacklogFull), string(failure.BacklogFull))
+		response.requireCodes(t, "", "", string(failure.BacklogFull), codeAborted)
 	}
 }
 
@@ -127,7 +127,7 @@ func TestTransactionDoesNotCommitWithoutItsRefusedWrite(t *testing.T) {
 		return nil
 	}})
 	s.postPipeline("", buildExecute("BEGIN"), buildExecute(insertSQL), buildExecute(insertSQL), buildExecute("COMMIT")).
-		requireCodes(t, "", engine.CodeBusy, engine.CodeBusy, "")
+		requireCodes(t, "", engine.CodeBusy, codeAborted, codeAborted)
 	require.EqualValues(t, 1, s.Store.Position().Txid)
 }
 
@@ -160,17 +160,17 @@ func TestImplicitRollbackFailsLaterWrites(t *testing.T) {
 		insert, code := buildExecute(insertSQL), testCase.expectedCode
 		response := s.postPipeline("", buildExecute("BEGIN"), insert, buildExecute("SAVEPOINT s"), testCase.failing,
 			insert)
-		response.requireCodes(t, "", "", "", code, code)
+		response.requireCodes(t, "", "", "", code, codeAborted)
 		for _, request := range []string{
 			buildExecute("ROLLBACK TRANSACTION TO s"), buildExecute("RELEASE s"), buildExecute("SAVEPOINT other"),
 			buildExecute("RELEASE other"), buildSequence("SELECT 1;" + insertSQL), conditionalInsert,
 		} {
 			response = s.postPipeline(response.Baton, request, insert)
-			require.Equal(t, code, response.Results[1].Error.Code, request)
+			require.Equal(t, codeAborted, response.Results[1].Error.Code, request)
 		}
 		require.EqualValues(t, 1, s.Store.Position().Txid)
 		s.postPipeline(response.Baton, buildExecute("SELECT * FROM items"), buildExecute(testCase.finish), insert).
-			requireCodes(t, "", "SQLITE_ERROR", "")
+			requireCodes(t, codeAborted, map[bool]string{true: codeAborted}[testCase.finish != "ROLLBACK"], "")
 	}
 }
 
@@ -178,12 +178,9 @@ func TestMalformedCommitDoesNotEndAFailedTransaction(t *testing.T) {
 	const code = "SQLITE_CONSTRAINT"
 	s, insert := startServer(t, Options{}, engine.Limits{}), buildExecute(insertSQL)
 	failing := buildExecute("INSERT OR ROLLBACK INTO items VALUES (1, 1)")
-	for malformed, expectedCode := range map[string]string{
-		"COMMIT WORK": "SQLITE_ERROR", "ROLLBACK SAVEPOINT s": "SQLITE_ERROR", "END IF": "SQLITE_ERROR",
-		"COMMIT; BEGIN": engine.CodeManyStatements,
-	} {
+	for _, malformed := range []string{"COMMIT WORK", "ROLLBACK SAVEPOINT s", "END IF", "COMMIT; BEGIN"} {
 		s.postPipeline("", buildExecute("BEGIN"), insert, failing, buildExecute(malformed), insert, closeRequest).
-			requireCodes(t, "", "", code, expectedCode, code, "")
+			requireCodes(t, "", "", code, codeAborted, codeAborted, "")
 	}
 	require.EqualValues(t, 1, s.Store.Position().Txid)
 }

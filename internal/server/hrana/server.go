@@ -97,8 +97,6 @@ func (s *Server) ServeBody(ctx context.Context, writer http.ResponseWriter, data
 	if err != nil {
 		return err
 	}
-	body.baton, body.refusedEnd = cutRefusedEnd(body.baton)
-	body.data = data
 	return s.serveDecoded(ctx, writer, &body, format, target)
 }
 
@@ -118,6 +116,8 @@ func (s *Server) Close() UnusedBatons {
 func (s *Server) serveDecoded(
 	ctx context.Context, writer http.ResponseWriter, body *requestBody, format Format, target Target,
 ) error {
+	var mark refusalMark
+	body.baton, mark = cutRefusalMark(body.baton)
 	current, rejection, err := s.openStream(ctx, body, target)
 	if body.runningBaton != nil {
 		defer s.batons.endRequest(*body.runningBaton)
@@ -125,11 +125,13 @@ func (s *Server) serveDecoded(
 	if err != nil {
 		return err
 	}
-	body.storedSQL = current.storedSQL
 	if body.message == nil {
-		s.applyFailures(ctx, current, body, format, target.Delivery)
+		if mark == markNone && s.hasFailedRequest(ctx, current, body.baton, target.Delivery) {
+			mark = markAborted
+		}
+		s.recordDelivery(current, target.Delivery)
 	}
-	rejection = cmp.Or(rejection, current.resolveRefusedEnd(ctx, body))
+	current.applyMark(ctx, mark, body)
 	if target.AdmitToSession != nil {
 		rejection = cmp.Or(rejection, target.AdmitToSession())
 	}
@@ -152,9 +154,7 @@ func (s *Server) serveDecoded(
 	if !current.isClosed {
 		suspended := s.suspendStream(current, body, target)
 		next = suspended.encode(current.scope)
-		if body.message == nil && suspended.kind == streamInTransaction {
-			next = body.findRefusedEnd(handler.hasUnstartedTransaction || rejection != nil, handler.hasCrossedBoundary).markBaton(next)
-		} else if suspended.kind == streamInTransaction && !handler.hasCrossedBoundary {
+		if body.message != nil && suspended.kind == streamInTransaction {
 			writer.Header().Set(noBoundaryHeader, "true")
 		}
 		if body.message != nil && (suspended.kind == streamInTransaction || suspended.kind == streamFailed) {

@@ -6,6 +6,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/resource"
+	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
 // maxFetchBytes ends a response to fetch_cursor before its max_count.
@@ -62,9 +63,9 @@ func (s *socketStream) closeCursor() {
 
 // openCursor runs the whole batch, because no row may be sent before the session is confirmed.
 func (s *socketStream) openCursor(message *Message) {
-	body := requestBody{steps: message.request.steps}
+	body := message.toBody()
 	cursor := &socketCursor{
-		hasEffect:        body.mayHaveCommitted(false) || body.findBoundaries().first != boundaryNone,
+		hasEffect:        body.mayHaveCommitted(false) || body.findLastControl() != engine.EffectRead,
 		authorizedCaller: message.caller, authorizationTime: time.Now(),
 	}
 	if cursor.entries, cursor.err = s.runSQL(message); cursor.err != nil {

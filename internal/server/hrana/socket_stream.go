@@ -85,8 +85,8 @@ func (s *socketStream) runQueue() {
 	}
 }
 
-func (s *socketStream) routeMessage(ctx context.Context, message *Message) (*messageResponse, error) {
-	message.baton, message.IsSequential = s.baton, s.cadence.BeginRequest(time.Now())
+func (s *socketStream) routeMessage(ctx context.Context, message *Message, mark refusalMark) (*messageResponse, error) {
+	message.baton, message.IsSequential = s.baton+string(mark), s.cadence.BeginRequest(time.Now())
 	defer func() { s.cadence.EndRequest(time.Now()) }()
 	return sendMessage(ctx, message.caller.RouteMessage, message)
 }
@@ -117,7 +117,7 @@ func (s *socketStream) closeStream(message *Message) {
 	if _, hasSession := inspectBaton(s.baton); hasSession {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(s.socket.ctx), closeStreamTimeout)
 		defer cancel()
-		_, _ = s.routeMessage(ctx, message) // Otherwise the session ends by its own timeout.
+		_, _ = s.routeMessage(ctx, message, markNone) // Otherwise the session ends by its own timeout.
 	}
 	if len(message.data) > 0 {
 		s.socket.connection.sendOutcome(message, nil)

@@ -20,11 +20,16 @@ const (
 // runRequest sends request, or an execute if it is SQL, and expects the error code. It returns the response.
 func (s *testSocket) runRequest(request, expectedCode string) string {
 	s.t.Helper()
-	if request[0] != '{' {
-		request = buildExecute(request)
-	}
-	s.sendRequests(request)
+	s.sendRequests(buildRequest(request))
 	return s.requireCodes(expectedCode)
+}
+
+// buildRequest returns request, or an execute if it is SQL.
+func buildRequest(request string) string {
+	if request[0] != '{' {
+		return buildExecute(request)
+	}
+	return request
 }
 
 func (s *testSocket) refuseRequest(request string) {
@@ -58,63 +63,11 @@ func openTransaction(t *testing.T, begin string) *testSocket {
 	return s
 }
 
-func TestWriteAfterARefusedRollbackCommitsAlone(t *testing.T) {
-	for _, rollback := range []string{"ROLLBACK", buildSequence("SELECT 1; ROLLBACK;"), buildBatch("SELECT 1", "ROLLBACK")} {
-		s := openTransaction(t, "BEGIN")
-		s.refuseRequest(rollback)
-		s.refuseRequest(buildInsert("refused"))
-		s.refuseRequest("COMMIT")
-		s.runRequest(buildInsert("later"), "")
-		s.requireValues("later")
-	}
-}
-
-func TestRepeatedScriptDoesNotCommitTheWritesBeforeItsRollback(t *testing.T) {
-	s, script := openTransaction(t, "BEGIN"), buildSequence(buildInsert("discarded")+"; ROLLBACK")
-	s.refuseRequest(script)
-	s.runRequest(script, codeStreamExpired)
-	s.runRequest(buildInsert("later"), "")
-	s.requireValues("later")
-}
-
-func TestRefusedCommitIsRepeatedOrRolledBack(t *testing.T) {
-	for _, commit := range []string{"COMMIT", buildSequence("SELECT 1; END"), buildBatch("SELECT 1", "COMMIT")} {
-		s := openTransaction(t, "BEGIN")
-		s.refuseRequest(commit)
-		s.refuseRequest(commit)
-		s.runRequest(commit, "")
-		s.requireValues("open")
-
-		s = openTransaction(t, "BEGIN")
-		s.refuseRequest(commit)
-		require.Contains(t, s.runRequest(`{"type":"get_autocommit"}`, ""), `"is_autocommit":false`)
-		s.runRequest(buildInsert("ambiguous"), codeStreamExpired)
-		s.runRequest(buildInsert("later"), "")
-		s.requireValues("later")
-
-		s = openTransaction(t, "BEGIN")
-		s.refuseRequest(commit)
-		s.runRequest(buildSequence("BEGIN;"+buildInsert("next")+";COMMIT"), "")
-		s.requireValues("next")
-	}
-}
-
-func TestWriteAfterARefusedReleaseWaitsForItsRepetition(t *testing.T) {
-	s := openTransaction(t, "SAVEPOINT outermost")
-	s.refuseRequest("RELEASE outermost")
-	s.runRequest(buildInsert("ambiguous"), codeUnavailable)
-	s.runRequest(buildInsert("ambiguous"), codeUnavailable)
-	s.runRequest("RELEASE outermost", "")
-	s.runRequest(buildInsert("later"), "")
-	s.requireValues("open,later")
-}
-
 func TestCommitThatFollowsAFailureLeavesNoTransactionForLaterWrites(t *testing.T) {
 	s := openTransaction(t, "BEGIN")
 	s.refusalCount.Store(1)
 	s.sendRequests(buildExecute(buildInsert("refused")), buildExecute("COMMIT"))
-	s.requireCodes(codeRateLimited, codeUnavailable)
-	s.runRequest(buildInsert("ambiguous"), codeStreamExpired)
+	s.requireCodes(codeRateLimited, codeAborted)
 	s.runRequest(buildInsert("later"), "")
 	s.requireValues("later")
 }
@@ -210,29 +163,6 @@ func TestPortableStreamSurvivesAChangeOfTheAccessLevel(t *testing.T) {
 func buildGuardedBatch(first, second string) string {
 	return fmt.Sprintf(`{"type":"batch","batch":{"steps":[{"stmt":{"sql":%q}},{"condition":{"type":"ok","step":0},"stmt":{"sql":%q}},`+
 		`{"condition":{"type":"not","cond":{"type":"ok","step":1}},"stmt":{"sql":"ROLLBACK"}}]}}`, first, second)
-}
-
-func TestRefusedConditionalRollbackLetsNoWriteCommitAlone(t *testing.T) {
-	s, batch := openTransaction(t, "BEGIN"), buildGuardedBatch("SELECT 1", buildInsert("batch"))
-	s.refuseRequest(batch)
-	s.runRequest(buildInsert("ambiguous"), codeUnavailable)
-	s.runRequest(batch, "")
-	s.requireValues("")
-	s.runRequest("COMMIT", "")
-	s.requireValues("open,batch")
-}
-
-func TestRefusedCommitWithAConditionalRollbackCountsAsACommit(t *testing.T) {
-	s, batch := openTransaction(t, "BEGIN"), buildGuardedBatch(buildInsert("batch"), "COMMIT")
-	s.refuseRequest(batch)
-	s.runRequest(batch, "")
-	s.requireValues("open,batch")
-
-	s = openTransaction(t, "BEGIN")
-	s.refuseRequest(batch)
-	s.runRequest(buildInsert("ambiguous"), codeStreamExpired)
-	s.runRequest(buildInsert("later"), "")
-	s.requireValues("later")
 }
 
 func TestStreamRecoversAfterARefusedRollbackOfATransactionThatItReportedLost(t *testing.T) {

@@ -32,6 +32,9 @@ func TestChangesAfterABusyStatementEqualsThatOfStockSQLite(t *testing.T) {
 			require.NoError(t, session.ExecuteScript(t.Context(), script))
 			executeAll(t, fixture.OpenSession(t), testCase.other)
 			requireErrorCode(t, session, testCase.refused, testCase.expectedCode)
+			if testCase.own == "BEGIN" {
+				requireAborted(t, session)
+			}
 			requireValue(t, session, "SELECT changes()", stock.Changes())
 		})
 	}

@@ -48,9 +48,12 @@ func TestInterruptedWriteLeavesNoRowInItsTransaction(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		_, err := session.Query(ctx, "INSERT INTO items(value) VALUES (length(hex(zeroblob(1500000))))")
 		cancel()
+		if err != nil {
+			requireAborted(t, session)
+		}
 		rowCount := executeAll(t, session, "SELECT count(*) FROM items").Values[0][0]
 		require.Equal(t, err == nil, rowCount == int64(1), "run %d left %d rows and returned %v", run, rowCount, err)
-		if !session.IsAutocommit() {
+		if err == nil {
 			executeAll(t, session, "ROLLBACK")
 		}
 	}

@@ -40,8 +40,7 @@ func TestRefusedWriterCanDeleteAndDrop(t *testing.T) {
 
 	executeAll(t, session, "BEGIN IMMEDIATE", "DELETE FROM items")
 	requireDiskRefusal(t, session, "INSERT INTO items VALUES (4, 4)")
-	requireDiskRefusal(t, session, "COMMIT")
-	session = fixture.OpenSession(t)
+	requireErrorCode(t, session, "COMMIT", engine.CodeTransactionAborted)
 	requireValue(t, session, "SELECT sum(id) FROM items", 3)
 	executeAll(t, session, "DROP TABLE items")
 	requireValue(t, session, "SELECT count(*) FROM sqlite_schema WHERE name = 'items'", 0)
@@ -55,13 +54,12 @@ func TestTriggerOfADeletionCannotFillTheDisk(t *testing.T) {
 	requireValue(t, session, "SELECT count(*) FROM items", 1)
 }
 
-func TestRefusalThatRollsBackATransactionEndsItsSession(t *testing.T) {
+func TestRefusalOfDiskSpaceAbortsItsTransaction(t *testing.T) {
 	fixture, session, _ := openOnDisk(t, 16<<20)
 	executeAll(t, session, "BEGIN", "INSERT INTO items VALUES (1, 1)")
 	requireDiskRefusal(t, session, "INSERT INTO items(value) SELECT zeroblob(100000) FROM generate_series(1, 1000)")
 	// In autocommit mode this would commit without the first row.
-	_, err := session.Execute(t.Context(), &engine.Statement{SQL: "INSERT INTO items VALUES (2, 2)"}, nil)
-	require.ErrorContains(t, err, "rolled back")
+	requireErrorCode(t, session, "INSERT INTO items VALUES (2, 2)", engine.CodeTransactionAborted)
 	requireValue(t, fixture.OpenSession(t), "SELECT count(*) FROM items", 0)
 }
 
@@ -96,7 +94,7 @@ func TestRefusalOfARunningStatementKeepsTheCounters(t *testing.T) {
 	requireValue(t, session, "SELECT concat_ws(' ', last_insert_rowid(), changes(), total_changes())", "7 1 1")
 }
 
-func TestEvictedReadTransactionEndsItsSession(t *testing.T) {
+func TestEvictedReadTransactionIsAborted(t *testing.T) {
 	fixture, writer, _ := openOnDisk(t, 1<<30)
 	executeAll(t, writer, "INSERT INTO items(value) SELECT randomblob(100000) FROM generate_series(1, 100)")
 	oldest, evicted := fixture.OpenSession(t), fixture.OpenSession(t)
@@ -110,7 +108,7 @@ func TestEvictedReadTransactionEndsItsSession(t *testing.T) {
 
 	const sql = "SELECT max(length(hex(value))) / 2 FROM items"
 	requireDiskRefusal(t, evicted, sql)
-	requireDiskRefusal(t, evicted, sql) // In autocommit mode this would read another snapshot.
+	requireAborted(t, evicted) // In autocommit mode this would read another snapshot.
 	requireValue(t, oldest, sql, 100000)
 	requireValue(t, fixture.OpenSession(t), sql, 100002)
 }

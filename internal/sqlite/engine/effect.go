@@ -26,11 +26,12 @@ var effects = []struct {
 	{"savepoint", EffectSavepoint}, {"release", EffectRelease},
 }
 
-func (e Effect) endsTransaction() bool { return e == EffectCommit || e == EffectRollback }
+// IsEnd reports whether the statement ends a whole transaction.
+func (e Effect) IsEnd() bool { return e == EffectCommit || e == EffectRollback }
 
 // IsFinish reports whether the statement commits or rolls back a transaction or a savepoint.
 func (e Effect) IsFinish() bool {
-	return e.endsTransaction() || e == EffectRelease || e == EffectRollbackTo
+	return e.IsEnd() || e == EffectRelease || e == EffectRollbackTo
 }
 
 // ClassifyStatement returns the effect of the first statement of sql without compiling it.
@@ -118,16 +119,22 @@ func cutTableName(sql string) (name, rest string) {
 	return name, rest
 }
 
-// IsRollback reports whether the first statement of sql is a ROLLBACK.
-func IsRollback(sql string) bool { return isWord(findVerb(sql), "rollback") }
-
 // IsTransactionEnd reports whether sql is only COMMIT, END or ROLLBACK, with an optional "TRANSACTION [name]".
 func IsTransactionEnd(sql string) bool {
+	tail, isEnd := cutTransactionEnd(sql)
+	return isEnd && skipSeparators(tail) == ""
+}
+
+// cutTransactionEnd is IsTransactionEnd for the first statement of sql, and returns the text after it.
+func cutTransactionEnd(sql string) (tail string, isEnd bool) {
 	_, rest := cutToken(skipSeparators(sql))
-	if next, after := cutToken(rest); isWord(next, "transaction") {
-		_, rest = cutToken(after)
+	next, rest := cutToken(rest)
+	if isWord(next, "transaction") {
+		if next, rest = cutToken(rest); next != ";" {
+			next, rest = cutToken(rest)
+		}
 	}
-	return ClassifyStatement(sql).endsTransaction() && skipSeparators(rest) == ""
+	return rest, (next == "" || next == ";") && ClassifyStatement(sql).IsEnd()
 }
 
 // findVerb returns the first word of the first statement of sql that is not part of a WITH clause.

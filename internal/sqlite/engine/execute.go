@@ -13,7 +13,7 @@ var errManyStatements = newError(CodeManyStatements, "the SQL text contains more
 // Execute runs exactly one statement and passes its rows to output, which may be nil.
 func (s *Session) Execute(ctx context.Context, statement *Statement, output RowWriter) (Result, error) {
 	if err := checkText(statement.SQL); err != nil {
-		s.RecordRefusal(err)
+		s.RecordRefusal(ctx, err)
 		return Result{}, err
 	}
 	call := execution{session: s, statement: statement, output: output}
@@ -24,7 +24,7 @@ func (s *Session) Execute(ctx context.Context, statement *Statement, output RowW
 // ExecuteScript runs the statements of sql in order, discards their rows and stops at the first error.
 func (s *Session) ExecuteScript(ctx context.Context, sql string) error {
 	if err := checkText(sql); err != nil {
-		s.RecordRefusal(err)
+		s.RecordRefusal(ctx, err)
 		return err
 	}
 	hasCommitted := false
@@ -84,6 +84,9 @@ func (e *execution) runStatement(ctx context.Context) error {
 // execute runs the statement under ctx, which has the query timeout.
 func (e *execution) execute(ctx context.Context) error {
 	s := e.session
+	if s.isAborted() {
+		return e.executeInAbortedTransaction()
+	}
 	keyword, mode := parsePrefix(e.statement.SQL)
 	if (mode == beginDeferred || mode == beginReadOnly) && !s.transaction.isOpen {
 		return e.deferBegin(mode)
@@ -112,9 +115,6 @@ func (e *execution) execute(ctx context.Context) error {
 		return err
 	}
 	if err := s.connection.current.bindArguments(e.statement); err != nil {
-		return err
-	}
-	if err := s.failure.checkSavepoint(e.effect); err != nil {
 		return err
 	}
 	s.failure.recordCompiled(e.effect)
@@ -157,7 +157,13 @@ func (e *execution) deferBegin(mode beginMode) error {
 		return err
 	}
 	s.transaction = transactionState{isPending: true, isReadOnly: mode == beginReadOnly}
-	e.setTxid(s.database.store.Position().Txid)
+	s.failure.recordCompiled(EffectBegin)
+	return e.finishWithoutSQLite()
+}
+
+// finishWithoutSQLite gives the empty result of a statement that only changes the session.
+func (e *execution) finishWithoutSQLite() error {
+	e.setTxid(e.session.database.store.Position().Txid)
 	if e.output != nil {
 		return e.output.WriteColumns(nil)
 	}

@@ -1,21 +1,27 @@
 package engine
 
-import "fmt"
+import (
+	"cmp"
+	"context"
+	"fmt"
+)
 
-// A client can send the statements of a transaction without reading their results. If the transaction then fails,
-// its remaining writes would commit without the earlier ones, so the session refuses them.
+// A client can send the statements of a transaction without reading their results, or ignore an error. The remaining
+// writes of a failed transaction would then commit without the earlier ones, so the session refuses them.
 
-// failureKind says how a transaction failed, and so how long writes are refused.
+// CodeTransactionAborted is the code of a statement in an aborted transaction. It invites no repetition of that statement.
+const CodeTransactionAborted = "TRANSACTION_ABORTED"
+
+// failureKind says how a transaction failed, and so which statements are refused.
 type failureKind uint8
 
 const (
 	failureNone failureKind = iota
-	// failureNotStarted means that BEGIN failed or the write lock was refused. Nothing was undone,
-	// so the client may repeat the statement once it can know the error, which is after Confirm.
+	// failureNotStarted means that BEGIN failed. Writes are refused until the client can know the error, which is after Confirm.
 	failureNotStarted
-	// failureRolledBack means that an error rolled the transaction back. It lasts until the client
-	// ends that transaction or begins another.
-	failureRolledBack
+	// failureAborted means that the transaction was rolled back, but its client has not ended it.
+	// Every statement fails until a ROLLBACK, which succeeds, or a COMMIT, which fails.
+	failureAborted
 )
 
 // transactionFailure is the failure of the transaction in which the client expects its next statement to run.
@@ -24,16 +30,9 @@ type transactionFailure struct {
 	cause error
 }
 
-// beginStatement precedes a statement with effect. isOpen says whether a transaction is open.
-func (f *transactionFailure) beginStatement(effect Effect, isOpen bool) {
-	if effect == EffectBegin && !isOpen {
-		*f = transactionFailure{}
-	}
-}
-
 // recordCompiled follows the compilation of a statement with effect. A malformed COMMIT ends no transaction.
 func (f *transactionFailure) recordCompiled(effect Effect) {
-	if effect.endsTransaction() {
+	if effect.IsEnd() || effect == EffectBegin {
 		*f = transactionFailure{}
 	}
 }
@@ -42,11 +41,10 @@ func (f *transactionFailure) recordCompiled(effect Effect) {
 // wasOpen and isOpen say whether a transaction was open before and after it.
 func (f *transactionFailure) recordError(err error, effect Effect, wasOpen, isOpen bool) {
 	switch {
-	case f.kind == failureRolledBack || effect.endsTransaction():
+	case effect.IsEnd():
 	case wasOpen && !isOpen:
-		*f = transactionFailure{failureRolledBack, err}
-	case f.kind == failureNotStarted:
-	case wasOpen && IsRefusal(err), !wasOpen && (effect == EffectBegin || effect == EffectSavepoint):
+		*f = transactionFailure{failureAborted, err}
+	case f.kind == failureNone && !wasOpen && (effect == EffectBegin || effect == EffectSavepoint):
 		*f = transactionFailure{failureNotStarted, err}
 	}
 }
@@ -62,17 +60,70 @@ func (f *transactionFailure) checkWritable() error {
 	if f.kind == failureNone {
 		return nil
 	}
-	return fmt.Errorf("the statement was not run, because its transaction failed; end it with ROLLBACK: %w", f.cause)
+	return fmt.Errorf("the statement was not run, because its transaction did not begin: %w", f.cause)
 }
 
-// checkSavepoint refuses a SAVEPOINT after a rollback by error. It would begin another transaction,
-// whose COMMIT the client would take for that of the failed one.
-func (f *transactionFailure) checkSavepoint(effect Effect) error {
-	if effect != EffectSavepoint || f.kind != failureRolledBack {
+func (f *transactionFailure) newAbortError() error {
+	return newError(CodeTransactionAborted,
+		"the statement was not run, because its transaction was aborted; send ROLLBACK and repeat the transaction (cause: %v)", f.cause)
+}
+
+// executeInAbortedTransaction replaces the execution of a statement while the session has failureAborted.
+func (e *execution) executeInAbortedTransaction() error {
+	s := e.session
+	tail, isEnd := cutTransactionEnd(e.statement.SQL)
+	if !isEnd || e.setTail(tail) != nil || len(e.statement.Arguments)+len(e.statement.NamedArguments) > 0 {
+		return s.failure.newAbortError()
+	}
+	cause := s.failure.cause
+	if s.failure = (transactionFailure{}); e.effect == EffectCommit {
+		return newError(CodeTransactionAborted,
+			"the transaction was rolled back instead of committed; repeat the transaction (cause: %v)", cause)
+	}
+	return e.finishWithoutSQLite()
+}
+
+// AbortTransaction rolls back the open transaction, if there is one, because a request in it failed with cause.
+func (s *Session) AbortTransaction(ctx context.Context, cause error) {
+	if s.IsAutocommit() || s.GetAbortError() != nil {
+		return
+	}
+	s.RollBackTransaction(ctx)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.failure = transactionFailure{failureAborted, cause}
+}
+
+// RollBackTransaction leaves the session in autocommit mode, or else closes it.
+func (s *Session) RollBackTransaction(ctx context.Context) {
+	if s.IsAutocommit() {
+		return
+	}
+	if _, err := s.Execute(context.WithoutCancel(ctx), &Statement{SQL: "ROLLBACK"}, nil); err != nil && !s.IsAutocommit() {
+		s.Close()
+	}
+}
+
+// RecordRefusal notes that a statement failed with err before it reached the session. That aborts an open
+// transaction. Otherwise the statement may have been a BEGIN, so writes are refused as after a failed one.
+func (s *Session) RecordRefusal(ctx context.Context, err error) {
+	s.AbortTransaction(ctx, err)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.failure = transactionFailure{cmp.Or(s.failure.kind, failureNotStarted), cmp.Or(s.failure.cause, err)}
+}
+
+// GetAbortError returns the error of a statement in the session's aborted transaction, or nil if it has none.
+func (s *Session) GetAbortError() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isAborted() {
 		return nil
 	}
-	return f.checkWritable()
+	return s.failure.newAbortError()
 }
+
+func (s *Session) isAborted() bool { return s.closedError == nil && s.failure.kind == failureAborted }
 
 // HasUnstartedTransaction reports whether the session refuses writes only until its next Confirm.
 // A transport whose client can send more before it has read the results must refuse those itself.

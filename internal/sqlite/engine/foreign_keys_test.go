@@ -73,6 +73,7 @@ func TestDropOfReferencedRowsIsRefused(t *testing.T) {
 				"INSERT INTO items VALUES (1, 1)", "INSERT INTO child VALUES (1)")
 			require.ErrorContains(t, session.ExecuteScript(t.Context(), script), "refer to the dropped table", script)
 			requireValue(t, fixture.OpenSession(t), "SELECT count(*) FROM child JOIN items ON id = parent", 1)
+			session.RollBackTransaction(t.Context())
 			requireValue(t, session, "PRAGMA foreign_keys", 1)
 		}
 	}
@@ -144,6 +145,7 @@ func TestRebuildThatLeavesNewOrphansDoesNotCommit(t *testing.T) {
 
 	executeAll(t, session, "SAVEPOINT s", drop, create)
 	requireErrorCode(t, session, "RELEASE s", "SQLITE_CONSTRAINT")
+	requireAborted(t, session)
 	requireValue(t, session, "SELECT count(*) FROM items", 1)
 
 	executeAll(t, session, "BEGIN", drop, create)

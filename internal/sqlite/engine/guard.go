@@ -30,7 +30,6 @@ func (s *Session) runGuarded(requestContext context.Context, effect Effect, acti
 	}
 	s.queryTimeout = timeout
 	wasOpen, previousCounters := s.transaction.isOpen, s.counters
-	s.failure.beginStatement(effect, wasOpen)
 	s.startTask(ctx)
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
@@ -44,12 +43,11 @@ func (s *Session) runGuarded(requestContext context.Context, effect Effect, acti
 		if _, isSQLiteError := errors.AsType[*Error](err); err != nil && !isSQLiteError && IsRefusal(err) {
 			s.counters = previousCounters // A client repeats the statement, which may read last_insert_rowid().
 		}
-		if s.updateState(err); err != nil {
+		if s.updateState(effect, err); err != nil {
 			s.failure.recordError(err, effect, wasOpen, s.transaction.isOpen)
 		} else {
 			progress.RecordWork(requestContext)
 		}
-		s.countBoundary(effect, wasOpen, err)
 	}()
 	return s.settleStatement(requestContext, effect, s.runWatched(ctx, action))
 }
@@ -73,16 +71,15 @@ func (s *Session) runWatched(ctx context.Context, action func(context.Context) e
 // watchConnection subjects c to the timeout of the running statement, and charges its heap.
 func (s *Session) watchConnection(c *connection) { c.files.watchdog.startWatch(s.statement.Load()) }
 
-// updateState brings the session in line with its connection after a statement that ended with err.
-func (s *Session) updateState(err error) {
+// updateState brings the session in line with its connection after a statement with effect that ended with err.
+func (s *Session) updateState(effect Effect, err error) {
 	defer s.releasePermit()
 	inTransaction, isWriting := s.transaction.isPending, false
 	if c := s.connection; c != nil {
 		s.recordCommit(&c.files.main)
-		// A client repeats a refused statement, which must not run without the rest of its transaction.
-		wasRefused := errors.Is(err, resource.ErrExhausted) && !s.transaction.isPending
-		// A broken connection's heap may be revoked, so GetAutocommit comes last.
-		isIncomplete := c.isBroken || s.transaction.hasRefusedWrite || wasRefused && c.sqlite.GetAutocommit()
+		// A client may repeat the request of a refused COMMIT, whose writes must not run without the rest of their transaction.
+		wasRefused := s.transaction.hasRefusedWrite || errors.Is(err, resource.ErrExhausted)
+		isIncomplete := c.isBroken || wasRefused && effect == EffectCommit
 		if c.isBroken && c.holdsState() || s.transaction.isOpen && isIncomplete {
 			s.closeLocked(fmt.Errorf("the session was closed and its transaction rolled back: %w", err))
 			return

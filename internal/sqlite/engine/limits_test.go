@@ -128,6 +128,9 @@ func TestWriteThatStopsBetweenRowsIsRolledBack(t *testing.T) {
 			executeAll(t, session, firstStatement)
 			_, err := session.Execute(ctx, insert, output)
 			require.Error(t, err)
+			if firstStatement == "BEGIN" {
+				requireAborted(t, session)
+			}
 			require.True(t, session.IsAutocommit())
 			requireValue(t, session, "SELECT count(*) FROM items", 0)
 		}

@@ -49,7 +49,10 @@ func (s *Session) needsRollback(effect Effect, err error) bool {
 	if !s.transaction.isOpen {
 		return true // A failed statement begins none.
 	}
-	if effect.endsTransaction() && IsRetryable(err) {
+	if IsRefusal(err) || s.transaction.hasRefusedWrite {
+		return true
+	}
+	if effect.IsEnd() && IsRetryable(err) {
 		return true // A driver reuses the session, and its next writes would join the transaction.
 	}
 	isRead := effect == EffectRead

@@ -44,7 +44,8 @@ func TestRefusedInsertHasNoEffectAfterAFailedReadOfStatistics(t *testing.T) {
 	failureCount.Store(1)
 	executeAll(t, session, "BEGIN")
 	requireUnavailable(t, session, "INSERT INTO log VALUES (1)")
-	executeAll(t, session, "INSERT INTO log VALUES (1)", "COMMIT")
+	requireAborted(t, session)
+	executeAll(t, session, "BEGIN", "INSERT INTO log VALUES (1)", "COMMIT")
 	requireValue(t, session, "SELECT count(*) FROM log", 1)
 }
 
@@ -108,8 +109,8 @@ func TestInterruptionBeforeAWriteStartsRollsItsTransactionBack(t *testing.T) {
 			require.ErrorContains(t, session.ExecuteScript(cancelled, "SELECT 1"), "interrupted")
 			require.False(t, session.IsAutocommit())
 			require.ErrorContains(t, session.ExecuteScript(cancelled, sql), "interrupted")
-			requireErrorCode(t, session, "INSERT INTO items VALUES (3, 3)", engine.CodeInterrupt)
-			requireErrorCode(t, session, "COMMIT", "SQLITE_ERROR")
+			requireErrorCode(t, session, "INSERT INTO items VALUES (3, 3)", engine.CodeTransactionAborted)
+			requireErrorCode(t, session, "COMMIT", engine.CodeTransactionAborted)
 			require.EqualValues(t, 1, fixture.Store.Position().Txid, "%s after %s", sql, preparation)
 		}
 	}
@@ -136,7 +137,7 @@ func TestRefusedRollbackDoesNotEndAFailedTransaction(t *testing.T) {
 	requireErrorCode(t, session, "INSERT OR ROLLBACK INTO items VALUES (1, 1)", "SQLITE_CONSTRAINT")
 	_, err := session.Query(t.Context(), "ROLLBACK", "surplus argument")
 	require.Error(t, err)
-	requireErrorCode(t, session, "INSERT INTO items VALUES (2, 2)", "SQLITE_CONSTRAINT")
+	requireErrorCode(t, session, "INSERT INTO items VALUES (2, 2)", engine.CodeTransactionAborted)
 }
 
 type refusingWriter struct{ engine.RowWriter }
@@ -150,7 +151,7 @@ func TestWriteWhoseColumnsAreRefusedIsRolledBack(t *testing.T) {
 	insert := &engine.Statement{SQL: "INSERT OR IGNORE INTO items VALUES (1, 1) RETURNING id"}
 	_, err := session.Execute(t.Context(), insert, refusingWriter{})
 	require.ErrorContains(t, err, "too large")
-	require.True(t, session.IsAutocommit())
+	requireAborted(t, session)
 	requireValue(t, session, "SELECT count(*) FROM log", 0)
 }
 
@@ -181,8 +182,8 @@ func TestSavepointDoesNotHideTheRollbackOfItsTransaction(t *testing.T) {
 	_, session := openWithTable(t, engine.Limits{})
 	executeAll(t, session, "BEGIN", "INSERT INTO items VALUES (1, 'outer')", "SAVEPOINT first")
 	requireErrorCode(t, session, "INSERT OR ROLLBACK INTO items VALUES (1, 'duplicate')", "SQLITE_CONSTRAINT")
-	requireErrorCode(t, session, "SAVEPOINT second", "SQLITE_CONSTRAINT")
-	requireErrorCode(t, session, "COMMIT", "SQLITE_ERROR")
+	requireErrorCode(t, session, "SAVEPOINT second", engine.CodeTransactionAborted)
+	requireErrorCode(t, session, "COMMIT", engine.CodeTransactionAborted)
 	executeAll(t, session, "SAVEPOINT third", "INSERT INTO items VALUES (2, 'later')", "RELEASE third")
 	requireValue(t, session, "SELECT group_concat(value) FROM items", "later")
 }

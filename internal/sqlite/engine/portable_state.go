@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 )
@@ -15,7 +16,7 @@ func (s *Session) isPortable() bool { return !s.holdsState() && s.failure.kind =
 
 // holdsState reports whether the session has state that is not portable and outlasts its next Confirm.
 func (s *Session) holdsState() bool {
-	return s.transaction.isOpen || s.connection != nil || s.failure.kind == failureRolledBack
+	return s.transaction.isOpen || s.connection != nil || s.failure.kind == failureAborted
 }
 
 // AppendState appends the state of the session to buffer, if the session is portable.
@@ -35,6 +36,15 @@ func (s *Session) AppendState(buffer []byte) (_ []byte, isPortable bool) {
 		}
 	}
 	return buffer, true
+}
+
+// AppendStateAfterRollback is AppendState for the counters and settings alone, which outlast a transaction.
+func (s *Session) AppendStateAfterRollback(buffer []byte) []byte {
+	s.mutex.Lock()
+	portable := &Session{confirmedTxid: s.confirmedTxid, counters: s.counters, settings: maps.Clone(s.settings)}
+	s.mutex.Unlock()
+	buffer, _ = portable.AppendState(buffer)
+	return buffer
 }
 
 // RestoreState gives a new session a result of AppendState, which the client may have changed.

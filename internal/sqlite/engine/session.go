@@ -41,7 +41,6 @@ type Session struct {
 	idleTimer       *time.Timer
 	unconfirmed     observations
 	confirmedTxid   chain.Txid
-	boundaryCount   uint64
 	hasCommitted    bool
 	hasLostState    bool // it was not portable when it was closed
 }
@@ -101,11 +100,11 @@ func (s *Session) Confirm(ctx context.Context) error {
 	return err
 }
 
-// IsAutocommit reports whether the session is outside an explicit transaction.
+// IsAutocommit reports whether the session is outside an explicit transaction, open or aborted.
 func (s *Session) IsAutocommit() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return !s.transaction.isOpen
+	return !s.transaction.isOpen && !s.isAborted()
 }
 
 // HasCommitted reports whether the session has ever committed a change.

@@ -3,6 +3,7 @@ package engine_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -110,6 +111,9 @@ func TestFailedCommitLeavesNoTrace(t *testing.T) {
 		before := fixture.ExportBytes(t)
 		fixture.SetHooks(enginetest.Hooks{Append: func(chain.Record) error { return syscall.ENOSPC }})
 		require.ErrorContains(t, session.ExecuteScript(t.Context(), script), "disk is full", script)
+		if strings.HasPrefix(script, "SAVEPOINT") {
+			requireAborted(t, session)
+		}
 		require.True(t, session.IsAutocommit())
 		require.Equal(t, before, fixture.ExportBytes(t))
 
