@@ -14,7 +14,7 @@ import (
 func CallPossibleOwners[Request, Response any](
 	ctx context.Context, router *Router, method peer.Method[Request, Response], request Request,
 ) ([]Response, error) {
-	return callNodes(ctx, router, method, request, router.mayServeTenants)
+	return callNodes(ctx, router, method, request, router.membership.mayServeTenants)
 }
 
 // CallOtherNodes is CallPossibleOwners, but fails unless every node that is not removed answers.

@@ -17,6 +17,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/formatgate"
+	"bilberry.dev/bilberry/internal/control/directory"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
@@ -37,6 +38,8 @@ type Membership struct {
 	OnPeerTime func(node string, sent, received time.Time, peerTime chain.Time)
 	// FormatGate is opened by a FormatUpgrade.
 	FormatGate *formatgate.Gate
+	// Directory finds the owners of tenants, and the addresses of the nodes whose records have not been read.
+	Directory *directory.Directory
 
 	store     objectstore.Store
 	client    *peer.Client
@@ -97,6 +100,7 @@ func NewMembership(store objectstore.Store, client *peer.Client, self Record) *M
 	}
 	self.MaxFormat = formatgate.CurrentFormat
 	membership.claimers.byNode = map[string]*failedNode{}
+	membership.Directory = directory.New(self.Address, self.FailureDomain, client, directoryFleet{membership})
 	membership.storeRecord(self)
 	membership.lastProbedAt.Store(new(time.Now()))
 	return membership

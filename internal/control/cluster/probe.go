@@ -122,7 +122,7 @@ func (m *Membership) Probe(ctx context.Context, node string, maxAge time.Duratio
 }
 
 func (m *Membership) sendProbe(ctx context.Context, node string, timeout time.Duration) (Status, error) {
-	record, err := m.GetRecord(ctx, node)
+	record, err := m.getContactRecord(ctx, node)
 	if err != nil {
 		return Status{}, err
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/expirable"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
@@ -35,7 +34,6 @@ const (
 	// sends, per second and in a burst. See journal/fleet.md.
 	manifestRereadInterval = time.Second
 	maxManifestRereadRate  = 10
-	maxLocateCallRate      = 200
 	unservedStreamCapacity = 4096
 )
 
@@ -54,13 +52,9 @@ type Router struct {
 	// storeLossAt is the time of the last ReportStoreLoss, or nil.
 	storeLossAt atomic.Pointer[time.Time]
 
-	manifestRereads, locateCalls *rate.Limiter
-	unknownNameCalls             *rate.Limiter
-	indexReadInterval            time.Duration
-	unservedStreams              *expirable.LRU[chain.StreamID, *unservedStream]
-	// The name of a tenant never changes, and an abandoned stream gains no tenant.
-	tenantNames      *expirable.LRU[chain.TenantID, string]
-	abandonedTenants *expirable.LRU[chain.StreamID, []chain.TenantID]
+	manifestRereads, upgradeCalls *rate.Limiter
+	indexReadInterval             time.Duration
+	unservedStreams               *expirable.LRU[chain.StreamID, *unservedStream]
 }
 
 // unservedStream is a stream that a manifest names, but that its node did not serve when last probed.
@@ -76,12 +70,9 @@ func NewRouter(membership *Membership, failoverTimeout time.Duration) *Router {
 		membership:        membership,
 		cache:             expirable.NewLRU[string, Location](routeCacheSize, nil, 0),
 		manifestRereads:   rate.NewLimiter(maxManifestRereadRate, maxManifestRereadRate),
-		locateCalls:       rate.NewLimiter(maxLocateCallRate, maxLocateCallRate),
-		unknownNameCalls:  rate.NewLimiter(maxUnknownNameCallRate, maxUnknownNameCallRate),
+		upgradeCalls:      rate.NewLimiter(maxUpgradeCallRate, maxUpgradeCallRate),
 		indexReadInterval: 2 * failoverTimeout,
 		unservedStreams:   expirable.NewLRU[chain.StreamID, *unservedStream](unservedStreamCapacity, nil, 0),
-		tenantNames:       expirable.NewLRU[chain.TenantID, string](routeCacheSize, nil, 0),
-		abandonedTenants:  expirable.NewLRU[chain.StreamID, []chain.TenantID](unservedStreamCapacity, nil, 0),
 	}
 }
 
@@ -93,7 +84,7 @@ func (r *Router) Locate(ctx context.Context, name string, refresh bool) (Locatio
 	if location, found := r.cache.Get(name); found && !refresh {
 		return location, nil
 	}
-	lookup := r.lookups.DoChan(name, func() (any, error) { return r.waitForOwner(context.WithoutCancel(ctx), name) })
+	lookup := r.lookups.DoChan(name, func() (any, error) { return r.waitForOwner(context.WithoutCancel(ctx), name, refresh) })
 	select {
 	case <-ctx.Done():
 		return Location{}, failure.Errorf(failure.Unavailable, "locate tenant %q: %w", name, ctx.Err())
@@ -102,19 +93,26 @@ func (r *Router) Locate(ctx context.Context, name string, refresh bool) (Locatio
 	case result := <-lookup:
 		if result.Shared && failure.CodeOf(result.Err) == failure.TenantNotFound {
 			// The shared lookup may have started before the tenant was created.
-			return r.waitForOwner(ctx, name)
+			return r.waitForOwner(ctx, name, refresh)
 		}
 		location, _ := result.Val.(Location)
 		return location, result.Err
 	}
 }
 
-func (r *Router) waitForOwner(ctx context.Context, name string) (Location, error) {
+func (r *Router) waitForOwner(ctx context.Context, name string, refresh bool) (Location, error) {
 	ctx, cancel := context.WithTimeout(ctx, routeTimeout)
 	defer cancel()
 	if previous, found := r.cache.Peek(name); found {
 		r.cache.Remove(name)
 		if location, found := r.followOwner(ctx, previous); found {
+			r.cache.Add(name, location)
+			return location, nil
+		}
+	}
+	// After a failed route the store decides, since the directory may have supplied that route.
+	if !refresh {
+		if location, found := r.findRegisteredOwner(ctx, name); found {
 			r.cache.Add(name, location)
 			return location, nil
 		}
@@ -131,6 +129,26 @@ func (r *Router) waitForOwner(ctx context.Context, name string) (Location, error
 			return Location{}, failure.Errorf(failure.Unavailable, "tenant %q has had no reachable owner for %s: %w", name, routeTimeout, err)
 		}
 	}
+}
+
+// findRegisteredOwner returns the owner that the directory has for name, if that node is ready. A request
+// is forwarded only to a node that has just answered a probe, so this probe is no additional call.
+func (r *Router) findRegisteredOwner(ctx context.Context, name string) (_ Location, found bool) {
+	m := r.membership
+	entries := m.Directory.FindFirst(ctx, name)
+	if len(entries) == 0 {
+		return Location{}, false
+	}
+	owner := entries[0].Owner
+	if known := m.getMember(owner); time.Since(known.probedAt) >= probeTimeout && m.getUnansweredDuration(owner) < routeRetryInterval {
+		select {
+		case <-m.startSharedProbe(owner):
+		case <-time.After(routeRetryInterval):
+		case <-ctx.Done():
+		}
+	}
+	known := m.getMember(owner)
+	return Location{entries[0].Tenant, known.record.Address}, known.status.Ready && time.Since(known.probedAt) < probeTimeout
 }
 
 // followOwner waits, without the store, until an owner that has just gone down is back or is replaced.
@@ -183,18 +201,23 @@ func (r *Router) pollNode(ctx context.Context, node string, startTime time.Time)
 }
 
 // findOwner reads the owner from the store. If that read is slow or fails it asks the
-// other nodes too, so that requests are served during a store outage of any kind.
+// owners in the directory too, so that requests are served during a store outage of any kind.
 func (r *Router) findOwner(ctx context.Context, name string) (Location, error) {
 	lookupCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan Location, 1)
-	askNodes := sync.OnceFunc(func() { r.askNodes(lookupCtx, name, answers, cancel) })
-	timer := time.AfterFunc(refreshTimeout, askNodes)
+	askDirectory := sync.OnceFunc(func() {
+		nodes := r.listPossibleOwners(r.membership.Directory.Find(lookupCtx, name))
+		if location, found, _ := r.askOwners(lookupCtx, nodes, name, watchProbeTimeout); found {
+			answers <- location
+			cancel()
+		}
+	})
+	timer := time.AfterFunc(refreshTimeout, askDirectory)
 	current, err := catalog.ReadManifestByName(lookupCtx, r.membership.store, name)
 	timer.Stop()
 	if isInconclusive(err) {
-		defer time.AfterFunc(watchProbeTimeout, cancel).Stop() // A silent node must not prevent the next read.
-		askNodes()
+		askDirectory()
 	}
 	switch {
 	case len(answers) > 0:
@@ -204,7 +227,7 @@ func (r *Router) findOwner(ctx context.Context, name string) (Location, error) {
 	case err != nil:
 		findOwner := r.FindOwnerDuringRebuild
 		if failure.CodeOf(err) == failure.TenantNotFound {
-			findOwner = r.findUnknownName
+			findOwner = r.FindLiveTenant
 		}
 		if location, found, err := findOwner(ctx, name); found || err != nil {
 			return location, err
@@ -222,39 +245,6 @@ func (r *Router) findOwner(ctx context.Context, name string) (Location, error) {
 func isInconclusive(err error) bool {
 	code := failure.CodeOf(err)
 	return code == failure.Unavailable || code == failure.Internal
-}
-
-// askNodes sends the location of name to answers. It returns the set of the nodes that have denied serving it.
-func (r *Router) askNodes(ctx context.Context, name string, answers chan<- Location, onAnswer func()) (denials *sync.Map) {
-	denials = new(sync.Map)
-	var group errgroup.Group
-	group.SetLimit(readConcurrency)
-	for _, node := range r.membership.getRing() {
-		address := r.membership.getMember(node).record.Address
-		if address.URL == "" {
-			continue
-		}
-		if r.locateCalls.Wait(ctx) != nil {
-			break
-		}
-		group.Go(func() error {
-			tenant, err := LocateMethod.Call(ctx, r.membership.client, address, name)
-			if failure.CodeOf(err) == failure.NotOwner {
-				denials.Store(node, struct{}{})
-			}
-			if err != nil {
-				return err
-			}
-			select {
-			case answers <- Location{tenant, address}:
-				onAnswer()
-			default:
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // Every node but the owner answers with an error.
-	return denials
 }
 
 // waitUntilServed probes the node of the stream id until it serves that stream,

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -51,42 +52,53 @@ func (r *Router) mayHaveLostNames(ctx context.Context) bool {
 
 func isLost(err error) bool { return errors.Is(err, objectstore.ErrNotFound) || failure.IsDamage(err) }
 
-// FindOwnerDuringRebuild returns the node that serves a live tenant of name, if the store may have lost that name.
-// Otherwise the store alone decides whether a name is in use, and it asks no node.
+// FindOwnerDuringRebuild returns the node that serves the tenant of key, a name or the result of directory.FormatIDKey,
+// if the store may have lost that name. Otherwise the store alone decides whether a name is in use, and it asks no node.
 // It returns failure.Unavailable if a node that may serve the tenant gives no answer.
-func (r *Router) FindOwnerDuringRebuild(ctx context.Context, name string) (_ Location, found bool, _ error) {
+func (r *Router) FindOwnerDuringRebuild(ctx context.Context, key string) (_ Location, found bool, _ error) {
 	if !r.mayHaveLostNames(ctx) {
 		return Location{}, false, nil
 	}
-	r.membership.loadRecords(ctx, r.membership.getActiveRing())
 	for deadline := time.Now().Add(watchProbeTimeout); ; {
-		location, found, undecidedNode := r.askPossibleOwners(ctx, name)
+		location, found, undecidedNode := r.askPossibleOwners(ctx, key)
 		if undecidedNode == "" {
 			return location, found, nil
 		}
 		// A reachable node neither confirms nor denies while it starts an epoch or loads its tenants.
 		if time.Now().After(deadline) || !r.answersProbe(ctx, undecidedNode) || !contextutil.Sleep(ctx, routeRetryInterval) {
 			return Location{}, false, failure.Errorf(failure.Unavailable,
-				"the store has lost objects, and node %s, which may have a tenant %q, does not answer", undecidedNode, name)
+				"the store has lost objects, and node %s, which may have a tenant %q, does not answer", undecidedNode, key)
 		}
 	}
 }
 
-// askPossibleOwners asks every node once. Unless one serves name, undecidedNode is one that may and has not denied it, or empty.
-func (r *Router) askPossibleOwners(ctx context.Context, name string) (_ Location, found bool, undecidedNode string) {
-	askCtx, cancel := context.WithTimeout(ctx, watchProbeTimeout)
-	defer cancel()
-	answers := make(chan Location, 1)
-	denials := r.askNodes(askCtx, name, answers, cancel)
-	if len(answers) > 0 {
-		return <-answers, true, ""
+// askPossibleOwners makes one attempt. Unless a node serves key, undecidedNode is one that may and has not denied it, or empty.
+func (r *Router) askPossibleOwners(ctx context.Context, key string) (_ Location, found bool, undecidedNode string) {
+	m := r.membership
+	if !r.doAllOwnersRegister() {
+		return r.requireAnswers(ctx, m.getActiveRing(), key)
 	}
-	for _, node := range r.membership.getActiveRing() {
-		if _, hasDenied := denials.Load(node); !hasDenied && r.mayServeTenants(ctx, node) {
+	// A registered owner that answers needs no proof, for which another node may be missing.
+	location, found, undecidedNode := r.requireAnswers(ctx, listOwners(m.Directory.Find(ctx, key)), key)
+	if found || undecidedNode != "" {
+		return location, found, undecidedNode
+	}
+	entries, missingNode := m.Directory.FindAll(ctx, key)
+	if location, found, undecidedNode = r.requireAnswers(ctx, listOwners(entries), key); found {
+		return location, true, ""
+	}
+	return Location{}, false, cmp.Or(undecidedNode, missingNode)
+}
+
+// requireAnswers is askOwners. undecidedNode is one of nodes that has given no answer and may serve tenants.
+func (r *Router) requireAnswers(ctx context.Context, nodes []string, key string) (_ Location, found bool, undecidedNode string) {
+	location, found, undecidedNodes := r.askOwners(ctx, nodes, key, watchProbeTimeout)
+	for _, node := range undecidedNodes {
+		if !found && r.membership.mayServeTenants(ctx, node) {
 			return Location{}, false, node
 		}
 	}
-	return Location{}, false, ""
+	return location, found, ""
 }
 
 func (r *Router) answersProbe(ctx context.Context, node string) bool {
@@ -108,15 +120,15 @@ func (r *Router) findLiveSuccessor(ctx context.Context, name string) (location L
 
 // mayServeTenants is false if the store shows that the stream of node has failed over or has ended empty.
 // It reads no manifest, since those may be lost.
-func (r *Router) mayServeTenants(ctx context.Context, node string) bool {
-	record, err := r.membership.reloadRecord(ctx, node)
+func (m *Membership) mayServeTenants(ctx context.Context, node string) bool {
+	record, err := m.reloadRecord(ctx, node)
 	if err != nil {
-		record = r.membership.getMember(node).record
+		record = m.getMember(node).record
 	}
 	if record.Removed || record.Node == "" {
 		return !record.Removed
 	}
-	index, err := stream.ReadIndex(ctx, r.membership.store, record.Stream())
+	index, err := stream.ReadIndex(ctx, m.store, record.Stream())
 	return err != nil || index.State != pack.StateAbandoned && (index.State != pack.StateSealed || hasAttachedTenant(index))
 }
 

@@ -49,6 +49,7 @@ func (f *Failover) WatchSuccessors(ctx context.Context) {
 			if current.isDone && f.Membership.getMember(node).record.Removed {
 				_, _ = f.Membership.GetRecord(ctx, node) // It notices a node that has registered again.
 				supervisions[node] = current
+				f.Membership.Directory.MarkAbsent(node)
 				continue
 			}
 			status, err := f.Membership.Probe(ctx, node, 0)
@@ -65,6 +66,9 @@ func (f *Failover) WatchSuccessors(ctx context.Context) {
 				}
 			}
 			if current.isDone && f.Membership.getMember(node).record.StreamNumber <= current.state.stream.Number {
+				if err != nil {
+					f.Membership.Directory.MarkAbsent(node)
+				}
 				continue
 			}
 			if err := f.superviseNode(ctx, node, current); err != nil && ctx.Err() == nil && current.silentRoundCount != 1 {

@@ -15,7 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/base/resource"
-	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/directory"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
@@ -72,9 +72,6 @@ func checkNameIsFree(ctx context.Context, shared *host, request NameRequest) err
 	}
 	waitForNodes := parallel.Start(func() (isServed bool, err error) {
 		_, isServed, err = shared.Router.FindLiveTenant(ctx, request.Name)
-		if errors.Is(err, cluster.ErrIndexedNamesUnreadable) {
-			return false, ctx.Err() // The objects of the name decide, or another tenant's failing object would block all creations.
-		}
 		return isServed, err
 	})
 	current, err := catalog.ReadManifestOfNewName(ctx, shared.Store, request.Name)
@@ -108,7 +105,7 @@ type creation struct {
 
 func (c *creation) createTenant(ctx context.Context, shared *host) (*Tenant, error) {
 	c.request = backup.CreateRequest{
-		Tenant: chain.NewTenantID(), Name: c.name.Name,
+		Tenant: directory.NewTenantID(c.name.Name), Name: c.name.Name,
 		Owner: manifest.Ownership{Stream: shared.Stream.ID(), Epoch: firstOwnershipEpoch},
 	}
 	err := shared.withExecutor(c.request.Tenant, func(creator *executor) error {

@@ -176,6 +176,7 @@ func (e *executor) stepLocked(event lifecycle.Event) []lifecycle.Action {
 	next, actions := lifecycle.Step(previous, event)
 	if e.state = next; next != previous {
 		e.host.registry.indexState(e.id, previous, next, e.tenant)
+		e.updateDirectoryLocked(previous)
 	}
 	if previous.Task != lifecycle.NoTask && next.Task == lifecycle.NoTask {
 		e.taskEnded.NotifyAll()

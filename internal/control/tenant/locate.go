@@ -2,44 +2,88 @@ package tenant
 
 import (
 	"context"
-	"strings"
+	"slices"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/directory"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/control/peer"
 )
 
 // locateTenant answers cluster.LocateMethod. failure.NotOwner is a denial, on which a creation may take the name.
-func (m *Manager) locateTenant(_ context.Context, name string) (chain.TenantID, error) {
-	mayBeLoading := m.mayBeLoading(name) // A load may end during this call.
-	if tenant := m.FindByName(name); tenant != nil {
+func (m *Manager) locateTenant(_ context.Context, key string) (chain.TenantID, error) {
+	loading, loadErr := m.listLoadingTenants() // A load may end during this call.
+	if tenant := m.FindByName(key); tenant != nil {
 		return tenant.id, nil
 	}
-	var id chain.TenantID
-	if text, isID := strings.CutPrefix(name, "id:"); isID && id.UnmarshalText([]byte(text)) == nil && m.host.registry.findByID(id) != nil {
+	id, isID := directory.ParseIDKey(key)
+	if isID && m.host.registry.findByID(id) != nil {
 		return id, nil
 	}
-	if mayBeLoading {
-		return chain.TenantID{}, failure.Errorf(failure.Unavailable, "node %s is loading a tenant that may be %q", m.host.Config.NodeID, name)
+	isKey := func(entry directory.Entry) bool { return entry.Name == key || isID && entry.Tenant == id }
+	if loadErr != nil || slices.ContainsFunc(loading, isKey) {
+		return chain.TenantID{}, failure.Errorf(failure.Unavailable, "node %s is loading a tenant that may be %q", m.host.Config.NodeID, key)
 	}
-	return chain.TenantID{}, failure.Errorf(failure.NotOwner, "node %s does not serve tenant %q", m.host.Config.NodeID, name)
+	return chain.TenantID{}, failure.Errorf(failure.NotOwner, "node %s does not serve tenant %q", m.host.Config.NodeID, key)
 }
 
-func (m *Manager) mayBeLoading(name string) bool {
+// listLoadingTenants returns the ids and names of the tenants that this node owns and does not serve yet.
+// It fails while one of those names is unknown.
+func (m *Manager) listLoadingTenants() (loading []directory.Entry, _ error) {
 	if !m.loaded.Load() {
-		return true
+		return nil, failure.Errorf(failure.Unavailable, "node %s is loading its tenants", m.host.Config.NodeID)
 	}
 	for _, executor := range m.host.registry.listExecutors() {
 		if state := executor.getState(); state.Ownership != lifecycle.Loading || state.Task == lifecycle.Creation {
 			continue
 		}
-		known := executor.tenantName.Load()
+		name := executor.tenantName.Load()
 		if tenant := executor.getTenant(); tenant != nil {
-			known = &tenant.name
+			name = &tenant.name
 		}
-		if known == nil || *known == name || "id:"+executor.id.String() == name {
-			return true
+		if name == nil {
+			return nil, failure.Errorf(failure.Unavailable, "node %s is loading tenant %s", m.host.Config.NodeID, executor.id)
 		}
+		loading = append(loading, directory.Entry{Tenant: executor.id, Name: *name})
 	}
-	return false
+	return loading, nil
+}
+
+// HandleDirectoryPeers makes names answer other nodes, with the tenants of the Manager that getManager returns.
+func HandleDirectoryPeers(server *peer.Server, names *directory.Directory, getManager func() (*Manager, error)) {
+	names.HandlePeers(server, func() ([]directory.Entry, error) {
+		manager, err := getManager()
+		if err != nil {
+			return nil, err
+		}
+		return manager.listLoadingTenants()
+	})
+}
+
+// getDirectoryState returns what the directory must say of a tenant in state, or "" if this node has nothing to register.
+func getDirectoryState(state lifecycle.State) directory.State {
+	switch {
+	case state.Existence == lifecycle.Expired:
+		return directory.Expired
+	case state.HoldsName(), state.Awaited == lifecycle.RecordName: // The name is bound, and its last PUTs are being sent.
+		return directory.Named
+	case state.IsServed():
+		return directory.Unnamed
+	default:
+		return ""
+	}
+}
+
+// updateDirectoryLocked follows each change of e.state.
+func (e *executor) updateDirectoryLocked(previous lifecycle.State) {
+	switch state := getDirectoryState(e.state); {
+	case state == getDirectoryState(previous), e.host.tasks.Context().Err() != nil:
+	case state == "" || e.tenant == nil || e.tenant.getBackup() == nil:
+		e.host.Membership.Directory.Release(e.id)
+	default:
+		e.host.Membership.Directory.Register(directory.Entry{
+			Tenant: e.id, Name: e.tenant.name, State: state, OwnershipEpoch: e.tenant.getBackup().Manifest().Owner.Epoch,
+		})
+	}
 }

@@ -96,6 +96,7 @@ func (m *Manager) Close() {
 	m.closeTenants()
 	m.host.tasks.Close()
 	m.closeTenants() // A task may have loaded one.
+	m.host.Membership.Directory.ReleaseAll()
 }
 
 func (m *Manager) closeTenants() {

@@ -76,6 +76,8 @@ func clearPendingName(ctx context.Context, tenant *Tenant, pending manifest.Pend
 		return nil
 	}))
 	tenant.host.SaveVersions()
+	// The store has decided the name, so unreachable directory nodes refuse nothing.
+	tenant.host.Membership.Directory.WaitUntilRegistered(ctx, tenant.id)
 	return recording.Wait(), err
 }
 

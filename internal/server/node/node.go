@@ -108,6 +108,7 @@ func Run(ctx context.Context, settings config.Config, version string, environmen
 	services.Go(func() {
 		if n.storeGate.waitUntilOpen(lifetime) == nil {
 			services.Go(func() { n.membership.SampleClocks(lifetime) })
+			services.Go(func() { n.membership.Directory.Run(lifetime) })
 			services.Go(func() { n.upgrade.Run(lifetime) })
 			services.Go(func() { n.probePeersAfterSteps(lifetime) })
 			n.failover.WatchSuccessors(lifetime)
@@ -297,6 +298,7 @@ func (n *node) addPeerRoutes(publicHandler *api.Handler) http.Handler {
 	epochOutcomeMethod.Handle(peers, n.reportEpochOutcome)
 	n.packs.HandlePeers(peers)
 	tenant.HandlePeers(peers, n.getManager)
+	tenant.HandleDirectoryPeers(peers, n.membership.Directory, n.getManager)
 	publicHandler.HandlePeers(peers)
 	return peers
 }

@@ -7,6 +7,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/commit"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/directory"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/server/api"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -20,7 +21,7 @@ func (b backend) RouteByID(ctx context.Context, id chain.TenantID) (api.Route, e
 	current, err := catalog.ReadManifest(ctx, b.store, id)
 	switch {
 	case errors.Is(err, objectstore.ErrNotFound):
-		if location, found, err := b.router.FindOwnerDuringRebuild(ctx, "id:"+id.String()); err != nil {
+		if location, found, err := b.router.FindOwnerDuringRebuild(ctx, directory.FormatIDKey(id)); err != nil {
 			return api.Route{}, err
 		} else if found {
 			return b.routeToOwner(ctx, id, location.Node)
