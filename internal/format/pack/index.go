@@ -49,6 +49,8 @@ type Index struct {
 	Losses []Loss `json:"losses,omitempty"`
 	// Removals is kept like Losses.
 	Removals []Removal `json:"removals,omitempty"`
+	// Times is not nil from the first pack of format 5 on.
+	Times *Times `json:"times,omitzero"`
 
 	// skippedPack is the last slot that Apply passed over.
 	skippedPack ID
@@ -156,7 +158,7 @@ func (x *Index) applyContent(next *Pack) {
 	}
 	closedTime := max(x.ClosedTime, next.ClosedTime)
 	x.Mark, x.Progress, x.ShippedOffset = next.Sequence, next.Progress, next.computeShippedOffset()
-	x.ClosedTime = closedTime
+	x.ClosedTime, x.Times = closedTime, x.Times.applyPack(next.Times)
 }
 
 func (x *Index) applyEvent(source ID, event Event) {

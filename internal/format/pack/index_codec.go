@@ -13,6 +13,8 @@ var (
 	lossIndexFormat = chain.Format{Name: indexFormat.Name, Magic: indexFormat.Magic, Version: 0x80 | indexFormat.Version}
 	// removalIndexFormat is lossIndexFormat followed by the removals.
 	removalIndexFormat = chain.Format{Name: indexFormat.Name, Magic: indexFormat.Magic, Version: 2}
+	// timesIndexFormat is removalIndexFormat followed by the times.
+	timesIndexFormat = chain.Format{Name: indexFormat.Name, Magic: indexFormat.Magic, Version: 3}
 )
 
 // The flags of an attachment.
@@ -39,9 +41,12 @@ const (
 // Encode returns the stored form of the index.
 func (x *Index) Encode() []byte {
 	format := indexFormat
-	if len(x.Removals) > 0 {
+	switch {
+	case x.Times != nil:
+		format = timesIndexFormat
+	case len(x.Removals) > 0:
 		format = removalIndexFormat
-	} else if len(x.Losses) > 0 {
+	case len(x.Losses) > 0:
 		format = lossIndexFormat
 	}
 	buffer := chain.AppendUvarints(format.EncodeHeader(), uint64(x.State), x.Epoch, x.WriterID)
@@ -57,8 +62,11 @@ func (x *Index) Encode() []byte {
 	if format != indexFormat {
 		buffer = appendList(buffer, x.Losses, appendLoss)
 	}
-	if format == removalIndexFormat {
+	if format == removalIndexFormat || format == timesIndexFormat {
 		buffer = appendList(buffer, x.Removals, appendRemoval)
+	}
+	if format == timesIndexFormat {
+		buffer = appendTimes(buffer, x.Times)
 	}
 	return chain.AppendChecksum(buffer)
 }
@@ -66,7 +74,7 @@ func (x *Index) Encode() []byte {
 // DecodeIndex validates and decodes what Index.Encode returned.
 func DecodeIndex(encoded []byte) (Index, error) {
 	format := indexFormat
-	for _, extended := range []chain.Format{lossIndexFormat, removalIndexFormat} {
+	for _, extended := range []chain.Format{lossIndexFormat, removalIndexFormat, timesIndexFormat} {
 		if bytes.HasPrefix(encoded, extended.EncodeHeader()) {
 			format = extended
 		}
@@ -90,8 +98,11 @@ func DecodeIndex(encoded []byte) (Index, error) {
 	if format != indexFormat {
 		index.Losses = readList(decoder, 4, readLoss)
 	}
-	if format == removalIndexFormat {
+	if format == removalIndexFormat || format == timesIndexFormat {
 		index.Removals = readList(decoder, 3, readRemoval)
+	}
+	if format == timesIndexFormat {
+		index.Times = readTimes(decoder)
 	}
 	if !decoder.IsComplete() {
 		return Index{}, fmt.Errorf("stream index of %d bytes: %w", len(encoded), errNotUnderstood)

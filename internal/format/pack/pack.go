@@ -58,6 +58,8 @@ type Pack struct {
 	Progress
 	// Events are in log order for each tenant.
 	Events []Event `json:"events,omitempty"`
+	// Times has every range that the tenants' manifests may lack, so that a later pack replaces a lost one.
+	Times *Times `json:"times,omitzero"`
 	// SealedIndex is set only in a seal. It is the index at the end of the epoch.
 	SealedIndex *Index `json:"sealed_index,omitzero"`
 }

@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,7 +10,11 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 )
 
-var packFormat = chain.Format{Name: "pack", Magic: "BBPK", Version: 1}
+var (
+	packFormat = chain.Format{Name: "pack", Magic: "BBPK", Version: 1}
+	// timesPackFormat is packFormat with Times after the events.
+	timesPackFormat = chain.Format{Name: packFormat.Name, Magic: packFormat.Magic, Version: 2}
+)
 
 const (
 	// footerSize covers the data checksum, the directory length and the directory checksum.
@@ -34,6 +39,10 @@ func (p *Pack) Encode(body []byte) []byte {
 	buffer = chain.AppendUvarints(buffer, p.Stream.Number, p.Epoch, p.Sequence, p.ConfirmedSequence)
 	buffer = appendProgress(buffer, &p.Progress)
 	buffer = appendList(buffer, p.Events, appendEvent)
+	if p.Times != nil {
+		buffer = appendTimes(buffer, p.Times)
+		copy(buffer, timesPackFormat.EncodeHeader())
+	}
 	if p.SealedIndex != nil {
 		buffer = append(buffer, p.SealedIndex.Encode()...)
 	}
@@ -59,10 +68,11 @@ func Decode(encoded []byte) (*Pack, error) {
 		hashDirectory(encoded[:checksumOffset], directoryOffset) != chain.DecodeChecksum(encoded[checksumOffset:]) {
 		return nil, fmt.Errorf("pack of %d bytes is truncated or its directory checksum does not match", len(encoded))
 	}
-	if err := packFormat.CheckHeader(encoded); err != nil {
+	hasTimes := bytes.HasPrefix(encoded, timesPackFormat.EncodeHeader())
+	if err := packFormat.CheckHeader(encoded); err != nil && !hasTimes {
 		return nil, err
 	}
-	directory, err := decodeDirectory(encoded[directoryOffset:footerOffset], int64(directoryOffset))
+	directory, err := decodeDirectory(encoded[directoryOffset:footerOffset], int64(directoryOffset), hasTimes)
 	if err != nil {
 		return nil, fmt.Errorf("pack directory: %w", err)
 	}
@@ -72,7 +82,7 @@ func Decode(encoded []byte) (*Pack, error) {
 	return directory, nil
 }
 
-func decodeDirectory(encoded []byte, dataEnd int64) (*Pack, error) {
+func decodeDirectory(encoded []byte, dataEnd int64, hasTimes bool) (*Pack, error) {
 	decoder := chain.NewDecoder(encoded)
 	directory := &Pack{
 		Stream:            chain.StreamID{Node: decoder.ReadString(), Number: decoder.ReadUvarint()},
@@ -80,6 +90,9 @@ func decodeDirectory(encoded []byte, dataEnd int64) (*Pack, error) {
 		ConfirmedSequence: decoder.ReadUvarint(),
 		Progress:          readProgress(decoder),
 		Events:            readList(decoder, minEventSize, readEvent),
+	}
+	if hasTimes {
+		directory.Times = readTimes(decoder)
 	}
 	exceedsData := func(event Event) bool { return event.Offset+event.Length > dataEnd }
 	if directory.ConfirmedSequence >= directory.Sequence || slices.ContainsFunc(directory.Events, exceedsData) {
