@@ -6,7 +6,7 @@
 
 **Cause:** Format 1 cannot log an error bound, so the fix of [j9](j9-silent-clock-errors.md) stores the range before the commit.
 
-**Fix:** Open. Each alternative breaks another promise, because any node may seal the log, and one of `8b00272` has no code that stores a range. This follows from its source; none was built.
+**Fix:** None was possible beside that release. Each alternative breaks another promise, because any node may seal the log, and one of `8b00272` has no code that stores a range. This follows from its source; none was built.
 
 | Design | If the owner is lost and that node seals |
 |-|-|
@@ -16,4 +16,6 @@
 
 A refusal without effect is the least harm.
 
-**Test:** `TestUncertainCommitInFormat1NeedsNoStore` is expected to fail.
+**Closed** by the upgrade floor: no node writes format 1 any more, so every commit logs its error bound, and `appendAfterFlush` is deleted.
+
+**Test:** `TestUncertainCommitLogsItsErrorBoundAndNeedsNoStore`.

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/testsupport/historytest"
 )
 
@@ -17,19 +16,18 @@ func buildHashedRecord(txid chain.Txid) chain.Record {
 	}
 }
 
-func TestHashesAreLoggedOnlyOnceTheFormatGateIsOpen(t *testing.T) {
+func TestRecordsWithAndWithoutHashesAreReadBack(t *testing.T) {
 	log := openEpoch(t, t.TempDir(), 1)
-	log.FormatGate = new(formatgate.Gate)
-	tenant, expected := newTenantModel(t, log), []chain.Record{buildHashedRecord(1), buildHashedRecord(2)}
+	tenant := newTenantModel(t, log)
+	expected := append(historytest.RemoveHashes([]chain.Record{buildHashedRecord(1)}), buildHashedRecord(2))
 	for index := range expected {
 		var err error
 		expected[index].Time, err = tenant.log.Append(expected[index])
 		require.NoError(t, err)
-		log.FormatGate.Open()
 	}
 	shipAll(t, log)
 	records, _ := tenant.log.ReadRecords(0, 2)
 	actual, err := historytest.CollectRecords(records)
 	require.NoError(t, err)
-	require.Equal(t, append(historytest.RemoveHashes(expected[:1]), expected[1]), actual)
+	require.Equal(t, expected, actual)
 }

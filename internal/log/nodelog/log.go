@@ -11,7 +11,6 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/log/logfile"
 )
@@ -43,9 +42,6 @@ type Log struct {
 	Leader
 	// TimeObserver may be set before the first Attach.
 	TimeObserver TimeObserver
-	// FormatGate may be set before the first Attach. While it is closed, records lose their hashes.
-	// Every pack and segment is made from the log, so those then have format 1 too.
-	FormatGate *formatgate.Gate
 
 	disk      vfs.FS
 	directory string
@@ -151,7 +147,6 @@ func (l *Log) ReleaseReplicas(offset uint64) {
 }
 
 func (l *Log) appendLocked(entry *Entry) (offset, end uint64, err error) {
-	entry.Record.HasHashes = entry.Record.HasHashes && l.FormatGate.IsOpen()
 	l.buffer = AppendEntry(l.buffer[:0], entry)
 	if offset, end, err = l.Append(l.buffer); err == nil && (entry.Record.Final || entry.Kind == KindTimeError) {
 		l.loggedLag, l.loggedLagEnd = entry.TimeError.Behind, end

@@ -165,9 +165,6 @@ func (t *TenantLog) Append(record chain.Record) (chain.Time, error) {
 	}
 	entry := Entry{Kind: KindRecord, Tenant: t.id, Record: record}
 	end, err := t.appendEntry(&entry)
-	if errors.Is(err, errUnrecordedTime) {
-		end, err = t.appendAfterFlush(&entry)
-	}
 	if err == nil && !record.Final && end > bulkWindow {
 		// Closing the leader ends this wait.
 		err = t.log.WaitDurable(context.Background(), end-bulkWindow)
@@ -190,9 +187,7 @@ func (t *TenantLog) appendEntry(entry *Entry) (end uint64, err error) {
 		t.truncateLocked(record.Txid)
 	}
 	if record.Final {
-		if err := t.assignCommitTimeLocked(entry); err != nil {
-			return 0, err
-		}
+		t.assignCommitTimeLocked(entry)
 	}
 	if entry.Offset, entry.End, err = t.log.appendLocked(entry); err != nil {
 		return 0, err

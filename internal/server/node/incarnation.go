@@ -63,7 +63,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the node log: %w", err), leader.Close())
 	}
-	log.TimeObserver, log.FormatGate = n.timeRecorder, n.membership.FormatGate
+	log.TimeObserver = n.timeRecorder
 	current := &incarnation{writer: writer, leader: leader, log: log}
 	current.backups = backup.NewService(n.newBackupOptions(current))
 	if n.router.HasRecentStoreLoss() {
