@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"bilberry.dev/bilberry/internal/backup/mirror"
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -38,6 +39,7 @@ type restoreReceipt struct {
 type restoreFlags struct {
 	output        string
 	force, dryRun bool
+	branch        uint64
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -63,6 +65,7 @@ TENANT is a name, or id:ID for a deleted tenant whose name has been reused;
 	command.Flags().StringVarP(&flags.output, "output", "o", "", "write the database to `FILE`")
 	command.Flags().BoolVar(&flags.force, "force", false, "replace an existing output file")
 	command.Flags().BoolVar(&flags.dryRun, "dry-run", false, "resolve the point and list the objects, without verifying them or writing a file")
+	command.Flags().Uint64Var(&flags.branch, "branch", 0, "read the branch `NUMBER` that a mirror keeps of points which its source has lost")
 	addStoreFlag(command)
 	addPointFlags(command)
 	return command
@@ -139,6 +142,15 @@ func (f restoreFlags) restoreTenant(
 ) (restoreReceipt, error) {
 	ctx, stopProgressBar := startProgressBar(command)
 	defer stopProgressBar()
+	if command.Flags().Changed("branch") {
+		id, err := resolveTenant(ctx, store, name)
+		if err == nil {
+			store, err = mirror.OpenBranch(ctx, store, id, f.branch)
+		}
+		if err != nil {
+			return restoreReceipt{}, err
+		}
+	}
 	reader, err := openBackup(ctx, store, clocks, name)
 	if err != nil {
 		return restoreReceipt{}, err

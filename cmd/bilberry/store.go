@@ -3,7 +3,7 @@ package main
 import "github.com/spf13/cobra"
 
 func newStoreCommand() *cobra.Command {
-	return newGroupCommand("store", "Mirror and move the object store")
+	return newGroupCommand("store", "Mirror and move the object store", newStoreMirrorCommand())
 }
 
 func newClusterCommand() *cobra.Command {

@@ -59,6 +59,10 @@ func (v *view) loadTail(ctx context.Context) (*tail, error) {
 
 func (v *view) readTail(ctx context.Context) (*tail, error) {
 	m := v.manifest
+	if m.Mirror != nil {
+		head := m.FindHead(manifest.StreamEnd{})
+		return &tail{head: head.Position, closedTime: head.ClosedTime}, nil
+	}
 	localTime, storeTime := v.readClocks()
 	var streamTail stream.Tail
 	var indexErr, manifestErr error

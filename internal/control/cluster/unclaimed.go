@@ -2,10 +2,8 @@ package cluster
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -18,8 +16,6 @@ import (
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
-
-const tenantPrefix = "tenants/"
 
 // ListUnclaimedTenants returns the readable manifests that name an abandoned stream of the node of record.
 func (m *Membership) ListUnclaimedTenants(ctx context.Context, record Record) (manifests []*manifest.Manifest, err error) {
@@ -82,7 +78,7 @@ func ListTenantNames(ctx context.Context, store objectstore.Store, id chain.Stre
 
 // FindOwnedManifests reads every manifest in the store, and returns the readable ones that name the stream id.
 func FindOwnedManifests(ctx context.Context, store objectstore.Store, id chain.StreamID) ([]*manifest.Manifest, error) {
-	candidates, err := listTenantIDs(ctx, store)
+	candidates, err := catalog.ListTenantIDs(ctx, store)
 	if err != nil {
 		return nil, err
 	}
@@ -112,28 +108,4 @@ func readOwnedManifests(
 	}
 	err = group.Wait()
 	return manifests, err
-}
-
-// listTenantIDs returns the tenants that have objects in the store, including those that have lost their names.
-func listTenantIDs(ctx context.Context, store objectstore.Store) (tenants []chain.TenantID, err error) {
-	// A tenant can have more objects than a page of the listing, so the listing restarts after such a tenant.
-	const maxSkippedCount = 1000
-	for startAfter, isComplete := "", false; !isComplete; {
-		previous, skippedCount := "", 0
-		isComplete = true
-		for object, err := range store.List(ctx, tenantPrefix, startAfter) {
-			if err != nil {
-				return nil, fmt.Errorf("list tenants: %w", err)
-			}
-			name, _, _ := strings.Cut(strings.TrimPrefix(object.Key, tenantPrefix), "/")
-			var id chain.TenantID
-			if name != previous && id.UnmarshalText([]byte(name)) == nil {
-				tenants, previous, skippedCount = append(tenants, id), name, 0
-			} else if skippedCount++; skippedCount > maxSkippedCount {
-				startAfter, isComplete = max(object.Key, tenantPrefix+name+"/~"), false
-				break
-			}
-		}
-	}
-	return tenants, nil
 }

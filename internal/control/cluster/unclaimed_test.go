@@ -16,6 +16,7 @@ import (
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/nodelog"
 	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/store/objectstore/memstore"
 )
@@ -68,7 +69,7 @@ func TestListTenantIDsSkipsOnlyTheObjectsOfALargeTenant(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
-	tenants, err := listTenantIDs(t.Context(), store)
+	tenants, err := catalog.ListTenantIDs(t.Context(), store)
 	require.NoError(t, err)
 	assert.Equal(t, expected, tenants)
 }

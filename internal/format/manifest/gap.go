@@ -18,6 +18,10 @@ const ReasonAcceptedLoss = "accepted_loss"
 // 2^53, which JSON numbers represent exactly, for 9,000 losses.
 const GapTxidCount chain.Txid = 1e12
 
+// RecoveryGapTxidCount is that distance after `cluster recover`. The original cluster may have accepted
+// up to 99 losses of which the copy shows none.
+const RecoveryGapTxidCount chain.Txid = 1e14
+
 // Gap is the txids and times that an accepted loss retires. They never identify another state.
 type Gap struct {
 	// Parent is the last surviving state. Base is the same database under the first txid and time after the gap.
@@ -27,8 +31,10 @@ type Gap struct {
 	FromTime chain.Time `json:"from_time"`
 	// Generation is the one that holds Parent.
 	Generation string `json:"generation"`
-	// Key is the first pack that the lost log lacks.
+	// Key is the first pack that the lost log lacks, or the manifest's own key after `cluster recover`.
 	Key string `json:"key"`
+	// Distance, if not zero, replaces GapTxidCount. Only `cluster recover` sets it.
+	Distance chain.Txid `json:"distance,omitempty"`
 	// Recovered, if set, is the last of the published transactions after Parent that segments hold again.
 	// They restore, but Base does not follow from them.
 	Recovered chain.Position `json:"recovered,omitzero"`
@@ -71,7 +77,7 @@ func (g Gap) GetLastRestorable() chain.Position { return cmp.Or(g.Recovered, g.P
 // FindUnrecoveredRange returns the lost txids that a stream had published, and bounds of their times.
 func (g Gap) FindUnrecoveredRange() (unrecovered chain.Range, exists bool) {
 	unrecovered = g.ToLostRange().Range
-	unrecovered.ToTxid = g.Base.Txid - GapTxidCount
+	unrecovered.ToTxid = g.Base.Txid - cmp.Or(g.Distance, GapTxidCount)
 	return unrecovered, unrecovered.FromTxid <= unrecovered.ToTxid
 }
 
@@ -97,10 +103,13 @@ func (g Gap) ToLostRange() LostRange {
 
 // Err returns the error that a restore of a point in the gap reports.
 func (g Gap) Err() error {
-	lost := g.ToLostRange()
+	lost, cause := g.ToLostRange(), "the loss of the log from pack "+g.Key+" on was accepted"
+	if g.Distance != 0 {
+		cause = "the cluster was recovered from a mirror or copy that lacks them"
+	}
 	return failure.Errorf(lost.Code, "txids %d to %d of generation %s, and the times from %s to %s, are lost: "+
-		"the loss of the log from pack %s on was accepted; txid %d is the last that survived, and continues as txid %d",
-		lost.FromTxid, lost.ToTxid, g.Generation, lost.FromTime, lost.ToTime, g.Key, g.Parent.Txid, g.Base.Txid).WithKey(g.Key)
+		"%s; txid %d is the last that survived, and continues as txid %d",
+		lost.FromTxid, lost.ToTxid, g.Generation, lost.FromTime, lost.ToTime, cause, g.Parent.Txid, g.Base.Txid).WithKey(g.Key)
 }
 
 // FindGap returns the first gap that has a txid above after and at or below through.

@@ -83,6 +83,8 @@ type Manifest struct {
 	Hold         *Hold        `json:"hold,omitempty"`
 	Garbage      []Garbage    `json:"garbage,omitempty"`
 	Verification Verification `json:"verification,omitzero"`
+	// Mirror is nil except in a mirror.
+	Mirror *MirrorState `json:"mirror,omitempty"`
 
 	unknown unknownField
 }

@@ -6,6 +6,7 @@ var (
 	Snapshot          = &Kind{"snapshot", "tenants/*/snapshots/*/*", "BBLK", Immutable, CopyData, DeleteUnreferenced, nil}
 	Archive           = &Kind{"archive", "tenants/*/manifest-archives/*", "BBMA", Immutable, CopyData, DeleteUnreferenced, nil}
 	Pack              = &Kind{"pack", "streams/*/*/packs/*", "BBPK", Immutable, CopyData, DeleteCompacted, nil}
+	StreamSegment     = &Kind{"segment", "streams/*/*/segments/*/*", "BBLK", Immutable, CopyData, DeleteCompacted, nil}
 	Manifest          = &Kind{"manifest", "tenants/*/manifest", "BBMF", Register, CopyRecords, DeleteNever, nil}
 	StreamIndex       = &Kind{"stream_index", "streams/*/*/index", "BBIX", Register, CopyRecords, DeleteNever, nil}
 	TimeRecord        = &Kind{"time_record", "time-records/*", "BBTR", Register, CopyRecords, DeleteWithTenant, nil}
@@ -27,6 +28,7 @@ var (
 	Attempt           = &Kind{"attempt_record", "attempts/*", "BBAT", Immutable, CopyEvidence, DeleteAged, nil}
 	StopMarker        = &Kind{"stop_marker", "writer-stops/*", "", Replaceable, CopyEvidence, DeleteNever, nil}
 	MoveMarker        = &Kind{"move_marker", "store-moves/*/*", "", Replaceable, NotCopied, DeleteAnytime, nil}
+	MirrorBranch      = &Kind{"mirror_branch", "mirror-branches/*/*", "BBRG", Immutable, NotCopied, DeleteUnreferenced, nil}
 	ClusterRecord     = &Kind{"cluster_record", "cluster", "", Register, NotCopied, DeleteNever, nil}
 	ClusterAnchor     = &Kind{"cluster_anchor", "cluster-anchor.*", "", Immutable, NotCopied, DeleteNever, nil}
 	Probe             = &Kind{"probe", "probes/*", "", Replaceable, NotCopied, DeleteAnytime, nil}
@@ -34,8 +36,8 @@ var (
 
 // Kinds lists every kind. Of two whose patterns match a key, the narrower one is first.
 var Kinds = []*Kind{
-	Segment, Snapshot, Archive, Pack, Manifest, StreamIndex, TimeRecord,
+	Segment, Snapshot, Archive, Pack, StreamSegment, Manifest, StreamIndex, TimeRecord,
 	TimeFallback, TimeWitness, FallbackBound, VersionBound, ManifestWitness, OwnershipMarker, AbandonmentMarker,
 	CollectionMarker, NameBinding, FormerName, NameMarker, NameHolder, ReservedName, ForkEntry,
-	NodeRecord, Attempt, StopMarker, MoveMarker, ClusterRecord, ClusterAnchor, Probe,
+	NodeRecord, Attempt, StopMarker, MoveMarker, MirrorBranch, ClusterRecord, ClusterAnchor, Probe,
 }

@@ -1,0 +1,103 @@
+package mirror
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"bilberry.dev/bilberry/internal/backup/restore"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/layout"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+func formatBranchKey(id chain.TenantID, revision uint64) string {
+	return layout.MirrorBranch.FormatKey(id, revision)
+}
+
+func readBranch(ctx context.Context, store objectstore.Store, id chain.TenantID, revision uint64) (former *catalog.Versioned, err error) {
+	_, err = objectstore.GetValidated(ctx, store, formatBranchKey(id, revision), func(data []byte) (err error) {
+		former, err = catalog.DecodeManifestCopy(id, data)
+		return err
+	})
+	return former, err
+}
+
+// keepFormerHistory gives next the branches that have not expired. The stored
+// manifest becomes one, unless next has each of its points that has not expired.
+func (s *tenantSync) keepFormerHistory(ctx context.Context, next *manifest.Manifest) error {
+	if !s.stored.hasState() || next.IsExpired() {
+		return nil
+	}
+	next.Mirror.Branches = slices.DeleteFunc(slices.Clone(s.stored.listBranches()), func(branch manifest.Branch) bool {
+		return branch.Last.Time < next.Horizon.Time && branch.Last.Txid < next.OldestBase().Txid
+	})
+	if isContinued, err := s.continuesStoredHistory(ctx, next); err != nil || isContinued {
+		return err
+	}
+	branch := manifest.Branch{Revision: s.stored.value.Revision, Last: s.stored.Compacted}
+	next.Mirror.Branches = append(next.Mirror.Branches, branch)
+	return s.copier.putObject(ctx, formatBranchKey(s.id, branch.Revision), s.stored.value.EncodeCopy(), "")
+}
+
+func (s *tenantSync) continuesStoredHistory(ctx context.Context, next *manifest.Manifest) (bool, error) {
+	stored, oldest := s.stored.Manifest, next.OldestBase()
+	if stored.IsExpired() {
+		return true, nil
+	}
+	if oldest.Txid > stored.OldestBase().Txid && oldest.Time > next.Horizon.Time {
+		return false, nil // No expiry explains the points that are gone.
+	}
+	for _, lost := range next.Lost {
+		if known, isKnown := stored.FindLostRange(lost.FromTxid); lost.FromTxid <= stored.Compacted.Txid &&
+			(!isKnown || known.ToTxid < min(lost.ToTxid, stored.Compacted.Txid)) {
+			return false, nil
+		}
+	}
+	if stored.Compacted.Txid < oldest.Txid {
+		return true, nil
+	}
+	retained := *next
+	retained.Horizon = manifest.Horizon{}
+	// A reader that meets damage goes on with the manifest in the store, which here is the former one.
+	store := manifestOverlay{Store: s.target, id: s.id}
+	position, err := restore.NewReader(store, &retained, nil).Resolve(ctx, chain.AtTxid(stored.Compacted.Txid))
+	if failure.IsDamage(err) {
+		return false, nil
+	}
+	return position == stored.Compacted, err
+}
+
+// manifestOverlay is a store in which both copies of the manifest of id have encodedCopy, or are absent if that is nil.
+type manifestOverlay struct {
+	objectstore.Store
+	id          chain.TenantID
+	encodedCopy []byte
+}
+
+// Get implements objectstore.Store.
+func (s manifestOverlay) Get(ctx context.Context, key string) (objectstore.Object, error) {
+	isCopy := slices.Contains(register.CopyKeys(catalog.ManifestKey(s.id)), key)
+	switch {
+	case isCopy && s.encodedCopy != nil:
+		return objectstore.Object{Data: s.encodedCopy, ETag: "overlay"}, nil
+	case isCopy, key == catalog.WitnessKey(s.id):
+		return objectstore.Object{}, fmt.Errorf("%s: %w", key, objectstore.ErrNotFound)
+	}
+	return s.Store.Get(ctx, key)
+}
+
+// OpenBranch returns a view of store, for reading only, in which the branch with revision is the manifest of id.
+func OpenBranch(ctx context.Context, store objectstore.Store, id chain.TenantID, revision uint64) (objectstore.Store, error) {
+	former, err := readBranch(ctx, store, id, revision)
+	if failure.CodeOf(err) == failure.ObjectMissing {
+		return nil, failure.Errorf(failure.NotFound, "tenant %s has no branch %d; `bilberry store mirror --once` lists the branches", id, revision)
+	} else if err != nil {
+		return nil, err
+	}
+	return manifestOverlay{Store: store, id: id, encodedCopy: former.EncodeCopy()}, nil
+}

@@ -1,0 +1,157 @@
+package mirror
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/clusterrecord"
+	"bilberry.dev/bilberry/internal/store/layout"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+// CopyExact gives target, whose cluster record is that of a mirror of source, every object of source that
+// layout copies. No node may write to source. It can be repeated, and uploads no immutable object that target has.
+// Each manifest gets a later revision, which fails the swaps that a paused mirror process has prepared.
+func CopyExact(ctx context.Context, source, target objectstore.Store) (CopyReport, error) {
+	record, err := clusterrecord.Read(ctx, source)
+	if err != nil {
+		return CopyReport{}, fmt.Errorf("source: %w", err)
+	}
+	guarded := &guardedStore{Store: target, check: func(ctx context.Context) error { return checkTarget(ctx, target, record.Record) }}
+	if err := guarded.checkWritable(ctx); err != nil {
+		return CopyReport{}, err
+	}
+	exact := exactCopy{copier: newCopier(source, guarded)}
+	waitForTarget := parallel.Start(func() (map[string]objectstore.ObjectInfo, error) { return listCopiedObjects(ctx, target) })
+	if exact.inventory, err = takeInventory(ctx, source, record.Nodes); err != nil {
+		return CopyReport{}, fmt.Errorf("source: %w", err)
+	}
+	if exact.existing, err = waitForTarget(); err != nil {
+		return CopyReport{}, fmt.Errorf("target: %w", err)
+	}
+	for _, phase := range layout.CopyPhases {
+		if err := exact.copyPhase(ctx, phase); err != nil {
+			return exact.getReport(), err
+		}
+	}
+	return exact.getReport(), nil
+}
+
+type exactCopy struct {
+	*copier
+	*inventory
+	// existing is the listing of the target.
+	existing map[string]objectstore.ObjectInfo
+}
+
+// runForEach calls work for each of values, copyConcurrency at once, until one fails.
+func runForEach[T any](ctx context.Context, values []T, work func(context.Context, T) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(copyConcurrency)
+	for _, value := range values {
+		group.Go(func() error { return work(ctx, value) })
+	}
+	return group.Wait()
+}
+
+func (c exactCopy) copyPhase(ctx context.Context, phase layout.CopyOrder) error {
+	keys := slices.AppendSeq(slices.Collect(maps.Keys(c.objects)), maps.Keys(c.existing))
+	slices.Sort(keys)
+	keys = slices.DeleteFunc(slices.Compact(keys), func(key string) bool {
+		kind, isKnown := layout.ClassifyKey(key)
+		return !isKnown || kind.CopyOrder != phase
+	})
+	var completedCount atomic.Int64
+	return runForEach(ctx, keys, func(ctx context.Context, key string) error {
+		if completedCount.Add(1)%copyConcurrency == 0 {
+			progress.Report(ctx, "copying", c.byteCount.Load(), 0)
+		}
+		return c.withMemory(ctx, c.objects[key].Size, func() error { return c.copyKey(ctx, key) })
+	})
+}
+
+func (c exactCopy) copyKey(ctx context.Context, key string) error {
+	kind, _ := layout.ClassifyKey(key)
+	existing, isInTarget := c.existing[key]
+	ref, isInSource := c.objects[key]
+	if current := c.manifestsByKey[key]; current != nil {
+		if key != register.CopyKeys(catalog.ManifestKey(current.Manifest.Tenant))[0] {
+			return nil
+		}
+		return c.copyManifest(ctx, current)
+	}
+	isData := kind.CopyOrder == layout.CopyData
+	if isInTarget && isData && (!isInSource || existing.Size == ref.Size) {
+		return nil
+	}
+	object, err := objectstore.GetValidated(ctx, c.source, key, func(data []byte) error { return checkContent(ref, kind, data) })
+	switch {
+	case failure.CodeOf(err) == failure.ObjectMissing:
+		// The mirror of a tenant that the source has lost stays restorable by its id, but keeps no name.
+		if isInTarget && kind.CopyOrder > layout.CopyRecords {
+			return c.target.Delete(ctx, key)
+		}
+		return nil
+	case failure.CodeOf(err) == failure.ObjectCorrupt && isInTarget && isData && ref.Checksum != chain.Checksum{}:
+		return nil // The mirror has checked its copy.
+	case err != nil && failure.CodeOf(err) != failure.ObjectCorrupt:
+		return fmt.Errorf("source: %w", err)
+	}
+	if isInTarget && existing.Size == int64(len(object.Data)) {
+		if stored, err := c.target.Get(ctx, key); err == nil && bytes.Equal(stored.Data, object.Data) {
+			return nil
+		}
+	}
+	return c.putObject(ctx, key, object.Data, existing.ETag)
+}
+
+var errNoChecksum = errors.New("no checksum confirms the content")
+
+// checkContent fails for content that only repeated reads can tell from corruption in transit.
+func checkContent(ref chain.ObjectRef, kind *layout.Kind, data []byte) error {
+	if ref.Checksum != (chain.Checksum{}) {
+		return ref.CheckContent(data)
+	}
+	if kind == layout.Pack {
+		_, err := pack.Decode(data)
+		return err
+	}
+	if end := len(data) - chain.ChecksumSize; end >= 0 && chain.HashBytes(data[:end]) == chain.DecodeChecksum(data[end:]) {
+		return nil
+	}
+	return errNoChecksum
+}
+
+func (c exactCopy) copyManifest(ctx context.Context, current *catalog.Versioned) (err error) {
+	id := current.Manifest.Tenant
+	for range maxAttemptCount {
+		var previous register.Value
+		previous, err = register.Heal(ctx, c.target, catalog.ManifestKey(id))
+		if err == nil || errors.Is(err, objectstore.ErrNotFound) || failure.IsDamage(err) {
+			_, err = replaceManifest(ctx, c.target, id, previous, current.Revision, current.Data)
+		}
+		if !errors.Is(err, register.ErrConflict) {
+			break
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("write the target's manifest of tenant %s: %w", id, err)
+	}
+	c.objectCount.Add(2)
+	c.byteCount.Add(2 * int64(len(current.Data)))
+	return nil
+}

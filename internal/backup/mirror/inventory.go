@@ -1,0 +1,171 @@
+package mirror
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/layout"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+// inventory is what a store that does not change may hold: what a listing shows, and what
+// those records reference, since the listing may lack the objects of the last seconds.
+type inventory struct {
+	store objectstore.Store
+
+	mutex sync.Mutex
+	// objects has a checksum only for what a manifest references, and a size only for that and what is listed.
+	objects map[string]chain.ObjectRef
+	// manifestsByKey has each valid manifest under the keys of both copies.
+	manifestsByKey map[string]*catalog.Versioned
+	// The values of tenants and streams are true once that record has been read.
+	tenants map[chain.TenantID]bool
+	streams map[chain.StreamID]bool
+}
+
+// listCopiedObjects returns the listed objects of the kinds that are copied.
+func listCopiedObjects(ctx context.Context, store objectstore.Store) (map[string]objectstore.ObjectInfo, error) {
+	objects := map[string]objectstore.ObjectInfo{}
+	for object, err := range store.List(ctx, "", "") {
+		if err != nil {
+			return nil, fmt.Errorf("list the store: %w", err)
+		}
+		if kind, isKnown := layout.ClassifyKey(object.Key); isKnown && kind.CopyOrder != layout.NotCopied {
+			objects[object.Key] = object
+		}
+	}
+	return objects, nil
+}
+
+func takeInventory(ctx context.Context, store objectstore.Store, nodes []string) (*inventory, error) {
+	listed, err := listCopiedObjects(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	x := &inventory{
+		store: store, objects: map[string]chain.ObjectRef{}, manifestsByKey: map[string]*catalog.Versioned{},
+		tenants: map[chain.TenantID]bool{}, streams: map[chain.StreamID]bool{},
+	}
+	for key, object := range listed {
+		x.objects[key] = chain.ObjectRef{Key: key, Size: object.Size}
+		var id chain.TenantID
+		if streamID, isStream := stream.ParseStreamOfKey(key); isStream {
+			x.streams[streamID] = false
+		} else if layout.Manifest.Matches(key) && id.UnmarshalText([]byte(strings.Split(key, "/")[1])) == nil {
+			x.tenants[id] = false
+		}
+	}
+	for _, node := range nodes {
+		x.addKeys(append(register.CopyKeys(layout.NodeRecord.FormatKey(node)), layout.StopMarker.FormatKey(node))...)
+		x.streams[chain.StreamID{Node: node, Number: 1}] = false
+	}
+	for {
+		tenants, streams := takeUnread(x.tenants), takeUnread(x.streams)
+		if len(tenants)+len(streams) == 0 {
+			return x, nil
+		}
+		if err := runForEach(ctx, streams, x.addStream); err != nil {
+			return nil, err
+		}
+		if err := runForEach(ctx, tenants, x.addTenant); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func takeUnread[ID comparable](isRead map[ID]bool) []ID {
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(isRead)), func(id ID) bool { return isRead[id] })
+	for _, id := range ids {
+		isRead[id] = true
+	}
+	return ids
+}
+
+// addKeys needs the mutex.
+func (x *inventory) addKeys(keys ...string) {
+	for _, key := range keys {
+		if _, isKnown := x.objects[key]; !isKnown {
+			x.objects[key] = chain.ObjectRef{Key: key}
+		}
+	}
+}
+
+func (x *inventory) addTenant(ctx context.Context, id chain.TenantID) error {
+	current, err := catalog.ReadManifest(ctx, x.store, id)
+	if failure.IsDamage(err) {
+		return nil // Its listed objects are copied as they are.
+	}
+	objects := objectSet{}
+	if err == nil {
+		err = objects.addObjects(ctx, x.store, current.Manifest, nil)
+	}
+	if err != nil {
+		return err
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for key, object := range objects {
+		x.objects[key] = object.ObjectRef
+	}
+	for _, key := range register.CopyKeys(catalog.ManifestKey(id)) {
+		x.addKeys(key)
+		x.manifestsByKey[key] = current
+	}
+	if m := current.Manifest; !m.IsFence() {
+		x.addKeys(append(register.CopyKeys(catalog.NameKey(m.Name)), catalog.HolderKey(m.Name))...)
+		for _, owner := range append(slices.Clone(m.FormerOwners), m.Owner) {
+			addUnread(x.streams, owner.Stream)
+		}
+	}
+	return nil
+}
+
+func (x *inventory) addStream(ctx context.Context, id chain.StreamID) error {
+	index, err := stream.ReadIndex(ctx, x.store, id)
+	if stream.IsIndexLost(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	addUnread(x.streams, chain.StreamID{Node: id.Node, Number: id.Number + 1})
+	x.addKeys(append(register.CopyKeys(pack.IndexKey(id)), pack.AbandonmentKey(id), pack.CollectionKey(id))...)
+	for _, seal := range index.Seals {
+		x.addKeys(seal.Key(id))
+	}
+	for _, run := range index.Runs {
+		for sequence := run.First; sequence <= run.Last; sequence++ {
+			x.addKeys(pack.ID{Epoch: run.Epoch, Sequence: sequence}.Key(id))
+		}
+	}
+	for tenantID, tenant := range index.Tenants {
+		addUnread(x.tenants, tenantID)
+		for _, attachment := range append(slices.Clone(tenant.Former), tenant.Attachment) {
+			for _, piece := range attachment.Pieces {
+				if piece.Segment != nil {
+					for _, object := range piece.Segment.Objects {
+						x.objects[object.Key] = object
+					}
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func addUnread[ID comparable](isRead map[ID]bool, id ID) {
+	if _, isKnown := isRead[id]; !isKnown {
+		isRead[id] = false
+	}
+}

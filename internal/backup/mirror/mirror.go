@@ -1,0 +1,278 @@
+// Package mirror keeps the compacted state of a cluster in a second store. It runs outside the nodes, and has no
+// state of its own: a process can be killed, paused or duplicated at any time. docs/mirror.md gives its guarantees.
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/clusterrecord"
+	"bilberry.dev/bilberry/internal/store/layout"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+const (
+	tenantConcurrency = 128
+	// DefaultGrace is the default of Options.Grace.
+	DefaultGrace = time.Hour
+)
+
+// Shard selects the tenants of one of Count processes. Index starts at 0. The zero value selects every tenant.
+type Shard struct{ Index, Count uint32 }
+
+func (s Shard) hasTenant(id chain.TenantID) bool {
+	return s.Count == 0 || binary.BigEndian.Uint32(id[:])%s.Count == s.Index
+}
+
+// Options configures a Mirror.
+type Options struct {
+	Shard Shard
+	// Grace is the time from the removal of an object's last reference in the target to its deletion.
+	Grace time.Duration
+}
+
+// State says how the mirror of a tenant relates to its source.
+type State string
+
+const (
+	// StateCurrent has the source's compacted state.
+	StateCurrent State = "current"
+	// StateWaiting needs another tenant to be mirrored first, as a fork does until its point is compacted.
+	StateWaiting State = "waiting"
+	// StateSourceBehind is kept as it is, because the source has lost or rolled back the tenant's manifest.
+	StateSourceBehind State = "source_behind"
+	// StateFailed has met an error, and is tried again in the next pass.
+	StateFailed State = "failed"
+)
+
+// TenantReport is the result of the last attempt to mirror a tenant.
+type TenantReport struct {
+	ID      chain.TenantID `json:"id"`
+	Name    string         `json:"name"`
+	State   State          `json:"state"`
+	Message string         `json:"message,omitempty"`
+	// Branches has the numbers of the former manifests that are kept because the source has lost their points.
+	Branches []uint64 `json:"branches,omitempty"`
+}
+
+// Report describes the mirror after a pass. The counts of updates and copies cover the life of the Mirror.
+type Report struct {
+	TenantCount int   `json:"tenant_count"`
+	UpdateCount int64 `json:"update_count"`
+	CopyReport
+	// Tenants lists, by name, those that are not current or have branches.
+	Tenants []TenantReport `json:"tenants"`
+}
+
+// CountTenants returns the number of tenants in state, which is not StateCurrent.
+func (r Report) CountTenants(state State) (count int) {
+	for _, tenant := range r.Tenants {
+		if tenant.State == state {
+			count++
+		}
+	}
+	return count
+}
+
+// CountBranches returns the number of branches of all tenants.
+func (r Report) CountBranches() (count int) {
+	for _, tenant := range r.Tenants {
+		count += len(tenant.Branches)
+	}
+	return count
+}
+
+// tenantStatus is what a process remembers of a tenant, only to save requests and to report.
+type tenantStatus struct {
+	TenantReport
+	// witnessETag is the one that was listed before the last attempt.
+	witnessETag string
+	// garbageDueAt is zero if the mirrored manifest has no garbage.
+	garbageDueAt time.Time
+	// outdatedSince is the start of the first pass that has noticed a change and not mirrored it, or zero.
+	outdatedSince time.Time
+	isRunning     bool
+}
+
+// Mirror copies from one store to another. It is safe for concurrent use.
+type Mirror struct {
+	source  objectstore.Store
+	target  *guardedStore
+	record  clusterrecord.Record
+	options Options
+	copier  *copier
+
+	mutex       sync.Mutex
+	statuses    map[chain.TenantID]*tenantStatus
+	updateCount int64
+	// listedAt is the start of the last listing that succeeded, or of the process.
+	listedAt time.Time
+}
+
+// New makes target a mirror of source if it is empty, and refuses any other bucket than that mirror.
+func New(ctx context.Context, source, target objectstore.Store, options Options) (*Mirror, error) {
+	record, err := prepareTarget(ctx, source, target)
+	if err != nil {
+		return nil, err
+	}
+	guarded := &guardedStore{Store: target, check: func(ctx context.Context) error { return checkBothStores(ctx, source, target, record) }}
+	if err := guarded.checkWritable(ctx); err != nil {
+		return nil, err
+	}
+	options.Grace = cmp.Or(options.Grace, DefaultGrace)
+	return &Mirror{
+		source: source, target: guarded, record: record, options: options, copier: newCopier(source, guarded),
+		statuses: map[chain.TenantID]*tenantStatus{}, listedAt: time.Now(),
+	}, nil
+}
+
+// RunPass compares every tenant of either store, and mirrors what differs. The failure of a tenant is only in the Report.
+func (m *Mirror) RunPass(ctx context.Context) (Report, error) {
+	ids, err := m.listDueTenants(ctx, true)
+	for err == nil && len(ids) > 0 {
+		if err = m.syncTenants(ctx, ids); err != nil {
+			break
+		}
+		waiting := m.selectTenants(func(status *tenantStatus) bool { return status.State == StateWaiting })
+		if len(waiting) == len(ids) {
+			break
+		}
+		ids = waiting
+	}
+	return m.GetReport(), err
+}
+
+// syncTenants returns an error only if no tenant can be mirrored.
+func (m *Mirror) syncTenants(ctx context.Context, ids []chain.TenantID) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(tenantConcurrency)
+	for _, id := range ids {
+		group.Go(func() error { return m.syncTenant(ctx, id) })
+	}
+	return group.Wait()
+}
+
+func (m *Mirror) syncTenant(ctx context.Context, id chain.TenantID) error {
+	attempt := &tenantSync{Mirror: m, id: id}
+	err := attempt.run(ctx)
+	report := attempt.buildReport(err)
+	progress.Report(ctx, "copying", m.copier.byteCount.Load(), 0)
+
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	status := m.statuses[id]
+	report.Name = cmp.Or(report.Name, status.Name)
+	status.TenantReport, status.garbageDueAt, status.isRunning = report, attempt.findGarbageDueTime(), false
+	if m.updateCount += attempt.swapCount; report.State == StateCurrent {
+		status.outdatedSince = time.Time{}
+	}
+	if errors.Is(err, ErrEnded) || errors.Is(err, ErrFrozen) {
+		return err
+	}
+	return ctx.Err()
+}
+
+// listDueTenants returns the tenants whose witness has changed, or that have work left. A manifest without
+// a witness, or whose change a stale listing has missed, is found only if isFull is set.
+func (m *Mirror) listDueTenants(ctx context.Context, isFull bool) ([]chain.TenantID, error) {
+	startTime := time.Now()
+	if err := m.target.checkWritable(ctx); err != nil {
+		return nil, err
+	}
+	etags, err := listWitnessETags(ctx, m.source)
+	if err != nil {
+		return nil, err
+	}
+	ids := slices.Collect(maps.Keys(etags))
+	if isFull {
+		for _, store := range []objectstore.Store{m.source, m.target} {
+			listed, err := catalog.ListTenantIDs(ctx, store)
+			if ids = append(ids, listed...); err != nil {
+				return nil, err
+			}
+		}
+	}
+	m.mutex.Lock()
+	for _, id := range ids {
+		if m.statuses[id] == nil && m.options.Shard.hasTenant(id) {
+			m.statuses[id] = &tenantStatus{TenantReport: TenantReport{ID: id}}
+		}
+	}
+	m.listedAt = startTime
+	m.mutex.Unlock()
+	return m.selectTenants(func(status *tenantStatus) bool {
+		isOutdated := status.State != StateCurrent || status.witnessETag != etags[status.ID]
+		if status.witnessETag = etags[status.ID]; isOutdated && status.outdatedSince.IsZero() {
+			status.outdatedSince = startTime
+		}
+		return isFull || isOutdated || !status.garbageDueAt.IsZero() && status.garbageDueAt.Before(startTime)
+	}), nil
+}
+
+// selectTenants returns the tenants without a running attempt for which isSelected, which holds the mutex, is true.
+func (m *Mirror) selectTenants(isSelected func(*tenantStatus) bool) (ids []chain.TenantID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for id, status := range m.statuses {
+		if !status.isRunning && isSelected(status) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func listWitnessETags(ctx context.Context, store objectstore.Store) (map[chain.TenantID]string, error) {
+	etags, prefix := map[chain.TenantID]string{}, layout.ManifestWitness.FormatKey()
+	for object, err := range store.List(ctx, prefix, "") {
+		if err != nil {
+			return nil, fmt.Errorf("list the source's manifest witnesses: %w", err)
+		}
+		var id chain.TenantID
+		if id.UnmarshalText([]byte(strings.TrimPrefix(object.Key, prefix))) == nil {
+			etags[id] = object.ETag
+		}
+	}
+	return etags, nil
+}
+
+// GetReport describes the last attempt of each tenant.
+func (m *Mirror) GetReport() Report {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	report := Report{TenantCount: len(m.statuses), UpdateCount: m.updateCount, CopyReport: m.copier.getReport(), Tenants: []TenantReport{}}
+	for _, status := range m.statuses {
+		if status.State != StateCurrent && status.State != "" || len(status.Branches) > 0 {
+			report.Tenants = append(report.Tenants, status.TenantReport)
+		}
+	}
+	slices.SortFunc(report.Tenants, func(a, b TenantReport) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID.String(), b.ID.String()))
+	})
+	return report
+}
+
+// GetLag returns for how long the oldest change of a manifest may have been missing from the target.
+func (m *Mirror) GetLag() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	lag := time.Since(m.listedAt)
+	for _, status := range m.statuses {
+		if !status.outdatedSince.IsZero() {
+			lag = max(lag, time.Since(status.outdatedSince))
+		}
+	}
+	return lag
+}

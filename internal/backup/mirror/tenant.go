@@ -1,0 +1,299 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+	"bilberry.dev/bilberry/internal/store/timerecord"
+)
+
+// maxAttemptCount bounds how often one sync starts again after a concurrent change in either store.
+const maxAttemptCount = 8
+
+// stateError ends a sync that leaves the tenant in state.
+type stateError struct {
+	state   State
+	message string
+}
+
+func (e *stateError) Error() string { return e.message }
+
+func newStateError(state State, format string, arguments ...any) error {
+	return &stateError{state, fmt.Sprintf(format, arguments...)}
+}
+
+// storedManifest is a manifest of the target. Manifest is nil if the target has no valid one.
+type storedManifest struct {
+	*manifest.Manifest
+	value register.Value
+}
+
+// hasState is false until the first copy of the tenant is complete.
+func (s storedManifest) hasState() bool { return s.Manifest != nil && !s.IsFence() }
+
+// getSourceVersion returns the version of the source's manifest from which s was made.
+func (s storedManifest) getSourceVersion() manifest.Version {
+	if s.Mirror == nil {
+		return manifest.Version{} // An aborted promotion has written it.
+	}
+	return s.Mirror.Source
+}
+
+func (s storedManifest) listBranches() []manifest.Branch {
+	if s.Manifest == nil || s.Mirror == nil {
+		return nil
+	}
+	return s.Mirror.Branches
+}
+
+// readStoredManifest heals the register alone. The target has a witness only from an aborted promotion, which is older.
+func readStoredManifest(ctx context.Context, target objectstore.Store, id chain.TenantID) (storedManifest, error) {
+	value, err := register.Heal(ctx, target, catalog.ManifestKey(id))
+	if errors.Is(err, objectstore.ErrNotFound) || failure.IsDamage(err) && !errors.Is(err, objectstore.ErrUnreadable) {
+		return storedManifest{}, nil
+	}
+	stored := storedManifest{value: value}
+	if err == nil {
+		stored.Manifest, err = manifest.Decode(value.Data)
+	}
+	if err != nil {
+		return storedManifest{}, fmt.Errorf("read the target's manifest of tenant %s: %w", id, err)
+	}
+	return stored, stored.CheckUnderstood()
+}
+
+// replaceManifest swaps previous for data, under a new nonce and a revision above sourceRevision.
+// A swap that was prepared earlier then fails, and no witness of the source's manifest is later.
+func replaceManifest(
+	ctx context.Context, target objectstore.Store, id chain.TenantID, previous register.Value, sourceRevision uint64, data []byte,
+) (register.Value, error) {
+	key := catalog.ManifestKey(id)
+	if previous.Revision == 0 {
+		return register.Recreate(ctx, target, key, register.Value{Revision: sourceRevision}, data)
+	}
+	return register.Supersede(ctx, target, key, previous, register.Value{Revision: sourceRevision, Data: data})
+}
+
+// tenantSync is one attempt to bring the mirror of a tenant up to date.
+type tenantSync struct {
+	*Mirror
+	id        chain.TenantID
+	original  *catalog.Versioned
+	stored    storedManifest
+	swapCount int64
+}
+
+func (s *tenantSync) run(ctx context.Context) (err error) {
+	for range maxAttemptCount {
+		previous := s.original
+		err = s.tryUpdate(ctx)
+		// The source deletes an object only after a later manifest has replaced it.
+		mayBeCollected := failure.IsDamage(err) && s.original != nil && (previous == nil || previous.Revision != s.original.Revision)
+		if !mayBeCollected && !errors.Is(err, register.ErrConflict) {
+			break
+		}
+	}
+	if _, isState := errors.AsType[*stateError](err); (err == nil || isState) && s.stored.hasState() {
+		err = errors.Join(s.bindName(ctx), err)
+	}
+	return err
+}
+
+func (s *tenantSync) buildReport(err error) TenantReport {
+	report := TenantReport{ID: s.id, State: StateCurrent}
+	if s.stored.Manifest != nil {
+		report.Name = s.stored.Name
+	} else if s.original != nil {
+		report.Name = s.original.Manifest.Name
+	}
+	for _, branch := range s.stored.listBranches() {
+		report.Branches = append(report.Branches, branch.Revision)
+	}
+	if err != nil {
+		report.State, report.Message = StateFailed, err.Error()
+		if known, isState := errors.AsType[*stateError](err); isState {
+			report.State = known.state
+		}
+	}
+	return report
+}
+
+func (s *tenantSync) tryUpdate(ctx context.Context) (err error) {
+	// The target is read first, so that the source cannot seem to be behind what another process has mirrored.
+	if s.stored, err = readStoredManifest(ctx, s.target, s.id); err != nil {
+		return err
+	}
+	if s.stored.Manifest != nil && s.stored.Mirror != nil && s.stored.Mirror.StoreEpoch > s.record.StoreEpoch {
+		return newEndedError("the manifest of tenant %s has store epoch %d, expected at most %d", s.id, s.stored.Mirror.StoreEpoch, s.record.StoreEpoch)
+	}
+	if hasSource, err := s.readOriginal(ctx); err != nil || !hasSource {
+		return err
+	}
+	if s.stored.hasState() && s.stored.getSourceVersion() == s.original.GetVersion() {
+		return s.collectGarbage(ctx)
+	}
+	if err := s.prepareStoredManifest(ctx); err != nil {
+		return err
+	}
+	next, err := s.buildNextManifest(ctx)
+	if err != nil {
+		return err
+	}
+	if err := s.copyObjects(ctx, next); err != nil {
+		return err
+	}
+	if err := s.keepFormerHistory(ctx, next); err != nil {
+		return err
+	}
+	if err := s.updateGarbage(ctx, next); err != nil {
+		return err
+	}
+	return s.swapManifest(ctx, next)
+}
+
+// readOriginal returns false without an error for a creation that has no manifest yet, or never got one.
+func (s *tenantSync) readOriginal(ctx context.Context) (hasSource bool, err error) {
+	s.original, err = catalog.ReadManifest(ctx, s.source, s.id)
+	isAbsent := errors.Is(err, objectstore.ErrNotFound) || err == nil && s.original.Manifest.IsFence()
+	switch {
+	case isAbsent && s.stored.hasState():
+		return false, newStateError(StateSourceBehind, "the source has no manifest")
+	case isAbsent:
+		return false, nil
+	case err != nil:
+		return false, fmt.Errorf("source: %w", err)
+	case !s.stored.hasState():
+	case s.original.GetVersion().Compare(s.stored.getSourceVersion()) < 0:
+		return false, newStateError(StateSourceBehind, "the source has %s, and the mirror %s", s.original.GetVersion(), s.stored.getSourceVersion())
+	case s.original.Manifest.Compacted.Txid < s.stored.Compacted.Txid:
+		return false, newStateError(StateSourceBehind, "the source is compacted through txid %d, and the mirror has txid %d",
+			s.original.Manifest.Compacted.Txid, s.stored.Compacted.Txid)
+	}
+	return true, s.original.Manifest.CheckUnderstood()
+}
+
+// prepareStoredManifest writes what does not wait for data. A new tenant gets a fence, so that the write of its state is
+// a swap: a creation that arrives after a recovery adds only that fence. Another one gets its revocations and its deletion.
+func (s *tenantSync) prepareStoredManifest(ctx context.Context) error {
+	original := s.original.Manifest
+	if s.stored.Manifest == nil {
+		return s.swapManifest(ctx, &manifest.Manifest{
+			Tenant: s.id, Name: original.Name, CreatedAt: original.CreatedAt, DeletedAt: original.CreatedAt, ExpiredAt: max(original.CreatedAt, 1),
+			Mirror: &manifest.MirrorState{StoreEpoch: s.record.StoreEpoch},
+		})
+	}
+	isNewlyDeleted := original.IsDeleted() && !s.stored.IsDeleted()
+	if !s.stored.hasState() || s.stored.Mirror == nil || !isNewlyDeleted && reflect.DeepEqual(original.Tokens, s.stored.Tokens) {
+		return nil
+	}
+	next := s.stored.Clone()
+	if next.Tokens = original.Tokens; isNewlyDeleted {
+		next.DeletedAt, next.HasHeldName, next.PendingName = original.DeletedAt, original.HasHeldName, nil
+	}
+	return s.swapManifest(ctx, next)
+}
+
+// buildNextManifest returns the compacted state of the source's manifest.
+func (s *tenantSync) buildNextManifest(ctx context.Context) (next *manifest.Manifest, err error) {
+	next = s.original.Manifest.Clone()
+	// The next commit may have the same time as the last compacted one.
+	next.TruncateAt(next.Compacted, next.Compacted.Time-1)
+	next.IsWitnessed, next.Garbage = false, nil
+	next.Mirror = &manifest.MirrorState{StoreEpoch: s.record.StoreEpoch, Source: s.original.GetVersion()}
+	if next.UncertainTimes, err = timerecord.ReadRanges(ctx, s.source, s.id, next.UncertainTimes...); err != nil {
+		return nil, fmt.Errorf("source: %w", err)
+	}
+	if err := s.checkBaseIsMirrored(ctx, next); err != nil {
+		return nil, err
+	}
+	return next, s.keepNeededPins(ctx, next)
+}
+
+func (s *tenantSync) swapManifest(ctx context.Context, next *manifest.Manifest) error {
+	data, err := manifest.Encode(next)
+	if err != nil {
+		return err
+	}
+	value, err := replaceManifest(ctx, s.target, s.id, s.stored.value, s.original.Revision, data)
+	if err != nil {
+		return fmt.Errorf("write the target's manifest of tenant %s: %w", s.id, err)
+	}
+	if s.stored = (storedManifest{next, value}); s.stored.hasState() {
+		s.swapCount++
+	}
+	return nil
+}
+
+// checkBaseIsMirrored holds next back until the target has a state from which its segments lead on.
+func (s *tenantSync) checkBaseIsMirrored(ctx context.Context, next *manifest.Manifest) error {
+	parent, isDependent := next.FindNeededParent()
+	if !isDependent {
+		hasSnapshot := slices.ContainsFunc(next.Generations, func(g manifest.Generation) bool { return g.Snapshot != nil })
+		if !hasSnapshot && len(next.Archives) == 0 && !next.IsExpired() {
+			return newStateError(StateWaiting, "no snapshot precedes the compacted txid %d", next.Compacted.Txid)
+		}
+		return nil
+	}
+	source, err := readStoredManifest(ctx, s.target, parent.Tenant)
+	if err == nil && (!source.hasState() || source.Compacted.Txid < parent.Txid || !source.HasPin(s.id, parent.Txid)) {
+		return newStateError(StateWaiting, "it is a fork of txid %d of tenant %q, which is not mirrored yet", parent.Txid, parent.TenantName)
+	}
+	return err
+}
+
+// keepNeededPins adds to next the pins that the source has released, while the mirror of the fork still needs them.
+func (s *tenantSync) keepNeededPins(ctx context.Context, next *manifest.Manifest) error {
+	if !s.stored.hasState() {
+		return nil
+	}
+	for _, pin := range s.stored.Pins {
+		if next.HasPin(pin.Fork, pin.Txid) {
+			continue
+		}
+		fork, err := readStoredManifest(ctx, s.target, pin.Fork)
+		switch {
+		case err != nil:
+			return err
+		case !fork.hasState() || !fork.NeedsSourcePin():
+		case next.IsBeforeHistory(pin.Txid):
+			return newStateError(StateWaiting, "the mirror of its fork %q still reads txid %d", fork.Name, pin.Txid)
+		default:
+			next.Pins = append(next.Pins, pin)
+		}
+	}
+	return nil
+}
+
+// bindName follows the manifest, so that a name never selects a tenant without state.
+func (s *tenantSync) bindName(ctx context.Context) error {
+	current := s.stored.Manifest
+	if current.PendingName != nil {
+		return nil
+	}
+	if !current.IsDeleted() {
+		err := catalog.BindName(ctx, s.target, current.Name, s.id)
+		if failure.CodeOf(err) == failure.TenantExists {
+			return newStateError(StateWaiting, "the deletion of the former tenant of its name is not mirrored yet")
+		}
+		return err
+	}
+	if current.IsExpired() {
+		return nil
+	}
+	isHolder := current.HasHeldName
+	if !isHolder {
+		bound, _ := catalog.ResolveName(ctx, s.source, current.Name) // An earlier release recorded only the binding.
+		isHolder = bound == s.id
+	}
+	_, err := catalog.RepairDeletedName(ctx, s.target, current, isHolder, func() (bool, error) { return false, nil })
+	return err
+}

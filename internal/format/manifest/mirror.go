@@ -1,0 +1,60 @@
+package manifest
+
+import (
+	"slices"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+)
+
+// MirrorState marks a manifest that `store mirror` has written. No stream continues such a manifest.
+type MirrorState struct {
+	// StoreEpoch is that of the source's cluster record. A process of an earlier epoch does not replace the manifest.
+	StoreEpoch uint64 `json:"store_epoch"`
+	// Source is the version of the source's manifest. It is zero in a fence, which precedes a tenant's first copy.
+	Source Version `json:"source,omitzero"`
+	// Branches, oldest first, are former mirrored manifests with points that the source has lost.
+	Branches []Branch `json:"branches,omitempty"`
+}
+
+// Branch identifies a former mirrored manifest, whose objects stay until Last has expired.
+type Branch struct {
+	Revision uint64         `json:"revision"`
+	Last     chain.Position `json:"last"`
+}
+
+// TruncateAt makes m end at last, which is the base of a generation or the end of a segment, and
+// independent of every stream. closedTime is exceeded by the commit time of every later transaction.
+func (m *Manifest) TruncateAt(last chain.Position, closedTime chain.Time) {
+	var removedIDs []string
+	m.Generations = slices.DeleteFunc(m.Generations, func(generation Generation) bool {
+		if generation.Base.Txid > last.Txid {
+			removedIDs = append(removedIDs, generation.ID)
+		}
+		return generation.Base.Txid > last.Txid
+	})
+	if current := m.CurrentGeneration(); current != nil {
+		for len(current.Segments) > 0 && current.End().Txid > last.Txid {
+			current.Segments = current.Segments[:len(current.Segments)-1]
+		}
+	}
+	m.Gaps = slices.DeleteFunc(m.Gaps, func(gap Gap) bool { return gap.Base.Txid > last.Txid })
+	m.Damaged = slices.DeleteFunc(m.Damaged, func(damage Damage) bool {
+		return damage.Range.FromTxid > last.Txid || slices.Contains(removedIDs, damage.Generation)
+	})
+	m.Lost = slices.DeleteFunc(m.Lost, func(lost LostRange) bool { return lost.FromTxid > last.Txid })
+	m.Compacted, m.Owner.Start, m.Owner.ClosedTime = last, last, closedTime
+	m.FormerOwners, m.SkippedData.Owners, m.Standby, m.PlacedUntil = nil, nil, "", 0
+	m.Hold, m.PendingDamage = nil, nil
+}
+
+// FindNeededParent returns the point of another tenant that m, or one of its own forks, still reads.
+func (m *Manifest) FindNeededParent() (Parent, bool) {
+	switch {
+	case m.HoldsForkBase():
+		return *m.Held[0].Parent, true
+	case m.DependsOnSource():
+		index := slices.IndexFunc(m.Generations, func(g Generation) bool { return g.IsForkBase(m.Tenant) })
+		return *m.Generations[index].Parent, true
+	}
+	return Parent{}, false
+}
