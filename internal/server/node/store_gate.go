@@ -82,3 +82,7 @@ func (g *storeGate) Delete(ctx context.Context, keys ...string) error {
 }
 
 func (g *storeGate) BucketKey(key string) string { return g.store.BucketKey(key) }
+
+func (g *storeGate) CheckChecksums(ctx context.Context) (isValidated bool, _ error) {
+	return g.store.CheckChecksums(ctx)
+}

@@ -19,6 +19,12 @@ type ObjectSettings struct {
 	// IsVersioned includes suspended versioning, which keeps the earlier versions and still adds delete markers.
 	IsVersioned           bool
 	UsesKMS, HasBucketKey bool
+	// IsDualLayer marks DSSE-KMS, which cannot have a Bucket Key.
+	IsDualLayer bool
+	// UsesManagedKey marks aws:kms without a key id in Options, which selects the key aws/s3 and not the bucket's.
+	UsesManagedKey bool
+	// IsLocked is set if Object Lock retains the object.
+	IsLocked bool
 	// Server is the response's Server header, such as AmazonS3 or MinIO.
 	Server string
 }
@@ -34,8 +40,11 @@ func (c *Client) ReadObjectSettings(ctx context.Context, key string) (ObjectSett
 			return ObjectSettings{}, err
 		}
 		settings := ObjectSettings{
-			UsesKMS:      strings.HasPrefix(string(output.ServerSideEncryption), string(types.ServerSideEncryptionAwsKms)),
-			HasBucketKey: aws.ToBool(output.BucketKeyEnabled),
+			UsesKMS:        strings.HasPrefix(string(output.ServerSideEncryption), string(types.ServerSideEncryptionAwsKms)),
+			HasBucketKey:   aws.ToBool(output.BucketKeyEnabled),
+			IsDualLayer:    output.ServerSideEncryption == types.ServerSideEncryptionAwsKmsDsse,
+			UsesManagedKey: strings.HasPrefix(c.options.ServerSideEncryption, string(types.ServerSideEncryptionAwsKms)) && c.options.KMSKeyID == "",
+			IsLocked:       output.ObjectLockMode != "",
 		}
 		if response, ok := awsmiddleware.GetRawResponse(output.ResultMetadata).(*smithyhttp.Response); ok {
 			settings.Server = response.Header.Get("Server")

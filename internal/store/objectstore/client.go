@@ -17,6 +17,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go/logging"
+	"github.com/aws/smithy-go/middleware"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
@@ -111,7 +112,8 @@ func Open(ctx context.Context, storeURL string, options Options) (*Client, error
 			s3Options.UsePathStyle = s3Options.BaseEndpoint != nil
 			s3Options.HTTPClient = progressClient{selectHTTPClient(httpClient, options)}
 			s3Options.Credentials = reloadable
-			s3Options.APIOptions = append(s3Options.APIOptions, refusalClassifier{reloadable, awsConfig.Region}.addToStack)
+			// This drops addCredentialTimeout: a transfer that progresses has no deadline.
+			s3Options.APIOptions = []func(*middleware.Stack) error{refusalClassifier{reloadable, awsConfig.Region}.addToStack}
 			s3Options.Retryer = aws.NopRetryer{}
 			s3Options.ContinueHeaderThresholdBytes = -1
 			if options.ClientID != "" {
@@ -134,6 +136,7 @@ func loadAWSConfig(ctx context.Context, location Location, options Options) (aws
 		config.WithRegion(location.Region),
 		config.WithDefaultRegion(defaultRegion),
 		config.WithHTTPClient(newHTTPClient()),
+		config.WithAPIOptions([]func(*middleware.Stack) error{addCredentialTimeout}),
 		config.WithLogger(logging.Nop{}),
 		// Put precomputes its checksum, and callers validate what they read.
 		config.WithRequestChecksumCalculation(aws.RequestChecksumCalculationWhenRequired),

@@ -8,11 +8,26 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/smithy-go/middleware"
 	"golang.org/x/sync/semaphore"
 )
 
 // minReloadInterval keeps a burst of refused requests from flooding the source of the credentials.
 const minReloadInterval = time.Second
+
+// credentialTimeout bounds a request to a credential service. It leaves time for another within a call's progress timeout.
+const credentialTimeout = 5 * time.Second
+
+// addCredentialTimeout is needed because all callers wait for one refresh, which the SDK never cancels.
+func addCredentialTimeout(stack *middleware.Stack) error {
+	return stack.Initialize.Add(middleware.InitializeMiddlewareFunc("CredentialTimeout", func(
+		ctx context.Context, input middleware.InitializeInput, next middleware.InitializeHandler,
+	) (middleware.InitializeOutput, middleware.Metadata, error) {
+		ctx, cancel := context.WithTimeout(ctx, credentialTimeout)
+		defer cancel()
+		return next.HandleInitialize(ctx, input)
+	}), middleware.Before)
+}
 
 var errNoCredentials = errors.New("get the store's credentials")
 

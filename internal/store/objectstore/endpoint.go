@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -46,6 +47,8 @@ type endpoint struct {
 	progressTimeout time.Duration
 	windows         [classCount]callWindow
 	rangeReads      *semaphore.Weighted
+	// ignoresChecksums is set if the server has not refused a wrong checksum, so that its echo of one proves nothing.
+	ignoresChecksums atomic.Bool
 
 	mutex         sync.Mutex
 	classes       [classCount]classState

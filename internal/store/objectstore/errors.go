@@ -76,8 +76,8 @@ func mayBeCausedByObject(err error) bool {
 		// Only a key that no longer exists makes an object unreadable for good.
 		return strings.Contains(getErrorCode(err), "NotFound")
 	case isThrottled(err):
-		// Stores also send this for other failures. If it is throttling, it fails the control rounds too.
-		return getErrorCode(err) == "SlowDown" && status == http.StatusServiceUnavailable
+		// S3 sends SlowDown only for throttling. Other stores also send it for damage; if it is throttling, it fails the control rounds too.
+		return getErrorCode(err) == "SlowDown" && status == http.StatusServiceUnavailable && getServerName(err) != ServerAmazon
 	}
 	return status != http.StatusNotImplemented && (status >= http.StatusBadRequest || isRetryable(err))
 }
@@ -93,7 +93,7 @@ func isDefiniteResult(err error) bool {
 }
 
 func isRetryable(err error) bool {
-	if isCertificateError(err) || errors.Is(err, ErrUnsupportedStore) || failure.CodeOf(err) == failure.TooLarge {
+	if isCertificateError(err) || errors.Is(err, ErrUnsupportedStore) || errors.Is(err, errShortResponses) || failure.CodeOf(err) == failure.TooLarge {
 		return false
 	}
 	return retry.IsErrorRetryables(retry.DefaultRetryables).IsErrorRetryable(err).Bool() || isThrottled(err) ||
@@ -118,6 +118,14 @@ func isTransientBeyondSDK(err error) bool {
 func getErrorCode(err error) string {
 	if apiError, ok := errors.AsType[smithy.APIError](err); ok {
 		return apiError.ErrorCode()
+	}
+	return ""
+}
+
+// getServerName returns the Server header of the response that err carries, if any.
+func getServerName(err error) string {
+	if responseError, ok := errors.AsType[*smithyhttp.ResponseError](err); ok {
+		return responseError.Response.Header.Get("Server")
 	}
 	return ""
 }

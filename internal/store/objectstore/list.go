@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"path"
@@ -13,6 +14,9 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"golang.org/x/sync/errgroup"
 )
+
+// errInvalidListing has no status, so the request is retried. The SDK decodes an empty body, or a proxy's page, as an empty listing.
+var errInvalidListing = errors.New("the response has a success status, but is no listing: it lacks IsTruncated")
 
 // listCursor is the position of a listing on one endpoint.
 type listCursor struct {
@@ -86,7 +90,11 @@ func (l *listCursor) fetchPage(ctx context.Context) error {
 	for len(l.page) == 0 && !l.isLastPage {
 		output, err := executeCall(ctx, l.endpoint, options, func(ctx context.Context) (*s3.ListObjectsV2Output, error) {
 			input := l.input
-			return l.endpoint.api.ListObjectsV2(ctx, &input)
+			output, err := l.endpoint.api.ListObjectsV2(ctx, &input)
+			if err == nil && output.IsTruncated == nil {
+				return nil, errInvalidListing
+			}
+			return output, err
 		})
 		if err != nil {
 			return err

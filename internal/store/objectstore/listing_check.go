@@ -21,11 +21,15 @@ const (
 	listingRetryInterval   = 200 * time.Millisecond
 )
 
-// CheckRequirements runs CheckConditions and CheckListing.
+// CheckRequirements runs CheckConditions, CheckListing and Store.CheckChecksums. Every writer calls it at its start.
 func CheckRequirements(ctx context.Context, store Store) error {
 	var group errgroup.Group
 	group.Go(func() error { return CheckConditions(ctx, store) })
 	group.Go(func() error { return CheckListing(ctx, store) })
+	group.Go(func() error {
+		_, err := store.CheckChecksums(ctx)
+		return err
+	})
 	return group.Wait()
 }
 

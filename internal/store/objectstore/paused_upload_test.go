@@ -1,7 +1,6 @@
 package objectstore_test
 
 import (
-	"fmt"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -9,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
 func TestUploadReplacesADeadConnectionSoonAfterAPause(t *testing.T) {
@@ -31,10 +30,6 @@ func TestUploadReplacesADeadConnectionSoonAfterAPause(t *testing.T) {
 		})
 		failureTime = time.Now().Add(pauseDuration)
 		putObject(t, client, targetKey+"-copy", generateBytes(1<<20))
-		var err error
-		if delay := time.Since(failureTime); delay > maxDelay {
-			err = fmt.Errorf("the upload ended %s after its connection failed, expected at most %s", delay, maxDelay)
-		}
-		knownbug.ExpectFailure(t, "n2743", "after its connection failed", err)
+		require.LessOrEqual(t, time.Since(failureTime), maxDelay, "simulated time after the failure of the connection")
 	})
 }

@@ -78,7 +78,7 @@ type upload struct {
 }
 
 // send uploads over the object with expectedETag, or creates it if that is empty.
-// It returns an ETag only if the store echoed the checksum.
+// It returns an ETag only if the store has validated the checksum.
 func (u *upload) send(ctx context.Context, expectedETag string) (string, error) {
 	options := callOptions{method: MethodPut, key: u.key, class: classWrite, stallAfter: bulkStallAfter}
 	if u.options.HedgeAfter > 0 {
@@ -89,14 +89,17 @@ func (u *upload) send(ctx context.Context, expectedETag string) (string, error) 
 	target := u.client.selectEndpoint(u.client.BucketKey(u.key))
 	return executeCall(ctx, target, options, func(ctx context.Context) (string, error) {
 		u.attemptCount.Add(1)
-		// The signed checksum header covers the body, which saves a SHA-256 pass over it.
-		output, err := target.api.PutObject(ctx, u.buildInput(expectedETag),
-			s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
-		if err != nil || aws.ToString(output.ChecksumCRC32C) != u.checksum {
+		output, err := u.sendAttempt(ctx, target, expectedETag)
+		if err != nil || !target.confirmsUpload(output.ChecksumCRC32C, u.checksum) {
 			return "", err
 		}
 		return aws.ToString(output.ETag), nil
 	})
+}
+
+func (u *upload) sendAttempt(ctx context.Context, target *endpoint, expectedETag string) (*s3.PutObjectOutput, error) {
+	// The signed checksum header covers the body, which saves a SHA-256 pass over it.
+	return target.api.PutObject(ctx, u.buildInput(expectedETag), s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware))
 }
 
 func (u *upload) buildInput(expectedETag string) *s3.PutObjectInput {
@@ -105,6 +108,7 @@ func (u *upload) buildInput(expectedETag string) *s3.PutObjectInput {
 		Key:                  aws.String(u.client.BucketKey(u.key)),
 		Body:                 bytes.NewReader(u.data),
 		ContentLength:        aws.Int64(int64(len(u.data))),
+		ChecksumAlgorithm:    types.ChecksumAlgorithmCrc32c, // A bucket with Object Lock requires this header.
 		ChecksumCRC32C:       &u.checksum,
 		ServerSideEncryption: types.ServerSideEncryption(u.client.options.ServerSideEncryption),
 	}

@@ -19,7 +19,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/objectstore"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 // Every read begins with initialFailureCount failures, which lower its response limit.
@@ -88,7 +87,7 @@ func TestErrorTextInFailedResponsesIsNotDamage(t *testing.T) {
 	}
 }
 
-func TestObjectWhoseResponsesHoldOnlyErrorTextIsDamage(t *testing.T) {
+func TestReadWhoseResponsesHoldOnlyErrorTextFailsWithTheKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const errorText = "internal error"
 		replaceBody := func(_ context.Context, response *http.Response) (*http.Response, error) {
@@ -106,10 +105,8 @@ func TestObjectWhoseResponsesHoldOnlyErrorTextIsDamage(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
 		_, err := objectstore.GetVerified(ctx, client, chain.NewObjectRef(targetKey, data))
-		require.Error(t, err)
-		if failure.IsDamage(err) {
-			err = nil
-		}
-		knownbug.ExpectFailure(t, "n2643", "deadline exceeded", err)
+		require.ErrorContains(t, err, targetKey)
+		require.ErrorContains(t, err, "replace their bodies")
+		require.Equal(t, failure.Unavailable, failure.CodeOf(err), "the stored object is intact")
 	})
 }

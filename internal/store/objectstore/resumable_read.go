@@ -14,6 +14,8 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"bilberry.dev/bilberry/internal/base/failure"
 )
 
 const (
@@ -23,10 +25,18 @@ const (
 	// responsesPerLimitIncrease complete responses double the limit, which a transient error may have caused.
 	responsesPerLimitIncrease = 16
 	copyBufferSize            = 256 << 10
+	// A read fails once more than maxResponsesPerWindow responses have added bytes to one window of responseWindowSize bytes.
+	// It would take hours, and such responses may hold error messages. Finding one unreadable byte takes about 40.
+	maxResponsesPerWindow = 128
+	responseWindowSize    = 64 << 10
 )
 
 // errObjectChanged has no status, so the read is retried.
 var errObjectChanged = errors.New("the object was replaced while it was read")
+
+// errShortResponses is final, but no damage: the store may hold an intact object.
+var errShortResponses = fmt.Errorf("%d responses delivered less than %d bytes in all; a proxy may cut them, or replace their bodies",
+	maxResponsesPerWindow, responseWindowSize)
 
 var copyBuffers = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
 
@@ -56,6 +66,8 @@ type resumableRead struct {
 	// responseLimit is zero if there is none.
 	responseLimit int
 	responseCount int
+	// windowResponseCount responses have added bytes to the window with windowIndex.
+	windowIndex, windowResponseCount int
 	// needsWholeRequest is set from a range that could not be used until a response states the object's size.
 	needsWholeRequest bool
 }
@@ -75,6 +87,9 @@ func (r *resumableRead) sendAttempt(ctx context.Context, target *endpoint) (Obje
 		}
 		if object, isComplete := r.getObject(); isComplete {
 			return object, nil
+		}
+		if r.exceedsResponseCount(index) {
+			return Object{}, failure.Errorf(failure.Unavailable, "%w", errShortResponses).WithKey(r.key)
 		}
 		if err != nil {
 			return Object{}, err
@@ -257,6 +272,19 @@ func (r *resumableRead) lowerResponseLimit() int {
 	r.responseLimit = max(1, cmp.Or(r.responseLimit, initialResponseLimit*responseLimitDivisor)/responseLimitDivisor)
 	r.responseCount = 0
 	return r.responseLimit
+}
+
+// exceedsResponseCount counts a response that was requested at index, and reports whether its window has had too many.
+func (r *resumableRead) exceedsResponseCount(index int) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if windowIndex := r.receivedByteCount / responseWindowSize; windowIndex != r.windowIndex {
+		r.windowIndex, r.windowResponseCount = windowIndex, 0
+	}
+	if r.receivedByteCount > index {
+		r.windowResponseCount++
+	}
+	return r.windowResponseCount > maxResponsesPerWindow
 }
 
 func (r *resumableRead) recordCompleteResponse() {

@@ -27,8 +27,9 @@ const (
 	maxHedgedResponseSize = 256 << 10
 	// A larger body that has resumed after a pause may pause pauseAllowanceFactor times as long, up to maxPauseAllowance,
 	// before the delays of a hedge and of the timeout begin. Transfers that share a slow link pause regularly.
+	// A dead connection looks the same, so the allowance is below the 15 s in which the end of an outage must be noticed.
 	pauseAllowanceFactor = 2
-	maxPauseAllowance    = time.Minute
+	maxPauseAllowance    = 14 * time.Second
 )
 
 var errStalled = errors.New("the store does not respond")

@@ -79,8 +79,18 @@ func CheckStore(ctx context.Context, store objectstore.Store) []Check {
 		timeCheck("store delete", func() error { return store.Delete(ctx, key) }),
 		NewCheck("store conditions", objectstore.CheckConditions(ctx, store), "If-None-Match and If-Match are enforced"),
 		NewCheck("store listing", objectstore.CheckListing(ctx, store), "sorted, and StartAfter is applied"),
+		checkChecksums(ctx, store),
 		NewCheck("store clock", err, "within %s of this machine's", maxClockOffset),
 	}, bucketChecks...)
+}
+
+func checkChecksums(ctx context.Context, store objectstore.Store) Check {
+	const name = "store checksums"
+	isValidated, err := store.CheckChecksums(ctx)
+	if !isValidated {
+		return NewCheck(name, err, "a wrong checksum is not refused, so every upload is read back")
+	}
+	return NewCheck(name, nil, "a wrong checksum is refused")
 }
 
 func timeCheck(name string, action func() error) Check {

@@ -28,6 +28,10 @@ func checkLifecycle(ctx context.Context, store bucketStore, probeKey string) Che
 	if err != nil {
 		return NewCheck(lifecycleCheckName, err, "")
 	}
+	if settings.IsLocked {
+		return NewCheck(lifecycleCheckName, errors.New("the bucket's default Object Lock retention keeps every overwritten and deleted "+
+			"version, which no rule can remove, and nodes overwrite some keys every 5 s; use a bucket without default retention"), "")
+	}
 	rules, err := store.ReadLifecycleRules(ctx)
 	switch {
 	case err != nil && settings.IsVersioned:
@@ -60,8 +64,18 @@ func checkCurrentObjectsStay(rules []types.LifecycleRule, prefix string) (err er
 		if slices.ContainsFunc(rule.Transitions, isArchival) {
 			err = errors.Join(err, fmt.Errorf("rule %q archives current objects, which makes them unreadable", aws.ToString(rule.ID)))
 		}
+		if index := slices.IndexFunc(rule.Transitions, billsRetrievals); index >= 0 {
+			err = errors.Join(err, fmt.Errorf("rule %q moves current objects to %s, which bills every verification and scrub as a retrieval",
+				aws.ToString(rule.ID), rule.Transitions[index].StorageClass))
+		}
 	}
 	return err
+}
+
+func billsRetrievals(transition types.Transition) bool {
+	return slices.Contains([]types.TransitionStorageClass{
+		types.TransitionStorageClassStandardIa, types.TransitionStorageClassOnezoneIa, types.TransitionStorageClassGlacierIr,
+	}, transition.StorageClass)
 }
 
 func isArchival(transition types.Transition) bool {

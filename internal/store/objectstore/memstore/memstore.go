@@ -265,3 +265,6 @@ func (s *Store) Stats() objectstore.Stats {
 	stats.Requests = maps.Clone(stats.Requests)
 	return stats
 }
+
+// CheckChecksums implements objectstore.Store. No transfer can change an upload.
+func (*Store) CheckChecksums(context.Context) (isValidated bool, _ error) { return true, nil }

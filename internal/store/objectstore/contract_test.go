@@ -1,0 +1,124 @@
+package objectstore_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+)
+
+func TestUploadIsReadBackIfTheStoreEchoesChecksumsWithoutValidation(t *testing.T) {
+	const checksumHeader, key = "X-Amz-Checksum-Crc32c", "uploaded"
+	synctest.Test(t, func(t *testing.T) {
+		var hasFlippedBit atomic.Bool
+		client, direct := openProxiedBucket(t, nil, func(base http.RoundTripper, request *http.Request) (*http.Response, error) {
+			if request.Method != http.MethodPut {
+				return base.RoundTrip(request)
+			}
+			body, _ := io.ReadAll(request.Body)
+			if strings.HasSuffix(request.URL.Path, key) && !hasFlippedBit.Swap(true) {
+				body[0] ^= 1
+			}
+			forwarded := request.Clone(request.Context())
+			forwarded.Body = io.NopCloser(bytes.NewReader(body))
+			forwarded.Header.Del(checksumHeader)
+			response, err := base.RoundTrip(forwarded)
+			if err == nil {
+				response.Header.Set(checksumHeader, request.Header.Get(checksumHeader))
+			}
+			return response, err
+		})
+		require.NoError(t, objectstore.CheckRequirements(t.Context(), client))
+		require.Empty(t, listKeys(t, direct, "probes/", ""))
+		data := generateBytes(1000)
+		putObject(t, client, key, data)
+		stored, err := direct.Get(t.Context(), key)
+		require.NoError(t, err)
+		require.True(t, hasFlippedBit.Load())
+		require.True(t, bytes.Equal(data, stored.Data), "the confirmed object differs from the upload")
+	})
+}
+
+func TestUploadIsNotReadBackIfTheStoreValidatesChecksums(t *testing.T) {
+	_, client := startEmulator(t)
+	isValidated, err := client.CheckChecksums(t.Context())
+	require.NoError(t, err)
+	require.True(t, isValidated)
+	putObject(t, client, "key", []byte("content"))
+	require.Zero(t, client.Stats().ReadBacks)
+	require.Empty(t, listKeys(t, client, "probes/", ""))
+}
+
+func TestUploadNamesItsChecksumAlgorithm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var algorithm string
+		client, _ := openProxiedBucket(t, nil, func(base http.RoundTripper, request *http.Request) (*http.Response, error) {
+			algorithm = request.Header.Get("X-Amz-Sdk-Checksum-Algorithm")
+			return base.RoundTrip(request)
+		})
+		putObject(t, client, "key", []byte("content"))
+		require.Equal(t, "CRC32C", algorithm)
+	})
+}
+
+func TestThrottlingOfOneKeyByAmazonIsNotDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		throttle := func(context.Context, *http.Response) (*http.Response, error) {
+			return &http.Response{
+				StatusCode: http.StatusServiceUnavailable, Header: http.Header{"Server": {objectstore.ServerAmazon}},
+				Body: io.NopCloser(strings.NewReader("<Error><Code>SlowDown</Code></Error>")),
+			}, nil
+		}
+		data := generateBytes(1000)
+		client, _ := openProxiedBucket(t, data, injectFault(throttle, func(request *http.Request, _ *http.Response) bool {
+			return strings.HasSuffix(request.URL.Path, targetKey)
+		}))
+		_, err := objectstore.GetVerified(t.Context(), client, chain.NewObjectRef(targetKey, data))
+		require.ErrorContains(t, err, "SlowDown")
+		require.Equal(t, failure.Unavailable, failure.CodeOf(err))
+	})
+}
+
+func TestUnansweredCredentialRefreshIsRepeated(t *testing.T) {
+	var requestCount atomic.Int32
+	released := make(chan struct{})
+	service := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if requestCount.Add(1) == 2 {
+			<-released
+		}
+		// The credentials have expired already, so each store request refreshes them.
+		fmt.Fprintf(writer, `{"AccessKeyId": "id", "SecretAccessKey": "secret", "Token": "token", "Expiration": %q}`,
+			time.Now().Add(-time.Minute).Format(time.RFC3339))
+	}))
+	defer service.Close()
+	defer close(released)
+	store := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "content") }))
+	defer store.Close()
+	for name, value := range map[string]string{
+		"AWS_CONTAINER_CREDENTIALS_FULL_URI": service.URL, "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI": "", "AWS_EC2_METADATA_DISABLED": "true",
+		"AWS_ACCESS_KEY_ID": "", "AWS_SECRET_ACCESS_KEY": "", "AWS_PROFILE": "", "AWS_WEB_IDENTITY_TOKEN_FILE": "",
+		"AWS_CONFIG_FILE": os.DevNull, "AWS_SHARED_CREDENTIALS_FILE": os.DevNull,
+	} {
+		t.Setenv(name, value)
+	}
+	client, err := objectstore.Open(t.Context(), "s3://bucket?endpoint="+store.URL, objectstore.Options{ProgressTimeout: time.Minute})
+	require.NoError(t, err)
+	object, err := client.Get(t.Context(), "key")
+	require.NoError(t, err)
+	require.Equal(t, "content", string(object.Data))
+	require.Greater(t, requestCount.Load(), int32(2))
+}
