@@ -6,6 +6,6 @@
 
 **Cause:** Each attempt resumes after the previous message, and the probe of one byte receives the first byte of the message as a complete response.
 
-**Open.** Two fixes were considered, and neither was built. Discarding short failed responses does not help, because the probe passes and small ranges are then complete. A probe that compares the last received byte would again report intact objects behind a proxy that cuts all large responses with such a message. The fix of n2412 stays, since its bug listed intact txids as lost.
+**Fix:** A read fails with `unavailable` and its key once 128 responses have added bytes to one window of 64 KiB. That is no damage, because the store may hold an intact object. Discarding short failed responses would not help, since the probe passes and small ranges are then complete. A floor of 64 KiB on the range size would end the search for one unreadable byte, which takes about 40 responses.
 
-**Test:** `TestObjectWhoseResponsesHoldOnlyErrorTextIsDamage`, an expected failure.
+**Test:** `TestReadWhoseResponsesHoldOnlyErrorTextFailsWithTheKey`.

@@ -6,6 +6,6 @@
 
 **Cause:** A transfer may pause twice as long as it has before, up to a minute, before another request starts. A dead connection looks like such a pause.
 
-**Open.** No fix was tried. Earlier hedges are what overloaded the slow link of s200.
+**Fix:** The allowance is at most 14 s, so the next request starts within 15 s of the last byte, and so of the end of the outage. At 15 s the test ended after 15.14 s. The slow-link tests of s200 and s201 pass unchanged.
 
-**Test:** `TestUploadReplacesADeadConnectionSoonAfterAPause`, an expected failure.
+**Test:** `TestUploadReplacesADeadConnectionSoonAfterAPause`.

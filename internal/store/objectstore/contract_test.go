@@ -19,6 +19,8 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/tools/emulator"
+	"bilberry.dev/bilberry/internal/tools/emulator/emulatortest"
 )
 
 func TestUploadIsReadBackIfTheStoreEchoesChecksumsWithoutValidation(t *testing.T) {
@@ -121,4 +123,26 @@ func TestUnansweredCredentialRefreshIsRepeated(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "content", string(object.Data))
 	require.Greater(t, requestCount.Load(), int32(2))
+}
+
+func TestBatchDeletionRepeatsTheKeysThatFailed(t *testing.T) {
+	emulated, client := startEmulator(t)
+	var keys []string
+	for index := range 20 {
+		keys = append(keys, fmt.Sprint("key-", index))
+		putObject(t, client, keys[index], []byte("content"))
+	}
+	emulated.SetFaults(t, emulator.Rule{Fault: emulator.FaultConflict})
+	require.NoError(t, client.Delete(t.Context(), keys...))
+	require.Positive(t, client.Stats().Retries)
+	require.Empty(t, listKeys(t, client, "", ""))
+}
+
+func TestRequestIsSignedAgainWithTheTimeOfTheStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := emulatortest.StartInProcess(t, emulator.InProcessOptions{Clock: func() time.Time { return time.Now().Add(time.Hour) }})
+		client := emulatortest.OpenInProcessClient(t, server, objectstore.Options{})
+		putObject(t, client, "key", []byte("content"))
+		require.Positive(t, client.Stats().Retries)
+	})
 }

@@ -30,6 +30,9 @@ func (c Credentials) validate() error {
 	return nil
 }
 
+// maxSigningSkew is the limit of S3.
+const maxSigningSkew = 15 * time.Minute
+
 // authorizationPattern captures the access key id, region, signed headers and signature.
 var authorizationPattern = regexp.MustCompile(
 	`^AWS4-HMAC-SHA256 Credential=([^/]+)/\d+/([^/]*)/s3/aws4_request, ?SignedHeaders=([^,]+), ?Signature=([0-9a-f]+)$`)
@@ -47,12 +50,15 @@ func newSignatureVerifier(credentials Credentials) *signatureVerifier {
 	}
 }
 
-func (v *signatureVerifier) verifyRequest(request *http.Request) error {
+func (v *signatureVerifier) verifyRequest(request *http.Request, now time.Time) error {
+	signedAt, err := time.Parse("20060102T150405Z", request.Header.Get("X-Amz-Date"))
+	if err == nil && now.Sub(signedAt).Abs() > maxSigningSkew {
+		return newS3Error(http.StatusForbidden, "RequestTimeTooSkewed", "the request was signed at %s, but the time is %s", signedAt, now.UTC())
+	}
 	if !v.credentials.HasKeys() {
 		return nil
 	}
 	match := authorizationPattern.FindStringSubmatch(request.Header.Get("Authorization"))
-	signedAt, err := time.Parse("20060102T150405Z", request.Header.Get("X-Amz-Date"))
 	if match == nil || err != nil {
 		return newS3Error(http.StatusForbidden, "AccessDenied", "the request needs Signature Version 4 Authorization and X-Amz-Date headers")
 	}

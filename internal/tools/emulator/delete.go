@@ -34,10 +34,18 @@ func (x *exchange) readDeleteKeys() ([]string, error) {
 }
 
 func (x *exchange) deleteObjects() error {
-	type DeleteResult struct{ Deleted []objectIdentifier }
+	type keyError struct{ Key, Code string }
+	type DeleteResult struct {
+		Deleted []objectIdentifier
+		Error   []keyError
+	}
 	var result DeleteResult
 	var names []string
 	for _, key := range x.keys {
+		if x.fault.name == FaultConflict && x.fault.random.IntN(2) == 0 {
+			result.Error = append(result.Error, keyError{key, "SlowDown"})
+			continue
+		}
 		names = append(names, x.getName(key))
 		result.Deleted = append(result.Deleted, objectIdentifier{key})
 	}

@@ -48,6 +48,7 @@ var (
 	errUnavailable    = newS3Error(http.StatusServiceUnavailable, "ServiceUnavailable", "injected fault")
 	errUnreadable     = newS3Error(http.StatusServiceUnavailable, "SlowDownRead", "the object is unreadable")
 	errArchived       = newS3Error(http.StatusForbidden, "InvalidObjectState", "the object is archived")
+	errConflict       = newS3Error(http.StatusConflict, "ConditionalRequestConflict", "injected fault")
 	errSlowDown       = newS3Error(http.StatusServiceUnavailable, "SlowDown", "the request rate exceeds the limit of the prefix")
 )
 
@@ -83,7 +84,7 @@ func (s *service) serveS3(writer http.ResponseWriter, request *http.Request) err
 }
 
 func (x *exchange) execute() error {
-	if err := x.server.verifier.verifyRequest(x.request); err != nil {
+	if err := x.server.verifier.verifyRequest(x.request, x.server.readClock()); err != nil {
 		return err
 	}
 	var operation func() error
@@ -177,7 +178,9 @@ func (x *exchange) admitRequest() error {
 		return errUnavailable // writeStatus suppresses the response.
 	case x.fault.name == FaultUnavailable, x.server.random.Float64() < profile.errorProbability:
 		return errUnavailable
-	case profile.limitsPartitions && !x.server.limiter.allowRequest(x.getPartition(), time.Now()):
+	case x.fault.name == FaultConflict && x.request.Method != http.MethodPost:
+		return errConflict
+	case profile.limitsPartitions && !x.server.limiter.allowRequest(x.getPartition(), len(x.keys), time.Now()):
 		x.server.traffic.recordThrottle()
 		return errSlowDown
 	}

@@ -28,6 +28,7 @@ const (
 	FaultSlowStream   Fault = "slow_stream"
 	FaultStaleListing Fault = "stale_listing"
 	FaultCorruptRead  Fault = "corrupt_read"
+	FaultConflict     Fault = "conflict"
 )
 
 const maxFaultDelay = 24 * time.Hour
@@ -51,6 +52,7 @@ var faultDefinitions = map[Fault]struct {
 	FaultSlowStream:   {allMethods, time.Second},
 	FaultStaleListing: {[]string{objectstore.MethodList}, 10 * time.Second},
 	FaultCorruptRead:  {[]string{objectstore.MethodGet}, 0},
+	FaultConflict:     {[]string{objectstore.MethodPut, objectstore.MethodDelete}, 0},
 }
 
 // ListFaults returns every Fault in alphabetical order.

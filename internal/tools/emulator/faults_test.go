@@ -37,6 +37,7 @@ func TestWriteFaults(t *testing.T) {
 		stored map[string]bool
 	}{
 		FaultUnavailable:  {http.StatusServiceUnavailable, map[string]bool{"absent": true}},
+		FaultConflict:     {http.StatusConflict, map[string]bool{"absent": true}},
 		FaultAbort:        {0, map[string]bool{"absent": true}},
 		FaultPartial:      {http.StatusServiceUnavailable, map[string]bool{"truncated": true}},
 		FaultFalseSuccess: {http.StatusOK, map[string]bool{"absent": true, "truncated": true}},

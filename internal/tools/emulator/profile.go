@@ -151,13 +151,14 @@ type partitionLimiter struct {
 	counts map[partition]int
 }
 
-func (l *partitionLimiter) allowRequest(target partition, now time.Time) bool {
+// allowRequest counts each key of a batch deletion, as S3 does.
+func (l *partitionLimiter) allowRequest(target partition, keyCount int, now time.Time) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if now.Unix() != l.second {
 		l.second, l.counts = now.Unix(), map[partition]int{}
 	}
-	l.counts[target] += max(1, l.shardCount)
+	l.counts[target] += keyCount * max(1, l.shardCount)
 	if target.isWrite {
 		return l.counts[target] <= partitionWritesPerSecond
 	}

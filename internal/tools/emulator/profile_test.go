@@ -47,7 +47,7 @@ func TestRequestLimitsApplyPerPrefixAndSecond(t *testing.T) {
 	countAllowed := func(method, key string) (count int) {
 		request := exchange{server: server, method: method, bucket: "bucket", key: key}
 		for range 10_000 {
-			if server.limiter.allowRequest(request.getPartition(), now) {
+			if server.limiter.allowRequest(request.getPartition(), 1, now) {
 				count++
 			}
 		}
@@ -57,6 +57,8 @@ func TestRequestLimitsApplyPerPrefixAndSecond(t *testing.T) {
 	assert.Equal(t, 5500, countAllowed("GET", "a/b/1"))
 	assert.Zero(t, countAllowed("DELETE", "a/b/2"))
 	assert.Equal(t, 3500, countAllowed("PUT", "a/c/1"))
+	assert.True(t, server.limiter.allowRequest(partition{"batch", true}, 3000, now))
+	assert.False(t, server.limiter.allowRequest(partition{"batch", true}, 1000, now))
 	now = now.Add(time.Second)
 	assert.Equal(t, 3500, countAllowed("PUT", "a/b/1"))
 	server.options.PartitionDepth = 1
