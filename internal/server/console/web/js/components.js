@@ -60,7 +60,10 @@ export function getTenantHash(name) {
   return `#${new URLSearchParams({ tenant: name })}`;
 }
 
-/** @param {string} name */
-export function createTenantLink(name) {
-  return createElement("a", { href: getTenantHash(name) }, name);
+/**
+ * The link opens the tenant with this id, also after another tenant has taken name.
+ * @type {(name: string, id: string) => HTMLElement}
+ */
+export function createTenantLink(name, id) {
+  return createElement("a", { href: `${getTenantHash(name)}&${new URLSearchParams({ id })}` }, name);
 }

@@ -15,7 +15,7 @@ const maxListedNameCount = 100;
 /** @type {(title: string, caption: string, tenants: TenantStatus[], emptyText: string) => HTMLElement} */
 function createTenantCard(title, caption, tenants, emptyText) {
   return createCard(title, tenants.length > 0 && createElement("span", "muted", caption), createTable(tenants, emptyText, [
-    { title: "Tenant", render: (tenant) => createTenantLink(tenant.name) },
+    { title: "Tenant", render: (tenant) => createTenantLink(tenant.name, tenant.id) },
     { title: "Node", render: (tenant) => tenant.owner },
     { title: "Size", numeric: true, render: (tenant) => formatBytes(tenant.size_bytes) },
     { title: "Lag", numeric: true, render: (tenant) => formatDuration(tenant.lag_seconds) },

@@ -32,8 +32,9 @@ function showPage(title, isSignedIn, createPage) {
 }
 
 function showRoute() {
-  const name = new URLSearchParams(location.hash.slice(1)).get("tenant");
-  showPage(name || "Fleet", true, (signal) => (name ? createTenantPage(name, signal) : createFleetPage(signal)));
+  const route = new URLSearchParams(location.hash.slice(1));
+  const name = route.get("tenant");
+  showPage(name || "Fleet", true, (signal) => (name ? createTenantPage(name, route.get("id"), signal) : createFleetPage(signal)));
 }
 
 function showLogin() {

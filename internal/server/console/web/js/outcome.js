@@ -51,7 +51,7 @@ export function createResult({ tenant, result, finished_at: finishedAt, isUndele
   if ("ok" in result) return createVerificationNotice(result, finishedAt, status);
   const details = { ...describeCommitExactly(result.receipt), Finished: formatTime(finishedAt) };
   const undoTxid = result.undo_txid;
-  if (undoTxid === undefined) return createReceipt("Fork created", { "New tenant": createTenantLink(result.name), Source: tenant, ...details });
+  if (undoTxid === undefined) return createReceipt("Fork created", { "New tenant": createTenantLink(result.name, result.id), Source: tenant, ...details });
   if (!isUndeletion) {
     return createReceipt("Restored in place", { Tenant: tenant, ...details, "To undo": `restore txid ${undoTxid}` },
       createButton("Undo restore…", { id: "undo" }, () => onUndo(undoTxid)));

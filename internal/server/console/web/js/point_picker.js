@@ -38,16 +38,16 @@ export function createPointPicker(tenant, onChange) {
   /** @type {Record<string, string> | undefined} the txid or timestamp that the text means */
   let selectedPoint;
 
-  /** @type {(commit: Receipt, time?: number) => void} */
-  function showCommit(commit, time) {
+  /** @type {(commit: Receipt, timestamp?: string) => void} */
+  function showCommit(commit, timestamp) {
     const previous = createButton("← Previous commit", { class: "small", id: "previous-commit" }, () => selectTxid(commit.txid - 1));
     const next = createButton("Next commit →", { class: "small", id: "next-commit" }, () => selectTxid(commit.txid + 1));
     previous.disabled = commit.txid <= status.restorable[0]?.from_txid;
     next.disabled = commit.txid >= status.commit_txid;
     setChildren(preview,
-      createElement("h3", {}, time === undefined ? "Selected commit" : `Last commit at or before ${formatPreciseTime(time)}`),
+      createElement("h3", {}, timestamp ? `Last commit at or before ${formatPreciseTime(timestamp)}` : "Selected commit"),
       createFields(describeCommit(commit)), createElement("div", "row", previous, next));
-    onChange(commit, time ?? Date.parse(commit.timestamp));
+    onChange(commit, Date.parse(timestamp ?? commit.timestamp));
   }
 
   /** @param {unknown} error */
@@ -65,7 +65,7 @@ export function createPointPicker(tenant, onChange) {
     // A time after the end of a lost range can still select its last txid.
     const lostCommitNotice = createLostNotice(status, commit, selectTxid);
     if (lostCommitNotice) setChildren(preview, lostCommitNotice);
-    else showCommit(commit, time);
+    else showCommit(commit, point.timestamp);
   }
 
   /** @type {(text: string, signal: AbortSignal) => Promise<void>} */

@@ -18,7 +18,10 @@ function createReplacementNotice(shown, successor) {
     createNotice("warning", "This tenant was replaced",
       `The tenant with the ID ${shown.id} was deleted, and its name now belongs to another tenant, with the ID ${successor.id}.`),
     createElement("div", "row",
-      createButton("Open the new tenant", { id: "open-successor" }, () => dispatchEvent(new Event("hashchange"))),
+      createButton("Open the new tenant", { id: "open-successor" }, () => {
+        history.replaceState(null, "", getTenantHash(shown.name));
+        dispatchEvent(new Event("hashchange"));
+      }),
       createElement("a", { href: getTenantHash(`id:${shown.id}`) }, "Open the deleted tenant")));
 }
 
@@ -66,8 +69,11 @@ function createTenantView(tenant, pageSignal, onChanged) {
   };
 }
 
-/** @type {(address: string, pageSignal: AbortSignal) => HTMLElement} */
-export function createTenantPage(address, pageSignal) {
+/**
+ * If address has come to mean another tenant than expectedId, the page is replaced by that of expectedId.
+ * @type {(address: string, expectedId: string | null, pageSignal: AbortSignal) => HTMLElement}
+ */
+export function createTenantPage(address, expectedId, pageSignal) {
   const errorSlot = createElement("div", "stack", createElement("p", "empty", "Loading…"));
   const page = createElement("div", "stack", errorSlot);
   const task = new LatestTask();
@@ -77,6 +83,7 @@ export function createTenantPage(address, pageSignal) {
   /** @param {AbortSignal} signal */
   async function loadTenant(signal) {
     const status = await loadStatus(address, signal);
+    if (!view && expectedId && status.id !== expectedId) return location.replace(getTenantHash(`id:${expectedId}`));
     if (!view) {
       view = createTenantView(status, pageSignal, refreshTenant);
       patchChildren(errorSlot);

@@ -78,7 +78,7 @@ export function createTenantSummary(status) {
 function createReasonCell(generation) {
   const source = generation.reason === "fork" && generation.parent;
   return createElement("span", {}, describeReason(generation),
-    ...(source ? [" from ", createTenantLink(source.tenant), ` at transaction ${source.txid}`] : []));
+    ...(source ? [" from ", createTenantLink(source.tenant, source.tenant_id), ` at transaction ${source.txid}`] : []));
 }
 
 /** @param {Generation[]} generations oldest first */

@@ -22,7 +22,7 @@ export interface TenantStatus extends TenantEntry, TenantReference {
 }
 
 export interface Generation {
-  parent: { tenant: string; txid: number } | null;
+  parent: { tenant: string; tenant_id: string; txid: number } | null;
   reason: string;
   base_txid: number;
   created_at: string;

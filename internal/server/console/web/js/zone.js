@@ -47,8 +47,12 @@ export function formatTime(time) {
   return `${date} ${clock} ${offset}`;
 }
 
-/** @param {string | number} time */
+/**
+ * Keeps every digit of time, so that the text of a commit's time selects that commit.
+ * @param {string} time in RFC 3339
+ */
 export function formatPreciseTime(time) {
   const { date, clock, milliseconds, offset } = splitTime(time);
-  return `${date} ${clock}.${milliseconds} ${offset}`;
+  const laterDigits = /\.\d{3}(\d+)/.exec(time)?.[1] ?? "";
+  return `${date} ${clock}.${milliseconds}${laterDigits} ${offset}`;
 }
