@@ -59,6 +59,7 @@ Reviews and runs: [Review of the log, the stream and the accepted loss](review-l
 
 ## Object store
 
+- [Checking what the store client assumed](store-contract.md)
 - [Two-copy register](two-copy-register.md)
 - [Proof before a register copy is overwritten](register-overwrite-proof.md)
 - [Retries, hedging and confirmation of store requests](store-retries.md)
@@ -93,6 +94,7 @@ Reviews and runs: [Review of compaction, retention, collection and repair](revie
 
 ## Tenants and owners
 
+- [Ending the tokens that a revoked token obtained](token-ancestors.md)
 - [Restart, failover and moves](ownership.md)
 - [Tenant lifecycle](tenant-lifecycle.md)
 - [Retire and collect](retire-and-collect.md)

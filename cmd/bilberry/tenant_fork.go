@@ -43,9 +43,7 @@ of up to 7 days it copies nothing, and stores only what it changes.`,
 		if result.ExpiresAt != nil {
 			output.text += "Expires: " + formatOptionalTime(result.ExpiresAt, "") + "\n"
 		}
-		if result.Token != "" {
-			output.text += "Owner token: " + result.Token + "\n"
-		}
+		// Only --json has result.Token, because a pipeline logs this text.
 		return output, err
 	})
 }

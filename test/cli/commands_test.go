@@ -190,6 +190,7 @@ func TestTokens(t *testing.T) {
 	fork := runJSON[adminapi.ForkResult](s, "tenant", "fork", "shop", "copy", "--token-file", "owner.token")
 	s.withEnvironment("BILBERRY_TOKEN="+fork.Token).run("sql", "copy", "DELETE FROM orders")
 	s.run("sql", "copy", selectOrders, "--token-file", "owner.token")
+	assert.NotContains(t, s.run("tenant", "fork", "shop", "logged", "--token-file", "owner.token"), "eyJ", "the text has a token")
 	s.run("tenant", "fork", "shop", "staging")
 	s.requireFailure(7, "valid only for", "sql", "staging", selectOrders, "--token-file", "owner.token")
 }

@@ -43,6 +43,7 @@ type host struct {
 	restoreBudget *restore.Budget
 	pastPoints    *pastsql.Pool
 	hydrations    *hydrationQueue
+	revocations   *revocationLeases
 	fileFailures  fileFailures
 	handoffs      handoffVersions
 	inherited     inheritedManifests
@@ -60,6 +61,7 @@ func newHost(ctx context.Context, options Options) *host {
 		Options:       options,
 		tasks:         task.NewGroup(ctx),
 		registry:      newRegistry(),
+		revocations:   newRevocationLeases(),
 		pageBudget:    pagestore.NewBudget(memory.DirtyPageBytes),
 		admission:     admission{files: options.FS, disk: options.Resources.Disk, config: options.Config, log: options.Log},
 		storedSpace:   newStoredSpace(options.Resources.Disk),

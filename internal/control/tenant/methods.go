@@ -37,6 +37,7 @@ func HandlePeers(server *peer.Server, getManager func() (*Manager, error)) {
 	handleMethod(server, getManager, checkPinsMethod, (*Manager).checkPins)
 	handleMethod(server, getManager, sourceDamageMethod, (*Manager).handleSourceDamage)
 	handleMethod(server, getManager, tokensMethod, (*Manager).readTokens)
+	handleMethod(server, getManager, revocationsMethod, (*Manager).serveRevocations)
 	handleMethod(server, getManager, copyMethod, (*Manager).copyForMove)
 	handleMethod(server, getManager, prepareMethod, (*Manager).prepareForMove)
 	handleMethod(server, getManager, attachMethod, (*Manager).attachForMove)

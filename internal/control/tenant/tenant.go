@@ -93,11 +93,6 @@ func (t *Tenant) IsOpen() bool { return t.database.isOpen() }
 // Tokens returns the tenant's token revocation state.
 func (t *Tenant) Tokens() manifest.Tokens { return t.getBackup().Manifest().Tokens }
 
-// UpdateTokens durably applies update to the token revocation state.
-func (t *Tenant) UpdateTokens(ctx context.Context, update func(*manifest.Tokens) error) error {
-	return t.confirmChange(ctx, t.getBackup().Update(ctx, func(next *manifest.Manifest) error { return update(&next.Tokens) }))
-}
-
 // runTask runs the task that request starts, unless t has been unloaded.
 func (t *Tenant) runTask(ctx context.Context, request lifecycle.EventKind, available handlers) error {
 	return t.host.withExecutor(t.id, func(current *executor) error {

@@ -49,6 +49,9 @@ func (c *call) authorizeTenant(tenant Tenant) error {
 		if err := c.checkForkRule(tenant); err != nil {
 			return err
 		}
+		if err := c.identity.CheckAncestors(c.getContext(), tenant.ReadRevocations); err != nil {
+			return err
+		}
 	}
 	if mayUseDeleted := c.endpoint.allowsDeleted && c.identity.Admin; tenant.Deleted() && !mayUseDeleted {
 		return newDeletedError(c.tenantName)

@@ -21,6 +21,10 @@ func (t *fakeTenant) ReadCreatorTokens(context.Context, string) (manifest.Tokens
 	return manifest.Tokens{}, nil
 }
 
+func (t *fakeTenant) ReadRevocations(context.Context, chain.TenantID, string) (manifest.Tokens, error) {
+	return manifest.Tokens{}, nil
+}
+
 func (t *fakeTenant) ListForks(context.Context, string, string, int) (adminapi.TenantList, error) {
 	return adminapi.TenantList{}, nil
 }

@@ -25,6 +25,8 @@ type ForkRelations interface {
 	GetCreator() manifest.Creator
 	// ReadCreatorTokens returns the current revocation state of the creator's tenant, whose name is tenantName.
 	ReadCreatorTokens(ctx context.Context, tenantName string) (manifest.Tokens, error)
+	// ReadRevocations is an auth.RevocationReader.
+	ReadRevocations(ctx context.Context, id chain.TenantID, name string) (manifest.Tokens, error)
 	// GetShare returns the tenant against whose limits this one counts.
 	GetShare() manifest.Share
 	// ListForks returns a page of live forks. If tokenID is not empty, it has only those that this token made.
@@ -97,6 +99,10 @@ func (h *Handler) serveFork(c *call, source Tenant) error {
 	if err != nil {
 		return err
 	}
+	ancestors, err := c.identity.BuildAncestors()
+	if err != nil {
+		return err
+	}
 	if request.Lifetime != 0 {
 		body.ExpiresIn = request.Lifetime.String() // The client's text has no bound on its length.
 	}
@@ -113,7 +119,7 @@ func (h *Handler) serveFork(c *call, source Tenant) error {
 			}
 			token, err := h.authenticator.IssueToken(auth.Grant{
 				Tenant: result.ID, TenantName: request.Name, Access: adminapi.AccessOwner, ExpiresAt: c.identity.ExpiresAt,
-				ShareName: request.Creator.Share.Name, ShareID: request.Creator.Share.Tenant,
+				ShareName: request.Creator.Share.Name, ShareID: request.Creator.Share.Tenant, Ancestors: ancestors,
 			})
 			result.Token, details["token_id"] = token.Token, token.ID
 			return err

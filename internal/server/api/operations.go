@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/server/auth"
 )
 
@@ -144,5 +146,14 @@ func (h *Handler) authorizeFromStore(ctx context.Context, identity auth.Identity
 	if stored.DeletedAt != 0 {
 		return newDeletedError(identity.TenantName)
 	}
-	return identity.CheckTenant(stored.Tenant, stored.Tokens)
+	if err := identity.CheckTenant(stored.Tenant, stored.Tokens); err != nil {
+		return err
+	}
+	return identity.CheckAncestors(ctx, func(ctx context.Context, id chain.TenantID, _ string) (manifest.Tokens, error) {
+		ancestor, err := h.backend.ReadManifest(ctx, id)
+		if err != nil {
+			return manifest.Tokens{}, err
+		}
+		return ancestor.Tokens, nil
+	})
 }

@@ -26,12 +26,16 @@ func (h *Handler) serveCreateToken(c *call, tenant Tenant) error {
 	if limit := c.identity.ExpiresAt; limit != nil && (expiresAt == nil || expiresAt.After(*limit)) {
 		expiresAt = limit
 	}
+	ancestors, err := c.identity.BuildAncestors()
+	if err != nil {
+		return err
+	}
 	if err := c.confirmOwnership(tenant); err != nil {
 		return err
 	}
 	token, err := h.authenticator.IssueToken(auth.Grant{
 		Tenant: tenant.ID(), TenantName: c.tenantName, Access: body.Access, Epoch: tenant.Tokens().Epoch, ExpiresAt: expiresAt,
-		ShareName: tenant.GetShare().Name, ShareID: tenant.GetShare().Tenant,
+		ShareName: tenant.GetShare().Name, ShareID: tenant.GetShare().Tenant, Ancestors: ancestors,
 	})
 	if err != nil {
 		return err

@@ -19,7 +19,7 @@ import (
 const (
 	issuer         = "bilberry"
 	cacheSize      = 16384
-	maxTokenLength = 2048
+	maxTokenLength = 7168
 )
 
 type digest = [sha256.Size]byte
@@ -27,11 +27,12 @@ type digest = [sha256.Size]byte
 // claims is the payload of a tenant token. Its subject is the tenant's name.
 type claims struct {
 	jwt.RegisteredClaims
-	Tenant  chain.TenantID  `json:"tenant"`
-	Access  adminapi.Access `json:"access"`
-	Epoch   uint64          `json:"epoch"`
-	Share   string          `json:"share,omitempty"`
-	ShareID chain.TenantID  `json:"share_id,omitzero"`
+	Tenant    chain.TenantID  `json:"tenant"`
+	Access    adminapi.Access `json:"access"`
+	Epoch     uint64          `json:"epoch"`
+	Share     string          `json:"share,omitempty"`
+	ShareID   chain.TenantID  `json:"share_id,omitzero"`
+	Ancestors []Ancestor      `json:"ancestors,omitempty"`
 }
 
 // Authenticator verifies the admin token, the cluster secret and tenant tokens.
@@ -108,6 +109,7 @@ func (a *Authenticator) ParseToken(token string) (Identity, error) {
 func (c claims) getIdentity() Identity {
 	identity := Identity{TokenID: c.ID, Grant: Grant{
 		Tenant: c.Tenant, TenantName: c.Subject, Access: c.Access, Epoch: c.Epoch, ShareName: c.Share, ShareID: c.ShareID,
+		Ancestors: c.Ancestors,
 	}}
 	if c.ExpiresAt != nil {
 		identity.ExpiresAt = new(c.ExpiresAt.UTC())
@@ -119,7 +121,7 @@ func (c claims) getIdentity() Identity {
 func (a *Authenticator) IssueToken(grant Grant) (adminapi.Token, error) {
 	payload := claims{
 		RegisteredClaims: jwt.RegisteredClaims{Issuer: issuer, Subject: grant.TenantName, ID: newTokenID(grant.Tenant)},
-		Tenant:           grant.Tenant, Access: grant.Access, Epoch: grant.Epoch,
+		Tenant:           grant.Tenant, Access: grant.Access, Epoch: grant.Epoch, Ancestors: grant.Ancestors,
 	}
 	if grant.ShareName != grant.TenantName {
 		payload.Share = grant.ShareName

@@ -2,6 +2,8 @@ package auth
 
 import (
 	"crypto/rand"
+	"math"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -97,4 +99,20 @@ func BenchmarkAuthenticate(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestLongestChainOfTokensIsValidAndCannotGrow(t *testing.T) {
+	authenticator := newTestAuthenticator("key")
+	name := strings.Repeat("n", 128)
+	identity := Identity{Admin: true}
+	for range maxAncestorCount + 1 {
+		ancestors, err := identity.BuildAncestors()
+		require.NoError(t, err)
+		identity, err = authenticator.Authenticate(issueToken(t, authenticator, Grant{
+			Tenant: chain.TenantID{1}, TenantName: name, Epoch: math.MaxUint64, ShareName: name[1:], ShareID: chain.TenantID{2}, Ancestors: ancestors,
+		}))
+		require.NoError(t, err)
+	}
+	_, err := identity.BuildAncestors()
+	assert.Equal(t, failure.Forbidden, failure.CodeOf(err))
 }

@@ -28,6 +28,8 @@ type Grant struct {
 	// A token of an earlier release has no ShareID.
 	ShareName string
 	ShareID   chain.TenantID
+	// Ancestors is empty if an administrator has issued the token.
+	Ancestors []Ancestor
 }
 
 // Identity is an authenticated caller: an administrator, or the holder of a tenant token.
@@ -89,7 +91,7 @@ func (i Identity) CheckTenant(tenant chain.TenantID, tokens manifest.Tokens) err
 	if i.Tenant != tenant {
 		return failure.Errorf(failure.Forbidden, "token %s belongs to an earlier tenant named %q", i.TokenID, i.TenantName)
 	}
-	if _, revoked := tokens.Revoked[i.TokenID]; revoked || i.Epoch < tokens.Epoch {
+	if isRevoked(tokens, i.TokenID, i.Epoch) {
 		return failure.Errorf(failure.Unauthorized, "token %s is revoked", i.TokenID)
 	}
 	return nil
