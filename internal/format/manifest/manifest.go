@@ -77,7 +77,7 @@ type Manifest struct {
 	SkippedData SkippedData `json:"remnants,omitzero"`
 	// Unreported lists damage that the next completed verify request must report.
 	Unreported []Finding `json:"unreported,omitempty"`
-	// PendingDamage, if not nil, makes a verification of every object due, and freezes the published position.
+	// PendingDamage, if not nil, makes a verification due, and freezes the published position unless IsHistoryOnly is set.
 	PendingDamage *PendingDamage `json:"pending_damage,omitempty"`
 	// Hold is the frozen published position. It is nil while the tenant is Protected.
 	Hold         *Hold        `json:"hold,omitempty"`
@@ -123,6 +123,8 @@ type Verification struct {
 	VerifiedAt chain.Time `json:"verified_at,omitempty"`
 	// ScrubbedAt is the last time at which every retained object was read.
 	ScrubbedAt chain.Time `json:"scrubbed_at,omitempty"`
+	// ScrubCursor is where the running scrub continues. It needs format 5.
+	ScrubCursor ScrubCursor `json:"scrub_cursor,omitzero"`
 	// HeldScrubbedAt is the start of the last completed scrub of Manifest.Held. It needs format 4.
 	HeldScrubbedAt chain.Time `json:"held_scrubbed_at,omitempty"`
 }
