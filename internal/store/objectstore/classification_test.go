@@ -158,15 +158,11 @@ func TestThrottlingOrAnOutdatedSignatureOnOneKeyIsNeverDamage(t *testing.T) {
 func TestSigningFollowsTheStoresClock(t *testing.T) {
 	runEachOperation(t, func(t *testing.T, _ string, operate func(objectstore.Store) error) {
 		for _, offset := range []time.Duration{20 * time.Minute, -20 * time.Minute, 400 * 24 * time.Hour} {
-			client := openInterceptedStore(t, staticKeys, func(writer http.ResponseWriter, request *http.Request) {
-				storeTime := time.Now().Add(offset).UTC()
-				signingTime, err := time.Parse("20060102T150405Z", request.Header.Get("X-Amz-Date"))
-				if err != nil || storeTime.Sub(signingTime).Abs() > 15*time.Minute {
-					writer.Header().Set("Date", storeTime.Format(http.TimeFormat))
-					writeS3Error(writer, request, http.StatusForbidden, "RequestTimeTooSkewed")
-				}
-			})
+			server := emulatortest.StartInProcess(t, emulator.InProcessOptions{Clock: func() time.Time { return time.Now().Add(offset) }})
+			putObject(t, emulatortest.OpenInProcessClient(t, server, objectstore.Options{}), targetKey, []byte("content"))
+			client := emulatortest.OpenInProcessClient(t, server, objectstore.Options{})
 			assert.NoError(t, operate(client), offset)
+			assert.Positive(t, client.Stats().Retries, offset)
 		}
 	})
 }

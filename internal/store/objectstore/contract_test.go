@@ -20,7 +20,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/tools/emulator"
-	"bilberry.dev/bilberry/internal/tools/emulator/emulatortest"
 )
 
 func TestUploadIsReadBackIfTheStoreEchoesChecksumsWithoutValidation(t *testing.T) {
@@ -136,13 +135,4 @@ func TestBatchDeletionRepeatsTheKeysThatFailed(t *testing.T) {
 	require.NoError(t, client.Delete(t.Context(), keys...))
 	require.Positive(t, client.Stats().Retries)
 	require.Empty(t, listKeys(t, client, "", ""))
-}
-
-func TestRequestIsSignedAgainWithTheTimeOfTheStore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		server := emulatortest.StartInProcess(t, emulator.InProcessOptions{Clock: func() time.Time { return time.Now().Add(time.Hour) }})
-		client := emulatortest.OpenInProcessClient(t, server, objectstore.Options{})
-		putObject(t, client, "key", []byte("content"))
-		require.Positive(t, client.Stats().Retries)
-	})
 }
