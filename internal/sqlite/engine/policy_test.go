@@ -160,3 +160,10 @@ func TestChangesInsideTriggerStartsWithTheCountOfItsOwnSession(t *testing.T) {
 		requireValue(t, session, "SELECT changes() || ',' || total_changes()", "2,7")
 	}
 }
+
+func TestJournalModeHasItsColumnName(t *testing.T) {
+	_, session := openWithTable(t, engine.Limits{})
+	for _, sql := range []string{"PRAGMA journal_mode", "PRAGMA main.journal_mode = WAL"} {
+		require.Equal(t, "journal_mode", executeAll(t, session, sql).Columns[0].Name, sql)
+	}
+}

@@ -142,7 +142,10 @@ func (p *preparedStatement) getColumnName(index int) (name string) {
 			panic(recovered)
 		}
 	}()
-	return p.sqlite.ColumnName(index)
+	if name = p.sqlite.ColumnName(index); p.keyword == keywordPragma && name == reportedJournalMode {
+		return "journal_mode" // SQLite names the answer of mainFile.Pragma by its value.
+	}
+	return name
 }
 
 // countRowsRead returns a lower bound for the latest run, and resets SQLite's counter.

@@ -27,6 +27,24 @@ var schemaDifferences = []struct {
 		"libSQL vector columns are plain blobs: vector(), vector_distance_cos() and the other vector functions are absent")},
 }
 
+// jsonSubqueryPattern matches a subquery after the start of a call that builds JSON.
+var jsonSubqueryPattern = regexp.MustCompile(`(?is)\bjsonb?_\w+\s*\(.*\(\s*(SELECT|WITH|VALUES)\b`)
+
+// listStatementDifferences returns the notes for views and triggers. Any of them may turn a real number into text.
+func listStatementDifferences(objects []schemaObject) (notes []adminapi.ImportNote) {
+	if slices.ContainsFunc(objects, schemaObject.hasStatements) {
+		notes = append(notes, newNote("real_to_text", "a view or trigger that turns a real number into text or JSON gives up to 17 digits, "+
+			"as in 0.30000000000000004, where libSQL and earlier releases of SQLite give 15; format('%%!.15g', x) gives their text"))
+	}
+	for _, object := range objects {
+		if object.hasStatements() && jsonSubqueryPattern.MatchString(object.sql) {
+			notes = append(notes, newNote("subquery_json_is_text", "if %s passes the JSON of a subquery to a JSON function, "+
+				"that quotes it as a string, where libSQL and SQLite before 3.54 nest it; wrap the subquery in json()", object))
+		}
+	}
+	return notes
+}
+
 // listDifferences returns how the database may behave differently as a tenant.
 func listDifferences(c *connection, objects []schemaObject) ([]adminapi.ImportNote, error) {
 	notes := []adminapi.ImportNote{}
@@ -35,6 +53,7 @@ func listDifferences(c *connection, objects []schemaObject) ([]adminapi.ImportNo
 			notes = append(notes, difference.note)
 		}
 	}
+	notes = append(notes, listStatementDifferences(objects)...)
 	for _, object := range objects {
 		if object.kind != "table" {
 			continue

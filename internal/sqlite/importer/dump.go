@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"regexp"
 	"slices"
@@ -21,8 +22,10 @@ import (
 
 var (
 	// ignoredLinePattern matches the sqlite3 shell's comments, and its commands that cannot change the result.
-	ignoredLinePattern = regexp.MustCompile(`^(#|\.(dbconfig defensive|bail|changes|echo|headers?|mode|print|timeout|timer)\b)`)
-	binaryPattern      = regexp.MustCompile(`[\x00-\x08\x0e-\x1f]`)
+	ignoredLinePattern = regexp.MustCompile(`^(#|\.(dbconfig defensive|bail|changes|crlf|databases|dbinfo|echo|eqp|explain|` +
+		`fullschema|headers?|indexes|indices|log|mode|nullvalue|once|output|print|prompt|scanstats|schema|separator|show|stats|` +
+		`tables|timeout|timer|trace|version|width)\b)`)
+	binaryPattern = regexp.MustCompile(`[\x00-\x08\x0e-\x1f]`)
 	// ignoredPragmas concern the loading connection's files. With journal_mode=OFF a ROLLBACK would damage the result.
 	ignoredPragmas = []string{"journal_mode", "locking_mode", "cache_size", "temp_store"}
 )
@@ -53,8 +56,10 @@ type dumpLoader struct {
 	numberedTables map[rowIDColumn]bool
 	// isBatching is set while the loader's own transaction groups INSERT statements.
 	isBatching bool
-	// endsWithRollback is set while only pragmas have followed a ROLLBACK.
+	// endsWithRollback is set while only pragmas have followed a ROLLBACK that may have discarded data.
 	endsWithRollback bool
+	// committedChangeCount is total_changes() at the dump's latest COMMIT, or nil before the first.
+	committedChangeCount *int64
 	// current is the running statement, and last is the latest one that succeeded.
 	current, last sqlscript.Statement
 }
@@ -94,7 +99,7 @@ func (l *dumpLoader) runStatements(dump io.Reader) error {
 			return explainStatementError(statement, err)
 		}
 		l.last = statement
-		l.endsWithRollback = statement.HasKeyword("rollback") || l.endsWithRollback && statement.HasKeyword("pragma")
+		l.recordEnding(statement)
 		if err := l.checkEncoding(statement); err != nil {
 			return err
 		}
@@ -112,6 +117,18 @@ func (l *dumpLoader) runStatements(dump io.Reader) error {
 				"comment, at or after line %d, so it may be truncated; make it again", l.last.Line)
 	}
 	return scanner.Err()
+}
+
+// recordEnding follows statement. APSW ends a dump with a transaction that only makes SQLite reload the schema.
+func (l *dumpLoader) recordEnding(statement sqlscript.Statement) {
+	switch {
+	case statement.HasKeyword("commit", "end"):
+		l.endsWithRollback, l.committedChangeCount = false, new(l.TotalChanges())
+	case statement.HasKeyword("rollback"):
+		l.endsWithRollback = l.endsWithRollback || l.committedChangeCount == nil || *l.committedChangeCount != l.TotalChanges()
+	case !statement.HasKeyword("pragma"):
+		l.endsWithRollback = false
+	}
 }
 
 // checkEncoding refuses text that SQLite would store unchanged, and that no query in UTF-8 would match.
@@ -138,7 +155,24 @@ func (l *dumpLoader) runStatement(statement sqlscript.Statement) error {
 		return err
 	}
 	l.current = statement
-	return l.executeDumpStatement(statement.Text)
+	if err := l.executeDumpStatement(statement.Text); err != nil {
+		return l.explainAbsentTable(err)
+	}
+	return nil
+}
+
+// explainAbsentTable returns err, unless that concerns a virtual table which the dump has only inserted into sqlite_schema.
+func (l *dumpLoader) explainAbsentTable(err error) error {
+	name, isAbsent := strings.CutPrefix(getMessage(err), "no such table: ")
+	if !isAbsent {
+		return err
+	}
+	rows, _ := l.queryRows("SELECT 1 FROM sqlite_schema WHERE type = 'table' AND rootpage = 0 AND name = " + sqlite3.Quote(name))
+	if len(rows) == 0 {
+		return err
+	}
+	return fmt.Errorf("virtual table %q gets rows before it can be used, as in the output of Python's iterdump(), "+
+		"which SQLite cannot load; import the file itself, or %s", name, strings.TrimPrefix(dumpRemedy, "import "))
 }
 
 // setBatching saves a commit for each row of a dump that has no transaction. Any error discards the whole result.

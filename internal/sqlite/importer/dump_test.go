@@ -73,7 +73,11 @@ func TestFullTextIndexFollowsTheNewRowIDsOfADump(t *testing.T) {
 			INSERT INTO notes VALUES (1, 'apple'), (2, 'banana'), (3, 'cherry'); DELETE FROM notes WHERE id = 1;
 			CREATE TRIGGER a AFTER INSERT ON notes BEGIN INSERT INTO search (rowid, body) VALUES (new.rowid, new.body); END;
 			INSERT INTO search (search) VALUES ('rebuild');`))
-		path, report, err := prepareInput(t, adminapi.FormatDump, []byte(runStock(t, source, test.command)))
+		path, options := writeFile(t, []byte(runStock(t, source, test.command))), testOptions
+		if test.expectedChanges != nil {
+			options.Overrides = []adminapi.ImportOverride{adminapi.AllowNewRowIDs}
+		}
+		report, err := importer.PrepareDatabase(t.Context(), path, adminapi.FormatDump, options)
 		require.NoError(t, err, test)
 		_, session := openTenant(t, path)
 		require.Equal(t, "banana", queryText(t, session, "SELECT body FROM search('banana')"), test)

@@ -87,7 +87,7 @@ func TestDifferencesAreReported(t *testing.T) {
 		CREATE VIEW stale AS SELECT * FROM absent;`))
 	require.NoError(t, err)
 	require.Empty(t, report.Changes)
-	require.Equal(t, []string{"foreign_keys_on", "foreign_key_actions", "foreign_key_violations", "unusable_object"},
+	require.Equal(t, []string{"foreign_keys_on", "foreign_key_actions", "real_to_text", "foreign_key_violations", "unusable_object"},
 		listCodes(report.Differences))
 }
 

@@ -21,6 +21,7 @@ const (
 
 	rollbackVersion = 1
 	walVersion      = 2
+	mvccVersion     = 255 // written by Turso
 )
 
 // HeaderSize is the length of a database's header in bytes.
@@ -80,6 +81,9 @@ func validateHeader(header []byte) error {
 		return newUnknownFormatError(header)
 	case !chain.IsValidPageSize(chain.DecodePageSize(header)):
 		return newInvalidError("its page size is %d", chain.DecodePageSize(header))
+	case header[readVersionOffset] == mvccVersion:
+		return newRefusal("the file is in Turso's MVCC mode, which keeps transactions in a log beside it; " +
+			"switch a copy to WAL mode with the program that wrote it, and close that")
 	case header[readVersionOffset] > walVersion:
 		return newInvalidError("its read version is %d; if it is in WAL2 mode, run PRAGMA journal_mode=DELETE on it",
 			header[readVersionOffset])

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -13,11 +14,16 @@ import (
 
 const dumpRemedy = `import the output of "sqlite3 FILE .dump"`
 
-// unsupportedFeatures maps SQLite's error message to a feature and its remedy. The first match applies.
-var unsupportedFeatures = []struct {
+// feature describes what a tenant lacks, with its remedy.
+type feature struct {
 	pattern     *regexp.Regexp
 	description string
-}{
+}
+
+// unsupportedFeatures has patterns for SQLite's error message.
+var unsupportedFeatures = []feature{
+	{regexp.MustCompile(`unknown datatype for (.+)`),
+		"a type that STRICT tables lack (${1}); copy the rows to a table with INTEGER, REAL, TEXT, BLOB or ANY"},
 	{regexp.MustCompile(`(?i)no such module: (fts[34]\w*)`),
 		"the module ${1} (FTS3 and FTS4 full-text search); copy its rows to an FTS5 table and drop it"},
 	{regexp.MustCompile(`no such module: (.+)`),
@@ -36,17 +42,25 @@ var unsupportedFeatures = []struct {
 		"the ${1} of a view or subquery; select a key column instead"},
 }
 
-var randomRowIDPattern = regexp.MustCompile(`(?i)\)[^)]*\bRANDOM\s+ROWID\b[^)]*$`)
+// unsupportedSyntax has patterns for a definition that SQLite cannot parse.
+var unsupportedSyntax = []feature{
+	{regexp.MustCompile(`(?i)\)[^)]*\bRANDOM\s+ROWID\b[^)]*$`),
+		"libSQL's RANDOM ROWID; copy its rows to a table without that option and drop it"},
+	{regexp.MustCompile(`(?i)^CREATE\s+MATERIALIZED\s+VIEW\b`), "a materialized view, as in Turso; replace it by an ordinary view"},
+	{regexp.MustCompile(`(?i)^CREATE\s+(?:UNIQUE\s+)?INDEX\b[^(]*\sUSING\s+(\w+)`),
+		"an index method (USING ${1}), as in Turso; drop the index"},
+}
 
 // findUnsupportedFeature describes the feature whose absence made sql fail with err, or returns "".
 func findUnsupportedFeature(sql string, err error) string {
-	if randomRowIDPattern.MatchString(sql) {
-		return "libSQL's RANDOM ROWID; copy its rows to a table without that option and drop it"
-	}
-	message := getMessage(err)
-	for _, feature := range unsupportedFeatures {
-		if match := feature.pattern.FindStringSubmatchIndex(message); match != nil {
-			return string(feature.pattern.ExpandString(nil, feature.description, message, match))
+	return cmp.Or(findFeature(unsupportedSyntax, sql), findFeature(unsupportedFeatures, getMessage(err)))
+}
+
+// findFeature returns the description of the first of features that matches text, or "".
+func findFeature(features []feature, text string) string {
+	for _, candidate := range features {
+		if match := candidate.pattern.FindStringSubmatchIndex(text); match != nil {
+			return string(candidate.pattern.ExpandString(nil, candidate.description, text, match))
 		}
 	}
 	return ""

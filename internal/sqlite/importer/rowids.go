@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -38,34 +37,25 @@ func checkNewRowIDs(c *connection, numbered map[rowIDColumn]bool, options Option
 	if err != nil {
 		return err
 	}
-	var externalIndexes []string
+	tableNames := strings.Join(slices.Sorted(maps.Keys(renumbered)), ", ")
 	for _, object := range objects {
-		if !strings.HasPrefix(strings.ToUpper(object.sql), "CREATE VIRTUAL") {
-			continue
-		}
-		if isContentless(object.sql) {
+		isVirtual := strings.HasPrefix(strings.ToUpper(object.sql), "CREATE VIRTUAL")
+		switch {
+		case object.hasStatements() && namesRowID(object.sql):
+			err = options.refuseUnlessAllowed(adminapi.AllowNewRowIDs,
+				"%s names a rowid, and the dump gives new rowids to the rows of %.200q; %s", object, tableNames, rowIDRemedy)
+			fallthrough
+		case isVirtual && isContentless(object.sql):
 			report.Differences = append(report.Differences, newNote("new_rowids",
-				"the dump gives new rowids to the rows of %.200q; if contentless %s refers to those, %s",
-				strings.Join(slices.Sorted(maps.Keys(renumbered)), ", "), object, rowIDRemedy))
-			continue
-		}
-		isAffected, err := renumbered.isRowIDReadByScan(c, object.name)
-		if err == nil && isAffected {
-			externalIndexes = append(externalIndexes, strings.ToLower(object.name))
-			err = rebuildIfStale(c, object.name, report)
+				"the dump gives new rowids to the rows of %.200q; if %s refers to those, %s", tableNames, object, rowIDRemedy))
+		case isVirtual:
+			var isAffected bool
+			if isAffected, err = renumbered.isRowIDReadByScan(c, object.name); err == nil && isAffected {
+				err = rebuildIfStale(c, object.name, report)
+			}
 		}
 		if err != nil {
 			return err
-		}
-	}
-	views, err := renumbered.listRowIDViews(c, objects, report)
-	if err != nil {
-		return err
-	}
-	for _, object := range objects {
-		if table := renumbered.findStoredRowIDs(object, views, externalIndexes); table != "" {
-			return options.refuseUnlessAllowed(adminapi.AllowNewRowIDs,
-				"%s stores the rowids of table %q, but the dump gives its rows new ones; %s", object, table, rowIDRemedy)
 		}
 	}
 	return nil
@@ -93,83 +83,17 @@ func listRenumberedTables(c *connection, numbered map[rowIDColumn]bool) (renumbe
 }
 
 // isRowIDReadByScan asks SQLite whether a virtual table takes its rows from the new rowids, directly or through views.
-func (r renumberedTables) isRowIDReadByScan(c *connection, virtualTable string) (bool, error) {
-	table, err := r.findReadRowIDs(c, func() {
-		// A scan that fails after it has read a rowid fails again in rebuildIfStale.
-		_ = c.executeStatement("SELECT * FROM main." + sqlite3.QuoteIdentifier(virtualTable) + " LIMIT 1")
-	})
-	return table != "", err
-}
-
-// findReadRowIDs returns a table whose new rowids are read by a statement that c compiles during compile, or "".
-func (r renumberedTables) findReadRowIDs(c *connection, compile func()) (found string, err error) {
+func (r renumberedTables) isRowIDReadByScan(c *connection, virtualTable string) (isRead bool, err error) {
 	err = c.SetAuthorizer(func(action sqlite3.AuthorizerActionCode, table, column, _, _ string) sqlite3.AuthorizerReturnCode {
-		if table = strings.ToLower(table); action == sqlite3.AUTH_READ && column == "ROWID" && len(r[table]) > 0 {
-			found = table
-		}
+		isRead = isRead || action == sqlite3.AUTH_READ && column == "ROWID" && len(r[strings.ToLower(table)]) > 0
 		return sqlite3.AUTH_OK
 	})
 	if err != nil {
-		return "", err
+		return false, err
 	}
-	compile()
-	return found, c.SetAuthorizer(nil)
-}
-
-// findStoredRowIDs returns a table whose new rowids a trigger stores, or uses to write another table than externalIndexes.
-func (r renumberedTables) findStoredRowIDs(trigger schemaObject, views rowIDViews, externalIndexes []string) string {
-	if trigger.kind != "trigger" {
-		return ""
-	}
-	triggerTable := strings.ToLower(trigger.table)
-	lastInserted := triggerTable
-	for _, statement := range splitTriggerBody(trigger.sql) {
-		target := statement.findWrittenTable()
-		if target != "" && !slices.Contains(externalIndexes, target) {
-			source := cmp.Or(r.findUsedRowIDs(statement, views, triggerTable, lastInserted), views.findUsedRowIDs(statement, triggerTable))
-			if source != "" {
-				return source
-			}
-		}
-		if statement.get(0).Is("insert", "replace") {
-			lastInserted = target
-		}
-	}
-	return ""
-}
-
-// findUsedRowIDs is findStoredRowIDs for one write, in which last_insert_rowid() gives a rowid of lastInserted.
-func (r renumberedTables) findUsedRowIDs(statement tokenList, views rowIDViews, triggerTable, lastInserted string) string {
-	comparisonEnd := -1
-	for index, token := range statement {
-		if _, isRenumbered := r[lastInserted]; isRenumbered && token.Is("last_insert_rowid") && statement.isUsedAsData(index, lastInserted) {
-			return lastInserted
-		}
-		if index <= comparisonEnd || !slices.Contains(rowIDNames, token.Name()) {
-			continue
-		}
-		sources := statement.listRowIDSources(index, triggerTable)
-		sourceIndex := slices.IndexFunc(sources, func(table string) bool { return slices.Contains(r[table], token.Name()) })
-		// In a join, oid is more likely an ordinary column of an earlier table.
-		if sourceIndex < 0 || sourceIndex > 0 && token.Name() == "oid" {
-			continue
-		}
-		source := sources[sourceIndex]
-		// A column holds a former rowid, unless a view has just read the new one into the trigger's row.
-		if operand := statement.findStoredOperand(index); operand != nil &&
-			(views[triggerTable].table == "" || !operand.hasName([]string{"new", "old"})) {
-			return source
-		}
-		if source == triggerTable && statement.isTriggerRowCondition(index, source, r[source]) {
-			comparisonEnd = index + 4
-		} else if source == triggerTable && source == statement.findWrittenTable() {
-			comparisonEnd = statement.findComparisonEnd(index, r[source]) // New rowids give it the same result.
-		}
-		if index > comparisonEnd && statement.isUsedAsData(index, source) && !statement.onlyLooksUpRow(index, source, r[source]) {
-			return source
-		}
-	}
-	return ""
+	// A scan that fails after it has read a rowid fails again in rebuildIfStale.
+	_ = c.executeStatement("SELECT * FROM main." + sqlite3.QuoteIdentifier(virtualTable) + " LIMIT 1")
+	return isRead, c.SetAuthorizer(nil)
 }
 
 // rebuildIfStale compares an FTS5 index with its external content, which PRAGMA integrity_check does not.

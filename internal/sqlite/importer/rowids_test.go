@@ -46,48 +46,25 @@ func TestContentlessIndexOverNewRowIDsIsReported(t *testing.T) {
 	require.Contains(t, listCodes(report.Differences), "new_rowids")
 }
 
-func TestDumpIsRefusedExactlyIfATriggerStoresItsNewRowIDs(t *testing.T) {
-	for body, isRefused := range map[string]bool{
-		"INSERT INTO history VALUES (old.rowid)":                                               true,
-		`REPLACE INTO "history" VALUES (new /* key */ . [_rowid_])`:                            true,
-		"UPDATE OR IGNORE history SET account = new.rowid":                                     true,
-		"DELETE FROM history WHERE account = old.rowid":                                        true,
-		"INSERT INTO history SELECT rowid FROM accounts WHERE owner = new.owner":               true,
-		"INSERT INTO history SELECT accounts.rowid FROM accounts":                              true,
-		"INSERT INTO history VALUES (application_function(old.rowid))":                         true,
-		"INSERT INTO history SELECT 0 + rowid FROM accounts WHERE rowid = new.rowid":           true,
-		"INSERT INTO history SELECT owner FROM accounts WHERE oid = new.rowid":                 true,
-		"DELETE FROM history WHERE rowid = old.rowid":                                          true,
-		"UPDATE history SET account = (SELECT owner FROM accounts WHERE rowid = new.rowid)":    false,
-		"INSERT INTO history VALUES (last_insert_rowid())":                                     true,
-		"INSERT INTO history SELECT a.rowid FROM accounts a":                                   true,
-		"INSERT INTO history SELECT a.rowid FROM history h JOIN accounts AS a":                 true,
-		"INSERT INTO history SELECT coalesce((SELECT NULL FROM history), rowid) FROM accounts": true,
-		"INSERT INTO history VALUES ((SELECT max(rowid) FROM accounts))":                       true,
-		"UPDATE accounts SET oid = new.rowid WHERE rowid = new.rowid":                          true,
-		"UPDATE accounts SET count = rowid":                                                    true,
-		"INSERT INTO history SELECT count + rowid FROM accounts":                               true,
-		"UPDATE accounts SET owner = iif(rowid = new.rowid, rowid, 0)":                         true,
-		"UPDATE accounts SET owner = (rowid = new.rowid)":                                      false,
-		"UPDATE accounts SET owner = CASE WHEN rowid <> old.rowid THEN 0 END":                  false,
-		"UPDATE accounts SET oid = rowid":                                                      true,
-		"INSERT INTO history SELECT count(rowid) FROM accounts":                                false,
-		"INSERT INTO history SELECT owner FROM accounts ORDER BY rowid":                        false,
-		"INSERT INTO history SELECT a.owner FROM accounts a ORDER BY a.rowid":                  false,
-		"INSERT INTO events VALUES (NULL); INSERT INTO history VALUES (last_insert_rowid())":   false,
-		"INSERT INTO history VALUES (new.oid)":                                                 false,
-		"INSERT INTO history VALUES ('new.rowid') /* new.rowid */":                             false,
-		"UPDATE accounts SET oid = 1 WHERE rowid = new.rowid; INSERT INTO history VALUES (1)":  false,
-		"DELETE FROM history WHERE rowid IN (SELECT rowid FROM history LIMIT 1)":               false,
+func TestRenumberingDumpIsRefusedIfAViewOrTriggerNamesARowID(t *testing.T) {
+	const trigger = "TRIGGER audit AFTER INSERT ON history "
+	for definition, isRefused := range map[string]bool{
+		trigger + "WHEN EXISTS (SELECT 1 FROM accounts WHERE rowid = new.account) BEGIN SELECT 1; END": true,
+		trigger + "BEGIN SELECT RAISE(IGNORE) FROM accounts WHERE OID = new.account; END":              true,
+		trigger + "BEGIN UPDATE history SET account = new /* key */ . [_rowid_]; END":                  true,
+		trigger + "BEGIN UPDATE history SET account = last_insert_rowid(); END":                        true,
+		`VIEW owners AS SELECT owner FROM history JOIN accounts a ON a."rowid" = account`:              true,
+		trigger + "BEGIN UPDATE history SET account = 'new.rowid' /* rowid */; END":                    false,
+		"VIEW owners AS SELECT owner AS rowid_owner FROM accounts":                                     false,
 	} {
-		_, _, err := prepareInput(t, adminapi.FormatDump, []byte(`CREATE TABLE accounts (oid, owner); CREATE TABLE history (account);
-			INSERT INTO accounts(oid, owner) VALUES (7, 'ann'); INSERT INTO history VALUES (NULL);
-			CREATE TABLE events (id INTEGER PRIMARY KEY); INSERT INTO events VALUES (3);
-			CREATE TRIGGER audit AFTER UPDATE ON accounts BEGIN `+body+`; END;`))
+		schema := "CREATE TABLE accounts (owner); CREATE TABLE history (account); CREATE " + definition + ";"
+		_, _, err := prepareInput(t, adminapi.FormatDump, []byte(schema))
+		require.NoError(t, err, "no row is renumbered: %s", definition)
+		_, _, err = prepareInput(t, adminapi.FormatDump, []byte(schema+"INSERT INTO accounts VALUES ('ann');"))
 		if isRefused {
-			require.ErrorContains(t, err, "--allow new_rowids", body)
+			require.ErrorContains(t, err, "--allow new_rowids", definition)
 		} else {
-			require.NoError(t, err, body)
+			require.NoError(t, err, definition)
 		}
 	}
 }

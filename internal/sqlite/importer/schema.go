@@ -16,9 +16,11 @@ import (
 const maxListedProblems = 20
 
 // schemaObject is a row of sqlite_schema.
-type schemaObject struct{ kind, name, sql, table string }
+type schemaObject struct{ kind, name, sql string }
 
 func (o schemaObject) String() string { return fmt.Sprintf("%s %q", o.kind, o.name) }
+
+func (o schemaObject) hasStatements() bool { return o.kind == "view" || o.kind == "trigger" }
 
 // explainSchemaError tells a definition in another dialect from damage.
 func explainSchemaError(c *connection, err error) error {
@@ -29,8 +31,8 @@ func explainSchemaError(c *connection, err error) error {
 	}
 	var problems []string
 	for _, object := range objects {
-		if randomRowIDPattern.MatchString(object.sql) {
-			problems = append(problems, fmt.Sprintf("%s uses %s", object, findUnsupportedFeature(object.sql, err)))
+		if feature := findFeature(unsupportedSyntax, object.sql); feature != "" {
+			problems = append(problems, fmt.Sprintf("%s uses %s", object, feature))
 		}
 	}
 	if feature := findUnsupportedFeature("", err); feature != "" {
@@ -44,9 +46,9 @@ func explainSchemaError(c *connection, err error) error {
 
 func listObjects(c *connection) (objects []schemaObject, err error) {
 	rows, err := c.queryRows(
-		"SELECT type, name, sql, tbl_name FROM sqlite_schema WHERE name NOT LIKE 'sqlite\\_%' ESCAPE '\\'")
+		"SELECT type, name, sql FROM sqlite_schema WHERE name NOT LIKE 'sqlite\\_%' ESCAPE '\\'")
 	for _, row := range rows {
-		objects = append(objects, schemaObject{kind: row[0], name: row[1], sql: row[2], table: row[3]})
+		objects = append(objects, schemaObject{kind: row[0], name: row[1], sql: row[2]})
 	}
 	return objects, err
 }

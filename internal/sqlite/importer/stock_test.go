@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/sqlite/importer"
 	"bilberry.dev/bilberry/internal/testsupport/testenv"
 )
 
@@ -68,7 +69,9 @@ func TestGeneratedInputsWorkAsInStockSQLite(t *testing.T) {
 				source = writeFile(t, makeStockFile(t, "PRAGMA synchronous=OFF;\n.dbconfig dqs_ddl on\n.dbconfig defensive off\n"+
 					strings.TrimPrefix(string(input), "\ufeff")))
 			}
-			path, report, err := prepareInput(t, format, input)
+			path, options := writeFile(t, input), testOptions
+			options.Overrides = []adminapi.ImportOverride{adminapi.AllowNewRowIDs} // for the triggers of an FTS5 index
+			report, err := importer.PrepareDatabase(t.Context(), path, format, options)
 			require.NoError(t, err)
 			fixture, session := openTenant(t, path)
 			if format == adminapi.FormatDatabase {
