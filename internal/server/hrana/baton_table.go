@@ -8,14 +8,12 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
-// The numbers of batons that a node remembers. A forgotten one is BatonUnknown.
-const (
-	maxUnusedBatons = 1 << 16
-	maxUsedBatons   = 1 << 13
-)
+// maxUsedBatons is the number of used batons that a node remembers. A forgotten baton is BatonUnknown.
+const maxUsedBatons = 1 << 13
 
 // BatonStatus is whether a request with a baton has run before.
 type BatonStatus string
@@ -37,6 +35,8 @@ type batonOrigin struct {
 	ownership *engine.Ownership
 	txid      chain.Txid
 	isLatest  bool
+	// owner is charged for the baton in the unusedTable.
+	owner resource.Owner
 }
 
 func (o batonOrigin) getStatus() BatonStatus {
@@ -55,7 +55,7 @@ type batonTable struct {
 	processID [processIDBytes]byte
 
 	mutex  sync.Mutex
-	unused *simplelru.LRU[BatonID, batonOrigin]
+	unused *unusedTable
 	used   *simplelru.LRU[BatonID, struct{}]
 	// running has the batons of the requests in progress that may commit. Unlike used, it evicts none.
 	running map[BatonID]struct{}
@@ -64,12 +64,12 @@ type batonTable struct {
 
 func newBatonTable(timeout time.Duration, unused UnusedBatons) *batonTable {
 	t := &batonTable{timeout: timeout, streams: map[BatonID]*stream{}, running: map[BatonID]struct{}{}}
-	_, _ = rand.Read(t.processID[:])                                           // It never fails.
-	t.unused, _ = simplelru.NewLRU[BatonID, batonOrigin](maxUnusedBatons, nil) // It fails only for a size below 1.
-	t.used, _ = simplelru.NewLRU[BatonID, struct{}](maxUsedBatons, nil)
+	_, _ = rand.Read(t.processID[:]) // It never fails.
+	t.unused = newUnusedTable()
+	t.used, _ = simplelru.NewLRU[BatonID, struct{}](maxUsedBatons, nil) // It fails only for a size below 1.
 	for _, status := range []BatonStatus{BatonUnused, BatonUnusedLatest} {
 		for _, id := range unused[status] {
-			t.unused.Add(id, batonOrigin{isLatest: status == BatonUnusedLatest})
+			t.unused.addBaton(id, batonOrigin{isLatest: status == BatonUnusedLatest})
 		}
 	}
 	return t
@@ -85,7 +85,7 @@ func (t *batonTable) issueID(origin batonOrigin, suspended *stream) (id BatonID)
 	switch {
 	case isClosed:
 	case suspended == nil:
-		t.unused.Add(id, origin)
+		t.unused.addBaton(id, origin)
 	default:
 		t.streams[id], suspended.origin = suspended, origin
 		suspended.expiry = time.AfterFunc(t.timeout, func() { t.expireStream(id) })
@@ -103,7 +103,7 @@ func (t *batonTable) expireStream(id BatonID) {
 	expired := t.streams[id]
 	if expired != nil {
 		delete(t.streams, id)
-		t.unused.Add(id, expired.origin)
+		t.unused.addBaton(id, expired.origin)
 	}
 	t.mutex.Unlock()
 	if expired != nil {
@@ -131,7 +131,7 @@ func (t *batonTable) markUnused(id BatonID, origin batonOrigin) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.used.Remove(id); t.streams != nil {
-		t.unused.Add(id, origin)
+		t.unused.addBaton(id, origin)
 	}
 }
 
@@ -142,14 +142,14 @@ func (t *batonTable) redeemID(id BatonID) BatonStatus { return t.redeemIDDuring(
 func (t *batonTable) redeemIDDuring(id BatonID, current *engine.Ownership) BatonStatus {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	switch origin, isUnused := t.unused.Peek(id); {
+	switch entry, isUnused := t.unused.Peek(id); {
 	case isUnused:
 		t.unused.Remove(id)
 		t.used.Add(id, struct{}{})
-		if current != nil && origin.ownership == current {
+		if current != nil && entry.origin.ownership == current {
 			return BatonUnused
 		}
-		return origin.getStatus()
+		return entry.origin.getStatus()
 	case t.used.Contains(id):
 		return BatonUsed
 	}
@@ -200,9 +200,9 @@ func (t *batonTable) close() UnusedBatons {
 		unused[status] = append(unused[status], id)
 	}
 	t.mutex.Lock()
-	streams, origins := t.streams, t.unused.Values()
+	streams, entries := t.streams, t.unused.Values()
 	for index, id := range t.unused.Keys() {
-		addBaton(id, origins[index])
+		addBaton(id, entries[index].origin)
 	}
 	t.streams = nil
 	t.unused.Purge()

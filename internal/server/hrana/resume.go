@@ -33,7 +33,7 @@ func (s *Server) suspendStream(current *stream, body *requestBody, target Target
 			next.id = s.batons.issueID(current.getOrigin(), nil)
 		}
 	} else {
-		current.recordMemory(s.options.Memory, target.Owner)
+		current.recordMemory(s.options.Memory)
 		next.id = s.batons.issueID(current.getOrigin(), current)
 	}
 	if next.kind == streamInTransaction && body.message == nil && len(s.options.BatonKeys) > 0 {
@@ -98,7 +98,8 @@ func (s *Server) openStream(ctx context.Context, body *requestBody, target Targe
 		return nil, nil, newStaleBatonError(true, "the baton was already used")
 	default:
 		// Drivers discard a stream whose request fails as a whole, and Knex never opens another.
-		return resumed, newStaleBatonError(true, "the baton's issuer has crashed or is unreachable, or another owner may have accepted the baton"), nil
+		return resumed, newStaleBatonError(true,
+			"the baton's issuer has crashed, is unreachable or has too many unclosed streams, or another owner may have accepted the baton"), nil
 	}
 }
 
@@ -138,7 +139,7 @@ func (s *Server) explainLostStream(presented baton, body *requestBody, target Ta
 	inTransaction, status := presented.kind == streamInTransaction, s.batons.redeemID(presented.id)
 	switch {
 	case status == BatonUnused || status == BatonUnusedLatest:
-		s.batons.markUnused(presented.id, batonOrigin{isLatest: status == BatonUnusedLatest})
+		s.batons.markUnused(presented.id, batonOrigin{isLatest: status == BatonUnusedLatest, owner: target.Owner})
 		return newStaleBatonError(false,
 			fmt.Sprintf("the stream expired after %s without a request, or its node restarted", s.batons.timeout))
 	case s.batons.isIssuer(presented.id) && !s.batons.hasStream(presented.id):

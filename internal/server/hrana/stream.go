@@ -22,6 +22,7 @@ type stream struct {
 	ownership *engine.Ownership
 	origin    batonOrigin // of the baton that continues the stream
 	scope     streamScope
+	owner     resource.Owner
 	isClosed  bool
 	memory    *resource.Reservation // nil until the stream outlives a request
 	expiry    *time.Timer           // runs while the stream waits for its next request
@@ -42,7 +43,7 @@ func newStream(ctx context.Context, target Target) (*stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened := &stream{session: session, ownership: target.Ownership, scope: target.getScope()}
+	opened := &stream{session: session, ownership: target.Ownership, scope: target.getScope(), owner: target.Owner}
 	if opened.ownership == nil {
 		opened.ownership = new(engine.Ownership)
 	}
@@ -51,7 +52,7 @@ func newStream(ctx context.Context, target Target) (*stream, error) {
 }
 
 func (s *stream) getOrigin() batonOrigin {
-	return batonOrigin{ownership: s.ownership, txid: s.session.GetConfirmedTxid()}
+	return batonOrigin{ownership: s.ownership, txid: s.session.GetConfirmedTxid(), owner: s.owner}
 }
 
 func (s *stream) close() {
@@ -62,9 +63,9 @@ func (s *stream) close() {
 
 // recordMemory charges what the stream keeps after its request. It cannot refuse, because the request
 // may have committed. The request's own charge has covered the growth.
-func (s *stream) recordMemory(pool *resource.Pool, owner resource.Owner) {
+func (s *stream) recordMemory(pool *resource.Pool) {
 	if s.memory == nil {
-		s.memory = pool.NewReservation(owner)
+		s.memory = pool.NewReservation(s.owner)
 	}
 	s.memory.ForceResize(streamBytes + s.measureMemory())
 }
