@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"math"
 	"strconv"
@@ -93,6 +94,7 @@ func convertSQLValueToJSON(value any) any {
 		if math.IsInf(value, 0) {
 			return fmt.Sprint(value)
 		}
+		return json.Number(formatSQLValue(value)) // Package json would print 3.0 as 3.
 	}
 	return value
 }

@@ -13,7 +13,6 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/catalog"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -202,14 +201,14 @@ func TestTargetCommitsAMoveWhoseSourceHasLostTheStore(t *testing.T) {
 	}
 }
 
-func TestOutageDuringTheWriteOfAHandoff(t *testing.T) {
+func TestOutageDuringTheWriteOfAHandoffRefusesWritesAndLosesNothing(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createCompactedTenant()
 		f.moveWithFault(f.Machines[1], catalog.ManifestKey(f.id)+".0", f.startOutage)
 		require.NoError(f.t, f.executeThroughEveryNode("SELECT * FROM items"))
 		_, err := f.admin.ExecuteSQL(f.ctx, name, "INSERT INTO items VALUES (1)")
 		f.requireCode(failure.Unavailable, err)
-		knownbug.ExpectFailure(f.t, "e104", "is being moved or deleted", err)
+		require.ErrorContains(f.t, err, "is being moved or deleted")
 		f.endOutage()
 		time.Sleep(time.Minute)
 		require.Equal(f.t, f.Machines[1].ID, f.waitForStatus().Owner)
@@ -217,7 +216,7 @@ func TestOutageDuringTheWriteOfAHandoff(t *testing.T) {
 	})
 }
 
-func TestOutageDuringTheWriteOfADeletion(t *testing.T) {
+func TestOutageDuringTheWriteOfADeletionRefusesRequestsAndLosesNothing(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createCompactedTenant()
 		hasRun := f.runAfterPut(catalog.ManifestKey(f.id)+".0", func(*cluster.Machine) { f.startOutage() })
@@ -227,7 +226,7 @@ func TestOutageDuringTheWriteOfADeletion(t *testing.T) {
 		for _, sql := range []string{"SELECT * FROM items", "INSERT INTO items VALUES (1)"} {
 			_, err := f.admin.ExecuteSQL(f.ctx, name, sql)
 			f.requireCode(failure.Unavailable, err)
-			knownbug.ExpectFailure(f.t, "e104", "is being moved or deleted", err)
+			require.ErrorContains(f.t, err, "is being moved or deleted")
 		}
 		f.endOutage()
 		time.Sleep(time.Minute)

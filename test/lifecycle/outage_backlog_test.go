@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
+	"bilberry.dev/bilberry/internal/base/failure"
 )
 
-func TestSecondWithinAStoreOutageRestoresOnceItIs10SecondsOld(t *testing.T) {
+func TestSecondWithinAStoreOutageRestoresOnceItsBacklogIsUploaded(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(1)
 		f.startOutage()
@@ -19,7 +19,7 @@ func TestSecondWithinAStoreOutageRestoresOnceItIs10SecondsOld(t *testing.T) {
 		point := chain.AtTime(chain.TimeOf(time.Now().Add(time.Second).Truncate(time.Second)))
 		time.Sleep(outageDuration)
 		_, err = f.restorePoint(point) // It reads a copy of the store, as the outage leaves it.
-		knownbug.ExpectFailure(f.t, "n2581", "not backed up", err)
+		f.requireCode(failure.NotBackedUp, err)
 
 		f.endOutage()
 		f.requireSuccess(f.admin.SyncTenant(f.ctx, name))

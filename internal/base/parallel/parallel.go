@@ -5,8 +5,6 @@ import (
 	"context"
 	"iter"
 	"sync"
-
-	"bilberry.dev/bilberry/internal/base/progress"
 )
 
 // Throttle admits one unit of background work on byteCount uncompressed bytes.
@@ -25,11 +23,7 @@ func RunThrottled(ctx context.Context, throttle Throttle, byteCount int, work fu
 		}
 		defer release()
 	}
-	if err := work(); err != nil {
-		return err
-	}
-	progress.RecordWork(ctx)
-	return nil
+	return work()
 }
 
 // Window bounds the inputs of Map that were started and not yet yielded.
@@ -87,9 +81,7 @@ func Map[In, Out any](ctx context.Context, inputs iter.Seq2[In, error], window W
 			queue, queueWeight = append(queue, next), queueWeight+next.weight
 			running.Go(func() {
 				defer close(next.done)
-				if next.output, next.err = transform(ctx, input); next.err == nil {
-					progress.RecordWork(ctx)
-				}
+				next.output, next.err = transform(ctx, input)
 			})
 		}
 		drainTo(0)

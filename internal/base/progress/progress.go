@@ -14,10 +14,9 @@ func WithFunc(ctx context.Context, callback Func) context.Context {
 	return context.WithValue(ctx, contextKey{}, callback)
 }
 
-// Report calls the context's Func, if it has one, and counts as a step and as work.
+// Report calls the context's Func, if it has one, and counts as a step.
 func Report(ctx context.Context, phase string, completedBytes, totalBytes int64) {
 	RecordStep(ctx)
-	RecordWork(ctx)
 	if callback, ok := ctx.Value(contextKey{}).(Func); ok {
 		callback(phase, completedBytes, totalBytes)
 	}

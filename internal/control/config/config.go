@@ -31,6 +31,8 @@ type Config struct {
 	TLSKeyFile     string   `key:"tls_key_file"`
 	TLSCAFile      string   `key:"tls_ca_file"`
 	AllowPlaintext bool     `key:"allow_plaintext"`
+	// CORSAllowedOrigins may call the SQL routes from a browser.
+	CORSAllowedOrigins []string `key:"cors_allowed_origins"`
 
 	Retention          time.Duration `key:"retention"`
 	GCGrace            time.Duration `key:"gc_grace" zero:"allowed"`
@@ -57,6 +59,7 @@ type Config struct {
 	StandbySizeBytes  int64 `key:"standby_size_bytes" zero:"allowed"`
 	StandbyCommitRate int   `key:"standby_commit_rate" zero:"allowed"`
 
+	ShutdownTimeout    time.Duration `key:"shutdown_timeout"`
 	QueryTimeout       time.Duration `key:"query_timeout"`
 	TransactionTimeout time.Duration `key:"transaction_timeout"`
 	SQLMemoryLimit     int64         `key:"sql_memory_limit"`
@@ -97,6 +100,7 @@ func Default() Config {
 		CompactionInterval: 5 * time.Minute,
 		IdleTimeout:        time.Minute,
 		BackgroundWorkers:  max(2, runtime.GOMAXPROCS(0)/4),
+		ShutdownTimeout:    5 * time.Minute,
 		QueryTimeout:       30 * time.Second,
 		TransactionTimeout: 10 * time.Second,
 		SQLMemoryLimit:     256 << 20,

@@ -18,9 +18,7 @@ const (
 	// progressHeader asks for progress in a request, and carries it in responses with status 102.
 	progressHeader = "Bilberry-Progress"
 	// stepHeader, in such a response, states that the handler has called progress.RecordStep since the last one.
-	stepHeader = "Bilberry-Step"
-	// workHeader is the same for progress.RecordWork.
-	workHeader       = "Bilberry-Work"
+	stepHeader       = "Bilberry-Step"
 	progressInterval = 200 * time.Millisecond
 )
 
@@ -39,9 +37,6 @@ func subscribeToProgress(request *http.Request) *http.Request {
 			if header.Get(stepHeader) != "" {
 				progress.RecordStep(ctx)
 			}
-			if header.Get(workHeader) != "" {
-				progress.RecordWork(ctx)
-			}
 			var report progressReport
 			if json.Unmarshal([]byte(header.Get(progressHeader)), &report) == nil {
 				progress.Report(ctx, report.Phase, report.CompletedBytes, report.TotalBytes)
@@ -58,14 +53,14 @@ func runWithProgress(writer http.ResponseWriter, request *http.Request, work fun
 		return
 	}
 	var unsent atomic.Pointer[progressReport]
-	var hasAdvanced, hasWorked atomic.Bool
+	var hasAdvanced atomic.Bool
 	var sender sync.WaitGroup
 	defer sender.Wait()
 	sending, stopSending := context.WithCancel(request.Context())
 	defer stopSending()
 	sender.Go(func() {
 		for contextutil.Sleep(sending, progressInterval) {
-			report, isStep, isWork := unsent.Swap(nil), hasAdvanced.Swap(false), hasWorked.Swap(false)
+			report, isStep := unsent.Swap(nil), hasAdvanced.Swap(false)
 			if report != nil {
 				encoded, _ := json.Marshal(report) // Strings and integers always encode.
 				writer.Header().Set(progressHeader, string(encoded))
@@ -73,19 +68,15 @@ func runWithProgress(writer http.ResponseWriter, request *http.Request, work fun
 			if isStep {
 				writer.Header().Set(stepHeader, "1")
 			}
-			if isWork {
-				writer.Header().Set(workHeader, "1")
-			}
-			if report != nil || isStep || isWork {
+			if report != nil || isStep {
 				writer.WriteHeader(http.StatusProcessing)
-				for _, name := range []string{progressHeader, stepHeader, workHeader} {
+				for _, name := range []string{progressHeader, stepHeader} {
 					writer.Header().Del(name)
 				}
 			}
 		}
 	})
 	ctx := progress.WithStepFunc(request.Context(), func() { hasAdvanced.Store(true) })
-	ctx = progress.WithWorkFunc(ctx, func() { hasWorked.Store(true) })
 	work(progress.WithFunc(ctx, func(phase string, completedBytes, totalBytes int64) {
 		unsent.Store(&progressReport{phase, completedBytes, totalBytes})
 	}))

@@ -59,7 +59,6 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	byteCount, err := r.call.request.Body.Read(buffer)
 	_ = controller.SetReadDeadline(time.Time{})
 	r.byteCount += int64(byteCount)
-	r.call.recordTransfer(byteCount)
 	switch {
 	case r.byteCount > r.limit:
 		err = bodyError{newTooLargeError(r.limit)}
@@ -102,9 +101,6 @@ func (h *Handler) bufferBody(c *call) error {
 func (h *Handler) readBody(c *call) (err error) {
 	if c.endpoint.body == hranaBody {
 		return h.bufferSQLBody(c)
-	}
-	if !c.identity.Admin {
-		defer h.running.beginClientPacedBody(c)()
 	}
 	c.body, err = io.ReadAll(&bodyReader{call: c, limit: smallBodyBytes})
 	if bytes.HasPrefix(c.body, []byte(chain.SQLiteMagic)) {

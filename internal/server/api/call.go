@@ -60,11 +60,6 @@ type call struct {
 	// isUploadInterrupted fails the reads of the body.
 	isUploadInterrupted atomic.Bool
 	reservations        []reservation
-	// trackedContext, if not nil, is the context of the request with the callback of callProgress.
-	trackedContext context.Context
-	// isAwaited is set if a stop of this node waits for the call.
-	isAwaited        bool
-	transferredBytes atomic.Int64
 	// memory counts what a SQL request holds until its response is written.
 	memory resource.Allowance
 	// decoding schedules the copying and decoding of a large SQL request.
@@ -75,17 +70,11 @@ func newCall(writer http.ResponseWriter, request *http.Request, route *endpoint)
 	c := &call{
 		writer: responseWriter{ResponseWriter: writer}, request: request, endpoint: route, tenantName: request.PathValue("name"),
 	}
-	c.writer.call = c
 	c.cutPoint()
 	return c
 }
 
-func (c *call) getContext() context.Context {
-	if c.trackedContext != nil {
-		return c.trackedContext
-	}
-	return c.request.Context()
-}
+func (c *call) getContext() context.Context { return c.request.Context() }
 
 func (c *call) getScope() scope { return selectScope(c.identity, c.tenantName) }
 

@@ -150,15 +150,11 @@ func (h *Handler) forkLocally(ctx context.Context, request ForkRequest) (adminap
 }
 
 func (h *Handler) forkForPeer(ctx context.Context, request ForkRequest) (adminapi.ForkResult, error) {
-	end, ok := h.running.transfers.Admit()
+	end, ok := h.running.Admit()
 	if !ok {
 		return adminapi.ForkResult{}, failure.Errorf(failure.NotOwner, "node %s is stopping", h.options.Config.NodeID)
 	}
 	defer end()
-	h.running.progress.finiteCallCount.Add(1)
-	defer h.running.progress.finiteCallCount.Add(-1)
-	ctx, endTracking := h.running.progress.trackWork(ctx, true, "")
-	defer endTracking()
 	caller := scope{name: request.SourceName}
 	if share := request.Creator.Share; share.Name != "" {
 		caller = scope{name: share.Name, tenant: share.Tenant, isToken: true}

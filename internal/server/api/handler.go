@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"math"
 	"net/http"
 	"net/http/pprof"
 	"path/filepath"
@@ -46,7 +45,7 @@ type Options struct {
 	Metrics Metrics
 	// Console, if not nil, serves /console/ and does its own authentication.
 	Console http.Handler
-	// Once RepeatedStop is closed, the progress of calls no longer extends WaitForRunningCalls.
+	// Once RepeatedStop is closed, WaitForRunningCalls returns.
 	RepeatedStop <-chan struct{}
 }
 
@@ -61,6 +60,7 @@ type Handler struct {
 	options        Options
 	backend        Backend
 	mux            *http.ServeMux
+	root           http.Handler // mux, behind the CORS policy
 	authenticator  *auth.Authenticator
 	sqlServer      *hrana.Server
 	forwarder      cluster.Forwarder
@@ -111,12 +111,13 @@ func NewHandler(options Options) *Handler {
 		AbandonTimeout: settings.SuspectTimeout + min(settings.FailoverTimeout, transferTimeout),
 	}
 	h.registerRoutes()
+	h.root = allowOrigins(settings.CORSAllowedOrigins, h.mux)
 	return h
 }
 
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	h.mux.ServeHTTP(writer, request)
+	h.root.ServeHTTP(writer, request)
 }
 
 // HandlePeers makes server answer the calls that the Handlers of other nodes make.
@@ -124,13 +125,17 @@ func (h *Handler) HandlePeers(server *peer.Server) {
 	forkMethod.Handle(server, h.forkForPeer)
 	redeemBatonMethod.Handle(server, h.redeemBatonForPeer)
 	queryPeriodMethod.Handle(server, h.answerPeriodQuery)
-	queryStallMethod.Handle(server, h.running.progress.answerStallQuery)
 	h.handleFailureCalls(server)
 	server.HandleMultiplexed(h.lifetime, h.hijacked.Admit)
 }
 
 // Shutdown is http.Server.Shutdown for the WebSockets and the multiplexed requests.
-func (h *Handler) Shutdown(ctx context.Context) { closeGroup(ctx, h.hijacked, math.MaxInt64) }
+func (h *Handler) Shutdown(ctx context.Context) {
+	select {
+	case <-closeGroup(h.hijacked):
+	case <-ctx.Done():
+	}
+}
 
 // Close closes the open SQL streams, cancels the running operations and waits for them.
 func (h *Handler) Close() {
@@ -213,7 +218,7 @@ func (h *Handler) serveCall(c *call) error {
 		return c.convertAttemptRefusal(err)
 	}
 	defer releaseConnection()
-	defer h.running.addCall(c)()
+	defer h.running.addCall()()
 	defer c.releaseReservations()
 	if err := h.limits.admitCall(c); err != nil {
 		return c.convertAttemptRefusal(err)

@@ -45,10 +45,10 @@ func (h *Handler) startOperation(c *call, work operationFunc) (*operation, error
 		return nil, err
 	}
 	started := h.operations.addOperation(c)
-	ctx, end := h.running.addOperation(h.lifetime, c)
+	end := h.running.addOperation()
 	go func() {
 		defer end()
-		result, publicError := h.encodeOutcome(work(progress.WithFunc(ctx, started.setProgress)))
+		result, publicError := h.encodeOutcome(work(progress.WithFunc(h.lifetime, started.setProgress)))
 		reserved.release()
 		h.operations.finishOperation(started, result, publicError)
 	}()

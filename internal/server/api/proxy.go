@@ -52,9 +52,6 @@ func (h *Handler) forwardCall(c *call, target peer.Address) error {
 	if err != nil {
 		return err
 	}
-	if c.isAwaited {
-		h.markAwaited(request, target)
-	}
 	response, err := delivery.SendRequest(h.forwarder.NewTransport(target), request)
 	if incomplete, ok := errors.AsType[bodyError](err); ok {
 		return incomplete // The peer received an incomplete body, so the request had no effect.

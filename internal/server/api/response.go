@@ -15,7 +15,6 @@ import (
 // that a client that stops reading does not hold a view or a session forever.
 type responseWriter struct {
 	http.ResponseWriter
-	call *call
 	// statusCode is zero until the response has started.
 	statusCode int
 }
@@ -31,9 +30,7 @@ func (w *responseWriter) Write(data []byte) (int, error) {
 	}
 	// The server clears the deadline when the response ends. The call fails only without a connection.
 	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(transferTimeout))
-	byteCount, err := w.ResponseWriter.Write(data)
-	w.call.recordTransfer(byteCount)
-	return byteCount, err
+	return w.ResponseWriter.Write(data)
 }
 
 // Unwrap gives http.ResponseController access to the connection.

@@ -2,9 +2,6 @@ package api
 
 import (
 	"context"
-	"net/http"
-	"net/http/httptest"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,22 +12,58 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/config"
 )
 
-func TestStopWaitsForCallsThatTheQueryTimeoutDoesNotBound(t *testing.T) {
-	routes := append(new(Handler).listEndpoints(), new(Handler).newMessageEndpoint())
-	for _, name := range []string{"verify", "snapshot", "compact", "move", "pipeline_v2", "socket_message"} {
+func TestShutdownTimeoutBoundsEveryCall(t *testing.T) {
+	const timeout = 7 * time.Minute
+	for name, testCase := range map[string]struct {
+		callDuration, signalDelay, expected time.Duration
+		isOperation                         bool
+	}{
+		"finishing call":      {callDuration: timeout - time.Second, expected: timeout - time.Second},
+		"longer call":         {callDuration: time.Hour, expected: timeout},
+		"finishing operation": {callDuration: time.Minute, isOperation: true, expected: time.Minute + resultPollDuration},
+		"longer operation":    {callDuration: time.Hour, isOperation: true, expected: timeout},
+		"repeated signal":     {callDuration: time.Hour, signalDelay: time.Second, expected: time.Second},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			h, route := &Handler{running: newRunningCalls()}, routes[slices.IndexFunc(routes, func(e endpoint) bool { return e.name == name })]
-			end := h.running.addCall(newCall(nil, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil), &route))
-			timer := time.AfterFunc(time.Minute, end)
-			h.WaitForRunningCalls(t.Context())
-			if timer.Stop() {
-				end()
-				t.Errorf("the stop did not wait for the call %s", name)
+			repeatedStop := make(chan struct{})
+			h := &Handler{running: newRunningCalls(), options: Options{Config: config.Config{ShutdownTimeout: timeout}, RepeatedStop: repeatedStop}}
+			add := h.running.addCall
+			if testCase.isOperation {
+				add = h.running.addOperation
 			}
+			time.AfterFunc(testCase.callDuration, add())
+			time.AfterFunc(time.Millisecond, func() { h.running.addCall() }) // A later call, which never ends, is not awaited.
+			if testCase.signalDelay > 0 {
+				time.AfterFunc(testCase.signalDelay, func() { close(repeatedStop) })
+			}
+			startTime := time.Now()
+			h.WaitForRunningCalls(t.Context())
+			require.Equal(t, testCase.expected, time.Since(startTime), name)
+			time.Sleep(2 * time.Hour)
 		})
 	}
+}
+
+func TestStopWaitsForAnAdminCallBeyondTheQueryTimeout(t *testing.T) {
+	cluster := startCluster(t, 1, "query_timeout=1ms")
+	node, started := cluster.nodes[0], make(chan struct{})
+	node.createTenant("shop")
+	var hasFinished atomic.Bool
+	cluster.setJob(func(context.Context) error {
+		close(started)
+		time.Sleep(2500 * time.Millisecond)
+		hasFinished.Store(true)
+		return nil
+	})
+	var call sync.WaitGroup
+	defer call.Wait()
+	call.Go(func() { node.sendRequest(adminToken, "POST /v1/tenants/shop/sync", "") })
+	<-started
+	node.handler.WaitForRunningCalls(t.Context())
+	require.True(t, hasFinished.Load())
 }
 
 func TestStoppingNodeFinishesAPlacedForkAndRefusesTheNext(t *testing.T) {
@@ -39,7 +72,7 @@ func TestStoppingNodeFinishesAPlacedForkAndRefusesTheNext(t *testing.T) {
 	var hasFinished atomic.Bool
 	cluster.setJob(func(context.Context) error {
 		close(started)
-		<-h.running.others.Context().Done()
+		<-h.running.Context().Done()
 		time.Sleep(50 * time.Millisecond)
 		hasFinished.Store(true)
 		return nil
@@ -68,53 +101,7 @@ func TestStopWaitsForTheQueuedMessagesOfASocket(t *testing.T) {
 	}
 	// The inserts wait for the write lock, and this reply shows that the node has read them.
 	require.Empty(t, socket.sendRequest(`"type":"open_stream","stream_id":1`))
-	context.AfterFunc(node.handler.running.transfers.Context(), writer.Close)
+	context.AfterFunc(node.handler.running.Context(), writer.Close)
 	node.handler.WaitForRunningCalls(t.Context())
 	require.Equal(t, initialTxid+10, fixture.Store.Position().Txid)
-}
-
-func TestStopWaitsForAnExportOnlyWhileItMakesProgress(t *testing.T) {
-	const writeInterval, writeCount = 30 * time.Second, 40
-	for name, testCase := range map[string]struct {
-		writeBytes                      int
-		stalls, isLater, isStopRepeated bool
-		expected                        time.Duration
-	}{
-		"finishing":       {writeBytes: progressUnitBytes / 2, expected: writeCount * writeInterval},
-		"stalling":        {writeBytes: progressUnitBytes, stalls: true, expected: writeCount*writeInterval + transferStopTimeout},
-		"single bytes":    {writeBytes: 1, expected: transferStopTimeout},
-		"of a later call": {writeBytes: progressUnitBytes, stalls: true, isLater: true, expected: transferStopTimeout},
-		"signal repeated": {writeBytes: progressUnitBytes, isStopRepeated: true, expected: 7 * time.Minute},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			repeatedStop := make(chan struct{})
-			h := &Handler{running: newRunningCalls(), options: Options{RepeatedStop: repeatedStop}}
-			beginExport := func() (*call, func()) {
-				c := newCall(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), &endpoint{name: "export"})
-				end := sync.OnceFunc(h.running.addCall(c))
-				t.Cleanup(end)
-				return c, end
-			}
-			if testCase.isStopRepeated {
-				time.AfterFunc(testCase.expected, func() { close(repeatedStop) })
-			}
-			export, end := beginExport()
-			stopDuration, startTime := make(chan time.Duration, 1), time.Now()
-			go func() {
-				h.WaitForRunningCalls(t.Context())
-				stopDuration <- time.Since(startTime)
-			}()
-			if synctest.Wait(); testCase.isLater {
-				export, _ = beginExport()
-			}
-			for range writeCount {
-				time.Sleep(writeInterval)
-				require.NoError(t, getError(export.writer.Write(make([]byte, testCase.writeBytes))))
-			}
-			if !testCase.stalls {
-				end()
-			}
-			require.Equal(t, testCase.expected, <-stopDuration, name)
-		})
-	}
 }

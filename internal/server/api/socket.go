@@ -38,7 +38,7 @@ func (h *Handler) serveSocket(c *call) error {
 	err := h.sqlServer.ServeSocket(&c.writer, c.request.WithContext(ctx), hrana.SocketOptions{
 		MaxMessageBytes: h.options.Config.MaxRequestBytes,
 		Stopping:        h.hijacked.Context(),
-		BeginMessage:    h.running.addMessage,
+		BeginMessage:    h.running.addCall,
 		Authenticate:    func(token string) (*hrana.SocketCaller, error) { return h.authenticateSocket(c.request, token) },
 	})
 	c.isUpgraded = err == nil

@@ -1,29 +1,34 @@
 package api
 
 import (
-	"fmt"
 	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"bilberry.dev/bilberry/internal/base/adminapi"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
-// pollWithoutOwner returns the status of a token's poll of its finished operation. change precedes the stop of the owner.
-func pollWithoutOwner(t *testing.T, change func(*fakeNode)) int {
+// preparePollWithoutOwner returns a poll of a token's finished operation, its node and that token. change precedes the stop of the owner.
+func preparePollWithoutOwner(t *testing.T, change func(*fakeNode)) (poll func(token string) int, _ *fakeNode, token string) {
 	nodes := startCluster(t, 2).nodes
 	tenant := nodes[0].createTenant("shop")
-	token := nodes[0].createToken("shop", adminapi.AccessOwner).Token
-	poll := "GET " + operationsPath + nodes[0].startRestore(token, "shop") + "?wait=30s"
+	token = nodes[0].createToken("shop", adminapi.AccessOwner).Token
+	target := "GET " + operationsPath + nodes[0].startRestore(token, "shop") + "?wait=30s"
 	nodes[0].handler.operations.awaitOperations()
 	tenant.replaceOwner(nodes[1])
 	change(nodes[0])
 	nodes[1].handler.Close()
 	nodes[1].server.Close()
-	response, _ := nodes[0].sendRequest(token, poll, "")
-	return response.StatusCode
+	return func(token string) int {
+		response, _ := nodes[0].sendRequest(token, target, "")
+		return response.StatusCode
+	}, nodes[0], token
+}
+
+func pollWithoutOwner(t *testing.T, change func(*fakeNode)) int {
+	poll, _, token := preparePollWithoutOwner(t, change)
+	return poll(token)
 }
 
 func TestStoreAuthorizesAPollWhileTheOwnerIsDown(t *testing.T) {
@@ -34,11 +39,12 @@ func TestStoreAuthorizesAPollWhileTheOwnerIsDown(t *testing.T) {
 	}
 }
 
-func TestTokenPollsWhileTheOwnerAndTheStoreAreDown(t *testing.T) {
+// The token may have been revoked, and the result may hold a fork's token.
+func TestPollOfATokenIsRefusedWhileTheOwnerAndTheStoreAreDown(t *testing.T) {
 	t.Parallel()
-	var violation error
-	if status := pollWithoutOwner(t, func(node *fakeNode) { node.cluster.isStoreDown.Store(true) }); status != http.StatusOK {
-		violation = fmt.Errorf("the poll has status %d", status)
-	}
-	knownbug.ExpectFailure(t, "s43", "status 503", violation)
+	poll, node, token := preparePollWithoutOwner(t, func(node *fakeNode) { node.cluster.isStoreDown.Store(true) })
+	require.Equal(t, http.StatusServiceUnavailable, poll(token))
+	require.Equal(t, http.StatusOK, poll(adminToken))
+	node.cluster.isStoreDown.Store(false)
+	require.Equal(t, http.StatusOK, poll(token))
 }

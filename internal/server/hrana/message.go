@@ -49,9 +49,6 @@ type Message struct {
 	end func()
 }
 
-// IsAwaited reports whether SocketOptions.BeginMessage has returned a function for m.
-func (m *Message) IsAwaited() bool { return m.end != nil }
-
 // resolveStoredSQL replaces the ids that stored has by their texts.
 func (m *Message) resolveStoredSQL(stored map[int32]string) {
 	resolve := func(sql *sqlReference) {

@@ -7,7 +7,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/base/resource"
 )
 
@@ -45,8 +44,6 @@ func (s *Session) runGuarded(requestContext context.Context, effect Effect, acti
 		}
 		if s.updateState(effect, err); err != nil {
 			s.failure.recordError(err, effect, wasOpen, s.transaction.isOpen)
-		} else {
-			progress.RecordWork(requestContext)
 		}
 	}()
 	return s.settleStatement(requestContext, effect, s.runWatched(ctx, action))

@@ -9,8 +9,6 @@ import (
 
 	"github.com/ncruces/go-sqlite3"
 	"golang.org/x/sys/unix"
-
-	"bilberry.dev/bilberry/internal/base/progress"
 )
 
 // abortGracePeriod is how long an interrupted statement has to stop by itself.
@@ -84,7 +82,6 @@ func (w *watchdog) sampleStatement(statement *statementContext, isOverdue bool) 
 		w.revokeHeapLocked(sqlite3.INTERRUPT)
 	case w.checkHeapLocked() && !w.isWaiting:
 		w.yields.recordSample()
-		progress.RecordWork(statement)
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/ncruces/go-sqlite3"
 	sqlitevfs "github.com/ncruces/go-sqlite3/vfs"
 
-	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
@@ -34,7 +33,6 @@ type connection struct {
 // use, so that it is never reported as a fault of the input.
 func withConnection(ctx context.Context, file vfs.File, options Options, use func(*connection) error) (err error) {
 	files, name := &fileSystem{database: file, options: options}, fmt.Sprint("import-", fileSystemCount.Add(1))
-	files.recordWork = func() { progress.RecordWork(ctx) }
 	sqlitevfs.Register(name, files)
 	defer sqlitevfs.Unregister(name)
 	defer func() {

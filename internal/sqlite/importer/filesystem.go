@@ -19,8 +19,6 @@ const readWriteFlags = os.O_RDWR | os.O_CREATE
 type fileSystem struct {
 	database vfs.File
 	options  Options
-	// recordWork is called for each read and write.
-	recordWork func()
 	// cause is the first I/O error, which SQLite reduces to a result code.
 	cause error
 }
@@ -60,13 +58,11 @@ type volatileFile struct {
 }
 
 func (f *volatileFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	f.files.recordWork()
 	count, err := f.file.ReadAt(buffer, offset)
 	return count, f.files.recordError(err)
 }
 
 func (f *volatileFile) WriteAt(data []byte, offset int64) (int, error) {
-	f.files.recordWork()
 	count, err := f.file.WriteAt(data, offset)
 	return count, f.files.recordError(err)
 }

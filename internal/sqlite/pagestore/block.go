@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/progress"
 )
 
 // block holds consecutive pages and the encoded chain.HashPage of each. A hash
@@ -99,7 +98,6 @@ func sumRuns(
 		if err := read(ctx, *pages); err != nil {
 			return err
 		}
-		progress.RecordWork(ctx)
 		mutex.Lock()
 		defer mutex.Unlock()
 		sum = sum.Add(pages.sumHashes())

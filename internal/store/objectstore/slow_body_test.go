@@ -5,8 +5,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +14,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/progress"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/emulator/emulatortest"
@@ -93,40 +90,5 @@ func TestReadOutlastsPausesOfItsBody(t *testing.T) {
 		_, err := objectstore.GetVerified(ctx, bucket.client, bucket.target)
 		require.NoError(t, err)
 		require.Greater(t, time.Since(startTime), 40*time.Second)
-	})
-}
-
-func TestIncompleteTransferRecordsWork(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		bucket := openThrottledBucket(t, time.Second)
-		startTime, lastWorkTime, longestGap := time.Now(), time.Now(), time.Duration(0)
-		var mutex sync.Mutex
-		recordGap := func() {
-			mutex.Lock()
-			defer mutex.Unlock()
-			longestGap, lastWorkTime = max(longestGap, time.Since(lastWorkTime)), time.Now()
-		}
-		ctx := progress.WithWorkFunc(t.Context(), recordGap)
-		data, err := objectstore.GetVerified(ctx, bucket.client, bucket.target)
-		require.NoError(t, err)
-		_, err = bucket.client.Put(ctx, targetKey+"-copy", data, objectstore.PutOptions{})
-		require.NoError(t, err)
-		recordGap()
-		require.Greater(t, time.Since(startTime), 15*time.Minute)
-		require.Less(t, longestGap, time.Minute)
-	})
-}
-
-func TestRepeatedFailingUploadRecordsWorkOnlyOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		bucket, data, hasWorked := openThrottledBucket(t, time.Millisecond), generateBytes(1<<20), new(atomic.Bool)
-		require.NoError(t, bucket.SetFaults(1, emulator.Rule{Fault: emulator.FaultUnavailable, Method: objectstore.MethodPut}))
-		ctx := progress.WithWorkFunc(t.Context(), func() { hasWorked.Store(true) })
-		for index, key := range []string{"first", "first", "second"} {
-			hasWorked.Store(false)
-			_, err := bucket.client.Put(ctx, key, data, objectstore.PutOptions{})
-			require.Error(t, err)
-			require.Equal(t, index == 0, hasWorked.Load(), index)
-		}
 	})
 }

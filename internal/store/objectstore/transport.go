@@ -1,7 +1,6 @@
 package objectstore
 
 import (
-	"cmp"
 	"context"
 	"crypto/x509"
 	"fmt"
@@ -18,8 +17,6 @@ import (
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sys/unix"
-
-	"bilberry.dev/bilberry/internal/base/progress"
 )
 
 // maxIdleConnections per endpoint exceeds the parallelism of a restore, so connections are reused.
@@ -139,7 +136,7 @@ func (c progressClient) Do(request *http.Request) (*http.Response, error) {
 	if request.ContentLength > 0 {
 		// The SDK closes the original body after Do, which ends all reads of the caller's buffer.
 		request = request.WithContext(request.Context())
-		request.Body = progressReader{request.Body, current, &current.counters.bytesSent, request, request.ContentLength}
+		request.Body = progressReader{request.Body, current, &current.counters.bytesSent, request.ContentLength}
 	}
 	response, err := c.base.Do(request)
 	if err != nil {
@@ -150,7 +147,7 @@ func (c progressClient) Do(request *http.Request) (*http.Response, error) {
 	if response.ContentLength > maxHedgedResponseSize {
 		current.recordBulkProgress()
 	}
-	response.Body = progressReader{response.Body, current, &current.counters.bytesReceived, request, response.ContentLength}
+	response.Body = progressReader{response.Body, current, &current.counters.bytesReceived, response.ContentLength}
 	if needsCompleteBodies(request.Context()) {
 		response.Body = &completeBody{ReadCloser: response.Body, contentRange: response.Header.Get("Content-Range")}
 	}
@@ -161,16 +158,7 @@ type progressReader struct {
 	io.ReadCloser
 	attempt   *attempt
 	byteTotal *atomic.Int64
-	request   *http.Request
 	bodySize  int64
-}
-
-// transferUnitBytes of a body are reported to progress.RecordTransfer at once.
-const transferUnitBytes = 64 << 10
-
-// getTransferID identifies an upload by its content, because a repetition may have another key.
-func getTransferID(request *http.Request) string {
-	return cmp.Or(request.Header.Get("X-Amz-Checksum-Crc32c"), request.URL.Path+request.Header.Get("Range"))
 }
 
 func (r progressReader) Read(buffer []byte) (int, error) {
@@ -180,9 +168,6 @@ func (r progressReader) Read(buffer []byte) (int, error) {
 		r.attempt.recordProgress(byteCount)
 		if r.bodySize > maxHedgedResponseSize {
 			r.attempt.recordBulkProgress()
-		}
-		if total := r.attempt.byteCount.Load(); total%transferUnitBytes < int64(byteCount) {
-			progress.RecordTransfer(r.request.Context(), getTransferID(r.request), total-total%transferUnitBytes)
 		}
 	}
 	return byteCount, err

@@ -19,7 +19,8 @@ const (
 	probeTimeout     = 5 * time.Second
 	minProbeInterval = 10 * time.Millisecond
 	maxProbeInterval = 500 * time.Millisecond
-	stopTimeout      = 52 * time.Second // A running statement may take 32 s of it.
+	interruptTimeout = 32 * time.Second // A running statement may take that long.
+	stopTimeout      = interruptTimeout + 20*time.Second
 	errorLogTailSize = 2 << 10
 )
 
@@ -193,7 +194,7 @@ func (p *Process) Signal(signal os.Signal) error {
 func (p *Process) Kill() error { return p.terminate(syscall.SIGKILL) }
 
 // Stop sends SIGTERM, if the process is running, and waits for the exit.
-// After 20 s it kills the process and returns an error.
+// After interruptTimeout it repeats the signal, and after stopTimeout it kills the process and returns an error.
 func (p *Process) Stop() error { return p.terminate(syscall.SIGTERM, syscall.SIGCONT) }
 
 func (p *Process) terminate(signals ...os.Signal) error {
@@ -207,6 +208,7 @@ func (p *Process) terminate(signals ...os.Signal) error {
 			return err
 		}
 	}
+	defer time.AfterFunc(interruptTimeout, func() { _ = running.process.Signal(syscall.SIGTERM) }).Stop()
 	timer := time.AfterFunc(stopTimeout, func() { _ = running.process.Kill() })
 	<-running.exited
 	if !timer.Stop() {
