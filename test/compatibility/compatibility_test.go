@@ -72,11 +72,13 @@ func (f storedFixture) restartCluster(t *testing.T, emptyNode string, faults ...
 	require.NoError(t, cluster.Stores[0].Restart(t.Context()))
 	store := clustertest.OpenStore(t, cluster.Info.Store)
 	f.uploadObjects(t, store)
+	replaceRecordLocation(t, store, cluster.Info.Store.URL)
 	for _, node := range cluster.Nodes {
 		replaceNodeURL(t, store, node)
 		require.NoError(t, node.EraseDisk())
 		if node.ID != emptyNode {
 			require.NoError(t, os.CopyFS(node.DataDir, f.openArchive(t, node.ID+".zip")))
+			replaceBindingURL(t, node.DataDir, cluster.Info.Store.URL)
 		}
 	}
 	require.NoError(t, cluster.Emulator.SetFaults(t.Context(), 1, faults...))

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/progress"
@@ -72,7 +70,7 @@ func (f *Failover) HandleSeal(ctx context.Context, id chain.StreamID, epoch uint
 		}
 	}
 	// After a store error the wait starts again: the owner needs the store to restart.
-	for f.abandonStream(ctx, id, epoch, silentSince.IsZero()) != nil {
+	for f.abandonStream(ctx, id, epoch) != nil {
 		owner.hasSeenOutage = true
 		delay := max(f.FailoverTimeout, time.Second)
 		// Nodes that start in an outage cannot probe each other, so the owner may be no worse than this node.
@@ -153,17 +151,13 @@ func (f *Failover) ReleaseStream(ctx context.Context, id chain.StreamID, epoch u
 	return nil
 }
 
-func (f *Failover) abandonStream(ctx context.Context, id chain.StreamID, epoch uint64, hasSeenStop bool) error {
+func (f *Failover) abandonStream(ctx context.Context, id chain.StreamID, epoch uint64) error {
 	attemptCtx, cancel := progress.WithStallTimeout(ctx, abandonTimeout)
 	defer cancel()
-	// The stream may be the only sign that the cluster has moved to another store while this node was paused or cut off.
-	var checks errgroup.Group
-	checks.Go(func() error { return f.Membership.checkOwnStoreIsCurrent(attemptCtx) })
-	checks.Go(func() error {
-		return f.Membership.checkStreamHasNotMoved(attemptCtx, MoveMarker{Stream: id, Epoch: epoch}, hasSeenStop)
-	})
-	if err := checks.Wait(); err != nil {
-		return err
+	if f.CheckStoreIsActive != nil {
+		if err := f.CheckStoreIsActive(); err != nil {
+			return err
+		}
 	}
 	switch err := stream.Abandon(attemptCtx, f.Membership.store, id, epoch); {
 	case errors.Is(err, stream.ErrReopened):

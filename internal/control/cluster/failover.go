@@ -31,6 +31,8 @@ type Failover struct {
 	Clock      clock.Clock
 	// Recover seals the current epoch of another node's stream.
 	Recover func(context.Context, chain.StreamID) error
+	// CheckStoreIsActive, if set, fails while no node may serve the bucket, so that none could take a tenant.
+	CheckStoreIsActive func() error
 	// Prepare, if set, runs on the first replica of a sealed stream that is likely to be abandoned.
 	Prepare         func(context.Context, chain.StreamID, *pack.Index)
 	SuspectTimeout  time.Duration

@@ -94,6 +94,8 @@ type Reachability struct {
 	OtherStoreNodes []string
 	// JoinedElsewhereNodes lists those of OtherStoreNodes that work on that store, and do not just wait.
 	JoinedElsewhereNodes []string
+	// ClonedStoreNodes lists those of OtherStoreNodes that belong to this node's cluster there.
+	ClonedStoreNodes []string
 }
 
 // GetReachability returns the Reachability of the other nodes, without I/O.
@@ -102,6 +104,9 @@ func (m *Membership) GetReachability() (result Reachability) {
 		switch known := m.getMember(node); {
 		case errors.Is(known.probeErr, peer.ErrOtherStore):
 			result.OtherStoreNodes = append(result.OtherStoreNodes, node)
+			if !errors.Is(known.probeErr, peer.ErrUnrelatedStore) {
+				result.ClonedStoreNodes = append(result.ClonedStoreNodes, node)
+			}
 			if errors.Is(known.probeErr, peer.ErrOtherStoreInUse) {
 				result.JoinedElsewhereNodes = append(result.JoinedElsewhereNodes, node)
 			}

@@ -58,7 +58,6 @@ type Membership struct {
 	statusFunc atomic.Pointer[func() Status]
 	// lastProbedAt is when another node last probed this one.
 	lastProbedAt atomic.Pointer[time.Time]
-	moveSample   atomic.Pointer[moveSample]
 
 	mutex    sync.Mutex
 	members  map[string]*member
@@ -79,8 +78,6 @@ type member struct {
 	unansweredSince time.Time
 	lastReady       readyState
 	lastReads       *readRun
-	// wasMatched is set if the last answer that CheckNoMoveIsPending has seen was StoreMatched.
-	wasMatched bool
 }
 
 // readyState is what the last probe that found a node ready has shown. It outlasts the node's process.

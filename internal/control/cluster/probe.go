@@ -44,8 +44,6 @@ type Status struct {
 	Replicas []string `json:"replicas,omitempty"`
 	// Usage is nil until the node has measured it.
 	Usage *rebalance.Usage `json:"usage,omitempty"`
-	// StoreCheck lets nodes at a new store_url wait for each other.
-	StoreCheck StoreCheck `json:"store_check,omitempty"`
 	// Time is the node's uncorrected wall clock.
 	Time chain.Time `json:"time,omitempty"`
 	// ExpiryTime is the node's time less its jumps and downtime. It is zero until the node has joined.

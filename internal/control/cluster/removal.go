@@ -96,9 +96,6 @@ func (m *Membership) revokeRemoval(removed Record) {
 	defer cancel()
 	stored, err := readRecord(ctx, m.store, removed.Node)
 	if err == nil && stored.Removed {
-		err = m.checkOwnStoreIsCurrent(ctx) // Two nodes that have missed a bucket move hear from each other too.
-	}
-	if err == nil && stored.Removed {
 		revoked := stored
 		revoked.Removed = false
 		_, err = writeRecord(ctx, m.store, revoked, func(current Record) error {

@@ -115,7 +115,7 @@ func (f *Failover) superviseNode(ctx context.Context, node string, current *supe
 	case index.State == pack.StateSealed && !f.Membership.getOwnStatus().Ready:
 		current.roundCount = 0 // Nodes that start in a store outage cannot probe each other.
 	case index.State == pack.StateSealed:
-		if err = f.abandonStream(ctx, id, index.Epoch, false); err != nil {
+		if err = f.abandonStream(ctx, id, index.Epoch); err != nil {
 			current.roundCount = 1
 		}
 	default:

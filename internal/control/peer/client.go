@@ -29,6 +29,7 @@ const (
 	// nodeHeader names the intended receiver, since another node may have taken over its address.
 	nodeHeader     = "Bilberry-Target-Node"
 	locationHeader = "Bilberry-Location"
+	clusterHeader  = "Bilberry-Cluster"
 	// refusedHeader marks a response to a request that reached no handler.
 	refusedHeader = "Bilberry-Refused"
 )
@@ -104,6 +105,7 @@ func (c *Client) sendAdmitted(request *http.Request, address Address, send sendF
 		}
 		request.Header.Set(nodeHeader, address.Node)
 		request.Header.Set(locationHeader, string(c.location.GetID()))
+		request.Header.Set(clusterHeader, c.location.getCluster())
 		response, err := send(request)
 		if err != nil || response.Header.Get(refusedHeader) == "" {
 			return response, err

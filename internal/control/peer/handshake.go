@@ -27,9 +27,9 @@ var ErrOtherStore = errors.New("it uses another store than this node, such as th
 // ErrOtherStoreInUse is ErrOtherStore for a node that has passed its own checks, and so writes to that store.
 var ErrOtherStoreInUse = fmt.Errorf("%w, and has joined the cluster there", ErrOtherStore)
 
-// ErrUnrelatedStore is ErrOtherStore for a node that began on an empty disk, as in a rehearsal, or that
-// has not joined at its changed store_url. Such a node says nothing about this node's store.
-var ErrUnrelatedStore = fmt.Errorf("%w, and has not worked with this node at its store_url", ErrOtherStore)
+// ErrUnrelatedStore is ErrOtherStore for a node of another cluster or store epoch, or one that no
+// cluster record has admitted. Such a node says nothing about this node's store.
+var ErrUnrelatedStore = fmt.Errorf("%w, and is no member of this node's cluster", ErrOtherStore)
 
 const handshakeMethod Method[handshakeRequest, handshakeResponse] = "handshake"
 
@@ -38,8 +38,8 @@ type handshakeRequest struct {
 	Locations []LocationID `json:"locations"`
 	// Challenge, if set, completes the key of an object that the caller has just written.
 	Challenge string `json:"challenge,omitempty"`
-	// FormerLocations is the argument of the caller's SetFormerIDs.
-	FormerLocations []LocationID `json:"former_locations,omitempty"`
+	// Cluster is the argument of the caller's SetCluster.
+	Cluster string `json:"cluster,omitempty"`
 }
 
 type handshakeResponse struct {
@@ -49,7 +49,7 @@ type handshakeResponse struct {
 	Process  LocationID `json:"process"`
 	// HasJoined is set for a caller that is not proved, once the receiver has accepted its own store.
 	HasJoined bool `json:"joined,omitempty"`
-	// IsUnrelated is set for a caller that is not proved, if the receiver knows none of its FormerLocations.
+	// IsUnrelated is set for a caller that is not proved, unless the receiver may be of the caller's cluster.
 	IsUnrelated bool `json:"unrelated,omitempty"`
 }
 
@@ -63,6 +63,9 @@ func (l *Location) answerHandshake(ctx context.Context, request handshakeRequest
 	if len(request.Locations) == 0 {
 		return handshakeResponse{}, failure.Errorf(failure.InvalidRequest, "the handshake has no location id")
 	}
+	if l.isOtherCluster(request.Cluster) {
+		return handshakeResponse{Process: l.processID, IsUnrelated: true}, nil
+	}
 	isProved := slices.ContainsFunc(request.Locations, l.isProved)
 	if !isProved && request.Challenge != "" {
 		_, err := l.store.Head(ctx, challengePrefix+request.Challenge)
@@ -73,7 +76,7 @@ func (l *Location) answerHandshake(ctx context.Context, request handshakeRequest
 	if !isProved {
 		return handshakeResponse{
 			IsAdmitted: l.admitsCaller(request.Locations[0]), Process: l.processID, HasJoined: l.hasJoined.Load(),
-			IsUnrelated: l.isUnrelatedTo(request.FormerLocations),
+			IsUnrelated: l.getCluster() == "",
 		}, nil
 	}
 	l.addProvedID(request.Locations[0])
@@ -119,7 +122,7 @@ func (c *Client) sendGreeting(ctx context.Context, address Address) (handshakeRe
 }
 
 func (c *Client) sendHandshake(ctx context.Context, address Address, challenge string) (handshakeResponse, error) {
-	request := handshakeRequest{Locations: c.location.getHistory(), Challenge: challenge, FormerLocations: c.location.getFormerIDs()}
+	request := handshakeRequest{Locations: c.location.getHistory(), Challenge: challenge, Cluster: c.location.getCluster()}
 	return handshakeMethod.callRepeatable(ctx, c, address, request, c.options.Transport.RoundTrip)
 }
 

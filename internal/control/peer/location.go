@@ -3,7 +3,6 @@ package peer
 import (
 	"crypto/rand"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,7 +30,8 @@ type Location struct {
 	history   []LocationID
 	proved    map[LocationID]struct{}
 	inherited LocationID
-	formerIDs []LocationID
+	// cluster is the argument of SetCluster.
+	cluster string
 	// predecessor is the Lineage of the last process that the data directory has recorded.
 	predecessor Lineage
 }
@@ -64,33 +64,23 @@ func (l *Location) SetInheritedID(id LocationID) {
 // MarkJoined states that this process has accepted its store. It ends the inherited id.
 func (l *Location) MarkJoined() { l.hasJoined.Store(true) }
 
-// HasProvedInheritedID reports whether a running node has shown that the store is the one that the data directory last used.
-func (l *Location) HasProvedInheritedID() bool {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	_, isProved := l.proved[l.inherited]
-	return isProved
-}
-
-// SetFormerIDs sets the ids under which the data directory has worked, once it has accepted its store_url. They prove no
-// store and admit nobody. They tell a former peer from a process that only has its node id and address.
-func (l *Location) SetFormerIDs(ids []LocationID) {
+// SetCluster names the cluster and store epoch that this process has been admitted to. It then works with no node of another.
+func (l *Location) SetCluster(cluster string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.formerIDs = ids
+	l.cluster = cluster
 }
 
-func (l *Location) getFormerIDs() []LocationID {
+func (l *Location) getCluster() string {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	return l.formerIDs
+	return l.cluster
 }
 
-// isUnrelatedTo reports whether a caller has formerIDs, and this process and its data directory know none of them.
-func (l *Location) isUnrelatedTo(formerIDs []LocationID) bool {
-	return len(formerIDs) > 0 && !slices.ContainsFunc(formerIDs, func(id LocationID) bool {
-		return l.isProved(id) || slices.Contains(l.getFormerIDs(), id)
-	})
+// isOtherCluster is false unless both this process and a caller that states cluster have been admitted to one.
+func (l *Location) isOtherCluster(cluster string) bool {
+	own := l.getCluster()
+	return own != "" && cluster != "" && own != cluster
 }
 
 func (l *Location) isProved(id LocationID) bool {

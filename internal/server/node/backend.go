@@ -46,7 +46,6 @@ func (t apiTenant) Move(ctx context.Context, node string) error { return t.Place
 func (t apiTenant) Export(ctx context.Context) (api.View, error) { return t.Tenant.Export(ctx) }
 
 func (b backend) Route(ctx context.Context, name string, refresh bool) (api.Route, error) {
-	b.membership.WaitForMoveCheck(ctx)
 	if current := b.current.Load(); current != nil {
 		if local := current.tenants.FindByName(name); local != nil {
 			return api.Route{Local: apiTenant{local, b.node}}, nil

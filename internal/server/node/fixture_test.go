@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/server/client"
+	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/emulator/emulatortest"
@@ -79,14 +81,50 @@ func (n *testNetwork) copyStore(original testStore) testStore {
 	return copied
 }
 
+// cloneStore returns what a clone of the store's disks gives: a copy that its cluster record takes for the original.
+func (n *testNetwork) cloneStore(original testStore) testStore {
+	cloned := n.copyStore(original)
+	anchors, err := clusterrecord.ReadAnchors(n.t.Context(), cloned.client)
+	require.NoError(n.t, err)
+	cloned.changeRecord(n.t, func(record *clusterrecord.Record) { record.Anchors = anchors })
+	return cloned
+}
+
+func (s testStore) readRecord(t *testing.T) clusterrecord.Stored {
+	stored, err := clusterrecord.Read(t.Context(), s.client)
+	require.NoError(t, err)
+	return stored
+}
+
+func (s testStore) changeRecord(t *testing.T, change func(*clusterrecord.Record)) {
+	stored := s.readRecord(t)
+	next := stored.Record
+	change(&next)
+	_, err := clusterrecord.Swap(t.Context(), s.client, stored, next)
+	require.NoError(t, err)
+}
+
+// readObjects returns the content of each object but the probes, which a starting node writes to any store.
+func (s testStore) readObjects(t *testing.T) map[string]string {
+	objects, contents := map[string]string{}, s.CloneContents(emulatortest.InProcessBucketAndPrefix)
+	for _, key := range contents.Keys() {
+		if !strings.HasPrefix(key, "probes/") {
+			object, err := contents.Get(t.Context(), key)
+			require.NoError(t, err)
+			objects[key] = string(object.Data)
+		}
+	}
+	return objects
+}
+
 type testNode struct {
 	network  *testNetwork
 	settings config.Config
 	store    testStore
 	admin    *client.Client
 	cancel   context.CancelFunc
-	// formerStore, if set, answers under every endpoint name but that of settings.
-	formerStore testStore
+	// transport leads a running node to its store. Replacing it redirects the node's endpoint name.
+	transport atomic.Pointer[http.RoundTripper]
 	// ended is closed once Run has returned err.
 	ended chan struct{}
 	err   error
@@ -110,31 +148,31 @@ func (n *testNetwork) newNode(id, host string, store testStore, replicaCount int
 	return node
 }
 
-func (n *testNode) setEndpoint(name string) {
-	n.settings.StoreURL = emulator.FormatStoreURL(emulatortest.InProcessBucketAndPrefix, "http://"+name+".test")
+func formatStoreURL(endpoint string) string {
+	return emulator.FormatStoreURL(emulatortest.InProcessBucketAndPrefix, "http://"+endpoint+".test")
 }
 
-// endpointRouter sends the requests for the endpoint of storeURL to current, and all others to former.
-type endpointRouter struct {
-	storeURL        string
-	current, former http.RoundTripper
-}
+func (n *testNode) setEndpoint(name string) { n.settings.StoreURL = formatStoreURL(name) }
 
-func (r endpointRouter) RoundTrip(request *http.Request) (*http.Response, error) {
-	if strings.Contains(r.storeURL, request.URL.Host) {
-		return r.current.RoundTrip(request)
+func setStore(store testStore, endpoint string, nodes ...*testNode) {
+	for _, node := range nodes {
+		node.store = store
+		node.setEndpoint(endpoint)
 	}
-	return r.former.RoundTrip(request)
+}
+
+func (n *testNode) redirectEndpoint(store testStore) { n.transport.Store(new(store.NewTransport(""))) }
+
+func (n *testNode) RoundTrip(request *http.Request) (*http.Response, error) {
+	return (*n.transport.Load()).RoundTrip(request)
 }
 
 func (n *testNode) start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	ended, settings := make(chan struct{}), n.settings
 	n.cancel, n.ended = cancel, ended
-	environment := Environment{Listen: n.network.listen, Dial: n.network.dial, StoreTransport: n.store.NewTransport("")}
-	if n.formerStore.client != nil {
-		environment.StoreTransport = endpointRouter{settings.StoreURL, environment.StoreTransport, n.formerStore.NewTransport("")}
-	}
+	n.redirectEndpoint(n.store)
+	environment := Environment{Listen: n.network.listen, Dial: n.network.dial, StoreTransport: n}
 	go func() {
 		defer close(ended)
 		n.err = Run(ctx, settings, "test", environment)
@@ -186,6 +224,43 @@ func startNodes(nodes ...*testNode) {
 	for _, node := range nodes {
 		node.waitUntilReady()
 	}
+}
+
+func stopNodes(nodes ...*testNode) {
+	for _, node := range nodes {
+		node.cancel()
+	}
+	for _, node := range nodes {
+		require.NoError(node.network.t, node.waitForExit())
+	}
+}
+
+func (n *testNode) waitForStartupProblem(expected string) {
+	n.network.waitUntil(func() error {
+		if health, err := n.getHealth(); health.Ready || !strings.Contains(fmt.Sprint(health.Problems), expected) {
+			return fmt.Errorf("the problems are %q, with error %w, expected %q", health.Problems, err, expected)
+		}
+		return nil
+	})
+}
+
+// startShopCluster returns three running nodes, of which the first owns the tenant shop.
+func startShopCluster(t *testing.T) (*testNetwork, testStore, []*testNode) {
+	network := newTestNetwork(t)
+	store := network.newStore()
+	nodes := network.newCluster("host", store)
+	startNodes(nodes...)
+	nodes[0].createShop()
+	return network, store, nodes
+}
+
+// startShopNode is startShopCluster for one node without log replicas.
+func startShopNode(t *testing.T) (*testNetwork, *testNode) {
+	network := newTestNetwork(t)
+	node := network.newNode("node", "host", network.newStore(), 0)
+	startNodes(node)
+	node.createShop()
+	return network, node
 }
 
 // newCluster returns three stopped nodes on the hosts site-0 to site-2.

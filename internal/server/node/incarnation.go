@@ -76,7 +76,10 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	current.services.Go(func() { current.cancel(writer.Run(current.lifetime, log, streamOptions)) })
 	current.services.Go(func() { n.registerAfterIndexLoss(current.lifetime, indexLost) })
 	current.services.Go(func() { n.auditOwnRecord(current.lifetime) })
-	current.services.Go(func() { current.cancel(n.membership.WatchMoveMarkers(current.lifetime, n.store.IsHealthy)) })
+	n.record.onRefusal.Store(&current.cancel)
+	if err := n.record.getRefusal(); err != nil {
+		current.cancel(err)
+	}
 	current.services.Go(func() { current.cancel(current.backups.Run(current.lifetime)) })
 	current.services.Go(func() {
 		for contextutil.Sleep(current.lifetime, bindingSaveInterval) {
@@ -178,6 +181,7 @@ func (n *node) newStreamOptions(backups *backup.Service, indexLost contextutil.S
 			backups.NotifyIndexLost()
 			n.router.ReportStoreLoss()
 			indexLost.Notify()
+			n.record.recheck.Notify()
 		},
 		CompactedTxid: func(ctx context.Context, id chain.TenantID) (chain.Txid, error) {
 			return catalog.ReadCompactedTxid(ctx, n.store, id)

@@ -10,6 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -21,7 +22,8 @@ var errUnusableStore = errors.New("probe store_url")
 
 // isMisconfigured reports whether err ends the process, because only an operator can remove its cause.
 func isMisconfigured(err error) bool {
-	return errors.Is(err, errUnusableStore) || errors.Is(err, errWrongStore) || errors.Is(err, cluster.ErrNodeIDInUse)
+	return errors.Is(err, errUnusableStore) || errors.Is(err, errWrongStore) || errors.Is(err, cluster.ErrNodeIDInUse) ||
+		isPermanentRefusal(err)
 }
 
 // retryStartupStep repeats step until it succeeds, ctx ends or the node turns out to be misconfigured.
@@ -35,30 +37,28 @@ func (n *node) retryStartupStep(ctx context.Context, step func(context.Context) 
 			return err
 		}
 		n.reportStartupProblem(err)
-		contextutil.Sleep(ctx, startupRetryInterval)
+		if errors.As(err, new(*refusal)) {
+			contextutil.Sleep(ctx, refusalPollInterval)
+		} else {
+			contextutil.Sleep(ctx, startupRetryInterval)
+		}
 	}
 }
 
 // joinCluster waits for the store and registers the node. It changes nothing in the data directory before it succeeds.
 func (n *node) joinCluster(ctx context.Context) error {
-	setFormerIDs := func() { n.location.SetFormerIDs(n.binding.getState().listLocationIDs(n.config.StoreURL)) }
-	setFormerIDs()
 	n.timeRecorder.Node, n.timeRecorder.FormatGate = n.config.NodeID, n.membership.FormatGate
 	return n.retryStartupStep(ctx, func(ctx context.Context) error {
 		err := n.registerNode(ctx)
 		if err == nil {
 			err = n.membership.Join(ctx)
 		}
-		if err == nil && !n.binding.hasNewURL() { // At a new URL, checkClusterHasMoved waits for silent nodes.
+		if err == nil {
 			n.membership.WaitForSilentPeers(ctx, n.binding.getState().PeerNodes)
 			err = ctx.Err() // Interrupted probes show nothing about the store.
 		}
 		if err == nil {
-			peers := n.membership.GetPeerReachability()
-			err = cmp.Or(n.binding.checkPeers(peers), n.binding.checkNoPeerWorksElsewhere(peers), n.clock.CheckUndisputed())
-		}
-		if err == nil {
-			err = n.checkClusterHasMoved(ctx)
+			err = cmp.Or(n.binding.checkPeers(n.membership.GetReachability()), n.clock.CheckUndisputed())
 		}
 		if err == nil {
 			err = n.upgrade.Check(ctx)
@@ -68,10 +68,7 @@ func (n *node) joinCluster(ctx context.Context) error {
 			expiryTime, err = n.membership.FindExpiryTime(ctx)
 		}
 		if err == nil {
-			n.repairCopiedNames(ctx)
-			n.markFormerStore(ctx)
 			n.binding.acceptStore(n.location.GetID())
-			setFormerIDs()
 			n.location.MarkJoined()
 			n.clock.ContinueExpiry(expiryTime)
 			n.storeGate.open()
@@ -83,7 +80,7 @@ func (n *node) joinCluster(ctx context.Context) error {
 // probeStore waits for the store, and tests its conditions and listings.
 func (n *node) probeStore(ctx context.Context) error {
 	return n.retryStartupStep(ctx, func(ctx context.Context) error {
-		err := objectstore.CheckRequirements(ctx, n.store)
+		err := objectstore.CheckRequirements(ctx, n.store.Client)
 		if err != nil && failure.CodeOf(err) != failure.Unavailable {
 			return fmt.Errorf("%w: %w", errUnusableStore, err)
 		}
@@ -99,21 +96,31 @@ func (n *node) waitUntilStoreMatches(ctx context.Context) error {
 
 // registerNode writes the node's record, provided that the store is that of the data directory and the node id is free.
 func (n *node) registerNode(ctx context.Context) error {
-	stored, err := n.membership.ReadOwnRecord(ctx)
-	if err == nil {
-		n.detectRenamedStore(ctx, stored)
-		err = n.binding.checkStore(ctx, n.store, stored)
-	}
+	stored, err := n.admitNode(ctx)
 	if err == nil {
 		err = n.membership.CheckNodeIDIsFree(ctx, stored)
-	}
-	if err == nil {
-		err = n.checkNoMoveWasMissed(ctx, stored)
 	}
 	if err == nil {
 		_, err = n.membership.Register(ctx, n.binding.restoreRecord)
 	}
 	return err
+}
+
+// admitNode compares the data directory with the cluster record and the node's stream, and returns the node's stored record.
+func (n *node) admitNode(ctx context.Context) (stored cluster.Record, err error) {
+	if stored, err = n.membership.ReadOwnRecord(ctx); err != nil {
+		return stored, err
+	}
+	applicant, err := n.binding.newApplicant(stored)
+	if err != nil {
+		return stored, err
+	}
+	applicant.hasJoined = n.storeGate.isOpen()
+	waitForStoreCheck := parallel.Start(func() (struct{}, error) { return struct{}{}, n.binding.checkStore(ctx, n.store, stored) })
+	return stored, n.record.check(ctx, applicant, nil, func() error {
+		_, err := waitForStoreCheck()
+		return err
+	})
 }
 
 // recordStreamCreation precedes the first tenant of the stream id. It waits for the store, since
@@ -143,12 +150,15 @@ func (n *node) saveSealedBinding(ctx context.Context, writer *stream.Writer) {
 	id, epoch := writer.ID(), writer.Epoch()
 	index, err := stream.ReadIndex(ctx, n.store, id)
 	if mark, found := findMark(index, epoch); err == nil && found {
-		marker := stopmarker.Marker{Number: id.Number, Epoch: epoch, StoreLead: n.clock.MeasureStoreError()}
 		n.saveStreamPosition(writer, streamPosition{
 			Number: id.Number, Epoch: epoch, StoredMark: mark, PublishedMark: mark,
-			HasStopMarker: stopmarker.Write(ctx, n.store, id.Node, marker) == nil,
+			HasStopMarker: n.writeStopMarker(ctx, id, epoch) == nil,
 		})
 	}
+}
+
+func (n *node) writeStopMarker(ctx context.Context, id chain.StreamID, epoch uint64) error {
+	return stopmarker.Write(ctx, n.store, id.Node, stopmarker.Marker{Number: id.Number, Epoch: epoch, StoreLead: n.clock.MeasureStoreError()})
 }
 
 func (n *node) saveStreamPosition(writer *stream.Writer, position streamPosition) {

@@ -15,6 +15,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/inbound"
 	"bilberry.dev/bilberry/internal/base/resource"
@@ -55,7 +56,8 @@ type node struct {
 	resources    resource.Account
 	scheduler    *timeslice.Scheduler
 	startedAt    time.Time
-	store        *objectstore.Client
+	store        *guardedStore
+	record       *recordWatch
 	storeGate    *storeGate
 	location     *peer.Location
 	binding      *storeBinding
@@ -70,8 +72,6 @@ type node struct {
 	storeCheck   storeCheck
 	faults       faultMonitor
 	repeatedStop <-chan struct{}
-	// storeTransport is that of the Environment.
-	storeTransport http.RoundTripper
 
 	current atomic.Pointer[incarnation]
 	// startupProblem is why there is no current incarnation.
@@ -110,6 +110,7 @@ func Run(ctx context.Context, settings config.Config, version string, environmen
 			services.Go(func() { n.membership.SampleClocks(lifetime) })
 			services.Go(func() { n.membership.Directory.Run(lifetime) })
 			services.Go(func() { n.upgrade.Run(lifetime) })
+			services.Go(func() { n.watchClusterRecord(lifetime) })
 			services.Go(func() { n.probePeersAfterSteps(lifetime) })
 			n.failover.WatchSuccessors(lifetime)
 		}
@@ -147,22 +148,26 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	n := &node{
 		config: settings, version: version, files: environment.FS, startedAt: time.Now(),
 		clock: clock.NewBounded(environment.Clock), machineClock: environment.Clock, repeatedStop: environment.RepeatedStop,
-		resources: newAccount(settings, environment), storeTransport: environment.StoreTransport,
+		resources: newAccount(settings, environment),
 	}
 	n.scheduler = timeslice.NewScheduler(int(n.resources.Machine.CPUs), n.resources.CPU)
 	n.startupProblem.Store(new("the node is starting"))
 	n.faults.starts.load(n.files, settings.DataDir)
 	storeOptions := settings.GetStoreOptions()
 	storeOptions.Transport, storeOptions.OnServerTime = environment.StoreTransport, n.clock.ObserveStore
-	if n.store, err = objectstore.Open(lifetime, settings.StoreURL, storeOptions); err != nil {
+	store, err := objectstore.Open(lifetime, settings.StoreURL, storeOptions)
+	if err != nil {
 		return nil, err
 	}
-	n.timeRecorder = timerecord.NewRecorder(n.store, n.clock)
-	self := cluster.Record{Address: peer.Address{Node: settings.NodeID, URL: settings.AdvertiseURL}, FailureDomain: settings.FailureDomain}
-	n.storeGate, n.location = newStoreGate(n.store), peer.NewLocation(n.store)
 	if n.binding, err = loadStoreBinding(n.files, settings); err != nil {
 		return nil, err
 	}
+	n.location = peer.NewLocation(store)
+	n.record = &recordWatch{store: store, binding: n.binding, location: n.location, recheck: contextutil.NewSignal()}
+	n.store = &guardedStore{Client: store, record: n.record}
+	n.timeRecorder = timerecord.NewRecorder(n.store, n.clock)
+	self := cluster.Record{Address: peer.Address{Node: settings.NodeID, URL: settings.AdvertiseURL}, FailureDomain: settings.FailureDomain}
+	n.storeGate = newStoreGate(n.store)
 	n.location.SetInheritedID(n.binding.saved.LocationID)
 	n.binding.continueLineage(n.location)
 	n.membership = cluster.NewMembership(n.store, peer.NewClient(lifetime, n.location, peer.ClientOptions{
@@ -178,12 +183,13 @@ func newNode(lifetime context.Context, settings config.Config, version string, e
 	n.blockCache = blockcache.New(n.resources.Machine.PlanMemory().BlockCacheBytes)
 	n.packs = packcache.New(n.store, n.membership, n.blockCache)
 	n.failover = &cluster.Failover{
-		Prepare:         n.packs.Prefetch,
-		Membership:      n.membership,
-		Clock:           n.clock.Now,
-		SuspectTimeout:  settings.SuspectTimeout,
-		FailoverTimeout: settings.FailoverTimeout,
-		GCGrace:         settings.GCGrace,
+		Prepare:            n.packs.Prefetch,
+		CheckStoreIsActive: n.record.getRefusal,
+		Membership:         n.membership,
+		Clock:              n.clock.Now,
+		SuspectTimeout:     settings.SuspectTimeout,
+		FailoverTimeout:    settings.FailoverTimeout,
+		GCGrace:            settings.GCGrace,
 		Recover: func(ctx context.Context, id chain.StreamID) error {
 			_, err := n.replication.Recover(ctx, id, false)
 			return err
@@ -217,6 +223,7 @@ func (n *node) newReplication(lifetime context.Context) (*replication.Service, e
 		WatchAddresses:       n.membership.WatchAddresses,
 		OnNoQuorum:           n.blockedLogs.addReport,
 		OnSealed: func(id chain.StreamID, epoch uint64, silentSince time.Time) {
+			n.record.recheck.Notify() // The owner may have seen a frozen record.
 			if n.storeGate.waitUntilOpen(lifetime) == nil {
 				n.failover.HandleSeal(lifetime, id, epoch, silentSince)
 			}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -8,6 +9,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 )
 
@@ -26,5 +28,13 @@ func CheckDataDirectory(ctx context.Context, settings config.Config, store objec
 	if err != nil {
 		return err
 	}
-	return binding.checkStore(ctx, store, stored)
+	applicant, err := binding.newApplicant(stored)
+	if err != nil {
+		return err
+	}
+	observed, err := clusterrecord.Observe(ctx, store)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(applicant.checkRecord(observed), binding.checkStore(ctx, store, stored))
 }

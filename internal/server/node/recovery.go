@@ -50,6 +50,9 @@ func (n *node) joinAndServe(ctx context.Context, storePassed <-chan struct{}) er
 	}
 	var last *incarnation
 	for delay := time.Duration(0); contextutil.Sleep(ctx, delay); delay = min(delay+startupRetryInterval, time.Second) {
+		if err := n.waitForActiveRecord(ctx, last); err != nil || ctx.Err() != nil {
+			return err
+		}
 		current, err := n.startIncarnation(ctx)
 		if errors.Is(err, stream.ErrNotSealed) {
 			// Another process with this node's id has opened the epoch, and a recovery would fence it.
@@ -80,7 +83,12 @@ func (n *node) joinAndServe(ctx context.Context, storePassed <-chan struct{}) er
 			n.current.Store(nil)
 			current.stop()
 			delay = -startupRetryInterval
-			if err := n.retryStartupStep(ctx, func(ctx context.Context) error { return n.registerAfterEpoch(ctx, current) }); err != nil {
+			if err := n.retryStartupStep(ctx, func(ctx context.Context) error {
+				if err := n.waitForActiveRecord(ctx, current); err != nil {
+					return err
+				}
+				return n.registerAfterEpoch(ctx, current)
+			}); err != nil {
 				return err
 			}
 		}
@@ -116,9 +124,6 @@ func (n *node) openNextEpoch(ctx context.Context) (*stream.Writer, error) {
 		case index.State == pack.StateAbandoned:
 			n.binding.lastAbandoned.Store(&abandonedStream{id: id, index: index})
 			if _, err = n.releaseTenants(ctx, id, &index); err == nil {
-				err = n.checkNoMoveWasMissed(ctx, n.membership.Self())
-			}
-			if err == nil {
 				err = n.registerNextStream(ctx, id)
 			}
 		default:
@@ -168,12 +173,13 @@ func (n *node) openEpoch(ctx context.Context, id chain.StreamID, epoch uint64) (
 	if err != nil {
 		return nil, fmt.Errorf("choose the replicas of stream %s: %w", id, err)
 	}
-	// This follows the wait for a replica, which may be a node that waits at a new store_url.
-	// That wait creates a log, so after a restart only the absent binding shows that the disk began empty.
-	if n.binding.getState().StoreURL == "" {
-		if err := n.membership.CheckNoMoveIsPending(ctx); err != nil {
-			return nil, err
-		}
+	// The wait for a replica may have been long.
+	if err := n.record.getRefusal(); err != nil {
+		return nil, err
 	}
-	return stream.OpenEpoch(ctx, n.store, id, epoch, replicas)
+	writer, err := stream.OpenEpoch(ctx, n.store, id, epoch, replicas)
+	if err != nil {
+		return nil, err
+	}
+	return writer, n.confirmEpoch(ctx, id)
 }

@@ -152,7 +152,6 @@ func (n *node) getProbeStatus() cluster.Status {
 	if n.storeGate.isOpen() {
 		status.ExpiryTime = n.clock.GetExpiryTime()
 	}
-	status.StoreCheck = n.binding.getStoreCheck()
 	status.Failed = !status.Ready && n.faults.hasFailed()
 	return status
 }

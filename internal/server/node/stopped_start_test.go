@@ -11,7 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
-func TestStopDuringTheWaitForSilentPeersDoesNotSealTheLogOnACopy(t *testing.T) {
+func TestStopDuringTheWaitForSilentPeersDoesNotSealTheLogOnAClone(t *testing.T) {
 	network := newTestNetwork(t)
 	original := network.newStore()
 	node, peer := network.newNode("node-0", "host-0", original, 0), network.newNode("node-1", "host-1", original, 0)
@@ -32,7 +32,7 @@ func TestStopDuringTheWaitForSilentPeersDoesNotSealTheLogOnACopy(t *testing.T) {
 	require.NoError(t, original.SetFaults(1))
 
 	peer.stop() // A listener that never answers replaces it, so that the first connection is from Join.
-	node.store = network.copyStore(original)
+	node.store = network.cloneStore(original)
 	silentPeer, err := network.listen(t.Context(), "tcp", peer.settings.Listen)
 	require.NoError(t, err)
 	defer silentPeer.Close()

@@ -24,6 +24,7 @@ import (
 	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/control/peer"
 	"bilberry.dev/bilberry/internal/control/tenant"
+	"bilberry.dev/bilberry/internal/store/clusterrecord"
 )
 
 const (
@@ -33,8 +34,6 @@ const (
 	bindingSaveInterval = time.Second
 	// maxPeerNodeCount exceeds the number of neighbors that a starting node probes.
 	maxPeerNodeCount = 32
-	// maxLocationIDCount bounds bindingState.EarlierLocationIDs, which gains an id when every node has restarted at once.
-	maxLocationIDCount = 32
 )
 
 // bindingState is what a data directory remembers of its store. Any older state is valid too, only less strict.
@@ -44,8 +43,8 @@ type bindingState struct {
 	RegistrationID string          `json:"registration_id"`
 	LocationID     peer.LocationID `json:"location_id"`
 	Stream         streamPosition  `json:"stream"`
-	// EarlierLocationIDs preceded LocationID, the latest first. Those of a former StoreURL identify a node that missed the move.
-	EarlierLocationIDs []peer.LocationID `json:"earlier_location_ids,omitempty"`
+	// Cluster is the last cluster record that the node has accepted. It is nil if an earlier release saved the state.
+	Cluster *clusterrecord.Record `json:"cluster,omitempty"`
 	// Lineage is that of the process that has saved the state.
 	Lineage peer.Lineage `json:"process_ids,omitempty"`
 	// PeerNodes lists, in id order, some of the nodes that have proved to use the same store.
@@ -54,18 +53,8 @@ type bindingState struct {
 	ExpiryTime chain.Time `json:"expiry_time,omitempty"`
 	// ConfirmedTime is a time on which the clocks agreed, so that the commits of the next process really follow it.
 	ConfirmedTime chain.Time `json:"confirmed_time,omitempty"`
-	// PendingMarker is not modified once it is saved.
-	PendingMarker *pendingMarker `json:"pending_move_marker,omitempty"`
 	// Manifests is not modified once it is saved.
 	Manifests tenant.ManifestVersions `json:"manifests,omitempty"`
-}
-
-// listLocationIDs returns the ids under which the data directory has worked, the latest first, or nil if it has not accepted storeURL.
-func (s bindingState) listLocationIDs(storeURL string) []peer.LocationID {
-	if s.StoreURL != storeURL || s.LocationID == "" {
-		return nil
-	}
-	return append([]peer.LocationID{s.LocationID}, s.EarlierLocationIDs...)
 }
 
 // streamPosition is a state of the node's own stream that the store has confirmed. A mark is a pack's sequence.
@@ -90,19 +79,13 @@ type storeBinding struct {
 	files    vfs.FS
 	settings config.Config
 	lineage  peer.Lineage
-	// isDerived is set if the process found no valid binding.
-	isDerived bool
-	// isMatched is set once the store has passed checkStore, and isAccepted once the node has joined.
-	isMatched, isAccepted atomic.Bool
-	// isRenamed is set once a running node has proved that a new store_url leads to the former store.
-	isRenamed atomic.Bool
 
 	mutex contextutil.Mutex
 	saved bindingState
 	// tenants is the latest Manager, even if it is closed. It supplies bindingState.Manifests.
 	tenants atomic.Pointer[tenant.Manager]
-	// pendingMarker supplies bindingState.PendingMarker.
-	pendingMarker atomic.Pointer[pendingMarker]
+	// clusterRecord supplies bindingState.Cluster.
+	clusterRecord atomic.Pointer[clusterrecord.Record]
 	// lastAbandoned is the latest own stream that this process has found abandoned, or nil.
 	lastAbandoned atomic.Pointer[abandonedStream]
 }
@@ -117,12 +100,11 @@ func loadStoreBinding(files vfs.FS, settings config.Config) (*storeBinding, erro
 	}
 	if err == nil {
 		if binding.saved, err = decodeBindingState(content); err == nil {
-			binding.pendingMarker.Store(binding.saved.PendingMarker)
+			binding.clusterRecord.Store(binding.saved.Cluster)
 			return binding, nil
 		}
 		slog.Warn("the store binding is damaged and is derived again", "path", binding.getPath(), "error", err)
 	}
-	binding.isDerived = true
 	binding.saved.Stream, err = binding.derivePosition()
 	return binding, err
 }
@@ -190,6 +172,21 @@ func (b *storeBinding) restoreRecord(record *cluster.Record) {
 	record.RegistrationID = cmp.Or(record.RegistrationID, state.RegistrationID)
 }
 
+// acceptStore precedes the node's first epoch. It saves the lineage: if this registered
+// process ends before that epoch, peers must still accept its successor.
+func (b *storeBinding) acceptStore(locationID peer.LocationID) {
+	state := b.getState()
+	if state.StoreURL == "" {
+		return
+	}
+	if state.StoreURL != b.settings.StoreURL {
+		state.StoreURL, state.LocationID = b.settings.StoreURL, locationID
+	}
+	if err := b.save(state); err != nil {
+		slog.Warn("saving store_url and the process id in the store binding failed", "error", err)
+	}
+}
+
 // listManifestVersions returns the latest versions that this process knows, or else those of saved.
 func (b *storeBinding) listManifestVersions(saved bindingState) tenant.ManifestVersions {
 	if manager := b.tenants.Load(); manager != nil {
@@ -207,10 +204,8 @@ func (b *storeBinding) save(state bindingState) error {
 		next.StoredMark = max(next.StoredMark, saved.StoredMark)
 		next.AwaitsFirstPack = next.AwaitsFirstPack && saved.AwaitsFirstPack
 	}
-	state.Lineage, state.PendingMarker = b.lineage, b.pendingMarker.Load()
+	state.Lineage, state.Cluster = b.lineage, b.clusterRecord.Load()
 	state.Manifests = b.listManifestVersions(b.saved)
-	earlierIDs := slices.DeleteFunc(b.saved.listLocationIDs(b.saved.StoreURL), func(id peer.LocationID) bool { return id == state.LocationID })
-	state.EarlierLocationIDs = append([]peer.LocationID(nil), earlierIDs[:min(len(earlierIDs), maxLocationIDCount)]...)
 	for _, node := range b.saved.PeerNodes {
 		if !slices.Contains(state.PeerNodes, node) {
 			state.PeerNodes = append(state.PeerNodes, node)

@@ -43,10 +43,7 @@ func (b *storeBinding) checkStore(ctx context.Context, store objectstore.Store, 
 	if state.Stream.Number == 0 {
 		return nil
 	}
-	if err := b.checkStream(ctx, store, state, stored); err != nil || state.StoreURL == b.settings.StoreURL || b.isRenamed.Load() {
-		return err
-	}
-	return b.checkCopy(ctx, store, state)
+	return b.checkStream(ctx, store, state, stored)
 }
 
 // checkTenants identifies the cluster by its tenants, whose ids are random. The registration cannot
@@ -119,7 +116,8 @@ func (b *storeBinding) checkStream(ctx context.Context, store objectstore.Store,
 			position.Epoch, id, mark, expectedMark)
 	}
 	if hasOtherWriter(index, position) {
-		return b.newRehearsalError(fmt.Sprintf("epoch %d of stream %s", position.Epoch, id))
+		return b.newWrongStoreError("epoch %d of stream %s was written from another data_dir, so the store is a clone on which other nodes have run",
+			position.Epoch, id)
 	}
 	return nil
 }
@@ -143,27 +141,16 @@ func findMark(index pack.Index, epoch uint64) (mark uint64, found bool) {
 	return index.Mark, index.Epoch == epoch
 }
 
-// checkPeers returns an error for a used data directory whose cluster still runs on another store.
-// No content shows that if the store was copied after this node had stopped.
+// checkPeers returns an error while former peers use a clone of the bucket that has kept its anchors, or this node does.
+// No content shows which is the original, and each side would take over the tenants of the other.
 func (b *storeBinding) checkPeers(peers cluster.Reachability) error {
-	state := b.getState()
-	// A directory that began on the copy, as in a drill, finds original nodes at every start, but never worked with them.
-	formerPeers := slices.DeleteFunc(slices.Clone(peers.OtherStoreNodes), func(node string) bool {
-		return !slices.Contains(state.PeerNodes, node)
-	})
-	if state.StoreURL == b.settings.StoreURL {
-		// Nothing shows which side has changed its store, so the smaller one waits, and so do equal ones.
-		if len(formerPeers) > len(peers.AnsweredNodes) {
-			return fmt.Errorf("nodes %q used this node's store, but store_url now leads them and this node to different stores", formerPeers)
-		}
-		return nil
+	knownPeers := b.getState().PeerNodes
+	isKnown := func(node string) bool { return slices.Contains(knownPeers, node) }
+	formerPeers := slices.DeleteFunc(slices.Clone(peers.ClonedStoreNodes), func(node string) bool { return !isKnown(node) })
+	// Among nodes that all start, the smaller side waits, and so do equal ones.
+	if len(formerPeers) > len(peers.AnsweredNodes) || slices.ContainsFunc(peers.JoinedElsewhereNodes, isKnown) {
+		return fmt.Errorf("nodes %q used this node's store, but store_url now leads them and this node to different stores; "+
+			"correct store_url here, or stop those nodes if their store is the wrong one", formerPeers)
 	}
-	if len(formerPeers) == 0 && (len(peers.OtherStoreNodes) == 0 || len(peers.AnsweredNodes) > 0) {
-		return nil
-	}
-	logs, err := b.listDirectory("log")
-	if err != nil || len(logs) == 0 && state.Stream.Number == 0 {
-		return err
-	}
-	return b.newWrongStoreError("nodes %q run on another store, of which this is a copy", peers.OtherStoreNodes)
+	return nil
 }

@@ -29,7 +29,7 @@ func (n *testNode) requireRefusal(store testStore, expected string) {
 	n.store = store
 	n.start()
 	err := n.waitForExit()
-	require.ErrorIs(t, err, errWrongStore)
+	require.True(t, isMisconfigured(err), "the error is %v, expected a refusal", err)
 	require.ErrorContains(t, err, expected)
 	require.True(t, reflect.DeepEqual(files, n.readDisk()), "the refusal changed the data directory")
 	n.store = own
@@ -39,13 +39,13 @@ func (n *testNode) readIndex(number uint64) (pack.Index, error) {
 	return stream.ReadIndex(n.network.t.Context(), n.store.client, chain.StreamID{Node: n.settings.NodeID, Number: number})
 }
 
-func TestDrillOnACopyOfTheBucketLeavesTheOriginalUntouched(t *testing.T) {
+func TestDrillOnACloneOfTheBucketLeavesTheOriginalUntouched(t *testing.T) {
 	network := newTestNetwork(t)
 	store := network.newStore()
 	original := network.newCluster("original", store)
 	startNodes(original...)
 	original[1].createShop()
-	copied := network.copyStore(store)
+	copied := network.cloneStore(store)
 	drill := network.newCluster("drill", copied)
 
 	drill[0].start()
@@ -83,14 +83,14 @@ func TestDataDirectoryRefusesEveryStoreButItsOwn(t *testing.T) {
 	startNodes(node)
 	node.createShop()
 	node.stop()
-	copyOfEarlierEpoch := network.copyStore(node.store)
+	copyOfEarlierEpoch := network.cloneStore(node.store)
 	startNodes(node)
-	copyOfSameEpoch := network.copyStore(node.store)
+	copyOfSameEpoch := network.cloneStore(node.store)
 	node.insertRow()
 	node.stop()
 
 	node.requireRefusal(network.newStore(), "has none of the directory's 1 tenants")
-	node.requireRefusal(stranger.store, "has none of the directory's 1 tenants")
+	node.requireRefusal(stranger.store, "and data_dir to cluster")
 	node.requireRefusal(copyOfEarlierEpoch, "is in epoch 1, expected at least 2")
 	node.requireRefusal(copyOfSameEpoch, "so the store is an outdated copy")
 
@@ -115,7 +115,7 @@ func TestDataDirectoryOfACrashedNodeRefusesACopyThatLacksOnePack(t *testing.T) {
 	node := network.newNode("node", "host", network.newStore(), 0)
 	startNodes(node)
 	node.createShop()
-	copied := network.copyStore(node.store)
+	copied := network.cloneStore(node.store)
 	node.insertRow()
 	published, err := stream.ReadPublishedIndex(t.Context(), node.store.client, chain.StreamID{Node: "node", Number: 1})
 	require.NoError(t, err)
@@ -130,39 +130,6 @@ func TestDataDirectoryOfACrashedNodeRefusesACopyThatLacksOnePack(t *testing.T) {
 	record := cluster.Record{StreamNumber: 1, RegistrationID: binding.saved.RegistrationID}
 	require.NoError(t, binding.checkStore(t.Context(), node.store.client, record))
 	require.ErrorIs(t, binding.checkStore(t.Context(), copied.client, record), errWrongStore)
-}
-
-func TestClusterMovesToACopyOnlyAsAWhole(t *testing.T) {
-	network := newTestNetwork(t)
-	store := network.newStore()
-	nodes := network.newCluster("host", store)
-	for index, node := range nodes {
-		node.setEndpoint(fmt.Sprint("proxy-", index))
-	}
-	startNodes(nodes...)
-	nodes[0].createShop()
-	nodes[0].stop()
-	nodes[0].setEndpoint("renamed")
-	nodes[0].requireRefusal(network.copyStore(store), "run on another store")
-	startNodes(nodes[0])
-	nodes[1].insertRow()
-
-	for _, node := range nodes {
-		node.cancel()
-	}
-	for _, node := range nodes {
-		require.NoError(t, node.waitForExit())
-	}
-	copied := network.copyStore(store)
-	for _, node := range nodes {
-		node.store = copied
-		node.setEndpoint("copy")
-	}
-	startNodes(nodes...)
-	nodes[2].insertRow()
-	nodes[1].requireRowCount(3)
-	nodes[0].stop()
-	nodes[0].requireRefusal(store, "outdated copy")
 }
 
 func TestSecondProcessWithOneNodeIDExits(t *testing.T) {
@@ -230,54 +197,30 @@ func (n *testNode) deleteStream(id chain.StreamID) {
 	}
 }
 
-// redirectHalfToACopy stops two of four nodes, and directs them to a copy that lacks nothing of theirs.
-func redirectHalfToACopy(t *testing.T, endpoint string) (moved []*testNode, original testStore) {
+// redirectToAClone stops movedCount of four nodes, and directs them to a clone that lacks nothing of theirs.
+func redirectToAClone(t *testing.T, movedCount int) (moved, remaining []*testNode, original testStore) {
 	network := newTestNetwork(t)
 	original = network.newStore()
 	nodes := append(network.newCluster("host", original), network.newNode("node-3", "host-3", original, 2))
 	startNodes(nodes...)
 	nodes[0].createShop()
-	moved = nodes[:2]
+	moved = nodes[:movedCount]
 	for _, node := range moved { // A restart probes every node.
 		node.stop()
 		startNodes(node)
 	}
-	for _, node := range moved {
-		node.stop()
-	}
-	copied := network.copyStore(original)
-	for _, node := range moved {
-		node.store = copied
-		node.setEndpoint(endpoint)
-	}
-	return moved, original
+	stopNodes(moved...)
+	setStore(network.cloneStore(original), "store", moved...)
+	return moved, nodes[movedCount:], original
 }
 
-// startHalfOnACopy starts the nodes of redirectHalfToACopy together.
-func startHalfOnACopy(t *testing.T, endpoint string) (moved []*testNode, original testStore) {
-	moved, original = redirectHalfToACopy(t, endpoint)
+func TestNodesWaitWhileTheirUnchangedURLLeadsToAClone(t *testing.T) {
+	moved, _, original := redirectToAClone(t, 2)
 	for _, node := range moved {
 		node.start()
 	}
-	return moved, original
-}
-
-func TestNodesThatMoveToACopyDoNotVouchForEachOther(t *testing.T) {
-	moved, _ := startHalfOnACopy(t, "copy")
 	for _, node := range moved {
-		require.ErrorIs(t, node.waitForExit(), errWrongStore)
-	}
-}
-
-func TestNodesWaitWhileTheirUnchangedURLLeadsToACopy(t *testing.T) {
-	moved, original := startHalfOnACopy(t, "store")
-	for _, node := range moved {
-		node.network.waitUntil(func() error {
-			if health, err := node.getHealth(); !strings.Contains(fmt.Sprint(health.Problems), "to different stores") {
-				return fmt.Errorf("the problems are %q, with error %w", health.Problems, err)
-			}
-			return nil
-		})
+		node.waitForStartupProblem("to different stores")
 	}
 	for _, node := range moved {
 		node.stop()
@@ -302,4 +245,52 @@ func TestDataDirectoryRefusesAnotherNodeIDWhateverItsIdentityHolds(t *testing.T)
 		_, err := prepareDataDirectory(vfs.OS, node.settings)
 		require.ErrorContains(t, err, "expected")
 	}
+}
+
+func TestMajorityWaitsOnACloneWhileAFormerPeerRunsOnTheOriginal(t *testing.T) {
+	moved, remaining, _ := redirectToAClone(t, 3)
+	for _, node := range moved {
+		node.start()
+	}
+	for _, node := range moved {
+		node.waitForStartupProblem("to different stores")
+	}
+	stopNodes(remaining...)
+	for _, node := range moved {
+		node.waitUntilReady()
+	}
+}
+
+func TestNodeRecordsAPeerThatItHasNotProbed(t *testing.T) {
+	network, first := startShopNode(t)
+	startNodes(network.newNode("second", "second", first.store, 0))
+	first.stop()
+	first.store = network.cloneStore(first.store)
+	first.start()
+	first.waitForStartupProblem("different stores")
+}
+
+func TestDataDirectoryRefusesACloneOnWhichAnotherDiskHasRun(t *testing.T) {
+	network, node := startShopNode(t)
+	node.stop()
+	other := network.newNode("node", "other", network.cloneStore(node.store), 0)
+	startNodes(other)
+	other.requireRowCount(1)
+
+	// Both stores get an epoch 2, the clone's being longer.
+	startNodes(node)
+	node.insertRow()
+	node.stop()
+	original, err := node.readIndex(1)
+	require.NoError(t, err)
+	for range original.Mark {
+		other.insertRow()
+	}
+	other.stop()
+	node.requireRefusal(other.store, "written from another data_dir")
+	startNodes(other)
+	other.stop()
+	node.requireRefusal(other.store, "written from another data_dir")
+	startNodes(node)
+	node.requireRowCount(2)
 }

@@ -89,6 +89,8 @@ var formats = []format{
 	{"nodes/*/index.[01]", "node_index", true, decodeWith(decodeJSON)},
 	{"attempts/*", "attempt_record", false, decodeWith(attempt.DecodeRecord)},
 	{"store-moves/*/*", "move_marker", false, decodeWith(decodeJSON)},
+	{"cluster.[01]", "cluster_record", true, decodeWith(decodeJSON)},
+	{"cluster-anchor.[01]", "cluster_anchor", false, func(*Report, []byte) error { return nil }},
 	{"writer-stops/*", "stop_marker", false, decodeWith(decodeJSON)},
 }
 

@@ -1,0 +1,232 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/control/cluster"
+	"bilberry.dev/bilberry/internal/control/peer"
+	"bilberry.dev/bilberry/internal/store/clusterrecord"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+const (
+	// recordPollInterval separates the requests with which a running node notices a change of the cluster record.
+	recordPollInterval = 10 * time.Second
+	// recordAuditInterval separates the full checks, which also find a lost anchor or second copy.
+	recordAuditInterval = 5 * time.Minute
+	// refusalPollInterval separates the checks of a node that waits for its record.
+	refusalPollInterval = time.Second
+	// maxRecordRetryDelay spreads the retries of nodes that change the record at once.
+	maxRecordRetryDelay = 500 * time.Millisecond
+)
+
+// recordWatch compares the cluster record with the one that this node has accepted, and repairs what the store loses of it.
+type recordWatch struct {
+	// store has no write guard.
+	store    objectstore.Store
+	binding  *storeBinding
+	location *peer.Location
+	// recheck starts a full check before the next poll.
+	recheck contextutil.Signal
+	// onRefusal ends the current incarnation.
+	onRefusal atomic.Pointer[context.CancelCauseFunc]
+	// refusal is the result of the last conclusive check, or nil.
+	refusal atomic.Pointer[refusal]
+
+	// mutex serializes the checks, so that refusal is never replaced by an older result.
+	mutex contextutil.Mutex
+}
+
+// getRefusal returns why the node must not serve, or nil. It does no I/O.
+func (w *recordWatch) getRefusal() error {
+	if current := w.refusal.Load(); current != nil {
+		return current
+	}
+	return nil
+}
+
+// check returns a *refusal unless the node may serve, and then makes the record list nodes too.
+// prepareWrite, if not nil, must succeed before the record is accepted or changed.
+func (w *recordWatch) check(ctx context.Context, applicant applicant, nodes []string, prepareWrite func() error) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for {
+		err := w.checkOnce(ctx, applicant, nodes, prepareWrite)
+		if refused, isRefused := errors.AsType[*refusal](err); isRefused {
+			w.refusal.Store(refused)
+			if cancel := w.onRefusal.Load(); cancel != nil {
+				(*cancel)(refused)
+			}
+		}
+		if !errors.Is(err, register.ErrConflict) || !contextutil.Sleep(ctx, rand.N(maxRecordRetryDelay)) {
+			return err
+		}
+	}
+}
+
+func (w *recordWatch) checkOnce(ctx context.Context, applicant applicant, nodes []string, prepareWrite func() error) error {
+	applicant.accepted = w.binding.clusterRecord.Load()
+	observed, err := clusterrecord.Observe(ctx, w.store)
+	if err == nil {
+		err = applicant.checkRecord(observed)
+	}
+	if err == nil && prepareWrite != nil {
+		err = prepareWrite()
+	}
+	if err != nil {
+		return err
+	}
+	stored := observed.Stored
+	switch {
+	case observed.IsLost && applicant.accepted == nil:
+		if err = checkBucketIsUnclaimed(ctx, w.store); err == nil {
+			stored, err = clusterrecord.Activate(ctx, w.store, applicant.storeURL, stored, clusterrecord.NewRecord())
+		}
+	case observed.IsLost:
+		slog.Warn("the store has lost the cluster record, which is rewritten")
+		rewritten := *applicant.accepted
+		rewritten.Anchors = clusterrecord.Anchors{}
+		if stored, err = clusterrecord.Create(ctx, w.store, rewritten); err == nil {
+			stored, err = w.replaceAnchors(ctx, stored, clusterrecord.Anchors{})
+		}
+	case observed.Anchors != stored.Anchors || slices.Contains(stored.Anchors[:], 0):
+		stored, err = w.replaceAnchors(ctx, stored, observed.Anchors)
+	case stored.IsDegraded():
+		_, err = clusterrecord.Heal(ctx, w.store)
+	}
+	if err == nil {
+		stored, err = w.addEntries(ctx, stored, applicant.storeURL, nodes)
+	}
+	if err == nil {
+		w.accept(stored.Record)
+	}
+	return err
+}
+
+// replaceAnchors writes the absent anchors and records their times. present is what the bucket had before.
+func (w *recordWatch) replaceAnchors(
+	ctx context.Context, stored clusterrecord.Stored, present clusterrecord.Anchors,
+) (_ clusterrecord.Stored, err error) {
+	next := stored.Record
+	if next.Anchors != (clusterrecord.Anchors{}) && !next.Anchors.Matches(present) {
+		// Otherwise the other nodes would take the new anchors for those of a copy.
+		next.Anchors = clusterrecord.Anchors{}
+		if stored, err = clusterrecord.Swap(ctx, w.store, stored, next); err != nil {
+			return stored, err
+		}
+	}
+	if next.Anchors, err = clusterrecord.WriteAnchors(ctx, w.store); err != nil {
+		return stored, err
+	}
+	w.accept(next) // If another node's swap wins with anchors that were lost again, this node corrects it.
+	return clusterrecord.Swap(ctx, w.store, stored, next)
+}
+
+// addEntries makes the record list storeURL and nodes[0]. It adds the other nodes in the same swap,
+// so that the nodes of a large cluster that start at once need only a few.
+func (w *recordWatch) addEntries(
+	ctx context.Context, stored clusterrecord.Stored, storeURL string, nodes []string,
+) (clusterrecord.Stored, error) {
+	next := stored.Record
+	if !next.HasURL(storeURL) {
+		next.URLs = append(slices.Clone(next.URLs), storeURL)
+	} else if len(nodes) == 0 || slices.Contains(next.Nodes, nodes[0]) {
+		return stored, nil
+	}
+	next.Nodes = slices.Concat(next.Nodes, nodes)
+	return clusterrecord.Swap(ctx, w.store, stored, next)
+}
+
+func (w *recordWatch) accept(record clusterrecord.Record) {
+	record.Nodes = nil // Each node adds itself again.
+	w.binding.clusterRecord.Store(&record)
+	w.location.SetCluster(fmt.Sprintf("%s/%d", record.ClusterID, record.StoreEpoch))
+	w.refusal.Store(nil)
+}
+
+// checkBucketIsUnclaimed precedes the first record of a new cluster, or of one that an earlier release has run.
+func checkBucketIsUnclaimed(ctx context.Context, store objectstore.Store) error {
+	const moveMarkerPrefix = "store-moves/"
+	for _, err := range store.List(ctx, moveMarkerPrefix, "") {
+		if err != nil {
+			return err
+		}
+		return newPermanentRefusal("nodes of an earlier release have left the bucket for a copy. Correct store_url, "+
+			"or delete the objects in %s if no cluster runs on that copy", store.BucketKey(moveMarkerPrefix))
+	}
+	if isRegistered, err := cluster.HasNodeOfRecordFormat(ctx, store); err != nil || !isRegistered {
+		return err
+	}
+	return &refusal{reason: "the bucket has nodes, but no cluster record. A node that has used it rewrites a lost record. " +
+		"If it is a copy, run `bilberry cluster recover`"}
+}
+
+// checkClusterRecord is the check of a node that has joined.
+func (n *node) checkClusterRecord(ctx context.Context) error {
+	return n.record.check(ctx, applicant{storeURL: n.config.StoreURL, hasJoined: true}, n.membership.ListKnownNodes(), nil)
+}
+
+// watchClusterRecord repeats checkClusterRecord whenever the record may have changed, until ctx ends.
+// A poll is one request: a copy of the bucket has another Last-Modified, and a change another ETag.
+func (n *node) watchClusterRecord(ctx context.Context) {
+	var checked objectstore.ObjectInfo
+	checkedAt := time.Now()
+	ticker := time.NewTicker(recordPollInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		case <-n.record.recheck:
+		}
+		current, err := n.store.Head(ctx, register.CopyKeys(clusterrecord.Key)[0])
+		isUnchanged := err == nil && current.ETag == checked.ETag && current.LastModified.Equal(checked.LastModified)
+		isOutage := failure.CodeOf(err) == failure.Unavailable && !errors.Is(err, objectstore.ErrUnreadable)
+		if isOutage || isUnchanged && time.Since(checkedAt) < recordAuditInterval {
+			continue
+		}
+		if err := n.checkClusterRecord(ctx); err != nil {
+			slog.Debug("the check of the cluster record failed", "error", err)
+			continue
+		}
+		checked, checkedAt = current, time.Now()
+	}
+}
+
+// guardedStore refuses the writes of a node that must not use its bucket. A frozen bucket still takes the seals.
+type guardedStore struct {
+	*objectstore.Client
+	record *recordWatch
+}
+
+func (s *guardedStore) checkWritable() error {
+	if refused := s.record.refusal.Load(); refused != nil && refused.state != clusterrecord.StateFrozen {
+		return failure.Errorf(failure.Unavailable, "%s", refused.Error())
+	}
+	return nil
+}
+
+func (s *guardedStore) Put(ctx context.Context, key string, data []byte, options objectstore.PutOptions) (string, error) {
+	if err := s.checkWritable(); err != nil {
+		return "", err
+	}
+	return s.Client.Put(ctx, key, data, options)
+}
+
+func (s *guardedStore) Delete(ctx context.Context, keys ...string) error {
+	if err := s.checkWritable(); err != nil {
+		return err
+	}
+	return s.Client.Delete(ctx, keys...)
+}
