@@ -11,7 +11,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/log/stream"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -32,7 +31,6 @@ func (f *fixture) requireRebuiltTenant() {
 }
 
 func TestOwnerRebuildsAnEmptiedBucketAfterItsOwnPause(t *testing.T) {
-	t.Parallel()
 	for step, emptyBucket := range map[string]func(*fixture){
 		"fenced": func(f *fixture) {
 			time.Sleep(2500 * time.Millisecond)
@@ -177,11 +175,7 @@ func TestUnpublishedTenantOfASilentOwnerKeepsItsNameIfOnlyNamesAreDeleted(t *tes
 		defer f.takeDown(f.owner)()
 		f.refuseUploads()
 		_, err := f.admin.CreateTenant(f.ctx, created.Name, adminapi.CreateRequest{})
-		var violation error
-		if code := failure.CodeOf(err); code != failure.TenantExists && code != failure.Unavailable {
-			violation = fmt.Errorf("the creation gave %q, expected a refusal", fmt.Sprint(err))
-		}
-		knownbug.ExpectFailure(f.t, "n1506", `gave "<nil>"`, violation)
+		f.requireCode(failure.TenantExists, err)
 	})
 }
 
