@@ -28,6 +28,8 @@ type requestHandler struct {
 	rejection error
 	// hasRolledBackAtLimit allows only one ROLLBACK beyond a limit, because its error takes space too.
 	hasRolledBackAtLimit bool
+	// hasAppliedRejection is set once rejection has aborted or ended the transaction.
+	hasAppliedRejection bool
 	// hasSeenAutocommit is set once a statement of the body has started outside a transaction.
 	hasSeenAutocommit bool
 	// hasUnstartedTransaction is set if the body had a refusal, or ended with a failed BEGIN.
@@ -36,12 +38,7 @@ type requestHandler struct {
 
 // runBody runs body, encodes its results and confirms them.
 func (h *requestHandler) runBody(ctx context.Context, body *requestBody) error {
-	if h.runRequests(ctx, body); h.rejection != nil {
-		h.stream.session.AbortTransaction(ctx, h.rejection)
-		if body.isOnlyEnd() {
-			h.stream.session.RollBackTransaction(ctx)
-		}
-	}
+	h.runRequests(ctx, body)
 	// A refusal can precede the session, which then does not know that it was a BEGIN that failed.
 	h.hasUnstartedTransaction = h.refusal != nil || h.stream.session.HasUnstartedTransaction()
 	// A refused request without any effect fails as a whole, so that it can be
@@ -61,8 +58,21 @@ func (h *requestHandler) runRequests(ctx context.Context, body *requestBody) {
 	}
 	if h.output.isCursor {
 		h.runCursor(ctx, body.steps)
+		h.applyRejection(ctx, body)
 	} else {
-		h.runPipeline(ctx, body.requests)
+		h.runPipeline(ctx, body)
+	}
+}
+
+// applyRejection follows each request of body, so that a later get_autocommit holds for the stream's next statement.
+func (h *requestHandler) applyRejection(ctx context.Context, body *requestBody) {
+	if h.rejection == nil || h.hasAppliedRejection {
+		return
+	}
+	if h.hasAppliedRejection = true; body.isOnlyEnd() {
+		h.stream.session.RollBackTransaction(ctx)
+	} else {
+		h.stream.session.AbortTransaction(ctx, h.rejection)
 	}
 }
 
@@ -94,7 +104,8 @@ func (h *requestHandler) recordMemoryError(err error) error {
 	return h.rejection
 }
 
-func (h *requestHandler) runPipeline(ctx context.Context, requests []streamRequest) {
+func (h *requestHandler) runPipeline(ctx context.Context, body *requestBody) {
+	requests := body.requests
 	for index := range requests {
 		h.waitForCPU(ctx)
 		start := h.output.getLength()
@@ -107,6 +118,7 @@ func (h *requestHandler) runPipeline(ctx context.Context, requests []streamReque
 		} else {
 			h.wire.endResponse()
 		}
+		h.applyRejection(ctx, body)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
@@ -140,6 +141,28 @@ func TestMarkOfRelease04AbortsItsTransaction(t *testing.T) {
 		s.baton += mark
 		s.runRequest(buildInsert("ambiguous"), codeAborted)
 		s.runRequest("COMMIT", codeAborted)
+		s.requireValues("")
+	}
+}
+
+func TestRollbackWithASurplusArgumentDoesNotEndAnAbortedTransaction(t *testing.T) {
+	runOnBothTransports(t, "", func(_ *testing.T, s transactionStream) {
+		s.refuseRequest("ROLLBACK TO nested")
+		s.runRequest(`{"type":"execute","stmt":{"sql":"ROLLBACK","args":[{"type":"null"}]}}`, codeAborted)
+		s.runRequest("COMMIT", codeAborted)
+		s.requireValues("")
+	})
+}
+
+func TestRefusalInTheSessionReportsTheAutocommitModeOfTheNextStatement(t *testing.T) {
+	for sql, isEnd := range map[string]bool{"ROLLBACK": true, "COMMIT": true, "SELECT 1": false} {
+		s := openHTTPTransaction(t)
+		s.target.AdmitToSession = func() error { return failure.Errorf(failure.RateLimited, "refused") }
+		response := s.postPipeline(s.baton, buildSequence(sql), getAutocommitRequest)
+		response.requireCodes(t, codeRateLimited, "")
+		require.Equal(t, isEnd, response.Results[1].Response.IsAutocommit, sql)
+		s.baton, s.target.AdmitToSession = response.Baton, nil
+		requireAutocommit(t, s, isEnd)
 		s.requireValues("")
 	}
 }

@@ -100,7 +100,8 @@ func (s *socketStream) rollBackTransaction(caller *SocketCaller) error {
 // sendToSession runs message on the owner. hasFailed is set for an error, and for a refusal among the results.
 func (s *socketStream) sendToSession(message *Message) (body []byte, hasFailed bool, _ error) {
 	mark := s.mark
-	if request := &message.request; mark != markNone && request.kind == "execute" && request.statement.sql.text == "ROLLBACK" {
+	if sent := &message.request.statement; message.request.kind == "execute" && sent.sql.text == "ROLLBACK" &&
+		len(sent.Arguments)+len(sent.NamedArguments) == 0 {
 		mark = markNone // An owner of release 0.4 takes a marked message for one of a lost stream, and would keep its write lock.
 	}
 	response, err := s.routeMessage(s.socket.ctx, message, mark)
