@@ -11,6 +11,7 @@ linters:
     - durationcheck
     - errname
     - errorlint
+    - exhaustive
     - forbidigo
     - funlen
     - gocognit
@@ -43,6 +44,9 @@ linters:
     paths:
       - node_modules
     rules:
+      # Only switches on manifest.State must name every value: one that forgets Fence may delete data.
+      - text: switch of type ([^m]|m[^a]|manifest\.[^S])
+        linters: [exhaustive]
       - path: (_test\.go|^(cmd|test)/|^internal/(base/vfs|base/clock|sqlite/engine/enginetest|log/stream/streamtest|control/config|testsupport|tools)/)
         linters: [forbidigo]
       - path: _test\.go

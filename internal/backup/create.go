@@ -64,7 +64,7 @@ func (s *Service) Create(ctx context.Context, request CreateRequest, source Sour
 
 func (s *Service) commitFirstManifest(
 	ctx context.Context, request CreateRequest, first manifest.Generation, view View,
-) (*catalog.Versioned, error) {
+) (*catalog.Verified, error) {
 	m := &manifest.Manifest{
 		Tenant: request.Tenant, Name: request.Name, PageSize: request.PageSize, PendingName: request.PendingName,
 		CreatedAt: cmp.Or(request.Owner.ClosedTime, first.CreatedAt), Owner: request.Owner, Compacted: first.Base,
@@ -102,10 +102,10 @@ func (s *Service) commitFirstManifest(
 // Discard resolves a Create that failed or was interrupted. If its manifest was committed, Discard returns it.
 // Otherwise it fences id, deletes its uploads and returns nil. An absent manifest may also be a lost one, so the
 // caller needs a record that the creation never finished.
-func (s *Service) Discard(ctx context.Context, id chain.TenantID) (*catalog.Versioned, error) {
+func (s *Service) Discard(ctx context.Context, id chain.TenantID) (*catalog.Verified, error) {
 	store := s.options.Store
-	current, err := catalog.HealManifest(ctx, store, id)
-	if errors.Is(err, objectstore.ErrNotFound) || (err == nil && current.Manifest.IsFence()) {
+	current, err := catalog.ReadVerified(ctx, store, id)
+	if errors.Is(err, objectstore.ErrNotFound) || (err == nil && current.Manifest.GetState() == manifest.Fence) {
 		if err := retention.CheckHasNoHistory(ctx, store, id); err != nil {
 			return nil, err
 		}

@@ -94,7 +94,7 @@ func (f *fixture) changeManifest(name string, change func(*manifest.Manifest)) {
 	ctx, store := f.t.Context(), f.openStore()
 	id, err := catalog.ResolveName(ctx, store, name)
 	require.NoError(f.t, err)
-	current, err := catalog.ReadManifest(ctx, store, id)
+	current, err := catalog.ReadVerified(ctx, store, id)
 	require.NoError(f.t, err)
 	next := current.Manifest.Clone()
 	change(next)

@@ -223,7 +223,7 @@ func TestResetGivesAForkAnyPointOfItsSource(t *testing.T) {
 func (f *fixture) markNamePending() {
 	store, err := f.OpenStore(f.ctx)
 	require.NoError(f.t, err)
-	current, err := catalog.ReadManifest(f.ctx, store, f.id)
+	current, err := catalog.ReadVerified(f.ctx, store, f.id)
 	require.NoError(f.t, err)
 	next := current.Manifest.Clone()
 	next.PendingName = &manifest.PendingName{Txid: next.Owner.Start.Txid}

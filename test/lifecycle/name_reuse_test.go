@@ -197,11 +197,11 @@ func (f *fixture) clearNameFieldsOfFormat4(id chain.TenantID) {
 	current, err := catalog.ReadManifest(f.ctx, store, id)
 	require.NoError(f.t, err)
 	restart := f.takeDown(f.FindMachine(current.Manifest.Owner.Stream.Node))
-	current, err = catalog.HealManifest(f.ctx, store, id)
+	verified, err := catalog.ReadVerified(f.ctx, store, id)
 	require.NoError(f.t, err)
-	next := current.Manifest.Clone()
+	next := verified.Manifest.Clone()
 	next.IsCreationAborted, next.HasHeldName = false, false
-	f.requireSuccess(catalog.SwapManifest(f.ctx, store, current, next))
+	f.requireSuccess(catalog.SwapManifest(f.ctx, store, verified, next))
 	restart()
 	time.Sleep(10 * time.Second)
 }

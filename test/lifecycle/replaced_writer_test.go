@@ -30,7 +30,7 @@ func (nopObserver) OnOwnershipLost()                                    {}
 func (f *fixture) cloneCommitter() *commit.Committer {
 	store, err := f.OpenStore(f.ctx)
 	require.NoError(f.t, err)
-	current, err := catalog.ReadManifest(f.ctx, store, f.id)
+	current, err := catalog.ReadVerified(f.ctx, store, f.id)
 	require.NoError(f.t, err)
 	index, err := stream.ReadIndex(f.ctx, store, current.Manifest.Owner.Stream)
 	require.NoError(f.t, err)

@@ -1,7 +1,6 @@
 package lifecycle_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -12,9 +11,9 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/register"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 )
 
@@ -208,20 +207,34 @@ func TestRollbackAcrossAChangeOfOwnerWithoutAMarkerServesNoOldState(t *testing.T
 	})
 }
 
-func TestRollbackBeforeTheFirstLoadUndoesNoRevocationOfAnEarlierRelease(t *testing.T) {
+// rewriteAsEarlierRelease stores a change as a release before format 3 does: without a witness or a bound.
+func (f *fixture) rewriteAsEarlierRelease(change func(*manifest.Manifest)) {
+	store, err := f.OpenStore(f.ctx)
+	require.NoError(f.t, err)
+	current, err := catalog.ReadVerified(f.ctx, store, f.id)
+	require.NoError(f.t, err)
+	next := current.Manifest.Clone()
+	next.IsWitnessed = false
+	change(next)
+	f.requireSuccess(catalog.SwapManifest(f.ctx, store, current, next))
+	f.deleteObjectsIn(catalog.WitnessKey(f.id))
+	f.deleteObjectsIn(catalog.GetBoundPrefix(f.id))
+}
+
+func TestRollbackAfterTheFirstLoadUndoesNoRevocationOfAnEarlierRelease(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.createTenant(2)
-		rollBack := f.saveManifestAndWitness()
-		f.requireSuccess(f.admin.RevokeTokens(f.ctx, name, adminapi.RevokeRequest{All: true}))
-		f.takeDown(f.owner)
-		f.deleteObjectsIn(catalog.GetBoundPrefix(f.id)) // An earlier release writes none.
-		rollBack()
 		time.Sleep(time.Minute)
-		var violation error
-		if _, err := f.admin.ExecuteSQL(f.ctx, name, "SELECT 1"); err == nil && f.readManifest().Tokens.Epoch == 0 {
-			violation = errors.New("the tenant is served without its revocation")
-		}
-		knownbug.ExpectFailure(f.t, "s50", "without its revocation", violation)
+		bringBack := f.takeDown(f.owner)
+		f.rewriteAsEarlierRelease(func(*manifest.Manifest) {})
+		rollBack := f.saveObjects(register.CopyKeys(catalog.ManifestKey(f.id))...)
+		f.rewriteAsEarlierRelease(func(next *manifest.Manifest) { next.Tokens.Epoch++ })
+		bringBack() // The upgrade.
+		f.requireRowCount(f.admin, 2)
+		f.takeDown(f.owner)
+		f.deleteObjectsIn(catalog.WitnessKey(f.id))
+		rollBack()
+		f.requireTenantIsRefused()
 	})
 }
 

@@ -49,17 +49,17 @@ type Committer struct {
 	incarnation manifest.Incarnation
 
 	lock    scheduler.Lock
-	current atomic.Pointer[catalog.Versioned]
+	current atomic.Pointer[catalog.Verified]
 	// unresolved is a manifest whose compare-and-swap failed but may still take effect.
 	unresolved atomic.Pointer[manifest.Manifest]
 	// prepared is what PrepareSwap has read, and isPreparing is set while it reads.
-	prepared    atomic.Pointer[catalog.Versioned]
+	prepared    atomic.Pointer[catalog.Verified]
 	isPreparing atomic.Bool
 }
 
 // New returns the Committer of current, whose owner writes streamEpoch of its stream.
 func New(
-	tenant *resources.Tenant, current *catalog.Versioned, streamEpoch uint64, observer Observer,
+	tenant *resources.Tenant, current *catalog.Verified, streamEpoch uint64, observer Observer,
 ) *Committer {
 	owner := current.Manifest.Owner
 	committer := &Committer{
@@ -71,7 +71,7 @@ func New(
 }
 
 // Current returns the last committed manifest and its revision. Callers must not modify it.
-func (c *Committer) Current() *catalog.Versioned { return c.current.Load() }
+func (c *Committer) Current() *catalog.Verified { return c.current.Load() }
 
 // Manifest returns the manifest of Current.
 func (c *Committer) Manifest() *manifest.Manifest { return c.current.Load().Manifest }
@@ -126,8 +126,7 @@ func (c *Committer) Update(ctx context.Context, change func(*manifest.Manifest) 
 func (c *Committer) PrepareSwap(ctx context.Context) {
 	if c.isPreparing.CompareAndSwap(false, true) {
 		defer c.isPreparing.Store(false)
-		stored, _ := catalog.HealManifestForSwap(ctx, c.tenant.Store, c.tenant.ID) // After an error, the swap reads.
-		c.prepared.Store(stored)
+		c.prepared.Store(catalog.RereadForSwap(ctx, c.tenant.Store, c.Current()))
 	}
 }
 

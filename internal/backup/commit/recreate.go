@@ -13,14 +13,14 @@ import (
 
 // healManifest returns the stored manifest. If both copies were rolled back, or destroyed and perhaps
 // replaced by another node's fence since, it first writes them again from memory.
-func (c *Committer) healManifest(ctx context.Context) (*catalog.Versioned, error) {
+func (c *Committer) healManifest(ctx context.Context) (*catalog.Verified, error) {
 	store, key := c.tenant.Store, catalog.ManifestKey(c.tenant.ID)
-	stored, damage := catalog.HealManifest(ctx, store, c.tenant.ID)
-	if damage == nil && (stored.Manifest.IsFence() || c.Current().Supersedes(stored)) {
+	current, outdated, damage := catalog.Reread(ctx, store, c.Current())
+	if outdated != nil {
 		damage = failure.NewMissing(register.CopyKeys(key)[0])
 	}
 	if !failure.IsDamage(damage) {
-		return stored, damage
+		return current, damage
 	}
 	c.observer.OnManifestLost()
 	if isCurrent, err := c.isMemoryCurrent(ctx); err != nil {
@@ -29,8 +29,8 @@ func (c *Committer) healManifest(ctx context.Context) (*catalog.Versioned, error
 		return nil, damage
 	}
 	c.tenant.NewLogger().Error("both manifest copies are damaged and are rewritten from memory", "error", damage)
-	if stored != nil {
-		return catalog.SupersedeManifest(ctx, store, stored, c.Current())
+	if outdated != nil {
+		return catalog.SupersedeManifest(ctx, store, outdated, c.Current())
 	}
 	return catalog.RecreateManifest(ctx, store, c.Current(), c.Manifest())
 }

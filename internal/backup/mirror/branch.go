@@ -19,7 +19,7 @@ func formatBranchKey(id chain.TenantID, revision uint64) string {
 	return layout.MirrorBranch.FormatKey(id, revision)
 }
 
-func readBranch(ctx context.Context, store objectstore.Store, id chain.TenantID, revision uint64) (former *catalog.Versioned, err error) {
+func readBranch(ctx context.Context, store objectstore.Store, id chain.TenantID, revision uint64) (former *catalog.Stored, err error) {
 	_, err = objectstore.GetValidated(ctx, store, formatBranchKey(id, revision), func(data []byte) (err error) {
 		former, err = catalog.DecodeManifestCopy(id, data)
 		return err

@@ -136,7 +136,7 @@ func checkContent(ref chain.ObjectRef, kind *layout.Kind, data []byte) error {
 	return errNoChecksum
 }
 
-func (c exactCopy) copyManifest(ctx context.Context, current *catalog.Versioned) (err error) {
+func (c exactCopy) copyManifest(ctx context.Context, current *catalog.Stored) (err error) {
 	id := current.Manifest.Tenant
 	for range maxAttemptCount {
 		var previous register.Value

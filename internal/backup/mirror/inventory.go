@@ -27,7 +27,7 @@ type inventory struct {
 	// objects has a checksum only for what a manifest references, and a size only for that and what is listed.
 	objects map[string]chain.ObjectRef
 	// manifestsByKey has each valid manifest under the keys of both copies.
-	manifestsByKey map[string]*catalog.Versioned
+	manifestsByKey map[string]*catalog.Stored
 	// The values of tenants and streams are true once that record has been read.
 	tenants map[chain.TenantID]bool
 	streams map[chain.StreamID]bool
@@ -53,7 +53,7 @@ func takeInventory(ctx context.Context, store objectstore.Store, nodes []string)
 		return nil, err
 	}
 	x := &inventory{
-		store: store, objects: map[string]chain.ObjectRef{}, manifestsByKey: map[string]*catalog.Versioned{},
+		store: store, objects: map[string]chain.ObjectRef{}, manifestsByKey: map[string]*catalog.Stored{},
 		tenants: map[chain.TenantID]bool{}, streams: map[chain.StreamID]bool{},
 	}
 	for key, object := range listed {

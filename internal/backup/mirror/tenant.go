@@ -87,7 +87,7 @@ func replaceManifest(
 type tenantSync struct {
 	*Mirror
 	id        chain.TenantID
-	original  *catalog.Versioned
+	original  *catalog.Stored
 	stored    storedManifest
 	swapCount int64
 }

@@ -153,7 +153,11 @@ func (r *Registry) readForkStates(ctx context.Context, pins []manifest.Pin) map[
 // has had no manifest for the whole fork timeout, so that it cannot appear later.
 func (r *Registry) readForkState(ctx context.Context, pin manifest.Pin, proofs *semaphore.Weighted) (forkState, error) {
 	store, now := r.Tenant.Store, r.Tenant.Clock.Now()
-	fork, err := catalog.HealManifest(ctx, store, pin.Fork)
+	// Most checks find a fork that keeps its pin, which needs no proof.
+	if fork, err := catalog.ReadManifest(ctx, store, pin.Fork); err == nil && pin.IsForkCreated && fork.Manifest.IsShared() {
+		return forkShared, nil
+	}
+	fork, err := catalog.ReadVerified(ctx, store, pin.Fork)
 	if errors.Is(err, objectstore.ErrNotFound) && !pin.IsForkCreated {
 		retention := cmp.Or(r.GetRetention(r.Committer.Manifest()), maxForkTimeout)
 		if r.Tenant.FindCutoff(min(max(retention, minForkTimeout), maxForkTimeout)) < pin.CreatedAt {
@@ -166,7 +170,7 @@ func (r *Registry) readForkState(ctx context.Context, pin manifest.Pin, proofs *
 		return forkLost, err
 	case err != nil:
 		return forkUnknown, err
-	case fork.Manifest.IsFence() && pin.IsForkCreated:
+	case fork.Manifest.GetState() == manifest.Fence && pin.IsForkCreated:
 		return forkLost, errors.New("its manifest was lost and replaced by a fence")
 	case fork.Manifest.IsShared():
 		return forkShared, nil

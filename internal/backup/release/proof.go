@@ -11,7 +11,6 @@ import (
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
-	"bilberry.dev/bilberry/internal/store/register"
 )
 
 // ProvePosition restores position from the store alone, without an output file. It returns the damage
@@ -32,7 +31,7 @@ func ProvePosition(
 }
 
 // ProveRedundant returns nil if position has expired or restores from the store.
-// It needs no ownership, and writes nothing.
+// It needs no ownership.
 func ProveRedundant(
 	ctx context.Context, store objectstore.Store, tenant chain.TenantID, position chain.Position, options restore.Options,
 ) error {
@@ -61,17 +60,11 @@ func proveUnlessExpired(
 	ctx context.Context, store objectstore.Store, tenant chain.TenantID, txid chain.Txid,
 	prove func(*restore.Reader) error,
 ) error {
-	reader, err := restore.Open(ctx, store, tenant)
+	reader, err := restore.OpenVerified(ctx, store, tenant)
 	if err != nil {
 		return err
 	}
-	m := reader.Manifest()
-	switch err := m.CheckUnderstood(); {
-	case err != nil:
-		return err
-	case m.IsFence():
-		return failure.NewMissing(register.CopyKeys(catalog.ManifestKey(tenant))[0])
-	case m.IsExpired() || txid < m.OldestBase().Txid:
+	if m := reader.Manifest(); m.GetState() == manifest.Expired || txid < m.OldestBase().Txid {
 		return nil
 	}
 	return prove(reader)

@@ -37,7 +37,7 @@ func (v *view) checkNewForkBase(ctx context.Context, txid chain.Txid) error {
 }
 
 // manifestReads holds the running and finished reads of one plan. Each function waits for its result.
-type manifestReads map[chain.TenantID]func() (*catalog.Versioned, error)
+type manifestReads map[chain.TenantID]func() (*catalog.Stored, error)
 
 func (p *planner) startManifestReads(ctx context.Context, store objectstore.Store, tenants []chain.TenantID) {
 	if p.sources == nil {
@@ -45,7 +45,7 @@ func (p *planner) startManifestReads(ctx context.Context, store objectstore.Stor
 	}
 	for _, id := range tenants {
 		if p.sources[id] == nil {
-			p.sources[id] = parallel.Start(func() (*catalog.Versioned, error) { return catalog.ReadManifest(ctx, store, id) })
+			p.sources[id] = parallel.Start(func() (*catalog.Stored, error) { return catalog.ReadManifest(ctx, store, id) })
 		}
 	}
 }

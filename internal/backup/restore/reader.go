@@ -14,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/store/blockcache"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
 )
 
 // maxPlanCount bounds how often one call plans again after it lost an object.
@@ -32,6 +33,22 @@ type Reader struct {
 // Open reads the manifest of tenant.
 func Open(ctx context.Context, store objectstore.Store, tenant chain.TenantID) (*Reader, error) {
 	current, err := catalog.ReadManifest(ctx, store, tenant)
+	if err != nil {
+		return nil, UseBucketKey(store, fmt.Errorf("tenant %s: %w", tenant, err))
+	}
+	return NewReader(store, current.Manifest, nil), nil
+}
+
+// OpenVerified is Open for a caller that deletes data because of what the Reader shows. It may heal the manifest.
+// A fence counts as a missing manifest, and a manifest of a later release is refused.
+func OpenVerified(ctx context.Context, store objectstore.Store, tenant chain.TenantID) (*Reader, error) {
+	current, err := catalog.ReadVerified(ctx, store, tenant)
+	if err == nil {
+		err = current.Manifest.CheckUnderstood()
+	}
+	if err == nil && current.Manifest.GetState() == manifest.Fence {
+		err = failure.NewMissing(register.CopyKeys(catalog.ManifestKey(tenant))[0])
+	}
 	if err != nil {
 		return nil, UseBucketKey(store, fmt.Errorf("tenant %s: %w", tenant, err))
 	}

@@ -93,7 +93,7 @@ func (c *collection) deleteRedundantData(ctx context.Context) (err error) {
 	if c.directories, err = c.listRetired(); err != nil || len(c.directories) == 0 && c.logToken == 0 {
 		return err
 	}
-	if c.reader, err = restore.Open(ctx, c.options.Store, c.id); err != nil {
+	if c.reader, err = restore.OpenVerified(ctx, c.options.Store, c.id); err != nil {
 		return err
 	}
 	if current := c.reader.Manifest(); !current.IsExpired() {

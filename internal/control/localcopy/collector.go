@@ -220,7 +220,7 @@ func (c *Collector) collectOrOffer(ctx context.Context, id chain.TenantID) (outc
 			return outcomePending, nil, err
 		case attempt.reader == nil:
 			return outcomeNoManifest, attempt.directories, err
-		case isOffered || attempt.reader.Manifest().IsFence():
+		case isOffered:
 			return outcomeUnproved, attempt.directories, err
 		}
 		offer, err := attempt.buildOffer(ctx)

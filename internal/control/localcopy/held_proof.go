@@ -14,7 +14,7 @@ import (
 // a fork pins. The first such txid is enough, since the files lead to the later ones only through it.
 func (c *Copy) provePinnedTxid(ctx context.Context, expired state) error {
 	// The state may have expired since any earlier read of the manifest.
-	reader, err := restore.Open(ctx, c.options.Store, c.id)
+	reader, err := restore.OpenVerified(ctx, c.options.Store, c.id)
 	if err != nil {
 		return err
 	}

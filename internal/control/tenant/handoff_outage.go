@@ -42,7 +42,7 @@ type openCommittedRequest struct {
 }
 
 // delegateHandoff implements detachedChange.delegate. Reads resume at the detached position meanwhile.
-func (h *handoff) delegateHandoff(ctx context.Context, previous *catalog.Versioned) error {
+func (h *handoff) delegateHandoff(ctx context.Context, previous *catalog.Verified) error {
 	tenant, request := h.tenant, attachRequest{h.tenant.id, h.owner}
 	tenant.requests.allowReads(func(ctx context.Context) error {
 		_, err := cluster.Call(ctx, tenant.host.Membership, h.node, confirmUnloadedMethod, request)
@@ -92,7 +92,7 @@ type arrival struct {
 
 // committedHandoff is what the former owner knew when it had committed the handoff.
 type committedHandoff struct {
-	manifest  *catalog.Versioned
+	manifest  *catalog.Verified
 	holdsName bool
 }
 
@@ -116,7 +116,7 @@ func (m *Manager) confirmUnloaded(ctx context.Context, request attachRequest) (s
 
 // commitHandoff has the effect that a delayed write of the source would have, since it replaces only the same manifest.
 func (m *Manager) commitHandoff(ctx context.Context, request commitHandoffRequest) (struct{}, error) {
-	current, err := catalog.HealManifestForSwap(ctx, m.host.Store, request.Tenant)
+	current, err := catalog.ReadVerifiedForSwap(ctx, m.host.Store, request.Tenant)
 	if err != nil {
 		return struct{}{}, err
 	}
@@ -136,7 +136,7 @@ func (m *Manager) commitHandoff(ctx context.Context, request commitHandoffReques
 }
 
 func (m *Manager) openCommitted(ctx context.Context, request openCommittedRequest) (struct{}, error) {
-	committed, err := catalog.DecodeManifestCopy(request.Tenant, request.Manifest)
+	committed, err := catalog.DecodeHandoff(request.Tenant, request.Manifest)
 	if err != nil {
 		return struct{}{}, err
 	}
@@ -155,7 +155,7 @@ func (a *arrival) getCommitted() *committedHandoff {
 }
 
 // healManifest returns the stored manifest, or that of a committed handoff to this incarnation if the store fails or has lost it.
-func (e *executor) healManifest(ctx context.Context) (*catalog.Versioned, error) {
+func (e *executor) healManifest(ctx context.Context) (*catalog.Verified, error) {
 	readCtx := ctx
 	if e.arrival.Load().getCommitted() != nil {
 		var cancel context.CancelFunc

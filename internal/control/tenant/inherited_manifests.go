@@ -20,7 +20,7 @@ type inheritedManifests struct {
 }
 
 type inheritedManifest struct {
-	last        *catalog.Versioned
+	last        *catalog.Verified
 	hasHeldName bool
 }
 
@@ -53,7 +53,7 @@ func (e *executor) keepManifestOfFailedMove(tenant *Tenant) {
 	e.host.inherited.entries[e.id] = entry
 }
 
-func (i *inheritedManifests) findManifest(id chain.TenantID) *catalog.Versioned {
+func (i *inheritedManifests) findManifest(id chain.TenantID) *catalog.Verified {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	return i.entries[id].last
@@ -68,9 +68,9 @@ func (i *inheritedManifests) removeEntry(id chain.TenantID) inheritedManifest {
 	return entry
 }
 
-// healOrRecreateManifest is catalog.HealManifestForSwap, but replaces a lost manifest with the inherited one.
-func (h *host) healOrRecreateManifest(ctx context.Context, id chain.TenantID) (*catalog.Versioned, error) {
-	current, err := catalog.HealManifestForSwap(ctx, h.Store, id)
+// healOrRecreateManifest is catalog.ReadVerifiedForSwap, but replaces a lost manifest with the inherited one.
+func (h *host) healOrRecreateManifest(ctx context.Context, id chain.TenantID) (*catalog.Verified, error) {
+	current, err := catalog.ReadVerifiedForSwap(ctx, h.Store, id)
 	switch last := h.inherited.findManifest(id); {
 	case last == nil:
 	case err == nil && current.Manifest.Owner.Stream.Node != h.Config.NodeID:
@@ -82,12 +82,12 @@ func (h *host) healOrRecreateManifest(ctx context.Context, id chain.TenantID) (*
 }
 
 // replaceLostManifest writes last again after a read has failed with damage, unless a later version is known.
-func (h *host) replaceLostManifest(ctx context.Context, last *catalog.Versioned, damage error) (*catalog.Versioned, error) {
+func (h *host) replaceLostManifest(ctx context.Context, last *catalog.Verified, damage error) (*catalog.Verified, error) {
 	if h.checkKnownVersion(last) != nil {
 		return nil, damage
 	}
 	if err := h.RecreateManifest(ctx, last); err != nil {
 		return nil, fmt.Errorf("%w; it is not rewritten from memory: %s", damage, err.Error())
 	}
-	return catalog.HealManifestForSwap(ctx, h.Store, last.Manifest.Tenant)
+	return catalog.ReadVerifiedForSwap(ctx, h.Store, last.Manifest.Tenant)
 }

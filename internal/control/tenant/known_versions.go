@@ -77,7 +77,7 @@ func (m *Manager) ListManifestVersions() ManifestVersions {
 }
 
 // checkKnownVersion returns damage if this node has seen a later manifest than current.
-func (h *host) checkKnownVersion(current *catalog.Versioned) error {
+func (h *host) checkKnownVersion(current *catalog.Verified) error {
 	id := current.Manifest.Tenant
 	if err := cmp.Or(current.CheckNotBefore(h.KnownVersions[id]), current.CheckNotBefore(h.listHandoffs()[id])); err != nil {
 		return fmt.Errorf("%w; put the newest version of both copies back, or accept this one: "+
@@ -93,7 +93,7 @@ func (t *Tenant) storeLoadBound(ctx context.Context) {
 	if t.hasLoadBound.Load() || !current.Manifest.IsWitnessed || current.Manifest.IsExpired() {
 		return
 	}
-	if err := catalog.StoreLoadBound(ctx, t.host.Store, current); err != nil {
+	if err := catalog.StoreLoadBound(ctx, t.host.Store, current.GetStored()); err != nil {
 		slog.Debug("the version of a manifest is recorded at the next audit", "tenant", t.name, "error", err)
 		return
 	}

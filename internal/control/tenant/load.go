@@ -15,7 +15,7 @@ import (
 // load starts a tenant whose manifest names this node's stream.
 type load struct {
 	executor *executor
-	current  *catalog.Versioned
+	current  *catalog.Verified
 	// mayBeUndeleted is set if an undeletion may have stopped before it fenced the name's binding.
 	mayBeUndeleted bool
 }
@@ -23,7 +23,7 @@ type load struct {
 func (l *load) loadTenant(ctx context.Context) (lifecycle.Event, error) {
 	shared, local := l.executor.host, l.executor.local
 	for _, step := range []func(context.Context) error{
-		l.publishEarlierCommits, l.fenceIfDetached, l.renewOwnershipIfAhead, l.attachAtHead,
+		l.publishEarlierCommits, l.fenceIfDetached, l.renewOwnershipIfAhead, l.migrateManifest, l.attachAtHead,
 	} {
 		if err := step(ctx); err != nil {
 			return lifecycle.Event{}, err
@@ -130,6 +130,14 @@ func (l *load) renewOwnershipIfAhead(ctx context.Context) error {
 		Stream: next.Owner.Stream, Epoch: next.Owner.Epoch + 1, Start: head.Position, ClosedTime: closedTime,
 	})
 	return l.swapManifest(ctx, next)
+}
+
+// migrateManifest gives a manifest of a release before format 3 its witness and version bound, before the tenant serves.
+func (l *load) migrateManifest(ctx context.Context) error {
+	if l.current.Manifest.IsWitnessed {
+		return nil
+	}
+	return l.swapManifest(ctx, l.current.Manifest.Clone())
 }
 
 // attachAtHead continues the tenant's chain in this epoch. Every earlier epoch

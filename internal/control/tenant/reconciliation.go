@@ -24,7 +24,7 @@ type reconciliation struct {
 	request cluster.ClaimRequest
 
 	// current is the manifest that the last action read or wrote, or nil if there is none.
-	current *catalog.Versioned
+	current *catalog.Verified
 	hadCopy bool
 	// claim is set while current names an abandoned stream.
 	claim *claim
@@ -98,7 +98,7 @@ func (r *reconciliation) inspectTenant(ctx context.Context) (lifecycle.Event, er
 func (r *reconciliation) inspectManifest(ctx context.Context) (lifecycle.Event, error) {
 	shared, id := r.executor.host, r.executor.id
 	current, err := r.executor.healManifest(ctx)
-	if err == nil && current.Manifest.IsFence() {
+	if err == nil && current.Manifest.GetState() == manifest.Fence {
 		err = failure.Errorf(failure.ObjectMissing, "the manifest of tenant %s was missing and has been fenced: %w",
 			id, objectstore.ErrNotFound).WithKey(register.CopyKeys(catalog.ManifestKey(id))[0])
 	}
@@ -108,13 +108,6 @@ func (r *reconciliation) inspectManifest(ctx context.Context) (lifecycle.Event, 
 	if err == nil {
 		r.executor.tenantName.Store(new(current.Manifest.Name))
 		err = shared.checkKnownVersion(current)
-	}
-	if err == nil && !r.isAttached(current.Manifest.Owner) {
-		err = catalog.CheckOwnershipNotRolledBack(ctx, shared.Store, current.Manifest)
-	}
-	// A tenant in this epoch's log was checked before, or came from a running owner, perhaps during a store outage.
-	if err == nil && !r.executor.local.getLog().IsAttached(current.Manifest.Owner.Epoch) {
-		err = catalog.CheckVersionBounds(ctx, shared.Store, current)
 	}
 	if err == nil && current.Manifest.Owner.Stream == shared.Stream.ID() {
 		current, err = r.executor.local.applyOwnLoss(ctx, current)
@@ -143,14 +136,6 @@ func (r *reconciliation) inspectManifest(ctx context.Context) (lifecycle.Event, 
 	return result, nil
 }
 
-// isAttached reports whether the tenant is in this node's stream as owner, which shows that no ownership has followed.
-func (r *reconciliation) isAttached(owner manifest.Ownership) bool {
-	writer := r.executor.host.Stream
-	tail := writer.Tail(r.executor.id)
-	isPublished := tail.Attached && tail.OwnershipEpoch == owner.Epoch
-	return owner.Stream == writer.ID() && (isPublished || r.executor.local.getLog().IsAttached(owner.Epoch))
-}
-
 // mayClaim is false if this node is draining and holds nothing of the tenant. It runs inside the task, so a drain
 // that begins later waits for the claim. A node that holds something may have the only copy, or a claim in flight.
 func (r *reconciliation) mayClaim() bool {
@@ -166,14 +151,14 @@ func (r *reconciliation) mayClaim() bool {
 }
 
 func convertExistence(current *manifest.Manifest) lifecycle.Existence {
-	switch {
-	case current.IsExpired():
+	switch current.GetState() {
+	case manifest.Expired, manifest.Fence:
 		return lifecycle.Expired
-	case current.IsDeleted():
+	case manifest.Deleted:
 		return lifecycle.Deleted
-	default:
-		return lifecycle.Live
+	case manifest.Live:
 	}
+	return lifecycle.Live
 }
 
 // inspectWithoutManifest also returns missingErr, for the case that the lifecycle keeps the local copy.
@@ -197,7 +182,7 @@ func (r *reconciliation) inspectWithoutManifest(ctx context.Context, missingErr 
 func (r *reconciliation) fenceCreation(ctx context.Context) (lifecycle.Event, error) {
 	shared, id := r.executor.host, r.executor.id
 	current, err := catalog.FenceManifest(ctx, shared.Store, id, shared.Clock.Now())
-	if err == nil && !current.Manifest.IsFence() {
+	if err == nil && current.Manifest.GetState() != manifest.Fence {
 		err = failure.Errorf(failure.Unavailable, "the delayed manifest of tenant %s has just been stored", id)
 		return lifecycle.Event{Kind: lifecycle.Refused}, err
 	}
@@ -246,7 +231,7 @@ func (r *reconciliation) pinSource(ctx context.Context) (lifecycle.Event, error)
 		return classifyError(nil)
 	}
 	shared, first := r.executor.host, current.Generations[0]
-	source, err := catalog.HealManifest(ctx, shared.Store, first.Parent.Tenant)
+	source, err := catalog.ReadVerified(ctx, shared.Store, first.Parent.Tenant)
 	if err == nil && !source.Manifest.HasPin(current.Tenant, first.Parent.Txid) {
 		err = pinParent(ctx, shared, current.Tenant, first, "")
 	}

@@ -11,6 +11,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/sqlite/pagestore"
 )
 
@@ -133,7 +134,7 @@ func (s source) CheckName(ctx context.Context, bound chain.TenantID) (isRepaired
 func (s source) OnOwnershipLost() { s.requestUnload(lifecycle.OwnershipLost) }
 
 func (s source) OnExpired() {
-	if current := s.getBackup().Manifest(); current.IsExpired() && !current.IsFence() {
+	if s.getBackup().Manifest().GetState() == manifest.Expired {
 		s.startNameMarkerUpdate()
 		s.requestUnload(lifecycle.ExpiryFinished)
 	} else {

@@ -33,16 +33,6 @@ func (g Generation) End() chain.Position {
 	return g.Segments[len(g.Segments)-1].Last
 }
 
-// IsDeleted reports whether the tenant is deleted or expired.
-func (m *Manifest) IsDeleted() bool { return m.DeletedAt != 0 || m.IsExpired() }
-
-// IsExpired reports whether the manifest is a tombstone.
-func (m *Manifest) IsExpired() bool { return m.ExpiredAt != 0 }
-
-// IsFence reports whether the manifest is a tombstone that was written in place of an absent
-// manifest. It stops a delayed creation, and says nothing about the tenant's data.
-func (m *Manifest) IsFence() bool { return m.IsExpired() && m.Owner.Stream.Node == "" }
-
 // FindReleasableTxid returns the txid through which both the compacted segments and the snapshots of
 // their generations are committed. It does not say that those objects are still intact.
 func (m *Manifest) FindReleasableTxid() chain.Txid {

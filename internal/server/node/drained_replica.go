@@ -7,12 +7,13 @@ import (
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
 // checkIsCompacted implements replication.Options.CheckIsCompacted.
 func (n *node) checkIsCompacted(ctx context.Context, id chain.TenantID, position chain.Position) error {
-	reader, err := restore.Open(ctx, n.storeGate, id)
-	if err != nil || reader.Manifest().IsExpired() {
+	reader, err := restore.OpenVerified(ctx, n.storeGate, id)
+	if err != nil || reader.Manifest().GetState() == manifest.Expired {
 		return err
 	}
 	if position.Txid <= reader.Manifest().FindFormerStreamReleaseTxid() {

@@ -39,7 +39,7 @@ func (n *node) listTakenTenants(tenants tenant.ManifestVersions) (taken []chain.
 }
 
 // recreateInheritedManifest implements tenant.Options.RecreateManifest for the incarnation current.
-func (n *node) recreateInheritedManifest(ctx context.Context, current *incarnation, last *catalog.Versioned) error {
+func (n *node) recreateInheritedManifest(ctx context.Context, current *incarnation, last *catalog.Verified) error {
 	id, owner := last.Manifest.Tenant, last.Manifest.Owner.Stream
 	request := epochOutcomeRequest{Stream: owner, Tenants: tenant.ManifestVersions{id: last.GetVersion()}, IgnoresIndex: true}
 	var err error
@@ -59,7 +59,7 @@ func (n *node) recreateInheritedManifest(ctx context.Context, current *incarnati
 	}
 	slog.Error("the store has lost a manifest between two epochs, which is rewritten from memory", "tenant", last.Manifest.Name, "tenant_id", id)
 	current.recreatedManifests.Store(id, struct{}{})
-	return n.recreateManifests(ctx, []*catalog.Versioned{last})
+	return n.recreateManifests(ctx, []*catalog.Verified{last})
 }
 
 func checkNoTenantIsTaken(outcomes []epochOutcome, callErr error) error {
@@ -71,7 +71,7 @@ func checkNoTenantIsTaken(outcomes []epochOutcome, callErr error) error {
 
 // recreateAbandonedIndex lets this node claim the tenant of last from its own former stream, if the loss of the manifest has
 // interrupted that stream's failover. It fails unless the store has lost that stream's index too, or the witness equals last.
-func (n *node) recreateAbandonedIndex(ctx context.Context, request epochOutcomeRequest, last *catalog.Versioned) error {
+func (n *node) recreateAbandonedIndex(ctx context.Context, request epochOutcomeRequest, last *catalog.Verified) error {
 	abandoned := n.binding.lastAbandoned.Load()
 	if abandoned == nil || abandoned.id != request.Stream {
 		return fmt.Errorf("that version names stream %s, whose last index this process does not have", request.Stream)

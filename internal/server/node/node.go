@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
-	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -233,14 +232,7 @@ func (n *node) newReplication(lifetime context.Context) (*replication.Service, e
 
 // readCompactedTxid implements replication.Options.CompactedTxid.
 func (n *node) readCompactedTxid(ctx context.Context, id chain.TenantID) (chain.Txid, error) {
-	current, err := catalog.ReadManifest(ctx, n.storeGate, id)
-	switch {
-	case err != nil:
-		return 0, err
-	case current.Manifest.IsExpired():
-		return math.MaxUint64, nil
-	}
-	return current.Manifest.FindFormerStreamReleaseTxid(), nil
+	return catalog.ReadCompactedTxid(ctx, n.storeGate, id)
 }
 
 // serve answers requests and runs incarnations until ctx ends or either fails permanently.

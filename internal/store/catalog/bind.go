@@ -135,7 +135,7 @@ func (b binder) checkReplacement(ctx context.Context, bound chain.TenantID) erro
 	if b.rule == replaceOnlyItself {
 		return reusedErr
 	}
-	other, err := HealManifest(ctx, b.store, bound)
+	other, err := healWithWitness(ctx, b.store, bound, register.Heal)
 	if err == nil {
 		err = CheckDeletionIsLatest(ctx, b.store, other)
 	}

@@ -5,8 +5,8 @@ import (
 	"bilberry.dev/bilberry/internal/store/register"
 )
 
-// DecodeManifestCopy parses a result of Versioned.EncodeCopy for the tenant id.
-func DecodeManifestCopy(id chain.TenantID, encoded []byte) (*Versioned, error) {
+// DecodeManifestCopy parses a result of Stored.EncodeCopy for the tenant id.
+func DecodeManifestCopy(id chain.TenantID, encoded []byte) (*Stored, error) {
 	value, err := register.DecodeCopy(encoded)
 	if err != nil {
 		return nil, err

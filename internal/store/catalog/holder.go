@@ -95,7 +95,7 @@ func findNewestTenant(
 	if failure.IsDamage(err) {
 		return holder, nil // Its owner may still serve it.
 	}
-	if err != nil || successor.Manifest.IsExpired() && !successor.Manifest.IsFence() {
+	if err != nil || successor.Manifest.GetState() == manifest.Expired {
 		return bound, err
 	}
 	return holder, nil

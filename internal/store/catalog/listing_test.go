@@ -32,7 +32,7 @@ func (f listingFixture) createTenant(name string) chain.TenantID {
 }
 
 func (f listingFixture) changeManifest(id chain.TenantID, change func(*manifest.Manifest)) error {
-	current, err := catalog.ReadManifest(f.Context(), f.store, id)
+	current, err := catalog.ReadVerified(f.Context(), f.store, id)
 	require.NoError(f, err)
 	next := current.Manifest.Clone()
 	change(next)

@@ -11,24 +11,24 @@ import (
 	"bilberry.dev/bilberry/internal/store/register"
 )
 
-// ReadManifestHint is ReadManifest without the witness, for routes, which many nodes poll during a failover. A route
+// ReadHint is ReadManifest without the witness, for routes, which many nodes poll during a failover. A route
 // from a rolled-back manifest leads to a former owner or to a claim, and either of those undoes the rollback.
-func ReadManifestHint(ctx context.Context, store objectstore.Store, id chain.TenantID) (*Versioned, error) {
+func ReadHint(ctx context.Context, store objectstore.Store, id chain.TenantID) (*Stored, error) {
 	value, err := register.Read(ctx, store, ManifestKey(id))
 	return decodeManifest(id, value, err)
 }
 
 // ReadManifestByName returns the manifest of the newest tenant of name, or
-// failure.TenantNotFound if there is none or it has expired. It reads that with ReadManifestHint.
+// failure.TenantNotFound if there is none or it has expired. It reads that with ReadHint.
 func ReadManifestByName(ctx context.Context, store objectstore.Store, name string) (*manifest.Manifest, error) {
-	return readManifestByName(ctx, store, name, newHolderLookup(ctx, store, name), ReadManifestHint)
+	return readManifestByName(ctx, store, name, newHolderLookup(ctx, store, name), ReadHint)
 }
 
 // ReadManifestOfNewName is ReadManifestByName for a valid name that is expected
 // to be unused. It reads the holder beside the binding, instead of after it.
 func ReadManifestOfNewName(ctx context.Context, store objectstore.Store, name string) (*manifest.Manifest, error) {
 	return readManifestByName(ctx, store, name, parallel.Start(newHolderLookup(ctx, store, name)),
-		func(ctx context.Context, store objectstore.Store, id chain.TenantID) (*Versioned, error) {
+		func(ctx context.Context, store objectstore.Store, id chain.TenantID) (*Stored, error) {
 			current, err := ReadManifest(ctx, store, id)
 			if err != nil {
 				return nil, err
@@ -39,7 +39,7 @@ func ReadManifestOfNewName(ctx context.Context, store objectstore.Store, name st
 
 func readManifestByName(
 	ctx context.Context, store objectstore.Store, name string, lookUpHolder holderLookup,
-	readManifest func(context.Context, objectstore.Store, chain.TenantID) (*Versioned, error),
+	readManifest func(context.Context, objectstore.Store, chain.TenantID) (*Stored, error),
 ) (*manifest.Manifest, error) {
 	id, err := resolveName(ctx, store, name, lookUpHolder)
 	if err != nil {
@@ -61,3 +61,6 @@ func readManifestByName(
 	}
 	return current.Manifest, nil
 }
+
+// ReadManifestHint is the former name of ReadHint.
+var ReadManifestHint = ReadHint

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -14,9 +13,9 @@ import (
 	"bilberry.dev/bilberry/internal/store/register"
 )
 
-// Versioned is a manifest and the register value that a compare-and-swap replaces.
+// Stored is a manifest and its register value, as one read found them. The store may have rolled it back.
 // Callers must not modify Manifest; they change a Clone.
-type Versioned struct {
+type Stored struct {
 	Manifest *manifest.Manifest
 	register.Value
 
@@ -24,14 +23,14 @@ type Versioned struct {
 }
 
 // GetVersion returns the position of v among the manifests of its tenant.
-func (v *Versioned) GetVersion() manifest.Version { return v.Manifest.GetVersion(v.Revision) }
+func (v *Stored) GetVersion() manifest.Version { return v.Manifest.GetVersion(v.Revision) }
 
 // ManifestKey returns the register key of the manifest of id.
 func ManifestKey(id chain.TenantID) string { return id.KeyPrefix() + "manifest" }
 
-// ReadManifest returns the newest manifest of id without writing to the store.
+// ReadManifest returns the newer of the manifest of id and its witness, for a reader that must not write to the store.
 // If neither copy exists, the error has code failure.ObjectMissing and wraps objectstore.ErrNotFound.
-func ReadManifest(ctx context.Context, store objectstore.Store, id chain.TenantID) (*Versioned, error) {
+func ReadManifest(ctx context.Context, store objectstore.Store, id chain.TenantID) (*Stored, error) {
 	current, _, err := readCommittedManifest(ctx, store, id)
 	return current, err
 }
@@ -39,7 +38,7 @@ func ReadManifest(ctx context.Context, store objectstore.Store, id chain.TenantI
 // readCommittedManifest is ReadManifest, and also reports whether the result is known to be committed.
 func readCommittedManifest(
 	ctx context.Context, store objectstore.Store, id chain.TenantID,
-) (_ *Versioned, isCommitted bool, _ error) {
+) (_ *Stored, isCommitted bool, _ error) {
 	current, err := readWithWitness(ctx, store, id, func() (value register.Value, err error) {
 		value, isCommitted, err = register.ReadCommitted(ctx, store, ManifestKey(id))
 		return value, err
@@ -50,17 +49,7 @@ func readCommittedManifest(
 	return current.selectLatest(), isCommitted, nil
 }
 
-// HealManifest is ReadManifest for callers that act on the result: both copies and the witness hold it on return.
-func HealManifest(ctx context.Context, store objectstore.Store, id chain.TenantID) (*Versioned, error) {
-	return healWithWitness(ctx, store, id, register.Heal)
-}
-
-// HealManifestForSwap is HealManifest, and saves the read of a SwapManifest that follows at once.
-func HealManifestForSwap(ctx context.Context, store objectstore.Store, id chain.TenantID) (*Versioned, error) {
-	return healWithWitness(ctx, store, id, register.HealForSwap)
-}
-
-func decodeManifest(id chain.TenantID, value register.Value, readErr error) (*Versioned, error) {
+func decodeManifest(id chain.TenantID, value register.Value, readErr error) (*Stored, error) {
 	key := register.CopyKeys(ManifestKey(id))[0]
 	if errors.Is(readErr, objectstore.ErrNotFound) {
 		return nil, failure.Errorf(failure.ObjectMissing, "manifest %s is missing: %w", key, readErr).WithKey(key)
@@ -75,59 +64,5 @@ func decodeManifest(id chain.TenantID, value register.Value, readErr error) (*Ve
 	if err != nil {
 		return nil, failure.NewCorrupt(key, err)
 	}
-	return &Versioned{Manifest: decoded, Value: value}, nil
-}
-
-// CreateManifest stores the first manifest of a tenant. It returns register.ErrConflict if one exists.
-func CreateManifest(ctx context.Context, store objectstore.Store, first *manifest.Manifest) (*Versioned, error) {
-	return SwapManifest(ctx, store, &Versioned{}, first)
-}
-
-// SwapManifest replaces previous with next, or returns register.ErrConflict.
-// After any error the change may still take effect.
-func SwapManifest(
-	ctx context.Context, store objectstore.Store, previous *Versioned, next *manifest.Manifest,
-) (*Versioned, error) {
-	data, err := manifest.Encode(next)
-	if err != nil {
-		return nil, err
-	}
-	value, err := register.Swap(ctx, store, ManifestKey(next.Tenant), previous.Value, data)
-	if err != nil {
-		return nil, fmt.Errorf("write manifest of tenant %s: %w", next.Tenant, err)
-	}
-	return witnessChange(ctx, store, previous, next, value)
-}
-
-// FenceManifest creates a tombstone for id unless it has a manifest, so that a
-// delayed create or fork fails. It returns the manifest that id has afterwards.
-func FenceManifest(ctx context.Context, store objectstore.Store, id chain.TenantID, now chain.Time) (*Versioned, error) {
-	existing, err := HealManifest(ctx, store, id)
-	if !errors.Is(err, objectstore.ErrNotFound) {
-		return existing, err
-	}
-	tombstone, err := CreateManifest(ctx, store,
-		&manifest.Manifest{Tenant: id, CreatedAt: now, DeletedAt: now, ExpiredAt: now})
-	if errors.Is(err, register.ErrConflict) {
-		return HealManifest(ctx, store, id)
-	}
-	return tombstone, err
-}
-
-// ReadCompactedTxid returns the txid through which id needs no pack. An expired tenant needs none.
-func ReadCompactedTxid(ctx context.Context, store objectstore.Store, id chain.TenantID) (chain.Txid, error) {
-	current, err := HealManifest(ctx, store, id)
-	if err != nil {
-		return 0, err
-	}
-	if err := current.Manifest.CheckUnderstood(); err != nil {
-		return 0, err
-	}
-	if current.Manifest.IsFence() {
-		return 0, nil // A tenant with transactions once had a manifest, and may get it back.
-	}
-	if current.Manifest.IsExpired() {
-		return math.MaxUint64, nil
-	}
-	return current.Manifest.FindFormerStreamReleaseTxid(), nil
+	return &Stored{Manifest: decoded, Value: value}, nil
 }

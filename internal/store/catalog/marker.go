@@ -55,20 +55,24 @@ func readMarkedState(ctx context.Context, store objectstore.Store, listed listed
 	if err != nil {
 		return nil, markerNone, err
 	}
-	switch current := stored.Manifest; {
-	case !isCommitted || current.IsFence() || !current.IsDeleted():
-		// An uncommitted deletion may be lost, and the manifest that a fence replaced may be put back.
-		return current, markerNone, nil
-	case current.IsExpired():
-		return current, markerExpired, nil
-	case !listed.hasMarker(markerDeleted) && !isDeletionConfirmed(ctx, store, stored):
-		return current, markerNone, nil // The return of a rolled-back undeletion would not void the marker.
-	default:
-		return current, markerDeleted, nil
+	current := stored.Manifest
+	if !isCommitted {
+		return current, markerNone, nil // An uncommitted deletion may be lost.
 	}
+	switch current.GetState() {
+	case manifest.Expired:
+		return current, markerExpired, nil
+	case manifest.Deleted:
+		// The return of a rolled-back undeletion would not void the marker.
+		if listed.hasMarker(markerDeleted) || isDeletionConfirmed(ctx, store, stored) {
+			return current, markerDeleted, nil
+		}
+	case manifest.Live, manifest.Fence: // The manifest that a fence replaced may be put back.
+	}
+	return current, markerNone, nil
 }
 
-func isDeletionConfirmed(ctx context.Context, store objectstore.Store, deleted *Versioned) bool {
+func isDeletionConfirmed(ctx context.Context, store objectstore.Store, deleted *Stored) bool {
 	ctx, cancel := progress.WithStallTimeout(ctx, markingTimeout)
 	defer cancel()
 	return CheckDeletionIsLatest(ctx, store, deleted) == nil

@@ -23,7 +23,7 @@ func GetOwnershipMarkerKey(id chain.TenantID, ownershipEpoch uint64) string {
 }
 
 // storeOwnershipMarker precedes the write of the witness of committed.
-func storeOwnershipMarker(ctx context.Context, store objectstore.Store, committed *Versioned) error {
+func storeOwnershipMarker(ctx context.Context, store objectstore.Store, committed *Stored) error {
 	epoch := committed.Manifest.Owner.Epoch
 	if epoch <= max(committed.witness.ownershipEpoch, 1) {
 		return nil

@@ -11,7 +11,7 @@ import (
 
 // RecreateManifest stores next after both copies were lost, or returns register.ErrConflict if one
 // is valid. previous is the last manifest that the caller read or wrote.
-func RecreateManifest(ctx context.Context, store objectstore.Store, previous *Versioned, next *manifest.Manifest) (*Versioned, error) {
+func RecreateManifest(ctx context.Context, store objectstore.Store, previous *Verified, next *manifest.Manifest) (*Verified, error) {
 	data, err := manifest.Encode(next)
 	if err != nil {
 		return nil, err
@@ -20,11 +20,11 @@ func RecreateManifest(ctx context.Context, store objectstore.Store, previous *Ve
 	if err != nil {
 		return nil, fmt.Errorf("recreate manifest of tenant %s: %w", next.Tenant, err)
 	}
-	return witnessChange(ctx, store, previous, next, value)
+	return witnessChange(ctx, store, previous.GetStored(), next, value)
 }
 
 // SupersedeManifest stores known again, in place of a fence or of a version to which the store has rolled back.
-func SupersedeManifest(ctx context.Context, store objectstore.Store, stored, known *Versioned) (*Versioned, error) {
+func SupersedeManifest(ctx context.Context, store objectstore.Store, stored *Stored, known *Verified) (*Verified, error) {
 	id := known.Manifest.Tenant
 	value, err := register.Supersede(ctx, store, ManifestKey(id), stored.Value, known.Value)
 	if err != nil {

@@ -99,12 +99,12 @@ func raiseBound(ctx context.Context, store objectstore.Store, key string, commit
 
 // storeChangeBounds precedes the write of the witness of committed. No node can load or claim
 // the tenant before that, so an unwritable bound is replaced by the fallback bound.
-func storeChangeBounds(ctx context.Context, store objectstore.Store, committed *Versioned) error {
+func storeChangeBounds(ctx context.Context, store objectstore.Store, committed *Stored) error {
 	boundCtx, cancel := progress.WithStallTimeout(ctx, boundStallTimeout)
 	defer cancel()
 	err := storeSettingsBound(boundCtx, store, committed)
 	if err == nil {
-		err = storePinBound(boundCtx, store, committed)
+		err = storeMissingLoadBound(boundCtx, store, committed)
 	}
 	if err == nil || ctx.Err() != nil {
 		return err
@@ -112,7 +112,7 @@ func storeChangeBounds(ctx context.Context, store objectstore.Store, committed *
 	return raiseBound(ctx, store, GetFallbackBoundKey(committed.Manifest.Tenant), committed.GetVersion())
 }
 
-func storeSettingsBound(ctx context.Context, store objectstore.Store, committed *Versioned) error {
+func storeSettingsBound(ctx context.Context, store objectstore.Store, committed *Stored) error {
 	key := committed.witness.settingsBoundKey
 	if key == "" || committed.Manifest.IsExpired() || key == getSettingsBoundKey(committed.Manifest) {
 		return nil
@@ -120,8 +120,11 @@ func storeSettingsBound(ctx context.Context, store objectstore.Store, committed 
 	return raiseBound(ctx, store, key, committed.GetVersion())
 }
 
-// hasNewPin reports whether next has a pin that previous lacks.
-func hasNewPin(previous, next *manifest.Manifest) bool {
+// needsLoadBound reports whether next has a pin that previous lacks, or follows a release that stored no bounds.
+func needsLoadBound(previous, next *manifest.Manifest) bool {
+	if !previous.IsWitnessed {
+		return true
+	}
 	txids := make(map[chain.TenantID]chain.Txid, len(previous.Pins))
 	for _, pin := range previous.Pins {
 		txids[pin.Fork] = pin.Txid
@@ -132,20 +135,21 @@ func hasNewPin(previous, next *manifest.Manifest) bool {
 	})
 }
 
-func storePinBound(ctx context.Context, store objectstore.Store, committed *Versioned) error {
-	if !committed.witness.lacksPin {
+func storeMissingLoadBound(ctx context.Context, store objectstore.Store, committed *Stored) error {
+	if !committed.witness.lacksLoadBound {
 		return nil
 	}
 	return StoreLoadBound(ctx, store, committed)
 }
 
 // StoreLoadBound records the version of committed, which must be witnessed: an earlier release may restart revisions.
-func StoreLoadBound(ctx context.Context, store objectstore.Store, committed *Versioned) error {
+func StoreLoadBound(ctx context.Context, store objectstore.Store, committed *Stored) error {
 	return raiseBound(ctx, store, getLoadBoundKey(committed.Manifest.Tenant), committed.GetVersion())
 }
 
 // CheckVersionBounds returns damage if a bound shows that the store has rolled current back together with its witness.
-func CheckVersionBounds(ctx context.Context, store objectstore.Store, current *Versioned) error {
+func CheckVersionBounds(ctx context.Context, store objectstore.Store, read interface{ getStored() *Stored }) error {
+	current := read.getStored()
 	id, version := current.Manifest.Tenant, current.GetVersion()
 	return checkWithLoadBound(ctx, store, id, version, func() error {
 		return checkBound(ctx, store, id, getSettingsBoundKey(current.Manifest), version)
@@ -154,8 +158,8 @@ func CheckVersionBounds(ctx context.Context, store objectstore.Store, current *V
 
 // CheckDeletionIsLatest is CheckVersionBounds for a deleted tenant, whose undeletion the store may have rolled back.
 // It sends no request for a live or expired one.
-func CheckDeletionIsLatest(ctx context.Context, store objectstore.Store, current *Versioned) error {
-	if !current.Manifest.IsDeleted() || current.Manifest.IsExpired() {
+func CheckDeletionIsLatest(ctx context.Context, store objectstore.Store, current *Stored) error {
+	if current.Manifest.GetState() != manifest.Deleted {
 		return nil
 	}
 	return CheckVersionBounds(ctx, store, current)
@@ -189,3 +193,5 @@ func checkBound(ctx context.Context, store objectstore.Store, id chain.TenantID,
 	}
 	return nil
 }
+
+func (v *Stored) getStored() *Stored { return v }

@@ -34,7 +34,7 @@ func WitnessKey(id chain.TenantID) string { return "change-witnesses/" + id.Stri
 // witness is what a node saw at WitnessKey. It is zero for an absent object.
 type witness struct {
 	// content is nil unless the object is valid.
-	content *Versioned
+	content *Stored
 	etag    string
 }
 
@@ -45,15 +45,15 @@ type witnessState struct {
 	ownershipEpoch uint64
 	// settingsBoundKey, if not empty, is that of settings that the witness has had. Earlier ones have their bounds.
 	settingsBoundKey string
-	// lacksPin is set if the manifest has a pin that the witness lacks, and that no bound may cover yet.
-	lacksPin bool
+	// lacksLoadBound is set if no bound may cover the manifest yet, although it has a new pin or has just become witnessed.
+	lacksLoadBound bool
 	// later is the witness if that supersedes the manifest, and isCurrent is set if it equals the manifest.
-	later     *Versioned
+	later     *Stored
 	isCurrent bool
 }
 
 func readWitness(ctx context.Context, store objectstore.Store, id chain.TenantID) (witness, error) {
-	var content *Versioned
+	var content *Stored
 	object, err := objectstore.GetValidated(ctx, store, WitnessKey(id), func(data []byte) (err error) {
 		content, err = DecodeManifestCopy(id, data)
 		return err
@@ -71,41 +71,41 @@ func readWitness(ctx context.Context, store objectstore.Store, id chain.TenantID
 }
 
 // IsWitnessOf reports whether the stored witness equals known, so that no later change of that manifest was acknowledged.
-func IsWitnessOf(ctx context.Context, store objectstore.Store, known *Versioned) (bool, error) {
+func IsWitnessOf(ctx context.Context, store objectstore.Store, known *Verified) (bool, error) {
 	stored, err := readWitness(ctx, store, known.Manifest.Tenant)
-	return err == nil && stored.compareWith(known).isCurrent, err
+	return err == nil && stored.compareWith(known.GetStored()).isCurrent, err
 }
 
 // compareWith takes a fence for a lost manifest, and not for a rolled-back one.
-func (w witness) compareWith(current *Versioned) witnessState {
+func (w witness) compareWith(current *Stored) witnessState {
 	state := witnessState{etag: w.etag}
 	switch {
-	case w.content == nil || current.Manifest.IsFence():
+	case w.content == nil || current.Manifest.GetState() == manifest.Fence:
 	case w.content.Supersedes(current):
 		state.later = w.content
 	default:
 		state.isCurrent, state.ownershipEpoch = !current.Supersedes(w.content), w.content.Manifest.Owner.Epoch
 		if !state.isCurrent {
 			state.settingsBoundKey = getSettingsBoundKey(w.content.Manifest)
-			state.lacksPin = hasNewPin(w.content.Manifest, current.Manifest)
+			state.lacksLoadBound = needsLoadBound(w.content.Manifest, current.Manifest)
 		}
 	}
 	return state
 }
 
-// LacksWitness reports whether HealManifest would write the witness of v. No rollback precedes the first revision.
-func (v *Versioned) LacksWitness() bool {
+// LacksWitness reports whether ReadVerified would write the witness of v. No rollback precedes the first revision.
+func (v *Stored) LacksWitness() bool {
 	return v.Manifest.IsWitnessed && v.Revision > 1 && !v.witness.isCurrent
 }
 
 // Supersedes reports whether the committed manifest v follows other, or is its rival for one revision.
-func (v *Versioned) Supersedes(other *Versioned) bool {
+func (v *Stored) Supersedes(other *Stored) bool {
 	order := v.GetVersion().Compare(other.GetVersion())
 	return order > 0 || (order == 0 && !bytes.Equal(v.Data, other.Data))
 }
 
 // CheckNotBefore returns damage if the manifest has reached known, which is later than v.
-func (v *Versioned) CheckNotBefore(known manifest.Version) error {
+func (v *Stored) CheckNotBefore(known manifest.Version) error {
 	if v.GetVersion().Compare(known) >= 0 {
 		return nil
 	}
@@ -116,7 +116,7 @@ func (v *Versioned) CheckNotBefore(known manifest.Version) error {
 // readWithWitness returns the result of read, with the witness that it has read beside it.
 func readWithWitness(
 	ctx context.Context, store objectstore.Store, id chain.TenantID, read func() (register.Value, error),
-) (*Versioned, error) {
+) (*Stored, error) {
 	waitForWitness := parallel.Start(func() (witness, error) { return readWitness(ctx, store, id) })
 	value, err := read()
 	current, err := decodeManifest(id, value, err)
@@ -137,7 +137,7 @@ func readWithWitness(
 }
 
 // selectLatest returns v, or its witness if the store has rolled both copies back.
-func (v *Versioned) selectLatest() *Versioned {
+func (v *Stored) selectLatest() *Stored {
 	if v.witness.later == nil {
 		return v
 	}
@@ -149,7 +149,7 @@ func (v *Versioned) selectLatest() *Versioned {
 type healFunc func(context.Context, objectstore.Store, string) (register.Value, error)
 
 // healWithWitness makes both copies and the witness hold the latest manifest among them.
-func healWithWitness(ctx context.Context, store objectstore.Store, id chain.TenantID, heal healFunc) (*Versioned, error) {
+func healWithWitness(ctx context.Context, store objectstore.Store, id chain.TenantID, heal healFunc) (*Stored, error) {
 	for range maxWitnessAttempts {
 		current, err := readWithWitness(ctx, store, id, func() (register.Value, error) { return heal(ctx, store, ManifestKey(id)) })
 		if err != nil {
@@ -167,7 +167,7 @@ func healWithWitness(ctx context.Context, store objectstore.Store, id chain.Tena
 	return nil, failure.Errorf(failure.Unavailable, "the manifest of tenant %s changed during each of %d reads", id, maxWitnessAttempts)
 }
 
-func undoRollback(ctx context.Context, store objectstore.Store, stored *Versioned) (*Versioned, error) {
+func undoRollback(ctx context.Context, store objectstore.Store, stored *Stored) (*Stored, error) {
 	id, latest := stored.Manifest.Tenant, stored.witness.later
 	slog.Error("the store has rolled back both copies of a manifest, which are rewritten from its witness",
 		"tenant", latest.Manifest.Name, "tenant_id", id, "stored", stored.GetVersion(), "witness", latest.GetVersion())
@@ -176,24 +176,24 @@ func undoRollback(ctx context.Context, store objectstore.Store, stored *Versione
 		return nil, fmt.Errorf("rewrite manifest of tenant %s from %s: %w", id, WitnessKey(id), err)
 	}
 	state := witnessState{etag: stored.witness.etag, isCurrent: value.Revision == latest.Revision}
-	return storeWitness(ctx, store, &Versioned{Manifest: latest.Manifest, Value: value, witness: state})
+	return storeWitness(ctx, store, &Stored{Manifest: latest.Manifest, Value: value, witness: state})
 }
 
 // witnessChange follows the commit of next, as value, in place of previous.
 func witnessChange(
-	ctx context.Context, store objectstore.Store, previous *Versioned, next *manifest.Manifest, value register.Value,
-) (*Versioned, error) {
+	ctx context.Context, store objectstore.Store, previous *Stored, next *manifest.Manifest, value register.Value,
+) (*Verified, error) {
 	state := witnessState{etag: previous.witness.etag, ownershipEpoch: previous.witness.ownershipEpoch}
 	if previous.Manifest != nil {
 		state.settingsBoundKey = getSettingsBoundKey(previous.Manifest)
-		state.lacksPin = hasNewPin(previous.Manifest, next)
+		state.lacksLoadBound = needsLoadBound(previous.Manifest, next)
 	}
-	return storeWitness(ctx, store, &Versioned{Manifest: next, Value: value, witness: state})
+	return markVerified(storeWitness(ctx, store, &Stored{Manifest: next, Value: value, witness: state}))
 }
 
 // storeWitness returns committed, whose witness field it updates, once the witness has it.
 // It returns register.ErrConflict if the witness has a later manifest.
-func storeWitness(ctx context.Context, store objectstore.Store, committed *Versioned) (*Versioned, error) {
+func storeWitness(ctx context.Context, store objectstore.Store, committed *Stored) (*Stored, error) {
 	id := committed.Manifest.Tenant
 	for range maxWitnessAttempts {
 		known := committed.witness
