@@ -29,15 +29,12 @@ Independent testers noted these while they checked the [fixes](bugs). None is co
 | Overload | With 1,024 descriptors, 40 polled forks got their source's write refused, and a move into a full share left the fork unavailable (n2010). By the code, yielded uploads count as failures of a snapshot's view. |
 | Slow store | On a slow link, hedges that keep pace double a transfer, and an in-place restore of 64 MB reads its chunks twice. After n2412's fix, the tests of `objectstore` hung once, probably in `TestBodyThatAlwaysFailsAfterAPauseIsDamage` or `TestConfirmedPutIsWholeUnderEveryFault`; about 900 and 70 further runs of these did not. |
 | Listings | By the code, a listing still marks a rolled-back undeletion if the newest manifest returns between its two reads of it (n2414). |
-| Streams | `COMMIT` runs after a `ROLLBACK TO` that no node read, or after a later one to an inner savepoint (n2451). The tested ORMs send neither sequence. It also runs after a refused `RELEASE` that shared its request with other statements, or was only described (n2522). A minimal client shows all four, on the third release too. The refused request has no effect, as promised, so only an ORM that reports these writes as discarded would make this a bug. |
 | Tests | The simulation's last-copy oracle lets a later layer replace the pages of a damaged block even if a segment lies between the two layers, where a restore fails with `object_corrupt`. In random histories with forks, it counted 268 of 20,908 points as restorable that were not, all of that shape; before n2452 it counted 264. |
 | Tests | `runAfterPut` also triggers on a refused PUT, so its other tests may fail like s192. |
 | Start | Two killed nodes did not start within 100 s beside a peer that stayed paused or without its store, also before s232. It may be the documented wait for a recovery quorum. |
 | Import | The check of rowids in triggers reads tokens, and may miss other forms of query (n2101). It refuses the harmless `UPDATE users ... WHERE rowid = (SELECT owner FROM items WHERE rowid = new.rowid)`, which the third release imported. |
-| Tests | The tests of `internal/server/hrana` still pass if `mayLeaveWrites` ignores a conditional `ROLLBACK` or a `COMMIT`. |
 | Overload | A `DELETE` whose trigger inserts counts as a deletion, so n2334's check skips it: one of 900 kB committed on a full log. Many forks of one token could each log such a transaction. |
 | Forks | With 140 failing manifests in one token's listing, another token's listing took 14 s, in one run (n2335). With one, it took 0.2 s. |
-| Streams | After an outermost `RELEASE` fails with `backlog_full` (n2334), the transaction is gone, yet reads give `unavailable` until the client sends `ROLLBACK`; `ROLLBACK TO` does not end that. |
 | Bucket move | By the code, calls that name a tenant by `id:` skip the wait after a pause, and pauses that recur within 1 s of running time prolong that wait while the store is down (n2103). A replica that deletes one rehearsal marker deletes the latest one too, so running nodes miss the others. |
 | Emptied bucket | A replica copy of an earlier stream kept failing a drain with `conflict` after the rebuild, because its commits are in no segment. It did so for over a minute, in one run. Eleven targeted runs did not repeat it. O9 allows that answer, and its message gives the remedy. |
 

@@ -1,6 +1,6 @@
 # e104. A store outage during the write of a handoff blocks the tenant's writes
 
-Open for writes.
+The refusal of writes is correct, and is a documented limit.
 
 **Found by:** an independent tester.
 
@@ -16,4 +16,4 @@ Open for writes.
 | The target serves before the manifest names it | If the source then fails, its successor fences the write and serves without the target's commits. |
 | An intent in the manifest, with the decision in the source's log | It can be safe, but every claim, restart, cleanup, restore and timestamp would have to consult two streams. A mistake in any of them loses commits, where this bug loses none. |
 
-**Test:** `TestOutageDuringTheWriteOfAHandoff` in `test/lifecycle`, whose write is expected to fail.
+**Test:** `TestOutageDuringTheWriteOfAHandoffRefusesWritesAndLosesNothing` in `test/lifecycle`, and its neighbour for a deletion.

@@ -1,5 +1,7 @@
 # e301. A refused ROLLBACK or COMMIT loses later writes
 
+[The one rule](../one-rule-for-transactions.md) has replaced this fix and those that built on it. Their tests are now in `refusal_mark_test.go`.
+
 **Found by:** an independent tester.
 
 **Symptom:** A WebSocket stream's `ROLLBACK` or `COMMIT` got `rate_limited`. A pool reused the stream, and its single `INSERT`s were acknowledged and then vanished. `libsql-client-go` shows it too.

@@ -1,5 +1,7 @@
 # n206. A refused ROLLBACK loses later writes over HTTP
 
+[The one rule](../one-rule-for-transactions.md) has replaced the table below, and the rest is [assumption A3](../assumption-a3.md).
+
 **Found by:** an independent tester, with the Rust driver.
 
 **Symptom:** A `ROLLBACK` got status 429. The driver kept its baton, so its later writes joined the abandoned transaction, were acknowledged and vanished.

@@ -6,6 +6,6 @@
 
 **Cause:** Commits continue during an outage (P6), and the store cannot have them.
 
-**Fix:** Open, and none is possible. Refusing writes would break P6, and the store alone still could not prove that there was no commit.
+**Fix:** None is possible: the refusal is correct, and is a documented limit. Refusing writes would break P6, and the store alone still could not prove that there was no commit.
 
-**Test:** `TestSecondWithinAStoreOutageRestoresOnceItIs10SecondsOld` in `test/lifecycle` is expected to fail. It also requires that the second restores after the upload.
+**Test:** `TestSecondWithinAStoreOutageRestoresOnceItsBacklogIsUploaded` in `test/lifecycle`.

@@ -6,6 +6,6 @@
 
 **Cause:** The fix of [n1654](n1654-stop-interrupts-long-requests.md) tracks the progress of SQL requests and transfers only. That of [s181](s181-tenant-token-delays-a-stop.md) bounds the calls whose pace a tenant chooses.
 
-**Fix:** Open; none was tried. Without the second bound, a tenant could delay a stop until the service manager kills the node with an unpublished log. The first needs a measure of progress for those calls, since a sync waits through a whole store outage.
+**Fix:** [One `shutdown_timeout`](../shutdown-timeout.md) bounds every call, and O8 says so.
 
-**Test:** `TestStopFinishesEveryCallThatMakesProgress` in `internal/server/api` is expected to fail. It models the calls.
+**Test:** `TestShutdownTimeoutBoundsEveryCall` and `TestStopWaitsForAnAdminCallBeyondTheQueryTimeout` in `internal/server/api`.

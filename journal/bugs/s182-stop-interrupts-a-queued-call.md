@@ -6,6 +6,6 @@
 
 **Cause:** A stop sees only the progress of the calls that it awaits, not that of a background job or a later call for which they wait.
 
-**Fix:** Open; none was tried. Each queue would have to pass its holder's progress to its waiters.
+**Fix:** [One `shutdown_timeout`](../shutdown-timeout.md) bounds every call, and O8 says so.
 
-**Test:** `TestStopWaitsForACallQueuedBehindWorkThatItDoesNotAwait` in `internal/server/api` is expected to fail. It models the queue, so a fix needs a test with the real one.
+**Test:** `TestShutdownTimeoutBoundsEveryCall` and `TestStopWaitsForAnAdminCallBeyondTheQueryTimeout` in `internal/server/api`.

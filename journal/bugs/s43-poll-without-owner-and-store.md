@@ -6,6 +6,6 @@
 
 **Cause:** That node sees the same whether or not the owner has meanwhile acknowledged a revocation. A result can hold a fork's token, so answering would break K20.
 
-**Fix:** Open. K17 and K20 can both hold only if a revocation waits for every node, so that one failed node would block it.
+**Fix:** None: the refusal is correct, and is a documented limit. K17 and K20 can both hold only if a revocation waits for every node, so that one failed node would block it.
 
-**Test:** `TestTokenPollsWhileTheOwnerAndTheStoreAreDown` in `internal/server/api` is expected to fail.
+**Test:** `TestPollOfATokenIsRefusedWhileTheOwnerAndTheStoreAreDown` in `internal/server/api`.

@@ -1,0 +1,40 @@
+# One rule for refused transactions
+
+## Problem
+
+After a refused request, a node guessed from SQL text what the client had meant, and what its next request meant. The table in the manual had eight rows and a paragraph of exceptions. 47 bugs had this cause, 18 of them in earlier fixes. Two were open: `COMMIT` ran after a `ROLLBACK TO` that no node had read ([c4](bugs/c4-commit-follows-an-unread-rollback-to.md)), and `get_autocommit` was true while writes failed ([r81](bugs/r81-autocommit-while-writes-fail.md)).
+
+## Design
+
+A refused or possibly lost request, or an error that rolls back, aborts the transaction. The state is in the engine's session (`failed_transaction.go`), for both transports. A node that refuses before the session marks the baton or logs the failure, as before, but records no kind of statement and no digest.
+
+| Option | Verdict |
+|-|-|
+| Keep the table, and add rows for c4 and r81 | Each earlier row moved the boundary. |
+| Only an end that reaches the session clears the state | Rejected by reading the drivers. `database/sql` and Knex send nothing after a failed `COMMIT` or `ROLLBACK`, and keep the connection, which would fail for good. |
+| A refused request with only a `COMMIT` or `ROLLBACK` counts as one that arrived, and rolls back | Chosen. It reads the text, but asks only what the request is, not what the client intends. A failure that is only logged always aborts: the client got no result, and `get_autocommit` could not tell it of the end. |
+| No conditional `ROLLBACK` clears the state | A self-contained batch (`BEGIN`, statements, `COMMIT`, conditional `ROLLBACK`) would leave a long-lived stream aborted. |
+| Every one clears it | The Go driver appends one to each script. A repeated script would then commit without the rest of its transaction. |
+| It clears the state only if its request began the transaction | Chosen. |
+| Later statements repeat the first error's code | `rate_limited` or `SQLITE_BUSY` invite a repetition of the statement, and r81 showed a constraint error on an unrelated table. They now get `TRANSACTION_ABORTED`. |
+
+SQL text is still read in two places that decide no commit: which pipelined WebSocket messages belong to a failed `BEGIN`, and when a stream whose session is lost may start again.
+
+A stream that ends, by `transaction_timeout`, a move or a discarded connection, is outside the rule: its `ROLLBACK` fails, as before.
+
+Two mistakes of the first version were found by reading it again, and have tests: a `ROLLBACK` with a surplus argument dropped a WebSocket's mark, and `get_autocommit` beside an end that the session itself refused reported a transaction that was then rolled back.
+
+## Beside release 0.4
+
+The two marks are values that 0.4 reads as "unread, needs a rollback" and "refused `ROLLBACK`". Every mark of 0.4 aborts. A failure report keeps the fields that 0.4 needs, as constants. An owner of 0.4 takes a marked WebSocket message for one of a lost stream, so those statements get `STREAM_EXPIRED` until the end.
+
+Four real nodes, two of each release, ran random transactions for 45 s at `tenant_request_rate: 8`, on both transports and all four pairs of entry node and owner. Over HTTP, 8% of the requests had an invalid token. Each of the eight tenants had exactly its acknowledged rows, after 1,274 refusals in all. That script is not in the repository.
+
+## Cost
+
+- A client repeats the transaction where it could repeat one statement or a `COMMIT`. That includes `SQLITE_BUSY`, after which SQLite would continue.
+- A transaction whose previous entry node has stopped cannot commit through another one.
+- Every refusal in a transaction is now logged, so under overload more requests of forwarded transactions make the owner ask their entry node. That was not measured.
+- `BenchmarkPipeline` in µs, alternately, at a load of 36, with unchanged allocations: read 11.8, 10.1, 13.1 before and 11.7, 11.2, 10.7 after; write 43.4, 46.8, 42.4 before and 44.3, 46.3, 44.1 after.
+
+The change removed 826 lines of source and added 436; of tests, 587 and 450.
