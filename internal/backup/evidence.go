@@ -11,7 +11,6 @@ import (
 	"bilberry.dev/bilberry/internal/backup/resources"
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
 
@@ -62,22 +61,8 @@ func (t *Tenant) ProveRestorable(ctx context.Context, position chain.Position) e
 }
 
 func (t *Tenant) proveOrRepair(ctx context.Context, txid chain.Txid, prove func(context.Context) error) error {
-	var damage error
-	err := t.runExplicit(ctx, nil, func(ctx context.Context) error {
-		err := prove(ctx)
-		if failure.IsDamage(err) {
-			// Returning it would start a second, background verification.
-			damage, err = err, nil
-		}
-		return err
-	})
-	if damage == nil {
-		return err
-	}
-	if _, err := t.checkAndRepair(ctx, txid); err != nil {
-		return err
-	}
-	return t.runExplicit(ctx, nil, prove)
+	remaining, err := t.repairUntilPassing(ctx, txid, prove)
+	return cmp.Or(err, t.confirmDamage(ctx, remaining.GetFirstError()))
 }
 
 // RepairHistory takes the transactions above after, up to through, from a former owner that has proved them to be on
@@ -178,16 +163,24 @@ func (t *Tenant) RecoverHeldPoints(
 
 // recordLossOf runs a verification if txid does not restore and is not listed as lost yet.
 func (t *Tenant) recordLossOf(ctx context.Context, txid chain.Txid) error {
-	if _, isListed := t.Manifest().FindLostRange(txid); isListed || txid > t.chain.GetHeadTxid() {
+	isListed := func() bool {
+		_, isLost := t.Manifest().FindLostRange(txid)
+		return isLost
+	}
+	if isListed() || txid > t.chain.GetHeadTxid() {
 		return nil
 	}
 	options, err := t.resources.BuildRestoreOptions(ctx)
 	if err != nil {
 		return err
 	}
-	if _, err = t.chain.NewReader().Verify(ctx, chain.AtTxid(txid), options); failure.IsDamage(err) {
-		_, err = t.checkAndRepair(ctx, txid)
-	}
+	_, err = t.repairUntilPassing(ctx, txid, func(ctx context.Context) error {
+		if isListed() {
+			return nil
+		}
+		_, err := t.chain.NewReader().Verify(ctx, chain.AtTxid(txid), options)
+		return err
+	})
 	return err
 }
 

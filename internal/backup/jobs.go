@@ -41,11 +41,14 @@ const (
 	jobReportDamage
 	jobSample
 	jobScrub
+	jobScrubHistory
 )
 
 // locks are a tenant's job locks. A holder of several takes them in this order.
 type locks struct {
-	// verification is held while damage is searched for and repaired.
+	// history is held by the background check of the history, which others cancel instead of waiting.
+	history scheduler.Lock
+	// verification is held while the latest path is checked, and while damage is repaired.
 	verification scheduler.Lock
 	// snapshot is held while a pending snapshot is uploaded.
 	snapshot scheduler.Lock
@@ -75,12 +78,13 @@ type workers struct {
 	reporter    *repair.Reporter
 	tracker     *repair.Tracker
 	verifier    *repair.Verifier
+	history     *repair.HistoryChecker
 }
 
 // connectStorageWorkers creates the workers that add to the backup and remove from it.
 func (t *Tenant) connectStorageWorkers() {
 	tenant, committer, options := t.resources, t.committer, &t.service.options
-	t.locks = locks{scheduler.NewLock(), scheduler.NewLock(), scheduler.NewLock(), scheduler.NewLock()}
+	t.locks = locks{scheduler.NewLock(), scheduler.NewLock(), scheduler.NewLock(), scheduler.NewLock(), scheduler.NewLock()}
 	t.chain = &published.Chain{Tenant: tenant, Committer: committer, Stream: options.Stream}
 	t.position = &published.Position{Chain: t.chain}
 	t.compactor = &compaction.Compactor{
@@ -131,6 +135,7 @@ func (t *Tenant) connectRepairWorkers() {
 	t.tracker = &repair.Tracker{
 		Repairer: t.repairer, Forwarder: &repair.Forwarder{Repairer: t.repairer, Sender: t.source},
 		HoldPacks: t.service.options.Stream.HoldPacks, WakePlanner: func() { t.planner.Wake(0) },
+		PreemptHistoryCheck: func() { t.planner.Preempt(t.locks.history) }, FormatGate: t.service.options.FormatGate,
 	}
 	t.snapshotter.ReportAncestorDamage = t.tracker.ReportAncestorDamage
 	t.verifier = &repair.Verifier{
@@ -140,8 +145,10 @@ func (t *Tenant) connectRepairWorkers() {
 		},
 		Scrubber: scrubber, Repairer: t.repairer, Reporter: t.reporter, Lifetime: t.tasks.Context(),
 		VerifyLocal: t.source.VerifyLocal, AdvanceIdleHorizon: t.expirer.AdvanceIdleHorizon, RequestScrub: t.RequestVerification,
-		CompactAncestors: t.source.CompactAncestors, Tracker: t.tracker,
+		CompactAncestors: t.source.CompactAncestors, Tracker: t.tracker, RequestAudit: func() { t.planner.Request(jobAudit) },
+		Progress: repair.NewScrubProgress(committer.Manifest(), t.service.options.FormatGate),
 	}
+	t.history = &repair.HistoryChecker{Verifier: t.verifier, VerificationLock: t.locks.verification, Tasks: t.tasks}
 }
 
 func (w *workers) defineJobs() []scheduler.Job {
@@ -172,6 +179,7 @@ func (w *workers) defineJobs() []scheduler.Job {
 		jobReportDamage:    define("report damage", metadata, nil, w.tracker.Forwarder.FindReportTime, w.tracker.Forwarder.SendReports),
 		jobSample:          define("verify restores", database, locks.verification, w.verifier.FindSampleTime, w.verifier.RunSamples),
 		jobScrub:           define("scrub objects", database, locks.verification, w.verifier.FindScrubTime, w.verifier.RunScrub),
+		jobScrubHistory:    define("scrub history", database, locks.history, w.history.FindStepTime, w.history.RunStep),
 	}
 }
 

@@ -67,8 +67,12 @@ func TestDamageToEachObjectKindIsRepairedOnADormantTenant(t *testing.T) {
 						require.NoError(t, n.store.Damage(key, action))
 					}
 					advanceClock(detectionTime + time.Minute)
-					isImmutable := kind == "snapshot" || kind == "segment" || strings.Contains(kind, "archive")
-					require.Equal(t, isImmutable, d.tenant.Manifest().CurrentGeneration().Reason == manifest.ReasonRepair)
+					isOnLatestPath := kind == "snapshot" || kind == "segment"
+					require.Equal(t, isOnLatestPath, d.tenant.Manifest().CurrentGeneration().Reason == manifest.ReasonRepair)
+					if strings.Contains(kind, "archive") {
+						require.Equal(t, kind == "whole archive", d.tenant.Manifest().Archives[0].Copies[0].Key == keys[0], "not replaced")
+						require.Equal(t, kind == "whole archive", d.tenant.Manifest().IsKeyDamaged(keys[0]), "marked")
+					}
 					if kind != "segment" && kind != "whole archive" {
 						require.Empty(t, d.tenant.Status().Lost)
 					}

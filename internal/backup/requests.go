@@ -10,10 +10,7 @@ import (
 	"bilberry.dev/bilberry/internal/backup/commit"
 	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/generation"
-	"bilberry.dev/bilberry/internal/backup/repair"
 	"bilberry.dev/bilberry/internal/backup/scheduler"
-	"bilberry.dev/bilberry/internal/backup/verify"
-	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -106,75 +103,6 @@ func (t *Tenant) Snapshot(ctx context.Context) error {
 			return err
 		}
 		return t.snapshotter.RequireSnapshot(ctx, generationID)
-	})
-}
-
-// Verify checks every retained object. On damage it returns once a new generation has its snapshot.
-// Calls that wait for the same running check share the next one, since that starts after each of them.
-func (t *Tenant) Verify(ctx context.Context) (Report, error) {
-	findings, err := t.checkAndRepair(ctx)
-	if err == nil {
-		err = t.verifyHeldObjects(ctx, findings)
-	}
-	if err != nil {
-		return Report{}, err
-	}
-	return t.reporter.CompleteReport(ctx, findings)
-}
-
-// checkAndRepair leaves its findings in the manifest, for the next Verify that completes.
-func (t *Tenant) checkAndRepair(ctx context.Context, suspectTxids ...chain.Txid) (findings verify.Findings, err error) {
-	earlierCount := t.reporter.CountStartedChecks()
-	// Without a scan, a check of more than half a client's timeout could make each retry time out in the queue.
-	scanTimer := time.AfterFunc(repair.ScanDelay, func() {
-		_ = t.runExplicit(context.WithoutCancel(ctx), nil, func(ctx context.Context) error {
-			t.verifier.RunScan(ctx, earlierCount)
-			return nil
-		})
-	})
-	defer scanTimer.Stop()
-	err = t.runExplicit(ctx, t.locks.verification, func(ctx context.Context) (err error) {
-		scanTimer.Stop()
-		findings, err = t.reporter.ShareCheck(earlierCount, func(scan *repair.Scan) (verify.Findings, error) {
-			return t.verifier.CheckEveryObject(ctx, scan, suspectTxids...)
-		})
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	if err := t.completeRepair(ctx); err != nil {
-		return nil, err
-	}
-	return findings, t.completeRepairedForkBase(ctx)
-}
-
-// completeRepairedForkBase copies the pending base of a repaired fork, or lists its loss.
-func (t *Tenant) completeRepairedForkBase(ctx context.Context) error {
-	m := t.Manifest()
-	if !m.IsBaseUnderRepair() {
-		return nil
-	}
-	err := t.runExplicit(ctx, t.locks.snapshot, func(ctx context.Context) error {
-		return t.snapshotter.CompleteSnapshot(ctx, m.Generations[0].ID)
-	})
-	if err != nil {
-		return err
-	}
-	// The job that this request has preempted may have started another repair.
-	return t.completeRepair(ctx)
-}
-
-// completeRepair uploads the snapshot that an unprotected tenant waits for, if there is one.
-func (t *Tenant) completeRepair(ctx context.Context) error {
-	if t.Manifest().Protection() == manifest.Protected {
-		return nil
-	}
-	return t.runExplicit(ctx, t.locks.snapshot, func(ctx context.Context) error {
-		if t.Manifest().Protection() == manifest.Protected {
-			return nil
-		}
-		return t.snapshotter.CompleteNextSnapshot(ctx)
 	})
 }
 

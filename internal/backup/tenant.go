@@ -105,8 +105,8 @@ func (t *Tenant) RequestVerification() {
 	t.requestHeldScrub()
 }
 
-// ReportRestoreDamage states that a restore has failed with err, or has avoided the objects bypassed. That holds the
-// published position, and requests a verification, whose findings the next Verify reports. It does no I/O.
+// ReportRestoreDamage states that a restore has failed with err, or has avoided the objects bypassed. That holds the published
+// position if the latest point needs one, and requests a verification, whose findings the next Verify reports. It does no I/O.
 func (t *Tenant) ReportRestoreDamage(err error, bypassed ...manifest.Damage) {
 	t.reporter.ExpectDamage()
 	t.tracker.Report(err, bypassed...)

@@ -28,6 +28,8 @@ type positionState struct {
 	hasPendingDamage bool
 	// affected is suspect for that damage.
 	affected []manifest.LostRange
+	// affectedHistory is suspect for the pending damage that the latest point does not need.
+	affectedHistory []manifest.LostRange
 	// suspensionCount counts the calls of Suspend, and resumedCount those that a later check has answered.
 	suspensionCount, resumedCount uint64
 	// pauseCount counts the calls of Pause that have not ended.
@@ -76,12 +78,12 @@ func (p *Position) addPauses(count int) {
 	p.state.pauseCount += count
 }
 
-// SetPendingDamage stops the position while isPending is set. affected is left out of the restorable ranges meanwhile.
-func (p *Position) SetPendingDamage(isPending bool, affected []manifest.LostRange) {
+// SetPendingDamage stops the position while isPending is set. Both lists are left out of the restorable ranges.
+func (p *Position) SetPendingDamage(isPending bool, affected, affectedHistory []manifest.LostRange) {
 	p.advance()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.state.hasPendingDamage, p.state.affected = isPending, slices.Clone(affected)
+	p.state.hasPendingDamage, p.state.affected, p.state.affectedHistory = isPending, slices.Clone(affected), slices.Clone(affectedHistory)
 }
 
 // ResumeHold stops the position where the pending damage of an earlier owner or process has stopped it.

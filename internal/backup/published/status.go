@@ -59,12 +59,24 @@ func (p *Position) IsRestorable(txid chain.Txid) (bool, error) {
 // ListRecordedRanges is Status.Restorable with the points that unrecorded damage may affect. A verification restores those.
 func (p *Position) ListRecordedRanges() []chain.Range {
 	state, m := p.advance()
-	state.suspect, state.affected = nil, nil
+	state.suspect, state.affected, state.affectedHistory = nil, nil, nil
 	return listRestorable(m, state)
 }
 
 func listRestorable(m *manifest.Manifest, state positionState) []chain.Range {
 	excluded := slices.Concat(m.Lost, state.suspect, state.affected)
+	for _, affected := range state.affectedHistory {
+		// A range that was computed during a repair extends to the head of that time.
+		if m.Protection() == manifest.Protected && !m.IsExpired() {
+			if first := m.Generations[m.FindLatestPathIndex()]; m.HasUsableSnapshot(first) && affected.ToTxid >= first.Base.Txid {
+				if affected.FromTxid >= first.Base.Txid {
+					continue
+				}
+				affected.ToTxid, affected.ToTime = first.Base.Txid-1, max(affected.FromTime, first.Base.Time-1)
+			}
+		}
+		excluded = append(excluded, affected)
+	}
 	if _, isListed := m.FindLostRange(state.txid); m.Protection() == manifest.Unrepairable && !isListed {
 		// The latest point failed to restore, and no verification has located the damage yet.
 		base := m.Generations[m.FindLatestSnapshotIndex()].Base

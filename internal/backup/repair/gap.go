@@ -39,7 +39,7 @@ func (r *Repairer) recoverGaps(ctx context.Context) error {
 
 // recoverGap extends the generation that ends before missing, and those whose bases are in that range.
 func (r *Repairer) recoverGap(ctx context.Context, missing chain.Range, sources []recordSource) error {
-	generations, err := catalog.ReadGenerations(ctx, r.Tenant.DataStore, r.Committer.Manifest())
+	generations, err := catalog.ReadGenerationsAround(ctx, r.Tenant.DataStore, r.Committer.Manifest(), missing.FromTxid-1, missing.ToTxid+1)
 	if err != nil {
 		return err
 	}

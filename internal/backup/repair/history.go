@@ -53,7 +53,7 @@ func (r *Repairer) RepairHistory(ctx context.Context, offered OfferedHistory) er
 
 // replaceSegmentsOf reads the segments that overlap offered, and adds those that stay damaged to remaining.
 func (r *Repairer) replaceSegmentsOf(ctx context.Context, offered OfferedHistory, remaining verify.Findings) error {
-	generations, err := catalog.ReadGenerations(ctx, r.Tenant.DataStore, r.Committer.Manifest())
+	generations, err := catalog.ReadGenerationsAround(ctx, r.Tenant.DataStore, r.Committer.Manifest(), offered.After, offered.Through)
 	if err != nil {
 		return err
 	}

@@ -59,7 +59,7 @@ func (r *Repairer) RecoverCheckpoint(
 		return nil
 	}
 	// Anywhere else a generation can start, sooner or later, which also recovers the txids that follow.
-	generations, err := catalog.ReadGenerations(ctx, r.Tenant.DataStore, m)
+	generations, err := catalog.ReadGenerationsAround(ctx, r.Tenant.DataStore, m, txid, txid)
 	if err != nil || !isWithinUnusableHistory(m, generations, txid) {
 		return err
 	}

@@ -11,15 +11,12 @@ import (
 	"bilberry.dev/bilberry/internal/store/segmentstore"
 )
 
-// recoverMarkedLayers rewrites each marked layer that its parity can rebuild. A release
+// recoverMarkedLayers rewrites each marked layer at keys that its parity can rebuild. A release
 // that ignores the parity may have marked it, or part of its damage may have ended since.
-func (r *Repairer) recoverMarkedLayers(ctx context.Context) error {
+func (r *Repairer) recoverMarkedLayers(ctx context.Context, keys []string) error {
 	m := r.Committer.Manifest()
-	if len(m.Damaged) == 0 {
-		return nil
-	}
 	var previous verify.Object
-	for object, err := range verify.ListObjects(ctx, r.Tenant.DataStore, m) {
+	for object, err := range verify.ListObjectsAt(ctx, r.Tenant.DataStore, m, keys) {
 		if err != nil {
 			return err
 		}

@@ -177,21 +177,57 @@ func (r *Repairer) recordLoss(ctx context.Context, marks []manifest.Damage) erro
 	return r.Committer.Update(ctx, func(m *manifest.Manifest) error { return r.Chain.RecordUnrepairable(ctx, m, marks) })
 }
 
-// reviewMarks commits the present state of the marked objects, and returns those that need a repair.
-func (r *Repairer) reviewMarks(ctx context.Context) (verify.Findings, error) {
-	if err := r.recoverMarkedLayers(ctx); err != nil {
+// repairHistoryObjects replaces the objects of findings that have another copy, and marks the rest.
+func (r *Repairer) repairHistoryObjects(ctx context.Context, findings verify.Findings) error {
+	if len(findings) == 0 {
+		return nil
+	}
+	var found scrub.Result
+	r.PreemptRewrites()
+	err := r.RewriteLock.Run(ctx, func() (err error) {
+		if found, err = r.Scrubber.SelectReferenced(ctx, findings); err != nil {
+			return err
+		}
+		marks, err := r.replaceObjects(ctx, found)
+		if err != nil {
+			return err
+		}
+		return r.recordMarks(ctx, marks)
+	})
+	if err != nil {
+		return err
+	}
+	return r.narrowSegmentMarks(ctx, found)
+}
+
+// narrowSegmentMarks reviews the new marks of found, because later layers may replace the pages of a damaged block.
+func (r *Repairer) narrowSegmentMarks(ctx context.Context, found scrub.Result) error {
+	var keys []string
+	for _, object := range found.Objects {
+		if object.Kind == manifest.KindSegment && r.Committer.Manifest().IsKeyDamaged(object.Key) {
+			keys = append(keys, object.Key)
+		}
+	}
+	_, err := r.reviewMarks(ctx, keys)
+	return err
+}
+
+// reviewMarks commits the present state of the marked objects at keys, and returns those that need a repair.
+func (r *Repairer) reviewMarks(ctx context.Context, keys []string) (verify.Findings, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	if err := r.recoverMarkedLayers(ctx, keys); err != nil {
 		return nil, err
 	}
-	review, err := r.Scrubber.ReviewMarks(ctx)
-	if err != nil || len(r.Committer.Manifest().Damaged) == 0 {
+	review, err := r.Scrubber.ReviewMarks(ctx, keys)
+	if err != nil {
 		return nil, err
 	}
-	err = r.Committer.Update(ctx, func(m *manifest.Manifest) error {
+	return review.Findings, r.Committer.Update(ctx, func(m *manifest.Manifest) error {
 		review.ApplyTo(m)
 		return r.Chain.RecordDamage(ctx, m, nil)
 	})
-	// Damage to an archive fails the change. The scrub that follows finds and marks it.
-	return review.Findings, verify.Findings{}.AddDamage(err)
 }
 
 // recoverLostRanges rewrites what has a copy outside the chain: skipped transactions, and the oldest snapshot.

@@ -47,7 +47,7 @@ type Reporter struct {
 
 type completedCheck struct {
 	sequence uint64
-	findings verify.Findings
+	result   Check
 }
 
 // ExpectDamage makes background checks keep their findings for the next report, so that
@@ -57,21 +57,21 @@ func (r *Reporter) ExpectDamage() { r.hasRestoreDamage.Store(true) }
 // CountStartedChecks returns the argument for a later ShareCheck.
 func (r *Reporter) CountStartedChecks() uint64 { return r.startedCheckCount.Load() }
 
-// ShareCheck returns the findings of a check that started after CountStartedChecks returned
+// ShareCheck returns the result of a check that started after CountStartedChecks returned
 // earlierCount. It calls runCheck only if no such check has completed, with such a scan or nil.
 // The caller makes one call at a time.
-func (r *Reporter) ShareCheck(
-	earlierCount uint64, runCheck func(*Scan) (verify.Findings, error),
-) (verify.Findings, error) {
+func (r *Reporter) ShareCheck(earlierCount uint64, runCheck func(*Scan) (Check, error)) (Check, error) {
 	if r.lastCheck.sequence <= earlierCount {
 		scan, sequence := r.startCheck(earlierCount)
-		findings, err := runCheck(scan)
+		result, err := runCheck(scan)
 		if err != nil {
-			return nil, err
+			return Check{}, err
 		}
-		r.lastCheck = completedCheck{sequence, findings}
+		r.lastCheck = completedCheck{sequence, result}
 	}
-	return maps.Clone(r.lastCheck.findings), nil
+	result := r.lastCheck.result
+	result.Findings = maps.Clone(result.Findings)
+	return result, nil
 }
 
 // recordUnreported keeps findings for the next request that completes, on whichever node.

@@ -46,7 +46,7 @@ func (v *Verifier) RunScan(ctx context.Context, earlierCount uint64) {
 	if !v.Reporter.addScan(scan) {
 		return
 	}
-	scan.found, scan.err = v.Scrubber.FindDamage(ctx, nil, nil)
+	scan.found, scan.err = v.Scrubber.FindDamage(ctx, nil, nil, nil)
 	v.Reporter.finishScan(scan)
 }
 
@@ -57,7 +57,7 @@ func (v *Verifier) scheduleScan(ctx context.Context) *Scan {
 	scan := v.newScan(0)
 	scan.cancel, scan.timer = cancel, time.AfterFunc(ScanDelay, func() {
 		defer close(scan.done)
-		scan.found, scan.err = v.Scrubber.FindDamage(ctx, nil, nil)
+		scan.found, scan.err = v.Scrubber.FindDamage(ctx, nil, nil, nil)
 	})
 	return scan
 }

@@ -120,7 +120,7 @@ func (r *Repairer) newFormerStreamSource(ctx context.Context, m *manifest.Manife
 
 // fillRange commits records, which end at through, as the start of the range of mark.
 func (r *Repairer) fillRange(ctx context.Context, mark manifest.Damage, records chain.Records, through chain.Txid) error {
-	generations, err := catalog.ReadGenerations(ctx, r.Tenant.DataStore, r.Committer.Manifest())
+	generations, err := catalog.ReadGenerationsAround(ctx, r.Tenant.DataStore, r.Committer.Manifest(), mark.Range.FromTxid-1, mark.Range.FromTxid)
 	index := slices.IndexFunc(generations, func(generation manifest.Generation) bool {
 		return generation.ID == mark.Generation
 	})

@@ -15,18 +15,24 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/register"
 )
 
-// maxPendingKeyCount bounds manifest.PendingDamage.Keys. One key already holds the position.
-const maxPendingKeyCount = 32
+// These bound manifest.PendingDamage.Keys. One key on the latest path already holds the position, and one key of
+// a generation in the history has all of it read. The scrub that follows any damage finds the rest.
+const (
+	maxPendingKeyCount = 32
+	maxHistoryKeyCount = 1024
+)
 
 // Tracker follows each damaged object from the read that meets it to the verification that repairs or marks it.
 //
-// A report holds the published position at once. ConfirmReports then reads the object, outside the background
-// budget, and either dismisses the report or stores it in the manifest, where a later owner or process finds it.
+// A report holds the published position at once, if the latest point may need its object. ConfirmReports then reads
+// the object, outside the background budget, and either dismisses the report or stores it in the manifest, where a
+// later owner or process finds it.
 type Tracker struct {
 	Repairer *Repairer
 	// Forwarder passes the damage on to the other tenants that read the same objects.
@@ -35,6 +41,9 @@ type Tracker struct {
 	HoldPacks func(tenant chain.TenantID, isHeld bool)
 	// WakePlanner has the due times evaluated again.
 	WakePlanner func()
+	// PreemptHistoryCheck cancels the background job of the HistoryChecker, which may hold a repair's locks.
+	PreemptHistoryCheck func()
+	FormatGate          *formatgate.Gate
 
 	// writeMutex orders the changes of manifest.Manifest.PendingDamage. It is taken before mutex.
 	writeMutex contextutil.Mutex
@@ -42,20 +51,59 @@ type Tracker struct {
 	mutex sync.Mutex
 	// reported has the keys that await ConfirmReports. The value is set after restore.ErrChecksumMismatch.
 	reported map[string]bool
-	// confirmed has the keys that await a verification, and affected the transactions that may need them.
-	confirmed []string
-	affected  []manifest.LostRange
-	isClosed  bool
+	// latest awaits the Verifier, and history the HistoryChecker.
+	latest, history confirmedDamage
+	isClosed        bool
+}
+
+// confirmedDamage has the keys of damaged objects, and the transactions that may need them.
+type confirmedDamage struct {
+	keys     []string
+	affected []manifest.LostRange
+}
+
+func (d *confirmedDamage) add(keys []string, affected []manifest.LostRange, maxKeyCount int) {
+	for _, key := range keys {
+		if len(d.keys) < maxKeyCount && !slices.Contains(d.keys, key) {
+			d.keys = append(d.keys, key)
+		}
+	}
+	for _, lost := range affected {
+		if len(keys) > 0 && !slices.Contains(d.affected, lost) {
+			d.affected = append(d.affected, lost)
+		}
+	}
+}
+
+// omit returns a copy of d without keys.
+func (d *confirmedDamage) omit(keys []string) confirmedDamage {
+	remaining := confirmedDamage{keys: slices.DeleteFunc(slices.Clone(d.keys), func(key string) bool { return slices.Contains(keys, key) })}
+	if len(remaining.keys) > 0 {
+		remaining.affected = slices.Clone(d.affected)
+	}
+	return remaining
 }
 
 // Load resumes the pending damage of m. It precedes every use of the position.
 func (t *Tracker) Load(m *manifest.Manifest) {
 	t.Forwarder.resumeForkReports(m)
-	if pending := m.PendingDamage; pending != nil {
-		t.Repairer.Position.ResumeHold(pending.Txid, pending.Time)
-		t.addConfirmed(pending.Keys, pending.Affected)
-		t.Forwarder.addAncestorKeys(pending.Keys...)
+	pending := m.PendingDamage
+	if pending == nil {
+		return
 	}
+	if !pending.IsHistoryOnly {
+		t.Repairer.Position.ResumeHold(pending.Txid, pending.Time)
+	}
+	t.updateConfirmed(func() {
+		for _, key := range pending.Keys {
+			if verify.IsHistoryKey(m, key) {
+				t.history.add([]string{key}, pending.Affected, maxHistoryKeyCount)
+			} else {
+				t.latest.add([]string{key}, pending.Affected, maxPendingKeyCount)
+			}
+		}
+	})
+	t.Forwarder.addAncestorKeys(pending.Keys...)
 }
 
 // Report states that a read has failed with err, if that is damage, and had to avoid the objects bypassed. It does no I/O.
@@ -84,7 +132,10 @@ func (t *Tracker) reportKey(m *manifest.Manifest, key string, cause error) {
 		return
 	}
 	t.update(func() {
-		if len(t.reported) < maxPendingKeyCount && !slices.Contains(t.confirmed, key) {
+		// Reports of the history must not displace one that holds the position.
+		isHistory := verify.IsHistoryKey(m, key)
+		isConfirmed := slices.Contains(t.latest.keys, key) || (isHistory && slices.Contains(t.history.keys, key))
+		if len(t.listReportedKeys(m, isHistory)) < maxPendingKeyCount && !isConfirmed {
 			if t.reported == nil {
 				t.reported = map[string]bool{}
 			}
@@ -106,16 +157,36 @@ func (t *Tracker) reportFindings(findings verify.Findings) {
 	}
 }
 
-// update applies change, and holds the position for as long as any key remains.
+// listReportedKeys returns the reported keys that are, or are not, in the history of m. It requires mutex.
+func (t *Tracker) listReportedKeys(m *manifest.Manifest, isHistory bool) []string {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(t.reported)), func(key string) bool {
+		return verify.IsHistoryKey(m, key) != isHistory
+	})
+}
+
+// update applies change, and holds the position for as long as the latest point may need a pending key.
 func (t *Tracker) update(change func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if change(); len(t.confirmed) == 0 {
-		t.affected = nil
-	}
-	isPending := len(t.reported)+len(t.confirmed) > 0
-	t.Repairer.Position.SetPendingDamage(isPending, t.affected)
-	t.HoldPacks(t.Repairer.Tenant.ID, isPending && !t.isClosed)
+	change()
+	m := t.Repairer.Committer.Manifest()
+	// The position must not pass one that a later owner would resume.
+	isHoldStored := m.PendingDamage != nil && !m.PendingDamage.IsHistoryOnly && len(t.history.keys) > 0
+	isHeld := isHoldStored || t.needsHold(t.latest, t.history) || len(t.listReportedKeys(m, false)) > 0
+	t.Repairer.Position.SetPendingDamage(isHeld, t.latest.affected, t.history.affected)
+	t.HoldPacks(t.Repairer.Tenant.ID, len(t.reported)+len(t.latest.keys)+len(t.history.keys) > 0 && !t.isClosed)
+}
+
+func (t *Tracker) needsHold(latest, history confirmedDamage) bool {
+	return len(latest.keys) > 0 || (len(history.keys) > 0 && !t.FormatGate.Allows(formatgate.RecordFormat))
+}
+
+// updateConfirmed is update for a change of the confirmed damage, of which the forks are told.
+func (t *Tracker) updateConfirmed(change func()) {
+	t.update(func() {
+		change()
+		t.Forwarder.setForkDamage(slices.Concat(t.latest.keys, t.history.keys), slices.Concat(t.latest.affected, t.history.affected))
+	})
 }
 
 // Close ends the hold of the packs, once the tenant has left the node.
@@ -185,63 +256,90 @@ func getSourceManifestKey(fork *manifest.Manifest) string {
 
 // storeConfirmed makes a verification of found due, also for a later owner. It requires writeMutex.
 func (t *Tracker) storeConfirmed(ctx context.Context, found scrub.Result) error {
-	// A damaged archive leaves the extent unknown, until the verification marks it.
-	affected, err := t.Repairer.findAffectedRanges(ctx, found)
-	if err != nil && !failure.IsDamage(err) {
+	history := found.ExtractHistory(t.Repairer.Committer.Manifest())
+	if err := t.addLatestDamage(ctx, found); err != nil {
 		return err
 	}
-	t.addConfirmed(found.ListKeys(), affected)
-	t.WakePlanner()
-	return t.writeManifest(ctx, nil, nil)
+	if err := t.addHistoryDamage(ctx, history); err != nil {
+		return err
+	}
+	return t.writeManifest(ctx, nil, nil, nil)
 }
 
-// recordFindings stores what a verification has found, so that a crash before its repair does not forget it.
+// recordLatestDamage stores what a verification has found, so that a crash before its repair does not forget it.
 // The same write keeps unreported for the next report.
-func (t *Tracker) recordFindings(
-	ctx context.Context, found scrub.Result, affected []manifest.LostRange, unreported verify.Findings,
-) error {
-	if len(found.Findings) == 0 {
-		return nil
-	}
+func (t *Tracker) recordLatestDamage(ctx context.Context, found scrub.Result, unreported verify.Findings) error {
 	for _, key := range found.ListKeys() {
 		if isAncestorDamage(t.Repairer.Committer.Manifest(), found, key) {
 			t.Forwarder.addAncestorKeys(key)
 		}
 	}
+	return t.recordDamage(ctx, found, t.addLatestDamage, unreported)
+}
+
+// recordHistoryDamage is recordLatestDamage for objects that the latest point does not need.
+func (t *Tracker) recordHistoryDamage(ctx context.Context, found scrub.Result, unreported verify.Findings) error {
+	return t.recordDamage(ctx, found, t.addHistoryDamage, unreported)
+}
+
+func (t *Tracker) recordDamage(
+	ctx context.Context, found scrub.Result, addDamage func(context.Context, scrub.Result) error, unreported verify.Findings,
+) error {
+	if len(found.Findings) == 0 {
+		return nil
+	}
 	if !t.writeMutex.LockUnlessCancelled(ctx) {
 		return ctx.Err()
 	}
 	defer t.writeMutex.Unlock()
-	t.addConfirmed(found.ListKeys(), affected)
-	t.WakePlanner()
-	return t.writeManifest(ctx, nil, unreported)
+	if err := addDamage(ctx, found); err != nil {
+		return err
+	}
+	return t.writeManifest(ctx, nil, nil, unreported)
 }
 
-func (t *Tracker) addConfirmed(keys []string, affected []manifest.LostRange) {
-	t.update(func() {
-		for _, key := range keys {
-			if len(t.confirmed) < maxPendingKeyCount && !slices.Contains(t.confirmed, key) {
-				t.confirmed = append(t.confirmed, key)
-			}
-		}
-		for _, lost := range affected {
-			if !slices.Contains(t.affected, lost) {
-				t.affected = append(t.affected, lost)
-			}
-		}
-		t.Forwarder.setForkDamage(t.confirmed, t.affected)
-	})
+func (t *Tracker) addLatestDamage(ctx context.Context, found scrub.Result) error {
+	if len(found.Findings) == 0 {
+		return nil
+	}
+	t.PreemptHistoryCheck()
+	return t.addDamage(ctx, &t.latest, found, found.ListKeys(), maxPendingKeyCount)
 }
 
-// writeManifest stores the confirmed keys except resolvedKeys, and adds unreported. It requires writeMutex.
-func (t *Tracker) writeManifest(ctx context.Context, resolvedKeys []string, unreported verify.Findings) error {
-	pending := &manifest.PendingDamage{}
-	pending.Txid, pending.Time = t.Repairer.Position.Get()
+func (t *Tracker) addHistoryDamage(ctx context.Context, found scrub.Result) error {
+	if len(found.Findings) == 0 {
+		return nil
+	}
+	var keys []string
+	for index, object := range found.Objects {
+		if index == 0 || object.Archive != found.Objects[index-1].Archive || object.Generation != found.Objects[index-1].Generation {
+			keys = append(keys, object.Key)
+		}
+	}
+	return t.addDamage(ctx, &t.history, found, keys, maxHistoryKeyCount)
+}
+
+func (t *Tracker) addDamage(ctx context.Context, target *confirmedDamage, found scrub.Result, keys []string, maxKeyCount int) error {
+	affected, err := t.Repairer.findAffectedRanges(ctx, found)
+	if err == nil {
+		t.updateConfirmed(func() { target.add(keys, affected, maxKeyCount) })
+		t.WakePlanner()
+	}
+	return err
+}
+
+// writeManifest stores the confirmed keys except the resolved ones, and adds unreported. It requires writeMutex.
+func (t *Tracker) writeManifest(ctx context.Context, resolvedLatest, resolvedHistory []string, unreported verify.Findings) error {
 	t.mutex.Lock()
-	pending.Keys, pending.Affected = omitKeys(t.confirmed, resolvedKeys), slices.Clone(t.affected)
+	latest, history := t.latest.omit(resolvedLatest), t.history.omit(resolvedHistory)
 	t.mutex.Unlock()
-	if slices.Sort(pending.Keys); len(pending.Keys) == 0 {
-		pending = nil
+	var pending *manifest.PendingDamage
+	if keys := slices.Concat(latest.keys, history.keys); len(keys) > 0 {
+		slices.Sort(keys)
+		pending = &manifest.PendingDamage{
+			Keys: slices.Compact(keys), Affected: slices.Concat(latest.affected, history.affected), IsHistoryOnly: !t.needsHold(latest, history),
+		}
+		pending.Txid, pending.Time = t.Repairer.Position.Get()
 	}
 	return t.Repairer.Committer.Update(ctx, func(m *manifest.Manifest) error {
 		if !m.IsExpired() {
@@ -252,41 +350,55 @@ func (t *Tracker) writeManifest(ctx context.Context, resolvedKeys []string, unre
 	})
 }
 
-// listKeys returns the keys that a verification resolves if it starts now and reads every object.
-func (t *Tracker) listKeys() []string {
+// listLatestKeys returns the keys that a verification of the latest path resolves if it starts now.
+func (t *Tracker) listLatestKeys() []string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return slices.AppendSeq(slices.Clone(t.confirmed), maps.Keys(t.reported))
+	return slices.Concat(t.latest.keys, t.listReportedKeys(t.Repairer.Committer.Manifest(), false))
 }
 
-// needsVerification reports whether confirmed damage awaits a verification.
+// listHistoryKeys returns the confirmed keys that await the HistoryChecker.
+func (t *Tracker) listHistoryKeys() []string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Clone(t.history.keys)
+}
+
+// needsVerification reports whether confirmed damage awaits a verification of the latest path.
 func (t *Tracker) needsVerification(m *manifest.Manifest) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return len(t.confirmed) > 0 || m.PendingDamage != nil
+	return len(t.latest.keys) > 0 || (m.PendingDamage != nil && len(t.history.keys) == 0)
 }
 
-// resolveKeys states that the objects at keys are intact, replaced or marked.
-func (t *Tracker) resolveKeys(ctx context.Context, keys []string) error {
+// resolveLatestKeys states that the objects at keys are intact, replaced or marked.
+func (t *Tracker) resolveLatestKeys(ctx context.Context, keys []string) error {
+	return t.resolveKeys(ctx, keys, nil)
+}
+
+// resolveHistoryKeys is resolveLatestKeys for the HistoryChecker.
+func (t *Tracker) resolveHistoryKeys(ctx context.Context, keys []string) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	return t.resolveKeys(ctx, nil, keys)
+}
+
+func (t *Tracker) resolveKeys(ctx context.Context, latestKeys, historyKeys []string) error {
 	if !t.writeMutex.LockUnlessCancelled(ctx) {
 		return ctx.Err()
 	}
 	defer t.writeMutex.Unlock()
-	if t.needsVerification(t.Repairer.Committer.Manifest()) {
-		if err := t.writeManifest(ctx, keys, nil); err != nil {
+	if t.needsVerification(t.Repairer.Committer.Manifest()) || len(historyKeys) > 0 {
+		if err := t.writeManifest(ctx, latestKeys, historyKeys, nil); err != nil {
 			return err
 		}
 	}
-	t.update(func() {
-		maps.DeleteFunc(t.reported, func(key string, _ bool) bool { return slices.Contains(keys, key) })
-		t.confirmed = omitKeys(t.confirmed, keys)
-		t.Forwarder.setForkDamage(t.confirmed, t.affected)
+	t.updateConfirmed(func() {
+		maps.DeleteFunc(t.reported, func(key string, _ bool) bool { return slices.Contains(latestKeys, key) })
+		t.latest, t.history = t.latest.omit(latestKeys), t.history.omit(historyKeys)
 	})
 	return nil
-}
-
-func omitKeys(keys, omitted []string) []string {
-	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return slices.Contains(omitted, key) })
 }
 
 // isProtectedByAncestors reports whether m is a fork that lists a point which needs the objects of its ancestors.

@@ -39,7 +39,8 @@ type Schedule struct {
 	Audit, Sample, Scrub time.Duration
 }
 
-// Verifier runs the checks of one tenant, and hands what they find to the Repairer.
+// Verifier runs the checks of one tenant, and hands what they find to the Repairer. It leaves reading
+// and repairing the history to the HistoryChecker, so no work that holds the position depends on its length.
 // Except for RunAudit and RunScan, the caller runs one of them at a time.
 type Verifier struct {
 	Tenant    *resources.Tenant
@@ -50,14 +51,15 @@ type Verifier struct {
 	Repairer  *Repairer
 	Reporter  *Reporter
 	Tracker   *Tracker
+	Progress  *ScrubProgress
 	// Lifetime ends when the tenant leaves this node.
 	Lifetime context.Context
 	// VerifyLocal hashes the live database and rebuilds it if it is damaged.
 	VerifyLocal func(context.Context) error
 	// AdvanceIdleHorizon is applied with the record of each verification.
 	AdvanceIdleHorizon func(*manifest.Manifest)
-	// RequestScrub runs RunScrub in the background.
-	RequestScrub func()
+	// RequestScrub runs RunScrub in the background, and RequestAudit runs RunAudit.
+	RequestScrub, RequestAudit func()
 	// CompactAncestors replaces the packs that a fork shares with segments from their owners' logs.
 	CompactAncestors func(context.Context)
 
@@ -80,24 +82,55 @@ func (v *Verifier) FindAuditTime(m *manifest.Manifest, lastRun chain.Time) chain
 // RunAudit checks that every referenced object exists. It writes nothing unless one is damaged.
 func (v *Verifier) RunAudit(ctx context.Context) error {
 	defer func(startTime time.Time) { v.lastAuditDuration.Store(int64(time.Since(startTime))) }(time.Now())
-	_, err := v.auditObjects(ctx)
-	return err
+	recordErr, err := v.auditRecords(ctx)
+	if err == nil {
+		_, err = v.auditObjects(ctx, v.Committer.Manifest())
+	}
+	return cmp.Or(err, v.reportRecordError(ctx, recordErr))
 }
 
-// auditObjects requests a scrub if it finds damage.
-func (v *Verifier) auditObjects(ctx context.Context) (hasDamage bool, err error) {
+// auditRecords heals the tenant's records. recordErr does not end the audit.
+func (v *Verifier) auditRecords(ctx context.Context) (recordErr, err error) {
 	healed := verify.Findings{}
-	recordErr := scrub.RunChecks(ctx, healed, v.Healer.healManifest, v.Healer.healName, v.Healer.healTimeRecord)
-	if err := v.checkOwnership(ctx); err != nil {
+	recordErr = scrub.RunChecks(ctx, healed, v.Healer.healManifest, v.Healer.healName, v.Healer.healTimeRecord)
+	if err = v.checkOwnership(ctx); err == nil {
+		v.countDamage(healed)
+	}
+	return recordErr, err
+}
+
+// auditObjects requests a scrub if it finds damage among the objects of m.
+func (v *Verifier) auditObjects(ctx context.Context, m *manifest.Manifest) (hasDamage bool, err error) {
+	findings, err := v.Scrubber.AuditObjects(ctx, m)
+	if len(findings) == 0 {
 		return false, err
 	}
-	v.countDamage(healed)
-	findings, err := v.Scrubber.AuditObjects(ctx)
-	if hasDamage = len(findings) > 0; hasDamage {
-		v.Tracker.reportFindings(findings)
+	defer v.RequestScrub()
+	_, recordErr := v.recordHistoryDamage(ctx, findings)
+	return true, cmp.Or(err, recordErr)
+}
+
+// recordHistoryDamage stores and returns those of findings that are referenced and in the history. It reports the others.
+func (v *Verifier) recordHistoryDamage(ctx context.Context, findings verify.Findings) (scrub.Result, error) {
+	latest := scrub.Result{Findings: findings}
+	history := latest.ExtractHistory(v.Committer.Manifest())
+	if len(latest.Findings) > 0 {
+		v.Tracker.reportFindings(latest.Findings)
 		v.RequestScrub()
 	}
-	return hasDamage, cmp.Or(err, v.reportRecordError(ctx, recordErr))
+	found, err := v.Scrubber.SelectReferenced(ctx, history.Findings)
+	if err != nil {
+		return found, err
+	}
+	return found, v.Tracker.recordHistoryDamage(ctx, found, v.selectUnreported(ctx, found))
+}
+
+// selectUnreported returns the findings that the next report must include.
+func (v *Verifier) selectUnreported(ctx context.Context, found scrub.Result) verify.Findings {
+	if scheduler.IsExplicit(ctx) || v.Reporter.hasRestoreDamage.Load() {
+		return found.Findings
+	}
+	return nil
 }
 
 // checkOwnership returns the only errors of a record's check that also end the check of the data.
@@ -124,14 +157,19 @@ func (v *Verifier) FindLossAuditTime(*manifest.Manifest, chain.Time) chain.Time 
 	return scheduler.ScheduleIf(isSuspended && suspensionCount > v.auditedSuspensionCount.Load(), scheduler.Immediately)
 }
 
-// RunLossAudit ends the suspension of the position, unless it finds damage. The scrub that it requests then does.
+// RunLossAudit ends the suspension of the position, unless it finds damage on the latest path.
+// The scrub that it requests then does. The audit of the history follows.
 func (v *Verifier) RunLossAudit(ctx context.Context) error {
 	suspensionCount, _ := v.Repairer.Position.GetSuspension()
 	if err := v.Healer.reloadManifest(ctx); err != nil {
 		return err
 	}
-	hasDamage, err := v.auditObjects(ctx)
+	recordErr, err := v.auditRecords(ctx)
 	if err != nil {
+		return err
+	}
+	hasDamage, err := v.auditObjects(ctx, scrub.SelectLatestPath(v.Committer.Manifest()))
+	if err = cmp.Or(err, v.reportRecordError(ctx, recordErr)); err != nil {
 		return err
 	}
 	if !hasDamage {
@@ -143,6 +181,7 @@ func (v *Verifier) RunLossAudit(ctx context.Context) error {
 		v.Repairer.Position.Resume(suspensionCount)
 	}
 	v.auditedSuspensionCount.Store(suspensionCount)
+	v.RequestAudit()
 	return nil
 }
 
@@ -152,14 +191,14 @@ func (v *Verifier) FindSampleTime(m *manifest.Manifest, lastRun chain.Time) chai
 	return scheduler.ScheduleIf(m.Protection() == manifest.Protected && dueTime < v.FindScrubTime(m, lastRun), dueTime)
 }
 
-// RunSamples restores two points, and checks every object if that meets damage.
+// RunSamples restores two points, and starts a scrub if that meets damage.
 func (v *Verifier) RunSamples(ctx context.Context) error {
 	findings := verify.Findings{}
 	wrongTxids, err := v.Scrubber.RestoreSamplePoints(ctx, findings)
 	v.Tracker.reportFindings(findings)
 	// A published txid that the store does not show means that its pack is lost.
 	if len(findings) > 0 || failure.CodeOf(err) == failure.NotBackedUp {
-		_, err := v.CheckEveryObject(ctx, nil, wrongTxids...)
+		_, err := v.CheckLatestPath(ctx, nil, nil, wrongTxids...)
 		return err
 	}
 	if err != nil {
@@ -168,7 +207,7 @@ func (v *Verifier) RunSamples(ctx context.Context) error {
 	if err := v.verifyLiveDatabase(ctx); err != nil {
 		return err
 	}
-	return v.recordVerification(ctx, manifest.Verification{VerifiedAt: v.Tenant.Clock.Now()})
+	return v.recordVerification(ctx, v.Tenant.Clock.Now())
 }
 
 // FindScrubTime is the due time of RunScrub.
@@ -180,21 +219,29 @@ func (v *Verifier) FindScrubTime(m *manifest.Manifest, _ chain.Time) chain.Time 
 	if m.Protection() == manifest.Unrepairable && v.Repairer.Chain.FindHead(m).Position.Txid > m.Hold.Txid {
 		return scheduler.Immediately
 	}
-	return scheduler.FindNextRun(m.Tenant, v.Schedule.Scrub, max(m.Verification.ScrubbedAt, m.CreatedAt))
+	return scheduler.FindNextRun(m.Tenant, v.Schedule.Scrub, max(v.Progress.getLastActivity(), m.CreatedAt))
 }
 
-// RunScrub is CheckEveryObject as a job.
+// RunScrub is CheckLatestPath as a job.
 func (v *Verifier) RunScrub(ctx context.Context) error {
-	_, err := v.CheckEveryObject(ctx, nil)
+	_, err := v.CheckLatestPath(ctx, nil, nil)
 	return err
 }
 
-// CheckEveryObject finds all damage and commits its repair, except for the repair's snapshot.
-// It restores suspectTxids in addition to its own samples. If scan is not nil and clean, it is not repeated.
-func (v *Verifier) CheckEveryObject(
-	ctx context.Context, scan *Scan, suspectTxids ...chain.Txid,
-) (verify.Findings, error) {
-	if scheduler.IsExplicit(ctx) && !v.isScanCurrent(scan) && len(suspectTxids)+len(v.Tracker.listKeys()) == 0 {
+// Check is the result of CheckLatestPath.
+type Check struct {
+	Findings verify.Findings
+	// HistoryEnd is where the latest path started.
+	HistoryEnd manifest.HistoryPosition
+}
+
+// CheckLatestPath finds all damage to the records and the latest path, and commits its repair, except for the repair's
+// snapshot. In the background, it then starts the scrub of the history. It restores suspectTxids in addition to its
+// own samples. If scan is not nil and clean, it is not repeated. history, if not nil, is the rest of a client's request.
+func (v *Verifier) CheckLatestPath(
+	ctx context.Context, scan *Scan, history *HistoryRequest, suspectTxids ...chain.Txid,
+) (Check, error) {
+	if scheduler.IsExplicit(ctx) && !v.isScanCurrent(scan) && len(suspectTxids)+len(v.Tracker.listLatestKeys()) == 0 {
 		scan = v.scheduleScan(ctx)
 		defer scan.cancelIfScheduled()
 	}
@@ -203,13 +250,14 @@ func (v *Verifier) CheckEveryObject(
 	if scheduler.IsExplicit(ctx) && len(all) == 0 && failure.CodeOf(recordErr) == failure.Unavailable {
 		// In an outage each further step would wait for its own timeout.
 		if err := v.probeStore(ctx); err != nil {
-			return nil, recordErr
+			return Check{}, recordErr
 		}
 	}
-	if err := v.checkData(ctx, all, scan, suspectTxids); err != nil {
-		return nil, err
+	check := Check{Findings: all}
+	if err := v.checkData(ctx, &check, scan, history, suspectTxids); err != nil {
+		return Check{}, err
 	}
-	return all, v.reportRecordError(ctx, recordErr)
+	return check, v.reportRecordError(ctx, recordErr)
 }
 
 // probeStore fails unless the store answers promptly for a key that does not exist.
@@ -222,9 +270,9 @@ func (v *Verifier) probeStore(ctx context.Context) error {
 	return nil
 }
 
-// checkData is the part of CheckEveryObject that reads immutable objects. all holds the healed records, and
-// receives its findings.
-func (v *Verifier) checkData(ctx context.Context, all verify.Findings, scan *Scan, suspectTxids []chain.Txid) error {
+// checkData is the part of CheckLatestPath that reads immutable objects. It adds to check, which has the healed records.
+func (v *Verifier) checkData(ctx context.Context, check *Check, scan *Scan, history *HistoryRequest, suspectTxids []chain.Txid) error {
+	all := check.Findings
 	v.isChecking.Store(true)
 	defer v.Tracker.WakePlanner()
 	defer v.isChecking.Store(false)
@@ -242,12 +290,12 @@ func (v *Verifier) checkData(ctx context.Context, all verify.Findings, scan *Sca
 	if err != nil {
 		return err
 	}
-	pendingKeys := v.Tracker.listKeys()
+	pendingKeys := v.Tracker.listLatestKeys()
 	if m := v.Committer.Manifest(); len(pendingKeys) > 0 && m.DependsOnSource() {
 		// A fork's own objects say nothing about those of its ancestors, so it restores its whole base.
 		suspectTxids = append(slices.Clone(suspectTxids), max(m.Generations[0].Base.Txid, m.Horizon.Txid))
 	}
-	known, err := v.Repairer.reviewMarks(ctx)
+	known, err := v.Repairer.reviewMarks(ctx, listLatestMarkKeys(v.Committer.Manifest()))
 	if err != nil {
 		return err
 	}
@@ -257,64 +305,99 @@ func (v *Verifier) checkData(ctx context.Context, all verify.Findings, scan *Sca
 	}
 	if !isScanned {
 		scan.cancelIfScheduled()
-		if found, err = v.Scrubber.FindDamage(ctx, known, suspectTxids); err != nil {
+		if found, err = v.Scrubber.FindDamage(ctx, known, pendingKeys, suspectTxids); err != nil {
 			return err
 		}
 	}
-	// An explicit request starts a generation after any damage; a healed copy alone needs none.
-	// For a shared fork, that would hold the position until a database is copied that may not fit its node.
-	needsRepair := len(found.Findings) > 0 || (len(all) > 0 && isExplicit && !v.Committer.Manifest().IsShared()) ||
-		v.Committer.Manifest().Protection() == manifest.Unrepairable
+	check.HistoryEnd = found.HistoryEnd
+	if err := v.resolveFindings(ctx, all, found, history, pendingKeys); err != nil {
+		return err
+	}
+	v.Repairer.Position.Resume(suspensionCount)
+	// This may restore a whole database, so it follows the repair that protects new commits.
+	return v.Repairer.recoverLostRanges(ctx)
+}
+
+// resolveFindings repairs the latest path, hands the rest of found to the HistoryChecker, and adds both to all,
+// which has the healed records. pendingKeys are those that the check has read.
+func (v *Verifier) resolveFindings(
+	ctx context.Context, all verify.Findings, found scrub.Result, history *HistoryRequest, pendingKeys []string,
+) error {
+	hasHealedRecord := len(all) > 0
 	maps.Copy(all, found.Findings)
 	// What a former owner finds missing, its successor may have collected.
 	if len(found.Findings) > 0 && failure.CodeOf(v.Committer.Reload(ctx)) == failure.NotOwner {
 		return v.Committer.NewNotOwnerError()
 	}
-	v.countDamage(all)
-	err = v.concludeCheck(ctx, found, needsRepair)
-	maps.Copy(all, found.Findings)
-	if found.IsPartial {
-		pendingKeys = nil // They may be in the generations that were not read.
-	}
-	if err == nil {
-		err = v.Tracker.resolveKeys(ctx, append(pendingKeys, found.ListKeys()...))
-	}
-	if err != nil {
+	older := found.ExtractHistory(v.Committer.Manifest())
+	if err := v.Tracker.recordHistoryDamage(ctx, older, v.selectUnreported(ctx, older)); err != nil {
 		return err
 	}
-	if v.Repairer.Position.Resume(suspensionCount); found.IsPartial {
-		return nil
+	counted := maps.Clone(all)
+	maps.DeleteFunc(counted, func(key string, _ *failure.Error) bool { return older.Findings[key] != nil })
+	v.countDamage(counted)
+	needsRepair := len(found.Findings) > 0 || v.Committer.Manifest().Protection() == manifest.Unrepairable
+	if hasHealedRecord && scheduler.IsExplicit(ctx) && !needsRepair {
+		if err := v.StartGeneration(ctx); err != nil {
+			return err
+		}
 	}
-	// This may restore a whole database, so it follows the repair that protects new commits.
-	return v.Repairer.recoverLostRanges(ctx)
+	err := v.concludeCheck(ctx, found, needsRepair, history)
+	if maps.Copy(all, found.Findings); err != nil {
+		return err
+	}
+	return v.Tracker.resolveLatestKeys(ctx, append(pendingKeys, found.ListKeys()...))
 }
 
-func (v *Verifier) concludeCheck(ctx context.Context, found scrub.Result, needsRepair bool) (err error) {
-	result := manifest.Verification{ScrubbedAt: v.Tenant.Clock.Now()}
+// listLatestMarkKeys returns the keys of the marks of m that the HistoryChecker does not review.
+func listLatestMarkKeys(m *manifest.Manifest) (keys []string) {
+	for _, mark := range m.Damaged {
+		if !verify.IsHistoryKey(m, mark.Key) {
+			keys = append(keys, mark.Key)
+		}
+	}
+	return keys
+}
+
+// StartGeneration gives a client, whose request has found damage beside an intact latest path, a new generation.
+// The position does not wait for its snapshot. A shared fork gets none, since its database may not fit its node.
+func (v *Verifier) StartGeneration(ctx context.Context) error {
+	if m := v.Committer.Manifest(); m.IsShared() || m.Protection() != manifest.Protected {
+		return nil
+	}
+	_, err := v.Repairer.Snapshotter.CommitGeneration(ctx, manifest.ReasonRepair, nil)
+	return err
+}
+
+func (v *Verifier) concludeCheck(ctx context.Context, found scrub.Result, needsRepair bool, history *HistoryRequest) (err error) {
+	now, verifiedAt := v.Tenant.Clock.Now(), chain.Time(0)
 	if needsRepair {
 		if err = v.runRepair(ctx, found); err != nil {
 			// The position stays frozen until a verification completes.
 			v.RequestScrub()
 		}
 	} else if err = v.verifyLiveDatabase(ctx); v.Committer.Manifest().Protection() == manifest.Protected {
-		result.VerifiedAt = v.Tenant.Clock.Now()
+		verifiedAt = v.Tenant.Clock.Now()
 	} else if damage := generation.FindRebuildDamage(err); damage != nil {
 		// The repair's snapshot follows: its view either makes the database restorable, or the loss is recorded.
 		found.Findings[damage.Key], err = damage, nil
 	}
-	if found.IsPartial {
-		v.RequestScrub()
-	}
 	if err != nil {
 		return err
+	}
+	switch m := v.Committer.Manifest(); {
+	case len(m.Archives)+len(m.Recovered) == 0 && len(m.Generations) > 0 && m.Generations[0].ID == found.HistoryEnd.Generation:
+		v.Progress.completeScrub(now)
+	case history.isCompleteScrub(found.HistoryEnd):
+		v.Progress.completeScrub(history.startedAt)
+	case !scheduler.IsExplicit(ctx):
+		v.Progress.startHistory(found.HistoryEnd, now)
 	}
 	// The check has read only this tenant's pieces. A restore also reads the directory of every pack
 	// that the stored index does not cover, so damage to any of those would hide the commits after it.
 	var writes errgroup.Group
 	writes.Go(func() error { return v.Healer.Index.FlushIndex(ctx) })
-	if !found.IsPartial {
-		writes.Go(func() error { return v.recordVerification(ctx, result) })
-	}
+	writes.Go(func() error { return v.recordVerification(ctx, verifiedAt) })
 	if err := writes.Wait(); err != nil {
 		if needsRepair {
 			v.RequestScrub()
@@ -332,21 +415,14 @@ func (v *Verifier) runRepair(ctx context.Context, found scrub.Result) error {
 	if v.Repairer.Position.Freeze(affected); err != nil {
 		return err
 	}
-	var unreported verify.Findings
-	if scheduler.IsExplicit(ctx) || v.Reporter.hasRestoreDamage.Load() {
-		unreported = found.Findings
-	}
-	if err := v.Tracker.recordFindings(ctx, found, affected, unreported); err != nil {
+	if err := v.Tracker.recordLatestDamage(ctx, found, v.selectUnreported(ctx, found)); err != nil {
 		return err
 	}
 	v.CompactAncestors(ctx)
-	isSegment := func(object verify.Object) bool { return object.Kind == manifest.KindSegment }
-	if err := v.Repairer.repairChain(ctx, found); err != nil || !slices.ContainsFunc(found.Objects, isSegment) {
+	if err := v.Repairer.repairChain(ctx, found); err != nil {
 		return err
 	}
-	// The layers up to the new generation may replace the pages of a damaged block.
-	_, err = v.Repairer.reviewMarks(ctx)
-	return err
+	return v.Repairer.narrowSegmentMarks(ctx, found)
 }
 
 func (v *Verifier) verifyLiveDatabase(ctx context.Context) error {
@@ -356,13 +432,14 @@ func (v *Verifier) verifyLiveDatabase(ctx context.Context) error {
 	return v.VerifyLocal(ctx)
 }
 
-func (v *Verifier) recordVerification(ctx context.Context, result manifest.Verification) error {
-	if result.VerifiedAt != 0 {
+// recordVerification stores the scrub's progress, and verifiedAt unless that is zero.
+func (v *Verifier) recordVerification(ctx context.Context, verifiedAt chain.Time) error {
+	if verifiedAt != 0 {
 		v.Tenant.Counters.Verifications.Add(1)
 	}
 	return v.Committer.Update(ctx, func(m *manifest.Manifest) error {
-		m.Verification.VerifiedAt = max(m.Verification.VerifiedAt, result.VerifiedAt)
-		m.Verification.ScrubbedAt = max(m.Verification.ScrubbedAt, result.ScrubbedAt)
+		m.Verification.VerifiedAt = max(m.Verification.VerifiedAt, verifiedAt)
+		v.Progress.applyTo(m)
 		v.AdvanceIdleHorizon(m)
 		return nil
 	})

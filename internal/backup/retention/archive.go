@@ -7,6 +7,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/backup/compaction"
 	"bilberry.dev/bilberry/internal/backup/resources"
+	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -113,7 +114,7 @@ func EditGenerationList(
 			return ErrStale
 		}, nil
 	}
-	for _, archive := range m.Archives {
+	for _, archive := range verify.OrderArchives(m, generationID) {
 		generations, err := catalog.ReadUnlessLost(ctx, tenant.DataStore, m, archive)
 		if err != nil && !failure.IsDamage(err) {
 			return nil, err

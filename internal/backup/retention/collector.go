@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -158,18 +157,21 @@ type replacementProof struct {
 
 // checkEntry derives what entry stood for also from its keys, which are all that some entries have.
 func (p replacementProof) checkEntry(ctx context.Context, entry manifest.Garbage) error {
-	replaced, hasArchive := entry.ListSegments(), false
+	replaced := entry.ListSegments()
+	var archiveTxids []chain.Txid
 	for _, key := range entry.Keys {
 		if firstTxid, ok := segment.ParseKey(key); ok {
 			replaced = append(replaced, segment.Ref{FirstTxid: firstTxid, Last: chain.Position{Txid: firstTxid}})
 		}
-		hasArchive = hasArchive || strings.HasPrefix(key, catalog.ArchivePrefix(p.tenant.ID))
+		if baseTxid, ok := catalog.ParseArchiveKey(p.tenant.ID, key); ok {
+			archiveTxids = append(archiveTxids, baseTxid)
+		}
 	}
 	if err := p.checkHeldReplacements(ctx, replaced); err != nil || p.manifest.IsExpired() {
 		return err
 	}
-	if hasArchive {
-		if err := p.runOnce("archives", func() error { return p.checkArchives(ctx) }); err != nil {
+	for _, baseTxid := range archiveTxids {
+		if err := p.checkArchives(ctx, baseTxid); err != nil {
 			return err
 		}
 	}
@@ -188,12 +190,26 @@ func (p replacementProof) runOnce(name string, check func() error) error {
 	return p.results[name]
 }
 
-func (p replacementProof) checkArchives(ctx context.Context) error {
-	_, isComplete, err := verify.ListSegments(ctx, p.tenant.DataStore, p.manifest, func(_, _ chain.Txid) bool { return true })
-	if err == nil && !isComplete {
-		return errReplacementMarked
+// checkArchives reads the archives that may have replaced one that started at baseTxid.
+func (p replacementProof) checkArchives(ctx context.Context, baseTxid chain.Txid) error {
+	baseTxid = max(baseTxid, p.manifest.OldestBase().Txid) // An expiry replaces an archive with its remainder.
+	for _, archive := range p.manifest.Archives {
+		key := archive.Copies[0].Key
+		if baseTxid < archive.Base.Txid || baseTxid > archive.Last.Txid {
+			continue
+		}
+		if p.manifest.IsKeyDamaged(key) {
+			return errReplacementMarked
+		}
+		err := p.runOnce(key, func() error {
+			_, err := catalog.ReadArchive(ctx, p.tenant.DataStore, archive)
+			return err
+		})
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // checkOldestSnapshot reads the snapshot to whose base the expired generations are the only other path.

@@ -152,7 +152,7 @@ func (e *Expirer) attemptHistoryExpiry(ctx context.Context) error {
 		if len(listUncheckedObjects(m.Held, checked)) > 0 {
 			return ErrStale
 		}
-		return e.Chain.RecordDamage(ctx, m, nil)
+		return e.updateMarks(ctx, m, marks)
 	}
 	if expiry == nil {
 		return e.Committer.Update(ctx, applyExpiry)
@@ -175,6 +175,17 @@ func (e *Expirer) attemptHistoryExpiry(ctx context.Context) error {
 		}
 		return e.Committer.Update(ctx, applyExpiry)
 	})
+}
+
+// updateMarks follows an expiry, before which m had previousMarks.
+func (e *Expirer) updateMarks(ctx context.Context, m *manifest.Manifest, previousMarks []manifest.Damage) error {
+	isExpiredArchive := func(mark manifest.Damage) bool { return mark.Kind == manifest.KindArchive && !m.IsKeyDamaged(mark.Key) }
+	if slices.ContainsFunc(previousMarks, isExpiredArchive) {
+		if err := verify.DropExpiredMarks(ctx, e.Tenant.DataStore, m); err != nil {
+			return err
+		}
+	}
+	return e.Chain.RecordDamage(ctx, m, nil)
 }
 
 // markExpired sets m.ExpiredAt, and holds what the pins of m need.

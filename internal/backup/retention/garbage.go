@@ -2,6 +2,7 @@ package retention
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"strings"
 
@@ -103,42 +104,60 @@ func (b *deleteBatch) flushKeys(ctx context.Context) error {
 	return b.store.Delete(ctx, keys...)
 }
 
-// ListDataKeys lists the keys of tenant, except its manifest. The result may be incomplete.
-func ListDataKeys(ctx context.Context, store objectstore.Store, tenant chain.TenantID) ([]string, error) {
+// listDataKeys yields the keys of tenant, except its manifest, batchSize at a time. The result may be incomplete.
+func listDataKeys(ctx context.Context, store objectstore.Store, tenant chain.TenantID, batchSize int) iter.Seq2[[]string, error] {
 	manifestKeys := register.CopyKeys(catalog.ManifestKey(tenant))
-	var keys []string
-	for object, err := range store.List(ctx, tenant.KeyPrefix(), "") {
-		if err != nil {
-			return nil, err
+	return func(yield func([]string, error) bool) {
+		var keys []string
+		for object, err := range store.List(ctx, tenant.KeyPrefix(), "") {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			if !slices.Contains(manifestKeys, object.Key) {
+				keys = append(keys, object.Key)
+			}
+			if len(keys) == batchSize {
+				if !yield(keys, nil) {
+					return
+				}
+				keys = nil
+			}
 		}
-		if !slices.Contains(manifestKeys, object.Key) {
-			keys = append(keys, object.Key)
+		if len(keys) > 0 {
+			yield(keys, nil)
 		}
 	}
-	return keys, nil
 }
 
 // CheckHasNoHistory returns damage if tenant, which has no manifest, has objects that no unfinished creation leaves.
 func CheckHasNoHistory(ctx context.Context, store objectstore.Store, tenant chain.TenantID) error {
-	keys, err := ListDataKeys(ctx, store, tenant)
-	index := slices.IndexFunc(keys, func(key string) bool { return !strings.HasPrefix(key, snapshot.KeyPrefix(tenant)) })
-	if err != nil || index < 0 {
-		return err
+	for keys, err := range listDataKeys(ctx, store, tenant, 1) {
+		if err != nil {
+			return err
+		}
+		if !strings.HasPrefix(keys[0], snapshot.KeyPrefix(tenant)) {
+			manifestKey := register.CopyKeys(catalog.ManifestKey(tenant))[0]
+			return failure.Errorf(
+				failure.ObjectMissing, "manifest %s is missing, but %s shows that it existed", manifestKey, keys[0],
+			).WithKey(manifestKey)
+		}
 	}
-	manifestKey := register.CopyKeys(catalog.ManifestKey(tenant))[0]
-	return failure.Errorf(
-		failure.ObjectMissing, "manifest %s is missing, but %s shows that it existed", manifestKey, keys[index],
-	).WithKey(manifestKey)
+	return nil
 }
 
 // DeleteListedData deletes every listed object of an expired tenant. Its
 // tombstone stays, because it fences delayed writers.
 func DeleteListedData(ctx context.Context, store objectstore.Store, tenant chain.TenantID) error {
-	keys, err := ListDataKeys(ctx, store, tenant)
-	if err != nil {
-		return err
+	for keys, err := range listDataKeys(ctx, store, tenant, deleteBatchSize) {
+		if err == nil {
+			err = store.Delete(ctx, keys...)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return store.Delete(ctx, keys...)
+	return nil
 }
 
 // mayGainReference reports whether a stream writer, a sealer, level-1 compaction

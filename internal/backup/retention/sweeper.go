@@ -17,8 +17,12 @@ import (
 	"bilberry.dev/bilberry/internal/format/segment"
 )
 
-// maxOrphanCount bounds what one sweep adds to the manifest.
-const maxOrphanCount = 10_000
+const (
+	// maxOrphanCount bounds what one sweep adds to the manifest.
+	maxOrphanCount = 10_000
+	// sweepBatchSize is the number of listed keys that a sweep holds at once, about 10 MB.
+	sweepBatchSize = 50_000
+)
 
 // Sweeper finds abandoned uploads, and hands them to the Collector as garbage.
 type Sweeper struct {
@@ -41,13 +45,24 @@ func (s *Sweeper) SweepOrphans(ctx context.Context) error {
 		return err
 	}
 	compactedTxid := s.Committer.Manifest().Compacted.Txid
-	keys, err := ListDataKeys(ctx, s.Tenant.DataStore, s.Tenant.ID)
-	if err != nil {
-		return err
+	remainingCount := maxOrphanCount
+	for keys, err := range listDataKeys(ctx, s.Tenant.DataStore, s.Tenant.ID, sweepBatchSize) {
+		if err != nil {
+			return err
+		}
+		addedCount, err := s.sweepKeys(ctx, keys, compactedTxid, remainingCount)
+		if remainingCount -= addedCount; err != nil || remainingCount == 0 {
+			return err
+		}
 	}
+	return nil
+}
+
+// sweepKeys makes up to maxCount of keys garbage. compactedTxid was read before they were listed.
+func (s *Sweeper) sweepKeys(ctx context.Context, keys []string, compactedTxid chain.Txid, maxCount int) (addedCount int, _ error) {
 	pieces, err := s.Chain.ListPieces(ctx, s.Committer.Manifest())
 	if err != nil {
-		return err
+		return 0, err
 	}
 	inspected, orphans := s.Committer.Manifest(), map[string]bool{}
 	for _, key := range keys {
@@ -63,13 +78,14 @@ func (s *Sweeper) SweepOrphans(ctx context.Context) error {
 		}
 	}
 	if err := s.removeReferencedKeys(ctx, inspected, orphans); err != nil || len(orphans) == 0 {
-		return err
+		return 0, err
 	}
 	// The uploads of a successor that has not written the manifest yet look abandoned too.
 	if err := s.Committer.CheckHasNoSuccessor(ctx); err != nil {
-		return err
+		return 0, err
 	}
-	return s.Committer.Update(ctx, func(m *manifest.Manifest) error { return s.addOrphans(ctx, m, inspected, orphans) })
+	err = s.Committer.Update(ctx, func(m *manifest.Manifest) error { return s.addOrphans(ctx, m, inspected, orphans, maxCount) })
+	return min(len(orphans), maxCount), err
 }
 
 // isInLostRange reports whether key is a segment object that may be the last copy of a lost transaction.
@@ -80,7 +96,7 @@ func isInLostRange(m *manifest.Manifest, key string) bool {
 }
 
 // addOrphans checks orphans against the references that m gained since inspected, and makes the rest garbage.
-func (s *Sweeper) addOrphans(ctx context.Context, m, inspected *manifest.Manifest, orphans map[string]bool) error {
+func (s *Sweeper) addOrphans(ctx context.Context, m, inspected *manifest.Manifest, orphans map[string]bool, maxCount int) error {
 	if !slices.Equal(m.Archives, inspected.Archives) {
 		return ErrStale
 	}
@@ -90,7 +106,7 @@ func (s *Sweeper) addOrphans(ctx context.Context, m, inspected *manifest.Manifes
 		return err
 	}
 	keys := slices.Sorted(maps.Keys(orphans))
-	m.AddGarbage(manifest.Garbage{Keys: keys[:min(len(keys), maxOrphanCount)]}, s.Tenant.Clock.Now())
+	m.AddGarbage(manifest.Garbage{Keys: keys[:min(len(keys), maxCount)]}, s.Tenant.Clock.Now())
 	return nil
 }
 
@@ -109,7 +125,11 @@ func (s *Sweeper) removeReferencedKeys(ctx context.Context, m *manifest.Manifest
 			delete(keys, key)
 		}
 	}
-	for object, err := range verify.ListObjects(ctx, s.Tenant.DataStore, &all) {
+	directories := map[string]bool{}
+	for key := range keys {
+		directories[path.Dir(key)] = true
+	}
+	for object, err := range verify.ListObjectsIn(ctx, s.Tenant.DataStore, &all, directories) {
 		switch {
 		case err != nil:
 			return err

@@ -37,15 +37,12 @@ func (r MarkReview) ApplyTo(m *manifest.Manifest) {
 	m.Damaged = marks
 }
 
-// ReviewMarks reads every marked object that the manifest references.
-func (s *Scrubber) ReviewMarks(ctx context.Context) (MarkReview, error) {
+// ReviewMarks reads the marked objects at keys that the manifest references.
+func (s *Scrubber) ReviewMarks(ctx context.Context, keys []string) (MarkReview, error) {
 	m, store := s.Committer.Manifest(), s.Tenant.DataStore
 	review := MarkReview{Findings: verify.Findings{}, revised: map[string][]manifest.Damage{}}
-	if len(m.Damaged) == 0 {
-		return review, nil
-	}
 	var previous verify.Object
-	for object, err := range verify.ListObjects(ctx, store, m) {
+	for object, err := range verify.ListObjectsAt(ctx, store, m, keys) {
 		if err != nil {
 			return review, err
 		}
@@ -131,7 +128,7 @@ func (s *Scrubber) reviewSegment(ctx context.Context, m *manifest.Manifest, ref 
 
 // listLosses is verify.ListLosses with the segments that follow ref. Those of a lost archive are left out.
 func (s *Scrubber) listLosses(ctx context.Context, m *manifest.Manifest, ref segment.Ref, extent verify.Extent) ([]verify.Extent, error) {
-	generations, err := catalog.ReadGenerations(ctx, s.Tenant.DataStore, m)
+	generations, err := catalog.ReadGenerationsAround(ctx, s.Tenant.DataStore, m, ref.FirstTxid, ref.FirstTxid)
 	if err != nil && !failure.IsDamage(err) {
 		return nil, err
 	}
@@ -153,9 +150,9 @@ func isListed(loss verify.Extent, marks []manifest.Damage, ref segment.Ref) bool
 	})
 }
 
-// AuditObjects returns the referenced objects that are missing or have the wrong size, beyond what their marks say.
-func (s *Scrubber) AuditObjects(ctx context.Context) (verify.Findings, error) {
-	m, store, findings := s.Committer.Manifest(), s.Tenant.DataStore, verify.Findings{}
+// AuditObjects returns the objects of m that are missing or have the wrong size, beyond what their marks say.
+func (s *Scrubber) AuditObjects(ctx context.Context, m *manifest.Manifest) (verify.Findings, error) {
+	store, findings := s.Tenant.DataStore, verify.Findings{}
 	// Restorable points may need the intact part of a corrupt segment.
 	isPartlyIntact := func(key string) bool {
 		return slices.ContainsFunc(m.Damaged, func(mark manifest.Damage) bool {

@@ -29,24 +29,28 @@ func (s *Scrubber) CheckKeys(ctx context.Context, keys []string) (found Result, 
 	}
 	found.IsTailDamaged = len(found.Findings) > 0
 
-	m, store := s.Committer.Manifest(), s.Tenant.DataStore
-	var unmarked []verify.Object
-	for object, err := range verify.ListObjects(ctx, store, m) {
-		if err != nil {
-			return found, nil, err
-		}
-		if slices.Contains(keys, object.Key) {
-			unreferenced = slices.DeleteFunc(unreferenced, func(key string) bool { return key == object.Key })
-			if !verify.IsMarked(m, object) {
-				unmarked = append(unmarked, object)
-			}
-		}
-	}
 	err = s.addReferencedDamage(ctx, &found, func() (verify.Findings, error) {
 		findings := verify.Findings{}
-		return findings, findings.ScrubObjects(ctx, store, parallel.FromSlice(unmarked), s.Tenant.Budget.AcquireCPU)
+		referenced, err := s.scrubKeys(ctx, keys, findings)
+		unreferenced = slices.DeleteFunc(unreferenced, func(key string) bool { return slices.Contains(referenced, key) })
+		return findings, err
 	})
 	return found, unreferenced, err
+}
+
+// scrubKeys adds the damage of the unmarked objects at keys to findings, and returns the keys that the manifest references.
+func (s *Scrubber) scrubKeys(ctx context.Context, keys []string, findings verify.Findings) (referenced []string, _ error) {
+	m, store := s.Committer.Manifest(), s.Tenant.DataStore
+	var unmarked []verify.Object
+	for object, err := range verify.ListObjectsAt(ctx, store, m, keys) {
+		if err != nil {
+			return nil, err
+		}
+		if referenced = append(referenced, object.Key); !verify.IsMarked(m, object) {
+			unmarked = append(unmarked, object)
+		}
+	}
+	return referenced, findings.ScrubObjects(ctx, store, parallel.FromSlice(unmarked), s.Tenant.Budget.AcquireCPU)
 }
 
 // ListKeys returns the keys of Findings in ascending order.

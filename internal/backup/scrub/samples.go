@@ -13,7 +13,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
-	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
 // RestoreSamplePoints restores the latest txid, a random restorable one and moreTxids from the store alone,
@@ -89,16 +88,9 @@ func (s *Scrubber) LocateWrongContent(ctx context.Context, wrongTxid chain.Txid)
 	if !errors.Is(cause, restore.ErrChecksumMismatch) {
 		return nil, verify.Findings{}.AddDamage(cause)
 	}
-	m := reader.Manifest()
-	generations, err := catalog.ReadGenerations(ctx, s.Tenant.DataStore, m)
+	start, err := verify.FindPathStart(ctx, s.Tenant.DataStore, reader.Manifest(), wrongTxid)
 	if err != nil {
 		return nil, err
-	}
-	start := generations[0]
-	for _, generation := range generations {
-		if generation.Base.Txid <= wrongTxid && m.HasUsableSnapshot(generation) {
-			start = generation
-		}
 	}
 	// Every txid below low restores, and high does not.
 	low, high, lowTime := start.Base.Txid, wrongTxid, start.Base.Time

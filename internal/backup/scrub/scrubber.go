@@ -12,10 +12,8 @@ import (
 	"bilberry.dev/bilberry/internal/backup/scheduler"
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/segment"
-	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
 // Scrubber reads a tenant's immutable objects.
@@ -37,35 +35,38 @@ type Result struct {
 	IsTailDamaged bool
 	// WrongTxids are the samples that valid objects restored to another database than the recorded one.
 	WrongTxids []chain.Txid
-	// IsPartial is set if the older generations were not read.
-	IsPartial bool
+	// HistoryEnd is where the latest path started. The generations before it were not read.
+	HistoryEnd manifest.HistoryPosition
 }
 
-// FindDamage reads the chain of the latest point first. In the background it stops if that is damaged,
-// so the repair does not wait for the whole history. For a client, all parts run concurrently.
-// known is damage to marked objects, which FindDamage does not read, and becomes part of the result.
-// suspectTxids are restored in addition to the samples.
+// FindDamage reads the latest path and the objects at keys, and restores samples. Its work does not depend on the
+// history's length. For a client, all parts run concurrently. known is damage to marked objects, which FindDamage
+// does not read, and becomes part of the result. suspectTxids are restored in addition to the samples.
 func (s *Scrubber) FindDamage(
-	ctx context.Context, known verify.Findings, suspectTxids []chain.Txid,
+	ctx context.Context, known verify.Findings, keys []string, suspectTxids []chain.Txid,
 ) (found Result, err error) {
 	group := newCheckGroup(ctx)
 	defer group.close()
 	initial := s.Committer.Manifest()
-	older, latest := splitAtLatestSnapshot(initial)
+	found.HistoryEnd = initial.FindHistoryEnd()
 	var wrongTxids []chain.Txid
 	checkTail := group.addCheck(s.scrubTail)
 	checkRestores := group.addCheck(func(ctx context.Context, findings verify.Findings) (err error) {
 		wrongTxids, err = s.RestoreSamplePoints(ctx, findings, suspectTxids...)
 		return err
 	})
-	checkLatest, checkOlder := group.addCheck(s.bindScrub(&latest)), group.addCheck(s.bindScrub(&older))
+	checkLatest := group.addCheck(s.bindScrub(SelectLatestPath(initial)))
+	checkKeys := group.addCheck(func(ctx context.Context, findings verify.Findings) error {
+		_, err := s.scrubKeys(ctx, keys, findings)
+		return err
+	})
 
 	if found.Findings, err = checkTail(); err != nil {
 		return found, err
 	}
 	found.IsTailDamaged = len(found.Findings) > 0
 	getKnown := func() (verify.Findings, error) { return known, nil }
-	if err := s.addReferencedDamage(ctx, &found, checkLatest, getKnown); err != nil {
+	if err := s.addReferencedDamage(ctx, &found, checkLatest, checkKeys, getKnown); err != nil {
 		return found, err
 	}
 	// A swap that is in flight may reference an object that was damaged before the client's request.
@@ -76,21 +77,10 @@ func (s *Scrubber) FindDamage(
 	}
 	// Compaction may also have moved pieces into segments between the read of the manifest and that of the tail.
 	recent := selectAddedObjects(initial, s.Committer.Manifest())
-	if err := s.addReferencedDamage(ctx, &found, group.addCheck(s.bindScrub(recent))); err != nil {
+	if err := s.addReferencedDamage(ctx, &found, group.addCheck(s.bindScrub(recent))); err != nil || len(found.Findings) > 0 {
 		return found, err
 	}
-	hasOlder := len(older.Archives)+len(older.Generations)+len(older.Recovered) > 0
-	if hasOlder && len(found.Findings) > 0 && !scheduler.IsExplicit(ctx) {
-		// A repair reads every archive to compute the lost ranges, so it must mark a lost one too.
-		_, err := catalog.ReadGenerations(ctx, s.Tenant.DataStore, &older)
-		if found.IsPartial = !failure.IsDamage(err); found.IsPartial {
-			return found, err
-		}
-	}
-	if err := s.addReferencedDamage(ctx, &found, checkOlder); err != nil || len(found.Findings) > 0 {
-		return found, err
-	}
-	if latest.Protection() != manifest.Protected || s.Committer.Manifest().Protection() != manifest.Protected {
+	if initial.Protection() != manifest.Protected || s.Committer.Manifest().Protection() != manifest.Protected {
 		return found, nil
 	}
 	if found.Findings, err = checkRestores(); err != nil {
@@ -101,13 +91,37 @@ func (s *Scrubber) FindDamage(
 	return found, err
 }
 
-// splitAtLatestSnapshot divides the references of m before its newest usable snapshot.
-func splitAtLatestSnapshot(m *manifest.Manifest) (older, latest manifest.Manifest) {
-	index := m.FindLatestSnapshotIndex()
-	older, latest = *m, *m
-	older.Generations, latest.Archives, latest.Generations = m.Generations[:index], nil, m.Generations[index:]
-	latest.Recovered = nil
-	return older, latest
+// SelectLatestPath returns a manifest with only the generations of m from which new commits restore.
+func SelectLatestPath(m *manifest.Manifest) *manifest.Manifest {
+	return &manifest.Manifest{Tenant: m.Tenant, Generations: m.Generations[m.FindLatestPathIndex():], Damaged: m.Damaged}
+}
+
+// ExtractHistory removes from r the findings that the latest point of m does not need, and returns them.
+func (r *Result) ExtractHistory(m *manifest.Manifest) Result {
+	history, latest := Result{Findings: verify.Findings{}}, *r
+	latest.Findings, latest.Objects = verify.Findings{}, nil
+	selectPart := func(key string) *Result {
+		if verify.IsHistoryKey(m, key) {
+			return &history
+		}
+		return &latest
+	}
+	for key, damage := range r.Findings {
+		selectPart(key).Findings[key] = damage
+	}
+	for _, object := range r.Objects {
+		part := selectPart(object.Key)
+		part.Objects = append(part.Objects, object)
+	}
+	*r = latest
+	return history
+}
+
+// SelectReferenced returns those of findings that the current manifest references. A collected object is not damage.
+func (s *Scrubber) SelectReferenced(ctx context.Context, findings verify.Findings) (Result, error) {
+	found := Result{Findings: verify.Findings{}}
+	err := s.addReferencedDamage(ctx, &found, func() (verify.Findings, error) { return findings, nil })
+	return found, err
 }
 
 // selectAddedObjects returns a manifest with only the unarchived segments and snapshots of current that initial lacks.
@@ -137,21 +151,8 @@ func selectAddedObjects(initial, current *manifest.Manifest) *manifest.Manifest 
 // bindScrub returns a check that reads every unmarked object of m.
 func (s *Scrubber) bindScrub(m *manifest.Manifest) Check {
 	return func(ctx context.Context, findings verify.Findings) error {
-		store, throttle := s.Tenant.DataStore, s.Tenant.Budget.AcquireCPU
-		if err := findings.ScrubObjects(ctx, store, verify.ListUnmarkedObjects(ctx, store, m), throttle); err != nil {
-			return err
-		}
-		// An archive that was replaced and collected meanwhile could not list its generations.
-		current := s.Committer.Manifest()
-		if !slices.ContainsFunc(m.Archives, func(archive manifest.Archive) bool {
-			return findings[archive.Copies[0].Key] != nil && !slices.Contains(current.Archives, archive)
-		}) {
-			return nil
-		}
-		replacements := slices.DeleteFunc(slices.Clone(current.Archives), func(archive manifest.Archive) bool {
-			return slices.Contains(m.Archives, archive)
-		})
-		return s.bindScrub(&manifest.Manifest{Archives: replacements, Damaged: current.Damaged})(ctx, findings)
+		store := s.Tenant.DataStore
+		return findings.ScrubObjects(ctx, store, verify.ListUnmarkedObjects(ctx, store, m), s.Tenant.Budget.AcquireCPU)
 	}
 }
 
@@ -202,13 +203,11 @@ func (s *Scrubber) locateObjects(ctx context.Context, findings verify.Findings) 
 		return nil, nil
 	}
 	var objects []verify.Object
-	for object, err := range verify.ListObjects(ctx, s.Tenant.DataStore, s.Committer.Manifest()) {
+	for object, err := range verify.ListObjectsAt(ctx, s.Tenant.DataStore, s.Committer.Manifest(), slices.Sorted(maps.Keys(findings))) {
 		if err != nil {
 			return nil, err
 		}
-		if findings[object.Key] != nil {
-			objects = append(objects, object)
-		}
+		objects = append(objects, object)
 	}
 	return objects, nil
 }

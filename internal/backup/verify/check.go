@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -23,9 +22,6 @@ import (
 const (
 	scrubWindowBytes    = 64 << 20
 	maxScrubConcurrency = 64
-	auditConcurrency    = 16
-	// headCountBeforeListing is about the number of HEAD requests that cost as much as one LIST.
-	headCountBeforeListing = 12
 )
 
 // Findings maps the key of each damaged object to its error.
@@ -89,49 +85,6 @@ func checkGeneration(ctx context.Context, store objectstore.Store, generation ma
 		return checkContent(ctx, store, object)
 	})
 	return cmp.Or(err, findings.GetFirstError())
-}
-
-// AuditObjects records the objects of tenant that are missing or have the wrong
-// size. A listing only saves HEAD requests; it never proves damage.
-func (f Findings) AuditObjects(
-	ctx context.Context, store objectstore.Store, tenant chain.TenantID, objects iter.Seq2[Object, error],
-) error {
-	unlisted := func(yield func(Object, error) bool) {
-		var listedSizes map[string]int64
-		objectCount := 0
-		for object, err := range objects {
-			if objectCount++; objectCount == headCountBeforeListing && err == nil {
-				listedSizes, err = listSizes(ctx, store, tenant.KeyPrefix())
-			}
-			if (err != nil || listedSizes[object.Key] != object.Size) && !yield(object, err) {
-				return
-			}
-		}
-	}
-	window := parallel.Window[Object]{Capacity: auditConcurrency}
-	return f.checkObjects(ctx, unlisted, window, func(ctx context.Context, object Object) error {
-		return checkSize(ctx, store, object.ObjectRef)
-	})
-}
-
-func listSizes(ctx context.Context, store objectstore.Store, prefix string) (map[string]int64, error) {
-	sizes := map[string]int64{}
-	for info, err := range store.List(ctx, prefix, "") {
-		if err != nil {
-			return nil, err
-		}
-		sizes[info.Key] = info.Size
-	}
-	return sizes, nil
-}
-
-// checkSize reports damage if the object of ref is missing or has another size.
-func checkSize(ctx context.Context, store objectstore.Store, ref chain.ObjectRef) error {
-	info, err := store.Head(ctx, ref.Key)
-	if err == nil && info.Size != ref.Size {
-		return failure.NewCorrupt(ref.Key, fmt.Errorf("size is %d bytes, expected %d", info.Size, ref.Size))
-	}
-	return objectstore.ClassifyReadError(ref.Key, err)
 }
 
 func (f Findings) checkObjects(

@@ -26,6 +26,8 @@ type Object struct {
 	Snapshot   *manifest.Snapshot
 	Segment    *segment.Ref
 	Archive    *manifest.Archive
+	// BaseTxid and EndTxid are those of Generation. For an archive, both are its base.
+	BaseTxid, EndTxid chain.Txid
 	// IsUnreadableList is set for a damaged chunk list or archive whose entries are therefore unknown.
 	IsUnreadableList bool
 	// NotUnderstood is set for an archive with an unknown field, which may reference further objects.
@@ -39,9 +41,19 @@ func (o Object) IsPartOf(other Object) bool {
 
 // ListObjects yields every object that m references, holding one archive and one generation in memory.
 func ListObjects(ctx context.Context, store objectstore.Store, m *manifest.Manifest) iter.Seq2[Object, error] {
+	return ListObjectsIn(ctx, store, m, nil)
+}
+
+// ListObjectsIn is ListObjects without the snapshots outside snapshotDirectories, unless that is nil.
+func ListObjectsIn(
+	ctx context.Context, store objectstore.Store, m *manifest.Manifest, snapshotDirectories map[string]bool,
+) iter.Seq2[Object, error] {
 	return parallel.Flatten(func(yield func([]Object, error) bool) {
 		yieldGenerations := func(generations []manifest.Generation) bool {
 			for _, generation := range generations {
+				if snapshotDirectories != nil && !snapshotDirectories[getSnapshotDirectory(generation)] {
+					generation.Snapshot = nil
+				}
 				if !yield(listGenerationObjects(ctx, store, generation)) {
 					return false
 				}
@@ -49,18 +61,25 @@ func ListObjects(ctx context.Context, store objectstore.Store, m *manifest.Manif
 			return true
 		}
 		for _, archive := range m.Archives {
-			generations, err := catalog.ReadUnlessLost(ctx, store, m, archive)
-			if failure.IsDamage(err) {
-				err = nil
-			}
-			template := Object{Kind: manifest.KindArchive, Archive: &archive, IsUnreadableList: generations == nil}
-			template.NotUnderstood = manifest.CheckUnderstood(generations)
-			if !yield(appendObjects(nil, template, archive.Copies[:]), err) || !yieldGenerations(generations) {
+			copies, generations, err := readArchiveObjects(ctx, store, m, archive)
+			if !yield(copies, err) || !yieldGenerations(generations) {
 				return
 			}
 		}
 		yieldGenerations(slices.Concat(m.Generations, m.Recovered))
 	})
+}
+
+// readArchiveObjects returns the copies of archive, and its generations unless it is damaged.
+func readArchiveObjects(
+	ctx context.Context, store objectstore.Store, m *manifest.Manifest, archive manifest.Archive,
+) ([]Object, []manifest.Generation, error) {
+	generations, err := catalog.ReadUnlessLost(ctx, store, m, archive)
+	template := Object{
+		Kind: manifest.KindArchive, Archive: &archive, BaseTxid: archive.Base.Txid, EndTxid: archive.Base.Txid,
+		IsUnreadableList: generations == nil, NotUnderstood: manifest.CheckUnderstood(generations),
+	}
+	return appendObjects(nil, template, archive.Copies[:]), generations, Findings{}.AddDamage(err)
 }
 
 // ListObjectsOf is ListObjects for one generation.
@@ -73,8 +92,10 @@ func ListObjectsOf(
 // listGenerationObjects returns the objects of the snapshot and the segments of generation.
 func listGenerationObjects(ctx context.Context, store objectstore.Store, generation manifest.Generation) ([]Object, error) {
 	var objects []Object
+	common := Object{Generation: generation.ID, BaseTxid: generation.Base.Txid, EndTxid: generation.End().Txid}
 	if generation.Snapshot != nil {
-		template := Object{Kind: manifest.KindSnapshot, Generation: generation.ID, Snapshot: generation.Snapshot}
+		template := common
+		template.Kind, template.Snapshot = manifest.KindSnapshot, generation.Snapshot
 		refs, err := snapshot.ListObjects(ctx, store, *generation.Snapshot)
 		if failure.IsDamage(err) {
 			refs, template.IsUnreadableList = []chain.ObjectRef{*generation.Snapshot.ChunkList}, true
@@ -84,9 +105,8 @@ func listGenerationObjects(ctx context.Context, store objectstore.Store, generat
 		objects = appendObjects(objects, template, refs)
 	}
 	for _, ref := range generation.Segments {
-		objects = appendObjects(objects, Object{
-			Kind: manifest.KindSegment, Generation: generation.ID, Segment: &ref,
-		}, ref.Objects)
+		common.Kind, common.Segment = manifest.KindSegment, &ref
+		objects = appendObjects(objects, common, ref.Objects)
 	}
 	return objects, nil
 }

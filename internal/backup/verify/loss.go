@@ -31,53 +31,128 @@ func IsMarkOfWrongContent(m *manifest.Manifest, mark manifest.Damage) bool {
 }
 
 // UpdateLostRanges derives m.Lost from m.Damaged and m.Gaps. It must follow every change of the marks or of the snapshots.
+// It reads only the archives that a loss overlaps. One that is damaged counts as lost, whether or not it is marked yet.
 func UpdateLostRanges(ctx context.Context, store objectstore.Store, m *manifest.Manifest, head chain.Position) error {
-	var generations []manifest.Generation
-	if len(m.Damaged) > 0 {
-		var err error
-		if generations, err = catalog.ReadGenerations(ctx, store, m); err != nil {
-			return err
+	history := &generationReader{ctx: ctx, store: store, manifest: m, archives: map[string][]manifest.Generation{}}
+	m.Damaged = slices.DeleteFunc(m.Damaged, func(mark manifest.Damage) bool {
+		return isMarkExpired(m, mark) || (mark.Kind == manifest.KindPack && history.hasSegmentOf(mark.Range.FromTxid))
+	})
+	m.Lost = omitRecoveredTxids(m, computeLostRanges(history, head))
+	return history.err
+}
+
+// isMarkExpired reports whether m shows, without its archives, that it no longer has the generation of mark.
+func isMarkExpired(m *manifest.Manifest, mark manifest.Damage) bool {
+	if mark.Generation == "" || hasGeneration(m.Generations, mark.Generation) || hasGeneration(m.Recovered, mark.Generation) {
+		return false
+	}
+	hasTxids := mark.Kind != manifest.KindSnapshot && mark.Range != chain.Range{}
+	return len(m.Archives) == 0 || (hasTxids && mark.Range.FromTxid <= m.OldestBase().Txid)
+}
+
+func hasGeneration(generations []manifest.Generation, id string) bool {
+	return slices.ContainsFunc(generations, func(generation manifest.Generation) bool { return generation.ID == id })
+}
+
+// DropExpiredMarks reads every archive, and removes the marks of generations that
+// m no longer has. It follows the expiry of a lost archive, which cannot name those.
+func DropExpiredMarks(ctx context.Context, store objectstore.Store, m *manifest.Manifest) error {
+	if slices.ContainsFunc(m.Archives, func(archive manifest.Archive) bool { return m.IsKeyDamaged(archive.Copies[0].Key) }) {
+		return nil
+	}
+	generations, err := catalog.ReadGenerations(ctx, store, m)
+	if err == nil {
+		m.Damaged = slices.DeleteFunc(m.Damaged, func(mark manifest.Damage) bool {
+			return mark.Generation != "" && !hasGeneration(generations, mark.Generation) && !hasGeneration(m.Recovered, mark.Generation)
+		})
+	}
+	return err
+}
+
+// generationReader reads each archive of a manifest at most once, when a search reaches it.
+type generationReader struct {
+	ctx      context.Context
+	store    objectstore.Store
+	manifest *manifest.Manifest
+	archives map[string][]manifest.Generation
+	// err is the first error that is not damage. The results are then invalid.
+	err error
+}
+
+func (r *generationReader) readArchive(archive manifest.Archive) []manifest.Generation {
+	generations, isRead := r.archives[archive.Copies[0].Key]
+	if !isRead && r.err == nil {
+		_, generations, r.err = readArchiveObjects(r.ctx, r.store, r.manifest, archive)
+		r.archives[archive.Copies[0].Key] = generations
+	}
+	return generations
+}
+
+// findFirst returns the oldest generation that ends at or after txid and satisfies isMatch, or nil.
+func (r *generationReader) findFirst(txid chain.Txid, isMatch func(manifest.Generation) bool) *manifest.Generation {
+	for index := range len(r.manifest.Archives) + 1 {
+		generations := r.manifest.Generations
+		if index < len(r.manifest.Archives) {
+			if r.manifest.Archives[index].Last.Txid < txid {
+				continue
+			}
+			generations = r.readArchive(r.manifest.Archives[index])
+		}
+		for _, generation := range generations {
+			if generation.End().Txid >= txid && isMatch(generation) {
+				return &generation
+			}
 		}
 	}
-	// The mark of a pack is obsolete once a segment holds its first transaction.
-	m.Damaged = slices.DeleteFunc(m.Damaged, func(damage manifest.Damage) bool {
-		return damage.Kind == manifest.KindPack && slices.ContainsFunc(generations, func(generation manifest.Generation) bool {
-			return generation.Base.Txid < damage.Range.FromTxid && damage.Range.FromTxid <= generation.End().Txid
-		})
-	})
-	dropExpiredMarks(m, slices.Concat(generations, m.Recovered))
-	m.Lost = omitRecoveredTxids(m, computeLostRanges(m, generations, head))
 	return nil
 }
 
-// dropExpiredMarks removes the marks of generations that m no longer has. The expiry of a lost archive
-// cannot name those, and the mark of a pack would keep its stream's later packs for ever.
-func dropExpiredMarks(m *manifest.Manifest, generations []manifest.Generation) {
-	if slices.ContainsFunc(m.Archives, func(archive manifest.Archive) bool { return m.IsKeyDamaged(archive.Copies[0].Key) }) {
-		return
-	}
-	m.Damaged = slices.DeleteFunc(m.Damaged, func(mark manifest.Damage) bool {
-		return mark.Generation != "" &&
-			!slices.ContainsFunc(generations, func(generation manifest.Generation) bool { return generation.ID == mark.Generation })
-	})
+// hasSegmentOf reports whether a segment holds txid, which makes the mark of its pack obsolete.
+func (r *generationReader) hasSegmentOf(txid chain.Txid) bool {
+	holder := r.findFirst(txid, func(manifest.Generation) bool { return true })
+	return holder != nil && holder.Base.Txid < txid
 }
 
-// computeLostRanges takes all generations of m, archived ones included. A loss ends before the next
-// usable snapshot, or at head. A pending snapshot ends none, because its base does not restore yet.
-func computeLostRanges(m *manifest.Manifest, generations []manifest.Generation, head chain.Position) []manifest.LostRange {
+// isOldest reports whether generationID is that of the oldest generation.
+func (r *generationReader) isOldest(generationID string) bool {
+	generations := r.manifest.Generations
+	if len(r.manifest.Archives) > 0 {
+		if hasGeneration(generations, generationID) {
+			return false
+		}
+		generations = r.readArchive(r.manifest.Archives[0])
+	}
+	return len(generations) > 0 && generations[0].ID == generationID
+}
+
+// findNextSnapshotBase returns the first base from txid on that has a usable snapshot, or else the position after head.
+func (r *generationReader) findNextSnapshotBase(txid chain.Txid, head chain.Position) chain.Position {
+	next := r.findFirst(txid, func(generation manifest.Generation) bool {
+		return generation.Base.Txid >= txid && r.manifest.HasUsableSnapshot(generation)
+	})
+	if next == nil {
+		return chain.Position{Txid: head.Txid + 1, Time: head.Time + 1}
+	}
+	return next.Base
+}
+
+// computeLostRanges ends a loss before the next usable snapshot, or at head.
+// A pending snapshot ends none, because its base does not restore yet.
+func computeLostRanges(history *generationReader, head chain.Position) []manifest.LostRange {
+	m := history.manifest
 	var ranges []manifest.LostRange
 	for _, gap := range m.Gaps {
 		ranges = append(ranges, gap.ToLostRange())
 	}
 	for _, damage := range m.Damaged {
 		lost := manifest.LostRange{Range: damage.Range, Generation: damage.Generation, Key: damage.Key, Code: damage.Code}
-		if oldest := generations[0]; damage.Kind == manifest.KindSnapshot && damage.Generation == oldest.ID {
+		if damage.Kind == manifest.KindSnapshot && history.isOldest(damage.Generation) {
 			// Any later snapshot has a path through its parent.
-			lost.FromTxid, lost.FromTime = oldest.Base.Txid, oldest.Base.Time
+			lost.FromTxid, lost.FromTime = m.OldestBase().Txid, m.OldestBase().Time
 		} else if damage.Range == (chain.Range{}) {
 			continue
 		}
-		next := findNextSnapshotBase(m, generations, lost.FromTxid, head)
+		next := history.findNextSnapshotBase(lost.FromTxid, head)
 		if damage.Skippable && damage.Range.ToTxid < next.Txid {
 			next = chain.Position{Txid: damage.Range.ToTxid, Time: damage.Range.ToTime}
 		}
@@ -112,17 +187,6 @@ func omitRecoveredTxids(m *manifest.Manifest, ranges []manifest.LostRange) []man
 		ranges = slices.Replace(ranges, index, index+1, parts...)
 	}
 	return ranges
-}
-
-func findNextSnapshotBase(
-	m *manifest.Manifest, generations []manifest.Generation, txid chain.Txid, head chain.Position,
-) chain.Position {
-	for _, generation := range generations {
-		if generation.Base.Txid >= txid && m.HasUsableSnapshot(generation) {
-			return generation.Base
-		}
-	}
-	return chain.Position{Txid: head.Txid + 1, Time: head.Time + 1}
 }
 
 func mergeOverlaps(ranges []manifest.LostRange) []manifest.LostRange {

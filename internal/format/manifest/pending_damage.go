@@ -11,4 +11,6 @@ type PendingDamage struct {
 	Keys []string `json:"keys"`
 	// Affected lists the transactions that may need those objects.
 	Affected []LostRange `json:"affected,omitempty"`
+	// IsHistoryOnly is set if the latest point needs none of Keys. The position then does not hold. It needs format 5.
+	IsHistoryOnly bool `json:"history_only,omitempty"`
 }

@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,6 +20,14 @@ const archiveReadConcurrency = 8
 
 // ArchivePrefix returns the key prefix of the archives of id.
 func ArchivePrefix(id chain.TenantID) string { return id.KeyPrefix() + "manifest-archives/" }
+
+// ParseArchiveKey returns the base txid of the archive of id that has a copy at key.
+func ParseArchiveKey(id chain.TenantID, key string) (baseTxid chain.Txid, ok bool) {
+	name, isArchive := strings.CutPrefix(key, ArchivePrefix(id))
+	digits, _, _ := strings.Cut(name, "-")
+	txid, err := strconv.ParseUint(digits, 10, 64)
+	return chain.Txid(txid), isArchive && err == nil
+}
 
 // WriteArchive stores two copies of generations under new keys.
 func WriteArchive(ctx context.Context, store objectstore.Store, id chain.TenantID, generations []manifest.Generation) (manifest.Archive, error) {
@@ -82,6 +92,23 @@ func ReadGenerations(ctx context.Context, store objectstore.Store, m *manifest.M
 		return nil, err
 	}
 	return append(slices.Concat(lists...), m.Generations...), nil
+}
+
+// ReadGenerationsAround is ReadGenerations without the archives that end before fromTxid or start after toTxid.
+func ReadGenerationsAround(
+	ctx context.Context, store objectstore.Store, m *manifest.Manifest, fromTxid, toTxid chain.Txid,
+) ([]manifest.Generation, error) {
+	selected := *m
+	selected.Archives = nil
+	for index, archive := range m.Archives {
+		// An archive's last generation extends to the next base, even if its segments end earlier.
+		endsBefore := index+1 < len(m.Archives) && m.Archives[index+1].Base.Txid < fromTxid ||
+			len(m.Generations) > 0 && m.Generations[0].Base.Txid < fromTxid
+		if !endsBefore && archive.Base.Txid <= toTxid {
+			selected.Archives = append(selected.Archives, archive)
+		}
+	}
+	return ReadGenerations(ctx, store, &selected)
 }
 
 // ReadUnlessLost is ReadArchive, except that an archive that m marks as damaged is empty.
