@@ -21,10 +21,10 @@ type baseCopyState struct {
 	lastCheck baseCheck
 }
 
-// baseCheck identifies a manifest's latest repair generation and scrub.
+// baseCheck identifies a manifest's latest repair generation and verification.
 type baseCheck struct {
 	repairID   string
-	scrubbedAt chain.Time
+	verifiedAt chain.Time
 }
 
 // CheckHydrationSpace returns ErrNoHydrationSpace while the snapshot of an earlier request waits for that space.
@@ -58,7 +58,7 @@ func (s *Snapshotter) findNextPending(m *manifest.Manifest) (next *manifest.Gene
 }
 
 // copyForkBase uploads the base of generation from the fork's source. Without the space for that, it
-// reads a repaired fork's base after each repair or scrub, because nothing else lists the loss of the points that need it.
+// reads a repaired fork's base after each repair or verification, because nothing else lists the loss of the points that need it.
 func (s *Snapshotter) copyForkBase(ctx context.Context, generation *manifest.Generation) (manifest.Snapshot, error) {
 	uploaded, err := s.uploadFromBackup(ctx, s.Chain.NewReader(), generation.Base, generation.ID)
 	if !restore.IsSpaceError(err) {
@@ -68,7 +68,7 @@ func (s *Snapshotter) copyForkBase(ctx context.Context, generation *manifest.Gen
 	m := s.Committer.Manifest()
 	for _, later := range slices.Backward(m.Generations) {
 		if later.Reason == manifest.ReasonRepair {
-			check := baseCheck{repairID: later.ID, scrubbedAt: m.Verification.ScrubbedAt}
+			check := baseCheck{repairID: later.ID, verifiedAt: m.Verification.VerifiedAt}
 			return uploaded, cmp.Or(s.checkBaseAfterRepair(ctx, generation.Base.Txid, check), err)
 		}
 	}
