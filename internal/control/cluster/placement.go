@@ -11,6 +11,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/control/rebalance"
 )
 
@@ -62,7 +63,31 @@ func (m *Membership) chooseClaimer(
 // It returns an unhealthy node only if it finds no other, as in a store outage.
 func (m *Membership) chooseNode(ctx context.Context, candidates, excluded []string) (Record, error) {
 	candidates = slices.DeleteFunc(candidates, func(node string) bool { return slices.Contains(excluded, node) })
-	var best *Status
+	present, absent := m.splitByPresence(candidates)
+	best := m.findBestOwner(ctx, present)
+	if best == nil {
+		best = m.findBestOwner(ctx, absent) // The return of a node may not have been announced yet.
+	}
+	if best != nil {
+		return best.Record, nil
+	}
+	return Record{}, failure.Errorf(failure.Unavailable, "none of %d nodes accepts a tenant: each is down, starting, draining or out of space; see `bilberry node list`", len(candidates))
+}
+
+// splitByPresence separates the nodes that have failed over. The probe of a lost machine would wait for its timeout.
+func (m *Membership) splitByPresence(nodes []string) (present, absent []string) {
+	for _, node := range nodes {
+		// A node of a release without the directory cannot announce its return.
+		if m.Directory.IsAbsent(node) && m.FormatGate.Allows(formatgate.RecordFormat) {
+			absent = append(absent, node)
+		} else {
+			present = append(present, node)
+		}
+	}
+	return present, absent
+}
+
+func (m *Membership) findBestOwner(ctx context.Context, candidates []string) (best *Status) {
 	probedCount := 0
 	for sample := range slices.Chunk(candidates, placementSampleSize) {
 		for _, status := range m.probeSample(ctx, sample) {
@@ -74,10 +99,7 @@ func (m *Membership) chooseNode(ctx context.Context, candidates, excluded []stri
 			break
 		}
 	}
-	if best != nil {
-		return best.Record, nil
-	}
-	return Record{}, failure.Errorf(failure.Unavailable, "none of %d nodes accepts a tenant: each is down, starting, draining or out of space; see `bilberry node list`", len(candidates))
+	return best
 }
 
 func isBetterOwner(candidate, best Status) bool {
@@ -102,7 +124,7 @@ func (m *Membership) HasOwnFault(ctx context.Context, node string) bool {
 // SampleTargets returns the nodes that accept tenants, among included and a few others that differ in each call.
 func (m *Membership) SampleTargets(ctx context.Context, included string) (targets []rebalance.Target) {
 	m.loadRing(ctx, targetListingLifetime)
-	others := m.getActiveRing()[1:]
+	others, _ := m.splitByPresence(m.getActiveRing()[1:])
 	first := int(m.targetCursor.Add(targetSampleSize) % uint64(max(1, len(others))))
 	nodes := slices.Concat(others[first:], others[:first])[:min(len(others), targetSampleSize)]
 	if included != "" && !slices.Contains(nodes, included) {

@@ -49,7 +49,6 @@ func (f *Failover) WatchSuccessors(ctx context.Context) {
 			if current.isDone && f.Membership.getMember(node).record.Removed {
 				_, _ = f.Membership.GetRecord(ctx, node) // It notices a node that has registered again.
 				supervisions[node] = current
-				f.Membership.Directory.MarkAbsent(node)
 				continue
 			}
 			status, err := f.Membership.Probe(ctx, node, 0)
@@ -66,14 +65,21 @@ func (f *Failover) WatchSuccessors(ctx context.Context) {
 				}
 			}
 			if current.isDone && f.Membership.getMember(node).record.StreamNumber <= current.state.stream.Number {
-				if err != nil {
-					f.Membership.Directory.MarkAbsent(node)
-				}
 				continue
 			}
 			if err := f.superviseNode(ctx, node, current); err != nil && ctx.Err() == nil && current.silentRoundCount != 1 {
 				slog.Warn("a node that does not serve cannot be failed over yet", "unreachable_node", node, "error", err)
 			}
+		}
+		f.markAbsentNodes(supervisions)
+	}
+}
+
+// markAbsentNodes moves the directory's shards off the nodes that have failed over and do not answer.
+func (f *Failover) markAbsentNodes(supervisions map[string]*supervision) {
+	for node, current := range supervisions {
+		if current.isDone && current.silentRoundCount > 0 && f.Membership.getUnansweredDuration(node) > 0 {
+			f.Membership.Directory.MarkAbsent(node)
 		}
 	}
 }

@@ -58,12 +58,16 @@ func (d *Directory) Run(ctx context.Context) {
 	}
 }
 
-// startExchanges chooses among all nodes of the fleet, so that groups that have not met yet merge.
+// startExchanges chooses count nodes of the fleet at random, and one that gossip has not shown yet, so that groups merge.
 func (d *Directory) startExchanges(ctx context.Context, count int) {
 	addresses := slices.DeleteFunc(d.fleet.ListNodes(), func(address peer.Address) bool { return address.URL == "" })
 	rand.Shuffle(len(addresses), func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] })
-	for _, address := range addresses[:min(count, len(addresses))] {
-		go d.exchangeMembers(ctx, address)
+	members := d.view.Load().members
+	unmetIndex := slices.IndexFunc(addresses, func(address peer.Address) bool { return members[address.Node] == member{} })
+	for index, address := range addresses {
+		if index < count || index == unmetIndex {
+			go d.exchangeMembers(ctx, address)
+		}
 	}
 }
 
@@ -110,6 +114,9 @@ func (d *Directory) MarkAbsent(node string) {
 		d.merge([]member{known})
 	}
 }
+
+// IsAbsent reports whether node has been marked absent, and has not announced itself since.
+func (d *Directory) IsAbsent(node string) bool { return d.view.Load().members[node].IsAbsent }
 
 // FindAddress returns the address that node has announced, unless it is absent.
 func (d *Directory) FindAddress(node string) (_ peer.Address, found bool) {

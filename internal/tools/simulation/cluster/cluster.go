@@ -68,6 +68,7 @@ type Cluster struct {
 	clientTransport  *http.Transport
 	stopSupervisors  context.CancelFunc
 	storeClockOffset atomic.Int64
+	peerCallObserver atomic.Pointer[func(method string)]
 	// goroutines are the supervisors and the nodes, killed ones included.
 	goroutines sync.WaitGroup
 }

@@ -50,7 +50,7 @@ func (m *Machine) startProcess(ctx context.Context, number int, settings config.
 		Capacities:     resource.Capacities{CPUs: 4, MemoryBytes: 8 << 30, Descriptors: cmp.Or(m.cluster.options.Descriptors, 1<<16)},
 		Clock:          m.readClock,
 		Listen:         endpoint.Listen,
-		Dial:           withDialTimeout(endpoint.Dial),
+		Dial:           m.cluster.withPeerCallObserver(withDialTimeout(endpoint.Dial)),
 		StoreTransport: &storeTransport{process: p, source: source, next: m.cluster.Store.NewTransport(m.ID)},
 		FS:             files,
 	}
