@@ -29,54 +29,58 @@ var (
 	seedCount       = flag.Int("seeds", 500, "the most seeds of the simulation for one bug; 0 skips the simulation")
 	maxFailureCount = flag.Int("max-failures", 3, "the number of failing seeds after which no more start; 0 runs all")
 	concurrency     = flag.Int("concurrency", runtime.GOMAXPROCS(0), "the number of seeds at a time")
-	minCaughtShare  = flag.Float64("min-share", 0.9, "the share of the bugs that the simulation must catch")
+	simulatesMisses = flag.Bool("misses", false, "also simulate the bugs that the simulation is expected to miss")
 )
 
 var failedTestPattern = regexp.MustCompile(`(?m)^(?:--- FAIL: |\s+running tests:\s+)(\w+)`)
+
+// runForEachMutation calls check in a subtest for each file in testdata.
+func runForEachMutation(t *testing.T, check func(*testing.T, mutation, overlay.Overlay)) {
+	t.Chdir("../..")
+	paths, err := filepath.Glob("test/mutations/testdata/*.txt")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".txt"), func(t *testing.T) {
+			parsed, files := loadMutation(t, path)
+			check(t, parsed, files)
+		})
+	}
+}
+
+func TestEveryMutationApplies(t *testing.T) {
+	runForEachMutation(t, func(t *testing.T, _ mutation, files overlay.Overlay) { assert.NotEmpty(t, files) })
+}
 
 func TestEveryPlantedBugIsCaught(t *testing.T) {
 	if !*isEnabled {
 		t.Skip("make test-mutations runs this test")
 	}
-	t.Chdir("../..")
-	paths, err := filepath.Glob("test/mutations/testdata/*.txt")
-	require.NoError(t, err)
-	// A missing anchor fails at once, and not after hours.
-	for _, path := range paths {
-		t.Run("anchors/"+filepath.Base(path), func(t *testing.T) { loadMutation(t, path) })
-	}
-	require.False(t, t.Failed())
 	buildOriginal := sync.OnceValue(func() string { return buildSimulation(t, overlay.Overlay{}) })
-	var simulatedCount, caughtCount float64
-	for _, path := range paths {
-		t.Run(strings.TrimSuffix(filepath.Base(path), ".txt"), func(t *testing.T) {
-			packages, files := loadMutation(t, path)
-			testName := findCatchingTest(t, packages, files)
-			if assert.NotEmpty(t, testName, "the tests of %v pass", packages) {
-				t.Log("caught by", testName)
-			}
-			if *seedCount > 0 {
-				simulatedCount++
-				if countCatchingSeeds(t, buildOriginal(), buildSimulation(t, files)) > 0 {
-					caughtCount++
-				}
-			}
-		})
-	}
-	t.Logf("the simulation caught %v of %v bugs", caughtCount, simulatedCount)
-	assert.GreaterOrEqual(t, caughtCount, *minCaughtShare*simulatedCount)
+	runForEachMutation(t, func(t *testing.T, parsed mutation, files overlay.Overlay) {
+		testName := findCatchingTest(t, parsed.packages, files)
+		if assert.NotEmpty(t, testName, "the tests of %v pass", parsed.packages) {
+			t.Log("caught by", testName)
+		}
+		if *seedCount == 0 || parsed.isExpectedMiss && !*simulatesMisses {
+			return
+		}
+		if countCatchingSeeds(t, buildOriginal(), buildSimulation(t, files)) == 0 && !parsed.isExpectedMiss {
+			t.Errorf("no seed catches the bug, and its file lacks the line %q", expectedMissLine)
+		}
+	})
 }
 
-func loadMutation(t *testing.T, path string) (packages []string, files overlay.Overlay) {
+func loadMutation(t *testing.T, path string) (parsed mutation, files overlay.Overlay) {
 	text, err := os.ReadFile(path)
 	require.NoError(t, err)
-	parsed, err := parseMutation(string(text))
+	parsed, err = parseMutation(string(text))
 	require.NoError(t, err)
 	rootDirectory, err := os.Getwd()
 	require.NoError(t, err)
 	files = overlay.Overlay{}
 	require.NoError(t, files.Apply(rootDirectory, parsed.edits...))
-	return parsed.packages, files
+	return parsed, files
 }
 
 // runGoTest passes files in GOFLAGS, so that they also apply to an executable that a test builds.

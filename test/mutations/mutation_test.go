@@ -12,17 +12,21 @@ import (
 	"bilberry.dev/bilberry/internal/tools/overlay"
 )
 
+// expectedMissLine precedes the packages of a bug that the simulation does not catch.
+const expectedMissLine = "simulation: missed"
+
 // mutation is one planted bug.
 type mutation struct {
 	// packages hold the tests that are expected to catch it.
-	packages []string
-	edits    []overlay.Edit
+	packages       []string
+	edits          []overlay.Edit
+	isExpectedMiss bool
 }
 
 func parseMutation(text string) (mutation, error) {
 	sections := strings.Split(strings.TrimRight(text, "\n"), "\n@ ")
-	_, packages, _ := strings.Cut(sections[0], "\npackages:")
-	parsed := mutation{packages: strings.Fields(packages)}
+	description, packages, _ := strings.Cut(sections[0], "\npackages:")
+	parsed := mutation{packages: strings.Fields(packages), isExpectedMiss: strings.HasSuffix(description, "\n"+expectedMissLine)}
 	for _, section := range sections[1:] {
 		edit, err := parseEdit(strings.Split(section, "\n"))
 		if err != nil {
@@ -58,11 +62,11 @@ func parseEdit(lines []string) (overlay.Edit, error) {
 }
 
 func TestParseMutation(t *testing.T) {
-	parsed, err := parseMutation("A bug.\npackages: ./a ./b\n@ a.go\n kept\n\n-old\n+new\n@ b.go\n-removed\n")
+	parsed, err := parseMutation("A bug.\nsimulation: missed\npackages: ./a ./b\n@ a.go\n kept\n\n-old\n+new\n@ b.go\n-removed\n")
 	require.NoError(t, err)
 	require.Equal(t, mutation{[]string{"./a", "./b"}, []overlay.Edit{
 		{File: "a.go", Anchor: "kept\n\nold", Replacement: "kept\n\nnew"}, {File: "b.go", Anchor: "removed"},
-	}}, parsed)
+	}, true}, parsed)
 	_, err = parseMutation("A bug.\n@ a.go\n-old\n")
 	require.ErrorContains(t, err, "0 packages")
 	_, err = parseMutation("A bug.\npackages: ./a\n@ a.go\nold\n")
