@@ -9,8 +9,8 @@ build: ## Build ./bilberry
 	$(GO) build -o bilberry ./cmd/bilberry
 
 test: ## Run the tests
-	$(GO) test $(TEST_FLAGS) ./...
-	$(MAKE) test-seeds
+	$(GO) test $(TEST_FLAGS) $(filter-out %/test/lifecycle,$(shell $(GO) list ./...))
+	$(MAKE) test-scenarios test-seeds
 
 test-race: ## Run the tests of the internal packages with the race detector (needs a C compiler)
 	$(GO) test -race $(TEST_FLAGS) ./internal/...

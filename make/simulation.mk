@@ -1,11 +1,17 @@
-.PHONY: build-simulation test-seeds simulate-nodes replay-seed test-replay
+.PHONY: replay-overlay build-simulation test-scenarios test-seeds simulate-nodes replay-seed test-replay
 
 SIMULATION_BINARY ?= bin/simulation.test
+REPLAY_FLAGS := -overlay .tools/replay/overlay.json -tags replay -vet=off
+SCENARIO_SEED ?= 1
 
-build-simulation: ## Build SIMULATION_BINARY, in which every seed of the whole-node simulation replays exactly
+replay-overlay:
 	@$(GO) run ./internal/tools/simulation/replay/generate .tools/replay
-	@$(GO) test -c -o $(SIMULATION_BINARY) -overlay .tools/replay/overlay.json -tags replay -vet=off \
-		./internal/tools/simulation
+
+build-simulation: replay-overlay ## Build SIMULATION_BINARY, in which every seed of the whole-node simulation replays exactly
+	@$(GO) test -c -o $(SIMULATION_BINARY) $(REPLAY_FLAGS) ./internal/tools/simulation
+
+test-scenarios: replay-overlay ## Run test/lifecycle with the schedule of SCENARIO_SEED, and SCENARIO_FLAGS such as -run NAME
+	BILBERRY_SCENARIO_SEED=$(SCENARIO_SEED) $(GO) test $(TEST_FLAGS) $(REPLAY_FLAGS) ./test/lifecycle $(SCENARIO_FLAGS)
 
 test-seeds: build-simulation ## Simulate seeds 1 to 200, with the same result in every run of one commit
 	$(SIMULATION_BINARY) -test.v -test.run='^TestSeeds$$' $(SIMULATION_FLAGS)

@@ -26,6 +26,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/clock"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/task"
 )
 
 // Service runs the backup jobs of one node incarnation.
@@ -74,11 +75,12 @@ func (s *Service) Run(ctx context.Context) error {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { s.watchForFurtherLoss(ctx) })
+	s.pool.SetRunner(task.GetRunner(ctx))
 	s.pool.SetRunning(true)
 	for _, tenant := range s.listTenants() {
 		tenant.planner.Wake(0)
 	}
-	for contextutil.Sleep(ctx, min(cmp.Or(s.options.IndexAuditInterval, s.schedule.Audit), s.schedule.Audit)) {
+	for range task.Repeat(ctx, "index audit", min(cmp.Or(s.options.IndexAuditInterval, s.schedule.Audit), s.schedule.Audit)) {
 		if err := s.options.Stream.HealIndex(ctx); err != nil && ctx.Err() == nil {
 			slog.Warn("stream index audit failed", "error", err)
 		}

@@ -96,7 +96,6 @@ func TestDeletionReachesATenantAfterItsFencedOwnerHasRewrittenTheIndex(t *testin
 }
 
 func TestBucketIsEmptiedWhileAFencedOwnerBeginsItsNextEpoch(t *testing.T) {
-	t.Parallel()
 	for requestIndex := int32(2); requestIndex <= 62; requestIndex += 6 {
 		t.Run(fmt.Sprint("request_", requestIndex), func(t *testing.T) {
 			runScenario(t, func(f *fixture) {

@@ -12,7 +12,6 @@ import (
 )
 
 func TestBucketIsEmptiedDuringTheCommitOfAMove(t *testing.T) {
-	t.Parallel()
 	for _, step := range []string{"first copy", "witness"} {
 		t.Run(step, func(t *testing.T) {
 			runScenario(t, func(f *fixture) {

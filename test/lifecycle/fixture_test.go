@@ -8,15 +8,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -25,6 +22,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/task"
 	"bilberry.dev/bilberry/internal/base/vfs"
 	"bilberry.dev/bilberry/internal/base/vfs/memfs"
 	"bilberry.dev/bilberry/internal/control/config"
@@ -33,6 +31,7 @@ import (
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/register"
+	"bilberry.dev/bilberry/internal/testsupport/scenario"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 	"bilberry.dev/bilberry/internal/tools/simulation/trace"
@@ -40,9 +39,7 @@ import (
 
 const (
 	waitTimeout = 3 * time.Minute
-	// childVariable is set in the process that runs one scenario.
-	childVariable = "BILBERRY_LIFECYCLE_SCENARIO"
-	name          = "shop"
+	name        = "shop"
 )
 
 // storeHook follows a node's store request, before the node gets the response.
@@ -58,6 +55,8 @@ type fixture struct {
 	*cluster.Cluster
 	t   *testing.T
 	ctx context.Context
+	// jobs controls the background jobs of all nodes.
+	jobs *task.Runner
 	// owner has the tenant after createTenant, and admin talks to another node.
 	owner *cluster.Machine
 	admin *client.Client
@@ -71,32 +70,20 @@ type fixture struct {
 	hasDamagedPage bool
 }
 
-func runScenario(t *testing.T, scenario func(*fixture)) {
-	runWithSettings(t, config.Default(), scenario)
+func runScenario(t *testing.T, runSteps func(*fixture)) {
+	runWithSettings(t, config.Default(), runSteps)
 }
 
-func runWithSettings(t *testing.T, settings config.Config, scenario func(*fixture)) {
-	runWithOptions(t, cluster.Options{Settings: settings}, scenario)
+func runWithSettings(t *testing.T, settings config.Config, runSteps func(*fixture)) {
+	runWithOptions(t, cluster.Options{Settings: settings}, runSteps)
 }
 
-// runWithOptions runs scenario in a process of its own, because the nodes share the default
-// logger, and libraries keep channels of the bubble. A failure shows that process's trace.
-func runWithOptions(t *testing.T, options cluster.Options, scenario func(*fixture)) {
-	if os.Getenv(childVariable) == "" {
-		t.Parallel()
-		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$",
-			"-test.timeout=5m")
-		command.Env = append(os.Environ(), childVariable+"=1", "GODEBUG="+trace.Setting, "AWS_EC2_METADATA_DISABLED=true")
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, "%s", output)
-		require.Contains(t, string(output), "the scenario has ended")
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		f, events := &fixture{t: t, ctx: t.Context(), checksums: map[chain.Txid]chain.Checksum{}}, trace.New(os.Stdout)
-		slog.SetDefault(events.NewLogger())
+func runWithOptions(t *testing.T, options cluster.Options, runSteps func(*fixture)) {
+	scenario.Run(t, func(t *testing.T, events *trace.Trace) {
+		jobs := new(task.Runner)
+		f := &fixture{t: t, ctx: t.Context(), jobs: jobs, checksums: map[chain.Txid]chain.Checksum{}}
 		var err error
-		f.Cluster, err = cluster.Start(f.ctx, cluster.Options{
+		f.Cluster, err = cluster.Start(task.WithRunner(f.ctx, jobs), cluster.Options{
 			Seed: 1, NodeCount: cmp.Or(options.NodeCount, 4), Settings: options.Settings,
 			Descriptors: options.Descriptors, Trace: events,
 			BeforeFileCall: func(machine *cluster.Machine, call memfs.Call) error {
@@ -126,8 +113,7 @@ func runWithOptions(t *testing.T, options cluster.Options, scenario func(*fixtur
 			f.waitUntilReady(machine)
 		}
 		time.Sleep(time.Minute) // Every node learns of the others.
-		scenario(f)
-		events.Printf("test", "the scenario has ended")
+		runSteps(f)
 	})
 }
 

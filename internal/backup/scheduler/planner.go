@@ -233,10 +233,12 @@ func (p *Planner) submitJob(kind Kind, job Job) {
 	m := p.options.GetManifest()
 	queue := p.options.Pool.selectQueue(&job, int64(m.Compacted.PageCount)*int64(m.PageSize))
 	queue.Submit(func() {
-		// An explicit request may have done the work while the job was queued.
-		if p.findDueTime(kind, job) <= p.options.Clock.Now() {
-			p.runJob(kind, job, queue)
-		}
+		p.options.Pool.runner.Load().RunJob(p.options.Tasks.Context(), job.name, func() {
+			// An explicit request may have done the work while the job was queued.
+			if p.findDueTime(kind, job) <= p.options.Clock.Now() {
+				p.runJob(kind, job, queue)
+			}
+		})
 		p.updateState(kind, func(state *jobState) { state.isActive = false })
 		p.Wake(0)
 	})

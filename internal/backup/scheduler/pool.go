@@ -3,6 +3,8 @@ package scheduler
 import (
 	"sync"
 	"sync/atomic"
+
+	"bilberry.dev/bilberry/internal/base/task"
 )
 
 // Cost selects the concurrency of a job's queue.
@@ -36,6 +38,7 @@ type queueKey struct {
 type Pool struct {
 	dataConcurrency int
 	isRunning       atomic.Bool
+	runner          atomic.Pointer[task.Runner]
 
 	mutex  sync.Mutex
 	queues map[queueKey]*Queue
@@ -51,6 +54,9 @@ func NewPool(workerCount int) *Pool {
 
 // SetRunning decides whether planners submit jobs. A planner notices a start at its next Wake.
 func (p *Pool) SetRunning(isRunning bool) { p.isRunning.Store(isRunning) }
+
+// SetRunner lets runner, which may be nil, pause the jobs by name.
+func (p *Pool) SetRunner(runner *task.Runner) { p.runner.Store(runner) }
 
 // CountWaitingJobs returns the number of jobs that are due and have no worker yet.
 func (p *Pool) CountWaitingJobs() (waitingCount int) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/task"
 )
 
 const (
@@ -76,7 +77,7 @@ func (m *Membership) probeNodes(ctx context.Context, nodes []string) {
 // SampleClocks probes this node's ring successors until ctx ends, so that OnPeerTime has readings of several
 // machines before a clock steps. An idle node otherwise probes one, which may share its clock with the store.
 func (m *Membership) SampleClocks(ctx context.Context) {
-	for contextutil.Sleep(ctx, clockSampleInterval) {
+	for range task.Repeat(ctx, "clock sampling", clockSampleInterval) {
 		answeredCount := 0
 		for _, node := range m.getActiveRing()[1:] {
 			if _, err := m.Probe(ctx, node, clockSampleInterval/2); err == nil {

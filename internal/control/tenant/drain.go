@@ -15,6 +15,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/task"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 	"bilberry.dev/bilberry/internal/store/objectstore"
@@ -122,7 +123,7 @@ func (d *drain) waitUntilEmpty(ctx context.Context) error {
 
 // keepEmpty moves on the tenants that a delayed handoff or claim brings after the drain has returned.
 func (d *drain) keepEmpty(ctx context.Context) {
-	for contextutil.Sleep(ctx, evacuationInterval) {
+	for range task.Repeat(ctx, "evacuation", evacuationInterval) {
 		if err := d.moveTenants(ctx); err != nil && contextutil.Sleep(ctx, maxCleanupDelay) {
 			slog.Warn("moving a tenant from a drained node failed and is retried", "error", err)
 		}

@@ -12,7 +12,6 @@ import (
 
 	"bilberry.dev/bilberry/internal/backup/restore"
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/task"
 	"bilberry.dev/bilberry/internal/control/cluster"
@@ -139,7 +138,7 @@ func retryUntilDefinite(ctx context.Context, attempt func(context.Context) error
 }
 
 func (h *host) reclaimLog(ctx context.Context) {
-	for contextutil.Sleep(ctx, reclaimInterval) {
+	for range task.Repeat(ctx, "log reclamation", reclaimInterval) {
 		maxWastedBytes := min(h.Config.MaxLogBytes, h.admission.latest.Load().diskFreeBytes) / 8
 		// Below the size of a few log files, copying frees nothing.
 		maxWastedBytes = cmp.Or(h.Resources.Machine.WastedLogBytes, max(maxWastedBytes, 128<<20))

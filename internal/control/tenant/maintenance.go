@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/task"
 	"bilberry.dev/bilberry/internal/control/lifecycle"
 )
 
@@ -40,7 +41,7 @@ func (m *maintenance) maintainTenants(ctx context.Context) {
 	admission, maxLogBytes := &m.host.admission, m.host.Config.MaxLogBytes
 	lastReduction := new(spaceSample)
 	defer m.host.storedSpace.releaseAll()
-	for contextutil.Sleep(ctx, maintenanceInterval) {
+	for range task.Repeat(ctx, "tenant maintenance", maintenanceInterval) {
 		sample := admission.measureSpace()
 		isLogLarge := (admission.computeUtilization(sample) >= reduceThreshold || admission.isDiskSpaceLow()) &&
 			sample.Bytes > min(maxLogBytes, sample.diskFreeBytes, max(0, sample.disk.Capacity-sample.disk.Reserved))/10

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/task"
 	"bilberry.dev/bilberry/internal/control/rebalance"
 	"bilberry.dev/bilberry/internal/format/manifest"
 )
@@ -62,7 +62,7 @@ type tenantSample struct {
 func (m *Manager) GetUsage() *rebalance.Usage { return m.rebalancer.usage.Load() }
 
 func (r *rebalancer) runRounds(ctx context.Context) {
-	for contextutil.Sleep(ctx, rebalance.Interval) {
+	for range task.Repeat(ctx, "rebalancing", rebalance.Interval) {
 		observed := r.observeNode()
 		r.usage.Store(&observed.Usage)
 		if !r.host.Config.Rebalance || r.host.isDraining() {

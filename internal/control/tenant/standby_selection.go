@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"bilberry.dev/bilberry/internal/base/chain"
-	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/task"
 	"bilberry.dev/bilberry/internal/control/cluster"
 	"bilberry.dev/bilberry/internal/control/config"
 	"bilberry.dev/bilberry/internal/format/manifest"
@@ -77,7 +77,7 @@ type standbyLink struct {
 // maintainStandbys gives each busy or large tenant a standby, and keeps that close to current.
 func (h *host) maintainStandbys(ctx context.Context) {
 	var links map[*Tenant]*standbyLink
-	for contextutil.Sleep(ctx, followInterval) {
+	for range task.Repeat(ctx, "standby selection", followInterval) {
 		previous, now := links, time.Now()
 		links = make(map[*Tenant]*standbyLink, len(previous))
 		for _, tenant := range h.registry.listTenants() {

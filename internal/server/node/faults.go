@@ -16,6 +16,7 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/task"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/logfile"
 	"bilberry.dev/bilberry/internal/log/replication"
@@ -121,7 +122,7 @@ func (n *node) monitorFaults(ctx context.Context) {
 	workers.Go(func() { n.checkReachability(ctx) })
 	var stalls diskStalls
 	var releases releaseBackoff
-	for contextutil.Sleep(ctx, faultCheckInterval) {
+	for range task.Repeat(ctx, "fault check", faultCheckInterval) {
 		leader := n.faults.leader.Load()
 		report := n.checkFaults(leader, &stalls)
 		n.faults.report.Store(&report)

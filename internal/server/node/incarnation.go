@@ -14,6 +14,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/base/task"
 	"bilberry.dev/bilberry/internal/control/localcopy"
 	"bilberry.dev/bilberry/internal/control/tenant"
 	"bilberry.dev/bilberry/internal/log/nodelog"
@@ -82,7 +83,7 @@ func (n *node) startIncarnation(ctx context.Context) (*incarnation, error) {
 	}
 	current.services.Go(func() { current.cancel(current.backups.Run(current.lifetime)) })
 	current.services.Go(func() {
-		for contextutil.Sleep(current.lifetime, bindingSaveInterval) {
+		for range task.Repeat(current.lifetime, "binding save", bindingSaveInterval) {
 			n.saveStoreBinding(writer)
 		}
 	})

@@ -4,13 +4,13 @@ import (
 	"context"
 	"log/slog"
 
-	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/task"
 )
 
 // auditOwnRecord repairs the node's record and its time record every indexAuditInterval until ctx ends.
 func (n *node) auditOwnRecord(ctx context.Context) {
 	mayHaveTimeRecord := true
-	for contextutil.Sleep(ctx, indexAuditInterval) {
+	for range task.Repeat(ctx, "record audit", indexAuditInterval) {
 		wasLost, err := n.membership.RepairOwnRecord(ctx)
 		if wasLost {
 			n.router.ReportStoreLoss()
