@@ -7,5 +7,5 @@ func newStoreCommand() *cobra.Command {
 }
 
 func newClusterCommand() *cobra.Command {
-	return newGroupCommand("cluster", "Recover a cluster from a mirror or copy, and retire its former bucket")
+	return newGroupCommand("cluster", "Recover a cluster from a mirror or copy, and retire its former bucket", newClusterRecoverCommand())
 }

@@ -25,7 +25,7 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/server/client"
-	"bilberry.dev/bilberry/internal/store/clusterrecord"
+	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/objectstore"
 	"bilberry.dev/bilberry/internal/tools/devcluster"
 	"bilberry.dev/bilberry/internal/tools/devcluster/clustertest"
@@ -71,15 +71,11 @@ func startFixture(t *testing.T, options devcluster.Options) *fixture {
 func startFixtureWithTarget(t *testing.T, options devcluster.Options, target devcluster.StoreInfo) *fixture {
 	f := &fixture{t: t, target: target, histories: map[chain.TenantID][]state{}}
 	f.startCluster(options)
-	if _, err := clusterrecord.Read(t.Context(), f.openSource()); err != nil { // TEMPORARY
-		_, err = clusterrecord.Activate(t.Context(), f.openSource(), f.Info.Store.URL, clusterrecord.Stored{}, clusterrecord.NewRecord())
-		require.NoError(t, err)
-	}
 	return f
 }
 
 func (f *fixture) startCluster(options devcluster.Options) {
-	settings := map[string]string{"failover_timeout": "1h"}
+	settings := map[string]string{}
 	maps.Copy(settings, options.Settings)
 	options.Settings, options.Environment = settings, []string{"BILBERRY_TOKEN_KEYS=" + tokenKey}
 	f.Cluster = clustertest.Start(f.t, options)
@@ -272,4 +268,25 @@ func (f *fixture) listETags(store objectstore.Store, prefix string) map[string]s
 func requireCode(t *testing.T, expected failure.Code, err error) {
 	t.Helper()
 	require.Equal(t, expected, failure.CodeOf(err), "error: %v", err)
+}
+
+// checkAnyDeleted returns nil if current lacks a key of previous.
+func checkAnyDeleted(previous, current map[string]string) error {
+	for key := range previous {
+		if current[key] == "" {
+			return nil
+		}
+	}
+	return fmt.Errorf("all %d objects remain", len(previous))
+}
+
+func (f *fixture) waitForPinCount(store objectstore.Store, id chain.TenantID, expected int) {
+	f.t.Helper()
+	f.waitUntil(func() error {
+		stored, err := catalog.ReadManifest(f.t.Context(), store, id)
+		if err == nil && len(stored.Manifest.Pins) != expected {
+			return fmt.Errorf("the pins are %+v, expected %d", stored.Manifest.Pins, expected)
+		}
+		return err
+	})
 }

@@ -3,6 +3,7 @@ package stream
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"strconv"
 	"strings"
@@ -45,10 +46,9 @@ func (w *Writer) hasPackHolder() (isHeld bool) {
 
 // ListStreamsOf returns the listed streams whose stored index has tenant. It reads the index of every stream.
 func ListStreamsOf(ctx context.Context, store objectstore.Store, tenant chain.TenantID) (ids []chain.StreamID, _ error) {
-	for startAfter := ""; ; {
-		id, ok, err := findNextStream(ctx, store, startAfter)
-		if !ok {
-			return ids, err
+	for id, err := range ListStreams(ctx, store) {
+		if err != nil {
+			return nil, err
 		}
 		index, err := ReadIndex(ctx, store, id)
 		if err != nil && !IsIndexLost(err) && !errors.Is(err, chain.ErrUnsupportedVersion) {
@@ -57,7 +57,20 @@ func ListStreamsOf(ctx context.Context, store objectstore.Store, tenant chain.Te
 		if _, hasTenant := index.Tenants[tenant]; hasTenant {
 			ids = append(ids, id)
 		}
-		startAfter = id.KeyPrefix() + "~"
+	}
+	return ids, nil
+}
+
+// ListStreams yields the streams that have a listed object.
+func ListStreams(ctx context.Context, store objectstore.Store) iter.Seq2[chain.StreamID, error] {
+	return func(yield func(chain.StreamID, error) bool) {
+		for startAfter := ""; ; {
+			id, ok, err := findNextStream(ctx, store, startAfter)
+			if !ok && err == nil || !yield(id, err) || err != nil {
+				return
+			}
+			startAfter = id.KeyPrefix() + "~"
+		}
 	}
 }
 

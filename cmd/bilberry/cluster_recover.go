@@ -1,0 +1,86 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"bilberry.dev/bilberry/internal/control/recovery"
+)
+
+func newClusterRecoverCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recover --force",
+		Short: "Make a new cluster of a mirror, or of a copy of a bucket",
+		Long: `Make a new cluster of a mirror, or of a copy that another tool has made of a bucket.
+
+Each tenant keeps its id, name and tokens, and continues from its latest state that restores,
+10^14 txids later. Later commits, deletions and token revocations are lost. The command
+does not contact the original bucket or its nodes. If it is interrupted, repeat it.
+
+Afterwards start nodes with empty data directories and the original's token_keys on the store.`,
+		Example: `  bilberry cluster recover --store s3://backups-west/production --dry-run
+  bilberry cluster recover --store s3://backups-west/production --force`,
+		Args: checkArgumentCount,
+	}
+	isDryRun := command.Flags().Bool("dry-run", false, "report what each tenant would keep, and change nothing")
+	isForced := command.Flags().Bool("force", false, "confirm that no node uses this store, and that it ends as a mirror")
+	addStoreFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		// The default store is that of a running cluster.
+		storeURL := command.Flag("store").Value.String()
+		switch {
+		case storeURL == "":
+			return newUsageError("--store must be the URL of the mirror or copy")
+		case !*isDryRun && !*isForced:
+			return newUsageError("a recovery cannot be undone; preview it with --dry-run, or confirm it with --force")
+		}
+		store, err := openStore(command)
+		if err != nil {
+			return err
+		}
+		ctx, stopProgressBar := startProgressBar(command)
+		var report recovery.Report
+		if *isDryRun {
+			report, err = recovery.Preview(ctx, store)
+		} else {
+			report, err = recovery.Recover(ctx, store, storeURL)
+		}
+		if stopProgressBar(); err != nil {
+			return convertErrorKey(store, err)
+		}
+		return printResult(command, report, "%s", formatRecoveryReport(report, *isDryRun))
+	}
+	return command
+}
+
+func formatRecoveryReport(report recovery.Report, isDryRun bool) string {
+	rows := [][]string{{"NAME", "ID", "STATE", "LAST TXID", "LAST COMMIT", "COMPLETE THROUGH"}}
+	var notes strings.Builder
+	counts := map[recovery.State]int{}
+	for _, tenant := range report.Tenants {
+		row := []string{tenant.Name, tenant.ID.String(), string(tenant.State), "-", "-", "-"}
+		if !tenant.LastTime.IsZero() {
+			copy(row[3:], []string{fmt.Sprint(tenant.LastTxid), formatTime(tenant.LastTime), formatTime(tenant.CompleteThrough)})
+		}
+		rows = append(rows, row)
+		counts[tenant.State]++
+		if len(tenant.Branches) > 0 {
+			fmt.Fprintf(&notes, "The new cluster does not keep the branches %v of %s; save what you need with `restore --branch` before nodes start.\n",
+				tenant.Branches, tenant.Name)
+		}
+	}
+	summary := fmt.Sprintf("%d live, %d deleted, %d damaged and %d absent tenants",
+		counts[recovery.StateLive], counts[recovery.StateDeleted], counts[recovery.StateDamaged], counts[recovery.StateAbsent])
+	switch {
+	case report.WasFinished:
+		fmt.Fprintf(&notes, "The store was already recovered as cluster %s. Nothing was changed.\n", report.ClusterID)
+	case isDryRun:
+		fmt.Fprintf(&notes, "Would recover %s. Nothing was changed.\n", summary)
+	default:
+		fmt.Fprintf(&notes, "Recovered %s as cluster %s.\nStart nodes with empty data directories, and repeat the latest token revocations and deletions.\n",
+			summary, report.ClusterID)
+	}
+	return formatTable(rows) + notes.String()
+}

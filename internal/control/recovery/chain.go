@@ -1,0 +1,260 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"bilberry.dev/bilberry/internal/backup/verify"
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/clock"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/format/pack"
+	"bilberry.dev/bilberry/internal/format/segment"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/timerecord"
+)
+
+// chainPlan finds the latest state that a tenant's objects lead to. A copy of a live bucket may have a manifest
+// without its newest objects, and has the transactions of those in packs and replaced segments.
+// It leaves archived generations to the audits of the new cluster.
+type chainPlan struct {
+	store    objectstore.Store
+	manifest *manifest.Manifest
+	// sizes is the listing of the tenant's objects.
+	sizes   map[string]int64
+	sources transactionSources
+	// runs has, by first txid, what replaces each segment of manifest that has no objects.
+	runs map[chain.Txid]run
+	// restorable has the txids that have a path. last is the last of them.
+	restorable []chain.Range
+	last       chain.Position
+	// hasPath is set while the position that the walk has reached restores.
+	hasPath bool
+	// partial has the runs that lead to last, if they end within a missing segment.
+	partial []segment.Ref
+}
+
+func (r *recovery) planChain(ctx context.Context, t *tenant) (err error) {
+	m := t.next
+	plan := &chainPlan{store: r.store, manifest: m, runs: map[chain.Txid]run{}, last: m.Compacted}
+	if m.IsTombstone() {
+		t.chain = plan
+		return nil
+	}
+	plan.sources = r.listSources(m)
+	if err := plan.listObjects(ctx); err != nil {
+		return err
+	}
+	isBaseRestorable := len(m.Archives) > 0 || m.Generations[0].IsForkBase(m.Tenant) && r.canRestore(*m.Generations[0].Parent)
+	if err := plan.walkGenerations(ctx, isBaseRestorable); err != nil {
+		return fmt.Errorf("tenant %q (%s): %w", m.Name, m.Tenant, err)
+	}
+	if !r.isRecovered(t) {
+		err = r.truncateManifest(ctx, plan)
+	}
+	t.chain = plan
+	return err
+}
+
+// truncateManifest ends the manifest of plan at its last position.
+func (r *recovery) truncateManifest(ctx context.Context, plan *chainPlan) (err error) {
+	m, last := plan.manifest, plan.last
+	closedTime := last.Time - 1
+	if m.Owner.Start == last {
+		closedTime = max(closedTime, m.Owner.ClosedTime)
+	}
+	for _, id := range r.formerStreams {
+		closedTime = max(closedTime, r.closures[id].FindClosedTime(m.Tenant, last))
+		m.UncertainTimes = clock.MergeRanges(m.UncertainTimes, r.remains[id].UncertainTimes[m.Tenant])
+	}
+	if m.Mirror == nil {
+		if m.UncertainTimes, err = timerecord.ReadRanges(ctx, r.store, m.Tenant, m.UncertainTimes...); err != nil {
+			return err
+		}
+	}
+	if last.Txid < m.Compacted.Txid {
+		m.Garbage = nil // It may have the last copy of later transactions, which the orphan sweep keeps.
+	}
+	m.TruncateAt(last, closedTime)
+	current := m.CurrentGeneration()
+	current.Segments = append(current.Segments, plan.partial...)
+	return nil
+}
+
+func (p *chainPlan) listObjects(ctx context.Context) error {
+	p.sizes = map[string]int64{}
+	for object, err := range p.store.List(ctx, p.manifest.Tenant.KeyPrefix(), "") {
+		if err != nil {
+			return fmt.Errorf("list the objects of tenant %s: %w", p.manifest.Tenant, err)
+		}
+		p.sizes[object.Key] = object.Size
+	}
+	return nil
+}
+
+// findDamage returns the damage of the first unusable object of generation. It reads an object only if the
+// listing lacks it or has another size, or if the manifest marks it: a mirror may have what its source has lost.
+func (p *chainPlan) findDamage(ctx context.Context, generation manifest.Generation) (damage *failure.Error, _ error) {
+	for object, err := range verify.ListObjectsOf(ctx, p.store, generation) {
+		if err == nil && (p.sizes[object.Key] != object.Size || object.IsUnreadableList || verify.IsMarked(p.manifest, object)) {
+			_, err = objectstore.GetVerified(ctx, p.store, object.ObjectRef)
+		}
+		if failure.IsDamage(err) {
+			return failure.From(err), nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+func (p *chainPlan) walkGenerations(ctx context.Context, isBaseRestorable bool) error {
+	m := p.manifest
+	p.hasPath = isBaseRestorable
+	for index := range m.Generations {
+		generation := &m.Generations[index]
+		if err := p.checkSnapshot(ctx, generation); err != nil {
+			return err
+		}
+		p.advanceTo(generation.Base.Txid, generation.Base)
+		if err := p.checkSegments(ctx, generation); err != nil {
+			return err
+		}
+		limit := chain.Txid(math.MaxUint64)
+		if index+1 < len(m.Generations) {
+			limit = m.Generations[index+1].GetPrecedingTxid()
+		}
+		if err := p.extendGeneration(ctx, generation, limit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// advanceTo records that the txids from first through position restore, if the walk has a path.
+func (p *chainPlan) advanceTo(first chain.Txid, position chain.Position) {
+	if p.hasPath {
+		p.restorable = append(p.restorable, chain.Range{FromTxid: first, ToTxid: position.Txid})
+		p.last, p.partial = position, nil
+	}
+}
+
+func (p *chainPlan) checkSnapshot(ctx context.Context, generation *manifest.Generation) error {
+	if generation.Snapshot == nil {
+		return nil
+	}
+	damage, err := p.findDamage(ctx, manifest.Generation{ID: generation.ID, Snapshot: generation.Snapshot})
+	switch {
+	case err != nil:
+		return err
+	case damage == nil:
+		p.hasPath = true
+		p.manifest.Damaged = slices.DeleteFunc(p.manifest.Damaged, func(mark manifest.Damage) bool {
+			return mark.Kind == manifest.KindSnapshot && mark.Generation == generation.ID
+		})
+	case p.hasPath && !p.manifest.IsSnapshotDamaged(generation.ID):
+		generation.Snapshot = nil // It is pending again, and the new owner uploads it from the path to its base.
+	default:
+		p.addMark(generation, manifest.KindSnapshot, damage, chain.Range{})
+	}
+	return nil
+}
+
+func (p *chainPlan) addMark(generation *manifest.Generation, kind manifest.ObjectKind, damage *failure.Error, lost chain.Range) {
+	verify.AddMarks(p.manifest, []manifest.Damage{{Key: damage.Key, Kind: kind, Code: damage.Code, Generation: generation.ID, Range: lost}})
+}
+
+// checkSegments replaces each unusable segment of generation whose transactions the sources have, and marks the others.
+func (p *chainPlan) checkSegments(ctx context.Context, generation *manifest.Generation) error {
+	var segments []segment.Ref
+	previous := generation.Base
+	for _, ref := range generation.Segments {
+		damage, err := p.findDamage(ctx, manifest.Generation{Segments: []segment.Ref{ref}})
+		if err != nil {
+			return err
+		}
+		replacements := []segment.Ref{ref}
+		if damage != nil {
+			if replacements, err = p.planRuns(ctx, previous, ref.Last.Txid, ref.Level); err != nil {
+				return err
+			}
+		}
+		if count := len(replacements); count > 0 && replacements[count-1].Last == ref.Last {
+			p.manifest.Damaged = slices.DeleteFunc(p.manifest.Damaged, func(mark manifest.Damage) bool {
+				return slices.ContainsFunc(ref.Objects, func(object chain.ObjectRef) bool { return object.Key == mark.Key })
+			})
+			p.advanceTo(ref.FirstTxid, ref.Last)
+		} else {
+			if count > 0 && p.hasPath {
+				p.advanceTo(ref.FirstTxid, replacements[count-1].Last)
+				p.partial = replacements
+			}
+			p.addMark(generation, manifest.KindSegment, damage,
+				chain.Range{FromTxid: ref.FirstTxid, FromTime: ref.FirstTime, ToTxid: ref.Last.Txid, ToTime: ref.Last.Time})
+			p.hasPath, replacements = false, []segment.Ref{ref}
+		}
+		segments, previous = append(segments, replacements...), ref.Last
+	}
+	generation.Segments = segments
+	return nil
+}
+
+// extendGeneration appends the uncompacted transactions of generation, through limit.
+func (p *chainPlan) extendGeneration(ctx context.Context, generation *manifest.Generation, limit chain.Txid) error {
+	start := generation.End()
+	if start.Txid >= limit {
+		return nil
+	}
+	refs, err := p.planRuns(ctx, start, limit, 1)
+	if err != nil {
+		return err
+	}
+	if generation.Segments = append(generation.Segments, refs...); len(refs) > 0 {
+		p.advanceTo(start.Txid+1, generation.End())
+	}
+	if end := generation.End(); end.Txid < limit {
+		_, isListed := p.manifest.FindLostRange(end.Txid + 1)
+		if p.hasPath = false; limit != math.MaxUint64 && (!isListed || len(refs) > 0) {
+			// Nothing shows which pack the copy lacks, so the mark has the slot before the stream's first.
+			missing := failure.NewMissing(pack.ID{}.Key(p.manifest.Owner.Stream))
+			p.addMark(generation, manifest.KindPack, missing, chain.Range{FromTxid: end.Txid + 1, FromTime: end.Time, ToTxid: limit})
+		}
+	}
+	return nil
+}
+
+// planRuns returns a segment without objects for each run that continues after previous, up to limit.
+func (p *chainPlan) planRuns(ctx context.Context, previous chain.Position, limit chain.Txid, level int) (refs []segment.Ref, _ error) {
+	for previous.Txid < limit {
+		next, err := p.sources.findLongestRun(ctx, previous, limit)
+		if err != nil || next.last.Txid <= previous.Txid {
+			return refs, err
+		}
+		p.runs[previous.Txid+1] = next
+		refs, previous = append(refs, segment.Ref{Level: level, FirstTxid: previous.Txid + 1, Last: next.last}), next.last
+	}
+	return refs, nil
+}
+
+// writeRuns stores the segments that planRuns has returned.
+func (p *chainPlan) writeRuns(ctx context.Context) error {
+	for index := range p.manifest.Generations {
+		generation := &p.manifest.Generations[index]
+		var segments []segment.Ref
+		for _, ref := range generation.Segments {
+			written := []segment.Ref{ref}
+			if len(ref.Objects) == 0 {
+				var err error
+				if written, err = p.sources.writeRun(ctx, p.runs[ref.FirstTxid], ref.Level); err != nil {
+					return err
+				}
+			}
+			segments = append(segments, written...)
+		}
+		generation.Segments = segments
+	}
+	return nil
+}

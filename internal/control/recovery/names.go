@@ -1,0 +1,96 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/layout"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+// hasHeldName is false for a creation that has not got its name, which its new owner finishes or refuses.
+func hasHeldName(m *manifest.Manifest) bool {
+	return m.HasHeldName || !m.IsDeleted() && (m.PendingName == nil || m.PendingName.DeletedAt != 0)
+}
+
+// planNames derives the bindings from the manifests, since a copy has each object as of another time.
+// A name means its newest tenant, so an older one was deleted, even if its manifest does not show that yet.
+func (r *recovery) planNames(ctx context.Context) error {
+	r.holders = map[string]*tenant{}
+	for _, t := range r.tenants {
+		if t.next == nil || !hasHeldName(t.next) {
+			continue
+		}
+		if other := r.holders[t.name]; other == nil || other.next.CreatedAt < t.next.CreatedAt {
+			r.holders[t.name] = t
+		}
+	}
+	for _, t := range r.tenants {
+		if t.next != nil && hasHeldName(t.next) && !t.next.IsDeleted() && r.holders[t.name] != t {
+			t.next.DeletedAt, t.next.HasHeldName, t.next.PendingName = r.now, true, nil
+		}
+	}
+	return r.findTenantsWithoutManifest(ctx)
+}
+
+// findTenantsWithoutManifest adds the tenants of which the copy has only a binding, which would block their names.
+func (r *recovery) findTenantsWithoutManifest(ctx context.Context) error {
+	var names []string
+	for object, err := range r.store.List(ctx, layout.NameBinding.FormatKey(), "") {
+		if err != nil {
+			return fmt.Errorf("list tenant names: %w", err)
+		}
+		name := strings.Split(object.Key, "/")[1]
+		if layout.NameBinding.Matches(object.Key) && r.holders[name] == nil && catalog.ValidateName(name) == nil {
+			names = append(names, name)
+		}
+	}
+	var mutex sync.Mutex
+	return parallel.ForEach(ctx, slices.Compact(names), concurrency, func(ctx context.Context, name string) error {
+		id, err := catalog.ResolveName(ctx, r.store, name)
+		if failure.IsDamage(err) || failure.CodeOf(err) == failure.TenantNotFound {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if r.tenants[id] == nil {
+			r.tenants[id] = &tenant{id: id}
+		}
+		r.tenants[id].name = name
+		return nil
+	})
+}
+
+// bindName writes the binding even if it is right: that voids the name's markers, and a swap of a paused mirror process.
+func (r *recovery) bindName(ctx context.Context, t *tenant) error {
+	key := catalog.NameKey(t.name)
+	stored, err := register.IgnoreLoss(register.Read(ctx, r.store, key))
+	if err == nil {
+		_, err = register.Overwrite(ctx, r.store, key, stored, 0, manifest.EncodeBinding(manifest.Binding{Name: t.name, Tenant: t.id}))
+	}
+	if err == nil {
+		err = catalog.RecordHolder(ctx, r.store, t.name, t.id)
+	}
+	if err != nil {
+		return fmt.Errorf("bind the name %q: %w", t.name, err)
+	}
+	return nil
+}
+
+// recordFormerTenant lists t under its name, if that is bound to a newer tenant.
+func (r *recovery) recordFormerTenant(ctx context.Context, t *tenant) error {
+	if t.next == nil || !t.next.HasHeldName || t.next.IsTombstone() || r.holders[t.name] == t {
+		return nil
+	}
+	_, err := catalog.RepairDeletedName(ctx, r.store, t.next, true, func() (bool, error) { return true, nil })
+	return err
+}

@@ -1,0 +1,165 @@
+// Package recovery makes a new cluster of a mirror, or of a copy that another tool has made of a live bucket.
+//
+// It fences mirror processes with the cluster record, ends each tenant at its latest state that restores, and
+// gives all of them to one abandoned stream, from which the new nodes claim them as after a failover.
+// Each step can be repeated, and the record becomes active last.
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/contextutil"
+	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/log/stream"
+	"bilberry.dev/bilberry/internal/store/clusterrecord"
+	"bilberry.dev/bilberry/internal/store/layout"
+	"bilberry.dev/bilberry/internal/store/objectstore"
+	"bilberry.dev/bilberry/internal/store/register"
+)
+
+const (
+	concurrency = 256
+	// maxAttemptCount allows for the last writes of mirror processes, each of which can fail one attempt.
+	maxAttemptCount      = 8
+	listingRetryInterval = 500 * time.Millisecond
+)
+
+// recovery is one attempt.
+type recovery struct {
+	store objectstore.Store
+	// stream owns the tenants until nodes claim them. Its node id derives from the new cluster's id.
+	stream chain.StreamID
+	// now is a time of the store that follows the start of the recovery.
+	now chain.Time
+
+	formerStreams []chain.StreamID
+	remains       map[chain.StreamID]stream.Remains
+	closures      map[chain.StreamID]stream.Closure
+	tenants       map[chain.TenantID]*tenant
+	// holders has the tenant to which each name is bound.
+	holders map[string]*tenant
+}
+
+func getRecoveryStream(record clusterrecord.Record) chain.StreamID {
+	return chain.StreamID{Node: "recovery-" + strings.ToLower(record.ClusterID[:min(len(record.ClusterID), 10)]), Number: 1}
+}
+
+// Preview returns what Recover would report, and needs only read access.
+func Preview(ctx context.Context, store objectstore.Store) (Report, error) {
+	stored, isFinished, err := readRecord(ctx, store)
+	if err != nil || isFinished {
+		return reportFinished(ctx, store, stored.Record, err)
+	}
+	record := stored.Record
+	if record.State != clusterrecord.StateRecovering {
+		record = record.NewRecoveryRecord()
+	}
+	r := &recovery{store: store, stream: getRecoveryStream(record), now: chain.TimeOf(time.Now())}
+	if err := r.plan(ctx); err != nil {
+		return Report{}, err
+	}
+	return r.buildReport(clusterrecord.Record{}), nil
+}
+
+// Recover makes the bucket at storeURL a new, active cluster. It refuses the bucket that a cluster has activated.
+func Recover(ctx context.Context, store objectstore.Store, storeURL string) (Report, error) {
+	stored, isFinished, err := readRecord(ctx, store)
+	if err != nil || isFinished {
+		return reportFinished(ctx, store, stored.Record, err)
+	}
+	if err := objectstore.CheckRequirements(ctx, store); err != nil {
+		return Report{}, err
+	}
+	if stored.State != clusterrecord.StateRecovering {
+		if stored, err = clusterrecord.Swap(ctx, store, stored, stored.NewRecoveryRecord()); err != nil {
+			return Report{}, err
+		}
+	}
+	guarded := objectstore.GuardWrites(store, func(ctx context.Context) error { return checkRecovering(ctx, store, stored.Record) })
+	now, err := waitForFreshListing(ctx, guarded)
+	if err != nil {
+		return Report{}, err
+	}
+	var r *recovery
+	for range maxAttemptCount {
+		r = &recovery{store: guarded, stream: getRecoveryStream(stored.Record), now: now}
+		if err = r.plan(ctx); err == nil {
+			err = r.commit(ctx)
+		}
+		if !errors.Is(err, register.ErrConflict) {
+			break
+		}
+	}
+	if err == nil {
+		stored, err = clusterrecord.Activate(ctx, store, storeURL, stored, stored.Record)
+	}
+	if err != nil {
+		return Report{}, fmt.Errorf("the recovery is unfinished, and continues when it is repeated: %w", err)
+	}
+	return r.buildReport(stored.Record), nil
+}
+
+// readRecord returns the zero record for a copy that has none. isFinished is set if a recovery has activated the bucket.
+func readRecord(ctx context.Context, store objectstore.Store) (stored clusterrecord.Stored, isFinished bool, err error) {
+	if stored, err = clusterrecord.Read(ctx, store); clusterrecord.IsLost(err) {
+		return stored, false, checkHasTenants(ctx, store)
+	} else if err != nil {
+		return stored, false, err
+	}
+	if stored.State != clusterrecord.StateActive && stored.State != clusterrecord.StateFrozen {
+		return stored, false, nil
+	}
+	anchors, err := clusterrecord.ReadAnchors(ctx, store)
+	if err != nil || !anchors.Matches(stored.Anchors) {
+		return stored, false, err
+	}
+	if _, err := stream.ReadIndex(ctx, store, getRecoveryStream(stored.Record)); !stream.IsIndexLost(err) {
+		return stored, true, err
+	}
+	return stored, false, failure.Errorf(failure.Conflict,
+		"this is the %s bucket of cluster %s itself, expected a mirror or a copy; if its nodes are lost, see `bilberry node accept-loss`",
+		stored.State, stored.ClusterID)
+}
+
+func checkHasTenants(ctx context.Context, store objectstore.Store) error {
+	for _, err := range store.List(ctx, layout.Manifest.FormatKey(), "") {
+		return err
+	}
+	return failure.Errorf(failure.NotFound, "the store has no cluster record and no object under %s; check its URL",
+		store.BucketKey(layout.Manifest.FormatKey()))
+}
+
+// checkRecovering keeps a paused process from writing after another one has finished the recovery.
+func checkRecovering(ctx context.Context, store objectstore.Store, expected clusterrecord.Record) error {
+	stored, err := clusterrecord.Read(ctx, store)
+	if err == nil && (stored.State != clusterrecord.StateRecovering || stored.ClusterID != expected.ClusterID) {
+		return failure.Errorf(failure.Conflict, "another process has changed the cluster record, whose state is %s", stored.State)
+	}
+	return err
+}
+
+// waitForFreshListing returns once a listing shows an object that follows the fence of mirror processes, so that
+// it also shows what they have written. The result is a time of the store that follows the write of that object.
+func waitForFreshListing(ctx context.Context, store objectstore.Store) (chain.Time, error) {
+	key := layout.Probe.FormatKey(chain.NewTenantID())
+	if _, err := store.Put(ctx, key, []byte(key), objectstore.PutOptions{}); err != nil {
+		return 0, err
+	}
+	for {
+		for object, err := range store.List(ctx, key, "") {
+			if err != nil {
+				return 0, err
+			}
+			// The store's times are truncated to seconds.
+			return chain.TimeOf(object.LastModified.Add(time.Second)), store.Delete(ctx, key)
+		}
+		if !contextutil.Sleep(ctx, listingRetryInterval) {
+			return 0, ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package mirror_test
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"bilberry.dev/bilberry/internal/base/adminapi"
+	"bilberry.dev/bilberry/internal/control/recovery"
+	"bilberry.dev/bilberry/internal/store/catalog"
+	"bilberry.dev/bilberry/internal/store/layout"
+	"bilberry.dev/bilberry/internal/tools/devcluster"
+)
+
+func (f *fixture) listSourceKeys() []string {
+	return slices.Sorted(maps.Keys(f.listETags(f.openSource(), "")))
+}
+
+func TestCopyDuringACompactionContinuesFromItsPacksAndKeepsThem(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	merged, snapshotted := f.createTenant("merged"), f.createTenant("snapshotted")
+	f.insertRows("merged", 3)
+	f.compactTenants("merged")
+	lastMerged, lastSnapshotted := f.insertRows("merged", 5), f.insertRows("snapshotted", 5)
+	f.requireSuccess(f.admin.SyncTenant(t.Context(), "merged"))
+	f.requireSuccess(f.admin.SyncTenant(t.Context(), "snapshotted"))
+	keys := f.listSourceKeys()
+
+	f.requireSuccess(f.admin.SnapshotTenant(t.Context(), "snapshotted"))
+	f.insertRows("merged", 1)
+	f.insertRows("snapshotted", 1)
+	f.compactTenants("merged", "snapshotted")
+	f.copyObjects(keys)
+	f.destroyCluster()
+	packs := f.listETags(f.openTarget(), "streams/node-1/1/packs/")
+
+	report := f.recoverTarget()
+	require.Equal(t, lastMerged.Txid, findTenant(report, merged).LastTxid)
+	require.Equal(t, lastSnapshotted.Txid, findTenant(report, snapshotted).LastTxid)
+	f.startRecoveredCluster(1, map[string]string{"gc_grace": "1s"})
+	for _, tenant := range report.Tenants {
+		f.requireExactPrefix(tenant)
+	}
+	// Once the new cluster has collected packs of its own, it would have collected those of the copy.
+	newPacks := f.listETags(f.openTarget(), "streams/node-1/2/packs/")
+	f.compactTenants("merged", "snapshotted")
+	f.waitUntil(func() error { return checkAnyDeleted(newPacks, f.listETags(f.openTarget(), "streams/node-1/2/packs/")) })
+	assert.Equal(t, packs, f.listETags(f.openTarget(), "streams/node-1/1/packs/"))
+}
+
+func TestCopyWithoutTheSnapshotOfAForkPinsItsSourceAgain(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	source := f.createTenant("shop")
+	base := f.insertRows("shop", 3)
+	fork := f.forkTenant("shop", "branch", "")
+	f.waitForPinCount(f.openSource(), source, 0)
+	f.copyObjects(slices.DeleteFunc(f.listSourceKeys(), func(key string) bool {
+		return strings.HasPrefix(key, layout.Snapshot.FormatKey(fork))
+	}))
+	f.destroyCluster()
+
+	report := f.recoverTarget()
+	stored, err := catalog.ReadManifest(t.Context(), f.openTarget(), source)
+	require.NoError(t, err)
+	assert.True(t, stored.Manifest.HasPin(fork, base.Txid))
+	f.startRecoveredCluster(1, nil)
+	f.requireExactPrefix(findTenant(report, fork))
+	f.waitForPinCount(f.openTarget(), source, 0)
+}
+
+func TestCopyWithOutdatedRecordsGivesEachNameToItsNewestTenant(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	former := f.createTenant("shop")
+	f.requireSuccess(f.admin.SyncTenant(t.Context(), "shop"))
+	f.copyObjects(f.listSourceKeys())
+	f.requireSuccess(f.admin.DeleteTenant(t.Context(), "shop"))
+	newest, absent := f.createTenant("shop"), f.createTenant("absent")
+	f.requireSuccess(f.admin.SyncTenant(t.Context(), "shop"))
+	f.copyObjects(slices.DeleteFunc(f.listSourceKeys(), func(key string) bool {
+		return strings.Contains(key, former.String()) || strings.Contains(key, absent.String()) || strings.Contains(key, "/shop")
+	}))
+	f.destroyCluster()
+
+	report := f.recoverTarget()
+	assert.Equal(t, recovery.StateDeleted, findTenant(report, former).State)
+	assert.Equal(t, recovery.TenantReport{Name: "absent", ID: absent, State: recovery.StateAbsent}, findTenant(report, absent))
+	f.startRecoveredCluster(1, nil)
+	f.requireExactPrefix(findTenant(report, newest))
+	f.requireExactPrefix(findTenant(report, former))
+	f.requireSuccess(f.admin.CreateTenant(t.Context(), "absent", adminapi.CreateRequest{}))
+	entries, err := f.admin.FindTenants(t.Context(), "shop", true)
+	require.NoError(t, err)
+	assert.Len(t, entries, 2)
+}
+
+func TestCopyWithoutAMiddlePackContinuesAtALaterSnapshotOrBeforeThatPack(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1})
+	truncated, snapshotted := f.createTenant("truncated"), f.createTenant("snapshotted")
+	commitToBoth := func() (last state) {
+		for _, name := range []string{"snapshotted", "truncated"} {
+			last = f.insertRows(name, 2)
+			f.requireSuccess(f.admin.SyncTenant(t.Context(), name))
+		}
+		return last
+	}
+	beforeLoss := commitToBoth()
+	earlierKeys := f.listSourceKeys()
+	commitToBoth()
+	lostKeys := slices.DeleteFunc(f.listSourceKeys(), func(key string) bool { return !layout.Pack.Matches(key) || slices.Contains(earlierKeys, key) })
+	commitToBoth()
+	f.requireSuccess(f.admin.SnapshotTenant(t.Context(), "snapshotted"))
+	last := f.insertRows("snapshotted", 1)
+	f.requireSuccess(f.admin.SyncTenant(t.Context(), "snapshotted"))
+	f.copyObjects(slices.DeleteFunc(f.listSourceKeys(), func(key string) bool {
+		return slices.Contains(lostKeys, key) || layout.Segment.Matches(key)
+	}))
+	f.destroyCluster()
+
+	report := f.recoverTarget()
+	require.Equal(t, beforeLoss.Txid, findTenant(report, truncated).LastTxid)
+	require.Equal(t, last.Txid, findTenant(report, snapshotted).LastTxid)
+	f.startRecoveredCluster(1, nil)
+	f.requireExactPrefix(findTenant(report, truncated))
+	f.requireContinuation(findTenant(report, snapshotted), last)
+	status, err := f.admin.GetStatus(t.Context(), "snapshotted")
+	require.NoError(t, err)
+	require.Len(t, status.Lost, 2)
+	assert.Equal(t, beforeLoss.Txid+1, status.Lost[0].FromTxid)
+}
