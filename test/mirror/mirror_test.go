@@ -37,6 +37,10 @@ func TestMirrorRestoresTheCompactedStateAndRefusesLaterPoints(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	assert.Contains(t, string(output), "rows: 4")
 	assert.Zero(t, f.mirrorOnce().CopiedObjectCount)
+
+	f.compactTenants("shop")
+	f.mirrorOnce()
+	f.requireRestore(uncompacted, "shop", selectTime(uncompacted.Timestamp)...)
 }
 
 func TestForkIsMirroredOnlyAfterItsPoint(t *testing.T) {

@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"bilberry.dev/bilberry/internal/backup/restore"
@@ -12,7 +11,6 @@ import (
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/layout"
 	"bilberry.dev/bilberry/internal/store/objectstore"
-	"bilberry.dev/bilberry/internal/store/register"
 )
 
 func formatBranchKey(id chain.TenantID, revision uint64) string {
@@ -30,7 +28,7 @@ func readBranch(ctx context.Context, store objectstore.Store, id chain.TenantID,
 // keepFormerHistory gives next the branches that have not expired. The stored
 // manifest becomes one, unless next has each of its points that has not expired.
 func (s *tenantSync) keepFormerHistory(ctx context.Context, next *manifest.Manifest) error {
-	if !s.stored.hasState() || next.IsExpired() {
+	if !s.stored.hasState() || next.IsTombstone() {
 		return nil
 	}
 	next.Mirror.Branches = slices.DeleteFunc(slices.Clone(s.stored.listBranches()), func(branch manifest.Branch) bool {
@@ -46,7 +44,7 @@ func (s *tenantSync) keepFormerHistory(ctx context.Context, next *manifest.Manif
 
 func (s *tenantSync) continuesStoredHistory(ctx context.Context, next *manifest.Manifest) (bool, error) {
 	stored, oldest := s.stored.Manifest, next.OldestBase()
-	if stored.IsExpired() {
+	if stored.IsTombstone() {
 		return true, nil
 	}
 	if oldest.Txid > stored.OldestBase().Txid && oldest.Time > next.Horizon.Time {
@@ -63,32 +61,11 @@ func (s *tenantSync) continuesStoredHistory(ctx context.Context, next *manifest.
 	}
 	retained := *next
 	retained.Horizon = manifest.Horizon{}
-	// A reader that meets damage goes on with the manifest in the store, which here is the former one.
-	store := manifestOverlay{Store: s.target, id: s.id}
-	position, err := restore.NewReader(store, &retained, nil).Resolve(ctx, chain.AtTxid(stored.Compacted.Txid))
+	position, err := restore.NewFixedReader(s.target, &retained, nil).Resolve(ctx, chain.AtTxid(stored.Compacted.Txid))
 	if failure.IsDamage(err) {
 		return false, nil
 	}
 	return position == stored.Compacted, err
-}
-
-// manifestOverlay is a store in which both copies of the manifest of id have encodedCopy, or are absent if that is nil.
-type manifestOverlay struct {
-	objectstore.Store
-	id          chain.TenantID
-	encodedCopy []byte
-}
-
-// Get implements objectstore.Store.
-func (s manifestOverlay) Get(ctx context.Context, key string) (objectstore.Object, error) {
-	isCopy := slices.Contains(register.CopyKeys(catalog.ManifestKey(s.id)), key)
-	switch {
-	case isCopy && s.encodedCopy != nil:
-		return objectstore.Object{Data: s.encodedCopy, ETag: "overlay"}, nil
-	case isCopy, key == catalog.WitnessKey(s.id):
-		return objectstore.Object{}, fmt.Errorf("%s: %w", key, objectstore.ErrNotFound)
-	}
-	return s.Store.Get(ctx, key)
 }
 
 // OpenBranch returns a view of store, for reading only, in which the branch with revision is the manifest of id.
@@ -99,5 +76,5 @@ func OpenBranch(ctx context.Context, store objectstore.Store, id chain.TenantID,
 	} else if err != nil {
 		return nil, err
 	}
-	return manifestOverlay{Store: store, id: id, encodedCopy: former.EncodeCopy()}, nil
+	return restore.OverlayManifest(store, id, former.EncodeCopy()), nil
 }

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
@@ -31,8 +29,11 @@ func CopyExact(ctx context.Context, source, target objectstore.Store) (CopyRepor
 	if err != nil {
 		return CopyReport{}, fmt.Errorf("source: %w", err)
 	}
-	guarded := &guardedStore{Store: target, check: func(ctx context.Context) error { return checkTarget(ctx, target, record.Record) }}
-	if err := guarded.checkWritable(ctx); err != nil {
+	guarded := objectstore.GuardWrites(target, func(ctx context.Context) error { return checkTarget(ctx, target, record.Record) })
+	if err := guarded.CheckWritable(ctx); err != nil {
+		return CopyReport{}, err
+	}
+	if err := checkRequirements(ctx, target); err != nil {
 		return CopyReport{}, err
 	}
 	exact := exactCopy{copier: newCopier(source, guarded)}
@@ -58,16 +59,6 @@ type exactCopy struct {
 	existing map[string]objectstore.ObjectInfo
 }
 
-// runForEach calls work for each of values, copyConcurrency at once, until one fails.
-func runForEach[T any](ctx context.Context, values []T, work func(context.Context, T) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(copyConcurrency)
-	for _, value := range values {
-		group.Go(func() error { return work(ctx, value) })
-	}
-	return group.Wait()
-}
-
 func (c exactCopy) copyPhase(ctx context.Context, phase layout.CopyOrder) error {
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(c.objects)), maps.Keys(c.existing))
 	slices.Sort(keys)
@@ -76,7 +67,7 @@ func (c exactCopy) copyPhase(ctx context.Context, phase layout.CopyOrder) error 
 		return !isKnown || kind.CopyOrder != phase
 	})
 	var completedCount atomic.Int64
-	return runForEach(ctx, keys, func(ctx context.Context, key string) error {
+	return parallel.ForEach(ctx, keys, copyConcurrency, func(ctx context.Context, key string) error {
 		if completedCount.Add(1)%copyConcurrency == 0 {
 			progress.Report(ctx, "copying", c.byteCount.Load(), 0)
 		}
@@ -140,9 +131,8 @@ func (c exactCopy) copyManifest(ctx context.Context, current *catalog.Stored) (e
 	id := current.Manifest.Tenant
 	for range maxAttemptCount {
 		var previous register.Value
-		previous, err = register.Heal(ctx, c.target, catalog.ManifestKey(id))
-		if err == nil || errors.Is(err, objectstore.ErrNotFound) || failure.IsDamage(err) {
-			_, err = replaceManifest(ctx, c.target, id, previous, current.Revision, current.Data)
+		if previous, err = register.IgnoreLoss(register.Read(ctx, c.target, catalog.ManifestKey(id))); err == nil {
+			_, err = register.Overwrite(ctx, c.target, catalog.ManifestKey(id), previous, current.Revision, current.Data)
 		}
 		if !errors.Is(err, register.ErrConflict) {
 			break

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
-	"sync/atomic"
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/parallel"
@@ -21,52 +19,6 @@ var (
 	// ErrFrozen reports that a promotion of the source is in progress.
 	ErrFrozen = errors.New("the source is frozen by `store promote`")
 )
-
-// guardedStore runs check before each write. A conditional write follows the read of its ETag, so one that
-// passes the check was prepared before a recovery or promotion, which then rewrites that record and fails it.
-type guardedStore struct {
-	objectstore.Store
-	check func(context.Context) error
-
-	// mutex makes concurrent writes share a check that started after their calls.
-	mutex            sync.Mutex
-	startedCount     atomic.Uint64
-	lastPassedNumber uint64
-}
-
-func (s *guardedStore) checkWritable(ctx context.Context) error {
-	earlierCount := s.startedCount.Load()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.lastPassedNumber > earlierCount {
-		return nil
-	}
-	checkNumber := s.startedCount.Add(1)
-	err := s.check(ctx)
-	if err == nil {
-		s.lastPassedNumber = checkNumber
-	}
-	return err
-}
-
-// Put implements objectstore.Store.
-func (s *guardedStore) Put(ctx context.Context, key string, data []byte, options objectstore.PutOptions) (string, error) {
-	if err := s.checkWritable(ctx); err != nil {
-		return "", err
-	}
-	return s.Store.Put(ctx, key, data, options)
-}
-
-// Delete implements objectstore.Store.
-func (s *guardedStore) Delete(ctx context.Context, keys ...string) error {
-	if len(keys) == 0 {
-		return nil
-	}
-	if err := s.checkWritable(ctx); err != nil {
-		return err
-	}
-	return s.Store.Delete(ctx, keys...)
-}
 
 func newEndedError(format string, arguments ...any) error {
 	return failure.Errorf(failure.Conflict, "%w: %s", ErrEnded, fmt.Sprintf(format, arguments...))
@@ -146,6 +98,13 @@ func prepareTarget(ctx context.Context, source, target objectstore.Store) (clust
 		return stored.Record, err
 	}
 	return original.NewMirrorRecord(), nil // After a conflict, the next check shows whether another shard has won.
+}
+
+func checkRequirements(ctx context.Context, target objectstore.Store) error {
+	if err := objectstore.CheckRequirements(ctx, target); err != nil {
+		return fmt.Errorf("target: %w", err)
+	}
+	return nil
 }
 
 // checkEmpty refuses a bucket with a cluster's objects, such as that of an earlier release or another tool's copy.

@@ -10,6 +10,8 @@ import (
 
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
+	"bilberry.dev/bilberry/internal/base/parallel"
+	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/format/pack"
 	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
@@ -74,10 +76,10 @@ func takeInventory(ctx context.Context, store objectstore.Store, nodes []string)
 		if len(tenants)+len(streams) == 0 {
 			return x, nil
 		}
-		if err := runForEach(ctx, streams, x.addStream); err != nil {
+		if err := parallel.ForEach(ctx, streams, copyConcurrency, x.addStream); err != nil {
 			return nil, err
 		}
-		if err := runForEach(ctx, tenants, x.addTenant); err != nil {
+		if err := parallel.ForEach(ctx, tenants, copyConcurrency, x.addTenant); err != nil {
 			return nil, err
 		}
 	}
@@ -121,7 +123,7 @@ func (x *inventory) addTenant(ctx context.Context, id chain.TenantID) error {
 		x.addKeys(key)
 		x.manifestsByKey[key] = current
 	}
-	if m := current.Manifest; !m.IsFence() {
+	if m := current.Manifest; m.GetState() != manifest.Fence {
 		x.addKeys(append(register.CopyKeys(catalog.NameKey(m.Name)), catalog.HolderKey(m.Name))...)
 		for _, owner := range append(slices.Clone(m.FormerOwners), m.Owner) {
 			addUnread(x.streams, owner.Stream)

@@ -14,10 +14,10 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/base/progress"
+	"bilberry.dev/bilberry/internal/log/stream"
 	"bilberry.dev/bilberry/internal/store/catalog"
 	"bilberry.dev/bilberry/internal/store/clusterrecord"
 	"bilberry.dev/bilberry/internal/store/layout"
@@ -110,7 +110,7 @@ type tenantStatus struct {
 // Mirror copies from one store to another. It is safe for concurrent use.
 type Mirror struct {
 	source  objectstore.Store
-	target  *guardedStore
+	target  *objectstore.GuardedStore
 	record  clusterrecord.Record
 	options Options
 	copier  *copier
@@ -120,6 +120,8 @@ type Mirror struct {
 	updateCount int64
 	// listedAt is the start of the last listing that succeeded, or of the process.
 	listedAt time.Time
+	// closures has the reads of streams since then, which their tenants share.
+	closures map[chain.StreamID]func() (stream.Closure, error)
 }
 
 // New makes target a mirror of source if it is empty, and refuses any other bucket than that mirror.
@@ -128,8 +130,11 @@ func New(ctx context.Context, source, target objectstore.Store, options Options)
 	if err != nil {
 		return nil, err
 	}
-	guarded := &guardedStore{Store: target, check: func(ctx context.Context) error { return checkBothStores(ctx, source, target, record) }}
-	if err := guarded.checkWritable(ctx); err != nil {
+	guarded := objectstore.GuardWrites(target, func(ctx context.Context) error { return checkBothStores(ctx, source, target, record) })
+	if err := guarded.CheckWritable(ctx); err != nil {
+		return nil, err
+	}
+	if err := checkRequirements(ctx, target); err != nil {
 		return nil, err
 	}
 	options.Grace = cmp.Or(options.Grace, DefaultGrace)
@@ -143,7 +148,7 @@ func New(ctx context.Context, source, target objectstore.Store, options Options)
 func (m *Mirror) RunPass(ctx context.Context) (Report, error) {
 	ids, err := m.listDueTenants(ctx, true)
 	for err == nil && len(ids) > 0 {
-		if err = m.syncTenants(ctx, ids); err != nil {
+		if err = parallel.ForEach(ctx, ids, tenantConcurrency, m.syncTenant); err != nil {
 			break
 		}
 		waiting := m.selectTenants(func(status *tenantStatus) bool { return status.State == StateWaiting })
@@ -155,16 +160,7 @@ func (m *Mirror) RunPass(ctx context.Context) (Report, error) {
 	return m.GetReport(), err
 }
 
-// syncTenants returns an error only if no tenant can be mirrored.
-func (m *Mirror) syncTenants(ctx context.Context, ids []chain.TenantID) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(tenantConcurrency)
-	for _, id := range ids {
-		group.Go(func() error { return m.syncTenant(ctx, id) })
-	}
-	return group.Wait()
-}
-
+// syncTenant returns an error only if no tenant can be mirrored.
 func (m *Mirror) syncTenant(ctx context.Context, id chain.TenantID) error {
 	attempt := &tenantSync{Mirror: m, id: id}
 	err := attempt.run(ctx)
@@ -189,7 +185,7 @@ func (m *Mirror) syncTenant(ctx context.Context, id chain.TenantID) error {
 // a witness, or whose change a stale listing has missed, is found only if isFull is set.
 func (m *Mirror) listDueTenants(ctx context.Context, isFull bool) ([]chain.TenantID, error) {
 	startTime := time.Now()
-	if err := m.target.checkWritable(ctx); err != nil {
+	if err := m.target.CheckWritable(ctx); err != nil {
 		return nil, err
 	}
 	etags, err := listWitnessETags(ctx, m.source)
@@ -211,7 +207,7 @@ func (m *Mirror) listDueTenants(ctx context.Context, isFull bool) ([]chain.Tenan
 			m.statuses[id] = &tenantStatus{TenantReport: TenantReport{ID: id}}
 		}
 	}
-	m.listedAt = startTime
+	m.listedAt, m.closures = startTime, map[chain.StreamID]func() (stream.Closure, error){}
 	m.mutex.Unlock()
 	return m.selectTenants(func(status *tenantStatus) bool {
 		isOutdated := status.State != StateCurrent || status.witnessETag != etags[status.ID]
@@ -232,6 +228,16 @@ func (m *Mirror) selectTenants(isSelected func(*tenantStatus) bool) (ids []chain
 		}
 	}
 	return ids
+}
+
+func (m *Mirror) readClosure(ctx context.Context, id chain.StreamID) (stream.Closure, error) {
+	m.mutex.Lock()
+	if m.closures[id] == nil {
+		m.closures[id] = sync.OnceValues(func() (stream.Closure, error) { return stream.ReadClosure(ctx, m.source, id) })
+	}
+	read := m.closures[id]
+	m.mutex.Unlock()
+	return read()
 }
 
 func listWitnessETags(ctx context.Context, store objectstore.Store) (map[chain.TenantID]string, error) {

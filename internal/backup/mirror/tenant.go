@@ -38,7 +38,7 @@ type storedManifest struct {
 }
 
 // hasState is false until the first copy of the tenant is complete.
-func (s storedManifest) hasState() bool { return s.Manifest != nil && !s.IsFence() }
+func (s storedManifest) hasState() bool { return s.Manifest != nil && s.GetState() != manifest.Fence }
 
 // getSourceVersion returns the version of the source's manifest from which s was made.
 func (s storedManifest) getSourceVersion() manifest.Version {
@@ -57,8 +57,8 @@ func (s storedManifest) listBranches() []manifest.Branch {
 
 // readStoredManifest heals the register alone. The target has a witness only from an aborted promotion, which is older.
 func readStoredManifest(ctx context.Context, target objectstore.Store, id chain.TenantID) (storedManifest, error) {
-	value, err := register.Heal(ctx, target, catalog.ManifestKey(id))
-	if errors.Is(err, objectstore.ErrNotFound) || failure.IsDamage(err) && !errors.Is(err, objectstore.ErrUnreadable) {
+	value, err := register.IgnoreLoss(register.Heal(ctx, target, catalog.ManifestKey(id)))
+	if err == nil && value.Revision == 0 {
 		return storedManifest{}, nil
 	}
 	stored := storedManifest{value: value}
@@ -69,18 +69,6 @@ func readStoredManifest(ctx context.Context, target objectstore.Store, id chain.
 		return storedManifest{}, fmt.Errorf("read the target's manifest of tenant %s: %w", id, err)
 	}
 	return stored, stored.CheckUnderstood()
-}
-
-// replaceManifest swaps previous for data, under a new nonce and a revision above sourceRevision.
-// A swap that was prepared earlier then fails, and no witness of the source's manifest is later.
-func replaceManifest(
-	ctx context.Context, target objectstore.Store, id chain.TenantID, previous register.Value, sourceRevision uint64, data []byte,
-) (register.Value, error) {
-	key := catalog.ManifestKey(id)
-	if previous.Revision == 0 {
-		return register.Recreate(ctx, target, key, register.Value{Revision: sourceRevision}, data)
-	}
-	return register.Supersede(ctx, target, key, previous, register.Value{Revision: sourceRevision, Data: data})
 }
 
 // tenantSync is one attempt to bring the mirror of a tenant up to date.
@@ -138,7 +126,7 @@ func (s *tenantSync) tryUpdate(ctx context.Context) (err error) {
 	if hasSource, err := s.readOriginal(ctx); err != nil || !hasSource {
 		return err
 	}
-	if s.stored.hasState() && s.stored.getSourceVersion() == s.original.GetVersion() {
+	if s.stored.hasState() && s.stored.getSourceVersion() == s.original.GetVersion() && s.stored.Compacted == s.original.Manifest.Compacted {
 		return s.collectGarbage(ctx)
 	}
 	if err := s.prepareStoredManifest(ctx); err != nil {
@@ -163,7 +151,7 @@ func (s *tenantSync) tryUpdate(ctx context.Context) (err error) {
 // readOriginal returns false without an error for a creation that has no manifest yet, or never got one.
 func (s *tenantSync) readOriginal(ctx context.Context) (hasSource bool, err error) {
 	s.original, err = catalog.ReadManifest(ctx, s.source, s.id)
-	isAbsent := errors.Is(err, objectstore.ErrNotFound) || err == nil && s.original.Manifest.IsFence()
+	isAbsent := errors.Is(err, objectstore.ErrNotFound) || err == nil && s.original.Manifest.GetState() == manifest.Fence
 	switch {
 	case isAbsent && s.stored.hasState():
 		return false, newStateError(StateSourceBehind, "the source has no manifest")
@@ -172,7 +160,7 @@ func (s *tenantSync) readOriginal(ctx context.Context) (hasSource bool, err erro
 	case err != nil:
 		return false, fmt.Errorf("source: %w", err)
 	case !s.stored.hasState():
-	case s.original.GetVersion().Compare(s.stored.getSourceVersion()) < 0:
+	case s.original.Manifest.Compacted.Txid == s.stored.Compacted.Txid && s.original.GetVersion().Compare(s.stored.getSourceVersion()) < 0:
 		return false, newStateError(StateSourceBehind, "the source has %s, and the mirror %s", s.original.GetVersion(), s.stored.getSourceVersion())
 	case s.original.Manifest.Compacted.Txid < s.stored.Compacted.Txid:
 		return false, newStateError(StateSourceBehind, "the source is compacted through txid %d, and the mirror has txid %d",
@@ -205,8 +193,11 @@ func (s *tenantSync) prepareStoredManifest(ctx context.Context) error {
 // buildNextManifest returns the compacted state of the source's manifest.
 func (s *tenantSync) buildNextManifest(ctx context.Context) (next *manifest.Manifest, err error) {
 	next = s.original.Manifest.Clone()
-	// The next commit may have the same time as the last compacted one.
-	next.TruncateAt(next.Compacted, next.Compacted.Time-1)
+	closure, err := s.readClosure(ctx, next.Owner.Stream)
+	if err != nil {
+		return nil, fmt.Errorf("source: %w", err)
+	}
+	next.EndHistoryAt(next.Compacted, closure.FindClosedTime(s.id, next.Compacted))
 	next.IsWitnessed, next.Garbage = false, nil
 	next.Mirror = &manifest.MirrorState{StoreEpoch: s.record.StoreEpoch, Source: s.original.GetVersion()}
 	if next.UncertainTimes, err = timerecord.ReadRanges(ctx, s.source, s.id, next.UncertainTimes...); err != nil {
@@ -223,7 +214,8 @@ func (s *tenantSync) swapManifest(ctx context.Context, next *manifest.Manifest) 
 	if err != nil {
 		return err
 	}
-	value, err := replaceManifest(ctx, s.target, s.id, s.stored.value, s.original.Revision, data)
+	// At a revision above the source's, no witness that an aborted promotion has copied is later.
+	value, err := register.Overwrite(ctx, s.target, catalog.ManifestKey(s.id), s.stored.value, s.original.Revision, data)
 	if err != nil {
 		return fmt.Errorf("write the target's manifest of tenant %s: %w", s.id, err)
 	}
@@ -238,7 +230,7 @@ func (s *tenantSync) checkBaseIsMirrored(ctx context.Context, next *manifest.Man
 	parent, isDependent := next.FindNeededParent()
 	if !isDependent {
 		hasSnapshot := slices.ContainsFunc(next.Generations, func(g manifest.Generation) bool { return g.Snapshot != nil })
-		if !hasSnapshot && len(next.Archives) == 0 && !next.IsExpired() {
+		if !hasSnapshot && len(next.Archives) == 0 && !next.IsTombstone() {
 			return newStateError(StateWaiting, "no snapshot precedes the compacted txid %d", next.Compacted.Txid)
 		}
 		return nil
@@ -286,7 +278,7 @@ func (s *tenantSync) bindName(ctx context.Context) error {
 		}
 		return err
 	}
-	if current.IsExpired() {
+	if current.IsTombstone() {
 		return nil
 	}
 	isHolder := current.HasHeldName

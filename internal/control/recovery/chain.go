@@ -78,7 +78,7 @@ func (r *recovery) truncateManifest(ctx context.Context, plan *chainPlan) (err e
 	if last.Txid < m.Compacted.Txid {
 		m.Garbage = nil // It may have the last copy of later transactions, which the orphan sweep keeps.
 	}
-	m.TruncateAt(last, closedTime)
+	m.EndHistoryAt(last, closedTime)
 	current := m.CurrentGeneration()
 	current.Segments = append(current.Segments, plan.partial...)
 	return nil

@@ -85,7 +85,7 @@ func (r *recovery) finishManifest(ctx context.Context, t *tenant) error {
 		m.Garbage[index].Keys = slices.DeleteFunc(m.Garbage[index].Keys, layout.MirrorBranch.Matches)
 	}
 	if m.IsTombstone() {
-		m.TruncateAt(m.Compacted, m.Owner.ClosedTime)
+		m.EndHistoryAt(m.Compacted, m.Owner.ClosedTime)
 		return nil
 	}
 	if err := t.chain.writeRuns(ctx); err != nil {

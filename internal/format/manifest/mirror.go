@@ -22,9 +22,9 @@ type Branch struct {
 	Last     chain.Position `json:"last"`
 }
 
-// TruncateAt makes m end at last, which is the base of a generation or the end of a segment, and
+// EndHistoryAt makes m end at last, which is the base of a generation or the end of a segment, and
 // independent of every stream. closedTime is exceeded by the commit time of every later transaction.
-func (m *Manifest) TruncateAt(last chain.Position, closedTime chain.Time) {
+func (m *Manifest) EndHistoryAt(last chain.Position, closedTime chain.Time) {
 	var removedIDs []string
 	m.Generations = slices.DeleteFunc(m.Generations, func(generation Generation) bool {
 		if generation.Base.Txid > last.Txid {

@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,7 +14,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
 	"bilberry.dev/bilberry/internal/store/objectstore"
-	"bilberry.dev/bilberry/internal/store/register"
 )
 
 // A former tenant of a name is a deleted one whose name has been reused. Only its id finds its backup, so an
@@ -78,31 +76,6 @@ func RepairDeletedName(
 		err = recordFormerTenant(ctx, store, name, id)
 	}
 	return true, err
-}
-
-// RepairCopiedName corrects, from the manifest of id, what a copy with outdated name objects says of that tenant:
-// the marker that hides it after an undeletion, or the binding of a deleted one. A live tenant binds its name when it loads.
-func RepairCopiedName(ctx context.Context, store objectstore.Store, id chain.TenantID) error {
-	stored, err := ReadManifest(ctx, store, id)
-	if err != nil {
-		return err
-	}
-	switch current := stored.Manifest; {
-	case !current.IsDeleted():
-		err = UpdateNameMarker(ctx, store, current.Name)
-	case current.HasHeldName && !current.IsExpired():
-		// RepairDeletedName accepts a binding that is older than the holder, but listings read only the binding.
-		err = ignoreDamage(UndoNameRollback(ctx, store, current.Name))
-		if err != nil && !errors.Is(err, objectstore.ErrNotFound) && !errors.Is(err, register.ErrConflict) {
-			break
-		}
-		// The owner of a live successor has found a binding in the copy, and replaces it if it selects a deleted tenant.
-		_, err = RepairDeletedName(ctx, store, current, true, func() (bool, error) { return false, nil })
-	}
-	if err != nil {
-		return fmt.Errorf("repair the name %q of tenant %s: %w", stored.Manifest.Name, id, err)
-	}
-	return nil
 }
 
 // showsEarlierHolder reports whether the store shows that deleted has held its name. bound and resolveErr are from ResolveName.
