@@ -12,7 +12,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
-	"bilberry.dev/bilberry/internal/base/formatgate"
 	"bilberry.dev/bilberry/internal/base/parallel"
 	"bilberry.dev/bilberry/internal/base/resource"
 	"bilberry.dev/bilberry/internal/control/directory"
@@ -50,7 +49,7 @@ func (m *Manager) Create(ctx context.Context, name string, options adminapi.Crea
 	if err := engine.CreateFile(file.files, file.path, options.PageSize, options.AutoVacuum); err != nil {
 		return nil, m.host.markNewFileError(err)
 	}
-	isAllowed := cmp.Or(options.DoubleQuotedStrings, new(!m.host.Backups.AllowsFormat(formatgate.RecordFormat)))
+	isAllowed := cmp.Or(options.DoubleQuotedStrings, new(!m.host.isUpgraded()))
 	return createFromFile(ctx, file, name, manifest.ReasonCreate, options.PageSize, *isAllowed)
 }
 

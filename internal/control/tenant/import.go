@@ -56,7 +56,7 @@ func prepareUpload(ctx context.Context, shared *host, upload *temporaryFile, opt
 	}
 	defer reservation.Release()
 	return importer.PrepareDatabase(ctx, upload.path, options.Format, importer.Options{
-		FS: upload.files, MemoryBytes: heapBytes, Overrides: options.Overrides,
+		FS: upload.files, MemoryBytes: heapBytes, Overrides: options.Overrides, LacksNewFunctions: !shared.isUpgraded(),
 	})
 }
 

@@ -49,6 +49,7 @@ func (t *Tenant) newEngineOptions() engine.Options {
 		Scheduler:                  t.host.Scheduler,
 		HeapBudget:                 t.host.heapBudget,
 		RefusesDoubleQuotedStrings: func() bool { return !t.getBackup().Manifest().AllowsDoubleQuotedStrings() },
+		AllowsNewFunctions:         t.host.isUpgraded,
 		AdmitLargeCommit: func(sizeBytes int64) (func(), error) {
 			return t.host.admission.admitLargeCommit(t.log, sizeBytes)
 		},

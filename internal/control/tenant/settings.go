@@ -33,9 +33,12 @@ func (t *Tenant) UpdateSettings(ctx context.Context, retention time.Duration, do
 	return t.confirmChange(ctx, err)
 }
 
+// isUpgraded reports whether every node has the SQL dialect of format 5.
+func (h *host) isUpgraded() bool { return h.Backups.AllowsFormat(formatgate.RecordFormat) }
+
 // checkQuoteSetting refuses a value that a node of an earlier release would ignore.
 func (h *host) checkQuoteSetting(doubleQuotedStrings *bool) error {
-	if doubleQuotedStrings == nil || *doubleQuotedStrings || h.Backups.AllowsFormat(formatgate.RecordFormat) {
+	if doubleQuotedStrings == nil || *doubleQuotedStrings || h.isUpgraded() {
 		return nil
 	}
 	return failure.Errorf(failure.Conflict, "double_quoted_strings can be false only once every node is upgraded")

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,6 +19,7 @@ type writeState struct {
 	writtenHeader cachedHeader // every commit writes page 1
 	basePage      []byte
 	isDeleting    bool
+	hasMathMarker bool // SQLite's copy of page 1 may lack it
 }
 
 const (
@@ -50,9 +52,12 @@ func (f *mainFile) WriteAt(image []byte, offset int64) (int, error) {
 		return 0, f.files.recordError(fmt.Errorf("unexpected write of %d bytes at offset %d", len(image), offset))
 	}
 	if offset == 0 {
-		f.cacheKey, f.writtenHeader = [cacheKeySize]byte(image[changeCounterOffset:]), parseCachedHeader(image)
 		image = append(f.scratchPage[:0], image...)
 		copy(image[formatVersionsOffset:], f.storedFormatVersions[:])
+		if f.hasMathMarker {
+			binary.BigEndian.PutUint32(image[cacheSizeOffset:], roundedMathMarker)
+		}
+		f.cacheKey, f.writtenHeader = [cacheKeySize]byte(image[changeCounterOffset:]), parseCachedHeader(image)
 	}
 	page := uint32(offset/int64(f.pageSize)) + 1
 	f.writtenPages, f.isCacheValid = append(f.writtenPages, page), false

@@ -44,6 +44,7 @@ type connection struct {
 	isAborting        bool // the commit hook must turn a commit into a rollback
 
 	refusesDoubleQuotedStrings bool
+	math                       mathState
 
 	hasOutdatedStatements   bool  // the schema has changed since statements was filled
 	mayDeferForeignKeys     bool  // defer_foreign_keys may be on, or was in the current transaction
@@ -95,7 +96,7 @@ func (s *Session) openConnection(allowance resource.Allowance) (opened *connecti
 }
 
 // configureDialect gives a connection the SQL features of a stock SQLite build.
-func configureDialect(sqlite *sqlite3.Conn) error {
+func configureDialect(sqlite *sqlite3.Conn, mathVersion *MathVersion) error {
 	for _, option := range []sqlite3.DBConfig{
 		sqlite3.DBCONFIG_DEFENSIVE, sqlite3.DBCONFIG_TRUSTED_SCHEMA, sqlite3.DBCONFIG_DQS_DDL, sqlite3.DBCONFIG_DQS_DML,
 	} {
@@ -103,7 +104,7 @@ func configureDialect(sqlite *sqlite3.Conn) error {
 			return fmt.Errorf("enable connection option %d: %w", option, err)
 		}
 	}
-	return errors.Join(fts5.Register(sqlite), rtree.Register(sqlite))
+	return errors.Join(fts5.Register(sqlite), rtree.Register(sqlite), registerMathFunctions(sqlite, mathVersion))
 }
 
 func (c *connection) configure() error {
@@ -114,7 +115,7 @@ func (c *connection) configure() error {
 		return !c.isAborting && c.commitError == nil
 	})
 	return errors.Join(
-		configureDialect(c.sqlite),
+		configureDialect(c.sqlite, &c.math.version),
 		c.sqlite.Exec("PRAGMA synchronous=OFF"),
 		c.locateCounters(),
 		c.registerFunctions(),

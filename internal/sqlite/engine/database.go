@@ -79,6 +79,8 @@ type Options struct {
 	Limits           Limits
 	// RefusesDoubleQuotedStrings, if not nil, is called before each statement.
 	RefusesDoubleQuotedStrings func() bool
+	// AllowsNewFunctions, if not nil, is false while the next owner may lack RoundedMath and the extension functions.
+	AllowsNewFunctions func() bool
 	// Disk, if not nil, provides the space of temporary files, in the share of Owner.
 	Disk  *resource.Pool
 	Owner resource.Owner
@@ -112,6 +114,7 @@ type Database struct {
 	cpuShare *timeslice.Group
 
 	foreignKeysPragma sharedPragma
+	isMigratingMath   atomic.Bool
 
 	// writerSlot is a FIFO semaphore in front of the store's write lock. It is
 	// held until the writer's connection is back in the pool, so that the next

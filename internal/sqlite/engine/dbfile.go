@@ -42,7 +42,7 @@ func CreateFile(files vfs.FS, path string, pageSize, autoVacuum int) error {
 }
 
 // ConfigureStandalone gives a connection outside any Database the modules, functions and options of a tenant.
-func ConfigureStandalone(sqlite *sqlite3.Conn) error {
+func ConfigureStandalone(sqlite *sqlite3.Conn, mathVersion MathVersion) error {
 	computeTxid := func(call sqlite3.Context, _ ...sqlite3.Value) { call.ResultInt64(0) }
-	return errors.Join(configureDialect(sqlite), sqlite.CreateFunction("bilberry_txid", 0, sqlite3.INNOCUOUS, computeTxid))
+	return errors.Join(configureDialect(sqlite, &mathVersion), sqlite.CreateFunction("bilberry_txid", 0, sqlite3.INNOCUOUS, computeTxid))
 }

@@ -158,6 +158,13 @@ func findVerb(sql string) string {
 	return ""
 }
 
+// isFullReindex reports whether the first statement of sql is REINDEX without a name.
+func isFullReindex(sql string) bool {
+	verb, rest := cutToken(skipSeparators(sql))
+	next, _ := cutToken(rest)
+	return isWord(verb, "reindex") && (next == "" || next == ";")
+}
+
 // isAlterColumn reports whether sql starts with "ALTER TABLE [schema.]name ALTER".
 func isAlterColumn(sql string) bool {
 	_, action, _ := parseAlterTable(sql)

@@ -19,10 +19,15 @@ var errOutdatedConnection = errors.New("the text encoding of the database has ch
 // pinSnapshot fixes the state that the next statement reads, discards what
 // the connection has cached of another state, and returns the txid.
 func (c *connection) pinSnapshot() (chain.Txid, error) {
-	txid := c.files.main.pinView()
-	if err := c.applyQuoteSetting(); err != nil {
+	txid, err := c.pinSchema()
+	if err != nil {
 		return txid, err
 	}
+	return txid, errors.Join(c.applyQuoteSetting(), c.selectMathVersion())
+}
+
+func (c *connection) pinSchema() (chain.Txid, error) {
+	txid := c.files.main.pinView()
 	external := c.database.commits.findExternal(txid)
 	if txid == c.schemaTxid {
 		return txid, nil
@@ -59,7 +64,7 @@ func (c *connection) readHeader() (cachedHeader, error) {
 // resetSchema drops the cached schema and disconnects the virtual tables. The transaction
 // must not have written to the main database. The current statement compiles itself again.
 func (c *connection) resetSchema() error {
-	c.hasOutdatedStatements = true
+	c.hasOutdatedStatements, c.math.isSchemaKnown = true, false
 	if c.sqlite.TxnState("") == sqlite3.TXN_WRITE {
 		// A savepoint makes a temporary FTS5 table write the terms that it holds in memory.
 		if err := c.executeInternal("SAVEPOINT flush; RELEASE flush"); err != nil {
@@ -109,6 +114,7 @@ func (c *connection) isolateState(hasKeptChanges bool) {
 	if !c.sqlite.GetAutocommit() {
 		return
 	}
+	c.settleMathVersion()
 	if c.mayDeferForeignKeys {
 		// SQLite turns the pragma off without expiring the statements that were compiled under it.
 		rows, err := c.queryInternal("PRAGMA defer_foreign_keys")

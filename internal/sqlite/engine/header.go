@@ -11,6 +11,7 @@ const (
 	changeCounterOffset     = 24
 	pageCountOffset         = 28
 	schemaCookieOffset      = 40
+	cacheSizeOffset         = 48
 	textEncodingOffset      = 56
 	incrementalVacuumOffset = 64
 	versionValidForOffset   = 92

@@ -25,6 +25,8 @@ type preparedStatement struct {
 	hasEmptyString bool // determined only for pragmas
 	isValidated    bool // its text and arguments have been checked, so a pragma may take effect
 
+	callsMathFunction, isFullReindex bool // determined only for schema statements
+
 	// Recorded by the authorizer.
 	writesMain, writesTemp     bool
 	readsMain, checksIntegrity bool
@@ -98,6 +100,9 @@ func (p *preparedStatement) inspect(sql string) {
 	if p.changesRows {
 		verb := findVerb(sql)
 		p.isInsert = isWord(verb, "insert") || isWord(verb, "replace")
+	}
+	if p.keyword == keywordSchema {
+		p.callsMathFunction, p.isFullReindex = CallsMathFunction(sql), isFullReindex(sql)
 	}
 	p.parameterNames = make([]string, p.sqlite.BindCount())
 	for index := range p.parameterNames {
@@ -196,6 +201,9 @@ func (c *connection) run(output RowWriter) error {
 	statement, wasWriting := c.current, c.files.main.transaction != nil
 	if statement.keyword == keywordSchema {
 		c.hasChangedSchema, c.hasOutdatedStatements = true, true
+	}
+	if err := c.recordMathUse(); err != nil {
+		return err
 	}
 	c.session.watchConnection(c) // charges the compilation
 	err := statement.writeRows(output)

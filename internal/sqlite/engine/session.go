@@ -19,9 +19,10 @@ const transactionLifetimeFactor = 20
 // use and run one at a time. No result or error may be shown to the client
 // before Confirm has succeeded.
 type Session struct {
-	database   *Database
-	isReadOnly bool
-	statement  atomic.Pointer[statementContext] // nil between statements
+	database        *Database
+	isReadOnly      bool
+	isMathMigration bool                             // see migrateMath
+	statement       atomic.Pointer[statementContext] // nil between statements
 
 	mutex           contextutil.Mutex
 	closedError     error                 // why the session is closed, or nil

@@ -22,6 +22,8 @@ type Options struct {
 	// MemoryBytes bounds SQLite's heap and the length of a dump's statement.
 	MemoryBytes int64
 	Overrides   []adminapi.ImportOverride
+	// LacksNewFunctions is the opposite of engine.Options.AllowsNewFunctions.
+	LacksNewFunctions bool
 }
 
 // refuseUnlessAllowed returns nil if the options have override.
@@ -53,8 +55,12 @@ func PrepareDatabase(
 		if err := checkHeader(file, &report); err != nil {
 			return err
 		}
-		err := withConnection(ctx, file, options, func(c *connection) error {
+		usesMath := false
+		err := withConnection(ctx, file, options, func(c *connection) (err error) {
 			if err := checkContent(c, &report); err != nil {
+				return err
+			}
+			if usesMath, err = usesMathFunctions(c); err != nil {
 				return err
 			}
 			if format != adminapi.FormatDump {
@@ -65,6 +71,9 @@ func PrepareDatabase(
 			}
 			return checkNewRowIDs(c, numberedTables, options, &report)
 		})
+		if err == nil {
+			err = recordMathVersion(file, usesMath, options, &report)
+		}
 		if err == nil {
 			report.SizeBytes, err = file.Size()
 		}

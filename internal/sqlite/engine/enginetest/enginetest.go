@@ -29,8 +29,9 @@ type Options struct {
 	HeapBudget *engine.HeapBudget
 	Owner      resource.Owner // default "tenant"
 	// Disk provides the space of the page store, and TempDisk that of temporary files.
-	Disk, TempDisk *resource.Pool
-	Descriptors    *resource.Pool
+	Disk, TempDisk     *resource.Pool
+	Descriptors        *resource.Pool
+	AllowsNewFunctions func() bool
 }
 
 // Hooks replace the node log and the gate. A nil hook succeeds.
@@ -79,7 +80,7 @@ func Open(t testing.TB, options Options) *Fixture {
 	require.NoError(t, err)
 	fixture.Database = engine.Open(fixture.Store, engine.Options{
 		Gate: fixture, Limits: options.Limits, Scheduler: options.Scheduler,
-		HeapBudget: options.HeapBudget, TempDirectory: fixture.TempDirectory,
+		AllowsNewFunctions: options.AllowsNewFunctions, HeapBudget: options.HeapBudget, TempDirectory: fixture.TempDirectory,
 		Disk: options.TempDisk, Descriptors: options.Descriptors, Owner: cmp.Or(options.Owner, "tenant"),
 	})
 	t.Cleanup(func() {
