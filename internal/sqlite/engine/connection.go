@@ -43,6 +43,7 @@ type connection struct {
 	isBroken          bool // SQLite's state is undefined after a panic
 	isAborting        bool // the commit hook must turn a commit into a rollback
 
+	hasExtensions              bool
 	refusesDoubleQuotedStrings bool
 	math                       mathState
 
@@ -115,6 +116,7 @@ func (c *connection) configure() error {
 		return !c.isAborting && c.commitError == nil
 	})
 	return errors.Join(
+		c.configureExtensions(),
 		configureDialect(c.sqlite, &c.math.version),
 		c.sqlite.Exec("PRAGMA synchronous=OFF"),
 		c.locateCounters(),

@@ -42,7 +42,18 @@ func CreateFile(files vfs.FS, path string, pageSize, autoVacuum int) error {
 }
 
 // ConfigureStandalone gives a connection outside any Database the modules, functions and options of a tenant.
-func ConfigureStandalone(sqlite *sqlite3.Conn, mathVersion MathVersion) error {
+// hasNewFunctions selects RoundedMath and the extensions, whose aggregates may keep memoryBytes/2.
+func ConfigureStandalone(sqlite *sqlite3.Conn, hasNewFunctions bool, memoryBytes int64) (err error) {
+	mathVersion, chargedBytes := LegacyMath, int64(0)
+	if hasNewFunctions {
+		mathVersion = RoundedMath
+		err = registerExtensions(sqlite, func(byteCount int64) (isCharged bool) {
+			if isCharged = chargedBytes+byteCount <= memoryBytes/2; isCharged {
+				chargedBytes += byteCount
+			}
+			return isCharged
+		})
+	}
 	computeTxid := func(call sqlite3.Context, _ ...sqlite3.Value) { call.ResultInt64(0) }
-	return errors.Join(configureDialect(sqlite, &mathVersion), sqlite.CreateFunction("bilberry_txid", 0, sqlite3.INNOCUOUS, computeTxid))
+	return errors.Join(err, configureDialect(sqlite, &mathVersion), sqlite.CreateFunction("bilberry_txid", 0, sqlite3.INNOCUOUS, computeTxid))
 }

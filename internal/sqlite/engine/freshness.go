@@ -14,7 +14,7 @@ import (
 // opens a b-tree, so pinSnapshot does that before every statement.
 
 // errOutdatedConnection makes the session repeat a statement that has not started on another connection.
-var errOutdatedConnection = errors.New("the text encoding of the database has changed")
+var errOutdatedConnection = errors.New("the text encoding or the functions of the database have changed")
 
 // pinSnapshot fixes the state that the next statement reads, discards what
 // the connection has cached of another state, and returns the txid.
@@ -23,7 +23,7 @@ func (c *connection) pinSnapshot() (chain.Txid, error) {
 	if err != nil {
 		return txid, err
 	}
-	return txid, errors.Join(c.applyQuoteSetting(), c.selectMathVersion())
+	return txid, errors.Join(c.checkExtensions(), c.applyQuoteSetting(), c.selectMathVersion())
 }
 
 func (c *connection) pinSchema() (chain.Txid, error) {

@@ -56,7 +56,7 @@ func withConnection(ctx context.Context, file vfs.File, options Options, use fun
 	cachePragma := fmt.Sprintf("PRAGMA cache_size=-%d", options.MemoryBytes/memoryBytesPerCacheByte>>10)
 	return engine.RunStandalone(ctx, sqlite, func() error {
 		// Both steps parse the schema.
-		if err := cmp.Or(engine.ConfigureStandalone(sqlite, options.getMathVersion()), c.Exec(cachePragma)); err != nil {
+		if err := cmp.Or(engine.ConfigureStandalone(sqlite, !options.LacksNewFunctions, options.MemoryBytes), c.Exec(cachePragma)); err != nil {
 			return explainSchemaError(c, err)
 		}
 		return use(c)

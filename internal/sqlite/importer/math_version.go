@@ -8,13 +8,6 @@ import (
 	"bilberry.dev/bilberry/internal/sqlite/engine"
 )
 
-func (o Options) getMathVersion() engine.MathVersion {
-	if o.LacksNewFunctions {
-		return engine.LegacyMath
-	}
-	return engine.RoundedMath
-}
-
 func usesMathFunctions(c *connection) (bool, error) {
 	definitions, err := c.queryRows(engine.MathDefinitionsQuery)
 	return slices.ContainsFunc(definitions, func(row []string) bool { return engine.CallsMathFunction(row[1]) }), err
@@ -22,10 +15,13 @@ func usesMathFunctions(c *connection) (bool, error) {
 
 // recordMathVersion makes the tenant use the math functions with which its indexes were checked.
 func recordMathVersion(file vfs.File, usesMath bool, options Options, report *adminapi.ImportReport) error {
-	if !usesMath && !options.LacksNewFunctions {
+	version := engine.RoundedMath
+	if options.LacksNewFunctions {
+		version = engine.LegacyMath
+	} else if !usesMath {
 		return nil
 	}
-	isChanged, err := engine.WriteMathVersion(file, options.getMathVersion())
+	isChanged, err := engine.WriteMathVersion(file, version)
 	if isChanged && report.Format == adminapi.FormatDatabase {
 		report.Changes = append(report.Changes, newNote("math_version_recorded",
 			"the suggested cache size in the header is changed, to record which math functions the indexes agree with"))
