@@ -30,12 +30,10 @@ func parsePointFlags(command *cobra.Command) (chain.Point, error) {
 }
 
 func parsePrefixedPointFlags(command *cobra.Command, prefix string) (chain.Point, error) {
-	if flag := command.Flag(prefix + "txid"); flag.Changed {
-		txid, err := strconv.ParseUint(flag.Value.String(), 10, 64)
-		if err != nil {
-			return chain.Point{}, newUsageError("--%s is %q, expected a non-negative integer", flag.Name, flag.Value)
-		}
-		return chain.AtTxid(chain.Txid(txid)), nil
+	if txid, err := parseTxidFlag(command, prefix+"txid"); err != nil {
+		return chain.Point{}, err
+	} else if txid != nil {
+		return chain.AtTxid(*txid), nil
 	}
 	if flag := command.Flag(prefix + "timestamp"); flag.Changed {
 		instant, err := timestamp.Parse(flag.Value.String(), time.Now())
@@ -46,4 +44,17 @@ func parsePrefixedPointFlags(command *cobra.Command, prefix string) (chain.Point
 		return chain.AtTime(chain.TimeOf(instant)), nil
 	}
 	return chain.Point{}, nil
+}
+
+// parseTxidFlag returns nil if the flag name is not set.
+func parseTxidFlag(command *cobra.Command, name string) (*chain.Txid, error) {
+	flag := command.Flag(name)
+	if !flag.Changed {
+		return nil, nil
+	}
+	txid, err := strconv.ParseUint(flag.Value.String(), 10, 64)
+	if err != nil {
+		return nil, newUsageError("--%s is %q, expected a non-negative integer", flag.Name, flag.Value)
+	}
+	return new(chain.Txid(txid)), nil
 }

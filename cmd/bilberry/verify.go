@@ -2,27 +2,58 @@ package main
 
 import (
 	"context"
+	"os"
 
 	"github.com/spf13/cobra"
 
+	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/server/client"
 )
 
 func newVerifyCommand() *cobra.Command {
-	return bindClusterAction(&cobra.Command{
+	command := &cobra.Command{
 		Use:   "verify TENANT",
 		Short: "Check every retained object of a tenant and repair its chain",
 		Long: `Check every retained object of a tenant and repair its chain.
 
+With --from-txid or --to-txid, it reads only what those txids and the latest one restore from.
 The exit code is 5 if damage was found, even though it was repaired.`,
-		Example: "  bilberry verify shop",
+		Example: "  bilberry verify shop\n  bilberry verify shop --from-txid 4100 --to-txid 4200",
 		Args:    checkArgumentCount,
-	}, verifyTenant)
+	}
+	// String flags, because pflag's integer flags read "010" as octal.
+	command.Flags().String("from-txid", "", "check from transaction `N` on (default: the oldest)")
+	command.Flags().String("to-txid", "", "check up to transaction `N` (default: the latest)")
+	command.Flags().String("manifest", "", "recover txids that accept-loss has retired from `FILE`, an earlier version of the tenant's manifest.0")
+	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
+		request, err := parseVerifyFlags(command)
+		if err != nil {
+			return commandOutput{}, err
+		}
+		return verifyTenant(ctx, cluster, arguments, request)
+	})
 }
 
-func verifyTenant(ctx context.Context, cluster *client.Client, arguments []string) (commandOutput, error) {
-	result, err := cluster.VerifyTenant(ctx, arguments[0])
+func parseVerifyFlags(command *cobra.Command) (request adminapi.VerifyRequest, err error) {
+	if request.FromTxid, err = parseTxidFlag(command, "from-txid"); err != nil {
+		return request, err
+	}
+	if request.ToTxid, err = parseTxidFlag(command, "to-txid"); err != nil {
+		return request, err
+	}
+	if flag := command.Flag("manifest"); flag.Changed {
+		if request.Manifest, err = os.ReadFile(flag.Value.String()); err != nil {
+			return request, newUsageError("--manifest: %v", err)
+		} else if len(request.Manifest) == 0 {
+			return request, newUsageError("--manifest: %s is empty", flag.Value)
+		}
+	}
+	return request, nil
+}
+
+func verifyTenant(ctx context.Context, cluster *client.Client, arguments []string, request adminapi.VerifyRequest) (commandOutput, error) {
+	result, err := cluster.VerifySelection(ctx, arguments[0], request)
 	var rows [][]string
 	for _, damaged := range result.Damaged {
 		rows = append(rows, []string{"DAMAGED", damaged.Key + " (" + damaged.Code + ")"})

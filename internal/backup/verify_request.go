@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -9,7 +10,9 @@ import (
 	"bilberry.dev/bilberry/internal/backup/repair"
 	"bilberry.dev/bilberry/internal/backup/verify"
 	"bilberry.dev/bilberry/internal/base/chain"
+	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/format/manifest"
+	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
 // Verify is VerifyRange for every retained object.
@@ -22,6 +25,12 @@ func (t *Tenant) Verify(ctx context.Context) (Report, error) {
 // starts after each of them. Its findings stay in the manifest, for the next call that completes.
 func (t *Tenant) VerifyRange(ctx context.Context, fromTxid, toTxid chain.Txid) (Report, error) {
 	txids, initial := chain.Range{FromTxid: fromTxid, ToTxid: toTxid}, t.Manifest()
+	if headTxid := t.chain.GetHeadTxid(); fromTxid > headTxid {
+		return Report{}, failure.Errorf(failure.NotBackedUp, "from_txid is %d, but the backup of tenant %q ends at txid %d", fromTxid, initial.Name, headTxid)
+	}
+	if oldestTxid := max(initial.OldestBase().Txid, initial.Horizon.Txid); toTxid < oldestTxid {
+		return Report{}, failure.Errorf(failure.PointExpired, "to_txid is %d, but the backup of tenant %q starts at txid %d", toTxid, initial.Name, oldestTxid)
+	}
 	var history *repair.HistoryRequest
 	err := t.runExplicit(ctx, nil, func(context.Context) error {
 		history = t.history.RequestCheck(txids)
@@ -46,6 +55,30 @@ func (t *Tenant) VerifyRange(ctx context.Context, fromTxid, toTxid chain.Txid) (
 		return Report{}, err
 	}
 	return t.reporter.CompleteReport(ctx, check.Findings)
+}
+
+// RecoverFromManifest ends an accepted loss as far as the segments of encodedCopy, a stored copy of the manifest, allow.
+func (t *Tenant) RecoverFromManifest(ctx context.Context, encodedCopy []byte) error {
+	offered, err := catalog.DecodeManifestCopy(t.resources.ID, encodedCopy)
+	if err != nil {
+		return failure.Errorf(failure.InvalidRequest, "manifest is not an intact copy of %s: %s", catalog.ManifestKey(t.resources.ID), err.Error())
+	}
+	return t.recoverGaps(ctx, offered.Manifest)
+}
+
+func (t *Tenant) recoverGaps(ctx context.Context, offered *manifest.Manifest) error {
+	if !repair.MayRecoverGap(t.Manifest(), offered) {
+		return nil
+	}
+	// A gap is extended only once compaction has passed it.
+	if err := t.CompactTail(ctx); err != nil {
+		return err
+	}
+	damage := verify.Findings{}
+	err := t.runExplicit(ctx, t.locks.verification, func(ctx context.Context) error {
+		return damage.AddDamage(t.repairer.RecoverGaps(ctx, offered)) // That of offered is none of this tenant's.
+	})
+	return cmp.Or(err, damage.GetFirstError())
 }
 
 // checkLatestPath returns once the latest path is intact, or its damage is repaired or listed. history may be nil.

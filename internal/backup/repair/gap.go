@@ -12,16 +12,20 @@ import (
 	"bilberry.dev/bilberry/internal/store/catalog"
 )
 
-// recoverGaps writes segments for the published transactions that an accepted loss has retired, as far as their
-// packs are readable again. The tenant has continued without them, so they form a branch from the gap's parent.
-func (r *Repairer) recoverGaps(ctx context.Context) error {
+// RecoverGaps writes segments for the published transactions that an accepted loss has retired, as far as their packs
+// are readable again, or offered has their segments. That is nil or another version of the manifest. The tenant has
+// continued without them, so they form a branch from the gap's parent. The caller excludes verifications.
+func (r *Repairer) RecoverGaps(ctx context.Context, offered *manifest.Manifest) error {
 	m := r.Committer.Manifest()
 	for _, gap := range m.Gaps {
 		missing, isMissing := gap.FindUnrecoveredRange()
 		if !isMissing || m.Compacted.Txid < gap.Base.Txid {
 			continue
 		}
-		var sources []recordSource
+		sources, err := r.listOfferedSources(ctx, offered, gap)
+		if err != nil {
+			return err
+		}
 		lostStream, _ := stream.ParseStreamOfKey(gap.Key)
 		for _, id := range append([]chain.StreamID{lostStream}, gap.FormerStreams...) {
 			tails, err := stream.ReadRetiredTails(ctx, r.Tenant.DataStore, id, m.Tenant, missing)

@@ -1,8 +1,10 @@
 package tenant
 
 import (
+	"cmp"
 	"context"
 
+	"bilberry.dev/bilberry/internal/backup/repair"
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/contextutil"
 	"bilberry.dev/bilberry/internal/base/failure"
@@ -43,9 +45,15 @@ func (t *Tenant) Compact(ctx context.Context) error {
 	return t.preferClosedError(t.getBackup().Compact(ctx))
 }
 
-// Verify checks every retained object, and repairs the chain if one is damaged.
-func (t *Tenant) Verify(ctx context.Context) (adminapi.VerifyResult, error) {
-	report, err := t.getBackup().Verify(ctx)
+// Verify checks the retained objects that request selects, and repairs the chain if one is damaged.
+func (t *Tenant) Verify(ctx context.Context, request adminapi.VerifyRequest) (adminapi.VerifyResult, error) {
+	if len(request.Manifest) > 0 {
+		if err := t.getBackup().RecoverFromManifest(ctx, request.Manifest); err != nil {
+			return adminapi.VerifyResult{}, t.preferClosedError(err)
+		}
+	}
+	fromTxid, toTxid := cmp.Or(request.FromTxid, &repair.AllTxids.FromTxid), cmp.Or(request.ToTxid, &repair.AllTxids.ToTxid)
+	report, err := t.getBackup().VerifyRange(ctx, *fromTxid, *toTxid)
 	result := adminapi.VerifyResult{
 		OK: report.OK, Protected: report.Protected, Generation: report.Generation, Lost: adminapi.NewRanges(report.Lost),
 	}

@@ -130,7 +130,7 @@ type Tenant interface {
 	RestoreUnlessDeleted(ctx context.Context, point chain.Point) (restored chain.Position, undoTxid chain.Txid, err error)
 	Snapshot(ctx context.Context) error
 	Compact(ctx context.Context) error
-	Verify(ctx context.Context) (adminapi.VerifyResult, error)
+	Verify(ctx context.Context, request adminapi.VerifyRequest) (adminapi.VerifyResult, error)
 	// UpdateSettings durably stores retention unless it is zero, and doubleQuotedStrings unless it is nil.
 	UpdateSettings(ctx context.Context, retention time.Duration, doubleQuotedStrings *bool) error
 	Delete(ctx context.Context) error

@@ -18,6 +18,8 @@ import (
 const (
 	// smallBodyBytes is the limit of an admin call's JSON.
 	smallBodyBytes = 64 << 10
+	// manifestBodyBytes is that limit if the JSON may include a manifest, which stays near 1 MB.
+	manifestBodyBytes = 8 << 20
 	// initialBodyBytes bounds the first buffer of a SQL request's body.
 	initialBodyBytes = 16 << 10
 	// bodyPieceBytes is the size above which a SQL request is copied and decoded under the scheduler.
@@ -102,7 +104,11 @@ func (h *Handler) readBody(c *call) (err error) {
 	if c.endpoint.body == hranaBody {
 		return h.bufferSQLBody(c)
 	}
-	c.body, err = io.ReadAll(&bodyReader{call: c, limit: smallBodyBytes})
+	reader := &bodyReader{call: c, limit: smallBodyBytes}
+	if c.endpoint.body == manifestBody {
+		reader.limit = manifestBodyBytes
+	}
+	c.body, err = io.ReadAll(reader)
 	if bytes.HasPrefix(c.body, []byte(chain.SQLiteMagic)) {
 		return failure.Errorf(failure.InvalidRequest, "the body is a SQLite file; import it with PUT and Content-Type: %s", adminapi.SQLiteMediaType)
 	}

@@ -14,6 +14,8 @@ const (
 	noBody bodyKind = iota
 	jsonBody
 	jsonOrDatabaseBody
+	// manifestBody is optional JSON that may include a manifest.
+	manifestBody
 	hranaBody
 )
 
@@ -90,7 +92,7 @@ func (h *Handler) listEndpoints() []endpoint {
 			body: jsonBody, serve: h.resolveRefusedAttempt(onOwner(h.serveReset))},
 		{pattern: "POST " + tenant + "/snapshot", name: "snapshot", serve: onOwner(h.newJobHandler(Tenant.Snapshot))},
 		{pattern: "POST " + tenant + "/compact", name: "compact", serve: onOwner(h.newJobHandler(Tenant.Compact))},
-		{pattern: "POST " + tenant + "/verify", name: "verify", query: expectedID, allowsDeleted: true, serve: onOwner(h.serveVerify)},
+		{pattern: "POST " + tenant + "/verify", name: "verify", query: expectedID, body: manifestBody, allowsDeleted: true, serve: onOwner(h.serveVerify)},
 		{pattern: "POST " + tenant + "/move", name: "move", body: jsonBody, allowsDeleted: true, serve: onOwner(h.serveMove)},
 		{pattern: "POST " + tenant + "/tokens", name: "create_token", access: owner, forkRule: creatorOnly,
 			body: jsonBody, serve: onOwner(h.serveCreateToken)},

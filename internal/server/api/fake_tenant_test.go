@@ -106,7 +106,7 @@ func (f *fakeTenant) RestoreUnlessDeleted(ctx context.Context, point chain.Point
 	return resolveFakePoint(point), 99, f.cluster.runJob(ctx)
 }
 
-func (f *fakeTenant) Verify(context.Context) (adminapi.VerifyResult, error) {
+func (f *fakeTenant) Verify(context.Context, adminapi.VerifyRequest) (adminapi.VerifyResult, error) {
 	return adminapi.VerifyResult{Damaged: []adminapi.DamagedObject{{Key: "tenants/1", Message: "object tenants/1 is missing"}}}, nil
 }
 

@@ -163,8 +163,9 @@ paths:
     parameters: *tenant
     post:
       operationId: verify
-      summary: Check every retained object and repair the chain.
+      summary: Check the retained objects and repair the chain.
       parameters: *async_with_id
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/VerifyRequest"}}}}
       responses:
         "200": {description: Checked., content: {application/json: {schema: {$ref: "#/components/schemas/VerifyResult"}}}}
         "202": *operation
@@ -518,6 +519,12 @@ components:
         generation: *string
         lost: *ranges
         protected: {type: boolean, description: False if the chain could not be repaired.}
+    VerifyRequest:
+      type: object
+      properties:
+        from_txid: {type: integer, format: int64, minimum: 0, description: "With to_txid, limits the check to what those txids and the latest one restore from."}
+        to_txid: {type: integer, format: int64, minimum: 0}
+        manifest: {type: string, format: byte, description: A stored copy of the manifest whose segments hold txids that accept-loss has retired.}
     MoveRequest: {type: object, required: [node], properties: {node: *string}}
     TokenRequest:
       type: object

@@ -108,8 +108,15 @@ func (h *Handler) serveReplacement(
 }
 
 func (h *Handler) serveVerify(c *call, tenant Tenant) error {
+	var body adminapi.VerifyRequest
+	if err := c.decodeBody(&body); err != nil {
+		return err
+	}
+	if body.FromTxid != nil && body.ToTxid != nil && *body.FromTxid > *body.ToTxid {
+		return failure.Errorf(failure.InvalidRequest, "from_txid is %d, expected at most to_txid %d", *body.FromTxid, *body.ToTxid)
+	}
 	return h.runOperation(c, func(ctx context.Context) (any, error) {
-		result, err := tenant.Verify(ctx)
+		result, err := tenant.Verify(ctx, body)
 		for index := range result.Damaged {
 			damaged := &result.Damaged[index]
 			damaged.Key, damaged.Message = h.convertKey(damaged.Key, damaged.Message)

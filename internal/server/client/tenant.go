@@ -83,6 +83,11 @@ func (c *Client) VerifyTenant(ctx context.Context, name string) (adminapi.Verify
 	return Call[adminapi.VerifyResult](ctx, c, http.MethodPost, getTenantPath(name)+"/verify", nil)
 }
 
+// VerifySelection is VerifyTenant for what request selects.
+func (c *Client) VerifySelection(ctx context.Context, name string, request adminapi.VerifyRequest) (adminapi.VerifyResult, error) {
+	return Call[adminapi.VerifyResult](ctx, c, http.MethodPost, getTenantPath(name)+"/verify", request)
+}
+
 // MoveTenant makes node the owner of a tenant.
 func (c *Client) MoveTenant(ctx context.Context, name, node string) (adminapi.TenantStatus, error) {
 	return Call[adminapi.TenantStatus](ctx, c, http.MethodPost, getTenantPath(name)+"/move", adminapi.MoveRequest{Node: node})
