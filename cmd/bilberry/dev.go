@@ -28,7 +28,7 @@ func newDevCommand() *cobra.Command {
 
 DIR/cluster.json describes the cluster once it accepts writes. Running dev again with the same
 directory reopens the cluster with its data and earlier flags; --set KEY= removes an override.
-A child that exits is not restarted.`,
+A child that exits is not restarted. BILBERRY_TOKEN_KEYS replaces the generated token key.`,
 		Example: `  bilberry dev
   bilberry dev --nodes 1 --port 0 --store-profile none --set retention=1h`,
 		Args: checkArgumentCount,
@@ -73,6 +73,10 @@ func completeDevOptions(command *cobra.Command, options *devcluster.Options) (er
 	// Temporary credentials expire, so the nodes inherit them instead of having them saved.
 	if os.Getenv("AWS_SESSION_TOKEN") == "" {
 		options.StoreCredentials = getEnvironmentCredentials()
+	}
+	// A recovered cluster needs the keys of the original's tokens.
+	if keys, isSet := os.LookupEnv("BILBERRY_TOKEN_KEYS"); isSet {
+		options.Environment = []string{"BILBERRY_TOKEN_KEYS=" + keys}
 	}
 	options.Binary, err = os.Executable()
 	return err

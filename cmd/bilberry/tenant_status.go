@@ -15,33 +15,6 @@ import (
 	"bilberry.dev/bilberry/internal/server/client"
 )
 
-func newTenantListCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "list",
-		Short:   "List the tenants",
-		Long:    "List the tenants. A full listing reads every tenant's manifest, so use --prefix in a large cluster.",
-		Example: "  bilberry tenant list\n  bilberry tenant list --deleted --json",
-		Args:    checkArgumentCount,
-	}
-	prefix := command.Flags().String("prefix", "", "list only the names that start with `TEXT`")
-	setFlagCompletions(command, "prefix")
-	includeDeleted := command.Flags().Bool("deleted", false, "include deleted tenants that are still restorable")
-	return bindClusterAction(command, func(ctx context.Context, cluster *client.Client, _ []string) (commandOutput, error) {
-		tenants, err := cluster.FindTenants(ctx, *prefix, *includeDeleted)
-		slices.SortStableFunc(tenants, func(a, b adminapi.TenantEntry) int { return strings.Compare(a.Name, b.Name) })
-		rows := [][]string{{"NAME", "OWNER", "CREATED", "DELETED"}}
-		for _, tenant := range tenants {
-			if tenant.NameReused {
-				tenant.Name = fmt.Sprintf("id:%s (was %s)", tenant.ID, tenant.Name)
-			}
-			rows = append(rows, []string{
-				tenant.Name, tenant.Owner, formatOptionalTime(&tenant.CreatedAt, ""), formatOptionalTime(tenant.DeletedAt, "-"),
-			})
-		}
-		return commandOutput{value: adminapi.TenantList{Tenants: tenants}, text: formatTable(rows)}, err
-	})
-}
-
 // formatOptionalTime formats t to the second. It is for times that do not select a point.
 func formatOptionalTime(t *time.Time, absent string) string {
 	if t == nil {

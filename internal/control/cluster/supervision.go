@@ -105,8 +105,10 @@ func (f *Failover) superviseNode(ctx context.Context, node string, current *supe
 		roundCount = 0
 	}
 	current.state, current.roundCount = state, roundCount+1
+	// The tenants of a recovered cluster wait in such a stream, which no replica fails over.
+	hasEnded := record.Removed && index.State == pack.StateAbandoned
 	switch {
-	case !current.isOverdue():
+	case !current.isOverdue() && !hasEnded:
 		return nil
 	case err != nil:
 		// Whether or not the node created the stream, it had abandoned the earlier ones.

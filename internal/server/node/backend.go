@@ -139,20 +139,7 @@ func (b backend) ListTenants(
 	if err := b.waitUntilJoined(ctx); err != nil {
 		return nil, "", err
 	}
-	tenants, next, err := catalog.ListTenants(ctx, b.store, after, limit, includeDeleted)
-	entries := make([]adminapi.TenantEntry, len(tenants))
-	for index, listed := range tenants {
-		entries[index] = describeListedTenant(listed)
-	}
-	return entries, next, err
-}
-
-func describeListedTenant(listed catalog.ListedTenant) (entry adminapi.TenantEntry) {
-	if listed.Manifest != nil { // Otherwise the tenant's status names the damaged object.
-		entry = tenant.DescribeEntry(listed.Manifest)
-	}
-	entry.Name, entry.NameReused = listed.Name, listed.IsFormer
-	return entry
+	return tenant.ListEntries(ctx, b.store, after, limit, includeDeleted)
 }
 
 func (b backend) ExplainNameReuse(ctx context.Context, name string, point chain.Point, pointErr error) error {
