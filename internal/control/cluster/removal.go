@@ -38,6 +38,7 @@ func (m *Membership) RemoveNode(ctx context.Context, node string) error {
 		return fmt.Errorf("record the removal of node %s: %w", node, err)
 	}
 	m.storeRecord(removed)
+	m.Directory.MarkAbsent(node)
 	slog.Warn("an operator has declared a node gone", "removed_node", node)
 	m.announceRecordChange(ctx, node)
 	return nil
