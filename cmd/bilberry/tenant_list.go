@@ -70,7 +70,9 @@ func formatTenantList(entries []adminapi.TenantEntry) commandOutput {
 	slices.SortStableFunc(entries, func(a, b adminapi.TenantEntry) int { return strings.Compare(a.Name, b.Name) })
 	rows := [][]string{{"NAME", "OWNER", "CREATED", "DELETED"}}
 	for _, entry := range entries {
-		if entry.NameReused {
+		if entry.NameUnconfirmed {
+			entry.Name = fmt.Sprintf("id:%s (may have been %s)", entry.ID, entry.Name)
+		} else if entry.NameReused {
 			entry.Name = fmt.Sprintf("id:%s (was %s)", entry.ID, entry.Name)
 		}
 		rows = append(rows, []string{entry.Name, entry.Owner, formatOptionalTime(&entry.CreatedAt, ""), formatOptionalTime(entry.DeletedAt, "-")})

@@ -2,7 +2,6 @@ package console_test
 
 import (
 	"fmt"
-	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -55,26 +54,6 @@ func TestActionsOfAnOutdatedPageDoNotReachTheNewTenant(t *testing.T) {
 			b.waitForText("main code", created.ID.String())
 		})
 	}
-}
-
-func TestPreconditionThatThePreviousReleaseRefusesIsOmitted(t *testing.T) {
-	newPreviousHandler := func(body any) http.HandlerFunc {
-		return func(writer http.ResponseWriter, request *http.Request) {
-			response := newStubResponse(body)
-			if request.URL.Query().Has("expected_id") {
-				response.setBody(failure.Errorf(failure.InvalidRequest, `unknown query parameter "expected_id"; this call accepts none`))
-			}
-			response.ServeHTTP(writer, request)
-		}
-	}
-	api := http.NewServeMux()
-	api.Handle("/v1/tenants/shop/verify", newPreviousHandler(buildIntactVerification()))
-	api.Handle("/v1/tenants/shop/download", newPreviousHandler(failure.NewMissing("snapshots/1")))
-	b := openStubTenant(t, api)
-	b.clickElement("#verify")
-	b.waitForText("#outcome", "no new damage")
-	b.clickElement("#download")
-	b.waitForText("#outcome", "Object snapshots/1 is missing.")
 }
 
 func TestDeletedTenantStaysReachableAfterAForkTakesItsName(t *testing.T) {

@@ -103,7 +103,7 @@ func TestNodeThatHasFailedOverBlocksNoNameAfterALossInTheStore(t *testing.T) {
 func TestNodeRewritesItsAliasInAnEmptiedBucket(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		readAlias := func() error {
-			_, err := register.Read(f.ctx, f.CloneStore(), "nodes/-"+f.owner.ID+"/index")
+			_, err := register.Read(f.ctx, f.CloneStore(), "nodes/~"+f.owner.ID+"/index")
 			return err
 		}
 		time.Sleep(time.Minute)

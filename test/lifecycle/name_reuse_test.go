@@ -1,10 +1,8 @@
 package lifecycle_test
 
 import (
-	"fmt"
 	"net/http"
 	"path"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,7 +15,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/chain"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/catalog"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 	"bilberry.dev/bilberry/internal/tools/emulator"
 	"bilberry.dev/bilberry/internal/tools/simulation/cluster"
 )
@@ -214,7 +211,7 @@ func TestInterruptedCreationOfFormat3IsNotListedAfterItsNameIsReused(t *testing.
 }
 
 // listAfterLossOfFormerRecords reuses the name, and loses the record of its holder, as that holder's expiry does.
-func (f *fixture) listAfterLossOfFormerRecords(isFormat3 bool) (ids []chain.TenantID) {
+func (f *fixture) listAfterLossOfFormerRecords(isFormat3 bool) map[chain.TenantID]adminapi.TenantEntry {
 	holder, err := f.admin.DeleteTenant(f.ctx, name)
 	require.NoError(f.t, err)
 	if isFormat3 {
@@ -222,10 +219,11 @@ func (f *fixture) listAfterLossOfFormerRecords(isFormat3 bool) (ids []chain.Tena
 	}
 	f.requireSuccess(f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{}))
 	f.deleteObjectsIn("names/" + name + "/former-")
+	entries := map[chain.TenantID]adminapi.TenantEntry{}
 	for _, tenant := range f.listTenantsAfterRestarts() {
-		ids = append(ids, tenant.ID)
+		entries[tenant.ID] = tenant
 	}
-	return ids
+	return entries
 }
 
 func TestFormerHolderWithoutACommitIsListedAfterTheLossOfItsRecord(t *testing.T) {
@@ -234,20 +232,18 @@ func TestFormerHolderWithoutACommitIsListedAfterTheLossOfItsRecord(t *testing.T)
 			runScenario(t, func(f *fixture) {
 				holder, err := f.admin.CreateTenant(f.ctx, name, adminapi.CreateRequest{})
 				require.NoError(f.t, err)
-				require.Contains(f.t, f.listAfterLossOfFormerRecords(isFormat3), holder.ID)
+				entry := f.listAfterLossOfFormerRecords(isFormat3)[holder.ID]
+				require.True(f.t, entry.NameReused)
+				require.Equal(f.t, isFormat3, entry.NameUnconfirmed)
 			})
 		})
 	}
 }
 
-func TestInterruptedCreationOfFormat3IsNotListedWithoutARecordOfItsRival(t *testing.T) {
+func TestInterruptedCreationOfFormat3IsUnconfirmedWithoutARecordOfItsRival(t *testing.T) {
 	runScenario(t, func(f *fixture) {
 		f.interruptCreationOfFormat3()
 		f.applyRetentions("1min") // No owner rewrites the record of this rival.
-		var violation error
-		if slices.Contains(f.listAfterLossOfFormerRecords(true), f.id) {
-			violation = fmt.Errorf("the listing has the interrupted creation %s", f.id)
-		}
-		knownbug.ExpectFailure(f.t, "n1871", "the listing has the interrupted creation", violation)
+		require.True(f.t, f.listAfterLossOfFormerRecords(true)[f.id].NameUnconfirmed)
 	})
 }

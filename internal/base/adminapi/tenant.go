@@ -77,6 +77,8 @@ type TenantEntry struct {
 	DeletedAt *time.Time     `json:"deleted_at,omitempty"`
 	// NameReused is set on a deleted tenant whose name now means a later one.
 	NameReused bool `json:"name_reused,omitempty"`
+	// NameUnconfirmed is set beside NameReused if the tenant may be an interrupted creation that never held its name.
+	NameUnconfirmed bool `json:"name_unconfirmed,omitempty"`
 	ForkStatus
 }
 

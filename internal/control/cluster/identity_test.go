@@ -59,7 +59,7 @@ func TestMessagesOfAReplacedProcessAreRejected(t *testing.T) {
 func TestProcessDetectsItsReplacementAtTheSameAddress(t *testing.T) {
 	fleet := newMemoryFleet()
 	replaced := fleet.addNode(t, "")
-	_, err := replaced.Register(t.Context(), func(record *Record) { record.Version = formatgate.SafeguardFormat })
+	_, err := replaced.Register(t.Context(), func(record *Record) { record.Version = formatgate.MinPeerFormat })
 	require.NoError(t, err)
 	checkAddress := replaced.WatchAddresses(t.Context(), []string{replaced.nodeID})
 	require.NoError(t, checkAddress(replaced.nodeID))

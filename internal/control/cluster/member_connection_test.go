@@ -44,7 +44,7 @@ func newSharedAddress(t *testing.T) *sharedAddress {
 
 func (a *sharedAddress) newMembership(location *peer.Location, address peer.Address) *Membership {
 	client := peer.NewClient(a.t.Context(), location, peer.ClientOptions{Transport: new(http.Transport), Secret: "secret"})
-	return NewMembership(a.store, client, Record{Address: address, Version: formatgate.SafeguardFormat})
+	return NewMembership(a.store, client, Record{Address: address, Version: formatgate.MinPeerFormat})
 }
 
 // startProcess makes the URL lead to a new process, which echoes the bytes of each connection.

@@ -67,7 +67,7 @@ func TestRemovalRefusesARunningNodeOfAnEarlierRelease(t *testing.T) {
 	upgraded := fleet.addNode(t, "")
 	checkUpgrade(t, upgraded)
 	outdated := fleet.addNode(t, "")
-	registerMaxFormat(t, outdated, formatgate.LayerFormat)
+	registerMaxFormat(t, outdated, formatgate.MinPeerFormat)
 	err := upgraded.RemoveNode(t.Context(), outdated.nodeID)
 	require.Equal(t, failure.Conflict, failure.CodeOf(err), err)
 }

@@ -19,6 +19,7 @@ func ListEntries(
 			entries[index] = DescribeEntry(listed.Manifest)
 		}
 		entries[index].Name, entries[index].NameReused = listed.Name, listed.IsFormer
+		entries[index].NameUnconfirmed = listed.IsNameUnconfirmed
 	}
 	return entries, next, err
 }

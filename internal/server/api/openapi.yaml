@@ -448,6 +448,7 @@ components:
         created_at: *time
         deleted_at: *time
         name_reused: *boolean
+        name_unconfirmed: *boolean
         forked_from: *origin
         expires_at: *time
         shared: *boolean

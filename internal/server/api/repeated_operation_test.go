@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"testing"
 
@@ -11,7 +10,6 @@ import (
 	"bilberry.dev/bilberry/internal/base/adminapi"
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/store/attempt"
-	"bilberry.dev/bilberry/internal/testsupport/knownbug"
 )
 
 func TestRepeatedAttemptStartsOneOperation(t *testing.T) {
@@ -91,23 +89,6 @@ func TestAttemptAtTheRequestLimitHasAnUnknownOutcome(t *testing.T) {
 		_, text = entry.sendRequest(adminToken, "POST /v1/tenants/shop/restore", `{"txid":1}`)
 		require.Contains(t, text, failure.RateLimited)
 	}
-}
-
-func TestAttemptOnAnOwnerOfAnEarlierReleaseStartsOneOperation(t *testing.T) {
-	fake := startCluster(t, 2)
-	tenant := fake.nodes[0].createTenant("shop")
-	first, text := fake.nodes[0].sendRestoreAttempt()
-	require.Equal(t, http.StatusAccepted, first.StatusCode, text)
-	for object, err := range fake.store.List(t.Context(), "attempts/", "") { // An earlier release writes none.
-		require.NoError(t, errors.Join(err, fake.store.Delete(t.Context(), object.Key)))
-	}
-	tenant.replaceOwner(fake.nodes[1])
-	var violation error
-	if second, _ := fake.nodes[1].sendRestoreAttempt(); second.StatusCode == http.StatusAccepted &&
-		second.Header.Get("Location") != first.Header.Get("Location") {
-		violation = errors.New("one attempt started two operations")
-	}
-	knownbug.ExpectFailure(t, "n1659", "one attempt started two operations", violation)
 }
 
 func (n *fakeNode) ClaimAttempt(ctx context.Context, digest attempt.Digest, proposed adminapi.Operation) (adminapi.Operation, error) {

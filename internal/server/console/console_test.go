@@ -89,25 +89,25 @@ func TestASessionReachesNoOtherRoute(t *testing.T) {
 }
 
 func TestParsePastTime(t *testing.T) {
-	now := time.Date(2026, 11, 10, 23, 30, 0, 0, time.UTC) // November 11 in Berlin
+	now := time.Date(2026, 11, 10, 23, 30, 0, 0, time.UTC) // November 11 at +01:00
 	for text, expected := range map[string]string{
 		"14:03:07 yesterday":         "2026-11-10T13:03:07Z",
 		"14:03:07 yesterday UTC":     "2026-11-09T14:03:07Z",
 		" Yesterday at 14:03 ":       "2026-11-10T13:03:00Z",
-		"2026-07-01T14:03:07.25":     "2026-07-01T12:03:07.25Z",
+		"2026-07-01T14:03:07.25":     "2026-07-01T13:03:07.25Z",
 		"2026-07-01 14:03:07 -05:00": "2026-07-01T19:03:07Z",
 		"10m ago":                    "2026-11-10T23:20:00Z",
 	} {
-		actual, err := parsePastTime(text, "Europe/Berlin", now)
+		actual, err := parsePastTime(text, "+01:00", now)
 		require.NoError(t, err, text)
 		require.Equal(t, expected, actual.Format(time.RFC3339Nano), text)
 	}
 	for text, expected := range map[string]string{
-		"2026-10-25 02:30:00": "occurs 2 times", "2026-03-29 02:30:00": "occurs 0 times", "today 14:00": "future", "14:00": "future", "yesterday": "no time of day",
+		"today 14:00": "future", "14:00": "future", "yesterday": "no time of day",
 	} {
-		_, err := parsePastTime(text, "Europe/Berlin", now)
+		_, err := parsePastTime(text, "+01:00", now)
 		require.ErrorContains(t, err, expected)
 	}
-	_, err := parsePastTime("now", "Europe/Nowhere", now)
-	require.ErrorContains(t, err, "is unknown")
+	_, err := parsePastTime("now", "Europe/Berlin", now)
+	require.ErrorContains(t, err, "expected one such as +01:00")
 }

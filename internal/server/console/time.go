@@ -1,12 +1,10 @@
 package console
 
 import (
-	"cmp"
 	"net/http"
 	"regexp"
 	"strings"
 	"time"
-	_ "time/tzdata" // A server may have no time zone database.
 
 	"bilberry.dev/bilberry/internal/base/failure"
 	"bilberry.dev/bilberry/internal/base/timestamp"
@@ -26,11 +24,10 @@ type parsedTime struct {
 }
 
 // serveTime parses the query parameter text. The browser's zone rules may differ from the node's, so the page
-// sends its zone's current offset, and applies its own rules to a local time. A page of the
-// previous release sends only zone, an IANA name.
+// sends its zone's current offset, and applies its own rules to a local time.
 func serveTime(writer http.ResponseWriter, request *http.Request) {
 	query := request.URL.Query()
-	instant, err := parsePastTime(query.Get("text"), cmp.Or(query.Get("offset"), query.Get("zone")), time.Now())
+	instant, err := parsePastTime(query.Get("text"), query.Get("offset"), time.Now())
 	if err != nil {
 		writeError(writer, err)
 		return
@@ -47,20 +44,18 @@ func normalizeTimeText(text string) string {
 	return text
 }
 
-// loadZone accepts an IANA name, or an offset such as +01:00.
-func loadZone(zoneName string) (*time.Location, error) {
-	if parsed, err := time.Parse("-07:00", zoneName); err == nil {
-		_, offset := parsed.Zone()
-		return time.FixedZone(zoneName, offset), nil
-	}
-	return time.LoadLocation(zoneName)
+// parseOffset accepts an offset such as +01:00.
+func parseOffset(offset string) (*time.Location, error) {
+	parsed, err := time.Parse("-07:00", offset)
+	_, seconds := parsed.Zone()
+	return time.FixedZone(offset, seconds), err
 }
 
-// parsePastTime reads text in zoneName unless text has its own zone.
-func parsePastTime(text, zoneName string, now time.Time) (time.Time, error) {
-	location, err := loadZone(zoneName)
-	if err != nil || zoneName == "" {
-		return time.Time{}, failure.Errorf(failure.InvalidRequest, "time zone %.100q is unknown", zoneName)
+// parsePastTime reads text at offset unless text has its own zone.
+func parsePastTime(text, offset string, now time.Time) (time.Time, error) {
+	location, err := parseOffset(offset)
+	if err != nil {
+		return time.Time{}, failure.Errorf(failure.InvalidRequest, "offset is %.100q, expected one such as +01:00", offset)
 	}
 	instant, err := timestamp.Parse(normalizeTimeText(text), now.In(location))
 	if err != nil {
@@ -68,7 +63,7 @@ func parsePastTime(text, zoneName string, now time.Time) (time.Time, error) {
 	}
 	if instant.After(now) {
 		return time.Time{}, failure.Errorf(failure.InvalidRequest, "this time is in the future; it is now %s in %s",
-			now.In(location).Format(time.DateTime), zoneName)
+			now.In(location).Format(time.DateTime), offset)
 	}
 	return instant.UTC(), nil
 }

@@ -34,6 +34,8 @@ type ListedTenant struct {
 	Manifest *manifest.Manifest
 	// IsFormer is set if Name has been reused.
 	IsFormer bool
+	// IsNameUnconfirmed is set on a former tenant that may be an interrupted creation, and so may never have held Name.
+	IsNameUnconfirmed bool
 }
 
 // ListTenants returns up to limit tenants whose names follow after in key order, and the value of after for the
@@ -118,7 +120,9 @@ func (p *pageReader) readTenants(ctx context.Context, listed listedName) (tenant
 	}
 	formerTenants, err := listed.readFormerTenants(ctx, p.store, current.Tenant)
 	for _, former := range formerTenants {
-		tenants = append(tenants, ListedTenant{Name: listed.name, Manifest: former, IsFormer: true})
+		tenants = append(tenants, ListedTenant{
+			Name: listed.name, Manifest: former, IsFormer: true, IsNameUnconfirmed: listed.isInferred(former.Tenant),
+		})
 	}
 	return tenants, err
 }

@@ -75,30 +75,9 @@ export async function reloadStatus(tenant, signal) {
   return status;
 }
 
-/**
- * Passes the query parameters preconditions to send. A node of the previous release refuses some as unknown.
- * The call is then repeated without that one, after a check of the tenant's id.
- * @template Result
- * @param {TenantReference} tenant
- * @param {(preconditions: Record<string, string>) => Promise<Result>} send
- * @param {Record<string, string>} preconditions
- * @returns {Promise<Result>}
- */
-export async function sendWithPreconditions(tenant, send, preconditions = { expected_id: tenant.id }) {
-  try {
-    return await send(preconditions);
-  } catch (error) {
-    const unknownName = error instanceof ApiError && /^unknown query parameter "(\w+)"/.exec(error.message)?.[1];
-    if (!unknownName || !(unknownName in preconditions)) throw error;
-    await reloadStatus(tenant);
-    return sendWithPreconditions(tenant, send, Object.fromEntries(Object.entries(preconditions).filter(([name]) => name !== unknownName)));
-  }
-}
-
 /** @type {(tenant: TenantReference, resource: string, query: Record<string, string>, signal: AbortSignal) => Promise<any>} */
 export function readTenantResource(tenant, resource, query, signal) {
-  return sendWithPreconditions(tenant, (preconditions) =>
-    callApi(`${getTenantPath(tenant.address)}/${resource}`, { query: { ...query, ...preconditions }, signal }));
+  return callApi(`${getTenantPath(tenant.address)}/${resource}`, { query: { ...query, expected_id: tenant.id }, signal });
 }
 
 /** @type {(tenant: TenantReference, point: Record<string, string>, signal: AbortSignal) => Promise<Receipt>} */

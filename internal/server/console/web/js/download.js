@@ -1,6 +1,6 @@
 // Starts a download in a hidden frame, so that the browser streams it to disk.
 /** @import { TenantReference } from "./types.js" */
-import { ApiError, getTenantPath, sendWithPreconditions } from "./api.js";
+import { ApiError, getTenantPath } from "./api.js";
 import { createElement } from "./dom.js";
 import { sleep } from "./tasks.js";
 
@@ -21,8 +21,7 @@ function readError(frame) {
  * @type {(tenant: TenantReference, txid: number) => Promise<void>}
  */
 export function startDownload(tenant, txid) {
-  return sendWithPreconditions(tenant, (preconditions) =>
-    loadInFrame(`api/${getTenantPath(tenant.address)}/download?${new URLSearchParams({ txid: String(txid), ...preconditions })}`));
+  return loadInFrame(`api/${getTenantPath(tenant.address)}/download?${new URLSearchParams({ txid: String(txid), expected_id: tenant.id })}`);
 }
 
 /** @param {string} url has a query string */

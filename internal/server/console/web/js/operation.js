@@ -1,7 +1,7 @@
 // Starts and follows a tenant's asynchronous operation. The tab remembers the last
 // one and the last restore, so their progress, receipt and undo button survive a reload.
 /** @import { Operation, TenantReference } from "./types.js" */
-import { ApiError, callApi, getTenantPath, hasErrorCode, sendWithPreconditions } from "./api.js";
+import { ApiError, callApi, getTenantPath, hasErrorCode } from "./api.js";
 import { sleep } from "./tasks.js";
 
 /**
@@ -37,9 +37,8 @@ function updateOperation(tenant, attemptId, changes) {
   sessionStorage.setItem(keyPrefix + tenant.id, JSON.stringify({ ...record, operation: { ...record.operation, ...changes } }));
 }
 
-/** Also removes the keys of the previous release, whose prefix is "operation:". */
 export function clearOperations() {
-  Object.keys(sessionStorage).filter((key) => key.startsWith("operation")).forEach((key) => sessionStorage.removeItem(key));
+  Object.keys(sessionStorage).filter((key) => key.startsWith(keyPrefix)).forEach((key) => sessionStorage.removeItem(key));
 }
 
 /** @param {TenantReference} tenant */
@@ -72,9 +71,8 @@ export async function startOperation(tenant, kind, { body, isUndeletion, checkPr
       throw new ApiError({ code: "conflict", message: `it was not started: ${error.message}` });
     });
     if (loadRecord(tenant)?.attemptId !== attemptId) throw new Error("it was not started: a sign-out or a later action has replaced it");
-    const started = await sendWithPreconditions(tenant,
-      (query) => callApi(`${getTenantPath(tenant.address)}/${kind}`, { method: "POST", query, body }),
-      { expected_id: tenant.id, ...(kind === "restore" && !isUndeletion && { keep_deleted: "true" }) });
+    const query = { expected_id: tenant.id, ...(kind === "restore" && !isUndeletion && { keep_deleted: "true" }) };
+    const started = await callApi(`${getTenantPath(tenant.address)}/${kind}`, { method: "POST", query, body });
     updateOperation(tenant, attemptId, { error: undefined, ...started });
     return { ...started, isUndeletion };
   } catch (error) {

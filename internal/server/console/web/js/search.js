@@ -23,8 +23,9 @@ function getAddress(tenant) {
 }
 
 /** @param {TenantEntry} tenant */
-function createStateLabel({ owner, deleted_at: deletedAt, name_reused: isNameReused }) {
+function createStateLabel({ owner, deleted_at: deletedAt, name_reused: isNameReused, name_unconfirmed: isNameUnconfirmed }) {
   if (!deletedAt) return createElement("span", "muted", owner);
+  if (isNameUnconfirmed) return createBadge("neutral", `Deleted ${formatTime(deletedAt)}, name unconfirmed`);
   return createBadge("neutral", isNameReused ? `Deleted ${formatTime(deletedAt)}, name reused` : "Deleted");
 }
 
