@@ -22,6 +22,9 @@ Reviews and runs: [Large tenants: 60 GB, VACUUM, moves and bulk segments](large-
 - [Ineffective pragmas, repeated requests and pooled state](sql-retries-and-migrations.md)
 - [One rule for refused transactions](one-rule-for-transactions.md), and [assumption A3](assumption-a3.md) for the rest
 - [One timeout for a stop](shutdown-timeout.md)
+- [Dropping a parent table](dropped-parents.md)
+- [Double-quoted strings as a tenant's setting](double-quoted-strings.md)
+- [Correctly rounded math functions, and extensions](math-functions.md)
 - [Forwarding and authorisation](request-forwarding.md)
 - [Streams that outlive their session](portable-streams.md)
 - [Hrana over WebSocket, and multiplexed forwarding](websocket.md)

@@ -6,6 +6,6 @@
 
 **Cause:** SQLite takes these functions from the C library, for which the binding substitutes Go's `math` package.
 
-**Fix:** Open. No replacement of the functions was built, because existing indexes hold their present values. An export with an index on `pow(x, 1.5)` shows what a change would do: SQLite with glibc finds no row for `pow(x, 1.5) = pow(9, 1.5)`, although one has `x = 9`. Every past point would behave so, and cannot be reindexed. A fix needs a version of the functions for each database state.
+**Fix:** [Correctly rounded functions, with a version in each database state](../math-functions.md).
 
-**Test:** `TestMathFunctionsAreExactWhereTheResultIsRepresentable` in `internal/sqlite/engine` is expected to fail.
+**Test:** `TestMathFunctionsAreExactWhereTheResultIsRepresentable` in `internal/sqlite/engine`, and `internal/sqlite/roundedmath`.

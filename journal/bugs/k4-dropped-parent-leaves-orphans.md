@@ -1,0 +1,11 @@
+# k4. A dropped parent left orphans
+
+**Found by:** an independent tester.
+
+**Symptom:** With foreign keys on, `DROP TABLE` of a parent committed, and its children stayed.
+
+**Cause:** The check at commit skipped a key without a parent table, and none ran in autocommit mode.
+
+**Fix:** [Both refuse](../dropped-parents.md).
+
+**Test:** `TestDropOfReferencedRowsIsRefused`.
